@@ -11,9 +11,11 @@ import (
 	"net/url"
 	"path"
 	"strconv"
+	"strings"
 	"sync"
 
 	"lockbox/internal/front/transfer"
+	"lockbox/internal/shell/files"
 )
 
 const (
@@ -64,13 +66,16 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		total        Change
 		waiting      error
 		ignored      error
+		unconfirmed  bool // A request has ended without waiting for what it saved.
 	)
-	stream := func(items <-chan *transfer.Item) {
-		first, ok := <-items
-		if !ok {
-			return
-		}
+	// send makes one request, which an item that cannot be read to its end cuts short.
+	send := func(first *transfer.Item, items <-chan *transfer.Item) {
+		ctx, cut := context.WithCancelCause(ctx)
+		defer cut(nil)
 		body := &tarBody{first: first, rest: items, progress: progress, fail: cancel}
+		if items == large { // Nothing rests on these, so the others can go on.
+			body.fail = func(err error) { cut(unreadError{err}) }
+		}
 		query := url.Values{"local": {from.Local}, "replace": {strconv.FormatBool(from.Replace)}, "rules_first": {"true"}}
 		change, err := c.write(ctx, http.MethodPut, at("tree", top), query, body)
 		mu.Lock()
@@ -85,8 +90,21 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			ignored = err
 		} else if HasCode(err, CodeWaiting) {
 			waiting, total.Level = err, Saved
+		} else if unread, ok := errors.AsType[unreadError](context.Cause(ctx)); ok {
+			skipped.Add(unread.error)
+			unconfirmed = true
+		} else if isMisfit(err) {
+			skipped.Add(err)
+			unconfirmed = true
 		} else if err != nil {
 			cancel(err)
+		}
+	}
+	stream := func(items <-chan *transfer.Item) {
+		for first := range items {
+			if ctx.Err() == nil {
+				send(first, items)
+			}
 		}
 	}
 	streams.Go(func() { stream(small) })
@@ -129,13 +147,22 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 	if err := context.Cause(ctx); err != nil {
 		return total, err
 	}
-	if err := skipped.Err(); err != nil && total.Level != "" {
+	if err := skipped.Err(); err != nil && total.Level != "" && !unconfirmed {
 		return total, fmt.Errorf("%w (the rest is %s)", err, total.Level)
 	} else if err != nil {
 		return total, err
 	}
 	return total, waiting
 }
+
+// isMisfit reports whether a request has saved all but some items that do not fit their places.
+func isMisfit(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && strings.Contains(failure.Message, files.RestIsSaved)
+}
+
+// An unreadError is why a local file could not be read to its end.
+type unreadError struct{ error }
 
 // A tarBody is a request's body that is written straight to the connection,
 // which spares each byte the copy through a pipe.

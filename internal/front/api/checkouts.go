@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -63,15 +64,12 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	}
 	sink.Admit = func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) }
 	result, err := sink.Save(ctx, top, body)
-	if err == nil {
-		err = put.Err()
-	}
-	if err == nil {
-		_, err = s.files.Wait(ctx, result, replica.Saved, 0)
-	}
-	if err == nil {
+	// What was saved before a failure is noted too, or the next put would take it for another's edit.
+	_, unsaved := s.files.Wait(context.WithoutCancel(ctx), result, replica.Saved, 0)
+	if unsaved == nil {
 		s.noted(put.Saved())
 	}
+	err = cmp.Or(err, put.Err(), unsaved)
 	return written{Result: result, skipped: put.Skipped, conflicts: put.Conflicts}, err
 }
 

@@ -1,10 +1,13 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"path"
+	"sync"
+	"syscall"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
@@ -24,8 +27,9 @@ type Put struct {
 	// Conflicts the edited ones.
 	Skipped, Conflicts int
 
-	files, dirs []sighting // choices are made on another goroutine than Admit's
-	err         error
+	mu   sync.Mutex // for all that changes, since items are saved on other goroutines than Admit's
+	done []sighting
+	err  error
 }
 
 // Admit prepares an item, whose name is relative to the top, and reports whether
@@ -35,95 +39,138 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	k := p.Ledger.keys(path.Join(p.Local, name), at)
 	var err error
 	if m.base, m.own, m.known, err = p.Ledger.find(k); err != nil {
-		p.err = err
+		p.fail(err)
 		return false
 	}
-	if m.own && !m.lone && !p.Replace {
-		m.deleted = p.deletedElsewhere(ctx, at)
+	var now files.Entry
+	if m.own && !p.Replace {
+		now, m.gone, m.doubt = p.lookAt(ctx, at, m.base.got)
 	}
+	var (
+		s      state
+		choice files.Choice
+	)
+	item.Done = func() { p.note(sighting{k, s}, choice) }
 	if item.Kind == folder.Dir {
-		s := p.Ledger.stateOf(&files.Entry{Meta: folder.Meta{
+		s = p.Ledger.stateOf(&files.Entry{Meta: folder.Meta{
 			Kind: folder.Dir, Mode: *item.Mode, MTime: *item.MTime, Extra: &folder.Extra{Xattrs: item.Xattrs},
 		}})
-		p.dirs = append(p.dirs, sighting{k, s})
-		if p.Replace || !m.own || s.attrs() != m.base.attrs() {
-			return true
-		}
-		now, err := p.Folder.Stat(ctx, at)
-		changed := err == nil && p.Ledger.stateOf(&now).attrs() != s.attrs()
-		return !changed && !m.deleted
+		return m.admitDir(item, &now, s)
 	}
 	mtime := *item.MTime
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
-		s := p.Ledger.stateOf(next)
-		choice := m.choose(now, s)
-		if choice != files.Drop {
-			p.files = append(p.files, sighting{k, s})
-		}
+		s = p.Ledger.stateOf(next)
+		choice = m.choose(now, next, s)
 		return choice
 	}
 	return true
 }
 
-func (p *Put) deletedElsewhere(ctx context.Context, path string) bool {
-	if _, err := p.Folder.Stat(ctx, path); !errors.Is(err, fs.ErrNotExist) {
-		return false
+// lookAt returns what is at a path that a copy once matched. gone says that there is nothing, and
+// that an untouched copy must not change that. So it must if this device deleted it, or if the copy
+// never came from the folder and no other device is known to have deleted it.
+func (p *Put) lookAt(ctx context.Context, path string, got bool) (now files.Entry, gone bool, err error) {
+	if now, err = p.Folder.Stat(ctx, path); errors.Is(err, syscall.ENOTDIR) {
+		return now, true, nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return now, false, err
 	}
 	history, err := p.Folder.History().Of(ctx, path)
-	return err == nil && len(history) > 0 && history[0].Author != p.Self
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !got {
+		return now, false, err
+	} else if len(history) > 0 && history[0].Kind == folder.Deleted {
+		return now, history[0].Author != p.Self, nil
+	}
+	return now, got || len(history) > 0 && history[0].Author != p.Self, nil
 }
 
-// A merge weighs one file against what its copy started from.
+// A merge weighs one item against what its copy started from.
 type merge struct {
 	*Put
-	base    note
-	known   bool // base is set
-	own     bool // it is this checkout's, and not just the device's
-	lone    bool // the file is the whole checkout
-	deleted bool // another device has deleted it
+	base  note
+	known bool  // base is set
+	own   bool  // it is this checkout's, and not just the device's
+	lone  bool  // the file is the whole checkout
+	gone  bool  // see lookAt
+	doubt error // why the device cannot tell that
 }
 
-func (m *merge) choose(now *files.Entry, next state) files.Choice {
-	edited := next.content() != m.base.content()
+// admitDir leaves in a directory's item only what has changed locally.
+func (m *merge) admitDir(item *files.Item, now *files.Entry, next state) bool {
+	base := m.base.seenAs(next)
+	if m.Replace || !m.own || next.attrs() != base.attrs() {
+		return true
+	} else if !now.IsDir() {
+		m.fail(m.doubt)
+		return !m.gone && m.doubt == nil && now.Kind == folder.Stub
+	}
+	if item.Mode, item.Xattrs = nil, nil; next == base || m.base.attrs() == unknownAttrs {
+		item.MTime = nil
+	}
+	return true
+}
+
+func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
+	base := m.base.seenAs(next)
+	edited := !m.known || next.content() != base.content()
 	switch {
 	case m.Replace:
 		return files.Replace
-	case !m.known:
-		return files.Undecided
-	case now == nil && m.deleted && !edited:
-		m.Skipped++
+	case now == nil && !edited && (m.gone || m.doubt != nil):
+		m.fail(m.doubt)
 		return files.Drop
 	case now == nil:
 		return files.Replace
-	case now.Author == m.Self && (!m.own || m.lone && !m.base.got):
+	case now.Author == m.Self && !now.IsDir() && (!m.own || m.lone && !m.base.got):
 		return files.Replace // Nothing says that this is an old copy coming back.
 	}
 	theirs := m.Ledger.stateOf(now)
 	switch {
-	case theirs == m.base.state || theirs == next:
-		return files.Replace
-	case theirs.content() != m.base.content() && theirs.content() != next.content():
+	case theirs.content() != base.content() && theirs.content() != next.content():
 		if edited {
-			m.Conflicts++
 			return files.KeepBoth
 		}
-		m.Skipped++
 		return files.Drop
-	case next.attrs() != m.base.attrs():
-		return files.Replace
-	case next == m.base.state:
-		m.Skipped++
+	case next == base && theirs != m.base.seenAs(theirs):
 		return files.Drop
+	case next.attrs() == base.attrs():
+		return files.ReplaceContent
+	case m.attrsOf(now, local) == base.attrs():
+		return files.KeepXattrs
+	case m.attrsOf(local, now) == base.attrs():
+		return files.KeepMode
 	}
-	return files.ReplaceContent
+	return files.Replace
+}
+
+// attrsOf returns the digest of one file's mode with another's extended attributes.
+func (m *merge) attrsOf(mode, xattrs *files.Entry) [6]byte {
+	return m.Ledger.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.File, Mode: mode.Mode, Extra: xattrs.Extra}}).attrs()
+}
+
+// note is called once an item is dealt with.
+func (p *Put) note(seen sighting, choice files.Choice) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if choice == files.Drop {
+		p.Skipped++
+		return
+	} else if choice == files.KeepBoth {
+		p.Conflicts++
+	}
+	p.done = append(p.done, seen)
+}
+
+func (p *Put) fail(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.err = cmp.Or(p.err, err)
 }
 
 // Err reports why items were left out unjudged.
 func (p *Put) Err() error { return p.err }
 
-// Saved notes that all the admitted items are on the device's disk. Noted any
+// Saved notes that the items which are done are on the device's disk. Noted any
 // sooner, an edit that a crash undid would pass for untouched the next time.
-func (p *Put) Saved() error {
-	return p.Ledger.record(append(p.files, p.dirs...), false)
-}
+func (p *Put) Saved() error { return p.Ledger.record(p.done, false) }

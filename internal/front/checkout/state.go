@@ -24,6 +24,25 @@ type state [stateSize]byte
 func (s state) content() [12]byte { return [12]byte(s[:]) }
 func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
 
+// unknownAttrs stands for the attributes of a copy on a disk that did not take the folder's.
+var unknownAttrs = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+
+// WithUnknownAttrs changes a token so that the next put takes none of the copy's attributes for a change.
+func WithUnknownAttrs(token string) string {
+	if len(token) != 2*stateSize {
+		return token // Got refuses it.
+	}
+	return token[:2*12] + hex.EncodeToString(unknownAttrs[:]) + token[2*18:]
+}
+
+// seenAs returns s, with another's attributes if its own are unknown.
+func (s state) seenAs(other state) state {
+	if s.attrs() == unknownAttrs {
+		copy(s[12:18], other[12:])
+	}
+	return s
+}
+
 func (l *Ledger) stateOf(e *files.Entry) (s state) {
 	b := append(append(make([]byte, 0, 128), 'c', byte(e.Kind)), e.Content.Sum[:]...)
 	l.digest(s[:12], append(b, e.Target()...))

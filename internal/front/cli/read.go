@@ -7,10 +7,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"sync"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/checkout"
 	"lockbox/internal/front/transfer"
 )
 
@@ -30,17 +31,16 @@ func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		return errors.Join(e.copyOut(ctx, client, c.Path, "", f), f.Close())
 	}
-	var mu sync.Mutex
 	states, lone := map[string]string{}, false
 	wrote := func(it *transfer.Item) {
-		mu.Lock()
-		defer mu.Unlock()
-		states[it.Path], lone = it.State, lone || it.Path == "." && !it.Mode.IsDir()
+		if states[it.Path], lone = it.State, lone || it.Path == "." && !it.Mode.IsDir(); it.OtherAttrs {
+			states[it.Path] = checkout.WithUnknownAttrs(it.State)
+		}
 	}
 	defer func() {
 		local := c.Local
 		if lone && isDir(local) {
-			local = filepath.Join(local, path.Base(c.Path))
+			local += "/" + path.Base(c.Path)
 		}
 		if len(states) > 0 {
 			e.noteGot(ctx, client, c.Path, checkoutName(local), states)
@@ -117,7 +117,7 @@ func (e *env) noteGot(ctx context.Context, client *api.Client, path, local strin
 
 // checkoutName returns the one name of a local path, however it is spelt.
 func checkoutName(local string) string {
-	if absolute, err := filepath.Abs(local); err == nil {
+	if absolute, err := disk.Abs(local); err == nil {
 		local = absolute
 	}
 	if resolved, err := filepath.EvalSymlinks(local); err == nil {

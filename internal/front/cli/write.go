@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/place"
 	"lockbox/internal/front/transfer"
 )
 
@@ -72,7 +73,7 @@ func (f waitFlags) changeEach(ctx context.Context, e *env, client *api.Client, p
 type putCmd struct {
 	Local   string `arg:"" help:"A local file or directory, or - for standard input."`
 	Path    string `arg:"" folder:"" help:"Its path in the folder. A file goes inside a path that ends in /."`
-	Replace bool   `help:"Overwrite even a version that this device has not seen."`
+	Replace bool   `help:"Overwrite the version that is here, even if nothing here has read it."`
 	waitFlags
 }
 
@@ -82,10 +83,12 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	var err error
 	stop := e.showProgress(ctx, copyGauge(&progress, c.size, syncGauge(client)))
 	if c.Local == "-" {
-		change, err = client.Change(c.wait()).Put(ctx, c.Path, io.TeeReader(e.stdin, &progress))
+		input, done := wholeInput(e.stdin)
+		defer done()
+		change, err = client.Change(c.wait()).Put(ctx, c.Path, io.TeeReader(input, &progress))
 	} else {
 		from := api.Checkout{Local: checkoutName(c.Local), Replace: c.Replace}
-		change, err = client.Change(c.wait()).PutTree(ctx, c.target(), transfer.Scan(c.Local), from, &progress)
+		change, err = client.Change(c.wait()).PutTree(ctx, c.target(), transfer.ScanExcept(c.Local, e.ownDirectory), from, &progress)
 	}
 	stop()
 	if change.Skipped > 0 {
@@ -97,6 +100,19 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return e.changed(change, err, func() {
 		e.printf("%s, %s: %s%s.", text.Count(change.Files, "file"), text.Bytes(change.Bytes), levelInWords[change.Level], exceptIgnored(change))
 	})
+}
+
+// ownDirectory refuses the device's mount and its home, which grow with what is put.
+func (e *env) ownDirectory(local string) error {
+	home, err := e.home(deviceRole)
+	if err != nil {
+		return err
+	} else if sameFile(local, home) {
+		return errors.New("it is this device's home")
+	} else if at, _ := place.Of(local); at != nil && at.Path == "/" && sameFile(at.Home, home) {
+		return errors.New("it is the folder itself")
+	}
+	return nil
 }
 
 func exceptIgnored(change api.Change) string {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"lockbox/internal/base/disk"
 )
 
 // An Extraction writes one tree to a local disk.
@@ -20,7 +23,7 @@ type Extraction struct {
 	Progress
 	// Warn is told, possibly concurrently, of what was written differently.
 	Warn func(message string)
-	// Wrote, if set, is told of each item that is in place, possibly concurrently.
+	// Wrote, if set, is told of each item once it is in place and would outlast a power cut.
 	Wrote func(*Item)
 
 	root     *os.Root
@@ -32,6 +35,9 @@ type directory struct {
 	path   string          // below the root
 	before map[string]bool // the names that it held already
 	item   *Item           // nil if its attributes are not ours to set
+
+	mu     sync.Mutex // held while a name is claimed, too
+	placed []*Item    // for Wrote, once the directory is durable
 }
 
 // A leaf is a file or link, and where it goes.
@@ -58,9 +64,11 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			var top leaf
 			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Mode.IsDir() {
 				dirs["."], made = top.dir, append(made, top.dir)
-				x.wrote(it)
+				it.OtherAttrs = top.dir.item == nil
+				x.placed(top)
 				continue
 			} else if err == nil {
+				made = append(made, top.dir)
 				leaves <- top
 				continue
 			}
@@ -84,7 +92,7 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 				continue
 			}
 			dirs[it.Path], made = dir, append(made, dir)
-			x.wrote(it)
+			x.placed(leaf{dir: parent, item: it})
 		}
 	}
 	close(leaves)
@@ -96,15 +104,23 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 	return x.failures.Err()
 }
 
-func (x *Extraction) wrote(it *Item) {
-	if x.Wrote != nil {
-		x.Wrote(it)
+func (x *Extraction) placed(l leaf) {
+	if x.Wrote == nil {
+		return
 	}
+	l.item.Data, l.item.WriteData = nil, nil
+	l.dir.mu.Lock()
+	defer l.dir.mu.Unlock()
+	l.dir.placed = append(l.dir.placed, l.item)
 }
 
 // openTarget opens the root below which everything is written, and says where
 // the tree's top goes.
 func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, error) {
+	target, err := disk.Physical(target)
+	if err != nil {
+		return leaf{}, err
+	}
 	info, err := os.Stat(target)
 	existed, isDir := err == nil, err == nil && info.IsDir()
 	rootPath, name := target, fallbackName
@@ -179,18 +195,26 @@ func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
 }
 
 // finishDirectories sets attributes last, and children's first, since writing
-// in a directory changes its time and its mode may forbid writing.
+// in a directory changes its time and its mode may forbid writing. It makes their names durable.
 func (x *Extraction) finishDirectories(dirs []*directory) {
 	for _, dir := range slices.Backward(dirs) {
-		if dir.item == nil {
-			continue
-		}
 		f, err := x.root.OpenFile(dir.path, os.O_RDONLY|neverBlock, 0)
-		if err == nil {
-			err = x.finish(x.root, dir.path, f, dir.item)
-		}
 		if err != nil {
 			x.failures.Add(err)
+			continue
+		}
+		if dir.item != nil {
+			if err := x.finish(x.root, dir.path, f, dir.item); err != nil {
+				dir.item.OtherAttrs = true
+				x.failures.Add(err)
+			}
+		}
+		if err := cmp.Or(syncDir(f), f.Close()); err != nil {
+			x.failures.Add(err)
+			continue
+		}
+		for _, it := range dir.placed {
+			x.Wrote(it)
 		}
 	}
 }

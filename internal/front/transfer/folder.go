@@ -114,8 +114,9 @@ func storedExtents(ctx context.Context, file *files.File) []Extent {
 		if err != nil || ctx.Err() != nil {
 			end, hole = file.Size(), false
 		}
-		if !hole {
-			found.add(Extent{at, end - at})
+		if !hole { // GNU tar reads each extent in whole blocks.
+			from, to := at&^(tarBlock-1), min(end+(-end&(tarBlock-1)), file.Size())
+			found.add(Extent{from, to - from})
 		}
 		at = end
 	}
@@ -144,7 +145,11 @@ func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Res
 	}
 	if err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == top && s.admits(top, &first) {
 		// A lone file is a save that someone waits for, not an import.
-		return s.Folder.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose})
+		result, err := s.Folder.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose, UnlessSame: true})
+		if err == nil && first.Done != nil {
+			first.Done()
+		}
+		return result, err
 	}
 	items := func(yield func(files.Item, error) bool) {
 		for it := first; !errors.Is(err, io.EOF); it, err = r.nextForImport(top, &skipped) {
@@ -196,6 +201,8 @@ func (r *TarReader) nextForImport(top string, skipped *Failures) (files.Item, er
 			return files.Item{}, fmt.Errorf("%w: %s is a stub, with no content", ErrBadStream, it.Path)
 		case it.Err != nil:
 			skipped.Add(it.Err)
+		case !time.Unix(0, it.MTime.UnixNano()).Equal(it.MTime):
+			skipped.Add(fmt.Errorf("%s: its modification time is not between the years 1678 and 2262", it.Path))
 		default:
 			return it.forImport(top, r.Body()), nil
 		}

@@ -33,6 +33,8 @@ type Item struct {
 
 	// State is the folder's token for what the item held when it was read.
 	State string
+	// OtherAttrs is set by an Extraction if the copy may not have this mode and these attributes.
+	OtherAttrs bool
 	// CopyOf is the path of an earlier item, to which this one is a hard link.
 	CopyOf string
 	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,42 +10,52 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
 )
 
-// writeLeaf writes a file or link in dir, whole or not at all.
+// tempName matches the name that a file has until it is whole. One that a killed get leaves is never put.
+var tempName = regexp.MustCompile(`^\.lockbox-[A-Z2-7]{26}$`)
+
+// writeLeaf writes a file or link in dir. It is whole and durable before it has its name.
 func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
-	if l.item.Err != nil {
+	temp := ".lockbox-" + rand.Text()[:26]
+	switch {
+	case l.item.Err != nil:
 		return l.item.Err
-	}
-	create := func(name string) error {
-		if l.item.Mode.IsRegular() {
-			return x.writeFile(dir, name, l.item)
+	case l.item.Mode.IsRegular():
+		err = x.writeFile(dir, temp, l.item)
+	default:
+		if err = dir.Symlink(l.item.Target, temp); err == nil {
+			err = setLinkTime(dir, temp, l.item.MTime)
 		}
-		return dir.Symlink(l.item.Target, name)
 	}
-	if l.dir.before[l.name] {
-		temp := ".lockbox-" + rand.Text()
-		if err = create(temp); err == nil {
-			if err = dir.Rename(temp, l.name); err != nil {
-				err = errors.Join(err, dir.Remove(temp))
+	if err == nil && l.dir.before[l.name] {
+		err = dir.Rename(temp, l.name)
+	} else if err == nil {
+		err = x.claim(l, func(name string) error {
+			if _, err := dir.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+				return cmp.Or(err, fs.ErrExist)
 			}
-		}
-	} else {
-		err = x.claim(l, create)
+			return dir.Rename(temp, name)
+		})
 	}
-	if err == nil {
-		x.Files.Add(1)
-		x.wrote(l.item)
+	if err != nil {
+		_ = dir.Remove(temp) // It may never have been made.
+		return err
 	}
-	return err
+	x.Files.Add(1)
+	x.placed(l)
+	return nil
 }
 
 // claim calls create, which must not replace anything, with the leaf's name and
 // then with numbered ones until it finds one that is free.
 func (x *Extraction) claim(l leaf, create func(name string) error) error {
+	l.dir.mu.Lock()
+	defer l.dir.mu.Unlock()
 	err := create(l.name)
 	for n := 2; errors.Is(err, fs.ErrExist); n++ {
 		name := numbered(l.name, n)
@@ -86,27 +97,27 @@ func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {
 	if err == nil {
 		err = x.finish(dir, name, f, it)
 	}
-	if err != nil {
-		_, _ = f.Close(), dir.Remove(name) // The first error is the one to report.
+	if err == nil {
+		err = f.Sync()
 	}
-	return err
+	return cmp.Or(err, f.Close())
 }
 
-// finish gives an open file or directory its attributes, and closes it.
+// finish gives an open file or directory its attributes, and notes if the disk does not keep them.
 func (x *Extraction) finish(dir *os.Root, name string, f *os.File, it *Item) error {
 	for attr, value := range it.Xattrs {
 		if !strings.HasPrefix(attr, userXattr) {
 			continue
 		}
 		if err := setXattr(f, attr, value); err != nil {
+			it.OtherAttrs = true
 			x.Warn(fmt.Sprintf("%s lacks its attribute %s: %v", it.Path, attr, err))
 		}
 	}
-	if err := f.Close(); err != nil {
+	if err := cmp.Or(dir.Chtimes(name, time.Time{}, it.MTime), dir.Chmod(name, it.Mode.Perm())); err != nil {
 		return err
 	}
-	if err := dir.Chtimes(name, time.Time{}, it.MTime); err != nil {
-		return err
-	}
-	return dir.Chmod(name, it.Mode.Perm())
+	info, err := f.Stat()
+	it.OtherAttrs = it.OtherAttrs || err != nil || info.Mode().Perm() != it.Mode.Perm()
+	return err
 }

@@ -5,6 +5,7 @@ package transfer
 import (
 	"errors"
 	"os"
+	"time"
 )
 
 const neverBlock = 0
@@ -14,3 +15,7 @@ func getXattrs(*os.File) (map[string][]byte, error) { return nil, nil }
 func setXattr(*os.File, string, []byte) error { return errors.ErrUnsupported }
 
 func fileExtents(*os.File, int64) []Extent { return nil }
+
+func setLinkTime(*os.Root, string, time.Time) error { return nil }
+
+func syncDir(*os.File) error { return nil }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,4 +72,23 @@ func fileExtents(f *os.File, size int64) []Extent {
 		found.add(Extent{start, min(at, size) - start})
 	}
 	return found.finish(size)
+}
+
+// setLinkTime sets the modification time of a link itself.
+func setLinkTime(dir *os.Root, name string, mtime time.Time) error {
+	f, err := dir.Open(".")
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	at := unix.NsecToTimespec(mtime.UnixNano())
+	return unix.UtimesNanoAt(int(f.Fd()), name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// syncDir makes an open directory's names durable, on a disk that can.
+func syncDir(f *os.File) error {
+	if err := f.Sync(); !errors.Is(err, unix.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }

@@ -11,16 +11,29 @@ import (
 	"runtime"
 	"slices"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
 )
 
 var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
 
+var errChanged = errors.New("changed while it was read: try again once nothing writes to it")
+
+// readTries is how often a small file is read before it counts as one that keeps changing.
+const readTries = 3
+
 // Scan returns the file or tree at a local path. It follows a link at the top,
 // and none below.
-func Scan(top string) Tree {
+func Scan(top string) Tree { return ScanExcept(top, func(string) error { return nil }) }
+
+// ScanExcept is Scan, but leaves out each directory below the top for which refuse gives a reason.
+func ScanExcept(top string, refuse func(local string) error) Tree {
 	return readAhead(func(now func(*Item) error, later func(func() *Item) error) error {
+		top, err := disk.Physical(top)
+		if err != nil {
+			return err
+		}
 		info, err := os.Stat(top)
 		if err != nil {
 			return err
@@ -28,10 +41,12 @@ func Scan(top string) Tree {
 		early := map[string]bool{} // the items that have gone ahead, as rules
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			if early[name] {
+			if early[name] || !kind.IsDir() && tempName.MatchString(path.Base(name)) {
 				return nil
 			} else if !kind.IsDir() {
 				return later(func() *Item { return scanLeaf(local, name, kind) })
+			} else if why := refuse(local); why != nil && name != "." {
+				return now(&Item{Path: name, Err: fmt.Errorf("%s is left out: %w", local, why)})
 			}
 			it, children := scanDir(local, name)
 			err := now(it)
@@ -106,7 +121,12 @@ func scanLeaf(local, name string, kind fs.FileMode) *Item {
 	it := &Item{Path: name}
 	switch kind {
 	case 0:
-		if it.Err = it.readFile(local); it.WriteData != nil {
+		for range readTries {
+			if it.Err = it.readFile(local); !errors.Is(it.Err, errChanged) {
+				break
+			}
+		}
+		if it.WriteData != nil {
 			_, noLog := os.Lstat(local + order.LogSuffix)
 			it.Tied = noLog == nil || order.RoleOf(name) != order.Plain
 		}
@@ -158,35 +178,54 @@ func (it *Item) readFile(local string) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if it.Data = data[:n]; int64(n) != it.Size {
+	if data = data[:n]; int64(n) != it.Size {
 		rest, err := io.ReadAll(f)
 		if err != nil {
 			return err
 		}
-		it.Data = append(it.Data, rest...)
-		it.Size = int64(len(it.Data))
+		data = append(data, rest...)
 	}
+	if err := it.unchanged(f); err != nil {
+		return err
+	}
+	it.Data, it.Size = data, int64(len(data))
 	return nil
 }
 
+// unchanged fails unless an open file is as it was described.
+func (it *Item) unchanged(f *os.File) error {
+	info, err := f.Stat()
+	if err == nil && (info.Size() != it.Size || !info.ModTime().Equal(it.MTime)) {
+		return fmt.Errorf("%s %w", f.Name(), errChanged)
+	}
+	return err
+}
+
+// copyFile writes the last byte only if the file has not changed, since a reader takes that for the whole.
 func (it *Item) copyFile(w io.Writer, local string) (int64, error) {
 	f, err := os.Open(local)
 	if err != nil {
 		return 0, err
 	}
 	defer f.Close()
-	if it.Extents == nil {
-		return copyLarge(w, f)
+	out := &checkedEnd{w, dataSize(it.dataExtents()), func() error { return it.unchanged(f) }}
+	return it.eachExtent(func(e Extent) (int64, error) { return copyLarge(out, io.NewSectionReader(f, e.Offset, e.Size)) })
+}
+
+// A checkedEnd makes the write that has the last of some bytes only if check passes.
+type checkedEnd struct {
+	io.Writer
+	left  int64
+	check func() error
+}
+
+func (c *checkedEnd) Write(p []byte) (int, error) {
+	if c.left -= int64(len(p)); c.left <= 0 {
+		if err := c.check(); err != nil {
+			return 0, err
+		}
 	}
-	n, err := it.eachExtent(func(e Extent) (int64, error) { return copyLarge(w, io.NewSectionReader(f, e.Offset, e.Size)) })
-	if err != nil {
-		return n, err
-	}
-	info, err := f.Stat()
-	if err == nil && (info.Size() != it.Size || !info.ModTime().Equal(it.MTime)) { // Its holes may have moved.
-		err = fmt.Errorf("%s changed while it was read: try again once nothing writes to it", local)
-	}
-	return n, err
+	return c.Writer.Write(p)
 }
 
 // portableMode returns the mode to save for a local one. Windows has no bits for

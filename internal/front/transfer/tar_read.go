@@ -56,6 +56,7 @@ func (r *TarReader) Next() (*Item, error) {
 		}
 		const volumeLabel = 'V'
 		if h.Typeflag == tar.TypeXGlobalHeader || h.Typeflag == volumeLabel {
+			r.padding = int64(-r.headers.Len() & (tarBlock - 1))
 			continue
 		}
 		it, err := r.describe(h)

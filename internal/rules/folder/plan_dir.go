@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"slices"
 	"syscall"
 
 	"lockbox/internal/rules/causal"
@@ -22,10 +23,13 @@ func (p *Plan) Mkdir(path string, attrs Attrs, parents bool) error {
 	}
 	p.Subject = -1
 	if n.sub != nil || p.made[Link{n.in[0].id, n.name}] != nil {
-		if parents {
-			return nil
+		if !parents {
+			return syscall.EEXIST
 		}
-		return syscall.EEXIST
+		for _, d := range n.sub {
+			p.Kept = append(p.Kept, d.heads...)
+		}
+		return nil
 	}
 	if _, ok := p.written[Link{n.in[0].id, n.name}]; ok || n.isFile() {
 		return syscall.EEXIST
@@ -41,7 +45,18 @@ func (p *Plan) MergeDir(path string, attrs Attrs) error {
 	if e, err := p.Lookup(path); err == nil && e.IsDir() && !attrs.Describe(&e.Meta) {
 		return p.SetAttrs(path, attrs)
 	}
-	return p.Mkdir(path, attrs, true)
+	if err := p.Mkdir(path, attrs, true); err != nil || p.Subject >= 0 || len(p.made) == 0 {
+		return err
+	}
+	n, err := p.resolve(path, p.makeParent)
+	if err != nil || n.in == nil {
+		return err
+	} else if d := p.made[Link{n.in[0].id, n.name}]; d != nil { // This Plan has made it as a parent.
+		p.Subject = slices.IndexFunc(p.Drafts, func(draft Draft) bool { return draft.Kind == Dir && draft.Dir == d.id })
+		attrs.apply(&p.Drafts[p.Subject].Meta)
+		return p.Drafts[p.Subject].Validate()
+	}
+	return nil
 }
 
 // makeParent is the step that makes missing directories.

@@ -25,14 +25,15 @@ type Choice int
 const (
 	Replace        Choice = iota // it replaces what is there
 	ReplaceContent               // likewise, but the mode and extended attributes stay
+	KeepMode                     // likewise, but only the mode stays
+	KeepXattrs                   // likewise, but only the extended attributes stay
 	KeepBoth                     // what is there survives, as a conflict copy
 	Drop                         // nothing is saved
-	Undecided                    // as if there were no Chooser
 )
 
 // A Chooser is shown what is at a path, nil for nothing, and the kind, content
 // and attributes that are to be saved there. Its choice takes effect in the same
-// step. It must not use the folder.
+// step. The Author of what is there is the device that gave it its bytes. It must not use the folder, and may be asked again.
 type Chooser func(now, next *Entry) Choice
 
 // adjust makes w follow the choice, and reports whether it is to be saved.
@@ -51,9 +52,12 @@ func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
 		w.Base = &Entry{}
 	case ReplaceContent:
 		w.Base, w.Mode, w.Xattrs = now, nil, nil
+	case KeepMode:
+		w.Base, w.Mode = now, nil
+	case KeepXattrs:
+		w.Base, w.Xattrs = now, nil
 	case Replace:
 		w.Base = now
-	case Undecided:
 	}
 	return true
 }

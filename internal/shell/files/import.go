@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -29,6 +30,8 @@ type Item struct {
 	// a Body. It may be an earlier item's.
 	CopyOf string
 	Choose Chooser // optional; not for a directory
+	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.
+	Done func()
 
 	sealed *sealed // a Spool's, in place of a Body
 	role   order.Role
@@ -48,22 +51,25 @@ var bodyBuffers pool.Pool[bytes.Buffer]
 
 // Import saves items in order, making parents, and merging with directories that exist. Those
 // that rest on others go last: see order.RoleOf. Rules apply only to the items after them: see
-// Spool. Small files are sealed in parallel and committed in batches. After
-// an error, the Result tells of what was saved before it. A file that is there
+// Spool. Small files are sealed in parallel and committed in batches. An item that does not fit its
+// place stops no others, and is named in the error. After an error, the Result tells of what was saved before it. A file that is there
 // already, with the same time and attributes, gets no new version, so repeating
 // an import stores and sends only what is missing.
 func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
 	if err := f.settle(ctx, ""); err != nil {
 		return Result{}, err
 	}
-	im := newImporter(ctx, &f.shared)
+	im := newImporter(ctx, &f.shared, new(misfits))
 	defer im.cancel()
 	split := newSplitImport(ctx, f, im)
 
 	var readErr error
+	misfits := im.misfits
 	for item, err := range items {
 		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
-			readErr = pathError("save", item.Path, split.add(item))
+			if readErr = pathError("save", item.Path, split.add(item)); errors.Is(readErr, syscall.ENOTDIR) {
+				readErr = misfits.add(item.Path, readErr)
+			}
 		}
 		if readErr != nil {
 			break
@@ -75,11 +81,11 @@ func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Resu
 	im.drain()
 	split.shares.close()
 	ignoredErr := split.finish(&im.res)
-	return im.res, cmp.Or(im.err, ignoredErr, readErr)
+	return im.res, cmp.Or(im.err, ignoredErr, readErr, misfits.err())
 }
 
-func newImporter(ctx context.Context, l *layer) *importer {
-	im := &importer{l: l, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
+func newImporter(ctx context.Context, l *layer, left *misfits) *importer {
+	im := &importer{l: l, misfits: left, slots: make(chan struct{}, importDepth), turn: make(chan struct{})}
 	im.ctx, im.cancel = context.WithCancel(ctx)
 	close(im.turn)
 	return im
@@ -92,12 +98,13 @@ func (im *importer) drain() {
 }
 
 type importer struct {
-	l      *layer
-	ctx    context.Context
-	cancel func()
-	slots  chan struct{} // one for each batch that has not ended
-	open   *batch
-	turn   chan struct{} // closed when every flushed batch has ended
+	l       *layer
+	ctx     context.Context
+	cancel  func()
+	slots   chan struct{} // one for each batch that has not ended
+	open    *batch
+	turn    chan struct{} // closed when every flushed batch has ended
+	misfits *misfits
 
 	// These belong to the batch whose turn it is.
 	res Result
@@ -119,6 +126,7 @@ type pending struct {
 	copyOf   string
 	role     order.Role
 	choose   Chooser
+	done     func()
 	write    folder.Write
 	old      Entry
 	small    bool
@@ -137,7 +145,7 @@ func (im *importer) add(item Item) error {
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
-	p.copyOf, p.choose, p.role = item.CopyOf, item.Choose, item.role
+	p.copyOf, p.choose, p.done, p.role = item.CopyOf, item.Choose, item.Done, item.role
 	switch {
 	case item.sealed != nil:
 		if err := im.adopt(&p.write, item.sealed); err != nil {
@@ -246,6 +254,7 @@ func (b *batch) seal(l *layer) error {
 // commit saves items as far as one with hard links, and returns the rest. They may have
 // its other names, which must be weighed against its new bytes.
 func (im *importer) commit(items []pending) (rest []pending, err error) {
+	misfit := -1
 	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
 		for i := range items {
 			p, drafted := &items[i], len(plan.Drafts)
@@ -258,12 +267,22 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
 			}
 			if err != nil {
+				misfit = i
 				return pathError("save", p.path, err)
 			}
 			im.place(plan, p, drafted)
 		}
 		return nil
 	})
+	if misfit >= 0 { // Nothing is written yet.
+		err = im.misfits.add(items[misfit].path, err)
+		return slices.Concat(items[:misfit], items[misfit+1:]), err
+	}
+	for i := range len(items) - len(rest) {
+		if err == nil && items[i].done != nil {
+			items[i].done()
+		}
+	}
 	if im.res.add(&res); slices.ContainsFunc(items, func(p pending) bool { return p.role == order.Object }) {
 		for _, r := range res.Receipts {
 			im.objects = append(im.objects, r.Receipt)

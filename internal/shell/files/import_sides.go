@@ -50,7 +50,7 @@ func (s *splitImport) add(item Item) error {
 	if on == ignored.Shared {
 		return s.shares.add(item)
 	} else if s.ignores == nil {
-		s.ignores = newImporter(s.ctx, s.f.at(ignored.Place{Side: ignored.Private}))
+		s.ignores = newImporter(s.ctx, s.f.at(ignored.Place{Side: ignored.Private}), s.shares.misfits)
 	}
 	return s.ignores.add(item)
 }

@@ -221,10 +221,13 @@ func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, cho
 			now.Author = p.Writer(now)
 		}
 	}
+	if now != nil {
+		l.present(now)
+	}
 	if choose != nil && !choose.adjust(now, &w) {
 		return nil
 	}
-	if w.Base == nil && now != nil && now.Author != l.r.Self() && now.ID != old.ID {
+	if w.Base == nil && now != nil && !now.Ignored && now.Author != l.r.Self() && now.ID != old.ID {
 		w.Base = old
 	}
 	// Bytes that a cache has dropped were sealed anew, having nothing to share chunks with.

@@ -25,6 +25,8 @@ type PutOptions struct {
 	Follow folder.FileID
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
+	// UnlessSame is as in folder.Write.
+	UnlessSame bool
 	// Choose, if set, takes the place of Base.
 	Choose Chooser
 	// From is the lease that holds the content given to Commit, if that came from
@@ -33,7 +35,7 @@ type PutOptions struct {
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
-	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive}
+	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive, UnlessSame: o.UnlessSame}
 }
 
 // Put saves all that r yields as path, making its parents.

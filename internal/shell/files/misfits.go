@@ -1,0 +1,47 @@
+package files
+
+import (
+	"fmt"
+	"sync"
+
+	"lockbox/internal/rules/order"
+)
+
+// RestIsSaved ends the error of an import that has saved all but the items that it names.
+const RestIsSaved = "(the rest is saved)"
+
+// misfits are the items of an import that do not fit their places, such as a file under a name
+// that is no directory. It is safe for concurrent use.
+type misfits struct {
+	mu    sync.Mutex
+	named error
+	count int
+}
+
+// add returns why if the import must stop even so, since items that are held back rest on this one.
+func (m *misfits) add(path string, why error) error {
+	if order.RoleOf(path) == order.Object {
+		return why
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.count++; m.named == nil {
+		m.named = why
+	} else if m.count <= misfitsNamed {
+		m.named = fmt.Errorf("%w; %w", m.named, why)
+	}
+	return nil
+}
+
+const misfitsNamed = 5
+
+// err is called once the import has ended.
+func (m *misfits) err() error {
+	switch {
+	case m.count == 0:
+		return nil
+	case m.count > misfitsNamed:
+		return fmt.Errorf("%w; and %d more %s", m.named, m.count-misfitsNamed, RestIsSaved)
+	}
+	return fmt.Errorf("%w %s", m.named, RestIsSaved)
+}
