@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"unicode/utf8"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
 )
@@ -39,7 +40,7 @@ const (
 // role has its own default, so that an admin can also run a device.
 func (e *env) home(r role) (string, error) {
 	if e.homeFlag != "" {
-		return filepath.Abs(e.homeFlag)
+		return disk.Abs(e.homeFlag)
 	}
 	user, err := os.UserHomeDir()
 	if err != nil {

@@ -112,6 +112,7 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
+	honourZone()
 	grammar, common := grammarFor(args[0])
 	e := &env{stdin: stdin, stdout: stdout, stderr: stderr}
 	parsed, err := newParser(grammar, kong.Writers(stdout, stderr)).Parse(args)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
@@ -56,13 +55,13 @@ func (c *serviceInstallCmd) spec(home string) (spec service.Spec, err error) {
 		return spec, err
 	}
 	if c.Mount != "" {
-		if c.Mount, err = filepath.Abs(c.Mount); err != nil {
+		if c.Mount, err = disk.Abs(c.Mount); err != nil {
 			return spec, err
 		}
 	}
 	spec.Command = append([]string{program, "up", "--home=" + home}, c.args()...)
 	if file := os.Getenv(identity.UnlockFileVar); file != "" {
-		file, err = filepath.Abs(file)
+		file, err = disk.Abs(file)
 		spec.Env = []string{identity.UnlockFileVar + "=" + file}
 	}
 	return spec, err

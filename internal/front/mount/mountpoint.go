@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"lockbox/internal/base/disk"
 )
 
 // prepare returns the absolute path of a directory to mount on.
 func prepare(dir, home string) (string, error) {
-	dir, err := filepath.Abs(dir)
+	dir, err := disk.Abs(dir)
 	if err != nil {
 		return "", err
 	}

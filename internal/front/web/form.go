@@ -47,9 +47,13 @@ func (s *site) form(path string, draw drawer, act action) {
 	})
 }
 
-// forms runs one action at a time, so that no other tab comes between an
-// action's check and its change.
+// forms runs the actions of one page one at a time, so that no other tab comes between an
+// action's check and its change. A slow restore thus holds up no removal of a device.
 type forms struct {
+	pages sync.Map // of *pageForms, by path
+}
+
+type pageForms struct {
 	mu   sync.Mutex
 	done map[string]outcome // by the form's address
 }
@@ -61,10 +65,12 @@ type outcome struct {
 
 // submit gives a repeated form the first one's outcome. A browser abandons the
 // first request of a double click, and shows only the answer to the second.
-func (f *forms) submit(r *http.Request, act action) (string, error) {
+func (all *forms) submit(r *http.Request, act action) (string, error) {
 	if err := r.ParseForm(); err != nil {
 		return "", err
 	}
+	entry, _ := all.pages.LoadOrStore(r.URL.Path, &pageForms{done: map[string]outcome{}})
+	f := entry.(*pageForms)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	maps.DeleteFunc(f.done, func(_ string, o outcome) bool { return time.Since(o.at) > repeatWithin })

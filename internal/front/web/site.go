@@ -64,7 +64,7 @@ type drawer func(*http.Request) (page, error)
 const drawWait = 30 * time.Second
 
 func newSite(name string, funcs template.FuncMap) *site {
-	s := &site{ServeMux: http.NewServeMux(), pages: map[string]*template.Template{}, forms: forms{done: map[string]outcome{}}}
+	s := &site{ServeMux: http.NewServeMux(), pages: map[string]*template.Template{}}
 	frame := template.Must(template.New("layout.html").Funcs(template.FuncMap{
 		"name":   text.Safe,
 		"bytes":  text.Bytes,

@@ -217,17 +217,13 @@ func (u ui) undoing(r *http.Request) (page, error) {
 	return page{Template: "undo", Data: data, Problem: problem}, nil
 }
 
-// undo goes by the time on the screen. The list on the page binds it only if that is
-// still the time for which it was drawn.
+// undo goes by the time on the screen, and acts only if that gives the list on the page.
 func (u ui) undo(r *http.Request) (string, error) {
 	since, _, marked, err := u.planUndo(r)
 	if api.HasCode(err, api.CodeIncomplete) {
 		err = nil
 	}
-	if err == nil && r.FormValue("since") == r.URL.Query().Get("since") {
-		err = drawnFor(r, marked)
-	}
-	if err == nil {
+	if err = cmp.Or(err, drawnFor(r, marked)); err == nil {
 		_, err = u.client.Change(saved).Undo(r.Context(), r.URL.Query().Get("device"), since, false)
 	}
 	return address("", "done", "undone"), err

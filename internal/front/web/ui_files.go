@@ -92,15 +92,14 @@ func (u ui) deleted(r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	found, err := u.client.Deleted(r.Context(), dir, start(r, "from"))
-	var p past
-	if err == nil && dir != "" && found.Total > 0 {
-		p, err = u.pastOf(r.Context(), dir)
+	found, marked, err := u.goneFrom(r.Context(), dir)
+	if from := start(r, "from"); err == nil && from > 0 {
+		found, err = u.client.Deleted(r.Context(), dir, from)
 	}
 	return show("deleted", struct {
 		Path, For string
 		Found     window[api.Revision]
-	}{dir, p.For, windowOfFound(r, found)}), err
+	}{dir, marked, windowOfFound(r, found)}), err
 }
 
 func windowOfFound(r *http.Request, found api.Found) window[api.Revision] {

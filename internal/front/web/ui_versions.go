@@ -46,36 +46,76 @@ func (u ui) pastAt(r *http.Request) (past, error) {
 	return u.pastOf(r.Context(), file)
 }
 
+// goneFrom returns the start of what was deleted under a directory, and a mark of all of it.
+func (u ui) goneFrom(ctx context.Context, dir string) (api.Found, string, error) {
+	gone, err := u.client.Deleted(ctx, dir, 0)
+	facts := []string{strconv.Itoa(gone.Total)}
+	for _, e := range gone.Entries { // They are the newest, so a deletion changes these or the count.
+		facts = append(facts, e.ExactPath(), e.Version)
+	}
+	return gone, mark(facts...), err
+}
+
 func (u ui) history(r *http.Request) (page, error) {
 	p, err := u.pastAt(r)
-	var gone api.Found
-	isDir := err == nil && u.isDir(r.Context(), p.Path)
-	if isDir {
-		gone, err = u.client.Deleted(r.Context(), p.Path, 0)
-	}
-	return show("history", struct {
+	data := struct {
 		past
 		Trail   []string
 		Deleted bool
+		// Back is the version that brings a deleted file back, if a directory had the name later.
+		Back string
+		// GoneFor is set if what can come back is a directory's content.
+		GoneFor string
 		Gone    int
 		Window  window[api.Revision]
-	}{p, trail(path.Dir(p.Path)), !isDir && !p.Now.Current && len(p.Revisions) > 0 && p.Revisions[0].Type == "deleted", gone.Total, windowOf(r, "from", p.Revisions)}), err
+	}{past: p, Trail: trail(path.Dir(p.Path)), Window: windowOf(r, "from", p.Revisions)}
+	isDir := err == nil && u.isDir(r.Context(), p.Path)
+	data.Deleted = !isDir && !p.Now.Current && len(p.Revisions) > 0 && p.Revisions[0].Type == "deleted"
+	file := slices.IndexFunc(p.Revisions, func(v api.Revision) bool { return v.Type == "file" || v.Type == "symlink" })
+	if isDir || data.Deleted && file < 0 {
+		var gone api.Found
+		gone, data.GoneFor, err = u.goneFrom(r.Context(), p.Path)
+		data.Gone = gone.Total
+	} else if data.Deleted && slices.ContainsFunc(p.Revisions[:file], func(v api.Revision) bool { return v.Type == "dir" }) {
+		data.Back = p.Revisions[file].Version
+	}
+	return show("history", data), err
 }
 
 func (u ui) restore(r *http.Request) (string, error) {
+	if r.URL.Query().Has("all") {
+		return u.restoreAll(r)
+	}
 	p, err := u.pastAt(r)
 	if err = cmp.Or(err, drawnFor(r, p.For)); err != nil {
 		return "", err
 	}
-	change, version := u.client.Change(saved), r.URL.Query().Get("version")
 	if p.Now.Ignored { // It steps aside for the synced file.
 		p.Now.Version = ""
 	}
-	if version != "" || !u.isDir(r.Context(), p.Path) { // Filling a directory replaces nothing.
-		change = change.If(p.Now.Version)
-	}
-	_, err = change.Restore(r.Context(), p.Path, version)
+	_, err = u.client.Change(saved).If(p.Now.Version).Restore(r.Context(), p.Path, r.URL.Query().Get("version"))
 	return address("history", "at", u.hide(p.Path), "done", "restored"), asStale(err)
+}
+
+// restoreAll brings back what was deleted under a directory, which replaces nothing.
+func (u ui) restoreAll(r *http.Request) (string, error) {
+	dir, err := u.at(r)
+	if err != nil {
+		return "", err
+	}
+	_, marked, err := u.goneFrom(r.Context(), dir)
+	if err = cmp.Or(err, drawnFor(r, marked)); err != nil {
+		return "", err
+	}
+	if _, err = u.client.Change(saved).Restore(r.Context(), dir+"/", ""); api.HasCode(err, "not-directory") {
+		return "", fmt.Errorf("a file has taken the name of %s, or of a directory above it: rename that file first", dir)
+	} else if err != nil {
+		return "", err
+	}
+	if left, _, err := u.goneFrom(r.Context(), dir); err == nil && left.Total > 0 {
+		return address("deleted", "at", u.hide(dir), "done", "restored-some"), nil
+	}
+	return address("history", "at", u.hide(dir), "done", "restored"), nil
 }
 
 // isDir reports whether a directory stands at a path. One that only its contents keep

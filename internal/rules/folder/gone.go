@@ -20,7 +20,10 @@ func (w View) EachGone(path string, emit func(Entry)) error {
 		e.Time, e.Author = grave.Time, grave.Author
 		emit(e)
 	}
-	empty := func(name string) bool { return g.sub(name) == nil && w.t.slot(g, name).files == nil }
+	empty := func(name string) bool { // of files: a directory or a conflict copy is not what was deleted
+		files := w.t.slot(g, name).files
+		return files == nil || files[0].copy
+	}
 	for name := range w.namesIn(g, historyRows) {
 		if sides := sides(w.t.lastDeleted(g, name)); sides != nil && empty(name) {
 			deleted(NewEntry(sides[0].Version, sides[0].meta, joinPath(n.path(), name)), sides[0].Version)

@@ -39,6 +39,12 @@ async function refresh() {
     const response = await fetch(location.href, {
       signal: AbortSignal.any([signal, AbortSignal.timeout(patience)]),
     });
+    if (response.headers.has("Content-Disposition")) {
+      // This page stands for a download that failed, and now works. A file is never a page.
+      latest.abort();
+      location.replace("files");
+      return;
+    }
     page = new DOMParser().parseFromString(await response.text(), "text/html");
   } catch {
     if (signal.aborted) return;

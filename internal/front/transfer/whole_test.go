@@ -1,0 +1,62 @@
+package transfer
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestFileHasNoNameUntilItIsWhole(t *testing.T) {
+	target := t.TempDir()
+	tree := func(yield func(*Item, error) bool) {
+		_ = yield(&Item{Path: ".", Mode: os.ModeDir | 0o700}, nil) && yield(&Item{Path: "video", Mode: 0o600, Size: 2, WriteData: func(w io.Writer) (int64, error) {
+			n, err := w.Write([]byte("1"))
+			for it := range Scan(target) { // What a put would find after a kill.
+				if it.Path != "." {
+					t.Errorf("%s would be put", it.Path)
+				}
+			}
+			m, _ := w.Write([]byte("2"))
+			return int64(n + m), err
+		}}, nil)
+	}
+	must(t, new(Extraction).Run(tree, target, ""))
+	if got, err := os.ReadFile(filepath.Join(target, "video")); string(got) != "12" {
+		t.Errorf("the file has %q, %v", got, err)
+	}
+}
+
+// meddler runs a function at its first write.
+type meddler struct{ first func() }
+
+func (m *meddler) Write(p []byte) (int, error) {
+	if m.first != nil {
+		m.first()
+		m.first = nil
+	}
+	return len(p), nil
+}
+
+func TestFileThatChangesWhileItIsReadNeverEnds(t *testing.T) {
+	const size = 3 << 20
+	local := filepath.Join(t.TempDir(), "f")
+	for name, at := range map[string]int64{"in place": size - 1, "at its end": size} {
+		must(t, os.WriteFile(local, make([]byte, size), 0o600))
+		must(t, os.Chtimes(local, time.Time{}, time.Unix(1e9, 0)))
+		for it, err := range Scan(local) {
+			must(t, err)
+			n, err := it.copyTo(&meddler{func() {
+				f, err := os.OpenFile(local, os.O_WRONLY, 0)
+				must(t, err)
+				_, err = f.WriteAt([]byte{1}, at)
+				must(t, errors.Join(err, f.Close()))
+			}})
+			if err == nil || n >= size {
+				t.Errorf("a change %s gives %d bytes, and %v", name, n, err)
+			}
+		}
+	}
+}
