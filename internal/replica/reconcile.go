@@ -60,7 +60,7 @@ func (rc *reconciler) work() time.Time {
 			r.mu.Yield()
 		}
 		a.tree.KeepChores([]folder.Draft{later})
-		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.attic.bringBack()); !r.catchUp.Partial {
+		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.checkpoints.forgetSkipped(), r.attic.bringBack()); !r.catchUp.Partial {
 			err = cmp.Or(err, rc.dropDuplicates())
 		}
 		r.alarms[Reconcile].By(r.checkpoints.propose())

@@ -246,8 +246,8 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 		return err
 	}
 	r.catchUp.doubtStore(state == nil && len(a.kept()) == 0 && len(r.store.Chunks.Packs())+len(list) > 0)
-	if state == nil && r.catchUp.Filled {
-		a.skipped = nil // A rebuild cannot tell them from history that has been purged here.
+	if err := r.checkpoints.recallSkipped(state == nil && r.catchUp.Filled); err != nil {
+		return err
 	}
 	if s.finishLoad(); cfg.Salvage {
 		r.findContent()

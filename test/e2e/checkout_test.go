@@ -80,8 +80,9 @@ func TestPutReplacesOnlyWhatItsCopyStartedFrom(t *testing.T) {
 
 func TestPutWithNothingToLoseReplaces(t *testing.T) {
 	w, a, b := pair(t)
-	b.Put("f", "never read here")
+	b.Put("f", "read here")
 	w.Settle(a, b)
+	a.Cat("f")
 	w.WriteFile("t/one", "1")
 	w.WriteFile("two", "2")
 	for _, local := range []string{"t/one", "two", "t/one"} {

@@ -182,7 +182,9 @@ func TestDotDotLeadsBackFromALinksTarget(t *testing.T) {
 	w := proctest.New(t)
 	a := w.Circle("alpha")[0]
 	w.WriteFile("disk/work/x", "")
-	meant, other := w.WriteFile("disk/docs/f", "meant"), w.WriteFile("user/docs/f", "other")
+	const meant, other = "disk/docs/f", "user/docs/f"
+	w.WriteFile(meant, "meant")
+	w.WriteFile(other, "other")
 	must(t, os.Symlink(w.Path("disk/work"), w.Path("user/work")))
 	local := w.Path("user/work") + "/../docs"
 	a.Run("put", local, "d", "--wait=saved")
@@ -216,7 +218,7 @@ func TestTarProgramsReadFilesWithRunsOfZeros(t *testing.T) {
 			t.Fatalf("%s: %v: %s", program, err, said)
 		}
 		for name, data := range want {
-			if string(w.ReadFile(filepath.Join(out, name))) != data {
+			if string(w.ReadFile(program+"/"+name)) != data {
 				t.Errorf("%s gives other bytes for %s", program, name)
 			}
 		}
