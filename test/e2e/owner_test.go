@@ -92,3 +92,31 @@ func TestEvictingAgainSaysThatItSignedNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAPhraseIsNotChangedAloneUnasked(t *testing.T) {
+	w, a, b := pair(t)
+	a.Stop()
+	newcomer := w.Node("newcomer")
+	newcomer.Join(b)
+	b.Stop()
+	a.Up()
+	if r := a.Try(nil, "phrase"); r.Status != 2 || r.Stdout != "" || !strings.Contains(r.Stderr, "Not in reach: beta") {
+		t.Errorf("alone: %+v", r)
+	}
+
+	b.Up()
+	a.Await("hears of the join", func(s api.Status) bool { return len(s.Members) == 3 })
+	if r := a.Try(nil, "phrase"); r.Status != 0 || !strings.Contains(r.Stderr, "Not in reach: newcomer") {
+		t.Errorf("with one member in reach: %+v", r)
+	}
+	newcomer.Up()
+	w.Settle(a, b, newcomer)
+}
+
+func TestStatusSaysWhenNoPhraseWorks(t *testing.T) {
+	w, a, b := pair(t)
+	apart(w, a, b, func() { a.Run("phrase", "--yes") }, func() { b.Run("phrase", "--yes") })
+	if problems := strings.Join(a.Status().Problems, "\n"); !strings.Contains(problems, "no owner phrase that works") {
+		t.Errorf("its problems are %q", problems)
+	}
+}

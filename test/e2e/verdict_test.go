@@ -58,7 +58,7 @@ func TestNotSafeUntilSomeoneElseHasTheEviction(t *testing.T) {
 	a.Stop()
 	a.Up()
 	wantVerdict(w, a, "Safe")
-	a.Run("phrase")
+	a.Run("phrase", "--yes")
 	wantVerdict(w, a, "Not safe", "new phrase")
 }
 

@@ -130,6 +130,9 @@ type MembershipChange struct {
 	Code string `json:"code,omitempty"`
 	// Proposal confirms a phrase that has yet to replace the old one.
 	Proposal string `json:"proposal,omitempty"`
+	// Warning names the members that a change of phrase has not heard from. Alone says that it has heard from none.
+	Warning string `json:"warning,omitempty"`
+	Alone   bool   `json:"alone,omitempty"`
 	// Already says that the device was evicted before, and that nothing was signed.
 	Already bool `json:"already,omitempty"`
 }

@@ -192,26 +192,31 @@ func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
 		return MembershipChange{}, err
 	}
 	owner, change := s.device.Owner(), device.Change{Epoch: s.device.Log().EpochString()}
-	var phrase, proposal, code string
+	var proposal device.Proposal
+	var code string
 	switch req {
 	case phraseRequest{Phrase: req.Phrase}:
-		// The caller has no phrase that works until this returns, so it waits for no other device.
-		atOnce, cancel := context.WithTimeout(r.Context(), 0)
-		defer cancel()
-		if phrase, req.Confirm, err = owner.ProposePhrase(req.Phrase); err == nil {
-			change, err = owner.ConfirmPhrase(atOnce, req.Confirm)
+		if proposal, err = owner.ProposePhrase(r.Context(), req.Phrase); proposal.Alone {
+			err = device.ErrUnheard
+		} else if err = cmp.Or(err, r.Context().Err()); err == nil {
+			// The caller has no phrase that works until this returns, so it waits for no other device.
+			atOnce, cancel := context.WithTimeout(r.Context(), 0)
+			defer cancel()
+			change, err = owner.ConfirmPhrase(atOnce, proposal.ID)
 		}
+		proposal.ID = ""
 	case phraseRequest{Phrase: req.Phrase, Propose: true}:
-		phrase, proposal, err = owner.ProposePhrase(req.Phrase)
+		proposal, err = owner.ProposePhrase(r.Context(), req.Phrase)
 	case phraseRequest{Confirm: req.Confirm}:
 		change, err = owner.ConfirmPhrase(r.Context(), req.Confirm)
 	case phraseRequest{Forgotten: true}:
-		phrase, code, err = owner.ForgotPhrase(r.Context())
+		proposal.Phrase, code, err = owner.ForgotPhrase(r.Context())
 	default:
 		err = badRequest("give either phrase, forgotten or confirm, and propose only with phrase")
 	}
 	described := describeChange(change)
-	described.Phrase, described.Proposal, described.Code = phrase, proposal, code
+	described.Phrase, described.Proposal, described.Code = proposal.Phrase, proposal.ID, code
+	described.Warning, described.Alone = proposal.Warning, proposal.Alone
 	return described, err
 }
 

@@ -60,6 +60,7 @@ var causes = []struct {
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
 	{device.ErrNoProposal, http.StatusPreconditionFailed, "changed", ""},
+	{device.ErrUnheard, http.StatusConflict, CodeIncomplete, "bring one in reach, or propose the phrase and confirm it"},
 	{device.ErrMayHaveReturned, http.StatusConflict, CodeIncomplete, ""},
 	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},

@@ -38,6 +38,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	untold, obstacles := untoldRecords(known), s.obstacles(known)
 	doubts, reliance := absentHolders(known, now)
 	s.Problems = append(s.Problems, slices.Concat(untold, obstacles, doubts)...)
+	s.Problems = append(s.Problems, noOwner(known.Log)...)
 	for _, id := range known.Cloned {
 		s.Problems = append(s.Problems, "Two machines are running as "+label(known, id)+": its home has been copied. They sync in turns, and count as one copy. "+
 			"If both are yours, stop one, move its home away and join it as a new device. If not, evict "+label(known, id)+".")
@@ -123,6 +124,17 @@ func (s *Status) noteRefusal(known device.Safety, hubErr error) {
 }
 
 func label(known device.Safety, id circle.DeviceID) string { return text.Safe(known.Log.Label(id)) }
+
+func noOwner(log *circle.Log) []string {
+	const problem = "This circle has no owner phrase that works, since a change of phrase crossed with another, or with an eviction. You cannot add or evict a device. "
+	switch {
+	case log.HasOwner() || log.Len() == 0:
+		return nil
+	case log.Enrolment() != nil:
+		return []string{problem + "Run `lockbox phrase --forgotten`, and call your helpdesk."}
+	}
+	return []string{problem + "Run `lockbox sync`, stop this device and run `lockbox init --new-circle`, which keeps its files. Then join the others to it."}
+}
 
 func untoldRecords(known device.Safety) (problems []string) {
 	const advice = " Keep this one running until one is in reach."

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"os"
 
+	"golang.org/x/term"
+
 	"lockbox/internal/base/must"
 	"lockbox/internal/front/api"
 )
 
 type phraseCmd struct {
 	Forgotten bool `help:"Ask an admin of your organisation to approve the new phrase, in place of the old one."`
+	Yes       bool `short:"y" help:"Go on though other members are out of reach."`
 }
 
 // Run revokes the old phrase only once the new one has been written out.
@@ -29,6 +32,12 @@ func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	proposal, err := client.ProposePhrase(ctx, old)
 	if err != nil {
 		return err
+	}
+	if proposal.Warning != "" {
+		e.notef("Warning: %s", proposal.Warning)
+		if err := e.confirm(c.Yes || !proposal.Alone && !term.IsTerminal(int(e.stdin.Fd())), "Change the phrase all the same?"); err != nil {
+			return err
+		}
 	}
 	// The one JSON value is written in two parts, the phrase first.
 	if e.json {
@@ -49,7 +58,7 @@ func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if e.json {
 		e.printf("%s", must.Get(json.MarshalIndent(change, "", "  "))[len("{\n"):])
 	} else {
-		e.printf("The old phrase no longer works. %s", whoKnows(change))
+		e.printf("The old phrase no longer works on any device that has heard of this. %s", whoKnows(change))
 	}
 	return nil
 }

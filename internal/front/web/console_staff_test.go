@@ -22,7 +22,7 @@ func TestConsoleApprovesAPhraseOnlyWithItsCode(t *testing.T) {
 	b.press("ann")
 	b.lacks(asked.Code)
 	b.inspect("phrase")
-	for _, step := range [][2]string{{"0000-000", "no waiting request has that code"}, {asked.Code, "The new phrase is approved"}} {
+	for _, step := range [][2]string{{"0000-000", "no waiting request has that code"}, {asked.Code, "The new phrase is approved. The old one still works on a device until"}} {
 		b.fill("The code", step[0])
 		b.fill("I am sure", " ")
 		b.press("Approve")

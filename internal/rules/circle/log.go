@@ -152,6 +152,9 @@ func (l *Log) Live(id DeviceID) bool {
 // IsOwner reports whether key is a live owner key.
 func (l *Log) IsOwner(key org.Key) bool { return slices.Contains(l.owners, key) }
 
+// HasOwner reports whether any phrase works. Changes that were made apart can void them all.
+func (l *Log) HasOwner() bool { return len(l.owners) > 0 }
+
 // Enrolment returns the certificate that names the circle's user and
 // organisation, or nil if it has none.
 func (l *Log) Enrolment() *org.Cert {

@@ -61,7 +61,7 @@ func TestMistakesLoseNothing(t *testing.T) {
 		wantErr(t, err, want)
 		_, err = a.Owner().Evict(a.ctx(), b.ID(), phrase)
 		wantErr(t, err, want)
-		_, _, err = a.Owner().ProposePhrase(phrase)
+		_, err = a.Owner().ProposePhrase(a.ctx(), phrase)
 		wantErr(t, err, want)
 	}
 
@@ -186,14 +186,14 @@ func TestRemovedHomeFoundsANewCircleWithItsFiles(t *testing.T) {
 func TestReplacedPhraseStopsWorkingEverywhere(t *testing.T) {
 	c := newCircle(t, "a", "b")
 	a, b := c[0], c[1]
-	phrase, proposal, err := a.Owner().ProposePhrase(a.phrase)
+	proposal, err := a.Owner().ProposePhrase(a.ctx(), a.phrase)
 	a.check(err)
-	_, err = a.Owner().ConfirmPhrase(a.ctx(), proposal)
+	_, err = a.Owner().ConfirmPhrase(a.ctx(), proposal.ID)
 	a.check(err)
 	settle(a, b)
 	_, err = b.Owner().Invite(b.phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)
-	b.phrase = phrase
+	b.phrase = proposal.Phrase
 	newNode(t).join(b, "c", false).awaitState(circle.Member)
 	_, _, err = a.Owner().ForgotPhrase(a.ctx())
 	wantText(t, err, "no admin")

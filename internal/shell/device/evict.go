@@ -199,13 +199,7 @@ func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string
 // stillEvicted succeeds if a hub, or else every other member, has the same log.
 func (o *Owner) stillEvicted(ctx context.Context, log *circle.Log, target circle.DeviceID) (Change, error) {
 	change := o.spread(ctx)
-	var unheard []string
-	for _, m := range log.Members() {
-		if m.ID != o.d.id && !change.Hub && !slices.Contains(change.Holders, m.ID) {
-			unheard = append(unheard, log.Label(m.ID))
-		}
-	}
-	switch name := log.Label(target); {
+	switch name, unheard := log.Label(target), o.unheard(change); {
 	case o.d.Log().Epoch() != log.Epoch():
 		return Change{}, fmt.Errorf("%s %w: the circle has just changed, so run this again", name, ErrMayHaveReturned)
 	case len(unheard) > 0:
@@ -219,10 +213,22 @@ func (o *Owner) stillEvicted(ctx context.Context, log *circle.Log, target circle
 // from an earlier epoch. It fails if this device stops or is removed, since it can
 // then tell nothing.
 func (d *Device) WaitRewrapped(ctx context.Context) error {
+	if c := d.owner.company.Load(); c != nil && time.Now().Before(c.until) {
+		// No event marks the end of the company's time.
+		sooner, cancel := context.WithDeadline(ctx, c.until)
+		defer cancel()
+		if err := d.awaitRewrapped(sooner); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+	return d.awaitRewrapped(ctx)
+}
+
+func (d *Device) awaitRewrapped(ctx context.Context) error {
 	err := d.await(ctx, func() bool {
 		s := d.Status()
 		behind := func(p replica.PeerStatus) bool { return s.Log.Live(p.ID) && (p.Epoch != s.Epoch || !p.Rewrapped) }
-		return !s.Log.Live(d.id) || rewrapped(s.Status, s.Epoch) && !slices.ContainsFunc(s.Peers, behind)
+		return !s.Log.Live(d.id) || rewrapped(s.Status, s.Epoch) && !slices.ContainsFunc(s.Peers, behind) && !d.owner.reconnecting(s)
 	})
 	if err == nil && !d.Log().Live(d.id) {
 		return replica.ErrRemoved

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/invite"
@@ -20,6 +21,8 @@ const (
 	spreadWait = 2 * time.Second
 	// stragglerWait is what is left of that once one other member has it.
 	stragglerWait = 200 * time.Millisecond
+	// returnWait is how long a member whose link was reset has to come back: as long as a silent one stays online.
+	returnWait = 24 * time.Second
 )
 
 // A Change is a change of membership that is durable on this device.
@@ -41,7 +44,35 @@ type Owner struct {
 	// From then on, leave says who had its leave.
 	keyDestroyed chan struct{}
 	leave        Change
-	proposal     atomic.Pointer[proposal]
+	pending      atomic.Pointer[pendingPhrase]
+	company      atomic.Pointer[company]
+}
+
+// A company is the members that were online as a record was signed. An eviction resets
+// busy links, so until a time they count as online even with no session.
+type company struct {
+	members []circle.DeviceID
+	until   time.Time
+}
+
+// reconnecting reports whether one of the last record's company has yet to come back.
+func (o *Owner) reconnecting(s Status) bool {
+	c := o.company.Load()
+	return c != nil && time.Now().Before(c.until) && slices.ContainsFunc(c.members, func(id circle.DeviceID) bool {
+		return s.Log.Live(id) && s.Log.Live(o.d.id) && !slices.ContainsFunc(s.Peers, func(p replica.PeerStatus) bool { return p.ID == id })
+	})
+}
+
+// unheard names the members whose records may be missing here, going by who has a change.
+// A hub answers for them all.
+func (o *Owner) unheard(c Change) (names []string) {
+	log := o.d.Log()
+	for _, m := range log.Members() {
+		if m.ID != o.d.id && !c.Hub && !slices.Contains(c.Holders, m.ID) {
+			names = append(names, log.Label(m.ID))
+		}
+	}
+	return names
 }
 
 // Owner returns the device's.
@@ -113,6 +144,7 @@ func (o *Owner) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
 	if err := o.sign(draft, keys...); err != nil {
 		return err
 	}
+	o.company.Store(&company{o.d.Online(), time.Now().Add(returnWait)})
 	return o.d.replica.Merge([][]byte{draft.Marshal()})
 }
 
@@ -128,7 +160,8 @@ func (o *Owner) spread(ctx context.Context) Change {
 		onHub <- client != nil && client.Connected() && client.Flush(ctx) == nil
 	}()
 	_ = o.d.await(ctx, func() bool { // running out of time only shortens the list
-		s, waiting := o.d.Status(), false
+		s := o.d.Status()
+		waiting := o.reconnecting(s)
 		for _, p := range s.Peers {
 			switch {
 			case !s.Log.Live(p.ID) || slices.Contains(c.Holders, p.ID):

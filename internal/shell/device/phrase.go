@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -15,18 +16,34 @@ import (
 // ErrNoProposal reports a new phrase that can no longer be confirmed.
 var ErrNoProposal = errors.New("no such phrase is waiting to be confirmed: propose one again")
 
-// ProposePhrase returns a new owner phrase, and the id with which to confirm it once
-// its user has it. Until then nothing changes. Only the latest proposal stands.
-func (o *Owner) ProposePhrase(old string) (phrase, id string, err error) {
-	log := o.d.Log()
+// ErrUnheard refuses a change of phrase that would be signed on a log which nobody has confirmed.
+var ErrUnheard = errors.New("no other member or hub is in reach, and a change of phrase made apart can put a device out of the circle, or leave no phrase that works")
+
+// A Proposal is a new owner phrase that has yet to replace the old one.
+type Proposal struct {
+	// ID confirms it, once its user has the Phrase.
+	Phrase, ID string
+	// Warning is a sentence, if some member's records may be missing here. Alone says that all may be.
+	Warning string
+	Alone   bool
+}
+
+// ProposePhrase gathers the newest log in reach, and makes a new owner phrase. Nothing
+// changes until it is confirmed. Only the latest proposal stands.
+func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error) {
+	if _, err := o.signingKey(o.d.Log()); err != nil {
+		return Proposal{}, err
+	}
+	o.gather(ctx)
+	heard, log := o.spread(ctx), o.d.Log()
 	member, owner, err := o.authority(log, old)
 	if err != nil {
-		return "", "", err
+		return Proposal{}, err
 	}
 	defer clear(owner)
 	phrase, next, err := newOwner(o.d.home.Rand)
 	if err != nil {
-		return "", "", err
+		return Proposal{}, err
 	}
 	defer clear(next)
 	draft, err := log.Phrase(org.KeyOf(next), o.d.id, org.KeyOf(owner))
@@ -34,14 +51,20 @@ func (o *Owner) ProposePhrase(old string) (phrase, id string, err error) {
 		err = o.sign(draft, next, member, owner)
 	}
 	if err != nil {
-		return "", "", err
+		return Proposal{}, err
 	}
-	o.proposal.Store(&proposal{draft, log.Epoch()})
-	return phrase, draft.ID().String(), nil
+	o.pending.Store(&pendingPhrase{draft, log.Epoch()})
+	p := Proposal{Phrase: phrase, ID: draft.ID().String()}
+	if unheard := o.unheard(heard); len(unheard) > 0 {
+		p.Alone = len(heard.Holders) == 0
+		p.Warning = "Not in reach: " + strings.Join(unheard, ", ") + ". A device that joined there unknown to this one would be held until it joins again, " +
+			"and if the phrase was changed there too, no phrase would work."
+	}
+	return p, nil
 }
 
-// A proposal is a signed change of phrase, and the log that it follows.
-type proposal struct {
+// A pendingPhrase is a signed change of phrase, and the log that it follows.
+type pendingPhrase struct {
 	draft *circle.Draft
 	epoch circle.Epoch
 }
@@ -49,8 +72,8 @@ type proposal struct {
 // ConfirmPhrase revokes the owner phrase in favour of a proposed one. It refuses if
 // the log has grown since, because a record beside a change of phrase can be void.
 func (o *Owner) ConfirmPhrase(ctx context.Context, id string) (Change, error) {
-	p := o.proposal.Load()
-	if p == nil || p.draft.ID().String() != id || p.epoch != o.d.Log().Epoch() || !o.proposal.CompareAndSwap(p, nil) {
+	p := o.pending.Load()
+	if p == nil || p.draft.ID().String() != id || p.epoch != o.d.Log().Epoch() || !o.pending.CompareAndSwap(p, nil) {
 		return Change{}, ErrNoProposal
 	}
 	if err := o.d.replica.Merge([][]byte{p.draft.Marshal()}); err != nil {

@@ -1,6 +1,7 @@
 package networks
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -76,6 +77,29 @@ func TestALaptopOnASlowLinkHearsOfAnEviction(t *testing.T) {
 	laptop.Await("hears of the eviction", func(s api.Status) bool { return !slices.Contains(s.Members, d[1].ID) })
 	if took := time.Since(began); took > time.Minute {
 		t.Errorf("it took %v", took)
+	}
+}
+
+func TestEvictWaitsForAMemberWhoseLinkItResets(t *testing.T) {
+	t.Parallel()
+	w := proctest.NewIsolated(t)
+	d := w.Circle("near", "lost")
+	near := d[0]
+	far, cable := cabled(t, w, "far")
+	far.Join(near)
+	far.Up()
+	near.Put("old", "wrapped for the lost device")
+	w.Settle(near, d[1], far)
+	d[1].Stop()
+
+	cable.Reshape(wan.Shape{RTT: 600 * time.Millisecond})
+	near.Save("new", "its wraps are unconfirmed as the eviction is signed")
+	change, err := near.API.Evict(t.Context(), "lost", near.Phrase)
+	if err = cmp.Or(err, near.API.WaitRewrapped(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if s := far.Status(); s.Epoch != change.Epoch {
+		t.Errorf("the wait ended with the other member at epoch %s, and not %s", s.Epoch, change.Epoch)
 	}
 }
 
