@@ -313,7 +313,7 @@ func TestIndexThatAnotherKeyWroteIsNotBelieved(t *testing.T) {
 		_, forgers := newWorld(t, "forger")
 		forger := forgers[0]
 		forger.restart(func() { forger.cfg.KEM = a.cfg.KEM })
-		forger.write("planted")
+		forger.put("planted", nil)
 		forger.restart(func() {})
 		want := []string{"f0"}
 		w.isolate(a)
@@ -364,12 +364,12 @@ func TestSalvageFindsContentThatCameAfterTheIndexWasSaved(t *testing.T) {
 	a, b, next := n[0], n[1], random(4*tooLarge)
 	a.write("f0")
 	w.run(time.Second)
-	p := w.between(a, b)
-	p.urgentOnly = true
+	w.isolate(b)
 	receipt := a.put("f", next)
 	w.run(time.Second)
+	b.hearOf(receipt, a)
 	must.Get(0, b.snapshots.save(true))
-	p.urgentOnly = false
+	w.connect(a, b)
 	w.stepUntil(func() bool { _, ok := a.Reached(receipt, Synced); return ok })
 	b.salvage()
 	if got, err := b.read("f"); !bytes.Equal(got, next) || b.Stale("") != nil {

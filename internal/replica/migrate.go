@@ -122,7 +122,8 @@ func carry(r *Replica, drafts iter.Seq[folder.Draft], sift bool, save func(all b
 		return err
 	}
 	for d := range drafts {
-		if batch = append(batch, d); len(batch) < step {
+		// A cut waits for all that is written with it, and till then its victims show as conflicts.
+		if batch = append(batch, d); len(batch) < step && len(d.Cuts) == 0 {
 			continue
 		} else if err := flush(); err != nil {
 			return err

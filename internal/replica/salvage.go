@@ -53,3 +53,17 @@ func (r *Replica) Stale(path string) error {
 	}
 	return naming(ErrStale, tree, stale)
 }
+
+// HistoryElsewhere counts the past versions of files that another member holds, and this home does not.
+func (r *Replica) HistoryElsewhere() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	past := r.archive.tree.Past.Minus(r.book.Content).Minus(r.committer.undurable())
+	unheld, _ := r.book.Count(past)
+	for v := range r.archive.tree.Each(past.Minus(unheld)) {
+		if v.Role == folder.Edit && !r.stock.Walker(nil).Whole(v.Content) {
+			n++
+		}
+	}
+	return n
+}

@@ -39,6 +39,36 @@ func (t *lineage) CutsAfter(drafts []Draft) []Draft {
 	}))
 }
 
+// MadeFor returns what a version of kind Cuts follows. In format 2 its header did not name the
+// carriers that take the place of its victims, but they come just before it on its chain. Only
+// the pending ones matter.
+func (t *lineage) MadeFor(v *Version, pending causal.Set) []causal.Dot {
+	if len(v.Needs) > 0 {
+		return slices.Clone(v.Needs)
+	}
+	var dots []causal.Dot
+	lines, names := map[[16]byte]bool{}, map[Link]bool{}
+	batch := causal.Span{Chain: v.Chain, From: max(v.Seq, format2Batch+1) - format2Batch, To: v.Seq}.Set().Intersect(pending)
+	if len(batch) == 0 {
+		return nil
+	}
+	for _, c := range v.extra().Cuts {
+		lines[c.Line] = true
+		for _, victim := range t.shownUpTo(c) {
+			names[victim.link()] = true
+		}
+	}
+	for next := range t.Each(batch) {
+		if o := next.carried(); o != nil && !next.recalled() && (lines[o.Place.Line] || names[next.link()]) {
+			dots = append(dots, next.Dot)
+		}
+	}
+	return dots
+}
+
+// format2Batch is more than the carriers and cuts that format 2 wrote at once.
+const format2Batch = 256
+
 // withholding has the cuts that this run has left out. An upgraded member's cuts take effect some
 // time after its carriers, so a user can replace one of those while an older one is still shown.
 type withholding struct {

@@ -3,6 +3,7 @@ package folder
 import (
 	"crypto/sha256"
 
+	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
@@ -93,6 +94,29 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 	for v := range t.Each(t.Past.Minus(revived)) {
 		if v.Kind != Deleted {
 			add(v, v.Meta)
+		}
+	}
+	return append(drafts, t.droppedCarriers()...)
+}
+
+// droppedCarriers returns a deleted file for each name that has been taken from a linked one.
+// History finds those names by way of headers, which no carrier has.
+func (t *naming) droppedCarriers() (drafts []Draft) {
+	done := map[Link]bool{}
+	for _, b := range t.rows.Scan(string(dropperRows), "") {
+		for _, l := range compact.ReadList(compact.NewReader(b), readLink) {
+			if d := t.dirs[l.Parent]; d != nil && !done[l] {
+				done[l] = true
+				for _, last := range t.droppedAt(group{d}, l.Name) {
+					m := carrier(last.Version, last.Meta)
+					o := m.Extra.Origin
+					id := sha256.Sum256(appendLink(o.ID[:], l))
+					m.File, o.Grave = FileID(id[:]), last.deletion("").ID
+					o.Went, o.By = max(last.by.Time, 1), Removal{Authors: last.by.Authors, Time: last.by.Time, Deleted: true}
+					m.setNames([]Link{l})
+					drafts = append(drafts, Draft{Meta: m})
+				}
+			}
 		}
 	}
 	return drafts

@@ -33,6 +33,9 @@ func (h *home) confirmMove(keys *identity.Keys) error {
 		return h.Confirm("This device has not caught up, so files may be lost to the new circle." + advice + otherMembers(r.Log(), keys.ID))
 	} else if err := r.Stale(""); err != nil {
 		return h.Confirm("In the new circle " + err.Error() + "." + advice + otherMembers(r.Log(), keys.ID))
+	} else if n := r.HistoryElsewhere(); n > 0 {
+		return h.Confirm("This device lacks the content of " + text.Count(n, "old or deleted version") + ", which will be lost to the new circle." +
+			" A pin fetches no history, so to keep that use a member that has no cache size." + otherMembers(r.Log(), keys.ID))
 	}
 	return nil
 }
