@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"crypto/hpke"
 	"errors"
 	"fmt"
@@ -372,9 +371,11 @@ func TestSalvageFindsContentThatCameAfterTheIndexWasSaved(t *testing.T) {
 	w.connect(a, b)
 	w.stepUntil(func() bool { _, ok := a.Reached(receipt, Synced); return ok })
 	b.salvage()
-	if got, err := b.read("f"); !bytes.Equal(got, next) || b.Stale("") != nil {
-		t.Errorf("read %d bytes and %v; %v", len(got), err, b.Stale(""))
+	e := must.Get(b.archive.tree.Lookup("f"))
+	if b.Earlier(&e); e.ID != receipt.Versions[0].ID || b.Stale("") != nil {
+		t.Errorf("it serves %d bytes, and says %v", e.Size(), b.Stale(""))
 	}
+	b.wantFile("f", next)
 }
 
 func TestSalvageNamesTheFilesThatAreOld(t *testing.T) {

@@ -70,6 +70,7 @@
 //	reconcile.go   the versions that no user asks for; restate.go repeats what is stranded
 //	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
+//	attic_read.go  replay that tenure; attic_copy.go chooses what to save
 //	forfeit.go     tell of those that are lost
 //
 // One mutex guards the state. Once Open has returned it is never held over an
