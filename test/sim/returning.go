@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
@@ -38,7 +39,12 @@ func (w *world) shownWhole(d *device, on *simdisk.Disk) (shown []folder.Entry) {
 	cfg := w.config(d, on.Mount())
 	cfg.Salvage = true
 	r := must.Get(replica.Open(cfg))
-	must.Get(0, r.View(func(t *folder.Tree) { shown = files(list(t, "")) }))
+	must.Get(0, r.View(func(t *folder.Tree) {
+		shown = files(list(t, ""))
+		for i := range shown {
+			r.Earlier(&shown[i])
+		}
+	}))
 	return slices.DeleteFunc(shown, func(e folder.Entry) bool { return w.checkContent(r.Lease(lane.Urgent).Local(), e.Content) != nil })
 }
 
@@ -48,7 +54,9 @@ func (w *world) checkBelongings(e *ending, survivors []*device) *problem {
 	for _, d := range survivors {
 		for _, b := range d.belongings {
 			t := e.textOf(b.Entry)
-			if b.at < max(d.lostAt, d.damagedAt) || t == nil {
+			// What it has removed itself before a later join, it no longer showed at that one.
+			removed := func(r removal) bool { return r.by.by == d && b.at < r.by.at && r.by.at < d.joinedAt }
+			if b.at < max(d.lostAt, d.damagedAt) || t == nil || slices.ContainsFunc(t.removals, removed) {
 				continue
 			}
 			w.counts["file owed to a returning device"]++
@@ -58,4 +66,71 @@ func (w *world) checkBelongings(e *ending, survivors []*device) *problem {
 		}
 	}
 	return nil
+}
+
+// playReturns is a random script in which devices are evicted, and join again, while changes are
+// half sent. Random schedules seldom leave a returning device as a file's last holder.
+func playReturns(s stage) {
+	w := s.w
+	w.climate.gap = pick(w, []time.Duration{30, 100, 500}) * time.Millisecond
+	moment := func(do func(*world)) {
+		do(w)
+		w.run(w.upTo(w.climate.gap))
+	}
+	changes := []func(*world){(*world).put, (*world).put, (*world).putTwice, (*world).autosave, (*world).rename, (*world).remove, (*world).edit}
+	change := func() {
+		for range w.rng.IntN(4) {
+			w.climate.huge = w.oneIn(3)
+			moment(pick(w, changes))
+		}
+		w.climate.huge = false
+	}
+	s.save(0, "0", "-a/1")
+	s.rest()
+	for range 2 {
+		moment((*world).partition)
+		change()
+		w.run(w.upTo(5 * time.Second))
+		change()
+		moment((*world).evict)
+		moment((*world).evict)
+		moment((*world).heal)
+		change()
+		moment((*world).rejoin)
+		moment((*world).evict)
+		moment((*world).rejoin)
+		w.run(w.upTo(10 * time.Second))
+	}
+}
+
+// playLastHolder has device 3 hear of a synced save, and keep the version before. Every device that
+// has had the file is then evicted, and device 3 joins again.
+func playLastHolder(s stage) {
+	w := s.w
+	apart := func(d int) {
+		for other := range w.devices {
+			if other != d {
+				s.cut(d, other)
+			}
+		}
+	}
+	apart(0)
+	s.save(1, "report")
+	s.rest()
+	apart(3)
+	s.save(1, "report") // A change to what a peer has would come with its header.
+	w.climate.huge = true
+	s.save(1, "report")
+	s.rest()
+	s.heal()
+	apart(0)
+	s.hears(3)
+	apart(3)
+	for _, d := range w.devices[1:] {
+		w.evictBy(w.anchor, d.id())
+		s.rest()
+	}
+	key, kems := w.newIdentity()
+	w.admit(w.anchor, w.devices[3], key, kems)
+	s.rest()
 }

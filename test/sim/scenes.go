@@ -13,6 +13,10 @@ var scenes = map[string]scene{
 	"three-caches":  {devices: 3, takes: 60, script: playCaches},
 	"four-caches":   {devices: 4, takes: 40, stall: 50, script: playCaches},
 
+	// The first of these is a random script too.
+	"returning":           {devices: 4, takes: 40, script: playReturns},
+	"last-holder-returns": {devices: 4, takes: 20, script: playLastHolder},
+
 	// An unsynced save hides a synced one for longer than history is kept. Its author
 	// still counts as a holder of the synced one.
 	"unsynced-over-synced": {devices: 2, takes: 20, script: func(s stage) {
