@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -53,8 +53,8 @@ func (c *catchUp) load(dir string) (err error) {
 		c.joined, err = exists(c.r.cfg.Disk, joinedName(dir))
 	}
 	c.filledOnDisk = c.Filled
-	c.mark.r = c.r
-	return cmp.Or(err, c.mark.load())
+	c.mark = watermark{r: c.r, Synced: sidecar.ReadSynced(c.r.cfg.Disk, c.r.cfg.Tenure)}
+	return err
 }
 
 // doubtStore is called after the replay. A store that has lost headers is not filled, whatever
@@ -86,7 +86,8 @@ func (c *catchUp) alone() bool {
 
 // begin is called once the archive is loaded.
 func (c *catchUp) begin() {
-	c.Start = catchup.Begin(c.r.cfg.Now(), !c.r.cfg.Offline && !c.alone())
+	// A home that has been put back from a backup may have members that it does not know of.
+	c.Start = catchup.Begin(c.r.cfg.Now(), !c.r.cfg.Offline && (!c.alone() || c.mark.Copy && !c.r.cfg.Salvage))
 	c.review()
 }
 

@@ -22,7 +22,8 @@ func (s *upkeeper) collect() error {
 	if err := r.cache.reclaim(); err != nil || s.blind() {
 		return err
 	}
-	if r.attic.any() || r.health.usable() != nil || (!r.catchUp.Filled || r.catchUp.Partial) && !r.space.KnownFull() {
+	// A store that has lost headers may have the last copy of their content, and so frees none even if it is full.
+	if c := &r.catchUp; r.attic.any() || r.health.usable() != nil || !c.Filled && c.fallenBehind() || (!c.Filled || c.Partial) && !r.space.KnownFull() {
 		return nil // chunks may be here ahead of their versions
 	}
 	r.wants.writeOff()

@@ -17,21 +17,16 @@ const watermarkDelay = time.Second
 // member that lacks some is too stale to end its refill.
 type watermark struct {
 	r *Replica
-	// dots is what the file has.
-	dots causal.Set
+	// Synced is what the file has.
+	sidecar.Synced
 	// dueAt, unless zero, is when to bring that up to date.
 	dueAt time.Time
-}
-
-func (m *watermark) load() (err error) {
-	m.dots, err = sidecar.ReadSynced(m.r.cfg.Disk, m.r.cfg.Tenure)
-	return err
 }
 
 // reached reports whether the archive has all that it once shared.
 func (m *watermark) reached() bool {
 	a := &m.r.archive
-	return a.log.Frontier.Dots().Union(a.forked()).Includes(m.dots)
+	return a.log.Frontier.Dots().Union(a.forked()).Includes(m.Headers)
 }
 
 // touch is called when this device or a peer may have gained headers.
@@ -46,17 +41,18 @@ func (m *watermark) touch() {
 func (m *watermark) save(anyway bool) error {
 	r := m.r
 	r.mu.Lock()
-	dots := m.dots
-	if due := !m.dueAt.IsZero() && !r.cfg.Now().Before(m.dueAt); (due || anyway) && !r.cfg.Salvage {
+	var dots causal.Set
+	due := (anyway || !m.dueAt.IsZero() && !r.cfg.Now().Before(m.dueAt)) && !r.cfg.Salvage
+	if due {
 		m.dueAt, dots = time.Time{}, m.current()
+		due = !slices.Equal(dots, m.Headers) || !m.Original && !r.cfg.Offline
 	}
-	same := slices.Equal(dots, m.dots)
-	if r.mu.Unlock(); same {
+	if r.mu.Unlock(); !due {
 		return nil
 	}
 	err := sidecar.WriteSynced(r.cfg.Disk, r.cfg.Tenure, dots)
 	if err == nil {
-		r.mu.Do(func() { m.dots = dots })
+		r.mu.Do(func() { m.Synced = sidecar.Synced{Headers: dots, Original: true} })
 	} else if store.IsFull(err) {
 		return nil // The older mark is still true, and the next change tries again.
 	}
@@ -65,7 +61,7 @@ func (m *watermark) save(anyway bool) error {
 
 func (m *watermark) current() causal.Set {
 	r := m.r
-	here, shared := r.book.Frontier.Dots(), m.dots
+	here, shared := r.book.Frontier.Dots(), m.Headers
 	for _, p := range r.book.Peers {
 		shared = shared.Union(here.Intersect(p.Headers))
 	}

@@ -12,4 +12,6 @@ Gaps in the segments' numbers prove nothing, since rewrites merge segments. Doub
 
 **Cost.** One small durable write a second while headers flow.
 
-**Test.** `TestStoreThatHasLostItsHeadersDeniesNothing`.
+**Also.** A full disk collected the chunks of such a store, whose headers had yet to come back. It no longer does, and so stays full until room is made.
+
+**Test.** `TestStoreThatHasLostItsHeadersDeniesNothing`, `TestFullDiskFreesNothingOfAStoreThatHasLostItsHeaders`.

@@ -8,6 +8,6 @@
 
 **Fix.** `disk.SalvageAt` reads around a bad block, and gives zeros for it. Every file of the store has checks of its own, so that is then the same fault as a silent flip.
 
-That alone made a passing fault worse, as from a loose cable: see [passing-read-error-drops-last-copy](passing-read-error-drops-last-copy.md). So a segment of several blocks of which none can be read is still an error, which says what to do.
+That alone made a passing fault worse, as from a loose cable: see [passing-read-error-drops-last-copy](passing-read-error-drops-last-copy.md). So a segment of which no block can be read is still an error, which says what to do.
 
 **Test.** `TestUnreadableBlockCostsOnlyWhatLayInIt`, `TestSegmentsThatCannotBeReadAtAllAreNotWrittenOff`.

@@ -2,8 +2,7 @@ package sidecar
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
+	"encoding/binary"
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/base/disk"
@@ -14,23 +13,33 @@ import (
 // syncedName is outside the store, since it is what shows that the store has lost something.
 const syncedName = "synced"
 
-// ReadSynced returns the headers that a tenure's store has shared with another member. A file
-// that is missing, damaged or of another tenure names none.
-func ReadSynced(home disk.FS, tenure [8]byte) (causal.Set, error) {
-	data, err := disk.Salvage(home, syncedName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	record, _ := store.ParseRecord(data)
-	if set, ok := bytes.CutPrefix(record.Payload, tenure[:]); ok {
-		return causal.ReadSet(compact.NewReader(set)), err
-	}
-	return nil, err
+// Synced is what a home remembers of a tenure's store.
+type Synced struct {
+	// Headers has those that the store has shared with another member.
+	Headers causal.Set
+	// Original says that the file is the very one that was written, and Copy that it is not, as
+	// in a home that has been put back from a backup. Neither is set if there is no sound file.
+	Original, Copy bool
 }
 
-// WriteSynced replaces them.
-func WriteSynced(home disk.FS, tenure [8]byte, dots causal.Set) error {
-	return disk.WriteFile(home, syncedName, store.AppendRecord(nil, store.KindMark, func(b []byte) []byte {
-		return causal.AppendSet(append(b, tenure[:]...), dots)
-	}))
+// ReadSynced takes a file that is missing, damaged or of another tenure for one that says nothing.
+func ReadSynced(home disk.FS, tenure [8]byte) Synced {
+	data, born, _ := disk.ReadWithBirth(home, syncedName) // After an error the record fails its check.
+	record, _ := store.ParseRecord(data)
+	rest, ok := bytes.CutPrefix(record.Payload, tenure[:])
+	if !ok {
+		return Synced{}
+	}
+	in := compact.NewReader(rest)
+	original := in.Varint() == born
+	return Synced{causal.ReadSet(in), original, !original}
+}
+
+// WriteSynced replaces the file.
+func WriteSynced(home disk.FS, tenure [8]byte, headers causal.Set) error {
+	return disk.WriteNewborn(home, syncedName, func(born int64) []byte {
+		return store.AppendRecord(nil, store.KindMark, func(b []byte) []byte {
+			return causal.AppendSet(binary.AppendVarint(append(b, tenure[:]...), born), headers)
+		})
+	})
 }

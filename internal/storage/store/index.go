@@ -54,7 +54,7 @@ func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {
 // outage fails if none of the blocks of a segment could be read. That is more like a disk that is
 // away than like a bad sector, and a segment that is taken for damaged is soon replaced.
 func outage(name string, size, unread int) error {
-	if unread < size || size <= disk.BlockSize {
+	if unread < size || size == 0 {
 		return nil
 	}
 	return fmt.Errorf("no part of %s can be read: check the disk, and if that file alone stays so, move it out of the home: %w", name, syscall.EIO)
