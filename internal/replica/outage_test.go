@@ -95,7 +95,9 @@ func TestSegmentsThatCannotBeReadAtAllAreNotWrittenOff(t *testing.T) {
 
 func TestChunksUnderADamagedListAreKept(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
-	a, b, data := n[0], n[1], random(4<<20)
+	a, b, data := n[0], n[1], random(10<<20)
+	b.restart(func() { b.cfg.Disk = tightDisk{b.cfg.Disk, new(int64(90 << 20))} }) // Its packs are small.
+	w.connectAll()
 	a.put("sound", random(1000))
 	receipt := a.put("f", data)
 	w.run(time.Second)

@@ -39,17 +39,20 @@ func TestDamagedCopyOnATightDiskIsKeptAndMended(t *testing.T) {
 	for name, free := range map[string]int64{"room for the repair": 1 << 20, "none": 1} {
 		t.Run(name, func(t *testing.T) {
 			w, n := newWorld(t, "a", "b")
-			a, b, data := n[0], n[1], random(3<<20)
+			a, b, data := n[0], n[1], random(10<<20)
+			room := int64(90 << 20)
+			b.restart(func() { b.cfg.Disk = tightDisk{b.cfg.Disk, &room} }) // Its packs are small.
+			w.connectAll()
 			receipt := a.put("f", data)
 			w.run(time.Second)
-			b.restart(func() { b.cfg.Disk = tightDisk{b.cfg.Disk, &free} })
-			w.connectAll()
+			room = free
+			w.run(2 * time.Second)
 			b.damage(receipt)
 			b.scrub()
 			w.run(2 * time.Second)
 			b.mu.Do(b.collector.Urge)
 			w.run(2 * time.Second)
-			if s := b.Status(); s.Stored < 5<<19 || (s.Damaged == 0) != (free > 1) {
+			if s := b.Status(); s.Stored < 10<<20 || (s.Damaged == 0) != (free > 1) {
 				t.Errorf("%d bytes are left, and %d files are damaged", s.Stored, s.Damaged)
 			}
 		})

@@ -181,7 +181,7 @@ func (w *world) undo() {
 		for _, e := range foreign {
 			if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
 				continue
-			} else if why := w.ledger.whyUndone(suspect, e, p.movesUnder(e)); why != "" {
+			} else if why := w.ledger.whyUndone(suspect, e, p.movesUnder(e)...); why != "" {
 				w.excuse(why)
 			} else {
 				w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
@@ -242,7 +242,7 @@ func (l *ledger) mayUndo(suspect *device, e folder.Entry, victims []*folder.Vers
 // whyUndone returns the excuse, if there is one, for an undo taking bytes that its suspect never saved.
 // They must be there only because the suspect changed their names or set them apart as a file of their
 // own, which another device had not seen as it deleted or replaced them.
-func (l *ledger) whyUndone(suspect *device, e folder.Entry, moves []*folder.Version) excuse {
+func (l *ledger) whyUndone(suspect *device, e folder.Entry, moves ...*folder.Version) excuse {
 	apart := slices.DeleteFunc(slices.Clone(l.textOf(e).removals), func(r removal) bool {
 		setApart := slices.ContainsFunc(e.Version.Replaces, func(ref causal.Ref) bool { return ref.Dot == r.old.Dot }) ||
 			slices.ContainsFunc(moves, func(v *folder.Version) bool { return v.File == r.old.File })
