@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"path"
 	"slices"
@@ -68,7 +69,9 @@ func (t *attics) open() error {
 func (t *attics) add(name string) error {
 	cfg := &t.r.cfg
 	if owned, err := cfg.keys().Owns(cfg.Disk, name); err != nil || !owned {
-		t.foreign = append(t.foreign, name)
+		if t.foreign = append(t.foreign, name); cfg.Salvage {
+			return nil // The rest can still be had.
+		}
 		return err
 	}
 	// An index of format 1 that cannot be migrated yet counts as an attic, so that its
@@ -173,7 +176,7 @@ func (t *attics) take(d *atticDir) error {
 	if len(d.awaited) > 0 || !t.expects(awaited) {
 		awaited, err = nil, c.secure(risks)
 	}
-	if err == nil {
+	if err = cmp.Or(err, c.unread); err == nil {
 		err = lock.Without(&r.mu, func() error {
 			if err := errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()); err != nil || len(awaited) == 0 {
 				return err
@@ -205,8 +208,7 @@ func (r *Replica) ShowEarlierTenures() error {
 			return err
 		}
 	}
-	r.findContent()
-	return nil
+	return r.findContent()
 }
 
 // reseal wraps the attics for this device alone, since they may have to wait long for it

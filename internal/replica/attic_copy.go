@@ -23,6 +23,8 @@ type atticCopy struct {
 	// gap says that a checkpoint lists a version which no member has supplied. That may be
 	// the successor of anything that checkpoints have forgotten.
 	gap bool
+	// unread is why some content could not be looked at. The attic must then stay.
+	unread error
 }
 
 // copy saves the files that only the attic has, and notes what it has lost.
@@ -50,7 +52,13 @@ func (c *atticCopy) copy() error {
 }
 
 func (c *atticCopy) whole(v *folder.Version) bool {
-	return c.old.Whole.Has(v.Dot) || lock.Without(&c.r.mu, func() bool { return c.r.stock.Walker(nil).Whole(v.Content) })
+	if c.old.Whole.Has(v.Dot) {
+		return true
+	}
+	walker := c.r.stock.Walker(nil)
+	whole := lock.Without(&c.r.mu, func() bool { return walker.Whole(v.Content) })
+	c.unread = cmp.Or(c.unread, walker.Err)
+	return whole
 }
 
 // standIn returns the last whole version of a file whose current one never came here, or nil.
@@ -131,7 +139,7 @@ func (c *atticCopy) drafts(s folder.Stray, fill filler) []folder.Draft {
 
 func (c *atticCopy) write(s folder.Stray, fill filler) ([]*folder.Version, error) {
 	r, drafts := c.r, c.drafts(s, fill)
-	if err := cmp.Or(r.health.check(), r.health.writable()); err != nil {
+	if err := cmp.Or(c.unread, r.health.check(), r.health.writable()); err != nil {
 		return nil, err
 	}
 	made, err := r.author.writeAll(bulkPen, 0, drafts)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
@@ -396,5 +397,38 @@ func TestSalvageNamesTheFilesThatAreOld(t *testing.T) {
 		if err := server.Stale(""); !errors.Is(err, ErrStale) || !strings.HasSuffix(err.Error(), "(f)") || server.Stale("f") == nil || server.Stale("g") != nil {
 			t.Errorf("synced %v: the folder gives %v, f %v, and g %v", synced, err, server.Stale("f"), server.Stale("g"))
 		}
+	}
+}
+
+// unopenable refuses to open packs while it is told to.
+type unopenable struct {
+	disk.FS
+	failing *bool
+}
+
+func (d unopenable) Open(name string) (disk.File, error) {
+	if *d.failing && strings.HasSuffix(name, ".pack") {
+		return nil, syscall.EMFILE
+	}
+	return d.FS.Open(name)
+}
+
+func TestAtticStaysIfItsContentCannotBeLookedAt(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a, data, failing := n[0], random(tooLarge), false
+	a.put("f", data)
+	w.run(time.Second)
+	a.cfg.Disk, a.stalled = unopenable{a.cfg.Disk, &failing}, true
+	a.refound()
+	a.stock.Rest()
+	a.store.Rest()
+	failing = true
+	a.reconcile()
+	failing, a.stalled = false, false
+	a.kill()
+	a.open()
+	w.run(time.Second)
+	if a.wantFile("f", data); a.Status().Damaged > 0 {
+		t.Error("the file is called damaged")
 	}
 }

@@ -62,6 +62,8 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 	a.shelf, a.rows, g.snapshots.segments = new(shelf.Shelf), table.New(table.Config{}), segments
 	if err := g.snapshots.build(dir, nil); err != nil {
 		return nil, err
+	} else if err := g.findContent(); err != nil { // An export would go on without what cannot be read.
+		return nil, err
 	}
 	old := segments.Folder(a.log.Dead())
 	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}

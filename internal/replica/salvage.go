@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -14,16 +15,20 @@ import (
 // ErrStale reports files of which a salvaged home has heard of a version that it cannot give.
 var ErrStale = errors.New("some files are missing or old, since their latest changes have not all reached this home")
 
-// findContent looks for the content that a running device's jobs would find.
-func (r *Replica) findContent() {
+// findContent looks for the content that a running device's jobs would find. What it cannot read
+// counts as absent, and is reported.
+func (r *Replica) findContent() (err error) {
 	a := &r.archive
 	for v := range a.tree.Each(a.tree.Shown.Union(a.tree.Waiting).Union(a.tree.Strikes).Minus(r.book.Content)) {
-		if (v.Kind != folder.Stub || v.Strike) && !r.committer.has(v.Dot) && r.stock.Walker(nil).Whole(v.Content) {
+		walker := r.stock.Walker(nil)
+		if (v.Kind != folder.Stub || v.Strike) && !r.committer.has(v.Dot) && walker.Whole(v.Content) {
 			r.wants.arrived(v.Dot, lane.Bulk)
 		}
+		err = cmp.Or(err, walker.Err)
 	}
 	a.advanceAll()
 	a.tree.Settle()
+	return err
 }
 
 // Stale returns ErrStale, with some of their names, if there are such files at or under a

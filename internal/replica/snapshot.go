@@ -250,7 +250,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 		return err
 	}
 	if s.finishLoad(); cfg.Salvage {
-		r.findContent()
+		_ = r.findContent() // Stale names what it could not read.
 	}
 	r.checkpoints.resume()
 	if err := s.resumeFreeing(); err != nil {

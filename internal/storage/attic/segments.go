@@ -2,6 +2,8 @@ package attic
 
 import (
 	"crypto/hpke"
+	"io/fs"
+	"syscall"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/causal"
@@ -22,7 +24,9 @@ type Segments struct {
 	disk  disk.FS
 	kem   []hpke.PrivateKey
 	names []string
-	marks causal.Set
+	// counts has how many envelopes each was found to have.
+	counts []int
+	marks  causal.Set
 	// headless has the versions that were durable, and of which no header is left.
 	headless causal.Set
 }
@@ -37,7 +41,7 @@ func (h Home) Segments(dir string) (*Segments, error) {
 			s.headless.AddAll(shelf.Marks(data))
 			return err
 		}
-		s.Circle, s.names = c.Table.Circle, append(s.names, name)
+		s.Circle, s.names, s.counts = c.Table.Circle, append(s.names, name), append(s.counts, len(c.Items))
 		for _, it := range c.Items {
 			if found.Add(it.Header.Dot); it.Received {
 				continue
@@ -66,15 +70,19 @@ func (s *Segments) Numbers(from uint32) (nums []uint32) {
 
 // Contents is as for a shelf.
 func (s *Segments) Contents(num uint32) (*shelf.Contents, error) {
-	data, err := disk.ReadFile(s.disk, s.names[num-1])
+	name := s.names[num-1]
+	data, err := disk.Salvage(s.disk, name)
 	if err != nil {
 		return nil, err
 	}
 	c, err := shelf.Parse(num, data, s.kem...)
-	if err == nil {
-		c.Unwrap()
+	if err != nil {
+		return nil, err
+	} else if len(c.Items) < s.counts[num-1] {
+		return nil, &fs.PathError{Op: "read", Path: name, Err: syscall.EIO} // It could be read a moment ago.
 	}
-	return c, err
+	c.Unwrap()
+	return c, nil
 }
 
 // Folder starts the description of what they came to. dead has what its checkpoints have replaced.
