@@ -1,0 +1,12 @@
+# A file that came back stays beside its own descendant
+
+**Not fixed.**
+
+**Found by** the tester of known limits.
+
+**Symptom.** A device joined again and brought back a file that only absent members had too. Those had edited it and made a checkpoint. When all met, the first version stayed as a conflict copy. Nothing is lost.
+
+**Cause.** The copy is struck when its original arrives, and a checkpoint has forgotten the original.
+
+**What was weighed.** The copy could name its original's dot, and go once a checkpoint calls that dead. But a checkpoint also forgets a version whose successor is then lost, and one that format 2 gave up.
+Those are the cases in which [the copy is the only one left](join-again-cut-short-loses-folder.md), so such a rule would delete it. A spare copy is the lesser fault.
