@@ -2,11 +2,13 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"unicode/utf8"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/admin/sheet"
@@ -63,8 +65,10 @@ func (r *Report) readCSV(data []byte) error {
 }
 
 func (r *Report) readJSON(data []byte) error {
+	if !utf8.Valid(data) {
+		return errors.New("it is not UTF-8")
+	}
 	in := json.NewDecoder(bytes.NewReader(data))
-	in.DisallowUnknownFields() // They would be text that nobody has checked.
 	expect := func(tokens ...json.Token) error {
 		for _, want := range tokens {
 			if got, _ := in.Token(); got != want {
@@ -77,11 +81,11 @@ func (r *Report) readJSON(data []byte) error {
 		return err
 	}
 	for in.More() {
-		var row Row
-		if err := in.Decode(&row); err != nil {
+		if err := expect(json.Delim('{')); err != nil {
 			return err
 		}
-		if err := r.add(row, len(data)); err != nil {
+		row, err := readCells(in)
+		if err := cmp.Or(err, expect(json.Delim('}')), r.add(row, len(data))); err != nil {
 			return err
 		}
 	}
@@ -92,4 +96,24 @@ func (r *Report) readJSON(data []byte) error {
 		return errors.New("text follows its end")
 	}
 	return nil
+}
+
+// readCells reads the members of one row. Readers of JSON differ over a name that comes twice
+// or in another case, so it takes each heading once, as it is spelt, and nothing else.
+func readCells(in *json.Decoder) (row Row, err error) {
+	fields := row.fields()
+	for in.More() {
+		name, nameErr := in.Token()
+		value, valueErr := in.Token()
+		if err := cmp.Or(nameErr, valueErr); err != nil {
+			return row, err
+		}
+		i := slices.IndexFunc(auditHeader, func(heading string) bool { return name == heading })
+		cell, isText := value.(string)
+		if i < 0 || fields[i] == nil || !isText {
+			return row, fmt.Errorf("a row has a member %q that is unknown, repeated or not text", name)
+		}
+		*fields[i], fields[i] = cell, nil
+	}
+	return row, nil
 }

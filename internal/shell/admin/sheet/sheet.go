@@ -36,8 +36,9 @@ type Row struct {
 	Err   error    // why the row cannot be used
 }
 
-// Read returns the named columns. The header is the first row that has all the
-// names, in any case, and it settles the separator.
+// Read returns the named columns. The header is the first row that has all the names,
+// in any case, and it settles the separator. A file that has no rows, or in which another
+// row could be the header, is refused.
 func Read(r io.Reader, columns ...string) ([]Row, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, xunicode.BOMOverride(transform.Nop)), maxFile+1))
 	if err != nil {
@@ -51,57 +52,20 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 			data[i] = '\n'
 		}
 	}
-	for _, separator := range separators {
-		t := table{reader: newReader(bytes.NewReader(data))}
-		t.Comma, t.FieldsPerRecord, t.TrimLeadingSpace = separator, -1, separator != '\t'
-		if found, err := t.findHeader(columns); err != nil {
-			return nil, err
-		} else if found {
-			return t.rows(columns)
-		}
+	t, err := openTable(data, columns)
+	if err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("no row has the headings %q: add them above the data, and save the file as CSV UTF-8", columns)
-}
-
-type table struct {
-	reader
-	width   int
-	indexes []int
-}
-
-func (t *table) findHeader(columns []string) (bool, error) {
-	for range maxPreamble {
-		record, err := t.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if errors.Is(err, errLongRow) {
-			return false, err
-		}
-		for i, cell := range record {
-			record[i] = strings.ToLower(clean(cell))
-		}
-		if err != nil || slices.ContainsFunc(columns, func(c string) bool { return !slices.Contains(record, c) }) {
-			continue
-		}
-		for _, column := range columns {
-			i := slices.Index(record, column)
-			if slices.Contains(record[i+1:], column) {
-				line, _ := t.FieldPos(0)
-				return false, fmt.Errorf("line %d has two columns headed %q: rename one", line, column)
-			}
-			t.indexes = append(t.indexes, i)
-		}
-		t.width = len(record)
-		return true, nil
-	}
-	return false, nil
+	return t.rows(columns)
 }
 
 func (t *table) rows(columns []string) ([]Row, error) {
 	var rows []Row
 	for {
 		record, err := t.Read()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && len(rows) == 0 {
+			return nil, fmt.Errorf("there are no rows below the headings in line %d", t.line)
+		} else if errors.Is(err, io.EOF) {
 			return rows, nil
 		} else if errors.Is(err, errLongRow) {
 			return nil, err
@@ -126,12 +90,14 @@ func (t *table) rows(columns []string) ([]Row, error) {
 				row.Cells[i] = strings.Clone(clean(record[at])) // or it would keep the whole line
 			}
 		}
-		if slices.EqualFunc(row.Cells, columns, strings.EqualFold) {
-			continue // Pasting two lists together repeats the header.
+		if repeats, err := t.repeatsHeader(record, columns); err != nil {
+			return nil, err
+		} else if repeats {
+			continue // Pasting two lists together does that.
 		}
 		row.Err = check(row.Cells, columns)
-		if len(record) > t.width && !blank(record[t.width:]) {
-			row.Err = fmt.Errorf("it has %d cells under %d headings: quote any cell that contains %q", len(record), t.width, t.Comma)
+		if width := len(t.header); len(record) > width && !blank(record[width:]) {
+			row.Err = fmt.Errorf("it has %d cells under %d headings: quote any cell that contains %q", len(record), width, t.Comma)
 		}
 		rows = append(rows, row)
 	}
@@ -214,7 +180,10 @@ func ReadExact(r io.Reader, visit func(cells []string) error) error {
 			return err
 		}
 		for i, cell := range cells {
-			cells[i] = unescape(cell)
+			if cells[i] = unescape(cell); runs(cell) && cells[i] == cell {
+				line, _ := in.FieldPos(i)
+				return fmt.Errorf("line %d has a cell that a spreadsheet would run as a formula", line)
+			}
 		}
 		if err := visit(cells); err != nil {
 			return err

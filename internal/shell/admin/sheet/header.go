@@ -1,0 +1,127 @@
+package sheet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// A table is a file that has been read up to its header.
+type table struct {
+	reader
+	header  []string // as headings gives it
+	line    int      // of the header
+	indexes []int    // of the columns that are wanted
+	doubt   error    // why the header cannot be used
+}
+
+// openTable tries every separator, and takes the one that gives the earliest header.
+func openTable(data []byte, columns []string) (first *table, err error) {
+	for _, separator := range separators {
+		t := &table{reader: newReader(bytes.NewReader(data))}
+		t.Comma, t.FieldsPerRecord, t.TrimLeadingSpace = separator, -1, separator != '\t'
+		last := maxPreamble
+		if first != nil {
+			last = min(last, first.line)
+		}
+		if err := t.findHeader(columns, last); err != nil && first == nil {
+			return nil, err
+		} else if t.header != nil && (first == nil || t.line < first.line) {
+			first = t
+		}
+	}
+	if first == nil {
+		return nil, fmt.Errorf("no row has the headings %q: add them above the data, and save the file as CSV UTF-8", columns)
+	}
+	return first, first.doubt
+}
+
+// headings returns a row's cells in the form in which headings are compared, or nil unless it
+// could be a header with some columns. A row with an address in it is somebody's, and no header.
+func headings(record, columns []string) []string {
+	for _, column := range columns {
+		if !slices.ContainsFunc(record, func(cell string) bool { return len(cell) >= len(column) && strings.EqualFold(clean(cell), column) }) {
+			return nil
+		}
+	}
+	if slices.ContainsFunc(record, someAddress.MatchString) {
+		return nil
+	}
+	cells := make([]string, len(record))
+	for i, cell := range record {
+		cells[i] = strings.ToLower(clean(cell))
+	}
+	return cells
+}
+
+// findHeader looks for the header in some first rows.
+func (t *table) findHeader(columns []string, rows int) error {
+	var above []string
+	for aboveLine := 0; rows > 0; rows-- {
+		record, err := t.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if errors.Is(err, errLongRow) {
+			return err
+		} else if err != nil {
+			continue
+		}
+		t.line, _ = t.FieldPos(0)
+		if t.header = headings(record, columns); t.header == nil {
+			above, aboveLine = append(above[:0], record...), t.line
+			continue
+		}
+		if aboveLine == t.line-1 && fillsTheSame(above, t.header) {
+			t.doubt = fmt.Errorf("line %d has the headings %q, but may be a row under those in line %d: rename the heading there or, if that line is a title, remove it", t.line, columns, aboveLine)
+		}
+		for _, column := range columns {
+			i := slices.Index(t.header, column)
+			if t.indexes = append(t.indexes, i); slices.Contains(t.header[i+1:], column) {
+				t.doubt = fmt.Errorf("line %d has two columns headed %q: rename one", t.line, column)
+			}
+		}
+		break
+	}
+	return nil
+}
+
+// fillsTheSame reports whether a row has text in every column that a header has, and those are several.
+func fillsTheSame(row, header []string) bool {
+	filled := 0
+	for i, heading := range header {
+		if heading == "" {
+			continue
+		}
+		if filled++; i >= len(row) || clean(row[i]) == "" {
+			return false
+		}
+	}
+	return filled > 1
+}
+
+// repeatsHeader reports whether the row that has just been read is the header again. It fails
+// if the row could be another header, since the rows below would then mean something else.
+func (t *table) repeatsHeader(record, columns []string) (bool, error) {
+	cells := headings(record, columns)
+	if cells != nil && slices.Equal(trimBlanks(cells), trimBlanks(t.header)) {
+		return true, nil
+	}
+	if record = trimBlanks(record); cells == nil && len(record) == 1 { // Its separator may be another.
+		cells = headings(strings.FieldsFunc(record[0], func(r rune) bool { return strings.ContainsRune(separators, r) }), columns)
+	}
+	if cells == nil {
+		return false, nil
+	}
+	line, _ := t.FieldPos(0)
+	return false, fmt.Errorf("lines %d and %d could each be the headings, and they differ: give the file one order of columns, and no other cell that reads %q", t.line, line, columns[0])
+}
+
+func trimBlanks(cells []string) []string {
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}

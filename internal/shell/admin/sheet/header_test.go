@@ -1,0 +1,35 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAListIsReadInOneWayOrRefused(t *testing.T) {
+	for list, want := range map[string]string{
+		"user;roles\nann;staff,user\nbob;staff,user\n":             "[ann bob]",
+		"user,role\nann@x.example,User\nbob@x.example,User\n":      "[ann@x.example bob@x.example]",
+		"Run by,hr\n\nmanager,user\nboss,ann\nManager,User,\n,bob": "[ann bob]",
+		"User,hr@x.example\n\nmanager,user\nboss,ann\n":            "[ann]",
+		"Email,Role\nann@x.example,User\nbob@x.example,User\n":     "no row has the headings",
+		"Name,Role\nann,User\nbob,Admin\n":                         "line 2 has the headings",
+		"user,manager\nann,boss\nmanager,user\nboss,bob\n":         "lines 1 and 3 could each be",
+		"user,manager\nann,boss\nmanager;user\nboss;bob\n":         "lines 1 and 3 could each be",
+		"Leavers,\nUser,hr-export\n,\nManager,User\nboss,ann\n":    "lines 2 and 4 could each be",
+		"user,note\n\n,\n": "there are no rows",
+	} {
+		rows, err := Read(strings.NewReader(list), "user")
+		var users []string
+		for _, r := range rows {
+			users = append(users, r.Cells[0])
+		}
+		got := fmt.Sprint(users)
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.HasPrefix(got, want) {
+			t.Errorf("%q: got %s, want %s", list, got, want)
+		}
+	}
+}
