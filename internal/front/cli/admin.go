@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -198,8 +197,8 @@ type adminRefillCmd struct{}
 func (adminRefillCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		hubs, err := a.Operator.Refill(ctx)
-		return errors.Join(err, e.result(map[string]int{"hubs": hubs}, func() {
+		return cmp.Or(e.result(map[string]int{"hubs": hubs}, func() {
 			e.printf("This admin's whole ledger is on %s.", text.Count(hubs, "hub"))
-		}))
+		}), err)
 	})
 }

@@ -35,6 +35,7 @@ type batch struct {
 	columns     []string
 	row         func(admin.Outcome) []string
 	plan        func(context.Context, io.Reader) (*admin.Plan, error)
+	recheck     func(context.Context, *admin.Plan) error // after the question
 	carryOut    func(context.Context, *admin.Plan) error
 }
 
@@ -51,6 +52,9 @@ func (b batch) run(ctx context.Context, e *env) error {
 		if !b.yes && slices.ContainsFunc(plan.Outcomes, func(o admin.Outcome) bool { return o.Result == admin.Planned }) {
 			_ = badRows(e, b.from, plan.Outcomes) // Shown before the question, and returned at the end.
 			if err := e.confirm(false, tally(plan.Outcomes, b.done)+". "+b.question); err != nil {
+				return err
+			}
+			if err := b.recheck(ctx, plan); err != nil {
 				return err
 			}
 		}

@@ -38,6 +38,7 @@ func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
 		if c.From != "" {
 			return c.enrolAll(ctx, e, a, lifetime)
 		}
+		consultHubs(ctx, e, a)
 		file, err := a.Staff.EnrolFor(c.User, lifetime)
 		if err != nil {
 			return err
@@ -54,6 +55,13 @@ func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
 	})
 }
 
+// consultHubs brings word of the unlock policy, which an enrolment carries, and of who has left.
+func consultHubs(ctx context.Context, e *env, a *admin.Admin) {
+	if unheard := a.Operator.Announce(ctx); unheard != nil && unheard.All {
+		e.notef("No hub answers, so this goes by what this home last heard of the unlock policy, and of who has been offboarded.")
+	}
+}
+
 // announceEnrolments does not fail, since enrolling needs no hub.
 func announceEnrolments(ctx context.Context, e *env, a *admin.Admin) {
 	if !tryHubs(ctx, a) {
@@ -63,7 +71,7 @@ func announceEnrolments(ctx context.Context, e *env, a *admin.Admin) {
 
 func (c *adminEnrolCmd) enrolAll(ctx context.Context, e *env, a *admin.Admin, lifetime time.Duration) error {
 	outcomes, err := readBatch(c.From, func(list io.Reader) ([]admin.Outcome, error) {
-		tryHubs(ctx, a) // It brings word of who has left.
+		consultHubs(ctx, e, a)
 		return a.Staff.EnrolAll(ctx, list, c.Out, lifetime, c.DryRun)
 	})
 	if err != nil {
@@ -123,6 +131,10 @@ type enrolmentsEndCmd struct {
 func (c *enrolmentsEndCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		ending, err := a.Staff.EndEnrolments(ctx, c.User, c.ID)
+		var lost error
+		if errors.Is(err, admin.ErrForgotten) {
+			lost, err = err, nil
+		}
 		return answered(err, func() error {
 			printErr := e.result(ending, func() {
 				older := ", and any that an older Lockbox wrote"
@@ -137,7 +149,7 @@ func (c *enrolmentsEndCmd) Run(ctx context.Context, e *env) error {
 			if unheard := a.Operator.Announce(ctx); unheard != nil {
 				return cmp.Or[error](printErr, unheard)
 			}
-			return printErr
+			return cmp.Or(printErr, lost)
 		})
 	})
 }

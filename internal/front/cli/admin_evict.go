@@ -54,6 +54,11 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 	if err := e.confirm(c.Yes, "Evict "+about+"?"); err != nil {
 		return err
 	}
+	if !c.Yes {
+		if err := a.Evictor.Recheck(ctx, preview); err != nil {
+			return err
+		}
+	}
 	eviction, err := a.Evictor.Evict(ctx, c.User, d.ID)
 	if err != nil {
 		return err
@@ -89,7 +94,7 @@ func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []
 	var doubt, pending error
 	for _, eviction := range evictions {
 		if eviction.Doubtful {
-			doubt = fmt.Errorf("%s's %s seems to be out already, but too few hubs answer to be sure: `lockbox admin hubs` says why; run this again when they do", eviction.User, eviction.Device)
+			doubt = fmt.Errorf("%s's %s seems to be out already, but the hubs cannot be sure: run this again when all of them answer, and a member has reached them since they last lost their records", eviction.User, eviction.Device)
 		} else if c.Wait {
 			if *eviction, err = a.Evictor.Wait(ctx, *eviction); err != nil {
 				return waitError(err)
@@ -109,7 +114,7 @@ func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) er
 		row: func(o admin.Outcome) []string {
 			return []string{o.Device, fmt.Sprintf("%.16s", o.DeviceID), o.Result, o.State}
 		},
-		plan: a.Evictor.PlanEvictions,
+		plan: a.Evictor.PlanEvictions, recheck: a.Evictor.RecheckAll,
 		carryOut: func(ctx context.Context, plan *admin.Plan) error {
 			if err := a.Evictor.EvictAll(ctx, plan); err != nil {
 				return err

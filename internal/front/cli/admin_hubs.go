@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/shell/admin"
@@ -92,23 +91,24 @@ func changeHubs(ctx context.Context, e *env, remove, add []string) error {
 		for _, hub := range a.Hubs().Hubs {
 			addrs = append(addrs, hub.Addr)
 		}
-		return e.result(map[string]any{"serial": a.Hubs().Serial, "hubs": addrs, "unheard": unheard}, func() {
+		var waiting error
+		if len(unheard) > 0 {
+			waiting = &admin.Unheard{Hubs: unheard}
+		}
+		return cmp.Or(e.result(map[string]any{"serial": a.Hubs().Serial, "hubs": addrs, "unheard": unheard}, func() {
 			e.printf("List %d has %s, and is on its way to the devices.", a.Hubs().Serial, text.Count(len(addrs), "hub"))
-			if len(unheard) > 0 {
-				e.printf("Yet to hear of it: %s. A hub does so as soon as it reaches another.", strings.Join(unheard, ", "))
-			}
 			for _, addr := range add {
 				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
 			}
-			if len(add) > 0 && a.Locking.HasPolicy() {
-				e.printf("Then run `lockbox admin restore-shares`, which gives it the shares of sleeping devices.")
+			if a.Locking.HasPolicy() {
+				e.printf("Once the listed hubs are up, run `lockbox admin restore-shares`, which gives them the shares of sleeping devices that they lack.")
 			}
 			for _, addr := range remove {
 				if !slices.Contains(add, addr) {
 					e.printf("Stop %s once its devices have left, which takes a few seconds.", addr)
 				}
 			}
-		})
+		}), waiting)
 	})
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,20 +62,22 @@ func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
 			return err
 		}
 		device, err := a.Locking.Release(ctx, c.User, p.Target.ID)
-		if err != nil {
-			return err
+		if _, failure := admin.SplitPartial(err); failure != nil {
+			return failure
 		}
-		return e.result(device, func() {
+		return cmp.Or(e.result(device, func() {
 			e.printf("%s can unlock once in the next %.0f hours. Its owner runs `lockbox join` or `lockbox export` on it.", device.Name, share.ReleaseLasts.Hours())
-		})
+		}), err)
 	})
 }
 
-type adminRestoreSharesCmd struct{}
+type adminRestoreSharesCmd struct {
+	Without []string `placeholder:"ADMIN" sep:"none" help:"Do not wait for this admin to run 'admin refill'. A device that only they know to be evicted can then unlock."`
+}
 
-func (adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
+func (c *adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		homes, err := a.Locking.RestoreShares(ctx)
+		homes, err := a.Locking.RestoreShares(ctx, c.Without...)
 		return answered(err, func() error {
 			return e.result(map[string]int{"restored": homes}, func() {
 				e.printf("Restored the shares of %s.", text.Count(homes, "device"))

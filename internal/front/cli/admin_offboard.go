@@ -50,12 +50,17 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 	if err := e.confirm(c.Yes || l.Already, "This will "+work+". Go ahead?"); err != nil {
 		return err
 	}
+	if !c.Yes {
+		if err := a.Staff.Recheck(ctx, l); err != nil {
+			return err
+		}
+	}
 	if err = a.Staff.Offboard(ctx, l); err != nil && !admin.IsWaiting(err) {
 		return err
 	}
 	return cmp.Or(e.result(l, func() {
 		e.printf("Evicted %s of %s, whose enrolments are ended.", text.Count(len(l.Evictions), "device"), l.User)
-		if err != nil {
+		if err != nil && !errors.Is(err, admin.ErrForgotten) {
 			e.printf("Run this again when every hub answers.")
 		}
 	}), err)
@@ -71,6 +76,6 @@ func (c *adminOffboardCmd) offboardAll(ctx context.Context, e *env, a *admin.Adm
 			}
 			return []string{fmt.Sprint(len(o.Leaver.Devices)), o.Result}
 		},
-		plan: a.Staff.PlanOffboarding, carryOut: a.Staff.OffboardAll,
+		plan: a.Staff.PlanOffboarding, recheck: a.Staff.RecheckAll, carryOut: a.Staff.OffboardAll,
 	}.run(ctx, e)
 }

@@ -113,7 +113,7 @@ func (c console) plan(r *http.Request) (*admin.Preview, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	facts := []string{p.Target.Circle, p.Target.ID, p.Target.State, p.Target.Seal}
+	facts := append([]string{p.Target.Circle, p.Target.ID, p.Target.State, p.Target.Seal}, p.Grave...)
 	for _, d := range p.Remaining {
 		facts = append(facts, d.ID)
 	}

@@ -22,7 +22,7 @@ func leaverMark(l *admin.Leaver) string {
 	for _, d := range l.Devices {
 		facts = append(facts, d.ID)
 	}
-	return mark(facts...)
+	return mark(append(facts, l.Grave()...)...)
 }
 
 func (c console) leaver(r *http.Request) (page, error) {
@@ -44,7 +44,10 @@ func (c console) offboard(r *http.Request) (string, error) {
 	if err := drawnFor(r, leaverMark(l)); err != nil {
 		return "", err
 	}
-	if err = c.admin.Staff.Offboard(r.Context(), l); admin.IsWaiting(err) {
+	// The page itself warns of a circle that the hubs may have lost.
+	if err = c.admin.Staff.Offboard(r.Context(), l); errors.Is(err, admin.ErrForgotten) {
+		return address("offboard", "user", l.User), nil
+	} else if admin.IsWaiting(err) {
 		return address("offboard", "user", l.User, "done", "waiting"), nil
 	}
 	return address("offboard", "user", l.User), err

@@ -86,7 +86,7 @@ func found(a *admin.Admin, user string, kem []byte) (*circle.Log, error) {
 
 // populate writes real, signed circles into the store of a stopped hub.
 func populate(t *testing.T, a *admin.Admin, hub *proctest.Node) {
-	store, _, err := wal.Open(disk.Dir(hub.Home), func([]byte) error { return nil })
+	store, _, err := wal.Open(disk.Dir(hub.Home), func([]byte, bool) error { return nil })
 	check(t, err)
 	kem, err := hpke.MLKEM768X25519().GenerateKey()
 	check(t, err)

@@ -89,10 +89,11 @@ func parseInvitation(file []byte) (*keys, *org.HubList, error) {
 	return k, list, nil
 }
 
-// Revoke makes the hubs refuse an admin. The records that it signed stay valid.
+// Revoke makes the hubs refuse an admin. The records that it signed stay valid, and
+// since its ledger can refill no hub, its evictions are entered in this one.
 // Announce says afterwards which hubs have yet to hear.
 func (co *Colleagues) Revoke(ctx context.Context, name string) error {
-	return co.pool.publish(ctx, func(d *draft) error {
+	err := co.pool.publish(ctx, func(d *draft) error {
 		certs := co.certified(name)
 		if len(certs) == 0 {
 			return fmt.Errorf("no admin is called %q: `lockbox admin admins` lists them", name)
@@ -107,6 +108,13 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	if err := co.logs.keepEvictions(ctx); err != nil {
+		return fmt.Errorf("%q is revoked, but this home has no copy of their evictions yet, so run this again: %w", name, err)
+	}
+	return nil
 }
 
 func (co *Colleagues) certified(name string) []*org.Cert {

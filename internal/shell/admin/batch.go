@@ -35,6 +35,7 @@ type Outcome struct {
 	Leaver   *Leaver   `json:"leaver,omitempty"`
 
 	doubtful bool
+	grave    []string // as in Preview
 }
 
 func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }

@@ -35,11 +35,14 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
 		p.mu.Lock()
 		n := everyHub
-		if p.Partial != nil {
+		if p.Partial != nil && !p.Partial.couldHideACircle() {
 			n = quickHubs // A slow hub has had its chance.
 		}
 		p.mu.Unlock()
 		views, partial, err := ev.logs.gather(ctx, rows[0].User, n)
+		if n == quickHubs && partial.couldHideACircle() {
+			views, partial, err = ev.logs.gather(ctx, rows[0].User, everyHub)
+		}
 		if err != nil && !errors.Is(err, ErrNoUser) && !IsPartial(err) {
 			return err
 		}
@@ -50,7 +53,7 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 		}
 		if err == nil {
 			ev.logs.addSeals(ctx, partial, views...)
-			planRows(rows, views, partial)
+			ev.planRows(ctx, rows, views, partial)
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -60,7 +63,7 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 }
 
 // planRows plans one user's rows, and warns of what they would do together.
-func planRows(rows []*Outcome, views []*view, partial *Partial) {
+func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial) {
 	var going []string
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
@@ -72,7 +75,7 @@ func planRows(rows []*Outcome, views []*view, partial *Partial) {
 			o.fail(err)
 			continue
 		}
-		o.doubtful = t.doubtful(o.Device, partial)
+		o.doubtful = ev.logs.doubtful(ctx, t, o.Device, partial)
 		switch o.DeviceID, o.Epoch = t.device.ID.String(), t.Log.EpochString(); {
 		case slices.Contains(going, o.DeviceID):
 			o.Result = Repeated
@@ -84,7 +87,8 @@ func planRows(rows []*Outcome, views []*view, partial *Partial) {
 		going = append(going, o.DeviceID)
 	}
 	for o, t := range targets {
-		o.Warnings = t.preview(going).Warnings
+		preview := t.preview(going)
+		o.Warnings, o.grave = preview.Warnings, preview.Grave
 	}
 }
 
@@ -95,6 +99,32 @@ func (p *Plan) eachUser(ctx context.Context, f func(context.Context, []*Outcome)
 		work.Go(func() error { return f(ctx, rows) })
 	}
 	return work.Wait()
+}
+
+// RecheckAll is Recheck for a plan. Each row that has a new warning becomes a bad one.
+func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
+	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
+		rows = slices.DeleteFunc(slices.Clone(rows), func(o *Outcome) bool { return o.Result != Planned })
+		if len(rows) == 0 {
+			return nil
+		}
+		views, partial, err := ev.logs.gather(ctx, rows[0].User, quickHubs)
+		if err != nil {
+			return err
+		}
+		ev.logs.addSeals(ctx, partial, views...)
+		var again []*Outcome
+		for _, o := range rows {
+			again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
+		}
+		ev.planRows(ctx, again, views, partial)
+		for i, o := range rows {
+			if err := newWarnings(o.grave, again[i].grave); err != nil {
+				o.fail(err)
+			}
+		}
+		return nil
+	})
 }
 
 // EvictAll carries out a plan, and updates its outcomes. It also sends again

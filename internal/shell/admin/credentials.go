@@ -51,7 +51,8 @@ func (me *credentials) openRegister(k *keys, list *org.HubList) (err error) {
 		}
 	}
 	// A full disk must not keep an admin from looking. They are saved with the next.
-	_, _ = me.register.Take(notices...), me.register.Note(list)
+	me.register.Note(list)
+	_ = me.register.Take(notices...)
 	return nil
 }
 

@@ -95,7 +95,7 @@ func describe(l dossier.Listing, seals *seals) (devices []Device) {
 	for _, d := range l.Devices {
 		device := Device{
 			User: l.User, Circle: id, ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason,
-			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined), Sealing: seals.of(l.Circle, d.ID, d.State),
+			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined), Sealing: seals.of(l.Circle, d.ID, d.State, d.LastContact),
 		}
 		if c := d.Condition; c != nil {
 			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -132,7 +133,8 @@ type Ending struct {
 // EndEnrolments stops a user's enrolments from founding any more circles: the
 // one whose id starts with id, or else all, even those that the register does
 // not list. The error may be a *Partial, and then a circle that only an absent
-// hub knows is shut out until this is run again.
+// hub knows is shut out until this is run again. So is one that the hubs have
+// lost, of which ErrForgotten warns.
 func (st *Staff) EndEnrolments(ctx context.Context, user, id string) (Ending, error) {
 	if err := org.CheckName(user); err != nil {
 		return Ending{}, err
@@ -163,7 +165,7 @@ func (st *Staff) EndEnrolments(ctx context.Context, user, id string) (Ending, er
 	if err := st.self.register.Take(notice.SignAsAdmin(st.self.cert, st.self.key)); err != nil {
 		return Ending{}, err
 	}
-	return Ending{user, len(notice.Keys), len(notice.Kept)}, partial.Err()
+	return Ending{user, len(notice.Keys), len(notice.Kept)}, cmp.Or(partial.Err(), st.logs.checkRemembered(ctx, user, views))
 }
 
 // endingOf drafts a notice that ends all of a user's enrolments, and follows

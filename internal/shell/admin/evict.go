@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -19,6 +20,9 @@ type Preview struct {
 	Consequences []string `json:"consequences"`
 	Partial      *Partial `json:"partial,omitempty"`
 	Doubtful     bool     `json:"doubtful,omitempty"` // as in Eviction
+
+	// Grave are the warnings on which a confirmation rests: all but those of who is in reach.
+	Grave []string `json:"-"`
 }
 
 // An Evictor evicts devices, and follows each eviction to its end.
@@ -32,10 +36,31 @@ func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview
 	}
 	ev.logs.addSeals(ctx, partial, t.view)
 	p := t.preview(nil)
-	if p.Partial, p.Doubtful = partial, t.doubtful(nameOrID, partial); partial != nil {
+	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
 	}
 	return p, nil
+}
+
+// Recheck fails if a preview no longer holds. Call it when the admin has taken time to confirm.
+func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) error {
+	now, err := ev.Preview(ctx, shown.Target.User, shown.Target.ID)
+	if err != nil || now.Target.State == circle.Evicted.String() {
+		return err
+	}
+	return newWarnings(shown.Grave, now.Grave)
+}
+
+func grave(warnings []string) []string {
+	return slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return strings.HasSuffix(warning, stillUnlocked) })
+}
+
+// newWarnings fails if there is a warning that the admin has not been shown.
+func newWarnings(shown, now []string) error {
+	if i := slices.IndexFunc(now, func(warning string) bool { return !slices.Contains(shown, warning) }); i >= 0 {
+		return fmt.Errorf("nothing was signed, since there is a new warning; run this again if you still mean it. %s", now[i])
+	}
+	return nil
 }
 
 // preview says what follows if the target goes, along with some other devices.
@@ -64,6 +89,7 @@ func (t target) preview(alsoGoing []string) *Preview {
 	case len(p.Remaining) == 1:
 		warn("One member would be left, so files would have a single copy until another joins. If that member keeps only a cache, some may have none.")
 	}
+	p.Grave = grave(p.Warnings)
 	if t.device.State == circle.Member && len(p.Remaining) > 0 && !slices.ContainsFunc(p.Remaining, func(d Device) bool { return d.Online }) {
 		warn("No other member is online. Each learns of the eviction when it returns.")
 	}
@@ -74,7 +100,7 @@ func (t target) preview(alsoGoing []string) *Preview {
 // once it is accepted. If too few hubs answer it returns it as pending, and it
 // reaches the others when they are back. Evicting a device again signs nothing.
 //
-// The result is Doubtful if an absent hub could know that it is the wrong answer.
+// The result is Doubtful if it may be about the wrong device, for all that the hubs in reach can know.
 func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
 	t, partial, err := ev.logs.find(ctx, user, nameOrID)
 	if err != nil {
@@ -83,9 +109,9 @@ func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, 
 	e, err := ev.evict(ctx, t)
 	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
 		ev.logs.addSeals(ctx, partial, t.view)
-		e.Sealing = t.seals.of(t.Log.ID(), t.device.ID, circle.Evicted)
+		e.Sealing = t.seals.of(t.Log.ID(), t.device.ID, circle.Evicted, t.LastContact(t.device.ID))
 	}
-	e.Partial, e.Doubtful = partial, t.doubtful(nameOrID, partial)
+	e.Partial, e.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial)
 	return e, err
 }
 

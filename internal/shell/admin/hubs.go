@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub"
 	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/shell/hub/wire"
 )
 
 // hubKey derives the key of a hub that is added, so that any copy of the root
@@ -77,8 +78,8 @@ func (op *Operator) HubConfig(addr string) ([]byte, error) {
 // ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
 func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error {
 	// Before, for a hub that has come up since the last change, and after, for this one.
-	op.locking.moveShares(ctx)
-	defer op.locking.moveShares(ctx)
+	before := op.locking.moveShares(ctx, nil)
+	defer op.locking.moveShares(ctx, before)
 	return op.pool.publish(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {
@@ -102,39 +103,58 @@ func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error 
 	})
 }
 
-// keepsLogs refuses a list that drops a running hub, unless every circle has a
-// keeper that stays and is steady. Hubs take nothing from one that is unlisted,
-// so what it alone holds would go with it.
-func keepsLogs(last, next *org.HubList, running []reply[bool]) error {
-	doubtful, leaving := len(last.Hubs), ""
+// A standing is what a running hub says before the list is changed.
+type standing struct {
+	*wire.Health
+	steady bool
+}
+
+// keepsLogs refuses a list that drops a hub which may have some circle's last copy. Hubs
+// take nothing from one that is unlisted, so what it alone holds would go with it. Every circle
+// needs a keeper that stays and is steady, and the hub must be in touch with the others.
+func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
+	dropped := func(addr string) bool { _, err := findHub(next, addr); return err != nil }
+	if len(running) == 0 && slices.ContainsFunc(last.Hubs, func(h org.Hub) bool { return dropped(h.Addr) }) {
+		return fmt.Errorf("%w, so none can say whether that one has a circle's last copy: check the network or, if all are gone for good, first add and start a new one", ErrNoHub)
+	}
+	doubtful := len(last.Hubs)
 	for _, r := range running {
-		if _, dropped := findHub(next, r.addr); dropped != nil {
-			leaving = r.addr
-		} else if steady := *r.value; steady {
+		if !dropped(r.addr) && r.value.steady {
 			doubtful--
 		}
 	}
-	if leaving != "" && doubtful >= len(keepers.First(last.Hubs)) {
-		return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", leaving)
+	for _, r := range running {
+		switch {
+		case !dropped(r.addr) || r.value.Circles == 0:
+		case doubtful >= len(keepers.First(last.Hubs)):
+			return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", r.addr)
+		case r.value.Peers == 0:
+			return fmt.Errorf("%s is cut off from the other hubs, and may have circles that they lack: connect it or, to give those up, stop it first", r.addr)
+		}
 	}
 	return nil
 }
 
 // Refill waits until every hub that can be reached holds its part of the ledger, and
 // returns how many those are. Any other call starts the same work, but does not
-// wait for much of it.
+// wait for much of it. The error may be a *Partial.
 func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
-	var errs []error
+	var unreached error
+	var stocked []reply[wire.Done]
 	for _, l := range op.pool.connect() {
-		caller, err := l.get(ctx)
-		if err == nil {
-			err = op.pool.stock(ctx, l, caller)
-		}
-		if errs = append(errs, err); err == nil {
-			hubs++
+		caller, absence := l.get(ctx)
+		if absence != nil {
+			unreached = errors.Join(unreached, absence)
+		} else if failure := op.pool.stock(ctx, l, caller); failure != nil {
+			err = errors.Join(err, failure)
+		} else {
+			stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
 		}
 	}
-	return hubs, errors.Join(errs...)
+	if err != nil || len(stocked) == 0 || wire.Refused(unreached, wire.Denied) {
+		return len(stocked), errors.Join(err, unreached)
+	}
+	return len(stocked), absent(op.lists.Hubs(), stocked).Err()
 }
 
 // Announce gives each hub the notices that it lacks, and takes those that this

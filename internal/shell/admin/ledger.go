@@ -25,8 +25,8 @@ const (
 	refillBatch    = 128
 )
 
-// A ledger keeps each record that the admin has signed, in a file of its own
-// with the whole log, so that even an empty hub can take it. Files never
+// A ledger keeps each record that the admin has signed, and each eviction that they
+// have seen, in a file with the whole log, so that even an empty hub can take it. Files never
 // change, and their names say what they hold, so processes need no lock and
 // comparing with a hub reads none of them.
 type ledger struct{ fsys disk.Dir }
@@ -39,6 +39,29 @@ func (l ledger) add(log *circle.Log, record circle.RecordID) error {
 	// Two processes may sign the same record in the same second.
 	temp := ledgerDir + "/" + rand.Text()
 	return disk.WriteFileVia(l.fsys, temp, entryName(wire.Ref{Circle: log.ID(), Record: record}), log.Marshal())
+}
+
+// keep adds entries until they hold all of a log's evictions. Whoever signed one may be
+// revoked, or away when the hubs need it back.
+func (l ledger) keep(log *circle.Log) error {
+	for kept := []circle.RecordID{}; ; {
+		rest := slices.DeleteFunc(log.Revocations(kept), func(r *circle.Record) bool { return r.Kind != circle.Evict })
+		if len(rest) == 0 {
+			return nil
+		}
+		last := rest[len(rest)-1] // Its entry covers all in its past.
+		kept = append(kept, last.ID)
+		path := filepath.Join(string(l.fsys), entryName(wire.Ref{Circle: log.ID(), Record: last.ID}))
+		if _, err := os.Stat(path); err == nil {
+			continue
+		}
+		if err := l.add(log, last.ID); err != nil {
+			return fmt.Errorf("write the ledger: %w", err)
+		}
+		if signed := when(last.Time); signed.Before(time.Now()) {
+			_ = os.Chtimes(path, time.Time{}, signed) // It is only for newestFirst.
+		}
+	}
 }
 
 // markAccepted remembers that enough hubs stored a record, for when they are

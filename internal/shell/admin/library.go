@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/register"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -26,10 +27,11 @@ var ErrNoUser = errors.New("no device of that user has reached a hub")
 // A view is one circle as all the hubs that answered know it.
 type view struct {
 	*dossier.Dossier
-	online  []circle.DeviceID
-	holders map[circle.RecordID]int // hubs on which each eviction is durable
-	silent  int                     // hubs that did not answer
-	seals   *seals                  // once addSeals has asked
+	online   []circle.DeviceID
+	holders  map[circle.RecordID]int // hubs on which each eviction is durable
+	silent   int                     // hubs that did not answer
+	siblings bool                    // those may keep another circle of its user, who has an enrolment to spare
+	seals    *seals                  // once addSeals has asked
 }
 
 // A library holds the circles' logs that have been fetched and verified, and adds to them.
@@ -52,6 +54,11 @@ func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *
 	}
 	partial := absent(lib.lists.Hubs(), replies)
 	views, err := lib.views(ctx, user, replies)
+	if user != "" && partial.couldHideACircle() && len(lib.spareEnrolments(user, views)) > 0 {
+		for _, v := range views {
+			v.siblings = true
+		}
+	}
 	switch {
 	case err != nil || len(views) > 0 || user == "":
 	case partial != nil:
@@ -60,6 +67,13 @@ func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *
 		err = fmt.Errorf("user %q: %w; check the name", user, ErrNoUser)
 	}
 	return views, partial, err
+}
+
+// spareEnrolments returns those of a user that founded none of some circles.
+func (lib *library) spareEnrolments(user string, views []*view) []register.Entry {
+	return slices.DeleteFunc(lib.self.register.Entries(user), func(e register.Entry) bool {
+		return slices.ContainsFunc(views, func(v *view) bool { return v.Log.Enrolment().Key == e.Key })
+	})
 }
 
 // views fetches and verifies what some hubs' indexes list.
@@ -133,7 +147,7 @@ func (lib *library) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.
 			fetches.Go(func() error {
 				return wire.FetchAll(ctx, hub, batch, func(updates []dossier.Update) {
 					for _, u := range updates {
-						lib.merge(u)
+						_ = lib.self.ledger.keep(lib.merge(u).Log) // A full disk must not keep an admin from looking.
 					}
 				})
 			})
@@ -170,6 +184,17 @@ func (lib *library) merge(u dossier.Update) *dossier.Dossier {
 			return next
 		}
 	}
+}
+
+// keepEvictions enters in the ledger every eviction that the hubs in reach have.
+func (lib *library) keepEvictions(ctx context.Context) error {
+	views, _, err := lib.gather(ctx, "", everyHub)
+	for _, v := range views {
+		if err := lib.self.ledger.keep(v.Log); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // circlesOf is gather for a user who may have no circle.

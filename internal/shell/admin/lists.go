@@ -43,7 +43,8 @@ func (h *hubLists) learn(data []byte) {
 // adopt keeps a list's revocations, and the list if it is newer. What cannot be
 // saved is learnt again next time.
 func (h *hubLists) adopt(list *org.HubList) {
-	_ = h.self.register.Note(list)
+	h.self.register.Note(list)
+	_ = h.self.register.Save()
 	allowed := h.self.register.Allows(list)
 	if allowed && list.Replaces(h.Hubs()) {
 		_ = h.self.home.saveHubs(list)
@@ -144,9 +145,13 @@ func (h *hubLists) relist(edit func(*draft) error) (next *org.HubList, err error
 // accepts reports whether a hub's copy counts towards accepting an eviction. Under
 // the hub policy only the keepers' do, since it is they who erase the share.
 func (h *hubLists) accepts(id circle.ID, addr string) bool {
+	return !h.self.register.Policy().NeedsHub() || h.keeps(id, addr)
+}
+
+// keeps reports whether a hub is one of a circle's keepers.
+func (h *hubLists) keeps(id circle.ID, addr string) bool {
 	list := h.Hubs()
-	return !h.self.register.Policy().NeedsHub() ||
-		slices.ContainsFunc(keepers.First(h.placements.order(list, id)), func(place uint8) bool { return list.Hubs[place].Addr == addr })
+	return slices.ContainsFunc(keepers.First(h.placements.order(list, id)), func(place uint8) bool { return list.Hubs[place].Addr == addr })
 }
 
 // placements remembers circles' orders of the hubs, which cost a hash for each.

@@ -44,9 +44,9 @@ func (p *hubPool) consult(ctx context.Context) (*Partial, error) {
 }
 
 // IsWaiting reports whether err comes with a result that stands, and lacks only hubs that
-// are out of reach. A failure that such hubs explain is still a failure.
+// are out of reach, or what they have lost. A failure that such hubs explain is still a failure.
 func IsWaiting(err error) bool {
 	_, unheard := errors.AsType[*Unheard](err)
 	partial, _ := SplitPartial(err)
-	return unheard || partial != nil || errors.Is(err, ErrPending) || errors.Is(err, ErrUnpublished)
+	return unheard || partial != nil || errors.Is(err, ErrPending) || errors.Is(err, ErrUnpublished) || errors.Is(err, ErrForgotten)
 }

@@ -32,8 +32,34 @@ type Leaver struct {
 	Partial      *Partial   `json:"partial,omitempty"`
 
 	circles  [][32]byte
-	shutOut  bool // an offboarding covers every enrolment
-	returned bool // enrolled again after one
+	lost     error // an ErrForgotten, if the hubs may have lost one
+	shutOut  bool  // an offboarding covers every enrolment
+	returned bool  // enrolled again after one
+}
+
+// Grave returns the warnings on which a confirmation rests.
+func (l *Leaver) Grave() []string { return grave(l.Warnings) }
+
+// Recheck fails if a preview has gained a warning. Call it when the admin has taken time to confirm.
+func (st *Staff) Recheck(ctx context.Context, shown *Leaver) error {
+	now, err := st.leaver(ctx, shown.User)
+	if err != nil {
+		return err
+	}
+	return newWarnings(shown.Grave(), now.Grave())
+}
+
+// RecheckAll is Recheck for a plan. Each row that has a new warning becomes a bad one.
+func (st *Staff) RecheckAll(ctx context.Context, p *Plan) error {
+	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
+		if o := rows[0]; o.Result == Planned {
+			if err := st.Recheck(ctx, o.Leaver); err != nil {
+				o.Leaver = nil
+				o.fail(err)
+			}
+		}
+		return ctx.Err()
+	})
 }
 
 // PreviewOffboarding says what offboarding a user would do. It changes nothing.
@@ -64,9 +90,7 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	st.logs.addSeals(ctx, partial, views...)
 	for _, v := range views {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
-		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool {
-			return d.State == circle.Evicted.String() || d.State == circle.Left.String()
-		})...)
+		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)
 	}
 	last, returned := st.lastOffboarding(user)
 	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
@@ -76,6 +100,12 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 		for _, warning := range d.fileWarnings() {
 			l.Warnings = append(l.Warnings, d.Name+": "+warning)
 		}
+	}
+	if l.lost = st.logs.checkRemembered(ctx, user, views); errors.Is(l.lost, ErrForgotten) {
+		l.Warnings = append(l.Warnings, "Some devices may be missing here: "+l.lost.Error()+".")
+		l.Already = false
+	} else if l.lost != nil {
+		return nil, l.lost
 	}
 	l.Consequences = offboardingConsequences(l.Devices)
 	return l, nil
@@ -105,7 +135,8 @@ func (st *Staff) IsOffboarded(user string, devices []Device) bool {
 
 // Offboard ends every enrolment of some people, and then evicts every device
 // that they have, even one that has joined since the preview. The error is a
-// *Partial, an *Unheard or ErrPending if all is signed but hubs are missing.
+// *Partial, an *Unheard or ErrPending if all is signed but hubs are missing, and an
+// ErrForgotten if they may have lost a circle.
 func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	var notices [][]byte
 	for _, l := range leavers {
@@ -128,8 +159,9 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
 	}
 	var partial *Partial
+	var lost error
 	for _, l := range leavers {
-		if l.Partial.couldHideACircle() {
+		if lost = errors.Join(lost, l.lost); l.Partial.couldHideACircle() {
 			return fmt.Errorf("the enrolments are ended, but some devices may NOT be evicted; run this again: %w", l.Partial)
 		}
 	}
@@ -141,11 +173,12 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	if partial == nil && unheard != nil {
 		return unheard
 	}
-	return partial.Err()
+	return cmp.Or(partial.Err(), lost)
 }
 
 // evictEvery needs one pass: a join that it does not see is concurrent with the
-// eviction of its sponsor, and so is void.
+// eviction of its sponsor, and so is void. Leaving voids no join, so a device that
+// has left is evicted too.
 func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
 	views, partial, err := st.logs.circlesOf(ctx, l.User)
 	if err != nil {
@@ -154,7 +187,7 @@ func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
 	l.Partial = partial
 	for _, v := range views {
 		for _, d := range v.Log.Devices() {
-			if d.State == circle.Evicted || d.State == circle.Left {
+			if d.State == circle.Evicted {
 				continue
 			}
 			e, err := st.evictor.evict(ctx, target{v, d}) // All on the same heads.

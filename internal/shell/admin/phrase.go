@@ -60,6 +60,9 @@ func (ph *Phrases) FindRequest(ctx context.Context, user, nameOrID, code string)
 		return nil, errors.New("two devices' requests have that code, so one may be a thief's: have the caller ask again")
 	}
 	r := found[0]
+	if _, _, err := ph.approved(r); err != nil {
+		return nil, err
+	}
 	if nameOrID != "" {
 		t, err := choose(user, nameOrID, matches(views, nameOrID), partial)
 		if err != nil {
@@ -80,17 +83,31 @@ func (ph *Phrases) Approve(ctx context.Context, r *Request) (accepted bool, err 
 	if r, err = ph.FindRequest(ctx, r.User, r.DeviceID, r.draft.Code()); err != nil {
 		return false, err
 	}
+	log, id, err := ph.approved(r)
+	if err != nil {
+		return false, err
+	}
+	hubs, err := ph.logs.submit(ctx, log, id)
+	return hubs >= quorum(ph.lists.Hubs()), err
+}
+
+// approved returns the log as it would be with a request approved. The record cites the log as
+// it was when the device asked, so it voids every join since. Such a request is refused.
+func (ph *Phrases) approved(r *Request) (log *circle.Log, id circle.RecordID, err error) {
 	draft, err := circle.ParseDraft(r.draft.Marshal()) // Dossiers share the original.
 	if err != nil {
-		return false, err
+		return nil, id, err
 	}
 	if err := errors.Join(r.log.CheckRequest(draft), draft.Approve(ph.self.cert, ph.self.key)); err != nil {
-		return false, err
+		return nil, id, err
 	}
-	log, err := r.log.Add(draft)
-	if err != nil {
-		return false, err
+	if log, err = r.log.Add(draft); err != nil {
+		return nil, id, err
 	}
-	hubs, err := ph.logs.submit(ctx, log, draft.ID())
-	return hubs >= quorum(ph.lists.Hubs()), err
+	for _, m := range r.log.Members() {
+		if !log.Live(m.ID) {
+			return nil, id, fmt.Errorf("%s has joined with the old phrase since that request, and approving it would put that device out: if they still need a new phrase, have them run `lockbox phrase --forgotten` again", r.log.Label(m.ID))
+		}
+	}
+	return log, draft.ID(), nil
 }

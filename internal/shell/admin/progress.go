@@ -104,7 +104,8 @@ func (ev *Evictor) evictions(v *view) (evictions []Eviction) {
 		}
 		e := v.eviction(r)
 		accepted := e.Hubs >= need || e.Hubs+v.silent >= need && ev.self.ledger.wasAccepted(wire.Ref{Circle: v.Log.ID(), Record: r.ID})
-		if end := ending(v.Dossier, r.ID); end != "" && (accepted || end == Complete && len(e.Members) > 0) {
+		// Members' signatures are as good as hubs' disks, except where only the keepers can erase a share.
+		if end := ending(v.Dossier, r.ID); end != "" && (accepted || end == Complete && len(e.Members) > 0 && !ev.self.register.Policy().NeedsHub()) {
 			e.State = end
 		} else if accepted {
 			e.State = Accepted
@@ -123,7 +124,7 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
 	}
 	if subject.State != circle.Member { // Otherwise the seal is that of a later tenure.
-		e.Sealing = v.seals.of(v.Log.ID(), r.Subject, subject.State)
+		e.Sealing = v.seals.of(v.Log.ID(), r.Subject, subject.State, v.LastContact(r.Subject))
 	}
 	if e.DeviceLabel, e.ByLabel = v.Log.Label(r.Subject), e.By; r.Cert == nil {
 		e.ByLabel = "owner, on " + v.Log.Label(r.Member)

@@ -30,10 +30,11 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
 	}
 	// A home restored from a backup learns here of what it missed. The hubs may
 	// all be down, which is one reason to change them; then amend follows later.
-	reached, _ := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*bool, error) {
+	reached, _ := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*standing, error) {
 		err := errors.Join(p.lists.syncNotices(ctx, hub), p.lists.offer(ctx, hub, p.lists.Hubs()))
 		_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
-		return new(unsteady == nil), err
+		health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
+		return &standing{health, unsteady == nil}, errors.Join(err, probeErr)
 	})
 	next, err := p.lists.relist(func(d *draft) error {
 		if err := edit(d); err != nil {

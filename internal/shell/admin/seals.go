@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,8 +44,9 @@ type sealTally struct {
 	released, offline share.Time // of the last release
 }
 
-func (t *sealTally) add(told wire.HomeSeal) {
-	if told.Seal != (share.Seal{}) {
+// add counts only a present keeper's voice. A former one is told of no later allowance.
+func (t *sealTally) add(told wire.HomeSeal, keeper bool) {
+	if keeper && told.Seal != (share.Seal{}) {
 		t.voices++
 	}
 	if told.Holds {
@@ -59,14 +59,14 @@ func (t *sealTally) add(told wire.HomeSeal) {
 
 // sealing calls a home sealed only if any hubs that could have given it an allowance
 // include one that has been heard.
-func (t sealTally) sealing(list *org.HubList, silent int, removed bool) Sealing {
+func (t sealTally) sealing(list *org.HubList, unknowing int, removed bool) Sealing {
 	enough := min(len(list.Hubs), keepers.Count) - share.Needed(list) + 1
 	switch {
 	case t.seal.Intact() && removed && t.pieces >= share.Needed(list):
 		return Sealing{Seal: NotYetSealed}
 	case t.seal.Intact() && t.voices >= enough:
 		return Sealing{Seal: Sealed, SealedFrom: t.seal.Closed.Began().Time()}
-	case t.seal.Intact() || t.voices == 0 && silent >= share.Needed(list):
+	case t.seal.Intact() || t.voices == 0 && unknowing >= share.Needed(list):
 		return Sealing{Seal: MaybeSealed}
 	case t.offline != 0:
 		return Sealing{Seal: Allowed, OfflineUntil: t.offline.Time()}
@@ -77,26 +77,24 @@ func (t sealTally) sealing(list *org.HubList, silent int, removed bool) Sealing 
 // seals is what the hubs know of some homes' seals. Nil stands for no policy, ever.
 type seals struct {
 	list   *org.HubList
-	silent int // hubs that did not answer
-	mu     sync.Mutex
+	silent int              // hubs that did not answer
+	lost   map[string]int64 // when each hub last lost its records, if that was under a policy
 	homes  map[share.Home]sealTally
 }
 
-func (s *seals) add(told ...wire.HomeSeal) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, one := range told {
-		t := s.homes[one.Home]
-		t.add(one)
-		s.homes[one.Home] = t
-	}
-}
-
-func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State) Sealing {
+func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State, contact int64) Sealing {
 	if s == nil {
 		return Sealing{}
 	}
-	return s.homes[share.HomeOf(id, device)].sealing(s.list, s.silent, state == circle.Evicted || state == circle.Left)
+	unknowing := s.silent
+	if len(s.lost) > 0 {
+		for _, hub := range keepers.Of(s.list, id) {
+			if s.lost[hub.Addr] > contact { // The device has not run since, to tell it again.
+				unknowing++
+			}
+		}
+	}
+	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, state == circle.Evicted || state == circle.Left)
 }
 
 // askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
@@ -104,13 +102,31 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 	if lib.self.register.Policy() == nil {
 		return nil
 	}
-	s := &seals{list: lib.lists.Hubs(), homes: map[share.Home]sealTally{}}
+	s := &seals{list: lib.lists.Hubs(), lost: map[string]int64{}, homes: map[share.Home]sealTally{}}
 	links := slices.DeleteFunc(slices.Clone(lib.pool.connect()), func(l *hubLink) bool {
 		return partial != nil && slices.Contains(partial.Absent, l.hub.Addr)
 	})
-	replies, _ := round(ctx, links, everyHub, 1, read) // A hub that fails counts as silent.
+	type answer struct {
+		seals  *wire.Seals
+		memory *wire.Memory
+	}
+	// A hub that fails counts as silent.
+	replies, _ := round(ctx, links, everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*answer, error) {
+		var a answer
+		var calls errgroup.Group
+		calls.Go(func() (err error) { a.seals, err = read(ctx, hub); return err })
+		calls.Go(func() (err error) { a.memory, err = askMemory(ctx, hub); return err })
+		return &a, calls.Wait()
+	})
 	for _, r := range replies {
-		s.add(r.value.Homes...)
+		if m := r.value.memory; m != nil && m.Since >= lib.self.register.Policy().Time {
+			s.lost[r.addr] = m.Since
+		}
+		for _, told := range r.value.seals.Homes {
+			t := s.homes[told.Home]
+			t.add(told, lib.lists.keeps(told.Home.Circle, r.addr))
+			s.homes[told.Home] = t
+		}
 	}
 	s.silent = len(s.list.Hubs) - len(replies)
 	return s

@@ -1,20 +1,24 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/vault"
 	"lockbox/internal/shell/hub/wire"
@@ -112,7 +116,12 @@ type lodged struct {
 	signed share.Signed[share.Ticket]
 	ticket share.Ticket
 	sound  []org.Key
+	pieces int // that are sound, even if not of the kind that the list calls for; a whole one counts twice
 }
+
+// standing reports whether the hubs could give the share back as they are. An accepted
+// eviction leaves one piece at most, so remaking the others cannot undo one.
+func (l *lodged) standing() bool { return l.pieces >= 2 }
 
 // tickets gathers the tickets that a question asks for.
 func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[share.Home]*lodged, error) {
@@ -131,8 +140,15 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[s
 			if known := found[t.Home]; known == nil || t.Generation > known.ticket.Generation {
 				found[t.Home] = &lodged{signed: held.Ticket, ticket: t}
 			}
-			if t.Generation == found[t.Home].ticket.Generation && held.Testimony.Sound && held.Testimony.Whole == share.Unsplit(r.list) {
-				found[t.Home].sound = append(found[t.Home].sound, key)
+			l := found[t.Home]
+			if t.Generation != l.ticket.Generation || !held.Testimony.Sound {
+				continue
+			}
+			if l.pieces++; held.Testimony.Whole {
+				l.pieces++
+			}
+			if held.Testimony.Whole == share.Unsplit(r.list) {
+				l.sound = append(l.sound, key)
 			}
 		}
 	}
@@ -151,6 +167,9 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 			if s, err := secret(); err == nil { // A device that sealed nonsense harms only itself.
 				batches[hub.Key] = append(batches[hub.Key], s.Deposit(r.list, l.signed, home, hub.Key))
 			}
+			if once && share.Unsplit(r.list) { // Each whole share would be an unlock of its own.
+				break
+			}
 		}
 	}
 	for hub, deposits := range batches {
@@ -168,14 +187,9 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 	return changed, nil
 }
 
-// RestoreShares gives each keeper the pieces that it lacks, of every member whose
-// ticket is on any hub. It returns for how many homes it did so. The error may be
-// a *Partial.
-func (lk *Locking) RestoreShares(ctx context.Context) (homes int, err error) {
-	r, err := lk.newRestorer(ctx)
-	if err != nil {
-		return 0, err
-	}
+// restore gives each keeper the pieces that it lacks, of the members whose ticket is on any
+// hub and that may selects. It returns for how many homes it did so. Calls of may do not overlap.
+func (r *restorer) restore(ctx context.Context, may func(share.Home, *lodged) bool) (homes int, err error) {
 	var mu sync.Mutex
 	shelves, ctx := errgroup.WithContext(ctx)
 	shelves.SetLimit(shelvesAtOnce)
@@ -187,6 +201,9 @@ func (lk *Locking) RestoreShares(ctx context.Context) (homes int, err error) {
 			if err != nil {
 				return err
 			}
+			mu.Lock()
+			maps.DeleteFunc(found, func(home share.Home, l *lodged) bool { return !may(home, l) })
+			mu.Unlock()
 			changed, err := r.deposit(ctx, found, false)
 			mu.Lock()
 			defer mu.Unlock()
@@ -197,19 +214,78 @@ func (lk *Locking) RestoreShares(ctx context.Context) (homes int, err error) {
 	if err := shelves.Wait(); err != nil {
 		return homes, fmt.Errorf("a hub failed while shares were being restored; try again: %w", err)
 	}
-	return homes, r.partial.Err()
+	return homes, nil
 }
 
-// moveShares keeps sleeping devices' shares with their keepers as the hubs change.
-// What it cannot move stays where it is, for RestoreShares.
-func (lk *Locking) moveShares(ctx context.Context) {
-	if lk.HasPolicy() {
-		_, _ = lk.RestoreShares(ctx)
+// RestoreShares gives each keeper the pieces that it lacks, and returns for how many homes
+// it did so. A share that the hubs have lost may be an evicted device's, so it is remade only
+// once they have had the ledger of every admin, but those named in without. The error may be
+// a *Partial, or an ErrForgotten.
+func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes int, err error) {
+	r, err := lk.newRestorer(ctx)
+	if err != nil {
+		return 0, err
 	}
+	awaited, err := lk.awaitedAdmins(ctx, without)
+	if err != nil {
+		return 0, err
+	}
+	withheld := 0
+	homes, err = r.restore(ctx, func(_ share.Home, l *lodged) bool {
+		if l.standing() || awaited == nil {
+			return true
+		}
+		withheld++
+		return false
+	})
+	if err == nil && withheld > 0 {
+		err = fmt.Errorf("%w of %s, which an admin may have evicted: have %s run `lockbox admin refill`, and run this again. To go on without an admin's evictions, give --without NAME",
+			ErrForgotten, text.Count(withheld, "device"), strings.Join(awaited, " and "))
+	}
+	return homes, cmp.Or(err, r.partial.Err())
+}
+
+// awaitedAdmins names the other admins whose ledgers some hub has yet to be given.
+func (lk *Locking) awaitedAdmins(ctx context.Context, without []string) (names []string, err error) {
+	others := slices.DeleteFunc(lk.self.register.Admins(), func(c *org.Cert) bool {
+		return c.Key == lk.self.cert.Key || !lk.self.register.IsAdmin(c)
+	})
+	for _, name := range without {
+		named := func(c *org.Cert) bool { return dossier.Fold(c.Name) == dossier.Fold(name) }
+		if !slices.ContainsFunc(lk.self.register.Admins(), named) {
+			return nil, fmt.Errorf("no admin is called %q: `lockbox admin admins` lists them", name)
+		}
+		others = slices.DeleteFunc(others, named)
+	}
+	m, err := lk.pool.recall(ctx)
+	for _, c := range others {
+		if !m.refilledBy(c.Key) {
+			names = append(names, c.Name)
+		}
+	}
+	return names, err
+}
+
+// moveShares keeps sleeping devices' shares with their keepers as the hubs change. It moves
+// only those that are standing, and returns them, or that were just before the change. The
+// rest stay as they are, for RestoreShares.
+func (lk *Locking) moveShares(ctx context.Context, before map[share.Home]bool) (standing map[share.Home]bool) {
+	if !lk.HasPolicy() {
+		return nil
+	}
+	standing = map[share.Home]bool{}
+	if r, err := lk.newRestorer(ctx); err == nil {
+		_, _ = r.restore(ctx, func(home share.Home, l *lodged) bool {
+			standing[home] = l.standing()
+			return l.standing() || before[home]
+		})
+	}
+	return standing
 }
 
 // Release lets a removed device's home unlock once more, within share.ReleaseLasts.
 // The home must have asked a hub. The release is in the register before any piece leaves.
+// The error may be a *Partial.
 func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, error) {
 	r, err := lk.newRestorer(ctx)
 	if err != nil {
@@ -241,5 +317,5 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	if _, err = r.deposit(ctx, found, true); err == nil && len(found[home].sound) < share.Needed(r.list) {
 		err = fmt.Errorf("%w: too few of its keepers took the release, so try again when they are back", ErrNoHub)
 	}
-	return device, err
+	return device, cmp.Or(err, r.partial.Err())
 }

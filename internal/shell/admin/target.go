@@ -19,7 +19,8 @@ type target struct {
 	device circle.Device
 }
 
-// find does not wait for a slow hub if the others know a member of that name.
+// find does not wait for a slow hub if the others know a member of that name, unless
+// so many are slow that they may know another.
 func (lib *library) find(ctx context.Context, user, nameOrID string) (t target, partial *Partial, err error) {
 	if user == "" {
 		return target{}, nil, ErrNoUser
@@ -29,11 +30,16 @@ func (lib *library) find(ctx context.Context, user, nameOrID string) (t target, 
 		if views, partial, err = lib.gather(ctx, user, n); err == nil {
 			t, err = choose(user, nameOrID, matches(views, nameOrID), partial)
 		}
-		if partial == nil || err == nil && t.device.State == circle.Member {
+		if partial == nil || err == nil && t.device.State == circle.Member && (t.hasID(nameOrID) || !partial.couldHideACircle()) {
 			break
 		}
 	}
 	return t, partial, err
+}
+
+// hasID reports whether some text is the target's id, or enough of its start.
+func (t target) hasID(text string) bool {
+	return len(text) >= minPrefix && strings.HasPrefix(t.device.ID.String(), dossier.Fold(text))
 }
 
 // matches returns the devices that a name, an id or the start of an id could mean.
@@ -43,7 +49,7 @@ func matches(views []*view, nameOrID string) (found []target) {
 		for _, d := range v.Log.Devices() {
 			if d.ID.String() == want {
 				found = slices.DeleteFunc(found, func(t target) bool { return t.device.ID != d.ID })
-			} else if dossier.Fold(d.Name) != want && (len(want) < minPrefix || !strings.HasPrefix(d.ID.String(), want)) ||
+			} else if dossier.Fold(d.Name) != want && !(target{v, d}).hasID(want) ||
 				len(found) > 0 && found[0].device.ID.String() == want {
 				continue // A thief could name a device after another's id.
 			}
@@ -64,6 +70,8 @@ func choose(user, nameOrID string, found []target, partial *Partial) (target, er
 		return target{}, fmt.Errorf("%q has no device %q: `lockbox admin devices` lists them", user, nameOrID)
 	case slices.ContainsFunc(found, func(t target) bool { return t.device.ID != found[0].device.ID }):
 		return target{}, fmt.Errorf("%q fits %d devices of %q: give one's id, %s", nameOrID, len(found), user, ids(found))
+	case found[0].siblings && !found[0].hasID(nameOrID):
+		return target{}, fmt.Errorf("%q may have another device called %q, since %w; if you mean %s, give its id", user, nameOrID, partial, ids(found[:1]))
 	}
 	// One key can be in several circles. Where it is a member comes first.
 	return found[max(0, slices.IndexFunc(found, func(t target) bool { return t.device.State == circle.Member }))], nil
@@ -81,10 +89,20 @@ func ids(targets []target) string {
 	return strings.Join(list, " or ")
 }
 
-// doubtful reports whether a device that someone wants out seems to be out
-// already, while an absent hub could know that a replacement has taken its name,
-// or that it has joined again.
-func (t target) doubtful(nameOrID string, partial *Partial) bool {
-	byName := dossier.Fold(t.device.Name) == dossier.Fold(nameOrID)
-	return partial != nil && t.device.State != circle.Member && (byName || 2*len(partial.Absent) >= partial.Hubs)
+// doubtful reports whether a device that someone wants out seems to be out already,
+// while a replacement may have taken its name, or it may have joined again. An absent
+// hub could know that, and so could hubs that have since lost their disks.
+func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, partial *Partial) bool {
+	byName := !t.hasID(nameOrID)
+	switch {
+	case t.device.State == circle.Member:
+		return false
+	case partial != nil:
+		return byName || 2*len(partial.Absent) >= partial.Hubs
+	case !byName || len(t.online) > 0:
+		return false
+	}
+	m, err := lib.pool.recall(ctx)
+	lost := m.since() > removedAt(t.Log, t.device.ID) || t.LastContact(t.device.ID) == 0
+	return err != nil || lost && !slices.ContainsFunc(t.Log.Members(), func(d circle.Device) bool { return t.LastContact(d.ID) >= max(m.since(), 1) })
 }

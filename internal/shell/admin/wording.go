@@ -18,7 +18,8 @@ import (
 const NotCovered = "This does not cover a laptop that was taken while unlocked, or a copy of its home from before the policy or from an offline allowance."
 
 const (
-	reopens = "Only `lockbox admin release`, in the root key's home, lets it open them again."
+	reopens       = "Only `lockbox admin release`, in the root key's home, lets it open them again."
+	stillUnlocked = "It is online, and so unlocked: whoever has it can read its files until it hears."
 	// Uncounted goes wherever the want of a warning could be read as "nothing would be lost". No hub is told of ignored files.
 	Uncounted = "Files that a device ignores, or has saved since a minute before its last contact, may be on no other device, and yet not be counted here."
 	// OffboardingMany is what follows from offboarding a list, whose rows have their own warnings.
@@ -86,7 +87,7 @@ func (d Device) fileWarnings() []string {
 	case why != "":
 		warnings = append(warnings, "Evicting it does not seal its files: "+why+".")
 	case d.Seal == Sealed && d.Online:
-		warnings = append(warnings, "It is online, and so unlocked: whoever has it can read its files until it hears.")
+		warnings = append(warnings, stillUnlocked)
 	}
 	return warnings
 }

@@ -29,6 +29,7 @@ const (
 // desk answers admins.
 type desk struct {
 	*server
+	ledgers ledgers
 
 	mu         sync.Mutex
 	allowances map[org.Key]*rate.Limiter
@@ -95,10 +96,13 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wire.Message, error) {
 	switch m := m.(type) {
 	case *wire.Hubs:
-		return &wire.Done{}, nil
+		return &wire.Done{}, d.list.save()
+	case *wire.Whole:
+		return &wire.Memory{Since: d.memory.Since(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has)}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
 		d.list.catchUp()
+		d.ledgers.note(d.peers.follow(), admin.Key, nil)
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
@@ -114,11 +118,8 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		}
 		return &wire.Done{}, d.store.wal.Wait(ctx)
 	case *wire.Check:
-		held := func(ref wire.Ref) bool {
-			r := d.store.find(ref.Circle)
-			return r != nil && r.queued().Has(ref.Record)
-		}
-		missing := slices.DeleteFunc(m.Records, held)
+		missing := slices.DeleteFunc(m.Records, d.store.has)
+		d.ledgers.note(d.peers.follow(), admin.Key, missing)
 		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
 	case *wire.ListShares:
 		return d.shares.listShares(m)
@@ -166,7 +167,10 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 	if err := merges.Wait(); err != nil {
 		return err
 	}
-	return d.store.wal.Wait(ctx)
+	if err := d.store.wal.Wait(ctx); err != nil {
+		return d.failed(err)
+	}
+	return nil
 }
 
 func (d *desk) merge(admin *org.Cert, u dossier.Update) error {
@@ -177,7 +181,9 @@ func (d *desk) merge(admin *org.Cert, u dossier.Update) error {
 	defer d.store.release(r)
 	err := r.merge(dossier.Update{Records: u.Records}, nil)
 	// No copy of this hub's disk from now on has a piece for an evicted device.
-	if err = errors.Join(err, d.shares.eraseRemoved(r.dossier().Log)); err != nil {
+	if diskErr := d.shares.eraseRemoved(r.dossier().Log); diskErr != nil {
+		return d.failed(diskErr)
+	} else if err != nil {
 		return err
 	}
 	d.metrics.submissions.Add(1)

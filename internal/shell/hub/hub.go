@@ -83,6 +83,7 @@ type server struct {
 	relay    *relay
 	desk     *desk
 	shares   *shares
+	memory   *vault.Memory
 	metrics  metrics
 
 	ready   atomic.Bool
@@ -129,6 +130,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}
+	if s.memory, err = vault.OpenMemory(cfg.Disk, marks.Era, s.store.intact); err != nil {
+		return err
+	}
 	s.log.Info("listening", "addr", listener.Addr().String(), "organisation", hubs.Org, "circles", s.store.circles.Load())
 
 	// The disk outlasts the connections, to record their last contacts.
@@ -136,6 +140,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	s.peers.start(ctx)
 	tasks.Go(func() error { return s.store.wal.Run(saving, s.store.snapshot) })
+	tasks.Go(func() error { s.list.keepSaved(saving); return nil })
 	tasks.Go(func() error {
 		defer stopSaving()
 		defer s.peers.running.Wait()

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/register"
 	"lockbox/internal/shell/hub/wire"
@@ -18,10 +19,17 @@ import (
 
 // listFile keeps the newest hub list that a hub has heard of, from anyone. The
 // revocations of every list, new or old, go to the register.
+//
+// Both take effect at once, and are saved afterwards. They come on the connections that
+// bring evictions too, which a disk that hangs must not hold up.
 type listFile struct {
 	fsys     disk.FS
 	register *register.Register
 	log      *slog.Logger
+	unsaved  chan struct{} // the list or the register has changed
+
+	saving chan struct{} // full while saved is in use
+	saved  *org.HubList
 
 	mu      sync.Mutex
 	list    *org.HubList
@@ -29,23 +37,57 @@ type listFile struct {
 }
 
 func openListFile(fsys disk.FS, configured *org.HubList, r *register.Register, log *slog.Logger) (*listFile, error) {
-	f := &listFile{fsys: fsys, register: r, log: log, list: configured, changed: make(chan struct{})}
+	f := &listFile{
+		fsys: fsys, register: r, log: log, list: configured,
+		unsaved: make(chan struct{}, 1), saving: make(chan struct{}, 1), changed: make(chan struct{}),
+	}
 	data, err := disk.ReadFile(fsys, listName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return f, errors.Join(r.Note(configured), disk.WriteFile(fsys, listName, configured.Marshal()))
+		r.Note(configured)
+		return f, f.save()
 	} else if err != nil {
 		return nil, err
 	}
-	stored, err := org.ParseHubList(data)
-	switch {
+	switch f.saved, err = org.ParseHubList(data); {
 	case err != nil:
 		return nil, fmt.Errorf("the home's %w; a hub can start from an empty home", err)
-	case stored.Root != configured.Root:
-		return nil, fmt.Errorf("this home belongs to a hub of another organisation, %q: choose another with --home", stored.Org)
-	case !configured.Replaces(stored) || !r.Allows(configured):
-		f.list = stored
+	case f.saved.Root != configured.Root:
+		return nil, fmt.Errorf("this home belongs to a hub of another organisation, %q: choose another with --home", f.saved.Org)
+	case !configured.Replaces(f.saved) || !r.Allows(configured):
+		f.list = f.saved
 	}
-	return f, errors.Join(r.Note(configured), r.Note(stored))
+	r.Note(configured)
+	r.Note(f.saved)
+	return f, f.save()
+}
+
+// save returns once the register and the list are durable.
+func (f *listFile) save() error {
+	f.saving <- struct{}{}
+	defer func() { <-f.saving }()
+	list := f.get()
+	if err := f.register.Save(); err != nil || list == f.saved {
+		return err
+	}
+	if err := disk.WriteFile(f.fsys, listName, list.Marshal()); err != nil {
+		return fmt.Errorf("save the hub list: %w", err)
+	}
+	f.saved = list
+	return nil
+}
+
+// keepSaved saves each change, and once more when ctx ends.
+func (f *listFile) keepSaved(ctx context.Context) {
+	for last := false; !last; {
+		select {
+		case <-f.unsaved:
+		case <-ctx.Done():
+			last = true
+		}
+		if err := f.save(); err != nil {
+			f.log.Error("a change is in effect, but not on disk", "err", err)
+		}
+	}
 }
 
 func (f *listFile) get() *org.HubList {
@@ -77,17 +119,12 @@ func (f *listFile) catchUp() {
 }
 
 func (f *listFile) adopt(list *org.HubList) {
-	if err := f.register.Note(list); err != nil {
-		f.log.Error("cannot save a revocation", "err", err)
-	}
+	defer pace.Poke(f.unsaved)
+	f.register.Note(list)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !list.Replaces(f.list) || !f.register.Allows(list) {
 		return
-	}
-	// It takes effect even if it cannot be saved.
-	if err := disk.WriteFile(f.fsys, listName, list.Marshal()); err != nil {
-		f.log.Error("cannot save the hub list", "err", err)
 	}
 	f.log.Info("new hub list", "serial", list.Serial, "hubs", len(list.Hubs), "revoked_admins", len(list.Revoked))
 	close(f.changed)

@@ -29,6 +29,7 @@ func (s *server) followRegister(ctx context.Context) {
 			return
 		}
 		s.list.catchUp()
+		pace.Poke(s.list.unsaved)
 		s.peers.toAll(&wire.CompareNotices{Sum: s.register.Sum()})
 		pace.Sleep(ctx, bellPause)
 	}
@@ -72,10 +73,21 @@ func (p *peers) pullNotices(ctx context.Context, peer *wire.Caller, b *bell) err
 	}
 }
 
+// mayHaveLost reports whether this hub may have known a circle before, and lost it with its disk.
+func (s *server) mayHaveLost(log *circle.Log) bool {
+	enrolled := s.register.Entry(log.Enrolment()).Time
+	return enrolled != 0 && enrolled < s.memory.Since()
+}
+
 // checkEnrolment refuses a circle that is new to the hub, if its enrolment has
-// been ended or has expired.
+// been ended or has expired. One that the ending may have missed, since the hubs had
+// lost it, is stored for admins to evict or to keep. Until then its members are barred.
 func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.Refusal {
-	err := cmp.Or(s.register.CheckEnded(first), s.register.CheckNew(first, time.Now(), v == sure))
+	lost := s.mayHaveLost(first)
+	if ending := s.register.Entry(first.Enrolment()).Ending; lost && ending != nil && first.Records()[0].Time <= ending.Time {
+		return nil
+	}
+	err := cmp.Or(s.register.CheckEnded(first), s.register.CheckNew(first, time.Now(), v == sure && !lost))
 	if err == nil {
 		return nil
 	}

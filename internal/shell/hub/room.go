@@ -109,6 +109,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 		return
 	}
 	founded := r.dossier().Log.Len() == 0
+	next, news = r.store.orphans.rejoin(r.store.root, next, news)
 	// In this order a snapshot misses nothing that was appended before it.
 	r.store.adopt(r, next, news)
 	r.store.wal.Append(wire.Encode(0, &wire.Push{Update: news}))
@@ -140,6 +141,11 @@ func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
 	// A hub that stands in for a keeper would fetch the whole log on any news.
 	standIns := from == nil && len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0
 	audience := slices.DeleteFunc(pl.team((*peerLink).listens), func(l *peerLink) bool { return !standIns && !pl.keeps(l) })
+	// Any hub may have been a keeper once, and have a piece to erase.
+	if from == nil && !founded && len(news.Records) > 0 && r.store.peers.register.Policy() != nil &&
+		slices.ContainsFunc(d.Log.Records()[d.Log.Len()-len(news.Records):], removes) {
+		audience = slices.Collect(pl.others)
+	}
 	for _, h := range r.hosts {
 		if !slices.Contains(audience, h.link) {
 			audience = append(audience, h.link)
@@ -159,6 +165,8 @@ func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
 		}
 	}
 }
+
+func removes(r *circle.Record) bool { return r.Kind == circle.Evict || r.Kind == circle.Leave }
 
 // enter tells a device what it lacks and, if it is a member, seats it.
 func (r *room) enter(s *session) bool {

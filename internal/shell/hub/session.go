@@ -38,6 +38,8 @@ const (
 
 var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a circle that the hub knows")
 
+var errFull = wire.Refuse(wire.Full, "it has all the devices that it can hold")
+
 var errReplaced = wire.Refuse(wire.Replaced, "another connection has come with this device's key")
 
 var errUnsure = wire.Refuse(wire.Refilling, "the hub cannot reach enough of the circle's keepers")
@@ -133,13 +135,14 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		return refusal
 	}
 	defer s.devices.Add(-1)
-	if s.devices.Add(1) > int64(s.limits.Devices) {
-		return wire.Refuse(wire.Full, "it has all the devices that it can hold")
-	}
+	full := s.devices.Add(1) > int64(s.limits.Devices)
 	c.ReadLimit = deviceFrame
 	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
 	d.room = s.store.open(hello.Circle)
 	defer s.store.release(d.room)
+	if full {
+		return s.turnAway(ctx, d)
+	}
 	verdict := s.peers.consult(ctx, d.room)
 	if verdict == tooSoon {
 		return errRefilling
@@ -167,13 +170,17 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	s.shares.advise(ctx, d)
 	c.Patience = devicePatience
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
-	for {
+	for read, current := time.Now(), time.Now(); ; {
 		// A device that only changes hubs is no news to the disk of every hub.
 		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)) > contactEvery {
 			d.room.touch(heard)
 		}
 		call, m, err := c.Read()
-		if err == nil || d.seated.Load() && !errors.Is(err, os.ErrDeadlineExceeded) {
+		// After a pause of its own, the hub cannot tell when what it reads was sent.
+		if time.Since(read) > 2*devicePatience {
+			current = time.Now().Add(wire.BeatEvery)
+		}
+		if read = time.Now(); !read.Before(current) && (err == nil || d.seated.Load() && !errors.Is(err, os.ErrDeadlineExceeded)) {
 			heard = d.room.contactNow(device)
 		}
 		if err != nil || allowance.Wait(ctx) != nil {
@@ -186,6 +193,26 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 			return errNotMember
 		}
 	}
+}
+
+// turnAway refuses a device that the hub has no room for. If either may have an eviction
+// that the other lacks, they exchange their logs first. Otherwise the refusal comes at
+// once, which is what sends the device on to its next hub.
+func (s *server) turnAway(ctx context.Context, d *session) *wire.Refusal {
+	log := d.room.dossier().Log
+	_, known := log.Device(d.device)
+	ahead := log.Live(d.device) && !wire.Have{Heads: d.heads}.Within(log)
+	if !ahead && (!known || log.Revocations(d.heads) == nil) {
+		return errFull
+	}
+	d.tell(log) // It has no seat, so needs no lock.
+	if offer, err := s.awaitLog(d); err == nil {
+		_ = s.handle(ctx, d, 0, offer) // A log is never refused.
+	}
+	if !d.room.dossier().Log.Live(d.device) {
+		return errNotMember
+	}
+	return errFull
 }
 
 // admit seats a device. One that is no member in the hub's log gets a single
@@ -272,7 +299,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		s.vouch(ctx, d, call, m)
 	case *wire.Log:
 		err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records})
-		if s.store.holds(ctx, d.room, m.Heads) {
+		if s.store.holds(ctx, d.room, m.Heads) && s.unlisted() == nil { // Nobody copies from a removed hub.
 			d.conn.Write(0, &wire.Stored{Heads: m.Heads})
 		}
 	case *wire.Confirm:
@@ -334,7 +361,9 @@ func (s *server) request(ctx context.Context, d *session, draft []byte) error {
 
 // answer returns m, or a refusal if there is an error.
 func answer(m wire.Message, err error) wire.Message {
-	if err != nil {
+	if errors.Is(err, errDisk) {
+		return errDisk
+	} else if err != nil {
 		return wire.Refuse(wire.Denied, err.Error())
 	}
 	return m

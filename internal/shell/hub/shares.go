@@ -29,10 +29,37 @@ type shares struct {
 
 func now() share.Time { return share.At(time.Now()) }
 
+// errDisk is no denial, since another hub may do what was asked.
+var errDisk = wire.Refuse(wire.Full, "the hub's disk has failed")
+
 // failed turns the disk's failure into an answer.
-func (s *shares) failed(err error) *wire.Refusal {
-	s.log.Error("the store of shares has failed", "err", err)
-	return wire.Refuse(wire.Full, "its disk has failed")
+func (s *server) failed(err error) *wire.Refusal {
+	s.log.Error("the disk has failed", "err", err)
+	return errDisk
+}
+
+// update is the vault's, but first drops a piece that was made for another key: that which
+// this hub had before, or that of a hub whose disk it has a copy of. It fits no other piece.
+func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool) bool) error {
+	self := org.KeyOf(s.key)
+	return s.vault.Update(home, func(e *vault.Entry, known bool) bool {
+		foreign := e.Piece != nil && !e.Piece.Whole && !e.MadeFor(self)
+		if foreign {
+			e.DropPiece()
+		}
+		return change(e, known) || foreign
+	})
+}
+
+// get returns a home's entry, or nil.
+func (s *shares) get(home share.Home) (found *vault.Entry, err error) {
+	err = s.update(home, func(e *vault.Entry, known bool) bool {
+		if known {
+			found = e
+		}
+		return false
+	})
+	return found, err
 }
 
 // unlock answers a locked home. A piece leaves only after the note of that is durable.
@@ -49,8 +76,10 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	s.peers.awaitWitnesses(ctx)
 	verdict := s.peers.consult(ctx, r)
 	s.clearDoubt(ctx, m.Home)
+	// A former keeper takes no part in accepting an eviction. If no keeper has a piece, one may have been why.
+	vouched := r.placement().keeps(nil) || s.anyKeeperHolds(ctx, m.Home)
 	release, refusal := &wire.Release{}, errNoPiece
-	err := s.vault.Update(m.Home, func(e *vault.Entry, _ bool) bool {
+	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		device, known := r.dossier().Log.Device(m.Home.Device)
 		release.Removed = known && device.State != circle.Member
 		ticket, _ := e.Ticket.Peek() // Without one, no key is the asker's.
@@ -62,7 +91,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			e.Erase()
 		case !known || release.Removed || e.Once != 0:
 			return false
-		case verdict != sure || e.Doubted:
+		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
 			return false
 		default:
@@ -80,6 +109,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		return s.failed(err)
 	}
 	if c.Write(0, release); release.Piece != nil {
+		_ = s.hearPlea(c, r, asker, m.Home, verdict) // A home pleads even so if the pieces do not fit.
 		return nil
 	}
 	if release.Removed {
@@ -92,7 +122,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 }
 
 // hearPlea keeps a refused home's ticket for the root key. After a blackout the
-// home may also be the only one to bring its circle's log.
+// home may also be the only one to bring its circle's log, or the end of it.
 func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home, verdict verdict) *wire.Refusal {
 	defer time.AfterFunc(strangerTime, c.Close).Stop()
 	c.ReadLimit = deviceFrame
@@ -101,17 +131,20 @@ func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home,
 	if err != nil {
 		return errNoPiece
 	}
-	if t, err := openTicket(plea.Ticket); err != nil || t.Home != home || t.Asker != asker {
+	ticket, err := openTicket(plea.Ticket)
+	if err != nil || ticket.Home != home || ticket.Asker != asker {
 		return wire.Refuse(wire.Denied, "the ticket is not this home's")
 	}
-	if refusal := s.found(&session{device: home.Device, room: r}, plea.Records, verdict); refusal != nil {
+	if refusal := s.hearLog(&session{device: home.Device, room: r}, plea.Records, verdict); refusal != nil {
 		return refusal
 	}
 	if _, known := r.dossier().Log.Device(home.Device); !known {
 		return errNoPiece
 	}
-	err = s.vault.Update(home, func(e *vault.Entry, _ bool) bool {
-		if e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
+	err = s.update(home, func(e *vault.Entry, _ bool) bool {
+		if held, _ := e.Ticket.Peek(); held.Generation < ticket.Generation { // The hub missed a renewal, or has forgotten it.
+			e.DropPiece()
+		} else if e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
 			return false
 		}
 		if e.Account.Refused = now(); e.Piece == nil {
@@ -150,7 +183,7 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 		if _, refusal := s.deposit(ctx, *m.Deposit, false, running); refusal != nil {
 			return refusal
 		}
-	} else if err := s.vault.Update(m.Home, func(e *vault.Entry, known bool) bool { e.Erase(); running(e); return known }); err != nil {
+	} else if err := s.update(m.Home, func(e *vault.Entry, known bool) bool { e.Erase(); running(e); return known }); err != nil {
 		return s.failed(err)
 	}
 	c.Write(0, &wire.Done{})
@@ -164,13 +197,19 @@ func (s *shares) hearRecords(ctx context.Context, home share.Home, records [][]b
 	}
 	d := &session{device: home.Device, room: s.store.open(home.Circle)}
 	defer s.store.release(d.room)
-	if refusal := s.found(d, records, s.peers.consult(ctx, d.room)); refusal != nil {
-		return refusal
-	}
-	_ = d.room.hear(d, nil, dossier.Update{Records: records}) // A deposit needs only the device's own standing.
+	refusal := s.hearLog(d, records, s.peers.consult(ctx, d.room))
 	if err := s.store.wal.Wait(ctx); err != nil {
 		return s.failed(err)
 	}
+	return refusal
+}
+
+// hearLog takes a home's log as it would a running device's.
+func (s *shares) hearLog(d *session, records [][]byte, verdict verdict) *wire.Refusal {
+	if refusal := s.found(d, records, verdict); refusal != nil {
+		return refusal
+	}
+	_ = d.room.hear(d, nil, dossier.Update{Records: records}) // Only the device's own standing is needed.
 	return s.barred(d)
 }
 
@@ -206,13 +245,14 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 		return home, wire.Refuse(wire.Refilling, "it is not one of the circle's keepers")
 	}
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
-	err = s.vault.Update(t.Home, func(e *vault.Entry, _ bool) bool {
+	err = s.update(t.Home, func(e *vault.Entry, _ bool) bool {
 		live := r.dossier().Log.Live(t.Home.Device)
 		if !live && !once {
 			refusal = errNotMember
 			return false
 		}
-		if e.Ticket, e.Piece, e.Once, e.Doubted, e.Account.Keepers = d.Ticket, &d.Piece, 0, false, d.Keepers; !live {
+		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), d.Keepers
+		if e.Ticket, e.Piece, e.Once, e.Doubted = d.Ticket, &d.Piece, 0, false; !live {
 			e.Once = share.At(time.Now().Add(share.ReleaseLasts))
 		}
 		also(e)
@@ -231,7 +271,7 @@ func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
 		return wire.Refuse(wire.Denied, "the report is not signed by its device")
 	}
 	kept := false
-	err = s.vault.Update(locked.Home, func(e *vault.Entry, known bool) bool {
+	err = s.update(locked.Home, func(e *vault.Entry, known bool) bool {
 		if kept = known; !known || slices.Equal(e.Account.Locked, m.Locked) {
 			return false
 		}
@@ -262,7 +302,7 @@ func (s *shares) eraseRemoved(log *circle.Log) (err error) {
 
 // erase spares a piece that the root key has released.
 func (s *shares) erase(home share.Home) error {
-	return s.vault.Update(home, func(e *vault.Entry, _ bool) bool {
+	return s.update(home, func(e *vault.Entry, _ bool) bool {
 		if e.Piece == nil || e.Once > now() {
 			return false
 		}

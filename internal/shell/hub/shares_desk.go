@@ -23,7 +23,7 @@ func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
 	}
 	page = &wire.Shares{}
 	for _, home := range homes {
-		e, err := s.vault.Get(home)
+		e, err := s.get(home)
 		switch {
 		case err != nil:
 			return nil, err
@@ -47,7 +47,7 @@ func (s *shares) listSeals(m *wire.ListSeals) (*wire.Seals, error) {
 	}
 	page := &wire.Seals{}
 	for _, home := range homes {
-		e, err := s.vault.Get(home)
+		e, err := s.get(home)
 		if err != nil {
 			return nil, err
 		} else if e != nil {

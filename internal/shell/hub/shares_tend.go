@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ func testimony(e *vault.Entry) wire.Testimony {
 
 // testify answers another hub.
 func (s *shares) testify(home share.Home) (*wire.Testimony, error) {
-	e, err := s.vault.Get(home)
+	e, err := s.get(home)
 	return new(testimony(e)), err
 }
 
@@ -66,10 +67,16 @@ func (s *shares) othersHold(ctx context.Context, home share.Home) bool {
 	return len(answers) > 0
 }
 
+// anyKeeperHolds reports whether one of the home's keepers holds a sound piece.
+func (s *shares) anyKeeperHolds(ctx context.Context, home share.Home) bool {
+	_, answers := s.poll(ctx, home)
+	return slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(answer *wire.Testimony) bool { return answer != nil && answer.Sound })
+}
+
 // clearDoubt trusts a piece from a restored backup again, if the others vouch for it.
 func (s *shares) clearDoubt(ctx context.Context, home share.Home) {
-	if e, _ := s.vault.Get(home); e != nil && e.Doubted && s.othersHold(ctx, home) {
-		_ = s.vault.Update(home, func(e *vault.Entry, _ bool) bool { e.Doubted = false; return true }) // Or it stays in doubt.
+	if e, _ := s.get(home); e != nil && e.Doubted && s.othersHold(ctx, home) {
+		_ = s.update(home, func(e *vault.Entry, _ bool) bool { e.Doubted = false; return true }) // Or it stays in doubt.
 	}
 }
 
@@ -151,7 +158,7 @@ func (s *shares) sweep(ctx context.Context) {
 }
 
 func (s *shares) tend(ctx context.Context, home share.Home) error {
-	e, err := s.vault.Get(home)
+	e, err := s.get(home)
 	if e == nil || e.Piece == nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -31,6 +32,8 @@ type store struct {
 	circles atomic.Int64
 	users   directory
 	awaited awaited
+	orphans orphans
+	intact  bool // the disk had a store, and no damage in it
 }
 
 type bucket struct {
@@ -40,28 +43,41 @@ type bucket struct {
 
 func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logger) (*store, error) {
 	s := &store{root: root, peers: p, metrics: m, log: log}
-	var skipped int64
+	var found wal.Found
 	var err error
-	s.wal, skipped, err = wal.Open(fsys, func(entry []byte) error {
-		_, m, err := wire.Decode(entry)
-		push, err := wire.As[wire.Push](m, err)
-		if err != nil {
-			return err
-		}
-		r := s.open(push.Update.Circle)
-		defer s.release(r)
-		// An entry that follows damage may lack its parents. Others refill it.
-		next, _, _ := r.dossier().Restore(root, push.Update)
-		s.adopt(r, next, push.Update)
-		return nil
-	})
-	if err != nil {
+	if s.wal, found, err = wal.Open(fsys, s.replay); err != nil {
 		return nil, fmt.Errorf("open the hub's store: %w", err)
 	}
-	if skipped > 0 {
-		log.Warn("skipped torn or damaged bytes in the store", "bytes", skipped)
+	if s.intact = found.Segments > 0 && found.Skipped == 0; found.Skipped > 0 {
+		log.Warn("skipped torn or damaged bytes in the store", "bytes", found.Skipped)
+		s.wal.Compact() // or each start would find them again
 	}
 	return s, nil
+}
+
+// replay takes one stored entry. What follows damage may be no entry at all, but bytes
+// that a device chose, so its signatures are checked.
+func (s *store) replay(entry []byte, afterDamage bool) error {
+	call, m, err := wire.Decode(entry)
+	push, err := wire.As[wire.Push](m, err)
+	if err != nil && afterDamage {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r := s.open(push.Update.Circle)
+	defer s.release(r)
+	merge := r.dossier().Restore
+	if afterDamage || call == unverified {
+		merge = r.dossier().Merge
+	}
+	next, news, err := merge(s.root, push.Update)
+	next, news = s.orphans.rejoin(s.root, next, news)
+	if errors.Is(err, circle.ErrMissingParent) {
+		s.orphans.add(r.id, push.Update.Records)
+	}
+	s.adopt(r, next, news)
+	return nil
 }
 
 func (b *bucket) search(id circle.ID) (int, bool) {
@@ -202,6 +218,11 @@ func (s *store) page(from uint16, visit func(*room) bool) uint16 {
 
 // snapshot yields entries that say all that the store knows.
 func (s *store) snapshot(yield func([]byte) bool) {
+	for _, u := range s.orphans.all() { // First, since they move into the rooms.
+		if !yield(wire.Encode(unverified, &wire.Push{Update: u})) {
+			return
+		}
+	}
 	for r := range s.all {
 		if d := r.dossier(); d.Log.Len() > 0 && !yield(wire.Encode(0, &wire.Push{Update: d.Since(nil)})) {
 			return
@@ -236,6 +257,12 @@ func (s *store) tellDevices(list *org.HubList) {
 		}
 		r.mu.Unlock()
 	}
+}
+
+// has reports whether a record has been queued for the disk.
+func (s *store) has(ref wire.Ref) bool {
+	r := s.find(ref.Circle)
+	return r != nil && r.queued().Has(ref.Record)
 }
 
 // holds reports whether a room has some records, and waits until they are durable.

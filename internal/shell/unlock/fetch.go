@@ -73,6 +73,9 @@ func (r *Refusal) Error() string {
 	for _, addr := range slices.Sorted(maps.Keys(r.reasons)) {
 		reasons = append(reasons, r.reasons[addr].Error())
 	}
+	if reasons == nil {
+		reasons = []string{"their pieces are of an earlier share"}
+	}
 	return fmt.Sprintf("this home needs its share from the organisation's hubs, and too few gave it: %s (%s)", advice, strings.Join(reasons, "; "))
 }
 
@@ -82,6 +85,7 @@ type fetch struct {
 	Request
 	pieces  map[org.Key]share.Piece
 	once    bool
+	misfit  bool // enough pieces have come, and gave no share that fits
 	refusal Refusal
 }
 
@@ -100,7 +104,13 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 		if ctx.Err() != nil {
 			return s, false, ctx.Err()
 		}
-		if h.List().Replaces(list) {
+		again := h.List().Replaces(list)
+		// They are of an earlier share. Only a plea tells the keepers, and so the root key, of this one.
+		if len(f.pieces) >= share.Needed(list) && !f.once {
+			clear(f.pieces)
+			again, f.misfit = again || !f.misfit, true
+		}
+		if again {
 			continue
 		}
 		if f.refusal.Removed || time.Now().After(deadline) {
@@ -189,7 +199,9 @@ func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer 
 		return answer{hub: hub, err: err}
 	}
 	defer c.Close()
-	if release.Piece == nil {
+	if release.Piece != nil && f.misfit {
+		_, _ = wire.Greet[wire.Done](ctx, c, &f.Plea, nil) // The hub hangs up once it has heard.
+	} else if release.Piece == nil {
 		if _, err = wire.Greet[wire.Done](ctx, c, &f.Plea, nil); err == nil {
 			err = wire.ErrUnexpected
 		}

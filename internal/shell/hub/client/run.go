@@ -30,6 +30,12 @@ const (
 // askPause follows a hub's refusal to vouch.
 const askPause = 250 * time.Millisecond
 
+// unlistedGrace is how long a device stays with a removed hub while it looks for another.
+// That hub hears of no more evictions, and passes none on.
+const unlistedGrace = 5 * time.Second
+
+var errUnlisted = errors.New("the hub has been removed from the list")
+
 // LogConnected is what a device logs, with the address, when a hub welcomes it.
 const LogConnected = "connected to a hub"
 
@@ -121,11 +127,12 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 	defer other.abandon()
 	wait := firstReturn
 	retry := time.After(pace.Jitter(wait))
+	var unlisted <-chan time.Time
 	for {
 		if list := c.Hubs(); list != a.list {
 			a.conn.Send(&wire.Hubs{List: list.Marshal()})
 			if a.list, wait = list, firstReturn; !list.IsHub(a.hub.Key) {
-				wait = unknownPause
+				wait, unlisted = unknownPause, time.After(unlistedGrace)
 			}
 			retry = time.After(pace.Jitter(wait))
 		}
@@ -157,6 +164,8 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 			}
 			wait = min(2*wait, lastReturn)
 			retry = time.After(pace.Jitter(wait))
+		case <-unlisted:
+			return nil, errUnlisted
 		case <-a.caller.Done():
 			return nil, a.caller.Err()
 		case <-c.redial:
@@ -227,7 +236,9 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 			c.cfg.Policy(m)
 		}
 	case *wire.Stored:
-		c.update(func() { c.stored = m.Heads })
+		if c.Hubs().IsHub(a.hub.Key) {
+			c.update(func() { c.stored = m.Heads })
+		}
 	case *wire.Hubs:
 		c.Learn(m.List)
 	case *wire.Members:

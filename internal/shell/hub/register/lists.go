@@ -68,15 +68,14 @@ func (r *Register) Admins() []*org.Cert {
 	})
 }
 
-// Note keeps a list's revocations, whatever its serial.
-func (r *Register) Note(list *org.HubList) error {
+// Note enters a list's revocations, whatever its serial. Save makes them durable.
+func (r *Register) Note(list *org.HubList) {
 	r.mu.RLock()
 	news := list.Root == r.root && slices.ContainsFunc(list.Revoked, func(k org.Key) bool { return !r.lists.revoked[k] })
 	r.mu.RUnlock()
-	if !news {
-		return nil
+	if news {
+		_ = r.enter(org.ListNotice(list)) // The list has been verified.
 	}
-	return r.Take(org.ListNotice(list))
 }
 
 // Allows reports whether a list brings back no hub that has been removed.

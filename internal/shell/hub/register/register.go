@@ -65,7 +65,10 @@ func (r *Register) Refresh() error {
 
 // Take verifies some notices, and returns once the valid ones are durable. They
 // take effect even if they cannot be saved.
-func (r *Register) Take(notices ...[]byte) (err error) {
+func (r *Register) Take(notices ...[]byte) error { return errors.Join(r.enter(notices...), r.Save()) }
+
+// enter is Take without the wait for the disk.
+func (r *Register) enter(notices ...[]byte) (err error) {
 	for _, data := range notices {
 		if r.get(org.IDOfNotice(data)) != nil {
 			continue
@@ -81,7 +84,7 @@ func (r *Register) Take(notices ...[]byte) (err error) {
 		}
 		r.mu.Unlock()
 	}
-	return errors.Join(err, r.save())
+	return err
 }
 
 func (r *Register) add(n *org.Notice, heard int64) (news bool) {
@@ -95,8 +98,8 @@ func (r *Register) add(n *org.Notice, heard int64) (news bool) {
 	return true
 }
 
-// save writes all that is unsaved as one file, so callers that wait share a sync.
-func (r *Register) save() error {
+// Save writes all that is unsaved as one file, so callers that wait share a sync.
+func (r *Register) Save() error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
 	r.mu.RLock()

@@ -13,7 +13,7 @@ const (
 	fetchBatch = 2048
 )
 
-// Pull takes the notices that a hub holds and r lacks.
+// Pull enters the notices that a hub holds and r lacks. Save makes them durable.
 func (r *Register) Pull(ctx context.Context, hub *wire.Caller) error {
 	_, err := r.pull(ctx, hub)
 	return err
@@ -22,6 +22,7 @@ func (r *Register) Pull(ctx context.Context, hub *wire.Caller) error {
 // Sync is Pull for an admin, and returns once the hub also has all of r on disk.
 func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
 	lacked, err := r.pull(ctx, hub)
+	_ = r.Save() // What a full disk cannot take is saved with the next.
 	for err == nil && len(lacked) > 0 {
 		page := r.page(lacked)
 		_, err = wire.Call[wire.Done](ctx, hub, page)
@@ -60,7 +61,7 @@ func (r *Register) pull(ctx context.Context, hub *wire.Caller) (lacked []org.Not
 		if err != nil {
 			return nil, err
 		}
-		_ = r.Take(page.Notices...) // A bad notice is left out, and an unsaved one is saved with the next.
+		_ = r.enter(page.Notices...) // A bad notice is left out.
 		wanted = wanted[min(max(len(page.Notices), 1), len(wanted)):]
 	}
 	return lacked, nil

@@ -14,6 +14,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,7 +47,16 @@ type Entry struct {
 }
 
 // Erase forgets the piece, and the ticket from which the root key could remake it.
-func (e *Entry) Erase() { e.Ticket, e.Piece, e.Once, e.Doubted = nil, nil, 0, false }
+func (e *Entry) Erase() { e.Ticket = nil; e.DropPiece() }
+
+// DropPiece forgets the piece alone.
+func (e *Entry) DropPiece() { e.Piece, e.Once, e.Doubted = nil, 0, false }
+
+// MadeFor reports whether the last deposit was with a hub that has some key. A hub of
+// 0.2.0 noted only the keys of all the keepers.
+func (e *Entry) MadeFor(hub org.Key) bool {
+	return e.Account.Hub == hub || e.Account.Hub == org.Key{} && slices.Contains(e.Account.Keepers, hub)
+}
 
 // Sound reports whether there is a piece that a member may have.
 func (e *Entry) Sound() bool { return e.Piece != nil && !e.Doubted && e.Once == 0 }

@@ -89,9 +89,9 @@ func createSegment(fsys disk.FS, n uint64) (*segment, error) {
 	return s, nil
 }
 
-// readSegment replays a segment up to its first bad entry, and returns the
-// number of bytes before and after that point.
-func readSegment(fsys disk.FS, n uint64, replay func([]byte) error) (good, bad int64, err error) {
+// readSegment replays a segment's whole entries, and returns the number of
+// bytes that are good, and that are not.
+func readSegment(fsys disk.FS, n uint64, replay Replay) (good, bad int64, err error) {
 	f, err := fsys.Open(segmentName(n))
 	if err != nil {
 		return 0, 0, err
@@ -107,13 +107,35 @@ func readSegment(fsys disk.FS, n uint64, replay func([]byte) error) (good, bad i
 		return 0, 0, err
 	}
 	f.DropCache()
-	good, err = readEntries(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), bufferSize), size, replay)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = nil
+	good, err = readEntries(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), bufferSize), size, func(entry []byte) error { return replay(entry, false) })
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return 0, 0, err
 	}
-	return good, size - good, err
+	rest := make([]byte, size-good)
+	if _, err := io.ReadFull(io.NewSectionReader(f, good, size-good), rest); err != nil {
+		return 0, 0, err
+	}
+	bad, err = salvage(rest, replay)
+	return size - bad, bad, err
 }
 
+// salvage replays whatever entries some damaged bytes hold, and counts the bytes that are in none.
+func salvage(data []byte, replay Replay) (bad int64, err error) {
+	for len(data) > entryHeader {
+		n, rest := int64(binary.BigEndian.Uint32(data)), data[entryHeader:]
+		if n == 0 || n > min(MaxEntry, int64(len(rest))) || crc32.Checksum(rest[:n], castagnoli) != binary.BigEndian.Uint32(data[4:]) {
+			data, bad = data[1:], bad+1
+			continue
+		}
+		if err := replay(rest[:n], true); err != nil {
+			return 0, err
+		}
+		data = rest[n:]
+	}
+	return bad + int64(len(data)), nil
+}
+
+// readEntries replays a segment up to its first bad entry, and returns where that begins.
 func readEntries(r io.Reader, size int64, replay func([]byte) error) (good int64, err error) {
 	var header [entryHeader]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil || string(header[:len(magic)]) != magic {

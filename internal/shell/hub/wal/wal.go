@@ -58,32 +58,41 @@ type group struct {
 
 func newGroup() *group { return &group{done: make(chan struct{})} }
 
-// Open passes every stored entry to replay, oldest first, and reports how many
-// bytes it skipped as torn or damaged. replay must not keep its argument.
-func Open(fsys disk.FS, replay func([]byte) error) (l *Log, skipped int64, err error) {
+// Found describes what Open read.
+type Found struct {
+	Segments int
+	Skipped  int64 // bytes that are torn or damaged
+}
+
+// Replay takes a stored entry, which it must not keep. One that follows damage in its
+// segment was found by its checksum alone, and may be a part of some other entry.
+type Replay func(entry []byte, afterDamage bool) error
+
+// Open passes every stored entry to replay, oldest first.
+func Open(fsys disk.FS, replay Replay) (l *Log, found Found, err error) {
 	numbers, err := listSegments(fsys)
 	if err != nil {
-		return nil, 0, err
+		return nil, found, err
 	}
 	l = &Log{fsys: fsys, wake: make(chan struct{}, 1), open: newGroup(), compactAt: minCompact}
 	next := uint64(1)
 	for i, n := range numbers {
 		good, bad, err := readSegment(fsys, n, replay)
 		if err != nil {
-			return nil, 0, fmt.Errorf("read %s: %w", segmentName(n), err)
+			return nil, found, fmt.Errorf("read %s: %w", segmentName(n), err)
 		}
 		if i == 0 {
 			l.compactAt = max(minCompact, good)
 		} else {
 			l.grown += good
 		}
-		skipped, next = skipped+bad, n+1
+		found.Skipped, next = found.Skipped+bad, n+1
 	}
-	if len(numbers) >= maxSegments {
+	if found.Segments = len(numbers); len(numbers) >= maxSegments {
 		l.compactAt = 0
 	}
 	l.tail, err = createSegment(fsys, next)
-	return l, skipped, err
+	return l, found, err
 }
 
 // Append queues an entry of at most MaxEntry bytes. It does not block.

@@ -20,7 +20,7 @@ import (
 // start opens and runs a log. stop returns Run's error.
 func start(t *testing.T, fsys disk.FS, snapshot iter.Seq[[]byte]) (l *Log, replayed []string, stop func() error) {
 	t.Helper()
-	l, _, err := Open(fsys, func(e []byte) error {
+	l, _, err := Open(fsys, func(e []byte, _ bool) error {
 		replayed = append(replayed, string(e))
 		return nil
 	})

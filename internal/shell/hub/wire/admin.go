@@ -2,6 +2,7 @@ package wire
 
 import (
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -31,6 +32,16 @@ type Health struct {
 // newest list.
 type Steady struct {
 	_ struct{} `cbor:",toarray"`
+}
+
+// Memory answers an admin who sends Whole as a call, which a hub of 0.2.0 refuses. It says
+// what the hub may have lost.
+type Memory struct {
+	_ struct{} `cbor:",toarray"`
+	// Since is when its disk was last found empty, damaged or restored, in Unix seconds.
+	Since int64
+	// Refilled are the admins whose ledgers it has had, since it started and the hubs last changed.
+	Refilled []org.Key
 }
 
 // Find asks for one user's circles, or with no user for a page of the circles
