@@ -414,21 +414,25 @@ func (d unopenable) Open(name string) (disk.File, error) {
 }
 
 func TestAtticStaysIfItsContentCannotBeLookedAt(t *testing.T) {
-	w, n := newWorld(t, "a")
-	a, data, failing := n[0], random(tooLarge), false
+	w, n := newWorld(t, "desktop", "a", "b", "tablet")
+	desktop, a, tablet, data, failing := n[0], n[1], n[3], random(tooLarge), false
+	w.isolate(desktop)
 	a.put("f", data)
 	w.run(time.Second)
-	a.cfg.Disk, a.stalled = unopenable{a.cfg.Disk, &failing}, true
-	a.refound()
-	a.stock.Rest()
-	a.store.Rest()
+	w.isolate(tablet)
+	next := a.put("f", random(tooLarge))
+	w.run(5 * time.Second)
+	tablet.hearOf(next, a)
+	desktop.evict(a)
+	desktop.evict(n[2])
+	tablet.cfg.Disk = unopenable{tablet.cfg.Disk, &failing}
+	tablet.evictAndRejoin(desktop)
+	tablet.store.Rest()
 	failing = true
-	a.reconcile()
-	failing, a.stalled = false, false
-	a.kill()
-	a.open()
-	w.run(time.Second)
-	if a.wantFile("f", data); a.Status().Damaged > 0 {
-		t.Error("the file is called damaged")
-	}
+	w.connect(tablet, desktop)
+	w.stepUntil(func() bool { return tablet.attic.tried })
+	tablet.kill()
+	failing = false
+	tablet.open()
+	w.wantEverywhere([]*node{desktop, tablet}, string(data))
 }
