@@ -125,6 +125,8 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	unknownSize := func(context.Context) int64 { return 0 }
-	err = e.extract(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), c.Path, c.Local, nil, unknownSize)
+	tree, done := transfer.WithDrafts(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), d.Drafts(), c.Path)
+	err = e.extract(ctx, tree, c.Path, c.Local, nil, unknownSize)
+	done()
 	return errors.Join(err, d.Shortfall(c.Path), d.Close())
 }

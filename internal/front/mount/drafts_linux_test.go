@@ -166,3 +166,24 @@ func TestClosedFileOutlivesItsDirectory(t *testing.T) {
 		t.Errorf("A has %q of the ignored files, and B %q", here, there)
 	}
 }
+
+func TestExportHasTheDrafts(t *testing.T) {
+	a, b := pair(t, "dd")
+	old := string(noise(300_000))
+	a.sh(`mkdir d; echo whole > d/rewritten`)
+	a.write("d/f", old)
+	sync(a, b)
+	want := a.update("d/f", old)
+	fmt.Fprint(a.start(`exec dd bs=4 of=d/rewritten`).in, "half")
+	a.eventually("d/rewritten", "half")
+	b.Run("evict", a.Name, "--yes")
+	a.world.Eventually("it has unmounted", func() error { return errIf(a.mounted(), "it has not") })
+	a.Stop()
+	out := &device{Node: a.Node, t: t, dir: a.world.Path("out")}
+	a.Run("export", out.dir)
+	out.expect("d/f", want)
+	out.expectFiles("d", want, "whole\n", "half")
+	if len(a.drafts()) != 2 {
+		t.Errorf("the home has the drafts %q", a.drafts())
+	}
+}

@@ -242,9 +242,23 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 			r.Attrs.Xattrs = at.now.Xattrs()
 		}
 	}
-	dir, _ := at.dir.Stat(ctx, "") // The root stands in for one that is gone.
-	r.Path = path.Join(dir.Path, r.at.name)
+	r.Path = r.at.path(ctx)
 	return r, nil
+}
+
+// path goes from the root, which stands in for a directory that is gone.
+func (at *site) path(ctx context.Context) string {
+	name := at.name
+	for dir, depth := at.dir, 0; depth < folder.MaxDepth; depth++ {
+		e, err := dir.Stat(ctx, "")
+		if err != nil {
+			return at.name
+		} else if e.Dir == (folder.DirID{}) {
+			break
+		}
+		name, dir = path.Join(e.Name, name), dir.In(e.Parent)
+	}
+	return name
 }
 
 // save returns once the draft's bytes are in a version on the disk.
