@@ -14,6 +14,7 @@ import (
 // been made or emptied waits for Release: other devices must not see that state.
 func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := o.handle(in.Fh)
+	o.saver.saveLogsBefore(h.file)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	if !h.written || !h.endsSave(o.seen.closerOf(in.Pid)) {
@@ -36,7 +37,15 @@ func (h *handle) endsSave(closer life) bool {
 }
 
 func (o *opener) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	if err := o.release(in.Fh); err != nil {
+	f := o.handle(in.Fh).file
+	err := o.release(in.Fh)
+	o.mu.Lock()
+	journal := f.node.unsavedJournal()
+	o.mu.Unlock()
+	if journal != nil { // Unless it is still withheld, its program has died in a transaction.
+		err = o.saver.save(journal)
+	}
+	if err != nil {
 		o.log.Error("a closed file could not be saved", "error", withoutName(err))
 	}
 }
@@ -82,7 +91,14 @@ func (o *opener) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 }
 
 func (o *opener) sync(h *handle) fuse.Status {
-	if err := o.saver.save(h.file); err != nil {
+	o.saver.saveLogsBefore(h.file)
+	save := o.saver.saveLocked
+	o.mu.Lock()
+	if h.writes && h.file.node.unsavedJournal() != nil { // This is the commit.
+		save = o.saver.saveAsItIs
+	}
+	o.mu.Unlock()
+	if err := o.saver.locked(h.file, save); err != nil {
 		return o.status(err)
 	}
 	return o.awaitSaved(h.file.node.id)

@@ -30,6 +30,7 @@ type openFile struct {
 	changedAt                 uint64  // orders the saves of a flush
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
+	hot                       bool    // it is the journal of a transaction: see withheld
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's
@@ -176,6 +177,9 @@ func (fi *fileIO) Writev(interrupted <-chan struct{}, in *fuse.WriteIn, parts []
 	h, off, done := fi.opener.handle(in.Fh), int64(in.Offset), 0
 	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
 		return 0, status
+	}
+	if err := fi.saver.beforeWrite(h.file, off, parts); err != nil {
+		return 0, fi.status(err)
 	}
 	noRoom := fi.budget.makeRoom()
 	status := fi.changer.edit(h, func(e *content.Editor) (err error) {

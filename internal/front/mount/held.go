@@ -29,8 +29,10 @@ func (t *table) hold(f *openFile) {
 
 // heldFiles returns them in the order of their last writes.
 func (t *table) heldFiles() []*openFile {
-	return slices.SortedFunc(maps.Keys(t.held), func(a, b *openFile) int { return cmp.Compare(a.changedAt, b.changedAt) })
+	return slices.SortedFunc(maps.Keys(t.held), byLastWrite)
 }
+
+func byLastWrite(a, b *openFile) int { return cmp.Compare(a.changedAt, b.changedAt) }
 
 // holdsIn reports whether n is a directory with a file that the folder may not know of.
 func (t *table) holdsIn(n *node) bool {
@@ -53,20 +55,6 @@ func (t *table) overtaken(n *node) bool {
 	}
 	e, err := n.parent.dir.view.Stat(t.ctx, n.name)
 	return (err == nil || errors.Is(err, syscall.ENOENT)) && !n.is(&e)
-}
-
-// logSuffixes name the files that a database keeps beside itself, and replays
-// into whatever file has its name.
-var logSuffixes = [...]string{"-wal", "-shm", "-journal", ".wal"}
-
-// overtakenDatabase returns the overtaken file, if any, whose log has this name.
-func (t *table) overtakenDatabase(parent *node, name string) *node {
-	for _, suffix := range logSuffixes {
-		if db, ok := strings.CutSuffix(name, suffix); ok && t.overtaken(parent.dir.children[db]) {
-			return parent.dir.children[db]
-		}
-	}
-	return nil
 }
 
 // path is n's, as programs here see it.

@@ -83,7 +83,7 @@ func (k *keeper) keepAll(age time.Duration) {
 // draftAll is for the changes that the end of the mount has left unsaved.
 func (k *keeper) draftAll() {
 	k.mu.Lock()
-	unsaved := slices.DeleteFunc(k.heldFiles(), func(f *openFile) bool { return !f.dirty })
+	unsaved := slices.DeleteFunc(k.heldFiles(), func(f *openFile) bool { return !f.dirty || f.node.withheld() })
 	k.mu.Unlock()
 	for _, f := range unsaved {
 		f.mu.Lock()
@@ -101,7 +101,7 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 		return
 	}
 	k.mu.Lock()
-	dirty, abandoned, due := f.dirty, f.writers == 0, time.Since(f.dirtySince) >= age
+	dirty, abandoned, due := f.dirty && !f.node.withheld(), f.writers == 0, time.Since(f.dirtySince) >= age
 	k.mu.Unlock()
 	burst := f.changes.burst
 	f.changes.burst = 0

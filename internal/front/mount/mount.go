@@ -208,7 +208,7 @@ func (m *Mount) Unsaved() (open, failed []string, why error) {
 	defer m.fs.mu.Unlock()
 	for _, f := range m.fs.heldFiles() {
 		switch {
-		case !f.dirty:
+		case !f.dirty, f.failure == nil && f.node.withheld():
 		case f.failure != nil:
 			failed, why = append(failed, f.node.path()), withoutName(f.failure)
 		default:

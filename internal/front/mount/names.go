@@ -23,7 +23,11 @@ type namer struct {
 // create answers a request that makes one new entry.
 func (nm *namer) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add func(*files.Folder) (files.Result, error)) fuse.Status {
 	return nm.changeIn(in, name, func(parent *node) error {
-		e, err := nm.made(add(parent.dir.view.By(nm.seen.programs.of(in.Pid).writer())))
+		by := nm.seen.programs.of(in.Pid)
+		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+			return err
+		}
+		e, err := nm.made(add(parent.dir.view.By(by.writer())))
 		if err == nil {
 			nm.reveal(nm.place(parent, name, e), out)
 		}
@@ -95,8 +99,12 @@ func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse
 			n = now
 		}
 		defer nm.own(n.spot)()
+		by := nm.seen.programs.of(in.Pid)
+		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+			return err
+		}
 		from, _ := nm.elsewhere(n)
-		e, err := nm.made(nm.folder.In(from.dir).By(nm.seen.programs.of(in.Pid).writer()).Link(nm.ctx, from.name, name, &parent.dir.id))
+		e, err := nm.made(nm.folder.In(from.dir).By(by.writer()).Link(nm.ctx, from.name, name, &parent.dir.id))
 		if err != nil {
 			return err
 		}
@@ -104,7 +112,9 @@ func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse
 			nm.ids.settle(n, e)
 		}
 		nm.attach(n, spot{parent, name})
-		nm.seen.opened.replace(slot{parent.dir.id, name}, nil)
+		for _, key := range (spot{parent, name}).keys() {
+			nm.seen.opened.replace(key, nil)
+		}
 		nm.reveal(n, out)
 		return nil
 	})
@@ -123,7 +133,20 @@ func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
 }
 
 func (nm *namer) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return nm.changeIn(in, name, func(parent *node) error { return nm.remove(in, parent, name, false) })
+	if db, _ := databaseName(name); db != "" { // Removing its log says that a database is whole.
+		if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return spot{parent, name}.unsavedDatabase() }); !status.Ok() {
+			return status
+		}
+	}
+	var unsaved *openFile
+	status := nm.changeIn(in, name, func(parent *node) error {
+		if n := parent.dir.children[name]; n != nil && n.dirty() {
+			unsaved = n.file
+		}
+		return nm.remove(in, parent, name, false)
+	})
+	nm.saver.discard(unsaved)
+	return status
 }
 
 func (nm *namer) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -145,13 +168,26 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if !n.held() || (n.stored.exists() && n.is(&e)) {
-		// rm then wakes and sends its next name while this deletion is signed.
-		sure := func() { nm.answerEarly(in.Unique) }
 		by := nm.seen.programs.of(in.Pid)
+		known, unseen := nm.seen.behind(by, n)
+		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
+		spare := unseen && known.by[0].is(by[0]) && n.links == 1
+		sure := func() {
+			if !spare && !n.held() { // rm then wakes and sends its next name while this deletion is signed.
+				nm.answerEarly(in.Unique)
+			}
+		}
 		if _, err := nm.made(parent.dir.view.By(by.writer()).Unlink(nm.ctx, name, sure)); err != nil {
 			return err
 		}
-		nm.seen.leave(by, n, &e)
+		if nm.seen.leave(by, n, &e, unseen); n.links == 1 && !folder.LooksLikeCopy(name) {
+			nm.seen.outlive(keyOf(n.fileID), by, n)
+		}
+		if spare {
+			if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+				nm.log.Warn("a program has deleted a version that it had not seen, which is now only in history", "error", withoutName(err))
+			}
+		}
 	}
 	nm.disown(n, spot{parent, name})
 	return nil
@@ -171,8 +207,13 @@ func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to
 	if !status.Ok() {
 		return status
 	}
+	var unsaved *openFile
+	defer func() { nm.saver.discard(unsaved) }()
 	return nm.changeIn(&in.InHeader, from, func(parent *node) error {
 		newParent := nm.nodes[in.Newdir]
+		if n := newParent.dir.children[to]; n != nil && n.dirty() {
+			unsaved = n.file
+		}
 		if !newParent.permits(&in.InHeader, fuse.W_OK|fuse.X_OK) {
 			return syscall.EACCES
 		}
@@ -206,16 +247,16 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		return syscall.ENOTEMPTY
 	case target == nil && old.Kind != folder.Stub:
 		return syscall.ESTALE // the kernel does not know what it would replace
-	case target == nil && n.kind == folder.File:
-		if err := nm.seen.rescue(newParent, to); err != nil {
+	case target == nil:
+		if err := nm.seen.rescue(by, spot{newParent, to}); err != nil {
 			return err
 		}
-		opts.NoReplace = false
 	case stale:
 		opts.Base = earlier.base()
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
+	_, unseen := nm.seen.behind(by, n)
 	source := n.slot()
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
@@ -224,7 +265,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if err != nil {
 		return err
 	}
-	unseen := nm.seen.leave(by, n, &e)
+	nm.seen.leave(by, n, &e, unseen)
 	at := spot{newParent, to}
 	if nm.detach(n, spot{parent, from}); target != nil && target != n {
 		nm.disown(target, at)
@@ -233,11 +274,14 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if n.prefer(at); target != nil {
 		n.offerAsModel()
 	}
+	if n.kind == folder.File && moved.File != n.fileID { // It has become the target's next version.
+		nm.seen.outlive(keyOf(n.fileID), by, n)
+	}
 	if n.ctime = nm.now(); n.is(moved) {
 		nm.ids.settle(n, moved)
 	}
 	if n.kind == folder.File {
-		if nm.seen.replaced(n, versionOf(opts.Base), nm.now()); !unseen {
+		if nm.seen.replaced(n, versionOf(opts.Base)); !unseen {
 			nm.seen.saw(by, n, nm.now())
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
@@ -26,6 +27,10 @@ type node struct {
 
 	fileID   folder.FileID
 	identity uint64 // see identityOf; zero until it is saved
+
+	maker life // the process that created it, if that was in this run
+	// shedAt is when it last lost one of several names to a change from elsewhere.
+	shedAt time.Time
 
 	kind     folder.Kind
 	unlinked bool

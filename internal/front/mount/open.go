@@ -3,8 +3,10 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -19,6 +21,7 @@ type handle struct {
 	writes   bool
 	mappable bool // for writing
 	direct   bool
+	appends  bool
 
 	// earlier, under the table's lock, is what the program last saw, while
 	// the version that it opened for writing is one that it has not.
@@ -50,14 +53,15 @@ func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *
 		if err := parent.dir.view.CheckNew(name); err != nil { // Few programs heed an error from close.
 			return err
 		}
-		if err := o.seen.rescue(parent, name); err != nil {
+		by := o.seen.programs.of(in.Pid)
+		if err := o.seen.rescue(by, spot{parent, name}); err != nil {
 			return err
 		}
 		now := o.now()
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
-		n.file = &openFile{node: n}
+		n.file, n.maker = &openFile{node: n}, by[0]
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
-		n.file.writer = o.addHandle(n.file, &handle{by: o.seen.programs.of(in.Pid)}, in.Flags, &out.OpenOut)
+		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.OpenOut)
 		o.setDirty(n.file, true)
 		o.reveal(n, &out.EntryOut)
 		return nil
@@ -86,17 +90,20 @@ func (o *opener) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*hand
 	if !n.permits(in, accessFor(flags)) {
 		return nil, fuse.EACCES
 	}
+	h := &handle{by: o.seen.programs.of(in.Pid)}
+	if gone, err := o.setAsideIfAstray(n.spot); gone || err != nil {
+		return nil, o.status(cmp.Or(err, error(syscall.ESTALE)))
+	}
 	if err := o.openNode(in, n); err != nil {
 		return nil, o.status(err)
 	}
-	h := &handle{by: o.seen.programs.of(in.Pid)}
 	if accessFor(flags)&fuse.W_OK == 0 {
 		n.offerAsModel()
 		if n.file.stale == nil { // or else what shows is the unsaved writes, and not the version under them
 			o.seen.saw(h.by, n, o.now())
 		}
 	} else if earlier, stale := o.seen.behind(h.by, n); stale {
-		h.earlier = &earlier
+		h.earlier = &earlier.version
 	} else {
 		o.seen.saw(h.by, n, o.now())
 	}
@@ -122,6 +129,9 @@ func (o *opener) openNode(in *fuse.InHeader, n *node) error {
 	}
 	if len(n.aliases) > 0 {
 		o.recheck(n.spots()...)
+	}
+	if time.Since(n.shedAt) < retryTime && o.retries.begin(in.Pid) { // It may have been found by the name that it has lost.
+		return syscall.ESTALE
 	}
 	source, err := n.parent.dir.view.Open(o.ctx, n.name)
 	gone := errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EISDIR) || errors.Is(err, syscall.ELOOP)
@@ -162,6 +172,7 @@ func closeSource(f *files.File) {
 
 func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *fuse.OpenOut) *handle {
 	h.file, h.writes, h.mappable = f, accessFor(flags)&fuse.W_OK != 0, flags&syscall.O_ACCMODE == syscall.O_RDWR
+	h.appends = flags&syscall.O_APPEND != 0
 	// Bytes that are only being written need no copy in the page cache.
 	h.direct = o.coherentDirectIO && flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.handles == 0 &&
 		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)

@@ -58,6 +58,8 @@ type sighting struct {
 	version        // zero once the name is forgotten
 	day     uint32 // since 1970
 	by      program
+	// left says that a program here has since taken that version from the name.
+	left bool
 }
 
 func (at slot) hash() nameHash {
@@ -128,11 +130,16 @@ func (o *opened) add(name nameHash, s sighting) {
 	}), s))
 }
 
-func (o *opened) set(at slot, s sighting) {
-	name := at.hash()
-	if old := o.last[name]; len(old) == 0 || old[len(old)-1] != s {
-		o.add(name, s)
-		o.record(name, s)
+func (o *opened) set(s sighting, keys ...slot) {
+	before := len(o.pending)
+	for _, at := range keys {
+		name := at.hash()
+		if old := o.last[name]; len(old) == 0 || old[len(old)-1] != s {
+			o.add(name, s)
+			o.record(name, s)
+		}
+	}
+	if len(o.pending) > before {
 		o.flush()
 	}
 }
@@ -161,6 +168,9 @@ func (o *opened) record(name nameHash, s sighting) {
 	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Chain[:]...)
 	b = append(b, 0, 0, 0, 0) // as long as a line of format 1, whose records still give their sums
 	b = append(binary.BigEndian.AppendUint32(b, s.place.Seq), s.sum[:]...)
+	if s.left {
+		s.size = ^s.size
+	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
 	for _, id := range s.by {
 		b = binary.BigEndian.AppendUint32(b, uint32(id))
@@ -172,6 +182,9 @@ func parseSighting(b []byte) (nameHash, sighting) {
 	place := causal.Dot{Chain: causal.ChainID(b[16:]), Seq: binary.BigEndian.Uint32(b[32:])}
 	v := version{place, [16]byte(b[36:]), int64(binary.BigEndian.Uint64(b[52:]))}
 	s := sighting{version: v, day: binary.BigEndian.Uint32(b[60:])}
+	if s.left = s.size < 0; s.left {
+		s.size = ^s.size
+	}
 	for i := range s.by {
 		s.by[i] = life(binary.BigEndian.Uint32(b[64+4*i:]))
 	}

@@ -31,7 +31,7 @@ func numbered(n int) version {
 }
 
 func (o *opened) note(at slot, v version, now int64) {
-	o.set(at, sighting{version: v, day: dayOf(now)})
+	o.set(sighting{version: v, day: dayOf(now)}, at)
 }
 
 func (o *opened) get(at slot) (version, bool) {
@@ -82,7 +82,7 @@ func TestOpenedStaysSmallAndSealed(t *testing.T) {
 
 func TestOpenedKeepsWhatARunningProgramSaw(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
-	loadOpened(t, home, 1, testNow).set(at, sighting{numbered(1), dayOf(testNow), program{life(os.Getpid())}})
+	loadOpened(t, home, 1, testNow).set(sighting{version: numbered(1), day: dayOf(testNow), by: program{life(os.Getpid())}}, at)
 	if _, ok := loadOpened(t, home, 1, testNow+int64(365*24*time.Hour)).get(at); !ok {
 		t.Error("it was forgotten after a year")
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lockbox/internal/replica"
@@ -22,15 +23,27 @@ type saver struct {
 	drafter *drafter
 }
 
-// save makes a version of f, if it has changed.
-func (sv *saver) save(f *openFile) error {
+// save makes a version of f, if it has changed and is not withheld.
+func (sv *saver) save(f *openFile) error { return sv.locked(f, sv.saveLocked) }
+
+func (sv *saver) locked(f *openFile, save func(*openFile) error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer sv.letGo(f)
-	return sv.saveLocked(f)
+	return save(f)
 }
 
 func (sv *saver) saveLocked(f *openFile) error {
+	sv.mu.Lock()
+	withheld := f.node.withheld()
+	sv.mu.Unlock()
+	if withheld {
+		return nil
+	}
+	return sv.saveAsItIs(f)
+}
+
+func (sv *saver) saveAsItIs(f *openFile) error {
 	sv.mu.Lock()
 	dirty := f.dirty
 	sv.mu.Unlock()
@@ -45,10 +58,11 @@ func (sv *saver) saveLocked(f *openFile) error {
 	// A database goes ahead of its log, or other devices would replay the log into
 	// theirs. Its name is the shorter, so the two locks have one order.
 	err := sv.reclaim(func() *node {
-		if strings.HasSuffix(f.node.name, "-shm") {
-			return nil // only an index, which would bring the database back without its log
+		// An index would bring the database back without its log.
+		if db := f.node.database(); !strings.HasSuffix(f.node.name, indexSuffix) && sv.overtaken(db) {
+			return db
 		}
-		return sv.overtakenDatabase(f.node.parent, f.node.name)
+		return nil
 	})
 	var ref content.Ref
 	var key content.Key
@@ -60,12 +74,16 @@ func (sv *saver) saveLocked(f *openFile) error {
 		err = sv.commit(f, ref, key)
 	}
 	f.failure = err
+	hot := f.hot
 	sv.mu.Unlock()
-	if err == nil {
-		f.changes, f.base = changes{}, ref
-		sv.drafter.dropDraft(f)
+	if err != nil {
+		return err
 	}
-	return err
+	f.changes, f.base = changes{}, ref
+	if sv.drafter.dropDraft(f); hot { // Its database has been waiting for it.
+		return sv.reclaim(func() *node { return f.node.unsavedDatabase() })
+	}
+	return nil
 }
 
 // spoiled returns the error of a write that a new or rewritten file still lacks. Such a file
@@ -107,6 +125,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		by = cmp.Or(h.writer, h.by)
 	}
 	opts := files.PutOptions{Attrs: sv.attrsToSave(f, at), Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}
+	n.tie(&opts.Attrs, ref)
 	opts.Base.Mode, opts.Base.Extra = n.mode, &folder.Extra{Xattrs: n.xattrs()} // in case it has just been deleted
 	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).CommitSomewhere(sv.ctx, at.name, ref, key, opts))
 	if err != nil {
@@ -123,7 +142,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if f.masks = f.masks || moved; !moved {
 		sv.attach(n, n.spot)
 	}
-	sv.seen.replaced(n, base, sv.now())
+	sv.seen.replaced(n, base)
 	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
 		sv.seen.saw(h.by, n, sv.now())
 	}
@@ -178,7 +197,42 @@ func (sv *saver) reclaim(find func() *node) error {
 	f := n.file
 	sv.setDirty(f, true)
 	sv.mu.Unlock()
-	return sv.save(f)
+	return sv.locked(f, sv.saveAsItIs)
+}
+
+// saveLogsBefore saves what f's writer has appended to other files before its last write to f,
+// so that an index never overtakes its log. It is called with no lock.
+func (sv *saver) saveLogsBefore(f *openFile) {
+	var logs []*openFile
+	sv.mu.Lock()
+	for other := range sv.held {
+		if f.dirty && other.dirty && other.changedAt < f.changedAt && other.writer != nil && f.writer != nil &&
+			(other.writer.appends || other.node.stored.exists()) && other.writer.by[0].is(f.writer.by[0]) {
+			logs = append(logs, other)
+		}
+	}
+	slices.SortFunc(logs, byLastWrite)
+	sv.mu.Unlock()
+	for _, log := range logs {
+		_ = sv.locked(log, func(log *openFile) error { // The file keeps the failure, for status.
+			if !log.changes.onlyAppends() {
+				return nil
+			}
+			return sv.saveLocked(log)
+		})
+	}
+}
+
+// discard lets go of a file that may have lost its last name, before a crash can bring its draft back.
+func (sv *saver) discard(f *openFile) {
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.closed {
+		sv.letGo(f)
+	}
 }
 
 // letGo frees as much of f as nothing needs any more. It is called with f's lock.

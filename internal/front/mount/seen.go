@@ -9,9 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/shell/files"
 )
 
 // saveTime bounds the gap between an editor moving the old file aside and
@@ -20,17 +18,16 @@ const saveTime = int64(time.Minute)
 
 // seen catches the editor with a stale buffer: it read a file and closed it,
 // another device's version arrived, and now it saves without looking again.
+//
+// A sighting is filed under the file's name, its path and its id. So it is found
+// after the file has moved, and after another has taken its place or its directory's.
 type seen struct {
 	*table
 	opened   opened
 	programs programs
-	// displaced holds what must outlast a file's leaving its name, in case
-	// another is about to take its place.
-	displaced map[slot]displacement
-	pruneAt   int
-	// vacated is a ring of the names that files have last left.
-	vacated     [64]vacancy
-	nextVacancy int
+	// vacated has the names that files have lately left, in case another is about to come.
+	vacated map[nameHash]vacancy
+	pruneAt int
 }
 
 type slot struct {
@@ -38,151 +35,164 @@ type slot struct {
 	name string
 }
 
-type displacement struct {
-	left    version
-	unseen  *folder.Entry // set if the program that took it away had not seen it
-	readers []sighting    // by programs that were still running
-	at      int64
+type vacancy struct {
+	at int64
+	// unseen is set if the program that took the file away had not seen it.
+	unseen *folder.Entry
+	by     life
 }
 
-type vacancy struct {
-	slot
-	at int64
+// owes reports whether a program that takes the name now would be saving over an unseen version.
+func (v vacancy) owes(by program, now int64) bool {
+	return v.unseen != nil && (now-v.at <= saveTime || v.by.is(by[0]))
 }
 
 func newSeen(t *table) *seen {
-	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, displaced: map[slot]displacement{}}
+	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}}
+}
+
+// keys returns what the sightings at a name are filed under. No name starts with a slash.
+func (at spot) keys() []slot {
+	if at.parent.parent == nil {
+		return []slot{at.slot()}
+	}
+	return []slot{at.slot(), {name: "/" + at.parent.path() + "/" + at.name}}
+}
+
+func keyOf(id folder.FileID) slot { return slot{dir: folder.DirID(id)} }
+
+// keys returns all that n's sightings are filed under. A conflict copy has its original's id.
+func (n *node) keys() (keys []slot) {
+	for _, at := range n.spots() { // The kernel does not say which it opened.
+		keys = append(keys, at.keys()...)
+	}
+	if !folder.LooksLikeCopy(n.name) {
+		keys = append(keys, keyOf(n.fileID))
+	}
+	return keys
 }
 
 // saw records that a program knows n's bytes. Another version may have taken
 // the name by now, which is just when the record matters.
 func (s *seen) saw(by program, n *node, now int64) {
 	if !n.unlinked && n.stored.exists() {
-		for _, at := range n.spots() { // The kernel does not say which it opened.
-			s.opened.set(at.slot(), sighting{n.stored, dayOf(now), by})
-		}
+		s.opened.set(sighting{version: n.stored, day: dayOf(now), by: by}, n.keys()...)
 	}
 }
 
-// replaced records that a program here has saved n over old. Those that knew old
-// may save over n, as they could on a local disk.
-func (s *seen) replaced(n *node, old version, now int64) {
-	for _, at := range n.spots() {
-		s.replacedAt(at.slot(), n, old, now)
-	}
+// replaced records that a program here has saved n over old, or at an empty name. Those that
+// knew what was there may save over n, as they could on a local disk.
+func (s *seen) replaced(n *node, old version) {
+	keys := n.keys()
 	if int(n.links) > 1+len(n.aliases) {
 		names, _ := s.folder.NamesOf(s.ctx, n.fileID) // Missing one risks only a conflict copy.
 		for _, l := range names {
-			s.replacedAt(slot{l.Parent, l.Name}, n, old, now)
+			keys = append(keys, slot{l.Parent, l.Name})
 		}
+	}
+	for _, key := range keys {
+		sightings := slices.Clone(s.opened.all(key))
+		for i := range sightings {
+			if was := &sightings[i]; was.same(old) || was.left && !old.exists() {
+				was.version, was.left = n.stored, false
+			}
+		}
+		s.opened.replace(key, sightings)
 	}
 }
 
-func (s *seen) replacedAt(at slot, n *node, old version, now int64) {
-	sightings := slices.Clone(s.opened.all(at))
-	d, returned := s.displaced[at]
-	if delete(s.displaced, at); returned && now-d.at <= saveTime {
-		sightings, old = append(d.readers, sightings...), d.left
-		if d.unseen != nil {
-			old = version{}
-		}
-	}
-	for i := range sightings {
-		if sightings[i].same(old) {
-			sightings[i].version = n.stored
-		}
-	}
-	s.opened.replace(at, sightings)
-}
-
-// behind returns the earlier version that a program knows, if n holds or is
-// made from another device's bytes that it has not seen.
-func (s *seen) behind(by program, n *node) (version, bool) {
+// behind returns the sighting of an earlier version that a program knows, if n holds
+// or is made from another device's bytes that it has not seen.
+func (s *seen) behind(by program, n *node) (sighting, bool) {
 	if n == nil || n.kind != folder.File || !n.stored.exists() {
-		return version{}, false
+		return sighting{}, false
 	}
-	for _, at := range n.spots() {
-		if sightings := s.opened.all(at.slot()); len(sightings) > 0 {
-			if v := by.knows(sightings).version; !v.same(n.stored) && (n.foreign || !s.madeHereFrom(n, v)) {
-				return v, true
+	for _, key := range n.keys() {
+		if sightings := s.opened.all(key); len(sightings) > 0 {
+			known := by.knows(sightings)
+			isName := key.name != "" && key.name[0] != '/'
+			if !known.same(n.stored) && (n.foreign || !s.madeHereFrom(n, known.version, isName && !known.left)) {
+				return known, true
 			}
 		}
 	}
-	return version{}, false
+	return sighting{}, false
 }
 
-// madeHereFrom reports whether only this device has changed the file between v
-// and n. Where history cannot tell, being wrong costs only a conflict copy.
-func (s *seen) madeHereFrom(n *node, v version) bool {
+// madeHereFrom reports whether only this device has changed the file between v and n. If v
+// must be in the file's history, and that cannot tell, being wrong costs only a conflict copy.
+func (s *seen) madeHereFrom(n *node, v version, mustFind bool) bool {
 	history, _ := n.parent.dir.view.History().Of(s.ctx, n.name)
 	for i := range history {
 		switch r := &history[i]; {
 		case r.Kind != folder.File:
+		case r.Ignored:
+			return true
 		case v.sameBytes(&r.Entry):
 			return !r.Current
-		case r.Author != s.folder.Replica().Self() && (!r.Current || n.is(&r.Entry)):
+		case (!r.Current || n.is(&r.Entry)) && r.Author != s.folder.Replica().Self():
 			return false
 		}
 	}
-	return false
+	return !mustFind
 }
 
-// leave records that a program takes n, which is e, from its name. It reports
-// whether that program knew only an earlier version.
-func (s *seen) leave(by program, n *node, e *folder.Entry) (unseen bool) {
+// leave records that a program takes n, which is e, from its name.
+func (s *seen) leave(by program, n *node, e *folder.Entry, unseen bool) {
 	if n.kind != folder.File {
-		return false
+		return
 	}
-	at, now := n.slot(), s.now()
-	d := displacement{left: n.stored, at: now}
-	if _, unseen = s.behind(by, n); unseen {
-		d.unseen = new(*e)
+	v := vacancy{at: s.now(), by: by[0]}
+	if unseen && e.Version != nil {
+		v.unseen = new(*e)
 	}
-	for _, other := range s.opened.all(at) {
-		if !other.by[0].is(by[0]) && !s.programs.exited(other.by) {
-			d.readers = append(d.readers, other)
+	if len(s.vacated) >= s.pruneAt {
+		maps.DeleteFunc(s.vacated, func(_ nameHash, old vacancy) bool {
+			return v.at-old.at > saveTime && (old.unseen == nil || program{old.by}.exited())
+		})
+		s.pruneAt = 2*len(s.vacated) + 64
+	}
+	s.vacated[n.slot().hash()] = v
+	for _, key := range n.spot.keys() {
+		s.outlive(key, by, n)
+	}
+}
+
+// outlive keeps, of the sightings under a key that n leaves, those that a save may yet be made from.
+// Most names are left by temporary files, whose sightings must not pile up.
+func (s *seen) outlive(key slot, by program, n *node) {
+	var kept []sighting
+	for _, other := range s.opened.all(key) {
+		running := !s.programs.exited(other.by) && (!other.by[0].is(by[0]) || !n.maker.is(by[0]))
+		// A shell has what its child read.
+		if running || !slices.ContainsFunc(by[:], other.by[1].is) && !(program{other.by[1]}).exited() {
+			other.left = other.left || other.same(n.stored)
+			kept = append(kept, other)
 		}
 	}
-	if unseen || d.readers != nil {
-		if len(s.displaced) >= s.pruneAt {
-			maps.DeleteFunc(s.displaced, func(_ slot, d displacement) bool { return now-d.at > saveTime })
-			s.pruneAt = 2*len(s.displaced) + 64
-		}
-		s.displaced[at] = d
-	}
-	s.vacated[s.nextVacancy] = vacancy{at, now}
-	s.nextVacancy = (s.nextVacancy + 1) % len(s.vacated)
-	s.opened.replace(at, nil)
-	return unseen
+	s.opened.replace(key, kept)
 }
 
 // justVacated reports whether a new file at a name is likely the second half of a save.
 func (s *seen) justVacated(at slot, now int64) bool {
-	return slices.ContainsFunc(s.vacated[:], func(v vacancy) bool { return v.slot == at && now-v.at <= saveTime })
+	v, ok := s.vacated[at.hash()]
+	return ok && now-v.at <= saveTime
 }
 
-// rescue runs before a file takes an empty name. If an unseen version has just
+// rescue runs before anything takes an empty name. If an unseen version has just
 // left that name, this is the second half of a save over it, as vim's and
-// Emacs's are. It is put back, so that it survives as a conflict copy.
-func (s *seen) rescue(parent *node, name string) error {
-	at := slot{parent.dir.id, name}
-	d := s.displaced[at]
-	if d.unseen == nil || s.now()-d.at > saveTime {
+// Emacs's are. It is put back, as a conflict copy.
+func (s *seen) rescue(by program, at spot) error {
+	name := at.slot().hash()
+	v := s.vacated[name]
+	if !v.owes(by, s.now()) {
 		return nil
 	}
-	old, err := s.folder.OpenEntry(s.ctx, d.unseen)
-	if errors.Is(err, syscall.ENOENT) {
-		return nil // collected, which takes a full disk
-	} else if err != nil {
+	_, err := s.made(at.parent.dir.view.PutBehind(s.ctx, at.name, v.unseen))
+	if err != nil && !errors.Is(err, syscall.ENOENT) { // It may have been collected, which takes a full disk.
 		return err
 	}
-	defer old.Close()
-	_, err = parent.dir.view.Commit(s.ctx, name, old.Content, content.Key{}, files.PutOptions{
-		Attrs: folder.Attrs{Mode: &old.Mode, MTime: &old.MTime, Xattrs: old.Xattrs()}, Base: &folder.Entry{}, From: old.Lease(),
-	})
-	if err == nil {
-		d.unseen, d.left = nil, version{}
-		s.displaced[at] = d
-	}
-	return err
+	s.opened.replace(keyOf(v.unseen.File), nil) // What is left of that file is a backup.
+	s.vacated[name] = vacancy{at: v.at}
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -138,6 +139,7 @@ func (t *table) supersede(n *node, at spot) {
 	t.detach(n, at)
 	t.notices.add(notice{parent: at.parent.id, name: at.name})
 	if t.inotify.retire(n); n.attached() {
+		n.shedAt = time.Now()
 		t.notices.add(notice{inode: n.id})
 	}
 }
@@ -224,9 +226,7 @@ func (t *table) childAs(parent *node, name string, e folder.Entry, err error) (*
 	switch {
 	case n != nil || err != nil:
 		return n, err
-	case e.Kind == folder.Stub,
-		// Another device's log belongs to that device's database.
-		e.Author != t.folder.Replica().Self() && t.overtakenDatabase(parent, name) != nil:
+	case e.Kind == folder.Stub, t.hides(spot{parent, name}, &e):
 		return nil, syscall.ENOENT
 	}
 	return t.place(parent, name, &e), nil

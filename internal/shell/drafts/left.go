@@ -80,7 +80,7 @@ func (l *Left) Try(ctx context.Context) error {
 	l.drafts = slices.DeleteFunc(l.drafts, func(d *leftover) bool {
 		err := d.save(ctx)
 		if err == nil || d.removedByUser() {
-			err = disk.Discard(l.home, path.Join(dirName, d.name))
+			err = disk.Remove(l.home, path.Join(dirName, d.name))
 		}
 		if err != nil {
 			failure = err

@@ -124,5 +124,5 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 
 // Remove is for a draft whose changes are in a version on the disk, or whose file is deleted.
 func (d *Draft) Remove() {
-	_ = d.home.Remove(path.Join(dirName, d.name)) // If it stays, the next start makes a needless copy.
+	_ = disk.Remove(d.home, path.Join(dirName, d.name)) // A disk that refuses this stops the device anyway.
 }

@@ -1,0 +1,162 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"strings"
+	"syscall"
+
+	"lockbox/internal/rules/folder"
+)
+
+// A database keeps logs beside itself, and replays them into whatever file has its name.
+// Its locks tell a live log from one that a crash has left, but they do not reach other
+// devices. So what only means something under those locks stays on this machine:
+//
+//   - While SQLite's rollback journal is hot, neither it nor the database is saved or drafted,
+//     until the program syncs the database to commit. The last version is then the state that the
+//     transaction began from, which is just what a rollback would give. If the program dies, both are saved.
+//   - The index of a write-ahead log, and a log that is still empty, wait until the database is closed.
+
+const (
+	journalSuffix = "-journal"
+	walSuffix     = "-wal"
+	indexSuffix   = "-shm"
+)
+
+var logSuffixes = [...]string{walSuffix, indexSuffix, journalSuffix, ".wal"}
+
+// databaseName returns the name of the file whose log would have this one.
+func databaseName(log string) (db, suffix string) {
+	for _, suffix := range logSuffixes {
+		if db, ok := strings.CutSuffix(log, suffix); ok && db != "" {
+			return db, suffix
+		}
+	}
+	return "", ""
+}
+
+// database returns the node, if there is one, of the file whose log would be here.
+func (at spot) database() *node {
+	db, _ := databaseName(at.name)
+	return at.parent.dir.children[db]
+}
+
+// log returns the open file, if there is one, of one of n's logs.
+func (n *node) log(suffix string) *openFile {
+	if log := n.parent.dir.children[n.name+suffix]; log != nil && n.attached() {
+		return log.file
+	}
+	return nil
+}
+
+// unsavedJournal returns n's journal, if that is hot and in no version.
+func (n *node) unsavedJournal() *openFile {
+	if f := n.log(journalSuffix); f != nil && f.hot && f.dirty {
+		return f
+	}
+	return nil
+}
+
+// withheld reports whether n's changes are not to be saved or drafted for now.
+func (n *node) withheld() bool {
+	if n.unsavedJournal() != nil {
+		return true
+	} else if db := n.database(); db == nil || db.file == nil || db.file.writers == 0 || n.file == nil || !n.attached() {
+		return false
+	}
+	_, suffix := databaseName(n.name)
+	return n.file.hot || suffix == indexSuffix || suffix == walSuffix && n.size == 0 && !n.stored.exists()
+}
+
+var journalMagic = []byte{0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7}
+
+const journalHeaderSize = 28
+
+// isJournalHeader goes by SQLite's file format. The magic number is zero until the first sync.
+func isJournalHeader(p []byte) bool {
+	isSize := func(at int) bool { return bits.OnesCount32(binary.BigEndian.Uint32(p[at:])) == 1 } // of a sector, and of a page
+	return len(p) >= journalHeaderSize && (bytes.HasPrefix(p, journalMagic) || binary.BigEndian.Uint64(p) == 0) && isSize(20) && isSize(24)
+}
+
+// beforeWrite follows a database's transactions by what is written to its files. It is called with no lock.
+func (sv *saver) beforeWrite(f *openFile, off int64, parts [][]byte) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	p := parts[0]
+	sv.mu.Lock()
+	n, began := f.node, false
+	err := n.checkCheckpoint(sv.now)
+	switch {
+	case !strings.HasSuffix(n.name, journalSuffix):
+	case off == 0 && len(p) >= journalHeaderSize:
+		began, f.hot = !f.hot && isJournalHeader(p), f.hot && isJournalHeader(p)
+	case off > 0 && bytes.Equal(p, journalMagic):
+		f.hot = false // It names a transaction over several databases, which only their journals can undo.
+	}
+	sv.mu.Unlock()
+	if !began {
+		return err
+	}
+	if err = sv.reclaim(func() *node { return n.unsavedDatabase() }); err == nil { // With synchronous=OFF, nothing else saves a commit.
+		sv.mu.Lock()
+		f.hot = true
+		sv.mu.Unlock()
+	}
+	return err
+}
+
+// unsavedDatabase returns the file whose log would be here, if it has changes.
+func (at spot) unsavedDatabase() *node {
+	if db := at.database(); db != nil && db.dirty() && !strings.HasSuffix(at.name, indexSuffix) {
+		return db
+	}
+	return nil
+}
+
+// checkCheckpoint refuses a write to n while a program has its write-ahead log open, which another device
+// is still writing, and nobody here has. SQLite's last reader folds the log into the database, and that save
+// would race the other device's next commit. If it cannot, it quietly leaves both as they are.
+func (n *node) checkCheckpoint(now func() int64) error {
+	wal := n.log(walSuffix)
+	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign || n.log(indexSuffix) == nil {
+		return nil
+	} else if age := now() - wal.node.ctime; wal.masks || max(age, -age) < saveTime {
+		return syscall.EBUSY
+	}
+	return nil
+}
+
+// hides reports whether e is a log that belongs to another database than the one that shows beside it.
+func (t *table) hides(at spot, e *folder.Entry) bool {
+	name, suffix := databaseName(at.name)
+	if name == "" || e.Kind != folder.File {
+		return false
+	}
+	foreign := e.Author != t.folder.Replica().Self()
+	if foreign && t.overtaken(at.database()) {
+		return true
+	}
+	db, err := at.parent.dir.view.Stat(t.ctx, name)
+	if err != nil || db.Kind != folder.File {
+		return false
+	}
+	// Whoever leaves a journal that is needed has changed the database too.
+	return foreign && db.Ignored || suffix == journalSuffix && db.Author != e.Author && t.startsWith(at, journalMagic)
+}
+
+// startsWith reads nothing that is not on this disk.
+func (t *table) startsWith(at spot, magic []byte) bool {
+	file, err := at.parent.dir.view.Open(t.noWait, at.name)
+	if err != nil {
+		return false
+	}
+	defer closeSource(file)
+	start := make([]byte, len(magic))
+	_, err = file.ReadAt(start, 0)
+	return err == nil && bytes.Equal(start, magic)
+}

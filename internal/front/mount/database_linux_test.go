@@ -1,0 +1,159 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A session is a SQLite program that stays open.
+type session struct{ *program }
+
+func (d *device) session(setUp string) session {
+	s := session{d.start(`exec sqlite3 -bail n.db`)}
+	s.run(setUp)
+	return s
+}
+
+func (s session) run(sql string) {
+	s.t.Helper()
+	fmt.Fprintln(s.in, sql+"; select 'done';")
+	s.await("done")
+}
+
+// databases returns what a query gives in each database, once that has passed its own check.
+func (d *device) databases(query string) (all []string) {
+	d.t.Helper()
+	names, _ := filepath.Glob(d.path("*.db")) // The pattern is valid.
+	for _, name := range names {
+		got, sound := strings.CutPrefix(d.sh(`sqlite3 "$1" "pragma integrity_check; $2"`, name, query), "ok\n")
+		if all = append(all, strings.TrimSpace(got)); !sound {
+			d.t.Errorf("on %s, %s says %s", d.Name, name, got)
+		}
+	}
+	return slices.Sorted(slices.Values(all))
+}
+
+func (d *device) expectDatabases(query string, want ...string) {
+	d.t.Helper()
+	if got := d.databases(query); !slices.Equal(got, want) {
+		d.t.Errorf("on %s the databases give %q, not %q, among %s", d.Name, got, want, d.Run("ls"))
+	}
+}
+
+const (
+	fillTable = `create table t(id integer primary key, v, pad); create index i on t(v, id);
+		with recursive n(x) as (select 1 union all select x + 1 from n where x < 2000) insert into t select x, 0, hex(randomblob(50)) from n`
+	values = `select group_concat(distinct v) from t not indexed`
+)
+
+// The small cache makes each transaction write to the database before it commits.
+func TestOthersSeeOnlyCommittedTransactions(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"delete", "truncate", "persist", "wal"} {
+		for _, level := range []string{"full", "off"} {
+			for _, end := range []string{"commit", "program killed", "device killed", "device stopped"} {
+				t.Run(mode+"/"+level+"/"+end, func(t *testing.T) {
+					a, b := pair(t, "sqlite3")
+					a.sh(`sqlite3 n.db "pragma journal_mode=$1; $2"`, mode, fillTable)
+					s := a.session(fmt.Sprintf(`pragma journal_mode=%s; pragma synchronous=%s; pragma cache_size=5; update t set v = 1`, mode, level))
+					s.run(`begin; update t set v = 2`)
+					sync(a, b)
+					b.expectDatabases(values, "1")
+					want := "1"
+					switch end {
+					case "commit":
+						s.run(`commit`)
+						s.finish()
+						want = "2"
+					case "program killed":
+						s.kill()
+						_ = s.Wait() // It was killed.
+					case "device killed":
+						a.kill()
+						b.expectDatabases(values, want)
+						a.up()
+					default:
+						a.Stop()
+						a.up()
+					}
+					a.world.Settle(a.Node, b.Node)
+					sync(a, b)
+					b.expectDatabases(values, want)
+					sync(b, a)
+					a.expectDatabases(values, want)
+				})
+			}
+		}
+	}
+}
+
+func TestReaderElsewhereUndoesNoCommit(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"delete", "persist", "wal"} {
+		t.Run(mode, func(t *testing.T) {
+			a, b := pair(t, "sqlite3")
+			a.sh(`sqlite3 n.db "pragma journal_mode=$1; create table t(x)"`, mode)
+			sync(a, b)
+			stop := a.world.Path("stop")
+			reader := b.start(`until [ -e "$1" ]; do sqlite3 n.db "select count(*) from t" > /dev/null 2>&1 || true; done`, stop)
+			a.sh(`for i in $(seq 150); do sqlite3 n.db "pragma journal_mode=$1; insert into t values($i)"; done`, mode)
+			must(t, os.WriteFile(stop, nil, 0o600))
+			reader.finish()
+			sync(a, b)
+			b.expectDatabases(`select count(*) from t`, "150")
+		})
+	}
+}
+
+func TestLogIsNotReplayedIntoAnotherDevicesDatabase(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ mode, left string }{
+		{"wal", `update t set v = 1`},
+		{"delete", `pragma cache_size=5; begin; update t set v = 1`},
+	} {
+		t.Run(c.mode, func(t *testing.T) {
+			a, b := pair(t, "sqlite3")
+			a.sh(`sqlite3 n.db "pragma journal_mode=$1; $2"`, c.mode, fillTable)
+			apart(a, b, func() {
+				s := a.session(c.left)
+				s.kill()
+				_ = s.Wait() // It was killed.
+			}, func() { b.sh(`sqlite3 n.db "update t set v = 2; delete from t where id > 900; vacuum"`) })
+			if got := b.sh(`sqlite3 n.db "pragma integrity_check; $1"`, values); got != "ok\n2\n" {
+				t.Errorf("B's database says %q", got)
+			}
+			if sync(b, a); c.mode == "wal" {
+				a.expectDatabases(values, "1", "2")
+			}
+		})
+	}
+}
+
+func TestClosingADatabaseKeepsAnotherDevicesLog(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	a.sh(`sqlite3 n.db "pragma journal_mode=wal; create table t(x)"`)
+	sync(a, b)
+	here, there := a.session(`select * from t`), b.session(`select * from t`)
+	here.run(`insert into t values('row of A')`)
+	sync(a, b)
+	there.run(`insert into t values('row of B')`)
+	sync(b, a)
+	here.finish()
+	if found := a.sh(`grep -l 'row of B' * || true`); found == "" {
+		t.Errorf("B's commit is in none of %s", a.Run("ls"))
+	}
+}
+
+func TestIndexNeverOvertakesItsLog(t *testing.T) {
+	a, b := serialPair(t) // another test's child would close the files too
+	a.write("data", "one\n")
+	_, err := a.open("data", os.O_WRONLY|os.O_APPEND).WriteString("two\n")
+	must(t, err)
+	a.write("index", "2")
+	b.eventually("index", "2")
+	b.expect("data", "one\ntwo\n")
+}

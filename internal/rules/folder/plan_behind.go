@@ -1,0 +1,24 @@
+package folder
+
+import "syscall"
+
+// PutBehind saves the file that e describes as a conflict copy of path, which never takes
+// the name. It is for a version that a program has taken away without having seen it.
+// It leaves no Subject, since the content need not be here.
+func (p *Plan) PutBehind(path string, e *Entry) error {
+	n, err := p.resolve(path, p.t.enterDir)
+	if err != nil {
+		return err
+	} else if n.in == nil {
+		return syscall.EISDIR
+	}
+	at := n.link()
+	m := Meta{Kind: File, Parent: at.Parent, Name: at.Name, Rank: asideRank, Content: e.Content, Mode: e.Mode, MTime: e.MTime}
+	if m.File, err = p.newID(); err != nil {
+		return err
+	}
+	m.editExtra(func(x *Extra) { x.Xattrs = e.Xattrs() })
+	m.SetOrigin(e.Version.inPlace())
+	p.draft(&m, nil)
+	return m.Validate()
+}
