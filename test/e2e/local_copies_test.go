@@ -4,9 +4,11 @@ package e2e
 
 import (
 	"archive/tar"
+	"bufio"
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -274,4 +276,64 @@ func TestFileThatCannotBeReadStopsNoOthers(t *testing.T) {
 		t.Errorf("the put gives %v", err)
 	}
 	a.Await("has the other files", func(s api.Status) bool { return s.Files == 15 })
+}
+
+func TestPutSavesAgainWhatWasLostBeforeItWasSynced(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("t/thesis", "draft")
+	a.Run("get", "t", w.Path("t"))
+	b.Stop()
+	w.WriteFile("t/thesis", "final")
+	a.Run("put", w.Path("t"), "t", "--wait=saved")
+	a.Stop()
+	must(t, os.RemoveAll(a.Home+"/store"))
+	b.Up()
+	a.Up()
+	w.Settle(a, b)
+	if putCopy(a, w.Path("t"), "t"); a.Cat("t/thesis") != "final" {
+		t.Fatal("the edit is not saved again")
+	}
+	w.WriteFile("t/thesis", "corrected")
+	a.Run("put", w.Path("t"), "t", "--wait=saved")
+	w.Settle(a, b)
+	b.Put("t/thesis", "B's")
+	w.Settle(a, b)
+	for range 2 {
+		if change := putCopy(a, w.Path("t"), "t"); change.Skipped != 1 {
+			t.Errorf("after a save that was replaced, put reports %+v", change)
+		}
+		a.Run("history", "--purge", "--yes")
+	}
+}
+
+func TestCommandsTakeLinksAndSlashesAsAShellDoes(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	a := w.Circle("alpha")[0]
+	w.WriteFile("t/v2/x", "x")
+	w.WriteFile("t/file", "text")
+	must(t, os.Symlink("v2", w.Path("t/current")))
+	a.Run("put", w.Path("t"), "t", "--wait=saved")
+	for _, args := range [][]string{{"rm", "t/file/"}, {"rm", "-r", "t/file/"}, {"put", "-", "t/file/"}} {
+		if r := a.Try(strings.NewReader(""), append(args, "--wait=saved")...); r.Status != 1 {
+			t.Errorf("%v gives %+v", args, r)
+		}
+	}
+	if a.Run("mv", "t/file", "t/current", "--wait=saved"); a.Cat("t/v2/file") != "text" {
+		t.Error("the file is not in the link's directory")
+	}
+}
+
+func TestRefusalReachesAClientThatSendsAllFirst(t *testing.T) {
+	t.Parallel()
+	a := proctest.New(t).Circle("alpha")[0]
+	conn, err := new(net.Dialer).DialContext(t.Context(), "unix", a.Home+"/api.sock")
+	must(t, err)
+	defer conn.Close()
+	const size = 1 << 20 // more than a socket holds
+	_, err = fmt.Fprintf(conn, "PUT /v1/files/f?unknown=1 HTTP/1.1\r\nHost: lockbox\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size))
+	must(t, err)
+	if line, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(line, " 400 ") {
+		t.Errorf("the answer is %q, %v", line, err)
+	}
 }

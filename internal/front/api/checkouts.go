@@ -66,11 +66,15 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	result, err := sink.Save(ctx, top, body)
 	// What was saved before a failure is noted too, or the next put would take it for another's edit.
 	_, unsaved := s.files.Wait(context.WithoutCancel(ctx), result, replica.Saved, 0)
-	if unsaved == nil {
-		s.noted(put.Saved())
+	note := func(synced bool) {
+		if unsaved == nil {
+			s.noted(put.Saved(synced))
+		}
 	}
-	err = cmp.Or(err, put.Err(), unsaved)
-	return written{Result: result, skipped: put.Skipped, conflicts: put.Conflicts}, err
+	if err = cmp.Or(err, put.Err(), unsaved); err != nil {
+		note(false)
+	}
+	return written{Result: result, skipped: put.Skipped, conflicts: put.Conflicts, waited: note}, err
 }
 
 // noted logs the ledger's failure, which is no reason to fail a save or a read.

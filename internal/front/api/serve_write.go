@@ -44,6 +44,8 @@ func (s *writer) write(change func(*http.Request) (files.Result, error), takes .
 type written struct {
 	files.Result
 	skipped, conflicts, covered int
+	// waited, if set, is told before the answer whether the change has reached a second device.
+	waited func(synced bool)
 }
 
 func (s *writer) writeTree(change func(*http.Request) (written, error), takes ...string) handler {
@@ -66,6 +68,9 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 			_, err := s.files.Wait(ctx, result.Result, level, idle)
 			return err
 		})
+		if result.waited != nil {
+			result.waited(err == nil && wait.Level != Saved)
+		}
 		if err == nil && staysHere(result.Result) {
 			if done.Level = Saved; wait.Level != Saved && r.URL.Query().Has("wait") && done.Ignored > 0 {
 				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: it is ignored, by a " + ignore.FileName + " file or an earlier one", Saved: &done}
@@ -97,7 +102,9 @@ func (s *writer) putFile(r *http.Request) (files.Result, error) {
 		return files.Result{}, err
 	}
 	name, options := r.PathValue("path"), files.PutOptions{}
-	if p.match.given && !p.match.any {
+	if strings.HasSuffix(name, "/") {
+		return files.Result{}, fmt.Errorf("%s: %w: give the file's name too", name, syscall.EISDIR)
+	} else if p.match.given && !p.match.any {
 		base, err := s.base(r, p.match.strong)
 		if err != nil {
 			return files.Result{}, err
@@ -109,10 +116,12 @@ func (s *writer) putFile(r *http.Request) (files.Result, error) {
 
 func remove(f *files.Folder, r *http.Request) (files.Result, error) {
 	ctx, name, recursive := r.Context(), r.PathValue("path"), flag(r, "recursive")
-	if !recursive {
+	if dirOnly := strings.HasSuffix(name, "/"); !recursive || dirOnly {
 		// A failure here is left to Remove, which waits less for a catch-up.
-		if e, err := f.Stat(ctx, name); err == nil && e.IsDir() {
+		if e, err := f.Stat(ctx, name); err == nil && e.IsDir() && !recursive {
 			return files.Result{}, fmt.Errorf("%s: %w: delete it recursively, with `lockbox rm -r`", name, syscall.EISDIR)
+		} else if err == nil && !e.IsDir() && dirOnly {
+			return files.Result{}, fmt.Errorf("%s: %w", name, syscall.ENOTDIR)
 		}
 	}
 	return f.Remove(ctx, name, recursive)
@@ -120,6 +129,20 @@ func remove(f *files.Folder, r *http.Request) (files.Result, error) {
 
 func mkdir(f *files.Folder, r *http.Request) (files.Result, error) {
 	return f.Mkdir(r.Context(), r.PathValue("path"), files.Attrs{}, flag(r, "parents"))
+}
+
+// throughLinks returns the directory of the folder that e leads to, if there is one, and otherwise e.
+func throughLinks(ctx context.Context, f *files.Folder, e files.Entry) (files.Entry, error) {
+	at := e
+	for hops := 0; at.Kind == folder.Symlink && !path.IsAbs(at.Target()) && hops < ignore.MaxLinks; hops++ {
+		var err error
+		if at, err = f.Stat(ctx, path.Join(path.Dir(at.Path), at.Target())); errors.Is(err, replica.ErrCatchingUp) {
+			return e, err
+		} else if err == nil && at.IsDir() {
+			return at, nil
+		}
+	}
+	return e, nil
 }
 
 // move follows mv(1).
@@ -133,6 +156,9 @@ func move(f *files.Folder, r *http.Request) (files.Result, error) {
 		return files.Result{}, err
 	}
 	target, err := f.Stat(ctx, to)
+	if err == nil && !r.URL.Query().Has("replaces") {
+		target, err = throughLinks(ctx, f, target)
+	}
 	switch {
 	case err == nil && target.IsDir():
 		to = path.Join(target.Path, source.Name)

@@ -32,7 +32,15 @@ type key [keySize]byte
 type note struct {
 	state
 	got bool
+	// unsynced is set if that was put, and is not known to have reached a second device.
+	unsynced bool
 }
+
+// The bits of a stored note's last byte.
+const (
+	gotBit = 1 << iota
+	unsyncedBit
+)
 
 // A Ledger is a home's notes. On disk they are a run of keyed digests, of which a
 // later one overrides an earlier. It is safe for concurrent use.
@@ -80,6 +88,7 @@ func (l *Ledger) keys(local, path string) keys { return keys{l.key(local, path),
 type sighting struct {
 	keys
 	state
+	unsynced bool
 }
 
 func (l *Ledger) load() error {
@@ -98,7 +107,7 @@ func (l *Ledger) load() error {
 	for end := len(data); end > 0 && len(l.notes) < maxNotes; end -= noteSize {
 		b := data[end-noteSize : end]
 		if _, overridden := l.notes[key(b)]; !overridden {
-			l.notes[key(b)] = note{state(b[keySize:]), b[noteSize-1] == 1}
+			l.notes[key(b)] = note{state(b[keySize:]), b[noteSize-1]&gotBit != 0, b[noteSize-1]&unsyncedBit != 0}
 			live -= noteSize
 			copy(data[live:], b)
 		}
@@ -136,11 +145,14 @@ func (l *Ledger) record(seen []sighting, got bool) error {
 		for _, k := range file.keys {
 			s := file.state
 			old := l.notes[k]
-			if n := (note{s, got || old.got}); n != old {
+			if n := (note{s, got || old.got, file.unsynced}); n != old {
 				l.notes[k] = n
 				l.unsaved = append(append(append(l.unsaved, k[:]...), s[:]...), 0)
 				if n.got {
-					l.unsaved[len(l.unsaved)-1] = 1
+					l.unsaved[len(l.unsaved)-1] |= gotBit
+				}
+				if n.unsynced {
+					l.unsaved[len(l.unsaved)-1] |= unsyncedBit
 				}
 			}
 		}

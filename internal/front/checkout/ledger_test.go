@@ -17,7 +17,7 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 		var seen []sighting
 		for i := range files {
 			name := strconv.Itoa(i)
-			seen = append(seen, sighting{l.keys("/copy/"+name, "t/"+name), state{round, byte(i)}})
+			seen = append(seen, sighting{l.keys("/copy/"+name, "t/"+name), state{round, byte(i)}, i%2 == 0})
 		}
 		if err := l.record(seen, round == 0); err != nil {
 			t.Fatal(err)
@@ -30,7 +30,7 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 	l := Open(disk.Dir(home), secret)
 	for i := range files {
 		name := strconv.Itoa(i)
-		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true}) {
+		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true, i%2 == 0}) {
 			t.Fatalf("file %d has %v, %v, %v", i, n, own, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -45,12 +46,23 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	var now files.Entry
 	if m.own && !p.Replace {
 		now, m.gone, m.doubt = p.lookAt(ctx, at, m.base.got)
+		if m.base.unsynced && item.Kind != folder.Dir && m.doubt == nil {
+			m.lost, m.doubt = p.lacks(ctx, at, &now, m.base.state)
+		}
 	}
 	var (
 		s      state
 		choice files.Choice
 	)
-	item.Done = func() { p.note(sighting{k, s}, choice) }
+	item.Done = func() {
+		if choice != files.Drop {
+			p.note(choice, sighting{k, s, true})
+		} else if m.base.unsynced && m.doubt == nil { // Its save has been replaced, and history may forget that.
+			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, false})
+		} else {
+			p.note(choice)
+		}
+	}
 	if item.Kind == folder.Dir {
 		s = p.Ledger.stateOf(&files.Entry{Meta: folder.Meta{
 			Kind: folder.Dir, Mode: *item.Mode, MTime: *item.MTime, Extra: &folder.Extra{Xattrs: item.Xattrs},
@@ -85,6 +97,20 @@ func (p *Put) lookAt(ctx context.Context, path string, got bool) (now files.Entr
 	return now, got || len(history) > 0 && history[0].Author != p.Self, nil
 }
 
+// lacks reports whether a path neither has the bytes that were put there, nor is known to have had
+// them. A save that was never synced can be lost, and the local copy is then the only one.
+func (p *Put) lacks(ctx context.Context, path string, now *files.Entry, put state) (bool, error) {
+	has := func(e *files.Entry) bool { return p.Ledger.stateOf(e).content() == put.content() }
+	if now.Ignored || has(now) {
+		return false, nil
+	}
+	history, err := p.Folder.History().Of(ctx, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return !slices.ContainsFunc(history, func(r folder.Revision) bool { return has(&r.Entry) }), nil
+}
+
 // A merge weighs one item against what its copy started from.
 type merge struct {
 	*Put
@@ -93,7 +119,8 @@ type merge struct {
 	own   bool  // it is this checkout's, and not just the device's
 	lone  bool  // the file is the whole checkout
 	gone  bool  // see lookAt
-	doubt error // why the device cannot tell that
+	lost  bool  // see lacks
+	doubt error // why the device cannot tell those
 }
 
 // admitDir leaves in a directory's item only what has changed locally.
@@ -113,7 +140,7 @@ func (m *merge) admitDir(item *files.Item, now *files.Entry, next state) bool {
 
 func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	base := m.base.seenAs(next)
-	edited := !m.known || next.content() != base.content()
+	edited := !m.known || m.lost || next.content() != base.content()
 	switch {
 	case m.Replace:
 		return files.Replace
@@ -130,6 +157,8 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	case theirs.content() != base.content() && theirs.content() != next.content():
 		if edited {
 			return files.KeepBoth
+		} else if m.base.unsynced {
+			m.fail(m.doubt)
 		}
 		return files.Drop
 	case next == base && theirs != m.base.seenAs(theirs):
@@ -150,16 +179,14 @@ func (m *merge) attrsOf(mode, xattrs *files.Entry) [6]byte {
 }
 
 // note is called once an item is dealt with.
-func (p *Put) note(seen sighting, choice files.Choice) {
+func (p *Put) note(choice files.Choice, seen ...sighting) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if choice == files.Drop {
+	if p.done = append(p.done, seen...); choice == files.Drop {
 		p.Skipped++
-		return
 	} else if choice == files.KeepBoth {
 		p.Conflicts++
 	}
-	p.done = append(p.done, seen)
 }
 
 func (p *Put) fail(err error) {
@@ -173,4 +200,9 @@ func (p *Put) Err() error { return p.err }
 
 // Saved notes that the items which are done are on the device's disk. Noted any
 // sooner, an edit that a crash undid would pass for untouched the next time.
-func (p *Put) Saved() error { return p.Ledger.record(p.done, false) }
+func (p *Put) Saved(synced bool) error {
+	for i := range p.done {
+		p.done[i].unsynced = p.done[i].unsynced && !synced
+	}
+	return p.Ledger.record(p.done, false)
+}

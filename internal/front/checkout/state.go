@@ -78,7 +78,7 @@ func (l *Ledger) Got(local, top string, tokens map[string]string) error {
 			return fmt.Errorf("%w: %.60q is not a token", syscall.EINVAL, token)
 		}
 		at := clean(path.Join(top, name))
-		seen = append(seen, sighting{l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state(b)})
+		seen = append(seen, sighting{l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state(b), false})
 	}
 	return l.record(seen, true)
 }

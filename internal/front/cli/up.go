@@ -47,7 +47,7 @@ type byteSize int64
 
 func (b *byteSize) UnmarshalText(text []byte) error {
 	n, err := humanize.ParseBytes(strings.TrimSuffix(string(text), "/s"))
-	if err != nil || n > 1<<62 {
+	if err != nil || n > 1<<62 || strings.Contains(string(text), ",") { // It would read 0,5GB as 5GB.
 		return fmt.Errorf("%q is not a size such as 500kB, 2MB or 1GiB", text)
 	}
 	*b = byteSize(n)

@@ -24,6 +24,7 @@ type Extraction struct {
 	// Warn is told, possibly concurrently, of what was written differently.
 	Warn func(message string)
 	// Wrote, if set, is told of each item once it is in place and would outlast a power cut.
+	// Its Path is then the one that it has on the disk.
 	Wrote func(*Item)
 
 	root     *os.Root
@@ -64,7 +65,7 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			var top leaf
 			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Mode.IsDir() {
 				dirs["."], made = top.dir, append(made, top.dir)
-				it.OtherAttrs = top.dir.item == nil
+				it.OtherAttrs = top.dir.item != it
 				x.placed(top)
 				continue
 			} else if err == nil {
@@ -92,7 +93,7 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 				continue
 			}
 			dirs[it.Path], made = dir, append(made, dir)
-			x.placed(leaf{dir: parent, item: it})
+			x.placed(leaf{parent, filepath.Base(dir.path), it})
 		}
 	}
 	close(leaves)
@@ -108,7 +109,9 @@ func (x *Extraction) placed(l leaf) {
 	if x.Wrote == nil {
 		return
 	}
-	l.item.Data, l.item.WriteData = nil, nil
+	if l.item.Data, l.item.WriteData = nil, nil; l.item.Path != "." {
+		l.item.Path = filepath.ToSlash(filepath.Join(l.dir.path, l.name))
+	}
 	l.dir.mu.Lock()
 	defer l.dir.mu.Unlock()
 	l.dir.placed = append(l.dir.placed, l.item)
@@ -150,6 +153,10 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 	case rootPath != target:
 		dir.before = map[string]bool{name: true} // The user chose this name.
 	case existed:
+		// A directory that an earlier run made read-only is opened up meanwhile, like those below.
+		if top.Mode.IsDir() && info.Mode()&0o700 != 0o700 && x.root.Chmod(".", info.Mode()|0o700) == nil {
+			dir.item = &Item{Path: ".", Mode: info.Mode(), MTime: top.MTime}
+		}
 		dir.before, err = x.names(".")
 	case top.Mode.IsDir():
 		dir.item = top

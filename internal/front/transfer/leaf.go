@@ -39,6 +39,7 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 			if _, err := dir.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
 				return cmp.Or(err, fs.ErrExist)
 			}
+			l.name = name
 			return dir.Rename(temp, name)
 		})
 	}
@@ -115,7 +116,7 @@ func (x *Extraction) finish(dir *os.Root, name string, f *os.File, it *Item) err
 		}
 	}
 	if err := cmp.Or(dir.Chtimes(name, time.Time{}, it.MTime), dir.Chmod(name, it.Mode.Perm())); err != nil {
-		return err
+		x.Warn(fmt.Sprintf("%s lacks its time or mode: %v", it.Path, pathless(err)))
 	}
 	info, err := f.Stat()
 	it.OtherAttrs = it.OtherAttrs || err != nil || info.Mode().Perm() != it.Mode.Perm()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -58,5 +59,34 @@ func TestFileThatChangesWhileItIsReadNeverEnds(t *testing.T) {
 				t.Errorf("a change %s gives %d bytes, and %v", name, n, err)
 			}
 		}
+	}
+}
+
+func TestWroteIsToldTheNameThatAFileGot(t *testing.T) {
+	var names []string
+	x := Extraction{Warn: func(string) {}, Wrote: func(it *Item) { names = append(names, it.Path) }}
+	must(t, x.Run(func(yield func(*Item, error) bool) { // One name twice is what a disk that folds names sees.
+		_ = yield(&Item{Path: ".", Mode: os.ModeDir | 0o700}, nil) && yield(&Item{Path: "x", Mode: 0o600}, nil) && yield(&Item{Path: "x", Mode: 0o600}, nil)
+	}, t.TempDir(), ""))
+	if slices.Sort(names); !slices.Equal(names, []string{".", "x", "x (2)"}) {
+		t.Errorf("it was told of %q", names)
+	}
+}
+
+func TestReadOnlyTargetIsOpenedUpMeanwhile(t *testing.T) {
+	target := t.TempDir()
+	mode := func() os.FileMode {
+		info, _ := os.Stat(target)
+		return info.Mode().Perm()
+	}
+	must(t, os.Chmod(target, 0o555))
+	defer os.Chmod(target, 0o700)
+	must(t, new(Extraction).Run(func(yield func(*Item, error) bool) {
+		if yield(&Item{Path: ".", Mode: os.ModeDir | 0o555}, nil) && mode() != 0o755 { // Root could write even so.
+			t.Errorf("meanwhile its mode is %v", mode())
+		}
+	}, target, ""))
+	if mode() != 0o555 {
+		t.Errorf("its mode is now %v", mode())
 	}
 }

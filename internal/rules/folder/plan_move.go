@@ -163,7 +163,10 @@ func (p *Plan) unlink(f *part) []*Version {
 
 // Link gives the file or link at from another name, by the rules of link(2). to
 // starts from the directory in, unless that is nil.
-func (p *Plan) Link(from, to string, in *DirID) error {
+func (p *Plan) Link(from, to string, in *DirID) error { return p.link(from, to, in, false) }
+
+// link is Link. With allSides the file's conflict copies get the name too.
+func (p *Plan) link(from, to string, in *DirID, allSides bool) error {
 	src, err := p.existing(from)
 	if err != nil {
 		return err
@@ -184,7 +187,9 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	if src.file.copy {
 		return fmt.Errorf("a conflict copy takes no further name: %w", syscall.EPERM)
 	}
-	return p.addName(&src.file.parts[0], &dst)
+	f := &src.file.parts[0]
+	f.whole = f.whole || allSides // Then none is set apart.
+	return p.addName(f, &dst)
 }
 
 // addName gives f, which leads its file, the free name dst.

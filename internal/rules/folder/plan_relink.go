@@ -113,7 +113,7 @@ func (t *records) movedFrom(v *Version) *Version {
 // name gets its last bytes. It fails with EEXIST if the name is taken.
 func (p *Plan) GiveBack(name DroppedName) error {
 	if others := p.t.NamesOf(name.file); len(others) > 0 {
-		return p.Link(p.t.linkPath(others[0]), name.Path, nil)
+		return p.link(p.t.linkPath(others[0]), name.Path, nil, true)
 	}
 	edits := slices.DeleteFunc(p.t.pastOf(object{id: name.file}), func(v *Version) bool { return v.Role != Edit || !v.Kind.hasBody() })
 	if _, err := p.Lookup(name.Path); err == nil {

@@ -61,7 +61,7 @@ func (p *Plan) undelete(g, top group) (found bool) {
 		}
 	}
 	for name := range p.subdirs(g, true) {
-		if sub := g.everSub(name); sub != nil && (g.sub(name) != nil || p.t.slot(g, name).files == nil) {
+		if sub := g.everSub(name); sub != nil && (g.sub(name) != nil || p.t.slot(g, name).files == nil && !p.t.isGitsState(Link{g[0].id, name})) {
 			found = p.undelete(sub, top) || found
 		}
 	}
@@ -72,7 +72,7 @@ func (p *Plan) undelete(g, top group) (found bool) {
 func (p *Plan) undeleteName(n *node, top group) bool {
 	past := p.t.lastDeleted(n.in, n.name)
 	all := sides(past)
-	if len(all) == 0 {
+	if len(all) == 0 || p.t.isLeftover(n.link(), all[0].Version) {
 		return false
 	} else if p.passesOver(past, n.link()) {
 		return true

@@ -192,7 +192,9 @@ func (u *undo) restore(lost, bad, good heads) {
 		return
 	}
 	at := shown[0].meta.link()
-	if u.passesOver(lost, at) {
+	if slices.ContainsFunc(u.t.databaseEdits(at), func(v *Version) bool { return v.Order > shown[0].by.order && !u.wrote(v) }) {
+		return // Another device has since changed the database, which an old log would corrupt.
+	} else if u.passesOver(lost, at) {
 		for _, v := range lost {
 			u.absent.Add(v.Dot)
 		}
