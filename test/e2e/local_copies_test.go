@@ -337,3 +337,22 @@ func TestRefusalReachesAClientThatSendsAllFirst(t *testing.T) {
 		t.Errorf("the answer is %q, %v", line, err)
 	}
 }
+
+func TestCatchingUpDeviceNeitherPutsAnOldCopyNorDeniesAPath(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("t/f", "old")
+	a.Run("get", "t", w.Path("t"))
+	b.Put("t/f", "B's")
+	b.Stop()
+	a.Stop()
+	must(t, os.RemoveAll(a.Home+"/store"))
+	a.Up()
+	for _, args := range [][]string{{"put", w.Path("t"), "t", "--wait=saved"}, {"history", "--purge", "t/f", "--yes"}} {
+		if r := a.Try(nil, args...); !strings.Contains(r.Stderr, "catching up") {
+			t.Errorf("%v gives %+v", args, r)
+		}
+	}
+	b.Up()
+	w.Settle(a, b)
+	wantFiles(t, map[string]string{"t/f": "B's"}, a)
+}

@@ -39,6 +39,7 @@ func (in *pipedInput) Read(p []byte) (int, error) {
 	n, err := in.file.Read(p)
 	if errors.Is(err, io.EOF) {
 		time.Sleep(signalSpread)
+		takePendingSignals()
 		signal.Stop(in.signals) // It waits for a signal that is being handed over.
 		if len(in.signals) > 0 {
 			err = errInterrupted

@@ -90,3 +90,12 @@ func TestReadOnlyTargetIsOpenedUpMeanwhile(t *testing.T) {
 		t.Errorf("its mode is now %v", mode())
 	}
 }
+
+func TestAttributeThatTheDiskRefusesIsReported(t *testing.T) {
+	it := &Item{Path: ".", Mode: 0o600, Xattrs: map[string][]byte{"user.large": make([]byte, 1<<20)}}
+	x := Extraction{Warn: func(string) {}}
+	must(t, x.Run(func(yield func(*Item, error) bool) { yield(it, nil) }, t.TempDir(), "f"))
+	if !it.OtherAttrs {
+		t.Error("the copy passes for one with the attribute")
+	}
+}

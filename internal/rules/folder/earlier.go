@@ -21,6 +21,9 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 		subject, next = n.file.parts[0].meta.File, t.replacedBy(n.file.parts[0].bodies)
 	} else if all := sides(t.lastDeleted(n.in, n.name)); all != nil {
 		subject, next = all[0].File, causal.SetOf(all[0].Dot)
+		if i := slices.IndexFunc(history, func(r Revision) bool { return r.Dot == all[0].Dot }); i >= 0 {
+			history[i].Meta = all[0].meta // It has the mode and attributes that the file last had.
+		}
 	}
 	var unlinked causal.Set
 	for _, v := range t.pastOfDropped(n.in, n.name) {

@@ -187,3 +187,12 @@ func TestLinkedNameIsNeverEmptyAmidARenameOverIt(t *testing.T) {
 	meet(a, b)
 	b.want("backup=old", "f=saved")
 }
+
+func TestDeletedFileComesBackWithItsLastMode(t *testing.T) {
+	a, _ := pair(t, "f")
+	a.chmod("f", 0o600)
+	a.remove("f")
+	if a.restore("f", ""); a.stat("f").Mode != 0o600 {
+		t.Errorf("its mode is %o", a.stat("f").Mode)
+	}
+}

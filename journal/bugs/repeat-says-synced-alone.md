@@ -1,0 +1,11 @@
+# A repeated mkdir said synced with one copy
+
+**Symptom.** Found by the tester of commands. With the peer off, `mkdir -p` exited 3, and then 0.
+
+**Cause.** A directory that existed gave the wait nothing to wait for.
+
+**Fix.** `Plan.Mkdir` lists its versions as kept.
+
+**Test.** `TestRepeatedMkdirWaitsForItsSecondCopy`.
+
+**Left.** A repeated `rm -f` or undo still exits 0, having no version to name.
