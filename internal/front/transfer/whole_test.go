@@ -1,3 +1,5 @@
+//go:build linux
+
 package transfer
 
 import (
@@ -15,9 +17,9 @@ func TestFileHasNoNameUntilItIsWhole(t *testing.T) {
 	tree := func(yield func(*Item, error) bool) {
 		_ = yield(&Item{Path: ".", Mode: os.ModeDir | 0o700}, nil) && yield(&Item{Path: "video", Mode: 0o600, Size: 2, WriteData: func(w io.Writer) (int64, error) {
 			n, err := w.Write([]byte("1"))
-			for it := range Scan(target) { // What a put would find after a kill.
-				if it.Path != "." {
-					t.Errorf("%s would be put", it.Path)
+			for it, err := range Scan(target) { // What a put would find after a kill.
+				if err != nil || it.Path != "." {
+					t.Errorf("%v would be put, with %v", it, err)
 				}
 			}
 			m, _ := w.Write([]byte("2"))
@@ -80,7 +82,6 @@ func TestReadOnlyTargetIsOpenedUpMeanwhile(t *testing.T) {
 		return info.Mode().Perm()
 	}
 	must(t, os.Chmod(target, 0o555))
-	defer os.Chmod(target, 0o700)
 	must(t, new(Extraction).Run(func(yield func(*Item, error) bool) {
 		if yield(&Item{Path: ".", Mode: os.ModeDir | 0o555}, nil) && mode() != 0o755 { // Root could write even so.
 			t.Errorf("meanwhile its mode is %v", mode())

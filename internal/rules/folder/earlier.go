@@ -36,7 +36,7 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 		} else if _, known := stayed[r.File]; !known {
 			stayed[r.File] = t.lastUnder(r.File, n.is)
 		}
-		return !stayed[r.File] && !unlinked.Has(r.Dot) && !(r.Version.by.Deleted && n.is(r.Version.at))
+		return !stayed[r.File] && !unlinked.Has(r.Dot) && (!r.Version.by.Deleted || !n.is(r.Version.at))
 	})
 	// A save that was replaced before it was sent may be nowhere, so those that are held come first.
 	unheld := func(r Revision) int {
