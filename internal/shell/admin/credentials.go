@@ -3,6 +3,7 @@ package admin
 import (
 	"crypto/ed25519"
 	"errors"
+	"sync"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/register"
@@ -25,7 +26,7 @@ func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir}}
+	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir, new(sync.Map)}}
 	if me.cert, err = org.ParseCert(k.Cert); err != nil {
 		return nil, nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub"
 	"lockbox/internal/shell/hub/keepers"
@@ -151,6 +152,7 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 			stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
 		}
 	}
+	err = errors.Join(err, op.self.ledger.damage(func(circle.ID) bool { return true }))
 	if err != nil || len(stocked) == 0 || wire.Refused(unreached, wire.Denied) {
 		return len(stocked), errors.Join(err, unreached)
 	}

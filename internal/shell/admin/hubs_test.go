@@ -1,10 +1,13 @@
 package admin_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/shell/admin"
 	"lockbox/test/hubtest"
 )
@@ -44,6 +47,18 @@ func TestARefillNamesTheHubThatItLacks(t *testing.T) {
 		hubs, err := o.Admin.Operator.Refill(t.Context())
 		if partial, _ := admin.SplitPartial(err); hubs != 2 || partial == nil || !slices.Equal(partial.Absent, []string{"hub1:7400"}) {
 			t.Fatalf("got %d, %v", hubs, err)
+		}
+	})
+}
+
+func TestAChangeThatStandsIsNotCalledAFailure(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Check(os.MkdirAll(filepath.Join(o.Home, "hubs"+disk.TempSuffix, "in the way"), 0o700))
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{"hub2:7400"}))
+		o.Check(o.Admin.Close())
+		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+		if announce(t, o); len(o.Admin.Hubs().Hubs) != 2 {
+			t.Fatalf("the hubs are %q", addrs(o.Admin.Hubs()))
 		}
 	})
 }

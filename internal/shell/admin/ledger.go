@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -29,7 +30,20 @@ const (
 // have seen, in a file with the whole log, so that even an empty hub can take it. Files never
 // change, and their names say what they hold, so processes need no lock and
 // comparing with a hub reads none of them.
-type ledger struct{ fsys disk.Dir }
+type ledger struct {
+	fsys    disk.Dir
+	damaged *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
+}
+
+// damage describes the damaged entries of the circles that some test selects, or is nil.
+func (l ledger) damage(of func(circle.ID) bool) (all error) {
+	for ref, err := range l.damaged.Range {
+		if ref := ref.(wire.Ref); of(ref.Circle) {
+			all = errors.Join(all, fmt.Errorf("%s is damaged, and a hub lacks its record: once another admin or a device has brought that back, remove the file: %w", entryName(ref), err.(error)))
+		}
+	}
+	return all
+}
 
 func entryName(ref wire.Ref) string {
 	return fmt.Sprintf("%s/%v-%v", ledgerDir, ref.Circle, ref.Record)
@@ -88,8 +102,8 @@ func (l ledger) refs() (refs []wire.Ref, err error) {
 }
 
 // refill gives a hub the entries that it should hold and lacks. A damaged
-// entry does not hold up the others.
-func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.Ref) bool) (damaged error) {
+// entry is noted, and does not hold up the others.
+func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.Ref) bool) error {
 	refs, err := l.refs()
 	if err != nil {
 		return err
@@ -110,7 +124,7 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.R
 				continue
 			}
 			if u, err := l.read(ref); err != nil {
-				damaged = errors.Join(damaged, fmt.Errorf("%s: %w", entryName(ref), err))
+				l.damaged.Store(ref, err)
 			} else {
 				submit.Updates = append(submit.Updates, u)
 			}
@@ -119,7 +133,7 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.R
 			return err
 		}
 	}
-	return damaged
+	return nil
 }
 
 // newestFirst sorts entries so that those which members may not have seen do

@@ -137,7 +137,8 @@ func (h *hubLists) relist(edit func(*draft) error) (next *org.HubList, err error
 		if err := h.self.register.Take(d.change.SignAsRoot(next, k.Root)); err != nil {
 			return err
 		}
-		return disk.WriteFile(h.self.home.dir, hubsFile, next.Marshal())
+		_ = disk.WriteFile(h.self.home.dir, hubsFile, next.Marshal()) // The notice has the list, so the change stands.
+		return nil
 	})
 	return next, err
 }

@@ -230,19 +230,26 @@ func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes 
 	if err != nil {
 		return 0, err
 	}
+	var damage error
 	withheld := 0
-	homes, err = r.restore(ctx, func(_ share.Home, l *lodged) bool {
-		if l.standing() || awaited == nil {
+	homes, err = r.restore(ctx, func(home share.Home, l *lodged) bool {
+		switch lost := lk.self.ledger.damage(func(id circle.ID) bool { return id == home.Circle }); {
+		case l.standing():
+			return true
+		case lost != nil: // That record may be this very device's eviction.
+			damage = fmt.Errorf("the shares of one circle were left out, since %w", lost)
+		case awaited != nil:
+			withheld++
+		default:
 			return true
 		}
-		withheld++
 		return false
 	})
 	if err == nil && withheld > 0 {
 		err = fmt.Errorf("%w of %s, which an admin may have evicted: have %s run `lockbox admin refill`, and run this again. To go on without an admin's evictions, give --without NAME",
 			ErrForgotten, text.Count(withheld, "device"), strings.Join(awaited, " and "))
 	}
-	return homes, cmp.Or(err, r.partial.Err())
+	return homes, cmp.Or(err, damage, r.partial.Err())
 }
 
 // awaitedAdmins names the other admins whose ledgers some hub has yet to be given.

@@ -301,3 +301,19 @@ func TestAHubThatWasHeldUpDatesNoContactLate(t *testing.T) {
 		}
 	})
 }
+
+func TestADamagedLedgerEntryHoldsUpOnlyItsOwnCircle(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		lost, member := guard(t, o, o.Circle("ann", "desk", "laptop")...), guard(t, o, o.Circle("bob", "pc")...)
+		e := o.Evict("ann", "laptop")
+		o.Check(disk.WriteFile(disk.Dir(o.Home), "ledger/"+e.Circle+"-"+e.ID, []byte("damaged")))
+		empty(o, o.Hubs...)
+		lost.expectOpens(false)
+		member.expectOpens(false)
+		if _, err := o.Admin.Locking.RestoreShares(t.Context()); err == nil || !strings.Contains(err.Error(), e.ID) {
+			t.Fatal(err)
+		}
+		lost.expectOpens(false)
+		member.expectOpens(true)
+	})
+}
