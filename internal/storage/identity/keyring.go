@@ -23,13 +23,14 @@ func (u User) putInKeyring(salt []byte, key string) error {
 
 func (u User) getFromKeyring(salt []byte) (string, error) {
 	var key string
+	account := hex.EncodeToString(salt)
 	err := u.interruptibly(func() (err error) {
 		for {
-			key, err = keyring.Get(keyringService, hex.EncodeToString(salt))
-			if err == nil || u.AwaitKeyring == nil || !wasDismissed(err) {
+			key, err = readKeyring(account)
+			if err == nil || u.AwaitKeyring == nil || !wasDismissed(account, err) {
 				return err
 			}
-			for u.AwaitKeyring(); !keyringIsOpen(); {
+			for u.AwaitKeyring(); !keyringIsOpen(account); {
 				time.Sleep(keyringPoll)
 			}
 		}
