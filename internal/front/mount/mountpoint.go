@@ -10,20 +10,13 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-
-	"lockbox/internal/base/disk"
 )
 
 // prepare returns the absolute path of a directory to mount on.
 func prepare(dir, home string) (string, error) {
-	dir, err := disk.Abs(dir)
+	dir, err := resolve(dir) // fusermount3 will not unmount through a link
 	if err != nil {
-		return "", err
-	}
-	if target, err := os.Readlink(dir); err == nil { // fusermount3 will not unmount through a link
-		if dir = filepath.Join(filepath.Dir(dir), target); filepath.IsAbs(target) {
-			dir = target
-		}
+		return "", fmt.Errorf("cannot mount: %w", err)
 	}
 	var space syscall.Statfs_t
 	if isDead(syscall.Statfs(dir, &space)) || isDead(syscall.Stat(dir, new(syscall.Stat_t))) {
@@ -31,7 +24,7 @@ func prepare(dir, home string) (string, error) {
 			return "", fmt.Errorf("cannot clear the dead mount on %s: %w", dir, err)
 		}
 	}
-	if home, err := filepath.Abs(home); err == nil && strings.HasPrefix(dir, home+"/") {
+	if home, err := resolve(home); err == nil && strings.HasPrefix(dir+"/", home+"/") {
 		return "", fmt.Errorf("%s is inside the device's home: choose a directory outside it", dir)
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -41,6 +34,32 @@ func prepare(dir, home string) (string, error) {
 		return "", fmt.Errorf("something is already mounted on %s: unmount it, or choose another directory", dir)
 	}
 	return dir, nil
+}
+
+// resolve returns the absolute path that leads where path does, through no link. Its end may be
+// missing or a dead mount, at which filepath.EvalSymlinks fails.
+func resolve(path string) (string, error) {
+	const maxLinks = 40
+	done, todo := "/", strings.Split(path, "/")
+	if !filepath.IsAbs(path) {
+		cwd, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		todo = append(strings.Split(cwd, "/"), todo...)
+	}
+	for links := 0; len(todo) > 0; {
+		next := filepath.Join(done, todo[0])
+		todo = todo[1:]
+		if target, err := os.Readlink(next); err != nil {
+			done = next
+		} else if links++; links > maxLinks {
+			return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
+		} else if todo = append(strings.Split(target, "/"), todo...); filepath.IsAbs(target) {
+			done = "/"
+		}
+	}
+	return done, nil
 }
 
 // isDead reports whether an error comes from a mount whose daemon has gone. Linux
