@@ -36,7 +36,7 @@ func runSchedules(t *testing.T, deletesRules bool) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
-				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[string]bool{}, removed: map[string]bool{}, last: 100}
+				s := &schedule{world: newWorld(t, seed), ctx: t.Context(), rules: map[token][]string{}, saves: map[token]*save{}, vacated: map[vacancy]time.Time{}, last: 100}
 				s.deletesRules = deletesRules
 				s.run()
 			})
@@ -52,14 +52,18 @@ type schedule struct {
 	last  token
 	rules map[token][]string
 	saves map[token]*save
-	// vacated has the paths that files were moved from. An editor that saves so keeps its file shared.
-	vacated map[string]bool
-	// removed has those that ignored files were deleted from. A program that saves so keeps its file ignored.
-	removed map[string]bool
+	// vacated says when a program last moved or deleted an ignored file. One that saves so keeps its file ignored.
+	vacated map[vacancy]time.Time
 	// deletesRules adds calls that delete just a rules file. taken has the patterns of the rules
-	// that any call has deleted.
+	// that calls have deleted, until endGaps.
 	deletesRules bool
 	taken        []string
+}
+
+// A vacancy has no directory, since that may move.
+type vacancy struct {
+	on   *device
+	name string
 }
 
 // A save is what is owed to one token.
@@ -99,6 +103,7 @@ func (s *schedule) run() {
 		case dice < 20:
 			s.note("all settle")
 			s.settle()
+			s.endGaps()
 		default:
 			s.act(d)
 		}
@@ -114,6 +119,26 @@ func (s *schedule) settle() {
 	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
 		s.step()
 	}
+}
+
+// endGaps has every device look at its rules while all are in reach. Those that are missing are then gone for good.
+func (s *schedule) endGaps() {
+	if len(s.taken) == 0 {
+		return
+	}
+	for _, d := range s.devices {
+		if err := s.unignore(d, "missing"); !errors.Is(err, syscall.ENOENT) {
+			s.check(err)
+		}
+	}
+	s.taken = nil
+}
+
+func (s *schedule) unignore(d *device, name string) error {
+	return s.call(func() error {
+		_, _, err := d.files.Unignore(s.ctx, name)
+		return err
+	}, s.step)
 }
 
 // restart checks that a power cut has sent no secret.
@@ -184,6 +209,8 @@ type action struct {
 	made        map[string]token
 	from, moved string
 	unignored   string
+	// refills says that it makes a file, or moves one, where an ignored one has just been.
+	refills bool
 }
 
 func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
@@ -210,10 +237,8 @@ func (s *schedule) choose(d *device, f *files.Folder, before view) (a action) {
 			return f.Mkdir(s.ctx, name, files.Attrs{}, false)
 		}
 	case "mv":
-		s.vacated[p] = true
 		a.ok, a.from, a.moved, a.call = a.after.rename(p, q), p, q, func() (files.Result, error) { return f.Rename(s.ctx, p, q, files.RenameOptions{}) }
 	case "rm", "rm -r":
-		s.removed[p] = s.removed[p] || before[p].ignored
 		a.ok, a.call = a.after.remove(p, kind == "rm -r"), func() (files.Result, error) { return f.Remove(s.ctx, p, kind == "rm -r") }
 	case "import":
 		if p = pick(s, "a", "b", "a/b"); maps.Clone(before).put(p+"/x/f.c", 1) && !before.isDir(p+"/f.o") {
@@ -267,6 +292,9 @@ func (s *schedule) act(d *device) {
 	a, waits, cut := s.choose(d, f, before), s.IntN(2) == 0, false
 	s.note("%s, %s: %s", d.name, by, a.about)
 	s.release(before, &a)
+	for _, name := range append(slices.Collect(maps.Keys(a.made)), a.moved) {
+		a.refills = a.refills || time.Since(s.vacated[vacancy{d, path.Base(name)}]) < 10*time.Second
+	}
 	waiting := s.waiting(d) // An edit that waits for its content may show during the call.
 	err := s.call(func() error {
 		res, err := a.call()
@@ -285,6 +313,11 @@ func (s *schedule) act(d *device) {
 			time.Sleep(tick)
 		}
 	})
+	for name, e := range before {
+		if by == "a program" && e.ignored && e.token != 0 && a.after[name] != e && a.made[name] == 0 {
+			s.vacated[vacancy{d, path.Base(name)}] = time.Now()
+		}
+	}
 	if a.ok && !errors.Is(err, syscall.EXDEV) {
 		s.owe(before, &a, waits && err == nil)
 	}
@@ -333,11 +366,11 @@ func (s *schedule) owe(before view, a *action, durable bool) {
 		old, existed := before[name]
 		matched, unsure := a.after.matches(name, s.rules)
 		s.saves[t].held = old.token != 0 && s.saves[old.token].held || !existed && !matched && s.mayBeHeld(name)
-		if s.saves[t].durable = durable; (old.ignored && old.token != 0 && !s.saves[t].held || !existed && matched && !unsure && !s.vacated[name]) && path.Base(name) != ignore.FileName && !a.after.hasMadeUpNames() {
+		if s.saves[t].durable = durable; (old.ignored && old.token != 0 && !s.saves[t].held || !existed && matched && !unsure) && path.Base(name) != ignore.FileName && !madeUp(name) {
 			s.saves[t].secret = true
 		}
 	}
-	if old, ok := before[a.moved]; a.moved != a.from && a.after[a.moved].token != 0 && (ok && (!old.ignored || old.token != 0 && s.saves[old.token].held) || !ok && s.vacated[a.moved]) {
+	if old, ok := before[a.moved]; a.moved != a.from && a.after[a.moved].token != 0 && ok && (!old.ignored || old.token != 0 && s.saves[old.token].held) {
 		s.saves[a.after[a.moved].token].secret = false // It is shared, as what it replaces was.
 	}
 }
@@ -369,7 +402,7 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 	}
 	for name := range a.made {
 		old, existed := before[name]
-		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored && !s.vacated[name] && !s.removed[name] && !s.mayBeHeld(name)) {
+		if matched, unsure := after.matches(name, s.rules); a.ok && after[name].ignored && (existed && !old.ignored || !existed && !matched && !unsure && !after[path.Dir(name)].ignored && !a.refills && !s.mayBeHeld(name)) {
 			s.fail("%s is ignored in %v", name, after)
 		}
 	}
@@ -377,6 +410,26 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 		if matched, unsure := after.matches(name, s.rules); a.unignored != "" && under(name, a.unignored) && e.token != 0 && e.ignored && !matched && !unsure && !s.mayBeHeld(name) {
 			s.fail("%s is still ignored in %v", name, after)
 		}
+	}
+}
+
+// sendUncovered checks that no file is held for good.
+func (s *schedule) sendUncovered() {
+	for _, d := range s.devices {
+		before := s.look(d)
+		for name, e := range before {
+			if matched, _ := before.matches(name, s.rules); e.ignored && e.token != 0 && !matched {
+				s.saves[e.token].secret = false
+			}
+		}
+		s.check(s.unignore(d, ""))
+		after := s.look(d)
+		for name, e := range after {
+			if matched, unsure := after.matches(name, s.rules); e.ignored && e.token != 0 && !matched && !unsure && !madeUp(name) && !after.hasRulesInConflict() {
+				s.fail("%s is still ignored in %v", name, after)
+			}
+		}
+		s.settle()
 	}
 }
 
@@ -389,6 +442,8 @@ func (s *schedule) finish() {
 		}
 	}
 	s.settle()
+	s.endGaps()
+	s.sendUncovered()
 	found, first := map[token]bool{}, s.look(s.devices[0])
 	for _, d := range s.devices {
 		v := s.look(d)

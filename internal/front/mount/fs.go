@@ -4,6 +4,7 @@ package mount
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,6 +40,8 @@ type fileSystem struct {
 	notifier *notifier
 	dirTimes *dirTimes
 	unwatch  func()
+	// copiesSettled is how many of the folder's releases of held files the kernel has heard of.
+	copiesSettled atomic.Uint64
 }
 
 // unanswered gives ENOSYS to the other requests.

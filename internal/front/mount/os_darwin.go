@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -53,7 +54,13 @@ func describeProcess(id uint32) process {
 	if err != nil {
 		return process{}
 	}
-	return process{id: id, parent: uint32(info.Eproc.Ppid)}
+	return process{id: id, parent: uint32(info.Eproc.Ppid), name: unix.ByteSliceToString(info.Proc.P_comm[:])}
+}
+
+// argumentsOf returns the environment too, in which no entry looks like an option.
+func argumentsOf(id uint32) []string {
+	line, _ := unix.SysctlRaw("kern.procargs2", int(id)) // One that has gone has none.
+	return strings.Split(string(line), "\x00")
 }
 
 func findLife(id uint32) life {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -99,7 +100,13 @@ func describeProcess(thread uint32) (p process) {
 		return uint32(n)
 	}
 	in := func(state string) bool { return bytes.Contains(status, []byte("\nState:\t"+state)) }
-	return process{number("Tgid"), number("PPid"), number("NSpgid"), number("NSsid"), in("T"), in("R") || in("D")}
+	name, _, _ := bytes.Cut(bytes.TrimPrefix(status, []byte("Name:\t")), []byte("\n"))
+	return process{number("Tgid"), number("PPid"), number("NSpgid"), number("NSsid"), in("T"), in("R") || in("D"), string(name)}
+}
+
+func argumentsOf(id uint32) []string {
+	line, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(id), 10) + "/cmdline") // One that has gone has none.
+	return strings.Split(string(line), "\x00")
 }
 
 // findLife has to read stat. So it gives up on a process that is in the middle of an exec.

@@ -40,6 +40,7 @@ func (p program) writer() order.Program { return cmp.Or(order.Program(p[0].id())
 type process struct {
 	id, parent, group, session uint32
 	stopped, running           bool
+	name                       string
 }
 
 // programs finds who is behind a request. Asking the system costs about as much

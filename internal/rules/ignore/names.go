@@ -3,6 +3,7 @@ package ignore
 import (
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"lockbox/internal/rules/folder"
@@ -25,26 +26,85 @@ func AsideName(name, random string) string {
 	return strings.ToValidUTF8(stem[:min(len(stem)-len(ext), folder.MaxName-len(tail))], "") + tail
 }
 
-var (
-	backupPrefix = regexp.MustCompile(`^[.#~_]*$`)
-	backupSuffix = regexp.MustCompile(`^($|[.#~_-])`)
-	// workingCopy has the backups, swap files and autosaves of vim, Emacs, nano, Kate and JetBrains.
-	workingCopy = regexp.MustCompile(`^(?:(.+)~|#(.+)#|(.+)\.(?:sw[a-p]|kate-swp|save)|(.+)___jb_(?:tmp|old)___)$`)
-)
-
-// SetsAside reports whether a rename only adds to a name, as a program does to make
-// room for a new version: notes~, notes.bak, app.log.1.
-func SetsAside(from, to string) bool {
-	before, after, found := strings.Cut(path.Base(to), path.Base(from))
-	return found && path.Dir(from) == path.Dir(to) && backupPrefix.MatchString(before) && backupSuffix.MatchString(after)
+// Reinstated returns the path that an entry had before AsideName was given to it or to a
+// directory above it, and one beside that which only rules cover.
+func Reinstated(name string) (had, next string, wasAside bool) {
+	return asideTag.ReplaceAllString(name, ""), strings.ReplaceAll(name, asideMark, ".copied-here-"), isAside(name)
 }
 
-// Originals returns the paths of which an editor would keep a working copy at name.
+var (
+	asideTag     = regexp.MustCompile(regexp.QuoteMeta(asideMark) + `[a-z0-9]{6}`)
+	backupPrefix = regexp.MustCompile(`^[.#~_]*$`)
+	backupSuffix = regexp.MustCompile(`^($|[.#~_-])`)
+	// workingCopy has the backups, swap files, autosaves, undo files and locks of vim, Emacs, nano,
+	// Kate, JetBrains and LibreOffice, and the usual names of backups and temporary files.
+	workingCopy = regexp.MustCompile(`^(?:(.+)\.un~|(.+)\.~\d+~|(.+)~|#(.+)#|\.~lock\.(.+)#|\.#(.+)|(.+)___jb_(?:tmp|old)___|` +
+		`(.+?)(?:\.\d+)*\.tmp[-._0-9a-f]*|(.+)\.(?:sw[a-px]|kate-swp|save|bak|old|orig|new|part))$`)
+	staged  = regexp.MustCompile(`^\.(.+)\.[[:alnum:]]{6}$`)
+	rotated = regexp.MustCompile(`^\.\d+$`)
+)
+
+// IsBackup reports whether a rename is a program's way to make room for a file's next
+// version: notes~, notes.bak, app.log.1, or any name that ends as vim's and Word's do.
+func IsBackup(from, to string) bool {
+	old, next := path.Base(from), path.Base(to)
+	number, longer := strings.CutPrefix(next, old)
+	gains := func(end string) bool { return strings.HasSuffix(next, end) && !strings.HasSuffix(old, end) }
+	return gains("~") || gains(".tmp") || longer && rotated.MatchString(number) || slices.Contains(Originals(next), old)
+}
+
+// SetsAside is IsBackup, or any other rename that only adds to a name.
+func SetsAside(from, to string) bool {
+	before, after, found := strings.Cut(path.Base(to), path.Base(from))
+	return IsBackup(from, to) || found && path.Dir(from) == path.Dir(to) && backupPrefix.MatchString(before) && backupSuffix.MatchString(after)
+}
+
+// DatabaseOf returns the SQLite database whose journal, log or index a name would be.
+func DatabaseOf(name string) (string, bool) {
+	for _, end := range [...]string{"-journal", "-wal", "-shm"} {
+		if database, ok := strings.CutSuffix(name, end); ok && path.Base(name) != end {
+			return database, true
+		}
+	}
+	return "", false
+}
+
+// Originals returns the paths of the files for which a program would keep a working copy at name.
 func Originals(name string) []string {
+	if database, ok := DatabaseOf(name); ok {
+		return []string{database}
+	}
 	parts := workingCopy.FindStringSubmatch(path.Base(name))
 	if parts == nil {
 		return nil
 	}
-	dir, original := path.Dir(name), strings.Join(parts[1:], "")
-	return []string{path.Join(dir, original), path.Join(dir, strings.TrimPrefix(original, "."))}
+	original := strings.Join(parts[1:], "")
+	return beside(name, original, strings.TrimPrefix(original, "."))
+}
+
+// Staged is Originals for rsync's temporary names. Other programs' files, such as .env.sample, look the same.
+func Staged(name string) []string {
+	parts := staged.FindStringSubmatch(path.Base(name))
+	if parts == nil {
+		return nil
+	}
+	return beside(name, parts[1], "."+parts[1])
+}
+
+func beside(name string, others ...string) (paths []string) {
+	for _, other := range slices.Compact(others) {
+		if other != "" && other != "." && other != ".." {
+			paths = append(paths, path.Join(path.Dir(name), other))
+		}
+	}
+	return paths
+}
+
+// GitDir returns the outermost .git directory that a path is inside.
+func GitDir(name string) (string, bool) {
+	i := strings.Index("/"+name, "/.git/")
+	if i < 0 {
+		return "", false
+	}
+	return name[:i+len(".git")], true
 }

@@ -5,7 +5,9 @@
 package ignore
 
 import (
+	"bytes"
 	"path"
+	"regexp"
 	"slices"
 
 	"github.com/git-pkgs/gitignore"
@@ -33,13 +35,34 @@ type Level struct {
 type Rules struct {
 	// matchers has one for the files themselves, and one for each conflict copy in its file's place.
 	matchers []*gitignore.Matcher
-	unread   bool
-	awaited  bool
-	via      []string
+	// inGit is the same, with only the patterns that are meant for the inside of a .git directory.
+	inGit   []*gitignore.Matcher
+	unread  bool
+	awaited bool
+	via     []string
 }
 
 // Compile joins the levels from the root down to a directory.
 func Compile(levels []Level) (r Rules) {
+	forGit := slices.Clone(levels)
+	for i, l := range levels {
+		r.unread, r.awaited, r.via = r.unread || l.Unread, r.awaited || l.Awaited, append(r.via, l.Via...)
+		if _, inside := GitDir(l.Dir + "/"); !inside {
+			forGit[i].Texts = nil
+			for _, text := range l.Texts {
+				forGit[i].Texts = append(forGit[i].Texts, bytes.Join(gitPattern.FindAll(text, -1), []byte("\n")))
+			}
+		}
+	}
+	r.matchers, r.inGit = matchersOf(levels), matchersOf(forGit)
+	return r
+}
+
+// gitPattern finds the lines that name a .git directory. git itself applies no pattern
+// there, and db/ or release/ would take objects and branches out of a repository.
+var gitPattern = regexp.MustCompile(`(?m)^(?:!|.*/)?\.git/.*$`)
+
+func matchersOf(levels []Level) (all []*gitignore.Matcher) {
 	with := func(level int, text []byte) *gitignore.Matcher {
 		m := gitignore.New("")
 		for i, l := range levels {
@@ -52,15 +75,14 @@ func Compile(levels []Level) (r Rules) {
 		return m
 	}
 	if len(levels) > 0 {
-		r.matchers = append(r.matchers, with(-1, nil))
+		all = append(all, with(-1, nil))
 	}
 	for i, l := range levels {
-		r.unread, r.awaited, r.via = r.unread || l.Unread, r.awaited || l.Awaited, append(r.via, l.Via...)
 		for _, text := range l.Texts[min(1, len(l.Texts)):] {
-			r.matchers = append(r.matchers, with(i, text))
+			all = append(all, with(i, text))
 		}
 	}
-	return r
+	return all
 }
 
 // Empty reports whether there is no rules file in or above the directory.
@@ -83,7 +105,14 @@ func (r Rules) Match(name string, isDir bool) bool {
 		}
 	}
 	name = norm.NFC.String(name) // An accent may be typed one way, and be in a name the other.
-	return slices.ContainsFunc(r.matchers, func(m *gitignore.Matcher) bool { return m.MatchPath(name, isDir) })
+	if dir, inside := GitDir(name); inside {
+		return matches(r.matchers, dir, true) || matches(r.inGit, name, isDir)
+	}
+	return matches(r.matchers, name, isDir)
+}
+
+func matches(all []*gitignore.Matcher, name string, isDir bool) bool {
+	return slices.ContainsFunc(all, func(m *gitignore.Matcher) bool { return m.MatchPath(name, isDir) })
 }
 
 // Cover reports whether a new entry is to be ignored: a pattern matches it, or some

@@ -64,8 +64,8 @@ func TestUnreadRulesCoverAllButTheFilesThatWouldRepairThem(t *testing.T) {
 
 func TestEditorsNames(t *testing.T) {
 	for to, want := range map[string]bool{
-		"d/out~": true, "d/out.bak": true, "d/out.1": true, "d/#out#": true, "d/out___jb_old___": true,
-		"d/output": false, "d/layout": false, "e/out~": false, "d/app": false,
+		"d/out~": true, "d/out.bak": true, "d/out.1": true, "d/#out#": true, "d/out___jb_old___": true, "d/ouz~": true, "e/out~": true,
+		"d/output": false, "d/layout": false, "e/out-1": false, "d/app": false,
 	} {
 		if SetsAside("d/out", to) != want {
 			t.Errorf("setting aside as %q is not %t", to, want)

@@ -141,6 +141,9 @@ func readingAt[T any](ctx context.Context, f *Folder, op, path string, fn func(*
 
 func readingAtAfter[T any](ctx context.Context, f *Folder, ready readiness, op, path string, fn func(*layer) (T, error)) (T, error) {
 	return readingAfter(ctx, f, ready, op, path, func() (T, error) {
+		if !f.shared.forPrograms {
+			f.FinishCopies(ctx, path)
+		}
 		l, done := f.holder(path)
 		defer done()
 		return fn(l)
@@ -176,6 +179,7 @@ func (f *Folder) settle(ctx context.Context, path string) error {
 	if f.shared.forPrograms {
 		return nil
 	}
+	f.FinishCopies(ctx, path)
 	ready := f.readyAt(path, folder.OneName)
 	err := ready(ended) // Setting a timer wakes a thread, which a save would wait for.
 	if errors.Is(err, context.Canceled) && f.ignored.AwaitsRules() {

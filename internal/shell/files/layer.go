@@ -30,12 +30,13 @@ type layer struct {
 	condition   *condition
 	// ignoredBy is the shared replica, if r is the private one.
 	ignoredBy *replica.Replica
+	place     ignored.Place
 }
 
 // on returns the like of a shared layer at a place.
 func (l *layer) on(store *ignored.Store, place ignored.Place) *layer {
 	like := *l
-	if like.dir = place.Dir; place.Side == ignored.Private {
+	if like.dir, like.place = place.Dir, place; place.Side == ignored.Private {
 		like.r, like.ignoredBy = store.Private(), l.r
 	}
 	return &like
@@ -159,9 +160,7 @@ func (l *layer) present(e *Entry) {
 		return
 	}
 	e.Ignored, e.Author = true, l.ignoredBy.Self()
-	if ignored.IsMirror(e) {
-		e.Extra = nil
-	}
+	ignored.Unmark(e)
 }
 
 // presence and local need the replica's lock.

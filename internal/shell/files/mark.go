@@ -63,7 +63,7 @@ func (f *Folder) DirsSince(m Mark) (map[folder.DirID]DirState, error) {
 
 func dirsSince(l *layer, then, now causal.Set) (map[folder.DirID]DirState, error) {
 	const perLock = 256
-	d := dirDiff{states: map[folder.DirID]DirState{}, made: map[folder.DirID]int64{}, dated: map[folder.DirID]int64{}, entered: map[folder.DirID]int64{}}
+	d := dirDiff{states: map[folder.DirID]DirState{}, made: map[folder.DirID]*folder.Version{}, dated: map[folder.DirID]int64{}, entered: map[folder.DirID]int64{}}
 	var err error
 	// What has left history no longer says where it was.
 	unknown := false
@@ -100,9 +100,10 @@ func dirsSince(l *layer, then, now causal.Set) (map[folder.DirID]DirState, error
 // A dirDiff gathers what the versions that have come or gone say of each directory.
 type dirDiff struct {
 	states map[folder.DirID]DirState
-	// made has the modification time that a new directory began with. dated says when it was
-	// given another, as tar does once it has filled it, and entered when its entries last changed.
-	made, dated, entered map[folder.DirID]int64
+	// made has the version that a new directory began with. dated says when it was
+	// given a time, as tar does once it has filled it, and entered when its entries last changed.
+	made           map[folder.DirID]*folder.Version
+	dated, entered map[folder.DirID]int64
 }
 
 func (d *dirDiff) add(v *folder.Version, gone bool) {
@@ -110,8 +111,8 @@ func (d *dirDiff) add(v *folder.Version, gone bool) {
 	if v.Kind == folder.Dir {
 		d.states[v.Dir] = DirAttributes
 		if first, isNew := d.made[v.Dir]; !gone && v.Role == folder.Edit && v.Moves == 0 {
-			d.made[v.Dir] = v.MTime
-		} else if !gone && isNew && v.MTime != first {
+			d.made[v.Dir] = v
+		} else if !gone && isNew && (v.MTime != first.MTime || v.Role == folder.Touch && v.Touches == first.Touches) {
 			d.dated[v.Dir] = at
 		}
 	}

@@ -28,12 +28,12 @@ func (f *Folder) Unignore(ctx context.Context, path string) (res Result, covered
 
 // SendMoved returns once the ignored directories that programs have moved out of the rules'
 // cover are shared, and the files that were held while their rules were missing. What cannot
-// be sent stays ignored.
+// be sent stays ignored. It also ends the holds of the programs that are copying.
 func (f *Folder) SendMoved(ctx context.Context) error {
 	if err := f.ignored.AwaitHeld(ctx); err != nil {
 		return err
 	}
-	return f.outbox.flush(ctx)
+	return cmp.Or(f.outbox.flush(ctx), f.release(ctx, true))
 }
 
 // Run does the folder's background work until ctx ends.
@@ -41,6 +41,11 @@ func (f *Folder) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { f.ignored.Run(ctx) })
+	running.Go(func() {
+		for f.ignored.AwaitHolds(ctx) {
+			_ = f.release(ctx, false) // `status` counts what stays, and it is tried again.
+		}
+	})
 	for {
 		select {
 		case <-ctx.Done():
@@ -95,12 +100,13 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 			res.Receipts = append(res.Receipts, Receipt{Receipt: receipt})
 		}
 	}
+	linked := map[folder.FileID]Entry{}
 	for picks := range slices.Chunk(sel.Files, batchItems) {
 		if ctx.Err() != nil {
 			return res, ctx.Err()
 		}
 		private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
-		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}}
+		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}, linked: linked}
 		failed = cmp.Or(failed, b.send(ctx, o.store, picks, &res))
 	}
 	return res, failed
@@ -112,6 +118,8 @@ type parcel struct {
 	source, target *replica.Lease
 	sealed         map[parcelKey]*folder.Write // nil for one that could not be
 	failed         error
+	// linked has what was sent of the files with several names, in this parcel and those before it.
+	linked map[folder.FileID]Entry
 }
 
 type parcelKey struct {
@@ -136,12 +144,7 @@ func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored
 	}
 	err = store.HandOver(picks, func(files []Entry) error {
 		files = slices.DeleteFunc(files, func(e Entry) bool { return b.seal(&e) == nil })
-		made, err := b.to.apply(lane.Urgent, "", func(plan *folder.Plan) (err error) {
-			for i := 0; i < len(files) && err == nil; i++ {
-				err = plan.Put(files[i].Path, *b.seal(&files[i]))
-			}
-			return err
-		})
+		made, err := b.share(files)
 		if err == nil {
 			res.add(&made)
 			_, err = waitForAll(context.WithoutCancel(ctx), b.to.r, made, replica.Saved, 0)
@@ -152,6 +155,36 @@ func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored
 		return err
 	})
 	return cmp.Or(b.failed, err)
+}
+
+// share makes files on the shared side. A further name of one becomes a link to it.
+func (b *parcel) share(files []Entry) (Result, error) {
+	var further []*Entry
+	made, err := b.to.apply(lane.Urgent, "", func(plan *folder.Plan) (err error) {
+		for i := 0; i < len(files) && err == nil; i++ {
+			e := &files[i]
+			if _, sent := b.linked[e.File]; sent {
+				further = append(further, e)
+				continue
+			} else if len(e.Names()) > 1 {
+				b.linked[e.File] = *e
+			}
+			err = plan.Put(e.Path, *b.seal(e))
+		}
+		return err
+	})
+	for i := 0; i < len(further) && err == nil; i++ {
+		var more Result
+		more, err = b.to.apply(lane.Urgent, "", func(plan *folder.Plan) error {
+			e, first := further[i], b.linked[further[i].File].Path
+			if now, err := plan.Lookup(first); err == nil && now.Kind == e.Kind && now.Content.Sum == e.Content.Sum && now.Target() == e.Target() && now.ConflictOf == "" {
+				return plan.Link(first, e.Path, nil)
+			}
+			return plan.Put(e.Path, *b.seal(e))
+		})
+		made.add(&more)
+	}
+	return made, err
 }
 
 // seal returns the write that makes e on the shared side, or nil if there can be none.

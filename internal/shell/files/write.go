@@ -170,6 +170,7 @@ func (f *Folder) commit(path string, base *Entry, from *replica.Lease, w folder.
 	to := f.intent(base)
 	to.Begun = ignored.Side(f.Ignores(from))
 	return f.writeAt(path, to, func(l *layer) (Result, error) {
+		w.Attrs = l.place.Keep(w.Attrs)
 		release, err := l.takeIn(from, &w)
 		defer release()
 		if err != nil {
@@ -180,7 +181,7 @@ func (f *Folder) commit(path string, base *Entry, from *replica.Lease, w folder.
 }
 
 func (f *Folder) intent(base *Entry) ignored.Intent {
-	return ignored.Intent{Base: base, ByProgram: f.shared.forPrograms}
+	return ignored.Intent{Base: base}
 }
 
 // writeAt calls write with the layer that is to take a change at path.

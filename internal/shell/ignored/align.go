@@ -26,7 +26,9 @@ func (m *mirrors) align(at slot) error {
 		}
 		s.path = path.Join(dir, at.name)
 		s.private.Path = s.path
-		s.shared, _ = t.shared.Lookup(s.path)
+		if s.shared, _ = t.shared.Lookup(s.path); t.isStrayLog(s.path, &s.shared) {
+			s.shared = Entry{}
+		}
 		if id, ok := mirrored(&s.private); ok {
 			m.link(id, s.private.Dir)
 		}
@@ -149,10 +151,13 @@ func (m *mirrors) makeRoom(s *spot) (err error) {
 	return err
 }
 
-// wasHandedOver reports whether a crash came between sharing a file and removing it from the private side.
+// wasHandedOver reports whether a crash came between sharing a file and removing it from the
+// private side, or another device has shared the same bytes as a held one.
 func (m *mirrors) wasHandedOver(s *spot) (same bool) {
 	if ours, theirs, r := &s.private, &s.shared, m.sides.shared; !ours.IsDir() && theirs.Kind == ours.Kind && theirs.Content.Sum == ours.Content.Sum && theirs.Target() == ours.Target() {
-		_ = r.View(func(*folder.Tree) { same = theirs.Author == r.Self() && len(r.Holders(theirs.Version)) > 0 })
+		_ = r.View(func(*folder.Tree) {
+			same = (theirs.Author == r.Self() || isHeld(ours)) && len(r.Holders(theirs.Version)) > 0
+		})
 	}
 	return same
 }

@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
 )
 
 // recentTime is the age from which another device's removal of rules is no longer news.
@@ -30,6 +31,8 @@ type gap struct {
 	by  circle.DeviceID // zero if nobody is to be asked
 	// aside is set while the rules are where an editor puts them to save. It then does not lapse.
 	aside atomic.Bool
+	// away says that git has put them away until it is back on another commit. That is like aside.
+	away bool
 
 	asked *replica.Receipt // only closeLapsed uses it
 	// disputed has the paths at which files are to be held, and held those files, by the ending that sends them.
@@ -59,12 +62,26 @@ type gaps struct {
 	// takenAt is when a program here last took a file that may have held rules from its
 	// name. What a command takes is gone at once.
 	takenAt time.Time
+	// visitor is the last program that was about to leave its commit for a time, and awayAt when it took rules.
+	visitor order.Program
+	awayAt  time.Time
 }
 
-func (g *gaps) programTakes() {
+func (g *gaps) programTakes(by order.Program) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.takenAt = g.sides.shared.Now()
+	if g.takenAt = g.sides.shared.Now(); by != 0 && by == g.visitor {
+		g.awayAt = g.takenAt
+	}
+}
+
+// Visits says that a program is putting another commit in place for a time. Rules that it
+// deletes are not gone, however long they stay away.
+func (s *Store) Visits(by order.Program) {
+	g := s.rules.gaps
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.visitor = by
 }
 
 // see takes in what a directory's rules are now, and returns its gap if it has one.
@@ -83,6 +100,9 @@ func (g *gaps) see(t *folder.Tree, dir folder.DirID, l *level) *gap {
 		}
 		by, at := p.trace(t)
 		own := by == g.sides.shared.Self()
+		if p.away = own && !g.awayAt.IsZero() && g.awayAt.Equal(g.takenAt); p.away {
+			p.aside.Store(true)
+		}
 		if !own && now.Sub(time.Unix(0, at)) < recentTime {
 			p.by = by
 		}
@@ -96,7 +116,7 @@ func (g *gaps) see(t *folder.Tree, dir folder.DirID, l *level) *gap {
 // trace sets aside, and returns who has moved or deleted the rules and when, if history says.
 func (p *gap) trace(t *folder.Tree) (by circle.DeviceID, at int64) {
 	to, moved := t.PathOf(p.taken.Object())
-	if p.aside.Store(moved && slices.Contains(ignore.Originals(path.Base(to)), p.taken.Name)); moved {
+	if p.aside.Store(p.away || moved && slices.Contains(ignore.Originals(path.Base(to)), p.taken.Name)); moved {
 		now, _ := t.Lookup(to)
 		return now.Author, now.Time
 	} else if v := t.Get(p.taken.Dot); v != nil {
@@ -143,6 +163,22 @@ func (g *gaps) closeLapsed() {
 			return nil
 		})
 	}
+}
+
+// giveWay is for a user who sends files. It ends the gaps that wait for git, whose files stay
+// ignored. It also drops the last rules of deleted directories: sending a file would bring its
+// directory back without them, and so open a gap that holds that very file.
+func (g *gaps) giveWay() {
+	_ = g.sides.viewOf(Shared, func(t *folder.Tree) error { // A device that has stopped sends nothing.
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		maps.DeleteFunc(g.open, func(_ folder.DirID, p *gap) bool { return p.away })
+		maps.DeleteFunc(g.last, func(dir folder.DirID, _ level) bool {
+			_, shown, _ := t.DirPath(dir)
+			return !shown
+		})
+		return nil
+	})
 }
 
 // heardOut reports whether the device that took the rules has since given all that it has. A

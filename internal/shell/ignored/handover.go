@@ -42,6 +42,7 @@ func (s *Store) Select(ctx context.Context, dir folder.DirID, name string) (Sele
 	if err := s.awaitGaps(ctx, func(*gap) bool { return true }); err != nil {
 		return Selection{}, err
 	}
+	s.rules.gaps.giveWay()
 	defer s.enter()()
 	return s.selectUnder(dir, name)
 }
@@ -59,7 +60,7 @@ func (s *Store) selectUnder(dir folder.DirID, name string) (sel Selection, err e
 
 func (s *Store) selectEntry(sel *Selection, e *Entry, rules ruling) error {
 	switch root := e.Path == ""; {
-	case !root && (rules.Cover(e.Path, e.IsDir()) || e.ConflictOf != ""): // No rule may match a conflict copy's name.
+	case !root && (s.covers(rules, e.Path, e.IsDir()) || e.ConflictOf != ""): // No rule may match a conflict copy's name.
 		sel.Covered++
 		return nil
 	case !e.IsDir():
@@ -78,7 +79,12 @@ func (s *Store) selectEntry(sel *Selection, e *Entry, rules ruling) error {
 }
 
 // Locate describes the picks that are still ignored files with no rule to cover them.
-func (s *Store) Locate(picks []Pick) (files []Entry, err error) {
+func (s *Store) Locate(picks []Pick) ([]Entry, error) {
+	files, err := s.locate(picks)
+	return slices.DeleteFunc(files, func(e Entry) bool { return s.covered(e.Path, false) }), err
+}
+
+func (s *Store) locate(picks []Pick) (files []Entry, err error) {
 	err = s.sides.view(func(t trees) error {
 		for _, pick := range picks {
 			if names := t.private.NamesOf(pick.file); len(names) == 1 {
@@ -93,7 +99,7 @@ func (s *Store) Locate(picks []Pick) (files []Entry, err error) {
 		}
 		return nil
 	})
-	return slices.DeleteFunc(files, func(e Entry) bool { return s.covered(e.Path, false) }), err
+	return files, err
 }
 
 // HandOver calls move with what Locate returns, once the shared side has the parents.

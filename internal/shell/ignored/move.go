@@ -46,10 +46,10 @@ func (s *Store) ends(m *Move) (src, dst spot, err error) {
 // what the caller is then to send.
 func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selection, err error) {
 	if m.ByProgram {
-		s.rules.programTakes(m.From)
+		s.rules.programTakes(m.From, 0)
 	}
 	if s.idle() {
-		return send, rename(Place{Shared, m.FromDir}, Place{Shared, m.ToDir})
+		return send, rename(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir})
 	}
 	defer s.enter()()
 	src, dst, err := s.ends(&m)
@@ -57,7 +57,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		return send, err
 	}
 	from, isDir := src.holder(), src.shown().IsDir()
-	to, leaves := from, false
+	to, leaves, held := from, false, isHeld(src.shown())
 	if from == Private {
 		if leaves, err = s.leavesCover(&m, &src, &dst); err != nil {
 			return send, err
@@ -76,7 +76,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case old.IsDir():
 		err = syscall.EISDIR
 	default:
-		to = s.sideAfter(&m, from, &dst, leaves)
+		to, held = s.sideAfter(&m, &src, &dst, leaves)
 	}
 	if err == nil {
 		err = s.makeWay(to, parentOf(dst.path))
@@ -88,21 +88,36 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case err != nil:
 	case isDir && leaves:
 		return s.selectUnder(folder.DirID{}, dst.path)
-	case !isDir && m.ByProgram && from == to:
-		s.vacate(src.path, from)
+	case !isDir:
+		if m.ByProgram && from == to && (from == Private || ignore.IsBackup(src.path, dst.path)) {
+			s.vacate(src.path, vacancy{on: from, held: isHeld(src.shown()), to: dst.path})
+		}
+		s.refilled(dst.path)
+		if to == Private && (held || isHeld(src.shown())) {
+			err = s.moved(&src, dst.path, held)
+		}
 	}
 	return send, err
 }
 
+// moved has a file be held or ignored under its new name, where it may have got a new id.
+func (s *Store) moved(src *spot, to string, held bool) error {
+	err := s.mark(to, held)
+	if now, _ := s.sides.find(folder.DirID{}, to); now.private.File != src.private.File || !isHeld(&src.private) {
+		s.holds.saved(slot{src.private.Parent, src.private.Name}, &now.private, s.sides.shared.Now())
+	}
+	return err
+}
+
 // leavesCover reports whether a move is its user's way to send an ignored entry.
 func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
-	if m.ByProgram && ignore.SetsAside(src.path, dst.path) {
+	if m.ByProgram && ignore.SetsAside(src.path, dst.path) || isHeld(&src.private) {
 		return false, nil
 	}
 	isDir := src.private.IsDir()
-	if rules, err := s.rules.arrived(parentOf(dst.path)); err != nil || rules.Cover(dst.path, isDir) {
+	if rules, err := s.rules.arrived(parentOf(dst.path)); err != nil || rules.Cover(dst.path, isDir) || m.ByProgram && s.covers(rules, dst.path, isDir) {
 		return false, err
-	} else if rules, err = s.rules.arrived(parentOf(src.path)); err != nil || !rules.Rules.Cover(src.path, isDir) {
+	} else if rules, err = s.rules.arrived(parentOf(src.path)); err != nil || !s.covers(ruling{Rules: rules.Rules}, src.path, isDir) {
 		return false, err
 	}
 	orphaned, _ := s.orphaned(parentOf(dst.path))
@@ -111,20 +126,20 @@ func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
 
 // sideAfter returns the side that a file is on after a rename. One that takes the place of
 // another is that file's next version, as editors save.
-func (s *Store) sideAfter(m *Move, from Side, dst *spot, leavesCover bool) Side {
+func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) (on Side, held bool) {
 	if exists(dst.shown()) {
-		if dst.holder() == Private || from == Shared || m.Base == nil || s.sides.knows(m.Base) {
-			return dst.holder()
+		if dst.holder() == Private || src.holder() == Shared || m.Base == nil || s.sides.knows(m.Base) {
+			return dst.holder(), isHeld(dst.shown())
 		}
 	} else if s.sides.knows(m.Base) {
-		return Shared
-	} else if on, ok := s.vacated(dst.path); ok {
-		return on
+		return Shared, false
+	} else if last, ok := s.vacated(dst.path); ok {
+		return last.on, last.held
 	}
 	if leavesCover {
-		return Shared
+		return Shared, false
 	}
-	return from
+	return src.holder(), isHeld(src.shown())
 }
 
 // revive brings back the deleted directory of a mirror that is about to move. Otherwise the
@@ -172,7 +187,7 @@ func (s *Store) clearTarget(src, dst *spot) error {
 // between any two disks, and copy the file.
 func (s *Store) Link(m Move, link func(from, to Place) error) error {
 	if s.idle() {
-		return link(Place{Shared, m.FromDir}, Place{Shared, m.ToDir})
+		return link(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir})
 	}
 	defer s.enter()()
 	src, dst, err := s.ends(&m)
@@ -184,8 +199,9 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 		return syscall.EEXIST
 	case src.shown().IsDir():
 		return syscall.EPERM
+	case isHeld(src.shown()):
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
-		if to, err := s.sideFor(&dst, Intent{ByProgram: m.ByProgram}); err != nil || to != on {
+		if to, _, err := s.sideFor(&dst, Intent{}, false); err != nil || to != on {
 			return cmp.Or(err, error(syscall.EXDEV))
 		}
 	}

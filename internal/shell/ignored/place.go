@@ -1,10 +1,8 @@
 package ignored
 
 import (
-	"slices"
-
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
 )
 
 // A Place is where a call goes: a side, and the id that the directory from which the
@@ -12,12 +10,15 @@ import (
 type Place struct {
 	Side Side
 	Dir  folder.DirID
+	// held says that the entry there is held, and vacant that there is none yet.
+	held, vacant bool
 }
 
 // place returns the Place on one side of a spot that was found from dir.
 func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
+	held := on == Private && isHeld(&at.private)
 	if s.Private() == nil || dir == (folder.DirID{}) {
-		return Place{on, dir}
+		return Place{Side: on, Dir: dir, held: held}
 	}
 	_ = s.Replica(on).View(func(t *folder.Tree) { // The call that follows reports a failure.
 		if base, shown, _ := t.DirPath(dir); !shown || on == Private && base != at.base {
@@ -26,19 +27,21 @@ func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
 			}
 		}
 	})
-	return Place{on, dir}
+	return Place{Side: on, Dir: dir, held: held}
 }
 
 // Holder returns the side that has name, which is the shared one if neither does. That
 // holds until done is called.
 func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
 	if s.Private() == nil {
-		return Place{Shared, dir}, func() {}
+		return Place{Side: Shared, Dir: dir}, func() {}
 	}
 	done = s.enter()
 	at, _ := s.sides.find(dir, name) // The shared side reports a bad path.
 	if IsMirror(&at.private) && s.sides.doubt(at.path) != nil {
 		return s.place(Shared, dir, &at), done // The shared directory may have yet to arrive.
+	} else if at.stray {
+		return s.place(Private, dir, &at), done
 	}
 	return s.place(at.holder(), dir, &at), done
 }
@@ -59,55 +62,47 @@ type Intent struct {
 	Base *Entry
 	// Begun is the side that the writer's content was first given to.
 	Begun Side
-	// ByProgram is set for the mount, where editors save in several steps.
-	ByProgram bool
 }
 
 // sideFor returns the side that takes a write. A new version of a file goes where the file
-// is or was, and only a new file is left to the rules.
-func (s *Store) sideFor(at *spot, to Intent) (Side, error) {
+// is or was, and only a new file is left to the rules. announced says that a Maker has begun it.
+func (s *Store) sideFor(at *spot, to Intent, announced bool) (on Side, held bool, err error) {
 	knownBase := s.sides.knows(to.Base)
 	switch {
 	case exists(&at.shared):
 		if to.Base == nil || at.shared.IsDir() || knownBase {
-			return Shared, nil
+			return Shared, false, nil
 		}
 		// This writer did not mean to share, unless its user has sent the file meanwhile.
 		if sent := to.Base.Dot.Seq != 0 && at.shared.Author == s.sides.shared.Self(); to.Begun == Private && !sent {
-			return Private, nil
+			return Private, announced, nil
 		}
 	case exists(&at.private):
-		return Private, nil
+		return Private, isHeld(&at.private), nil
 	case knownBase:
-		return Shared, nil
-	case to.Begun == Private:
-		return Private, nil
+		return Shared, false, nil
 	default:
-		if on, ok := s.vacated(at.path); ok && !to.Dir {
-			return on, nil
-		} else if to.ByProgram && slices.ContainsFunc(ignore.Originals(at.path), s.isIgnored) {
-			return Private, nil
+		if last, ok := s.vacated(at.path); ok && !to.Dir && (last.on == Private || to.Begun == Shared) {
+			return last.on, last.held, nil
 		} else if _, stranded := s.orphaned(parentOf(at.path)); stranded {
-			return Private, nil
+			return Private, false, nil
 		}
 	}
 	rules, err := s.rules.arrived(parentOf(at.path))
-	s.rules.gaps.dispute(rules, at.path, to.Dir)
-	return Side(rules.Cover(at.path, to.Dir)), err
-}
-
-func (s *Store) covered(name string, isDir bool) bool {
-	return s.rules.in(parentOf(name)).Cover(name, isDir)
-}
-
-// isIgnored reports whether an ignored file is at a path, or has just been.
-func (s *Store) isIgnored(name string) bool {
-	at, _ := s.sides.find(folder.DirID{}, name) // A bad path has no file.
-	if exists(at.shown()) {
-		return at.holder() == Private && !at.private.IsDir()
+	if !exists(&at.shared) {
+		var of vacancy
+		if !to.Dir {
+			of, _ = s.sideOfAny(s.originals(at.path), rules)
+		}
+		held = (announced || of.held) && !rules.Match(at.path, to.Dir) && (of.on == Shared || of.held)
+		if of.on == Private || to.Begun == Private {
+			return Private, held, nil
+		} else if held {
+			return Private, true, err
+		}
 	}
-	on, ok := s.vacated(name)
-	return ok && on == Private
+	s.rules.gaps.dispute(rules, at.path, to.Dir)
+	return Side(rules.Cover(at.path, to.Dir)), false, err
 }
 
 // orphaned reports whether dir is or lies in a directory that another device has deleted, whose
@@ -130,14 +125,14 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 // Guess returns the place that would take a write now.
 func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 	if s.idle() {
-		return Place{Shared, dir}, nil
+		return Place{Side: Shared, Dir: dir}, nil
 	}
 	defer s.enter()()
 	at, err := s.sides.find(dir, name)
 	if err != nil {
-		return Place{Shared, dir}, nil //nolint:nilerr // The write reports a bad path.
+		return Place{Side: Shared, Dir: dir}, nil //nolint:nilerr // The write reports a bad path.
 	}
-	on, err := s.sideFor(&at, to)
+	on, _, err := s.sideFor(&at, to, s.holds.awaiting(slot{dir, name}))
 	if err == nil {
 		err = s.makeWay(on, "")
 	}
@@ -147,26 +142,32 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 // Write calls write with the place that is to take a change, once that has the parents.
 func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place) error) error {
 	if s.idle() {
-		return write(Place{Shared, dir})
+		return write(Place{Side: Shared, Dir: dir})
 	}
 	defer s.enter()()
 	at, err := s.sides.find(dir, name)
 	if err != nil {
 		return err
 	}
-	on, err := s.sideFor(&at, to)
+	on, held, err := s.sideFor(&at, to, s.holds.awaiting(slot{dir, name}))
 	if err != nil {
 		return err
 	} else if err := s.makeWayTo(on, &at); err != nil {
 		return err
 	}
-	err = write(s.place(on, dir, &at))
-	if err == nil && on == Private && !exists(&at.private) && s.rules.gaps.all() != nil {
-		if made, _ := s.sides.find(dir, name); exists(&made.private) { // If it is not held, it stays ignored.
-			s.rules.gaps.made(&made.private)
-		}
+	place := s.place(on, dir, &at)
+	place.held, place.vacant = held, !exists(&at.private)
+	if err := write(place); err != nil {
+		return err
 	}
-	return err
+	s.refilled(at.path)
+	var made spot
+	if on == Private && place.vacant && (held || s.rules.gaps.all() != nil) {
+		made, _ = s.sides.find(dir, name) // If it is not held, it stays ignored.
+		s.rules.gaps.made(&made.private)
+	}
+	s.holds.saved(slot{dir, name}, &made.private, s.sides.shared.Now())
+	return nil
 }
 
 // makeWay opens one side, and gives it the directories down to dir that only the other has.
@@ -201,15 +202,17 @@ type Removal struct {
 	Dir                  folder.DirID
 	Name                 string
 	Recursive, ByProgram bool
+	Program              order.Program
 }
 
 // Remove calls remove with each side that has something to delete, the one that shows first.
 func (s *Store) Remove(r Removal, remove func(Place) error) error {
 	if r.ByProgram {
-		s.rules.programTakes(r.Name)
+		s.rules.programTakes(r.Name, r.Program)
+		s.removals.add([]vacancyKey{{r.Dir, r.Name}}, vacancy{by: r.Program, at: s.sides.shared.Now()})
 	}
 	if s.Private() == nil {
-		return remove(Place{Shared, r.Dir})
+		return remove(Place{Side: Shared, Dir: r.Dir})
 	}
 	defer s.enter()()
 	at, _ := s.sides.find(r.Dir, r.Name) // The shared side reports a bad path.
@@ -222,7 +225,7 @@ func (s *Store) Remove(r Removal, remove func(Place) error) error {
 		}
 	}
 	if r.ByProgram && at.holder() == Private && !at.private.IsDir() { // git and tar save by deleting a file and making it again.
-		s.vacate(at.path, Private)
+		s.vacate(at.path, vacancy{on: Private, held: isHeld(&at.private)})
 	}
 	for _, place := range places {
 		if err := remove(place); err != nil {

@@ -18,6 +18,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/storage/store"
 )
 
@@ -226,11 +227,11 @@ func (b *rulebook) mayHaveGap() bool {
 }
 
 // programTakes is called before a program moves or deletes what is at a path.
-func (b *rulebook) programTakes(name string) {
+func (b *rulebook) programTakes(name string, by order.Program) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if name = path.Base(name); name == ignore.FileName || b.linked[name] {
-		b.gaps.programTakes()
+		b.gaps.programTakes(by)
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *sides) view(fn func(trees) error) error {
 		if s.private.Load() == nil {
 			return fn(trees{shared: shared})
 		}
-		return s.viewOf(Private, func(private *folder.Tree) error { return fn(trees{shared, private}) })
+		return s.viewOf(Private, func(private *folder.Tree) error { return fn(trees{shared, private, s.shared.Self()}) })
 	})
 }
 
@@ -112,5 +112,6 @@ func AttrsOf(e *Entry) folder.Attrs {
 	attrs := folder.Attrs{Mode: &e.Mode, MTime: &e.MTime, Xattrs: map[string][]byte{}}
 	maps.Copy(attrs.Xattrs, e.Xattrs())
 	delete(attrs.Xattrs, mirrorAttr)
+	delete(attrs.Xattrs, heldAttr)
 	return attrs
 }

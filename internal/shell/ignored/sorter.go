@@ -58,7 +58,7 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool) (Side, error
 		s.dirs = nil
 		dir = s.dir(parentOf(name))
 	}
-	if covered := dir.rules.Cover(name, isDir); covered || dir.mixed || dir.unruled != nil {
+	if covered := s.store.covers(dir.rules, name, isDir); covered || dir.mixed || dir.unruled != nil {
 		at, err := s.store.sides.find(folder.DirID{}, name)
 		if err != nil {
 			return on, err

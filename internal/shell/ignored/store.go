@@ -7,7 +7,8 @@
 //
 // A file is ignored if it is on the private side. The rules choose the side once, when the
 // file is made, and no change to them moves it. Only its user does. For a file that is made
-// while they are being replaced, the choice waits for the new ones: see gap.
+// while they are being replaced, the choice waits for the new ones: see gap. For one that
+// is part of a copy, it waits for the end of that: see hold.
 package ignored
 
 import (
@@ -35,6 +36,9 @@ type Store struct {
 	rules     *rulebook
 	review    *review
 	vacancies vacancies
+	// removals has who has lately deleted which name, by its directory.
+	removals vacancies
+	holds    holds
 
 	opening  sync.Mutex
 	watching sync.Mutex
@@ -48,6 +52,7 @@ type watcher = func(dir folder.DirID, name string)
 func New(shared, private *replica.Replica, start func() (*replica.Replica, error)) *Store {
 	s := &Store{sides: &sides{shared: shared}, start: start, watchers: map[*watcher]struct{}{}}
 	s.mirrors, s.rules = newMirrors(s.sides), newRulebook(s.sides, func(held Selection) { s.release(held) })
+	s.holds.wake, s.holds.releasing = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.review = newReview(s.sides, s.rules)
 	shared.Watch(func(dir folder.DirID, name string) {
 		s.rules.changed(dir, name)
@@ -57,7 +62,9 @@ func New(shared, private *replica.Replica, start func() (*replica.Replica, error
 		}
 	})
 	if private != nil {
-		s.adopt(private)
+		if s.adopt(private); s.findHeld(folder.DirID{}) {
+			s.rules.expect()
+		}
 	}
 	return s
 }
@@ -77,7 +84,8 @@ func (s *Store) Count() (n int) {
 	if r := s.Private(); r != nil {
 		_ = r.View(func(t *folder.Tree) { n, _ = t.Count() }) // A replica that has stopped stops the device.
 	}
-	return n
+	held, _ := s.Held()
+	return max(0, n-held)
 }
 
 // OpenPrivate returns the private side, which it makes if need be.
@@ -107,7 +115,6 @@ func (s *Store) adopt(private *replica.Replica) {
 			(*fn)(s.ShownAs(dir), name)
 		}
 	})
-	s.rules.expect()
 	s.sides.private.Store(private)
 	s.mirrors.note(slot{})
 }
@@ -164,7 +171,19 @@ func (s *Store) enter() (leave func()) {
 
 // idle reports whether a change can go straight to the shared side. Choosing a side
 // takes its lock several times, and a save may wait behind an import for each.
-func (s *Store) idle() bool { return s.Private() == nil && (s.start == nil || s.rules.none()) }
+func (s *Store) idle() bool {
+	_, _, holding := s.holds.count()
+	return !holding && (s.start == nil || s.rules.none()) && s.hasNothingPrivate()
+}
+
+// hasNothingPrivate reports whether the private side is missing or empty, as it is once it has only held files.
+func (s *Store) hasNothingPrivate() (empty bool) {
+	r := s.Private()
+	return r == nil || r.View(func(t *folder.Tree) {
+		root := t.At(folder.DirID{})
+		empty = len(root.FileNames("", 1)) == 0 && len(root.DirNames()) == 0
+	}) == nil && empty
+}
 
 // ExpectRules says that the folder has had rules, though the device may lack them now. It then
 // takes no new file while it is catching up, since it cannot tell which side that belongs on.
@@ -181,7 +200,7 @@ func (s *Store) AwaitsRules() bool { return s.Ruled() && s.sides.doubt("") != ni
 
 // Doubt says why the two sides cannot be joined yet, on a device that has both.
 func (s *Store) Doubt() error {
-	if s.Private() == nil {
+	if s.Private() == nil || !s.Ruled() && s.hasNothingPrivate() {
 		return nil
 	}
 	return s.sides.doubt("")

@@ -108,7 +108,7 @@ func (s *survey) look(id folder.DirID, fn func(folder.View)) (dir string, rules 
 
 func (s *survey) atOdds(rules ignore.Rules, name string, isDir bool) bool {
 	if s.on == Private {
-		return !rules.Cover(name, isDir)
+		return !rules.Cover(name, isDir) && (isDir || !s.sides.coversOriginal(rules, ignore.Originals(name)))
 	}
 	return rules.Match(name, isDir)
 }
@@ -120,7 +120,7 @@ func (s *survey) judge(at slot) {
 	case !ok || !exists(&e) || e.ConflictOf != "":
 	case e.IsDir() && (s.on == Shared || s.atOdds(rules, name, true)):
 		s.pages = append(s.pages, slot{dir: e.Dir})
-	case !e.IsDir() && s.atOdds(rules, name, false):
+	case !e.IsDir() && !isHeld(&e) && s.atOdds(rules, name, false):
 		s.found[at] = name
 	}
 }

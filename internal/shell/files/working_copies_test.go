@@ -1,0 +1,56 @@
+package files_test
+
+import (
+	"testing"
+
+	"lockbox/internal/rules/ignore"
+)
+
+func TestLogGoesWhereItsDatabaseIs(t *testing.T) {
+	a, b := pair(t, "")
+	a.put("synced.db", "1")
+	a.put(ignore.FileName, "*.db\n")
+	for _, name := range []string{"own.db-journal", "own.db", "own.db-wal", "synced.db-wal"} {
+		a.put(name, "1")
+	}
+	a.unignore("")
+	agree(a, b)
+	b.shows("synced.db=1", "synced.db-wal=1")
+	a.reports("", "synced.db")
+}
+
+// As a device of an earlier release sends it.
+func TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase(t *testing.T) {
+	a, b := pair(t, "*.db\n")
+	b.put("dev.db", "own")
+	a.put("log", "theirs")
+	a.mv("log", "dev.db-wal")
+	agree(a, b)
+	if _, err := b.Stat(t.Context(), "dev.db-wal"); err == nil {
+		t.Error("the log shows")
+	}
+	b.shows("!dev.db=own")
+	b.program().put("dev.db-wal", "own")
+	b.shows("!dev.db=own", "!dev.db-wal=own")
+	b.rm("dev.db-wal")
+	agree(a, b)
+	a.shows("dev.db-wal=theirs")
+}
+
+func TestNewFileAtANameThatASyncedOneHasLeftFollowsTheRules(t *testing.T) {
+	a, b := pair(t, "")
+	p := a.program()
+	for _, name := range []string{"a", "b", "c"} {
+		a.put(name, "sample")
+	}
+	p.mv("a", "a.bak")
+	a.put(ignore.FileName, "a\nb\nc\nown\n")
+	p.mv("b", "b.example")
+	p.mv("c", "example")
+	p.put("a", "secret")
+	p.put("b", "secret")
+	p.put("own", "secret")
+	p.mv("own", "c")
+	agree(a, b)
+	b.shows("a.bak=sample", "b.example=sample", "example=sample")
+}

@@ -1,0 +1,236 @@
+package ignored
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
+)
+
+const (
+	// heldAttr is the extended attribute of a private entry that is only held. It is saved
+	// with the entry, so a crash cannot make an ignored file of it.
+	heldAttr = "lockbox.held"
+	// pauseTime is how long a program that is still running must rest for its hold to end.
+	pauseTime = 10 * time.Second
+	// lateSave bounds the time from a program's end to the save of a file that it had open.
+	lateSave = time.Minute
+)
+
+func isHeld(e *Entry) bool { return e.Xattrs()[heldAttr] != nil }
+
+// Unmark takes from an entry of the private side what is not its user's.
+func Unmark(e *Entry) {
+	if IsMirror(e) {
+		e.Extra = nil
+	} else if isHeld(e) {
+		extra := *e.Extra
+		extra.Xattrs, e.Extra = AttrsOf(e).Xattrs, &extra
+	}
+}
+
+// Keep returns the attributes for a change at p, with what must stay on a held entry.
+func (p Place) Keep(attrs folder.Attrs) folder.Attrs {
+	if p.held && (p.vacant || attrs.Xattrs != nil) {
+		given := attrs.Xattrs
+		attrs.Xattrs = map[string][]byte{heldAttr: {1}}
+		maps.Copy(attrs.Xattrs, given)
+	}
+	return attrs
+}
+
+// A Maker is a program whose new entries the rules cannot judge by their names alone.
+type Maker struct {
+	Program order.Program
+	Habits  Habit
+	// Ended reports whether it has exited.
+	Ended func() bool
+}
+
+// A Habit is something that a Maker does.
+type Habit uint8
+
+// The habits.
+const (
+	// CopiesTrees says that the rules for an entry may be among those that it has yet to make.
+	CopiesTrees Habit = 1 << iota
+	// MayCopyTrees is CopiesTrees from its first directory on.
+	MayCopyTrees
+	// Stages says that it writes NAME as .NAME.XXXXXX, and then renames that.
+	Stages
+	// Remakes says that it saves a file by deleting it and making another.
+	Remakes
+	// ReadsIgnored says that it has an ignored file open, which it may be about to replace.
+	ReadsIgnored
+)
+
+// A hold keeps a Maker's new entries on the private side until it has finished. The rules
+// then decide.
+type hold struct {
+	Maker
+	// until is when it ends, if the program has not.
+	until time.Time
+	// announced has the names that the program has begun and not saved, and last the latest of them.
+	announced map[slot]bool
+	last      slot
+	entries   Selection
+}
+
+func (h *hold) over(now time.Time) bool { return !now.Before(h.until) || h.Ended != nil && h.Ended() }
+
+type holds struct {
+	wake chan struct{}
+	// releasing is full from taking entries out of their holds until they are sent or back.
+	releasing chan struct{}
+	released  atomic.Uint64
+
+	mu      sync.Mutex
+	open    []*hold
+	sending Selection
+}
+
+// begin needs the lock.
+func (hs *holds) begin(by Maker, until time.Time) *hold {
+	h := &hold{Maker: by, until: until, announced: map[slot]bool{}}
+	hs.open = append(hs.open, h)
+	pace.Poke(hs.wake)
+	return h
+}
+
+func (hs *holds) announce(at slot, isDir bool, by Maker, now time.Time) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	var h *hold
+	if i := slices.IndexFunc(hs.open, func(h *hold) bool { return h.Program == by.Program }); i >= 0 {
+		h = hs.open[i]
+	} else if by.Habits&(CopiesTrees|ReadsIgnored) != 0 || isDir {
+		h = hs.begin(by, now.Add(pauseTime))
+	} else {
+		return
+	}
+	h.announced[at], h.last = true, at
+	h.prolong(now)
+}
+
+// prolong notes that the program is at work. One that copies nothing may be so for ever.
+func (h *hold) prolong(now time.Time) {
+	if h.Habits&(CopiesTrees|MayCopyTrees) != 0 {
+		h.until = now.Add(pauseTime)
+	}
+}
+
+// awaiting reports whether a name has been announced, and not saved.
+func (hs *holds) awaiting(at slot) bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return slices.ContainsFunc(hs.open, func(h *hold) bool { return h.announced[at] })
+}
+
+// saved notes a write, and the entry that it has made if that is new. A held one goes to the
+// hold of its Maker. If it has none it has taken after another, and waits with the latest.
+func (hs *holds) saved(at slot, e *Entry, now time.Time) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	var into *hold
+	for _, h := range hs.open {
+		if at.name != "" && (h.announced[at] || h.last == at) {
+			delete(h.announced, at)
+			h.prolong(now)
+			into = h
+		}
+	}
+	if !isHeld(e) {
+		return
+	} else if into == nil && len(hs.open) > 0 {
+		into = hs.open[len(hs.open)-1]
+	} else if into == nil {
+		into = hs.begin(Maker{}, now)
+	}
+	into.entries.add(e)
+}
+
+// count returns how many files and directories are held, at most, and whether more may be.
+func (hs *holds) count() (files, dirs int, open bool) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	files, dirs = len(hs.sending.Files), len(hs.sending.Dirs)
+	for _, h := range hs.open {
+		files, dirs = files+len(h.entries.Files), dirs+len(h.entries.Dirs)
+	}
+	return files, dirs, len(hs.open) > 0 || files+dirs > 0
+}
+
+// Held counts the files and the directories that wait for their makers to finish, or are being sent.
+func (s *Store) Held() (files, dirs int) {
+	files, dirs, _ = s.holds.count()
+	return files, dirs
+}
+
+// Released counts the times that Release has had something to send.
+func (s *Store) Released() uint64 { return s.holds.released.Load() }
+
+// Announce is called before a Maker makes an entry.
+func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) {
+	if s.start == nil {
+		return
+	}
+	now := s.sides.shared.Now()
+	at, err := s.sides.find(dir, name)
+	if err != nil { // The write reports it.
+		return
+	} else if gone, ok := s.removals.find(now, vacancyKey{dir, name}); ok && by.Habits&Remakes != 0 && gone.by == by.Program {
+		if _, wasIgnored := s.vacated(at.path); !wasIgnored {
+			s.vacate(at.path, vacancy{on: Shared})
+		}
+	}
+	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored) != 0 && !s.needsNoHold(&at, by) {
+		s.holds.announce(slot{dir, name}, isDir, by, now)
+	}
+}
+
+// needsNoHold reports whether an entry is part of something that is synced already. Held,
+// it would arrive after changes that rest on it.
+func (s *Store) needsNoHold(at *spot, by Maker) bool {
+	if gitDir, ok := ignore.GitDir(at.path); ok {
+		dir, _ := s.sides.find(folder.DirID{}, gitDir) // A bad path has nothing.
+		return exists(&dir.shared)
+	}
+	originals := ignore.Originals(at.path)
+	if by.Habits&Stages != 0 {
+		originals = append(originals, ignore.Staged(at.path)...)
+	}
+	if originals == nil {
+		return false
+	}
+	of, known := s.sideOfAny(originals, s.rules.in(parentOf(at.path)))
+	return known && of.on == Shared
+}
+
+// mark makes a private entry a held one, or an ignored one.
+func (s *Store) mark(name string, held bool) error {
+	_, err := s.sides.change(Private, func(p *folder.Plan) error {
+		e, err := p.Lookup(name)
+		if err != nil || isHeld(&e) == held {
+			return err
+		}
+		return p.SetAttrs(name, Place{held: held}.Keep(folder.Attrs{Xattrs: AttrsOf(&e).Xattrs}))
+	})
+	return err
+}
+
+// findHeld takes up what an earlier run was holding, and reports whether anything is ignored.
+func (s *Store) findHeld(dir folder.DirID) (ignores bool) {
+	entries, _ := s.sides.list(Private, dir) // A replica that has stopped stops the device.
+	for i := range entries {
+		e := &entries[i]
+		s.holds.saved(slot{dir, e.Name}, e, s.sides.shared.Now())
+		ignores = e.IsDir() && s.findHeld(e.Dir) || ignores || !e.IsDir() && !isHeld(e)
+	}
+	return ignores
+}

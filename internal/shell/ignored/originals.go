@@ -1,0 +1,92 @@
+package ignored
+
+import (
+	"path"
+	"strings"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+)
+
+// originals is ignore.Originals, and knows one more kind of name. If NAME~ is taken, vim
+// changes the last letter: .enz~ is then a backup of .env.
+func (s *Store) originals(name string) []string {
+	const tried = 64
+	all := ignore.Originals(name)
+	if base := path.Base(name); len(base) > 1 && strings.HasSuffix(base, "~") && s.Private() != nil {
+		stem := base[:len(base)-2]
+		_ = s.sides.viewOf(Private, func(t *folder.Tree) error { // The write reports a failure.
+			if dir, _ := t.Lookup(parentOf(name)); dir.IsDir() {
+				for _, other := range t.At(dir.Dir).FileNames(stem, tried) {
+					if len(other) == len(base) && strings.HasPrefix(other, stem) && strings.HasSuffix(other, "~") {
+						all = append(all, path.Join(parentOf(name), other[:len(other)-1]))
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return all
+}
+
+// sideOfAny returns the side for a working copy of one of some files: the side that the file
+// is on or has just left, or else the one that the rules would put it on. An ignored one counts first.
+func (s *Store) sideOfAny(originals []string, rules ruling) (of vacancy, known bool) {
+	for _, name := range originals {
+		at, _ := s.sides.find(folder.DirID{}, name) // A bad path has no file.
+		last, ok := vacancy{on: at.holder(), held: isHeld(at.shown())}, exists(at.shown())
+		if at.shown().IsDir() {
+			continue
+		} else if !ok {
+			last, ok = s.vacated(name)
+		}
+		if !ok && rules.Rules.Cover(name, false) || last.on == Private && !last.held {
+			return vacancy{on: Private}, true
+		} else if ok && !of.held {
+			of, known = last, true
+		}
+	}
+	return of, known
+}
+
+// covers reports whether rules cover an entry, or the file that it is a working copy of.
+func (s *Store) covers(rules ruling, name string, isDir bool) bool {
+	return rules.Cover(name, isDir) || !isDir && s.sides.coversOriginal(rules.Rules, s.originals(name))
+}
+
+func (s *Store) covered(name string, isDir bool) bool {
+	return s.covers(s.rules.in(parentOf(name)), name, isDir)
+}
+
+// coversOriginal reports whether rules cover one of some files that is not synced.
+func (s *sides) coversOriginal(rules ignore.Rules, originals []string) bool {
+	for _, name := range originals {
+		if rules.Cover(name, false) {
+			if at, _ := s.find(folder.DirID{}, name); !exists(&at.shared) && !at.private.IsDir() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isStrayLog reports whether a shared entry is another device's log for a database that is
+// ignored here. It is hidden, since SQLite would replay it into that one.
+func (t trees) isStrayLog(name string, e *Entry) bool {
+	database, ok := ignore.DatabaseOf(name)
+	if !ok || t.private == nil || e.Kind != folder.File || e.Author == t.self {
+		return false
+	}
+	ours, _ := t.private.Lookup(database)
+	theirs, _ := t.shared.Lookup(database)
+	return ours.Kind == folder.File && !isHeld(&ours) && !exists(&theirs)
+}
+
+// Hides reports whether a shared entry of a directory is to be left out of its listing.
+func (s *Store) Hides(dir folder.DirID, name string) bool {
+	if _, ok := ignore.DatabaseOf(name); !ok {
+		return false
+	}
+	at, _ := s.sides.find(dir, name) // A bad path has nothing.
+	return at.stray
+}
