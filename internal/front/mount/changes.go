@@ -24,7 +24,7 @@ type changes struct {
 	draftedClears int
 	fresh         []span
 	draftedAt     uint64 // the file's changedAt
-	burst         int64  // bytes written since the last look
+	burst         int64  // bytes added to its end since the last look
 }
 
 type span = drafts.Span
@@ -35,7 +35,7 @@ func (c *changes) onlyAppends() bool { return !c.rewrite && !c.inPlace }
 func (c *changes) wrote(s span, size int64) {
 	c.inPlace = c.inPlace || s.From != size
 	c.written, c.fresh = addSpan(c.written, s), addSpan(c.fresh, s)
-	if c.burst += s.To - s.From; s.From <= c.refusedAt && c.refusedAt < s.To {
+	if c.burst += max(0, s.To-max(size, s.From)); s.From <= c.refusedAt && c.refusedAt < s.To {
 		c.refused = nil
 	}
 }

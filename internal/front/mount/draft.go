@@ -10,7 +10,7 @@ import (
 	"lockbox/internal/shell/drafts"
 )
 
-// A program that writes more than bulkBurst between two ticks is copying. Its
+// A program that adds more than bulkBurst to a file between two ticks is copying. Its
 // draft waits for a pause, or every byte would be written to the disk twice.
 const bulkBurst = 64 << 20
 

@@ -34,6 +34,8 @@ type env struct {
 	// answerEarly tells the kernel that a request has succeeded, where the system
 	// allows that. The kernel ignores the answer that follows.
 	answerEarly func(request uint64)
+	// mountPoint says where the mount is now. It is set before the first request.
+	mountPoint  func() string
 	budget      budget
 	closing     atomic.Bool
 	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders

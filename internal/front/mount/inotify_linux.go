@@ -260,7 +260,7 @@ func (in *inotifier) running() bool { return in.command != nil && in.dir != "" &
 
 // play has the helper take a step, and reports whether its calls succeeded.
 func (in *inotifier) play(s step) (taken bool) {
-	s.Root, s.Attic = in.dir, in.attic
+	s.Root, s.Attic = in.table.mountPoint(), in.attic
 	var err error
 	if in.helper == nil {
 		if in.helper, err = startHelper(in.command); err == nil {

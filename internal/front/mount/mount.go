@@ -25,13 +25,14 @@ const emptyPoll = time.Second
 
 // Mount is a mounted folder. Its methods are safe for concurrent use.
 type Mount struct {
-	fs      *fileSystem
-	opts    Options
-	dir     string
-	absent  atomic.Pointer[error] // why the folder is not mounted, while it should be
-	cancel  context.CancelFunc
-	stopped chan struct{}
-	err     error // from stopping
+	fs       *fileSystem
+	opts     Options
+	dir      string
+	absent   atomic.Pointer[error] // why the folder is not mounted, while it should be
+	cancel   context.CancelFunc
+	stopped  chan struct{}
+	unfollow func()
+	err      error // from stopping
 }
 
 // Start mounts f on dir, which is made if need be. A mount that a killed daemon
@@ -78,10 +79,14 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 
 func (m *Mount) mount() (server *conn, err error) {
 	err = coverEmpty(m.dir, func() error {
+		if m.fs.mountPoint, m.unfollow, err = follow(m.dir); err != nil {
+			return err
+		}
 		m.fs.unwatch = m.fs.folder.Watch(m.fs.notices.changed)
 		m.fs.dirTimes.load()
 		if server, err = serve(m.fs, m.dir); err != nil {
 			m.fs.unwatch()
+			m.unfollow()
 			return fmt.Errorf("cannot mount on %s: %w; %s", m.dir, err, installHint)
 		}
 		return nil
@@ -115,6 +120,7 @@ func isMember(f *files.Folder) bool {
 // run keeps the kernel's caches true until it is time to unmount.
 func (m *Mount) run(ctx context.Context, server *conn) error {
 	fs := m.fs
+	defer m.unfollow()
 	defer fs.unwatch()
 	defer server.close()
 	var notifier, workers sync.WaitGroup
@@ -150,7 +156,7 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
 		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
 	default:
-		if failed := detach(m.dir); failed != nil {
+		if failed := detach(fs.mountPoint()); failed != nil {
 			err = errors.Join(err, fmt.Errorf("unmount %s: %w", m.dir, failed))
 		}
 	}
