@@ -3,6 +3,8 @@ package device
 import (
 	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/store"
 )
 
 func TestJoinKeepsAnEvictionThatTheSponsorHasNotHeardOf(t *testing.T) {
@@ -132,4 +135,25 @@ func TestExportHasTheIgnoredFilesThatAreBeingRekeyed(t *testing.T) {
 	}
 	_, err = b.Files().Stat(b.ctx(), "old.log")
 	b.check(err)
+}
+
+func TestIgnoredFileWithADamagedEnvelopeOutlastsNewKeys(t *testing.T) {
+	b := withIgnoredFile(t)
+	names, err := filepath.Glob(filepath.Join(b.cfg.Home, ignoredDir, "store/index-*/*.seg"))
+	b.check(err)
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		b.check(err)
+		for record := range store.Records(bytes.Clone(data)) {
+			if record.Kind == store.KindEnvelope {
+				data[record.Off+record.Len-1] ^= 1
+			}
+		}
+		b.check(os.WriteFile(name, data, 0o600))
+	}
+	_, err = b.up().ignored.Private().Verify(b.ctx())
+	b.check(err)
+	if files := b.ignored.Private().Status().Files; files != 1 {
+		t.Errorf("%d ignored files are left", files)
+	}
 }
