@@ -157,3 +157,17 @@ func TestIgnoredFileWithADamagedEnvelopeOutlastsNewKeys(t *testing.T) {
 		t.Errorf("%d ignored files are left", files)
 	}
 }
+
+func TestFullDiskDeniesNoIgnoredFileThatIsBeingRekeyed(t *testing.T) {
+	n := newCircle(t, "a")[0]
+	n.put(ignore.FileName, "*.log\n", replica.Saved)
+	n.put("old.log", "private", replica.Saved)
+	_, _, err := Refound(n.down().cfg, "a", nil)
+	n.check(err)
+	n.cfg.Disk = fullAt{disk.Dir(n.cfg.Home), func(name string) bool {
+		return strings.HasPrefix(name, ignoredDir+"/") && strings.HasSuffix(name, ".seg")
+	}}
+	n.up().awaitState(circle.Member)
+	_, err = n.Files().Stat(n.ctx(), "old.log")
+	wantErr(t, err, replica.ErrCatchingUp)
+}

@@ -144,9 +144,14 @@ func readingAtAfter[T any](ctx context.Context, f *Folder, ready readiness, op, 
 		if !f.shared.forPrograms {
 			f.FinishCopies(ctx, path)
 		}
+		unsure := f.ignored.Returning()
 		l, done := f.holder(path)
 		defer done()
-		return fn(l)
+		answer, err := fn(l)
+		if unsure && errors.Is(err, fs.ErrNotExist) {
+			err = replica.ErrCatchingUp
+		}
+		return answer, err
 	})
 }
 
