@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"lockbox/internal/replica/lookup"
 	"lockbox/internal/rules/causal"
@@ -17,7 +18,7 @@ import (
 type doubts struct {
 	r *Replica
 	// unsure has the versions that were waiting when a refill ended. They are in doubt while
-	// the members have content to give that may let them show. gathering is set from that
+	// the members have content to give, or a save to waive, that may let them show. gathering is set from that
 	// moment until every member in reach has been heard.
 	unsure    causal.Set
 	gathering bool
@@ -49,7 +50,7 @@ func (d *doubts) review() {
 	}
 	if len(d.unsure) > 0 {
 		if d.unsure = d.unsure.Intersect(a.tree.Waiting); !d.gathering && !r.erasure.moreToShow() {
-			d.unsure = nil
+			d.unsure = d.unsure.Intersect(d.behindLost())
 		}
 		if len(d.unsure) == 0 {
 			r.index.touch()
@@ -59,6 +60,14 @@ func (d *doubts) review() {
 	if dots, _ := d.hidden(); len(dots) > 0 {
 		d.fetchReplaced()
 	}
+}
+
+// behindLost returns the versions that may have their content, and wait for a save that nobody holds.
+// Its author, if that is a member, will waive it.
+func (d *doubts) behindLost() causal.Set {
+	r, a := d.r, &d.r.archive
+	none, _ := r.book.Count(a.firm.Waiting().Minus(a.firm.Empty()))
+	return a.firm.Behind(folder.WrittenBy(a.tree, none.Minus(a.firm.Waived()).Minus(a.firm.Spared()), r.log.Live)).Minus(none)
 }
 
 // fetchReplaced starts on the waiting versions that were put off as history, once none of their
@@ -112,6 +121,22 @@ func (d *doubts) hides(at lookup.Place, scope folder.Scope) bool {
 func (d *doubts) hidesSuccessor(v *folder.Version) bool {
 	dots, named := d.hidden()
 	return len(dots) > 0 && d.r.archive.tree.Outdated(v) && (!named || d.names.Replaces(dots, v))
+}
+
+// removalErr refuses to remove a file that shows by a move alone, while a checkpoint has yet to bring
+// the edit that was moved. That would outlive the removal, under its old name.
+func (d *doubts) removalErr(drafts []folder.Draft) error {
+	a := &d.r.archive
+	coming := func(need causal.Dot) bool { return a.missing.Has(need) && a.tree.Get(need) == nil }
+	for i := 0; i < len(drafts) && len(a.missing) > 0; i++ {
+		for _, ref := range drafts[i].Replaces {
+			if v := a.tree.Named(ref); v != nil && v.Role == folder.Move && v.File != drafts[i].File &&
+				slices.ContainsFunc(v.Needs, coming) && len(a.editsUnder(&v.Meta)) == 0 {
+				return ErrCatchingUp
+			}
+		}
+	}
+	return nil
 }
 
 // stalled reports whether some doubt needs a member that is out of reach.

@@ -57,6 +57,8 @@ func (e *erasure) awaited() causal.Set {
 		heldUp := waiting.Intersect(r.book.Content).Union(waiting.Intersect(a.firm.Spared())).Union(waiting.Intersect(a.log.Dead()))
 		if e.dots = e.dots.Minus(none).Minus(heldUp); len(heldUp) > 0 && e.moreToShow() {
 			e.dots.AddAll(heldUp)
+		} else if len(heldUp) > 0 { // Nobody waives a save while this device says that it may mislead.
+			r.doubts.unsure.AddAll(heldUp.Intersect(r.doubts.behindLost()))
 		}
 	}
 	return e.dots

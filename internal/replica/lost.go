@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"lockbox/internal/rules/causal"
@@ -41,12 +42,40 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
 	}
-	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(a.lost).Union(l.damagedHistory()))
+	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(a.lost).Union(l.damagedHistory()).Union(l.nameless()))
 	for _, p := range r.book.Peers { // One that has yet to hear of a move has said nothing of its bytes.
 		vain = vain.Intersect(p.Headers)
 	}
 	obstacles, others := l.abandoned()
 	return own.Union(vain).Union(none.Union(obstacles).Union(others).Minus(r.committer.undurable()))
+}
+
+// nameless returns the firm versions of which only the header is left, and that only pending ones replace.
+// What they replaced is gone for good, so their files are in no listing.
+func (l *losses) nameless() causal.Set {
+	a := &l.r.archive
+	return a.firm.Spared().Intersect(a.missing).Intersect(a.tree.Waiting).Minus(a.firm.Pending())
+}
+
+// heirs returns the lost saves that replace some versions, directly or by way of bare headers, and
+// that would hide nothing.
+func (l *losses) heirs(of causal.Set) (found causal.Set) {
+	if len(of) == 0 {
+		return nil
+	}
+	state := &l.r.archive.firm
+	replacers := state.Replacers()
+	for work := slices.Collect(of.All()); len(work) > 0; work = work[1:] {
+		for v := range l.r.archive.tree.Each(replacers[work[0]].Minus(found)) {
+			if slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return l.r.archive.tree.Shown.Has(ref.Dot) }) {
+				continue
+			} else if found.Add(v.Dot); v.Kind == folder.Stub {
+				work = append(work, v.Dot)
+			}
+		}
+	}
+	none, _ := l.r.book.Count(found.Intersect(state.Waiting()))
+	return none
 }
 
 // vainRescues returns the moves that keep deleted files listed, whose bytes no member has had since.
@@ -60,16 +89,17 @@ func (l *losses) vainRescues() causal.Set {
 
 // tweaks returns the provisional moves and touches among some versions that can do without
 // their bytes, since their file has a firm edit, those that wait to share the fate of a pending one,
-// and those whose file has left the folder.
+// and those whose file has left the folder. An edit that itself waits for one decides nothing.
 func (l *losses) tweaks(among causal.Set) (founded, undecided, orphaned causal.Set) {
 	a := &l.r.archive
 	for v := range a.tree.Each(among) {
 		if !v.Provisional || v.Kind == folder.Stub {
 			continue
 		}
+		behind := sync.OnceValue(func() causal.Set { return a.firm.Behind(causal.SetOf(v.Dot)) })
 		if l.firmEdit(v) != nil {
 			founded.Add(v.Dot)
-		} else if len(a.editsUnder(&v.Meta)) > 0 {
+		} else if slices.ContainsFunc(a.editsUnder(&v.Meta), func(edit *folder.Version) bool { return !behind().Has(edit.Dot) }) {
 			undecided.Add(v.Dot)
 		} else if !v.Incidental() {
 			orphaned.Add(v.Dot)
@@ -131,7 +161,11 @@ func (l *losses) review() error {
 // doWithout may let go of the lock.
 func (l *losses) doWithout(lost causal.Set) error {
 	r, a, tree := l.r, &l.r.archive, l.r.archive.tree
-	if len(r.book.Peers) > 0 {
+	// A firm version is let go only under a firm successor, whose mark has then been lost too. With
+	// the mark made again the file is listed, and is told of as any other that has no copy.
+	nameless := lost.Intersect(l.nameless())
+	a.hearFirm(l.heirs(nameless))
+	if lost = lost.Minus(nameless); len(r.book.Peers) > 0 {
 		a.missing.RemoveAll(lost.Minus(a.kept()))
 		a.lost.RemoveAll(lost)
 	}
@@ -185,9 +219,14 @@ func (l *losses) harmless() causal.Set {
 }
 
 // note gives up the waived saves that were durable here, unless Verify is about to tell of them.
+// It takes out of the folder those that a start has put back, since the index was older than the waiver.
 func (l *losses) note() {
-	if r := l.r; len(r.wants.watching) == 0 {
-		l.giveUp(r.wants.damaged.Intersect(r.archive.firm.Waived()))
+	r, a := l.r, &l.r.archive
+	if back := a.firm.Waived().Intersect(a.tree.Shown).Minus(a.firm.Waiting()); len(back) > 0 {
+		a.loseContent(back.Minus(r.book.Content).Minus(r.committer.undurable()))
+	}
+	if len(r.wants.watching) == 0 {
+		l.giveUp(r.wants.damaged.Intersect(a.firm.Waived()))
 	}
 }
 

@@ -403,7 +403,9 @@ func (w *wants) lose(dots causal.Set) {
 	w.r.committer.disown(dots)
 	w.noteDamaged(dots)
 	w.requeue(dots)
-	w.r.archive.loseContent(dots)
+	if a := &w.r.archive; len(dots) > 0 { // No check looks at a hidden save that has left the report.
+		a.loseContent(dots.Union(a.firm.Pending().Intersect(a.tree.Past).Minus(w.r.book.Content).Minus(w.r.committer.undurable())))
+	}
 }
 
 func (w *wants) noteDamaged(dots causal.Set) {

@@ -16,7 +16,7 @@ const (
 	renamedSideSetApart excuse = "renamed, and then set apart as another file"
 	// An edit was renamed, and the file deleted on a device that lacked the edit. That survives, under the name that it was made at.
 	outlivedItsRename excuse = "renamed, and then deleted without the edit"
-	// A deletion of one side of a conflict left the file's touch or move, and a user has since brought those bytes back.
+	// A deletion of one side of a conflict left the file's touch or move, and a user has brought those bytes back, since or apart.
 	backUnderItsTouch excuse = "brought back under a touch that had stayed"
 	// A restore or an undo gave a deleted file its name again, and other bytes have since been saved in it.
 	nameRestored excuse = "its name restored, and saved over"

@@ -189,6 +189,20 @@ var doctorings = []doctoring{
 	}},
 	{backUnderItsTouch, "it is the edit itself that stands", deletedAndBroughtBack(func(r *record, _ *save) { r.report.Version.Role = folder.Edit })},
 	{backUnderItsTouch, "it was brought back before the deletion", deletedAndBroughtBack(func(_ *record, undo *save) { undo.at = 0 })},
+	{backUnderItsTouch, "the rename that was made apart has been deleted too", func(r *record, explained bool) excuse {
+		r.report.Version.Role = folder.Touch
+		_, other := r.put("report")
+		rename, again := r.add(renames, "report", r.saved.text, other)
+		rename.by, rename.edit = r.b, again.Dot
+		s, _ := r.add("remove", "report", nil, r.report)
+		if !explained {
+			r.add("remove", "report", nil, again)
+		}
+		if r.checkGone(s, r.report) != nil {
+			return "fails"
+		}
+		return r.used[0]
+	}},
 	{nameRestored, "another file was restored", func(r *record, explained bool) excuse {
 		s, _ := r.add("remove", "report", nil, r.report)
 		restore := &save{at: r.tick(), returned: []folder.FileID{{2}}}

@@ -123,7 +123,9 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 		case s.keeps(old):
 		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
 		case old.Version.Role != folder.Edit && f.Dot == old.Dot && slices.ContainsFunc(e.saves, func(later *save) bool {
-			return later.at > s.at && slices.Contains(later.brings, e.textOf(f))
+			// A rename of a conflict copy over its file writes the bytes again, and survives a deletion made apart.
+			apart := later.by != s.by && later.what == renames && later.text == e.textOf(f) && e.stands(later.edit) && later.edit != old.Dot
+			return apart || later.at > s.at && slices.Contains(later.brings, e.textOf(f))
 		}):
 			e.excused(backUnderItsTouch)
 		case f.Version.Role == folder.Move && f.Content.Sum != old.Content.Sum && slices.ContainsFunc(e.saves, func(later *save) bool {
@@ -137,6 +139,17 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 		}
 	}
 	return nil
+}
+
+// stands reports whether the survivors have an edit, and nothing that replaces it.
+func (e *ending) stands(edit causal.Dot) bool {
+	for _, h := range e.headers {
+		if h.victims().Has(edit) {
+			return false
+		}
+	}
+	h, known := e.headers[edit]
+	return known && len(h.Replaces) > 0 && !h.empty
 }
 
 // movesALostFile reports whether s is an unsynced rename of a text that was on one disk, which is lost.

@@ -263,7 +263,9 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 
 func (p *process) refused(err error) {
 	p.w.note(p.device, "save refused", err)
-	if p.alive() && p.working() && !p.fuse.blown && p.disk.Full == 0 && !p.replica.Status().DiskFull {
+	if errors.Is(err, replica.ErrCatchingUp) && p.replica.Status().State == replica.CatchingUp {
+		p.w.counts["save refused while catching up"]++
+	} else if p.alive() && p.working() && !p.fuse.blown && p.disk.Full == 0 && !p.replica.Status().DiskFull {
 		p.w.fail(Running, "%v refused a save: %v", p.device, err)
 	}
 }

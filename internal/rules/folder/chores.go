@@ -253,22 +253,42 @@ func Waivers(refs []causal.Ref) []Draft {
 	return drafts
 }
 
-// Prune drops the deleted directories of which history has nothing left. It calls pause,
-// which may change the Tree, every so often.
+// Prune drops the deleted directories of which history has nothing left, and which no waiting
+// version would bring back. It calls pause, which may change the Tree, every so often.
 func (t *placing) Prune(pause func()) {
 	began := t.rows.Touched()
+	pace := func() {
+		if t.rows.Touched()-began >= StepRows {
+			pause()
+			began = t.rows.Touched()
+		}
+	}
+	var seen causal.Set
+	parents := map[DirID]bool{}
+	awaited := func(d *dir) bool {
+		for fresh := t.Waiting.Minus(seen); len(fresh) > 0; fresh = t.Waiting.Minus(seen) {
+			for v := range t.Each(fresh) {
+				for _, l := range v.Names() {
+					parents[l.Parent] = true
+				}
+				pace()
+			}
+			seen.AddAll(fresh)
+		}
+		return parents[d.id]
+	}
+	unused := func(d *dir) bool {
+		return d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 && t.brokenChild(d) == nil &&
+			!t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:]))
+	}
 	for _, d := range t.dirs {
-		for d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 && t.brokenChild(d) == nil &&
-			!t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:])) {
+		for unused(d) && !awaited(d) && unused(d) { // It may have changed in a pause.
 			parent := d.parent
 			t.detach(d)
 			delete(t.dirs, d.id)
 			t.rows.Delete(key(dirRows, d.id[:]))
 			d = parent
 		}
-		if t.rows.Touched()-began >= StepRows {
-			pause()
-			began = t.rows.Touched()
-		}
+		pace()
 	}
 }
