@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"lockbox/test/proctest"
 	"lockbox/test/trace"
@@ -66,27 +65,11 @@ func (r *run) newMachine() *machine {
 		DisableKeepAlives:     true, // so that no request is ever repeated
 		ExpectContinueTimeout: proctest.Patience,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(m.Home, "api.sock"))
-			if err != nil {
-				return nil, err
-			}
-			return readsOn{conn}, nil
+			return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(m.Home, "api.sock"))
 		},
 	}}
 	r.all = append(r.all, m)
 	return m
-}
-
-// readsOn hides a broken pipe from net/http, which would report it in place of
-// a refusal that has already arrived. If none has, the read fails instead.
-type readsOn struct{ net.Conn }
-
-func (c readsOn) Write(p []byte) (int, error) {
-	n, err := c.Conn.Write(p)
-	if errors.Is(err, syscall.EPIPE) {
-		return len(p), nil
-	}
-	return n, err
 }
 
 func (r *run) start(m *machine) {
@@ -127,7 +110,7 @@ func (m *machine) request(method, route, query, ifMatch string, body []byte) ans
 	if err != nil {
 		return answer{outcome: trace.Failed, detail: err.Error()}
 	}
-	if len(body) > 64<<10 { // As curl does, or an early refusal would be a broken pipe.
+	if len(body) > 64<<10 { // As curl does.
 		req.Header.Set("Expect", "100-continue")
 	}
 	if ifMatch != "" {

@@ -5,14 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"slices"
 	"strings"
-	"time"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/checkout"
@@ -161,21 +159,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := h(w, r); err != nil {
 		status, failure := explain(err)
 		failure.Message = text.Safe(shorten(failure.Message)) // JSON would lose the bytes of a name that is not UTF-8.
-		discardBody(w, r)
-		writeJSON(w, status, failure)
-	}
-}
-
-// discardBody reads the rest of a refused request, unless that is long or slow. A client that sends
-// all before it reads would otherwise get a broken pipe, and not the refusal.
-func discardBody(w http.ResponseWriter, r *http.Request) {
-	const most, patience = 4 << 20, time.Second
-	conn := http.NewResponseController(w)
-	if r.ContentLength <= 0 || r.ContentLength > most || r.Header.Get("Expect") != "" || conn.SetReadDeadline(time.Now().Add(patience)) != nil {
-		return
-	}
-	if _, err := io.Copy(io.Discard, r.Body); err == nil { // Otherwise the connection ends.
-		_ = conn.SetReadDeadline(time.Time{})
+		writeRefusal(w, r, status, failure)
 	}
 }
 

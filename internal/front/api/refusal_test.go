@@ -1,0 +1,38 @@
+package api
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"lockbox/internal/base/must"
+)
+
+func TestARefusalReachesAClientWhateverItStillSends(t *testing.T) {
+	l := must.Get(net.Listen("unix", filepath.Join(t.TempDir(), "s")))
+	server := &http.Server{Handler: handler(func(http.ResponseWriter, *http.Request) error { return badRequest("no") })}
+	go func() { _ = server.Serve(l) }()
+	defer server.Close()
+	const size = 16 << 20
+	for _, c := range []struct {
+		header string
+		sends  int
+	}{{"Connection: close", size}, {"Connection: keep-alive", size}, {"Connection: close", 10}, {"Expect: 100-continue", 0}} {
+		conn := must.Get(net.Dial("unix", l.Addr().String()))
+		_, err := fmt.Fprintf(conn, "PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n%s\r\n\r\n%s", size, c.header, make([]byte, c.sends))
+		if err != nil {
+			t.Fatalf("%+v: %v", c, err)
+		}
+		answer := must.Get(http.ReadResponse(bufio.NewReader(conn), nil))
+		if body := must.Get(io.ReadAll(answer.Body)); answer.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), `"no"`) {
+			t.Errorf("%+v: %s: %s", c, answer.Status, body)
+		}
+		must.Get(0, answer.Body.Close())
+		must.Get(0, conn.Close())
+	}
+}
