@@ -175,3 +175,39 @@ func TestFileIsNotDeletedByItsRenameAlone(t *testing.T) {
 	w.run(time.Second)
 	author.wantNames(0)
 }
+
+func TestMarkOutlivesACheckpointThatTakesBackItsWord(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "away")
+	a, away := n[0], n[2]
+	a.write("f0")
+	w.run(time.Second)
+	w.isolate(away)
+	synced := a.write("f1").Versions[0].Dot
+	w.ageHistory()
+	w.checkpoint(a)
+	for _, text := range []string{"g0", "h0"} { // No start will read the mark again.
+		a.restart(func() {})
+		n[1].restart(func() {})
+		w.connect(a, n[1])
+		a.write(text)
+		w.run(time.Second)
+	}
+	later := a.checkpoints.compute() // as by two members that lack the save
+	later = causal.NewCheckpoint(a.cfg.Circle, later.Frontier, later.Live, causal.SetOf(synced))
+	for _, n := range n[:2] {
+		later.Sign(n.cfg.Sign)
+	}
+	for _, n := range n[:2] {
+		n.checkpoints.keep(later, func() bool { return true })
+	}
+	for _, n := range n[:2] {
+		n.erase("store/chunks")
+	}
+	w.connectAll()
+	w.run(10 * lossDelay)
+	for _, n := range []*node{a, away} {
+		if !n.archive.tree.Shown.Has(synced) {
+			t.Errorf("%s does not list the synced save", n.name)
+		}
+	}
+}
