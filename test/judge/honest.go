@@ -57,14 +57,20 @@ func (j *judge) refusal(c trace.Call) {
 	case c.Outcome == trace.Removed || c.Outcome == trace.WrongPhrase || failed && !down:
 		j.fail(needlessError, c.Round, "%s was a running member, and failed by %s at %v to %v: %s", c.Node, c.Via, c.Start, c.End, c.Detail)
 	case c.Outcome == trace.CatchingUp && !j.started(c):
-		j.fail(needlessError, c.Round, "%s had run since the last audit, and was catching up by %s at %v", c.Node, c.Via, c.End)
+		j.fail(needlessError, c.Round, "%s had no cause to be catching up, and was by %s at %v", c.Node, c.Via, c.End)
 	}
 }
 
-// started reports whether a device joined or was restarted in a call's round, before its end.
+// started reports whether a device joined, lost its disk or was restarted in a call's round, before
+// its end. A mere restart explains nothing once it has had every member in reach for a while.
 func (j *judge) started(c trace.Call) bool {
 	before := func(s trace.Span) bool { return s.Round == c.Round && s.Start <= c.End }
-	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool { return halts(o, c.Node) && before(o.Span) }) ||
+	unsettled := func(o trace.Outage) bool {
+		return c.Start-catchUpWithin <= o.End || slices.ContainsFunc(j.peers(c), func(peer string) bool {
+			return !j.together(c.Node, peer, c.Start-catchUpWithin, c.End)
+		})
+	}
+	return slices.ContainsFunc(j.Outages, func(o trace.Outage) bool { return halts(o, c.Node) && before(o.Span) && unsettled(o) }) ||
 		slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool { return m.Node == c.Node && before(m.Span) }) ||
 		slices.ContainsFunc(j.Losses, func(l trace.Loss) bool { return l.Node == c.Node && before(l.Span) })
 }

@@ -25,6 +25,7 @@ import (
 const (
 	// The promised bounds.
 	agreeWithin   = time.Minute
+	catchUpWithin = time.Minute
 	rewrapWithin  = 10 * time.Minute
 	copyWithin    = 30 * time.Second // and the time of the transfer
 	durableWithin = 5 * time.Second

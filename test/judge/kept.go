@@ -68,7 +68,7 @@ func (j *judge) accounted(a *trace.Audit) map[string]bool {
 		}
 	}
 	for _, v := range j.salvaged(a) {
-		if len(j.undid[v.Sum]) > 0 {
+		if slices.ContainsFunc(j.undid[v.Sum], j.maySync) {
 			queue = append(queue, v.Sum)
 		}
 	}
@@ -84,7 +84,7 @@ func (j *judge) accounted(a *trace.Audit) map[string]bool {
 }
 
 // salvaged returns the earlier versions that members read back, of files whose every copy
-// had gone. What a lost save replaced is kept if it is there for the user to restore.
+// had gone. What a lost synced save replaced is kept if it is there for the user to restore.
 func (j *judge) salvaged(a *trace.Audit) (read []trace.Revision) {
 	for _, s := range j.Salvages {
 		for _, v := range s.Versions {
@@ -96,17 +96,27 @@ func (j *judge) salvaged(a *trace.Audit) (read []trace.Revision) {
 	return read
 }
 
+// maySync reports whether a change could have had a second holder before its author was lost.
+// What any other has replaced must come back by itself.
+func (j *judge) maySync(c *trace.Change) bool {
+	life := c.Call
+	life.End = j.lostAt(c.Node, c.Start)
+	return synced(c) || slices.ContainsFunc(j.peers(c.Call), func(peer string) bool { return j.mayReach(c.Node, peer, life.Span) })
+}
+
 // outOfRoom reports whether a change was refused for lack of space. On the mount, it may
 // have been the fsync after it that failed.
 func outOfRoom(c *trace.Change) bool { return c.Outcome == trace.NoSpace && c.Via != "mount" }
 
 // takenBlindly reports whether another node's content could have arrived between
-// a client's read and a change that names no content.
+// a client's read and a change that names no content. A new file is listed ahead of
+// its content, but an edit shows only once that has left its author.
 func (j *judge) takenBlindly(sum string, a *trace.Audit) bool {
 	w := j.wrote[sum]
 	return slices.ContainsFunc(j.atPath[w.New.Path], func(c *trace.Change) bool {
 		during := func(peer string) bool { return j.mayReach(c.Node, peer, c.Span) }
-		return c.Blind && c.Start < a.End && w.Start <= c.End && w.Node != c.Node && c.Old.Sum != sum && slices.ContainsFunc(j.peers(c.Call), during)
+		shown := w.Old.Sum == "" || w.Unshared <= c.End+Slack+j.Skew
+		return c.Blind && shown && c.Start < a.End && w.Start <= c.End && w.Node != c.Node && c.Old.Sum != sum && slices.ContainsFunc(j.peers(c.Call), during)
 	})
 }
 

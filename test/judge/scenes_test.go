@@ -29,6 +29,7 @@ var sceneFaults = []fault{
 	{"so too before one does, with no earlier audit", needlessError, all(unaudited, reads(1150, "b", trace.NotHere, note), emptied(1400, "a"))},
 
 	{"what a lost save replaced cannot be read either", writeLost, all(replacedByALostSave, salvages(1, trace.NotHere, "n"))},
+	{"what an unsynced save replaced is only in history", writeLost, all(replacedByALostSave, cut(1390, 1460, "b", "a", "c"), salvages(1, ok, "n"))},
 	{"a file that nothing replaced is only in history", writeLost, all(noteGone, salvages(1, ok, "n"))},
 	{"another version is back than the one that was restored", cameBack, all(junkBack, restores(1900, note))},
 	{"it is back though it was deleted after its restore", cameBack, all(junkBack, restores(900, junk))},

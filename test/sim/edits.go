@@ -181,7 +181,7 @@ func (w *world) undo() {
 		for _, e := range foreign {
 			if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
 				continue
-			} else if why := w.ledger.whyUndone(suspect, e, p.movesUnder(e)...); why != "" {
+			} else if why := p.known().whyUndone(suspect, e, p.movesUnder(e)...); why != "" {
 				w.excuse(why)
 			} else {
 				w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
@@ -242,17 +242,22 @@ func (l *ledger) mayUndo(suspect *device, e folder.Entry, victims []*folder.Vers
 // whyUndone returns the excuse, if there is one, for an undo taking bytes that its suspect never saved.
 // They must be there only because the suspect changed their names or set them apart as a file of their
 // own, which another device had not seen as it deleted or replaced them.
-func (l *ledger) whyUndone(suspect *device, e folder.Entry, moves ...*folder.Version) excuse {
-	apart := slices.DeleteFunc(slices.Clone(l.textOf(e).removals), func(r removal) bool {
-		setApart := slices.ContainsFunc(e.Version.Replaces, func(ref causal.Ref) bool { return ref.Dot == r.old.Dot }) ||
+func (e *ending) whyUndone(suspect *device, taken folder.Entry, moves ...*folder.Version) excuse {
+	apart := slices.DeleteFunc(slices.Clone(e.textOf(taken).removals), func(r removal) bool {
+		setApart := slices.ContainsFunc(taken.Version.Replaces, func(ref causal.Ref) bool { return ref.Dot == r.old.Dot }) ||
 			slices.ContainsFunc(moves, func(v *folder.Version) bool { return v.File == r.old.File })
-		return r.by.by == suspect || r.old.File != e.File && !setApart || r.old.Dot == e.Dot
+		return r.by.by == suspect || r.old.File != taken.File && !setApart || r.old.Dot == taken.Dot || !e.tookEffect(r)
 	})
-	taken := slices.ContainsFunc(apart, func(r removal) bool { return !r.unlinks() || len(apart) >= len(r.old.Names()) })
-	if taken && slices.ContainsFunc(l.saves, func(s *save) bool { return s.by == suspect && s.versions.Has(e.Dot) }) {
+	replaced := slices.ContainsFunc(apart, func(r removal) bool { return !r.unlinks() || len(apart) >= len(r.old.Names()) })
+	if replaced && slices.ContainsFunc(e.saves, func(s *save) bool { return s.by == suspect && s.versions.Has(taken.Dot) }) {
 		return keptBySuspect
 	}
 	return ""
+}
+
+// known returns the record so far, with the headers that the device has.
+func (p *process) known() *ending {
+	return &ending{ledger: &p.w.ledger, headers: p.w.watch.twin.within(replica.Frontier(p.replica))}
 }
 
 // movesUnder returns the moves and links that an entry has replaced, and that carried its bytes.

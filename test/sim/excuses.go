@@ -6,11 +6,11 @@ package sim
 type excuse string
 
 const (
-	// To rename a file that is elsewhere promises nothing of its bytes. Nor does an undo, until it is synced.
+	// To rename a file that is elsewhere promises nothing of its bytes, but once that is synced the file must be listed as lost.
 	namedAbsent excuse = "named a file that was elsewhere"
 	// A cache let go of the text while two others held it, and both were then lost.
 	droppedThenLost excuse = "dropped, and both other copies lost"
-	// Another save changed the names of the same file, and may have won.
+	// Another save gave the file its old name, or changed its other names apart.
 	renamedTwice excuse = "renamed by another save too"
 	// The renamed side of a conflict has become a file of its own. An edit made apart is all that is left, under its own name.
 	renamedSideSetApart excuse = "renamed, and then set apart as another file"
@@ -30,7 +30,7 @@ const (
 	lostToALie excuse = "lost, and its second copy a lie"
 	// A new file is listed while its author is a member, though its only copy is gone.
 	placeholder excuse = "listed for an author that lost it"
-	// A change to a file that is elsewhere is on its own disk. After a power cut it shows again only once that file does.
+	// An undo of content that is elsewhere is on its own disk, and has yet to show. No user is told that it is saved: see checkInEffect.
 	waitsAtHome excuse = "saved, and waits for a file that is elsewhere"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"

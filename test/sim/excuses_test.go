@@ -24,6 +24,7 @@ type record struct {
 func newRecord() *record {
 	r := &record{ending: ending{ledger: new(newLedger()), headers: twin{}}, a: &device{}, b: &device{index: 1}}
 	r.excused = func(e excuse) { r.used = append(r.used, e) }
+	r.held = func(*text) bool { return false }
 	r.saved, r.report = r.put("report")
 	r.final = []folder.Entry{r.report}
 	return r
@@ -128,9 +129,14 @@ var doctorings = []doctoring{
 	}},
 	{namedAbsent, "the renamer had the content", func(r *record, explained bool) excuse {
 		s, _ := r.rename(r.report, "moved")
-		if r.final, r.owed = nil, []*save{s}; explained {
+		if r.final, r.owed, s.text.lost = nil, []*save{s}, true; explained {
 			s.borrowed = []*text{s.text}
 		}
+		return r.verdict()
+	}},
+	{namedAbsent, "the rename was synced, and the file is not listed", func(r *record, explained bool) excuse {
+		s, _ := r.rename(r.report, "moved")
+		r.final, r.owed, s.borrowed, s.text.lost = nil, []*save{s}, []*text{s.text}, explained
 		return r.verdict()
 	}},
 	{droppedThenLost, "no cache had dropped it", func(r *record, explained bool) excuse {
@@ -244,7 +250,7 @@ var doctorings = []doctoring{
 		return r.saved.whyNeverSynced(func(*text) bool { return !explained })
 	}},
 	{waitsAtHome, "its content was on the device", func(r *record, explained bool) excuse {
-		r.saved.borrowed = []*text{r.saved.text}
+		r.saved.what, r.saved.borrowed = undoes, []*text{r.saved.text}
 		return r.saved.whyWaitsAtHome(func(*text) bool { return !explained })
 	}},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
@@ -285,6 +291,8 @@ var doctorings = []doctoring{
 		return r.verdict()
 	}},
 	{keptBySuspect, "another file with those bytes was replaced", undoneAfterSettingApart(func(_ *record, _ *save, again *folder.Version) { again.Replaces[0].Seq++ })},
+	{keptBySuspect, "the rival's save was torn", undoneAfterSettingApart(func(r *record, rival *save, _ *folder.Version) { delete(r.headers, rival.last.Dot) })},
+	{replacedByALostFile, "a survivor has its bytes after all", renamedOverByALostFile(func(r *record, _ *save) { r.held = func(*text) bool { return true } })},
 	{keptBySuspect, "the suspect itself replaced them", undoneAfterSettingApart(func(r *record, rival *save, _ *folder.Version) { rival.by = r.a })},
 	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
 		if r.b.lostUntil = time.Minute; explained {

@@ -139,6 +139,7 @@ func (w *world) checkSettled() *problem {
 	}
 	end := ending{
 		ledger: &w.ledger, final: final, headers: w.watch.twin.within(replica.Frontier(w.anchor.proc.replica)), excused: excused,
+		held: func(t *text) bool { return t.heldByAny(survivors) },
 		owed: slices.DeleteFunc(slices.Clone(w.ledger.saves), func(s *save) bool { return !w.owed(s, survivors) }),
 	}
 	for _, d := range w.devices {

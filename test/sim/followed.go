@@ -41,7 +41,7 @@ func (e *ending) checkVacated(s *save) *problem {
 		unheard := rival && other.what == "link" && (old.Extra == nil || len(old.Extra.Links)+len(old.Extra.Unlinked) == 0 || old.Moves < other.source.Moves)
 		// Had it heard of a rename to that name, the file would have had more moves.
 		chosen := rival && other.what == renames && old.Moves <= other.source.Moves
-		return other != s && (other.mayReturn(old.File) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard || chosen))
+		return other != s && (other.mayReturn(old.File) && (other.at > s.at || other.by != s.by) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard || chosen))
 	})
 	overruled := slices.ContainsFunc(e.saves, func(other *save) bool {
 		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {

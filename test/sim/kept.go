@@ -18,6 +18,8 @@ type ending struct {
 	headers twin
 	owed    []*save
 	thieves []circle.DeviceID
+	// held reports whether a survivor has all of a text.
+	held func(*text) bool
 	// excused is told of each excuse that is used.
 	excused func(excuse)
 }
@@ -101,7 +103,7 @@ func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 		there := slices.ContainsFunc(e.final, func(f folder.Entry) bool { return e.textOf(f) == t })
 		switch {
 		case t == nil, there, accounted[t] && (s.brings == nil || e.removed(t, s.at, accounted)):
-		case slices.Contains(s.borrowed, t) && (s.source != nil || s.holders == nil):
+		case slices.Contains(s.borrowed, t) && !e.held(t) && (s.holders == nil || s.source != nil && t.lost):
 			e.excused(namedAbsent)
 		case slices.Contains(s.borrowed, t) && t.boasted && !slices.ContainsFunc(s.holders, func(id circle.DeviceID) bool { return !slices.Contains(e.thieves, id) }):
 			e.excused(syncedByLies)
@@ -132,7 +134,7 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return later.at > s.at && later.mayReturn(old.File)
 		}):
 			e.excused(nameRestored)
-		case s.movesALostFile():
+		case s.movesALostFile() && !e.held(s.text):
 			e.excused(replacedByALostFile)
 		default:
 			return problemf(Same, "%v replaced %.6s, which is back as %s", s, old.ID, f.Path)
@@ -202,14 +204,14 @@ func (e *ending) deletedUnseen(s *save, old folder.Entry) bool {
 	return unseen
 }
 
-// namedAgain reports whether another save has changed the names of a file that s did.
+// namedAgain reports whether another save has given a file the name that s took from it.
 func (e *ending) namedAgain(s *save, old folder.Entry) bool {
 	again := slices.ContainsFunc(e.saves, func(other *save) bool {
 		// A copy that has been given its file's name is a copy again if a later save takes that and replaces something else.
 		displaces := old.ConflictOf == s.path && other.path == s.path && other.text != nil && other.text != s.text && other.at > s.at &&
 			!slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool { return gone.Content == old.Content })
 		// A change of mode gives no name, and a device has heard of its own earlier changes.
-		rival := other.source != nil && other.source.File == old.File && other.what != "chmod" && (other.by != s.by || other.at > s.at)
+		rival := other.source != nil && other.source.File == old.File && other.what != "chmod" && other.path == old.Path && (other.by != s.by || other.at > s.at)
 		return other != s && (displaces || rival || other.at > s.at && other.mayReturn(old.File))
 	})
 	if again {

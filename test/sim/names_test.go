@@ -105,9 +105,12 @@ func TestEditedVersionMayBeRepeatedOnlyForItsNames(t *testing.T) {
 }
 
 func TestRenameMayBeUndoneOnlyByAChangeOfNamesThatItHadNotSeen(t *testing.T) {
-	for other, excused := range map[string]bool{"another's link": true, "another's chmod": false, "its own earlier link": false} {
+	for other, excused := range map[string]bool{"another's link": true, "another's elsewhere link": false, "another's chmod": false, "its own earlier link": false} {
 		r := newRecord()
-		rival, _ := r.add(other[strings.LastIndexByte(other, ' ')+1:], "other", r.saved.text)
+		rival, _ := r.add(other[strings.LastIndexByte(other, ' ')+1:], "report", r.saved.text)
+		if strings.Contains(other, "elsewhere") {
+			rival.path = "other"
+		}
 		if rival.source = &r.report; strings.HasPrefix(other, "another") {
 			rival.by = r.b
 		}

@@ -56,6 +56,8 @@ type Change struct {
 	// Blind says that the client had no way to name Old, as with unlink(2). The
 	// change took away whatever its paths held by then.
 	Blind bool `json:",omitempty"`
+	// Unshared, unless zero, is a time before which no other node had its content.
+	Unshared time.Duration `json:",omitempty"`
 	// Linked is the name that a link was made from.
 	Linked string `json:",omitempty"`
 	// Keys are fingerprints of the keys that it added.

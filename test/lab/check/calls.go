@@ -122,6 +122,19 @@ func (s *story) change(o *operation) trace.Change {
 		c.Call = s.call(o, o.began.At, o.done.At, trace.OK)
 	}
 	c.Blind = c.Via == "mount" && o.Bytes == 0
+	if o.saved() && o.Bytes > 0 {
+		c.Unshared = trace.Forever
+		if o.synced != nil {
+			c.Unshared = o.synced.At
+		}
+		for slot := range s.devices {
+			if at, shown := s.devices[slot].shownAt(o); shown {
+				c.Unshared = min(c.Unshared, at)
+			} else if s.devices[slot].gone { // Its record may be cut short.
+				c.Unshared = 0
+			}
+		}
+	}
 	return c
 }
 
