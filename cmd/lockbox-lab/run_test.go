@@ -58,13 +58,18 @@ func lab(t *testing.T, args ...string) *report.Report {
 	return r
 }
 
-func checkSmoke(t *testing.T, r *report.Report) {
+func checkPromises(t *testing.T, r *report.Report) {
 	t.Helper()
 	for _, name := range check.Names {
 		if !r.Checks[name] {
 			t.Errorf("%s failed: %v", name, r.SomeFailures)
 		}
 	}
+}
+
+func checkSmoke(t *testing.T, r *report.Report) {
+	t.Helper()
+	checkPromises(t, r)
 	if r.Synced.Count < 100 || r.Synced.Never+r.Readable.Never > 0 || r.Rewrapped.Count != 3 || r.HubKilled.Never > 0 || r.Errors > 0 {
 		t.Errorf("the run fell short:\n%s", r.Table())
 	}
@@ -80,6 +85,17 @@ func TestSmoke(t *testing.T) {
 			}
 			checkSmoke(t, lab(t, append([]string{"run", smoke, "--dir", t.TempDir()}, flags...)...))
 		})
+	}
+}
+
+// This workload races a join against an eviction, and loses two disks of one circle. Which of
+// its reads are refused goes by its pace, but no check may fail.
+func TestSmokeWithRaces(t *testing.T) {
+	t.Parallel()
+	r := lab(t, "run", "../../test/workloads/smoke.json", "--dir", t.TempDir())
+	checkPromises(t, r)
+	if r.Synced.Count < 100 || r.Rewrapped.Count != 3 || r.HubKilled.Never > 0 {
+		t.Errorf("the run fell short:\n%s", r.Table())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"lockbox/internal/front/api"
 	"lockbox/test/trace"
@@ -35,13 +36,17 @@ func (r *run) copyHome(from, to string) {
 	}
 }
 
+// damaged is in the name of a backup of a store that had been altered.
+const damaged = "damaged-"
+
 // backUp copies a frozen machine's home, as a snapshot of its disk would.
 func (r *run) backUp(m *machine) {
 	defer r.end(r.pause(m))
+	state := ""
 	if r.rotten(m) {
-		return // A later round would put the damage back, and blame the product.
+		state = damaged
 	}
-	to := r.world.Path(fmt.Sprintf("%s.backup-of-round-%d", m.Name, r.round))
+	to := r.world.Path(fmt.Sprintf("%s.%sbackup-of-round-%d", m.Name, state, r.round))
 	r.copyHome(m.Home, to)
 	m.backups = append(m.backups, to)
 }
@@ -66,7 +71,7 @@ func (r *run) loseDisk(m *machine, old bool) {
 			what += " from " + filepath.Base(backup)
 		}
 	}
-	r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, Whole: parts[0] == ".", What: what})
+	r.noteLoss(m, trace.Loss{Span: r.since(start), Old: old, Rot: strings.Contains(what, damaged), Whole: parts[0] == ".", What: what})
 }
 
 func (r *run) noteLoss(m *machine, loss trace.Loss) {
@@ -87,6 +92,18 @@ func (r *run) replaceDisks(old bool, machines ...*machine) {
 	}
 	for _, o := range down {
 		r.end(o)
+	}
+}
+
+// restoreDamage puts back a damaged backup, and forgets that member's sound ones.
+func (r *run) restoreDamage() {
+	sound := func(backup string) bool { return !strings.Contains(filepath.Base(backup), damaged) }
+	for _, m := range r.members {
+		if left := slices.DeleteFunc(slices.Clone(m.backups), sound); len(left) > 0 {
+			m.backups = left
+			r.replaceDisks(true, m)
+			return
+		}
 	}
 }
 

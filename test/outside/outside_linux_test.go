@@ -13,6 +13,18 @@ import (
 
 func TestMain(m *testing.M) { proctest.Main(m) }
 
+func TestADamagedBackupIsMended(t *testing.T) {
+	record := Run(Options{
+		Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Step: 100 * time.Millisecond, Events: []string{"rot", "rollback-rot"},
+	})
+	for _, v := range judge.Judge(record) {
+		t.Error(v)
+	}
+	if !slices.ContainsFunc(record.Losses, func(l trace.Loss) bool { return l.Old && l.Rot }) {
+		t.Error("no damaged backup was restored")
+	}
+}
+
 // The events are those whose verdict cannot turn on how quickly a dial succeeds.
 func TestPromisesHoldFromOutside(t *testing.T) {
 	record := Run(Options{

@@ -51,6 +51,7 @@ var events = map[string]event{
 	"undo":             {before: (*run).startRaid, do: (*run).undoRaid},
 	"policy":           {before: (*run).startPolicy, do: (*run).seize, after: (*run).endPolicy, hubDisks: true},
 	"rules":            {before: (*run).makeSecrets, do: (*run).meddle, first: true},
+	"rollback-rot":     {do: (*run).restoreDamage, byName: true},
 	"rot":              {do: (*run).rot, first: true},
 
 	"liar":       {before: func(r *run) { r.startLying(false) }, do: (*run).evictLiar, byName: true},

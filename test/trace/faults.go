@@ -46,7 +46,7 @@ type Loss struct {
 	What string
 	// Whole says that all of the home went, and not only its store or log.
 	Whole bool `json:",omitempty"`
-	// Rot says that only some bytes were altered.
+	// Rot says that only some bytes were altered, or with Old that the copy had been.
 	Rot bool `json:",omitempty"`
 }
 

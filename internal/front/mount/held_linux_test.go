@@ -221,6 +221,9 @@ func TestMappedWritesWaitForRoom(t *testing.T) {
 
 func TestClosingTheTerminalSavesOpenFiles(t *testing.T) {
 	a, _ := pair(t, "dd")
+	a.Stop()
+	a.Wrapper = append(a.Wrapper, "env", "--default-signal=HUP") // The tests may be running under nohup.
+	a.up()
 	a.write("f", "old")
 	fmt.Fprint(a.start(`exec dd bs=1 of=f`).in, "new")
 	a.eventually("f", "new")

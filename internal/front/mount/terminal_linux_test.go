@@ -17,7 +17,7 @@ func TestUpSpeaksToAPerson(t *testing.T) {
 	t.Cleanup(func() {
 		a.world.Eventually("it has unmounted", func() error { return errIf(a.mounted(), "it has not") })
 	})
-	terminal := (&device{t: t, dir: a.world.Dir, env: up.Env}).start(`exec script -qec "exec $1" /dev/null`,
+	terminal := (&device{t: t, dir: a.world.Dir, env: up.Env}).start(`exec env --default-signal=HUP script -qec "exec $1" /dev/null`,
 		"'"+strings.Join(up.Args, "' '")+"'")
 	for missing := 3; missing > 0; {
 		if !terminal.scan() {

@@ -7,5 +7,6 @@
 //	go test ./test/e2e/migration -format1 PROGRAM -seeds 20
 //
 // Those of format 2 are in 2-unsettled.tgz, with their steps in format2_test.go. The flag
-// -format2 takes that release, built from commit eefbbbe.
+// -format2 takes that release, built from commit eefbbbe. The flags default to LOCKBOX_FORMAT1 and
+// LOCKBOX_FORMAT2, which CI sets to what test/build-release has built.
 package migration

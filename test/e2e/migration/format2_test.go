@@ -25,7 +25,7 @@ import (
 	"lockbox/test/sim/simdisk"
 )
 
-var format2 = flag.String("format2", "", "the program that released format 2")
+var format2 = flag.String("format2", os.Getenv("LOCKBOX_FORMAT2"), "the program that released format 2")
 
 // unsettled has four circles that the release of format 2 left in the middle of something.
 const unsettled = "../testdata/formats/2-unsettled.tgz"

@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	format1 = flag.String("format1", "", "the program that released format 1")
+	format1 = flag.String("format1", os.Getenv("LOCKBOX_FORMAT1"), "the program that released format 1")
 	seeds   = flag.Int("seeds", 2, "with -format1: how many circles to make from random steps")
 	freeze  = flag.String("freeze", "", "with -format1: write the homes to this archive")
 )

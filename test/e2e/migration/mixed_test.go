@@ -58,7 +58,9 @@ func TestAnOldDeviceHearsOfEvictionsFromANewHub(t *testing.T) {
 	hub := org.Hubs[0]
 	hub.Stop()
 	hub.Program, org.Admin.Program = fresh, fresh
+	devices[0].Await("has lost the old hub", func(s api.Status) bool { return !s.HubConnected })
 	hub.Up()
+	devices[0].Await("has dialled the new hub", func(s api.Status) bool { return s.HubConnected })
 	before := devices[0].Status().Epoch
 	org.Admin.Run("admin", "evict", "user", "lost", "--yes", "--wait")
 	if devices[0].Status().Epoch == before {
