@@ -240,7 +240,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			continue
 		}
 		// A deletion is held along with its header. So is whatever a checkpoint removes.
-		knowers := informed(r.book.Knowers(d))
+		knowers := slices.DeleteFunc(informed(r.book.Knowers(d)), func(id circle.DeviceID) bool { return r.archive.lacksFate(id, d) })
 		if r.archive.stranded.Has(d) {
 			return nil, false
 		} else if !r.archive.log.Frontier.Has(d) && v != nil { // It has been said again.
@@ -248,6 +248,18 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		}
 		return knowers, enough(knowers, true)
 	}
+}
+
+// lacksFate reports whether a checkpoint has removed a version, and a peer may have neither that
+// nor what replaced it. Which did is forgotten, so the peer must have all that the checkpoint covers.
+func (a *archive) lacksFate(id circle.DeviceID, d causal.Dot) bool {
+	p := a.r.book.Peer(id)
+	if p == nil || p.Content.Has(d) || !a.log.Dead().Has(d) {
+		return false
+	}
+	return !slices.ContainsFunc(a.log.Checkpoints(), func(k *causal.Checkpoint) bool {
+		return k.Frontier.Has(d) && !k.Live.Has(d) && p.Headers.Includes(k.Frontier.Dots())
+	})
 }
 
 // restatedAt is atLevel for a deletion that has been said again, by whichever of this
