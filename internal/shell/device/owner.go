@@ -157,7 +157,7 @@ func (o *Owner) spread(ctx context.Context) Change {
 	onHub := make(chan bool)
 	go func() {
 		client := o.d.Hub()
-		onHub <- client != nil && client.Connected() && client.Flush(ctx) == nil
+		onHub <- client != nil && (client.Flushed() || client.Connected() && client.Flush(ctx) == nil)
 	}()
 	_ = o.d.await(ctx, func() bool { // running out of time only shortens the list
 		s := o.d.Status()

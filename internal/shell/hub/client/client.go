@@ -264,11 +264,25 @@ func (c *Client) flush(ctx context.Context, connected bool) (a *attachment, err 
 	c.Changed()
 	err = c.await(ctx, func() bool {
 		a = c.current
-		// A log only grows, so heads that it lacked then belong to a later one.
-		later := slices.ContainsFunc(c.stored, func(id circle.RecordID) bool { return !want.Has(id) })
-		return (later || slices.Equal(c.stored, want.Heads())) && (a != nil || !connected)
+		return c.hasStored(want) && (a != nil || !connected)
 	})
 	return a, err
+}
+
+// Flushed is Flush without the waiting. A hub also stores the log of a device that has left,
+// though that never counts as connected.
+func (c *Client) Flushed() bool {
+	want := c.cfg.Log()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hasStored(want)
+}
+
+// hasStored is called with the lock.
+func (c *Client) hasStored(want *circle.Log) bool {
+	// A log only grows, so heads that it lacked then belong to a later one.
+	later := slices.ContainsFunc(c.stored, func(id circle.RecordID) bool { return !want.Has(id) })
+	return later || slices.Equal(c.stored, want.Heads())
 }
 
 // RequestPhrase leaves a half-signed phrase record for an admin to approve, and
