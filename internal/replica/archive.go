@@ -44,6 +44,8 @@ type archive struct {
 	searchAt time.Time
 	// waivedAhead has the versions that a waiver has named before they came, as after a power cut.
 	waivedAhead causal.Set
+	// returned has the versions in this device's name that it first had from a peer: see WroteHere.
+	returned causal.Set
 	// closed has the chains that have forked, by their first dots.
 	closed causal.Set
 	// replaying is set while the archive is being loaded.
@@ -81,7 +83,8 @@ func (a *archive) hooks() folder.Hooks {
 		Doomed: func(d causal.Dot) bool {
 			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.Disputed.Has(d) && !a.stranded.Has(d)
 		},
-		Held: func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
+		Returned: func(d causal.Dot) bool { return a.returned.Has(d) },
+		Held:     func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {
 			r.pins.Changed(v)
 			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
@@ -282,6 +285,9 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 	switch {
 	case v == nil:
 		v = &folder.Version{Header: x.Header.Header}
+		if x.Received && v.Author == r.self {
+			a.returned.Add(d)
+		}
 		if x.from != nil && v.Author == r.self && !a.log.Dead().Has(d) {
 			r.catchUp.noteRollback()
 		}

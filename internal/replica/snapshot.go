@@ -132,7 +132,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	a.rows.Freeze()
 	b = a.shelf.Save(r.store.Chunks.Inventory().Append(b))
 	// These are seldom needed, and the empty ones at the end are left out.
-	rare := []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped}
+	rare := []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped, a.returned}
 	for ; slices.ContainsFunc(rare, func(set causal.Set) bool { return len(set) > 0 }); rare = rare[1:] {
 		b = causal.AppendSet(b, rare[0])
 	}
@@ -158,7 +158,7 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.collector.Kept, r.collector.Claimed, r.collector.Released = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
-	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead, &a.skipped} {
+	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead, &a.skipped, &a.returned} {
 		if in.More() {
 			*rare = causal.ReadSet(in)
 		}

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 )
 
 // A database keeps logs beside itself, and replays them into whatever file has its name.
@@ -137,7 +138,7 @@ func (t *table) hides(at spot, e *folder.Entry) bool {
 	if name == "" || e.Kind != folder.File {
 		return false
 	}
-	foreign := e.Author != t.folder.Replica().Self()
+	foreign := !t.folder.WroteHere(e)
 	if foreign && t.overtaken(at.database()) {
 		return true
 	}
@@ -146,17 +147,20 @@ func (t *table) hides(at spot, e *folder.Entry) bool {
 		return false
 	}
 	// Whoever leaves a journal that is needed has changed the database too.
-	return foreign && db.Ignored || suffix == journalSuffix && db.Author != e.Author && t.startsWith(at, journalMagic)
+	return foreign && db.Ignored || suffix == journalSuffix && db.Author != e.Author &&
+		t.readLocal(at.parent.dir.view, at.name, int64(len(journalMagic))) == string(journalMagic)
 }
 
-// startsWith reads nothing that is not on this disk.
-func (t *table) startsWith(at spot, magic []byte) bool {
-	file, err := at.parent.dir.view.Open(t.noWait, at.name)
+// readLocal returns the start of a file, or nothing if that is not on this disk.
+func (t *table) readLocal(dir *files.Folder, name string, most int64) string {
+	file, err := dir.Open(t.noWait, name)
 	if err != nil {
-		return false
+		return ""
 	}
 	defer closeSource(file)
-	start := make([]byte, len(magic))
-	_, err = file.ReadAt(start, 0)
-	return err == nil && bytes.Equal(start, magic)
+	start := make([]byte, min(most, file.Size()))
+	if _, err := file.ReadAt(start, 0); err != nil {
+		return ""
+	}
+	return string(start)
 }

@@ -130,7 +130,7 @@ func (s *seen) madeHereFrom(n *node, v version, mustFind bool) bool {
 			return true
 		case v.sameBytes(&r.Entry):
 			return !r.Current
-		case (!r.Current || n.is(&r.Entry)) && r.Author != s.folder.Replica().Self():
+		case (!r.Current || n.is(&r.Entry)) && !s.folder.WroteHere(&r.Entry):
 			return false
 		}
 	}

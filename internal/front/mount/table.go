@@ -76,7 +76,7 @@ func (t *table) newNode(e *folder.Entry) *node {
 		t.dirs[e.Dir] = n
 		n.mtime = cmp.Or(t.touched[e.Dir], n.mtime)
 	case n.stored.exists():
-		n.foreign = e.Author != t.folder.Replica().Self()
+		n.foreign = !t.folder.WroteHere(e)
 	}
 	return n
 }

@@ -20,6 +20,8 @@ type Hooks struct {
 	Doomed func(causal.Dot) bool
 	// Held reports whether some member is known to have a version's content.
 	Held func(causal.Dot) bool
+	// Returned reports whether a version in this device's name was written with another copy of its home.
+	Returned func(causal.Dot) bool
 	// Shown is called with each version that enters the view.
 	Shown func(*Version)
 	// Retired is called with each version that becomes past.

@@ -32,7 +32,7 @@ func (p *Plan) unseen(f file) bool {
 func (p *Plan) spares(f file) bool { return p.unseen(f) && len(f.parts[0].otherNames()) == 0 }
 
 // Writer returns the device that gave a file its bytes, where e's Author may only have renamed or
-// touched it, or have moved a conflict copy over it.
+// touched it, or have moved a conflict copy over it. It is zero for another copy of this device.
 func (w View) Writer(e *Entry) circle.DeviceID {
 	author := e.Author
 	for work, steps := []*Version(w.t.headsOf(e.File)), 0; steps < maxTrail; steps++ {
@@ -41,7 +41,9 @@ func (w View) Writer(e *Entry) circle.DeviceID {
 			break
 		}
 		v := work[i]
-		_, author, _ = v.Byline()
+		if _, author, _ = v.Byline(); w.t.hooks.Returned != nil && w.t.hooks.Returned(v.Dot) {
+			author = circle.DeviceID{}
+		}
 		work = nil
 		for _, ref := range v.Replaces {
 			work = append(work, w.t.Named(ref))

@@ -18,6 +18,11 @@ func (d *Device) Drafts() *drafts.Left { return d.drafts }
 
 // saveDrafts saves what it can before anything reads the folder, and the rest when it can.
 func (d *Device) saveDrafts() {
+	if left, _ := d.drafts.Unsaved(); left != nil { // A member in reach may have changed their files.
+		hearing, cancel := context.WithTimeout(d.ctx, draftPatience)
+		_ = d.replica.Ready(hearing) // Otherwise that is a conflict.
+		cancel()
+	}
 	brief, cancel := context.WithTimeout(d.ctx, draftPatience)
 	defer cancel()
 	if d.drafts.Try(brief) != nil {

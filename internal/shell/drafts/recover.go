@@ -228,7 +228,7 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 		return nil, err
 	}
 	isNew := at.now.Kind == folder.Stub && s.Base.Size == 0
-	if r.beside = !isNew && (s.Rewrite || !hasBytes(&at.now, s.Base)) && !hasBytes(&at.now, r.Content); r.beside {
+	if r.beside = !isNew && (s.Rewrite || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) && !hasBytes(&at.now, r.Content); r.beside {
 		mark := "unfinished"
 		if !whole {
 			mark = "fragments"
@@ -244,6 +244,16 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 	}
 	r.Path = r.at.path(ctx)
 	return r, nil
+}
+
+// setBack reports whether another device has saved the base's bytes again since the draft's last
+// write, as a program does that rolls back what it has found half done.
+func (d *leftover) setBack(ctx context.Context, at *site) bool {
+	history, _ := at.dir.History().Of(ctx, at.name) // With none, nothing says so.
+	saves := slices.DeleteFunc(history, func(r folder.Revision) bool {
+		return !hasBytes(&r.Entry, d.state.Base) || r.Version == nil || r.Version.Role != folder.Edit || r.Version.Incidental()
+	})
+	return len(saves) > 1 && saves[0].Time > d.state.MTime && !d.folder.WroteHere(&saves[0].Entry)
 }
 
 // path goes from the root, which stands in for a directory that is gone.
