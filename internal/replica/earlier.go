@@ -24,7 +24,8 @@ func (a *archive) noteRetired(v *folder.Version) {
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,
 // since only members that are out of reach have its content. It leaves alone a file that
-// goes with another, as a database does with its log. Call it inside View.
+// goes with another, as a database does with its log, and one in a git repository, where the
+// next commit would take it for an edit. Call it inside View.
 func (r *Replica) Earlier(e *folder.Entry) {
 	kept := r.earlier.Of(e.File)
 	if kept == nil || e.Kind != folder.File || e.ConflictOf != "" || r.Has(e.Version) {
@@ -38,7 +39,8 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
 	// A restart forgets who holds what, so any member that is away may have it.
 	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers)
-	if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) && elsewhere && !inReach && !r.wants.reconnecting() && !tree.Extends(at) && !tree.Extended(at) {
+	alone := !tree.Extends(at) && !tree.Extended(at) && tree.Repositories(e.Parent) == nil
+	if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) && elsewhere && !inReach && !r.wants.reconnecting() && alone {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
 		e.ID, e.Author, e.Time = old.Byline()
 	}

@@ -91,8 +91,11 @@ func describeChange(tree *folder.Tree, d *folder.Draft, bulk bool) (c order.Chan
 				continue
 			} else if c.Places = append(c.Places, place); bulk {
 				continue
-			} else if top, found := tree.Repository(l.Parent); found && !slices.Contains(c.Repos, order.Dir(top)) {
-				c.Repos = append(c.Repos, top)
+			}
+			for _, top := range tree.Repositories(l.Parent) {
+				if !slices.Contains(c.Repos, order.Dir(top)) {
+					c.Repos = append(c.Repos, top)
+				}
 			}
 		}
 	}

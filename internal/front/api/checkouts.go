@@ -64,6 +64,9 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	}
 	sink.Admit = func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) }
 	result, err := sink.Save(ctx, top, body)
+	if err == nil {
+		err = put.Finish(ctx, &result)
+	}
 	// What was saved before a failure is noted too, or the next put would take it for another's edit.
 	_, unsaved := s.files.Wait(context.WithoutCancel(ctx), result, replica.Saved, 0)
 	note := func(synced bool) {

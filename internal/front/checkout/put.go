@@ -31,6 +31,7 @@ type Put struct {
 	mu   sync.Mutex // for all that changes, since items are saved on other goroutines than Admit's
 	done []sighting
 	err  error
+	overriders
 }
 
 // Admit prepares an item, whose name is relative to the top, and reports whether
@@ -69,11 +70,22 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		}})
 		return m.admitDir(item, &now, s)
 	}
-	mtime := *item.MTime
+	if m.own && !p.Replace && now.Kind == folder.File && p.Ledger.stateOf(&now).content() != m.base.content() {
+		if m.refreshed, err = p.onlyRefreshed(ctx, item, m.base.state); err != nil {
+			p.fail(err)
+			return false
+		}
+	}
+	mtime, done, saved, replaced := *item.MTime, item.Done, p.watch(name, item), false
+	item.Done = func() {
+		if done(); choice != files.Drop {
+			saved(replaced)
+		}
+	}
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
 		s = p.Ledger.stateOf(next)
-		choice = m.choose(now, next, s)
+		choice, replaced = m.choose(now, next, s), now != nil && now.Content.Sum != next.Content.Sum
 		return choice
 	}
 	return true
@@ -121,6 +133,8 @@ type merge struct {
 	gone  bool  // see lookAt
 	lost  bool  // see lacks
 	doubt error // why the device cannot tell those
+
+	refreshed bool // see onlyRefreshed
 }
 
 // admitDir leaves in a directory's item only what has changed locally.
@@ -140,7 +154,7 @@ func (m *merge) admitDir(item *files.Item, now *files.Entry, next state) bool {
 
 func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	base := m.base.seenAs(next)
-	edited := !m.known || m.lost || next.content() != base.content()
+	edited := !m.known || m.lost || next.content() != base.content() && !m.refreshed
 	switch {
 	case m.Replace:
 		return files.Replace

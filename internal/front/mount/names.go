@@ -142,6 +142,9 @@ func (nm *namer) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.
 	status := nm.changeIn(in, name, func(parent *node) error {
 		if n := parent.dir.children[name]; n != nil && n.dirty() {
 			unsaved = n.file
+		} else if n != nil && nm.isPackedBranch(spot{parent, name}) {
+			nm.disown(n, spot{parent, name}) // The kernel takes the inode for dead, and will look the name up again.
+			return nil
 		}
 		return nm.remove(in, parent, name, false)
 	})
@@ -261,7 +264,9 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
 	}
-	moved, err := nm.made(nm.folder.In(source.dir).By(by.writer()).Rename(nm.ctx, source.name, to, opts))
+	view := nm.folder.In(source.dir).By(by.writer())
+	view.RankIndex(source.name, to, &opts)
+	moved, err := nm.made(view.Rename(nm.ctx, source.name, to, opts))
 	if err != nil {
 		return err
 	}

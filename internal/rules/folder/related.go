@@ -8,14 +8,15 @@ import (
 	"lockbox/internal/rules/order"
 )
 
-// Repository returns the top of the outermost git repository that a directory is in or is.
-func (t *naming) Repository(id DirID) (top DirID, found bool) {
+// Repositories returns the tops of all the git repositories that a directory is in or is. One may be
+// moved into another or out of it, and its changes must keep their order across that.
+func (t *naming) Repositories(id DirID) (tops []DirID) {
 	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
 		if d.subs[".git"] != nil || d.subs["objects"] != nil && d.subs["refs"] != nil {
-			top, found = d.id, true
+			tops = append(tops, d.id)
 		}
 	}
-	return top, found
+	return tops
 }
 
 // Extends reports whether a name extends that of a file beside it, as db-wal does db.

@@ -131,6 +131,8 @@ type pending struct {
 	old      Entry
 	small    bool
 	from, to int // in bodies
+
+	index, oldIndex *index // set if it is git's
 }
 
 func (im *importer) add(item Item) error {
@@ -211,6 +213,9 @@ func (im *importer) flush() {
 		defer close(done)
 		err := b.seal(im.l)
 		<-before
+		for i := 0; i < len(b.items) && err == nil; i++ {
+			b.items[i].readIndexes(im.l, b.lease)
+		}
 		im.err = cmp.Or(im.err, err)
 		for items := range slices.Chunk(b.items, b.lease.Stride()) {
 			for len(items) > 0 && im.err == nil {
@@ -265,6 +270,9 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 				err = plan.MergeDir(p.path, p.write.Attrs)
 			} else if err = p.takeCopy(plan); err == nil {
 				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
+			}
+			if err == nil && p.index != nil && plan.Subject >= drafted && plan.Drafts[plan.Subject].Replaces != nil {
+				err = im.l.rankIndex(plan, p.path, p.index, p.oldIndex)
 			}
 			if err != nil {
 				misfit = i

@@ -1,0 +1,116 @@
+package mount_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestNextCommitKeepsWhatWasCommittedApart(t *testing.T) {
+	for name, later := range map[string]string{
+		"status": `git status; touch f; git status`,
+		"add":    `echo B > b; git add b; git status`,
+		"reset":  `echo B > f; git add f; git reset -q --hard; rm f`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "git")
+			a.sh(`git init -qb main r; cd r; echo 1 > f; echo 1 > g; echo 1 > h; git add .; git commit -qm one`)
+			apart(a, b, func() {
+				a.sh(`cd r; echo 2 > h; echo 2 > new; git add .; git commit -qm two; touch g; git status`)
+			}, func() { b.sh("cd r; " + later) })
+			for _, d := range []*device{a, b} {
+				if got := d.sh(`cd r; echo "$1" > g; git add g; git commit -qm next; git show --name-status --format=`, d.Name); got != "M\tg\n" {
+					t.Errorf("on %s the next commit has %q", d.Name, got)
+				}
+				sync(a, b)
+			}
+		})
+	}
+}
+
+func TestLookingApartUnstagesNothing(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+	apart(a, b, func() { a.sh(`cd r; echo 2 > new; git add new`) }, func() { b.sh(`cd r; touch f; git status`) })
+	if got := b.sh(`cd r; git status --short`); got != "A  new\n" {
+		t.Errorf("git's status is %q", got)
+	}
+}
+
+// These are the steps of `git status`, with another device's save just before the last.
+func TestRefreshOfAnOutdatedIndexIsRefused(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+	sync(a, b)
+	shell := b.start(`cd r/.git; exec sh`)
+	race := func(onA string) (said []string) {
+		shell.do(`cat index > "` + b.world.Path("read") + `"`)
+		a.sh("cd r; " + onA)
+		sync(a, b)
+		_, err := shell.in.Write([]byte(`cp "` + b.world.Path("read") + `" index.lock; mv index.lock index || rm index.lock; echo done` + "\n"))
+		must(t, err)
+		said = shell.await("done")
+		sync(a, b)
+		return said
+	}
+	if said := race(`touch -d 2020-01-01 f; git status`); said != nil || strings.Contains(a.sh(`ls r/.git`), "conflict") {
+		t.Errorf("two refreshes give %q and %q", said, a.sh(`ls r/.git`))
+	}
+	if said := race(`echo 2 > f; git commit -qam two`); said == nil || a.sh(`cd r; git status --short`) != "" {
+		t.Errorf("a refresh over a commit gives %q and %q", said, a.sh(`cd r; git status --short`))
+	}
+}
+
+func TestPackingHidesNoCommitMadeApart(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty; git branch old; git branch gone; git gc -q; git branch -qD gone`)
+	apart(a, b, func() {
+		a.sh(`cd r; git commit -qm two --allow-empty; git checkout -qb a/work; git commit -qm three --allow-empty; git checkout -q main; git gc -q`)
+	}, func() { b.sh(`cd r; git branch -qD old; git commit -qm four --allow-empty`) })
+	if got := b.sh(`cd r; git log --branches --format=%s | sort | xargs; git branch --list gone; cd ..; rm -rf r`); got != "four one three two\n" {
+		t.Errorf("the branches have %q", got)
+	}
+}
+
+func TestPutOfAnIndexThatWasOnlyLookedAtUndoesNoCommit(t *testing.T) {
+	for _, met := range []bool{true, false} {
+		t.Run(map[bool]string{true: "together", false: "apart"}[met], func(t *testing.T) {
+			a, b := pair(t, "git")
+			local := b.world.Path("local")
+			a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+			sync(a, b)
+			b.Run("get", "r", local)
+			commit := func() { a.sh(`cd r; echo 2 > f; git commit -qam two`) }
+			look := func() {
+				b.sh(`cd "$1"; git status`, local)
+				b.Run("put", local, "r", "--wait", "saved")
+			}
+			if met {
+				commit()
+				sync(a, b)
+				look()
+				sync(a, b)
+			} else {
+				apart(a, b, commit, look)
+			}
+			if got := a.sh(`cd r; git status --short`); got != "" {
+				t.Errorf("git's status is %q", got)
+			}
+		})
+	}
+}
+
+func TestSecondPutLeavesNoOutdatedLogOrRef(t *testing.T) {
+	a, _ := pair(t, "git", "sqlite3")
+	local := a.world.Path("local")
+	a.sh(`git init -qb main "$1"; cd "$1"; git commit -qm one --allow-empty; echo 1 > my; echo 1 > my-journal
+		sqlite3 db 'pragma journal_mode=wal; create table t(x)'
+		sqlite3 db '.dbconfig no_ckpt_on_close on' 'insert into t values(0)'; test -s db-wal`, local)
+	a.Run("put", local, "p")
+	a.sh(`cd "$1"; git commit -qm two --allow-empty; git gc -q; echo 2 > my; rm my-journal
+		sqlite3 db 'insert into t values(randomblob(30000))'; test ! -e db-wal`, local)
+	a.Run("put", local, "p")
+	got := a.sh(`cd p; ls | xargs; git log -1 --format=%s; sqlite3 db 'select count(*) from t; pragma integrity_check'`)
+	if want := "db my my-journal\ntwo\n2\nok\n"; got != want {
+		t.Errorf("the folder gives %q, and not %q", got, want)
+	}
+}

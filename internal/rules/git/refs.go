@@ -1,0 +1,22 @@
+package git
+
+import (
+	"iter"
+	"strings"
+)
+
+// PackedRefs is the file in which `git gc` gathers refs. A ref's own file, if it has one, overrides it.
+const PackedRefs = "packed-refs"
+
+// Packed yields the name of each ref in a PackedRefs, and the bytes that its own file would have.
+func Packed(text string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for line := range strings.Lines(text) {
+			id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+			isRef := strings.HasPrefix(name, "refs/") && !strings.Contains(name, "..") && strings.HasSuffix(line, "\n")
+			if isRef && !yield(name, id+"\n") {
+				return
+			}
+		}
+	}
+}
