@@ -44,6 +44,7 @@ One run each, on 32 cores with a load of about 40. Seconds until `cp -a` returne
 
 Nothing of a copy is sent until it ends, so on a slow link the transfer no longer overlaps it. A file manager, which does not end, adds ten seconds. Each file is sealed twice, and
 needs room twice while it changes sides: one that is larger than the free space stays held, and the device says that it is not synced.
+On a disk of 300 MiB, 40 files of 5 MiB went through in 1.7 s. One of 170 MiB stayed held, `sync` failed and named it, and it was sent 4 s after the disk had grown.
 
 ## Still sent
 

@@ -101,7 +101,7 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 		}
 	}
 	linked := map[folder.FileID]Entry{}
-	for picks := range slices.Chunk(sel.Files, batchItems) {
+	for picks := range sel.Parcels(batchItems, parcelBytes) {
 		if ctx.Err() != nil {
 			return res, ctx.Err()
 		}
@@ -111,6 +111,8 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 	}
 	return res, failed
 }
+
+const parcelBytes = 16 << 20
 
 // A parcel is some files on their way to the shared side.
 type parcel struct {

@@ -3,6 +3,7 @@ package ignored
 import (
 	"cmp"
 	"context"
+	"iter"
 	"path"
 	"slices"
 	"syscall"
@@ -24,7 +25,7 @@ func (sel *Selection) add(e *Entry) {
 	if e.IsDir() {
 		sel.Dirs = append(sel.Dirs, e.Dir)
 	} else {
-		sel.Files = append(sel.Files, Pick{e.File, folder.Link{Parent: e.Parent, Name: e.Name}})
+		sel.Files = append(sel.Files, Pick{e.File, folder.Link{Parent: e.Parent, Name: e.Name}, e.Content.Size})
 	}
 }
 
@@ -34,6 +35,24 @@ func (sel *Selection) empty() bool { return len(sel.Dirs)+len(sel.Files) == 0 }
 type Pick struct {
 	file folder.FileID
 	at   folder.Link
+	size int64
+}
+
+// Parcels yields the files in groups that are bounded in number and, but for a single file, in
+// size. A group is on the disk twice while it changes sides.
+func (sel *Selection) Parcels(files int, bytes int64) iter.Seq[[]Pick] {
+	return func(yield func([]Pick) bool) {
+		for rest := sel.Files; len(rest) > 0; {
+			n, size := 1, rest[0].size
+			for ; n < min(files, len(rest)) && size+rest[n].size <= bytes; n++ {
+				size += rest[n].size
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }
 
 // Select returns the ignored entries, at and under a path, that no rule covers.

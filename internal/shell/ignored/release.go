@@ -17,8 +17,10 @@ import (
 const (
 	// holdPoll is how often the programs that have holds are looked at.
 	holdPoll = 50 * time.Millisecond
-	// releaseRetry is the wait after held entries could not be sent.
+	// After held entries could not be sent, the wait is releaseRetry and retryFactor times as long
+	// as the attempt took. That may have filled the disk.
 	releaseRetry = 3 * time.Second
+	retryFactor  = 10
 )
 
 // AwaitHolds returns true once a hold may be over, and false once ctx has ended.
@@ -41,7 +43,8 @@ func (s *Store) Release(ctx context.Context, all bool, send func(Selection) erro
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	taken := s.holds.take(all, s.sides.shared.Now())
+	began := s.sides.shared.Now()
+	taken := s.holds.take(all, began)
 	if taken.empty() {
 		return nil
 	}
@@ -52,7 +55,8 @@ func (s *Store) Release(ctx context.Context, all bool, send func(Selection) erro
 	left := s.ignoreCovered(taken)
 	s.dropMirrors(held)
 	s.holds.released.Add(1)
-	s.holds.putBack(left, s.sides.shared.Now().Add(releaseRetry))
+	now := s.sides.shared.Now()
+	s.holds.putBack(left, now.Add(releaseRetry+retryFactor*now.Sub(began)))
 	return err
 }
 
@@ -119,7 +123,7 @@ func (s *Store) stillHeld(sel Selection) (held []Entry) {
 		_ = s.sides.viewOf(Private, func(t *folder.Tree) error { // as above
 			for _, pick := range some {
 				for _, name := range t.NamesOf(pick.file) {
-					picks = append(picks, Pick{pick.file, name})
+					picks = append(picks, Pick{file: pick.file, at: name})
 				}
 			}
 			return nil
