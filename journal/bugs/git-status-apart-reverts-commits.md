@@ -13,7 +13,10 @@ last tree along. A commit on a device with a slow clock takes a higher rank. 0.2
 Online, a refresh of an index that has just been replaced fails with `EBUSY`, which git ignores. If the newcomer is itself a refresh, it is replaced.
 `put` ranks an index in the same way, and takes one that was only refreshed for untouched.
 
-**Tests.** `TestNextCommitKeepsWhatWasCommittedApart`, `TestLookingApartUnstagesNothing`, `TestRefreshOfAnOutdatedIndexIsRefused`,
+With 200 commits on one device and `git status` in a loop on the other, 0.2.0 silently lost 13 files from the index, and the fix so far still lost one. Both gits had taken `index.lock`, and one
+renamed the other's. That rename now fails, and git says so. Three more runs lost none.
+
+**Tests.** `TestAnotherDevicesLockNeverBecomesTheIndex`, `TestNextCommitKeepsWhatWasCommittedApart`, `TestLookingApartUnstagesNothing`, `TestRefreshOfAnOutdatedIndexIsRefused`,
 `TestPutOfAnIndexThatWasOnlyLookedAtUndoesNoCommit`, `TestSaveThatStandsByItsPredecessorYieldsWhateverTheClocks`.
 
 **Not taken.** Dropping a refresh would have git read every file at every `status`. A low rank for it loses a `git add` that came just before. A rank that

@@ -114,3 +114,16 @@ func TestSecondPutLeavesNoOutdatedLogOrRef(t *testing.T) {
 		t.Errorf("the folder gives %q, and not %q", got, want)
 	}
 }
+
+// Two gits took the lock at once, and the other device's file has the name.
+func TestAnotherDevicesLockNeverBecomesTheIndex(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one; cp .git/index old; echo 2 > f; git add f`)
+	sync(a, b)
+	b.sh(`cd r; mv old .git/index.lock`)
+	b.write("r/.git/index.lock", b.read("r/.git/index.lock"))
+	sync(a, b)
+	if got := a.sh(`cd r/.git; mv index.lock index 2> /dev/null || rm index.lock; git -C .. status --short`); got != "M  f\n" {
+		t.Errorf("git's status is %q", got)
+	}
+}

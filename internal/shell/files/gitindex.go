@@ -100,6 +100,10 @@ func (f *Folder) RankIndex(from, to string, opts *RenameOptions) {
 		return
 	}
 	x, old := l.indexAt(from), l.indexAt(to)
+	if lock, err := l.stat(from); err == nil && old != nil && !f.WroteHere(&lock) { // Another git's has taken the name from this one's.
+		opts.Rank = func(*folder.Plan) error { return errIndexChanged }
+		return
+	}
 	if base := opts.Base; x != nil && base != nil && (old == nil || old.entry.Content.Sum != base.Content.Sum) {
 		read := l.findIndex(func(t *folder.Tree) (Entry, error) {
 			if v := t.Get(base.Dot); v != nil {
