@@ -143,6 +143,11 @@ func TestOneFileThatDoesNotFitIsNamed(t *testing.T) {
 	c.Put("note", "fits")
 }
 
+// awaitAbsent waits for a new cache to drop what it fetched before it had heard of a second holder.
+func awaitAbsent(c *node, files int) {
+	c.Await(fmt.Sprint("lacks ", files, " files"), func(s api.Status) bool { return s.Absent == files && s.Incoming == 0 && s.Stored < megabyte })
+}
+
 func TestLeavingWithoutTheContent(t *testing.T) {
 	w, a, b := pair(t)
 	album(a, 3)
@@ -154,6 +159,7 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	d.Join(a)
 	d.Up("--cache-size", "1MiB")
 	d.Run("sync")
+	awaitAbsent(c, 3)
 	if r := c.Try(nil, "leave", "--yes"); r.Status != 0 || !strings.Contains(r.Stderr, "lacks the content of 3 files") {
 		t.Errorf("leave: %+v", r)
 	}
@@ -168,7 +174,30 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	b.Stop()
 	a.Run("leave", "--yes")
 	d.Await("has heard that alpha left", func(s api.Status) bool { return len(s.Members) == 2 })
-	plan, err = d.API.PlanEviction(t.Context(), "beta")
+	// A leaver first tells the others not to count on it, so the cache may have taken second copies.
+	w.Eventually("the warning counts the files that the cache lacks", func() error {
+		plan, err := d.API.PlanEviction(t.Context(), "beta")
+		absent := d.Status().Absent
+		if err == nil && (absent > 0 != says(plan.Warnings, "is known to hold") || absent > 0 && !says(plan.Warnings, fmt.Sprint("hold ", absent, " file"))) {
+			err = fmt.Errorf("with %d files absent, evicting the last holder warns %q", absent, plan.Warnings)
+		}
+		return err
+	})
+}
+
+func TestEvictingTheLastHolderWarnsOfItsRenamedFiles(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 3)
+	for i := range 3 {
+		a.Run("mv", fmt.Sprintf("album/%02d", i), fmt.Sprint("album/photo", i))
+	}
+	c := cacheOf(w, a, "1MiB")
+	awaitAbsent(c, 3)
+	w.Settle(a, b, c)
+	a.Stop()
+	b.Stop()
+	c.Run("evict", "alpha", "--yes")
+	plan, err := c.API.PlanEviction(t.Context(), "beta")
 	if must(t, err); !says(plan.Warnings, "is known to hold 3 files") {
 		t.Errorf("evicting the last holder warns %q", plan.Warnings)
 	}
