@@ -211,3 +211,19 @@ func TestMarkOutlivesACheckpointThatTakesBackItsWord(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedRenameOfAPlaceholderShowsAfterAKillWithNoPacks(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	b.hearOf(author.put("f", random(3<<20)), author)
+	b.erase("store/chunks")
+	w.run(time.Minute)
+	renamed := b.move("f", "g")
+	w.settle()
+	b.wantLevel(renamed, InEffect, true)
+	b.killAndErase()
+	if _, err := b.archive.tree.Lookup("g"); err != nil {
+		t.Error(err)
+	}
+}

@@ -318,7 +318,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 					proven.Add(x.Header.Dot)
 				}
 				if !s.torn(x, marks) && (x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil) {
-					needsContent := x.meta.Role == folder.Edit && x.meta.Content.Stored() || x.Header.Provisional
+					needsContent := x.meta.Role == folder.Edit && x.meta.Content.Stored() || x.Header.Provisional && !x.Borrowed
 					x.own = x.Header.Author == r.self && !x.Received && (!erased || !needsContent)
 					x.marked = x.own && (c.Marks.Has(x.Header.Dot) || marks().Has(x.Header.Dot))
 					s.replayOne(x, num, saved)

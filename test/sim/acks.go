@@ -175,7 +175,7 @@ func (w *world) holder(id circle.DeviceID, s *save) *device {
 
 // whyWaitsAtHome returns the excuse, if there is one, for a save not showing on its own device after a power cut.
 func (s *save) whyWaitsAtHome(here func(*text) bool) excuse {
-	if slices.ContainsFunc(s.borrowed, func(t *text) bool { return !here(t) }) {
+	if s.what == undoes && slices.ContainsFunc(s.borrowed, func(t *text) bool { return !here(t) }) {
 		return waitsAtHome
 	}
 	return ""

@@ -139,6 +139,12 @@ var doctorings = []doctoring{
 		r.final, r.owed, s.borrowed, s.text.lost = nil, []*save{s}, []*text{s.text}, explained
 		return r.verdict()
 	}},
+	{waitsAtHome, "it is a rename", func(r *record, explained bool) excuse {
+		if r.saved.what, r.saved.borrowed = renames, []*text{r.saved.text}; explained {
+			r.saved.what = undoes
+		}
+		return r.saved.whyWaitsAtHome(func(*text) bool { return false })
+	}},
 	{droppedThenLost, "no cache had dropped it", func(r *record, explained bool) excuse {
 		r.final, r.saved.text.lost, r.saved.text.secured = nil, true, explained
 		return r.verdict()

@@ -80,13 +80,15 @@ func TestOldNameMayStayOnlyByAChoiceThatTheRenameHadNotHeardOf(t *testing.T) {
 }
 
 func TestEditedVersionMayBeRepeatedOnlyForItsNames(t *testing.T) {
-	for _, back := range []string{"as a link", "with its bytes", "as an edit", "after a deletion", "after a rename over it"} {
+	for _, back := range []string{"as a link", "in another file", "with its bytes", "as an edit", "after a deletion", "after a rename over it"} {
 		r := newRecord()
 		r.report.ID = folder.VersionID{1}
 		s, link := r.put("report", r.report)
 		link.Dot.Seq += 100
 		link.Version.Role, link.Version.Extra = folder.Move, &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}
 		switch back {
+		case "in another file":
+			link.Content, link.File = r.report.Content, folder.FileID{2}
 		case "with its bytes":
 			link.Content = r.report.Content
 		case "as an edit":
@@ -98,7 +100,7 @@ func TestEditedVersionMayBeRepeatedOnlyForItsNames(t *testing.T) {
 			s.source = &other
 		}
 		r.final = []folder.Entry{link}
-		if problem := r.checkGone(s, r.report); (problem == nil) != (back == "as a link") {
+		if problem := r.checkGone(s, r.report); (problem == nil) != (back == "as a link" || back == "in another file") {
 			t.Errorf("back %s: %v", back, problem)
 		}
 	}

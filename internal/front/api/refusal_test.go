@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -14,7 +13,8 @@ import (
 )
 
 func TestARefusalReachesAClientWhateverItStillSends(t *testing.T) {
-	l := must.Get(net.Listen("unix", filepath.Join(t.TempDir(), "s")))
+	t.Chdir(t.TempDir()) // A socket's path must be short.
+	l := must.Get(net.Listen("unix", "socket"))
 	server := &http.Server{Handler: handler(func(http.ResponseWriter, *http.Request) error { return badRequest("no") })}
 	go func() { _ = server.Serve(l) }()
 	defer server.Close()
@@ -28,7 +28,10 @@ func TestARefusalReachesAClientWhateverItStillSends(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%+v: %v", c, err)
 		}
-		answer := must.Get(http.ReadResponse(bufio.NewReader(conn), nil))
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			t.Fatalf("%+v: %v", c, err)
+		}
 		if body := must.Get(io.ReadAll(answer.Body)); answer.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), `"no"`) {
 			t.Errorf("%+v: %s: %s", c, answer.Status, body)
 		}
