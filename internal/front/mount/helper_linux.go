@@ -97,6 +97,9 @@ func RunHelper(in io.Reader, out io.Writer) error {
 		case s.Notice != nil:
 			outlast()
 			notice.begin(s.Notice, func() { _ = answers.Encode(true) }) // If that fails, the input ends too.
+		case s.Op == eventGreet:
+			greet(s.Root)
+			err = answers.Encode(true)
 		default:
 			err = answers.Encode(s.take() == nil)
 		}

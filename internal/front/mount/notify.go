@@ -55,6 +55,7 @@ const (
 	eventRetire    // of a file or directory that is itself watched
 	eventWriteBack // no change, but another call that only the helper can make
 	eventSync      // likewise
+	eventGreet     // likewise
 )
 
 func (q *notices) post(add func()) {

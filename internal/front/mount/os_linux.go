@@ -47,11 +47,22 @@ func serve(fs *fileSystem, dir string) (*conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, detach(dir))
 	}
+	// A thread of this process that was killed while it used the mount would wait for it for ever.
+	if command := fs.inotify.command; command == nil {
+		greet(dir)
+	} else if h, err := startHelper(command); err == nil { // The first event reports a failure.
+		_, _ = h.ask(step{Root: dir, Op: eventGreet})
+		h.kill()
+	}
+	return c, nil
+}
+
+// greet makes the calls that must come before any program's.
+func greet(dir string) {
 	disablePolling(dir)
 	// Until it has asked, the kernel takes the root to be user 0's, and in a
 	// user namespace without one it refuses all writes.
 	_ = unix.Stat(dir, new(unix.Stat_t))
-	return c, nil
 }
 
 func receiveDescriptor(socket int) (int, error) {
