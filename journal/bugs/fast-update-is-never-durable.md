@@ -11,3 +11,6 @@ second. A write of 12 s before a kill was lost.
 
 **Left.** A rewrite that grows that fast still waits for a pause. Drafting it would halve the speed of every large copy over an existing
 file, to keep the start of a file whose previous version is whole.
+
+**Cost.** An update that lasts over 2 s is written twice. Overwriting 512 MiB in place took 2.14 s against 2.04 in 0.2.0, timed once, which is
+too short to show that. A longer one was not timed.

@@ -22,3 +22,5 @@ protects readers that run 0.2.0.
 
 **Cost.** An explicit checkpoint fails in that minute. A writer that runs 0.2.0 still publishes live journals. A transaction over several
 attached databases publishes its journals from the moment it names the others, as only they can undo it.
+
+Timed once on a busy machine, 300 commits took 1.71 s against 2.67 in 0.2.0, since the journal is no longer saved.

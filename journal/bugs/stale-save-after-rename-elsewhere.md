@@ -14,3 +14,6 @@ Without that, swapping two directories made conflict copies on a single device.
 
 **Cost.** Up to three records for each file opened, in memory and in `opened-2`, in one write. Overwriting another device's file unread, at
 a path where a different one was read, makes a conflict copy.
+
+Timed once against 0.2.0 on a busy machine, with all of this round's changes to the mount: making 3,000 small files took 2.55 s against 2.09,
+reading them 0.58 against 0.45, and removing them 0.84 against 0.62.
