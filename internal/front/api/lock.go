@@ -72,7 +72,6 @@ func LockedStatus(log *circle.Log, id circle.DeviceID, state, verdict string) St
 // under way finish. lock must end any try at unlocking, and unlock returns once the device runs.
 func ServeLocked(ctx context.Context, l net.Listener, release string, status func() Status, lock func(), unlock func(*device.Key) error) {
 	mux := http.NewServeMux()
-	mux.Handle("/", handler(func(http.ResponseWriter, *http.Request) error { return errLocked }))
 	mux.Handle("GET /v1/status", answer(func(*http.Request) (Status, error) { return status(), nil }).taking())
 	mux.Handle("POST /v1/lock", handler(func(w http.ResponseWriter, _ *http.Request) error {
 		lock()
@@ -85,7 +84,14 @@ func ServeLocked(ctx context.Context, l net.Listener, release string, status fun
 		}
 		return struct{}{}, err
 	}).taking(jsonBody))
-	server := &http.Server{Handler: asRelease(release, mux)}
+	server := &http.Server{Handler: asRelease(release, handler(func(w http.ResponseWriter, r *http.Request) error {
+		// The mux would redirect a path that has "." in it.
+		if _, pattern := mux.Handler(r); pattern != r.Method+" "+r.URL.Path {
+			return errLocked
+		}
+		mux.ServeHTTP(w, r)
+		return nil
+	}))}
 	server.SetKeepAlivesEnabled(false)  // The next call may be for a device that runs.
 	go func() { _ = server.Serve(l) }() // It ends with the listener.
 	<-ctx.Done()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
 )
 
 func TestALockEndsTheAskingOfHubs(t *testing.T) {
@@ -49,4 +50,13 @@ func TestSleepStillLocksAfterTheBusRestarts(t *testing.T) {
 	logind.Announce(true)
 	released()
 	awaitLocked(o.World, o.laptop)
+}
+
+func TestALockedDeviceSaysSoOfTheTopOfItsFolder(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	laptop.Run("lock")
+	refuses(t, laptop, "this device is locked", "ls")
+	refuses(t, laptop, "this device is locked", "get", ".", w.Path("out"))
 }
