@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/git"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/shell/files"
 )
 
@@ -48,6 +49,7 @@ func (p *Put) watch(name string, item *files.Item) (saved func(replaced bool)) {
 		p.listed[name] = true
 	}
 	at, refs := clean(item.Path), packedRefs{}
+	_, item.HadLog = p.had(name+order.LogSuffix, at+order.LogSuffix)
 	if path.Base(name) == git.PackedRefs && item.Body != nil {
 		refs = packedRefs{path.Dir(name), path.Dir(at), item.Attrs, new(bytes.Buffer)}
 		item.Body = io.TeeReader(item.Body, refs.text)

@@ -19,6 +19,8 @@ const (
 	Pointer
 	// Log is the write-ahead log of a database, whose name it has before LogSuffix.
 	Log
+	// Database is a file that has had a Log. RoleOf cannot tell that.
+	Database
 )
 
 // LogSuffix ends the name of a Log.

@@ -32,6 +32,8 @@ type Item struct {
 	Choose Chooser // optional; not for a directory
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.
 	Done func()
+	// HadLog says that a file was last imported with a write-ahead log. Other devices then get the new two together.
+	HadLog bool
 
 	sealed *sealed // a Spool's, in place of a Body
 	role   order.Role
@@ -112,6 +114,7 @@ type importer struct {
 	// objects has the receipts for the objects of git repositories, until follows stands for them.
 	objects []*replica.Receipt
 	follows causal.Set
+	heralds causal.Set // see announceLogs
 }
 
 type batch struct {
