@@ -50,6 +50,8 @@ type archive struct {
 	closed causal.Set
 	// replaying is set while the archive is being loaded.
 	replaying bool
+	// freedAhead says that the last run was killed while it freed space ahead of its index: see sweep.go.
+	freedAhead bool
 }
 
 // An arrival is a version on its way into the archive.
@@ -337,10 +339,11 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 // lose is called when some stored envelopes prove damaged. Their files stay
 // readable from the index, and peers are asked for them again.
 func (a *archive) lose(dots causal.Set) {
-	// A rewrite may have outlived the index that knew a version to have expired.
+	// A rewrite may have outlived the index that knew a version to have expired. It leaves a stub,
+	// or under a checkpoint nothing, which is no damage if the last run was killed while freeing.
 	var expired causal.Set
 	for v := range a.tree.Each(dots.Intersect(a.tree.Past)) {
-		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err == nil && it.Envelope.IsStub() {
+		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err == nil && it.Envelope.IsStub() || err != nil && a.freedAhead && a.log.Dead().Has(v.Dot) {
 			a.r.historian.expire(v)
 			expired.Add(v.Dot)
 		}

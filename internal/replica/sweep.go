@@ -56,6 +56,7 @@ func (s *snapshots) endFreeing() error {
 func (s *snapshots) resumeFreeing() (err error) {
 	r, a := s.r, &s.r.archive
 	if s.freeing, err = exists(r.cfg.Disk, s.freeingName()); s.freeing {
+		a.freedAhead = true
 		for _, v := range slices.Collect(a.tree.Each(r.wants.damaged.Intersect(a.history()).Minus(a.missing))) {
 			r.historian.expire(v)
 		}

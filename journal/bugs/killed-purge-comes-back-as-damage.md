@@ -8,4 +8,6 @@
 
 **Fix.** It first leaves the empty file `freeing`, from the reserve if need be. A start that finds it lets go of the history whose content is gone. A list of the versions would have needed room.
 
-**Test.** `TestPurgeOnAFullDiskThatIsKilledHalfWayLeavesNoDamage`.
+That passed once, and then failed in the script's second round. Under a checkpoint the purge also removes whole segments, which takes no room, so their versions came back without envelopes. A run that has found the note lets those go too.
+
+**Test.** `TestPurgeOnAFullDiskThatIsKilledHalfWayLeavesNoDamage`, `TestEnvelopeThatAKilledPurgeHasRemovedIsNoDamage`.
