@@ -18,6 +18,6 @@ The product passed 10,000 schedules under the first five, but for [one seed](see
 **Still too wide.** `renamedSideSetApart`, `outlivedItsRename`, and `renamedTwice` where another device changed the file's other names. In each a name returns that a confirmed rename took away, and no bytes are lost.
 The cause is that an edit carries its file's names. Ending it changes the rule of merging, and 0.2.0 would then show another folder: see [link-apart-undoes-rename](link-apart-undoes-rename.md). The first two came up in none of 19,000 schedules, and the third twice in 5,000.
 
-**A new check's own fault** (seed 911004604). A device that joins again is owed what it showed. It appended to such a file, and joined once more before any member had that header. The check looked for the header. A file that the device's own user has replaced between two joins is now owed as its successor.
+**A new check's own fault** (seed 911004604). A device that joins again is owed what it showed. It appended to such a file, and joined once more before any member had that header. The check looked for the header. A file that the device's own user has replaced between two joins is now owed as its successor. So is one whose successor by another device it shows whole as it joins (seed 918010979).
 
 **Another fault of a check** (seed 915000011 with a crash at 283). A returning device brought one rename back twice, as a link to the circle's file and as a separate copy. A save over the copy rightly left the link, which the check took for the copy's return.

@@ -27,17 +27,22 @@ func (d *device) indexedAt() int { return max(d.lostAt, d.joinedAt) }
 // still take what it had not synced, so a text counts if it shows either way.
 func (w *world) noteBelongings(d *device) {
 	d.joinedAt = w.ledger.tick()
-	// What its user has replaced since the last time is owed no more, though no other device may ever get that header.
-	d.belongings = slices.DeleteFunc(d.belongings, func(b belonging) bool {
-		t := w.ledger.textOf(b.Entry)
-		return t != nil && slices.ContainsFunc(t.removals, func(r removal) bool { return r.by.by == d && r.by.at > b.at })
-	})
 	cached := w.shownWhole(d, d.disk.Cached())
 	for _, e := range w.shownWhole(d, d.disk.Synced()) {
 		if slices.ContainsFunc(cached, func(other folder.Entry) bool { return other.Content == e.Content }) {
 			d.belongings = append(d.belongings, belonging{e, d.joinedAt})
 		}
 	}
+	// What has been replaced here since the last time is owed no more, though no survivor may ever get that header.
+	all := slices.Clone(d.belongings)
+	d.belongings = slices.DeleteFunc(d.belongings, func(b belonging) bool {
+		t := w.ledger.textOf(b.Entry)
+		return t != nil && b.at < d.joinedAt && slices.ContainsFunc(t.removals, func(r removal) bool {
+			return r.by.by == d && r.by.at > b.at || r.by.text != nil && slices.ContainsFunc(all, func(next belonging) bool {
+				return next.at == d.joinedAt && w.ledger.textOf(next.Entry) == r.by.text
+			})
+		})
+	})
 }
 
 func (w *world) shownWhole(d *device, on *simdisk.Disk) (shown []folder.Entry) {
