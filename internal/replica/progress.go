@@ -3,14 +3,16 @@ package replica
 import (
 	"slices"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
 
 // A Gauge tells a wait whether what it waits for is moving. That is any version that was here
-// when it was made, or on a member when that was first in touch, and any chunk that travels
-// by itself, since those name no version. Later saves are no progress: a program that keeps
-// writing would otherwise keep every wait alive.
+// when it was made, or on a member when that was first in touch, any chunk that travels
+// by itself, since those name no version, and all of the bulk lane, whose order is not that of
+// the saves. Later fresh saves are no progress: a program that keeps writing would otherwise
+// keep every wait alive.
 type Gauge struct {
 	r     *Replica
 	ahead causal.Set
@@ -79,13 +81,13 @@ func (all gauges) noteAny() {
 }
 
 // noteSent is note for a frame that has been built.
-func (all gauges) noteSent(parcels []parcel) {
+func (all gauges) noteSent(l lane.Lane, parcels []parcel) {
 	if len(all) == 0 {
 		return
 	}
 	var dots causal.Set
 	for i := range parcels {
-		if parcels[i].version == nil {
+		if l == lane.Bulk || parcels[i].version == nil {
 			all.noteAny()
 			return
 		}
@@ -95,10 +97,10 @@ func (all gauges) noteSent(parcels []parcel) {
 }
 
 // noteReceived is note for a frame that has come. stored says that it brought chunks, which were kept.
-func (all gauges) noteReceived(versions []*arrival, stored bool) {
+func (all gauges) noteReceived(l lane.Lane, versions []*arrival, stored bool) {
 	if len(all) == 0 {
 		return
-	} else if stored && len(versions) == 0 {
+	} else if stored && len(versions) == 0 || l == lane.Bulk && len(versions) > 0 {
 		all.noteAny()
 	}
 	var dots causal.Set

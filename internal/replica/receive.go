@@ -99,7 +99,7 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, sto
 		return nil
 	}
 	defer r.clock.Signal(Progress)
-	r.gauges.noteReceived(versions, len(stored) > 0 && !refused)
+	r.gauges.noteReceived(l, versions, len(stored) > 0 && !refused)
 	f.passOn(l, d, stored, versions)
 	return f.take(l, d, versions, refused)
 }

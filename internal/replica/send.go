@@ -77,7 +77,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 			return appendChunks(r, frame, ship.parcels, MaxFrame-tableRoom-ship.envelopes)
 		})
 		if !s.wasFull || len(frame) >= retryFrame {
-			r.gauges.noteSent(ship.parcels)
+			r.gauges.noteSent(l, ship.parcels)
 		}
 	}
 	if l == lane.Bulk && ship.scheduled && r.sender.queue.Sent(&f.peer, len(frame), r.cfg.Now()) {

@@ -32,6 +32,9 @@ func TestACommandWhoseOutputIsLostFails(t *testing.T) {
 			t.Errorf("%s exited %d, and said %q", command, status, complaint)
 		}
 	}
+	if err := a.Command(t.Context(), "phrase").Run(); err == nil {
+		t.Error("phrase succeeded with its output discarded")
+	}
 	a.Invite() // The old phrase still works.
 
 	fresh := w.Node("fresh")

@@ -116,7 +116,7 @@ func (r *run) newPhrase() {
 	m := pick(r.rng, r.members)
 	r.restore(m)
 	var replaced struct{ Phrase string }
-	if answer := m.Try(nil, "phrase", "--json", "--yes"); json.Unmarshal([]byte(answer.Stdout), &replaced) != nil {
+	if answer := m.Try(nil, "phrase", "--json", "--yes"); answer.Status != 0 || json.Unmarshal([]byte(answer.Stdout), &replaced) != nil {
 		r.t.Fatalf("%s cannot replace the phrase: %s", m.Name, answer.Stderr)
 	}
 	r.usePhrase(replaced.Phrase)

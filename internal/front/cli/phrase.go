@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -19,7 +20,9 @@ type phraseCmd struct {
 
 // Run revokes the old phrase only once the new one has been written out.
 func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	if c.Forgotten {
+	if e.discards() {
+		return usageError(errors.New("the output is closed or discarded, so nobody would get the new phrase"))
+	} else if c.Forgotten {
 		return requestPhrase(ctx, e, client)
 	}
 	if _, err := client.Status(ctx); err != nil {
@@ -90,4 +93,15 @@ func (e *env) delivered() error {
 		err = file.Sync()
 	}
 	return err
+}
+
+// discards reports whether the result goes to the null device, as Go has it do if the output is closed.
+func (e *env) discards() bool {
+	file, ok := e.stdout.(*os.File)
+	if !ok {
+		return false
+	}
+	out, outErr := file.Stat()
+	null, nullErr := os.Stat(os.DevNull)
+	return errors.Join(outErr, nullErr) == nil && os.SameFile(out, null)
 }
