@@ -160,6 +160,7 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	d.Up("--cache-size", "1MiB")
 	d.Run("sync")
 	awaitAbsent(c, 3)
+	awaitAbsent(d, 3)
 	if r := c.Try(nil, "leave", "--yes"); r.Status != 0 || !strings.Contains(r.Stderr, "lacks the content of 3 files") {
 		t.Errorf("leave: %+v", r)
 	}
@@ -174,15 +175,10 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	b.Stop()
 	a.Run("leave", "--yes")
 	d.Await("has heard that alpha left", func(s api.Status) bool { return len(s.Members) == 2 })
-	// A leaver first tells the others not to count on it, so the cache may have taken second copies.
-	w.Eventually("the warning counts the files that the cache lacks", func() error {
-		plan, err := d.API.PlanEviction(t.Context(), "beta")
-		absent := d.Status().Absent
-		if err == nil && (absent > 0 != says(plan.Warnings, "is known to hold") || absent > 0 && !says(plan.Warnings, fmt.Sprint("hold ", absent, " file"))) {
-			err = fmt.Errorf("with %d files absent, evicting the last holder warns %q", absent, plan.Warnings)
-		}
-		return err
-	})
+	plan, err = d.API.PlanEviction(t.Context(), "beta")
+	if must(t, err); !says(plan.Warnings, "is known to hold 3 files") {
+		t.Errorf("evicting the last holder warns %q", plan.Warnings)
+	}
 }
 
 func TestEvictingTheLastHolderWarnsOfItsRenamedFiles(t *testing.T) {
