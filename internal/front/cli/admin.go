@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -158,13 +159,16 @@ type adminRevokeCmd struct {
 
 func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		if err := a.Colleagues.Revoke(ctx, c.Name); err != nil {
+		err := a.Colleagues.Revoke(ctx, c.Name)
+		if err != nil && !errors.Is(err, admin.ErrUncopied) {
 			return err
 		}
 		if unheard := a.Operator.Announce(ctx); unheard != nil {
 			return cmp.Or[error](e.result(map[string]any{"revoked": c.Name, "unheard": unheard.Hubs}, func() {
 				e.printf("%s is revoked, but can still act through %s.", c.Name, strings.Join(unheard.Hubs, ", "))
-			}), unheard)
+			}), errors.Join(unheard, err))
+		} else if err != nil {
+			return err
 		}
 		return e.result(map[string]string{"revoked": c.Name}, func() {
 			e.printf("Every hub now refuses %s. The evictions that they made stand.", c.Name)

@@ -91,8 +91,9 @@ func parseInvitation(file []byte) (*keys, *org.HubList, error) {
 
 // Revoke makes the hubs refuse an admin. The records that it signed stay valid, and
 // since its ledger can refill no hub, its evictions are entered in this one.
-// Announce says afterwards which hubs have yet to hear.
+// Announce says afterwards which hubs have yet to hear. With an ErrUncopied the revocation stands.
 func (co *Colleagues) Revoke(ctx context.Context, name string) error {
+	before, _ := co.pool.recall(ctx) // A new list makes the hubs forget who has refilled them.
 	err := co.pool.publish(ctx, func(d *draft) error {
 		certs := co.certified(name)
 		if len(certs) == 0 {
@@ -111,10 +112,11 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := co.logs.keepEvictions(ctx); err != nil {
-		return fmt.Errorf("%q is revoked, but this home has no copy of their evictions yet, so run this again: %w", name, err)
+	err = co.logs.inherit(ctx, &before)
+	if err == nil || !slices.ContainsFunc(co.certified(name), co.logs.unsettled) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%q is revoked, but %w: %w", name, ErrUncopied, err)
 }
 
 func (co *Colleagues) certified(name string) []*org.Cert {

@@ -67,7 +67,7 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 	var going []string
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
-		t, err := choose(o.User, o.Device, matches(views, o.Device), partial)
+		t, err := ev.logs.pick(ctx, o.User, o.Device, views, partial)
 		if err == nil && t.device.State != circle.Evicted && t.lastEviction() != (circle.RecordID{}) {
 			err = fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", o.Device)
 		}

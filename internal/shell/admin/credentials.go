@@ -37,6 +37,7 @@ func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
 	if list.Root != me.cert.Root {
 		return nil, nil, errors.New("the home's hub list is another organisation's: restore the home from a backup")
 	}
+	_ = h.dir.Mkdir(ledgerDir) // A backup may have dropped it while it was empty. Its first use reports a failure.
 	return me, list, me.openRegister(k, list)
 }
 

@@ -141,7 +141,9 @@ func (p *hubPool) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller,
 	for {
 		if now, absentNow := p.lists.Hubs(), p.absentees(); now != list || absentNow != absent {
 			list, absent = now, absentNow
-			_ = p.stock(ctx, l, hub) // It is tried on each connection, and Refill reports errors.
+			if wire.Refused(p.stock(ctx, l, hub), wire.Refilling) { // Otherwise it is tried on each connection, and Refill reports errors.
+				list = nil
+			}
 			stocked()
 		} else {
 			_, _ = p.lists.tell(ctx, hub) // Another admin may have changed the policy. It is tried again soon.

@@ -64,6 +64,9 @@ func (fl *Fleet) list(ctx context.Context, user string, allSeals func(context.Co
 		if err != nil {
 			return nil, err
 		}
+		if fl.locking.HasPolicy() { // Fetching enters them in the ledger, without which RestoreShares could reopen a device.
+			_ = c.fetch(ctx, fl.logs, func(one *counted) bool { return fl.logs.lacksAnEviction(one.Listing) }) // The listing stands.
+		}
 		seals := allSeals(ctx, c.partial)
 		for _, one := range c.circles {
 			devices = append(devices, describe(one.Listing, seals)...)

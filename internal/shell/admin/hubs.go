@@ -81,6 +81,9 @@ func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error 
 	// Before, for a hub that has come up since the last change, and after, for this one.
 	before := op.locking.moveShares(ctx, nil)
 	defer op.locking.moveShares(ctx, before)
+	if len(remove) > 0 {
+		op.pool.passOnMemory(ctx)
+	}
 	return op.pool.publish(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {
@@ -151,6 +154,10 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 		} else {
 			stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
 		}
+	}
+	if len(stocked) == len(op.lists.Hubs().Hubs) {
+		op.pool.passOnMemory(ctx)
+		_ = op.logs.inherit(ctx, nil) // RestoreShares names an admin whom it leaves unsettled.
 	}
 	err = errors.Join(err, op.self.ledger.damage(func(circle.ID) bool { return true }))
 	if err != nil || len(stocked) == 0 || wire.Refused(unreached, wire.Denied) {

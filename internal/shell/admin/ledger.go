@@ -15,15 +15,17 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
 const (
-	ledgerDir      = "ledger"
-	acceptedSuffix = ".accepted"
-	checkBatch     = 10_000
-	refillBatch    = 128
+	ledgerDir       = "ledger"
+	acceptedSuffix  = ".accepted"
+	inheritedSuffix = ".inherited"
+	checkBatch      = 10_000
+	refillBatch     = 128
 )
 
 // A ledger keeps each record that the admin has signed, and each eviction that they
@@ -88,6 +90,16 @@ func (l ledger) markAccepted(ref wire.Ref) {
 
 func (l ledger) wasAccepted(ref wire.Ref) bool {
 	_, err := disk.ReadFile(l.fsys, entryName(ref)+acceptedSuffix)
+	return err == nil
+}
+
+// markInherited remembers that the ledger has a revoked admin's evictions.
+func (l ledger) markInherited(admin org.Key) error {
+	return disk.WriteFileVia(l.fsys, ledgerDir+"/"+rand.Text(), ledgerDir+"/"+admin.String()+inheritedSuffix, nil)
+}
+
+func (l ledger) inherited(admin org.Key) bool {
+	_, err := disk.ReadFile(l.fsys, ledgerDir+"/"+admin.String()+inheritedSuffix)
 	return err == nil
 }
 

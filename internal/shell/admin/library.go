@@ -186,15 +186,15 @@ func (lib *library) merge(u dossier.Update) *dossier.Dossier {
 	}
 }
 
-// keepEvictions enters in the ledger every eviction that the hubs in reach have.
-func (lib *library) keepEvictions(ctx context.Context) error {
-	views, _, err := lib.gather(ctx, "", everyHub)
-	for _, v := range views {
-		if err := lib.self.ledger.keep(v.Log); err != nil {
-			return err
+// lacksAnEviction reports whether a hub lists a device as evicted, which the fetched log does not.
+func (lib *library) lacksAnEviction(l dossier.Listing) bool {
+	return slices.ContainsFunc(l.Devices, func(d dossier.Listed) bool {
+		if d.State != circle.Evicted {
+			return false
 		}
-	}
-	return err
+		known, _ := lib.dossier(l.Circle).Log.Device(d.ID)
+		return known.State != circle.Evicted
+	})
 }
 
 // circlesOf is gather for a user who may have no circle.

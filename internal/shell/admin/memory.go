@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"lockbox/internal/rules/org"
@@ -35,26 +36,64 @@ func askMemory(ctx context.Context, hub *wire.Caller) (*wire.Memory, error) {
 
 func (p *hubPool) recall(ctx context.Context) (memory, error) {
 	replies, err := each(ctx, p, everyHub, askMemory)
-	m := memory{list: p.lists.Hubs()}
+	return memoryOf(p.lists.Hubs(), replies), err
+}
+
+// recallWithout asks once, and only the hubs that have just answered, so that a slow one holds up no eviction.
+func (p *hubPool) recallWithout(ctx context.Context, partial *Partial) memory {
+	replies, _ := round(ctx, p.present(partial), everyHub, 1, askMemory)
+	return memoryOf(p.lists.Hubs(), replies)
+}
+
+// present returns the links to the hubs that an answer was not built without.
+func (p *hubPool) present(partial *Partial) []*hubLink {
+	return slices.DeleteFunc(slices.Clone(p.connect()), func(l *hubLink) bool {
+		return partial != nil && slices.Contains(partial.Absent, l.hub.Addr)
+	})
+}
+
+// passOnMemory tells the younger hubs how far back the hubs' logs go between them. Otherwise it
+// would look like a loss when the last old disk goes. A hub that misses it merely stays doubtful.
+func (p *hubPool) passOnMemory(ctx context.Context) {
+	replies, _ := round(ctx, p.connect(), everyHub, 1, askMemory)
+	m := memoryOf(p.lists.Hubs(), replies)
+	for range len(m.list.Hubs) - len(replies) { // An absent hub vouches for nothing.
+		m.told = append(m.told, &wire.Memory{Logs: math.MaxInt64})
+	}
+	_, _ = round(ctx, p.present(absent(m.list, replies)), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+		if !slices.ContainsFunc(replies, func(r reply[wire.Memory]) bool { return r.caller == hub && r.value != nil && r.value.Logs > m.since() }) {
+			return &wire.Done{}, nil
+		}
+		return wire.Call[wire.Done](ctx, hub, &wire.Memory{Logs: m.since()})
+	})
+}
+
+func memoryOf(list *org.HubList, replies []reply[wire.Memory]) memory {
+	m := memory{list: list}
 	for _, r := range replies {
 		if r.value != nil {
 			m.told = append(m.told, r.value)
 		}
 	}
-	return m, err
+	return m
 }
 
 // since returns the time before which all the keepers of some circle may have lost it, or 0.
 func (m memory) since() int64 {
 	var losses []int64
 	for _, told := range m.told {
-		losses = append(losses, told.Since)
+		losses = append(losses, told.Logs)
 	}
 	slices.Sort(losses)
 	if i := len(losses) - len(keepers.First(m.list.Hubs)); i >= 0 {
 		return losses[i]
 	}
 	return 0
+}
+
+// postdates reports whether the hubs may have lost a circle of one of some enrolments.
+func (m memory) postdates(enrolments []register.Entry) bool {
+	return slices.ContainsFunc(enrolments, func(e register.Entry) bool { return e.Time != 0 && e.Time < m.since() })
 }
 
 // refilledBy reports whether every hub has had an admin's ledger.
@@ -70,7 +109,7 @@ func (lib *library) checkRemembered(ctx context.Context, user string, views []*v
 		return nil
 	}
 	m, err := lib.pool.recall(ctx)
-	if err != nil || !slices.ContainsFunc(unused, func(e register.Entry) bool { return e.Time != 0 && e.Time < m.since() }) {
+	if err != nil || !m.postdates(unused) {
 		return err
 	}
 	return fmt.Errorf("%w of before %s, and %q may have a circle that has been off since: the hubs refuse it, and it needs this command again once it has tried to connect",

@@ -103,15 +103,12 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 		return nil
 	}
 	s := &seals{list: lib.lists.Hubs(), lost: map[string]int64{}, homes: map[share.Home]sealTally{}}
-	links := slices.DeleteFunc(slices.Clone(lib.pool.connect()), func(l *hubLink) bool {
-		return partial != nil && slices.Contains(partial.Absent, l.hub.Addr)
-	})
 	type answer struct {
 		seals  *wire.Seals
 		memory *wire.Memory
 	}
 	// A hub that fails counts as silent.
-	replies, _ := round(ctx, links, everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*answer, error) {
+	replies, _ := round(ctx, lib.pool.present(partial), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*answer, error) {
 		var a answer
 		var calls errgroup.Group
 		calls.Go(func() (err error) { a.seals, err = read(ctx, hub); return err })

@@ -116,7 +116,8 @@ type lodged struct {
 	signed share.Signed[share.Ticket]
 	ticket share.Ticket
 	sound  []org.Key
-	pieces int // that are sound, even if not of the kind that the list calls for; a whole one counts twice
+	whole  bool // a hub has all of the share
+	pieces int  // that are sound, even if not of the kind that the list calls for; a whole one counts twice
 }
 
 // standing reports whether the hubs could give the share back as they are. An accepted
@@ -145,7 +146,7 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[s
 				continue
 			}
 			if l.pieces++; held.Testimony.Whole {
-				l.pieces++
+				l.pieces, l.whole = l.pieces+1, true
 			}
 			if held.Testimony.Whole == share.Unsplit(r.list) {
 				l.sound = append(l.sound, key)
@@ -160,8 +161,12 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 	batches, changed := map[org.Key][]share.Deposit{}, map[share.Home]bool{}
 	for home, l := range homes {
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
-		for _, hub := range keepers.Of(r.list, home.Circle) {
-			if r.hubs[hub.Key] == nil || !once && slices.Contains(l.sound, hub.Key) {
+		inReach := slices.DeleteFunc(keepers.Of(r.list, home.Circle), func(h org.Hub) bool { return r.hubs[h.Key] == nil })
+		if l.whole && len(inReach) < share.Needed(r.list) { // One piece would take the whole share's place.
+			continue
+		}
+		for _, hub := range inReach {
+			if !once && slices.Contains(l.sound, hub.Key) {
 				continue
 			}
 			if s, err := secret(); err == nil { // A device that sealed nonsense harms only itself.
@@ -252,10 +257,12 @@ func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes 
 	return homes, cmp.Or(err, damage, r.partial.Err())
 }
 
-// awaitedAdmins names the other admins whose ledgers some hub has yet to be given.
+// awaitedAdmins names the other admins whose ledgers some hub has yet to be given, and the
+// revoked ones whose evictions this ledger may lack.
 func (lk *Locking) awaitedAdmins(ctx context.Context, without []string) (names []string, err error) {
+	_ = lk.logs.inherit(ctx, nil) // Whoever it leaves unsettled is named.
 	others := slices.DeleteFunc(lk.self.register.Admins(), func(c *org.Cert) bool {
-		return c.Key == lk.self.cert.Key || !lk.self.register.IsAdmin(c)
+		return c.Key == lk.self.cert.Key || lk.self.ledger.inherited(c.Key)
 	})
 	for _, name := range without {
 		named := func(c *org.Cert) bool { return dossier.Fold(c.Name) == dossier.Fold(name) }
@@ -266,7 +273,9 @@ func (lk *Locking) awaitedAdmins(ctx context.Context, without []string) (names [
 	}
 	m, err := lk.pool.recall(ctx)
 	for _, c := range others {
-		if !m.refilledBy(c.Key) {
+		if !lk.self.register.IsAdmin(c) {
+			names = append(names, c.Name+" (who is revoked, and so cannot)")
+		} else if !m.refilledBy(c.Key) {
 			names = append(names, c.Name)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/unlock"
+	"lockbox/internal/storage/identity"
 )
 
 // `unlock` writes an allowance while the device runs in another process. Without this lock, the
@@ -28,6 +29,9 @@ func (c Config) allow(asker ed25519.PrivateKey, s share.Share, a unlock.Allowanc
 		return err
 	}
 	defer lock.Close()
+	if now, next := c.guardedKeys(identity.KeysFile), c.nextKeys(); now != nil && !now.Fits(s) && (next == nil || !next.Fits(s)) {
+		return errors.New("the device has just renewed its keys: run this again")
+	}
 	return unlock.Allow(c.Disk, asker, s, a)
 }
 

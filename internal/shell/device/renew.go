@@ -49,7 +49,7 @@ func (l *Latch) renew(ctx context.Context, hubs unlock.Hubs, policy *org.Notice)
 	d.saving.Lock()
 	defer d.saving.Unlock()
 	d.superseded.Store(true)
-	if err := h.adoptNextKeys(); err != nil {
+	if err := h.adoptNextKeys(l.next); err != nil {
 		d.stop(err) // Either generation may now be the home's.
 		return err
 	}
@@ -63,13 +63,31 @@ func (h *home) hasNextKeys() bool {
 	return err == nil && f.Close() == nil
 }
 
-// adoptNextKeys ends a renewal whose share the keepers have.
-func (h *home) adoptNextKeys() error {
+// adoptNextKeys ends a renewal whose share the keepers have. An allowance that was
+// taken meanwhile passes to the new share.
+func (h *home) adoptNextKeys(next *identity.Keys) error {
+	lock := h.allowanceLock()
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("take up new keys: %w", err)
+	}
+	defer lock.Close()
+	var allowance *unlock.Allowance
 	for _, step := range []func() error{
 		h.discardJoining,
+		func() (err error) {
+			if allowance, err = unlock.Allowed(h.Disk, h.Now()); allowance == nil {
+				return err
+			}
+			return unlock.Allow(h.Disk, next.Asker(), next.Share(), *allowance)
+		},
 		func() error { return h.Disk.Rename(identity.NextFile, identity.KeysFile) },
 		func() error { return h.Disk.SyncDir(path.Dir(identity.KeysFile)) },
-		func() error { return unlock.Forget(h.Disk) },
+		func() error {
+			if allowance != nil {
+				return nil
+			}
+			return unlock.Forget(h.Disk)
+		},
 	} {
 		if err := step(); err != nil {
 			return fmt.Errorf("take up new keys: %w", err)
@@ -84,8 +102,11 @@ func (h *home) discardJoining() error {
 }
 
 // nextKeys returns the keys of a renewal that was cut short, or nil.
-func (c Config) nextKeys() *identity.Guarded {
-	_, err := identity.Load(c.Disk, identity.NextFile, c.Secret)
-	next, _ := errors.AsType[*identity.Guarded](err)
-	return next
+func (c Config) nextKeys() *identity.Guarded { return c.guardedKeys(identity.NextFile) }
+
+// guardedKeys returns a file's keys if they need a share, or nil.
+func (c Config) guardedKeys(file string) *identity.Guarded {
+	_, err := identity.Load(c.Disk, file, c.Secret)
+	guarded, _ := errors.AsType[*identity.Guarded](err)
+	return guarded
 }

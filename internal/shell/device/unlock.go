@@ -51,7 +51,12 @@ func Unlock(ctx context.Context, cfg Config, offline *time.Duration) (*Key, erro
 	key := &Key{Spell: share.NewSpell()}
 	switch guarded, ok := errors.AsType[*identity.Guarded](err); {
 	case ok:
-		key, err = cfg.fetchShare(ctx, guarded, offline)
+		if key, err = cfg.fetchShare(ctx, guarded, offline); err == nil {
+			break
+		}
+		if renewed := cfg.guardedKeys(identity.KeysFile); renewed != nil && !slices.Equal(renewed.Ticket, guarded.Ticket) {
+			key, err = cfg.fetchShare(ctx, renewed, offline)
+		}
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("%s: %w", cfg.Home, ErrNoDevice)
 	case err == nil && offline != nil:

@@ -26,6 +26,11 @@ const (
 	disagreeAfter = 10 * time.Second
 )
 
+var (
+	errUnsteady   = errors.New("it has yet to take over its share from the other hubs")
+	errUninformed = wire.Refuse(wire.Refilling, "it has a new disk, and has yet to hear from another hub or the root key's home which admins are revoked")
+)
+
 // desk answers admins.
 type desk struct {
 	*server
@@ -54,6 +59,9 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 	}
 	if refusal := d.unlisted(); refusal != nil {
 		return refusal
+	}
+	if cert.Name == d.list.get().Org { // That admin has the root key, and has just shown their list.
+		d.peers.change(d.memory.Inform)
 	}
 	c.Patience = adminPatience
 	c.Write(0, &wire.Done{})
@@ -94,15 +102,32 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 }
 
 func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wire.Message, error) {
+	switch m.(type) {
+	case *wire.Submit, *wire.Notices:
+		if !d.peers.awaitRevocations(ctx) {
+			return errUninformed, nil
+		} else if !d.register.IsAdmin(admin) {
+			return nil, fmt.Errorf("the admin %q has been revoked", admin.Name)
+		}
+	}
 	switch m := m.(type) {
 	case *wire.Hubs:
 		return &wire.Done{}, d.list.save()
+	case *wire.Memory:
+		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
+			return nil, errUnsteady
+		} else if err := d.store.wal.Wait(ctx); err != nil {
+			return nil, err
+		}
+		return &wire.Done{}, d.memory.ExtendLogs(m.Logs)
 	case *wire.Whole:
-		return &wire.Memory{Since: d.memory.Since(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has)}, nil
+		since, logs := d.memory.Since()
+		return &wire.Memory{Since: since, Logs: logs, Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has)}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
 		d.list.catchUp()
 		d.ledgers.note(d.peers.follow(), admin.Key, nil)
+		d.peers.change(func() {}) // A notice may show that the hub started from an old list.
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
@@ -114,7 +139,7 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		return d.store.fetch(m.Have), nil
 	case *wire.Steady:
 		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
-			return nil, errors.New("it has yet to take over its share from the other hubs")
+			return nil, errUnsteady
 		}
 		return &wire.Done{}, d.store.wal.Wait(ctx)
 	case *wire.Check:

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -16,10 +17,11 @@ const (
 	witnessWait = time.Second
 )
 
-// makeMarks runs until ctx ends.
+// makeMarks runs until ctx ends. It also keeps the hub's memory unlike any backup's.
 func (s *shares) makeMarks(ctx context.Context) {
+	defer func() { _ = s.memory.Save() }() // The last file stands.
 	for ok := true; ok; ok = pace.Sleep(ctx, markEvery) {
-		if err := s.marks.Advance(s.list.get()); err != nil {
+		if err := errors.Join(s.marks.Advance(s.list.get()), s.memory.Save()); err != nil {
 			_ = s.failed(err) // The last mark stands.
 		}
 	}

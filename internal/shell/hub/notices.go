@@ -76,7 +76,8 @@ func (p *peers) pullNotices(ctx context.Context, peer *wire.Caller, b *bell) err
 // mayHaveLost reports whether this hub may have known a circle before, and lost it with its disk.
 func (s *server) mayHaveLost(log *circle.Log) bool {
 	enrolled := s.register.Entry(log.Enrolment()).Time
-	return enrolled != 0 && enrolled < s.memory.Since()
+	_, since := s.memory.Since()
+	return enrolled != 0 && enrolled < since
 }
 
 // checkEnrolment refuses a circle that is new to the hub, if its enrolment has

@@ -224,7 +224,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 	if err := p.shares.swapMarks(ctx, l, caller); err != nil {
 		return err
 	}
-	p.change(func() { l.out.Store(caller); l.failed = false })
+	p.change(func() { l.out.Store(caller); l.failed = false; p.memory.Inform() })
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return p.pullNotices(ctx, caller, notices) })
 	tasks.Go(func() error { return p.keepShare(ctx, l, caller) })

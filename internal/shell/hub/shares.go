@@ -76,8 +76,8 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	s.peers.awaitWitnesses(ctx)
 	verdict := s.peers.consult(ctx, r)
 	s.clearDoubt(ctx, m.Home)
-	// A former keeper takes no part in accepting an eviction. If no keeper has a piece, one may have been why.
-	vouched := r.placement().keeps(nil) || s.anyKeeperHolds(ctx, m.Home)
+	// A former keeper takes no part in accepting an eviction. If keepers lack their pieces, one may have been why.
+	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
 	release, refusal := &wire.Release{}, errNoPiece
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		device, known := r.dossier().Log.Device(m.Home.Device)

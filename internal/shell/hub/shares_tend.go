@@ -67,10 +67,21 @@ func (s *shares) othersHold(ctx context.Context, home share.Home) bool {
 	return len(answers) > 0
 }
 
-// anyKeeperHolds reports whether one of the home's keepers holds a sound piece.
-func (s *shares) anyKeeperHolds(ctx context.Context, home share.Home) bool {
+// keepersVouch reports whether one of the home's keepers holds a sound piece, and none
+// is known to have lost the one that it was given along with this hub's.
+func (s *shares) keepersVouch(ctx context.Context, home share.Home) (held bool) {
+	e, _ := s.get(home) // Without an entry there is nothing to vouch for.
 	_, answers := s.poll(ctx, home)
-	return slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(answer *wire.Testimony) bool { return answer != nil && answer.Sound })
+	for hub, answer := range answers {
+		if answer == nil || e == nil {
+			continue
+		}
+		if !answer.Sound && slices.Contains(e.Account.Keepers, hub) {
+			return false
+		}
+		held = held || answer.Sound
+	}
+	return held
 }
 
 // clearDoubt trusts a piece from a restored backup again, if the others vouch for it.
@@ -88,14 +99,17 @@ func (s *shares) advise(ctx context.Context, d *session) {
 	}
 	if d.guarded.Load() {
 		list, answers := s.poll(ctx, share.HomeOf(d.room.id, d.device))
+		maps.DeleteFunc(answers, func(_ org.Key, answer *wire.Testimony) bool { return answer == nil })
 		generations := map[share.Generation]bool{}
 		for _, answer := range answers {
-			if answer != nil && answer.Sound {
+			if answer.Sound {
 				generations[answer.Generation], m.Broken = true, max(m.Broken, answer.Broken)
 			}
 		}
 		for hub, answer := range answers {
-			if answer != nil && (!answer.Sound || answer.Whole != share.Unsplit(list) || answer.Unheard || len(generations) > 1) {
+			// A whole share stays until there are keepers enough for its pieces.
+			misshapen := answer.Whole != share.Unsplit(list) && len(answers) >= share.Needed(list)
+			if !answer.Sound || misshapen || answer.Unheard || len(generations) > 1 {
 				m.Lacking = append(m.Lacking, hub)
 			}
 		}

@@ -2,8 +2,10 @@ package hub
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -35,9 +37,37 @@ func (p *peers) review() {
 		if p.steady.Store(ro); !p.whole.Swap(true) {
 			p.toAll(&wire.Whole{})
 		}
+	} else if last := p.steady.Load(); last != nil && last != ro && p.outgrown(last.list) {
+		p.whole.Store(false)
 	}
 	close(p.changed)
 	p.changed = make(chan struct{})
+}
+
+// outgrown reports whether hubs had been added to a list before this run began. Having
+// all that the hubs of that list hold then shows nothing.
+func (p *peers) outgrown(list *org.HubList) bool {
+	return slices.ContainsFunc(p.register.Changes(), func(n *org.Notice) bool {
+		return n.List.Serial > list.Serial && len(n.Added) > 0 && n.Time < p.began.Unix()
+	})
+}
+
+// awaitRevocations reports whether the hub knows which admins are revoked, as well as it can.
+// One that has lost its disk waits a moment for another hub. The only hub has nobody to wait for.
+func (p *peers) awaitRevocations(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, refillGrace)
+	defer cancel()
+	for {
+		changed := p.watch()
+		if p.memory.Informed() || len(p.list.get().Hubs) == 1 {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // awaited reports whether a link that is down may be up in a moment. The caller

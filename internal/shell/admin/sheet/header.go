@@ -112,11 +112,33 @@ func (t *table) repeatsHeader(record, columns []string) (bool, error) {
 	if record = trimBlanks(record); cells == nil && len(record) == 1 { // Its separator may be another.
 		cells = headings(strings.FieldsFunc(record[0], func(r rune) bool { return strings.ContainsRune(separators, r) }), columns)
 	}
-	if cells == nil {
+	if cells == nil && !t.misplacesHeading(record) {
 		return false, nil
 	}
 	line, _ := t.FieldPos(0)
 	return false, fmt.Errorf("lines %d and %d could each be the headings, and they differ: give the file one order of columns, and no other cell that reads %q", t.line, line, columns[0])
+}
+
+// misplacesHeading reports whether a row has no address, and another column's heading in the first column that is wanted.
+func (t *table) misplacesHeading(record []string) bool {
+	at := t.indexes[0]
+	if at >= len(record) {
+		return false
+	}
+	cell := strings.ToLower(clean(record[at]))
+	return cell != "" && cell != t.header[at] && slices.Contains(t.header, cell) && !slices.ContainsFunc(record, someAddress.MatchString)
+}
+
+// hidesHeader fails if a line that cannot be read as a row has the headings in it. Where two files
+// are joined, the second's header may have run into the first's last row.
+func hidesHeader(raw []byte, line int, columns []string) error {
+	cells := strings.FieldsFunc(strings.ToLower(string(raw)), func(r rune) bool { return strings.ContainsRune(separators+"\"\n", r) })
+	for _, column := range columns {
+		if !slices.ContainsFunc(cells, func(cell string) bool { return strings.HasSuffix(clean(cell), column) }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("line %d cannot be read, and may hold the headings of another list: fix that line", line)
 }
 
 func trimBlanks(cells []string) []string {

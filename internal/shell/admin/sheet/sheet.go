@@ -52,17 +52,20 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 			data[i] = '\n'
 		}
 	}
+	data = bytes.ReplaceAll(data, []byte("\n\ufeff"), []byte("\n")) // Each of some joined files has its own mark.
 	t, err := openTable(data, columns)
 	if err != nil {
 		return nil, err
 	}
-	return t.rows(columns)
+	return t.rows(data, columns)
 }
 
-func (t *table) rows(columns []string) ([]Row, error) {
+func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 	var rows []Row
 	for {
+		start := t.InputOffset()
 		record, err := t.Read()
+		raw := data[start:t.InputOffset()]
 		if errors.Is(err, io.EOF) && len(rows) == 0 {
 			return nil, fmt.Errorf("there are no rows below the headings in line %d", t.line)
 		} else if errors.Is(err, io.EOF) {
@@ -79,6 +82,9 @@ func (t *table) rows(columns []string) ([]Row, error) {
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			if bad.Line > bad.StartLine { // The quote swallowed other rows.
 				return nil, fmt.Errorf("line %d opens a quotation mark that does not close: fix that line", bad.StartLine)
+			}
+			if err := hidesHeader(raw, bad.Line, columns); err != nil {
+				return nil, err
 			}
 			row.Line, row.Err = bad.Line, errors.New("a quotation mark is out of place: quote the whole cell, and double any mark inside it")
 			rows = append(rows, row)
@@ -97,6 +103,9 @@ func (t *table) rows(columns []string) ([]Row, error) {
 		}
 		row.Err = check(row.Cells, columns)
 		if width := len(t.header); len(record) > width && !blank(record[width:]) {
+			if err := hidesHeader(raw, row.Line, columns); err != nil {
+				return nil, err
+			}
 			row.Err = fmt.Errorf("it has %d cells under %d headings: quote any cell that contains %q", len(record), width, t.Comma)
 		}
 		rows = append(rows, row)

@@ -3,6 +3,7 @@ package vault
 import (
 	"errors"
 	"io/fs"
+	"sync"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -16,7 +17,11 @@ type Memory struct {
 	era     func() int64
 	opened  int64 // Unix seconds
 	openEra int64
-	since   int64
+	fsys    disk.FS
+	saving  sync.Mutex // so that a disk which hangs holds up no reader
+
+	mu     sync.Mutex
+	stored storedMemory
 }
 
 // storedMemory is what the file holds.
@@ -24,12 +29,15 @@ type storedMemory struct {
 	_     struct{} `cbor:",toarray"`
 	Born  int64    // as in an Entry
 	Since int64
+	Logs  int64
+	// Uninformed says that nobody who knows of revoked admins has called since the loss.
+	Uninformed bool
 }
 
 // OpenMemory reads that of a hub's home. It begins again if the home is a copy, or its
 // logs are not intact. A home of 0.2.0 has no such file, and is taken to have lost nothing.
 func OpenMemory(fsys disk.FS, era func() int64, intact bool) (*Memory, error) {
-	m := &Memory{era: era, opened: time.Now().Unix(), openEra: era()}
+	m := &Memory{era: era, opened: time.Now().Unix(), openEra: era(), fsys: fsys}
 	data, born, err := disk.ReadWithBirth(fsys, memoryFile)
 	absent := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !absent {
@@ -40,18 +48,56 @@ func OpenMemory(fsys disk.FS, era func() int64, intact bool) (*Memory, error) {
 	case err != nil:
 		return nil, err
 	case intact && ok && stored.Born == born^m.openEra:
-		m.since = stored.Since
+		m.stored = stored
 		return m, nil
 	case !intact || !absent:
-		m.since = m.opened
+		m.stored = storedMemory{Since: m.opened, Logs: m.opened, Uninformed: true}
 	}
-	return m, disk.WriteNewborn(fsys, memoryFile, func(born int64) []byte { return seal(storedMemory{Born: born ^ m.openEra, Since: m.since}) })
+	return m, m.Save()
 }
 
-// Since returns that time, in Unix seconds.
-func (m *Memory) Since() int64 {
+// Save writes a new file. Call it often: a restore that copies only the files
+// which have changed would otherwise leave this one, and go unnoticed.
+func (m *Memory) Save() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.mu.Lock()
+	stored := m.stored
+	m.mu.Unlock()
+	return disk.WriteNewborn(m.fsys, memoryFile, func(born int64) []byte {
+		stored.Born = born ^ m.openEra
+		return seal(stored)
+	})
+}
+
+// Since returns that time, in Unix seconds, and the same for the logs alone.
+func (m *Memory) Since() (all, logs int64) {
 	if m.era() != m.openEra { // The disk turns out to have been rolled back.
-		return m.opened
+		return m.opened, m.opened
 	}
-	return m.since
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stored.Since, m.stored.Logs
+}
+
+// ExtendLogs notes that the hub has been given logs which are whole from an earlier time.
+func (m *Memory) ExtendLogs(since int64) error {
+	m.mu.Lock()
+	m.stored.Logs = min(m.stored.Logs, since)
+	m.mu.Unlock()
+	return m.Save()
+}
+
+// Informed reports whether Inform has been called since the disk last lost anything.
+func (m *Memory) Informed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.stored.Uninformed
+}
+
+// Inform notes that the hub has heard which admins are revoked. The next Save makes it last.
+func (m *Memory) Inform() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stored.Uninformed = false
 }

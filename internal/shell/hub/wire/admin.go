@@ -35,13 +35,15 @@ type Steady struct {
 }
 
 // Memory answers an admin who sends Whole as a call, which a hub of 0.2.0 refuses. It says
-// what the hub may have lost.
+// what the hub may have lost. As a call, it gives a hub the Logs of all the hubs together.
 type Memory struct {
 	_ struct{} `cbor:",toarray"`
 	// Since is when its disk was last found empty, damaged or restored, in Unix seconds.
 	Since int64
 	// Refilled are the admins whose ledgers it has had, since it started and the hubs last changed.
 	Refilled []org.Key
+	// Logs is Since for circles' logs, which other hubs may have made good.
+	Logs int64
 }
 
 // Find asks for one user's circles, or with no user for a page of the circles
