@@ -4,8 +4,6 @@
 
 **Cause.** The hubs' memory was consulted only for a device that seemed to be out already.
 
-**Fix.** The command asks for the id if the member joined before the hubs' loss, and no member has connected since. That also covers a log which came back from a ledger.
+**Fix.** None: this is open. One was tried and undone. It asked for the id if the member had joined before the hubs' loss, and no member had connected since. That ended the fault, but `TestPowerCutsLoseNoAcceptedEviction` then failed now and then. That test copies the hubs' homes to new disks, and evicts by name while all devices are off. A hub cannot tell such a move from a restore, so the rule refused ordinary evictions in every sleeping circle after one. Going by the age of the copy would only have been a guess.
 
-**Test.** `TestANameIsNotTakenFromALogThatMayBeOld`.
-
-**Cost.** After a blackout, a sleeping circle's device needs its id, which the refusal shows. An eviction by name takes one more round trip if no member is online. It was not timed.
+**Test.** None.

@@ -28,22 +28,6 @@ func TestANameIsNotTakenFromHubsThatLostItsTwin(t *testing.T) {
 	})
 }
 
-func TestANameIsNotTakenFromALogThatMayBeOld(t *testing.T) {
-	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
-		d := o.Circle("ann", "desk", "laptop", "tablet")
-		o.Evict("ann", "tablet") // The ledger now has this log.
-		d[1].Stop()
-		d[2].Stop()
-		d[0].Stop()
-		prepare()()
-		_, err := o.Admin.Evictor.Evict(t.Context(), "ann", "laptop")
-		wantError(t, err, "may have another device")
-		o.Start(d[0])
-		d[0].Stop()
-		o.Evict("ann", "laptop")
-	})
-}
-
 func TestAHubThatIsMovedForgetsNoMoreThanItHad(t *testing.T) {
 	for name, want := range map[string]error{"intact": nil, "emptied": admin.ErrForgotten} {
 		t.Run(name, func(t *testing.T) {

@@ -77,28 +77,18 @@ func choose(user, nameOrID string, found []target, partial *Partial) (target, er
 	return found[max(0, slices.IndexFunc(found, func(t target) bool { return t.device.State == circle.Member }))], nil
 }
 
-// pick is choose, but takes no name that may also be, or may since have become, that of a device
-// which the hubs have lost with their disks.
+// pick is choose, but takes no name that a device may also have in a circle which the hubs have lost with their disks.
 func (lib *library) pick(ctx context.Context, user, nameOrID string, views []*view, partial *Partial) (target, error) {
 	t, err := choose(user, nameOrID, matches(views, nameOrID), partial)
-	if err != nil || t.hasID(nameOrID) {
+	spare := lib.spareEnrolments(user, views)
+	if err != nil || t.hasID(nameOrID) || len(spare) == 0 {
 		return t, err
 	}
-	spare, asleep := lib.spareEnrolments(user, views), t.device.State == circle.Member && len(t.online) == 0
-	if len(spare) == 0 && !asleep {
-		return t, nil
-	}
-	m := lib.pool.recallWithout(ctx, partial)
-	if m.postdates(spare) || asleep && t.Log.Joined(t.device.ID).Unix() < m.since() && m.since() > 0 && !t.heardFromSince(m.since()) {
+	if m := lib.pool.recallWithout(ctx, partial); m.postdates(spare) {
 		return target{}, fmt.Errorf("%q may have another device called %q, since the hubs have lost their records of before %s; if you mean %s, give its id",
 			user, nameOrID, spell(when(m.since())), ids([]target{t}))
 	}
 	return t, ctx.Err()
-}
-
-// heardFromSince reports whether a member has shown the hubs its log since some time.
-func (v *view) heardFromSince(unix int64) bool {
-	return slices.ContainsFunc(v.Log.Members(), func(d circle.Device) bool { return v.LastContact(d.ID) >= max(unix, 1) })
 }
 
 func ids(targets []target) string {
@@ -128,5 +118,5 @@ func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, par
 	}
 	m, err := lib.pool.recall(ctx)
 	lost := m.since() > removedAt(t.Log, t.device.ID) || t.LastContact(t.device.ID) == 0
-	return err != nil || lost && !t.heardFromSince(m.since())
+	return err != nil || lost && !slices.ContainsFunc(t.Log.Members(), func(d circle.Device) bool { return t.LastContact(d.ID) >= max(m.since(), 1) })
 }
