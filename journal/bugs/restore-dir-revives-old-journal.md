@@ -11,4 +11,5 @@ and the manual promises all that was deleted.
 
 **Test.** `TestRestoredDirectoryHasNoJournalOrLockThatHadDoneItsWork`.
 
-**Cost.** A merge that really was under way does not come back. Other programs' leftovers still do.
+**Cost.** A merge that really was under way does not come back. Other programs' leftovers still do. This rule also left out
+live logs, and was narrowed: see [restore-dir-drops-live-log](restore-dir-drops-live-log.md).

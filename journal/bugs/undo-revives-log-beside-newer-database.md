@@ -5,6 +5,7 @@ which made it malformed.
 
 **Cause.** It judged each file by itself.
 
-**Fix.** A journal or log stays as it is if another device has saved its database since.
+**Fix.** A journal or log stays as it is if another device has saved its database since. That was too wide: see
+[undo-skips-journal-named-file](undo-skips-journal-named-file.md).
 
 **Test.** `TestUndoPutsNoLogBesideANewerDatabase`.

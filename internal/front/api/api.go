@@ -224,6 +224,8 @@ type Change struct {
 	// Unsure has the paths at which an undo leaves a change that is dated before its
 	// time, but arrived after it.
 	Unsure []string `json:"unsure,omitempty"`
+	// LeftOut has the journals, logs and locks that a restore or an undo does not bring back.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
 // Undone is one step of undoing a device's changes.

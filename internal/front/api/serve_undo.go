@@ -63,9 +63,12 @@ func evictedAt(log *circle.Log, d circle.Device) (at time.Time) {
 // report adds an undo's steps to a change.
 func (c *Change) report(steps []folder.Undone) {
 	for _, step := range steps {
-		if step.Action == folder.Unsure {
+		switch step.Action {
+		case folder.Unsure:
 			c.Unsure = append(c.Unsure, step.Path)
-		} else {
+		case folder.LeftOut:
+			c.LeftOut = append(c.LeftOut, step.Path)
+		default:
 			c.Undone = append(c.Undone, Undone{Path: step.Path, Action: string(step.Action)})
 		}
 	}

@@ -93,6 +93,7 @@ func (c *restoreCmd) Run(ctx context.Context, e *env, client *api.Client) error 
 	switch {
 	case c.Path != "" && c.Device == "" && c.Since == "" && !c.DryRun:
 		change, err := client.Change(c.wait()).Restore(ctx, c.Path, c.Version)
+		defer warnLeftOut(e, change)
 		return e.changed(change, err, func() { e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level]) })
 	case c.Path == "" && c.Version == "" && c.Device != "" && c.Since != "":
 		return c.undo(ctx, e, client)
@@ -108,6 +109,7 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 	stop := e.showProgress(ctx, syncGauge(client))
 	change, err := client.Change(c.wait()).Undo(ctx, c.Device, since, c.DryRun)
 	stop()
+	defer warnLeftOut(e, change)
 	if api.HasCode(err, api.CodeIncomplete) {
 		return errors.Join(e.result(change, func() { listUndone(e, change) }), err)
 	}
@@ -122,6 +124,12 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 			e.printf("Undid %s since %s: %s.", count, localTime(since), levelInWords[change.Level])
 		}
 	})
+}
+
+func warnLeftOut(e *env, change api.Change) {
+	for _, path := range change.LeftOut {
+		e.notef("%s is left out, as an outdated journal, log or lock. If you need it, restore it by name.", text.Safe(path))
+	}
 }
 
 func listUndone(e *env, change api.Change) {

@@ -212,6 +212,9 @@ func (u ui) undoing(r *http.Request) (page, error) {
 	for _, path := range change.Unsure {
 		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
 	}
+	for _, path := range change.LeftOut {
+		steps = append(steps, api.Undone{Path: path, Action: "left-out"})
+	}
 	data.Changes = len(change.Undone)
 	data.Planned, data.Steps, data.For = problem == nil, windowOf(r, "from", steps), marked
 	return page{Template: "undo", Data: data, Problem: problem}, nil

@@ -1,18 +1,28 @@
 package folder
 
-import "testing"
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// page pads a text to the size of a database.
+func page(text string) string { return text + strings.Repeat("\x00", minPage-len(text)) }
 
 func TestRestoredDirectoryHasNoJournalOrLockThatHadDoneItsWork(t *testing.T) {
 	a, _ := pair(t, "d/db", "d/open", "d/.git/HEAD", "d/Cargo.lock", "d/my-journal")
 	for _, path := range []string{"d/db-journal", "d/db-wal", "d/.git/HEAD.lock", "d/.git/MERGE_HEAD", "d/.git/rebase-merge/onto"} {
 		a.put(path, "stale")
 	}
-	a.put("d/db", "committed")
+	a.put("d/db", page("committed"))
+	a.put("d/open", page("old"))
 	for _, path := range []string{"d/db-journal", "d/db-wal", "d/.git/HEAD.lock", "d/.git/MERGE_HEAD", "d/.git/rebase-merge"} {
 		a.remove(path)
 	}
 	a.put("d/open-wal", "last commit")
 	a.refusesRestore("d", ErrNoEarlier)
+	a.wait(time.Second)
 	a.remove("d")
 	a.restore("d", "")
 	a.want("d/", "d/db=committed", "d/open=old", "d/open-wal=last commit", "d/.git/", "d/.git/HEAD=old", "d/Cargo.lock=old", "d/my-journal=old")
@@ -23,13 +33,69 @@ func TestUndoPutsNoLogBesideANewerDatabase(t *testing.T) {
 	a, thief := pair(t, "db", "db-wal", "other", "other-wal")
 	since := thief.clock + 1
 	for _, db := range []string{"db", "other"} {
-		thief.put(db, "closed")
+		thief.put(db, page("closed"))
 		thief.remove(db + "-wal")
 	}
 	meet(a, thief)
-	a.put("db", "newer")
-	a.undo(thief, since)
+	a.put("db", page("newer"))
+	if report := a.undo(thief, since); !slices.Contains(report, Undone{"db-wal", LeftOut}) {
+		t.Errorf("the report is %v", report)
+	}
 	a.want("db=newer", "other=old", "other-wal=old")
+}
+
+func TestRestoredDirectoryHasTheLogThatWentWithItsDatabase(t *testing.T) {
+	for _, order := range [][]string{{"d"}, {"d/db", "d/db-wal", "d"}, {"d/db-wal", "d/db", "d"}} {
+		for _, byNameFirst := range []bool{false, true} {
+			a, _ := pair(t, "d/db-wal")
+			a.put("d/db", page("checkpointed"))
+			a.wait(time.Minute)
+			for _, path := range order {
+				a.remove(path)
+				a.wait(time.Second)
+			}
+			if byNameFirst {
+				a.restore("d/db", "")
+			}
+			a.restore("d", "")
+			a.want("d/", "d/db=checkpointed", "d/db-wal=old")
+		}
+	}
+}
+
+func TestRestoredDirectoryLacksOnlyWhatItNames(t *testing.T) {
+	a, _ := pair(t, "d/travel-journal", "d/db-journal", "d/p.git/HEAD", "d/p.git/refs/heads/main.lock", "d/p.git/main/Cargo.lock", "d/q.git/Cargo.lock")
+	a.put("d/travel", "newer")
+	a.put("d/db", page("committed"))
+	a.remove("d/db-journal")
+	a.wait(time.Second)
+	a.remove("d")
+	var report []Undone
+	a.do(func(p *Plan) error {
+		p.Bound(nil, func(u Undone) { report = append(report, u) })
+		return p.Restore("d", "")
+	})
+	if !slices.Equal(SortUndone(report), []Undone{{"d/db-journal", LeftOut}, {"d/p.git/refs/heads/main.lock", LeftOut}}) {
+		t.Errorf("the report is %v", report)
+	}
+	for _, path := range []string{"d/travel-journal", "d/p.git/main/Cargo.lock", "d/q.git/Cargo.lock"} {
+		a.stat(path)
+	}
+}
+
+func TestUndoBringsBackALogThatFitsAndAFileThatIsNone(t *testing.T) {
+	a, thief := pair(t, "travel", "travel-journal", "db-wal")
+	a.put("db", page("rows"))
+	meet(a, thief)
+	since := thief.clock + 1
+	thief.put("travel-journal", "junk")
+	thief.remove("db")
+	thief.remove("db-wal")
+	meet(a, thief)
+	a.put("travel", "edited")
+	a.restore("db", "")
+	a.undo(thief, since)
+	a.want("travel=edited", "travel-journal=old", "db=rows", "db-wal=old")
 }
 
 func TestDroppedNameComesBackWithItsConflictCopy(t *testing.T) {

@@ -61,7 +61,11 @@ func (p *Plan) undelete(g, top group) (found bool) {
 		}
 	}
 	for name := range p.subdirs(g, true) {
-		if sub := g.everSub(name); sub != nil && (g.sub(name) != nil || p.t.slot(g, name).files == nil && !p.t.isGitsState(Link{g[0].id, name})) {
+		switch sub, at, gone := g.everSub(name), (Link{g[0].id, name}), g.sub(name) == nil; {
+		case sub == nil, gone && p.t.slot(g, name).files != nil:
+		case gone && p.t.isGitsState(at):
+			p.leaveOut(at)
+		default:
 			found = p.undelete(sub, top) || found
 		}
 	}
@@ -72,7 +76,10 @@ func (p *Plan) undelete(g, top group) (found bool) {
 func (p *Plan) undeleteName(n *node, top group) bool {
 	past := p.t.lastDeleted(n.in, n.name)
 	all := sides(past)
-	if len(all) == 0 || p.t.isLeftover(n.link(), all[0].Version) {
+	if len(all) == 0 {
+		return false
+	} else if p.t.isLeftover(n.link(), all[0].Version) {
+		p.leaveOut(n.link())
 		return false
 	} else if p.passesOver(past, n.link()) {
 		return true

@@ -21,6 +21,8 @@ const (
 	NotHere Action = "not-here"
 	// Unsure means that a change stays, though its date may be false.
 	Unsure Action = "unsure"
+	// LeftOut means that a journal, a log or a lock does not come back, since it would do harm.
+	LeftOut Action = "left-out"
 )
 
 // Undone reports one effect of Undo.
@@ -192,8 +194,9 @@ func (u *undo) restore(lost, bad, good heads) {
 		return
 	}
 	at := shown[0].meta.link()
-	if slices.ContainsFunc(u.t.databaseEdits(at), func(v *Version) bool { return v.Order > shown[0].by.order && !u.wrote(v) }) {
-		return // Another device has since changed the database, which an old log would corrupt.
+	if u.outgrown(at, shown[0].by.order) {
+		u.note(u.t.linkPath(at), LeftOut)
+		return
 	} else if u.passesOver(lost, at) {
 		for _, v := range lost {
 			u.absent.Add(v.Dot)
