@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -202,7 +203,11 @@ func (r *TarReader) nextForImport(top string, skipped *Failures) (files.Item, er
 		case it.Err != nil:
 			skipped.Add(it.Err)
 		case !time.Unix(0, it.MTime.UnixNano()).Equal(it.MTime):
-			skipped.Add(fmt.Errorf("%s: its modification time is not between the years 1678 and 2262", it.Path))
+			err = fmt.Errorf("%s: its modification time is not between the years 1678 and 2262", it.Path)
+			if path.Base(it.Path) == ignore.FileName { // What it covers must not be saved without it.
+				return files.Item{}, fmt.Errorf("%w: %w", ErrBadStream, err)
+			}
+			skipped.Add(err)
 		default:
 			return it.forImport(top, r.Body()), nil
 		}

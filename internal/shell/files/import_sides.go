@@ -40,6 +40,9 @@ func (s *splitImport) add(item Item) error {
 	if err != nil {
 		return err
 	}
+	if s.ignores != nil && s.ignores.ctx.Err() != nil { // It may have failed on rules.
+		return s.ignores.ctx.Err()
+	}
 	if item.CopyOf != "" && s.f.ignored.Private() != nil {
 		done, err := s.copyAcross(&item, on)
 		if err != nil {

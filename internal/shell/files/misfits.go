@@ -1,9 +1,13 @@
 package files
 
 import (
+	"errors"
 	"fmt"
+	"path"
 	"sync"
+	"syscall"
 
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
 )
 
@@ -18,10 +22,13 @@ type misfits struct {
 	count int
 }
 
-// add returns why if the import must stop even so, since items that are held back rest on this one.
-func (m *misfits) add(path string, why error) error {
-	if order.RoleOf(path) == order.Object {
+// add returns why if the import must stop even so: items that are held back rest on this one, or it
+// has the rules for those that follow. Rules whose directory has no place cover nothing that has one.
+func (m *misfits) add(name string, why error) error {
+	if order.RoleOf(name) == order.Object {
 		return why
+	} else if path.Base(name) == ignore.FileName && !errors.Is(why, syscall.ENOTDIR) {
+		return fmt.Errorf("%w (without those rules, the rest is not saved)", why)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
