@@ -6,7 +6,8 @@ over an edit that had arrived meanwhile.
 **Cause.** With no note of a starting point, `put` replaced what was there.
 
 **Fix.** Another device's version now becomes a conflict copy. `put -` and `put --replace` name no starting point, like a shell's
-`>`, and still overwrite. The case also asks for a copy after `put -`, and that half is not followed.
+`>`, and still overwrite. The case also asks for a copy after `put -`, and that half is not followed. A second reader,
+who had not written the fix, confirmed that it asks too much.
 
 **Test.** `TestPutKeepsAnEditThatNothingHereHasRead`.
 

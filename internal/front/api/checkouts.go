@@ -62,6 +62,7 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 		result, err := sink.Save(ctx, top, body)
 		return written{Result: result}, err
 	}
+	s.checkouts.NoteSynced()
 	sink.Admit = func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) }
 	result, err := sink.Save(ctx, top, body)
 	if err == nil {
@@ -71,7 +72,7 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	_, unsaved := s.files.Wait(context.WithoutCancel(ctx), result, replica.Saved, 0)
 	note := func(synced bool) {
 		if unsaved == nil {
-			s.noted(put.Saved(synced))
+			s.noted(put.Saved(result, synced))
 		}
 	}
 	if err = cmp.Or(err, put.Err(), unsaved); err != nil {

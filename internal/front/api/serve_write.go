@@ -133,13 +133,24 @@ func mkdir(f *files.Folder, r *http.Request) (files.Result, error) {
 
 // throughLinks returns the directory of the folder that e leads to, if there is one, and otherwise e.
 func throughLinks(ctx context.Context, f *files.Folder, e files.Entry) (files.Entry, error) {
-	at := e
-	for hops := 0; at.Kind == folder.Symlink && !path.IsAbs(at.Target()) && hops < ignore.MaxLinks; hops++ {
-		var err error
-		if at, err = f.Stat(ctx, path.Join(path.Dir(at.Path), at.Target())); errors.Is(err, replica.ErrCatchingUp) {
+	if e.Kind != folder.Symlink {
+		return e, nil
+	}
+	// Names are followed one by one, since ".." after a link leads back from its target.
+	dir, names := path.Dir(e.Path), []string{path.Base(e.Path)}
+	for hops := 0; len(names) > 0; {
+		at, err := f.Stat(ctx, path.Join(dir, names[0]))
+		switch names = names[1:]; {
+		case errors.Is(err, replica.ErrCatchingUp):
 			return e, err
-		} else if err == nil && at.IsDir() {
+		case err == nil && at.Kind == folder.Symlink && !path.IsAbs(at.Target()) && hops < ignore.MaxLinks:
+			hops, names = hops+1, append(strings.Split(at.Target(), "/"), names...)
+		case err != nil || !at.IsDir():
+			return e, nil //nolint:nilerr // The link leads nowhere.
+		case len(names) == 0:
 			return at, nil
+		default:
+			dir = at.Path
 		}
 	}
 	return e, nil

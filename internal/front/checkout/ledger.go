@@ -34,13 +34,31 @@ type note struct {
 	got bool
 	// unsynced is set if that was put, and is not known to have reached a second device.
 	unsynced bool
+	// pushed is set on the device's note if that was put from a copy that never came from the folder.
+	pushed bool
 }
 
 // The bits of a stored note's last byte.
 const (
 	gotBit = 1 << iota
 	unsyncedBit
+	pushedBit
 )
+
+func readNote(b []byte) note {
+	bits := b[stateSize]
+	return note{state(b), bits&gotBit != 0, bits&unsyncedBit != 0, bits&pushedBit != 0}
+}
+
+func (n note) appendTo(b []byte) []byte {
+	var bits byte
+	for i, set := range [...]bool{n.got, n.unsynced, n.pushed} {
+		if set {
+			bits |= 1 << i
+		}
+	}
+	return append(append(b, n.state[:]...), bits)
+}
 
 // A Ledger is a home's notes. On disk they are a run of keyed digests, of which a
 // later one overrides an earlier. It is safe for concurrent use.
@@ -53,6 +71,8 @@ type Ledger struct {
 	stored  int          // notes in the file, overridden ones too
 	unsaved []byte
 	unload  *time.Timer
+
+	awaited awaited
 }
 
 // Open returns the ledger of a home, under a secret of 32 bytes.
@@ -107,7 +127,7 @@ func (l *Ledger) load() error {
 	for end := len(data); end > 0 && len(l.notes) < maxNotes; end -= noteSize {
 		b := data[end-noteSize : end]
 		if _, overridden := l.notes[key(b)]; !overridden {
-			l.notes[key(b)] = note{state(b[keySize:]), b[noteSize-1]&gotBit != 0, b[noteSize-1]&unsyncedBit != 0}
+			l.notes[key(b)] = readNote(b[keySize:])
 			live -= noteSize
 			copy(data[live:], b)
 		}
@@ -143,28 +163,48 @@ func (l *Ledger) record(seen []sighting, got bool) error {
 	}
 	for _, file := range seen {
 		for _, k := range file.keys {
-			s := file.state
 			old := l.notes[k]
-			if n := (note{s, got || old.got, file.unsynced}); n != old {
-				l.notes[k] = n
-				l.unsaved = append(append(append(l.unsaved, k[:]...), s[:]...), 0)
-				if n.got {
-					l.unsaved[len(l.unsaved)-1] |= gotBit
-				}
-				if n.unsynced {
-					l.unsaved[len(l.unsaved)-1] |= unsyncedBit
-				}
+			n := note{state: file.state, got: got || old.got, unsynced: file.unsynced}
+			if k == file.keys[1] && (k != file.keys[0] || got) { // It is the device's.
+				n.pushed = !got && !l.notes[file.keys[0]].got || old.state == n.state && old.wasPushed()
 			}
+			l.set(k, n)
 		}
-	}
-	if len(l.unsaved) == 0 {
-		return nil
 	}
 	return l.save()
 }
 
+// wasPushed also covers the notes of releases that kept no such mark.
+func (n note) wasPushed() bool { return n.pushed || !n.got }
+
+// confirm notes that some puts have reached a second device, unless their files have been seen since.
+func (l *Ledger) confirm(seen []sighting) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.load(); err != nil {
+		return err
+	}
+	for _, file := range seen {
+		for _, k := range file.keys {
+			if n := l.notes[k]; n.state == file.state {
+				n.unsynced = false
+				l.set(k, n)
+			}
+		}
+	}
+	return l.save()
+}
+
+func (l *Ledger) set(k key, n note) {
+	if l.notes[k] != n {
+		l.notes[k], l.unsaved = n, n.appendTo(append(l.unsaved, k[:]...))
+	}
+}
+
 func (l *Ledger) save() (err error) {
-	if l.stored == 0 {
+	if len(l.unsaved) == 0 {
+		return nil
+	} else if l.stored == 0 {
 		err = disk.WriteFile(l.disk, fileName, l.unsaved)
 	} else if f, openErr := l.disk.Open(fileName); openErr != nil {
 		return openErr

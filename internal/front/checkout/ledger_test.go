@@ -30,7 +30,7 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 	l := Open(disk.Dir(home), secret)
 	for i := range files {
 		name := strconv.Itoa(i)
-		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true, i%2 == 0}) {
+		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true, i%2 == 0, false}) {
 			t.Fatalf("file %d has %v, %v, %v", i, n, own, err)
 		}
 	}

@@ -44,6 +44,9 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		p.fail(err)
 		return false
 	}
+	if m.lone && m.own && !m.base.got {
+		m.latest, _, _, _ = p.Ledger.find(keys{k[1], k[1]}) // It has just been loaded.
+	}
 	var now files.Entry
 	if m.own && !p.Replace {
 		now, m.gone, m.doubt = p.lookAt(ctx, at, m.base.got)
@@ -54,10 +57,11 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	var (
 		s      state
 		choice files.Choice
+		wrote  bool // The folder did not have these bytes.
 	)
 	item.Done = func() {
 		if choice != files.Drop {
-			p.note(choice, sighting{k, s, true})
+			p.note(choice, sighting{k, s, !m.own || m.base.unsynced || s.content() != m.base.content() || wrote})
 		} else if m.base.unsynced && m.doubt == nil { // Its save has been replaced, and history may forget that.
 			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, false})
 		} else {
@@ -86,6 +90,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		next.MTime = mtime
 		s = p.Ledger.stateOf(next)
 		choice, replaced = m.choose(now, next, s), now != nil && now.Content.Sum != next.Content.Sum
+		wrote = now == nil || replaced
 		return choice
 	}
 	return true
@@ -135,6 +140,7 @@ type merge struct {
 	doubt error // why the device cannot tell those
 
 	refreshed bool // see onlyRefreshed
+	latest    note // the device's, for a lone file that was never got
 }
 
 // admitDir leaves in a directory's item only what has changed locally.
@@ -142,11 +148,14 @@ func (m *merge) admitDir(item *files.Item, now *files.Entry, next state) bool {
 	base := m.base.seenAs(next)
 	if m.Replace || !m.own || next.attrs() != base.attrs() {
 		return true
+	} else if mode, known := m.base.ownMode(); known && mode != *item.Mode {
+		item.Xattrs, item.MTime = nil, nil
+		return true
 	} else if !now.IsDir() {
 		m.fail(m.doubt)
 		return !m.gone && m.doubt == nil && now.Kind == folder.Stub
 	}
-	if item.Mode, item.Xattrs = nil, nil; next == base || m.base.attrs() == unknownAttrs {
+	if item.Mode, item.Xattrs = nil, nil; next == base || m.base.hasOtherAttrs() {
 		item.MTime = nil
 	}
 	return true
@@ -163,11 +172,11 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 		return files.Drop
 	case now == nil:
 		return files.Replace
-	case now.Author == m.Self && !now.IsDir() && (!m.own || m.lone && !m.base.got):
-		return files.Replace // Nothing says that this is an old copy coming back.
 	}
 	theirs := m.Ledger.stateOf(now)
 	switch {
+	case now.Author == m.Self && !now.IsDir() && (!m.own || m.latest.wasPushed() && m.latest.state == theirs):
+		return files.Replace // Local files take turns at this path, and it has no edit that was made in the folder.
 	case theirs.content() != base.content() && theirs.content() != next.content():
 		if edited {
 			return files.KeepBoth
@@ -214,9 +223,14 @@ func (p *Put) Err() error { return p.err }
 
 // Saved notes that the items which are done are on the device's disk. Noted any
 // sooner, an edit that a crash undid would pass for untouched the next time.
-func (p *Put) Saved(synced bool) error {
+// If they are not synced, that is noted once result is.
+func (p *Put) Saved(result files.Result, synced bool) error {
 	for i := range p.done {
 		p.done[i].unsynced = p.done[i].unsynced && !synced
 	}
-	return p.Ledger.record(p.done, false)
+	err := p.Ledger.record(p.done, false)
+	if seen := slices.DeleteFunc(p.done, func(s sighting) bool { return !s.unsynced }); len(seen) > 0 {
+		p.Ledger.await(awaitedPut{p.Folder, files.Result{Receipts: result.Receipts}, slices.Clone(seen)})
+	}
+	return err
 }

@@ -24,20 +24,33 @@ type state [stateSize]byte
 func (s state) content() [12]byte { return [12]byte(s[:]) }
 func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
 
-// unknownAttrs stands for the attributes of a copy on a disk that did not take the folder's.
-var unknownAttrs = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+// otherAttrs starts what stands for the attributes of a copy that did not take the folder's.
+// The copy's own mode follows, or UnknownMode.
+const otherAttrs = "\xff\xff\xff\xff"
 
-// WithUnknownAttrs changes a token so that the next put takes none of the copy's attributes for a change.
-func WithUnknownAttrs(token string) string {
+// UnknownMode is for WithOtherAttrs.
+const UnknownMode = 0xffff
+
+// WithOtherAttrs changes a token so that the next put takes none of the copy's attributes for a
+// change, but for a directory's mode if it is no longer the one given.
+func WithOtherAttrs(token string, mode uint16) string {
 	if len(token) != 2*stateSize {
 		return token // Got refuses it.
 	}
-	return token[:2*12] + hex.EncodeToString(unknownAttrs[:]) + token[2*18:]
+	return fmt.Sprintf("%s%x%04x%s", token[:2*12], otherAttrs, mode, token[2*18:])
+}
+
+func (s state) hasOtherAttrs() bool { return string(s[12:16]) == otherAttrs }
+
+// ownMode returns the mode that WithOtherAttrs was given.
+func (s state) ownMode() (mode uint32, known bool) {
+	mode = uint32(binary.BigEndian.Uint16(s[16:]))
+	return mode, s.hasOtherAttrs() && mode != UnknownMode
 }
 
 // seenAs returns s, with another's attributes if its own are unknown.
 func (s state) seenAs(other state) state {
-	if s.attrs() == unknownAttrs {
+	if s.hasOtherAttrs() {
 		copy(s[12:18], other[12:])
 	}
 	return s

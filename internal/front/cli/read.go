@@ -34,7 +34,13 @@ func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	states, lone := map[string]string{}, false
 	wrote := func(it *transfer.Item) {
 		if states[it.Path], lone = it.State, lone || it.Path == "." && !it.Mode.IsDir(); it.OtherAttrs {
-			states[it.Path] = checkout.WithUnknownAttrs(it.State)
+			mode := uint16(checkout.UnknownMode)
+			if it.Path == "." && it.Mode.IsDir() { // It was there already, and keeps its mode.
+				if info, err := os.Stat(c.Local); err == nil {
+					mode = uint16(transfer.SavedMode(info).Perm())
+				}
+			}
+			states[it.Path] = checkout.WithOtherAttrs(it.State, mode)
 		}
 	}
 	defer func() {

@@ -146,7 +146,7 @@ func (it *Item) describe(local string) (*os.File, error) {
 	}
 	info, err := f.Stat()
 	if err == nil {
-		it.Mode, it.MTime = portableMode(info.Mode(), runtime.GOOS), info.ModTime()
+		it.Mode, it.MTime = SavedMode(info), info.ModTime()
 		if it.Mode.IsRegular() {
 			it.Size = info.Size()
 		}
@@ -227,6 +227,9 @@ func (c *checkedEnd) Write(p []byte) (int, error) {
 	}
 	return c.Writer.Write(p)
 }
+
+// SavedMode returns the mode that a scan gives a local file.
+func SavedMode(info fs.FileInfo) fs.FileMode { return portableMode(info.Mode(), runtime.GOOS) }
 
 // portableMode returns the mode to save for a local one. Windows has no bits for
 // other users, and reports every file as open to all.
