@@ -102,6 +102,13 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	defer func() { err = errors.Join(err, d.Close()) }()
 	log.members.Store(new(d.Log))
 
+	// The socket comes first, so that whoever sees the mount can call the device.
+	l := c.socket
+	if c.socket = nil; l == nil {
+		if l, err = api.Listen(cfg.Home); err != nil {
+			return err
+		}
+	}
 	var mounted api.Mount
 	if c.Mount != "" {
 		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
@@ -109,16 +116,10 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 			Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true,
 		})
 		if startErr != nil {
-			return startErr
+			return errors.Join(startErr, l.Close())
 		}
 		defer func() { err = errors.Join(err, m.Close()) }()
 		mounted = m
-	}
-	l := c.socket
-	if c.socket = nil; l == nil {
-		if l, err = api.Listen(cfg.Home); err != nil {
-			return err
-		}
 	}
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
 	ready(d)
