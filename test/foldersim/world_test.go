@@ -165,7 +165,7 @@ func (m *member) open(home disk.FS) (_ *replica.Replica, err error) {
 }
 
 func (w *world) start(d *device) {
-	home := d.disk.Mount()
+	home := simdisk.Locked(d.disk.Mount())
 	apart := disk.Sub(home, "ignored")
 	_, err := d.shared.open(home)
 	if w.check(err); d.hasPrivate {
