@@ -39,6 +39,9 @@ func (dr *drafter) writeDraft(f *openFile) error {
 		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
 		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.stale != nil, Ignored: dr.folder.Ignores(f.lease),
 	}
+	if f.base.Size == 0 && n.parent.dir.view.Awaits(n.name) { // It is only held. After a crash the rules decide.
+		state.Ignored = false
+	}
 	dr.mu.Unlock()
 	if f.draft.Whole() && c.draftedAt == changedAt {
 		return nil

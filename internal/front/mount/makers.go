@@ -53,9 +53,7 @@ func (fs *fileSystem) Symlink(interrupted <-chan struct{}, in *fuse.InHeader, ta
 
 func (fs *fileSystem) Unlink(interrupted <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	if name == ignore.FileName || name == ".gitignore" {
-		fs.mu.Lock()
-		p := fs.seen.programs.process(in.Pid)
-		fs.mu.Unlock()
+		p := describeProcess(in.Pid)
 		if p.name == "git" && slices.ContainsFunc(argumentsOf(p.id), leavesCommit) {
 			fs.folder.Visits(order.Program(p.id))
 		}
@@ -116,20 +114,27 @@ func (fs *fileSystem) awaitCopies(interrupted <-chan struct{}, id uint64) {
 
 // announce tells the folder who is about to make an entry, if that has a bearing on whether it is ignored.
 func (fs *fileSystem) announce(in *fuse.InHeader, name string, isDir bool) {
+	if fs.introduce(in, name, isDir) {
+		fs.folder.SendDue(fs.ctx)
+	}
+}
+
+// introduce is the part of announce that needs the lock.
+func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool) (overtakes bool) {
 	parent, status := fs.enter(in.NodeId)
 	if !status.Ok() {
-		return
+		return false
 	}
 	defer fs.mu.Unlock()
 	s := fs.seen
 	by := s.programs.of(in.Pid)
-	command := s.programs.process(by[0].id()).name
+	command := describeProcess(in.Pid).name // An exec may have changed it since it was last seen.
 	does := habits[command]
 	if !isDir && fs.readsIgnored(by, parent) {
 		does |= ignored.ReadsIgnored
 	}
 	if does == 0 || by[0] == 0 {
-		return
+		return false
 	} else if command == "cp" && slices.ContainsFunc(argumentsOf(by[0].id()), isRecursive) {
 		does |= ignored.CopiesTrees // Its target may be there already.
 	}
@@ -137,7 +142,7 @@ func (fs *fileSystem) announce(in *fuse.InHeader, name string, isDir bool) {
 	for does&ignored.Stages != 0 && by[1] != 0 && s.programs.process(by[1].id()).name == command {
 		copy(by[:], append(by[1:], 0))
 	}
-	parent.dir.view.Announce(name, isDir, ignored.Maker{Program: by.writer(), Habits: does, Ended: by.exited})
+	return parent.dir.view.Announce(name, isDir, ignored.Maker{Program: by.writer(), Habits: does, Ended: by.exited})
 }
 
 func isRecursive(option string) bool {

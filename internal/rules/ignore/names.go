@@ -39,7 +39,7 @@ var (
 	// workingCopy has the backups, swap files, autosaves, undo files and locks of vim, Emacs, nano,
 	// Kate, JetBrains and LibreOffice, and the usual names of backups and temporary files.
 	workingCopy = regexp.MustCompile(`^(?:(.+)\.un~|(.+)\.~\d+~|(.+)~|#(.+)#|\.~lock\.(.+)#|\.#(.+)|(.+)___jb_(?:tmp|old)___|` +
-		`(.+?)(?:\.\d+)*\.tmp[-._0-9a-f]*|(.+)\.(?:sw[a-px]|kate-swp|save|bak|old|orig|new|part))$`)
+		`(.+?)(?:\.\d+)*\.tmp[-._0-9a-f]*|(.+)\.(?:sw[a-eg-px]|kate-swp|save|bak|old|orig|new|part))$`)
 	staged  = regexp.MustCompile(`^\.(.+)\.[[:alnum:]]{6}$`)
 	rotated = regexp.MustCompile(`^\.\d+$`)
 )

@@ -115,6 +115,16 @@ func matches(all []*gitignore.Matcher, name string, isDir bool) bool {
 	return slices.ContainsFunc(all, func(m *gitignore.Matcher) bool { return m.MatchPath(name, isDir) })
 }
 
+// Originals is the function of that name, but gives none for a file that a pattern with ! asks
+// for. A database's log still goes with its database.
+func (r Rules) Originals(name string) []string {
+	all := Originals(name)
+	if _, isLog := DatabaseOf(name); all != nil && !isLog && !r.Empty() && r.matchers[0].MatchDetail(norm.NFC.String(name)).Negate {
+		return nil
+	}
+	return all
+}
+
 // Cover reports whether a new entry is to be ignored: a pattern matches it, or some
 // rules cannot be read, or its name is from AsideName.
 func (r Rules) Cover(name string, isDir bool) bool {

@@ -7,9 +7,15 @@ import (
 	"lockbox/internal/shell/ignored"
 )
 
-// Announce says which program is about to make an entry at path.
-func (f *Folder) Announce(path string, isDir bool, by ignored.Maker) {
-	f.ignored.Announce(f.shared.dir, path, isDir, by)
+// Announce says which program is about to make an entry at path. If it returns true,
+// SendDue must be called before that is made.
+func (f *Folder) Announce(path string, isDir bool, by ignored.Maker) bool {
+	return f.ignored.Announce(f.shared.dir, path, isDir, by)
+}
+
+// SendDue sends what need be held no longer.
+func (f *Folder) SendDue(ctx context.Context) {
+	_ = f.release(ctx, false) // What fails stays held, and is tried again.
 }
 
 // Visits is ignored.Store.Visits.
@@ -32,6 +38,9 @@ func (f *Folder) Holds() (holding bool, released uint64) {
 // FinishCopies returns once what programs have finished copying to path is no longer held.
 func (f *Folder) FinishCopies(ctx context.Context, path string) {
 	if f.ignored.HoldsAt(f.shared.dir, path) {
-		_ = f.release(ctx, false) // The caller then finds it held.
+		f.SendDue(ctx)
 	}
 }
+
+// Awaits is ignored.Store.Awaits.
+func (f *Folder) Awaits(path string) bool { return f.ignored.Awaits(f.shared.dir, path) }

@@ -21,6 +21,8 @@ const (
 	pauseTime = 10 * time.Second
 	// lateSave bounds the time from a program's end to the save of a file that it had open.
 	lateSave = time.Minute
+	// holdBytes is how much of one copy is held. A cache cannot make room by dropping held files.
+	holdBytes = 32 << 20
 )
 
 func isHeld(e *Entry) bool { return e.Xattrs()[heldAttr] != nil }
@@ -80,7 +82,13 @@ type hold struct {
 	announced map[slot]bool
 	last      slot
 	entries   Selection
+	// bytes is the size of all that it has held.
+	bytes int64
+	// due says that its entries are to be sent though the program is still at work.
+	due bool
 }
+
+func (h *hold) full() bool { return h.Program != 0 && h.bytes > holdBytes }
 
 func (h *hold) over(now time.Time) bool { return !now.Before(h.until) || h.Ended != nil && h.Ended() }
 
@@ -103,7 +111,8 @@ func (hs *holds) begin(by Maker, until time.Time) *hold {
 	return h
 }
 
-func (hs *holds) announce(at slot, isDir bool, by Maker, now time.Time) {
+// announce holds a name. Once the hold is full, that is only done for a copy of an ignored file.
+func (hs *holds) announce(at slot, isDir, ofIgnored bool, by Maker, now time.Time) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	var h *hold
@@ -114,8 +123,23 @@ func (hs *holds) announce(at slot, isDir bool, by Maker, now time.Time) {
 	} else {
 		return
 	}
-	h.announced[at], h.last = true, at
+	if h.last = at; !h.full() || ofIgnored {
+		h.announced[at] = true
+	}
 	h.prolong(now)
+}
+
+// hasten makes what a program has in its hold due, and reports whether there is any.
+func (hs *holds) hasten(by order.Program) bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	for _, h := range hs.open {
+		if h.Program == by && !h.entries.empty() {
+			h.due = true
+			return true
+		}
+	}
+	return false
 }
 
 // prolong notes that the program is at work. One that copies nothing may be so for ever.
@@ -153,6 +177,7 @@ func (hs *holds) saved(at slot, e *Entry, now time.Time) {
 		into = hs.begin(Maker{}, now)
 	}
 	into.entries.add(e)
+	into.bytes += e.Content.Size
 }
 
 // count returns how many files and directories are held, at most, and whether more may be.
@@ -175,23 +200,36 @@ func (s *Store) Held() (files, dirs int) {
 // Released counts the times that Release has had something to send.
 func (s *Store) Released() uint64 { return s.holds.released.Load() }
 
-// Announce is called before a Maker makes an entry.
-func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) {
+// Announce is called before a Maker makes an entry. If that is to replace a synced file,
+// overtakes says that Release must first send what the Maker has made so far.
+func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) (overtakes bool) {
 	if s.start == nil {
-		return
+		return false
 	}
 	now := s.sides.shared.Now()
 	at, err := s.sides.find(dir, name)
 	if err != nil { // The write reports it.
-		return
+		return false
 	} else if gone, ok := s.removals.find(now, vacancyKey{dir, name}); ok && by.Habits&Remakes != 0 && gone.by == by.Program {
 		if _, wasIgnored := s.vacated(at.path); !wasIgnored {
 			s.vacate(at.path, vacancy{on: Shared})
+			overtakes = true
 		}
 	}
-	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored) != 0 && !s.needsNoHold(&at, by) {
-		s.holds.announce(slot{dir, name}, isDir, by, now)
+	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored) == 0 {
+		return false
 	}
+	var of vacancy
+	if by.Habits&Stages != 0 && !isDir {
+		var known bool
+		of, known = s.sideOfAny(ignore.Staged(at.path), s.rules.in(parentOf(at.path)))
+		overtakes = known && of.on == Shared
+	}
+	if !s.needsNoHold(&at, by) {
+		s.holds.announce(slot{dir, name}, isDir, of.on == Private || by.Habits&ReadsIgnored != 0, by, now)
+	}
+	_, inGit := ignore.GitDir(at.path) // Nothing that it rests on is held.
+	return overtakes && !inGit && s.holds.hasten(by.Program)
 }
 
 // needsNoHold reports whether an entry is part of something that is synced already. Held,
@@ -234,3 +272,6 @@ func (s *Store) findHeld(dir folder.DirID) (ignores bool) {
 	}
 	return ignores
 }
+
+// Awaits reports whether a new file is to be held, and has no version yet.
+func (s *Store) Awaits(dir folder.DirID, name string) bool { return s.holds.awaiting(slot{dir, name}) }

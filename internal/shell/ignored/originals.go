@@ -8,12 +8,15 @@ import (
 	"lockbox/internal/rules/ignore"
 )
 
-// originals is ignore.Originals, and knows one more kind of name. If NAME~ is taken, vim
+// originals is Rules.Originals, and knows one more kind of name. If NAME~ is taken, vim
 // changes the last letter: .enz~ is then a backup of .env.
 func (s *Store) originals(name string) []string {
 	const tried = 64
-	all := ignore.Originals(name)
-	if base := path.Base(name); len(base) > 1 && strings.HasSuffix(base, "~") && s.Private() != nil {
+	if ignore.Originals(name) == nil {
+		return nil
+	}
+	all := s.rules.in(parentOf(name)).Originals(name)
+	if base := path.Base(name); all != nil && len(base) > 1 && strings.HasSuffix(base, "~") && s.Private() != nil {
 		stem := base[:len(base)-2]
 		_ = s.sides.viewOf(Private, func(t *folder.Tree) error { // The write reports a failure.
 			if dir, _ := t.Lookup(parentOf(name)); dir.IsDir() {

@@ -82,15 +82,16 @@ func (hs *holds) take(all bool, now time.Time) Selection {
 	defer hs.mu.Unlock()
 	hs.open = slices.DeleteFunc(hs.open, func(h *hold) bool {
 		over := h.over(now)
-		if !over && !all {
+		if !over && !all && !h.due && !h.full() {
 			return false
 		}
 		files := h.entries.Files
 		// A file that is being staged has yet to get the name that it is judged by.
 		n := len(files)
-		if h.Habits&Stages != 0 && n > 0 && files[n-1].at.Name == h.last.name && !h.Ended() {
+		if h.Habits&Stages != 0 && n > 0 && files[n-1].at.Name == h.last.name && !h.Ended() && !h.due {
 			n--
 		}
+		h.due = false
 		hs.sending.Dirs, hs.sending.Files = append(hs.sending.Dirs, h.entries.Dirs...), append(hs.sending.Files, files[:n]...)
 		h.entries = Selection{Files: slices.Clone(files[n:])}
 		return over && h.entries.empty() && (len(h.announced) == 0 || now.Sub(h.until) > lateSave && h.Ended())
