@@ -31,3 +31,16 @@ func TestFileThatAPatternAsksForIsNoWorkingCopy(t *testing.T) {
 	sync(a, b)
 	b.expect("game.save", "1\n")
 }
+
+func TestCopyIntoADirectoryThatAPeerRemovesSyncs(t *testing.T) {
+	a, b := pair(t, "tar")
+	a.sh(`mkdir in`)
+	sync(a, b)
+	_, add := a.unpacking("in/p/1")
+	b.sh(`rm -r in`)
+	sync(b)
+	add("in/p/2", "2")
+	add("in/p/3", "3")
+	sync(a, b)
+	b.expect("in/p/2", "2")
+}

@@ -113,7 +113,7 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 		_ = s.sides.view(func(t trees) error { // The write reports a failure.
 			for _, dir := range lineage(dir) {
 				at, _ := t.find(folder.DirID{}, dir)
-				stranded = stranded || orphaned && at.private.IsDir() && !IsMirror(&at.private)
+				stranded = stranded || orphaned && at.private.IsDir() && !IsMirror(&at.private) && !isHeld(&at.private)
 				orphaned = orphaned || IsMirror(&at.private) && !exists(&at.shared)
 			}
 			return nil
