@@ -1,19 +1,25 @@
 package mount_test
 
 import (
-	"strings"
+	"archive/tar"
+	"bytes"
+	"strconv"
 	"testing"
 )
 
 func TestLargeCopyIsHeldNoFurther(t *testing.T) {
 	a, b := pair(t, "tar")
-	_, add := a.unpacking()
-	add("large", strings.Repeat("x", 33<<20))
-	// tar never rests, so only the bound can end its hold.
-	name := "n"
+	stream := tar.NewWriter(a.start(`exec tar -x`).in)
+	add := func(name string, size int) {
+		must(t, stream.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(size)}))
+		_, err := stream.Write(bytes.Repeat([]byte{1}, size))
+		must(t, err)
+	}
+	add("large", 33<<20)
+	n := 0
 	b.world.Eventually("the file arrives", func() error {
-		name += "n"
-		add(name[:1+len(name)%200], "1")
+		n++
+		add(strconv.Itoa(n), 20<<10) // tar never rests, so only the bound can end its hold.
 		return errIf(b.Try(nil, "ls", "large").Status != 0, "it has not")
 	})
 }
