@@ -39,7 +39,7 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
 	// A restart forgets who holds what, so any member that is away may have it.
 	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers)
-	alone := !tree.Extends(at) && !tree.Extended(at) && tree.Repositories(e.Parent) == nil
+	alone := !tree.Extends(at) && !tree.Extended(at) && !tree.UnderGit(e.Parent)
 	if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) && elsewhere && !inReach && !r.wants.reconnecting() && alone {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
 		e.ID, e.Author, e.Time = old.Byline()

@@ -9,8 +9,13 @@ import (
 	"lockbox/test/bubble"
 )
 
+func TestNoEarlierVersionStandsInInARepository(t *testing.T) { wantNoStandIn(t, "r/.git/HEAD") }
+
+func TestNoEarlierVersionStandsInInAWorktree(t *testing.T) { wantNoStandIn(t, "r/.git") }
+
 // git would take the earlier version for an edit, and commit it.
-func TestNoEarlierVersionStandsInInARepository(t *testing.T) {
+func wantNoStandIn(t *testing.T, gitFile string) {
+	t.Helper()
 	bubble.Test(t, func(t *testing.T) {
 		s := &schedule{world: newWorldOf(t, 0, 3, func(int, *replica.Config) {}), ctx: t.Context()}
 		defer s.end()
@@ -31,7 +36,7 @@ func TestNoEarlierVersionStandsInInARepository(t *testing.T) {
 			return size
 		}
 		s.settle()
-		s.put(a, "r/.git/HEAD", "head", true)
+		s.put(a, gitFile, "head", true)
 		s.put(a, "r/f", "first", true)
 		rest()
 		s.isolate(b)

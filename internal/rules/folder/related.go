@@ -19,6 +19,16 @@ func (t *naming) Repositories(id DirID) (tops []DirID) {
 	return tops
 }
 
+// UnderGit reports whether a directory is in a git repository or in a linked worktree, whose .git is a file.
+func (t *Tree) UnderGit(id DirID) bool {
+	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
+		if countFiles(t.claims(key(nameRows, d.id[:], ".git"))) > 0 {
+			return true
+		}
+	}
+	return t.Repositories(id) != nil
+}
+
 // Extends reports whether a name extends that of a file beside it, as db-wal does db.
 func (t *records) Extends(l Link) bool {
 	for stem := range order.Stems(l.Name) {
