@@ -65,8 +65,8 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	s.checkouts.NoteSynced()
 	sink.Admit = func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) }
 	result, err := sink.Save(ctx, top, body)
-	if err == nil {
-		err = put.Finish(ctx, &result)
+	if err == nil || strings.HasSuffix(err.Error(), files.RestIsSaved) {
+		err = cmp.Or(put.Finish(ctx, &result), err)
 	}
 	// What was saved before a failure is noted too, or the next put would take it for another's edit.
 	_, unsaved := s.files.Wait(context.WithoutCancel(ctx), result, replica.Saved, 0)

@@ -31,7 +31,10 @@ type overriders struct {
 	packed []packedRefs
 }
 
-type logOf struct{ name, path, suffix string }
+type logOf struct {
+	name, path, suffix string
+	base               note
+}
 
 type packedRefs struct {
 	name, path string // of the repository
@@ -61,8 +64,10 @@ func (p *Put) watch(name string, item *files.Item) (saved func(replaced bool)) {
 			p.packed = append(p.packed, refs)
 		}
 		for _, suffix := range logSuffixes {
-			if _, had := p.had(name+suffix, at+suffix); name != "." && (had || replaced && p.Replace) {
-				p.logs = append(p.logs, logOf{name, at, suffix})
+			// A log that the device knows from another copy goes only with a database that is replaced.
+			base, had, known, _ := p.Ledger.find(p.Ledger.keys(path.Join(p.Local, name+suffix), at+suffix)) // Admit reports a failure.
+			if name != "." && (had || replaced && (known || p.Replace)) {
+				p.logs = append(p.logs, logOf{name, at, suffix, base})
 			}
 		}
 	}
@@ -96,14 +101,13 @@ var errOthersLog = errors.New("the log has changed in the folder")
 // removeLog spares a log that has changed in the folder, which has someone else's commits.
 func (p *Put) removeLog(ctx context.Context, log logOf) (result files.Result, err error) {
 	at := log.path + log.suffix
-	base, _ := p.had(log.name+log.suffix, at)
 	var start []byte
 	if _, err = p.Folder.Stat(ctx, at); err == nil {
 		start, err = p.read(ctx, log.path, len(sqliteMagic))
 	}
 	if err == nil && string(start) == sqliteMagic {
 		result, err = p.Folder.If(at, func(now *files.Entry) error {
-			if now == nil || now.Kind != folder.File || !p.Replace && p.Ledger.stateOf(now).content() != base.content() {
+			if now == nil || now.Kind != folder.File || !p.Replace && p.Ledger.stateOf(now).content() != log.base.content() {
 				return errOthersLog
 			}
 			return nil
