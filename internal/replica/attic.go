@@ -82,7 +82,12 @@ func (t *attics) add(name string) error {
 		}
 	}
 	returned, err := exists(cfg.Disk, returnedName(name))
-	t.dirs = append(t.dirs, &atticDir{name: name, returned: returned})
+	// The returned ones go last, since the successors that they await may be in another attic.
+	at := 0
+	for at < len(t.dirs) && (returned || !t.dirs[at].returned) {
+		at++
+	}
+	t.dirs = slices.Insert(t.dirs, at, &atticDir{name: name, returned: returned})
 	return err
 }
 

@@ -220,7 +220,9 @@ func (c *atticCopy) risks() (risks []risk, awaited causal.Set) {
 func (c *atticCopy) absentSuccessor(s folder.Stray) *folder.Version {
 	r := c.r
 	for _, v := range r.archive.tree.Successors(s) {
-		if v.Role == folder.Edit && v.Content != s.Content && !r.Has(v) && r.archive.meansToKeep(v) {
+		if v.Role != folder.Edit || v.Content == s.Content || r.Has(v) {
+			continue
+		} else if r.archive.meansToKeep(v) || len(r.book.Holders(v.Dot)) < 2 { // A cache is the second holder, too.
 			return v
 		}
 	}
