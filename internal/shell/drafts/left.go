@@ -78,7 +78,13 @@ func (l *Left) Try(ctx context.Context) error {
 	defer l.working.Unlock()
 	var failure error
 	l.drafts = slices.DeleteFunc(l.drafts, func(d *leftover) bool {
-		err := d.save(ctx)
+		var err error
+		if !d.saved {
+			err = d.save(ctx)
+		}
+		if d.saved = err == nil; d.saved {
+			err = d.loss()
+		}
 		if err == nil || d.removedByUser() {
 			err = disk.Remove(l.home, path.Join(dirName, d.name))
 		}
@@ -133,6 +139,10 @@ func (l *Left) Each(ctx context.Context, use func(*Recovered, error)) {
 		if err != nil {
 			err = fmt.Errorf("the unsaved writes to %s: %w", d.label(), err)
 		}
-		use(r, err)
+		if use(r, err); err != nil {
+			continue
+		} else if err := d.loss(); err != nil {
+			use(nil, err)
+		}
 	}
 }

@@ -138,7 +138,7 @@ func appendSealed(b []byte, sealer cipher.AEAD, plain, place []byte) []byte {
 	return sealer.Seal(binary.BigEndian.AppendUint32(b, uint32(len(plain)+sealer.Overhead())), nil, plain, place)
 }
 
-// unseal calls visit with each record of a draft, up to one that is torn or does not open.
+// unseal calls visit with each record of a draft, up to one that is torn. plain is nil for one that does not open.
 func unseal(file io.ReaderAt, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
 	in, buf := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), make([]byte, maxRecord)
 	for index := uint64(0); ; index++ {
@@ -147,7 +147,7 @@ func unseal(file io.ReaderAt, name string, sealer cipher.AEAD, visit func(plain,
 		if err == nil && size <= maxRecord {
 			_, err = io.ReadFull(in, buf[:size])
 		}
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || size > maxRecord {
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || size > maxRecord || err == nil && size == 0 {
 			return nil
 		} else if err != nil {
 			return err
@@ -155,8 +155,9 @@ func unseal(file io.ReaderAt, name string, sealer cipher.AEAD, visit func(plain,
 		at := place(name, index)
 		plain, err := sealer.Open(buf[:0], nil, buf[:size], at)
 		if err != nil {
-			return nil //nolint:nilerr // A power cut leaves such an end.
-		} else if err := visit(plain, at); err != nil {
+			plain = nil
+		}
+		if err := visit(plain, at); err != nil {
 			return err
 		}
 	}

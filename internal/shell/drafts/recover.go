@@ -29,6 +29,8 @@ type leftover struct {
 	cleared bool  // nothing of the base is left
 	// pin keeps the base from being collected, since history may not.
 	pin *replica.Lease
+	// saved says that the last whole state is in a version on the disk.
+	saved bool
 }
 
 func (d *leftover) label() string {
@@ -86,6 +88,20 @@ func (d *leftover) loadWith(sealer cipher.AEAD) error {
 			cleared = cleared || r.From == 0 && r.To >= content.MaxSize
 		}
 		return err
+	})
+}
+
+// loss says if durable writes lie beyond the last whole state. A power cut harms only the
+// records of the last state, since each is synced before the next is begun.
+func (d *leftover) loss() error {
+	shut, ended := false, false
+	return scan(d.home, d.name, d.sealer, func(plain, _ []byte) error {
+		if ended {
+			return fmt.Errorf("%s in the home is damaged, so the later writes to %s cannot be read: check that file, and delete the draft to give them up", path.Join(dirName, d.name), d.label())
+		}
+		shut = shut || plain == nil
+		ended = shut && len(plain) > 0 && plain[0] == kindEnd
+		return nil
 	})
 }
 

@@ -38,7 +38,23 @@ func opens(home disk.FS, name string, sealer cipher.AEAD) (bool, error) {
 	return false, err
 }
 
+var errShut = errors.New("a record does not open")
+
+// read is scan up to the first record that does not open. A power cut leaves such an end.
 func read(home disk.FS, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
+	err := scan(home, name, sealer, func(plain, place []byte) error {
+		if plain == nil {
+			return errShut
+		}
+		return visit(plain, place)
+	})
+	if errors.Is(err, errShut) {
+		return nil
+	}
+	return err
+}
+
+func scan(home disk.FS, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
 	file, err := home.Open(path.Join(dirName, name))
 	if err != nil {
 		return err
@@ -70,7 +86,10 @@ func reseal(home disk.FS, name, temp string, before, after cipher.AEAD) error {
 	defer file.Close()
 	out := io.NewOffsetWriter(file, 0)
 	var sealed []byte
-	err = read(home, name, before, func(plain, place []byte) error {
+	err = scan(home, name, before, func(plain, place []byte) error {
+		if plain == nil {
+			place = nil // It stays a record that does not open.
+		}
 		sealed = appendSealed(sealed[:0], after, plain, place)
 		_, err := out.Write(sealed)
 		return err
