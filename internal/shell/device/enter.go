@@ -157,7 +157,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 	keys.Name = name
 	var e *entrance
 	n := invite.Newcomer{
-		Key: keys.Sign, KEM: keys.KEM.PublicKey().Bytes(), Name: name, Network: h.Network,
+		Key: keys.Sign, KEM: keys.KEM.PublicKey().Bytes(), Name: name, Known: oldLog, Network: h.Network,
 		Relay: func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error) {
 			return client.DialInvite(ctx, h.Network, hubs, ticket)
 		},

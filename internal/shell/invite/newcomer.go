@@ -28,6 +28,8 @@ type Newcomer struct {
 	// Former is a key of this device's that may still be a member, or zero. If
 	// the sponsor finds that it is, the join ends with ErrMember.
 	Former circle.DeviceID
+	// Known is the membership log that the home has, or nil.
+	Known *circle.Log
 
 	Network link.Network
 	// Relay connects to the holder of a ticket through one of the hubs.
@@ -98,6 +100,11 @@ func (n Newcomer) sign(o offer, code Code) (consent, error) {
 	if err != nil || d.Kind != circle.Join || !code.For(d.Circle) || !code.from(d.Member) ||
 		d.Subject != circle.IDOf(n.Key) || d.Name != n.Name || !bytes.Equal(d.KEM, n.KEM) {
 		return consent{}, errors.New("the inviting device offered a record that is not this device's join")
+	}
+	if n.Known != nil && n.Known.ID() == d.Circle {
+		if sponsor, ok := n.Known.Device(d.Member); ok && sponsor.State == circle.Evicted {
+			return consent{}, errors.New("this home knows that the inviting device was evicted, and that makes its invite void: ask for one on another member; if there is none and you trust that device, `lockbox export` this home, join with another --home, and put the files there")
+		}
 	}
 	if err := errors.Join(n.Keep(d.Circle, o.Terms), d.Sign(n.Key)); err != nil {
 		return consent{}, err
