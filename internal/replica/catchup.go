@@ -166,8 +166,21 @@ func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && c.Recent(r.cfg.Now())
-		return mayBeMember && pending(s) && (s.flow != nil && s.flow.owes() || !r.clock.Passed(s.heard.Add(silenceTime)))
+		return mayBeMember && pending(s) && (s.flow != nil && s.flow.owes() || !r.clock.Passed(s.heard.Add(s.patience())))
 	})
+}
+
+// heldTime is well over the five seconds for which a device with no hub in reach sends no file data.
+const heldTime = 15 * time.Second
+
+// patience is how long a start waits on a session that says nothing. One that either end has
+// yet to clear has nothing to say, so its silence is no sign that the member is gone.
+func (s *Session) patience() time.Duration {
+	heldThere := s.theirs != nil && s.theirs.Epoch == s.r.log.Epoch() && !s.theirs.Ready
+	if s.member && s.flow == nil && !s.outdated() && s.r.health.usable() == nil && (!s.cleared || heldThere) {
+		return heldTime
+	}
+	return silenceTime
 }
 
 // summary is a digest of the headers and checkpoints that this device has, or nil if it
@@ -333,7 +346,8 @@ func (c *catchUp) await(ctx context.Context, unready func() bool) error {
 
 // starting reports whether the peers in reach may be about to change any answer.
 func (c *catchUp) starting() bool {
-	return c.expectsCall() || c.Starting || !c.Filled && c.probing() || !c.behind() && c.r.attic.returning()
+	unmet := !c.Met && c.Recent(c.r.cfg.Now()) // The first member to call may yet make it start again.
+	return c.expectsCall() || c.Starting || (!c.Filled || unmet) && c.probing() || !c.behind() && c.r.attic.returning()
 }
 
 // expectsCall reports whether a device that has just started may yet be dialled.
