@@ -163,7 +163,13 @@ func (b *barrier) confirmed(r *Replica) bool {
 func (r *Replica) Unfitting() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return naming(errUnfitting, r.archive.tree, r.wants.Unfit.Intersect(r.archive.tree.Files))
+	return naming(errUnfitting, r.archive.tree, r.unfitCurrent())
+}
+
+// unfitCurrent returns the listed files that do not fit, and the updates, which wait for their content.
+func (r *Replica) unfitCurrent() causal.Set {
+	unfit, tree := r.wants.Unfit, r.archive.tree
+	return unfit.Intersect(tree.Files).Union(unfit.Intersect(tree.Waiting))
 }
 
 // naming adds the paths of a few versions to an error. With no version it returns nil.

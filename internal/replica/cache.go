@@ -196,7 +196,7 @@ func (c *cacher) undecided(among causal.Set) bool {
 		return false
 	}
 	parked := c.parked.Intersect(among).Minus(r.archive.tree.Past)
-	return len(r.pins.MayCover(parked))+len(c.scarce(parked)) > 0 || len(r.wants.Unfit.Intersect(among).Intersect(r.archive.tree.Files)) > 0 && c.makingRoom()
+	return len(r.pins.MayCover(parked))+len(c.scarce(parked)) > 0 || len(r.unfitCurrent().Intersect(among)) > 0 && c.makingRoom()
 }
 
 // work is the Cache job.
