@@ -225,7 +225,7 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 		return
 	}
 	blank := *s
-	now, planned, inOrder := p.replica.Now().UnixNano(), false, false
+	now, planned, removes, inOrder := p.replica.Now().UnixNano(), false, false, false
 	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
 		if l == lane.Urgent && p.replica.Self()[0]%2 == 1 {
 			s.follows, inOrder = p.lastInOrder, true
@@ -245,7 +245,7 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 				p.w.fail(Kept, "%v saves %s without having all of it", p.device, s.path)
 			}
 		}
-		planned = len(plan.Drafts) > 0
+		planned, removes = len(plan.Drafts) > 0, removesFile(plan.Drafts, t)
 		return plan.Drafts, nil
 	})
 	// A save that failed in a crash may have reached the disk all the same.
@@ -256,16 +256,30 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 	}
 	if absent, ok := errors.AsType[*replica.AbsentError](err); ok {
 		p.wholeFirst(absent, func() { p.change(l, &blank, fill) })
+	} else if removes && errors.Is(err, replica.ErrCatchingUp) && p.replica.Status().State == replica.CatchingUp {
+		p.w.note(p.device, "save refused", err)
+		p.w.counts["save refused while catching up"]++
 	} else if err != nil {
 		p.refused(err)
 	}
 }
 
+// removesFile reports whether drafts remove a file, or put another in its place. A device that
+// is catching up may refuse that, and no other change.
+func removesFile(drafts []folder.Draft, t *folder.Tree) bool {
+	for _, d := range drafts {
+		for _, ref := range d.Replaces {
+			if v := t.Named(ref); v != nil && v.File != d.File {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (p *process) refused(err error) {
 	p.w.note(p.device, "save refused", err)
-	if errors.Is(err, replica.ErrCatchingUp) && p.replica.Status().State == replica.CatchingUp {
-		p.w.counts["save refused while catching up"]++
-	} else if p.alive() && p.working() && !p.fuse.blown && p.disk.Full == 0 && !p.replica.Status().DiskFull {
+	if p.alive() && p.working() && !p.fuse.blown && p.disk.Full == 0 && !p.replica.Status().DiskFull {
 		p.w.fail(Running, "%v refused a save: %v", p.device, err)
 	}
 }
