@@ -27,11 +27,13 @@ func WithDrafts(ctx context.Context, tree Tree, left *drafts.Left, top string) (
 			return
 		}
 		held = append(held, r)
-		if name, ok := below(r.Path, top); ok {
-			for items[name] != nil {
-				name += "~"
+		for _, at := range append([]string{r.Path}, r.Links...) {
+			if name, ok := below(at, top); ok {
+				for items[name] != nil {
+					name += "~"
+				}
+				items[name] = draftItem(ctx, r, name)
 			}
-			items[name] = draftItem(ctx, r, name)
 		}
 	})
 	done = func() {

@@ -126,7 +126,9 @@ func (d *leftover) replay(e *content.Editor, store content.Store) error {
 // Recovered is the file that a draft makes. It must be closed.
 type Recovered struct {
 	// Path is where it goes, from the root.
-	Path    string
+	Path string
+	// Links has the paths of the file's other hard links, which change with it.
+	Links   []string
 	Content content.Ref
 	Attrs   files.Attrs
 	// Lease holds the content.
@@ -258,7 +260,19 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 			r.Attrs.Xattrs = at.now.Xattrs()
 		}
 	}
-	r.Path = r.at.path(ctx)
+	if r.Path = r.at.path(ctx); r.beside || isNew {
+		return r, nil
+	}
+	names, err := d.folder.NamesOf(ctx, at.now.File)
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	for _, l := range names {
+		if other := (&site{dir: d.folder.In(l.Parent), name: l.Name}).path(ctx); len(names) > 1 && other != r.Path {
+			r.Links = append(r.Links, other)
+		}
+	}
 	return r, nil
 }
 
