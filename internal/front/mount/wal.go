@@ -49,6 +49,9 @@ func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
 	defer closeSource(log)
 	tied, ok := bytes.CutPrefix(log.Xattrs()[tieAttr], log.Content.Sum[:])
 	db, _ := dir.Stat(t.ctx, name) // With no database, it can harm none.
+	if !ok && db.Kind == folder.File && log.Author != db.Author {
+		tied, ok = t.databaseWhenSaved(dir, name, log)
+	}
 	// A log's own device may have folded some of it in.
 	if !ok || len(tied) != len(db.Content.Sum) || db.Kind != folder.File || bytes.Equal(tied, db.Content.Sum[:]) || log.Author == db.Author {
 		return false, nil
@@ -72,6 +75,17 @@ func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
 		t.log.Warn(`two devices have written one database: the commits that were in one's log are beside it, with "rescued" in the name`)
 	}
 	return err == nil, err
+}
+
+// databaseWhenSaved stands in for the tie of a log that has none, as one that was put. It returns
+// the sum of the database's last version before the log.
+func (t *table) databaseWhenSaved(dir *files.Folder, name string, log *files.File) (sum []byte, ok bool) {
+	history, _ := dir.History().Of(t.ctx, name) // With none, nothing says that it is astray.
+	i := slices.IndexFunc(history, func(r folder.Revision) bool { return r.Kind == folder.File && r.Time <= log.Time })
+	if i < 0 || log.Content.Size == 0 {
+		return nil, false
+	}
+	return history[i].Content.Sum[:], true
 }
 
 // copyTo fails for content that is not here, since nothing may wait under the table's lock.
