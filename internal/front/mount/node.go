@@ -29,7 +29,7 @@ type node struct {
 	identity uint64 // see identityOf; zero until it is saved
 
 	maker life // the process that created it, if that was in this run
-	// shedAt is when it last lost one of several names to a change from elsewhere.
+	// shedAt is when a change from elsewhere last took a name from it, and left or gave it another.
 	shedAt time.Time
 
 	kind     folder.Kind

@@ -242,6 +242,9 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 			t.recheck(n.spot)
 			n = t.ids.find(e)
 		}
+		if n != nil && !n.attached() { // The kernel may still find it by the name that it has left.
+			n.shedAt = time.Now()
+		}
 	} else if n != nil && n.attached() {
 		t.supersede(n, n.spot)
 	}
