@@ -1,6 +1,6 @@
 # The old name opened a file that had been moved
 
-**Found by** the outside check, in 1 of about 35 runs of the events of `TestPromisesHoldFromOutside`, on a busy machine.
+**Found by** the outside check, in 2 of 39 runs of the events of `TestPromisesHoldFromOutside`, on a busy machine. Both were among 12 whose blind clients renamed more, though no such client touched the file.
 
 **Symptom.** A device moved a file through its API. 90 ms after the answer, a program opened the old name on that device's mount, and read the file.
 
