@@ -30,6 +30,10 @@ func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
 	return Place{Side: on, Dir: dir, held: held}
 }
 
+// hasStopped reports whether the private side has failed. What it has is then unknown, so a
+// call that may concern it goes there, and gets its error.
+func (s *Store) hasStopped() bool { return s.Private().View(func(*folder.Tree) {}) != nil }
+
 // Holder returns the side that has name, which is the shared one if neither does. That
 // holds until done is called.
 func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
@@ -37,8 +41,10 @@ func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
 		return Place{Side: Shared, Dir: dir}, func() {}
 	}
 	done = s.enter()
-	at, _ := s.sides.find(dir, name) // The shared side reports a bad path.
-	if IsMirror(&at.private) && s.sides.doubt(at.path) != nil {
+	at, err := s.sides.find(dir, name) // The shared side reports a bad path.
+	if err != nil && s.hasStopped() {
+		return Place{Side: Private, Dir: dir}, done
+	} else if IsMirror(&at.private) && s.sides.doubt(at.path) != nil {
 		return s.place(Shared, dir, &at), done // The shared directory may have yet to arrive.
 	} else if at.stray {
 		return s.place(Private, dir, &at), done
@@ -52,7 +58,7 @@ func (s *Store) Mirror(dir folder.DirID, name string) (_ Place, ok bool) {
 		return Place{}, false
 	}
 	at, err := s.sides.find(dir, name)
-	return s.place(Private, dir, &at), err == nil && at.private.IsDir()
+	return s.place(Private, dir, &at), err == nil && at.private.IsDir() || err != nil && s.hasStopped()
 }
 
 // An Intent is what a change means to leave at a path.
@@ -215,7 +221,10 @@ func (s *Store) Remove(r Removal, remove func(Place) error) error {
 		return remove(Place{Side: Shared, Dir: r.Dir})
 	}
 	defer s.enter()()
-	at, _ := s.sides.find(r.Dir, r.Name) // The shared side reports a bad path.
+	at, err := s.sides.find(r.Dir, r.Name) // The shared side reports a bad path.
+	if err != nil && s.hasStopped() {
+		return err
+	}
 	places := []Place{s.place(at.holder(), r.Dir, &at)}
 	if both := at.shared.IsDir() && at.private.IsDir() && at.path != ""; both && r.Recursive {
 		places = append(places, s.place(Private, r.Dir, &at))
