@@ -96,8 +96,9 @@ func environment() ([]string, error) {
 	}
 	format1, err1 := output("test/build-release", "a2ab180")
 	format2, err2 := output("test/build-release", "eefbbbe")
-	return append(os.Environ(), "LOCKBOX_BIN="+current, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
-		"PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1"), cmp.Or(err1, err2)
+	format3, err3 := output("test/build-release", "52a241d")
+	return append(os.Environ(), "LOCKBOX_BIN="+current, "LOCKBOX_020_BIN="+format3, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
+		"PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1"), cmp.Or(err1, err2, err3)
 }
 
 func output(program string, args ...string) (string, error) {
