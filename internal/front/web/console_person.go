@@ -113,12 +113,12 @@ func (c console) plan(r *http.Request) (*admin.Preview, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	facts := append([]string{p.Target.Circle, p.Target.ID, p.Target.State, p.Target.Seal}, p.Grave...)
+	facts := []string{p.Target.Circle, p.Target.ID, p.Target.State, p.Target.Seal}
 	for _, d := range p.Remaining {
 		facts = append(facts, d.ID)
 	}
 	slices.Sort(facts)
-	return p, mark(facts...), nil
+	return p, warned(mark(facts...), p.Grave), nil
 }
 
 func (c console) preview(r *http.Request) (page, error) {

@@ -22,7 +22,7 @@ func leaverMark(l *admin.Leaver) string {
 	for _, d := range l.Devices {
 		facts = append(facts, d.ID)
 	}
-	return mark(append(facts, l.Grave()...)...)
+	return warned(mark(facts...), l.Grave())
 }
 
 func (c console) leaver(r *http.Request) (page, error) {

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -95,9 +97,19 @@ func mark(facts ...string) string {
 // markSalt keeps a mark in a browser's history from confirming a guessed name.
 var markSalt = rand.Text()
 
-// drawnFor fails unless the form was drawn for what has this mark.
-func drawnFor(r *http.Request, mark string) error {
-	if r.URL.Query().Get("for") != mark {
+// warned adds to a mark the warnings that its page shows.
+func warned(marked string, warnings []string) string {
+	for _, warning := range warnings {
+		marked += "." + mark(warning)
+	}
+	return marked
+}
+
+// drawnFor fails unless the form was drawn for what has this mark, and with each of its warnings.
+// One that has gone since is no reason to ask again.
+func drawnFor(r *http.Request, marked string) error {
+	shown := strings.Split(r.URL.Query().Get("for"), ".")
+	if slices.ContainsFunc(strings.Split(marked, "."), func(part string) bool { return !slices.Contains(shown, part) }) {
 		return errStale
 	}
 	return nil
