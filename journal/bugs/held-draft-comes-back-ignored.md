@@ -8,4 +8,4 @@
 
 **Fix.** The draft of a held file that has no version does not say that it is ignored, so the rules decide at the start.
 
-**Test.** The tester's script. There is no test in Go yet.
+**Test.** `TestDraftOfAHeldFileSyncsAfterAKill`.

@@ -8,4 +8,4 @@
 
 **Fix.** Before rsync or an archiver replaces a synced file, what it has made so far is judged and sent. The cost: rules that come later in that run are too late for those files. Deletions, and writes in place as by `cp`, still overtake.
 
-**Test.** The tester's script. There is no test in Go yet.
+**Test.** `TestUpdateDoesNotOvertakeHeldFiles`.

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"archive/tar"
 	"bytes"
+	"os"
 	"strconv"
 	"testing"
 )
@@ -49,4 +50,34 @@ func TestCopyIntoADirectoryThatAPeerRemovesSyncs(t *testing.T) {
 	add("in/p/3", "3")
 	sync(a, b)
 	b.expect("in/p/2", "2")
+}
+
+func TestUpdateDoesNotOvertakeHeldFiles(t *testing.T) {
+	a, b := pair(t, "tar")
+	a.write("ref", "old")
+	sync(a, b)
+	_, add := a.unpacking("object")
+	add("ref", "new")
+	add("after", "1")
+	b.world.Eventually("the update arrives", func() error {
+		text, _ := os.ReadFile(b.path("ref"))
+		return errIf(string(text) != "new", "it has not")
+	})
+	if b.Try(nil, "ls", "object").Status != 0 {
+		t.Error("the update came before the file that was made first")
+	}
+}
+
+func TestDraftOfAHeldFileSyncsAfterAKill(t *testing.T) {
+	a, b := pair(t, "tar")
+	dir := t.TempDir()
+	a.sh(`cd "$1"; head -c 500000 /dev/urandom > img; truncate -s 5M img; head -c 2000000 /dev/urandom >> img; tar cSf t img`, dir)
+	archive, err := os.ReadFile(dir + "/t")
+	must(t, err)
+	_, err = a.start(`exec tar -x`).in.Write(archive[:1500000])
+	must(t, err)
+	a.world.Eventually("the file has a draft", func() error { return errIf(len(a.drafts()) == 0, "it has none") })
+	a.kill()
+	a.up()
+	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "img").Status != 0, "it has not") })
 }
