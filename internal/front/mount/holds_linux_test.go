@@ -71,7 +71,7 @@ func TestUpdateDoesNotOvertakeHeldFiles(t *testing.T) {
 func TestDraftOfAHeldFileSyncsAfterAKill(t *testing.T) {
 	a, b := pair(t, "tar")
 	dir := t.TempDir()
-	a.sh(`cd "$1"; head -c 500000 /dev/urandom > img; truncate -s 5M img; head -c 2000000 /dev/urandom >> img; tar cSf t img`, dir)
+	a.sh(`cd "$1"; mkdir p; cd p; head -c 500000 /dev/urandom > img; truncate -s 5M img; head -c 2000000 /dev/urandom >> img; tar -cSf ../t -C .. p`, dir)
 	archive, err := os.ReadFile(dir + "/t")
 	must(t, err)
 	_, err = a.start(`exec tar -x`).in.Write(archive[:1500000])
@@ -79,5 +79,5 @@ func TestDraftOfAHeldFileSyncsAfterAKill(t *testing.T) {
 	a.world.Eventually("the file has a draft", func() error { return errIf(len(a.drafts()) == 0, "it has none") })
 	a.kill()
 	a.up()
-	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "img").Status != 0, "it has not") })
+	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "p/img").Status != 0, "it has not") })
 }
