@@ -1,4 +1,4 @@
-"""KNOWN.md A 56. Under 0.1.0, a edits f while the others are off. All are upgraded and meet, and b edits f again.
+"""Under 0.1.0, a edits f while the others are off. All are upgraded and meet, and b edits f again.
 An undo of a from before its edit must leave b's later edit alone, with no copy beside it (K8). CONTROL=1 has no upgrade."""
 
 from upgrade_lib import *

@@ -1,0 +1,53 @@
+# Leads that nobody has followed
+
+What the testers of January 2027 suspected or had no time for, by the part tested. None has a script. Some were written before later fixes.
+
+## The record of clients' requests
+
+- In one run `store/chunks` was lost and refilled, and later a backup was copied over the home. The device said `local`, with 3 copies, after `sync --wait all`, for chunks that read as damaged; they were back by the next barrier. Probably pack numbers are used again, and the table of chunks knows a pack by number and size only. Seen once; no script.
+- An emptied device that refills from a stale member (known) also loses `evict`'s warning "some files may be on a alone", and says "Safe: the folder is empty".
+- `sync` on a clone once exited 0 while saying "Catching up: this device does not have the whole folder yet" (A9).
+- By reading: a clone or restored home waives the other copy's pending save as its own (`losses.unheld`); a backup from a circle of one marks its new saves firm with one copy (`noteCopies`).
+
+## Clients and connectors
+
+- Stashes made apart: the copy of `refs/stash` and that of its reflog get different tags, so the loser's older stashes are in no list (seen once).
+- A draft whose recovery is put off (full disk, catching up) while a program rolls the database back locally.
+- SQLite takes `EAGAIN` on a journal's name for "no journal", on a device that is catching up. `get` of a repository or database that is being written.
+
+## The operator's tools
+
+- With `ignored/identity/keys` missing, `export` omits all ignored files and exits 0. With it damaged, `export` writes no synced file either (one run).
+- A renewal resets the times of directories that hold ignored files, on the other device too (one run).
+- `leave` during a renewal's 6 s should get its signing key back from `identity/next` (read).
+- A hub does not notice its home being deleted or replaced while it runs; `--out` of admin commands replaces a link or device file (read).
+
+## The fixes to joining again
+
+- A `returned` attic and a second join, through a member that never had the file. My set-up did not reach that state.
+- A draft of an evicted device takes its file's name after the return, against M8's "replace nothing".
+- A passing read error of a part of a segment during `reseal`, which keeps only what it could read.
+- Not tried: power cuts, the keyring, open undos, pins across a join, homes of 0.1.x.
+
+## The fixes to copies and catching up
+
+- With `ignored/identity/keys` missing, a device starts, denies its ignored files, says safe and passes `verify`. The old index stays on the disk.
+- Not tried: a start on a slow link after missed joins (no flow while logs cross); wrong clocks.
+
+## The fixes to hubs
+
+- With two hubs, a `release` that exits 3 and is run again leaves one on each hub, and the home opened twice (one run).
+- Read only: a second list headed `manager,email` is taken for rows. `RecheckAll` passes a row that its quick look cannot find. A count of unsynced files that has merely changed is a "new warning".
+- Not tried: the console in a browser, full hubs, damaged logs, phrase approval, altered audits, and load.
+
+## The fixes to the mount
+
+- Writer on main, reader on 0.2.0, WAL with `synchronous=FULL`: 19 extra names, conflict copies, in 4 s (one run; 21 with both on 0.2.0). docs/mount.md says only that the *writing* device must be new.
+- Writer on 0.2.0, reader on main, rollback journals: `db-journal (conflict ...)` copies, and "disk I/O error" for the reader (one run).
+- A stray `db-shm` stayed after a WAL writer and a remote reader had both closed.
+- Not tried: held files across new keys; real file managers and sftp; power cuts; mappings and `O_SYNC`; the stale-editor fixes.
+
+## The fixes for git
+
+- dulwich, from memory, deletes a ref's file under its lock before it rewrites `packed-refs`, which `isPackedBranch` would ignore.
+- Not tried: reftable and newer gits, slow clocks, circles mixed with 0.2.0. The fixes for restored devices and moved repositories were only read.
