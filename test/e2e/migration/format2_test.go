@@ -4,11 +4,9 @@ package migration
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
-	"maps"
 	mrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -125,15 +123,7 @@ func TestFreezeFormat2(t *testing.T) {
 	}
 	stop(check[2], check[0], check[1], half[1], given[1], given[2], small)
 
-	f := facts{Addrs: map[string]string{}, Phrase: half[0].Phrase}
-	for _, n := range slices.Concat(half, given[1:], patch, check, []*node{small}) {
-		f.Addrs[n.Name] = n.Addr
-		must(t, os.Truncate(n.Home+"/store/reserve", 0))
-	}
-	encoded, err := json.MarshalIndent(f, "", " ")
-	must(t, err)
-	w.WriteFile("facts.json", string(encoded))
-	shell(t, append([]string{"tar", "-czf", *freeze, "--owner=0", "--group=0", "-C", w.Dir, "unlock", "facts.json"}, slices.Sorted(maps.Keys(f.Addrs))...)...)
+	freezeHomes(t, w, half[0].Phrase, slices.Concat(half, given[1:], patch, check, []*node{small}))
 }
 
 // unsettledCircles says what each home shows as f by itself, and what all have once they meet.

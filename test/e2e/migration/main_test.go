@@ -172,6 +172,20 @@ type homes struct {
 	nodes map[string]*node
 }
 
+// freezeHomes writes stopped homes to the archive that -freeze names.
+func freezeHomes(t *testing.T, w *proctest.World, phrase string, nodes []*node) {
+	t.Helper()
+	f := facts{Addrs: map[string]string{}, Phrase: phrase}
+	for _, n := range nodes {
+		f.Addrs[n.Name] = n.Addr
+		must(t, os.Truncate(n.Home+"/store/reserve", 0))
+	}
+	encoded, err := json.MarshalIndent(f, "", " ")
+	must(t, err)
+	w.WriteFile("facts.json", string(encoded))
+	shell(t, append([]string{"tar", "-czf", *freeze, "--owner=0", "--group=0", "-C", w.Dir, "unlock", "facts.json"}, slices.Sorted(maps.Keys(f.Addrs))...)...)
+}
+
 func thaw(t *testing.T, archive string) *homes {
 	t.Helper()
 	h := &homes{World: proctest.New(t), t: t, nodes: map[string]*node{}}
