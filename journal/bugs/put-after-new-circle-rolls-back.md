@@ -1,10 +1,16 @@
-# Put after new circle rolls back (rank 2; 0.2.0 is worse, and leaves no conflict copy)
+# A `put` after a new circle rolled the folder back
 
-**Open. Found by** the tester of the fixes to joining again. No fix has been tried. The cause is read from the code, and the rank is model-labelled.
-[Its script](../../test/known/testdata/put-after-new-circle-rolls-back.py) shows it.
+**Symptom.** Found by the tester of the fixes to joining again. After `get` and `init --new-circle`, another device edited, deleted and renamed. A `put` of the untouched copy gave the old bytes
+the name, and brought the other two names back. So it did after joining another circle.
 
-- **Promise:** an untouched copy is left alone, also after new keys.
-- **Steps:** `get`, `init --new-circle`, another device edits, deletes and renames, `put`. The old bytes take the name, the edit becomes a conflict copy, and the deleted and renamed names are back. The same after joining another circle. A return to the same circle is right.
-- **Cause:** the record digests `Content.Sum`, which seems to change with the circle's chunk secret, so every local file looks edited.
-- **Showed:** 4 of 4.
-- **For users:** `get` again after a new circle, before any `put`.
+**Cause.** The record of local copies digests `Content.Sum`, which is keyed by the circle's chunk secret. Every local file looked edited.
+
+**Fix.** The home keeps its earlier chunk secrets among the lasting keys, and each record says in its spare bits which one it is under. A file with an earlier record is summed again under
+that secret, and if it is edited, so is the folder's. Whichever matches is the base.
+
+**Test.** `TestCopyIsStillKnownInANewCircle`.
+
+**Not taken.** Keeping the secret in the new circle would let its former members recognise chunk sizes, and cannot be done on joining another. Going by the modification time would skip an edit that kept it.
+Rewriting the record as the files come back misses a copy whose version is by then in history or gone.
+
+**Cost.** A `put` reads such a file twice, until it has been saved or got again. On a cache that lacks the folder's file, a local edit leaves a spare conflict copy.

@@ -6,8 +6,15 @@
 
 **Cause.** The guard of log-meets-other-devices-database went by an attribute that only the mount sets.
 
-**Fix, in part.** A log without the attribute is taken to belong to the database's last version before it. If another device has replaced that, the two are set aside as before.
+**First fix.** A log without the attribute is taken to belong to the database's last version before it. If another device has replaced that, the two are set aside as before.
 
-**Still open.** If the other device wrote first and the log was put later, times cannot tell. `put` should set the attribute itself. The guess also needs the earlier version in history, and clocks that agree: a wrong one sets aside a log that was in its place.
+That left the case in which the other device wrote first and the log was put later, where times cannot tell.
 
-**Test.** `TestUntiedLogIsNotReplayedIntoANewerDatabase`.
+**Second fix.** `put` sets the attribute. Once a log is sealed, the record of local copies says which version the copy's database is. If the folder has another, an edited log is saved
+under a "rescued" name with that version beside it, and an untouched one is left alone. So `get` never meets the pair, and it also holds if this device's own mount changed the database,
+which the mount's guard lets pass. The record ignores the attribute, or each log would look changed in the folder.
+
+**Tests.** `TestLogThatIsPutLaterStaysWithItsDatabase`, and `TestUntiedLogIsNotReplayedIntoANewerDatabase`, which now puts its log from another local name so that it stays untied.
+
+**Left.** A log from `put -`, from a local name that does not end in `-wal`, or from 0.2.0 has only the first fix. If history no longer has the copy's database, the log is rescued alone. `put` counts a rescue
+as a conflict, though `lockbox conflicts` does not list it.

@@ -13,10 +13,10 @@ func FuzzLedger(f *testing.F) {
 	f.Add(make([]byte, noteSize+1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		must.Get(0, disk.WriteFile(home, fileName, data))
-		l := Open(home, secret)
+		l := Open(home, secret, nil, 0)
 		file := sighting{l.keys("/copy", "f"), state{1}, false}
 		must.Get(0, l.record([]sighting{file}, true))
-		if n, own, _, err := Open(home, secret).find(file.keys); err != nil || !own || n.state != file.state {
+		if n, own, _, err := Open(home, secret, nil, 0).find(file.keys); err != nil || !own || n.state != file.state {
 			t.Fatalf("the note reads %v, %v", n, err)
 		}
 	})

@@ -6,6 +6,7 @@
 package checkout
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/content"
 )
 
 const (
@@ -36,6 +38,8 @@ type note struct {
 	unsynced bool
 	// pushed is set on the device's note if that was put from a copy that never came from the folder.
 	pushed bool
+	// era is the place, among the home's circles, of the one in which it was noted.
+	era uint8
 }
 
 // The bits of a stored note's last byte.
@@ -43,15 +47,16 @@ const (
 	gotBit = 1 << iota
 	unsyncedBit
 	pushedBit
+	eraShift = iota
 )
 
 func readNote(b []byte) note {
 	bits := b[stateSize]
-	return note{state(b), bits&gotBit != 0, bits&unsyncedBit != 0, bits&pushedBit != 0}
+	return note{state(b), bits&gotBit != 0, bits&unsyncedBit != 0, bits&pushedBit != 0, bits >> eraShift}
 }
 
 func (n note) appendTo(b []byte) []byte {
-	var bits byte
+	bits := n.era << eraShift
 	for i, set := range [...]bool{n.got, n.unsynced, n.pushed} {
 		if set {
 			bits |= 1 << i
@@ -65,6 +70,8 @@ func (n note) appendTo(b []byte) []byte {
 type Ledger struct {
 	disk   disk.FS
 	secret []byte
+	codecs []*content.Codec // by era
+	era    uint8
 
 	mu      sync.Mutex
 	notes   map[key]note // nil if not loaded
@@ -75,9 +82,13 @@ type Ledger struct {
 	awaited awaited
 }
 
-// Open returns the ledger of a home, under a secret of 32 bytes.
-func Open(home disk.FS, secret []byte) *Ledger {
-	l := &Ledger{disk: home, secret: secret}
+// Open returns the ledger of a home, under a secret of 32 bytes. chunkSecrets are those of
+// the home's circles, at most 32, and era is the place of the present one.
+func Open(home disk.FS, secret []byte, chunkSecrets [][32]byte, era int) *Ledger {
+	l := &Ledger{disk: home, secret: secret, era: uint8(era)}
+	for _, chunkSecret := range chunkSecrets {
+		l.codecs = append(l.codecs, content.NewCodec(chunkSecret, rand.Reader))
+	}
 	l.unload = time.AfterFunc(keepLoaded, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -164,7 +175,7 @@ func (l *Ledger) record(seen []sighting, got bool) error {
 	for _, file := range seen {
 		for _, k := range file.keys {
 			old := l.notes[k]
-			n := note{state: file.state, got: got || old.got, unsynced: file.unsynced}
+			n := note{state: file.state, got: got || old.got, unsynced: file.unsynced, era: l.era}
 			if k == file.keys[1] && (k != file.keys[0] || got) { // It is the device's.
 				n.pushed = !got && !l.notes[file.keys[0]].got || old.state == n.state && old.wasPushed()
 			}

@@ -13,7 +13,7 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 	home, secret := t.TempDir(), make([]byte, 32)
 	const files, rounds = 600, 5
 	for round := range byte(rounds) {
-		l := Open(disk.Dir(home), secret)
+		l := Open(disk.Dir(home), secret, nil, 0)
 		var seen []sighting
 		for i := range files {
 			name := strconv.Itoa(i)
@@ -27,10 +27,10 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 			t.Fatalf("the file has %d bytes: %v", len(data), err)
 		}
 	}
-	l := Open(disk.Dir(home), secret)
+	l := Open(disk.Dir(home), secret, nil, 0)
 	for i := range files {
 		name := strconv.Itoa(i)
-		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true, i%2 == 0, false}) {
+		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, true, i%2 == 0, false, 0}) {
 			t.Fatalf("file %d has %v, %v, %v", i, n, own, err)
 		}
 	}

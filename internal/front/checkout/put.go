@@ -7,11 +7,13 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/shell/files"
 )
 
@@ -27,6 +29,8 @@ type Put struct {
 	// Skipped counts the untouched files that had changed in the folder, and
 	// Conflicts the edited ones.
 	Skipped, Conflicts int
+
+	wasPacked map[string]packedBefore // by the repository's name
 
 	mu   sync.Mutex // for all that changes, since items are saved on other goroutines than Admit's
 	done []sighting
@@ -47,6 +51,9 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	if m.lone && m.own && !m.base.got {
 		m.latest, _, _, _ = p.Ledger.find(keys{k[1], k[1]}) // It has just been loaded.
 	}
+	if item.Kind == folder.File {
+		m.startFromPacked(ctx, name, at)
+	}
 	var now files.Entry
 	if m.own && !p.Replace {
 		now, m.gone, m.doubt = p.lookAt(ctx, at, m.base.got)
@@ -58,11 +65,16 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		s      state
 		choice files.Choice
 		wrote  bool // The folder did not have these bytes.
+		refs   = readPacked(name, item)
 	)
 	item.Done = func() {
 		if choice != files.Drop {
-			p.note(choice, sighting{k, s, !m.own || m.base.unsynced || s.content() != m.base.content() || wrote})
-		} else if m.base.unsynced && m.doubt == nil { // Its save has been replaced, and history may forget that.
+			seen := []sighting{{k, s, !m.own || m.base.unsynced || s.content() != m.base.content() || wrote}}
+			if refs != nil {
+				refs.seen, seen = seen, nil
+			}
+			p.note(choice, seen...)
+		} else if m.base.unsynced && m.doubt == nil && m.base.era == p.Ledger.era { // Its save has been replaced, and history may forget that.
 			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, false})
 		} else {
 			p.note(choice)
@@ -75,25 +87,56 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		return m.admitDir(item, &now, s)
 	}
 	if m.own && !p.Replace && now.Kind == folder.File && p.Ledger.stateOf(&now).content() != m.base.content() {
-		if m.refreshed, err = p.onlyRefreshed(ctx, item, m.base.state); err != nil {
+		if m.refreshed, err = p.onlyRefreshed(ctx, item, m.base); err != nil {
 			p.fail(err)
 			return false
 		}
 	}
-	mtime, done, saved, replaced := *item.MTime, item.Done, p.watch(name, item), false
+	p.list(name, item)
+	m.review(ctx, name, item)
+	var replaced *files.Entry
+	mtime, done := *item.MTime, item.Done
 	item.Done = func() {
-		if done(); choice != files.Drop {
-			saved(replaced)
+		if done(); choice == files.Drop {
+			return
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.watchLogs(name, at, replaced); refs != nil {
+			p.packed = append(p.packed, refs)
+		} else if m.rescue != nil {
+			p.rescues = append(p.rescues, *m.rescue)
 		}
 	}
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
 		s = p.Ledger.stateOf(next)
-		choice, replaced = m.choose(now, next, s), now != nil && now.Content.Sum != next.Content.Sum
-		wrote = now == nil || replaced
+		if choice, replaced = m.choose(now, next, s), nil; now != nil && now.Content.Sum != next.Content.Sum {
+			replaced = now
+		}
+		wrote = now == nil || replaced != nil
 		return choice
 	}
 	return true
+}
+
+// review has a file looked at once it is sealed, if it cannot be weighed before.
+func (m *merge) review(ctx context.Context, name string, item *files.Item) {
+	earlier := m.known && m.base.era != m.Ledger.era
+	wal := strings.HasSuffix(item.Path, order.LogSuffix) && strings.HasSuffix(path.Join(m.Local, name), order.LogSuffix)
+	if item.Kind != folder.File || item.CopyOf != "" || !earlier && !wal {
+		return
+	}
+	it := *item
+	item.Review = func(local *files.File) string {
+		if earlier {
+			m.translate(ctx, it.Path, local)
+		}
+		if wal {
+			return m.placeLog(ctx, name, &it, local)
+		}
+		return it.Path
+	}
 }
 
 // lookAt returns what is at a path that a copy once matched. gone says that there is nothing, and
@@ -141,6 +184,9 @@ type merge struct {
 
 	refreshed bool // see onlyRefreshed
 	latest    note // the device's, for a lone file that was never got
+
+	astray bool // It is a log, and the folder has another database than the copy.
+	rescue *rescue
 }
 
 // admitDir leaves in a directory's item only what has changed locally.
@@ -165,6 +211,10 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	base := m.base.seenAs(next)
 	edited := !m.known || m.lost || next.content() != base.content() && !m.refreshed
 	switch {
+	case m.astray && !edited:
+		return files.Drop
+	case m.astray:
+		return files.KeepBoth
 	case m.Replace:
 		return files.Replace
 	case now == nil && !edited && (m.gone || m.doubt != nil):

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"lockbox/internal/base/compact"
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
@@ -65,13 +66,21 @@ func (l *Ledger) stateOf(e *files.Entry) (s state) {
 	b = binary.BigEndian.AppendUint32(append(b[:0], 'a'), e.Mode&0o777)
 	if xattrs := e.Xattrs(); len(xattrs) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(xattrs)) {
-			if strings.HasPrefix(name, "user.") {
+			if strings.HasPrefix(name, "user.") && name != files.TieAttr {
 				b = compact.AppendBytes(compact.AppendBytes(b, name), xattrs[name])
 			}
 		}
 	}
 	l.digest(s[12:18], b)
 	l.digest(s[18:], binary.BigEndian.AppendUint64(append(b[:0], 't'), uint64(e.MTime)))
+	return s
+}
+
+// stateOfText returns the state of a small file whose attributes are unknown.
+func (l *Ledger) stateOfText(text string) state {
+	ref := must.Get(l.codecs[l.era].Measure(strings.NewReader(text)))
+	s := l.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.File, Content: ref}})
+	copy(s[12:], otherAttrs+"\xff\xff")
 	return s
 }
 

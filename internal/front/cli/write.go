@@ -87,8 +87,7 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		defer done()
 		change, err = client.Change(c.wait()).Put(ctx, c.Path, io.TeeReader(input, &progress))
 	} else {
-		from := api.Checkout{Local: checkoutName(c.Local), Replace: c.Replace}
-		change, err = client.Change(c.wait()).PutTree(ctx, c.target(), transfer.ScanExcept(c.Local, e.ownDirectory), from, &progress)
+		change, err = c.putLocal(ctx, e, client, &progress)
 	}
 	stop()
 	if change.Skipped > 0 {
@@ -100,6 +99,28 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return e.changed(change, err, func() {
 		e.printf("%s, %s: %s%s.", text.Count(change.Files, "file"), text.Bytes(change.Bytes), levelInWords[change.Level], exceptIgnored(change))
 	})
+}
+
+// putLocal saves the file or tree. A database and its logs are no use apart, so naming one saves them all.
+func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progress *transfer.Progress) (total api.Change, waiting error) {
+	wait := c.wait()
+	for _, part := range withDatabase(c.Local, c.target()) {
+		from := api.Checkout{Local: checkoutName(part.local), Replace: c.Replace}
+		change, err := client.Change(wait).PutTree(ctx, part.target, transfer.ScanExcept(part.local, e.ownDirectory), from, progress)
+		total.Files, total.Bytes, total.Ignored = total.Files+change.Files, total.Bytes+change.Bytes, total.Ignored+change.Ignored
+		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
+		if total.Level = change.Level; part.target == c.target() {
+			total.Version = change.Version
+		}
+		if api.HasCode(err, api.CodeWaiting) {
+			waiting, wait = err, api.Wait{Level: api.Saved}
+		} else if api.OnlySaved(err) {
+			waiting = err
+		} else if err != nil {
+			return total, err
+		}
+	}
+	return total, waiting
 }
 
 // ownDirectory refuses the device's mount and its home, which grow with what is put.

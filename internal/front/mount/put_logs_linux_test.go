@@ -37,3 +37,69 @@ func wantClosedDatabase(t *testing.T, a *device) {
 		t.Errorf("the folder gives %q, and not %q", got, want)
 	}
 }
+
+func TestPutOfADatabaseAloneLeavesNoOutdatedLog(t *testing.T) {
+	a, local := putOpenDatabase(t)
+	a.Run("put", local+"/db", "p/db")
+	wantClosedDatabase(t, a)
+}
+
+func TestPutOfADatabaseOrItsLogSavesBoth(t *testing.T) {
+	for _, name := range []string{"db", "db-wal"} {
+		t.Run(name, func(t *testing.T) {
+			a, local := putOpenDatabase(t)
+			a.sh(`cd "$1"; sqlite3 db '.dbconfig no_ckpt_on_close on' 'insert into t values(1)'`, local)
+			a.Run("put", local+"/"+name, "p/")
+			if got := a.sh(`sqlite3 p/db 'select count(*) from t; pragma integrity_check'`); got != "3\nok\n" {
+				t.Errorf("the folder gives %q", got)
+			}
+		})
+	}
+}
+
+const (
+	leaveInLog = `sqlite3 "$1" ".dbconfig no_ckpt_on_close on" "update t set v = 1"`
+	rewrite    = `sqlite3 "$1" "update t set v = 2; delete from t where id > 900; vacuum"`
+)
+
+func TestLogThatIsPutLaterStaysWithItsDatabase(t *testing.T) {
+	for _, writer := range []string{"another device", "another device apart", "this device"} {
+		for what, args := range map[string][2]string{"log": {"/n.db-wal", "n.db-wal"}, "directory": {"", "/"}} {
+			t.Run(writer+"/"+what, func(t *testing.T) {
+				a, b := pair(t, "sqlite3")
+				local := a.world.Path("local")
+				a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
+				a.Run("get", "/", local)
+				a.sh(leaveInLog, local+"/n.db")
+				put := func() { a.Run("put", local+args[0], args[1], "--wait", "saved") }
+				if writer == "another device apart" {
+					apart(b, a, func() { b.sh(rewrite, "n.db") }, put)
+				} else {
+					sync(a, b)
+					map[string]*device{"another device": b, "this device": a}[writer].sh(rewrite, "n.db")
+					sync(b, a)
+					put()
+				}
+				for range 2 {
+					sync(a, b)
+					b.sh(`ls`)
+					b.expectDatabases(values, "1", "2")
+					sync(b, a)
+					put()
+				}
+			})
+		}
+	}
+}
+
+func TestPutOverADatabaseSetsTheMountsLogAside(t *testing.T) {
+	a, _ := pair(t, "sqlite3")
+	local := a.world.Path("local.db")
+	a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
+	a.Run("get", "n.db", local)
+	a.sh(leaveInLog, "n.db")
+	a.sh(rewrite, local)
+	a.Run("sync")
+	a.Run("put", local, "n.db")
+	a.expectDatabases(values, "1", "2")
+}

@@ -21,16 +21,12 @@ import (
 // the log while another changes only the database, and then no name is in conflict. Replaying
 // the one into the other would corrupt it. So each version of a log says which database it is for.
 
-// tieAttr holds the sum of a log's content, and then that of its database's. The
-// first shows whether the log has since been written by something that knows of no ties.
-const tieAttr = "user.lockbox.database"
-
-// tie adds tieAttr to a save of n, if that is the log of an open database.
+// tie adds files.TieAttr to a save of n, if that is the log of an open database.
 func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
 	if db := n.database(); strings.HasSuffix(n.name, walSuffix) && db != nil && db.held() && db.stored.exists() && db.log(indexSuffix) != nil {
 		attrs.Xattrs = map[string][]byte{}
 		maps.Copy(attrs.Xattrs, n.xattrs())
-		attrs.Xattrs[tieAttr] = slices.Concat(log.Sum[:], db.stored.sum[:])
+		attrs.Xattrs[files.TieAttr] = files.Tie(log, content.Ref{Sum: db.stored.sum})
 	}
 }
 
@@ -47,7 +43,7 @@ func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
 		return false, nil //nolint:nilerr // The caller meets it too.
 	}
 	defer closeSource(log)
-	tied, ok := bytes.CutPrefix(log.Xattrs()[tieAttr], log.Content.Sum[:])
+	tied, ok := bytes.CutPrefix(log.Xattrs()[files.TieAttr], log.Content.Sum[:])
 	db, _ := dir.Stat(t.ctx, name) // With no database, it can harm none.
 	if !ok && db.Kind == folder.File && log.Author != db.Author {
 		tied, ok = t.databaseWhenSaved(dir, name, log)
@@ -77,7 +73,7 @@ func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
 	return err == nil, err
 }
 
-// databaseWhenSaved stands in for the tie of a log that has none, as one that was put. It returns
+// databaseWhenSaved stands in for the tie of a log that has none, as one from 0.2.0. It returns
 // the sum of the database's last version before the log.
 func (t *table) databaseWhenSaved(dir *files.Folder, name string, log *files.File) (sum []byte, ok bool) {
 	history, _ := dir.History().Of(t.ctx, name) // With none, nothing says that it is astray.

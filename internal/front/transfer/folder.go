@@ -146,7 +146,7 @@ func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Res
 	}
 	if err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == top && s.admits(top, &first) {
 		// A lone file is a save that someone waits for, not an import.
-		result, err := s.Folder.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose, UnlessSame: true})
+		result, err := s.Folder.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose, Review: first.Review, UnlessSame: true})
 		if err == nil && first.Done != nil {
 			first.Done()
 		}

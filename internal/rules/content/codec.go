@@ -81,3 +81,14 @@ func fill(r io.Reader, p []byte) (n int, ended bool, err error) {
 	}
 	return n, false, nil
 }
+
+// Measure returns the size and the sum that Write would, and stores nothing.
+func (c *Codec) Measure(r io.Reader) (Ref, error) {
+	ref, _, err := c.Write(Uncompressed{nowhere{}}, r)
+	return Ref{Size: ref.Size, Sum: ref.Sum}, err
+}
+
+type nowhere struct{}
+
+func (nowhere) Put(ChunkID, []byte) error           { return nil }
+func (nowhere) Get(ChunkID, []byte) ([]byte, error) { return nil, io.EOF }

@@ -20,3 +20,12 @@ func Packed(text string) iter.Seq2[string, string] {
 		}
 	}
 }
+
+// MaxPackedRefs is the size of the largest PackedRefs that is worth reading.
+const MaxPackedRefs = 64 << 20
+
+// KeepsFile reports whether a ref is to have its own file in the folder, so that commits made apart
+// meet there as two edits. Tags and remotes' branches do not, since there may be thousands.
+func KeepsFile(ref string) bool {
+	return !strings.HasPrefix(ref, "refs/tags/") && !strings.HasPrefix(ref, "refs/remotes/")
+}

@@ -1,6 +1,10 @@
 package files
 
 import (
+	"maps"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -59,5 +63,24 @@ func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
 	case Replace:
 		w.Base = now
 	}
+	if tie := next.Xattrs()[TieAttr]; tie != nil && w.Xattrs == nil && now != nil { // It goes with the bytes.
+		w.Xattrs = map[string][]byte{}
+		maps.Copy(w.Xattrs, now.Xattrs())
+		w.Xattrs[TieAttr] = tie
+	}
 	return true
+}
+
+// A Reviewer is shown a file that is sealed and about to be saved, and returns the path that it is to have.
+// It is called once, before the last call of any Chooser, and may use the folder.
+type Reviewer func(*File) (path string)
+
+// place returns where content that a lease holds is to be saved, in place of path.
+func (review Reviewer) place(path string, lease *replica.Lease, ref content.Ref) string {
+	if review == nil {
+		return path
+	}
+	r := content.NewReader(lease, ref)
+	defer r.Close()
+	return review(&File{Entry: Entry{Meta: folder.Meta{Kind: folder.File, Content: ref}}, Reader: r, Local: true})
 }

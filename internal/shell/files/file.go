@@ -1,6 +1,8 @@
 package files
 
 import (
+	"io"
+
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 )
@@ -20,6 +22,9 @@ func (f *File) Lend(to *replica.Lease) { to.Keep(&f.Entry) }
 
 // Size is the number of bytes.
 func (f *File) Size() int64 { return f.Content.Size }
+
+// Body returns the content from its start, with holes that a writer can skip.
+func (f *File) Body() io.Reader { return &runs{r: f.Reader} }
 
 // Lease returns what keeps the content, for PutOptions.From. It is nil for a nil File.
 func (f *File) Lease() *replica.Lease {

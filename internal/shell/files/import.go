@@ -29,7 +29,8 @@ type Item struct {
 	// CopyOf is the path of a file or link whose content a file takes, in place of
 	// a Body. It may be an earlier item's.
 	CopyOf string
-	Choose Chooser // optional; not for a directory
+	Choose Chooser  // optional; not for a directory
+	Review Reviewer // optional; for a file with a Body
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.
 	Done func()
 	// HadLog says that a file was last imported with a write-ahead log. Other devices then get the new two together.
@@ -129,6 +130,7 @@ type pending struct {
 	copyOf   string
 	role     order.Role
 	choose   Chooser
+	review   Reviewer
 	done     func()
 	write    folder.Write
 	old      Entry
@@ -150,7 +152,7 @@ func (im *importer) add(item Item) error {
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
-	p.copyOf, p.choose, p.done, p.role = item.CopyOf, item.Choose, item.Done, item.role
+	p.copyOf, p.choose, p.review, p.done, p.role = item.CopyOf, item.Choose, item.Review, item.Done, item.role
 	switch {
 	case item.sealed != nil:
 		if err := im.adopt(&p.write, item.sealed); err != nil {
@@ -217,7 +219,9 @@ func (im *importer) flush() {
 		err := b.seal(im.l)
 		<-before
 		for i := 0; i < len(b.items) && err == nil; i++ {
-			b.items[i].readIndexes(im.l, b.lease)
+			p := &b.items[i]
+			p.path = p.review.place(p.path, b.lease, p.write.Content)
+			p.readIndexes(im.l, b.lease)
 		}
 		im.err = cmp.Or(im.err, err)
 		for items := range slices.Chunk(b.items, b.lease.Stride()) {

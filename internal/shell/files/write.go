@@ -29,6 +29,8 @@ type PutOptions struct {
 	UnlessSame bool
 	// Choose, if set, takes the place of Base.
 	Choose Chooser
+	// Review is optional, and not for Commit.
+	Review Reviewer
 	// From is the lease that holds the content given to Commit, if that came from
 	// LeaseFor or from a File.
 	From *replica.Lease
@@ -104,8 +106,9 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 		if err != nil {
 			return Result{}, err
 		}
-		return f.commit(path, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
-			return l.put(p, path, w, &old, opts.Choose)
+		to := opts.Review.place(path, lease, ref)
+		return f.commit(to, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+			return l.put(p, to, w, &old, opts.Choose)
 		})
 	})
 }

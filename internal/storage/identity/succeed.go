@@ -9,9 +9,31 @@ import (
 // lastingUses are those of LastingKey whose records stay in a home through join and init.
 var lastingUses = []string{"checkouts", "undos-1"}
 
+const (
+	// earlierSecrets names the entry of Lasting that has the chunk secrets of earlier keys, end to end.
+	earlierSecrets = "chunk-secrets"
+	maxSecrets     = 32
+)
+
+// ChunkSecrets returns those of the home's circles, oldest first, and the place of the present one.
+// The record of local copies needs them all. Past maxSecrets, the newest take turns in the last place.
+func (k *Keys) ChunkSecrets() (all [][32]byte, current int) {
+	for b := k.Lasting[earlierSecrets]; len(b) >= len(k.ChunkSecret); b = b[len(k.ChunkSecret):] {
+		all = append(all, [32]byte(b))
+	}
+	if !slices.Contains(all, k.ChunkSecret) {
+		all = append(all[:min(len(all), maxSecrets-1)], k.ChunkSecret)
+	}
+	return all, slices.Index(all, k.ChunkSecret)
+}
+
 // Succeed has new keys take over what a home's earlier ones vouch for.
 func (k *Keys) Succeed(old *Keys) {
+	secrets, _ := old.ChunkSecrets()
 	k.Lasting = map[string][]byte{}
+	for _, secret := range secrets {
+		k.Lasting[earlierSecrets] = append(k.Lasting[earlierSecrets], secret[:]...)
+	}
 	for _, use := range lastingUses {
 		k.Lasting[use] = old.LastingKey(use)
 	}

@@ -1,0 +1,60 @@
+package checkout
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+
+	"lockbox/internal/rules/order"
+	"lockbox/internal/shell/files"
+)
+
+// A put deletes nothing just because the copy lacks it. But two kinds of file override another, and
+// their programs delete them once that one is up to date: a database's log, and a ref that git packs.
+// Left in the folder, the first would corrupt the new database, and the second would set a branch back.
+
+// overriders gathers what a put must look at once all its items are saved. Names are relative to the top.
+type overriders struct {
+	listed  map[string]bool // the logs and refs that the copy has
+	logs    []logOf
+	rescues []rescue
+	packed  []*packedRefs
+}
+
+// list is called with each file and link.
+func (p *Put) list(name string, item *files.Item) {
+	if p.listed == nil {
+		p.listed = map[string]bool{}
+	}
+	if isLog(name) || strings.Contains(name, "refs/") {
+		p.listed[name] = true
+	}
+	_, item.HadLog = p.had(name+order.LogSuffix, clean(item.Path)+order.LogSuffix)
+}
+
+// had returns the note on a file that this copy has had.
+func (p *Put) had(name, at string) (note, bool) {
+	k := p.Ledger.key(path.Join(p.Local, name), at)
+	n, own, _, _ := p.Ledger.find(keys{k, k}) // Admit reports a failure.
+	return n, own
+}
+
+// Finish is called once the whole copy has been saved with a result, and adds to that.
+func (p *Put) Finish(ctx context.Context, result *files.Result) (err error) {
+	add := func(more files.Result, failure error) {
+		result.Receipts, err = append(result.Receipts, more.Receipts...), errors.Join(err, failure)
+	}
+	for _, log := range p.logs {
+		if !p.listed[log.name+log.suffix] {
+			add(p.clearLog(ctx, log))
+		}
+	}
+	for _, r := range p.rescues {
+		add(p.saveRescued(ctx, r))
+	}
+	for _, refs := range p.packed {
+		add(p.updateRefs(ctx, refs))
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+package mount_test
+
+import "testing"
+
+func TestPutOfAPackedBranchHidesNoCommit(t *testing.T) {
+	const commit = `cd "$1"; git commit -qm "$2" --allow-empty; `
+	for _, c := range []struct {
+		name, inCopy, want string
+		own, apart, got    bool
+	}{
+		{name: "another device's", inCopy: commit + "git gc -q", want: "local mount one 2"},
+		{name: "made apart", inCopy: commit + "git gc -q", apart: true, want: "local mount one 2"},
+		{name: "in a copy that was got", inCopy: commit + "git gc -q", got: true, want: "local mount one 2"},
+		{name: "on this device's mount", inCopy: commit + "git gc -q", own: true, want: "local mount one 2"},
+		{name: "unpacked by the commit", inCopy: commit, own: true, want: "local mount one 2"},
+		{name: "untouched", inCopy: `cd "$1"; git tag v1; git gc -q`, want: "mount one 1"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			a, b := pair(t, "git")
+			local, writer := a.world.Path("local"), map[bool]*device{true: a, false: b}[c.own]
+			a.sh(`git init -qb main "$1"; `+commit+"git gc -q", local, "one")
+			if a.Run("put", local, "p"); c.got {
+				local += "-got"
+				a.Run("get", "p", local)
+			}
+			onMount := func() { writer.sh(commit, "p", "mount") }
+			put := func() {
+				a.sh(c.inCopy, local, "local")
+				a.Run("put", local, "p", "--wait", "saved")
+			}
+			if c.apart {
+				apart(b, a, onMount, put)
+			} else {
+				sync(a, b)
+				onMount()
+				sync(b, a)
+				put()
+			}
+			a.Run("put", local, "p")
+			sync(a, b)
+			if got := b.sh(`cd p; echo $(git log --branches --format=%s | sort) $(git branch | wc -l)`); got != c.want+"\n" {
+				t.Errorf("the commits and the number of branches are %q, not %q", got, c.want)
+			}
+		})
+	}
+}
