@@ -1,7 +1,13 @@
-# An export of a backup confirms a lock for the real device
+# An export of a backup confirmed a lock for the real device
 
-**Found by** the tester of circles. **Not fixed.**
+**Found by** the tester of circles.
 
-**Cause.** `Latch.close` signs `locked` for the export's spell. A keeper's account has only the latest opening, so the real device's open spell is forgotten.
+**Cause.** `Latch.close` signed `locked` for the export's spell. A keeper's account has only the latest opening, so the real device's open spell was forgotten.
 
-**Design, untried.** An export cannot know that it reads the only copy, so it should confirm nothing, which gives `unknown`. A copy that is started and stopped would still mislead. For that, keepers must remember each spell that has not been confirmed as ended.
+**Fix.** An export cannot know that it reads the only copy, so it confirms nothing.
+
+**Test.** `TestAnExportOfACopyConfirmsNoLockAndWritesNothing`.
+
+**Cost.** After an export of the real home, `admin locks` says `unknown` until the device has run and locked.
+
+**Left.** A copy that is started and stopped still confirms: see [started-copy-confirms-lock](started-copy-confirms-lock.md).

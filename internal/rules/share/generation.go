@@ -43,6 +43,12 @@ func (s Seal) Merge(other Seal) Seal {
 	return Seal{Closed: max(s.Closed, other.Closed), Broken: max(s.Broken, other.Broken)}
 }
 
+// Break notes that a generation has reached a disk. That may be the disk of a home whose copy
+// has since closed a later one, so the copy's word no longer counts either.
+func (s Seal) Break(g Generation) Seal {
+	return s.Merge(Seal{Broken: max(g, s.Closed)})
+}
+
 // Intact reports whether erasing the share leaves no key to the disk.
 func (s Seal) Intact() bool { return s.Closed > s.Broken }
 

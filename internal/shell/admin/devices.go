@@ -28,6 +28,8 @@ type Device struct {
 	Version  string `json:"version,omitempty"`
 	System   string `json:"system,omitempty"`
 	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy, apart from ignored ones
+	// Ignored counts those. It is known only of one user's devices, and if neither they nor their hubs run 0.2.0.
+	Ignored int `json:"ignored,omitempty"`
 	// Asked is when it asked for a new owner phrase that awaits an admin, by its clock.
 	Asked time.Time `json:"phrase_asked,omitzero"`
 	Sealing
@@ -102,6 +104,7 @@ func describe(l dossier.Listing, seals *seals) (devices []Device) {
 		}
 		if c := d.Condition; c != nil {
 			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))
+			device.Ignored = int(c.Ignored)
 		}
 		if d.Asked != 0 { // A thief's wild date must not hide the request.
 			device.Asked = cmp.Or(when(d.Asked), when(1))

@@ -79,7 +79,11 @@ func (t target) preview(alsoGoing []string) *Preview {
 			}
 		}
 	}
-	p.Warnings = append(p.Target.fileWarnings(), p.Warnings...)
+	files := p.Target.fileWarnings()
+	if holders := t.lostHolders(alsoGoing); holders != nil && len(p.Remaining) > 0 {
+		files = append(files, p.Target.sharedOnlyWith(holders))
+	}
+	p.Warnings = append(files, p.Warnings...)
 	p.Consequences = evictionConsequences(p.Target, t.device.State == circle.Member && len(p.Remaining) == 0)
 	switch {
 	case t.device.State == circle.Evicted:
@@ -94,6 +98,22 @@ func (t target) preview(alsoGoing []string) *Preview {
 		warn("No other member is online. Each learns of the eviction when it returns.")
 	}
 	return p
+}
+
+// recountTime is ample for a connected device to hear of a removal and count its files again, in seconds.
+const recountTime = 5
+
+// lostHolders names the devices that the target's last count took for members, and that will be none.
+func (t target) lostHolders(alsoGoing []string) (labels []string) {
+	online, contact := slices.Contains(t.online, t.device.ID), t.LastContact(t.device.ID)
+	for _, d := range t.Log.Devices() {
+		going := d.State == circle.Member && slices.Contains(alsoGoing, d.ID.String())
+		gone := d.State != circle.Member && !online && (d.State == circle.Held || removedAt(t.Log, d.ID)+recountTime > contact)
+		if d.ID != t.device.ID && t.device.State == circle.Member && (going || gone) {
+			labels = append(labels, t.Log.Label(d.ID))
+		}
+	}
+	return labels
 }
 
 // Evict signs an eviction on the newest log that the hubs hold, and returns

@@ -24,11 +24,13 @@ func (c Config) allowanceLock() *flock.Flock {
 }
 
 func (c Config) allow(asker ed25519.PrivateKey, s share.Share, a unlock.Allowance) error {
-	lock := c.allowanceLock()
-	if err := lock.Lock(); err != nil {
-		return err
+	if !c.exporting {
+		lock := c.allowanceLock()
+		if err := lock.Lock(); err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
-	defer lock.Close()
 	if now, next := c.guardedKeys(identity.KeysFile), c.nextKeys(); now != nil && !now.Fits(s) && (next == nil || !next.Fits(s)) {
 		return errors.New("the device has just renewed its keys: run this again")
 	}
@@ -37,6 +39,9 @@ func (c Config) allow(asker ed25519.PrivateKey, s share.Share, a unlock.Allowanc
 
 // allowed is unlock.Allowed. It does not wait for a writer, which could delay a lock.
 func (c Config) allowed() (*unlock.Allowance, error) {
+	if c.exporting { // It erases nothing, and may be unable to make the lock's file.
+		return unlock.Allowed(c.Disk, c.Now())
+	}
 	lock := c.allowanceLock()
 	defer lock.Close()
 	switch free, err := lock.TryRLock(); {

@@ -55,6 +55,8 @@ type Config struct {
 	Disk    disk.FS   // must lead to Home
 	Rand    io.Reader // must be safe for concurrent use
 	Now     func() time.Time
+
+	exporting bool // Disk keeps its changes in memory, and may be a backup's
 }
 
 func (c Config) withDefaults() Config {

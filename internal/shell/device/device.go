@@ -74,7 +74,7 @@ func OpenOffline(cfg Config) (*Device, error) { return start(cfg, offline) }
 // removed or has not caught up. No work runs in the background, and nothing is
 // written to the disk.
 func OpenForExport(cfg Config) (*Device, error) {
-	cfg.Disk = disk.CopyOnWrite(disk.Dir(cfg.Home))
+	cfg.Disk, cfg.exporting = disk.CopyOnWrite(disk.Dir(cfg.Home)), true
 	return start(cfg, exporting)
 }
 

@@ -126,9 +126,7 @@ func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identi
 			}
 		},
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
-		Condition: func() dossier.Condition {
-			return dossier.Condition{Version: cmp.Or(h.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH, Unsynced: uint32(r.Status().Unsynced)}
-		},
+		Condition: d.condition,
 		SaveHubs: func(newer *org.HubList) {
 			if err := h.saveHubs(newer); err != nil {
 				h.Logger.Warn("cannot save the new list of hubs", "error", err)
@@ -137,6 +135,16 @@ func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identi
 		Guarded: d.latch.NeedsHub, Policy: d.latch.advise,
 		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept, SendDatagram: m.SendDatagram(),
 	})
+}
+
+// condition is what the device's admins are told of it.
+func (d *Device) condition() dossier.Condition {
+	held, _ := d.ignored.Held()
+	drafts, _ := d.drafts.Unsaved()
+	return dossier.Condition{
+		Version: cmp.Or(d.home.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH,
+		Unsynced: uint32(d.replica.Status().Unsynced + held + len(drafts)), Ignored: uint32(d.ignored.Count()),
+	}
 }
 
 func rewrapped(s replica.Status, epoch circle.Epoch) bool {
@@ -148,6 +156,11 @@ func (d *Device) disconnect() error {
 	n := d.net.Swap(nil)
 	if n == nil {
 		return nil
+	}
+	if n.hub != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), reportWait)
+		defer cancel()
+		n.hub.ReportLast(ctx)
 	}
 	n.stop()
 	n.running.Wait()

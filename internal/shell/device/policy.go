@@ -136,7 +136,8 @@ func (l *Latch) Unsent() share.Signed[share.Locked] {
 		return *word
 	}
 	keys := l.d.keys.Load()
-	if keys.Ticket == nil || keys.Sign == nil || l.renewed() || !l.d.home.sealed() {
+	// An export may be of a copy, and so cannot say that the device is locked.
+	if keys.Ticket == nil || keys.Sign == nil || l.d.home.exporting || l.renewed() || !l.d.home.sealed() {
 		return nil
 	}
 	return share.Sign(share.Locked{Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil()), Seal: l.seal(keys)}, keys.Sign)
@@ -267,7 +268,8 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 		_ = hubs.Withdraw(ctx, d)                                                       // A piece that stays opens nothing.
 		return nil
 	}
-	_, err = hubs.Deposit(ctx, l.depositor(keys), func(hub org.Key) bool { return slices.Contains(m.Lacking, hub) })
+	displaced := m.Held != 0 && m.Held != keys.Generation // by a copy of this home
+	_, err = hubs.Deposit(ctx, l.depositor(keys), func(hub org.Key) bool { return displaced || slices.Contains(m.Lacking, hub) })
 	return err
 }
 

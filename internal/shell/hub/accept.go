@@ -72,7 +72,7 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wi
 	}
 	defer endTurn()
 	s.metrics.handshakes.Add(1)
-	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub, link.ProtoHub1)
+	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub, link.ProtoHub2, link.ProtoHub1)
 	if err != nil {
 		return nil, key, nil
 	}

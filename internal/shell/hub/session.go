@@ -308,7 +308,10 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 	case *wire.Request:
 		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
 	case *wire.Report:
-		d.noteCondition(&m.Condition)
+		m.Condition.Ignored = m.Ignored
+		if d.noteCondition(&m.Condition); call != 0 {
+			d.conn.Write(call, &wire.Done{})
+		}
 	case *wire.Guarded:
 		if !d.guarded.Swap(true) {
 			s.peers.running.Go(func() { s.shares.advise(ctx, d) })

@@ -101,7 +101,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			e.Account.Offline = share.At(time.Now().Add(offline))
 		}
 		if offline > 0 || release.Once { // The home keeps either on its disk.
-			e.Account.Seal = e.Account.Seal.Merge(share.Seal{Broken: ticket.Generation})
+			e.Account.Seal = e.Account.Seal.Break(ticket.Generation)
 		}
 		return true
 	})
@@ -109,21 +109,22 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		return s.failed(err)
 	}
 	if c.Write(0, release); release.Piece != nil {
-		_ = s.hearPlea(c, r, asker, m.Home, verdict) // A home pleads even so if the pieces do not fit.
+		_ = s.hearPlea(c, r, asker, m.Home, verdict, !release.Once) // A home pleads even so if the pieces do not fit.
 		return nil
 	}
 	if release.Removed {
 		refusal = wire.Refuse(wire.Denied, "this device is no longer a member")
 	}
-	if denied := s.hearPlea(c, r, asker, m.Home, verdict); denied != nil {
+	if denied := s.hearPlea(c, r, asker, m.Home, verdict, false); denied != nil {
 		return denied
 	}
 	return refusal
 }
 
 // hearPlea keeps a refused home's ticket for the root key. After a blackout the
-// home may also be the only one to bring its circle's log, or the end of it.
-func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home, verdict verdict) *wire.Refusal {
+// home may also be the only one to bring its circle's log, or the end of it. If it has
+// been given a member's piece, it may have a displaced one too.
+func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home, verdict verdict, given bool) *wire.Refusal {
 	defer time.AfterFunc(strangerTime, c.Close).Stop()
 	c.ReadLimit = deviceFrame
 	_, m, err := c.Read()
@@ -141,8 +142,12 @@ func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home,
 	if _, known := r.dossier().Log.Device(home.Device); !known {
 		return errNoPiece
 	}
+	var displaced *share.Piece
 	err = s.update(home, func(e *vault.Entry, _ bool) bool {
-		if held, _ := e.Ticket.Peek(); held.Generation < ticket.Generation { // The hub missed a renewal, or has forgotten it.
+		if piece := e.DisplacedPiece(ticket.Generation); piece != nil && given && e.Sound() && r.dossier().Log.Live(home.Device) {
+			displaced = piece
+			return false
+		} else if held, _ := e.Ticket.Peek(); piece == nil && held.Generation < ticket.Generation { // The hub missed a renewal, or has forgotten it.
 			e.DropPiece()
 		} else if e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
 			return false
@@ -154,6 +159,8 @@ func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home,
 	})
 	if err != nil {
 		return s.failed(err)
+	} else if displaced != nil {
+		c.Write(0, &wire.Release{Piece: displaced})
 	}
 	return nil
 }
@@ -175,6 +182,9 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	}
 	running := func(e *vault.Entry) {
 		e.Account.Running, e.Account.Seal = share.Opening{Spell: m.Spell.Name(), Time: now()}, e.Account.Seal.Merge(m.Seal)
+		if m.Seal.Broken != 0 {
+			e.Account.Seal = e.Account.Seal.Break(m.Seal.Broken)
+		}
 	}
 	if m.Deposit != nil {
 		if t, err := m.Deposit.Ticket.Peek(); err != nil || t.Home != m.Home {
@@ -252,8 +262,8 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 			return false
 		}
 		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), d.Keepers
-		if e.Ticket, e.Piece, e.Once, e.Doubted = d.Ticket, &d.Piece, 0, false; !live {
-			e.Once = share.At(time.Now().Add(share.ReleaseLasts))
+		if e.Keep(d); !live {
+			e.Once, e.Displaced = share.At(time.Now().Add(share.ReleaseLasts)), nil
 		}
 		also(e)
 		return true

@@ -109,6 +109,9 @@ func (s *shares) advise(ctx context.Context, d *session) {
 		for hub, answer := range answers {
 			// A whole share stays until there are keepers enough for its pieces.
 			misshapen := answer.Whole != share.Unsplit(list) && len(answers) >= share.Needed(list)
+			if answer.Sound && len(generations) == 1 {
+				m.Held = answer.Generation
+			}
 			if !answer.Sound || misshapen || answer.Unheard || len(generations) > 1 {
 				m.Lacking = append(m.Lacking, hub)
 			}

@@ -200,7 +200,10 @@ func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer 
 	}
 	defer c.Close()
 	if release.Piece != nil && f.misfit {
-		_, _ = wire.Greet[wire.Done](ctx, c, &f.Plea, nil) // The hub hangs up once it has heard.
+		// The hub hangs up once it has heard, unless it still has the piece of this home's generation.
+		if displaced, err := wire.Greet[wire.Release](ctx, c, &f.Plea, nil); err == nil && displaced.Piece != nil {
+			release = displaced
+		}
 	} else if release.Piece == nil {
 		if _, err = wire.Greet[wire.Done](ctx, c, &f.Plea, nil); err == nil {
 			err = wire.ErrUnexpected

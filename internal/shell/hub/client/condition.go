@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"lockbox/internal/base/pace"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -17,20 +16,48 @@ const (
 
 // reportCondition keeps the hub up to date on the device's condition until ctx
 // ends. A change must last for two looks, so a save that syncs at once costs the
-// hubs nothing.
+// hubs nothing. One that comes with a change of members is reported at once.
 func (c *Client) reportCondition(ctx context.Context, a *attachment) {
-	var sent, seen *dossier.Condition
+	var seen *dossier.Condition
 	for at := (time.Time{}); ; {
 		now := new(c.cfg.Condition())
-		if now.Same(sent) {
+		if now.Same(a.reported.Load()) {
 			at = time.Now()
 		} else if now.Same(seen) || time.Since(at) > restlessEvery {
-			a.conn.Send(&wire.Report{Condition: *now})
-			sent, at = now, time.Now()
+			a.conn.Send(a.reportOf(now))
+			at = time.Now()
 		}
-		if seen = now; !pace.Sleep(ctx, lookEvery) {
+		select {
+		case <-time.After(lookEvery):
+			seen = now
+		case <-a.recount:
+			at = time.Time{}
+		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// reportOf notes a condition as reported, and returns the message for it.
+func (a *attachment) reportOf(condition *dossier.Condition) *wire.Report {
+	a.reported.Store(condition)
+	if a.conn.Version2() {
+		return &wire.Report{Condition: *condition}
+	}
+	return &wire.Report{Condition: *condition, Ignored: condition.Ignored}
+}
+
+// ReportLast gives the hub the condition in which the device stops, if that is news. It
+// returns when the hub has it, or ctx ends.
+func (c *Client) ReportLast(ctx context.Context) {
+	c.mu.Lock()
+	a := c.current
+	c.mu.Unlock()
+	if a == nil || c.cfg.Condition == nil || a.conn.Version1() {
+		return
+	}
+	if now := new(c.cfg.Condition()); !now.Same(a.reported.Load()) {
+		_, _ = wire.Call[wire.Done](ctx, a.caller, a.reportOf(now)) // A hub of version 2 takes it, and does not answer.
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -50,6 +51,9 @@ type attachment struct {
 	events  chan wire.Message // Log, Welcome, Checked and the Beat that ends a quiet spell, in order
 
 	silence *time.Timer // fires when a beat is overdue
+
+	reported atomic.Pointer[dossier.Condition]
+	recount  chan struct{} // says that the log has changed
 
 	// What the hub knows. Only Run's goroutine uses these.
 	heads     []circle.RecordID
@@ -117,6 +121,7 @@ func (c *Client) rest(ctx context.Context, err error) {
 func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
 	notices, stop := context.WithCancel(ctx)
 	a.serving, a.events, a.silence = notices, make(chan wire.Message), time.NewTimer(time.Hour)
+	a.recount = make(chan struct{}, 1)
 	a.silence.Stop() // Beats begin with the welcome.
 	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
 	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
@@ -308,6 +313,7 @@ func (c *Client) report(a *attachment) {
 	if log.Epoch() != a.epoch {
 		a.conn.Send(&wire.Log{Heads: log.Heads(), Records: log.Since(a.heads)})
 		a.epoch = log.Epoch()
+		pace.Poke(a.recount)
 	}
 	if !a.member || a.confirmed == nil {
 		return

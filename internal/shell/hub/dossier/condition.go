@@ -18,6 +18,8 @@ type Condition struct {
 	System   string
 	Unsynced uint32 // files of which it has the only copy
 	Stamp    int64  // when a hub heard this, in Unix nanoseconds; the later wins
+	// Ignored counts the files that it does not sync. It is encoded beside the rest, where 0.2.0 passes over it.
+	Ignored uint32 `cbor:"-"`
 }
 
 // Valid reports whether the texts are short and fit to print.
@@ -27,12 +29,12 @@ func (c *Condition) Valid() bool {
 
 // Same reports whether two conditions, which may be nil, differ only in their stamps.
 func (c *Condition) Same(other *Condition) bool {
-	return c == other || c != nil && other != nil && c.Version == other.Version && c.System == other.System && c.Unsynced == other.Unsynced
+	return c == other || c != nil && other != nil && c.Version == other.Version && c.System == other.System && c.Unsynced == other.Unsynced && c.Ignored == other.Ignored
 }
 
-// Follows reports whether c is later than other. Either may be nil.
+// Follows reports whether c is later than other, or is what other was before a hub of 0.2.0 passed it on. Either may be nil.
 func (c *Condition) Follows(other *Condition) bool {
-	return c != nil && (other == nil || c.Stamp > other.Stamp)
+	return c != nil && (other == nil || c.Stamp > other.Stamp || c.Stamp == other.Stamp && c.Ignored > other.Ignored)
 }
 
 // A Contact says when a hub last heard from a device. It is a hub's word only.
@@ -42,10 +44,13 @@ type Contact struct {
 	Condition *Condition // nil if the device has never said
 }
 
-// MarshalCBOR writes an array, which has a third element only if there is a condition.
+// MarshalCBOR writes an array, which has a third element only if there is a condition, and a
+// fourth only if that counts ignored files.
 func (c Contact) MarshalCBOR() ([]byte, error) {
 	if c.Condition == nil {
 		return cbor.Marshal([]any{c.Device, c.Time})
+	} else if c.Condition.Ignored > 0 {
+		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored})
 	}
 	return cbor.Marshal([]any{c.Device, c.Time, c.Condition})
 }
@@ -59,6 +64,9 @@ func (c *Contact) UnmarshalCBOR(data []byte) error {
 	}
 	for i, into := range []any{&c.Device, &c.Time, &c.Condition}[:min(len(fields), 3)] {
 		err = errors.Join(err, cbor.Unmarshal(fields[i], into))
+	}
+	if len(fields) > 3 && c.Condition != nil {
+		err = errors.Join(err, cbor.Unmarshal(fields[3], &c.Condition.Ignored))
 	}
 	return err
 }

@@ -45,7 +45,7 @@ type Conn struct {
 	Patience  time.Duration // how long the other end may be silent
 
 	tls      *tls.Conn
-	version1 bool
+	protocol string
 
 	mu      sync.Mutex
 	queue   bytes.Buffer
@@ -57,8 +57,7 @@ type Conn struct {
 // NewConn returns a connection that is closed when more than backlog bytes
 // wait to be sent on it.
 func NewConn(c *tls.Conn, backlog int) *Conn {
-	version1 := c.ConnectionState().NegotiatedProtocol == link.ProtoHub1
-	return &Conn{tls: c, version1: version1, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
+	return &Conn{tls: c, protocol: c.ConnectionState().NegotiatedProtocol, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
 }
 
 // connect dials a hub and checks its key, unless that is zero. It calls reached
@@ -79,7 +78,7 @@ func connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, 
 		if note(); ctx.Err() != nil {
 			return nil, errors.Join(ctx.Err(), raw.Close())
 		}
-		secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub1}, hints...)...)
+		secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub2, link.ProtoHub1}, hints...)...)
 		if err != nil {
 			return nil, err
 		}
@@ -255,7 +254,10 @@ func (c *Conn) drain() {
 func (c *Conn) Close() { _ = c.tls.NetConn().Close() }
 
 // Version1 reports whether the other end knows only the protocol's first version.
-func (c *Conn) Version1() bool { return c.version1 }
+func (c *Conn) Version1() bool { return c.protocol == link.ProtoHub1 }
+
+// Version2 reports whether the other end knows the second version, and no later one.
+func (c *Conn) Version2() bool { return c.protocol == link.ProtoHub2 }
 
 // RemoteAddr returns where the other end appears to be.
 func (c *Conn) RemoteAddr() net.Addr { return c.tls.RemoteAddr() }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
@@ -131,11 +132,17 @@ type Answer struct {
 	Token Token
 }
 
-// Report gives a device's condition, at first and when it has changed.
+// Report gives a device's condition, at first and when it has changed. If it is a call, Done answers it.
 type Report struct {
-	_         struct{} `cbor:",toarray"`
 	Condition dossier.Condition
+	Ignored   uint32 // the Condition's, and zero for a hub of version 2
 }
+
+// MarshalCBOR leaves out a count of zero.
+func (m Report) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 1) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Report) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 1) }
 
 // Requests lists the members that await an admin's approval of a new phrase. A
 // hub sends it after Welcome if there are any, and whenever they change.

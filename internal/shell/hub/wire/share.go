@@ -24,7 +24,8 @@ type Release struct {
 	Removed bool // the device is not a member
 }
 
-// Plea leaves with a hub all that the root key needs to let a home unlock.
+// Plea leaves with a hub all that the root key needs to let a home unlock. A hub that has kept
+// a displaced piece of the ticket's generation answers with a second Release.
 type Plea struct {
 	_       struct{} `cbor:",toarray"`
 	Ticket  share.Signed[share.Ticket]
@@ -71,6 +72,8 @@ type Policy struct {
 	Lacking []org.Key
 	// Broken is the latest generation that a keeper takes to have reached the device's disk.
 	Broken share.Generation
+	// Held is the generation of the keepers' pieces, if they agree.
+	Held share.Generation
 }
 
 // MarshalCBOR leaves out a generation of zero.

@@ -1,0 +1,117 @@
+package device
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/unlock"
+)
+
+// backUp returns a stopped node on a copy of a stopped home.
+func (n *node) backUp() *node {
+	backup := newNode(n.t)
+	backup.cfg = n.cfg
+	backup.cfg.Home = filepath.Join(n.t.TempDir(), "copy")
+	n.check(os.CopyFS(backup.cfg.Home, os.DirFS(n.cfg.Home)))
+	return backup
+}
+
+func sealOf(helpdesk *admin.Admin, n *node) string {
+	return must.Get(helpdesk.Evictor.Preview(n.ctx(), "user", n.ID().String())).Target.Seal
+}
+
+func TestACopyThatRenewsItsKeysDoesNotLockTheHomeOut(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	backup := a.down().backUp()
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.up().awaitSealed()
+	a.put("later", "only here", replica.Saved)
+	a.down()
+	backup.up().awaitSealed()
+	backup.await("counted as sealed", func() bool { return sealOf(helpdesk, backup) == admin.Sealed })
+	backup.down()
+	a.up().reads("later", "only here")
+
+	// The copy's later generation must not vouch for a disk that has the share on it.
+	a.eventually("reached the hub", func() bool { return a.Status().HubConnected })
+	must.Get(Unlock(a.ctx(), a.cfg, new(time.Hour)))
+	if seal := sealOf(helpdesk, a); seal == admin.Sealed {
+		t.Error("a home with an allowance counts as sealed")
+	}
+	must.Get(Unlock(a.ctx(), a.down().cfg, new(time.Duration)))
+	must.Get(Unlock(a.ctx(), backup.cfg, nil))
+
+	must.Get(helpdesk.Evictor.Evict(a.ctx(), "user", "a"))
+	for _, n := range []*node{a, backup} {
+		_, err := Unlock(a.ctx(), n.cfg, nil)
+		if refusal, ok := errors.AsType[*unlock.Refusal](err); !ok || !refusal.Removed {
+			t.Errorf("after the eviction, %s gives %v", n.cfg.Home, err)
+		}
+	}
+}
+
+func TestAnExportOfACopyConfirmsNoLockAndWritesNothing(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	backup := a.down().backUp()
+	lock := filepath.Join(backup.cfg.Home, allowanceLockFile)
+	a.check(os.Remove(lock))
+	a.up()
+	a.check(must.Get(OpenForExport(backup.cfg)).Close())
+	if _, err := os.Stat(lock); err == nil {
+		t.Error("the export has made a file, which it could not on a read-only disk")
+	}
+	if locks := must.Get(helpdesk.Locking.Locks(a.ctx(), "user", "a")); locks[0].State != admin.Unconfirmed {
+		t.Errorf("the device runs, and the hubs say %+v", locks[0])
+	}
+}
+
+func warns(helpdesk *admin.Admin, n *node, text string) bool {
+	warnings := must.Get(helpdesk.Evictor.Preview(n.ctx(), "user", n.ID().String())).Warnings
+	return slices.ContainsFunc(warnings, func(warning string) bool { return strings.Contains(warning, text) })
+}
+
+func TestAnAdminIsToldOfWhatADeviceStoppedWith(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	a.put(".lockboxignore", "*.key\n", replica.All)
+	b.down()
+	a.put("wallet.key", "ignored", replica.Saved)
+	a.put("thesis", "saved at the last moment", replica.Saved)
+	a.down()
+	for _, text := range []string{"1 ignored file", "1 file on no other device"} {
+		if !warns(helpdesk, a, text) {
+			t.Errorf("no warning of %s", text)
+		}
+	}
+}
+
+func TestAnAdminIsToldThatTheSecondCopyHasBeenEvicted(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	desk := newNode(t)
+	desk.cfg.Network = a.cfg.Network
+	settle(a, b, desk.join(a, "desk", false))
+	desk.down()
+	a.put("work", "on two devices", replica.Synced)
+	a.down()
+	b.down()
+	const text = "shared only with b"
+	if warns(helpdesk, a, text) {
+		t.Error("it warns while the other holder is a member")
+	}
+	plan := must.Get(helpdesk.Evictor.PlanEvictions(a.ctx(), strings.NewReader("user,device\nuser,a\nuser,b\n")))
+	if warnings := plan.Outcomes[0].Warnings; !strings.Contains(strings.Join(warnings, " "), text) {
+		t.Errorf("a list with both warns only %q", warnings)
+	}
+	must.Get(helpdesk.Evictor.Evict(a.ctx(), "user", "b"))
+	a.eventually("was warned of", func() bool { return warns(helpdesk, a, text) })
+}
