@@ -10,4 +10,7 @@
 
 **Cost.** Honest admins but the first cannot evict through such a hub until then. Their eviction stays in their ledger.
 
-**Left.** The only hub, and two emptied hubs that reach only each other, still obey. Making them wait for the root key's home would stop every other admin after a blackout. A new `hub-config` carries the revocations.
+**The only hub** at first did not wait, since it has no other. Waiting for the root key's home would have stopped every other admin after a blackout, so it waits for that or for any member, which brings its
+hub list. `TestTheOnlyHubObeysNoRevokedAdminAfterALoss` shows it. The cost is that another admin's ledger reaches it just after the first member, and not before.
+
+**Left.** It still obeys if that member has not heard of the revocation either, and so do two emptied hubs that reach only each other. A new `hub-config` carries the revocations.

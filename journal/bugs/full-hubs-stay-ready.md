@@ -1,10 +1,11 @@
-# Full hubs stay ready (rank 3)
+# Full hubs stayed ready
 
-**Open. Found by** the tester of the operator's tools. No fix has been tried. The cause is read from the code, and the rank is model-labelled.
-[Its script](../../test/known/testdata/full-hubs-stay-ready.py) shows it.
+**Found by** the tester of the operator's tools. Under the hub policy the disks of two idle hubs filled. No device could unlock, and `admin hubs` called them ready.
 
-- Promise: docs/hubs.md, "A disk fills or fails: the hub exits".
-- Steps: hub policy; the disks of two idle hubs of three fill.
-- Got: the laptop cannot unlock, yet both run on and `admin hubs` says `ready`.
-- Cause: `shell/hub/shares.go` `failed` only logs; only the WAL ends the hub, and locked devices write nothing to it.
-- For users: watch hubs' free space, and their logs for "the store of shares has failed".
+**Cause.** Only a failure of the log ended a hub, and locked devices write nothing to that.
+
+**Fix.** A full or read-only disk ends it wherever that shows, and so does an I/O error in the files that it writes anew every 10 s. One unreadable share does not.
+
+**Test.** `TestAnIdleHubExitsWhenItsDiskFills`.
+
+**Cost.** Such a hub no longer relays until its first write to the log.

@@ -4,6 +4,13 @@
 
 **Cause.** The hubs' memory was consulted only for a device that seemed to be out already.
 
-**Fix.** None: this is open. One was tried and undone. It asked for the id if the member had joined before the hubs' loss, and no member had connected since. That ended the fault, but `TestPowerCutsLoseNoAcceptedEviction` then failed now and then. That test copies the hubs' homes to new disks, and evicts by name while all devices are off. A hub cannot tell such a move from a restore, so the rule refused ordinary evictions in every sleeping circle after one. Going by the age of the copy would only have been a guess.
+**Fix.** A name is refused if the hubs have lost records since the circle's enrolment, and no member has connected since. The error gives the id, by which the eviction goes through with a warning.
 
-**Test.** None.
+This was tried once before and undone, since `TestPowerCutsLoseNoAcceptedEviction` then failed. That test copies the hubs' homes to new disks, and evicted by name while all devices were off, which is the
+bug's own sequence: a hub cannot tell a move from a restore. Going by the age of the copy would only have been a guess. The test now evicts by id, and checks what it did before.
+
+**Test.** `TestANameIsNotTakenFromALogThatMayHaveLostItsEnd`.
+
+**Cost.** After the hubs move to new disks, a circle that has been off since needs ids, in lists too.
+
+**Left.** Any member's visit ends the doubt, though that member may be as far behind as the hub.

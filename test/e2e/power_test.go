@@ -131,7 +131,7 @@ func TestPowerCutsLoseNoAcceptedEviction(t *testing.T) {
 			hub.Up()
 		}
 		var eviction struct{ State string }
-		if org.Admin.JSON(&eviction, "admin", "evict", "user", lost.Name, "--yes"); eviction.State != "accepted" {
+		if org.Admin.JSON(&eviction, "admin", "evict", "user", lost.ID, "--yes"); eviction.State != "accepted" {
 			t.Fatalf("the eviction is %q", eviction.State)
 		}
 		cutPower(disks, org.Hubs...)

@@ -3,17 +3,30 @@ package web
 import (
 	"html/template"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/shell/admin"
 )
 
 const searchRows = 20
 
+// unseenSpaces finds those that a browser drops, or draws as one plain space.
+var unseenSpaces = regexp.MustCompile(`^ +| +$| {2,}|\x{a0}`)
+
+// withSpaces is text.Safe, but keeps two people apart whose names differ only in such spaces.
+func withSpaces(name string) string {
+	return unseenSpaces.ReplaceAllStringFunc(text.Safe(name), func(spaces string) string {
+		return strings.Repeat("␣", utf8.RuneCountInString(spaces))
+	})
+}
+
 // Console returns the helpdesk's site, which acts as a.
 func Console(a *admin.Admin) http.Handler {
-	c, s := console{a}, newSite("console", template.FuncMap{"admin": a.Name, "sentence": withCommands})
+	c, s := console{a}, newSite("console", template.FuncMap{"admin": a.Name, "sentence": withCommands, "name": withSpaces})
 	s.page("/{$}", c.search)
 	s.page("/person", c.person)
 	s.form("/evict", c.preview, c.evict)

@@ -34,5 +34,5 @@ func (c console) unlocked(r *http.Request) (page, error) {
 			return page{Template: "unlocked", Data: data, Problem: err}, nil
 		}
 	}
-	return page{Template: "unlocked", Data: data, Problem: partial.Err()}, nil
+	return page{Template: "unlocked", Live: true, Data: data, Problem: partial.Err()}, nil
 }

@@ -64,7 +64,9 @@ func TestConsoleSaysWhetherALaptopWasUnlocked(t *testing.T) {
 	ask(lost.Add(time.Hour), "has yet to come")
 	b.lacks("No. It was locked")
 
+	ask(lost, "No. It was locked")
 	laptop.Run("unlock") // by the thief
+	b.sees("Yes. It was running")
 	laptop.Run("lock")
 	company.Admin.Run("admin", "evict", "ana", laptop.ID, "--yes")
 	b.openPerson("ana")

@@ -75,6 +75,7 @@ func newSite(name string, funcs template.FuncMap) *site {
 		"ago":    func(t time.Time) string { return text.Ago(t, time.Now()) },
 		"when":   func(t time.Time) string { return t.Local().Format("2 Jan 2006, 15:04:05 MST") },
 		"day":    func(t time.Time) string { return t.Local().Format("2 Jan 2006") },
+		"now":    time.Now,
 		"once":   rand.Text,
 	}).Funcs(funcs).ParseFS(assets, "pages/layout.html", "pages/"+name+".html"))
 	files, _ := fs.Glob(assets, "pages/"+name+"/*.html") // the pattern is well formed

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 
@@ -109,4 +110,17 @@ func TestUIRemovesADeviceWhileCatchingUp(t *testing.T) {
 	b.fill("Owner phrase", desktop.Phrase)
 	b.enter()
 	b.sees("The device is removed")
+}
+
+func TestUINamesTheCopyInACopysHistory(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "desktop")
+	apart(w, devices[0], devices[1], "a")
+	var copies []api.Entry
+	devices[0].JSON(&copies, "conflicts")
+	b := browse(t, w, serve(t, devices[0], "ui"))
+	b.press("Files")
+	b.press("History of " + copies[0].Path)
+	b.until(`document.querySelector("li:has(.pill.warn)").innerText`, "saved on "+copies[0].Device)
 }

@@ -170,7 +170,7 @@ func TestUIDrawsAFork(t *testing.T) {
 	b.press("Remove old-laptop")
 	b.fill("Owner phrase", laptop.Phrase)
 	b.enter()
-	b.sees("nobody else has heard yet")
+	b.sees("but as of", "nobody else has heard yet")
 
 	laptop.Stop()
 	desktop.Up()

@@ -169,7 +169,7 @@ func TestAnEvictionIsNotCompleteForLackOfMembers(t *testing.T) {
 		}
 		report, err := o.Admin.Fleet.Audit(t.Context())
 		o.Check(err)
-		unheard := slices.DeleteFunc(slices.Clone(report.Rows), func(r admin.Row) bool { return r.Device != "laptop" || r.State != "never heard" })
+		unheard := slices.DeleteFunc(slices.Clone(report.Rows), func(r admin.Row) bool { return r.Device != "laptop" || r.State != "did not confirm" })
 		if v, err := report.Check(o.Admin.Hubs().Root); err != nil || v.Evictions != 4 || v.Complete != 1 || len(unheard) != 2 {
 			t.Errorf("the audit has %+v and %+v, %v", v, unheard, err)
 		}

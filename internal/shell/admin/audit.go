@@ -19,9 +19,11 @@ const (
 	auditDomain = "lockbox audit\x00"
 	// auditFormat is that of new reports. Format 1 has only the evictions, and
 	// calls one complete when no member is left to wait for.
-	auditFormat = 3
+	auditFormat = 4
 	// sealsFormat is the first whose lock rows allow for keys that have been on the disk.
 	sealsFormat = 3
+	// unconfirmedFormat is the first that does not take a removed device's silence to mean that it never heard.
+	unconfirmedFormat = 4
 )
 
 // The kinds of row in a report.

@@ -81,7 +81,9 @@ func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
 			row.Time, row.Evidence = stamp(c.Time), encode(c.Proof())
 		}
 		if m.State != circle.Member {
-			if row.Kind = rowRemoved; c.Stage == 0 {
+			if row.Kind = rowRemoved; c.Stage == 0 && format >= unconfirmedFormat {
+				row.State = "did not confirm"
+			} else if c.Stage == 0 {
 				row.State = "never heard"
 			}
 		}

@@ -64,6 +64,7 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 
 // planRows plans one user's rows, and warns of what they would do together.
 func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial) {
+	ev.logs.addLoss(ctx, partial, views...)
 	var going []string
 	targets := map[*Outcome]target{}
 	for _, o := range rows {

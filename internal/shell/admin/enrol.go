@@ -156,6 +156,9 @@ func (st *Staff) EndEnrolments(ctx context.Context, user, id string) (Ending, er
 			return Ending{}, fmt.Errorf("%q is not the id of one enrolment of %q: `lockbox admin enrolments` lists them", id, user)
 		}
 	}
+	repeated := !slices.ContainsFunc(st.self.register.Entries(user), func(e register.Entry) bool {
+		return e.Ending == nil && slices.Contains(notice.Keys, e.Key)
+	})
 	for _, v := range views {
 		// What an offboarding shut out stays out.
 		if last := st.self.register.Entry(v.Log.Enrolment()).Ending; last == nil || last.Kind != org.Offboarded || st.self.register.CheckEnded(v.Log) == nil {
@@ -165,7 +168,7 @@ func (st *Staff) EndEnrolments(ctx context.Context, user, id string) (Ending, er
 	if err := st.self.register.Take(notice.SignAsAdmin(st.self.cert, st.self.key)); err != nil {
 		return Ending{}, err
 	}
-	return Ending{user, len(notice.Keys), len(notice.Kept)}, cmp.Or(partial.Err(), st.logs.checkRemembered(ctx, user, views))
+	return Ending{user, len(notice.Keys), len(notice.Kept)}, cmp.Or(partial.Err(), st.logs.checkRemembered(ctx, user, views, repeated))
 }
 
 // endingOf drafts a notice that ends all of a user's enrolments, and follows

@@ -35,6 +35,7 @@ func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview
 		return nil, err
 	}
 	ev.logs.addSeals(ctx, partial, t.view)
+	ev.logs.addLoss(ctx, partial, t.view)
 	p := t.preview(nil)
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
@@ -88,10 +89,16 @@ func (t target) preview(alsoGoing []string) *Preview {
 	switch {
 	case t.device.State == circle.Evicted:
 		p.Warnings = []string{"It has been evicted already."}
+	case t.device.State == circle.Left:
+		warn("It has left this circle, and may have taken its files into another.")
 	case len(p.Remaining) == 0:
 		warn("No member would be left, and no other device has the files.")
 	case len(p.Remaining) == 1:
 		warn("One member would be left, so files would have a single copy until another joins. If that member keeps only a cache, some may have none.")
+	}
+	if t.device.State == circle.Member && t.lostAt != 0 {
+		warn("The hubs may have lost records of before %s, and no member has connected since. A newer device may have taken this one's name, "+
+			"and any that this one admitted, and that is not listed here, will be held until its owner invites it again.", spell(when(t.lostAt)))
 	}
 	p.Grave = grave(p.Warnings)
 	if t.device.State == circle.Member && len(p.Remaining) > 0 && !slices.ContainsFunc(p.Remaining, func(d Device) bool { return d.Online }) {

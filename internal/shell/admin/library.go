@@ -32,6 +32,7 @@ type view struct {
 	silent   int                     // hubs that did not answer
 	siblings bool                    // those may keep another circle of its user, who has an enrolment to spare
 	seals    *seals                  // once addSeals has asked
+	lostAt   int64                   // once addLoss has asked: when the hubs may have lost the end of the log, or 0
 }
 
 // A library holds the circles' logs that have been fetched and verified, and adds to them.

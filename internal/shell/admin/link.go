@@ -28,6 +28,8 @@ const (
 // ErrNoHub means that no hub answered.
 var ErrNoHub = errors.New("no hub answers")
 
+var errPaused = errors.New("the connection ended while this process was not running")
+
 // A hubLink keeps one connection to one hub.
 type hubLink struct {
 	hub   org.Hub
@@ -152,7 +154,9 @@ func (p *hubPool) keep(ctx context.Context, l *hubLink) {
 		slow := time.Since(began) > lateWait
 		if err == nil {
 			err, pause = p.hold(ctx, l, conn), redialPause
-			slow = errors.Is(err, os.ErrDeadlineExceeded)
+			if slow = errors.Is(err, os.ErrDeadlineExceeded); errors.Is(err, errPaused) {
+				continue
+			}
 		}
 		l.set(nil, err, slow)
 		select {
@@ -184,6 +188,11 @@ func (p *hubPool) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
 	case <-time.After(refillWait):
 	}
 	l.set(caller, nil, false)
-	<-caller.Done()
+	if <-caller.Done(); caller.Paused() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.caller, l.stocking = nil, false // Calls wait for the next attempt, as for the first.
+		return errPaused
+	}
 	return fmt.Errorf("hub %s: %w", l.hub.Addr, caller.Err())
 }

@@ -93,3 +93,96 @@ func TestAHomeRestoredWithoutEmptyFoldersEvicts(t *testing.T) {
 		o.Check(err)
 	})
 }
+
+func TestANameIsNotTakenFromALogThatMayHaveLostItsEnd(t *testing.T) {
+	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
+		d := o.Circle("ann", "desk", "tablet", "laptop")
+		o.Evict("ann", "tablet") // So the ledger has the log up to here.
+		lose := prepare()
+		o.Join(d[2], "phone").Stop()
+		for _, device := range d {
+			device.Stop()
+		}
+		lose()
+		_, err := o.Admin.Evictor.Evict(t.Context(), "ann", "laptop")
+		wantError(t, err, "give its id")
+		wantResults(t, must.Get(o.Admin.Evictor.PlanEvictions(t.Context(), strings.NewReader("user,device\nann,laptop\n"))).Outcomes, "bad")
+		warned := func(nameOrID string) bool {
+			return strings.Contains(strings.Join(must.Get(o.Admin.Evictor.Preview(t.Context(), "ann", nameOrID)).Grave, ""), "will be held")
+		}
+		if !warned(d[2].ID.String()) {
+			t.Error("by its id, there is no warning")
+		}
+		o.Start(d[0])
+		o.Pass(5 * time.Second)
+		d[0].Stop()
+		if o.Pass(5 * time.Second); warned("laptop") {
+			t.Error("the warning outlasts a member's visit")
+		}
+	})
+}
+
+func TestOneCircleDoesNotAccountForItsEnrolment(t *testing.T) {
+	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
+		file, lose := enrol(t, o, "ann", time.Hour), prepare()
+		desk := found(o, "desk", file)
+		found(o, "laptop", file)
+		desk.Stop()
+		lose()
+		o.Pass(time.Minute)
+		if _, err := offboard(t, o, "ann"); !errors.Is(err, admin.ErrForgotten) {
+			t.Fatal(err)
+		}
+		o.Start(desk)
+		_, err := offboard(t, o, "ann")
+		if o.Pass(2 * time.Minute); err != nil || desk.Log().Live(desk.ID) {
+			t.Fatalf("the desk is still a member: %v", err)
+		}
+	})
+}
+
+func TestTheOnlyHubObeysNoRevokedAdminAfterALoss(t *testing.T) {
+	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
+		d, homes := o.Circle("ann", "desk", "laptop", "tablet"), map[string]admin.Config{}
+		for _, name := range []string{"sam", "kim"} {
+			var file []byte
+			o.Check(o.Admin.Colleagues.Add(name, func(f []byte) error { file = f; return nil }))
+			homes[name] = o.Config(t.TempDir())
+			colleague := o.Keep(admin.Accept(homes[name], file))
+			must.Get(colleague.Evictor.Evict(t.Context(), "ann", "tablet"))
+			o.Check(colleague.Close())
+		}
+		lose := prepare()
+		o.Check(errors.Join(o.Admin.Colleagues.Revoke(t.Context(), "sam"), o.Admin.Close()))
+		o.Pass(5 * time.Second)
+		for _, device := range d {
+			device.Stop()
+		}
+		lose()
+		_, _ = o.Keep(admin.Open(homes["sam"])).Evictor.Evict(t.Context(), "ann", d[0].ID.String())
+		o.Start(d[1])
+		if o.Pass(time.Minute); !d[1].Log().Live(d[0].ID) {
+			t.Fatal("the revoked admin evicted the desk")
+		}
+		if e, err := o.Keep(admin.Open(homes["kim"])).Evictor.Evict(t.Context(), "ann", "desk"); err != nil || e.State == admin.Pending {
+			t.Fatalf("once a member has connected, another admin gets %+v, %v", e, err)
+		}
+	})
+}
+
+func TestWarningsTellTwinsApartAndAllowForADeviceThatLeft(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "laptop")[0]
+		o.Check(d.Sign(must.Get(d.Log().Leave(d.ID)), d.Key))
+		o.Pass(time.Second)
+		if warnings := strings.Join(must.Get(o.Admin.Evictor.Preview(t.Context(), "ann", "laptop")).Warnings, " "); strings.Contains(warnings, "no other device has") {
+			t.Errorf("of a device that has left: %s", warnings)
+		}
+		o.Check(o.Admin.Locking.SetPolicy(t.Context(), "hub"))
+		twin := o.Join(o.Circle("bob", "laptop")[0], "Laptop")
+		warnings := must.Get(o.Admin.Staff.PreviewOffboarding(t.Context(), "bob")).Warnings
+		if !strings.Contains(strings.Join(warnings, " "), twin.ID.String()[:12]) {
+			t.Errorf("the warnings have no id: %q", warnings)
+		}
+	})
+}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/register"
@@ -96,22 +98,42 @@ func (m memory) postdates(enrolments []register.Entry) bool {
 	return slices.ContainsFunc(enrolments, func(e register.Entry) bool { return e.Time != 0 && e.Time < m.since() })
 }
 
+// mayLackEndOf reports whether the hubs may have lost records of a circle, and no member has brought its log since.
+func (lib *library) mayLackEndOf(v *view, m memory) bool {
+	return len(v.online) == 0 && lib.self.register.Entry(v.Log.Enrolment()).Time < m.since() &&
+		!slices.ContainsFunc(v.Log.Members(), func(d circle.Device) bool { return v.LastContact(d.ID) >= m.since() })
+}
+
 // refilledBy reports whether every hub has had an admin's ledger.
 func (m memory) refilledBy(admin org.Key) bool {
 	return !slices.ContainsFunc(m.told, func(told *wire.Memory) bool { return !slices.Contains(told.Refilled, admin) })
 }
 
-// checkRemembered returns an ErrForgotten if one of a user's enrolments has no circle among
-// some views, and may have founded one that the hubs have lost.
-func (lib *library) checkRemembered(ctx context.Context, user string, views []*view) error {
-	unused := lib.spareEnrolments(user, views)
-	if len(unused) == 0 {
+// checkRemembered returns an ErrForgotten if one of a user's enrolments may have founded a circle that the hubs
+// have lost. One file can found any number, so a circle among the views settles it only in a run that repeats an
+// earlier one, which has said so. Otherwise no run could ever succeed.
+func (lib *library) checkRemembered(ctx context.Context, user string, views []*view, repeated bool) error {
+	open := lib.self.register.Entries(user)
+	if repeated {
+		open = lib.spareEnrolments(user, views)
+	}
+	if len(open) == 0 {
 		return nil
 	}
 	m, err := lib.pool.recall(ctx)
-	if err != nil || !m.postdates(unused) {
+	if err != nil || !m.postdates(open) {
 		return err
 	}
 	return fmt.Errorf("%w of before %s, and %q may have a circle that has been off since: the hubs refuse it, and it needs this command again once it has tried to connect",
 		ErrForgotten, spell(when(m.since())), user)
+}
+
+// addLoss has some views say whether the hubs may have lost the end of their logs.
+func (lib *library) addLoss(ctx context.Context, partial *Partial, views ...*view) {
+	m := sync.OnceValue(func() memory { return lib.pool.recallWithout(ctx, partial) })
+	for _, v := range views {
+		if len(v.online) == 0 && lib.mayLackEndOf(v, m()) {
+			v.lostAt = m().since()
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/register"
@@ -98,10 +99,10 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0 && !partial.couldHideACircle()
 	for _, d := range l.Devices {
 		for _, warning := range d.fileWarnings() {
-			l.Warnings = append(l.Warnings, d.Name+": "+warning)
+			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
 		}
 	}
-	if l.lost = st.logs.checkRemembered(ctx, user, views); errors.Is(l.lost, ErrForgotten) {
+	if l.lost = st.logs.checkRemembered(ctx, user, views, l.shutOut); errors.Is(l.lost, ErrForgotten) {
 		l.Warnings = append(l.Warnings, "Some devices may be missing here: "+l.lost.Error()+".")
 		l.Already = false
 	} else if l.lost != nil {
@@ -109,6 +110,14 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	}
 	l.Consequences = offboardingConsequences(l.Devices)
 	return l, nil
+}
+
+// label is a device's name, with its id if another of the leaver's looks the same.
+func (l *Leaver) label(d Device) string {
+	if slices.ContainsFunc(l.Devices, func(other Device) bool { return other.ID != d.ID && text.Key(other.Name) == text.Key(d.Name) }) {
+		return text.Distinct(d.Name, d.ID, d.Joined)
+	}
+	return d.Name
 }
 
 // lastOffboarding returns a user's last offboarding, if any, and whether they have been enrolled since.

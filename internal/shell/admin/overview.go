@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -58,11 +59,14 @@ func (fl *Fleet) Health(ctx context.Context) []HubHealth {
 }
 
 func (l *hubLink) health(ctx context.Context) HubHealth {
-	caller, err := l.get(ctx)
-	var h *wire.Health
-	if err == nil {
-		h, err = wire.Call[wire.Health](ctx, caller, &wire.Probe{})
+	probe := func(ctx context.Context, hub *wire.Caller) (*wire.Health, error) {
+		return wire.Call[wire.Health](ctx, hub, &wire.Probe{})
 	}
+	r := call(ctx, l, probe)
+	if r.err != nil && r.caller != nil && r.caller.Paused() && pace.Sleep(ctx, redialPause) {
+		r = call(ctx, l, probe)
+	}
+	h, err := r.value, r.err
 	switch {
 	case err == nil && !h.Ready:
 		return HubHealth{Addr: l.hub.Addr, State: "refilling", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}

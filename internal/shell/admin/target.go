@@ -77,14 +77,15 @@ func choose(user, nameOrID string, found []target, partial *Partial) (target, er
 	return found[max(0, slices.IndexFunc(found, func(t target) bool { return t.device.State == circle.Member }))], nil
 }
 
-// pick is choose, but takes no name that a device may also have in a circle which the hubs have lost with their disks.
+// pick is choose, but takes no name that a device may also have in a circle, or in the end of a log,
+// which the hubs have lost with their disks.
 func (lib *library) pick(ctx context.Context, user, nameOrID string, views []*view, partial *Partial) (target, error) {
 	t, err := choose(user, nameOrID, matches(views, nameOrID), partial)
 	spare := lib.spareEnrolments(user, views)
-	if err != nil || t.hasID(nameOrID) || len(spare) == 0 {
+	if err != nil || t.hasID(nameOrID) || len(spare) == 0 && len(t.online) > 0 {
 		return t, err
 	}
-	if m := lib.pool.recallWithout(ctx, partial); m.postdates(spare) {
+	if m := lib.pool.recallWithout(ctx, partial); m.postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, m) {
 		return target{}, fmt.Errorf("%q may have another device called %q, since the hubs have lost their records of before %s; if you mean %s, give its id",
 			user, nameOrID, spell(when(m.since())), ids([]target{t}))
 	}

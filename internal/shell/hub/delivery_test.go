@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"slices"
 	"syscall"
@@ -164,6 +165,35 @@ func TestAHubsFailedDiskIsNoRefusal(t *testing.T) {
 		close(failing)
 		if e := o.Evict("ann", "lost"); e.State != admin.Pending {
 			t.Fatalf("got %+v", e)
+		}
+	})
+}
+
+// fullDisk makes no file once full is closed.
+type fullDisk struct {
+	disk.FS
+	full chan struct{}
+}
+
+func (d fullDisk) Create(name string) (disk.File, error) {
+	select {
+	case <-d.full:
+		return nil, syscall.ENOSPC
+	default:
+		return d.FS.Create(name)
+	}
+}
+
+func TestAnIdleHubExitsWhenItsDiskFills(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		h, full := o.Hubs[0], make(chan struct{})
+		h.Stop()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		time.AfterFunc(time.Second, func() { close(full) })
+		cfg := hub.Config{File: must.Get(o.Admin.Operator.HubConfig(h.Addr)), Disk: fullDisk{h.Disk, full}, Network: o.Host(h.Host)}
+		if err := hub.Run(ctx, cfg); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("it ran on, and ended with %v", err)
 		}
 	})
 }

@@ -88,6 +88,7 @@ type server struct {
 
 	ready   atomic.Bool
 	devices atomic.Int64
+	broken  breakdown
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -97,7 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s := &server{
-		key: key, network: cfg.Network, limits: cfg.Limits.withDefaults(),
+		key: key, network: cfg.Network, limits: cfg.Limits.withDefaults(), broken: make(breakdown, 1),
 		addr: hubs.Hubs[slices.IndexFunc(hubs.Hubs, func(h org.Hub) bool { return h.Key == org.KeyOf(key) })].Addr,
 		log:  cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	}
@@ -140,6 +141,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	s.peers.start(ctx)
 	tasks.Go(func() error { return s.store.wal.Run(saving, s.store.snapshot) })
+	tasks.Go(func() error { return s.broken.await(ctx) })
 	tasks.Go(func() error { s.list.keepSaved(saving); return nil })
 	tasks.Go(func() error {
 		defer stopSaving()

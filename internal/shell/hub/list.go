@@ -58,6 +58,7 @@ func openListFile(fsys disk.FS, configured *org.HubList, r *register.Register, l
 	}
 	r.Note(configured)
 	r.Note(f.saved)
+	r.Inherit(f.saved)
 	return f, f.save()
 }
 

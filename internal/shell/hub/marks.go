@@ -3,6 +3,7 @@ package hub
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -23,6 +24,10 @@ func (s *shares) makeMarks(ctx context.Context) {
 	for ok := true; ok; ok = pace.Sleep(ctx, markEvery) {
 		if err := errors.Join(s.marks.Advance(s.list.get()), s.memory.Save()); err != nil {
 			_ = s.failed(err) // The last mark stands.
+			// These files are new each time, so this is more than one bad block.
+			if errors.Is(err, syscall.EIO) {
+				s.broken.note(err)
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -32,9 +33,13 @@ func now() share.Time { return share.At(time.Now()) }
 // errDisk is no denial, since another hub may do what was asked.
 var errDisk = wire.Refuse(wire.Full, "the hub's disk has failed")
 
-// failed turns the disk's failure into an answer.
+// failed turns the disk's failure into an answer. If no write can succeed, the hub can let no
+// device unlock, and must not pass for ready: it exits, as it would if its log could not be written.
 func (s *server) failed(err error) *wire.Refusal {
 	s.log.Error("the disk has failed", "err", err)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EROFS) {
+		s.broken.note(err)
+	}
 	return errDisk
 }
 

@@ -17,6 +17,7 @@ type lists struct {
 	retired map[org.Key]bool // hubs
 	changes []*org.Notice    // of kind Relisted, by serial
 	policy  *org.Notice      // the last of kind Ruled
+	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
 }
 
 func newLists() lists {
@@ -34,6 +35,9 @@ func (l *lists) add(n *org.Notice) {
 	if n.Kind == org.Ruled && (l.policy == nil || Compare(n, l.policy) > 0) {
 		l.policy = n
 	}
+	if n.Kind == org.Listed {
+		l.bare = append(l.bare, n.List)
+	}
 	if n.Kind == org.Relisted {
 		for _, key := range n.Retired {
 			l.retired[key] = true
@@ -43,7 +47,25 @@ func (l *lists) add(n *org.Notice) {
 	}
 }
 
-func (l *lists) isRetired(h org.Hub) bool { return l.retired[h.Key] }
+func (l *lists) isRetired(h org.Hub) bool {
+	if l.retired[h.Key] {
+		return true
+	}
+	missed := l.missed()
+	return missed != nil && !missed.IsHub(h.Key) && !slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return slices.Contains(n.Added, h) })
+}
+
+// missed returns the newest list of 0.1.0's, if the changes began from an earlier one. Their
+// home was restored from a backup then, and that list is all that tells of the removals since.
+func (l *lists) missed() (newest *org.HubList) {
+	for _, list := range l.bare {
+		explained := slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return bytes.Equal(n.List.Marshal(), list.Marshal()) })
+		if len(l.changes) > 0 && !explained && list.Serial >= l.changes[0].List.Serial && (newest == nil || list.Replaces(newest)) {
+			newest = list
+		}
+	}
+	return newest
+}
 
 // IsAdmin reports whether a verified certificate names an admin whom no list has revoked.
 func (r *Register) IsAdmin(c *org.Cert) bool {
@@ -74,6 +96,13 @@ func (r *Register) Note(list *org.HubList) {
 	news := list.Root == r.root && slices.ContainsFunc(list.Revoked, func(k org.Key) bool { return !r.lists.revoked[k] })
 	r.mu.RUnlock()
 	if news {
+		_ = r.enter(org.ListNotice(list)) // The list has been verified.
+	}
+}
+
+// Inherit enters a list that 0.1.0 may have changed, with no notice of what it removed. Save makes that durable.
+func (r *Register) Inherit(list *org.HubList) {
+	if list.Root == r.root && list.Serial > 1 && len(r.Changes()) == 0 {
 		_ = r.enter(org.ListNotice(list)) // The list has been verified.
 	}
 }

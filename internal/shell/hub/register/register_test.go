@@ -64,3 +64,23 @@ func TestADamagedFileCostsOnlyItsOwnNotices(t *testing.T) {
 		t.Fatalf("taking them again does not mend it: %v", err)
 	}
 }
+
+func TestARemovalThatLeftNoNoticeOutlastsARestoredRoot(t *testing.T) {
+	root := org.NewKey()
+	hub := func(addr string) org.Hub { return org.Hub{Addr: addr, Key: org.KeyOf(org.NewKey())} }
+	kept, removed, added := hub("kept:1"), hub("removed:1"), hub("added:1")
+	list := func(serial uint64, hubs ...org.Hub) *org.HubList {
+		return must.Get(org.HubList{Org: "Example", Serial: serial, Hubs: hubs}.Sign(root))
+	}
+	for _, next := range []*org.HubList{list(2, kept, removed, added), list(3, kept, added)} { // from a restored root, and from a current one
+		r := must.Get(Open(disk.Dir(t.TempDir()), org.KeyOf(root)))
+		r.Inherit(list(2, kept))
+		if err := r.Take(org.Statement{Kind: org.Relisted, Added: []org.Hub{added}}.SignAsRoot(next, root)); err != nil {
+			t.Fatal(err)
+		}
+		amended, _ := r.Amend(next)
+		if r.Allows(next) == next.IsHub(removed.Key) || !slices.Equal(amended.Hubs, []org.Hub{kept, added}) {
+			t.Errorf("list %d is allowed: %v, and amended to %v", next.Serial, r.Allows(next), amended.Hubs)
+		}
+	}
+}

@@ -91,8 +91,14 @@ func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
 
 // Overdue reports whether the other end has missed a heartbeat.
 func (c *Caller) Overdue() bool {
-	return time.Since(c.began)-time.Duration(c.heard.Load()) > Heartbeat+time.Second
+	return c.silence() > Heartbeat+time.Second
 }
+
+// Paused reports whether the other end has been unheard for longer than a running caller waits.
+// The silence then says nothing of the other end: this process was stopped, or its machine asleep.
+func (c *Caller) Paused() bool { return c.silence() > Silence+time.Second }
+
+func (c *Caller) silence() time.Duration { return time.Since(c.began) - time.Duration(c.heard.Load()) }
 
 // Done is closed once the connection has ended and notice has returned.
 func (c *Caller) Done() <-chan struct{} { return c.done }
