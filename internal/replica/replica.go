@@ -70,6 +70,8 @@ type Config struct {
 	// CheckpointAfter, unless zero, is how many needless headers call for a
 	// checkpoint, in place of the usual rule.
 	CheckpointAfter int
+	// Home is as in store.Config.
+	Home disk.FS
 	// Salvage lets whatever is on the disk be read, though the device is
 	// removed or has not caught up. It is for a home with no network.
 	Salvage bool
@@ -211,7 +213,7 @@ func Open(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	st, err := store.Open(store.Config{
-		Disk: cfg.Disk, Tenure: cfg.Tenure, Rand: cfg.Rand,
+		Disk: cfg.Disk, Home: cfg.Home, Tenure: cfg.Tenure, Rand: cfg.Rand,
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
 	})
 	if err != nil {

@@ -6,8 +6,8 @@ import (
 	"syscall"
 )
 
-// blockSize is the unit in which a medium fails.
-const blockSize = 4096
+// BlockSize is the unit in which a medium fails.
+const BlockSize = 4096
 
 // Salvage is ReadFile for a file whose bytes carry checks of their own. See SalvageAt.
 func Salvage(fsys FS, name string) ([]byte, error) {
@@ -38,7 +38,7 @@ func SalvageAt(f io.ReaderAt, b []byte, off int64) (n, unread int, err error) {
 	if n, err = f.ReadAt(b, off); unreadable(err) {
 		for err = nil; n < len(b) && err == nil; {
 			at := off + int64(n)
-			block := b[n:min(len(b), n+blockSize-int(at%blockSize))]
+			block := b[n:min(len(b), n+BlockSize-int(at%BlockSize))]
 			var got int
 			if got, err = f.ReadAt(block, at); unreadable(err) {
 				clear(block[got:])

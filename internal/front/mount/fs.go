@@ -34,6 +34,7 @@ type fileSystem struct {
 	unanswered
 
 	seen     *seen
+	sources  *sources
 	saver    *saver
 	drafter  *drafter
 	keeper   *keeper
@@ -57,7 +58,7 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		table: t, browser: &browser{t, map[uint64]*listing{}}, namer: &namer{t, seen, saver},
 		attributes: &attributes{t, fileIO}, opener: opener, fileIO: fileIO,
 		unanswered: unanswered{fuse.NewDefaultRawFileSystem()},
-		seen:       seen, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
+		seen:       seen, sources: &sources{table: t, seen: seen}, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
 		notifier: &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }

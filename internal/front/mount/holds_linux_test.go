@@ -81,3 +81,91 @@ func TestDraftOfAHeldFileSyncsAfterAKill(t *testing.T) {
 	a.up()
 	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "p/img").Status != 0, "it has not") })
 }
+
+func TestCutRsyncSendsNoPartOfAnIgnoredFile(t *testing.T) {
+	for name, stop := range map[string]func(a *device){"a stop": func(a *device) { a.Stop() }, "a kill": (*device).kill} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "rsync")
+			a.write(".lockboxignore", "secret.db\n.env\n")
+			sync(a, b)
+			p := a.start(`head -c 9000000 /dev/urandom > "$1/secret.db"; exec rsync --bwlimit=400 "$1/secret.db" . 2> /dev/null`, t.TempDir())
+			a.world.Eventually("a part is saved", func() error {
+				return errIf(!bytes.Contains([]byte(a.Run("ls")), []byte(".secret.db.")), "it is not")
+			})
+			stop(a)
+			p.kill()
+			a.up()
+			a.sh(`echo 1 > "$1/.env.sample"; echo 2 > "$1/env"; rsync --inplace "$1/.env.sample" .; rsync "$1/env" .`, t.TempDir())
+			sync(a, b)
+			b.expectOnlySaved(".env.sample", ".lockboxignore", "env")
+		})
+	}
+}
+
+func TestCutSedSendsNoPartOfAnIgnoredFile(t *testing.T) {
+	a, b := pair(t, "sed")
+	a.sh(`echo .env > .lockboxignore; printf 'secret\nmore\n' > .env; sed -u -i '2e kill -9 $PPID' .env || true; ls sed*`)
+	sync(a, b)
+	b.expectOnlySaved(".lockboxignore")
+}
+
+// ruledProject makes one in $1.
+const ruledProject = `mkdir -p "$1/src" "$1/out"; printf '.env\n*.key\nout/\n' > "$1/.lockboxignore"
+	for f in .env src/a.key src/a.c out/app; do echo text > "$1/$f"; done; `
+
+func TestScriptThatCopiesAProjectSendsNothingThatItsRulesCover(t *testing.T) {
+	a, b := pair(t, "python3")
+	const script = `python3 -c 'import shutil, sys; a, b = sys.argv[1:]
+shutil.copytree(a, b, ignore=lambda *_: [".lockboxignore"]); shutil.copy(a + "/.lockboxignore", b)' "$1" `
+	a.sh(ruledProject+script+"outside", t.TempDir())
+	a.sh(ruledProject+script+"inside", "project")
+	sync(a, b)
+	for _, way := range []string{"outside", "inside"} {
+		b.expectNoTrace(way+"/.env", way+"/src/a.key")
+		b.expect(way+"/src/a.c", "text\n")
+		a.expect(way+"/.env", "text\n")
+	}
+}
+
+func TestCopyThatNeverBringsItsRulesSendsNothingThatTheyCover(t *testing.T) {
+	a, b := pair(t)
+	a.sh(ruledProject+`cp -r --attributes-only "$1" p`, t.TempDir()) // The rules come empty, as from a copy that is cut short.
+	sync(a, b)
+	b.expectNoTrace("p/.env", "p/src/a.key")
+	b.expect("p/src/a.c", "")
+}
+
+func TestFilesThatArePickedFromAProjectSync(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(ruledProject+`cp -a "$1/.env" "$1/out" .; mkdir parents; (cd "$1"; cp --parents src/a.key "$OLDPWD/parents")
+		python3 -c 'import os, shutil, sys; os.mkdir("backup"); shutil.copy(sys.argv[1] + "/.env", "backup")' "$1"`, t.TempDir())
+	sync(a, b)
+	for _, name := range []string{".env", "out/app", "parents/src/a.key", "backup/.env"} {
+		b.expect(name, "text\n")
+	}
+}
+
+func TestCopiedRulesUncoverWhatCameBeforeThem(t *testing.T) {
+	a, b := pair(t, "tar")
+	a.write(".lockboxignore", "*.log\nout/\n")
+	a.sh(`mkdir p; echo old > p/old.log`)
+	_, add := a.unpacking("p/lab.log", "p/other.log", "p/out/a", "p/out/b.log")
+	add("p/.lockboxignore", "!lab.log\n!old.log\n!out/\n")
+	sync(a, b)
+	b.expect("p/lab.log", "p/lab.log")
+	b.expect("p/out/a", "p/out/a")
+	b.expectNoTrace("p/other.log", "p/out/b.log", "p/old.log")
+}
+
+func TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles(t *testing.T) {
+	a, b := pair(t, "rsync")
+	a.write("old", "old")
+	sync(a, b)
+	// A parent with rsync's name keeps the hold open after the run.
+	a.start(`cd "$1"; mkdir src; echo new > src/new; cp "$(command -v bash)" rsync
+		exec ./rsync -c 'command rsync -r --delete-after src/ "$0"; read' "$2"`, t.TempDir(), a.dir)
+	b.world.Eventually("the deletion arrives", func() error { return errIf(b.Try(nil, "ls", "old").Status == 0, "it has not") })
+	if b.Try(nil, "ls", "new").Status != 0 {
+		t.Error("the deletion came before the file that was made first")
+	}
+}

@@ -5,6 +5,7 @@ package mount
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -36,18 +37,21 @@ var habits = map[string]ignored.Habit{
 	"git": ignored.Remakes,
 }
 
+// inPlaceEditors write a file's next version under a name that says nothing of it.
+var inPlaceEditors = []string{"sed", "gsed", "perl", "ruby"}
+
 func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	fs.announce(&in.InHeader, name, false)
+	fs.announce(&in.InHeader, name, false, fs.habitsInCreating(in, name))
 	return fs.opener.Create(interrupted, in, name, out)
 }
 
 func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	fs.announce(&in.InHeader, name, true)
+	fs.announce(&in.InHeader, name, true, 0)
 	return fs.namer.Mkdir(interrupted, in, name, out)
 }
 
 func (fs *fileSystem) Symlink(interrupted <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	fs.announce(in, name, false)
+	fs.announce(in, name, false, 0)
 	return fs.namer.Symlink(interrupted, in, target, name, out)
 }
 
@@ -58,8 +62,34 @@ func (fs *fileSystem) Unlink(interrupted <-chan struct{}, in *fuse.InHeader, nam
 			fs.folder.Visits(order.Program(p.id))
 		}
 	}
+	fs.beforeDeletion(in)
 	return fs.namer.Unlink(interrupted, in, name)
 }
+
+func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	fs.beforeDeletion(in)
+	return fs.namer.Rmdir(interrupted, in, name)
+}
+
+// beforeDeletion sends the new files of an rsync that was told to delete only after those.
+// Any other may delete in the middle of its copy, before the rules have come.
+func (fs *fileSystem) beforeDeletion(in *fuse.InHeader) {
+	if holding, _ := fs.folder.Holds(); !holding {
+		return
+	}
+	p := describeProcess(in.Pid)
+	if habits[p.name]&ignored.Stages == 0 || !slices.ContainsFunc(argumentsOf(p.id), deletesLast) {
+		return
+	}
+	fs.mu.Lock()
+	by := fs.seen.programs.eldest(fs.seen.programs.of(in.Pid), p.name)
+	fs.mu.Unlock()
+	if fs.folder.Hasten(by.writer()) {
+		fs.folder.SendDue(fs.ctx)
+	}
+}
+
+func deletesLast(option string) bool { return option == "--delete-after" || option == "--delete-delay" }
 
 func leavesCommit(command string) bool {
 	return slices.Contains([]string{"checkout", "switch", "bisect", "rebase"}, command)
@@ -113,14 +143,14 @@ func (fs *fileSystem) awaitCopies(interrupted <-chan struct{}, id uint64) {
 }
 
 // announce tells the folder who is about to make an entry, if that has a bearing on whether it is ignored.
-func (fs *fileSystem) announce(in *fuse.InHeader, name string, isDir bool) {
-	if fs.introduce(in, name, isDir) {
+func (fs *fileSystem) announce(in *fuse.InHeader, name string, isDir bool, does ignored.Habit) {
+	if fs.introduce(in, name, isDir, does) {
 		fs.folder.SendDue(fs.ctx)
 	}
 }
 
 // introduce is the part of announce that needs the lock.
-func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool) (overtakes bool) {
+func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool, now ignored.Habit) (overtakes bool) {
 	parent, status := fs.enter(in.NodeId)
 	if !status.Ok() {
 		return false
@@ -129,20 +159,42 @@ func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool) (ove
 	s := fs.seen
 	by := s.programs.of(in.Pid)
 	command := describeProcess(in.Pid).name // An exec may have changed it since it was last seen.
-	does := habits[command]
+	does := habitsOf(command, by) | now
 	if !isDir && fs.readsIgnored(by, parent) {
-		does |= ignored.ReadsIgnored
+		if does |= ignored.ReadsIgnored; does&ignored.MakesAnew != 0 && slices.Contains(inPlaceEditors, command) {
+			does |= ignored.CopiesIgnored
+		}
 	}
-	if does == 0 || by[0] == 0 {
+	if does&^ignored.MakesAnew == 0 || by[0] == 0 {
 		return false
-	} else if command == "cp" && slices.ContainsFunc(argumentsOf(by[0].id()), isRecursive) {
-		does |= ignored.CopiesTrees // Its target may be there already.
-	}
-	// One of rsync's processes makes the directories, and its child the files.
-	for does&ignored.Stages != 0 && by[1] != 0 && s.programs.process(by[1].id()).name == command {
-		copy(by[:], append(by[1:], 0))
+	} else if does&ignored.Stages != 0 {
+		by = s.programs.eldest(by, command)
 	}
 	return parent.dir.view.Announce(name, isDir, ignored.Maker{Program: by.writer(), Habits: does, Ended: by.exited})
+}
+
+func habitsOf(command string, by program) ignored.Habit {
+	if command == "cp" && slices.ContainsFunc(argumentsOf(by[0].id()), isRecursive) {
+		return habits[command] | ignored.CopiesTrees // Its target may be there already.
+	}
+	return habits[command]
+}
+
+// habitsInCreating returns what shows only in the call that makes a file.
+func (fs *fileSystem) habitsInCreating(in *fuse.CreateIn, name string) (does ignored.Habit) {
+	if in.Flags&syscall.O_EXCL != 0 {
+		does = ignored.MakesAnew
+	}
+	return does | fs.sources.habitsIn(&in.InHeader, name)
+}
+
+// eldest returns the first of p's ancestors in a row that have its name. One of rsync's
+// processes makes the directories, and its child the files.
+func (ps *programs) eldest(p program, name string) program {
+	for p[1] != 0 && ps.process(p[1].id()).name == name {
+		copy(p[:], append(p[1:], 0))
+	}
+	return p
 }
 
 func isRecursive(option string) bool {

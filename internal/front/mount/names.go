@@ -29,7 +29,9 @@ func (nm *namer) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add 
 		}
 		e, err := nm.made(add(parent.dir.view.By(by.writer())))
 		if err == nil {
-			nm.reveal(nm.place(parent, name, e), out)
+			n := nm.place(parent, name, e)
+			n.maker = by[0]
+			nm.reveal(n, out)
 		}
 		return err
 	})

@@ -81,3 +81,6 @@ func (*inotifier) retire(*node)                {}
 func (*inotifier) run(context.Context, string) {}
 func (*inotifier) awaitWriteBack(*node) bool   { return true }
 func (*inotifier) writeBack()                  {}
+
+// pathsOpenIn finds none, since macOS tells only a C library.
+func pathsOpenIn(uint32) []string { return nil }

@@ -120,6 +120,23 @@ func argumentsOf(id uint32) []string {
 	return strings.Split(string(line), "\x00")
 }
 
+// pathsOpenIn returns those of a process's files, up to a number that a copying program seldom has.
+func pathsOpenIn(id uint32) (paths []string) {
+	const most = 128
+	dir, err := os.Open("/proc/" + strconv.FormatUint(uint64(id), 10) + "/fd")
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(most) // One that has gone has none.
+	for _, name := range names {
+		if target, err := os.Readlink(dir.Name() + "/" + name); err == nil && strings.HasPrefix(target, "/") {
+			paths = append(paths, target)
+		}
+	}
+	return paths
+}
+
 // findLife has to read stat. So it gives up on a process that is in the middle of an exec.
 func findLife(id uint32) life {
 	const startField = 19 // after the name

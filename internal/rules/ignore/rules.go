@@ -115,11 +115,19 @@ func matches(all []*gitignore.Matcher, name string, isDir bool) bool {
 	return slices.ContainsFunc(all, func(m *gitignore.Matcher) bool { return m.MatchPath(name, isDir) })
 }
 
+// AsksFor reports whether the pattern that decides about an entry has a !.
+func (r Rules) AsksFor(name string, isDir bool) bool {
+	if isDir {
+		name += "/"
+	}
+	return !r.Empty() && r.matchers[0].MatchDetail(norm.NFC.String(name)).Negate
+}
+
 // Originals is the function of that name, but gives none for a file that a pattern with ! asks
 // for. A database's log still goes with its database.
 func (r Rules) Originals(name string) []string {
 	all := Originals(name)
-	if _, isLog := DatabaseOf(name); all != nil && !isLog && !r.Empty() && r.matchers[0].MatchDetail(norm.NFC.String(name)).Negate {
+	if _, isLog := DatabaseOf(name); all != nil && !isLog && r.AsksFor(name, false) {
 		return nil
 	}
 	return all

@@ -17,7 +17,7 @@ func (d *Device) Shortfall(path string) error {
 	if err != nil {
 		return nil //nolint:nilerr // Reading it has failed already.
 	}
-	err = d.replica.Stale(path)
+	err = errors.Join(d.replica.Stale(path), d.ignored.unopened)
 	if d.replica.Incomplete() {
 		err = errors.Join(err, errIncomplete)
 	}

@@ -43,6 +43,8 @@ type ignoredFiles struct {
 	mode    mode
 	runner  *runner.Runner[replica.Job]
 	changed chan struct{}
+	// unopened is why an export goes without the ignored files.
+	unopened error
 }
 
 func ignoredSecret(keys *identity.Keys) identity.Secret {
@@ -67,8 +69,10 @@ func (g *ignoredFiles) open(d *Device, m mode) error {
 	if err == nil && keys != nil {
 		private, err = g.start(keys)
 	}
-	if err != nil {
-		return fmt.Errorf("open the ignored files (to start without them, move %s out of the home): %w", ignoredDir, err)
+	if err != nil && m == exporting { // The synced files can still be had.
+		g.unopened = fmt.Errorf("the ignored files are left out, since %s/ in the home cannot be opened: %w", ignoredDir, err)
+	} else if err != nil {
+		return fmt.Errorf("open the ignored files in %s/ (to start without them, move that out of the home): %w", ignoredDir, err)
 	}
 	if g.Store = ignored.New(d.replica, private, g.create); d.home.isRuled() {
 		g.ExpectRules()
@@ -87,12 +91,19 @@ func (g *ignoredFiles) loadKeys() (keys *identity.Keys, stale bool, err error) {
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
+		var stored bool
+		if stored, err = store.HasSegments(g.disk()); stored {
+			err = fmt.Errorf("their keys are missing: put %s/%s back from a backup", ignoredDir, identity.KeysFile)
+		}
+		return nil, false, err
 	}
 	return keys, stale, err
 }
 
 func (g *ignoredFiles) create() (*replica.Replica, error) {
+	if g.unopened != nil {
+		return nil, g.unopened
+	}
 	keys, err := g.found(nil)
 	if err != nil {
 		return nil, err
@@ -140,7 +151,7 @@ func (g *ignoredFiles) save(keys *identity.Keys) error {
 func (g *ignoredFiles) openReplica(keys *identity.Keys) (*replica.Replica, *runner.Runner[replica.Job], error) {
 	h, jobs := g.d.home, runner.New(replica.JobCount)
 	r, err := replica.Open(replica.Config{
-		Disk: g.disk(), Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(), Former: keys.FormerIDs(),
+		Disk: g.disk(), Home: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(), Former: keys.FormerIDs(),
 		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: jobs.Wake,
 		Salvage: g.mode == exporting, Offline: true,
 	})

@@ -44,3 +44,6 @@ func (f *Folder) FinishCopies(ctx context.Context, path string) {
 
 // Awaits is ignored.Store.Awaits.
 func (f *Folder) Awaits(path string) bool { return f.ignored.Awaits(f.shared.dir, path) }
+
+// Hasten is ignored.Store.Hasten. If it returns true, SendDue sends them.
+func (f *Folder) Hasten(by order.Program) bool { return f.ignored.Hasten(by) }

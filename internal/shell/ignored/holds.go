@@ -1,6 +1,7 @@
 package ignored
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -25,7 +26,17 @@ const (
 	holdBytes = 32 << 20
 )
 
-func isHeld(e *Entry) bool { return e.Xattrs()[heldAttr] != nil }
+// A mark is the value of heldAttr. It is plainMark, or else a name under which the file stands
+// for an ignored one. If its maker never gives it another, it stays ignored.
+type mark string
+
+const plainMark mark = "\x01"
+
+func markOf(e *Entry) mark { return mark(e.Xattrs()[heldAttr]) }
+
+func isHeld(e *Entry) bool { return markOf(e) != "" }
+
+func standsForIgnored(e *Entry) bool { return markOf(e) != plainMark && markOf(e) == mark(e.Name) }
 
 // Unmark takes from an entry of the private side what is not its user's.
 func Unmark(e *Entry) {
@@ -41,7 +52,7 @@ func Unmark(e *Entry) {
 func (p Place) Keep(attrs folder.Attrs) folder.Attrs {
 	if p.held && (p.vacant || attrs.Xattrs != nil) {
 		given := attrs.Xattrs
-		attrs.Xattrs = map[string][]byte{heldAttr: {1}}
+		attrs.Xattrs = map[string][]byte{heldAttr: []byte(cmp.Or(p.mark, plainMark))}
 		maps.Copy(attrs.Xattrs, given)
 	}
 	return attrs
@@ -70,6 +81,12 @@ const (
 	Remakes
 	// ReadsIgnored says that it has an ignored file open, which it may be about to replace.
 	ReadsIgnored
+	// CopiesIgnored says that the file which it now makes is ignored where it comes from.
+	CopiesIgnored
+	// GoesOn says that it is still at a copy, though this file need not be held.
+	GoesOn
+	// MakesAnew says that it refuses to open a file that exists, as mkstemp does.
+	MakesAnew
 )
 
 // A hold keeps a Maker's new entries on the private side until it has finished. The rules
@@ -79,9 +96,15 @@ type hold struct {
 	// until is when it ends, if the program has not.
 	until time.Time
 	// announced has the names that the program has begun and not saved, and last the latest of them.
-	announced map[slot]bool
+	announced map[slot]mark
 	last      slot
-	entries   Selection
+	// staging is the name of the latest file that the program means to rename.
+	staging string
+	entries Selection
+	// covered has the paths of what it has made that the rules covered at the time. ruled says
+	// that it has made a rules file since, which may ask for some of those.
+	covered []string
+	ruled   bool
 	// bytes is the size of all that it has held.
 	bytes int64
 	// due says that its entries are to be sent though the program is still at work.
@@ -105,26 +128,29 @@ type holds struct {
 
 // begin needs the lock.
 func (hs *holds) begin(by Maker, until time.Time) *hold {
-	h := &hold{Maker: by, until: until, announced: map[slot]bool{}}
+	h := &hold{Maker: by, until: until, announced: map[slot]mark{}}
 	hs.open = append(hs.open, h)
 	pace.Poke(hs.wake)
 	return h
 }
 
 // announce holds a name. Once the hold is full, that is only done for a copy of an ignored file.
-func (hs *holds) announce(at slot, isDir, ofIgnored bool, by Maker, now time.Time) {
+func (hs *holds) announce(at slot, as mark, isDir, ofIgnored bool, by Maker, now time.Time) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	var h *hold
 	if i := slices.IndexFunc(hs.open, func(h *hold) bool { return h.Program == by.Program }); i >= 0 {
 		h = hs.open[i]
-	} else if by.Habits&(CopiesTrees|ReadsIgnored) != 0 || isDir {
+	} else if by.Habits&(CopiesTrees|ReadsIgnored|CopiesIgnored) != 0 || isDir {
 		h = hs.begin(by, now.Add(pauseTime))
 	} else {
 		return
 	}
 	if h.last = at; !h.full() || ofIgnored {
-		h.announced[at] = true
+		h.announced[at] = as
+	}
+	if by.Habits&Stages != 0 && !isDir {
+		h.staging = at.name
 	}
 	h.prolong(now)
 }
@@ -142,6 +168,16 @@ func (hs *holds) hasten(by order.Program) bool {
 	return false
 }
 
+func (hs *holds) prolong(by order.Program, now time.Time) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	for _, h := range hs.open {
+		if h.Program == by {
+			h.prolong(now)
+		}
+	}
+}
+
 // prolong notes that the program is at work. One that copies nothing may be so for ever.
 func (h *hold) prolong(now time.Time) {
 	if h.Habits&(CopiesTrees|MayCopyTrees) != 0 {
@@ -149,11 +185,25 @@ func (h *hold) prolong(now time.Time) {
 	}
 }
 
-// awaiting reports whether a name has been announced, and not saved.
-func (hs *holds) awaiting(at slot) bool {
+// awaiting returns the mark for a name that has been announced, and not saved.
+func (hs *holds) awaiting(at slot) (as mark) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	return slices.ContainsFunc(hs.open, func(h *hold) bool { return h.announced[at] })
+	for _, h := range hs.open {
+		as = cmp.Or(h.announced[at], as)
+	}
+	return as
+}
+
+// noteCovered is for an announced entry that a rule has made an ignored one.
+func (hs *holds) noteCovered(at slot, path string) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	for _, h := range hs.open {
+		if h.announced[at] != "" {
+			h.covered = append(h.covered, path)
+		}
+	}
 }
 
 // saved notes a write, and the entry that it has made if that is new. A held one goes to the
@@ -163,10 +213,10 @@ func (hs *holds) saved(at slot, e *Entry, now time.Time) {
 	defer hs.mu.Unlock()
 	var into *hold
 	for _, h := range hs.open {
-		if at.name != "" && (h.announced[at] || h.last == at) {
+		if at.name != "" && (h.announced[at] != "" || h.last == at) {
 			delete(h.announced, at)
 			h.prolong(now)
-			into = h
+			into, h.ruled = h, h.ruled || at.name == ignore.FileName
 		}
 	}
 	if !isHeld(e) {
@@ -216,7 +266,10 @@ func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) (o
 			overtakes = true
 		}
 	}
-	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored) == 0 {
+	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored|CopiesIgnored) == 0 {
+		if by.Habits&GoesOn != 0 {
+			s.holds.prolong(by.Program, now)
+		}
 		return false
 	}
 	var of vacancy
@@ -226,11 +279,18 @@ func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) (o
 		overtakes = known && of.on == Shared
 	}
 	if !s.needsNoHold(&at, by) {
-		s.holds.announce(slot{dir, name}, isDir, of.on == Private || by.Habits&ReadsIgnored != 0, by, now)
+		as := plainMark
+		if by.Habits&CopiesIgnored != 0 || of.on == Private && !of.held && by.Habits&MakesAnew != 0 {
+			as = mark(name)
+		}
+		s.holds.announce(slot{dir, name}, as, isDir, of.on == Private || by.Habits&(ReadsIgnored|CopiesIgnored) != 0, by, now)
 	}
 	_, inGit := ignore.GitDir(at.path) // Nothing that it rests on is held.
 	return overtakes && !inGit && s.holds.hasten(by.Program)
 }
+
+// Hasten makes what a program has made so far due, and reports whether Release has any to send.
+func (s *Store) Hasten(by order.Program) bool { return s.holds.hasten(by) }
 
 // needsNoHold reports whether an entry is part of something that is synced already. Held,
 // it would arrive after changes that rest on it.
@@ -273,5 +333,7 @@ func (s *Store) findHeld(dir folder.DirID) (ignores bool) {
 	return ignores
 }
 
-// Awaits reports whether a new file is to be held, and has no version yet.
-func (s *Store) Awaits(dir folder.DirID, name string) bool { return s.holds.awaiting(slot{dir, name}) }
+// Awaits reports whether a new file has no version yet, and is to be judged by its own name.
+func (s *Store) Awaits(dir folder.DirID, name string) bool {
+	return s.holds.awaiting(slot{dir, name}) == plainMark
+}

@@ -1,6 +1,8 @@
 package ignored
 
 import (
+	"cmp"
+
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
 )
@@ -12,13 +14,14 @@ type Place struct {
 	Dir  folder.DirID
 	// held says that the entry there is held, and vacant that there is none yet.
 	held, vacant bool
+	mark         mark
 }
 
 // place returns the Place on one side of a spot that was found from dir.
 func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
 	held := on == Private && isHeld(&at.private)
 	if s.Private() == nil || dir == (folder.DirID{}) {
-		return Place{Side: on, Dir: dir, held: held}
+		return Place{Side: on, Dir: dir, held: held, mark: markOf(&at.private)}
 	}
 	_ = s.Replica(on).View(func(t *folder.Tree) { // The call that follows reports a failure.
 		if base, shown, _ := t.DirPath(dir); !shown || on == Private && base != at.base {
@@ -27,7 +30,7 @@ func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
 			}
 		}
 	})
-	return Place{Side: on, Dir: dir, held: held}
+	return Place{Side: on, Dir: dir, held: held, mark: markOf(&at.private)}
 }
 
 // hasStopped reports whether the private side has failed. What it has is then unknown, so a
@@ -138,7 +141,7 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 	if err != nil {
 		return Place{Side: Shared, Dir: dir}, nil //nolint:nilerr // The write reports a bad path.
 	}
-	on, _, err := s.sideFor(&at, to, s.holds.awaiting(slot{dir, name}))
+	on, _, err := s.sideFor(&at, to, s.holds.awaiting(slot{dir, name}) != "")
 	if err == nil {
 		err = s.makeWay(on, "")
 	}
@@ -155,16 +158,20 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	if err != nil {
 		return err
 	}
-	on, held, err := s.sideFor(&at, to, s.holds.awaiting(slot{dir, name}))
+	announced := s.holds.awaiting(slot{dir, name})
+	on, held, err := s.sideFor(&at, to, announced != "")
 	if err != nil {
 		return err
 	} else if err := s.makeWayTo(on, &at); err != nil {
 		return err
 	}
 	place := s.place(on, dir, &at)
-	place.held, place.vacant = held, !exists(&at.private)
+	place.held, place.vacant, place.mark = held, !exists(&at.private), cmp.Or(place.mark, announced)
 	if err := write(place); err != nil {
 		return err
+	}
+	if announced == plainMark && on == Private && place.vacant && !held && s.isOnlyCovered(at.path, to.Dir) {
+		s.holds.noteCovered(slot{dir, name}, at.path)
 	}
 	s.refilled(at.path)
 	var made spot
@@ -174,6 +181,12 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	}
 	s.holds.saved(slot{dir, name}, &made.private, s.sides.shared.Now())
 	return nil
+}
+
+// isOnlyCovered reports whether a new entry is ignored for a rule, and not in another's place.
+func (s *Store) isOnlyCovered(name string, isDir bool) bool {
+	_, replaces := s.vacated(name)
+	return !replaces && s.rules.in(parentOf(name)).Match(name, isDir)
 }
 
 // makeWay opens one side, and gives it the directories down to dir that only the other has.

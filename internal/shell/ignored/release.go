@@ -44,13 +44,14 @@ func (s *Store) Release(ctx context.Context, all bool, send func(Selection) erro
 		return ctx.Err()
 	}
 	began := s.sides.shared.Now()
-	taken := s.holds.take(all, began)
-	if taken.empty() {
+	taken, covered := s.holds.take(all, began)
+	if taken.empty() && covered == nil {
 		return nil
 	}
 	held := s.stillHeld(taken)
 	dated := s.datedDirs(held)
 	wanted, err := s.judge(held)
+	s.addAskedFor(&wanted, covered)
 	err = cmp.Or(send(wanted), err, s.redate(dated))
 	left := s.ignoreCovered(taken)
 	s.dropMirrors(held)
@@ -60,11 +61,27 @@ func (s *Store) Release(ctx context.Context, all bool, send func(Selection) erro
 	return err
 }
 
+// addAskedFor selects those of some ignored entries that a pattern with ! has come to uncover.
+func (s *Store) addAskedFor(sel *Selection, paths []string) {
+	defer s.enter()()
+	for _, name := range paths {
+		if at, _ := s.sides.find(folder.DirID{}, name); exists(&at.private) && s.rules.in(parentOf(name)).AsksFor(name, at.private.IsDir()) {
+			more, _ := s.selectUnder(folder.DirID{}, name) // `status` names what stays.
+			sel.Dirs, sel.Files = append(sel.Dirs, more.Dirs...), append(sel.Files, more.Files...)
+		}
+	}
+}
+
+// staysIgnored reports whether a held entry is not to be sent.
+func (s *Store) staysIgnored(e *Entry) bool {
+	return standsForIgnored(e) || s.covered(e.Path, e.IsDir())
+}
+
 // ignoreCovered makes ignored entries of the held ones that the rules cover, and returns the rest.
 func (s *Store) ignoreCovered(taken Selection) (left Selection) {
 	held, stays := s.stillHeld(taken), map[folder.FileID]bool{}
 	for i := range held {
-		if e := &held[i]; !s.covered(e.Path, e.IsDir()) || s.canJudge(e) != nil {
+		if e := &held[i]; !s.staysIgnored(e) || s.canJudge(e) != nil {
 			left.add(e)
 			stays[e.File], held[i] = !e.IsDir(), Entry{}
 		}
@@ -77,7 +94,8 @@ func (s *Store) ignoreCovered(taken Selection) (left Selection) {
 	return left
 }
 
-func (hs *holds) take(all bool, now time.Time) Selection {
+// take returns the entries that are due, and the paths of the covered ones that new rules may ask for.
+func (hs *holds) take(all bool, now time.Time) (due Selection, covered []string) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	hs.open = slices.DeleteFunc(hs.open, func(h *hold) bool {
@@ -85,10 +103,13 @@ func (hs *holds) take(all bool, now time.Time) Selection {
 		if !over && !all && !h.due && !h.full() {
 			return false
 		}
+		if h.ruled {
+			covered, h.ruled = append(covered, h.covered...), false
+		}
 		files := h.entries.Files
 		// A file that is being staged has yet to get the name that it is judged by.
 		n := len(files)
-		if h.Habits&Stages != 0 && n > 0 && files[n-1].at.Name == h.last.name && !h.Ended() && !h.due {
+		if n > 0 && files[n-1].at.Name == h.staging && !h.Ended() && !h.due {
 			n--
 		}
 		h.due = false
@@ -96,7 +117,7 @@ func (hs *holds) take(all bool, now time.Time) Selection {
 		h.entries = Selection{Files: slices.Clone(files[n:])}
 		return over && h.entries.empty() && (len(h.announced) == 0 || now.Sub(h.until) > lateSave && h.Ended())
 	})
-	return hs.sending
+	return hs.sending, covered
 }
 
 func (hs *holds) putBack(left Selection, until time.Time) {
@@ -208,7 +229,7 @@ func (s *Store) judge(held []Entry) (wanted Selection, failed error) {
 	for _, e := range held {
 		if err := cmp.Or(s.canJudge(&e), s.reinstate(&e)); err != nil {
 			failed = err
-		} else if s.covered(e.Path, e.IsDir()) {
+		} else if s.staysIgnored(&e) {
 			continue
 		} else if e.IsDir() || e.Name == ignore.FileName {
 			wanted.add(&e)

@@ -48,16 +48,52 @@ func (x *Index) Segments() []uint32 { return x.series.numbers() }
 // ReadSegment returns the bytes of a segment, reusing buf.
 func (x *Index) ReadSegment(num uint32, buf []byte) ([]byte, error) {
 	data, unread, err := x.series.readFrom(num, 0, math.MaxInt64, buf)
-	return data, cmp.Or(err, outage(x.series.name(num, segmentSuffix), len(data), unread))
+	return data, cmp.Or(err, outage(x.store.fs, x.store.home, x.series.name(num, segmentSuffix), len(data), unread))
 }
 
 // outage fails if none of the blocks of a segment could be read. That is more like a disk that is
 // away than like a bad sector, and a segment that is taken for damaged is soon replaced.
-func outage(name string, size, unread int) error {
-	if unread < size || size == 0 {
+// One block is all that a small segment has. That is damage if it fails again just after the
+// medium has given another segment.
+func outage(fsys, home disk.FS, name string, size, unread int) error {
+	if unread < size || size == 0 || size <= disk.BlockSize && answers(home) && !startsSoundly(fsys, name) {
 		return nil
 	}
 	return fmt.Errorf("no part of %s can be read: check the disk, and if that file alone stays so, move it out of the home: %w", name, syscall.EIO)
+}
+
+// answers reports whether the medium gives the start of some segment of a home.
+func answers(home disk.FS) bool {
+	dirs, _ := IndexDirs(home) // What cannot be listed proves nothing.
+	return slices.ContainsFunc(dirs, func(dir string) bool {
+		names, _ := home.List(dir) // as above
+		return slices.ContainsFunc(names, func(name string) bool {
+			return strings.HasSuffix(name, segmentSuffix) && startsSoundly(home, path.Join(dir, name))
+		})
+	})
+}
+
+func startsSoundly(fsys disk.FS, name string) bool {
+	file, err := fsys.Open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	file.DropCache()
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	return err == nil
+}
+
+// HasSegments reports whether any tenure has stored an envelope.
+func HasSegments(fsys disk.FS) (bool, error) {
+	dirs, err := IndexDirs(fsys)
+	for _, dir := range dirs {
+		names, err := fsys.List(dir)
+		if err != nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }) {
+			return err == nil, err
+		}
+	}
+	return false, err
 }
 
 // Uncache has the next read of a segment come from the medium.
@@ -196,7 +232,7 @@ func EachSegment(fsys disk.FS, dir string, visit func(name string, data []byte) 
 		}
 		name = path.Join(dir, name)
 		data, unread, err := disk.SalvageCounting(fsys, name)
-		if err = cmp.Or(err, outage(name, len(data), unread)); err == nil {
+		if err = cmp.Or(err, outage(fsys, fsys, name, len(data), unread)); err == nil {
 			err = visit(name, data)
 		}
 		if err != nil {

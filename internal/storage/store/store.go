@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,7 @@ type Store struct {
 	Index   Index
 	Reserve Reserve
 
-	fs disk.FS
+	fs, home disk.FS
 	// unclean is set if the last run may have died with a write failing.
 	unclean    bool
 	committing [lane.Count]sync.Mutex
@@ -96,7 +97,9 @@ func Touch(fsys disk.FS, name string) error {
 
 // Config is what a Store takes from its owner. The functions must not block.
 type Config struct {
-	Disk   disk.FS
+	Disk disk.FS
+	// Home, if set, is the home that Disk lies in, whose own store shares the medium.
+	Home   disk.FS
 	Tenure [8]byte
 	Rand   io.Reader
 	// PackFull is called when a pack fills up and awaits a bulk Commit.
@@ -109,7 +112,7 @@ type Config struct {
 // durable when it returns.
 func Open(cfg Config) (*Store, error) {
 	fsys, tenure := cfg.Disk, cfg.Tenure
-	s := &Store{fs: fsys}
+	s := &Store{fs: fsys, home: cmp.Or(cfg.Home, fsys)}
 	s.Chunks.store, s.Chunks.finished, s.Chunks.due, s.Index.store = s, cfg.PackFull, cfg.SaveDue, s
 	s.Chunks.packSize = maxPack
 	if _, total, err := fsys.Space(); err == nil && total > 0 {

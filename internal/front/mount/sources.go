@@ -1,0 +1,148 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/shell/ignored"
+)
+
+// sources finds the rules of a tree that is being copied onto the mount, where it is copied
+// from. They may come last, or never if the copy is cut short.
+//
+// A program is taken to copy a file if it has made the directory, and has another file of the same name open.
+type sources struct {
+	*table
+	seen *seen
+
+	// These are under the table's lock.
+	last   sourceRules
+	missed struct {
+		by    life
+		dir   *node
+		times int
+	}
+}
+
+// A program that has made maxMisses files in a row in one directory, and copied none, is building.
+const maxMisses = 4
+
+// sourceRules are those for the files that one program copies from a directory to another.
+type sourceRules struct {
+	by       life
+	from, to string
+	rules    ignore.Rules
+}
+
+// habitsIn returns what the rules at its source say of a program that makes a file.
+func (s *sources) habitsIn(in *fuse.InHeader, name string) ignored.Habit {
+	by, to, made := s.copier(in)
+	if made == 0 {
+		return 0
+	}
+	open := pathsOpenIn(by.id())
+	i := slices.IndexFunc(open, func(p string) bool { return path.Base(p) == name })
+	if i < 0 {
+		return 0
+	}
+	s.mu.Lock()
+	last := s.last
+	s.mu.Unlock()
+	if from := path.Dir(open[i]); last.by != by || last.from != from || last.to != to {
+		last = sourceRules{by, from, to, s.rulesInTime(from, to, made)}
+	}
+	s.mu.Lock()
+	s.last, s.missed.times = last, 0
+	s.mu.Unlock()
+	covers := func(name string) bool { return last.rules.Match(name, false) }
+	switch file := path.Join(to, name); {
+	case last.rules.Empty():
+		return 0
+	case !covers(file) && !slices.ContainsFunc(last.rules.Originals(file), covers):
+		return ignored.GoesOn
+	case copiesAll(by):
+		return ignored.CopiesIgnored
+	}
+	return ignored.CopiesTrees // A script may have picked this file, and then never brings the rules.
+}
+
+// copiesAll reports whether a program makes a directory only to copy all that is in its source.
+func copiesAll(by life) bool {
+	return slices.Contains([]string{"cp", "gcp", "mv", "gmv"}, describeProcess(by.id()).name) && !slices.Contains(argumentsOf(by.id()), "--parents")
+}
+
+// copier returns who makes a file, in which directory, and how many of that and those above it
+// the program has made. That is zero for one that is not worth asking about.
+func (s *sources) copier(in *fuse.InHeader) (by life, dir string, made int) {
+	parent, status := s.enter(in.NodeId)
+	if !status.Ok() {
+		return 0, "", 0
+	}
+	defer s.mu.Unlock()
+	if by = s.seen.programs.of(in.Pid)[0]; s.missed.by != by || s.missed.dir != parent {
+		s.missed.by, s.missed.dir, s.missed.times = by, parent, 0
+	}
+	if s.missed.times++; by == 0 || s.missed.times > maxMisses {
+		return 0, "", 0
+	}
+	for n := parent; n != nil && n.maker.is(by) && made < folder.MaxDepth; n = n.parent {
+		made++
+	}
+	return by, parent.path(), made
+}
+
+// rulesInTime gives up on a source that does not answer. It may be this mount under another name.
+func (s *sources) rulesInTime(from, to string, depth int) ignore.Rules {
+	found := make(chan ignore.Rules, 1)
+	go func() { found <- s.rules(from, to, depth) }()
+	select {
+	case rules := <-found:
+		return rules
+	case <-time.After(time.Second):
+		return ignore.Rules{}
+	}
+}
+
+// rules returns those of a source and of the directories above it that are copied too, as they will
+// be in the folder. It returns none once all have arrived, since the folder's own then decide.
+func (s *sources) rules(from, to string, depth int) ignore.Rules {
+	var levels []ignore.Level
+	awaited := false
+	for range depth {
+		if text, _, err := ignore.Decode(s.read(path.Join(from, ignore.FileName))); err == nil && len(text) > 0 {
+			copied, _ := s.folder.Stat(s.ctx, path.Join(to, ignore.FileName)) // Any failure leaves it empty.
+			levels, awaited = append(levels, ignore.Level{Dir: to, Texts: [][]byte{text}}), awaited || copied.Size() == 0
+		}
+		if path.Base(from) != path.Base(to) {
+			break
+		}
+		from, to = path.Dir(from), path.Dir(to)
+	}
+	if slices.Reverse(levels); !awaited {
+		return ignore.Rules{}
+	}
+	return ignore.Compile(levels)
+}
+
+// read returns nil unless name is a small regular file.
+func (s *sources) read(name string) (data []byte) {
+	if inside, ok := strings.CutPrefix(name, s.mountPoint()+"/"); ok {
+		if file, err := s.folder.Open(s.ctx, inside); err == nil {
+			defer closeSource(file)
+			data, _ = io.ReadAll(io.NewSectionReader(file, 0, min(file.Content.Size, ignore.MaxSize))) // The copy meets any error too.
+		}
+	} else if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() && info.Size() <= ignore.MaxSize {
+		data, _ = os.ReadFile(name) // as above
+	}
+	return data
+}
