@@ -85,6 +85,9 @@ func (l *Left) Try(ctx context.Context) error {
 		if d.saved = err == nil; d.saved {
 			err = d.loss()
 		}
+		if err != nil && (d.saved || d.ends == 0) {
+			d.saveRemains(ctx)
+		}
 		if err == nil || d.removedByUser() {
 			err = disk.Remove(l.home, path.Join(dirName, d.name))
 		}
@@ -135,14 +138,25 @@ func (l *Left) Each(ctx context.Context, use func(*Recovered, error)) {
 	l.working.Lock()
 	defer l.working.Unlock()
 	for _, d := range l.drafts {
-		r, err := d.recover(ctx)
-		if err != nil {
-			err = fmt.Errorf("the unsaved writes to %s: %w", d.label(), err)
-		}
-		if use(r, err); err != nil {
-			continue
-		} else if err := d.loss(); err != nil {
+		if d.offer(ctx, use) {
+			err := d.loss()
+			if err == nil {
+				continue
+			}
 			use(nil, err)
 		}
+		if rest := d.remains(); rest != nil {
+			rest.offer(ctx, use)
+			rest.release()
+		}
 	}
+}
+
+func (d *leftover) offer(ctx context.Context, use func(*Recovered, error)) (ok bool) {
+	r, err := d.recover(ctx)
+	if err != nil {
+		err = fmt.Errorf("the unsaved writes to %s: %w", d.label(), err)
+	}
+	use(r, err)
+	return err == nil
 }

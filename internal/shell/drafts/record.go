@@ -6,13 +6,9 @@
 package drafts
 
 import (
-	"bufio"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"errors"
-	"io"
-	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -126,39 +122,4 @@ func parseState(end record, tail, detailed []byte) (State, error) {
 	}
 	s.Base.Sum, s.Base.Size = sum.BaseSum, sum.BaseSize
 	return s, err
-}
-
-// place binds a record to its draft and its position there.
-func place(name string, index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(name), index)
-}
-
-// appendSealed appends a record's length and its ciphertext.
-func appendSealed(b []byte, sealer cipher.AEAD, plain, place []byte) []byte {
-	return sealer.Seal(binary.BigEndian.AppendUint32(b, uint32(len(plain)+sealer.Overhead())), nil, plain, place)
-}
-
-// unseal calls visit with each record of a draft, up to one that is torn. plain is nil for one that does not open.
-func unseal(file io.ReaderAt, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
-	in, buf := bufio.NewReader(io.NewSectionReader(file, 0, math.MaxInt64)), make([]byte, maxRecord)
-	for index := uint64(0); ; index++ {
-		var size uint32
-		err := binary.Read(in, binary.BigEndian, &size)
-		if err == nil && size <= maxRecord {
-			_, err = io.ReadFull(in, buf[:size])
-		}
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || size > maxRecord || err == nil && size == 0 {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		at := place(name, index)
-		plain, err := sealer.Open(buf[:0], nil, buf[:size], at)
-		if err != nil {
-			plain = nil
-		}
-		if err := visit(plain, at); err != nil {
-			return err
-		}
-	}
 }

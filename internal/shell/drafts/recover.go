@@ -21,6 +21,8 @@ import (
 type leftover struct {
 	*Left
 	name string
+	// pastDamage says that the records after one that does not open count too.
+	pastDamage bool
 
 	// These are set once it has been read.
 	sealer  cipher.AEAD
@@ -30,7 +32,7 @@ type leftover struct {
 	// pin keeps the base from being collected, since history may not.
 	pin *replica.Lease
 	// saved says that the last whole state is in a version on the disk.
-	saved bool
+	saved, remainsSaved bool
 }
 
 func (d *leftover) label() string {
@@ -44,7 +46,7 @@ func (d *leftover) release() {
 }
 
 func (d *leftover) each(visit func(record, []byte) error) error {
-	return read(d.home, d.name, d.sealer, func(plain, _ []byte) error {
+	return read(d.home, d.name, d.sealer, d.pastDamage, func(plain []byte) error {
 		var r record
 		n, err := binary.Decode(plain, binary.BigEndian, &r)
 		if err != nil {
@@ -91,18 +93,36 @@ func (d *leftover) loadWith(sealer cipher.AEAD) error {
 	})
 }
 
-// loss says if durable writes lie beyond the last whole state. A power cut harms only the
-// records of the last state, since each is synced before the next is begun.
+// loss says if durable writes lie beyond the last whole state.
 func (d *leftover) loss() error {
-	shut, ended := false, false
-	return scan(d.home, d.name, d.sealer, func(plain, _ []byte) error {
-		if ended {
-			return fmt.Errorf("%s in the home is damaged, so the later writes to %s cannot be read: check that file, and delete the draft to give them up", path.Join(dirName, d.name), d.label())
+	return withReader(d.home, d.name, d.sealer, func(r *reader) error {
+		if damaged, err := r.damaged(); err != nil || !damaged {
+			return err
 		}
-		shut = shut || plain == nil
-		ended = shut && len(plain) > 0 && plain[0] == kindEnd
-		return nil
+		return fmt.Errorf("%s in the home is damaged, so some writes to %s cannot be read: check that file and any copy beside it with \"damaged\" in its name, and then delete the draft", path.Join(dirName, d.name), d.label())
 	})
+}
+
+// remains returns the draft as it reads with its damage left out, if that gives a later state.
+// The caller releases it.
+func (d *leftover) remains() *leftover {
+	rest := &leftover{Left: d.Left, name: d.name, pastDamage: true}
+	if rest.load() != nil || rest.ends <= d.ends {
+		rest.release()
+		return nil
+	}
+	return rest
+}
+
+// saveRemains is for a draft that has proved to be damaged.
+func (d *leftover) saveRemains(ctx context.Context) {
+	if d.remainsSaved {
+		return
+	}
+	if rest := d.remains(); rest != nil {
+		defer rest.release()
+		d.remainsSaved = rest.save(ctx) == nil // The draft is reported either way.
+	}
 }
 
 // replay applies the changes up to the last whole state.
@@ -141,50 +161,6 @@ type Recovered struct {
 
 // Close lets go of the content.
 func (r *Recovered) Close() { r.Lease.Release() }
-
-// A site is a name that a draft's file has or had, and what is there now.
-type site struct {
-	dir  *files.Folder
-	name string
-	now  files.Entry
-}
-
-func hasBytes(e *files.Entry, ref content.Ref) bool {
-	return e.Kind == folder.File && e.Content.Sum == ref.Sum && e.Content.Size == ref.Size
-}
-
-// locate returns the name that has the draft's base. Failing that, it is one that has
-// some later version of the file, or else the one that it was written under.
-func (d *leftover) locate(ctx context.Context) (site, error) {
-	s := &d.state
-	sites := []site{{dir: d.folder.In(s.Dir), name: s.Name}}
-	if s.File != (folder.FileID{}) {
-		names, err := d.folder.NamesOf(ctx, s.File)
-		if err != nil {
-			return site{}, err
-		}
-		for _, l := range names {
-			sites = append(sites, site{dir: d.folder.In(l.Parent), name: l.Name})
-		}
-	}
-	if parent, err := d.folder.Stat(ctx, path.Join("/", s.Path, "..")); s.Path != "" && err == nil && parent.IsDir() {
-		byPath := site{dir: d.folder.In(parent.Dir), name: s.Name}
-		if _, err := sites[0].dir.Stat(ctx, ""); files.HasNoPlace(err) { // Joining again can give a directory another id.
-			sites[0] = byPath
-		}
-		sites = append(sites, byPath)
-	}
-	for i := range sites {
-		var err error
-		at := &sites[i]
-		if at.now, err = at.dir.Stat(ctx, at.name); err != nil && !files.HasNoPlace(err) {
-			return site{}, err
-		} else if hasBytes(&at.now, s.Base) {
-			return *at, nil
-		}
-	}
-	return sites[max(0, slices.IndexFunc(sites, func(at site) bool { return at.now.Kind == folder.File }))], nil
-}
 
 // leaseBase returns a lease on the side that the file belongs on, and the content that the
 // changes are made to. That is zero, and whole is false, if it is needed and gone for good.
@@ -246,10 +222,13 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 		return nil, err
 	}
 	isNew := at.now.Kind == folder.Stub && s.Base.Size == 0
-	if r.beside = !isNew && (s.Rewrite || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) && !hasBytes(&at.now, r.Content); r.beside {
+	r.beside = d.pastDamage || !isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at))
+	if r.beside = r.beside && !hasBytes(&at.now, r.Content); r.beside {
 		mark := "unfinished"
 		if !whole {
 			mark = "fragments"
+		} else if d.pastDamage {
+			mark = "damaged"
 		}
 		r.at.name = files.MarkedName(at.name, mark, time.Unix(0, s.MTime), d.folder.Ignores(lease))
 	} else if !isNew {
@@ -286,21 +265,6 @@ func (d *leftover) setBack(ctx context.Context, at *site) bool {
 	return len(saves) > 1 && saves[0].Time > d.state.MTime && !d.folder.WroteHere(&saves[0].Entry)
 }
 
-// path goes from the root, which stands in for a directory that is gone.
-func (at *site) path(ctx context.Context) string {
-	name := at.name
-	for dir, depth := at.dir, 0; depth < folder.MaxDepth; depth++ {
-		e, err := dir.Stat(ctx, "")
-		if err != nil {
-			return at.name
-		} else if e.Dir == (folder.DirID{}) {
-			break
-		}
-		name, dir = path.Join(e.Name, name), dir.In(e.Parent)
-	}
-	return name
-}
-
 // save returns once the draft's bytes are in a version on the disk.
 func (d *leftover) save(ctx context.Context) error {
 	if errors.Is(d.folder.Replica().View(func(*folder.Tree) {}), replica.ErrRemoved) {
@@ -313,6 +277,9 @@ func (d *leftover) save(ctx context.Context) error {
 	defer r.Close()
 	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease}
 	if r.beside {
+		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) { // An earlier start has saved it.
+			return d.folder.Sync(context.WithoutCancel(ctx), replica.Saved, 0)
+		}
 		opts.Base = &files.Entry{}
 		d.log.Warn("a file was being written when the device last stopped; what it held is beside it, with the time in the name")
 	} else if hasBytes(&r.at.now, r.Content) && (files.Attrs{Mode: r.Attrs.Mode, Xattrs: r.Attrs.Xattrs}).Describe(&r.at.now.Meta) {

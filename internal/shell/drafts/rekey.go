@@ -3,7 +3,6 @@ package drafts
 import (
 	"crypto/cipher"
 	"errors"
-	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -31,36 +30,19 @@ var errOpens = errors.New("the key opens it")
 
 // opens reports whether a draft is sealed under a key.
 func opens(home disk.FS, name string, sealer cipher.AEAD) (bool, error) {
-	err := read(home, name, sealer, func(_, _ []byte) error { return errOpens })
+	err := read(home, name, sealer, true, func([]byte) error { return errOpens })
 	if errors.Is(err, errOpens) {
 		return true, nil
 	}
 	return false, err
 }
 
-var errShut = errors.New("a record does not open")
-
-// read is scan up to the first record that does not open. A power cut leaves such an end.
-func read(home disk.FS, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
-	err := scan(home, name, sealer, func(plain, place []byte) error {
-		if plain == nil {
-			return errShut
-		}
-		return visit(plain, place)
+// read is reader.each on a draft.
+func read(home disk.FS, name string, sealer cipher.AEAD, pastDamage bool, visit func(plain []byte) error) error {
+	return withReader(home, name, sealer, func(r *reader) error {
+		r.salvage = pastDamage
+		return r.each(pastDamage, func(o opened) error { return visit(o.plain) })
 	})
-	if errors.Is(err, errShut) {
-		return nil
-	}
-	return err
-}
-
-func scan(home disk.FS, name string, sealer cipher.AEAD, visit func(plain, place []byte) error) error {
-	file, err := home.Open(path.Join(dirName, name))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return unseal(file, name, sealer, visit)
 }
 
 // Rekey moves a home's drafts from one key to another. Those that the first does not
@@ -84,14 +66,20 @@ func reseal(home disk.FS, name, temp string, before, after cipher.AEAD) error {
 		return err
 	}
 	defer file.Close()
-	out := io.NewOffsetWriter(file, 0)
 	var sealed []byte
-	err = scan(home, name, before, func(plain, place []byte) error {
-		if plain == nil {
-			place = nil // It stays a record that does not open.
+	put := func(o opened) error { // Each keeps its offset, so that damage stays as it is.
+		sealed = appendSealed(sealed[:0], after, o.plain, name, o.index)
+		_, err := file.WriteAt(sealed, o.at)
+		return err
+	}
+	err = withReader(home, name, before, func(r *reader) error {
+		if err := r.each(true, put); err != nil {
+			return err
 		}
-		sealed = appendSealed(sealed[:0], after, plain, place)
-		_, err := out.Write(sealed)
+		trailer, ok, err := r.trailer()
+		if ok {
+			err = put(trailer)
+		}
 		return err
 	})
 	if err != nil {

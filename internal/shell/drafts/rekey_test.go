@@ -24,7 +24,7 @@ func TestRekeyKeepsDraftsFromTheOldKey(t *testing.T) {
 	}
 	for key, want := range map[string]int{string(old): 0, string(fresh): 3} {
 		opened := 0
-		if err := read(home, d.name, NewSealer([]byte(key)), func(_, _ []byte) error { opened++; return nil }); err != nil {
+		if err := read(home, d.name, NewSealer([]byte(key)), false, func([]byte) error { opened++; return nil }); err != nil {
 			t.Fatal(err)
 		}
 		if opened != want {

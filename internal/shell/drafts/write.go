@@ -96,7 +96,7 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 	out := bufio.NewWriterSize(io.NewOffsetWriter(file, d.size), 32<<10)
 	add := func(r record, tail []byte) error {
 		plain := append(must.Get(binary.Append(b.plain[:0], binary.BigEndian, r)), tail...)
-		n, err := out.Write(appendSealed(b.sealed[:0], d.sealer, plain, place(d.name, d.records)))
+		n, err := out.Write(appendSealed(b.sealed[:0], d.sealer, plain, d.name, d.records))
 		d.size, d.records = d.size+int64(n), d.records+1
 		return err
 	}
@@ -119,7 +119,11 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 	if err := errors.Join(s.records(add), out.Flush()); err != nil {
 		return err
 	}
-	return d.home.Sync(file)
+	if err := d.home.Sync(file); err != nil {
+		return err
+	}
+	_, _ = file.WriteAt(appendSealed(b.sealed[:0], d.sealer, nil, d.name, trailerIndex), d.size) // The state is durable without it.
+	return nil
 }
 
 // Remove is for a draft whose changes are in a version on the disk, or whose file is deleted.

@@ -44,7 +44,7 @@ func (f *Folder) CommitSomewhere(ctx context.Context, name string, ref content.R
 // is one that any rules cover.
 func MarkedName(name, word string, at time.Time, isIgnored bool) string {
 	mark, ext := " ("+word+at.UTC().Format(" 2006-01-02 15.04.05)"), path.Ext(name)
-	if ext == name || len(ext) > 32 {
+	if ext == name || len(ext) > 32 || strings.HasSuffix(ext, ")") { // An earlier mark has dots in its time.
 		ext = ""
 	}
 	stem := strings.TrimSuffix(name, ext)
