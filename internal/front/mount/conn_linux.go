@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,6 +46,8 @@ type conn struct {
 	spin     time.Duration
 	pauser   pauser
 	courier  courier // the notifier's
+	// greeted says that go-fuse's own file has served its purpose: see disablePolling.
+	greeted atomic.Bool
 	// hangUp is the write end of a pipe, which is closed to wake the reader.
 	hungUp, hangUp *os.File
 	done           chan struct{} // closed when no more requests will be read
@@ -61,6 +64,7 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}
+	fs.nodes[rootAlias] = fs.nodes[fuse.FUSE_ROOT_ID]
 	c.pauser = pauser{log: fs.log, command: fs.inotify.command, interrupt: c.interrupt, active: map[uint64]uint32{}}
 	if runtime.NumCPU() > 1 {
 		c.spin = spinTime
@@ -159,6 +163,9 @@ func (c *conn) answer(request, buf []byte) {
 	id := binary.NativeEndian.Uint64(request[8:])
 	c.pauser.admit(id, binary.NativeEndian.Uint32(request[threadOffset:]))
 	defer c.pauser.answered(id)
+	if c.greeted.Load() {
+		unreserve(request)
+	}
 	n, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{buf})
 	if !status.Ok() {
 		_ = c.send(buf[:outHeaderSize], -int32(status), id)

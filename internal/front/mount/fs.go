@@ -33,14 +33,15 @@ type fileSystem struct {
 	*fileIO
 	unanswered
 
-	seen     *seen
-	sources  *sources
-	saver    *saver
-	drafter  *drafter
-	keeper   *keeper
-	notifier *notifier
-	dirTimes *dirTimes
-	unwatch  func()
+	seen      *seen
+	sources   *sources
+	strangers *strangers
+	saver     *saver
+	drafter   *drafter
+	keeper    *keeper
+	notifier  *notifier
+	dirTimes  *dirTimes
+	unwatch   func()
 	// copiesSettled is how many of the folder's releases of held files the kernel has heard of.
 	copiesSettled atomic.Uint64
 }
@@ -59,7 +60,8 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		attributes: &attributes{t, fileIO}, opener: opener, fileIO: fileIO,
 		unanswered: unanswered{fuse.NewDefaultRawFileSystem()},
 		seen:       seen, sources: &sources{table: t, seen: seen}, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
-		notifier: &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
+		strangers: &strangers{t, seen, map[nameHash][]glimpse{}, map[slot]*takenVersion{}},
+		notifier:  &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }
 

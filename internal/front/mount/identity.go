@@ -81,6 +81,22 @@ func (ids *identities) forget(n *node) {
 	}
 }
 
+// namesOf returns those that n's file has now, even if it has been renamed over another. The
+// caller's next step meets any error.
+func (t *table) namesOf(n *node) []folder.Link {
+	names, err := t.folder.NamesOf(t.ctx, n.fileID)
+	if names != nil || err != nil {
+		return names
+	}
+	names, _ = t.folder.NamesOfHeir(t.ctx, n.stored.base())
+	if len(names) > 0 && folder.IsBackupOf(names[0], folder.Link{Parent: n.parent.dir.id, Name: n.name}) {
+		if _, err := n.parent.dir.view.Stat(t.ctx, n.name); err == nil { // An editor has only set it aside.
+			return nil
+		}
+	}
+	return names
+}
+
 // elsewhere returns the name of n's file, if it has left n's own and has n's bytes.
 func (t *table) elsewhere(n *node) (at slot, ok bool) {
 	has := func(at slot) bool {
@@ -92,7 +108,7 @@ func (t *table) elsewhere(n *node) (at slot, ok bool) {
 	}
 	var names []folder.Link
 	if n.dir == nil {
-		names, _ = t.folder.NamesOf(t.ctx, n.fileID) // The caller's next step meets any error.
+		names = t.namesOf(n)
 	} else if e, err := n.dir.view.Stat(t.ctx, ""); err == nil {
 		names = e.Names()
 	}
@@ -116,7 +132,7 @@ func (t *table) destination(n *node) (at slot, moved bool) {
 	if err == nil && (n.is(&there) || there.File == n.fileID) {
 		return own, false
 	}
-	names, _ := t.folder.NamesOf(t.ctx, n.fileID) // The save meets any error.
+	names := t.namesOf(n)
 	// A file that has been set aside, as a log is, has left its id to the one that took its name.
 	if len(names) == 0 || t.among(n, names) || err == nil && folder.IsBackupOf(folder.Link{Parent: own.dir, Name: own.name}, names[0]) {
 		return own, false

@@ -63,7 +63,12 @@ func (fs *fileSystem) Unlink(interrupted <-chan struct{}, in *fuse.InHeader, nam
 		}
 	}
 	fs.beforeDeletion(in)
-	return fs.namer.Unlink(interrupted, in, name)
+	fs.strangers.taking(in, in.NodeId, name)
+	status := fs.namer.Unlink(interrupted, in, name)
+	if status.Ok() && in.Pid == 0 {
+		fs.strangers.left(in.NodeId, name)
+	}
+	return status
 }
 
 func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -97,7 +102,14 @@ func leavesCommit(command string) bool {
 
 func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	fs.awaitCopies(interrupted, in.NodeId)
-	return fs.opener.Open(interrupted, in, out)
+	if in.Flags&syscall.O_TRUNC != 0 {
+		fs.strangers.taking(&in.InHeader, in.NodeId, "")
+	}
+	status := fs.opener.Open(interrupted, in, out)
+	if in.Pid == 0 { // Only its close says who it is.
+		out.OpenFlags &^= fuse.FOPEN_NOFLUSH
+	}
+	return status
 }
 
 func (fs *fileSystem) OpenDir(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

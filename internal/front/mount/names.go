@@ -247,7 +247,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		defer nm.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
-	switch earlier, stale := nm.seen.behind(by, target); {
+	switch earlier, stale := nm.seen.behindInMoving(by, &e, target); {
 	case nm.holdsIn(target):
 		return syscall.ENOTEMPTY
 	case target == nil && old.Kind != folder.Stub:

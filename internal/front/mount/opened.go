@@ -60,6 +60,9 @@ type sighting struct {
 	by      program
 	// left says that a program here has since taken that version from the name.
 	left bool
+	// since is when the program came to know another device's version in place of before. Only memory has these.
+	since  int64
+	before version
 }
 
 func (at slot) hash() nameHash {

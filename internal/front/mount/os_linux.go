@@ -54,6 +54,7 @@ func serve(fs *fileSystem, dir string) (*conn, error) {
 		_, _ = h.ask(step{Root: dir, Op: eventGreet})
 		h.kill()
 	}
+	c.greeted.Store(true)
 	return c, nil
 }
 
@@ -84,7 +85,7 @@ func receiveDescriptor(socket int) (int, error) {
 // in a way that blocks the collector, which could deadlock a process that uses
 // its own mount.
 func disablePolling(dir string) {
-	if fd, err := unix.Open(dir+"/.go-fuse-epoll-hack", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+	if fd, err := unix.Open(dir+"/"+reservedName, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
 		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 		_ = unix.Close(fd)
 	}

@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -75,9 +76,44 @@ func (n *node) keys() (keys []slot) {
 // saw records that a program knows n's bytes. Another version may have taken
 // the name by now, which is just when the record matters.
 func (s *seen) saw(by program, n *node, now int64) {
-	if !n.unlinked && n.stored.exists() {
-		s.opened.set(sighting{version: n.stored, day: dayOf(now), by: by}, n.keys()...)
+	if n.unlinked || !n.stored.exists() {
+		return
 	}
+	next, keys := sighting{version: n.stored, day: dayOf(now), by: by}, n.keys()
+	if n.foreign {
+		if earlier, stale := s.behind(by, n); stale {
+			next.since, next.before = now, earlier.version
+		} else if known, ok := s.known(by, keys); ok {
+			next.since, next.before = known.since, known.before
+		}
+	}
+	s.opened.set(next, keys...)
+}
+
+// known returns what a program knows under the first of some keys that has any sighting.
+func (s *seen) known(by program, keys []slot) (sighting, bool) {
+	for _, key := range keys {
+		if sightings := s.opened.all(key); len(sightings) > 0 {
+			return by.knows(sightings), true
+		}
+	}
+	return sighting{}, false
+}
+
+// behindInMoving is behind for a program that moves a file, which is e, over target. Bytes that were
+// saved before the program saw a version are not made from that, whatever it has read since.
+func (s *seen) behindInMoving(by program, e *folder.Entry, target *node) (version, bool) {
+	earlier, stale := s.behind(by, target)
+	switch {
+	case target == nil || e.Version == nil:
+	case e.ConflictOf != "" && e.Parent == target.parent.dir.id && path.Base(e.ConflictOf) == target.name: // Its user chooses a side, and need not read the other.
+		stale = stale && !earlier.sameBytes(e)
+	case !stale && e.ConflictOf == "" && s.folder.WroteHere(e):
+		if known, _ := s.known(by, target.keys()); e.Time < known.since {
+			return known.before, true
+		}
+	}
+	return earlier.version, stale
 }
 
 // replaced records that a program here has saved n over old, or at an empty name. Those that

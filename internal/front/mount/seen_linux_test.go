@@ -24,6 +24,9 @@ func TestAnotherProgramsReadExcusesNoSave(t *testing.T) {
 		{"moving it aside", read, `cat f`, `mv f f~; echo A > f; rm f~`, []string{"A\n", "B\n"}},
 		{"read by a child", readByChild, `cat f`, `echo A > f`, []string{"A\n", "B\n"}},
 		{"its own child reads", read, `true`, `cat f; echo A > f`, []string{"A\n", "B\n"}},
+		{"a copy from before its child reads", `cat f > new; echo A >> new`, `true`, `cat f; mv new f`, []string{"original\nA\n", "B\n"}},
+		{"a copy from before it reloads", read + `; echo A > new`, `true`, read + `; ` + read + `; mv new f`, []string{"A\n", "B\n"}},
+		{"a copy that is merged", `cat f > new`, `true`, `cat f >> new; mv new f`, []string{"original\nB\n"}},
 		{"many readers", read, `for i in $(seq 30); do sh -c 'cat f; true'; done`, `echo A > f`, []string{"A\n", "B\n"}},
 		{"the other edits", read, `sed -i s/B/BC/ f`, `echo A > f`, []string{"A\n", "BC\n"}},
 		{"the other moves it aside", read, `c=$(cat f); mv f f~; echo ${c}C > f; rm f~`, `echo A > f`, []string{"A\n", "BC\n"}},
@@ -101,4 +104,18 @@ func TestNoSaveIsLostToAFileThatKeepsArriving(t *testing.T) {
 	if len(from) > 0 {
 		t.Errorf("these saves, each with the one that it was made from, are lost: %.500v", from)
 	}
+}
+
+func TestMovingOwnConflictCopyOverTheFileEndsTheConflict(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", "first")
+	apart(a, b, func() { a.write("f", "A") }, func() { b.write("f", "B") })
+	loser, want := a, "A"
+	if b.Run("cat", "f") == "A" {
+		loser, want = b, "B"
+	}
+	copies, _ := filepath.Glob(loser.path("f *"))
+	must(t, syscall.Rename(copies[0], loser.path("f")))
+	sync(a, b)
+	a.expectFiles(".", want)
 }

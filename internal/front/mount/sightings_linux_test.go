@@ -150,3 +150,35 @@ func TestDeletedOpenFileStaysDeleted(t *testing.T) {
 		t.Errorf("a crash would now bring it back from %q", left)
 	}
 }
+
+func TestOpenFileFollowsARenameOverAnother(t *testing.T) {
+	a, b := serialPair(t) // another test's child would close the files too
+	cases := map[string]string{
+		"over": `mv draft final`, "twice": `mv draft draft.old; mv draft.old final`, "edited": `mv draft final; echo B >> final`,
+		"saved": `mv draft draft.old; echo B > draft`,
+	}
+	var open []*os.File
+	for dir := range cases {
+		a.sh(`mkdir "$1"; cd "$1"; echo draft > draft; echo older > final; echo old > draft.old`, dir)
+	}
+	sync(a, b)
+	for dir, change := range cases {
+		open = append(open, a.open(dir+"/draft", os.O_RDWR))
+		b.sh(`cd "$1"; `+change, dir)
+	}
+	sync(b, a)
+	for _, f := range open {
+		_, err := f.WriteString("ED")
+		must(t, errors.Join(err, f.Sync()))
+		_, err = f.WriteString("IT!")
+		must(t, errors.Join(err, f.Close()))
+	}
+	sync(a, b)
+	for _, name := range []string{"over/final", "twice/final", "edited/final", "saved/draft"} {
+		b.expect(name, "EDIT!\n")
+	}
+	b.expectFiles("saved", "EDIT!\n", "B\n", "draft\n", "older\n")
+	b.expectFiles("over", "EDIT!\n", "old\n")
+	b.expectFiles("twice", "EDIT!\n")
+	b.expectFiles("edited", "EDIT!\n", "draft\nB\n", "old\n")
+}

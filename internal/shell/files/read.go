@@ -63,6 +63,18 @@ func (f *Folder) NamesOf(ctx context.Context, id folder.FileID) ([]folder.Link, 
 	})
 }
 
+// NamesOfHeir returns the names of the file that a synced one, e, has since been renamed over.
+func (f *Folder) NamesOfHeir(ctx context.Context, e *Entry) ([]folder.Link, error) {
+	return reading(ctx, f, "find the names of", "a file", func() ([]folder.Link, error) {
+		return inTree(&f.shared, func(t *folder.Tree) ([]folder.Link, error) {
+			if heir := t.HeirOf(e.Dot); heir != (folder.FileID{}) {
+				return t.NamesOf(heir), nil
+			}
+			return nil, nil
+		})
+	})
+}
+
 // Conflicts returns every conflict copy in the whole folder, sorted by path.
 func (f *Folder) Conflicts(ctx context.Context) ([]Entry, error) {
 	return reading(ctx, f, "list conflicts in", "/", func() ([]Entry, error) {

@@ -1,0 +1,186 @@
+//go:build linux || darwin
+
+package mount
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/folder"
+)
+
+// maxGlimpses bounds those of one name, since nothing says when a stranger has ended.
+const maxGlimpses = 16
+
+// strangers catches the stale saves of programs that the device cannot see, as from a container.
+// The kernel gives them all process id 0, so seen takes them for one. It tells them apart only
+// when they close a file, by their lock owners, and a save may be made by then. So the version
+// that a stranger replaces is remembered, and put back as a conflict copy.
+//
+// A later process may get an earlier one's lock owner, which risks only a conflict copy.
+type strangers struct {
+	*table
+	seen     *seen
+	glimpses map[nameHash][]glimpse // oldest first
+	taken    map[slot]*takenVersion
+}
+
+// A glimpse is the version that a stranger had when it last closed a file.
+type glimpse struct {
+	owner uint64
+	version
+}
+
+// A takenVersion is another device's, which some stranger has emptied or taken from its name.
+type takenVersion struct {
+	folder.Entry
+	at int64
+	// unseen says that the one who saves there has turned out to know only an earlier one.
+	unseen bool
+}
+
+// taking is called before a request that may empty the file at a name, or take it from there.
+// With no name, it is about the node itself.
+func (s *strangers) taking(in *fuse.InHeader, id uint64, name string) {
+	if in.Pid != 0 {
+		return
+	}
+	n, status := s.enter(id)
+	if !status.Ok() {
+		return
+	}
+	defer s.mu.Unlock()
+	at, now := spot{n, name}, s.now()
+	if name == "" {
+		at = n.spot
+	}
+	if at.parent == nil || s.glimpses[at.slot().hash()] == nil {
+		return
+	}
+	maps.DeleteFunc(s.taken, func(at slot, t *takenVersion) bool {
+		dir := s.dirs[at.dir]
+		return now-t.at > saveTime && (dir == nil || dir.dir.children[at.name] == nil || !dir.dir.children[at.name].held())
+	})
+	if n, e, _ := s.refresh(at.parent, at.name); n != nil && n.foreign && n.kind == folder.File && n.is(&e) && e.Version != nil {
+		if _, caught := s.seen.behind(program{}, n); !caught {
+			s.taken[at.slot()] = &takenVersion{Entry: e, at: now}
+		}
+	}
+}
+
+// closed is called after a stranger's close of a handle.
+func (s *strangers) closed(h *handle, owner uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := h.file.node
+	if h.writes {
+		n.closer = owner
+		s.settle(n)
+	}
+	if !h.appends && !n.dirty() {
+		s.glimpse(owner, n)
+	}
+}
+
+// renamed is called after a stranger has moved a file to a name.
+func (s *strangers) renamed(id uint64, name string) {
+	parent, status := s.enter(id)
+	if !status.Ok() {
+		return
+	}
+	defer s.mu.Unlock()
+	if n := parent.dir.children[name]; n != nil && n.closer != 0 {
+		s.settle(n)
+		s.glimpse(n.closer, n)
+	}
+}
+
+// settle puts back the version that n has replaced, if its writer had not seen that.
+func (s *strangers) settle(n *node) {
+	t := s.taken[n.slot()]
+	if t == nil {
+		return
+	}
+	t.unseen = t.unseen || slices.ContainsFunc(s.glimpses[n.slot().hash()], func(g glimpse) bool {
+		return g.owner == n.closer && !g.sameBytes(&t.Entry)
+	})
+	if n.dirty() {
+		return
+	}
+	if delete(s.taken, n.slot()); t.unseen && !n.stored.sameBytes(&t.Entry) {
+		if _, err := s.made(n.parent.dir.view.PutBehind(s.ctx, n.name, &t.Entry)); err != nil && !errors.Is(err, syscall.ENOENT) {
+			s.log.Warn("a program has replaced a version that it had not seen, which is now only in history", "error", withoutName(err))
+		}
+	}
+}
+
+// glimpse makes room by dropping one of the same version, which is the least likely to be missed.
+func (s *strangers) glimpse(owner uint64, n *node) {
+	if n.unlinked || !n.stored.exists() {
+		return
+	}
+	for _, at := range n.spots() {
+		name := at.slot().hash()
+		all := slices.DeleteFunc(s.glimpses[name], func(g glimpse) bool { return g.owner == owner })
+		if len(all) >= maxGlimpses {
+			i := max(0, slices.IndexFunc(all, func(g glimpse) bool { return g.same(n.stored) }))
+			all = slices.Delete(all, i, i+1)
+		}
+		s.glimpses[name] = append(all, glimpse{owner, n.stored})
+	}
+}
+
+// left is called after a stranger has taken a name from a file. Most are those of temporary
+// files, which only their makers have seen, and whose glimpses must not pile up.
+func (s *strangers) left(id uint64, name string) {
+	parent, status := s.enter(id)
+	if !status.Ok() {
+		return
+	}
+	defer s.mu.Unlock()
+	if at := (spot{parent, name}).slot(); s.taken[at] == nil && len(s.glimpses[at.hash()]) == 1 {
+		delete(s.glimpses, at.hash())
+	}
+}
+
+func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	h, status := fs.opener.handle(in.Fh), fuse.OK
+	if h.writes {
+		status = fs.opener.Flush(interrupted, in)
+	}
+	if in.Pid == 0 {
+		fs.strangers.closed(h, in.LockOwner)
+	}
+	return status
+}
+
+func (fs *fileSystem) Release(interrupted <-chan struct{}, in *fuse.ReleaseIn) {
+	h := fs.opener.handle(in.Fh)
+	if fs.opener.Release(interrupted, in); h.writes && h.by[0] == 0 {
+		fs.mu.Lock()
+		defer fs.mu.Unlock()
+		fs.strangers.settle(h.file.node)
+	}
+}
+
+func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if size, ok := in.GetSize(); ok && size == 0 {
+		fs.strangers.taking(&in.InHeader, in.NodeId, "")
+	}
+	return fs.attributes.SetAttr(interrupted, in, out)
+}
+
+func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	fs.strangers.taking(&in.InHeader, in.NodeId, from)
+	fs.strangers.taking(&in.InHeader, in.Newdir, to)
+	status := fs.namer.Rename(interrupted, in, from, to)
+	if status.Ok() && in.Pid == 0 {
+		fs.strangers.left(in.NodeId, from)
+		fs.strangers.renamed(in.Newdir, to)
+	}
+	return status
+}

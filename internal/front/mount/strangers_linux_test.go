@@ -1,0 +1,47 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+func TestStaleSavesFromOutsideTheDevicesContainer(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a namespace of process ids needs root")
+	}
+	a, b := pair(t, "unshare", "python3")
+	a.Stop()
+	a.Wrapper = []string{"unshare", "--pid", "--fork", "--kill-child"}
+	a.up()
+	a.Wrapper = nil
+	defer a.kill()
+	a.world.Settle(a.Node, b.Node)
+
+	const editor = `exec python3 -uc '
+import os, sys
+def load(): open("f").close()
+def write(name, mode="w"):
+    with open(name, mode) as f: f.truncate(0); f.write("A"); f.flush(); os.fsync(f.fileno())
+for line in sys.stdin: exec(line.removesuffix("; echo done\n")); print("done")'`
+	saves := []string{
+		`write("f")`, `write("f", "r+")`, `write("new"); os.rename("new", "f")`,
+		`os.rename("f", "f~"); write("f"); os.remove("f~")`, `os.remove("f"); write("f")`,
+	}
+	for i, save := range saves {
+		dir := fmt.Sprint(i)
+		b.sh(`mkdir "$1"; echo original > "$1/f"`, dir)
+		sync(b, a)
+		p := a.start(`cd "$1"; `+editor, dir)
+		p.do("load()")
+		for _, round := range []struct{ theirs, save string }{{"seen", "load(); " + save + "; " + save}, {"unseen", save}} {
+			b.write(dir+"/f", round.theirs)
+			sync(b, a)
+			a.sh(`for i in $(seq 30); do cat "$1/f"; done`, dir)
+			p.do(round.save)
+			sync(a, b)
+		}
+		b.expect(dir+"/f", "A")
+		b.expectFiles(dir, "A", "unseen")
+	}
+}
