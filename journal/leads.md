@@ -17,7 +17,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 ## The operator's tools
 
-- With `ignored/identity/keys` missing, `export` omits all ignored files and exits 0. With it damaged, `export` writes no synced file either (one run).
 - A renewal resets the times of directories that hold ignored files, on the other device too (one run).
 - `leave` during a renewal's 6 s should get its signing key back from `identity/next` (read).
 - A hub does not notice its home being deleted or replaced while it runs; `--out` of admin commands replaces a link or device file (read).
@@ -31,7 +30,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 ## The fixes to copies and catching up
 
-- With `ignored/identity/keys` missing, a device starts, denies its ignored files, says safe and passes `verify`. The old index stays on the disk.
 - Not tried: a start on a slow link after missed joins (no flow while logs cross); wrong clocks.
 
 ## The fixes to hubs

@@ -1,8 +1,14 @@
-# Bad block in small segment stops start (rank 2)
+# A bad block in a small segment stopped the start
 
-**Open. Found by** the tester of the fixes to copies and catching up. No fix has been tried. The cause is read from the code, and the rank is model-labelled.
-[Its script](../../test/known/testdata/bad-block-in-small-segment-stops-start.py) shows it.
+**Found by** the tester of the fixes to copies and catching up.
 
-A read error should count as damage. One rotten bit in a segment of one block, as that of one ignored file, stops `up`, and `export` writes nothing.
-Cause: `outage` in store/index.go takes it for an absent disk. The error also names `store/...`, where the file is `ignored/store/...`.
-For users: move `ignored` out of the home, as the error says. The synced files are sound.
+**Symptom.** One rotten bit in a segment of one block, as that of one ignored file, stopped `up`, and `export` wrote nothing.
+
+**Cause.** A segment of which no block can be read is taken for [a disk that is away](passing-read-error-drops-last-copy.md). A small segment has only one.
+
+**Fix.** Such a segment counts as damaged if another segment of the home can be read from the medium, and this one then fails again. For the ignored files, the synced store's segments count too.
+If the ignored files cannot be opened at all, `export` [still writes the rest](ignored-keys-missing.md).
+
+**Left.** A home whose only segment is that block still gives the error, which says what to move away.
+
+**Test.** `TestBadBlockAmongTheIgnoredFilesStopsNoStart`.

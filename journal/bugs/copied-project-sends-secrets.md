@@ -46,7 +46,21 @@ Nothing of a copy is sent until it ends, so on a slow link the transfer no longe
 needs room twice while it changes sides: one that is larger than the free space stays held, and the device says that it is not synced.
 On a disk of 300 MiB, 40 files of 5 MiB went through in 1.7 s. One of 170 MiB stayed held, `sync` failed and named it, and it was sent 4 s after the disk had grown.
 
+## Scripts, and copies that are cut short
+
+A script is on no list, and a cut copy never brings its rules. But a program that copies a file has its source open, so `mount/sources.go` finds that in `/proc` and reads the rules beside it.
+It asks only about a program that has made the directory, and gives up after four files in a row that are no copies. What those rules cover is held.
+For `cp` and `mv` it stays ignored whatever follows. A script may have picked that very file, so there the folder's rules judge it in the end.
+
+Tests: `TestScriptThatCopiesAProjectSendsNothingThatItsRulesCover`, `TestCopyThatNeverBringsItsRulesSendsNothingThatTheyCover`, `TestFilesThatArePickedFromAProjectSync`.
+
+## The order of `rsync --delete`
+
+Held files were overtaken by the same run's deletions. With `--delete-after` or `--delete-delay` they are now sent before the first deletion (`TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles`).
+Plain `--delete` deletes in each directory before it copies there, so it promises no such order on a local disk either. Sending at its deletions would send files ahead of their rules.
+
 ## Still sent
 
-- A copy by a program that is not on the list, such as a script with `shutil.copytree`.
-- What came before the rules, if the copy is cut short, rests for ten seconds, or meets a `sync`. A file whose rules never come looks like one that has none, and a wanted file must not stay on one device.
+- What `rsync` or an archiver has made before the rules, if it is cut short, rests for ten seconds, meets a `sync`, or has copied 32 MiB. Its source is an archive, or another process's.
+  A file whose rules never come looks like one that has none, and a wanted file must not stay on one device.
+- The same for a script that is cut short, or that closes each source before it makes the copy, or that did not make the directory.

@@ -1,11 +1,14 @@
-# Copied rules cannot uncover a file
+# Copied rules could not uncover a file
 
 **Found by** the tester of the mount's fixes.
 
-**Symptom.** A file stays ignored though the rules that are copied after it have `!` for it. `status` names it.
+**Symptom.** A file stayed ignored though the rules that were copied after it had `!` for it.
 
-**Cause.** Only what the present rules do not match is held.
+**Cause.** Only what the present rules did not match was held.
 
-**Fix.** None yet, and none was tried.
+**Fix.** A hold also remembers what its program made that the rules covered. If that program then brings a rules file, those entries for which a pattern with `!` decides are sent with the rest.
+Files from before the copy stay ignored.
 
-**Test.** The tester's script. There is no test in Go yet.
+**Left.** That list is in memory. After a kill the files stay ignored, and `status` names them.
+
+**Test.** `TestCopiedRulesUncoverWhatCameBeforeThem`.

@@ -1,11 +1,16 @@
-# A cut rsync sends part of an ignored file
+# A cut rsync sent part of an ignored file
 
 **Found by** the tester of the mount's fixes.
 
-**Symptom.** After a stop during rsync, `.secret.db.nK274I` was sent.
+**Symptom.** After a stop during rsync, `.secret.db.nK274I` was sent. So was the temporary file of a `sed -i` that was killed.
 
-**Cause.** The temporary file is only held, and is judged by its own name.
+**Cause.** The temporary file was only held, and was judged by its own name.
 
-**Fix.** None yet. Judging by `Staged` was turned down on reading: it would also ignore `.env.sample` for good.
+**Fix.** The hold's attribute now carries the name under which a file stands for an ignored one. A file that still has that name when it is judged stays ignored, and one that was renamed is judged by
+its new name. It is in the same version as the file, so it outlasts a kill.
 
-**Test.** The tester's script. There is no test in Go yet.
+Judging every held name by `Staged` was turned down: it would ignore `.env.sample` for good. Only a file that is made with `O_EXCL`, as by `mkstemp`, gets the mark.
+
+**Cost.** The temporary file of a cut run stays on the device until it is deleted. `status` names it.
+
+**Test.** `TestCutRsyncSendsNoPartOfAnIgnoredFile`, `TestCutSedSendsNoPartOfAnIgnoredFile`.

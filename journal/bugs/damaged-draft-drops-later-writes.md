@@ -8,6 +8,15 @@
 
 **Fix.** A state is synced before the next is begun, so a sound end after a bad record, with another record after it, proves damage. The last whole state is saved as before, but the draft stays, also through new keys, and is reported.
 
-**Left.** The later writes are not applied. Damage to a record's length, to the last state, or to the end of the one before it still passes for a torn end. A restart before the draft is deleted may save a spare copy.
+That left three kinds of damage passing for a torn end: to a record's length, to the last state, and to the end of the one before it. The later writes were not applied either. So:
 
-**Test.** `TestDamageIsToldFromATornEnd`.
+- A trailer is written after each sync, and the next state overwrites it. Reading that stops short of a trailer has met damage.
+- Past a bad record, the reader tries each offset from which two lengths in a row make sense. What opens is saved as a second file, with `damaged` in its name, since it may lack a write in the middle.
+
+**A wrong turn.** At first every read gave zeros for a block that the disk refused. An unreadable last block then hid the trailer, and passed for a torn end. Only the second file is now read so.
+
+**Left.** The trailer is not synced. Damage to the last state, together with a power cut that loses the trailer, still looks like a torn end.
+
+**Cost.** One more write of 32 bytes for each state, and no more syncs. Release 0.2.0 takes the trailer for a torn end.
+
+**Test.** `TestDamageIsToldFromATornEnd`, `TestDamageToAnyByteIsReportedAndCostsOneRecord`, `TestUnreadableEndIsNoTornEnd`, `TestWritesBeyondTheDamageInADraftAreKept`.

@@ -1,8 +1,16 @@
-# An edit misses a rename over an existing file (open)
+# An edit missed a rename over an existing file
 
-**Symptom.** Found by the tester of the mount. While `draft` is open on A, B renames it over `final`. A's edit comes back as
-`draft`.
+**Found by** the tester of the mount.
 
-**Cause.** Such a rename is a save of the target, so that editors keep a file's identity, and the source is struck.
+**Symptom.** While `draft` was open on A, B renamed it over `final`. A's edit came back as `draft`.
 
-**Fix.** None was tried. The version would have to say which file its bytes came from. Both texts stay in the folder.
+**Cause.** Such a rename is a save of the target, so that editors keep a file's identity. The source's id then has no name.
+
+**Fix.** That save also replaces the source's version, and history records which version replaced which. `Tree.HeirOf` follows those to a version of another file with the same bytes, and the open file's saves go there.
+No format changes. An editor's backup is not followed once its name has a new file.
+
+**A wrong guess.** The first version went by `Superseded`, which is not set on a version that history keeps.
+
+**Left.** With no history, or after a kill, the edit still comes back under the old name, and both texts stay.
+
+**Test.** `TestOpenFileFollowsARenameOverAnother`.
