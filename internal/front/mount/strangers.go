@@ -148,7 +148,7 @@ func (s *strangers) left(id uint64, name string) {
 }
 
 func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	h, status := fs.opener.handle(in.Fh), fuse.OK
+	h, status := fs.handle(in.Fh), fuse.OK
 	if h.writes {
 		status = fs.opener.Flush(interrupted, in)
 	}
@@ -159,7 +159,7 @@ func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.
 }
 
 func (fs *fileSystem) Release(interrupted <-chan struct{}, in *fuse.ReleaseIn) {
-	h := fs.opener.handle(in.Fh)
+	h := fs.handle(in.Fh)
 	if fs.opener.Release(interrupted, in); h.writes && h.by[0] == 0 {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()

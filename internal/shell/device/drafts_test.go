@@ -50,11 +50,13 @@ func TestWritesBeyondTheDamageInADraftAreKept(t *testing.T) {
 
 func TestDraftWithNoPathFindsItsFileByItsBase(t *testing.T) {
 	for twin, want := range map[string]string{"trip/other": "trip/db", "work/db": "trip/db (unfinished 1970-01-01 00.00.00)"} {
-		n := newCircle(t, "a")[0]
-		n.put("trip/db", "0123", replica.Saved)
-		n.put(twin, "0123", replica.Saved)
-		n.draft("trip/db", func(s *drafts.State) { s.Dir, s.Path, s.File = folder.DirID{1}, "", folder.FileID{} }, 0)
-		n.up().reads(want, "X123")
-		n.reads(twin, "0123")
+		t.Run(twin, func(t *testing.T) {
+			n := newCircle(t, "a")[0]
+			n.put("trip/db", "0123", replica.Saved)
+			n.put(twin, "0123", replica.Saved)
+			n.draft("trip/db", func(s *drafts.State) { s.Dir, s.Path, s.File = folder.DirID{1}, "", folder.FileID{} }, 0)
+			n.up().reads(want, "X123")
+			n.reads(twin, "0123")
+		})
 	}
 }
