@@ -5,6 +5,7 @@ package mount
 import (
 	"cmp"
 	"slices"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -15,14 +16,31 @@ import (
 func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := o.handle(in.Fh)
 	o.saver.saveLogsBefore(h.file)
+	noRoom := o.checkRoomForMapping(h, in.Pid)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	if !h.written || !h.endsSave(o.seen.closerOf(in.Pid)) {
-		return fuse.OK
+		return o.status(noRoom)
 	}
 	err := o.saver.saveLocked(h.file)
 	h.written = err != nil
-	return o.status(err)
+	return o.status(cmp.Or(err, noRoom))
+}
+
+// checkRoomForMapping fails if the disk is full, and a program that closes a file can go on writing
+// through a mapping. Those writes reach the mount only when no call is left to fail.
+func (o *opener) checkRoomForMapping(h *handle, thread uint32) error {
+	if !h.mappable {
+		return nil
+	}
+	var space syscall.Statfs_t
+	if err := syscall.Statfs(o.home, &space); err != nil || space.Blocks == 0 || space.Bavail*uint64(space.Bsize) >= maxTransfer {
+		return nil //nolint:nilerr // Nothing says that it is full.
+	}
+	if closer := o.seen.closerOf(thread); closer.is(h.by[0]) && mapsForWriting(closer.id(), h.file.node.ino) {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 // endsSave reports whether the file is whole when a program closes its copy of h.

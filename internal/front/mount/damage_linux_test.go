@@ -19,18 +19,46 @@ func noise(n int) []byte {
 	return p
 }
 
-func TestFullDisk(t *testing.T) {
-	need(t) // not parallel: on old kernels, another test's child would save half the file
+// onSmallDisk starts a device whose home is a disk of 48 MiB.
+func onSmallDisk(t *testing.T) *device {
+	need(t)
 	disk := t.TempDir()
 	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=48m,mode=700"); err != nil {
 		t.Skipf("making a small disk: %v", err)
 	}
 	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
-	w := proctest.New(t)
-	a := newDevice(t, w, "laptop")
+	a := newDevice(t, proctest.New(t), "laptop")
 	must(t, os.Symlink(disk, a.Home))
 	a.Init()
 	a.up()
+	return a
+}
+
+func TestClosingAMappedFileOnAFullDiskFails(t *testing.T) {
+	a := onSmallDisk(t)
+	a.write("f", string(noise(1<<20)))
+	a.Run("sync", "--wait", "saved")
+	closeMapped := func(access int) error {
+		f := a.open("f", os.O_RDWR)
+		mapped, err := unix.Mmap(int(f.Fd()), 0, 1<<20, access, unix.MAP_SHARED)
+		must(t, err)
+		defer func() { must(t, unix.Munmap(mapped)) }()
+		return f.Close()
+	}
+	must(t, closeMapped(unix.PROT_READ|unix.PROT_WRITE))
+	filler := filepath.Join(a.Home, "filler")
+	if err := os.WriteFile(filler, make([]byte, 48<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("filling the disk gave %v", err)
+	}
+	defer os.Remove(filler)
+	must(t, closeMapped(unix.PROT_READ))
+	if err := closeMapped(unix.PROT_READ | unix.PROT_WRITE); !errors.Is(err, unix.ENOSPC) {
+		t.Errorf("closing gave %v", err)
+	}
+}
+
+func TestFullDisk(t *testing.T) {
+	a := onSmallDisk(t) // not parallel: on old kernels, another test's child would save half the file
 	a.write("old", "old")
 	a.write("doomed", "doomed")
 	f := a.open("old", os.O_WRONLY|os.O_TRUNC)
@@ -42,7 +70,7 @@ func TestFullDisk(t *testing.T) {
 	if err := f.Close(); !errors.Is(err, unix.ENOSPC) {
 		t.Fatalf("closing gave %v", err)
 	}
-	w.Eventually("there is room again", func() error { return os.WriteFile(a.path("new"), noise(10<<20), 0o644) })
+	a.world.Eventually("there is room again", func() error { return os.WriteFile(a.path("new"), noise(10<<20), 0o644) })
 	a.expect("old", "old")
 	a.expect("new", string(noise(10<<20)))
 }

@@ -84,3 +84,6 @@ func (*inotifier) writeBack()                  {}
 
 // pathsOpenIn finds none, since macOS tells only a C library.
 func pathsOpenIn(uint32) []string { return nil }
+
+// mapsForWriting cannot tell, for the same reason.
+func mapsForWriting(uint32, uint64) bool { return false }

@@ -138,24 +138,39 @@ func pathsOpenIn(id uint32) (paths []string) {
 	return paths
 }
 
-// findLife has to read stat. So it gives up on a process that is in the middle of an exec.
+// mapsForWriting reports whether a process has a shared, writable mapping of an inode.
+func mapsForWriting(id uint32, ino uint64) bool {
+	for line := range strings.Lines(string(readUnlessInExec(id, "maps"))) {
+		if f := strings.Fields(line); len(f) > 4 && f[4] == strconv.FormatUint(ino, 10) && strings.Contains(f[1], "w") && strings.HasSuffix(f[1], "s") {
+			return true
+		}
+	}
+	return false
+}
+
 func findLife(id uint32) life {
 	const startField = 19 // after the name
-	found := make(chan life, 1)
+	stat := readUnlessInExec(id, "stat")
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= startField {
+		return life(id)
+	}
+	started, _ := strconv.ParseUint(string(fields[startField]), 10, 64)
+	return lifeOf(id, started)
+}
+
+// readUnlessInExec reads one of a process's files that wait for an exec. It gives nothing for
+// a process that is in the middle of one, which may itself be waiting for the mount.
+func readUnlessInExec(id uint32, name string) []byte {
+	read := make(chan []byte, 1)
 	go func() {
-		stat, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(id), 10) + "/stat")
-		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-		if len(fields) <= startField {
-			found <- life(id)
-			return
-		}
-		started, _ := strconv.ParseUint(string(fields[startField]), 10, 64)
-		found <- lifeOf(id, started)
+		data, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(id), 10) + "/" + name) // One that has gone has none.
+		read <- data
 	}()
 	select {
-	case l := <-found:
-		return l
+	case data := <-read:
+		return data
 	case <-time.After(time.Second / 2):
-		return life(id)
+		return nil
 	}
 }
