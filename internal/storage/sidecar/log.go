@@ -60,7 +60,7 @@ func readLog(fsys disk.FS, name string, id circle.ID, verified *circle.Log) (*ci
 	return log, nil
 }
 
-// RecoverLog returns the union of the two copies. One that is damaged is made
+// RecoverLog returns the union of the copies. One that is damaged is made
 // good from the other, which is as new but for a crash between their writes. Records that
 // are in verified, which may be nil, are not checked again.
 func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reserve, verified *circle.Log) (*circle.Log, error) {
@@ -76,7 +76,12 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 	union, apart, err := readLogs(fsys, tenure, id, verified)
 	// What this run acts on must survive the loss of either copy.
 	if err == nil && union.Len() > 0 && apart {
-		err = WriteLogs(fsys, tenure, reserve, union)
+		err = writeBoth(fsys, tenure, reserve, union)
+	}
+	// An earlier release kept no third copy, and a disk with no room for one must still start.
+	// A backup in format 1 leaves the second copy alone.
+	if err == nil && !store.HasOldIndex(fsys, tenure) {
+		_ = keepRemovals(fsys, tenure, union, func(write func() error) error { return write() })
 	}
 	return union, err
 }
@@ -106,11 +111,24 @@ func readLogs(fsys disk.FS, tenure [8]byte, id circle.ID, verified *circle.Log) 
 	if errors.Is(copyErr, org.ErrNewer) {
 		err = copyErr
 	}
-	return union, uncopied || log == nil || copied == nil || log.Epoch() != copied.Epoch(), err
+	if err == nil {
+		union, err = withRemovals(fsys, tenure, union)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return union, uncopied || log == nil || copied == nil || log.Epoch() != union.Epoch() || copied.Epoch() != union.Epoch(), nil
 }
 
-// WriteLogs replaces both copies of a running device's log. On a full disk it uses the reserve.
+// WriteLogs replaces the copies of a running device's log. On a full disk it uses the reserve.
 func WriteLogs(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
+	if err := keepRemovals(fsys, tenure, log, reserve.ForEviction); err != nil {
+		return err
+	}
+	return writeBoth(fsys, tenure, reserve, log)
+}
+
+func writeBoth(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
 	data := log.Marshal()
 	for _, name := range []string{LogName, logCopyName(tenure)} {
 		if err := reserve.ForEviction(func() error { return disk.WriteFile(fsys, name, data) }); err != nil {
