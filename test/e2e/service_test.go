@@ -125,8 +125,9 @@ func TestServiceMovesAPassphraseToTheKeyring(t *testing.T) {
 	w := proctest.New(t)
 	session, n := newDesktop(t, w), w.Node("laptop")
 	n.Init()
+	withPassphrase := n.Env
 	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE=")
-	session.logIn(t)
+	logOut := session.logIn(t)
 	wantFailure(t, n.Try(nil, "service", "install"), 1, "no terminal")
 
 	// script gives the command a terminal, and types its own input there.
@@ -139,6 +140,16 @@ func TestServiceMovesAPassphraseToTheKeyring(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	n.Up()
+	n.Save("f", "1")
+	wantFailure(t, n.Try(nil, "service", "uninstall"), 1, "stop `lockbox up`")
+	n.Stop()
+	n.Run("service", "uninstall")
+	logOut()
+	n.Env = withPassphrase
+	n.Up()
+	if got := n.Cat("f"); got != "1" {
+		t.Errorf("with its passphrase back, the home gives %q", got)
+	}
 }
 
 // upUnattended starts a device as a service manager would, and returns its log.

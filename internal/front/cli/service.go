@@ -109,18 +109,43 @@ func (e *env) unlockUnattended(home disk.FS, running bool) error {
 	case running:
 		return errors.New("this home must move from its passphrase to the system keyring: stop `lockbox up`, and run this again")
 	}
-	if err = identity.Reseal(home, identity.KeysFile, e.secret(), unattended()); err == nil {
-		e.notef("The system keyring now unlocks this home, in place of its passphrase.")
+	if err = identity.Lend(home, e.secret(), unattended()); err == nil {
+		e.notef("The system keyring now unlocks this home, in place of its passphrase, until `lockbox service uninstall`.")
 	}
 	return err
 }
 
 type serviceUninstallCmd struct{}
 
-func (serviceUninstallCmd) Run(e *env) error {
-	file, err := service.Uninstall()
+func (serviceUninstallCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	home, err := e.home(deviceRole)
 	if err != nil {
 		return err
 	}
-	return e.result(map[string]string{"file": file}, func() { e.printf("Stopped the device, and removed %s.", file) })
+	lent, err := identity.Lent(disk.Dir(home))
+	if err != nil {
+		return err
+	}
+	file, err := service.Uninstall()
+	if err != nil && (!lent || !errors.Is(err, service.ErrNotInstalled)) {
+		return err
+	}
+	if lent {
+		if err := e.restorePassphrase(ctx, disk.Dir(home), client); err != nil {
+			return fmt.Errorf("the service is gone, but the system keyring still unlocks this home in place of its passphrase: %w, and run this again", err)
+		}
+		e.notef("Its passphrase unlocks this home again, in place of the system keyring.")
+	}
+	return e.result(map[string]string{"file": file}, func() {
+		if file != "" {
+			e.printf("Stopped the device, and removed %s.", file)
+		}
+	})
+}
+
+func (e *env) restorePassphrase(ctx context.Context, home disk.FS, client *api.Client) error {
+	if _, err := client.Status(ctx); err == nil {
+		return errors.New("stop `lockbox up`")
+	}
+	return identity.TakeBack(home, e.secret())
 }

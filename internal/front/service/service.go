@@ -78,6 +78,9 @@ func Install(spec Spec) (file string, err error) {
 	return m.file, nil
 }
 
+// ErrNotInstalled means that there is nothing to uninstall.
+var ErrNotInstalled = errors.New("no service is installed")
+
 // Uninstall undoes Install, and returns the file that it removed.
 func Uninstall() (file string, err error) {
 	m, err := currentManager()
@@ -85,7 +88,7 @@ func Uninstall() (file string, err error) {
 		return "", err
 	}
 	if _, err := os.Stat(m.file); errors.Is(err, fs.ErrNotExist) {
-		return "", errors.New("no service is installed")
+		return "", ErrNotInstalled
 	}
 	if err := run(m.stop); err != nil {
 		return "", err

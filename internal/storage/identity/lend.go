@@ -1,0 +1,68 @@
+package identity
+
+import (
+	"errors"
+	"io/fs"
+
+	"lockbox/internal/base/disk"
+)
+
+// formerFile has the key that a home's passphrase gave, sealed as the keys are now. A copy of
+// the old key file would keep keys that the device later erases.
+const formerFile = "identity/former"
+
+// Lend is Reseal of a home's keys that TakeBack can undo, without the first secret.
+func Lend(home disk.FS, from, to Secret) error {
+	sealed, err := disk.ReadFile(home, KeysFile)
+	if err != nil {
+		return err
+	}
+	plain, err := Open(from, sealed)
+	if clear(plain); err != nil {
+		return err
+	}
+	former := Export(from)
+	defer clear(former)
+	if sealed, err = Seal(to, former); err != nil {
+		return err
+	} else if err := disk.WriteFile(home, formerFile, sealed); err != nil {
+		return err
+	}
+	return Reseal(home, KeysFile, from, to)
+}
+
+// Lent reports whether a home's keys are still sealed as Lend left them.
+func Lent(home disk.FS) (bool, error) {
+	var headers [2]string
+	for i, name := range []string{formerFile, KeysFile} {
+		sealed, err := disk.ReadFile(home, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		headers[i] = string(sealed[:min(len(sealed), headerSize)])
+	}
+	return headers[0] == headers[1], nil
+}
+
+// TakeBack undoes Lend, in a home that is Lent and whose device is not running.
+func TakeBack(home disk.FS, with Secret) error {
+	sealed, err := disk.ReadFile(home, formerFile)
+	if err != nil {
+		return err
+	}
+	plain, err := Open(with, sealed)
+	if err != nil {
+		return err
+	}
+	defer clear(plain)
+	former, err := Import(plain)
+	if err == nil {
+		err = Reseal(home, KeysFile, with, former)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.Remove(home, formerFile)
+}
