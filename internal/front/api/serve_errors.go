@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/files"
 )
 
 func badRequest(format string, args ...any) error {
@@ -66,6 +67,7 @@ var causes = []struct {
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errTaken, http.StatusPreconditionFailed, "exists", ""},
 	{errBusy, http.StatusServiceUnavailable, "busy", ""},
+	{files.ErrBusy, http.StatusServiceUnavailable, "busy", ""},
 	{errNoRoute, http.StatusNotFound, "no-route", ""},
 	{errMethod, http.StatusMethodNotAllowed, "no-route", ""},
 	{errRange, http.StatusRequestedRangeNotSatisfiable, "bad-range", ""},

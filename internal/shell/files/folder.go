@@ -37,9 +37,10 @@ const writePatience = 2 * time.Second
 // device to catch up, and has an ignored.Store choose the layer that answers. It is safe
 // for concurrent use.
 type Folder struct {
-	shared  layer
-	ignored *ignored.Store
-	outbox  *outbox
+	shared   layer
+	ignored  *ignored.Store
+	outbox   *outbox
+	listings *listings
 	// apart is set by ForManyPrograms.
 	apart bool
 }
@@ -56,7 +57,7 @@ func Of(store *ignored.Store, codec *content.Codec) *Folder {
 	own.forPrograms = true
 	out := &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}
 	store.OnRelease(out.add)
-	return &Folder{shared: shared, ignored: store, outbox: out}
+	return &Folder{shared: shared, ignored: store, outbox: out, listings: new(listings)}
 }
 
 func (f *Folder) at(place ignored.Place) *layer { return f.shared.on(f.ignored, place) }

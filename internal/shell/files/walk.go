@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,12 +12,13 @@ import (
 
 // Walk calls fn with what is under path, parents first, or with path itself if that is no
 // directory. fn may use the folder, which may change from one directory to the next.
+// It fails with ErrBusy if other walks hold too many entries for too long.
 func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(Entry, Presence) error) error {
 	top, err := f.Stat(ctx, path)
 	if err != nil {
 		return err
 	}
-	w := walker{ctx, f, recursive, fn, sync.OnceValue(f.shared.r.AwaitingPinned)}
+	w := walker{ctx: ctx, f: f, recursive: recursive, fn: fn, awaiting: sync.OnceValue(f.shared.r.AwaitingPinned)}
 	if top.IsDir() {
 		return w.enter(&top)
 	}
@@ -29,12 +31,31 @@ type walker struct {
 	recursive bool
 	fn        func(Entry, Presence) error
 	awaiting  func() map[folder.DirID]bool
+	held      int // the room that it has of f.listings, whose lock guards this
+}
+
+// list returns a directory's entries, and the room that it has taken for them. It holds none
+// while it waits for that.
+func (w *walker) list(dir *Entry) (entries []Entry, room int, err error) {
+	list := func() ([]Entry, error) {
+		entries, err := w.f.In(dir.Dir).List(w.ctx, "") // by id, so that a rename meanwhile does no harm
+		return entries, cmp.Or(errors.Unwrap(err), err)
+	}
+	entries, err = list()
+	if room = len(entries); w.f.listings.take(w, room) == nil {
+		return entries, room, err
+	} else if err := w.f.listings.await(w.ctx, w, room); err != nil {
+		return nil, 0, err
+	}
+	entries, err = list()
+	return entries, room, err
 }
 
 func (w *walker) enter(dir *Entry) error {
-	entries, err := w.f.In(dir.Dir).List(w.ctx, "") // by id, so that a rename meanwhile does no harm
+	entries, room, err := w.list(dir)
+	defer w.f.listings.give(w, room)
 	if err != nil {
-		return pathError("list", dir.Path, errors.Unwrap(err))
+		return pathError("list", dir.Path, err)
 	}
 	for i := 0; i < len(entries) && dir.Path != ""; i++ {
 		e := &entries[i]
