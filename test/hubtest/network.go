@@ -7,7 +7,9 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/shell/link"
 )
 
@@ -24,6 +26,8 @@ type Network struct {
 	frozen    map[string]bool
 	cut       map[[2]string]bool
 	changed   chan struct{}
+	// The connections that were made between these times carry nothing.
+	lostFrom, lostTo time.Time
 }
 
 // NewNetwork returns a network whose goroutines end with ctx.
@@ -50,6 +54,14 @@ func (n *Network) Freeze(host string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.frozen[host] = true
+}
+
+// Forget silently drops all that is sent on the connections made since some time, as a firewall
+// does that has lost their state.
+func (n *Network) Forget(since time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lostFrom, n.lostTo = since, time.Now()
 }
 
 // Heal undoes every Cut and Freeze.
@@ -122,22 +134,47 @@ func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if l == nil {
 		return nil, refused
 	}
+	born := time.Now()
+	lost := func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return !born.Before(h.lostFrom) && born.Before(h.lostTo)
+	}
 	client, near := net.Pipe()
 	server, far := net.Pipe()
 	select {
-	case l.conns <- server:
+	case l.conns <- accepted{server, h.ctx, lost}:
 	case <-l.closed.Done():
 		return nil, refused
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	go h.carry(to, far, near)
-	go h.carry(to, near, far)
+	go h.carry(to, far, near, lost)
+	go h.carry(to, near, far, lost)
 	return client, nil
 }
 
+// accepted is a server's end of a connection.
+type accepted struct {
+	net.Conn
+	ctx  context.Context
+	lost func() bool
+}
+
+// SetKeepAliveConfig ends the connection once the probes have run out, if the network has forgotten it.
+func (c accepted) SetKeepAliveConfig(probes net.KeepAliveConfig) error {
+	go func() {
+		for probes.Enable && pace.Sleep(c.ctx, probes.Idle+time.Duration(probes.Count)*probes.Interval) {
+			if c.lost() {
+				_ = c.Close()
+			}
+		}
+	}()
+	return nil
+}
+
 // carry moves bytes one way, and then the end of the stream.
-func (h host) carry(to string, dst, src net.Conn) {
+func (h host) carry(to string, dst, src net.Conn, lost func() bool) {
 	defer dst.Close()
 	flight := make(chan []byte, window)
 	go func() {
@@ -159,7 +196,11 @@ func (h host) carry(to string, dst, src net.Conn) {
 			case <-h.ctx.Done():
 			}
 		}
-		if open {
+		if lost() {
+			if !open {
+				<-h.ctx.Done()
+			}
+		} else if open {
 			_, _ = dst.Write(data) // The other direction carries the news that it has closed.
 		}
 	}

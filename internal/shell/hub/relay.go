@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 )
 
 const (
@@ -159,6 +160,8 @@ func (r *relay) splice(ctx context.Context, room *room, a, b *wire.Conn) {
 	a.Write(0, &wire.Done{})
 	b.Write(0, &wire.Done{})
 	x, y := a.Stream(), b.Stream()
+	link.KeepAlive(x)
+	link.KeepAlive(y)
 	ended := make(chan struct{}, 2)
 	go func() { r.copy(ctx, room, x, y); ended <- struct{}{} }()
 	go func() { r.copy(ctx, room, y, x); ended <- struct{}{} }()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,6 +96,25 @@ func TestCrowdedRelayRefusesStripesButNotSessions(t *testing.T) {
 			t.Errorf("one stripe too many ended with %v", err)
 		}
 		stream(t, o, d[0], d[2])
+	})
+}
+
+func TestAStreamEndsOnceItsEndsHaveVanished(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "a", "b")
+		o.Pass(time.Second)
+		began := time.Now()
+		stream(t, o, d[0], d[1])
+		wantStreams := func(n string) {
+			t.Helper()
+			o.Pass(3 * time.Minute)
+			if _, metrics := get(o, "http://"+o.Hubs[0].Host+":9400/metrics"); !strings.Contains(metrics, "\nlockbox_hub_relay_streams "+n+"\n") {
+				t.Errorf("the hub does not relay %s streams", n)
+			}
+		}
+		wantStreams("1")
+		o.Forget(began)
+		wantStreams("0")
 	})
 }
 

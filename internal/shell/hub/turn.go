@@ -58,6 +58,9 @@ type replayConn struct {
 	first []byte
 }
 
+// NetConn returns the connection underneath.
+func (c *replayConn) NetConn() net.Conn { return c.Conn }
+
 // take waits for the client's first TLS record, so that a silent client
 // holds no turn, and then for a turn. The caller must end it.
 func (t *turns) take(raw net.Conn) (c net.Conn, end func(), err error) {

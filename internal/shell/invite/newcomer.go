@@ -122,24 +122,35 @@ func (n Newcomer) reach(ctx context.Context, code Code) (*tls.Conn, error) {
 		err  error
 	}
 	attempts, ways := make(chan attempt), 0
-	try := func(way string, dial func() (net.Conn, error)) {
+	try := func(way string, greet func() (*tls.Conn, error)) {
 		ways++
 		go func() {
-			c, err := n.greet(ctx, code, dial)
+			c, err := greet()
 			if err != nil {
 				err = fmt.Errorf("%q: %w", way, err)
 			}
 			attempts <- attempt{c, err}
 		}()
 	}
+	prove := func(ctx context.Context, raw net.Conn) (*tls.Conn, error) { return n.greet(ctx, code, raw) }
 	for _, addr := range code.Addrs {
-		try(addr, func() (net.Conn, error) { return n.Network.Dial(ctx, addr) })
+		try(addr, func() (*tls.Conn, error) {
+			raw, err := n.Network.Dial(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			return link.Prove(ctx, n.Network, addr, raw, prove)
+		})
 	}
 	if len(code.Hubs) > 0 {
-		try("the hubs", func() (net.Conn, error) {
+		try("the hubs", func() (*tls.Conn, error) {
 			select {
 			case <-time.After(relayDelay):
-				return n.Relay(ctx, code.Hubs, code.Ticket())
+				raw, err := n.Relay(ctx, code.Hubs, code.Ticket())
+				if err != nil {
+					return nil, err
+				}
+				return prove(ctx, raw)
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
@@ -164,11 +175,7 @@ func (n Newcomer) reach(ctx context.Context, code Code) (*tls.Conn, error) {
 	return first, nil
 }
 
-func (n Newcomer) greet(ctx context.Context, code Code, dial func() (net.Conn, error)) (*tls.Conn, error) {
-	raw, err := dial()
-	if err != nil {
-		return nil, err
-	}
+func (n Newcomer) greet(ctx context.Context, code Code, raw net.Conn) (*tls.Conn, error) {
 	c, peer, err := link.Client(ctx, raw, n.Key, link.ProtoInvite)
 	if err != nil {
 		return nil, err

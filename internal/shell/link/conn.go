@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/lane"
@@ -60,6 +61,7 @@ type Conn struct {
 	bulkTurn chan struct{} // turn, for a bulk lane with a stream of its own
 	acked    chan struct{} // tells the bulk sender to look at its window again
 	tasks    sync.WaitGroup
+	taken    [lane.Count]atomic.Uint64 // see Taken
 
 	mu         sync.Mutex
 	session    Session
@@ -215,6 +217,12 @@ func (c *Conn) Beat(now time.Time) (silence time.Duration) {
 	if now.Sub(p.beat) >= heartbeat && c.session != nil {
 		p.beat, c.inbox.due = now, true
 		c.start(&c.confirm)
+	}
+	if s, ok := c.carrier.(*stream); ok && c.down != nil {
+		// Under a limit the reader may still be at what came long ago.
+		if kernel := askKernel(s.Conn); kernel.progress == stalled {
+			return max(now.Sub(p.heard), kernel.quiet)
+		}
 	}
 	return now.Sub(p.heard)
 }

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	quiccc "github.com/apernet/quic-go/congestion"
@@ -20,6 +21,7 @@ type control struct {
 	uplink *congestion.Uplink
 	zero   monotime.Time // of the model's clock
 	stats  quiccc.RTTStatsProvider
+	acked  atomic.Uint64 // bytes, in all
 
 	mu    sync.Mutex
 	model *congestion.Model
@@ -153,6 +155,7 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 		ack.Bytes += int(p.BytesAcked)
 		c.backlog.acked(int(p.BytesAcked))
 	}
+	c.acked.Add(uint64(ack.Bytes))
 	if c.flight = flight - quiccc.ByteCount(ack.Bytes); c.flight == 0 && len(lost) == 0 {
 		c.backlog = backlog{} // QUIC drops the handshake's packets without a word, and they are not owed.
 	}

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,6 +47,17 @@ func (l *Limit) within(n int) int {
 		return n
 	}
 	return min(n, max(int(float64(l.bucket.Limit())*urgentLead.Seconds()), 32<<10))
+}
+
+// confine keeps the kernel from taking in far more for c than the limit lets it read. Left
+// alone, it grows a connection's buffer to megabytes.
+func (l *Limit) confine(c net.Conn) {
+	// A connection has been promised the least already. Systems refuse more than the most, and
+	// at such a limit their own size is a matter of seconds.
+	const least, most = 64 << 10, 208 << 10
+	if tcp, ok := Bare(c).(*net.TCPConn); ok && l.within(most+1) <= most {
+		_ = tcp.SetReadBuffer(max(l.within(most), least)) // It fails only if c is closed.
+	}
 }
 
 // pay waits until n more bytes are within the limit, or ctx ends.

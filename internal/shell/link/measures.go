@@ -76,4 +76,8 @@ type tcpState struct {
 	progress progress
 	rtt      time.Duration
 	rate     int
+	acked    uint64        // bytes, in all
+	quiet    time.Duration // since any packet came
+	// headless says that some bytes have come, but not the first.
+	headless bool
 }

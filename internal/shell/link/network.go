@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 )
 
 // A Network makes stream connections. Addresses are "host:port".
@@ -17,7 +18,7 @@ type Network interface {
 }
 
 // TCP is the machine's own network, IPv4 and IPv6. It leaves TCP keep-alives
-// off, because every protocol above it has heartbeats.
+// off, because the protocols above it have heartbeats.
 type TCP struct{}
 
 // These segments fill the smallest packet that IPv6, and IPv4, lets a path demand.
@@ -66,6 +67,27 @@ type Internet struct{ TCP }
 // ListenPacket opens a UDP socket at addr.
 func (Internet) ListenPacket(addr string) (net.PacketConn, error) {
 	return net.ListenPacket("udp", addr)
+}
+
+// KeepAlive has the kernel end c about a minute after its other end has vanished. It is
+// for a relay, which cannot add heartbeats to what it carries.
+func KeepAlive(c net.Conn) {
+	if tcp, ok := Bare(c).(interface {
+		SetKeepAliveConfig(net.KeepAliveConfig) error
+	}); ok {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 10 * time.Second, Count: 3}) // It fails only if c is closed.
+	}
+}
+
+// Bare returns the connection under all of c's wrappers.
+func Bare(c net.Conn) net.Conn {
+	for {
+		wrapper, ok := c.(interface{ NetConn() net.Conn })
+		if !ok {
+			return c
+		}
+		c = wrapper.NetConn()
+	}
 }
 
 // Reset closes c and discards what it has not sent yet. It reaches the socket

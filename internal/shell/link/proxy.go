@@ -91,15 +91,14 @@ func unescape(s string) string {
 
 // Reach connects to a server, directly and through the network's proxy if it has one.
 // The first way on which prove succeeds wins: a firewall's block page answers a
-// connection as readily as the server would. prove may run twice at once. It must
-// return when its context ends, and close its connection if it fails.
-func Reach(ctx context.Context, network Network, addr string, prove func(context.Context, net.Conn) (*tls.Conn, error)) (*tls.Conn, error) {
+// connection as readily as the server would. prove may run several times at once.
+func Reach(ctx context.Context, network Network, addr string, prove Prover) (*tls.Conn, error) {
 	direct := func(ctx context.Context) (*tls.Conn, error) {
 		raw, err := dialBriefly(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
-		return prove(ctx, raw)
+		return Prove(ctx, network, addr, raw, prove)
 	}
 	var proxy *url.URL
 	var proxyErr error

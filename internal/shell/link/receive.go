@@ -24,6 +24,7 @@ type inbox struct {
 type partial struct {
 	buf  *[]byte
 	rest int
+	long bool
 }
 
 func (c *Conn) receiveAll(note func([]byte) error) error {
@@ -66,17 +67,15 @@ func (c *Conn) receive(l lane.Lane, r io.Reader, note func([]byte) error) error 
 		if !c.joined && (h.lane() != l || h.width > 0) {
 			return fmt.Errorf("%w: a piece on the wrong stream", errMalformed)
 		}
-		whole, err := c.readPiece(r, h, &frames[h.kind])
+		whole, unpaid, err := c.readPiece(r, h, &frames[h.kind])
 		if err != nil {
 			return err
 		}
 		switch h.kind {
 		case kindUrgent:
-			err = c.takeUrgent(h, whole)
+			err = c.takeUrgent(whole)
 		case kindBulk:
-			if err = c.takeBulk(h, whole); !c.joined {
-				c.down.pay(c.ctx, lane.Bulk, h.size) // QUIC slows the sender to the pace of this reader
-			}
+			err = c.takeBulk(h, whole)
 		case kindAck:
 			err = c.takeAck(*whole)
 			giveBack(whole)
@@ -88,24 +87,61 @@ func (c *Conn) receive(l lane.Lane, r io.Reader, note func([]byte) error) error 
 		if err != nil {
 			return err
 		}
+		c.payForReading(h, unpaid)
 	}
 }
 
-// readPiece adds a piece to its frame, and returns the frame once it is whole.
-func (c *Conn) readPiece(r io.Reader, h header, p *partial) (*[]byte, error) {
+// readPiece adds a piece to its frame, and returns the frame once it is whole. The last
+// bytes are paid for only after that has been delivered.
+func (c *Conn) readPiece(r io.Reader, h header, p *partial) (whole *[]byte, unpaid int, err error) {
 	if p.buf == nil {
-		p.buf = borrow(h.size + h.rest)
+		p.buf, p.long = borrow(h.size+h.rest), h.size+h.rest >= longFrame && h.kind != kindNote
 	} else if h.size+h.rest != p.rest {
-		return nil, fmt.Errorf("%w: a frame changed its length", errMalformed)
+		return nil, 0, fmt.Errorf("%w: a frame changed its length", errMalformed)
 	}
 	buf, have := p.buf, len(*p.buf)
 	*buf = (*buf)[:have+h.size]
-	err := c.carrier.fill(r, h, (*buf)[have:])
+	if p.long {
+		r = counted{r, &c.taken[h.lane()]}
+	}
+	for body := (*buf)[have:]; len(body) > 0 && err == nil; body = body[unpaid:] {
+		c.payForReading(h, unpaid)
+		if unpaid = len(body); h.width == 0 && c.paidByReader(h) {
+			unpaid = c.down.step(unpaid)
+		}
+		err = c.carrier.fill(r, h, body[:unpaid])
+	}
+	if p.long && h.width > 0 {
+		c.taken[h.lane()].Add(uint64(h.size))
+	}
 	if p.rest = h.rest; err != nil || h.rest > 0 {
-		return nil, err
+		return nil, unpaid, err
 	}
 	p.buf = nil
-	return buf, nil
+	return buf, unpaid, nil
+}
+
+// paidByReader reports whether a piece is held to the download limit by reading it slowly. Where
+// the lanes are joined, sendAcks does that for the bulk lane.
+func (c *Conn) paidByReader(h header) bool {
+	return c.down != nil && (h.kind == kindUrgent || h.kind == kindBulk && !c.joined)
+}
+
+func (c *Conn) payForReading(h header, n int) {
+	if n == 0 || !c.paidByReader(h) {
+		return
+	}
+	if c.joined { // QUIC counts its packets whether or not they are read.
+		c.setBusy(true)
+		defer c.setBusy(false)
+	}
+	c.down.pay(c.ctx, h.lane(), n)
+}
+
+func (c *Conn) setBusy(busy bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pulse.busy = busy
 }
 
 var errUnattached = fmt.Errorf("%w: a frame came before the greeting", errMalformed)
@@ -120,7 +156,7 @@ func (c *Conn) answerNote() {
 }
 
 // takeUrgent delivers on the reading goroutine, which saves a hand-over.
-func (c *Conn) takeUrgent(h header, frame *[]byte) error {
+func (c *Conn) takeUrgent(frame *[]byte) error {
 	c.mu.Lock()
 	session, closing := c.session, c.closing != nil
 	c.pulse.busy = true
@@ -134,10 +170,7 @@ func (c *Conn) takeUrgent(h header, frame *[]byte) error {
 		}
 		giveBack(frame)
 	}
-	c.down.pay(c.ctx, lane.Urgent, h.size)
-	c.mu.Lock()
-	c.pulse.busy = false
-	c.mu.Unlock()
+	c.setBusy(false)
 	return nil
 }
 

@@ -149,7 +149,10 @@ func (c *Conn) sendAcks() {
 		in := &c.inbox
 		fresh := limit.step(int(in.arrived - in.toldArrived))
 		c.mu.Unlock()
-		limit.pay(c.ctx, lane.Bulk, fresh)
+		if limit != nil {
+			limit.pay(c.ctx, lane.Bulk, fresh)
+			c.taken[lane.Bulk].Add(uint64(fresh)) // The sender is waiting for this.
+		}
 
 		c.mu.Lock()
 		due := in.due || fresh > 0 || in.freed > in.toldFreed

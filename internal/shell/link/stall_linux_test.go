@@ -2,11 +2,13 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/test/wan"
 )
 
@@ -99,4 +101,41 @@ func TestLeastPacketsPassTheNarrowestPath(t *testing.T) {
 	n, a, b := overKernels(WithLeastPackets(t.Context()), t, false)
 	n.Reshape(narrowed(576))
 	crossBothWays(t, a, b)
+}
+
+// hostNetwork dials from a namespace.
+type hostNetwork struct {
+	TCP
+	do func(func() error) error
+}
+
+func (h hostNetwork) Dial(ctx context.Context, addr string) (c net.Conn, err error) {
+	err = h.do(func() (err error) { c, err = h.TCP.Dial(ctx, addr); return err })
+	return c, err
+}
+
+func TestAHandshakePassesAPathThatWasNarrowFromTheStart(t *testing.T) {
+	t.Parallel()
+	n, err := wan.New(2, narrowed(1200))
+	if err != nil {
+		t.Skip(err)
+	}
+	defer n.Close()
+	var listener net.Listener
+	must.Get(0, n.Hosts[1].Do(func() (err error) { listener, err = TCP{}.Listen(there.String()); return err }))
+	defer listener.Close()
+	go func() {
+		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
+			defer raw.Close()
+			go func() { _, _, _ = Server(t.Context(), raw, testKey(2), ProtoHub) }()
+		}
+	}()
+	c, err := Reach(t.Context(), hostNetwork{do: n.Hosts[0].Do}, there.String(), func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+		c, _, err := Client(ctx, raw, testKey(1), ProtoHub)
+		return c, err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	Reset(c)
 }

@@ -46,6 +46,7 @@ func NewConn(t *tls.Conn, up, down *Limit) *Conn {
 	// Should the process die, its kernel must not go on sending what was queued:
 	// by then the restarted device may have seen an eviction.
 	discardOnClose(t)
+	down.confine(t)
 	return newConn(&stream{Conn: t, sock: t.NetConn().(*socket)}, true, up, down)
 }
 

@@ -259,6 +259,7 @@ func (c *Conn) TakeStripe(ctx context.Context, t *tls.Conn) (err error) {
 	if !ok {
 		return errStrayStripe
 	}
+	c.down.confine(t)
 	hello := make([]byte, bindingLen+1)
 	if _, err := io.ReadFull(t, hello); err != nil {
 		return err

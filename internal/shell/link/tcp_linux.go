@@ -19,14 +19,7 @@ func limitSegments(socket syscall.RawConn, size int) error {
 
 // askKernel looks at the socket under c.
 func askKernel(c net.Conn) (s tcpState) {
-	for {
-		wrapper, ok := c.(interface{ NetConn() net.Conn })
-		if !ok {
-			break
-		}
-		c = wrapper.NetConn()
-	}
-	tcp, ok := c.(syscall.Conn)
+	tcp, ok := Bare(c).(syscall.Conn)
 	if !ok {
 		return s
 	}
@@ -40,6 +33,8 @@ func askKernel(c net.Conn) (s tcpState) {
 			return
 		}
 		s.rtt, s.rate = time.Duration(info.Min_rtt)*time.Microsecond, int(info.Delivery_rate)
+		s.acked, s.quiet = info.Bytes_acked, time.Duration(info.Last_ack_recv)*time.Millisecond
+		s.headless = info.Rcv_ooopack > 0 && info.Bytes_received == 0
 		switch {
 		case info.Unacked == 0 && info.Notsent_bytes == 0:
 		case info.Retransmits >= 2: // timeouts in a row

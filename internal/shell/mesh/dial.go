@@ -230,7 +230,16 @@ func (d *dialler) finish(ctx context.Context, raw net.Conn, addr string) error {
 		link.Reset(raw) // crypto/tls would make its keys before it looked
 		return ctx.Err()
 	}
-	t, err := handshake(ctx, raw, d.cfg.Key, d.id, link.ProtoSync)
+	prove := func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+		return handshake(ctx, raw, d.cfg.Key, d.id, link.ProtoSync)
+	}
+	var t *tls.Conn
+	var err error
+	if addr == "" {
+		t, err = prove(ctx, raw)
+	} else {
+		t, err = link.Prove(ctx, d.cfg.Network, addr, raw, prove)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", raw.RemoteAddr(), err)
 	}
@@ -254,8 +263,12 @@ func Probe(ctx context.Context, network link.Network, addr string, id circle.Dev
 	if err != nil {
 		return err
 	}
-	defer link.Reset(raw)
-	_, err = handshake(ctx, raw, org.NewKey(), id, link.ProtoSync)
+	t, err := link.Prove(ctx, network, addr, raw, func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+		return handshake(ctx, raw, org.NewKey(), id, link.ProtoSync)
+	})
+	if err == nil {
+		link.Reset(t)
+	}
 	return err
 }
 

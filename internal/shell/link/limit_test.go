@@ -1,0 +1,45 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/test/bubble"
+)
+
+func TestALimitKeepsNoDeadPeerAliveAndKillsNoLiveOne(t *testing.T) {
+	overQUIC(t, office, 0, 5000, func(t *testing.T, p *farPair) {
+		p.a.push(lane.Urgent, frames(3, 900_000)...)
+		longest := func(beats int) (silence time.Duration) {
+			for range beats {
+				time.Sleep(4 * time.Second)
+				p.a.Beat(time.Now())
+				silence = max(silence, p.b.Beat(time.Now()))
+			}
+			return silence
+		}
+		if silence := longest(15); silence > 8*time.Second {
+			t.Errorf("a live peer seems silent for %v", silence)
+		}
+		p.cut.Store(true)
+		if silence := longest(6); silence < 20*time.Second {
+			t.Errorf("24 s after the cut, the peer seems silent for %v", silence)
+		}
+	})
+}
+
+func TestALongUrgentFrameIsReadAtTheLimitAndShowsItsProgress(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const rate = 20_000
+		a, b := overPipe(t, nil, NewLimit(rate))
+		a.push(lane.Urgent, make([]byte, 250_000))
+		for s := uint64(1); s <= 10; s++ {
+			time.Sleep(time.Second)
+			if taken := b.Taken(lane.Urgent); taken < s*rate || taken > (s+2)*rate {
+				t.Fatalf("after %d s it has taken %d bytes", s, taken)
+			}
+		}
+		<-b.got[lane.Urgent]
+	})
+}

@@ -1,0 +1,14 @@
+# No new connection was made on a path that dropped large packets
+
+**Found by** the tester of connections.
+
+**Symptom.** A path silently dropped packets of over 1,200 bytes. The session recovered, but after a restart no member or hub was reached again.
+
+**Cause.** The smallest segments were tried only beside a stalled session. With none, TCP connected, and the handshake's full segments never passed.
+
+**Fix.** Every handshake over TCP, with a member, a hub or a sponsor, asks the kernel each second whether it is retransmitting in vain, or has later bytes and not the first. If so a second
+connection with the smallest segments runs beside it. Dialling again on any slow handshake would have doubled the load on a hub in a storm.
+
+**What is left.** Only Linux tells this, and only there are segments limited.
+
+**Test.** `TestAHandshakePassesAPathThatWasNarrowFromTheStart`.
