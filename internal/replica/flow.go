@@ -36,9 +36,10 @@ type flow struct {
 	comparing compare.Peer
 	vouching  fence.Peer
 
-	peer   uplink.Peer
-	outbox outbox
-	feed   feed.Feed
+	peer    uplink.Peer
+	outbox  outbox
+	feed    feed.Feed
+	transit transit
 
 	source *fetch.Source
 	// mayOffer is set if the peer may have content that is queued here.
@@ -88,6 +89,10 @@ func newFlow(s *Session) *flow {
 	if link, ok := s.link.(interface{ RoundTrip() time.Duration }); ok {
 		f.source.RoundTrip = link.RoundTrip
 	}
+	if link, ok := s.link.(meteredLink); ok {
+		f.source.Arriving = func() uint64 { return link.Taken(lane.Urgent) + link.Taken(lane.Bulk) }
+	}
+	f.beginTransit()
 	r.wants.fetcher.AddSource(f.source)
 	r.wants.flows++
 	r.wants.recount()
@@ -102,6 +107,7 @@ func newFlow(s *Session) *flow {
 }
 
 func (f *flow) end() {
+	f.endTransit()
 	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
 	f.r.sender.queue.Leave(&f.peer)

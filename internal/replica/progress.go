@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"lockbox/internal/base/lane"
@@ -14,11 +15,12 @@ import (
 // the saves. Later fresh saves are no progress: a program that keeps writing would otherwise
 // keep every wait alive.
 type Gauge struct {
-	r     *Replica
-	ahead causal.Set
-	met   []circle.DeviceID
-	moved bool
-	steps uint64 // Replica.moved, when it was last looked at
+	r      *Replica
+	ahead  causal.Set
+	met    []circle.DeviceID
+	meters map[*flow]*reading
+	moved  bool
+	steps  uint64 // Replica.moved, when it was last looked at
 }
 
 // gauges are those that are open. The replica's lock guards them.
@@ -28,7 +30,7 @@ type gauges []*Gauge
 func (r *Replica) Gauge() *Gauge {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	g := &Gauge{r: r, ahead: r.archive.log.Frontier.Dots(), moved: true}
+	g := &Gauge{r: r, ahead: r.archive.log.Frontier.Dots(), meters: map[*flow]*reading{}, moved: true}
 	g.meet()
 	r.gauges = append(r.gauges, g)
 	return g
@@ -39,6 +41,7 @@ func (g *Gauge) Moved() bool {
 	g.r.mu.Lock()
 	defer g.r.mu.Unlock()
 	g.meet()
+	g.readMeters()
 	steps := g.r.moved.Load()
 	moved := g.moved || steps != g.steps
 	g.moved, g.steps = false, steps
@@ -50,6 +53,22 @@ func (g *Gauge) meet() {
 	for f := range g.r.peers.flows() {
 		if f.reported() && !slices.Contains(g.met, f.session.peer) {
 			g.met, g.ahead, g.moved = append(g.met, f.session.peer), g.ahead.Union(f.report.Headers), true
+		}
+	}
+}
+
+// readMeters looks for progress within frames.
+func (g *Gauge) readMeters() {
+	maps.DeleteFunc(g.meters, func(f *flow, _ *reading) bool { return !f.live() })
+	for f := range g.r.peers.flows() {
+		link, ok := f.session.link.(meteredLink)
+		if !ok {
+			continue
+		}
+		if now, last := readMeter(link), g.meters[f]; last == nil {
+			g.meters[f] = &now
+		} else if f.movedSince(last, now, g.ahead) {
+			g.moved = true
 		}
 	}
 }
@@ -80,20 +99,29 @@ func (all gauges) noteAny() {
 	}
 }
 
-// noteSent is note for a frame that has been built.
-func (all gauges) noteSent(l lane.Lane, parcels []parcel) {
-	if len(all) == 0 {
-		return
-	}
-	var dots causal.Set
+// cargo is what a frame means to waits: some versions, or work that any may be behind.
+type cargo struct {
+	dots   causal.Set
+	forAll bool
+}
+
+func cargoOf(l lane.Lane, parcels []parcel) (c cargo) {
 	for i := range parcels {
 		if l == lane.Bulk || parcels[i].version == nil {
-			all.noteAny()
-			return
+			return cargo{forAll: true}
 		}
-		dots.Add(parcels[i].version.Dot)
+		c.dots.Add(parcels[i].version.Dot)
 	}
-	all.note(dots)
+	return c
+}
+
+func (c cargo) concerns(ahead causal.Set) bool { return c.forAll || len(c.dots.Intersect(ahead)) > 0 }
+
+// noteSent is note for a frame that has been built.
+func (all gauges) noteSent(c cargo) {
+	for _, g := range all {
+		g.moved = g.moved || c.concerns(g.ahead)
+	}
 }
 
 // noteReceived is note for a frame that has come. stored says that it brought chunks, which were kept.

@@ -71,13 +71,15 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	if ship.open != nil {
 		r.sender.load(ship.open)
 	}
+	var carried cargo
 	if len(ship.parcels) > 0 {
 		frame = lock.Without(&r.mu, func() []byte {
 			readEnvelopes(ship.parcels)
 			return appendChunks(r, frame, ship.parcels, MaxFrame-tableRoom-ship.envelopes)
 		})
 		if !s.wasFull || len(frame) >= retryFrame {
-			r.gauges.noteSent(l, ship.parcels)
+			carried = cargoOf(l, ship.parcels)
+			r.gauges.noteSent(carried)
 		}
 	}
 	if l == lane.Bulk && ship.scheduled && r.sender.queue.Sent(&f.peer, len(frame), r.cfg.Now()) {
@@ -108,6 +110,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	if s.stamp(l, frame); l == lane.Bulk && ship.full() {
 		f.filledAt = r.cfg.Now()
 	}
+	f.noteLeaving(l, len(frame), carried)
 	s.unconfirmed[l].lastData = s.sent[l]
 	if wraps {
 		s.unconfirmed[l].lastWraps = s.sent[l]
@@ -122,7 +125,9 @@ func (s *Session) stamp(l lane.Lane, frame []byte) []byte {
 }
 
 func (f *flow) frameTarget(l lane.Lane) int {
-	if l == lane.Bulk && f.filledAt.Add(quickFrames).After(f.r.cfg.Now()) {
+	if f.careful() {
+		return carefulTarget
+	} else if l == lane.Bulk && f.filledAt.Add(quickFrames).After(f.r.cfg.Now()) {
 		return largeFrameTarget
 	}
 	return frameTarget
@@ -162,7 +167,9 @@ func (f *flow) gather(l lane.Lane, frame []byte, ship *shipment) []byte {
 
 // answer serves the peer's requests and its pull, half a frame each.
 func (f *flow) answer(frame []byte, ship *shipment) []byte {
-	if ship.target > 1 { // The size of a requested chunk is a guess, and it may be tiny.
+	if f.careful() && f.feed.Due() { // There is no room for both.
+		return f.gatherFeed(frame, ship)
+	} else if ship.target > 1 && !f.careful() { // The size of a requested chunk is a guess, and it may be tiny.
 		ship.target = max(ship.target, 2*content.MaxChunk)
 	}
 	if !f.feed.Due() {

@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/uplink"
@@ -22,6 +23,9 @@ const (
 
 // sender tells the scheduler of the uplink what there is to send.
 type sender struct {
+	// cut has the peers whose last flow was cut short: see transit.go.
+	cut []circle.DeviceID
+
 	r     *Replica
 	queue uplink.Scheduler
 }
@@ -142,7 +146,8 @@ type opening struct {
 
 func (s *sender) open(f *flow, v *folder.Version, job *uplink.Job, l lane.Lane) *opening {
 	o := &opening{job: job, small: l == lane.Urgent}
-	if s.r.brings(v) && (o.small || !f.peer.Limited || v.Content.Size <= uplink.Small) {
+	// A push would start from its first chunk again at each break. The peer asks only for what it lacks.
+	if s.r.brings(v) && !f.careful() && (o.small || !f.peer.Limited || v.Content.Size <= uplink.Small) {
 		o.content, o.bases = v.Content, f.bases(v)
 	}
 	return o

@@ -247,7 +247,7 @@ func (w *wants) sweepWithin(delay time.Duration) {
 func (w *wants) tick() {
 	r := w.r
 	demanded := w.fetcher.Demanded()
-	w.fetcher.Tick(r.clock.Passed)
+	w.fetcher.Tick(r.cfg.Now(), r.clock.Passed)
 	w.reviewExpected()
 	if !w.unheldAt.IsZero() && r.clock.Passed(w.unheldAt) {
 		w.unheldAt = time.Time{}

@@ -22,7 +22,7 @@ const (
 	// demandCost is the usual size of a chunk that is read ahead.
 	demandCost = content.MaxChunk * 3 / 4
 	// StallTime is how long a source may answer nothing before it loses its requests
-	// to the others. After giveUpTime a demand fails, even if there are none.
+	// to the others. After giveUpTime with no part of an answer, a demand fails, even if there are none.
 	StallTime  = 1500 * time.Millisecond
 	giveUpTime = 15 * time.Second
 )
@@ -31,6 +31,8 @@ const (
 type Source struct {
 	// RoundTrip, if set, returns that of the link's packets just now.
 	RoundTrip func() time.Duration
+	// Arriving, if set, returns a count that grows while a long frame from the peer is on its way in.
+	Arriving func() uint64
 	// Holds reports whether the peer has said that it has a version's content.
 	Holds func(causal.Dot) bool
 	// Wake asks for a call of Requests.
@@ -48,6 +50,22 @@ type Source struct {
 	// waitingSince is when the peer last answered, or was asked after a pause.
 	waitingSince time.Time
 	stalled      bool
+	// arrived is what Arriving last returned, and arrivedAt when that was news.
+	arrived   uint64
+	arrivedAt time.Time
+}
+
+// hopeUntil is when the source is given up on. On a slow link one frame of answers may take minutes.
+func (s *Source) hopeUntil(now time.Time) time.Time {
+	if s.Arriving != nil {
+		if n := s.Arriving(); n != s.arrived {
+			s.arrived, s.arrivedAt = n, now
+		}
+	}
+	if s.arrivedAt.After(s.waitingSince) {
+		return s.arrivedAt.Add(giveUpTime)
+	}
+	return s.waitingSince.Add(giveUpTime)
 }
 
 // request is for a chunk, on behalf of some fetches, a demand or both.
@@ -256,13 +274,13 @@ func (x *Fetcher) handBackAll(requests []*request) {
 
 // Tick takes their requests from the sources that have gone quiet. passed reports
 // whether a deadline has come, and if not has Tick called again by then.
-func (x *Fetcher) Tick(passed func(time.Time) bool) {
+func (x *Fetcher) Tick(now time.Time, passed func(time.Time) bool) {
 	for _, s := range x.sources {
 		open := slices.DeleteFunc(slices.Concat(s.sent[:]...), func(q *request) bool { return q.void })
 		if len(open) == 0 || !passed(s.waitingSince.Add(StallTime)) {
 			continue
 		}
-		if !passed(s.waitingSince.Add(giveUpTime)) {
+		if !passed(s.hopeUntil(now)) {
 			// With nobody else to ask, a slow answer is better than none.
 			open = slices.DeleteFunc(open, func(q *request) bool { return !x.hasRival(q) })
 		}
