@@ -180,9 +180,8 @@ A rename rescues a file that is deleted apart, and needs no content. If every ho
 | A rename made without the bytes rescues nothing. | `mv d/f e` on a cache would lose to `rm -r d` in the usual case too, in which history still has the bytes. |
 | It needs its bytes, as the rename of an unsynced file does. | Two caches could no longer sync a rename. And a renamer that had the bytes may be lost. |
 | Strike any such move that nobody holds. | A rescued file that loses every copy a year later would go in silence. |
-| **Strike it if nobody has held it since it became a rescue, once every member has its header and has said so.** | Chosen. The note is kept among the chores, so no format changed. |
-
-A device that joins, or rebuilds its index, notes each rescue anew. So a rescued file that has lost every copy just then does go to history.
+| Strike it if nobody has held it since it became a rescue, once every member has its header and has said so. | 0.2.0 does this. [The renamer was told nothing](bugs/cache-rename-loses-to-purged-deletion.md). |
+| **Leave it listed, as any file whose every copy is lost.** | Chosen. `sync` names it until somebody deletes it. |
 
 Trying this on real processes showed that a rescued file was not among the tree's files at all. A cache said that it had "all of them", and no warning of a last copy could name it.
 

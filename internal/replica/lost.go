@@ -13,8 +13,8 @@ import (
 // lossDelay is the least time between asking the members for something and doing without it.
 const lossDelay = 3 * time.Second
 
-// losses stops waiting for what the members have said that they lack. It retires nothing but
-// a vain rescue of a deleted file, so a wrong guess costs no file: what turns up later takes effect as usual.
+// losses stops waiting for what the members have said that they lack. It retires nothing,
+// so a wrong guess costs no file: what turns up later takes effect as usual.
 type losses struct {
 	r *Replica
 	// suspects had no copy anywhere when ping was sent, at askedAt.
@@ -35,19 +35,15 @@ func (l *losses) unheld(everyone bool) causal.Set {
 	own = a.own(own.Minus(a.firm.Empty()).Minus(a.stranded))
 	own = own.Minus(r.wants.fetcher.Dots()).Minus(r.fence.Leaving()).Minus(r.erasure.awaited())
 	_, undecided, orphaned := l.tweaks(own)
-	vain := l.vainRescues()
-	if len(undecided)+len(vain) > 0 {
+	if len(undecided) > 0 {
 		own, r.alarms[Reconcile].Hopeful = own.Minus(undecided), true
 	}
 	if !everyone {
 		return own.Minus(r.author.written.Minus(r.wants.damaged).Minus(orphaned))
 	}
 	none, _ := r.book.Count(a.missing.Minus(a.kept()).Union(a.lost).Union(l.damagedHistory()).Union(l.nameless()))
-	for _, p := range r.book.Peers { // One that has yet to hear of a move has said nothing of its bytes.
-		vain = vain.Intersect(p.Headers)
-	}
 	obstacles, others := l.abandoned()
-	return own.Union(vain).Union(none.Union(obstacles).Union(others).Minus(r.committer.undurable()))
+	return own.Union(none.Union(obstacles).Union(others).Minus(r.committer.undurable()))
 }
 
 // nameless returns the firm versions of which only the header is left, and that only pending ones replace.
@@ -76,15 +72,6 @@ func (l *losses) heirs(of causal.Set) (found causal.Set) {
 	}
 	none, _ := l.r.book.Count(found.Intersect(state.Waiting()))
 	return none
-}
-
-// vainRescues returns the moves that keep deleted files listed, whose bytes no member has had since.
-func (l *losses) vainRescues() causal.Set {
-	r, a := l.r, &l.r.archive
-	return a.tree.VainRescues(func(dots causal.Set) causal.Set {
-		none, _ := r.book.Count(dots.Minus(r.committer.undurable()).Minus(r.wants.damaged))
-		return none
-	}).Minus(a.firm.Pending())
 }
 
 // tweaks returns the provisional moves and touches among some versions that can do without
@@ -194,11 +181,7 @@ func (l *losses) doWithout(lost causal.Set) error {
 	for v := range tree.Each(own) {
 		refs = append(refs, v.Ref())
 	}
-	var vain []causal.Ref
-	for v := range tree.Each(lost.Intersect(l.vainRescues())) {
-		vain = append(vain, v.Ref())
-	}
-	return r.reconciler.write(slices.Concat(folder.Waivers(refs), again, folder.Strikes(vain)))
+	return r.reconciler.write(slices.Concat(folder.Waivers(refs), again))
 }
 
 // damagedHistory returns the past versions whose content has been lost here, and

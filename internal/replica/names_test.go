@@ -78,7 +78,7 @@ func renamedAsDeleted(t *testing.T) (w *world, n []*node, data []byte) {
 	return w, n, data
 }
 
-func TestDeletionStandsIfARenameHasComeTooLateForTheContent(t *testing.T) {
+func TestRenameThatHasComeTooLateForTheContentIsToldOf(t *testing.T) {
 	w, n, _ := renamedAsDeleted(t)
 	w.ageHistory()
 	w.isolate(n[1])
@@ -90,8 +90,14 @@ func TestDeletionStandsIfARenameHasComeTooLateForTheContent(t *testing.T) {
 	}
 	w.connectAll()
 	w.run(10 * lossDelay)
-	n[1].wantNames(0)
+	for _, d := range n {
+		d.wantNames(1)
+	}
+	n[2].wantSync(ErrUnheld)
+	n[2].remove("g")
+	w.run(10 * lossDelay)
 	w.wantEverywhere(n)
+	n[2].wantSync(nil)
 }
 
 func TestRenameRescuesAFileThatOneMemberStillHas(t *testing.T) {

@@ -159,9 +159,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 			holds.strike([]*Version{v})
 		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) {
 			needless.Replaces = append(needless.Replaces, v.Ref())
-		} else if rescues(v, headsOf(v).bodies()) {
-			t.rescues.Add(dot)
-		} else if kept := t.keptTwin(v, headsOf(v)); kept != v {
+		} else if kept := t.keptTwin(v, headsOf(v)); kept != v && !rescues(v, headsOf(v).bodies()) {
 			// A device that heard of the strike first would have neither.
 			needless.Replaces, needless.Needs = append(needless.Replaces, v.Ref()), append(needless.Needs, kept.Dot)
 		}

@@ -70,7 +70,6 @@ type Tree struct {
 	order   uint64
 	chores  causal.Set
 	unnamed causal.Set // see noteUnnamed
-	rescues causal.Set // see VainRescues
 	returns returns
 	vacated map[Link]vacancy
 	ids     idSource

@@ -85,3 +85,8 @@ func (t *Tree) onlyRepeats(v *Version, h heads) bool {
 	return o != nil && o.Stand == nil && len(v.Replaces) == 0 && rescues(v, h.bodies()) &&
 		slices.ContainsFunc(t.fileOf(v), func(old *Version) bool { return old.ID == o.ID })
 }
+
+// rescues reports whether v is a move that gives its file, which has those bodies, stored bytes.
+func rescues(v *Version, bodies []*Version) bool {
+	return v.Role == Move && v.Content.Stored() && len(bodies) > 0 && bodies[0].Role == Move
+}

@@ -139,9 +139,6 @@ func (t *Tree) Save(b []byte) []byte {
 	pack(t.unsaved)
 	t.unsaved = nil
 	for _, s := range t.sets() {
-		if s == &t.chores { // Chores tells them apart again.
-			s = new(s.Union(t.rescues))
-		}
 		b = causal.AppendSet(b, *s)
 	}
 	b = compact.AppendFlags(b, t.orphans, !t.Settled())
