@@ -27,8 +27,9 @@ type doubts struct {
 
 // refilled is called when an empty or old store has got its headers back.
 func (d *doubts) refilled() {
+	r := d.r
 	d.gathering = true
-	d.r.erasure.suspect(d.r.archive.own(d.r.erasure.waiting()))
+	r.erasure.suspect(r.archive.own(r.erasure.waiting()).Union(r.catchUp.mark.Firm))
 }
 
 // save makes the doubts durable. It is called without the lock, before the disk forgets their cause.

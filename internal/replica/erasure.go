@@ -18,11 +18,11 @@ func (e *erasure) begin() {
 	e.dots = e.left().Union(e.r.wants.damaged).Union(e.waiting().Minus(e.r.archive.firm.Waived()))
 }
 
-// suspect is called with versions that this device wrote before it lost them. Those that now
-// wait may have been synced, though only a member that is away knows so.
-func (e *erasure) suspect(own causal.Set) {
-	if own = own.Intersect(e.waiting()).Minus(e.r.archive.firm.Waived()); len(own) > 0 {
-		e.dots.AddAll(own)
+// suspect is called with versions that this device wrote, or knew to be firm, before it lost them.
+// Those that now wait may have been synced, though only a member that is away knows so.
+func (e *erasure) suspect(dots causal.Set) {
+	if dots = dots.Intersect(e.waiting()).Minus(e.r.archive.firm.Waived()); len(dots) > 0 {
+		e.dots.AddAll(dots)
 		e.r.index.soon()
 	}
 }

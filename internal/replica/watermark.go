@@ -14,7 +14,8 @@ const watermarkDelay = time.Second
 
 // watermark remembers, outside the store, the headers that were durable both here and on another
 // member. A store that lacks some is old or has been emptied, however complete it looks, and a
-// member that lacks some is too stale to end its refill.
+// member that lacks some is too stale to end its refill. It also remembers which were firm, since a
+// member can have a header without having heard that.
 type watermark struct {
 	r *Replica
 	// Synced is what the file has.
@@ -41,32 +42,38 @@ func (m *watermark) touch() {
 func (m *watermark) save(anyway bool) error {
 	r := m.r
 	r.mu.Lock()
-	var dots causal.Set
+	var next sidecar.Synced
 	due := (anyway || !m.dueAt.IsZero() && !r.cfg.Now().Before(m.dueAt)) && !r.cfg.Salvage
 	if due {
-		m.dueAt, dots = time.Time{}, m.current()
-		due = !slices.Equal(dots, m.Headers) || !m.Original && !r.cfg.Offline
+		m.dueAt, next = time.Time{}, m.current()
+		due = !slices.Equal(next.Headers, m.Headers) || !slices.Equal(next.Firm, m.Firm) || !m.Original && !r.cfg.Offline
 	}
 	if r.mu.Unlock(); !due {
 		return nil
 	}
-	err := sidecar.WriteSynced(r.cfg.Disk, r.cfg.Tenure, dots)
+	// A full disk still takes deletions, and is just when a user may delete the store.
+	err := r.store.Reserve.ForDeletion(len(causal.AppendSet(causal.AppendSet(nil, next.Headers), next.Firm)), func() error {
+		return sidecar.WriteSynced(r.cfg.Disk, r.cfg.Tenure, next.Headers, next.Firm)
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if err == nil {
-		r.mu.Do(func() { m.Synced = sidecar.Synced{Headers: dots, Original: true} })
+		m.Synced = next
 	} else if store.IsFull(err) {
-		return nil // The older mark is still true, and the next change tries again.
+		m.dueAt, err = r.cfg.Now().Add(retryTime), nil // The older mark is still true.
 	}
 	return err
 }
 
-func (m *watermark) current() causal.Set {
+func (m *watermark) current() sidecar.Synced {
 	r := m.r
 	here, shared := r.book.Frontier.Dots(), m.Headers
 	for _, p := range r.book.Peers {
 		shared = shared.Union(here.Intersect(p.Headers))
 	}
 	if r.catchUp.Filled { // What every member has failed to supply is gone.
-		return shared.Intersect(r.archive.log.Frontier.Dots())
+		shared = shared.Intersect(r.archive.log.Frontier.Dots())
 	}
-	return shared
+	firm := m.Firm.Union(here.Minus(r.archive.firm.Pending()))
+	return sidecar.Synced{Headers: shared, Firm: firm.Intersect(shared), Original: true}
 }

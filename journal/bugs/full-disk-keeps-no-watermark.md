@@ -1,8 +1,11 @@
-# Full disk keeps no watermark (rank 2)
+# A full disk kept no watermark
 
-**Open. Found by** the tester of the fixes to copies and catching up. No fix has been tried. The cause is read from the code, and the rank is model-labelled.
-[Its script](../../test/known/testdata/full-disk-keeps-no-watermark.py) shows it.
+**Found by** the tester of the fixes to copies and catching up.
 
-D5. A deletion is synced while the disk is full, and the store is then lost. A stale member ends the refill, the file is back, and status says safe.
-Cause: `watermark.save` drops ENOSPC, and does not use the reserve.
-For users: do not delete `store/` to make room, unless every member is online.
+**Symptom.** A deletion was synced while the disk was full, and the store was then lost. A stale member ended the refill, the file was back, and `status` said safe.
+
+**Cause.** A deletion may spend the reserve, but the watermark could not. Its failed write was not tried again either.
+
+**Fix.** It uses the deletions' part of the reserve, and is tried again until it is written. The old file's block comes free, so repeated writes take no more.
+
+**Test.** `TestWatermarkIsKeptOnAFullDisk`.

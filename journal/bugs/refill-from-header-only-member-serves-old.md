@@ -1,8 +1,14 @@
-# Refill from header only member serves old (rank 2)
+# A refill from a member that had only a header served the old version
 
-**Open. Found by** the tester of the fixes to copies and catching up. No fix has been tried. The cause is read from the code, and the rank is model-labelled.
-[Its script](../../test/known/testdata/refill-from-header-only-member-serves-old.py) shows it.
+**Found by** the tester of the fixes to copies and catching up.
 
-D4, D6. A loses its store and refills from C, which has only the header of a save that A had synced. A serves the version before, says safe, and `sync` succeeds. 2 of 2.
-Cause: the watermark has headers only, so it is reached. `doubts.review` ends the doubt since no known member has the content, and B's report went with the store.
-For users: after a device has lost its store, bring every member online before you trust it.
+**Symptom.** A device lost its store, and refilled from a member that had only the header of a save which the device had synced. It served the version before, said safe, and `sync` succeeded.
+
+**Cause.** The watermark had only headers, so it was reached. The save waited, and the doubt about it ended since no member was known to have its content: the holder's report had gone with the store.
+
+**Fix.** The watermark also notes which of its headers were firm. One of those that waits after a refill is treated as the device's own lost saves are: its name is in doubt until it shows, or every member has answered.
+Simply marking it firm again would have listed it as absent, and the old version could then have stood in for it.
+
+**Cost.** The watermark is also written when only a mark has changed, at most once a second.
+
+**Test.** `TestMemberThatHasOnlyTheHeaderOfASyncedSaveDoesNotEndTheDoubt`.

@@ -15,8 +15,9 @@ const syncedName = "synced"
 
 // Synced is what a home remembers of a tenure's store.
 type Synced struct {
-	// Headers has those that the store has shared with another member.
-	Headers causal.Set
+	// Headers has those that the store has shared with another member, and Firm those of them that it
+	// knew to be firm.
+	Headers, Firm causal.Set
 	// Original says that the file is the very one that was written, and Copy that it is not, as
 	// in a home that has been put back from a backup. Neither is set if there is no sound file.
 	Original, Copy bool
@@ -32,14 +33,14 @@ func ReadSynced(home disk.FS, tenure [8]byte) Synced {
 	}
 	in := compact.NewReader(rest)
 	original := in.Varint() == born
-	return Synced{causal.ReadSet(in), original, !original}
+	return Synced{causal.ReadSet(in), causal.ReadSet(in), original, !original}
 }
 
 // WriteSynced replaces the file.
-func WriteSynced(home disk.FS, tenure [8]byte, headers causal.Set) error {
+func WriteSynced(home disk.FS, tenure [8]byte, headers, firm causal.Set) error {
 	return disk.WriteNewborn(home, syncedName, func(born int64) []byte {
 		return store.AppendRecord(nil, store.KindMark, func(b []byte) []byte {
-			return causal.AppendSet(binary.AppendVarint(append(b, tenure[:]...), born), headers)
+			return causal.AppendSet(causal.AppendSet(binary.AppendVarint(append(b, tenure[:]...), born), headers), firm)
 		})
 	})
 }
