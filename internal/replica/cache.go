@@ -86,9 +86,14 @@ func (c *cacher) reclaim() error {
 	return nil
 }
 
-// scarce returns those of some versions that fewer than two other members have.
+// scarce returns those of some versions that fewer than two other members have, and will keep.
 func (c *cacher) scarce(among causal.Set) causal.Set {
 	others := copies.Book{Peers: c.r.book.Peers}
+	for f := range c.r.peers.flows() {
+		if f.session.leaving() {
+			others.Peers = slices.DeleteFunc(slices.Clone(others.Peers), func(p *copies.Report) bool { return p == f.report })
+		}
+	}
 	return others.Thin(among)
 }
 

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 )
 
@@ -16,7 +18,7 @@ type Departure struct {
 	ping uint64
 }
 
-// Depart returns nil while something here is not synced. Otherwise the caller must call End.
+// Depart returns nil while something here is not synced, or is Unpassed. Otherwise the caller must call End.
 func (r *Replica) Depart() *Departure {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -69,12 +71,49 @@ func (d *Departure) confirmed() bool {
 			sure = sure.Union(p.Content.Minus(p.Blocked))
 		}
 	}
-	return sure.Includes(r.archive.owed().Intersect(stale))
+	silent := func(id circle.DeviceID) bool { return r.peers.owesAnswer(id, d.ping) }
+	return sure.Includes(r.archive.owed().Intersect(stale)) && len(r.unpassed(silent)) == 0
 }
 
 // handedOver reports whether other members are known to have all that this device answers for.
 func (r *Replica) handedOver() bool {
-	return len(r.attic.dirs)+len(r.archive.unsynced(r.archive.owed())) == 0
+	return len(r.attic.dirs)+len(r.archive.unsynced(r.archive.owed()))+len(r.unpassed(nil)) == 0
+}
+
+// unpassed returns what this device holds, some member lacks, and only members out of reach have
+// too. They may be leaving as well. One in reach does not count either, if doubted says so.
+func (r *Replica) unpassed(doubted func(circle.DeviceID) bool) causal.Set {
+	held, online := r.archive.owed().Intersect(r.book.Content), r.peers.onlineIDs()
+	var lacked, elsewhere, near causal.Set
+	for _, p := range r.book.Peers {
+		has := held.Intersect(p.Content).Minus(p.Blocked)
+		lacked, elsewhere = lacked.Union(held.Minus(has)), elsewhere.Union(has)
+		if slices.Contains(online, p.ID) && (doubted == nil || !doubted(p.ID)) {
+			near = near.Union(has)
+		}
+	}
+	return lacked.Intersect(elsewhere).Minus(near)
+}
+
+// Unpassed counts the versions that a member in reach must take before this device can leave,
+// though they are synced. It names a few.
+func (r *Replica) Unpassed() (count int, paths []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	dots := r.unpassed(nil)
+	return dots.Len(), somePaths(r.archive.tree, dots)
+}
+
+// AskToTakeOver has the caches in reach fetch those, until end is called.
+func (r *Replica) AskToTakeOver() (end func()) {
+	say := func(change int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.peers.handovers += change
+		r.peers.sayHello()
+	}
+	say(1)
+	return func() { say(-1) }
 }
 
 // told returns this device's report as its peers are to hear it.

@@ -48,3 +48,44 @@ func TestLeaveWaitsForNobodyThatItDoesNotCountOn(t *testing.T) {
 		t.Error("it has not left")
 	}
 }
+
+func TestHoldersThatAreApartLeaveOnlyOnceAMemberInReachHasTheFile(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	a, b, cache := n[0], n[1], n[2]
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	data := random(3 << 20)
+	a.put("f", data)
+	w.run(5 * time.Second)
+	cache.collector.Demand()
+	w.run(5 * time.Second)
+	w.isolate(b)
+	w.run(2 * reconnectTime)
+	if count, _ := a.Unpassed(); count != 1 || a.Depart() != nil || b.Depart() != nil {
+		t.Fatal("one may leave on the word of the other, which is out of reach")
+	}
+	end := a.AskToTakeOver()
+	w.run(5 * time.Second)
+	end()
+	w.run(time.Second)
+	departure := a.Depart()
+	if w.settle(); departure == nil || !must.Get(departure.Leave(a.leaveRecord())) {
+		t.Fatal("it cannot leave")
+	}
+	departure.End()
+	w.isolate(cache)
+	w.run(time.Minute)
+	cache.wantFile("f", data)
+}
+
+func TestLeaveNeedsNobodyInReachIfEveryMemberHasTheFiles(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	a := n[0]
+	a.put("f", random(1000))
+	w.run(time.Second)
+	w.isolate(a)
+	w.run(2 * reconnectTime)
+	if departure := a.Depart(); departure == nil || !must.Get(departure.Leave(a.leaveRecord())) {
+		t.Error("it has not left")
+	}
+}

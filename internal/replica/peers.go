@@ -24,8 +24,8 @@ type peers struct {
 	lastHeard time.Time
 	pings     uint64
 	refused   int64
-	// departures counts those that have begun and not ended: see leave.go.
-	departures int
+	// These count those that have begun and not ended: see leave.go.
+	departures, handovers int
 }
 
 func (p *peers) flows() iter.Seq[*flow] {

@@ -146,6 +146,8 @@ func (s *Session) reset() {
 	s.close()
 }
 
+func (s *Session) leaving() bool { return s.theirs != nil && s.theirs.Leaving }
+
 // caches reports whether the peer keeps only some content.
 func (s *Session) caches() bool { return s.theirs != nil && s.theirs.Caches }
 
@@ -188,7 +190,7 @@ func (s *Session) hello() *protocol.Hello {
 	if s.member {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.wants.short()
-		h.Caches, h.Ignored = r.cache.on(), r.peers.ignored
+		h.Caches, h.Ignored, h.Leaving = r.cache.on(), r.peers.ignored, r.peers.handovers > 0
 		if s.sent[lane.Urgent] == 0 && r.catchUp.whole {
 			h.Summary = r.catchUp.summary()
 		}
@@ -244,6 +246,9 @@ func (s *Session) hear(h *protocol.Hello) error {
 	}
 	news := s.theirs == nil || s.theirs.Epoch != h.Epoch
 	s.wasFull = s.wasFull || h.Full
+	if h.Leaving != s.leaving() {
+		r.cache.soon()
+	}
 	if s.theirs = h; news && h.Epoch != r.log.Epoch() {
 		s.sayHello()
 	}

@@ -10,7 +10,7 @@
 
 Only what is told is masked. Really disowning the copies, as a cache does, would have had to be undone in every part that asks what is here. The cache's question was not used either: it reads back each byte, 2,048 versions at a time. No message is new, so 0.2.0 answers as it should.
 
-**Not covered.** A holder that is offline still counts for what it last said, after the warning that names those files. So do two holders that cannot reach each other. A device of 0.2.0 that leaves asks nobody.
+**Not covered.** Holders that are out of reach were [seen to later](two-leave-unwarned-on-an-offline-holder.md). A device of 0.2.0 that leaves asks nobody.
 
 **Cost.** One round trip, and up to 2 s for each collision.
 

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -288,4 +289,34 @@ func TestExportHasTheOldFilesBeforeARejoinedDeviceMeetsAnyone(t *testing.T) {
 	if w.Settle(a, b); a.Cat("own") != "only here" || len(a.Tree("/")) != len(w.ReadTree(w.Path("out"))) {
 		t.Errorf("the folder has %q", a.Tree("/"))
 	}
+}
+
+func TestLeaveHandsToACacheWhatOnlyOfflineMembersHold(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 2)
+	c := cacheOf(w, a, "1MiB")
+	b.Stop()
+	awaitPeers(a, 1)
+	a.Run("leave", "--yes")
+	a.Stop()
+	if e := entryAt(c, "album/01"); !e.Local {
+		t.Errorf("the cache has %+v", e)
+	}
+}
+
+func TestCacheSaysThatItWaitsForMembersToDropFiles(t *testing.T) {
+	w, a, b := pair(t)
+	album(a, 3)
+	c := cacheOf(w, a, "1MiB")
+	w.Settle(a, b, c)
+	b.Stop()
+	awaitPeers(c, 1)
+	c.Run("pin", "album")
+	c.Run("unpin", "album")
+	w.Eventually("status says why", func() error {
+		if out := c.Run("status"); !strings.Contains(out, "more than its cache size") {
+			return errors.New(out)
+		}
+		return nil
+	})
 }

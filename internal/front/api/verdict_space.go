@@ -23,6 +23,8 @@ func (s *Status) judgeSpace(known device.Safety) {
 		s.Notes = append(s.Notes, "The cache size has no effect on current files until the circle has three devices, since this one is needed for second copies.")
 	case s.Stored > s.CacheSize && known.SecondCopies > 0:
 		s.Notes = append(s.Notes, fmt.Sprintf("This device stores more than its cache size. It keeps %s until two other members have a copy.", text.Count(known.SecondCopies, "file")))
+	case s.Stored > s.CacheSize && s.PeersOnline < len(s.Members)-1:
+		s.Notes = append(s.Notes, "This device stores more than its cache size. It drops a file only while two other members that have it are online.")
 	}
 }
 

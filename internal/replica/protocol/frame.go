@@ -72,6 +72,8 @@ type Hello struct {
 	Caches bool `cbor:"10,keyasint,omitempty"`
 	// Ignored counts the files that the sender keeps to itself.
 	Ignored uint32 `cbor:"12,keyasint,omitempty"`
+	// Leaving asks a cache not to count the sender's copies, and so to fetch what will need another.
+	Leaving bool `cbor:"15,keyasint,omitempty"`
 	// Summary, in a first hello, is a digest of the sender's frontier and checkpoints, if it lacks nothing.
 	Summary []byte `cbor:"20,keyasint,omitempty"`
 	// Outdated is set by Parse if the sender speaks protocol 2.

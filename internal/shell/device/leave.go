@@ -23,8 +23,8 @@ func (o *Owner) PlanLeave() (warnings []string) {
 		warnings = append(warnings, "Only this device holds "+text.Files(count, paths)+". It leaves once another member has a copy.")
 	}
 	if count, paths := o.d.replica.OnlyOffline(); count > 0 {
-		warnings = append(warnings, "The other copies of "+text.Files(count, paths)+" are all on members that are offline, and this device does not wait for those. "+
-			"Switch them on first, unless you are sure that they still work.")
+		warnings = append(warnings, "The other copies of "+text.Files(count, paths)+" are all on members that are offline. "+
+			"If another member lacks them, this device leaves only once one that is online has a copy. Switch the others on first, unless you are sure that they still work.")
 	}
 	if absent := o.d.replica.Status().Absent; absent > 0 {
 		warnings = append(warnings, absentWarning(absent))
@@ -92,7 +92,38 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 		if err := o.d.files.Sync(ctx, replica.Synced, stall); err != nil {
 			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
 		}
+		if err := o.passOn(ctx, stall); err != nil {
+			return err
+		}
 	}
+}
+
+// passOn waits until the members in reach have taken what only offline ones hold too.
+func (o *Owner) passOn(ctx context.Context, stall time.Duration) error {
+	const progress = 64 << 10 // more than idle links carry
+	r := o.d.replica
+	left, paths := r.Unpassed()
+	if left == 0 {
+		return nil
+	}
+	defer r.AskToTakeOver()()
+	tick := time.NewTicker(100 * time.Millisecond)
+	defer tick.Stop()
+	for least, sent, movedAt := left, int64(0), time.Now(); left > 0; left, paths = r.Unpassed() {
+		s := r.Status()
+		if left < least || s.BytesSent > sent+progress {
+			least, sent, movedAt = min(least, left), s.BytesSent, time.Now()
+		} else if len(s.Peers) == 0 || time.Since(movedAt) > stall {
+			return fmt.Errorf("this device has not left, because the other copies of %s are all on members that are offline, and none that is online takes one: "+
+				"switch a holder on, or evict this device from another", text.Files(left, paths))
+		}
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // tryLeave records the leave if the other holders say that they stay.
