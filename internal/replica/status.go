@@ -28,6 +28,7 @@ type Status struct {
 	Incoming int
 	// Absent counts the files whose content is not all on this disk.
 	// Of those, AbsentThin have fewer than two copies and are not in Unsynced. Unheld have none.
+	// AbsentThin also counts the updates that wait for room here to get their second copy.
 	Absent, AbsentThin, Unheld int
 	// Damaged counts the current versions that were whole here, and are not.
 	Damaged int
@@ -113,7 +114,9 @@ func (r *Replica) Status() Status {
 		}
 	}
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
-	unfit := absent.Intersect(r.wants.Unfit)
+	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
+	unfit := absent.Intersect(r.wants.Unfit).Union(updates)
+	s.AbsentThin += r.book.Thin(updates).Minus(thin).Len()
 	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)
 	if r.pins.Any() {
 		s.PinnedAbsent = absent.Intersect(r.pins.Versions()).Len()

@@ -24,6 +24,9 @@ func TestUpdateThatDoesNotFitIsNamed(t *testing.T) {
 	if err := tight.Unfitting(); !errors.Is(err, syscall.ENOSPC) || !strings.Contains(fmt.Sprint(err), "ledger") {
 		t.Errorf("it serves the old bytes, and says %v", err)
 	}
+	if s := tight.Status(); s.Unfit != 1 || s.AbsentThin != 1 {
+		t.Errorf("it counts %d files that do not fit, and %d with one copy", s.Unfit, s.AbsentThin)
+	}
 	free = 1 << 40
 	if w.run(5 * time.Minute); tight.Unfitting() != nil {
 		t.Errorf("with room: %v", tight.Unfitting())

@@ -8,6 +8,6 @@
 
 **Fix.** It looks among the waiting versions too, and so does its wait for a cache to make room.
 
-**Not covered.** `status` on that device still counts only listed files as waiting for room, and says safe.
+`status` had the same fault, and said safe. It now names such an update, and counts it among the files that lack a second copy.
 
 **Test.** `TestUpdateThatDoesNotFitIsNamed`.
