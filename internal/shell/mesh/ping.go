@@ -21,6 +21,9 @@ const (
 	closeBy = 3 * time.Millisecond
 	// pingPace bounds the time to notice that a partition has ended.
 	pingPace = 250 * time.Millisecond
+	// watchPace is for a member that stays away. It leaves time for a handshake within the wait of a
+	// starting device: see package catchup.
+	watchPace = 2500 * time.Millisecond
 	// For hurryFor after someone has waited, a device that has been alone for less than
 	// gapTime pings each member's last address every hurriedPace.
 	hurriedPace, hurryFor, gapTime = 25 * time.Millisecond, 30 * time.Second, time.Minute

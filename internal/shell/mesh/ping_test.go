@@ -209,3 +209,16 @@ func TestAPairThatHealsShakesHandsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberThatReturnsKnowingNobodyIsFoundWhileItWaits(t *testing.T) {
+	for extra := time.Duration(0); extra < idlePace; extra += 7 * time.Second {
+		inWorld(t, 2, func(w *world, d []*node) {
+			w.addUDP(2*oneWay, anything)
+			d[0].remember(d[1])
+			d[0].start(emptyHub{})
+			time.Sleep(eagerFor + time.Minute + extra)
+			d[1].start(nil)
+			w.converse(3500*time.Millisecond, d[0], d[1])
+		})
+	}
+}

@@ -181,9 +181,13 @@ func (r *rota) eager(p *peer, now time.Time) bool {
 	return now.Sub(p.missing) < eagerFor && !r.goneFromHub(p, now)
 }
 
+// watches reports whether p is pinged however long it has been away. It may come back from a backup
+// that does not know of this device, and then waits only a moment to be dialled.
+func (r *rota) watches(p *peer) bool { return p.session == nil && !r.roster.removed(r.roster.self) }
+
 // pingDue pings p between rounds, and returns when it next will, if it will.
 func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
-	if r.port.udp == nil || p.began.Before(p.missing) || !r.eager(p, now) ||
+	if r.port.udp == nil || p.began.Before(p.missing) || !r.eager(p, now) && !r.watches(p) ||
 		!slices.ContainsFunc(p.candidates(), func(addr string) bool { _, ok := r.port.pingable(addr); return ok }) {
 		return time.Time{}
 	}
@@ -191,9 +195,16 @@ func (r *rota) pingDue(p *peer, now time.Time) (next time.Time) {
 		return r.slowUntil
 	}
 	// One beat serves all peers, so that they cost one wake-up.
-	beat := r.beat(now, pingPace, r.roster.self)
+	pace := pingPace
+	if !r.eager(p, now) {
+		pace = watchPace
+	}
+	beat := r.beat(now, pace, r.roster.self)
 	if p.pinged.Before(beat) {
 		r.ping(p, now)
+	}
+	if pace == watchPace {
+		return beat.Add(pace)
 	}
 	if r.lastHub != "" && r.hubPinged.Before(beat) && now.Sub(r.hubPonged) >= eagerPace && r.roster.alone() && r.hub.Attached() == "" {
 		r.hubPinged = now
