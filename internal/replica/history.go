@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,8 +15,9 @@ import (
 
 // historian lets go of the replaced versions that have had their time.
 type historian struct {
-	r       *Replica
-	backlog upkeep.Backlog
+	r        *Replica
+	backlog  upkeep.Backlog
+	calendar upkeep.Calendar
 	// unmeasured has the past versions whose cost is a guess.
 	unmeasured causal.Set
 	// spared is set if the last thinning kept some that were due to go.
@@ -43,15 +45,15 @@ func (h *historian) takesNoRoom(d causal.Dot) bool {
 	return h.r.cfg.CacheSize > 0 && !h.r.committer.has(d)
 }
 
-// wrote is called with this device's new versions. A deletion on a full disk is
-// meant to free space, so it leaves no history here.
+// wrote is called with this device's new versions. A deletion on a full disk is meant to free space,
+// so it leaves no history here: earlier versions may hold the same chunks.
 func (h *historian) wrote(versions []*folder.Version) {
 	r := h.r
 	for _, v := range versions {
 		if v.Strike && (r.space.Full() || r.space.Disk().Spare() < 0) {
 			for _, ref := range v.Replaces {
 				if old := r.archive.tree.Get(ref.Dot); old != nil && old.ReplacedBy() == v.Dot {
-					h.purged.Add(ref.Dot)
+					h.purged.AddAll(r.archive.tree.PastOfDeleted(old))
 				}
 			}
 			r.alarms[Upkeep].Soon()
@@ -106,9 +108,14 @@ func (h *historian) thin() {
 	h.backlog, h.spared = upkeep.Backlog{}, false
 	due, heirs := tree.Past, causal.Set(nil)
 	if r.cfg.Retention.Age != folder.None {
-		now := r.cfg.Now().UnixNano()
+		all := lock.Without(&r.mu, tree.Keepsakes)
+		if h.calendar.Blank() { // The index is new, or of an earlier release.
+			h.calendar.Begin(folder.LastReplaced(all))
+		}
+		now, keep := r.cfg.Now(), r.cfg.Retention
+		keep.Age = h.calendar.Stretch(cmp.Or(keep.Age, folder.DefaultAge), now)
 		h.unshielded = lock.Without(&r.mu, func() map[[8]byte]bool {
-			verdict := r.cfg.Retention.Judge(tree.Keepsakes(), now, r.self)
+			verdict := keep.Judge(all, now.UnixNano(), r.self)
 			due, heirs = nil, causal.SetOf(verdict.Heirs...)
 			for _, k := range verdict.Expired {
 				due.Add(k.Dot)

@@ -131,12 +131,10 @@ func (s *snapshots) freeze(position uint32) []byte {
 	}
 	a.rows.Freeze()
 	b = a.shelf.Save(r.store.Chunks.Inventory().Append(b))
-	// These are seldom needed, and the empty ones at the end are left out.
-	rare := []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped, a.returned}
-	for ; slices.ContainsFunc(rare, func(set causal.Set) bool { return len(set) > 0 }); rare = rare[1:] {
-		b = causal.AppendSet(b, rare[0])
+	for _, set := range []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped, a.returned} {
+		b = causal.AppendSet(b, set)
 	}
-	return b
+	return r.historian.calendar.Append(b)
 }
 
 // thaw takes in what freeze returned. It reports whether the packs are as they were.
@@ -162,6 +160,9 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 		if in.More() {
 			*rare = causal.ReadSet(in)
 		}
+	}
+	if in.More() {
+		r.historian.calendar.Load(in)
 	}
 	r.store.Index.SkipPast(r.index.position - 1)
 	for _, t := range a.log.Frontier {

@@ -10,6 +10,6 @@
 
 A clock that never runs back was the other way. One start with a fast clock would have poisoned it, and the undo's times with it.
 
-**Not covered.** A clock that is over 30 days fast still empties history: it looks just like a month in a drawer. So does a slow clock for the device's own changes.
+A fast clock, and a slow one for the device's own changes, were [fixed later](fast-clock-empties-history.md).
 
 **Test.** `TestHistoryOutlivesASlowClock`.

@@ -155,7 +155,10 @@ func TestUndoFailsUnlessItIsDone(t *testing.T) {
 	a.Run("evict", "beta", "--yes")
 	a.Stop()
 	const days = 24 * time.Hour
-	upWithClock(t, w, a, 31*days)
+	clock := upWithClock(t, w, a, 0)
+	a.Run("history", "--purge", "ransom", "--yes") // This has it look at its clock, and frees nothing.
+	clock.Store(int64(31 * days))
+	a.Run("history", "--purge", "ransom", "--yes")
 	w.Eventually("history has expired", func() error {
 		if versions := versionsOf(a, "report"); len(versions) > 1 {
 			return fmt.Errorf("it has %+v", versions)

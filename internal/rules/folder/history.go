@@ -217,3 +217,15 @@ func (w View) filedElsewhere(among causal.Set, under func(Link) bool) (dots caus
 	}
 	return dots
 }
+
+// PastOfDeleted returns a version that has been deleted, and if nothing is left of its file, all
+// the past of that.
+func (t *records) PastOfDeleted(v *Version) causal.Set {
+	dots := causal.SetOf(v.Dot)
+	if v.Kind.hasBody() && t.headsOf(v.File).bodies() == nil {
+		for k := range t.rows.Scan(v.object().pastPrefix(), "") {
+			dots.Add(lastDot(k))
+		}
+	}
+	return dots
+}

@@ -131,6 +131,14 @@ func (t *lineage) Keepsakes() (all []Keepsake) {
 	return all
 }
 
+// LastReplaced returns when the last of some versions was replaced, or zero.
+func LastReplaced(all []Keepsake) (at int64) {
+	for _, k := range all {
+		at = max(at, k.went)
+	}
+	return at
+}
+
 // A Verdict is what a Retention makes of history.
 type Verdict struct {
 	Expired []Keepsake

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/folder"
+)
+
+func TestHistoryOutlivesAFastClock(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	old := a.put("f", random(1000)).Versions[0].Dot
+	a.put("f", random(1000))
+	w.run(time.Second)
+	const year = 365 * 24 * time.Hour
+	for _, leap := range []time.Duration{year, time.Hour, -year} {
+		a.restart(func() { w.now = w.now.Add(leap) })
+		if w.run(5 * time.Second); !a.archive.tree.Past.Has(old) {
+			t.Fatalf("a leap of %v has emptied history", leap)
+		}
+	}
+	a.restart(func() { w.now = w.now.Add(folder.DefaultAge) })
+	if w.ageHistory(); a.archive.tree.Past.Has(old) {
+		t.Error("history is kept for good")
+	}
+}
+
+func TestDeletionOnAFullDiskTakesTheEarlierVersionsAlong(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, free := n[0], int64(1<<40)
+	a.restart(func() { a.cfg.Disk = tightDisk{a.cfg.Disk, &free} })
+	w.connectAll()
+	data := random(2 << 20)
+	a.put("f", data)
+	other := a.put("other", random(1000)).Versions[0].Dot
+	w.run(time.Second)
+	a.put("f", append(data, "one more line"...))
+	a.put("other", random(1000))
+	w.run(time.Second)
+	free = 1 << 20
+	w.run(2 * time.Second)
+	a.remove("f")
+	if w.run(10 * time.Second); a.Status().Stored > 1<<20 || !a.archive.tree.Past.Has(other) {
+		t.Errorf("it stores %d bytes\n%s", a.Status().Stored, Describe(a.Replica))
+	}
+}
