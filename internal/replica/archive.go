@@ -89,6 +89,7 @@ func (a *archive) hooks() folder.Hooks {
 		Held:     func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {
 			r.pins.Changed(v)
+			r.earlier.Shown(v)
 			r.health.tap(Event{Kind: VersionShown, ID: v.ID, Version: v})
 		},
 		Retired: func(v *folder.Version, k folder.Keepsake) {

@@ -27,21 +27,33 @@ func (a *archive) noteRetired(v *folder.Version) {
 // goes with another, as a database does with its log, and one in a git repository, where the
 // next commit would take it for an edit. Call it inside View.
 func (r *Replica) Earlier(e *folder.Entry) {
-	kept := r.earlier.Of(e.File)
-	if kept == nil || e.Kind != folder.File || e.ConflictOf != "" || r.Has(e.Version) {
-		return
-	}
-	kept = r.earlier.StandIns(r.earlier.AbsentEdits(e.Version, func(h *folder.Version) bool { return h.Content == e.Content }), kept...)
-	if len(kept) == 0 || !r.committer.has(kept[0]) {
+	old := r.lastWhole(e)
+	if old == nil || !r.committer.has(old.Dot) {
 		return
 	}
 	tree, holders, at := r.archive.tree, r.book.Holders(e.Dot), folder.Link{Parent: e.Parent, Name: e.Name}
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
-	// A restart forgets who holds what, so any member that is away may have it.
-	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers)
-	alone := !tree.Extends(at) && !tree.Extended(at) && !tree.UnderGit(e.Parent)
-	if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) && elsewhere && !inReach && !r.wants.reconnecting() && alone {
+	// A restart forgets who holds what, so any member that is away may have it. So may an author that has been removed.
+	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || !r.log.Live(e.Version.Author)
+	if elsewhere && !inReach && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.UnderGit(e.Parent) {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
 		e.ID, e.Author, e.Time = old.Byline()
 	}
+}
+
+// lastWhole returns what has been kept for an entry whose content is not here, or nil.
+func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
+	tree, kept, forerunner := r.archive.tree, r.earlier.Of(e.File), r.earlier.Forerunner(e.File)
+	if kept == nil && forerunner == nil || e.Kind != folder.File || r.Has(e.Version) {
+		return nil
+	}
+	edits := r.earlier.AbsentEdits(e.Version, func(h *folder.Version) bool { return h.Content == e.Content })
+	if kept == nil && len(edits) == len(r.archive.editsUnder(&e.Meta)) { // It is no side of a conflict.
+		return forerunner
+	} else if kept = r.earlier.StandIns(edits, kept...); len(kept) == 0 || e.ConflictOf != "" {
+		return nil
+	} else if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) {
+		return old
+	}
+	return nil
 }

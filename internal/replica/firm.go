@@ -289,7 +289,7 @@ func (a *archive) retained() causal.Set {
 
 // retains is retained for one version.
 func (a *archive) retains(d causal.Dot) bool {
-	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.Dots().Has(d)
+	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.Retains(d)
 }
 
 // history returns the past versions that nothing rests on.

@@ -119,7 +119,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	r, a := s.r, &s.r.archive
 	b := binary.AppendUvarint([]byte{stateFormat}, uint64(position))
 	b = a.tree.Save(causal.AppendFrontier(b, a.log.Frontier))
-	b = causal.AppendSet(causal.AppendSet(a.firm.Append(b), r.book.Firm), r.earlier.Dots())
+	b = causal.AppendSet(causal.AppendSet(a.firm.Append(b), r.book.Firm), r.earlier.Own())
 	for _, set := range s.sets() {
 		b = causal.AppendSet(b, *set)
 	}
@@ -134,7 +134,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	for _, set := range []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped, a.returned} {
 		b = causal.AppendSet(b, set)
 	}
-	return r.historian.calendar.Append(b)
+	return r.earlier.AppendForerunners(r.historian.calendar.Append(b))
 }
 
 // thaw takes in what freeze returned. It reports whether the packs are as they were.
@@ -163,6 +163,9 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	}
 	if in.More() {
 		r.historian.calendar.Load(in)
+	}
+	if in.More() {
+		r.earlier.LoadForerunners(in)
 	}
 	r.store.Index.SkipPast(r.index.position - 1)
 	for _, t := range a.log.Frontier {

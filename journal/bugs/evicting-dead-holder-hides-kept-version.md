@@ -1,10 +1,11 @@
-# Evicting dead holder hides kept version (rank 2; 0.2.0 too)
+# Evicting a dead holder hid the version that was kept
 
-**Open. Found by** the tester of the fixes to joining again. No fix has been tried. The cause is read from the code, and the rank is model-labelled.
-[Its script](../../test/known/testdata/evicting-dead-holder-hides-kept-version.py) shows it.
+**Found by** the tester of the fixes to joining again.
 
-- **Promise:** D12, docs/promises.md:114.
-- **Steps:** the laptop joins again, and the desktop dies while it sends an edit. The file reads at its synced version until the desktop is evicted. Then `cat` and `export` fail on it. History has it.
-- **Cause:** the new index shows the absent edit, and `Earlier` needs `elsewhere`, which is false once no member is left to have it.
-- **Showed:** 6 of 6.
-- **For users:** find the earlier version with `lockbox history`.
+**Symptom.** The desktop died while it sent an edit. The laptop read the file at its last whole version until the desktop was evicted. Then `cat` and `export` failed on it.
+
+**Cause.** An earlier version stood in only while some member might have the new one, and no member was left.
+
+**Fix.** A removed author may have it too, and may join again. A file that its members have themselves lost still reads as lost. In both cases `status` and `sync` say that no member has the new version.
+
+**Test.** `TestLastWholeVersionStandsInOnceTheHoldersAreEvicted`.

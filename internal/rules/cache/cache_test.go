@@ -24,6 +24,8 @@ func (n names) PathOf(o Object) (string, bool) {
 	return "", false
 }
 
+func (names) LastPathOf(Object) (string, bool) { return "", false }
+
 func TestAPinFollowsSaves(t *testing.T) {
 	for name, c := range map[string]struct {
 		states []names

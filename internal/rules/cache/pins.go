@@ -31,6 +31,8 @@ type Hold struct {
 type Folder interface {
 	ObjectAt(path string) (Object, bool)
 	PathOf(Object) (string, bool)
+	// LastPathOf is for an object that has been deleted.
+	LastPathOf(Object) (string, bool)
 }
 
 // Pins is all of a device's. Its methods leave the receiver as it is.
@@ -53,15 +55,22 @@ func (p Pin) follow(f Folder) Pin {
 				continue
 			}
 		}
+		there := h.Object
 		path, ok := f.PathOf(h.Object)
+		if !ok && !h.Vacant { // It may have been moved and then saved anew, since the pins last looked.
+			path, ok = f.LastPathOf(h.Object)
+			if o, taken := f.ObjectAt("/" + path); ok && taken {
+				there = o
+			}
+		}
 		switch path = "/" + path; {
 		case !ok || h.Vacant || path == h.Path:
 		case h.Path == "":
-			next[i].Path = path
+			next[i] = Hold{Path: path, Object: there}
 		default:
 			next[i].Vacant = next[i].Object == h.Object
 			if !slices.ContainsFunc(next, func(other Hold) bool { return other.Path == path }) {
-				next = append(next, Hold{Path: path, Object: h.Object})
+				next = append(next, Hold{Path: path, Object: there})
 			}
 		}
 	}

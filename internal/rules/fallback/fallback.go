@@ -5,6 +5,7 @@
 package fallback
 
 import (
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -22,15 +23,29 @@ type Keeper struct {
 	// early has the versions that a replay has retired before it came to their successors,
 	// on a checkpoint's word, or before it had found them to be whole.
 	early causal.Set
+	// forerunners has, for files with no whole version yet, the last of the file whose place each took.
+	forerunners map[folder.FileID]causal.Dot
+	lent        causal.Set // the values of forerunners
 }
 
 // Dots returns them all. Callers must not change the set.
-func (e *Keeper) Dots() causal.Set { return e.dots }
+func (e *Keeper) Dots() causal.Set {
+	if len(e.lent) == 0 {
+		return e.dots
+	}
+	return e.dots.Union(e.lent)
+}
+
+// Own returns those that stand in for their own files.
+func (e *Keeper) Own() causal.Set { return e.dots }
+
+// Retains reports whether a version is among Dots.
+func (e *Keeper) Retains(d causal.Dot) bool { return e.dots.Has(d) || e.lent.Has(d) }
 
 // Of returns those of one file.
 func (e *Keeper) Of(id folder.FileID) []causal.Dot { return e.byFile[id] }
 
-// Load takes what Dots returned in an earlier run.
+// Load takes what Own returned in an earlier run.
 func (e *Keeper) Load(dots causal.Set) {
 	for v := range e.Tree.Each(dots) {
 		e.set(v.File, append(e.byFile[v.File], v.Dot))
@@ -43,6 +58,7 @@ func (e *Keeper) Retired(v *folder.Version, early bool) {
 		e.early.Add(v.Dot)
 	}
 	e.review(v, e.Has(v))
+	e.reviewForerunner(v)
 }
 
 // NoteWhole is called when all of a version's content is found to be here.
@@ -50,6 +66,7 @@ func (e *Keeper) NoteWhole(v *folder.Version) {
 	if past := e.Tree.Past.Has(v.Dot); !past || e.early.Remove(v.Dot) {
 		e.review(v, past)
 	}
+	e.reviewForerunner(v)
 }
 
 // Replayed is called after a replay.
@@ -63,8 +80,11 @@ func (e *Keeper) Replayed() {
 
 // Forget is called when a version is no longer past.
 func (e *Keeper) Forget(v *folder.Version) {
-	if e.dots.Has(v.Dot) {
+	if slices.Contains(e.byFile[v.File], v.Dot) {
 		e.set(v.File, slices.DeleteFunc(slices.Clone(e.byFile[v.File]), func(d causal.Dot) bool { return d == v.Dot }))
+	}
+	if e.lent.Remove(v.Dot) {
+		maps.DeleteFunc(e.forerunners, func(_ folder.FileID, d causal.Dot) bool { return d == v.Dot })
 	}
 	e.early.Remove(v.Dot)
 }

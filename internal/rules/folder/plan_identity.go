@@ -34,13 +34,13 @@ type vacancy struct {
 // IsBackupOf reports whether a file that is moved to name is being set aside by an
 // editor: to f~ or x.tmp anywhere, or to f.1 or .f beside it.
 func IsBackupOf(name, old Link) bool {
-	switch strings.ToLower(path.Ext(name.Name)) {
-	case ".tmp", ".bak", ".old", ".orig":
-		return true
-	}
 	before, after, found := strings.Cut(name.Name, old.Name)
 	marked := strings.IndexAny(after, ".-_ #") == 0 || after == "" && strings.ContainsAny(before, ".~#")
-	return strings.HasSuffix(name.Name, "~") || found && marked && name.Parent == old.Parent
+	return isBackupName(name.Name) || found && marked && name.Parent == old.Parent
+}
+
+func isBackupName(name string) bool {
+	return strings.HasSuffix(name, "~") || slices.Contains([]string{".tmp", ".bak", ".old", ".orig"}, strings.ToLower(path.Ext(name)))
 }
 
 func (p *Plan) noteVacancy(from *part, to Link, moves uint32) {

@@ -2,7 +2,8 @@ package folder
 
 import (
 	"math"
-	"slices"
+	"path"
+	"strings"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/order"
@@ -39,11 +40,26 @@ func (t *records) Extends(l Link) bool {
 	return false
 }
 
-// Extended reports whether the name of a file beside a name extends it.
-func (t *records) Extended(l Link) bool {
-	return slices.ContainsFunc([]byte(order.Separators), func(c byte) bool {
-		return t.hasRows(key(nameRows, l.Parent[:], l.Name, string(c)))
-	})
+// Accompanied reports whether a file may be sound only together with one beside it, whose name extends
+// its own or is extended by it. A backup or a note of metadata is no such companion.
+func (t *records) Accompanied(l Link) bool {
+	if t.Extends(l) && !standsAlone(l.Name) {
+		return true
+	}
+	prefix, seen := key(nameRows, l.Parent[:]), 0
+	for _, c := range []byte(order.Separators) {
+		for k := range t.rows.Scan(prefix+l.Name+string(c), "") {
+			name, _, _ := strings.Cut(k[len(prefix):], "\x00")
+			if seen++; seen > maxTrail || !standsAlone(name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func standsAlone(name string) bool {
+	return isBackupName(name) || strings.EqualFold(path.Ext(name), ".xmp")
 }
 
 // Carries reports whether m is a carrier: see Origin.

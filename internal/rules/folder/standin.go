@@ -2,6 +2,7 @@ package folder
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/causal"
 )
@@ -75,4 +76,47 @@ func (t *records) StandIns(heads, past []*Version) []*Version {
 		}
 	}
 	return best
+}
+
+// Forerunner returns the last whole version of another file whose place a shown edit has taken, or
+// nil if the edit's own file has one. Saving over a conflict copy makes a new file, and so does
+// deleting a file before writing it, as git and tar do.
+func (t *records) Forerunner(head *Version, whole func(*Version) bool) *Version {
+	v := head
+	for steps := 0; steps < maxTrail && len(t.Past) > 0; steps++ {
+		if v = t.before(v); v == nil || v.Kind != File || !t.Past.Has(v.Dot) {
+			break
+		} else if whole(v) && v.File == head.File {
+			break
+		} else if whole(v) {
+			return v
+		}
+	}
+	return nil
+}
+
+// before returns the one edit that v has replaced, or that v's author had just deleted from its name.
+func (t *records) before(v *Version) *Version {
+	var found []*Version
+	for _, ref := range v.Replaces {
+		if old := t.Named(ref); old != nil && old.Role == Edit && (old.File == v.File || LooksLikeCopy(v.Name) || old.at == v.link()) {
+			found = append(found, old)
+		}
+	}
+	if len(v.Replaces) == 0 {
+		for _, old := range t.firstUnder(key(historyRows, v.Parent[:], v.Name, "\x00"), 4*maxTrail) {
+			gap := time.Duration(v.Time - old.by.Time)
+			if old.Role != Edit || !old.by.Deleted || !slices.Contains(old.by.Authors, v.Author) || gap < 0 || gap > vacancyTime {
+				continue
+			} else if found == nil || old.by.Time > found[0].by.Time {
+				found = []*Version{old}
+			} else if old.by.Time == found[0].by.Time {
+				found = append(found, old)
+			}
+		}
+	}
+	if len(found) != 1 {
+		return nil
+	}
+	return found[0]
 }

@@ -76,3 +76,13 @@ func (t *naming) PathOf(o Object) (string, bool) {
 	}
 	return "", false
 }
+
+// LastPathOf returns where a file or directory was as it was deleted, under its directory's present path.
+func (t *naming) LastPathOf(o Object) (string, bool) {
+	if d := t.dirs[DirID(o)]; d != nil {
+		return t.dirPath(d)
+	} else if past := t.pastOf(object{id: FileID(o)}); len(past) > 0 {
+		return t.linkPath(t.lastGone(past).at), true
+	}
+	return "", false
+}

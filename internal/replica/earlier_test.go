@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
+)
+
+// wantStandIn requires that a path's content is absent, and that it reads as an earlier version.
+func (n *node) wantStandIn(path string, old *folder.Version) {
+	n.w.t.Helper()
+	e := must.Get(n.archive.tree.Lookup(path))
+	if n.Has(e.Version) {
+		n.w.t.Fatalf("%s is whole\n%s", path, Describe(n.Replica))
+	} else if n.Earlier(&e); e.Content != old.Content {
+		n.w.t.Fatalf("%s does not read as its last whole version\n%s", path, Describe(n.Replica))
+	}
+}
+
+// halfSent has two devices sync some changes, of which the third gets only the headers.
+func halfSent(w *world, n []*node, change func()) {
+	w.run(time.Second)
+	w.between(n[0], n[2]).urgentOnly, w.between(n[1], n[2]).urgentOnly = true, true
+	change()
+	n[0].write("z0") // This brings the headers along.
+	w.run(2 * time.Second)
+	w.isolate(n[2])
+	w.run(2 * reconnectTime)
+}
+
+func TestLastWholeVersionStandsInOnceTheHoldersAreEvicted(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	old := n[0].put("f", random(4<<10)).Versions[0]
+	halfSent(w, n, func() { n[0].put("f", random(3<<20)) })
+	n[2].evict(n[0])
+	n[2].evict(n[1])
+	w.run(10 * time.Second)
+	n[2].wantStandIn("f", old)
+}
+
+func TestLastWholeVersionStandsInHoweverTheFileWasSaved(t *testing.T) {
+	for name, save := range map[string]func(a *node){
+		"beside a backup": func(a *node) {
+			a.put("f.bak", []byte("notes"))
+			a.put("f", random(3<<20))
+		},
+		"moved aside first": func(a *node) {
+			a.move("f", "f~")
+			a.put("f", random(3<<20))
+		},
+		"deleted first": func(a *node) {
+			a.remove("f")
+			a.put("f", random(3<<20))
+		},
+		"deleted first, twice, and then edited": func(a *node) {
+			for range 2 {
+				a.remove("f")
+				a.w.run(time.Second)
+				a.put("f", random(3<<20))
+				a.w.run(time.Second)
+			}
+			a.put("f", random(3<<20))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "c")
+			c, old := n[2], n[0].put("f", random(4<<10)).Versions[0]
+			halfSent(w, n, func() { save(n[0]) })
+			c.wantStandIn("f", old)
+			c.restart(func() {})
+			w.ageHistory()
+			c.wantStandIn("f", old)
+			w.connectAll()
+			if w.run(10 * time.Second); len(c.earlier.Dots()) > 0 {
+				t.Errorf("it is still kept\n%s", Describe(c.Replica))
+			}
+		})
+	}
+}
+
+func TestConflictCopyThatIsSavedOverStandsIn(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	n[0].put("f", random(1000))
+	w.run(time.Second)
+	w.isolate(n[1])
+	n[0].put("f", random(1000))
+	n[1].put("f", random(1000))
+	w.connectAll()
+	w.run(5 * time.Second)
+	entries := must.Get(n[2].archive.tree.List(""))
+	side := entries[slices.IndexFunc(entries, func(e folder.Entry) bool { return e.ConflictOf != "" })]
+	halfSent(w, n, func() { n[0].put(side.Path, random(3<<20)) })
+	n[2].wantStandIn(side.Path, side.Version)
+}
+
+func TestNothingStandsInForAnotherFileOrBesideALog(t *testing.T) {
+	for name, save := range map[string]func(a *node){
+		"deleted long before": func(a *node) {
+			a.remove("f")
+			a.w.now = a.w.now.Add(time.Hour)
+		},
+		"beside a log": func(a *node) { a.put("f-wal", []byte("log")) },
+	} {
+		w, n := newWorld(t, "a", "b", "c")
+		old := n[0].put("f", random(4<<10)).Versions[0]
+		halfSent(w, n, func() {
+			save(n[0])
+			n[0].put("f", random(3<<20))
+		})
+		e := must.Get(n[2].archive.tree.Lookup("f"))
+		if n[2].Earlier(&e); e.Content == old.Content {
+			t.Errorf("%s: f reads as it did", name)
+		}
+	}
+}
+
+func TestPinFollowsAFileThatWasMovedAndSavedAnewMeanwhile(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	a, cache := n[0], n[2]
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	first := a.put("draft", random(4<<10)).Versions[0]
+	w.run(time.Second)
+	must.Get(0, cache.Pins().Add("draft", first.Object()))
+	w.isolate(cache)
+	a.move("draft", "final")
+	a.remove("final")
+	last := a.put("final", random(4<<10)).Versions[0]
+	w.run(time.Second)
+	w.connectAll()
+	if w.run(10 * time.Second); !cache.pins.Covers(last) || !cache.Has(last) {
+		t.Errorf("the pin is lost\n%s", Describe(cache.Replica))
+	}
+}
