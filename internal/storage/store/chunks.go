@@ -15,7 +15,7 @@ const (
 	chunkDir   = root + "/chunks"
 	packSuffix = ".pack"
 	// A pack is finished at a thirty-second of the disk, within these bounds: freeing
-	// part of one takes room for the rest.
+	// part of one means copying the rest.
 	minPack, maxPack = 1 << 20, 64 << 20
 	// Bulk data is sent on to the disk in steps of this size, one at a time for
 	// each pack. An urgent commit waits behind them, so they are small.

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"iter"
 	"slices"
 
 	"lockbox/internal/base/lane"
@@ -82,6 +84,7 @@ func (g *Collection) Sweep() error {
 	g.spareHeld()
 	c.mu.Unlock()
 	var doomed, small []uint32
+	var used []*file
 	for _, f := range settled {
 		switch {
 		case f.num > g.last || g.held[f.num] || c.isDoubted(f.num):
@@ -89,19 +92,37 @@ func (g *Collection) Sweep() error {
 			doomed = append(doomed, f.num)
 		case c.small(f):
 			small = append(small, f.num)
+			fallthrough
+		default:
+			used = append(used, f)
 		}
 	}
 	if len(small) > maxSmallPacks {
-		doomed = append(doomed, small...)
+		doomed, used = append(doomed, small...), slices.DeleteFunc(used, c.small)
 	}
 	// The emptiest go first: on a full disk they make room for the rest.
 	slices.SortStableFunc(doomed, func(a, b uint32) int { return int(live[a] - live[b]) })
 	contents := c.contents(doomed...)
 	for _, pack := range doomed {
-		if err := c.store.Err(); err != nil {
-			return err // the table may have left chunks out
-		}
 		if err := c.evacuate(pack, contents[pack]); err != nil {
+			return err
+		}
+	}
+	return c.squeeze(used, live)
+}
+
+// squeeze is for a disk that is still full after a sweep. It evacuates the few packs that waste the
+// most, though they are mostly in use.
+func (c *Chunks) squeeze(packs []*file, live map[uint32]int64) error {
+	const most, leastWaste = 4, 64 << 10
+	waste := func(f *file) int64 { return f.size - live[f.num] }
+	slices.SortStableFunc(packs, func(a, b *file) int { return cmp.Compare(waste(b), waste(a)) })
+	for _, f := range packs[:min(len(packs), most)] {
+		if waste(f) < leastWaste || c.store.Reserve.Check() == nil {
+			break
+		} else if free, _, err := c.store.fs.Space(); err == nil && free >= c.packSize {
+			break
+		} else if err := c.evacuate(f.num, c.contents(f.num)[f.num]); err != nil {
 			return err
 		}
 	}
@@ -110,9 +131,37 @@ func (g *Collection) Sweep() error {
 
 // evacuate copies a pack's live chunks elsewhere, and deletes it.
 func (c *Chunks) evacuate(pack uint32, contents []placed) error {
-	moved := false
+	if err := c.store.Err(); err != nil {
+		return err // the table may have left chunks out
+	}
+	written, err := c.Written(), c.store.Reserve.Check()
+	if err == nil {
+		err = c.move(slices.All(contents), func(_ placed, write func() error) error { return write() })
+	}
+	if IsFull(err) {
+		// From the end, each step frees as much as it takes, so room for one chunk is enough.
+		err = c.move(slices.Backward(contents), func(p placed, write func() error) error {
+			if err := write(); !IsFull(err) {
+				return err
+			} else if err := c.shorten(pack, int64(p.Off)+int64(p.Len)); err != nil {
+				return err
+			}
+			return c.store.Reserve.ForDeletion(int(p.Len), write)
+		})
+	}
+	if err == nil && c.Written() > written {
+		err = c.store.Commit(lane.Bulk)
+	}
+	if err != nil || c.isDoubted(pack) { // A reader has just failed on a chunk, which so was not moved.
+		return err
+	}
+	return c.series.remove(pack)
+}
+
+// move forgets the dead among some chunks, and copies each of the rest by way of try.
+func (c *Chunks) move(chunks iter.Seq2[int, placed], try func(p placed, write func() error) error) error {
 	var buf []byte
-	for _, p := range contents {
+	for _, p := range chunks {
 		c.mu.Lock()
 		loc, _, ok := c.find(p.key)
 		_, live := c.marks[p.key.mark()]
@@ -124,30 +173,46 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 		if !live {
 			continue
 		}
-		err := c.store.Reserve.protect()
-		if err != nil {
-			return err
-		}
+		var err error
 		if buf, _, err = c.series.read(p.Loc, buf[:0]); errors.Is(err, ErrDamaged) {
 			c.drop(p.key, p.Loc)
 			return err
 		} else if err != nil {
 			return err
 		}
-		if err := c.append(lane.Bulk, buf, []placed{{p.key, Loc{Len: p.Len}}}, moving); err != nil {
+		if err := try(p, func() error {
+			if err := c.store.Reserve.protect(); err != nil {
+				return err
+			}
+			return c.append(lane.Bulk, buf, []placed{{p.key, Loc{Len: p.Len}}}, moving)
+		}); err != nil {
 			return err
 		}
-		moved = true
 	}
-	if moved {
-		if err := c.store.Commit(lane.Bulk); err != nil {
-			return err
-		}
+	return nil
+}
+
+// shorten cuts off the end of a pack, whose live chunks have been copied.
+func (c *Chunks) shorten(pack uint32, size int64) error {
+	if err := c.store.Commit(lane.Bulk); err != nil || c.isDoubted(pack) {
+		return err
 	}
-	if c.isDoubted(pack) { // A reader has just failed on a chunk, which so was not moved.
+	f, err := c.series.acquire(pack)
+	if err != nil {
+		return err
+	}
+	defer c.series.release(f)
+	if size >= f.size {
 		return nil
+	} else if err := f.handle.Truncate(size); err != nil {
+		return err
 	}
-	return c.series.remove(pack)
+	c.mu.Lock()
+	c.series.mu.Lock()
+	f.size, f.synced, f.listed = size, size, size
+	c.series.mu.Unlock()
+	c.mu.Unlock()
+	return c.store.fs.Sync(f.handle)
 }
 
 // Crowded reports whether there are enough small packs to be worth a

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/content"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	singleDeletes = 8 << 20
 	// slack covers what a file system takes beyond the bytes of a write.
 	slack = 8 << 10
+	// moveRoom is enough to move one chunk out of a pack.
+	moveRoom = content.MaxChunk + slack
 )
 
 var errFull = fmt.Errorf("this device's disk is full: delete files, run `lockbox history --purge`, or free some space: %w", syscall.ENOSPC)
@@ -74,13 +77,13 @@ func (r *Reserve) Check() error {
 func (r *Reserve) MarkShort() { r.short.Store(true) }
 
 // Refill sizes the reserve for an index and a log of the given sizes: room to
-// rewrite the log and a segment, and to delete every file. If the reserve was short, the disk must
+// rewrite the log and a segment, to delete every file, and to free its chunks. If the reserve was short, the disk must
 // have some room beyond it as well.
 func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.floor = logRoom + 2*(logBytes+min(indexBytes, SegmentSize))
-	want := r.floor + logRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
+	want := r.floor + logRoom + moveRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
 	if r.short.Load() {
 		if err := r.resize(want + logRoom); err != nil {
 			return errors.Join(err, r.resize(r.size), r.holdFloor())
