@@ -171,9 +171,12 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	if must(t, err); says(plan.Warnings, "is known to hold") {
 		t.Errorf("alpha has every file, but evicting beta warns %q", plan.Warnings)
 	}
+	d.Stop()
+	d.Up("--download-limit", "20KB") // or it would take over what alpha holds
 	w.Settle(a, b)
-	b.Stop()
+	awaitPeers(d, 2)
 	a.Run("leave", "--yes")
+	b.Stop()
 	d.Await("has heard that alpha left", func(s api.Status) bool { return len(s.Members) == 2 })
 	plan, err = d.API.PlanEviction(t.Context(), "beta")
 	if must(t, err); !says(plan.Warnings, "is known to hold 3 files") {
