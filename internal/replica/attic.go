@@ -57,6 +57,10 @@ func (t *attics) open() error {
 	if t.forfeits, err = sidecar.ReadForfeits(cfg.Disk, store.IndexDir(cfg.Tenure)); err != nil {
 		return err
 	}
+	if a := &t.r.archive; !cfg.Salvage && !errors.Is(t.r.health.usable(), ErrRemoved) {
+		// Without the note, a later return only brings back more.
+		_ = sidecar.NoteInherited(cfg.Disk, store.IndexDir(cfg.Tenure), a.log.Frontier.Dots().Union(a.firm.Pending()))
+	}
 	names, err := store.IndexDirs(cfg.Disk)
 	for _, name := range names {
 		if err == nil && name != store.IndexDir(cfg.Tenure) {

@@ -67,7 +67,7 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 	}
 	old := segments.Folder(a.log.Dead())
 	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}
-	old.Unsynced = a.own(a.firm.Pending())
+	old.Unsynced = sidecar.Inherited(r.cfg.Disk, dir, a.own(a.firm.Pending()))
 	for v := range a.tree.Each(segments.Borrowed) {
 		if v.Role == folder.Edit && v.Kind == folder.File {
 			old.Borrowed[v.Content] = true

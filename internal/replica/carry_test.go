@@ -10,6 +10,8 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/store"
 )
 
 // carrierOf stores some bytes, and describes them as the nth version of a file of format 1.
@@ -101,6 +103,30 @@ func TestSaveThatACheckpointForgotWithoutItsContentComesBack(t *testing.T) {
 	if desktop.checkpointNow(); !desktop.archive.log.Dead().Has(save.Versions[0].Dot) {
 		t.Fatal("no checkpoint has forgotten the save")
 	}
+	// Format 2 had no such file either.
+	laptop.restart(func() { must.Get(0, laptop.cfg.Disk.Remove(sidecar.InheritedName(store.IndexDir(laptop.cfg.Tenure)))) })
 	laptop.joinAgain(desktop)
 	w.wantEverywhere(n, string(video))
+}
+
+func TestDeletedSaveStaysAwayThoughItsAuthorNeverHeardThatItWasSynced(t *testing.T) {
+	w, n := newWorld(t, "desktop", "laptop")
+	desktop, laptop := n[0], n[1]
+	dot := laptop.put("video", random(tooLarge)).Versions[0].Dot
+	w.stepUntil(func() bool { return desktop.book.Content.Has(dot) })
+	if w.isolate(laptop); !laptop.archive.firm.Pending().Has(dot) {
+		t.Fatal("the laptop has heard")
+	}
+	w.run(time.Second)
+	desktop.evict(laptop)
+	desktop.remove("video")
+	w.run(time.Second)
+	desktop.historian.purged.Add(dot)
+	desktop.collector.Demand()
+	w.run(5 * time.Second)
+	if desktop.checkpointNow(); !desktop.archive.log.Dead().Has(dot) {
+		t.Fatal("no checkpoint has forgotten the save")
+	}
+	laptop.joinAgain(desktop)
+	w.wantEverywhere(n)
 }
