@@ -26,3 +26,4 @@ counts real changes overflows, and parts the index from the branch when both dev
 
 **Left.** The losing index is still listed as a conflict copy. If both devices move to a new tree (one commits, and the other switches branch or stashes staged work), the later
 index wins, and may not be the one that goes with `HEAD`. So it does if a local copy with newly staged work is `put` over a commit, or if the device that looks runs 0.2.0.
+[A later fix](stash-pop-apart-reverts-commit.md) ties the index to `HEAD`.

@@ -64,7 +64,7 @@ func (n *node) unsavedJournal() *openFile {
 
 // withheld reports whether n's changes are not to be saved or drafted for now.
 func (n *node) withheld() bool {
-	if n.unsavedJournal() != nil {
+	if n.unsavedJournal() != nil || n.unsavedLock() {
 		return true
 	} else if db := n.database(); db == nil || db.file == nil || db.file.writers == 0 || n.file == nil || !n.attached() {
 		return false

@@ -3,9 +3,14 @@
 package mount
 
 import (
+	"cmp"
 	"path"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/git"
+	"lockbox/internal/shell/files"
 )
 
 // `git gc` copies every branch into one file, and then deletes the branches' own. Another device's
@@ -32,4 +37,108 @@ func (t *table) isPackedBranch(at spot) bool {
 		}
 	}
 	return false
+}
+
+// mendGitFile has a file that a program is about to open agree with the rest of its repository.
+func (t *table) mendGitFile(at spot) {
+	var res files.Result
+	var err error
+	switch at.name {
+	case git.IndexName:
+		res, err = at.parent.dir.view.MatchIndex()
+	case git.PackedRefs:
+		res, err = at.parent.dir.view.MergePackedRefs()
+	}
+	if _, err = t.made(res, err); err != nil {
+		t.log.Warn("a conflict in a git repository could not be settled", "error", withoutName(err))
+	}
+}
+
+// Every `git status` makes index.lock, and renames or deletes it. If two devices shared that file, each
+// git would at times do so to the other's, halfway through a commit. So it is withheld, and its
+// bytes are saved straight to the index.
+
+// isIndexLock reports whether a new file is git's, and would be synced.
+func (t *table) isIndexLock(at spot) bool {
+	view := at.parent.dir.view
+	if at.name != git.IndexLock {
+		return false
+	} else if _, err := view.Stat(t.ctx, git.Head); err != nil {
+		return false
+	}
+	lease := view.LeaseFor(at.name, nil)
+	defer lease.Release()
+	return !t.folder.Ignores(lease)
+}
+
+func (n *node) unsavedLock() bool { return n.dirty() && n.file.indexLock && !n.stored.exists() }
+
+// A mover makes a rename in the folder.
+type mover func(dir *files.Folder, from, to string, opts folder.RenameOptions) (files.Result, error)
+
+// move is the mover of a file that the folder has.
+func (t *table) move(dir *files.Folder, from, to string, opts folder.RenameOptions) (files.Result, error) {
+	dir.RankIndex(from, to, &opts)
+	followHead := dir.WatchHead(from, to)
+	res, err := dir.Rename(t.ctx, from, to, opts)
+	if err != nil {
+		return res, err
+	}
+	followed, err := followHead()
+	if res.Receipts = append(res.Receipts, followed.Receipts...); err != nil {
+		t.log.Warn("git's index could not be tied to a new commit", "error", withoutName(err))
+	}
+	return res, nil
+}
+
+// lockToSave returns the unsaved lock that a rename is to make the index, or nil.
+func (nm *namer) lockToSave(in *fuse.RenameIn, from, to string) *openFile {
+	if from != git.IndexLock || to != git.IndexName || in.Newdir != in.NodeId || in.Flags != 0 {
+		return nil
+	}
+	parent, status := nm.enter(in.NodeId)
+	if !status.Ok() {
+		return nil
+	}
+	defer nm.mu.Unlock()
+	n, target := parent.dir.children[from], parent.dir.children[to]
+	old, err := parent.dir.view.Stat(nm.ctx, to)
+	// A save would reach the other names of an index that has several.
+	if n == nil || !n.unsavedLock() || target != nil && target.held() || err == nil && (old.Kind != folder.File || linksOf(&old) > 1) {
+		return nil
+	}
+	return n.file
+}
+
+// saveIndex answers the rename of such a lock, unless that has just been saved or deleted.
+func (nm *namer) saveIndex(in *fuse.RenameIn, f *openFile) (status fuse.Status, done bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return fuse.OK, false
+	}
+	defer nm.saver.letGo(f)
+	ref, key, err := f.seal()
+	if err = cmp.Or(nm.saver.spoiled(f), err); err != nil {
+		return nm.status(err), true
+	}
+	n, done := f.node, true
+	save := func(dir *files.Folder, _, _ string, opts folder.RenameOptions) (files.Result, error) {
+		attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
+		res, err := dir.CommitIndex(nm.ctx, ref, key, files.PutOptions{Attrs: attrs, Base: opts.Base, From: f.lease})
+		if err == nil {
+			nm.ids.settle(n, &res.Entry)
+			nm.setDirty(f, false)
+			n.receipts, f.changes, f.base, f.saved = res.Receipts, changes{}, ref, f.editor != nil
+		}
+		return res, err
+	}
+	status = nm.changeIn(&in.InHeader, git.IndexLock, func(parent *node) error {
+		if done = parent.dir.children[git.IndexLock] == n && n.unsavedLock(); !done {
+			return nil
+		}
+		defer nm.own(spot{parent, git.IndexName})()
+		return nm.rename(nm.seen.programs.of(in.Pid), parent, git.IndexLock, parent, git.IndexName, false, save)
+	})
+	return status, done
 }

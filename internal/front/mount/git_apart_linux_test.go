@@ -10,10 +10,14 @@ func TestNextCommitKeepsWhatWasCommittedApart(t *testing.T) {
 		"status": `git status; touch f; git status`,
 		"add":    `echo B > b; git add b; git status`,
 		"reset":  `echo B > f; git add f; git reset -q --hard; rm f`,
+		"stash":  `echo B >> f; git stash -q; git stash pop -q`,
+		"abort":  `echo B >> f; git add f; if GIT_EDITOR=true git commit 2> /dev/null; then false; fi`,
+		"return": `git checkout -q other; git checkout -q main`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, b := pair(t, "git")
-			a.sh(`git init -qb main r; cd r; echo 1 > f; echo 1 > g; echo 1 > h; git add .; git commit -qm one`)
+			a.sh(`git init -qb main r; cd r; echo 1 > f; echo 1 > g; echo 1 > h; git add .; git commit -qm one
+				git checkout -qb other; git rm -q f; git commit -qm other; git checkout -q main`)
 			apart(a, b, func() {
 				a.sh(`cd r; echo 2 > h; echo 2 > new; git add .; git commit -qm two; touch g; git status`)
 			}, func() { b.sh("cd r; " + later) })
@@ -125,5 +129,54 @@ func TestAnotherDevicesLockNeverBecomesTheIndex(t *testing.T) {
 	sync(a, b)
 	if got := a.sh(`cd r/.git; mv index.lock index 2> /dev/null || rm index.lock; git -C .. status --short`); got != "M  f\n" {
 		t.Errorf("git's status is %q", got)
+	}
+}
+
+func TestIndexGoesWithTheBranchThatWasCheckedOutApart(t *testing.T) {
+	for name, tree := range map[string]string{"main tree": "r", "worktree": "w"} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "git")
+			a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one; git worktree add -q ../w
+				git checkout -qb other; echo 1 > theirs; git add .; git commit -qm other; git checkout -q main
+				echo 'gitdir: ../r/.git/worktrees/w' > ../w/.git`)
+			apart(b, a, func() { b.sh(`cd "$1"; git checkout -q other`, tree) }, func() { a.sh(`cd "$1"; echo 2 > f; git commit -qam two`, tree) })
+			if got := a.sh(`cd "$1"; echo 1 > g; git add g; git commit -qm next; git show --name-status --format=%D`, tree); got != "HEAD -> other\n\nA\tg\n" {
+				t.Errorf("the next commit has %q", got)
+			}
+		})
+	}
+}
+
+// These are the steps of `git commit -a`, with all of another device's `git status` before the last.
+func TestAnotherDevicesGitLeavesTheLockAlone(t *testing.T) {
+	for name, end := range map[string]string{"renamed": `mv index.lock index`, "deleted": `rm index.lock`} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "git")
+			a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+			a.sh(`cd r; echo 2 > f; cp .git/index "$1"; GIT_INDEX_FILE="$1" git add f
+				GIT_INDEX_FILE="$1" git write-tree; cp "$1" .git/index.lock`, a.world.Path("next"))
+			sync(a, b)
+			b.sh(`cd r/.git; cp index index.lock; ` + end)
+			sync(a, b)
+			a.sh(`cd r/.git; mv index.lock index`)
+			sync(a, b)
+			if got := b.sh(`cd r; git status --short; find .git -name '*.lock'`); got != "M  f\n" {
+				t.Errorf("git's status is %q", got)
+			}
+		})
+	}
+}
+
+func TestRefsPackedAndDeletedApartAreMerged(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty; git tag v1; git tag -am kept kept
+		git update-ref refs/remotes/origin/topic $(git commit-tree -m topic HEAD^{tree}); git gc -q`)
+	apart(a, b, func() {
+		a.sh(`cd r; git update-ref -d refs/remotes/origin/topic; git tag -am new new; git gc -q --prune=now`)
+	}, func() { b.sh(`cd r; git tag -d v1`) })
+	for _, d := range []*device{a, b} {
+		if got := d.sh(`cd r; git for-each-ref --format='%(refname:short)' | xargs; git log --all --format=%s; find .git -name 'packed-refs?*'`); got != "main kept new\none\n" {
+			t.Errorf("%s has %q", d.Name, got)
+		}
 	}
 }

@@ -204,6 +204,11 @@ func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to
 	if in.Flags&^renameNoReplace != 0 {
 		return fuse.EINVAL
 	}
+	if lock := nm.lockToSave(in, from, to); lock != nil {
+		if status, done := nm.saveIndex(in, lock); done {
+			return status
+		}
+	}
 	if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return parent.dir.children[from] }); !status.Ok() {
 		return status
 	}
@@ -223,11 +228,11 @@ func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to
 			return syscall.EACCES
 		}
 		defer nm.own(spot{newParent, to})()
-		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.Flags == renameNoReplace)
+		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.Flags == renameNoReplace, nm.move)
 	})
 }
 
-func (nm *namer) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool) error {
+func (nm *namer) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool, move mover) error {
 	n, e, err := nm.named(parent, from)
 	if errors.Is(err, syscall.ESTALE) && (e.Kind == folder.File || e.Kind == folder.Symlink) {
 		// As in remove. The kernel will move the older inode, and must then drop it.
@@ -266,9 +271,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
 	}
-	view := nm.folder.In(source.dir).By(by.writer())
-	view.RankIndex(source.name, to, &opts)
-	moved, err := nm.made(view.Rename(nm.ctx, source.name, to, opts))
+	moved, err := nm.made(move(nm.folder.In(source.dir).By(by.writer()), source.name, to, opts))
 	if err != nil {
 		return err
 	}

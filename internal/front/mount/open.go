@@ -59,7 +59,7 @@ func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *
 		}
 		now := o.now()
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
-		n.file, n.maker = &openFile{node: n}, by[0]
+		n.file, n.maker = &openFile{node: n, indexLock: o.isIndexLock(n.spot)}, by[0]
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.OpenOut)
 		o.setDirty(n.file, true)
@@ -94,6 +94,7 @@ func (o *opener) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*hand
 	if gone, err := o.setAsideIfAstray(n.spot); gone || err != nil {
 		return nil, o.status(cmp.Or(err, error(syscall.ESTALE)))
 	}
+	o.mendGitFile(n.spot)
 	if err := o.openNode(in, n); err != nil {
 		return nil, o.status(err)
 	}

@@ -35,9 +35,12 @@ func (sv *saver) locked(f *openFile, save func(*openFile) error) error {
 
 func (sv *saver) saveLocked(f *openFile) error {
 	sv.mu.Lock()
-	withheld := f.node.withheld()
+	withheld, lock := f.node.withheld(), f.node.unsavedLock()
 	sv.mu.Unlock()
-	if withheld {
+	if lock && !f.closed { // git must hear of a full disk before it moves the branch.
+		_, _, err := f.seal()
+		return cmp.Or(sv.spoiled(f), err)
+	} else if withheld {
 		return nil
 	}
 	return sv.saveAsItIs(f)

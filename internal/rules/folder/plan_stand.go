@@ -28,5 +28,12 @@ func (p *Plan) StandAbove(old *Entry) {
 	}
 }
 
+// StandNow is StandAbove, with a tag as in StandBy.
+func (p *Plan) StandNow(old *Entry, by circle.DeviceID, tag string) {
+	p.StandAbove(old)
+	_, id := old.Version.standsAt()
+	p.Drafts[p.Subject].SetOrigin(&Origin{ID: id, Stand: &Stand{tag, by, p.now}})
+}
+
 // Tag returns the tag that StandBy has given v, or else something that is v's alone.
 func (v *Version) Tag() string { return v.stand().Tag }

@@ -50,3 +50,22 @@ func TestPackedYieldsOnlyWholeRefs(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestMergePacked(t *testing.T) {
+	text := strings.NewReplacer(",", "\n", "=", " refs/").Replace
+	for _, c := range []struct {
+		base, ours, theirs, want string
+		whole                    bool
+	}{
+		{"#,1=a,2=b,^3,", "#,2=b,^3,", "#,1=a,", "#,", true},
+		{"#,1=b,", "#,1=b,4=c,", "#,2=a,^3,5=b,", "#,2=a,^3,5=b,4=c,", true},
+		{"1=a,1=b,", "2=b,", "2=a,", "2=a,2=b,", true},
+		{"1=a,", "2=a,", "3=a,4=b,", "2=a,4=b,", false},
+		{"#,1=a,", "#,1=a,", "1=a,2=b,", "1=a,2=b,", true},
+		{"1=a,", "1=a,", "junk,", "1=a,", false},
+	} {
+		if got, whole := MergePacked(text(c.base), text(c.ours), text(c.theirs)); got != text(c.want) || whole != c.whole {
+			t.Errorf("%+v gives %q, %v", c, got, whole)
+		}
+	}
+}

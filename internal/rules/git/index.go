@@ -21,6 +21,8 @@ type Index struct {
 const (
 	// IndexName is the index's name in a repository's .git.
 	IndexName = "index"
+	// IndexLock is the file that git writes, and then renames to IndexName.
+	IndexLock = IndexName + ".lock"
 	// MaxIndex is the size of the largest that is worth reading, which has about a million files.
 	MaxIndex = 128 << 20
 

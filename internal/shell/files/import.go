@@ -279,7 +279,7 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
 			}
 			if err == nil && p.index != nil && plan.Subject >= drafted && plan.Drafts[plan.Subject].Replaces != nil {
-				err = im.l.rankIndex(plan, p.path, p.index, p.oldIndex)
+				err = im.l.rankIndex(plan, p.path, p.index, p.oldIndex, digest{})
 			}
 			if err != nil {
 				misfit = i

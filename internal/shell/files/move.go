@@ -20,7 +20,7 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 			if opts.To = &dst.Dir; src.Side == dst.Side {
 				res, err = f.at(src).rename(from, to, opts)
 			} else {
-				res, err = f.cross(ctx, f.at(src), f.at(dst), &m)
+				res, err = f.cross(ctx, f.at(src), f.at(dst), &m, opts.Rank)
 			}
 			return err
 		})
@@ -53,7 +53,7 @@ func (f *Folder) move(from, to string, in *folder.DirID) ignored.Move {
 }
 
 // cross moves a file to the other side. It goes from its own only once it is on the disk there.
-func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Move) (Result, error) {
+func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Move, rank func(*folder.Plan) error) (Result, error) {
 	var e Entry
 	lease := source.lease()
 	defer lease.Release()
@@ -73,7 +73,12 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	if err != nil {
 		return Result{}, err
 	}
-	res, err := target.apply(lane.Urgent, m.To, func(p *folder.Plan) error { return p.Put(m.To, w) })
+	res, err := target.apply(lane.Urgent, m.To, func(p *folder.Plan) error {
+		if err := p.Put(m.To, w); err != nil || rank == nil || target.ignoredBy != nil {
+			return err
+		}
+		return rank(p)
+	})
 	if err == nil {
 		_, err = f.Wait(ctx, res, replica.Saved, 0)
 	}
