@@ -202,7 +202,12 @@ func TestMappedWritesWaitForRoom(t *testing.T) {
 	var space unix.Statfs_t
 	must(t, unix.Statfs(disk, &space))
 	must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_blocks=", space.Blocks-space.Bfree)))
-	mapped := mapFile(a, "d/f", len(want))
+	file := a.open("d/f", os.O_RDWR)
+	mapped, err := unix.Mmap(int(file.Fd()), 0, len(want), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	if err := file.Close(); !errors.Is(err, unix.ENOSPC) { // The program goes on regardless.
+		t.Errorf("closing gave %v", err)
+	}
 	copy(mapped, want)
 	must(t, unix.Munmap(mapped))
 	a.Await("names the file", func(s api.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "(d/f) cannot be saved") })
