@@ -43,7 +43,7 @@ and the id would have to come from the root of its ancestry. Two current version
 renamed the file while another edited it. Format 1 shows two files. One id would make them a conflict under one name, and the folder would
 change in the upgrade. With the version's id, devices that hold the same version agree, and where they hold different ones the
 older is cut, so only one id is left. The price: an edit made after the upgrade does not follow a rename that another device made in
-format 1 and had not shared. Both files stay, as they would have in format 1.
+format 1 and had not shared. [A chore](bugs/upgrade-edit-misses-unshared-rename.md) now makes that rename again.
 
 The first implementation gave replaced versions their own ids too. History then stopped at a rename, and undo could not see that the owner
 had already put a thief's edit right. A replaced version now has the id of each file that descends from it.

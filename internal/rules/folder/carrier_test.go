@@ -1,6 +1,10 @@
 package folder
 
-import "testing"
+import (
+	"testing"
+
+	"lockbox/internal/rules/circle"
+)
 
 func TestCarriedDirectoryThatFirstCameAsAHeaderLeavesTheRootAlone(t *testing.T) {
 	d := newDevice(t, "A")
@@ -45,6 +49,65 @@ func TestTwinThatArrivesBetweenPlanningAndWritingIsReplacedToo(t *testing.T) {
 				meet(a, b)
 				a.want(c.want...)
 			}
+		})
+	}
+}
+
+// upgradeAfter writes what an upgrade would if A had replaced the file of carry in format 1.
+func (d *device) upgradeAfter(name, text string) {
+	dir := Meta{Kind: Dir, Dir: DirID{1}, Name: "d", Mode: 0o755}
+	old := Meta{Kind: File, File: FileID{3}, Parent: dir.Dir, Name: "f", Content: ref("old")}
+	next, place := old, Cut{Line: [16]byte{2}, N: 1}
+	next.Name, next.Content = name, ref(text)
+	dir.SetOrigin(&Origin{ID: VersionID{1}, Time: 1, Place: Cut{Line: [16]byte{1}, N: 1}})
+	next.SetOrigin(&Origin{ID: VersionID{3}, Author: newID("A"), Time: 5, Place: Cut{Line: [16]byte{3}, N: 1}})
+	old.SetOrigin(&Origin{ID: VersionID{2}, Time: 1, Place: place, Went: 5, By: Removal{Authors: []circle.DeviceID{newID("A")}, Time: 5}})
+	d.commit([]Draft{{Meta: dir}, {Meta: next, Cuts: []Cut{place}}, {Meta: old}})
+}
+
+func TestUndoAcrossAnUpgrade(t *testing.T) {
+	for name, c := range map[string]struct {
+		at, edit string
+		want     []string
+	}{
+		"untouched since":     {"f", "", []string{"d/", "d/f=old"}},
+		"edited since":        {"f", "d/f", []string{"d/", "d/f=later"}},
+		"edited as something": {"g", "d/g", []string{"d/", "d/f=old", "d/g=later"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newDevice(t, "A"), newDevice(t, "B")
+			a.upgradeAfter(c.at, "theirs")
+			b.carry()
+			if meet(a, b); c.edit != "" {
+				b.put(c.edit, "later")
+			}
+			b.undo(a, 3)
+			b.want(c.want...)
+		})
+	}
+}
+
+func TestEditAfterAnUpgradeFollowsARenameFromBefore(t *testing.T) {
+	for name, c := range map[string]struct {
+		text string
+		then func(a *device)
+		want []string
+	}{
+		"renamed":             {"old", func(*device) {}, []string{"d/", "d/g=edit"}},
+		"renamed and edited":  {"theirs", func(*device) {}, []string{"d/", "d/f=edit", "d/g=theirs"}},
+		"edited after it too": {"old", func(a *device) { a.put("d/g", "theirs") }, []string{"d/", "d/f=edit", "d/g=theirs"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, late := newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")
+			a.upgradeAfter("g", c.text)
+			c.then(a)
+			b.carry()
+			b.put("d/f", "edit")
+			meet(a, b)
+			a.want(c.want...)
+			late.upgradeAfter("g", c.text)
+			meet(a, b, late)
+			a.want(c.want...)
 		})
 	}
 }

@@ -19,9 +19,9 @@ type noted struct{ duplicates []Duplicate }
 
 // noteChores is called with a file's or a directory's new heads.
 func (t *Tree) noteChores(h heads) {
-	bodies := h.bodies()
+	bodies, surplus := h.bodies(), len(h) > 1 && len(h) < t.crowd && len(h.surplusNames()) > 0
 	for _, v := range h {
-		if v.Role == Touch && bodies == nil || rescues(v, bodies) || len(h) > 1 && v.carried() != nil {
+		if surplus || v.Role == Touch && bodies == nil || rescues(v, bodies) || len(h) > 1 && v.carried() != nil {
 			t.chores.Add(v.Dot)
 		}
 	}
@@ -155,6 +155,10 @@ func (t *Tree) Chores() (drafts []Draft) {
 		}
 		if v == nil || !t.Shown.Has(dot) {
 			continue
+		} else if again := t.followRename(v); again != nil {
+			drafts = append(drafts, again...)
+		} else if split := t.splitSurplus(v, headsOf(v)); split != nil {
+			drafts = append(drafts, split...)
 		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
 		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) {

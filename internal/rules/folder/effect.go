@@ -116,7 +116,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 		v = nil
 	case gone != nil:
 		t.retire(v, v.link(), *gone, nil)
-		t.notePassing(v)
+		if t.notePassing(v); v.recalled() {
+			t.noteRenamed(v)
+		}
 		v = nil
 	}
 	t.exchange(v, victims)

@@ -43,6 +43,11 @@ func touches(v *Version) uint32 { return v.Touches }
 // names returns the names under which the file is shown. Of moves made apart one
 // wins, but no further name is lost unless someone has removed it.
 func (h heads) names() []Link {
+	all := h.allNames()
+	return all[:min(len(all), MaxLinks)]
+}
+
+func (h heads) allNames() []Link {
 	if h.bodies() == nil {
 		return nil
 	}
@@ -59,7 +64,7 @@ func (h heads) names() []Link {
 	first, rest := names[0], names[1:]
 	slices.SortFunc(rest, compareLinks)
 	rest = slices.DeleteFunc(slices.Compact(rest), func(l Link) bool { return l == first })
-	return names[:1+min(len(rest), MaxLinks-1)]
+	return names[:1+len(rest)]
 }
 
 // merged is what a file's heads agree on, whichever of its edits is meant.

@@ -177,6 +177,17 @@ const maxCarriers = 64
 // carriers returns the shown and past carriers of a place, or some of a thief's flood.
 func (t *lineage) carriers(c Cut) []*Version { return t.firstUnder(carrierPrefix(c), maxCarriers) }
 
+// heirsOf returns, of a carrier, the same version as it lies in the past of other files.
+func (t *lineage) heirsOf(v *Version) []*Version {
+	o := v.carried()
+	if o == nil || v.recalled() || !v.Kind.hasBody() {
+		return nil
+	}
+	return slices.DeleteFunc(t.carriers(o.Place), func(c *Version) bool {
+		return !c.recalled() || c.carried().ID != o.ID || c.File == v.File || c.body() != v.body()
+	})
+}
+
 // Knows reports whether a carrier of o would say nothing new.
 func (t *lineage) Knows(o *Origin) bool {
 	return o.Went == 0 && t.isCut(o.Place) || slices.ContainsFunc(t.carriers(o.Place), func(v *Version) bool { return v.carried().ID == o.ID })

@@ -276,6 +276,9 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 		// It was set apart as a conflict copy, so what becomes of the rest of its file is no matter.
 		return !u.t.isShown(echo) && (!u.removed(echo) || u.takenUp(echo, u.t.byAge(slices.Concat(u.t.pastOf(echo.object()), u.t.headsOf(echo.File)))))
 	}
+	if u.takenUpByHeir(v) {
+		return true
+	}
 	after := all[1+slices.IndexFunc(all, func(same *Version) bool { return same.Dot == v.Dot }):]
 	return slices.ContainsFunc(after, func(later *Version) bool {
 		switch o := later.carried(); {
@@ -297,6 +300,21 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 		return slices.ContainsFunc(later.Replaces, func(ref causal.Ref) bool {
 			old := u.t.Named(ref)
 			return ref == v.Ref() || old == nil || u.wrote(old)
+		})
+	})
+}
+
+// takenUpByHeir is takenUp for a carrier that the device's upgrade has cut. What had replaced it in format 1
+// is a file with another id, and has it in its past. That file must be the device's own, at v's name, or a
+// thief could pass any file that its owner goes on editing for the heir.
+func (u *undo) takenUpByHeir(v *Version) bool {
+	return slices.ContainsFunc(u.t.heirsOf(v), func(past *Version) bool {
+		all := u.t.byAge(slices.Concat(u.t.pastOf(past.object()), u.t.headsOf(past.File)))
+		heir := func(c *Version) bool { return c.carried() != nil && !c.recalled() }
+		return slices.ContainsFunc(all, heir) && !slices.ContainsFunc(all, func(c *Version) bool {
+			return heir(c) && (c.link() != v.link() || c.carried().Author != u.device) || c.carried() == nil && c.Order < v.by.order
+		}) && slices.ContainsFunc(all, func(later *Version) bool {
+			return later.carried() == nil && later.Role == Edit && !later.isEcho() && !later.isPutBack() && !u.wrote(later)
 		})
 	})
 }
