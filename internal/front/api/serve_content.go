@@ -167,6 +167,8 @@ func (s *reader) getTree(w http.ResponseWriter, r *http.Request) error {
 		}
 		switch {
 		case err != nil:
+		case it.Err != nil:
+			err = fmt.Errorf("%s: %w", it.Path, it.Err)
 		case stubs && it.WriteData != nil:
 			err = archive.WriteStub(it)
 		default:

@@ -6,7 +6,7 @@ import (
 	"path"
 	"strings"
 
-	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -17,6 +17,7 @@ import (
 // overriders gathers what a put must look at once all its items are saved. Names are relative to the top.
 type overriders struct {
 	listed  map[string]bool // the logs and refs that the copy has
+	ours    map[string]bool // see noteDatabase
 	logs    []logOf
 	rescues []rescue
 	packed  []*packedRefs
@@ -24,13 +25,15 @@ type overriders struct {
 
 // list is called with each file and link.
 func (p *Put) list(name string, item *files.Item) {
-	if p.listed == nil {
-		p.listed = map[string]bool{}
-	}
-	if isLog(name) || strings.Contains(name, "refs/") {
+	if _, isLog := sqlite.DatabaseOf(name); isLog || strings.Contains(name, "refs/") {
+		p.mu.Lock()
+		if p.listed == nil {
+			p.listed = map[string]bool{}
+		}
 		p.listed[name] = true
+		p.mu.Unlock()
 	}
-	_, item.HadLog = p.had(name+order.LogSuffix, clean(item.Path)+order.LogSuffix)
+	_, item.HadLog = p.had(name+sqlite.WAL, clean(item.Path)+sqlite.WAL)
 }
 
 // had returns the note on a file that this copy has had.

@@ -46,7 +46,9 @@ func (p *Put) packedBefore(ctx context.Context, name, at string) packedBefore {
 	var base note
 	at = path.Join(at, git.PackedRefs)
 	base, before.own, before.known, _ = p.Ledger.find(p.Ledger.keys(path.Join(p.Local, name, git.PackedRefs), at)) // Admit reports a failure.
-	if before.known {
+	if _, hadRepository := p.had(path.Join(name, "HEAD"), path.Join(path.Dir(at), "HEAD")); hadRepository && !before.own {
+		before = packedBefore{ids: map[string]string{}, own: true, known: true} // It had packed nothing.
+	} else if before.known {
 		if text := p.readVersion(ctx, at, base, git.MaxPackedRefs); text != nil {
 			before.ids = maps.Collect(git.Packed(string(text)))
 		}
@@ -60,14 +62,15 @@ func (p *Put) packedBefore(ctx context.Context, name, at string) packedBefore {
 
 // startFromPacked gives a ref of which the copy has had no file the base that it had among the packed ones.
 func (m *merge) startFromPacked(ctx context.Context, name, at string) {
-	i := strings.Index("/"+name, "/refs/")
-	if m.own || i < 0 {
-		return
-	}
-	ref := name[i:]
-	before := m.packedBefore(ctx, path.Clean(name[:i]), strings.TrimSuffix(at, ref))
-	if id, packed := before.ids[ref]; before.own || packed && !m.known {
-		m.base, m.own, m.known = note{state: m.Ledger.stateOfText(id), era: m.Ledger.era}, before.own, packed
+	for i := 0; i < len(name) && !m.own; i++ {
+		ref := name[i:]
+		if i > 0 && name[i-1] != '/' || !strings.HasPrefix(ref, "refs/") {
+			continue
+		}
+		before := m.packedBefore(ctx, path.Clean(name[:i]), strings.TrimSuffix(at, ref))
+		if id, packed := before.ids[ref]; before.own || packed && !m.known {
+			m.base, m.own, m.known = note{state: m.Ledger.stateOfText(id), era: m.Ledger.era}, before.own, packed
+		}
 	}
 }
 

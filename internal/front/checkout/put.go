@@ -13,7 +13,7 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -97,12 +97,16 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	var replaced *files.Entry
 	mtime, done := *item.MTime, item.Done
 	item.Done = func() {
-		if done(); choice == files.Drop {
-			return
-		}
+		done()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.watchLogs(name, at, replaced); refs != nil {
+		if choice == files.Drop {
+			if _, isLog := sqlite.DatabaseOf(name); isLog && wrote {
+				delete(p.listed, name) // The folder keeps a log that is not the copy's.
+			}
+			return
+		}
+		if p.watchLogs(name, at, m.own, replaced); refs != nil {
 			p.packed = append(p.packed, refs)
 		} else if m.rescue != nil {
 			p.rescues = append(p.rescues, *m.rescue)
@@ -115,6 +119,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			replaced = now
 		}
 		wrote = now == nil || replaced != nil
+		p.noteDatabase(at, next.Size(), choice != files.Drop || !wrote)
 		return choice
 	}
 	return true
@@ -123,8 +128,11 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 // review has a file looked at once it is sealed, if it cannot be weighed before.
 func (m *merge) review(ctx context.Context, name string, item *files.Item) {
 	earlier := m.known && m.base.era != m.Ledger.era
-	wal := strings.HasSuffix(item.Path, order.LogSuffix) && strings.HasSuffix(path.Join(m.Local, name), order.LogSuffix)
-	if item.Kind != folder.File || item.CopyOf != "" || !earlier && !wal {
+	ends := func(suffix string) bool {
+		return strings.HasSuffix(item.Path, suffix) && strings.HasSuffix(path.Join(m.Local, name), suffix)
+	}
+	wal, journal := ends(sqlite.WAL), ends(sqlite.Journal)
+	if item.Kind != folder.File || item.CopyOf != "" || !earlier && !wal && !journal {
 		return
 	}
 	it := *item
@@ -134,6 +142,8 @@ func (m *merge) review(ctx context.Context, name string, item *files.Item) {
 		}
 		if wal {
 			return m.placeLog(ctx, name, &it, local)
+		} else if journal {
+			m.weighJournal(ctx, name, &it, local)
 		}
 		return it.Path
 	}
@@ -185,8 +195,9 @@ type merge struct {
 	refreshed bool // see onlyRefreshed
 	latest    note // the device's, for a lone file that was never got
 
-	astray bool // It is a log, and the folder has another database than the copy.
-	rescue *rescue
+	astray    bool    // It is a log, and the folder has another database than the copy.
+	rescue    *rescue // set if it is a write-ahead log, and astray
+	journalOf string  // the database's path, if it is a journal with something to roll back
 }
 
 // admitDir leaves in a directory's item only what has changed locally.
@@ -211,9 +222,9 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	base := m.base.seenAs(next)
 	edited := !m.known || m.lost || next.content() != base.content() && !m.refreshed
 	switch {
-	case m.astray && !edited:
+	case m.isSpent(), m.rescue != nil && !edited:
 		return files.Drop
-	case m.astray:
+	case m.rescue != nil:
 		return files.KeepBoth
 	case m.Replace:
 		return files.Replace

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path"
 
 	"golang.org/x/term"
 
@@ -126,7 +127,7 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	}
 	unknownSize := func(context.Context) int64 { return 0 }
 	tree, done := transfer.WithDrafts(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), d.Drafts(), c.Path)
-	err = e.extract(ctx, tree, c.Path, c.Local, nil, unknownSize)
+	err = e.extract(ctx, c.Local, unknownSize, func(x *transfer.Extraction) error { return x.Run(tree, c.Local, path.Base(c.Path)) })
 	done()
 	return errors.Join(err, d.Shortfall(c.Path), d.Close())
 }

@@ -1,54 +1,38 @@
 package cli
 
 import (
-	"io"
-	"os"
+	"slices"
 	"strings"
 
-	"lockbox/internal/front/checkout"
-	"lockbox/internal/rules/order"
+	"lockbox/internal/front/transfer"
+	"lockbox/internal/rules/sqlite"
 )
 
-// A putPart is a local path and its path in the folder.
-type putPart struct{ local, target string }
+// A putPart is a local path, what is there, and its path in the folder.
+type putPart struct {
+	local, target string
+	tree          transfer.Tree
+}
 
-// withDatabase returns what a put of local must save, in order. That is more than local if it is
+// withDatabase returns what a put of named must save, in order. That is more than it if it is
 // a SQLite database with a log beside it, or the write-ahead log of one.
-func withDatabase(local, target string) []putPart {
-	named := putPart{local, target}
-	db := named
-	if strings.HasSuffix(local, order.LogSuffix) && strings.HasSuffix(target, order.LogSuffix) {
-		db = putPart{strings.TrimSuffix(local, order.LogSuffix), strings.TrimSuffix(target, order.LogSuffix)}
+func withDatabase(named putPart) (parts []putPart) {
+	local, target := named.local, named.target
+	if strings.HasSuffix(local, sqlite.WAL) && strings.HasSuffix(target, sqlite.WAL) {
+		local, target = strings.TrimSuffix(local, sqlite.WAL), strings.TrimSuffix(target, sqlite.WAL)
 	}
-	if !isDatabase(db.local) {
+	if isStream(local) || !transfer.IsDatabase(local) {
 		return []putPart{named}
 	}
-	parts := []putPart{db}
-	for _, suffix := range [...]string{order.LogSuffix, "-journal"} {
-		if log := (putPart{checkoutName(db.local) + suffix, db.target + suffix}); log.target == target {
-			parts = append(parts, named)
-		} else if hasBytes(log.local) {
-			parts = append(parts, log)
+	local = checkoutName(local)
+	for _, it := range transfer.ScanDatabase(local, "") {
+		part := putPart{local + it.Path, target + it.Path, func(yield func(*transfer.Item, error) bool) { yield(it, nil) }}
+		if it.Path = "."; it.Size > 0 || it.Err != nil || part.target == named.target {
+			parts = append(parts, part)
 		}
 	}
+	if !slices.ContainsFunc(parts, func(p putPart) bool { return p.target == named.target }) {
+		parts = append(parts, named) // It is missing, or a link.
+	}
 	return parts
-}
-
-func hasBytes(local string) bool {
-	info, err := os.Stat(local)
-	return err == nil && info.Mode().IsRegular() && info.Size() > 0
-}
-
-func isDatabase(local string) bool {
-	if !hasBytes(local) {
-		return false
-	}
-	f, err := os.Open(local)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	start := make([]byte, len(checkout.SQLiteMagic))
-	_, err = io.ReadFull(f, start)
-	return err == nil && string(start) == checkout.SQLiteMagic
 }

@@ -31,44 +31,62 @@ func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		return errors.Join(e.copyOut(ctx, client, c.Path, "", f), f.Close())
 	}
-	states, lone := map[string]string{}, false
-	wrote := func(it *transfer.Item) {
-		if states[it.Path], lone = it.State, lone || it.Path == "." && !it.Mode.IsDir(); it.OtherAttrs {
+	size := func(ctx context.Context) (total int64) {
+		entries, _ := client.List(ctx, c.Path, true) // Without a total there is only no bar.
+		for _, entry := range entries {
+			total += entry.Size
+		}
+		return total
+	}
+	return e.extract(ctx, c.Local, size, func(x *transfer.Extraction) error {
+		lone, err := e.getTree(ctx, client, x, c.Path, c.Local)
+		if err != nil || lone.local == "" {
+			return err
+		}
+		return e.getLogs(ctx, client, x, c.Path, lone)
+	})
+}
+
+// A gotFile is where a file has been written, and its State.
+type gotFile struct{ local, state string }
+
+// getTree writes out what is at a path, and tells the device. It describes that if it is a lone file.
+func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extraction, from, local string) (lone gotFile, _ error) {
+	states := map[string]string{}
+	x.Wrote = func(it *transfer.Item) {
+		if it.Path == "." && !it.Mode.IsDir() {
+			if isDir(local) {
+				local += "/" + path.Base(from)
+			}
+			if it.Mode.IsRegular() {
+				lone = gotFile{local, it.State}
+			}
+		}
+		if states[it.Path] = it.State; it.OtherAttrs {
 			mode := uint16(checkout.UnknownMode)
 			if it.Path == "." && it.Mode.IsDir() { // It was there already, and keeps its mode.
-				if info, err := os.Stat(c.Local); err == nil {
+				if info, err := os.Stat(local); err == nil {
 					mode = uint16(transfer.SavedMode(info).Perm())
 				}
 			}
 			states[it.Path] = checkout.WithOtherAttrs(it.State, mode)
 		}
 	}
-	defer func() {
-		local := c.Local
-		if lone && isDir(local) {
-			local += "/" + path.Base(c.Path)
-		}
-		if len(states) > 0 {
-			e.noteGot(ctx, client, c.Path, checkoutName(local), states)
-		}
-	}()
-	return e.extract(ctx, client.GetTree(ctx, c.Path), c.Path, c.Local, wrote, func(ctx context.Context) (total int64) {
-		entries, _ := client.List(ctx, c.Path, true) // Without a total there is only no bar.
-		for _, entry := range entries {
-			total += entry.Size
-		}
-		return total
-	})
+	err := x.Run(client.GetTree(ctx, from), local, path.Base(from))
+	if len(states) > 0 {
+		e.noteGot(ctx, client, from, checkoutName(local), states)
+	}
+	return lone, err
 }
 
-// extract writes the tree from a path in the folder out to the local disk.
-func (e *env) extract(ctx context.Context, tree transfer.Tree, from, local string, wrote func(*transfer.Item), size func(context.Context) int64) error {
+// extract has run write to the local disk, and reports on that.
+func (e *env) extract(ctx context.Context, local string, size func(context.Context) int64, run func(*transfer.Extraction) error) error {
 	if local == "" {
 		return usageError(errors.New("the local path is empty"))
 	}
-	x := transfer.Extraction{Wrote: wrote, Warn: func(message string) { e.notef("lockbox: %s", message) }}
+	x := transfer.Extraction{Warn: func(message string) { e.notef("lockbox: %s", message) }}
 	stop := e.showProgress(ctx, copyGauge(&x.Progress, size, nil))
-	err := x.Run(tree, local, path.Base(from))
+	err := run(&x)
 	stop()
 	if err != nil {
 		return err

@@ -104,9 +104,9 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 // putLocal saves the file or tree. A database and its logs are no use apart, so naming one saves them all.
 func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progress *transfer.Progress) (total api.Change, waiting error) {
 	wait := c.wait()
-	for _, part := range withDatabase(c.Local, c.target()) {
+	for _, part := range withDatabase(putPart{c.Local, c.target(), transfer.ScanExcept(c.Local, e.ownDirectory)}) {
 		from := api.Checkout{Local: checkoutName(part.local), Replace: c.Replace}
-		change, err := client.Change(wait).PutTree(ctx, part.target, transfer.ScanExcept(part.local, e.ownDirectory), from, progress)
+		change, err := client.Change(wait).PutTree(ctx, part.target, part.tree, from, progress)
 		total.Files, total.Bytes, total.Ignored = total.Files+change.Files, total.Bytes+change.Bytes, total.Ignored+change.Ignored
 		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
 		if total.Level = change.Level; part.target == c.target() {

@@ -44,3 +44,25 @@ func TestPutOfAPackedBranchHidesNoCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestPutHidesNoBranchOfAFirstPackingOrBelowADirectoryCalledRefs(t *testing.T) {
+	const commit = `cd "$1"; git checkout -qB "$2"; git commit -qm "$3" --allow-empty; `
+	for _, c := range []struct{ dir, atFirst, branch, then string }{
+		{"r", "", "topic", "git gc -q"},
+		{"refs/r", "git gc -q", "main", ""},
+	} {
+		t.Run(c.dir, func(t *testing.T) {
+			a, _ := pair(t, "git")
+			local := a.world.Path("local")
+			a.sh(`git init -qb main "$1"; `+commit+c.atFirst, local+"/"+c.dir, "main", "one")
+			a.Run("put", local, "p")
+			a.sh(commit+c.then, "p/"+c.dir, c.branch, "mount")
+			a.Run("sync")
+			a.sh(commit+c.then, local+"/"+c.dir, c.branch, "local")
+			a.Run("put", local, "p")
+			if got := a.sh(`cd "$1"; echo $(git log --branches --format=%s | sort)`, "p/"+c.dir); got != "local mount one\n" {
+				t.Errorf("%+v: the commits are %q", c, got)
+			}
+		})
+	}
+}

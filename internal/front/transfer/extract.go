@@ -11,9 +11,10 @@ import (
 	"sync"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/sqlite"
 )
 
-// An Extraction writes one tree to a local disk.
+// An Extraction writes trees to a local disk, one at a time.
 //
 // Nothing is written outside the target, and no link is followed. An existing
 // file is replaced only if it was there before under exactly the item's name,
@@ -39,6 +40,7 @@ type directory struct {
 
 	mu     sync.Mutex // held while a name is claimed, too
 	placed []*Item    // for Wrote, once the directory is durable
+	logs   []string   // the names of the databases' logs that this extraction writes
 }
 
 // A leaf is a file or link, and where it goes.
@@ -51,6 +53,7 @@ type leaf struct {
 // Run writes the tree out as target. A file goes inside a target that is a
 // directory, under fallbackName. What can be written is, whatever else fails.
 func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
+	x.root, x.failures = nil, Failures{}
 	var (
 		dirs    = map[string]*directory{}
 		made    []*directory
@@ -152,6 +155,9 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 	switch {
 	case rootPath != target:
 		dir.before = map[string]bool{name: true} // The user chose this name.
+		for _, suffix := range sqlite.Logs {
+			dir.before[name+suffix] = true
+		}
 	case existed:
 		// A directory that an earlier run made read-only is opened up meanwhile, like those below.
 		if top.Mode.IsDir() && info.Mode()&0o700 != 0o700 && x.root.Chmod(".", info.Mode()|0o700) == nil {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"syscall"
 	"time"
 
 	"lockbox/internal/rules/folder"
@@ -43,6 +44,9 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 			return err
 		}
 		if !root.IsDir() {
+			if leaves, err := s.inPlaceOf(ctx, root); err != nil || len(leaves) != 1 || leaves[0].Path != root.Path {
+				return fmt.Errorf("%s: %w", top, cmp.Or(err, error(syscall.ENOENT)))
+			}
 			return now(s.load(ctx, root, "."))
 		}
 		it := s.describe(root, ".")
@@ -52,12 +56,23 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 		if err := now(it); err != nil {
 			return err
 		}
+		name := func(e files.Entry) string { return strings.TrimPrefix(e.Path[len(root.Path):], "/") }
 		return s.Folder.Walk(ctx, top, true, func(e files.Entry, _ files.Presence) error {
-			name := strings.TrimPrefix(e.Path[len(root.Path):], "/")
 			if e.IsDir() {
-				return now(s.describe(e, name))
+				return now(s.describe(e, name(e)))
 			}
-			return later(func() *Item { return s.load(ctx, e, name) })
+			leaves, err := s.inPlaceOf(ctx, e)
+			if err != nil {
+				it := s.describe(e, name(e))
+				it.Err = err
+				return now(it)
+			}
+			for _, e := range leaves {
+				if err := later(func() *Item { return s.load(ctx, e, name(e)) }); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 }

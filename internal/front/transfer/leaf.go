@@ -32,6 +32,9 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 			err = setLinkTime(dir, temp, l.item.MTime)
 		}
 	}
+	if err == nil {
+		err = makeWay(dir, l, temp)
+	}
 	if err == nil && l.dir.before[l.name] {
 		err = dir.Rename(temp, l.name)
 	} else if err == nil {

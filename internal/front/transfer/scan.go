@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -61,11 +62,19 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 					}
 				}
 			}
+			dbOf := withLogs(local, children)
 			for _, child := range children {
-				if err != nil {
-					break
+				local, name := filepath.Join(local, child.Name()), path.Join(name, child.Name())
+				switch {
+				case err != nil:
+					return err
+				case dbOf[child.Name()] == "":
+					err = visit(local, name, child.Type())
+				case dbOf[child.Name()] == child.Name():
+					for _, it := range ScanDatabase(local, name) {
+						err = cmp.Or(err, now(it))
+					}
 				}
-				err = visit(filepath.Join(local, child.Name()), path.Join(name, child.Name()), child.Type())
 			}
 			return err
 		}
@@ -127,8 +136,7 @@ func scanLeaf(local, name string, kind fs.FileMode) *Item {
 			}
 		}
 		if it.WriteData != nil {
-			_, noLog := os.Lstat(local + order.LogSuffix)
-			it.Tied = noLog == nil || order.RoleOf(name) != order.Plain
+			it.Tied = order.RoleOf(name) != order.Plain
 		}
 	case fs.ModeSymlink:
 		it.Err = it.readLink(local)
@@ -193,10 +201,12 @@ func (it *Item) readFile(local string) error {
 }
 
 // unchanged fails unless an open file is as it was described.
-func (it *Item) unchanged(f *os.File) error {
-	info, err := f.Stat()
+func (it *Item) unchanged(f *os.File) error { return it.stillIs(f.Name(), f.Stat) }
+
+func (it *Item) stillIs(local string, stat func() (fs.FileInfo, error)) error {
+	info, err := stat()
 	if err == nil && (info.Size() != it.Size || !info.ModTime().Equal(it.MTime)) {
-		return fmt.Errorf("%s %w", f.Name(), errChanged)
+		return fmt.Errorf("%s %w", local, errChanged)
 	}
 	return err
 }

@@ -1,0 +1,51 @@
+// Package sqlite knows the files that make up a SQLite database.
+package sqlite
+
+import (
+	"io"
+	"strings"
+
+	"lockbox/internal/rules/order"
+)
+
+// A database's logs have its name and one of these.
+const (
+	WAL     = order.LogSuffix
+	Journal = "-journal"
+	// Index is that of the WAL. SQLite can make it again.
+	Index = "-shm"
+)
+
+var (
+	// Logs are all of those.
+	Logs = [...]string{WAL, Journal, Index}
+	// Changes are those without which a database may be old or torn.
+	Changes = [...]string{WAL, Journal}
+)
+
+// The first bytes of a database, a write-ahead log, and a journal that has something to roll back.
+const (
+	Magic        = "SQLite format 3\x00"
+	WALMagic     = "\x37\x7f\x06"
+	JournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
+)
+
+// MinPage divides the size of every database.
+const MinPage = 512
+
+// DatabaseOf returns the name of the database whose log would have this one.
+func DatabaseOf(log string) (db string, ok bool) {
+	for _, suffix := range Logs {
+		if db, ok = strings.CutSuffix(log, suffix); ok {
+			break
+		}
+	}
+	return db, ok
+}
+
+// Starts reports whether a file starts with magic. One that cannot be read does not.
+func Starts(file io.ReaderAt, magic string) bool {
+	start := make([]byte, len(magic))
+	_, err := file.ReadAt(start, 0)
+	return err == nil && string(start) == magic
+}

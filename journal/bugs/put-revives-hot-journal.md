@@ -1,0 +1,3 @@
+# `put` brought back a spent journal, which rolled back later commits
+
+**Found by** the tester of the clients. The cause, the fix and the test are in [a database is one file](a-database-is-one-file.md).

@@ -1,0 +1,3 @@
+# `get` wrote one device's log beside another's database
+
+**Found by** the tester of the clients. The cause, the fix and the test are in [a database is one file](a-database-is-one-file.md).

@@ -1,0 +1,3 @@
+# A second `get` left the old log beside the new database
+
+**Found by** the tester of the clients. The cause, the fix and the test are in [a database is one file](a-database-is-one-file.md).
