@@ -124,8 +124,11 @@ func (s *sender) resume(f *flow) {
 	}
 	versions := slices.Collect(r.archive.tree.Each(causal.SetOf(lone.Take(maxPast)...)))
 	slices.SortFunc(versions, func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
+	smallWaits := false // A large save does not overtake small files that have waited longer.
 	for _, v := range versions {
-		s.add(v, v.Author == r.self && now.Sub(time.Unix(0, v.Time)) < freshTime)
+		fresh, large := v.Author == r.self && now.Sub(time.Unix(0, v.Time)) < freshTime, v.Content.Size > uplink.Small
+		s.add(v, fresh && (!large || !smallWaits))
+		smallWaits = smallWaits || !fresh && !large
 	}
 	for _, c := range r.author.open {
 		if d := c.tip.Dot; d.Seq > f.outbox.position(d.Chain) && f.reported() && !s.queue.Brings(&f.peer, d, now) {

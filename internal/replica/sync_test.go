@@ -350,3 +350,19 @@ func TestSaveTakesAlongTheLinksThatAPeerLacks(t *testing.T) {
 	survivor.wantFile("file", []byte("4"))
 	survivor.wantNames(1)
 }
+
+func TestLargeSaveFromBeforeThePeerDoesNotOvertakeSmallFiles(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	w.isolate(n[1])
+	doc := n[0].put("doc", random(100)).Versions[0]
+	w.run(2 * freshTime)
+	n[0].put("video", random(8<<20))
+	w.settle()
+	w.connect(n[0], n[1])
+	for steps := 0; !n[1].Has(doc) && steps < 10_000; steps++ {
+		w.step()
+	}
+	if stored := n[1].store.Chunks.Written(); !n[1].Has(doc) || stored > 2<<20 {
+		t.Errorf("%d bytes have come first", stored)
+	}
+}

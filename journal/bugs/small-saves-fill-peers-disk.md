@@ -10,5 +10,6 @@
 
 **Still open.** Headers are always taken, since a device without them gives wrong answers. Those of the 1,700 files that did not fit, and the reserve that grows with them,
 took three quarters of the 2 MB margin. The device's own save now succeeds, but less than a twentieth is free.
+No margin can hold all the headers that may yet come. To win it back the device would have to drop current files, which it promises not to do without `--cache-size`.
 
 **Test.** `TestFilesThatDoNotFitAreNamedAndLeaveTheMargin`.
