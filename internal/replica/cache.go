@@ -16,7 +16,7 @@ import (
 const reviewDelay = 200 * time.Millisecond
 
 // cacher decides what a device with a Config.CacheSize fetches. Content is needed if it
-// is pinned, or is current and fewer than two other members have it. The rest is spare:
+// is pinned, is being passed on, or is current and fewer than two other members have it. The rest is spare:
 // it is fetched while the cache is under three quarters full, and trim.go drops it once
 // the cache is over its size.
 type cacher struct {
@@ -98,7 +98,8 @@ func (c *cacher) scarce(among causal.Set) causal.Set {
 }
 
 func (c *cacher) needed(among causal.Set) causal.Set {
-	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.Dots()))
+	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.Dots())).
+		Union(among.Intersect(c.r.peers.passing()))
 }
 
 // unsure reports whether a member may be about to report for the first time in this
@@ -174,7 +175,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 		return true
 	}
 	if c.r.archive.live(v.Dot) {
-		if len(c.scarce(causal.SetOf(v.Dot))) > 0 || c.r.pins.Covers(v) {
+		if len(c.scarce(causal.SetOf(v.Dot))) > 0 || c.r.pins.Covers(v) || c.r.peers.passing().Has(v.Dot) {
 			return true
 		}
 		if work := c.continuesWork(v); c.ledger.Admit(v.Dot, v.Content.Size, work, c.r.cfg.CacheSize, c.r.space.Disk().Spare()) {

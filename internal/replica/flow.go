@@ -50,6 +50,7 @@ type flow struct {
 	// promises has the versions whose content the peer has said is coming. They end with the flow.
 	promises  causal.Set
 	requested requested
+	passage   passage
 	// declined has the large versions that the peer has no room to be sent unasked, and
 	// declineDue those that it is to be told this device has none for.
 	declined, declineDue causal.Set

@@ -288,6 +288,7 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 		r.wants.sweepSoon()
 	}
 	f.declined.AddAll(d.Declined)
+	f.takeStranded(d.Stranded)
 	if err := f.requested.add(d); err != nil {
 		return err
 	} else if len(d.Demands) > 0 {

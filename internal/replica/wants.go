@@ -32,6 +32,9 @@ type wants struct {
 	sweepAt  time.Time
 	// unheldAt is when to look for queued content that no member offers.
 	unheldAt time.Time
+	// strandedAt is when to look for stranded content, and unoffered what the last look found: see passing.go.
+	strandedAt time.Time
+	unoffered  causal.Set
 	// flows counts those that have started.
 	flows int
 	// endedAt says when each member's last flow ended.
@@ -201,6 +204,7 @@ func (w *wants) forget(d causal.Dot) {
 
 // poke has the flows look through the queues again.
 func (w *wants) poke() {
+	w.reviewStrandedSoon()
 	if all, _ := w.fetcher.Active(fetch.Spare); all+len(w.Current)+len(w.Large)+len(w.History) == 0 {
 		return
 	}
@@ -216,12 +220,9 @@ func (w *wants) lacking() causal.Set {
 }
 
 // coming returns those of them that a peer in reach can supply.
-func (w *wants) coming() (dots causal.Set) {
+func (w *wants) coming() causal.Set {
 	lacking := w.lacking()
-	for f := range w.r.peers.flows() {
-		dots = dots.Union(lacking.Intersect(f.report.Content))
-	}
-	return dots.Union(lacking.Intersect(w.fetcher.Dots()))
+	return w.r.peers.offered(lacking).Union(lacking.Intersect(w.fetcher.Dots()))
 }
 
 // mayBeHere reports whether a version's content may be whole, though that has yet to be seen.
@@ -249,6 +250,7 @@ func (w *wants) tick() {
 	demanded := w.fetcher.Demanded()
 	w.fetcher.Tick(r.cfg.Now(), r.clock.Passed)
 	w.reviewExpected()
+	w.reviewStranded()
 	if !w.unheldAt.IsZero() && r.clock.Passed(w.unheldAt) {
 		w.unheldAt = time.Time{}
 		unheld, _ := r.book.Count(w.Current.Union(w.Large).Minus(w.Expected))
@@ -322,6 +324,7 @@ func (w *wants) flowEnded(f *flow) {
 	}
 	w.endedAt[f.session.peer] = w.r.cfg.Now()
 	w.sweepSoon()
+	w.reviewStrandedSoon()
 	w.r.cache.soon()
 }
 
@@ -331,6 +334,7 @@ func (w *wants) recount() {
 		w.fetcher.Promote(d, fetch.Needed)
 	}
 	w.recheckUnheldLater()
+	w.reviewStrandedSoon()
 	w.r.cache.soon()
 }
 

@@ -49,6 +49,8 @@ type Data struct {
 	Coming, Shipped causal.Set
 	// Declined has versions whose content the sender has no room to be sent unasked.
 	Declined causal.Set
+	// Stranded, if not nil, has all the content that the sender wants and nobody in its reach offers.
+	Stranded *causal.Set
 
 	// A Ping is answered by an equal Pong, once all that the sender had by then is
 	// durable and in its report.
@@ -165,6 +167,7 @@ const (
 	typeAnswer
 	typeCompare
 	typeSum
+	typeStranded
 )
 
 // The messages that steer the uplink. No result depends on them.
@@ -240,6 +243,11 @@ func AppendPressing(b []byte, p Pressing) []byte { return number(b, typePressing
 // AppendDeclined appends the versions that the sender declines.
 func AppendDeclined(b []byte, dots causal.Set) []byte {
 	return message(b, typeDeclined, func(b []byte) []byte { return causal.AppendSet(b, dots) })
+}
+
+// AppendStranded appends Stranded, which may be empty.
+func AppendStranded(b []byte, dots causal.Set) []byte {
+	return message(b, typeStranded, func(b []byte) []byte { return causal.AppendSet(b, dots) })
 }
 
 // AppendRoute appends those of a Route, Coming and Shipped that are not empty.
@@ -352,6 +360,8 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Coming = causal.ReadSet(r)
 	case typeDeclined:
 		d.Declined = causal.ReadSet(r)
+	case typeStranded:
+		d.Stranded = new(causal.ReadSet(r))
 	case typeShipped:
 		d.Shipped = causal.ReadSet(r)
 	case typeDigests:
