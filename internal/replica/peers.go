@@ -18,6 +18,8 @@ type peers struct {
 	book     *copies.Book
 	// outdated has the members whose last frame was of an older protocol.
 	outdated []circle.DeviceID
+	// first has the devices, members or not, that spoke protocol 1 in their last session.
+	first []circle.DeviceID
 
 	present   []circle.DeviceID // as a hub last said; nil until one has
 	wanted    func()            // see WhenWanted
@@ -64,13 +66,6 @@ func (p *peers) ping() uint64 {
 		f.wake(lane.Urgent)
 	}
 	return p.pings
-}
-
-func (p *peers) noteOutdated(log *circle.Log, id circle.DeviceID, outdated bool) {
-	p.outdated = slices.DeleteFunc(p.outdated, func(old circle.DeviceID) bool { return old == id || !log.Live(old) })
-	if outdated && log.Live(id) {
-		p.outdated = append(p.outdated, id)
-	}
 }
 
 func (p *peers) resetAll() {

@@ -55,9 +55,6 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		}
 	}
 	return func() error {
-		if errors.Is(err, protocol.ErrOutdated) {
-			r.mu.Do(func() { r.peers.noteOutdated(r.log, s.peer, true) })
-		}
 		if err != nil && !store.IsFull(err) {
 			return err
 		}

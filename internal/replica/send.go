@@ -50,8 +50,8 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	r.mu.LockFor(l)
 	defer r.mu.Unlock()
 	s.endIfSilenced()
-	if !s.closed && l == lane.Urgent && s.helloDue {
-		return s.stamp(l, protocol.AppendHello(buf, s.hello())), false
+	if !s.closed && l == lane.Urgent && s.helloDue && !s.listening() {
+		return s.stamp(l, s.appendHello(buf)), false
 	}
 	if l == lane.Urgent && s.owesNotice() {
 		s.noticed = true

@@ -55,7 +55,7 @@ type Session struct {
 	unconfirmed unconfirmed
 
 	helloDue, refuse bool
-	noticed          bool            // see owesNotice
+	noticed, listens bool            // see outdated.go
 	theirs           *protocol.Hello // their last, without its records
 	wasFull          bool            // some Hello of theirs has said Full
 	// told is the pair of epochs, ours and theirs, that records were sent for.
@@ -115,6 +115,7 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 		return s
 	}
 	r.contact.Connected(now)
+	s.listens = p.takeFirst(peer)
 	p.sessions = append(p.sessions, s)
 	s.logChanged()
 	r.clearSessions()
@@ -254,20 +255,12 @@ func (s *Session) hear(h *protocol.Hello) error {
 	}
 	r.clearSessions()
 	s.startFlow()
-	if r.peers.noteOutdated(r.log, s.peer, h.Outdated); s.owesNotice() {
+	if s.noteProtocol(h); s.owesNotice() || s.listens && s.helloDue {
 		s.link.Wake(lane.Urgent)
 	}
 	r.catchUp.review()
 	r.clock.Signal(Membership)
 	return nil
-}
-
-func (s *Session) outdated() bool { return s.theirs != nil && s.theirs.Outdated }
-
-// owesNotice reports whether it is time to send an outdated member an empty frame of this
-// protocol. That makes it hang up and say that it must be upgraded, so the logs must agree first.
-func (s *Session) owesNotice() bool {
-	return s.outdated() && s.member && !s.closed && !s.noticed && s.theirs.Epoch == s.r.log.Epoch()
 }
 
 // startFlow starts a flow if both ends have agreed to one.

@@ -4,7 +4,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -76,12 +75,9 @@ type Hello struct {
 	Leaving bool `cbor:"15,keyasint,omitempty"`
 	// Summary, in a first hello, is a digest of the sender's frontier and checkpoints, if it lacks nothing.
 	Summary []byte `cbor:"20,keyasint,omitempty"`
-	// Outdated is set by Parse if the sender speaks protocol 2.
-	Outdated bool `cbor:"-"`
+	// Outdated is set by Parse if the sender speaks an earlier protocol, and First if that is protocol 1.
+	Outdated, First bool `cbor:"-"`
 }
-
-// ErrOutdated means that the peer speaks an earlier protocol.
-var ErrOutdated = errors.New("the peer runs an older Lockbox, which cannot sync with this one: upgrade that device")
 
 // AppendHello appends a whole frame, which still needs its Counts.
 func AppendHello(b []byte, h *Hello) []byte {
@@ -102,7 +98,7 @@ func begin(b []byte, kind byte) []byte {
 	return append(append(b, make([]byte, countsSize)...), version, kind)
 }
 
-// Frame is a parsed frame: a Hello, Data, or neither if it is data of protocol 2. It aliases its bytes.
+// Frame is a parsed frame: a Hello, Data, or neither if it is data of an earlier protocol. It aliases its bytes.
 type Frame struct {
 	Counts
 	Hello *Hello
@@ -122,10 +118,10 @@ func Parse(b []byte) (Frame, error) {
 	switch {
 	case version > Version:
 		return f, fmt.Errorf("the peer speaks sync protocol %d and this device speaks %d: upgrade this device", version, Version)
-	case version == 1:
-		return f, ErrOutdated
-	case len(b) > MaxFrame || version < helloVersion:
+	case len(b) > MaxFrame || version < firstVersion:
 		err = compact.ErrMalformed
+	case kind == kindHello && version == firstVersion:
+		f.Hello, err = parseFirstHello(r.Rest())
 	case kind == kindHello:
 		f.Hello = new(Hello)
 		err = cbor.Unmarshal(r.Rest(), f.Hello)

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"errors"
 	"reflect"
 	"strings"
 	"testing"
@@ -90,11 +89,16 @@ func TestNewerProtocolIsNamed(t *testing.T) {
 	}
 }
 
-func TestOlderProtocolIsNamed(t *testing.T) {
-	frame := encode(sample)
-	frame[countsSize] = 1
-	if _, err := Parse(frame); !errors.Is(err, ErrOutdated) {
-		t.Errorf("got %v", err)
+func TestOnlyTheHelloOfProtocol1MeansAnything(t *testing.T) {
+	data := encode(sample)
+	data[countsSize] = 1
+	if got, err := Parse(data); err != nil || got.Data != nil || got.Hello != nil {
+		t.Errorf("its data gives %+v and %v", got, err)
+	}
+	hello := Hello{Epoch: circle.Epoch{1}, Heads: []circle.RecordID{{2}}, Records: [][]byte{{3}}, Ack: circle.Epoch{4}, Ready: true}
+	got, err := Parse(AppendFirstHello(nil, &hello))
+	if hello.Ready, hello.Outdated, hello.First = false, true, true; err != nil || !reflect.DeepEqual(got.Hello, &hello) {
+		t.Errorf("its hello gives %+v and %v", got.Hello, err)
 	}
 }
 

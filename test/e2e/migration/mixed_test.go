@@ -68,6 +68,26 @@ func TestAnOldDeviceHearsOfEvictionsFromANewHub(t *testing.T) {
 	}
 }
 
+func TestOldAndNewTellEachOtherOfEvictionsWithNoHub(t *testing.T) {
+	needFormat1(t)
+	w := proctest.New(t)
+	fresh := w.Binary
+	w.Binary = *format1
+	devices := w.Circle("new", "old", "first", "second")
+	upgraded, old := devices[0], devices[1]
+	for _, n := range []*proctest.Node{upgraded, devices[2], devices[3]} {
+		n.Stop()
+	}
+	upgraded.Program = fresh
+	upgraded.Up()
+	for i, evicts := range []*proctest.Node{upgraded, old} {
+		evicts.Try(nil, "evict", devices[2+i].Name, "--yes")
+		for _, n := range devices[:2] {
+			n.Await("has heard", func(s api.Status) bool { return len(s.Members) == 3-i })
+		}
+	}
+}
+
 func TestTheOldProgramOpensWhatTheNewHasOnlyRead(t *testing.T) {
 	needFormat1(t)
 	h := thaw(t, archive)
