@@ -10,4 +10,4 @@
 
 **Cost.** After an export of the real home, `admin locks` says `unknown` until the device has run and locked.
 
-**Left.** A copy that is started and stopped still confirms: see [started-copy-confirms-lock](started-copy-confirms-lock.md).
+A copy that is started and stopped had the same fault: see [started-copy-confirms-lock](started-copy-confirms-lock.md).

@@ -1,8 +1,15 @@
-# A copy of a home that is started and stopped confirms a lock for the real device
+# A copy of a home that was started and stopped confirmed a lock for the real device
 
-**Open.** It is what the fix of [export-of-backup-confirms-lock](export-of-backup-confirms-lock.md) left. [Its script](../../test/known/testdata/started-copy-confirms-lock.py) shows it.
+**Found** while fixing [export-of-backup-confirms-lock](export-of-backup-confirms-lock.md). The laptop was unlocked, and `admin locks` said `no`.
 
 **Cause.** The copy has the device's key, and its spell is the latest that the keepers know.
 
-**Why it is not fixed.** Keepers could remember each spell that was never confirmed. But every crash and every flat battery leaves one, and a copy that was made while the device ran has
-the same bytes as a home that crashed. So each device that had ever crashed would be `unknown` for good. Files' birth times tell a copy from a crash, but not from a move to a new disk.
+**Fix.** A home notes the birth time of a file of its own, which no copy keeps. A copy confirms no lock, so the answer is `unknown`.
+
+**Rejected.** Keepers could remember each spell that was never confirmed. But every crash and every flat battery leaves one, so each device that had ever crashed would be `unknown` for good.
+
+**Test.** `TestAStartedCopyConfirmsNoLock`.
+
+**Cost.** A home that was moved or restored cannot be told from a copy, and is `unknown` until it joins again.
+
+**Left.** An image of the whole disk keeps birth times, and some systems have none. A copy from before the upgrade has no such file. The original still confirms while a copy is unlocked.

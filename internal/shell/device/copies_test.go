@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/admin"
 	"lockbox/internal/shell/unlock"
+	"lockbox/internal/storage/identity"
 )
 
 // backUp returns a stopped node on a copy of a stopped home.
@@ -73,6 +75,22 @@ func TestAnExportOfACopyConfirmsNoLockAndWritesNothing(t *testing.T) {
 	}
 	if locks := must.Get(helpdesk.Locking.Locks(a.ctx(), "user", "a")); locks[0].State != admin.Unconfirmed {
 		t.Errorf("the device runs, and the hubs say %+v", locks[0])
+	}
+}
+
+func TestAStartedCopyConfirmsNoLock(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	backup := a.down().backUp()
+	if _, born, _ := disk.ReadWithBirth(disk.Dir(a.cfg.Home), identity.KeysFile); born == 0 {
+		t.Skip("this file system keeps no birth times")
+	}
+	for range 2 {
+		backup.up().down()
+		if locks := must.Get(helpdesk.Locking.Locks(a.ctx(), "user", "a")); locks[0].State != admin.Unconfirmed {
+			t.Fatalf("the device may be running, and the hubs say %+v", locks[0])
+		}
 	}
 }
 

@@ -44,6 +44,7 @@ const (
 // close it and end the process, since nothing else clears a Go program's memory.
 type Latch struct {
 	d        *Device
+	copied   bool // the device may be unlocked in another home, so this one confirms no lock
 	spell    atomic.Pointer[share.Spell]
 	advice   atomic.Pointer[wire.Policy] // the newest
 	advised  chan struct{}
@@ -58,6 +59,7 @@ type Latch struct {
 
 func newLatch(d *Device) *Latch {
 	l := &Latch{d: d, advised: make(chan struct{}, 1), wanted: make(chan Reason, 1)}
+	l.copied = d.home.exporting || d.home.isCopy(d.id) // An export may be of a backup, and writes nothing.
 	if l.spell.Store(new(share.NewSpell())); d.home.Key != nil {
 		l.Continue(d.home.Key)
 	}
@@ -136,8 +138,7 @@ func (l *Latch) Unsent() share.Signed[share.Locked] {
 		return *word
 	}
 	keys := l.d.keys.Load()
-	// An export may be of a copy, and so cannot say that the device is locked.
-	if keys.Ticket == nil || keys.Sign == nil || l.d.home.exporting || l.renewed() || !l.d.home.sealed() {
+	if keys.Ticket == nil || keys.Sign == nil || l.copied || l.renewed() || !l.d.home.sealed() {
 		return nil
 	}
 	return share.Sign(share.Locked{Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil()), Seal: l.seal(keys)}, keys.Sign)

@@ -71,6 +71,10 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:
 		p.running.Go(func() { reply(answer(p.shares.testify(m.Home))) })
+	case *wire.Mend:
+		p.running.Go(func() { p.shares.mend(ctx, m); reply(&wire.Done{}) })
+	case *wire.AskPart:
+		p.running.Go(func() { reply(answer(p.shares.part(l, m.Home))) })
 	case *wire.Handover:
 		p.running.Go(func() { reply(p.takeOver(ctx, l, m)) })
 	case *wire.CompareNotices, *wire.FetchNotices:

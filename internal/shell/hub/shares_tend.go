@@ -156,7 +156,7 @@ func (s *shares) adviseAll(ctx context.Context) {
 	_ = devices.Wait()
 }
 
-// sweep erases the pieces that this hub should no longer hold, and settles doubts.
+// sweep erases the pieces that this hub should no longer hold, settles doubts, and has other keepers make those that they lack.
 func (s *shares) sweep(ctx context.Context) {
 	var homes errgroup.Group
 	homes.SetLimit(homesAtOnce)
@@ -190,6 +190,8 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 	}
 	if e.Doubted {
 		s.clearDoubt(ctx, home)
+	} else if held := testimony(e); held.Sound && !held.Whole {
+		s.offerMend(ctx, &wire.Mend{Home: home, Generation: held.Generation})
 	}
 	return nil
 }

@@ -45,7 +45,10 @@ func guard(t *testing.T, o *hubtest.Org, devices ...*hubtest.Device) *guarded {
 }
 
 // renew deposits a new share, of which the device says whether it has been on its disk.
-func (g *guarded) renew(broken share.Generation) {
+func (g *guarded) renew(broken share.Generation) { g.o.Check(g.deposit(broken)) }
+
+// deposit is renew, but returns the failure of any keeper.
+func (g *guarded) deposit(broken share.Generation) error {
 	g.generation++
 	s := share.Derive([]byte{byte(g.generation)})
 	policy := must.Get(g.hubs.Policy(g.t.Context(), nil, false))
@@ -54,7 +57,7 @@ func (g *guarded) renew(broken share.Generation) {
 	g.request.Fits = func(other share.Share) bool { return other == s }
 	depositor := unlock.Depositor{Key: g.Key, Share: s, Ticket: g.request.Plea.Ticket, Seal: share.Seal{Closed: g.generation, Broken: broken}}
 	_, err := g.hubs.Deposit(g.t.Context(), depositor, unlock.Everyone)
-	g.o.Check(err)
+	return err
 }
 
 func (g *guarded) expectOpens(want bool) {

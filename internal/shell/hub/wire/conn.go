@@ -259,6 +259,12 @@ func (c *Conn) Version1() bool { return c.protocol == link.ProtoHub1 }
 // Version2 reports whether the other end knows the second version, and no later one.
 func (c *Conn) Version2() bool { return c.protocol == link.ProtoHub2 }
 
+// Secret returns 32 bytes that only the two ends can work out, and that differ with the context.
+func (c *Conn) Secret(context []byte) ([]byte, error) {
+	state := c.tls.ConnectionState()
+	return state.ExportKeyingMaterial("lockbox hub secret", context, 32)
+}
+
 // RemoteAddr returns where the other end appears to be.
 func (c *Conn) RemoteAddr() net.Addr { return c.tls.RemoteAddr() }
 

@@ -46,7 +46,7 @@ var kinds = []Message{
 	&Beat{}, &Checked{}, &Ask{}, &Voucher{}, &News{}, &Whole{}, &Findings{}, &Handover{}, &Kept{}, &Steady{},
 	&CompareNotices{}, &NoticeIDs{}, &FetchNotices{}, &Notices{}, &Report{}, &Requests{},
 	&Unlock{}, &Release{}, &Plea{}, &Entrust{}, &Latched{}, &Policy{}, &Guarded{}, &Witness{}, &Testimony{}, &ListShares{}, &Shares{}, &Restore{}, &Restored{},
-	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{},
+	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{}, &Mend{}, &AskPart{}, &Part{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -109,6 +109,28 @@ func (t Testimony) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&t, 2) }
 // UnmarshalCBOR reverses MarshalCBOR.
 func (t *Testimony) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, t, 2) }
 
+// Mend tells another keeper of a generation of which the sender holds a piece. Done answers it,
+// once that keeper has tried to make its own.
+type Mend struct {
+	_          struct{} `cbor:",toarray"`
+	Home       share.Home
+	Generation share.Generation
+}
+
+// AskPart asks another keeper for its part of the sender's piece.
+type AskPart struct {
+	_    struct{} `cbor:",toarray"`
+	Home share.Home
+}
+
+// Part answers AskPart. Two parts make a piece if they have the same Pair.
+type Part struct {
+	_      struct{} `cbor:",toarray"`
+	Ticket share.Signed[share.Ticket]
+	Pair   [32]byte
+	Value  [32]byte
+}
+
 // ListSeals is an admin's call for the seals of all homes on a shelf. Seals answers it.
 type ListSeals struct {
 	_     struct{} `cbor:",toarray"`
