@@ -139,6 +139,9 @@ func TestHasItBeenUnlockedSince(t *testing.T) {
 	o.unlocks(thief)
 	expect(lost, "yes", admin.Unconfirmed)
 	thief.Stop()
+	expect(lost, "yes", admin.Unconfirmed) // A copy cannot speak for the laptop.
+	o.laptop.Run("unlock")
+	o.laptop.Run("lock")
 	o.evict()
 	expect(lost, "yes", admin.Locked)
 	refuses(t, o.Admin, "has not asked", "admin", "release", "ana", "laptop", "--yes")
