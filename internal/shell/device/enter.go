@@ -161,13 +161,15 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		Relay: func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error) {
 			return client.DialInvite(ctx, h.Network, hubs, ticket)
 		},
-		Keep: func(id circle.ID, terms invite.Terms) (err error) {
-			keys.Circle = id
+		Keep: func(join *circle.Draft, terms invite.Terms) (err error) {
+			keys.Circle = join.Circle
 			if e, err = h.consider(ctx, keys, old, terms); err == nil {
 				err = h.checkDeparture(old, oldLog, *e)
 			}
-			if err != nil || e.policy.NeedsHub() { // The keepers take no share until the join is signed.
+			if err != nil || e.policy.NeedsHub() && keepKey {
 				return err
+			} else if e.policy.NeedsHub() { // The keepers take no share until the join is signed.
+				return h.saveRetraction(join, keys)
 			}
 			return keys.Save(h.Disk, identity.JoiningFile, h.Secret)
 		},
@@ -193,6 +195,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 			return Membership{}, err
 		}
 	}
+	log = h.retract(log, keys.ID)
 	self, _ := log.Device(keys.ID)
 	keys.Circle, keys.Name, keys.ChunkSecret = log.ID(), self.Name, welcome.ChunkSecret
 	if e == nil { // An earlier try was admitted.
@@ -201,7 +204,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		}
 	}
 	if err := h.prepare(ctx, keys, old, *e, log); err != nil {
-		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so evict that on a member, and join again with a new invite", err, text.ShortID(keys.ID.String()))
+		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so join again in this home with a new invite, or evict that on a member", err, text.ShortID(keys.ID.String()))
 	}
 	return h.enter(keys, old, hubs, welcome.Addrs, func() error {
 		if welcome.Ruled {
@@ -297,5 +300,6 @@ func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book
 		}
 	}
 	_ = errors.Join(disk.Discard(h.Disk, identity.NextFile), unlock.Forget(h.Disk)) // They open only the old keys.
+	h.discardRetractions(keys.ID)
 	return Membership{Circle: keys.Circle, Device: keys.ID, Kept: old != nil}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/files"
 	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/store"
@@ -80,6 +81,22 @@ func TestCrashesInJoinLeaveOneMemberAndEveryFile(t *testing.T) {
 				t.Errorf("%d members", len(members))
 			}
 		})
+	}
+}
+
+func TestCrashesInJoinUnderThePolicyLeaveOneMember(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	n := newNode(t)
+	n.cfg.Network = a.cfg.Network
+	n.untilItSurvives(func(cfg Config) error {
+		_, err := Join(n.ctx(), cfg, a.invite(), "n", false)
+		return err
+	})
+	n.up().eventually("is the only new member", func() bool { return a.Log().Live(n.ID()) && len(a.Log().Members()) == 3 })
+	if left := n.home.retractions(); left != nil {
+		t.Errorf("the home still has %v", left)
 	}
 }
 

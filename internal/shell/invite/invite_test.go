@@ -23,7 +23,7 @@ import (
 
 func newcomer(name string) Newcomer {
 	k := must.Get(identity.Generate(rand.Reader, name))
-	return Newcomer{Key: k.Sign, KEM: k.KEM.PublicKey().Bytes(), Name: name, Network: link.TCP{}, Keep: func(circle.ID, Terms) error { return nil }}
+	return Newcomer{Key: k.Sign, KEM: k.KEM.PublicKey().Bytes(), Name: name, Network: link.TCP{}, Keep: func(*circle.Draft, Terms) error { return nil }}
 }
 
 // listen serves invite connections with key until the test ends.
@@ -141,7 +141,7 @@ func TestRefusalsLeaveTheLogAlone(t *testing.T) {
 	member.Former = circle.IDOf(s.Key)
 	wantJoin(t, member, code, ErrMember)
 	full := newcomer("full disk")
-	full.Keep = func(circle.ID, Terms) error { return io.ErrShortWrite }
+	full.Keep = func(*circle.Draft, Terms) error { return io.ErrShortWrite }
 	wantJoin(t, full, code, io.ErrShortWrite)
 	if s.Log().Len() != 1 {
 		t.Fatalf("the log has %d records", s.Log().Len())

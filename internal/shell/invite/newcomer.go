@@ -36,7 +36,7 @@ type Newcomer struct {
 	Relay func(ctx context.Context, hubs []string, ticket [16]byte) (net.Conn, error)
 	// Keep is called before the join is signed. It should make the keys durable, since
 	// from then on they may be a member's whether or not Join hears so.
-	Keep func(circle.ID, Terms) error
+	Keep func(join *circle.Draft, terms Terms) error
 }
 
 // Join uses a code, and returns the sponsor's log with this device live in it.
@@ -106,7 +106,7 @@ func (n Newcomer) sign(o offer, code Code) (consent, error) {
 			return consent{}, errors.New("this home knows that the inviting device was evicted, and that makes its invite void: ask for one on another member; if there is none and you trust that device, `lockbox export` this home, join with another --home, and put the files there")
 		}
 	}
-	if err := errors.Join(n.Keep(d.Circle, o.Terms), d.Sign(n.Key)); err != nil {
+	if err := errors.Join(n.Keep(d, o.Terms), d.Sign(n.Key)); err != nil {
 		return consent{}, err
 	}
 	return consent{Draft: d.Marshal()}, nil
