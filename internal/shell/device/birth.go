@@ -12,14 +12,26 @@ import (
 
 const birthFile = "birth"
 
-// isCopy reports whether the home is not known to be the one in which the device first ran. That
-// one may still be running, so a copy stays a copy. A home that has no record makes one.
-func (h *home) isCopy(id circle.DeviceID) bool {
-	record := func(born int64) []byte { return binary.BigEndian.AppendUint64(id[:], uint64(born)) }
+func birthRecord(id circle.DeviceID, born int64) []byte {
+	return binary.BigEndian.AppendUint64(id[:], uint64(born))
+}
+
+// readBirth reports whether the home has a record for a device, and whether that is the very file
+// that was written. One that cannot be read counts as a copy.
+func (h *home) readBirth(id circle.DeviceID) (noted, original bool) {
 	data, born, err := disk.ReadWithBirth(h.Disk, birthFile)
-	if bytes.HasPrefix(data, id[:]) || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return !bytes.Equal(data, record(born))
+	return bytes.HasPrefix(data, id[:]) || err != nil && !errors.Is(err, fs.ErrNotExist), bytes.Equal(data, birthRecord(id, born))
+}
+
+// isCopy reports whether the device first ran in another home, where it may still be running.
+func (h *home) isCopy(id circle.DeviceID) bool {
+	noted, original := h.readBirth(id)
+	return noted && !original
+}
+
+// noteBirth writes the record only once, so that a copy stays a copy.
+func (h *home) noteBirth(id circle.DeviceID) {
+	if noted, _ := h.readBirth(id); !noted {
+		_ = disk.WriteNewborn(h.Disk, birthFile, func(born int64) []byte { return birthRecord(id, born) }) // Or the next start does.
 	}
-	_ = disk.WriteNewborn(h.Disk, birthFile, record) // Or the next start does.
-	return false
 }

@@ -119,7 +119,6 @@ func (d *Device) open(m mode) error {
 		h.Logger.Info("this home is in format 1: if the device is a member, it is converted now")
 	}
 	if m != exporting {
-		h.discardRetractions(d.id)
 		if err := h.resealLocal(keys); err != nil && keys.Renewing {
 			return err
 		} else if d.underOldKey = err != nil; d.underOldKey { // A full disk must not keep the device from starting.
@@ -148,6 +147,8 @@ func (d *Device) open(m mode) error {
 		}
 		return nil
 	}
+	h.noteBirth(d.id)
+	h.discardRetractions(d.id)
 	jobs.Start(d.replica)
 	stillThere, err := h.presenceCheck()
 	if err != nil {
