@@ -8,7 +8,7 @@
 
 **Fix.** A pack that has lost a chunk is doubted until nothing is missed. No collection takes it. `verify` and the hourly scrub list again what has become readable. The table is saved as if it knew nothing of that pack, so the next start reads it too, and so does 0.2.0.
 
-**Not covered.** A segment of which only some blocks fail, just while it is replayed, is taken for damaged and rewritten without them.
+**Not covered.** A segment of which only some blocks failed, just while it was replayed, was taken for damaged. See [the later fix](passing-read-error-drops-a-header.md).
 
 **Cost.** While a file stays lost, its pack is neither freed nor skipped at a start. Without `verify` or a restart, the files are unreadable for up to an hour.
 

@@ -35,23 +35,49 @@ func SalvageCounting(fsys FS, name string) (data []byte, unread int, err error) 
 // a bad sector or one that fails the file system's checksum, reads as zeros. So it costs what
 // the same block would if it had changed in silence, and no more.
 func SalvageAt(f io.ReaderAt, b []byte, off int64) (n, unread int, err error) {
-	if n, err = f.ReadAt(b, off); unreadable(err) {
-		for err = nil; n < len(b) && err == nil; {
-			at := off + int64(n)
-			block := b[n:min(len(b), n+BlockSize-int(at%BlockSize))]
-			var got int
-			if got, err = f.ReadAt(block, at); unreadable(err) {
-				clear(block[got:])
-				got, unread, err = len(block), unread+len(block)-got, nil
-			}
-			n += got
+	if n, err = f.ReadAt(b, off); !unreadable(err) {
+		if errors.Is(err, io.EOF) {
+			err = nil
 		}
+		return n, 0, err
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
+	var left []span
+	for n < len(b) {
+		next := min(len(b), n+BlockSize-int((off+int64(n))%BlockSize))
+		left, n = append(left, span{n, next}), next
 	}
-	return n, unread, err
+	for vain := 0; vain < vainPasses && left != nil; vain++ {
+		var failed []span
+		for _, s := range left {
+			if s.from >= n {
+				break
+			}
+			switch got, err := f.ReadAt(b[s.from:s.to], off+int64(s.from)); {
+			case unreadable(err):
+				failed = append(failed, s)
+			case got == s.to-s.from:
+				vain = -1
+			case errors.Is(err, io.EOF):
+				n = s.from + got
+			default:
+				return s.from, 0, err
+			}
+		}
+		left = failed
+	}
+	for _, s := range left {
+		clear(b[s.from:s.to])
+		unread += s.to - s.from
+	}
+	return n, unread, nil
 }
+
+// vainPasses is how often the blocks that are left must all fail again. What is taken for damaged
+// is soon written over, so an error that passes, as with a loose cable, must not count.
+const vainPasses = 3
+
+// A span is a block's place in a buffer.
+type span struct{ from, to int }
 
 func unreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)

@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"bytes"
+	"crypto/rand"
+	"syscall"
+	"testing"
+)
+
+// A failingReader fails the reads that fails chooses, by their count and their place.
+type failingReader struct {
+	*bytes.Reader
+	calls int
+	fails func(call int, from, to int64) bool
+}
+
+func (r *failingReader) ReadAt(b []byte, off int64) (int, error) {
+	if r.calls++; r.fails(r.calls, off, off+int64(len(b))) {
+		return 0, syscall.EIO
+	}
+	return r.Reader.ReadAt(b, off)
+}
+
+func TestSalvageGivesUpOnlyBlocksThatKeepFailing(t *testing.T) {
+	const skip = 100
+	data := make([]byte, 20*BlockSize+7)
+	rand.Read(data)
+	for name, c := range map[string]struct {
+		fails func(call int, from, to int64) bool
+		bad   int
+	}{
+		"every other read": {fails: func(call int, _, _ int64) bool { return call%2 == 1 }},
+		"for a while":      {fails: func(call int, _, _ int64) bool { return call < 30 }},
+		"a bad block":      {func(_ int, from, to int64) bool { return from < 4*BlockSize && to > 3*BlockSize }, BlockSize},
+	} {
+		want, got := bytes.Clone(data), make([]byte, 2*len(data))
+		clear(want[3*BlockSize:][:c.bad])
+		n, unread, err := SalvageAt(&failingReader{Reader: bytes.NewReader(data), fails: c.fails}, got, skip)
+		if err != nil || unread != c.bad || !bytes.Equal(got[:n], want[skip:]) {
+			t.Errorf("%s: %d bytes, of which %d are unread: %v", name, n, unread, err)
+		}
+	}
+}
