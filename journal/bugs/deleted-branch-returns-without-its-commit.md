@@ -13,4 +13,4 @@ A copy is not merged once git has rewritten the file beside it, as on 0.2.0, sin
 
 **Not taken.** Merging in the view would give 0.2.0 another folder. Without the common version, a ref that one side lacks may be deleted or new.
 
-**Left.** Nothing is merged on a device that no longer has the common version, nor by `get`.
+**Left.** If each side made the file by itself, the two are joined. Nothing is merged on a device that no longer has the common version, nor by `get`.

@@ -31,7 +31,7 @@ type openFile struct {
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
 	hot                       bool    // it is the journal of a transaction: see withheld
-	indexLock                 bool    // it was made as the lock of git's index: see git.go
+	gitLock                   bool    // it was made as one of git's locks: see git.go
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's

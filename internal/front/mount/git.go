@@ -5,6 +5,7 @@ package mount
 import (
 	"cmp"
 	"path"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -48,6 +49,8 @@ func (t *table) mendGitFile(at spot) {
 		res, err = at.parent.dir.view.MatchIndex()
 	case git.PackedRefs:
 		res, err = at.parent.dir.view.MergePackedRefs()
+	case git.Stash:
+		res, err = at.parent.dir.view.MergeStashes()
 	}
 	if _, err = t.made(res, err); err != nil {
 		t.log.Warn("a conflict in a git repository could not be settled", "error", withoutName(err))
@@ -56,22 +59,31 @@ func (t *table) mendGitFile(at spot) {
 
 // Every `git status` makes index.lock, and renames or deletes it. If two devices shared that file, each
 // git would at times do so to the other's, halfway through a commit. So it is withheld, and its
-// bytes are saved straight to the index.
+// bytes are saved straight to the index. The lock of a ref is withheld until it is renamed, since
+// git would take its conflict copy for another ref, and stop at it.
 
-// isIndexLock reports whether a new file is git's, and would be synced.
-func (t *table) isIndexLock(at spot) bool {
-	view := at.parent.dir.view
-	if at.name != git.IndexLock {
-		return false
-	} else if _, err := view.Stat(t.ctx, git.Head); err != nil {
+// isGitLock reports whether a new file is one of those, and would be synced.
+func (t *table) isGitLock(at spot) bool {
+	if !strings.HasSuffix(at.name, ".lock") {
 		return false
 	}
-	lease := view.LeaseFor(at.name, nil)
+	hasHead := func(n *node) bool {
+		_, err := n.dir.view.Stat(t.ctx, git.Head)
+		return err == nil
+	}
+	found := at.name == git.IndexLock && hasHead(at.parent)
+	for dir, depth := at.parent, 0; !found && dir.parent != nil && depth < folder.MaxDepth; dir, depth = dir.parent, depth+1 {
+		found = dir.name == "refs" && hasHead(dir.parent)
+	}
+	if !found {
+		return false
+	}
+	lease := at.parent.dir.view.LeaseFor(at.name, nil)
 	defer lease.Release()
 	return !t.folder.Ignores(lease)
 }
 
-func (n *node) unsavedLock() bool { return n.dirty() && n.file.indexLock && !n.stored.exists() }
+func (n *node) unsavedLock() bool { return n.dirty() && n.file.gitLock && !n.stored.exists() }
 
 // A mover makes a rename in the folder.
 type mover func(dir *files.Folder, from, to string, opts folder.RenameOptions) (files.Result, error)

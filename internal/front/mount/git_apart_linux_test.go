@@ -180,3 +180,29 @@ func TestRefsPackedAndDeletedApartAreMerged(t *testing.T) {
 		}
 	}
 }
+
+func TestStashesAndTagsMadeApartAllStay(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+	work := func(d *device, name string) func() {
+		return func() {
+			d.sh(`cd r; for i in 1 2; do echo $1$i > f; git stash -qm $1$i; done; git tag -am release $1; git pack-refs`, name)
+		}
+	}
+	apart(a, b, work(a, "a"), work(b, "b"))
+	got := a.sh(`cd r; git gc -q --prune=now; git tag | xargs; for i in 0 1 2 3; do git show stash@{$i}:f 2>&1; done | sort | xargs`)
+	if got != "a b\na1 a2 b1 b2\n" {
+		t.Errorf("the tags and stashes are %q", got)
+	}
+}
+
+func TestLockOfARefStaysOnItsMachine(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty; : > .git/refs/heads/main.lock`)
+	sync(a, b)
+	b.sh(`cd r; git commit -qm two --allow-empty`)
+	sync(a, b)
+	if got := a.sh(`cd r; rm .git/refs/heads/main.lock; ls .git/refs/heads; git log --all --format=%s`); got != "main\ntwo\none\n" {
+		t.Errorf("the repository has %q", got)
+	}
+}

@@ -59,7 +59,7 @@ func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *
 		}
 		now := o.now()
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
-		n.file, n.maker = &openFile{node: n, indexLock: o.isIndexLock(n.spot)}, by[0]
+		n.file, n.maker = &openFile{node: n, gitLock: o.isGitLock(n.spot)}, by[0]
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.OpenOut)
 		o.setDirty(n.file, true)

@@ -69,3 +69,23 @@ func TestMergePacked(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeStashes(t *testing.T) {
+	log := func(ids string) (text string) {
+		before := '0'
+		for _, id := range ids {
+			text, before = text+string(before)+" "+string(id)+" who\twhat\n", id
+		}
+		return text
+	}
+	for _, c := range [][5]string{ // ref, base, ours, theirs, merged
+		{"2", "", "12", "34", "1342"},
+		{"3", "12", "1", "123", "13"},
+		{"3", "12", "123", "2", "23"},
+		{"1", "12", "1", "2", "1"},
+	} {
+		if got, _ := MergeStashes(c[0]+"\n", log(c[1]), log(c[2]), log(c[3])); got != log(c[4]) {
+			t.Errorf("%q gives %q", c, got)
+		}
+	}
+}
