@@ -14,3 +14,5 @@ Judging every held name by `Staged` was turned down: it would ignore `.env.sampl
 **Cost.** The temporary file of a cut run stays on the device until it is deleted. `status` names it.
 
 **Test.** `TestCutRsyncSendsNoPartOfAnIgnoredFile`, `TestCutSedSendsNoPartOfAnIgnoredFile`.
+
+The tester of clients found the same leak after Ctrl-C, with the device running. This fix covers that too.

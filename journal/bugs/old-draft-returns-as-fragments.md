@@ -12,3 +12,5 @@ Otherwise it goes beside a file that has the bytes.
 **Cost.** One walk of the folder for each attempt to save such a draft.
 
 **Test.** `TestDraftWithNoPathFindsItsFileByItsBase`.
+
+The tester of the operator's tools found the same after another device had only renamed the file. The update is then whole, and beside the file under its new name.

@@ -45,12 +45,14 @@ func TestDraftIsSavedWithoutAMount(t *testing.T) {
 
 func TestDraftOutlastsJoiningAgain(t *testing.T) {
 	a, b, want := killedWithDraft(t)
+	old := b.read("d/f")
 	b.Run("evict", a.Name, "--yes")
 	a.Join(b.Node)
 	a.up()
 	a.world.Settle(a.Node, b.Node)
 	sync(a, b)
-	b.expectFiles("d", want)
+	b.expect("d/f", old)
+	b.expectFiles("d", old, want)
 }
 
 func TestDraftOutlastsANewCircle(t *testing.T) {
@@ -71,7 +73,10 @@ func TestEvictionLeavesADraftOfTheLatestWrites(t *testing.T) {
 	a.Stop()
 	a.Join(b.Node)
 	a.up()
-	b.eventually("f", want)
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	b.expect("f", "0123456789abcdef")
+	b.expectFiles(".", "0123456789abcdef", want)
 }
 
 func TestSightingsOutlastJoiningAgain(t *testing.T) {

@@ -169,3 +169,37 @@ func TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles(t *testing.T) {
 		t.Error("the deletion came before the file that was made first")
 	}
 }
+
+func TestPatchSendsNoIgnoredFile(t *testing.T) {
+	a, b := pair(t, "patch")
+	a.sh(`echo '*.env' > .lockboxignore; echo old > a.env
+		change() { printf -- '--- %s\n+++ %s\n@@ -%s +1 @@\n%b+%s\n' "$@" | patch -p0; }
+		change a.env a.env 1 '-old\n' secret; change /dev/null b.env 0,0 '' secret; change /dev/null synced 0,0 '' new`)
+	sync(a, b)
+	b.expect("synced", "new\n")
+	a.expect("a.env", "secret\n")
+	a.expect("b.env", "secret\n")
+	b.expectOnlySaved(".lockboxignore", "synced")
+}
+
+func TestGetOntoTheMountFollowsTheRules(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir project ruled; printf '.env\n*.key\nout/\n' | tee ruled/.lockboxignore > project/.lockboxignore
+		`+ruledProject+`echo text > "$1/src/env"`, "project")
+	for _, to := range []string{"copy", "ruled"} {
+		a.Run("get", "project", a.path(to))
+	}
+	for _, to := range []string{"one.key", "env", "a.key.1"} {
+		a.Run("get", "project/.env", a.path("ruled/"+to))
+	}
+	sync(a, b)
+	a.expect("copy/.env", "text\n")
+	b.Try(nil, "restore", "/", "--wait", "saved")
+	if sent := b.sh(`find . -name '*.env' -o -name '..env*' -o -name '*.key' -o -name '*.key.tmp*' -o -name '*app*'`); sent != "" {
+		t.Errorf("the other device has %s", sent)
+	}
+	b.expect("copy/src/a.c", "text\n")
+	for _, name := range []string{"copy/src/env", "ruled/src/env", "ruled/env", "ruled/a.key.1"} {
+		b.expect(name, "text\n")
+	}
+}

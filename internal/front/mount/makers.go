@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -34,11 +35,14 @@ var habits = map[string]ignored.Habit{
 	"dolphin": mayUnpack, "kioworker": mayUnpack, "kioslave5": mayUnpack, "mc": mayUnpack, "file-roller": mayUnpack, "ark": mayUnpack,
 	"Finder": mayUnpack, "Archive Utility": mayUnpack,
 
-	"git": ignored.Remakes,
+	"git": ignored.Remakes, "lockbox": ignored.CopiesTrees,
 }
 
 // inPlaceEditors write a file's next version under a name that says nothing of it.
 var inPlaceEditors = []string{"sed", "gsed", "perl", "ruby"}
+
+// patchTemporary is what patch adds to a file's name for the next version, which it makes before it opens the file.
+var patchTemporary = regexp.MustCompile(`\.[a-z][[:alnum:]]{6}$`)
 
 func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	fs.announce(&in.InHeader, name, false, fs.habitsInCreating(in, name))
@@ -177,12 +181,16 @@ func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool, now 
 			does |= ignored.CopiesIgnored
 		}
 	}
-	if does&^ignored.MakesAnew == 0 || by[0] == 0 {
+	var target string
+	if does&ignored.MakesAnew != 0 && (command == "patch" || command == "gpatch") && patchTemporary.MatchString(name) {
+		target = patchTemporary.ReplaceAllString(name, "")
+	}
+	if does&^ignored.MakesAnew == 0 && target == "" || by[0] == 0 {
 		return false
 	} else if does&ignored.Stages != 0 {
 		by = s.programs.eldest(by, command)
 	}
-	return parent.dir.view.Announce(name, isDir, ignored.Maker{Program: by.writer(), Habits: does, Ended: by.exited})
+	return parent.dir.view.Announce(name, isDir, ignored.Maker{Program: by.writer(), Habits: does, For: target, Ended: by.exited})
 }
 
 func habitsOf(command string, by program) ignored.Habit {

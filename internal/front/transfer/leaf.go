@@ -17,11 +17,21 @@ import (
 )
 
 // tempName matches the name that a file has until it is whole. One that a killed get leaves is never put.
-var tempName = regexp.MustCompile(`^\.lockbox-[A-Z2-7]{26}$`)
+var tempName = regexp.MustCompile(`^\.lockbox-[A-Z2-7]{26}$|\.tmp-10cb0c5-[0-9a-f]{24}$`)
+
+// tempFor returns a name that a mount takes for a working copy of another, and so ignores if it would ignore that.
+func tempFor(name string) string {
+	const longest = 143 // as on eCryptfs
+	random := rand.Text()
+	if temp := fmt.Sprintf(".%s.tmp-10cb0c5-%x", name, random[:12]); len(temp) <= longest {
+		return temp
+	}
+	return ".lockbox-" + random[:26]
+}
 
 // writeLeaf writes a file or link in dir. It is whole and durable before it has its name.
 func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
-	temp := ".lockbox-" + rand.Text()[:26]
+	temp := tempFor(l.name)
 	switch {
 	case l.item.Err != nil:
 		return l.item.Err

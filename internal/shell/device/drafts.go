@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/shell/drafts"
 	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/sidecar"
 )
 
 // draftPatience is how long a start waits for other devices on behalf of its drafts.
@@ -38,11 +39,20 @@ func draftKeys(keys *identity.Keys) (all [][]byte) {
 	return all
 }
 
+// isAlone reports whether the home's circle has never had another device.
+func (h *home) isAlone(keys *identity.Keys) bool {
+	log, err := sidecar.ReadLogs(h.Disk, keys.Tenure, keys.Circle)
+	return err == nil && len(log.Devices()) == 1
+}
+
 // resealLocal moves the drafts, and the files that others keep in the home, from its earlier keys.
 func (h *home) resealLocal(keys *identity.Keys) error {
-	for _, kem := range keys.OldKEM {
-		old := (&identity.Keys{KEM: kem}).LocalKey
-		err := drafts.Rekey(h.Disk, old(drafts.KeyUse), keys.LocalKey(drafts.KeyUse))
+	for i, kem := range keys.OldKEM {
+		old, rekey := (&identity.Keys{KEM: kem}).LocalKey, drafts.Rekey
+		if (i > 0 || !keys.Renewing) && !h.isAlone(keys) { // It has joined again, and a thief may have made those writes.
+			rekey = drafts.RekeyBeside
+		}
+		err := rekey(h.Disk, old(drafts.KeyUse), keys.LocalKey(drafts.KeyUse))
 		if h.Reseal != nil {
 			err = errors.Join(err, h.Reseal(h.Disk, old, keys.LocalKey))
 		}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -39,9 +40,17 @@ type home struct {
 	lock *flock.Flock
 }
 
+// A child that a killed device was just starting has the lock too, until it has run its program.
+const lockTries, lockPause = 50, 20 * time.Millisecond
+
 func lockHome(cfg Config) (*home, error) {
 	h := &home{cfg.withDefaults(), flock.New(filepath.Join(cfg.Home, lockFile))}
-	switch locked, err := h.lock.TryLock(); {
+	locked, err := h.lock.TryLock()
+	for tries := 0; tries < lockTries && !locked && err == nil; tries++ {
+		time.Sleep(lockPause)
+		locked, err = h.lock.TryLock()
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s: %w", cfg.Home, ErrNoDevice)
 	case err != nil:

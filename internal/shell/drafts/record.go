@@ -101,6 +101,18 @@ func (s *State) records(add func(record, []byte) error) error {
 	return add(end, append(tail, s.Name...))
 }
 
+// markRewrite sets Rewrite in a record, if that ends a state of a file that is not ignored.
+func markRewrite(plain []byte) {
+	var end struct {
+		Record  record
+		Summary summary
+	}
+	if _, err := binary.Decode(plain, binary.BigEndian, &end); err == nil && end.Record.Kind == kindEnd && end.Record.From == 0 {
+		end.Summary.Rewrite = true
+		must.Get(binary.Encode(plain, binary.BigEndian, end))
+	}
+}
+
 // parseState reads an end, and the details that came before it, if any did.
 func parseState(end record, tail, detailed []byte) (State, error) {
 	var sum summary

@@ -63,6 +63,9 @@ func (d *leftover) load() error {
 			d.ends = 0
 			return err
 		}
+		if i > 0 && !d.state.Ignored { // RekeyBeside has yet to succeed.
+			d.state.Rewrite = true
+		}
 	}
 	if d.ends == 0 {
 		return fmt.Errorf("%s in the home is damaged, or was sealed with a key that is gone: delete it to give those writes up", path.Join(dirName, d.name))

@@ -47,20 +47,26 @@ func read(home disk.FS, name string, sealer cipher.AEAD, pastDamage bool, visit 
 
 // Rekey moves a home's drafts from one key to another. Those that the first does not
 // open stay as they are, so it may be run again.
-func Rekey(home disk.FS, from, to []byte) error {
+func Rekey(home disk.FS, from, to []byte) error { return rekey(home, from, to, func([]byte) {}) }
+
+// RekeyBeside is Rekey, and keeps those drafts from replacing any synced file.
+func RekeyBeside(home disk.FS, from, to []byte) error { return rekey(home, from, to, markRewrite) }
+
+// rekey has edit change each record, but not its length.
+func rekey(home disk.FS, from, to []byte, edit func(plain []byte)) error {
 	before, after := NewSealer(from), NewSealer(to)
 	names, failed := list(home)
 	for _, name := range names {
 		old, err := opens(home, name, before)
 		if old {
-			err = replace(home, name, func(temp string) error { return reseal(home, name, temp, before, after) })
+			err = replace(home, name, func(temp string) error { return reseal(home, name, temp, before, after, edit) })
 		}
 		failed = errors.Join(failed, err)
 	}
 	return failed
 }
 
-func reseal(home disk.FS, name, temp string, before, after cipher.AEAD) error {
+func reseal(home disk.FS, name, temp string, before, after cipher.AEAD, edit func([]byte)) error {
 	file, err := home.Create(temp)
 	if err != nil {
 		return err
@@ -68,6 +74,7 @@ func reseal(home disk.FS, name, temp string, before, after cipher.AEAD) error {
 	defer file.Close()
 	var sealed []byte
 	put := func(o opened) error { // Each keeps its offset, so that damage stays as it is.
+		edit(o.plain)
 		sealed = appendSealed(sealed[:0], after, o.plain, name, o.index)
 		_, err := file.WriteAt(sealed, o.at)
 		return err

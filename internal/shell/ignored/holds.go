@@ -3,6 +3,7 @@ package ignored
 import (
 	"cmp"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,8 @@ func (p Place) Keep(attrs folder.Attrs) folder.Attrs {
 type Maker struct {
 	Program order.Program
 	Habits  Habit
+	// For, if set, names the file beside the one that it now makes, which that is to become.
+	For string
 	// Ended reports whether it has exited.
 	Ended func() bool
 }
@@ -264,6 +267,11 @@ func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) (o
 		if _, wasIgnored := s.vacated(at.path); !wasIgnored {
 			s.vacate(at.path, vacancy{on: Shared})
 			overtakes = true
+		}
+	}
+	if parent := parentOf(at.path); by.For != "" {
+		if of, _ := s.sideOfAny([]string{path.Join(parent, by.For)}, s.rules.in(parent)); of.on == Private && !of.held {
+			by.Habits |= CopiesIgnored
 		}
 	}
 	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored|CopiesIgnored) == 0 {
