@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ type Preview struct {
 	Partial      *Partial `json:"partial,omitempty"`
 	Doubtful     bool     `json:"doubtful,omitempty"` // as in Eviction
 
-	// Grave are the warnings on which a confirmation rests: all but those of who is in reach.
+	// Grave are the warnings on which a confirmation rests: all but those of who is in reach, and without their counts.
 	Grave []string `json:"-"`
 }
 
@@ -52,8 +53,16 @@ func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) error {
 	return newWarnings(shown.Grave, now.Grave)
 }
 
-func grave(warnings []string) []string {
-	return slices.DeleteFunc(slices.Clone(warnings), func(warning string) bool { return strings.HasSuffix(warning, stillUnlocked) })
+// fileCount finds the counts in fileWarnings. A device that runs can change them faster than an admin reads.
+var fileCount = regexp.MustCompile(`it had [\d,]+ (ignored )?files?`)
+
+func grave(warnings []string) (kept []string) {
+	for _, warning := range warnings {
+		if !strings.HasSuffix(warning, stillUnlocked) {
+			kept = append(kept, fileCount.ReplaceAllString(warning, "it had ${1}files"))
+		}
+	}
+	return kept
 }
 
 // newWarnings fails if there is a warning that the admin has not been shown.

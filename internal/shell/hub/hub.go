@@ -127,7 +127,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	s.shares = &shares{s, vault.New(cfg.Disk, marks.Era), marks}
+	s.shares = &shares{server: s, vault: vault.New(cfg.Disk, marks.Era), marks: marks}
 	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,6 +28,8 @@ type shares struct {
 	*server
 	vault *vault.Vault
 	marks *vault.Marks
+	// wanted has the share.Generation that each home of version 2 has just pleaded for.
+	wanted sync.Map
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -83,7 +87,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	s.clearDoubt(ctx, m.Home)
 	// A former keeper takes no part in accepting an eviction. If keepers lack their pieces, one may have been why.
 	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
-	release, refusal := &wire.Release{}, errNoPiece
+	release, refusal, inquire := &wire.Release{}, errNoPiece, false
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		device, known := r.dossier().Log.Device(m.Home.Device)
 		release.Removed = known && device.State != circle.Member
@@ -99,6 +103,12 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
 			return false
+		case c.Version2() && e.Displaced != nil:
+			wanted, ok := s.wanted.LoadAndDelete(m.Home)
+			if inquire = !ok; inquire {
+				return false
+			}
+			release.Piece = cmp.Or(e.DisplacedPiece(wanted.(share.Generation)), e.Piece)
 		default:
 			release.Piece = e.Piece
 		}
@@ -117,6 +127,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		_ = s.hearPlea(c, r, asker, m.Home, verdict, !release.Once) // A home pleads even so if the pieces do not fit.
 		return nil
 	}
+	if inquire {
+		return s.hearGeneration(c, m.Home)
+	}
 	if release.Removed {
 		refusal = wire.Refuse(wire.Denied, "this device is no longer a member")
 	}
@@ -126,14 +139,29 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	return refusal
 }
 
+// hearGeneration learns which of several pieces a home of version 2 needs. Such a home pleads
+// only if it is given none, and then asks again.
+func (s *shares) hearGeneration(c *wire.Conn, home share.Home) *wire.Refusal {
+	if plea, err := readPlea(c); err == nil {
+		ticket, _ := plea.Ticket.Peek() // The asker may have any of them.
+		s.wanted.Store(home, ticket.Generation)
+		time.AfterFunc(pleaEvery, func() { s.wanted.Delete(home) })
+	}
+	return wire.Refuse(wire.Refilling, "it has pieces of several copies of this home, and now knows which to give")
+}
+
+func readPlea(c *wire.Conn) (*wire.Plea, error) {
+	defer time.AfterFunc(strangerTime, c.Close).Stop()
+	c.ReadLimit = deviceFrame
+	_, m, err := c.Read()
+	return wire.As[wire.Plea](m, err)
+}
+
 // hearPlea keeps a refused home's ticket for the root key. After a blackout the
 // home may also be the only one to bring its circle's log, or the end of it. If it has
 // been given a member's piece, it may have a displaced one too.
 func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home, verdict verdict, given bool) *wire.Refusal {
-	defer time.AfterFunc(strangerTime, c.Close).Stop()
-	c.ReadLimit = deviceFrame
-	_, m, err := c.Read()
-	plea, err := wire.As[wire.Plea](m, err)
+	plea, err := readPlea(c)
 	if err != nil {
 		return errNoPiece
 	}
@@ -185,6 +213,7 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	if refusal := s.hearRecords(ctx, m.Home, m.Records); refusal != nil {
 		return refusal
 	}
+	s.wanted.Delete(m.Home) // It may be renewing.
 	running := func(e *vault.Entry) {
 		e.Account.Running, e.Account.Seal = share.Opening{Spell: m.Spell.Name(), Time: now()}, e.Account.Seal.Merge(m.Seal)
 		if m.Seal.Broken != 0 {

@@ -16,6 +16,10 @@ type table struct {
 	line    int      // of the header
 	indexes []int    // of the columns that are wanted
 	doubt   error    // why the header cannot be used
+
+	addressed bool     // some row has had an address in the first column that is wanted
+	odd       []string // the last row, if it then filled the header's columns with no address
+	oddLine   int
 }
 
 // openTable tries every separator, and takes the one that gives the earliest header.
@@ -127,6 +131,30 @@ func (t *table) misplacesHeading(record []string) bool {
 	}
 	cell := strings.ToLower(clean(record[at]))
 	return cell != "" && cell != t.header[at] && slices.Contains(t.header, cell) && !slices.ContainsFunc(record, someAddress.MatchString)
+}
+
+// followsOtherHeadings fails if a row with an address is below one that could head another list in
+// other words. That shows by a word of the header, or by a second column that could be the users'.
+func (t *table) followsOtherHeadings(record []string, line int) error {
+	odd, oddLine, at := t.odd, t.oddLine, t.indexes[0]
+	if t.odd = nil; !slices.ContainsFunc(record, someAddress.MatchString) {
+		if t.addressed && fillsTheSame(record, t.header) {
+			t.odd, t.oddLine = slices.Clone(record), line
+		}
+		return nil
+	}
+	t.addressed = t.addressed || at < len(record) && someAddress.MatchString(record[at])
+	if odd == nil {
+		return nil
+	}
+	likely := slices.ContainsFunc(strings.Fields(strings.ToLower(strings.Join(odd, " "))), func(word string) bool { return slices.Contains(t.header, word) })
+	for i, cell := range record {
+		likely = likely || i != at && someAddress.MatchString(cell)
+	}
+	if !likely {
+		return nil
+	}
+	return fmt.Errorf("line %d has no address, and could be the headings of another list: give the file one order of columns, and remove that line", oddLine)
 }
 
 // hidesHeader fails if a line that cannot be read as a row has the headings in it. Where two files

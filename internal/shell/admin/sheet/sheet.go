@@ -101,6 +101,9 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 		} else if repeats {
 			continue // Pasting two lists together does that.
 		}
+		if err := t.followsOtherHeadings(record, row.Line); err != nil {
+			return nil, err
+		}
 		row.Err = check(row.Cells, columns)
 		if width := len(t.header); len(record) > width && !blank(record[width:]) {
 			if err := hidesHeader(raw, row.Line, columns); err != nil {
