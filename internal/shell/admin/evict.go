@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
 )
 
 // A Preview says what evicting a device would do.
@@ -124,12 +125,20 @@ func (t target) lostHolders(alsoGoing []string) (labels []string) {
 	online, contact := slices.Contains(t.online, t.device.ID), t.LastContact(t.device.ID)
 	for _, d := range t.Log.Devices() {
 		going := d.State == circle.Member && slices.Contains(alsoGoing, d.ID.String())
-		gone := d.State != circle.Member && !online && (d.State == circle.Held || removedAt(t.Log, d.ID)+recountTime > contact)
+		gone := d.State != circle.Member && !online && (d.State == circle.Held || removedAt(t.Log, d.ID)+recountTime > contact || t.missedEvictionOf(d))
 		if d.ID != t.device.ID && t.device.State == circle.Member && (going || gone) {
 			labels = append(labels, t.Log.Label(d.ID))
 		}
 	}
 	return labels
+}
+
+// missedEvictionOf reports whether the target has yet to confirm seeing a device's eviction. The
+// record's date does not show that, since its signer may have been offline, or have a slow clock.
+func (t target) missedEvictionOf(d circle.Device) bool {
+	eviction := target{t.view, d}.lastEviction()
+	return d.State == circle.Evicted && t.Confirmation(eviction, t.device.ID).Stage < dossier.Seen &&
+		slices.ContainsFunc(dossier.Awaited(t.Log, eviction), func(m circle.Device) bool { return m.ID == t.device.ID })
 }
 
 // Evict signs an eviction on the newest log that the hubs hold, and returns

@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/admin"
 	"lockbox/test/hubtest"
 )
@@ -183,6 +184,26 @@ func TestWarningsTellTwinsApartAndAllowForADeviceThatLeft(t *testing.T) {
 		warnings := must.Get(o.Admin.Staff.PreviewOffboarding(t.Context(), "bob")).Warnings
 		if !strings.Contains(strings.Join(warnings, " "), twin.ID.String()[:12]) {
 			t.Errorf("the warnings have no id: %q", warnings)
+		}
+	})
+}
+
+func TestAnEvictionThatTheTargetNeverSawIsWarnedOf(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "laptop", "tablet")
+		d[0].Stop()
+		d[2].Stop()
+		draft := must.Get(d[0].Log().Evict(d[2].ID, d[0].ID, org.KeyOf(d[0].Owner)))
+		draft.Time = time.Now().Unix()
+		o.Check(d[0].Sign(draft, d[0].Key, d[0].Owner))
+		o.Pass(time.Minute)
+		d[1].Stop()
+		o.Pass(time.Minute)
+		o.Start(d[0])
+		o.Pass(time.Minute)
+		warnings := must.Get(o.Admin.Evictor.Preview(t.Context(), "ann", "laptop")).Warnings
+		if !strings.Contains(strings.Join(warnings, " "), "shared only with tablet") {
+			t.Errorf("it warns only %q", warnings)
 		}
 	})
 }
