@@ -65,7 +65,13 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 	} else if err := g.findContent(); err != nil { // An export would go on without what cannot be read.
 		return nil, err
 	}
-	old := segments.Folder(a.log.Dead())
+	needless := slices.Clone(a.log.Dead())
+	for v := range a.tree.Each(a.tree.Shown) {
+		if d := v.Echoes(); d != (causal.Dot{}) { // It has been said again, as by Mend.
+			needless.Add(d)
+		}
+	}
+	old := segments.Folder(needless)
 	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}
 	old.Unsynced = sidecar.Inherited(r.cfg.Disk, dir, a.own(a.firm.Pending()))
 	for v := range a.tree.Each(segments.Borrowed) {

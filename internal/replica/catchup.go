@@ -38,6 +38,8 @@ type catchUp struct {
 	owed  causal.Set
 	// misleading is set while an erasure keeps it from being whole.
 	misleading bool
+	// starved is set from a start that a full disk has cut short, until there is room: see outdatedAt.
+	starved bool
 	// awaited has the edits that came during the start and wait for their content,
 	// and small those of them that a reader waits for too.
 	awaited, small causal.Set
@@ -215,9 +217,10 @@ func (c *catchUp) review() {
 		c.small = c.small.Intersect(c.awaited)
 	}
 	if c.Starting && !c.probing() && !c.expects(c.small) && !c.expectsRemovals() {
-		c.Starting, c.owed = false, a.log.Frontier.Dots()
+		c.Starting, c.starved, c.owed = false, true, a.log.Frontier.Dots()
 		c.changed()
 	}
+	c.starved = c.starved && r.space.KnownFull()
 	if len(c.awaited) > 0 && !c.behind() { // In the same step, or the readers that it lets go would be refused.
 		var offered causal.Set
 		for f := range r.peers.flows() {

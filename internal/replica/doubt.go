@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -207,9 +208,15 @@ func (r *Replica) ReadyAt(ctx context.Context, dir folder.DirID, path string, sc
 // ReadyFor is ReadyAt for a reader of one name, which need not wait for all that the device has missed.
 func (r *Replica) ReadyFor(ctx context.Context, dir folder.DirID, path string) error {
 	c, at := &r.catchUp, lookup.Place{Dir: dir, Path: path}
-	return c.await(ctx, func() bool {
-		return c.starting() && (!c.Filled || !c.confirms(at)) || r.doubts.settling(at, folder.OneName)
+	var outdated error
+	err := c.await(ctx, func() (waits bool) {
+		if c.starting() && (!c.Filled || !c.confirms(at)) || r.doubts.settling(at, folder.OneName) {
+			return true
+		}
+		waits, outdated = c.outdatedAt(at)
+		return waits
 	})
+	return cmp.Or(err, outdated)
 }
 
 // AwaitSame waits until the members in reach have at a path what this device has. Unlike

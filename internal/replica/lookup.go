@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/lookup"
 	"lockbox/internal/rules/folder"
@@ -30,4 +32,32 @@ func (c *catchUp) confirms(at lookup.Place) bool {
 		agreed = f.lookups.Found(at) == ours && agreed
 	}
 	return agreed && !c.awaitsOthers(func(s *Session) bool { return s.flow == nil })
+}
+
+var errStarved = fmt.Errorf("another device has changed this, and there is no room for the news: free some space on this device's disk: %w", ErrCatchingUp)
+
+// outdatedAt is for a device whose full disk has cut its start short. It asks the members whose headers
+// do not fit what they have at a place, and fails if that differs. It waits only for one that is not silent.
+func (c *catchUp) outdatedAt(at lookup.Place) (waits bool, err error) {
+	r := c.r
+	if !c.starved || len(at.Path) > folder.MaxPath {
+		return false, nil
+	}
+	ours, e := lookup.Describe(r.archive.tree, at)
+	for f := range r.peers.flows() {
+		switch theirs := f.lookups.Found(at); {
+		case !f.reported():
+			waits = waits || !f.silent()
+		case len(f.pulling.Goal) == 0 || f.lookups.Settled(at):
+		case theirs == ours, e.Version != nil && !e.IsDir() && !f.report.Headers.Has(e.Version.Dot):
+			f.lookups.Settle(at)
+		case f.lookups.Awaits(at):
+			if waits = waits || !f.silent(); f.lookups.Ask(at) {
+				f.wake(lane.Urgent)
+			}
+		case theirs != [32]byte{}:
+			return false, errStarved
+		}
+	}
+	return waits, nil
 }

@@ -80,6 +80,7 @@ func enterEpoch(r *Replica, log *circle.Log) {
 		}
 	}
 	r.book.SetMembers(log.Members())
+	r.overcount.review(nil)
 	for _, s := range r.peers.sessions {
 		s.logChanged()
 	}

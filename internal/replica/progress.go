@@ -126,7 +126,7 @@ func (all gauges) noteSent(c cargo) {
 
 // noteReceived is note for a frame that has come. stored says that it brought chunks, which were kept.
 func (all gauges) noteReceived(l lane.Lane, versions []*arrival, stored bool) {
-	if len(all) == 0 {
+	if len(all) == 0 || !stored && all[0].r.space.Full() { // It is sent the same versions again and again.
 		return
 	} else if stored && len(versions) == 0 || l == lane.Bulk && len(versions) > 0 {
 		all.noteAny()

@@ -145,6 +145,7 @@ type Replica struct {
 	rewrapper   rewrapper
 	index       index
 	snapshots   snapshots
+	overcount   overcount
 	attic       attics
 }
 
@@ -180,7 +181,7 @@ func newReplica(cfg Config, self circle.DeviceID) *Replica {
 	r.archive.r, r.author.r, r.committer.r = r, r, r
 	r.wants.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.reconciler.r, r.losses.r = r, r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.erasure.r = r, r
+	r.cache.r, r.erasure.r, r.overcount.r = r, r, r
 	r.sender.r, r.doubts.r = r, r
 	return r
 }
@@ -255,6 +256,7 @@ func (r *Replica) Close() error {
 		r.committer.commit(lane.Bulk)
 		if err = errors.Join(r.Err(), r.store.Commit(lane.Bulk)); err == nil {
 			_ = r.snapshots.save(true) // a cache, which a full disk may refuse
+			_ = r.overcount.save()     // If that fails too, nothing can be written.
 			if r.store.Err() == nil {
 				r.store.MarkClosed()
 			}

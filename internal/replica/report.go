@@ -81,7 +81,9 @@ func (f *flow) takeReport(d *protocol.Data) error {
 			return errors.New("the peer has summed up its report twice")
 		}
 		f.remembered, f.compared = slices.Clone(f.report.Headers), true
+		held := slices.Clone(f.report.Content)
 		ask := r.book.Compare(f.report, d.Digests)
+		r.overcount.review(held.Minus(f.report.Content))
 		if f.askDue = &ask; ask == (copies.Ask{}) {
 			f.completeReport()
 		} else if ask.Tips != 0 {
@@ -129,8 +131,14 @@ func (f *flow) takeNews(n *protocol.News) error {
 			a.close(t.Chain)
 		}
 	}
+	var held causal.Set
+	if n.Cleared.Content != 0 { // An answer replaces what it had said, without naming what is gone.
+		held = slices.Clone(f.report.Content)
+	}
 	if !f.report.Apply(&n.News) {
 		return errors.New("the peer claims to hold too much")
+	} else if gone := held.Minus(f.report.Content).Union(n.Lost); len(gone) > 0 {
+		r.overcount.review(gone)
 	}
 	a.distrust(f.report, n.Gained.Union(n.Firm))
 	if n.Checkpoints != nil {
@@ -153,9 +161,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 		r.alarms[Reconcile].Later()
 	}
 	if len(n.Lost) > 0 {
-		if r.wants.recount(); len(r.book.Thin(n.Lost.Intersect(a.tree.Files))) > 0 {
-			r.index.soon() // The last one counts a copy that is gone.
-		}
+		r.wants.recount()
 	}
 	f.outbox.acknowledge()
 	r.gauges.note(n.Gained)
@@ -182,6 +188,7 @@ func (f *flow) completeReport() {
 	r.archive.hearFirm(f.report.Firm)
 	f.outbox.acknowledge()
 	r.sender.resume(f)
+	r.overcount.review(nil)
 	r.wants.recount()
 	r.index.touch()
 	r.alarms[Reconcile].Later()

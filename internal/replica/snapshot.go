@@ -51,7 +51,7 @@ func (s *snapshots) work() (again time.Time) {
 			due, r.alarms[Snapshot].At = false, r.reconciler.restUntil
 		}
 	})
-	err := cmp.Or(r.catchUp.saveFilled(), r.catchUp.mark.save(false), r.store.Chunks.Save(false))
+	err := cmp.Or(r.overcount.save(), r.catchUp.saveFilled(), r.catchUp.mark.save(false), r.store.Chunks.Save(false))
 	if due && err == nil {
 		err = s.save(idle)
 	}
@@ -90,12 +90,15 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 	r.wants.writeOff()
 	r.committer.mark(nil) // An index that is rebuilt has only the segments to go by.
 	position := r.archive.shelf.Position()
-	state := s.freeze(position)
+	state, counted := s.freeze(position), r.overcount.frozen()
 	r.mu.Unlock()
 	if err := s.write(state); err != nil {
 		return false, err
 	}
-	r.mu.Do(func() { r.index.position = position })
+	r.mu.Do(func() {
+		r.index.position = position
+		counted()
+	})
 	r.cfg.Wake(Rewrap)
 	return true, s.endFreeing()
 }
@@ -202,7 +205,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	a.tree.SetNow(cfg.Now().UnixNano())
 	intact := state == nil || s.thaw(state)
 	r.book.SetMembers(r.log.Members())
-	if err = r.catchUp.load(dir); err != nil {
+	if err = cmp.Or(r.overcount.load(), r.catchUp.load(dir)); err != nil {
 		return err
 	}
 	if r.cache.on() { // The replay keeps the last whole version of a file only if that is pinned.

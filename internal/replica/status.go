@@ -232,7 +232,15 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 	var only causal.Set
 	if p := r.book.Peer(id); p != nil {
 		current := tree.Shown.Union(tree.Waiting).Union(p.Headers.Minus(r.archive.log.Frontier.Dots()))
-		only = current.Intersect(p.Content).Minus(r.book.Content).Minus(r.committer.undurable())
+		// Its report may have been forgotten. What it wrote and nobody is known to hold is there, if anywhere.
+		unheld, _ := r.book.Count(tree.Files.Union(tree.Waiting.Minus(r.archive.firm.Empty()).Minus(r.archive.firm.Waived())))
+		only = current.Intersect(p.Content)
+		for v := range tree.Each(unheld) {
+			if v.Author == id && r.Holders(v) == nil {
+				only.Add(v.Dot)
+			}
+		}
+		only = only.Minus(r.book.Content).Minus(r.committer.undurable())
 	} else if id == r.self {
 		only = r.archive.owed()
 	}

@@ -91,6 +91,8 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 	case err == nil:
 	case errors.Is(cause, errOnlyMember), errors.Is(cause, errUnreachable):
 		return cause, nil
+	case errors.Is(err, files.ErrStalled) && c.device.Replica().Status().Refusing:
+		return fmt.Errorf("its disk is full, and the wait for other members made no progress for %v: free some space", idle.Round(time.Millisecond)), nil
 	case errors.Is(err, files.ErrStalled):
 		return fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond)), nil
 	}

@@ -40,6 +40,7 @@ func Describe(t *folder.Tree, at Place) ([32]byte, folder.Entry) {
 type Peer struct {
 	asked   map[Place]uint64 // by number, from 1
 	found   map[uint64][32]byte
+	settled map[Place]bool
 	due     []protocol.Lookup
 	answers []protocol.Found
 }
@@ -58,6 +59,25 @@ func (p *Peer) Ask(at Place) bool {
 
 // Found returns what the peer has at a place, or zero until it has said.
 func (p *Peer) Found(at Place) [32]byte { return p.found[p.asked[at]] }
+
+// Awaits reports whether an answer about a place may yet come.
+func (p *Peer) Awaits(at Place) bool {
+	_, answered := p.found[p.asked[at]]
+	return !answered && (p.asked[at] > 0 || len(p.asked) < maxLookups)
+}
+
+// Settle notes that the peer has no news of a place. That holds whatever this device does there later.
+func (p *Peer) Settle(at Place) {
+	if p.settled == nil {
+		p.settled = map[Place]bool{}
+	}
+	if len(p.settled) < maxLookups {
+		p.settled[at] = true
+	}
+}
+
+// Settled reports whether Settle has been called with a place.
+func (p *Peer) Settled(at Place) bool { return p.settled[at] }
 
 // Append appends the questions and answers that are due.
 func (p *Peer) Append(frame []byte) []byte {

@@ -14,7 +14,6 @@ import (
 	"lockbox/internal/shell/ignored"
 	"lockbox/internal/shell/runner"
 	"lockbox/internal/storage/identity"
-	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/store"
 )
 
@@ -58,7 +57,9 @@ func (g *ignoredFiles) open(d *Device, m mode) error {
 	var private *replica.Replica
 	keys, stale, err := g.loadKeys()
 	if err == nil && stale && m != exporting {
-		if err := g.mend(keys); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := replica.Mend(g.config(keys), disk.Sub(disk.CopyOnWrite(disk.Dir(d.home.Home)), ignoredDir)); store.IsFull(err) {
+			return fmt.Errorf("repair the ignored files before they get new keys (free some space, and start again): %w", err)
+		} else if err != nil {
 			d.home.Logger.Warn("cannot check the ignored files before they get new keys", "error", err)
 		}
 		// With the directory moved away, this start would erase the only key that opens it.
@@ -148,44 +149,19 @@ func (g *ignoredFiles) save(keys *identity.Keys) error {
 	return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load()))
 }
 
-func (g *ignoredFiles) openReplica(keys *identity.Keys) (*replica.Replica, *runner.Runner[replica.Job], error) {
-	h, jobs := g.d.home, runner.New(replica.JobCount)
-	r, err := replica.Open(replica.Config{
+func (g *ignoredFiles) config(keys *identity.Keys) replica.Config {
+	h := g.d.home
+	return replica.Config{
 		Disk: g.disk(), Home: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: keys.Sign, KEM: keys.KEMs(), Former: keys.FormerIDs(),
-		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None}, Wake: jobs.Wake,
+		Now: h.Now, Rand: h.Rand, Retention: folder.Retention{Age: folder.None, Bytes: folder.None},
 		Salvage: g.mode == exporting, Offline: true,
-	})
-	return r, jobs, err
-}
-
-// mend has the index write again any envelope that is damaged. A new circle goes by the
-// envelopes alone, and there is no member to supply one.
-func (g *ignoredFiles) mend(keys *identity.Keys) error {
-	flawed := false
-	err := store.EachSegment(g.disk(), store.IndexDir(keys.Tenure), func(_ string, data []byte) error {
-		c, err := shelf.Parse(0, data)
-		flawed = flawed || err == nil && c.Flawed
-		return err
-	})
-	if !flawed || err != nil {
-		return err
 	}
-	r, jobs, err := g.openReplica(keys)
-	if err != nil {
-		return err
-	}
-	jobs.Start(r)
-	r.DialsSettled()
-	report, err := r.Verify(g.d.ctx)
-	if jobs.Stop(); len(report.Lost) > 0 {
-		g.d.home.Logger.Warn("some ignored files are damaged", "files", report.Lost)
-	}
-	return errors.Join(err, r.Close())
 }
 
 func (g *ignoredFiles) start(keys *identity.Keys) (*replica.Replica, error) {
-	h := g.d.home
-	r, jobs, err := g.openReplica(keys)
+	h, cfg, jobs := g.d.home, g.config(keys), runner.New(replica.JobCount)
+	cfg.Wake = jobs.Wake
+	r, err := replica.Open(cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -11,9 +11,21 @@ import (
 )
 
 // confirmMove asks before a home that lacks some of its folder enters another circle,
-// where nobody can supply the rest. keys are nil for a new home.
+// where nobody can supply the rest, and mends what it can. keys are nil for a new home.
 func (h *home) confirmMove(keys *identity.Keys) error {
-	if keys == nil || h.Confirm == nil {
+	if keys == nil {
+		return nil
+	} else if err := h.confirmLacks(keys); err != nil {
+		return err
+	} else if err := replica.Mend(h.replicaConfig(keys), disk.CopyOnWrite(disk.Dir(h.Home))); err != nil && h.Confirm != nil {
+		return h.Confirm("This home's index may be damaged, and cannot be repaired, so files that still read may be lost to the new circle (" +
+			text.Safe(err.Error()) + "). To keep them, run `lockbox export` first.")
+	}
+	return nil
+}
+
+func (h *home) confirmLacks(keys *identity.Keys) error {
+	if h.Confirm == nil {
 		return nil
 	}
 	cfg := h.replicaConfig(keys)

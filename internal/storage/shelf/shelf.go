@@ -164,7 +164,9 @@ func (s *Shelf) Discard(num uint32) {
 // Wrapper returns this run's wrapper for log's epoch, which must be the one given
 // to the last call since EndEpoch.
 func (s *Shelf) Wrapper(log *circle.Log) (_ *envelope.Wrapper, err error) {
-	if s.wrapper == nil {
+	if s.wrapper == nil && !log.Live(circle.IDOf(s.cfg.Sign)) { // No member is to read what a removed device writes.
+		s.wrapper, err = envelope.NewOwnWrapper(log.ID(), s.cfg.Sign, s.cfg.KEM.PublicKey())
+	} else if s.wrapper == nil {
 		s.wrapper, err = envelope.NewStoreWrapper(log, s.cfg.Sign, s.cfg.KEM.PublicKey())
 	}
 	return s.wrapper, err
