@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -38,8 +39,8 @@ type catchUp struct {
 	owed  causal.Set
 	// misleading is set while an erasure keeps it from being whole.
 	misleading bool
-	// starved is set from a start that a full disk has cut short, until there is room: see outdatedAt.
-	starved bool
+	// starved is set from a start that a full disk has cut short, until there is room and the headers have come: see outdatedAt.
+	starved atomic.Bool
 	// awaited has the edits that came during the start and wait for their content,
 	// and small those of them that a reader waits for too.
 	awaited, small causal.Set
@@ -217,10 +218,12 @@ func (c *catchUp) review() {
 		c.small = c.small.Intersect(c.awaited)
 	}
 	if c.Starting && !c.probing() && !c.expects(c.small) && !c.expectsRemovals() {
-		c.Starting, c.starved, c.owed = false, true, a.log.Frontier.Dots()
+		c.Starting, c.owed = false, a.log.Frontier.Dots()
+		c.starved.Store(r.space.KnownFull())
 		c.changed()
+	} else if !r.space.KnownFull() && !c.expectsHeaders() {
+		c.starved.Store(false)
 	}
-	c.starved = c.starved && r.space.KnownFull()
 	if len(c.awaited) > 0 && !c.behind() { // In the same step, or the readers that it lets go would be refused.
 		var offered causal.Set
 		for f := range r.peers.flows() {

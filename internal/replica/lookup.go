@@ -34,29 +34,33 @@ func (c *catchUp) confirms(at lookup.Place) bool {
 	return agreed && !c.awaitsOthers(func(s *Session) bool { return s.flow == nil })
 }
 
-var errStarved = fmt.Errorf("another device has changed this, and there is no room for the news: free some space on this device's disk: %w", ErrCatchingUp)
+// ErrStarved refuses an answer that a member has said is out of date.
+var ErrStarved = fmt.Errorf("another device has changed this, and there is no room for the news: free some space on this device's disk: %w", ErrCatchingUp)
+
+// Starved reports whether ReadyFor may wait or refuse though Ready does not. It takes no lock.
+func (r *Replica) Starved() bool { return r.catchUp.starved.Load() }
 
 // outdatedAt is for a device whose full disk has cut its start short. It asks the members whose headers
-// do not fit what they have at a place, and fails if that differs. It waits only for one that is not silent.
+// do not fit what they have at a place, and fails if that differs.
 func (c *catchUp) outdatedAt(at lookup.Place) (waits bool, err error) {
 	r := c.r
-	if !c.starved || len(at.Path) > folder.MaxPath {
+	if !c.starved.Load() || len(at.Path) > folder.MaxPath {
 		return false, nil
 	}
 	ours, e := lookup.Describe(r.archive.tree, at)
 	for f := range r.peers.flows() {
 		switch theirs := f.lookups.Found(at); {
 		case !f.reported():
-			waits = waits || !f.silent()
+			waits = true
 		case len(f.pulling.Goal) == 0 || f.lookups.Settled(at):
 		case theirs == ours, e.Version != nil && !e.IsDir() && !f.report.Headers.Has(e.Version.Dot):
 			f.lookups.Settle(at)
 		case f.lookups.Awaits(at):
-			if waits = waits || !f.silent(); f.lookups.Ask(at) {
+			if waits = true; f.lookups.Ask(at) {
 				f.wake(lane.Urgent)
 			}
 		case theirs != [32]byte{}:
-			return false, errStarved
+			return false, ErrStarved
 		}
 	}
 	return waits, nil

@@ -99,11 +99,13 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 	if err := r.committer.secureMarks(); err != nil {
 		return err
 	}
-	written := false
+	written, takeBack := false, func() {}
+	defer lock.Without(&r.mu, func() error { takeBack(); return nil }) //nolint:errcheck // There is none.
 	err = lock.Without(&r.mu, func() (err error) {
-		if written, err = w.write(rewrite, wrapper, needs); err == nil && written {
+		if written, err = w.write(rewrite, wrapper, needs, &takeBack); err == nil && written {
 			if err = rewrite.Sync(); err == nil {
 				err = rewrite.Replace()
+				takeBack()
 			}
 		}
 		return err
@@ -120,8 +122,8 @@ func (w *rewrapper) rewrite(rewrite *shelf.Rewrite) error {
 }
 
 // write wraps and writes while it holds r.gate, so that no eviction is seen meanwhile.
-// It writes nothing if the epoch has moved on.
-func (w *rewrapper) write(rewrite *shelf.Rewrite, wrapper *envelope.Wrapper, needs shelf.Needs) (bool, error) {
+// It writes nothing if the epoch has moved on. If it may spend the reserve, it sets takeBack.
+func (w *rewrapper) write(rewrite *shelf.Rewrite, wrapper *envelope.Wrapper, needs shelf.Needs, takeBack *func()) (bool, error) {
 	r := w.r
 	r.gate.Lock()
 	defer r.gate.Unlock()
@@ -132,7 +134,8 @@ func (w *rewrapper) write(rewrite *shelf.Rewrite, wrapper *envelope.Wrapper, nee
 	if err != nil {
 		return false, err
 	} else if rewrite.Epochs {
-		return true, r.store.Reserve.ForEviction(rewrite.Write)
+		*takeBack, err = r.store.Reserve.ForRewrap(rewrite.Size(), r.Log().Size(), rewrite.Write)
+		return true, err
 	}
 	return true, rewrite.Write()
 }

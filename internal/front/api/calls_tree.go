@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"path"
@@ -40,16 +41,52 @@ func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
 			if end := part.Offset + part.Size; end < it.Size {
 				last = strconv.FormatInt(end-1, 10)
 			}
-			return c.openRange(ctx, path.Join(top, it.Path), it.Version, part.Offset, last)
+			body, err := c.openRange(ctx, path.Join(top, it.Path), it.Version, part.Offset, last)
+			if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeNotFound {
+				err = goneError{err}
+			}
+			return body, err
 		}
 		for it, err := range transfer.FromTar(bufio.NewReaderSize(resp.Body, streamBuffer), fetch) {
 			if errors.Is(err, io.ErrUnexpectedEOF) {
 				err = errors.New("the device stopped sending before the end: see `lockbox status`, and try again")
+			} else if err == nil && it.WriteData != nil {
+				c.offerNewer(ctx, path.Join(top, it.Path), it)
 			}
 			if !yield(it, err) {
 				return
 			}
 		}
+	}
+}
+
+// A goneError says that a stub's version is no longer kept.
+type goneError struct{ error }
+
+func (e goneError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
+
+// offerNewer sets the Newer of a stub of the file at a path.
+func (c *Client) offerNewer(ctx context.Context, at string, it *transfer.Item) {
+	name := it.Path
+	it.Newer = func() *transfer.Item {
+		current, err := c.openRange(ctx, at, "", 0, "")
+		if err != nil {
+			return nil
+		}
+		defer current.Close()
+		if !transfer.MayTakeNewer(at, current) {
+			return nil
+		}
+		for newer, err := range c.GetTree(ctx, at) {
+			if err != nil || !newer.Mode.IsRegular() {
+				break
+			}
+			if newer.Path = name; newer.WriteData != nil {
+				c.offerNewer(ctx, at, newer)
+			}
+			return newer
+		}
+		return nil
 	}
 }
 

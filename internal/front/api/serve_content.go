@@ -161,10 +161,18 @@ func (s *reader) getTree(w http.ResponseWriter, r *http.Request) error {
 	}
 	archive := transfer.NewTarWriter(buffered)
 	var progress transfer.Progress
-	for it, err := range source.Tree(r.Context(), top) {
-		if err == nil && !stubs && it.Path == "." && !it.Mode.IsDir() {
+	writeWhole := func(it *transfer.Item) error {
+		it, release, err := source.Hold(r.Context(), top, it)
+		if err != nil {
+			return err
+		}
+		defer release()
+		if !stubs && it.Path == "." && !it.Mode.IsDir() {
 			it.Path = path.Base(top)
 		}
+		return archive.WriteItem(it, &progress)
+	}
+	for it, err := range source.Tree(r.Context(), top) {
 		switch {
 		case err != nil:
 		case it.Err != nil:
@@ -172,7 +180,7 @@ func (s *reader) getTree(w http.ResponseWriter, r *http.Request) error {
 		case stubs && it.WriteData != nil:
 			err = archive.WriteStub(it)
 		default:
-			err = archive.WriteItem(it, &progress)
+			err = writeWhole(it)
 		}
 		if err != nil {
 			return out.finish(err)

@@ -51,10 +51,7 @@ func (dt *dirTimes) load() {
 
 // read returns the zero Mark for a record that is damaged, or was sealed under earlier keys.
 func (dt *dirTimes) read() (times map[folder.DirID]int64, mark files.Mark, err error) {
-	data, err := disk.ReadFile(disk.Dir(dt.home), dirTimesName)
-	if err == nil {
-		data, err = dt.sealer.Open(nil, nil, data, []byte(dirTimesName))
-	}
+	data, err := readDirTimes(disk.Dir(dt.home), dt.sealer)
 	if err != nil {
 		return nil, mark, err
 	}
@@ -104,5 +101,17 @@ func (dt *dirTimes) save(mark files.Mark) {
 		plain = binary.AppendVarint(append(plain, id[:]...), at)
 	}
 	// On a full disk the earlier record stays, and the next start finds more that differs.
-	_ = disk.WriteFile(disk.Dir(dt.home), dirTimesName, dt.sealer.Seal(nil, nil, plain, []byte(dirTimesName)))
+	_ = writeDirTimes(disk.Dir(dt.home), dt.sealer, plain)
+}
+
+func readDirTimes(home disk.FS, sealer cipher.AEAD) ([]byte, error) {
+	data, err := disk.ReadFile(home, dirTimesName)
+	if err != nil {
+		return nil, err
+	}
+	return sealer.Open(nil, nil, data, []byte(dirTimesName))
+}
+
+func writeDirTimes(home disk.FS, sealer cipher.AEAD, plain []byte) error {
+	return disk.WriteFile(home, dirTimesName, sealer.Seal(nil, nil, plain, []byte(dirTimesName)))
 }

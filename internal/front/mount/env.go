@@ -136,7 +136,7 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 
 func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) error) fuse.Status {
 	err := env.folder.Replica().Ready(env.noWait)
-	if errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.Canceled) || env.folder.Replica().Starved() {
 		ctx, cancel := context.WithCancel(env.ctx)
 		defer cancel()
 		go func() {
@@ -148,7 +148,7 @@ func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) e
 		}()
 		err = ready(ctx)
 	}
-	if errors.Is(err, replica.ErrCatchingUp) {
+	if errors.Is(err, replica.ErrCatchingUp) && !errors.Is(err, replica.ErrStarved) {
 		return fuse.OK // what is here can be read
 	}
 	return env.status(err)

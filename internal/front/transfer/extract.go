@@ -112,7 +112,7 @@ func (x *Extraction) placed(l leaf) {
 	if x.Wrote == nil {
 		return
 	}
-	if l.item.Data, l.item.WriteData = nil, nil; l.item.Path != "." {
+	if l.item.Data, l.item.WriteData, l.item.Newer = nil, nil, nil; l.item.Path != "." {
 		l.item.Path = filepath.ToSlash(filepath.Join(l.dir.path, l.name))
 	}
 	l.dir.mu.Lock()
@@ -251,7 +251,7 @@ func (x *Extraction) writeLeaves(leaves <-chan leaf) {
 			open, err = x.root.OpenRoot(l.dir.path)
 		}
 		if err == nil {
-			err = x.writeLeaf(open, l)
+			err = withNewer(l, func(l leaf) error { return x.writeLeaf(open, l) })
 		}
 		if err != nil {
 			x.failures.Add(fmt.Errorf("%s: %w", filepath.Join(l.dir.path, l.name), pathless(err)))

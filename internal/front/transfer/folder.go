@@ -116,10 +116,14 @@ func (s Source) load(ctx context.Context, e files.Entry, name string) *Item {
 			return 0, err
 		}
 		defer file.Close()
-		file.Frugal = s.Frugal
-		return it.eachExtent(func(e Extent) (int64, error) { return file.WriteRange(w, e.Offset, e.Size) })
+		return s.write(w, it, file)
 	}
 	return it
+}
+
+func (s Source) write(w io.Writer, it *Item, file *files.File) (int64, error) {
+	file.Frugal = s.Frugal
+	return it.eachExtent(func(e Extent) (int64, error) { return file.WriteRange(w, e.Offset, e.Size) })
 }
 
 // storedExtents counts what it cannot map as data, whose reader will meet the error.

@@ -46,6 +46,8 @@ type Item struct {
 	// of the Extents one after the other, or the whole file if they are nil.
 	Data      []byte
 	WriteData func(io.Writer) (int64, error)
+	// Newer, if set, returns the file as it is now, or nil. It is for when WriteData finds its version gone.
+	Newer func() *Item
 	// Extents are those of a file with holes. The last ends where the file does.
 	Extents []Extent
 

@@ -172,6 +172,9 @@ func (w *Rewrite) Write() (err error) {
 	return err
 }
 
+// Size is that of the new segment, once it is encoded.
+func (w *Rewrite) Size() int64 { return int64(len(w.records)) }
+
 // Sync makes the new segment durable.
 func (w *Rewrite) Sync() error {
 	if w.successor == nil {

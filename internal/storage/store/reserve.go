@@ -150,31 +150,52 @@ func (r *Reserve) protect() error {
 // up. Other programs may take whatever is free, so it gives up little more than the write
 // needs, and then takes back what it can.
 func (r *Reserve) ForEviction(write func() error) error {
-	err := write()
-	if !IsFull(err) {
-		return err
-	}
-	var spent int64
-	for step, more := int64(slack), true; more && IsFull(err); step *= 2 {
-		err = r.spend(func() int64 {
-			step = min(step, r.size)
-			spent, more = spent+step, step < r.size
-			return r.size - step
-		}, write)
-	}
+	spent, err := r.spendUntil(slack, 0, write)
 	r.takeBack(spent)
 	return err
 }
 
-// takeBack grows the reserve by up to so many bytes, unless a write needs them. Refill sees to the rest.
-func (r *Reserve) takeBack(n int64) {
+// ForRewrap runs write, which adds a segment of a size, and if the disk is full, again with that much
+// given up. It leaves the part for a log of logBytes, without which the next eviction would stop the
+// device. The caller calls takeBack as soon as an old segment has gone, before other programs take its room.
+func (r *Reserve) ForRewrap(size, logBytes int64, write func() error) (takeBack func(), err error) {
+	var spent int64
+	takeBack = func() { spent -= r.takeBack(spent) }
+	if spent, err = r.spendUntil(size+slack, logRoom+2*logBytes, write); err != nil {
+		takeBack()
+	}
+	return takeBack, err
+}
+
+// spendUntil runs write, and while the disk is full, again with twice as much more given up, down to floor.
+func (r *Reserve) spendUntil(step, floor int64, write func() error) (spent int64, err error) {
+	err = write()
+	for more := true; more && IsFull(err); step *= 2 {
+		err = r.spend(func() int64 {
+			spare := max(0, r.size-floor)
+			step = min(step, spare)
+			spent, more = spent+step, step < spare
+			return r.size - step
+		}, write)
+	}
+	return spent, err
+}
+
+// takeBack grows the reserve by up to so many bytes, unless a write needs them, and returns by how
+// many. Refill sees to the rest.
+func (r *Reserve) takeBack(n int64) int64 {
+	if n == 0 {
+		return 0
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	before := r.size
 	for want := r.size + n; n >= slack/8 && r.size < want && r.spending.Load() == 0; n /= 2 {
 		if r.resize(min(want, r.size+n)) != nil {
 			_ = r.resize(r.size) // It may have grown in part.
 		}
 	}
+	return r.size - before
 }
 
 // ForDeletion runs write, and if the disk is full, again with about its size given up. It

@@ -1,0 +1,65 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/sqlite"
+)
+
+// A tree lists a file's version before it reads it. If the file is saved meanwhile and no
+// history is kept, that version is gone, and the file's current one takes its place.
+
+// MayTakeNewer reports whether that is safe for a file, given its current content. A database and its
+// logs fit only as they were at one moment.
+func MayTakeNewer(name string, current io.Reader) bool {
+	start := make([]byte, len(sqlite.Magic))
+	n, _ := io.ReadFull(current, start) // An error is met again by the read of the whole.
+	_, isLog := sqlite.DatabaseOf(name)
+	return !isLog && !sqlite.Starts(bytes.NewReader(start[:n]), sqlite.Magic)
+}
+
+// Hold returns an item of the tree at top whose content stays readable until release is called.
+func (s Source) Hold(ctx context.Context, top string, it *Item) (held *Item, release func(), err error) {
+	if it.WriteData == nil {
+		return it, func() {}, nil
+	}
+	at := top
+	if it.Path != "." {
+		at = path.Join(top, it.Path)
+	}
+	file, err := s.Folder.History().Open(ctx, at, it.Version)
+	if errors.Is(err, fs.ErrNotExist) {
+		if current, gone := s.Folder.Open(ctx, at); gone == nil && current.Kind == folder.File && MayTakeNewer(at, io.NewSectionReader(current, 0, current.Size())) {
+			file, err, it = current, nil, s.describe(current.Entry, it.Path)
+			it.Extents = storedExtents(ctx, file)
+		} else if gone == nil {
+			_ = current.Close() // It was only read.
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	it.WriteData = func(w io.Writer) (int64, error) { return s.write(w, it, file) }
+	return it, func() { _ = file.Close() }, nil // as above
+}
+
+// newerTries bounds the versions of one file that an Extraction goes through.
+const newerTries = 10
+
+// withNewer runs write, and again with the file's current version while the one that it had is gone.
+func withNewer(l leaf, write func(leaf) error) error {
+	err := write(l)
+	for try := 1; try < newerTries && errors.Is(err, fs.ErrNotExist) && l.item.Newer != nil; try++ {
+		if l.item = l.item.Newer(); l.item == nil {
+			break
+		}
+		err = write(l)
+	}
+	return err
+}
