@@ -81,10 +81,10 @@ func (c *Client) offerNewer(ctx context.Context, at string, it *transfer.Item) {
 			if err != nil || !newer.Mode.IsRegular() {
 				break
 			}
-			if newer.Path = name; newer.WriteData != nil {
-				c.offerNewer(ctx, at, newer)
-			}
-			return newer
+			placed := *newer // Its content is fetched by the path that it has now.
+			placed.Path = name
+			c.offerNewer(ctx, at, &placed)
+			return &placed
 		}
 		return nil
 	}

@@ -25,3 +25,13 @@ func TestRekeyKeepsSightingsFromTheOldKey(t *testing.T) {
 		}
 	}
 }
+
+func TestRekeyKeepsTheTimesOfDirectories(t *testing.T) {
+	home, old, fresh := disk.Dir(t.TempDir()), bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32)
+	if err := errors.Join(writeDirTimes(home, drafts.NewSealer(old), []byte("times")), Rekey(home, old, fresh), Rekey(home, old, fresh)); err != nil {
+		t.Fatal(err)
+	}
+	if plain, err := readDirTimes(home, drafts.NewSealer(fresh)); string(plain) != "times" {
+		t.Errorf("the new key reads %q, %v", plain, err)
+	}
+}

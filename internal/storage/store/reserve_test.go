@@ -67,3 +67,37 @@ func TestEvictionTakesBackPartOfTheReserve(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Another program takes every free byte whenever a file is made.
+func TestRewrapThatLosesItsRoomLeavesTheLogs(t *testing.T) {
+	d, reserve, evict := evictions(t)
+	d.Full = d.Used()
+	for range 20 {
+		_, err := reserve.ForRewrap(SegmentSize, 4<<10, func() error {
+			d.Full = d.Used()
+			return disk.WriteFile(reserve.fs, root+"/segment", make([]byte, SegmentSize))
+		})
+		if !IsFull(err) {
+			t.Fatal(err)
+		}
+	}
+	if err := evict(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRewrapTakesBackTheOldSegmentsRoom(t *testing.T) {
+	d, reserve, _ := evictions(t)
+	const size = 100 << 10
+	write := func() error { return disk.WriteFile(reserve.fs, root+"/next", make([]byte, size)) }
+	must.Get(0, errors.Join(write(), reserve.fs.Rename(root+"/next", root+"/segment")))
+	for n := range 50 {
+		d.Full = d.Used()
+		takeBack, err := reserve.ForRewrap(size, 4<<10, write)
+		if err != nil {
+			t.Fatalf("segment %d: %v", n+1, err)
+		}
+		must.Get(0, errors.Join(reserve.fs.Rename(root+"/next", root+"/segment"), reserve.fs.SyncDir(root)))
+		takeBack()
+	}
+}

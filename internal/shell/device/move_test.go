@@ -1,0 +1,48 @@
+package device
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/ignore"
+)
+
+func TestNewCircleKeepsWhatOnlyTheTableKnows(t *testing.T) {
+	for _, state := range []string{"member", "evicted"} {
+		t.Run(state, func(t *testing.T) {
+			c := newCircle(t, "a", "b")
+			n := c[0]
+			n.put(ignore.FileName, "*.key\n", replica.Synced)
+			n.put("notes", "first", replica.Synced)
+			n.put("old.key", "private", replica.Saved)
+			n.down().up().awaitState(circle.Member)
+			n.put("notes", "second", replica.Synced)
+			n.put("thesis", "long", replica.Synced)
+			n.put("new.key", "secret", replica.Saved)
+			if state == "evicted" {
+				c[1].evict(n)
+				n.awaitState(circle.Evicted)
+			}
+			n.down()
+			for _, dir := range []string{"", ignoredDir} {
+				names, err := filepath.Glob(filepath.Join(n.cfg.Home, dir, "store/index-*/*.seg"))
+				n.check(err)
+				n.check(os.Truncate(names[len(names)-1], 0))
+			}
+			cfg := n.cfg
+			cfg.Confirm = func(warning string) error { t.Error(warning); return nil }
+			_, _, err := Refound(cfg, "a", nil)
+			n.check(err)
+			n.up().awaitState(circle.Member)
+			for path, text := range map[string]string{"notes": "second", "thesis": "long", "old.key": "private", "new.key": "secret"} {
+				n.reads(path, text)
+			}
+			if s := n.Replica().Status(); s.Files != 3 || s.Conflicts+s.Damaged > 0 {
+				t.Errorf("%d files, %d conflicts, %d damaged", s.Files, s.Conflicts, s.Damaged)
+			}
+		})
+	}
+}
