@@ -161,9 +161,8 @@ func (r *Reserve) ForEviction(write func() error) error {
 func (r *Reserve) ForRewrap(size, logBytes int64, write func() error) (takeBack func(), err error) {
 	var spent int64
 	takeBack = func() { spent -= r.takeBack(spent) }
-	if spent, err = r.spendUntil(size+slack, logRoom+2*logBytes, write); err != nil {
-		takeBack()
-	}
+	spent, err = r.spendUntil(size+slack, logRoom+2*logBytes, write)
+	takeBack()
 	return takeBack, err
 }
 
