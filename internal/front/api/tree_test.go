@@ -66,7 +66,8 @@ func TestTreeGivesAFileWhoseListedVersionIsGone(t *testing.T) {
 	}
 
 	source := transfer.Source{Folder: d.Files()}
-	for it := range source.Tree(ctx, "plain/f") {
+	for it, err := range source.Tree(ctx, "plain/f") {
+		must.Get(0, err)
 		want := replace("plain/f", "")
 		it, release, err := source.Hold(ctx, "plain/f", it)
 		if err != nil {
