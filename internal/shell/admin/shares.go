@@ -116,8 +116,9 @@ type lodged struct {
 	signed share.Signed[share.Ticket]
 	ticket share.Ticket
 	sound  []org.Key
-	whole  bool // a hub has all of the share
-	pieces int  // that are sound, even if not of the kind that the list calls for; a whole one counts twice
+	before []org.Key // those that have a piece as a release begins
+	whole  bool      // a hub has all of the share
+	pieces int       // that are sound, even if not of the kind that the list calls for; a whole one counts twice
 }
 
 // standing reports whether the hubs could give the share back as they are. An accepted
@@ -156,6 +157,22 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[s
 	return found, nil
 }
 
+// holders returns the hubs that have a piece of a home's share, even one from a release.
+func (r *restorer) holders(ctx context.Context, home share.Home) (keys []org.Key, err error) {
+	for key, hub := range r.hubs {
+		page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: []share.Home{home}})
+		if err != nil {
+			return nil, err
+		}
+		for _, held := range page.Held {
+			if account, err := held.Account.Open(); err == nil && account.Home == home && account.Holds {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys, nil
+}
+
 // deposit gives pieces to the keepers that lack them, and adds those that take them to sound.
 func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) (changed map[share.Home]bool, err error) {
 	batches, changed := map[org.Key][]share.Deposit{}, map[share.Home]bool{}
@@ -164,6 +181,9 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 		inReach := slices.DeleteFunc(keepers.Of(r.list, home.Circle), func(h org.Hub) bool { return r.hubs[h.Key] == nil })
 		if l.whole && len(inReach) < share.Needed(r.list) { // One piece would take the whole share's place.
 			continue
+		}
+		if i := slices.IndexFunc(inReach, func(h org.Hub) bool { return slices.Contains(l.before, h.Key) }); i > 0 {
+			inReach[0], inReach[i] = inReach[i], inReach[0] // A release takes the place of one that is still unused.
 		}
 		for _, hub := range inReach {
 			if !once && slices.Contains(l.sound, hub.Key) {
@@ -330,6 +350,9 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 		return device, err
 	}
 	found[home].sound = nil
+	if found[home].before, err = r.holders(ctx, home); err != nil {
+		return device, err
+	}
 	if _, err = r.deposit(ctx, found, true); err == nil && len(found[home].sound) < share.Needed(r.list) {
 		err = fmt.Errorf("%w: too few of its keepers took the release, so try again when they are back", ErrNoHub)
 	}

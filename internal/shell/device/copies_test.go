@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/admin"
+	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
 )
@@ -25,6 +26,14 @@ func (n *node) backUp() *node {
 	backup.cfg.Home = filepath.Join(n.t.TempDir(), "copy")
 	n.check(os.CopyFS(backup.cfg.Home, os.DirFS(n.cfg.Home)))
 	return backup
+}
+
+// backUpAsCopy is backUp, for a test in which the copy must know that it is one.
+func (n *node) backUpAsCopy() *node {
+	if _, born, _ := disk.ReadWithBirth(disk.Dir(n.cfg.Home), identity.KeysFile); born == 0 {
+		n.t.Skip("this file system keeps no birth times")
+	}
+	return n.backUp()
 }
 
 func sealOf(helpdesk *admin.Admin, n *node) string {
@@ -82,15 +91,43 @@ func TestAStartedCopyConfirmsNoLock(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	setPolicy(helpdesk, a, org.UnlockHub)
 	a.awaitSealed()
-	backup := a.down().backUp()
-	if _, born, _ := disk.ReadWithBirth(disk.Dir(a.cfg.Home), identity.KeysFile); born == 0 {
-		t.Skip("this file system keeps no birth times")
-	}
+	backup := a.down().backUpAsCopy()
 	for range 2 {
 		backup.up().down()
 		if locks := must.Get(helpdesk.Locking.Locks(a.ctx(), "user", "a")); locks[0].State != admin.Unconfirmed {
 			t.Fatalf("the device may be running, and the hubs say %+v", locks[0])
 		}
+	}
+}
+
+func TestAStartedCopyHidesNoAllowance(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	backup := a.down().backUpAsCopy()
+	must.Get(Unlock(a.ctx(), a.cfg, new(time.Hour)))
+	backup.up()
+	keys, hub := backup.keys.Load(), backup.net.Load().hub
+	hubs := unlock.Hubs{Network: backup.home.Network, Home: backup.latch.Home(), List: hub.Hubs, Learn: hub.Learn}
+	backup.eventually("was told of the allowance", func() bool {
+		advice := backup.latch.advice.Load()
+		return advice != nil && advice.Broken >= keys.Generation
+	})
+	a.check(backup.latch.obey(a.ctx(), hubs, backup.latch.advice.Load()))
+	if seal := sealOf(helpdesk, backup); seal == admin.Sealed || backup.superseded.Load() || backup.keys.Load().Generation != keys.Generation {
+		t.Errorf("the copy has taken new keys, or the seal is %q", seal)
+	}
+}
+
+func TestAnAdminIsToldOfWritesToAnOpenFile(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	a.put("ledger", "old rows", replica.All)
+	e := must.Get(a.Files().Stat(a.ctx(), "ledger"))
+	state := drafts.State{Dir: e.Parent, Name: e.Name, Path: e.Path, File: e.File, Base: e.Content, Size: e.Content.Size, Mode: e.Mode}
+	written := drafts.Changes{Written: []drafts.Span{{To: 3}}}
+	a.check(drafts.New(a.home.Disk, drafts.NewSealer(draftKeys(a.keys.Load())[0])).Write(&state, strings.NewReader("new rows"), written, written))
+	if a.down(); !warns(helpdesk, a, "1 file on no other device") {
+		t.Error("no warning of the file")
 	}
 }
 

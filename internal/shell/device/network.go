@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/clearance"
+	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/invite"
@@ -140,10 +141,9 @@ func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identi
 // condition is what the device's admins are told of it.
 func (d *Device) condition() dossier.Condition {
 	held, _ := d.ignored.Held()
-	drafts, _ := d.drafts.Unsaved()
 	return dossier.Condition{
 		Version: cmp.Or(d.home.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH,
-		Unsynced: uint32(d.replica.Status().Unsynced + held + len(drafts)), Ignored: uint32(d.ignored.Count()),
+		Unsynced: uint32(d.replica.Status().Unsynced + held + drafts.Count(d.home.Disk)), Ignored: uint32(d.ignored.Count()),
 	}
 }
 

@@ -244,8 +244,10 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 	held, _ := keys.Ticket.Peek() // Without one, any policy is newer.
 	policy, err := org.ParsePolicy(m.Notice, hubs.List().Root)
 	current := err == nil && policy.Time >= held.Policy
+	// The disk that the share has reached may be another home's, for which a copy's new keys would vouch.
+	broken := !l.Sealed() || m.Broken >= keys.Generation && !l.copied
 	switch news := current && policy.Time > held.Policy; {
-	case current && policy.NeedsHub() && (!l.Sealed() || m.Broken >= keys.Generation) && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
+	case current && policy.NeedsHub() && broken && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
 		if err = l.renew(ctx, hubs, policy); err != nil {
 			l.stalled.Store(&err)
 		}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -70,6 +71,12 @@ func (l *Left) Unsaved() (paths []string, why error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.paths), l.failure
+}
+
+// Count returns how many drafts a home has, those of files that are open now too.
+func Count(home disk.FS) int {
+	names, _ := home.List(dirName) // There is no directory until the first.
+	return len(slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) }))
 }
 
 // Try saves the drafts that it can without waiting for the device to catch up.

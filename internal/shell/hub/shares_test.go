@@ -277,6 +277,25 @@ func TestAReleaseOpensOnceThoughAHubMissesItsUse(t *testing.T) {
 	})
 }
 
+func TestARepeatedReleaseOpensOnce(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "desk", "laptop")...)
+		o.Evict("ann", "laptop")
+		g.expectOpens(false)
+		hubs := o.Ranked(g.Device)
+		hubs[0].Stop()
+		if _, err := o.Admin.Locking.Release(t.Context(), "ann", "laptop"); err == nil {
+			t.Fatal("the absent hub is not named")
+		}
+		restart(o, hubs[0])
+		must.Get(o.Admin.Locking.Release(t.Context(), "ann", "laptop"))
+		hubs[0].Stop()
+		g.expectOpens(true)
+		restart(o, hubs[0])
+		g.expectOpens(false)
+	})
+}
+
 func TestKeepersThatLostTheirRecordsDoNotCallAHomeUnsealed(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		guard(t, o, o.Circle("ann", "desk", "laptop")[1])
