@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -22,13 +23,7 @@ import (
 //     transaction began from, which is just what a rollback would give. If the program dies, both are saved.
 //   - The index of a write-ahead log, and a log that is still empty, wait until the database is closed.
 
-const (
-	journalSuffix = "-journal"
-	walSuffix     = "-wal"
-	indexSuffix   = "-shm"
-)
-
-var logSuffixes = [...]string{walSuffix, indexSuffix, journalSuffix, ".wal"}
+var logSuffixes = [...]string{sqlite.WAL, sqlite.Index, sqlite.Journal, ".wal"}
 
 // databaseName returns the name of the file whose log would have this one.
 func databaseName(log string) (db, suffix string) {
@@ -56,7 +51,7 @@ func (n *node) log(suffix string) *openFile {
 
 // unsavedJournal returns n's journal, if that is hot and in no version.
 func (n *node) unsavedJournal() *openFile {
-	if f := n.log(journalSuffix); f != nil && f.hot && f.dirty {
+	if f := n.log(sqlite.Journal); f != nil && f.hot && f.dirty {
 		return f
 	}
 	return nil
@@ -70,17 +65,15 @@ func (n *node) withheld() bool {
 		return false
 	}
 	_, suffix := databaseName(n.name)
-	return n.file.hot || suffix == indexSuffix || suffix == walSuffix && n.size == 0 && !n.stored.exists()
+	return n.file.hot || suffix == sqlite.Index || suffix == sqlite.WAL && n.size == 0 && !n.stored.exists()
 }
-
-var journalMagic = []byte{0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7}
 
 const journalHeaderSize = 28
 
 // isJournalHeader goes by SQLite's file format. The magic number is zero until the first sync.
 func isJournalHeader(p []byte) bool {
 	isSize := func(at int) bool { return bits.OnesCount32(binary.BigEndian.Uint32(p[at:])) == 1 } // of a sector, and of a page
-	return len(p) >= journalHeaderSize && (bytes.HasPrefix(p, journalMagic) || binary.BigEndian.Uint64(p) == 0) && isSize(20) && isSize(24)
+	return len(p) >= journalHeaderSize && (bytes.HasPrefix(p, []byte(sqlite.JournalMagic)) || binary.BigEndian.Uint64(p) == 0) && isSize(20) && isSize(24)
 }
 
 // beforeWrite follows a database's transactions by what is written to its files. It is called with no lock.
@@ -93,10 +86,10 @@ func (sv *saver) beforeWrite(f *openFile, off int64, parts [][]byte) error {
 	n, began := f.node, false
 	err := n.checkCheckpoint(sv.now)
 	switch {
-	case !strings.HasSuffix(n.name, journalSuffix):
+	case !strings.HasSuffix(n.name, sqlite.Journal):
 	case off == 0 && len(p) >= journalHeaderSize:
 		began, f.hot = !f.hot && isJournalHeader(p), f.hot && isJournalHeader(p)
-	case off > 0 && bytes.Equal(p, journalMagic):
+	case off > 0 && string(p) == sqlite.JournalMagic:
 		f.hot = false // It names a transaction over several databases, which only their journals can undo.
 	}
 	sv.mu.Unlock()
@@ -113,7 +106,7 @@ func (sv *saver) beforeWrite(f *openFile, off int64, parts [][]byte) error {
 
 // unsavedDatabase returns the file whose log would be here, if it has changes.
 func (at spot) unsavedDatabase() *node {
-	if db := at.database(); db != nil && db.dirty() && !strings.HasSuffix(at.name, indexSuffix) {
+	if db := at.database(); db != nil && db.dirty() && !strings.HasSuffix(at.name, sqlite.Index) {
 		return db
 	}
 	return nil
@@ -123,8 +116,8 @@ func (at spot) unsavedDatabase() *node {
 // is still writing, and nobody here has. SQLite's last reader folds the log into the database, and that save
 // would race the other device's next commit. If it cannot, it quietly leaves both as they are.
 func (n *node) checkCheckpoint(now func() int64) error {
-	wal := n.log(walSuffix)
-	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign || n.log(indexSuffix) == nil {
+	wal := n.log(sqlite.WAL)
+	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign || n.log(sqlite.Index) == nil {
 		return nil
 	} else if age := now() - wal.node.ctime; wal.masks || max(age, -age) < saveTime {
 		return syscall.EBUSY
@@ -134,7 +127,7 @@ func (n *node) checkCheckpoint(now func() int64) error {
 
 // hides reports whether e is a log that belongs to another database than the one that shows beside it.
 func (t *table) hides(at spot, e *folder.Entry) bool {
-	name, suffix := databaseName(at.name)
+	name, _ := databaseName(at.name)
 	if name == "" || e.Kind != folder.File {
 		return false
 	}
@@ -142,13 +135,12 @@ func (t *table) hides(at spot, e *folder.Entry) bool {
 	if foreign && t.overtaken(at.database()) {
 		return true
 	}
-	db, err := at.parent.dir.view.Stat(t.ctx, name)
+	view := at.parent.dir.view
+	db, err := view.Stat(t.ctx, name)
 	if err != nil || db.Kind != folder.File {
 		return false
 	}
-	// Whoever leaves a journal that is needed has changed the database too.
-	return foreign && db.Ignored || suffix == journalSuffix && db.Author != e.Author &&
-		t.readLocal(at.parent.dir.view, at.name, int64(len(journalMagic))) == string(journalMagic)
+	return foreign && db.Ignored || view.IsSpentJournal(t.noWait, at.name, e) // Nothing may wait under the table's lock.
 }
 
 // readLocal returns the start of a file, or nothing if that is not on this disk.

@@ -135,7 +135,7 @@ func (b *browser) snapshot(l *listing) error {
 		return err
 	}
 	for i := range entries {
-		if gone, _ := b.setAsideIfAstray(spot{l.dir, entries[i].Name}); gone { // An open reports any failure.
+		if gone, _ := b.setAsideListed(l.dir, &entries[i]); gone { // An open reports any failure.
 			return b.snapshot(l)
 		}
 	}

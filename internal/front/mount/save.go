@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -62,7 +63,7 @@ func (sv *saver) saveAsItIs(f *openFile) error {
 	// theirs. Its name is the shorter, so the two locks have one order.
 	err := sv.reclaim(func() *node {
 		// An index would bring the database back without its log.
-		if db := f.node.database(); !strings.HasSuffix(f.node.name, indexSuffix) && sv.overtaken(db) {
+		if db := f.node.database(); !strings.HasSuffix(f.node.name, sqlite.Index) && sv.overtaken(db) {
 			return db
 		}
 		return nil

@@ -4,17 +4,19 @@ package mount
 
 import (
 	"maps"
+	"path"
 	"strings"
 
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
 // tie adds files.TieAttr to a save of n, if that is the log of an open database.
 func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
-	if db := n.database(); strings.HasSuffix(n.name, walSuffix) && db != nil && db.held() && db.stored.exists() && db.log(indexSuffix) != nil {
+	if db := n.database(); strings.HasSuffix(n.name, sqlite.WAL) && db != nil && db.held() && db.stored.exists() && db.log(sqlite.Index) != nil {
 		attrs.Xattrs = map[string][]byte{}
 		maps.Copy(attrs.Xattrs, n.xattrs())
 		attrs.Xattrs[files.TieAttr] = files.Tie(log, content.Ref{Sum: db.stored.sum})
@@ -24,7 +26,25 @@ func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
 // setAsideIfAstray runs before a program lists or opens a name. It reports whether that was a log
 // which has gone, since another device has replaced its database.
 func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
-	if !strings.HasSuffix(at.name, walSuffix) || at.occupant() != nil && at.occupant().file != nil || t.overtaken(at.database()) {
+	if !strings.HasSuffix(at.name, sqlite.WAL) || t.overtaken(at.database()) {
+		return false, nil
+	}
+	return t.setAside(at)
+}
+
+// setAsideListed is setAsideIfAstray for an entry of a listing. A log's conflict copy stays while a
+// program here has the log open, since that may be the one which it is still writing.
+func (t *table) setAsideListed(dir *node, e *folder.Entry) (gone bool, err error) {
+	if e.ConflictOf == "" {
+		return t.setAsideIfAstray(spot{dir, e.Name})
+	} else if log := dir.dir.children[path.Base(e.ConflictOf)]; !files.IsLog(e) || log != nil && log.file != nil {
+		return false, nil
+	}
+	return t.setAside(spot{dir, e.Name})
+}
+
+func (t *table) setAside(at spot) (gone bool, err error) {
+	if n := at.occupant(); n != nil && n.file != nil {
 		return false, nil
 	}
 	aside, res, err := at.parent.dir.view.By(order.Mover).SetAsideIfAstray(t.ctx, at.name, false) // Nothing may wait under the table's lock.

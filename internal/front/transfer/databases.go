@@ -9,9 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
@@ -109,11 +107,11 @@ func makeWay(dir *os.Root, l leaf, temp string) error {
 func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]files.Entry, error) {
 	if s.Folder.IsSpentJournal(ctx, e.Path, &e) {
 		return nil, nil
-	} else if e.Kind != folder.File || !strings.HasSuffix(e.Path, sqlite.WAL) {
+	} else if !files.IsLog(&e) {
 		return []files.Entry{e}, nil
 	}
 	aside, _, err := s.Folder.SetAsideIfAstray(ctx, e.Path, true)
-	if err != nil {
+	if err != nil && e.ConflictOf == "" {
 		return nil, fmt.Errorf("it is the log of another version of its database, which is in history, and cannot be set aside with that: %w", err)
 	} else if aside == "" {
 		return []files.Entry{e}, nil

@@ -4,24 +4,13 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"lockbox/internal/rules/sqlite"
 )
 
 // Programs delete some files to say that their work is done. Brought back beside newer data, a
 // database's journal undoes its last commit, and git's lock or its note of a merge stops it. So
 // these come back only when they are asked for by name, and are reported as LeftOut.
-
-// databaseOf returns the name of the SQLite database that a journal, a log or a log's index is for.
-func databaseOf(name string) (string, bool) {
-	for _, suffix := range [...]string{"-journal", "-wal", "-shm"} {
-		if db, ok := strings.CutSuffix(name, suffix); ok {
-			return db, true
-		}
-	}
-	return "", false
-}
-
-// minPage divides the size of every SQLite database.
-const minPage = 512
 
 // editsAt returns the saves, current and past, of whatever has had a name.
 func (t *naming) editsAt(d *dir, name string) []*Version {
@@ -35,12 +24,12 @@ func (t *naming) editsAt(d *dir, name string) []*Version {
 
 // databaseEdits returns the saves of the database that a name goes with.
 func (t *naming) databaseEdits(at Link) []*Version {
-	db, ok := databaseOf(at.Name)
+	db, ok := sqlite.DatabaseOf(at.Name)
 	if !ok || t.dirs[at.Parent] == nil {
 		return nil
 	}
 	return slices.DeleteFunc(t.editsAt(t.dirs[at.Parent], db), func(v *Version) bool {
-		return v.isPutBack() || v.Content.Size == 0 || v.Content.Size%minPage != 0
+		return v.isPutBack() || v.Content.Size == 0 || v.Content.Size%sqlite.MinPage != 0
 	})
 }
 

@@ -5,10 +5,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"lockbox/internal/rules/sqlite"
 )
 
 // page pads a text to the size of a database.
-func page(text string) string { return text + strings.Repeat("\x00", minPage-len(text)) }
+func page(text string) string { return text + strings.Repeat("\x00", sqlite.MinPage-len(text)) }
 
 func TestRestoredDirectoryHasNoJournalOrLockThatHadDoneItsWork(t *testing.T) {
 	a, _ := pair(t, "d/db", "d/open", "d/.git/HEAD", "d/Cargo.lock", "d/my-journal")
@@ -47,7 +49,7 @@ func TestUndoPutsNoLogBesideANewerDatabase(t *testing.T) {
 func TestRestoredDirectoryHasTheLogThatWentWithItsDatabase(t *testing.T) {
 	for _, order := range [][]string{{"d"}, {"d/db", "d/db-wal", "d"}, {"d/db-wal", "d/db", "d"}} {
 		for _, byNameFirst := range []bool{false, true} {
-			a, _ := pair(t, "d/db-wal")
+			a, _ := pair(t, "d/db-wal", "d/note")
 			a.put("d/db", page("checkpointed"))
 			a.wait(time.Minute)
 			for _, path := range order {
@@ -58,7 +60,7 @@ func TestRestoredDirectoryHasTheLogThatWentWithItsDatabase(t *testing.T) {
 				a.restore("d/db", "")
 			}
 			a.restore("d", "")
-			a.want("d/", "d/db=checkpointed", "d/db-wal=old")
+			a.want("d/", "d/db=checkpointed", "d/db-wal=old", "d/note=old")
 		}
 	}
 }

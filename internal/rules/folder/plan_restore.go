@@ -10,13 +10,15 @@ import (
 // Restore writes an earlier version of path as a new one, which is this device's own save. With
 // no id it takes the version before, or what was deleted last. For a directory it brings back
 // everything deleted under it, pausing for a Job. A path that ends in a slash means a directory.
-func (p *Plan) Restore(path, id string) error {
+//
+// logs has the suffixes of the files beside path that are known to be SQLite's. See restoreLogs.
+func (p *Plan) Restore(path, id string, logs ...string) error {
 	if id != "" {
 		e, err := p.Version(path, id)
 		if err != nil {
 			return err
 		}
-		return p.putBack(path, &e)
+		return p.restoreFile(path, &e, logs)
 	}
 	n, err := p.resolve(path, enterEver)
 	if err != nil {
@@ -38,9 +40,16 @@ func (p *Plan) Restore(path, id string) error {
 		return syscall.ENOENT
 	}
 	if earlier := p.earlier(&n, history); len(earlier) > 0 {
-		return p.putBack(path, &earlier[0].Entry)
+		return p.restoreFile(path, &earlier[0].Entry, logs)
 	}
 	return ErrNoEarlier
+}
+
+func (p *Plan) restoreFile(path string, e *Entry, logs []string) error {
+	if err := p.restoreLogs(path, e, logs); err != nil {
+		return err
+	}
+	return p.putBack(path, e)
 }
 
 func (p *Plan) putBack(path string, e *Entry) error {

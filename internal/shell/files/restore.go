@@ -17,8 +17,17 @@ import (
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
+		logs, aside, err := h.f.logsOf(ctx, path)
+		if err != nil {
+			return Result{}, err
+		}
+		restore := func() (Result, error) {
+			res, err := l.restore(path, id, logs)
+			res.Receipts = append(aside.Receipts, res.Receipts...)
+			return res, err
+		}
 		if id != "" {
-			return l.restore(path, id)
+			return restore()
 		}
 		dropped, err := l.droppedNames(path)
 		if err != nil {
@@ -27,7 +36,7 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 		if clean, _ := folder.CleanPath(path); len(dropped) > 0 && dropped[0].Path == clean {
 			return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.GiveBack(dropped[0]) })
 		}
-		res, err := l.restore(path, "")
+		res, err := restore()
 		if err != nil && !errors.Is(err, folder.ErrNoEarlier) {
 			return res, err
 		}
@@ -39,10 +48,10 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	})
 }
 
-func (l *layer) restore(path, id string) (Result, error) {
+func (l *layer) restore(path, id string, logs []string) (Result, error) {
 	res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
 		p.Bound(l.r.Reach, report)
-		return p.Restore(path, id)
+		return p.Restore(path, id, logs...)
 	})
 	res.Undone = folder.SortUndone(missed)
 	return res, err

@@ -2,8 +2,10 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -32,29 +34,59 @@ func RescuedName(db string, mtime int64, ignored bool) string {
 	return path.Join(path.Dir(db), MarkedName(path.Base(db), "rescued", time.Unix(0, mtime), ignored))
 }
 
-// SetAsideIfAstray looks at a write-ahead log. If another device has replaced its database, the two that belong
-// together are saved under a new name, and it returns the database's. Unless it may wait, it fails with
-// EAGAIN for content that is not here.
+// IsLog reports whether e has the name of a write-ahead log, or is a conflict copy of such a file.
+func IsLog(e *Entry) bool {
+	return e.Kind == folder.File && strings.HasSuffix(cmp.Or(e.ConflictOf, e.Name), sqlite.WAL)
+}
+
+// tiedTo returns the sum of the database that a log is for, if the log says.
+func tiedTo(log *Entry) (db [16]byte, ok bool) {
+	tied, ok := bytes.CutPrefix(log.Xattrs()[TieAttr], log.Content.Sum[:])
+	if !ok || len(tied) != len(db) {
+		return db, false
+	}
+	return [16]byte(tied), true
+}
+
+// isAstray reports whether SQLite would not find a log beside its own database, and returns the sum of that.
+func (f *Folder) isAstray(ctx context.Context, at, name string, log, db *Entry) (tied [16]byte, astray bool) {
+	tied, ok := tiedTo(log)
+	if log.ConflictOf != "" {
+		return tied, ok && log.Size() > 0
+	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
+		return tied, false
+	}
+	// A log's own device may have folded some of it in, unless it has been deleted and has come back alone.
+	writer, revived := f.writer(ctx, at, log)
+	if same, _ := f.writer(ctx, name, db); same == writer && (!ok || !revived || log.Time <= db.Time) {
+		return tied, false
+	} else if !ok {
+		tied, ok = f.databaseWhenSaved(ctx, name, log)
+	}
+	return tied, ok && tied != db.Content.Sum
+}
+
+// SetAsideIfAstray looks at a write-ahead log. If another device has replaced its database, or the log is a
+// conflict copy, the two that belong together are saved under a new name, and it returns the database's.
+// Unless it may wait, it fails with EAGAIN for content that is not here.
 func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (aside string, res Result, err error) {
-	name := strings.TrimSuffix(at, sqlite.WAL)
 	log, err := f.Open(ctx, at)
 	if err != nil {
 		return "", res, nil //nolint:nilerr // The caller meets it too.
 	}
 	defer log.Close()
+	name := strings.TrimSuffix(path.Join(path.Dir(at), path.Base(cmp.Or(log.ConflictOf, at))), sqlite.WAL)
 	db, _ := f.Stat(ctx, name)
-	tied, ok := bytes.CutPrefix(log.Xattrs()[TieAttr], log.Content.Sum[:])
-	// With no database, it can harm none. A log's own device may have folded some of it in.
-	if db.Kind != folder.File || ok && bytes.Equal(tied, db.Content.Sum[:]) || f.writer(ctx, at, &log.Entry) == f.writer(ctx, name, &db) {
-		return "", res, nil
-	} else if !ok {
-		tied, ok = f.databaseWhenSaved(ctx, name, log)
-	}
-	if !ok || len(tied) != len(db.Content.Sum) || bytes.Equal(tied, db.Content.Sum[:]) {
+	tied, astray := f.isAstray(ctx, at, name, &log.Entry, &db)
+	if !astray {
 		return "", res, nil
 	}
-	aside = RescuedName(name, log.MTime, log.Ignored)
-	switch base, err := f.OpenBytes(ctx, name, [16]byte(tied)); {
+	aside = f.freeRescuedName(ctx, name, &log.Entry, tied)
+	base, err := f.OpenBytes(ctx, name, tied)
+	if errors.Is(err, syscall.ENOENT) && log.ConflictOf == "" { // It may have been renamed.
+		base, err = f.openAnywhere(ctx, tied)
+	}
+	switch {
 	case err == nil:
 		defer base.Close()
 		if err := f.copyTo(ctx, aside, base, wait, &res); err != nil {
@@ -62,6 +94,8 @@ func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (as
 		}
 	case !errors.Is(err, syscall.ENOENT):
 		return "", res, err
+	case log.ConflictOf != "":
+		return "", res, nil // It does no harm where it is.
 	case db.Time < log.Time:
 		return "", res, syscall.EAGAIN // Its database may have yet to arrive.
 	}
@@ -80,15 +114,67 @@ func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (as
 	return aside, res, nil
 }
 
+// freeRescuedName passes over the names of other pairs, whose logs were written in the same second.
+func (f *Folder) freeRescuedName(ctx context.Context, name string, log *Entry, db [16]byte) string {
+	taken := func(at string, own [16]byte) bool {
+		e, err := f.Stat(ctx, at)
+		return err == nil && e.Content.Sum != own
+	}
+	for mtime := log.MTime; ; mtime += int64(time.Second) {
+		if as := RescuedName(name, mtime, log.Ignored); !taken(as, db) && !taken(as+sqlite.WAL, log.Content.Sum) {
+			return as
+		}
+	}
+}
+
+// openAnywhere opens any synced version, present or past, whose content has a sum. It reads the whole index.
+func (f *Folder) openAnywhere(ctx context.Context, sum [16]byte) (*File, error) {
+	found, err := readInSteps(&f.shared, func(p *folder.Plan, emit func(Entry)) error {
+		for v := range p.EditsWith(sum) {
+			emit(folder.NewEntry(v, v.Meta, v.Name))
+			break
+		}
+		return nil
+	})
+	if found == nil {
+		return nil, cmp.Or(err, error(syscall.ENOENT))
+	}
+	return f.OpenEntry(ctx, &found[0])
+}
+
+// logsOf returns the suffixes of the synced logs that SQLite would replay into the file at a path. One
+// that is for another database is set aside first.
+func (f *Folder) logsOf(ctx context.Context, db string) (suffixes []string, res Result, err error) {
+	if _, res, err = f.SetAsideIfAstray(ctx, db+sqlite.WAL, true); err != nil {
+		return nil, res, fmt.Errorf("its log is for another version, and cannot be set aside with that: %w", err)
+	}
+	for i, magic := range [...]string{sqlite.WALMagic, sqlite.JournalMagic} {
+		log, err := f.Open(ctx, db+sqlite.Changes[i])
+		if err != nil {
+			continue
+		}
+		start := make([]byte, len(magic))
+		if log.Size() > int64(len(magic)) && !log.Ignored {
+			_, err = log.ReadAt(start, 0)
+		}
+		if err = errors.Join(err, log.Close()); err != nil {
+			return nil, res, fmt.Errorf("reading its log: %w", err)
+		} else if string(start) == magic {
+			suffixes = append(suffixes, sqlite.Changes[i])
+		}
+	}
+	return suffixes, res, nil
+}
+
 // databaseWhenSaved stands in for the tie of a log that has none, as one from 0.2.0. It returns
 // the sum of the database's last version before the log.
-func (f *Folder) databaseWhenSaved(ctx context.Context, name string, log *File) (sum []byte, ok bool) {
+func (f *Folder) databaseWhenSaved(ctx context.Context, name string, log *Entry) (sum [16]byte, ok bool) {
 	history, _ := f.History().Of(ctx, name) // With none, nothing says that it is astray.
 	i := slices.IndexFunc(history, func(r folder.Revision) bool { return r.Kind == folder.File && r.Time <= log.Time })
 	if i < 0 || log.Content.Size == 0 {
-		return nil, false
+		return sum, false
 	}
-	return history[i].Content.Sum[:], true
+	return history[i].Content.Sum, true
 }
 
 func (f *Folder) copyTo(ctx context.Context, name string, from *File, wait bool, all *Result) (err error) {
@@ -123,19 +209,27 @@ func (f *Folder) IsSpentJournal(ctx context.Context, at string, e *Entry) bool {
 		return false
 	}
 	defer journal.Close()
-	return sqlite.Starts(journal, sqlite.JournalMagic) && f.writer(ctx, at, e) != f.writer(ctx, name, &db)
+	if !sqlite.Starts(journal, sqlite.JournalMagic) {
+		return false
+	}
+	left, _ := f.writer(ctx, at, e)
+	wrote, _ := f.writer(ctx, name, &db)
+	return left != wrote
 }
 
 // writer returns the device that gave a file its bytes. Others may since have changed its attributes, or restored it.
-func (f *Folder) writer(ctx context.Context, at string, e *Entry) circle.DeviceID {
+// revived says that it has been deleted since.
+func (f *Folder) writer(ctx context.Context, at string, e *Entry) (first circle.DeviceID, revived bool) {
 	history, _ := f.History().Of(ctx, at) // The last author is the best guess without it.
-	first := e.Author
+	first, deleted := e.Author, false
 	for i := range history {
 		if past := &history[i]; past.Kind == folder.File && past.Content.Sum == e.Content.Sum {
-			first = past.Author
-		} else if past.Kind != folder.Deleted {
+			first, revived = past.Author, deleted
+		} else if past.Kind == folder.Deleted {
+			deleted = true
+		} else if !past.Current { // A conflict copy comes in between.
 			break
 		}
 	}
-	return first
+	return first, revived
 }

@@ -1,0 +1,126 @@
+package mount_test
+
+import (
+	"os"
+	"testing"
+)
+
+func TestChangeOfAttributesHidesNoJournal(t *testing.T) {
+	for _, change := range []string{"chmod 600 n.db", "touch n.db", "rm n.db"} {
+		t.Run(change, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, "delete")
+			a.sh(dieInTransaction, "n.db")
+			sync(a, b)
+			if b.sh(change); change == "rm n.db" {
+				b.Run("restore", "n.db")
+			}
+			sync(b, a)
+			b.expectDatabases(values, "0")
+		})
+	}
+}
+
+func TestRestoredDatabaseHasItsOwnLog(t *testing.T) {
+	for mode, leave := range map[string]string{"wal": leaveInLog, "delete": `sqlite3 "$1" 'update t set v = 1'; ` + dieInTransaction} {
+		t.Run("deleted/"+mode, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, mode)
+			a.sh(leave, "n.db")
+			for range 2 {
+				sync(a, b)
+				a.sh(`rm n.db*`)
+				a.Run("restore", "n.db")
+			}
+			sync(a, b)
+			b.expectDatabases(values, "1")
+		})
+		for then, want := range map[string][]string{"": {"0"}, "undone": {"1"}, "the log too": {"0", "1"}} {
+			if mode == "delete" && then == "the log too" {
+				continue
+			}
+			t.Run("back/"+mode+"/"+then, func(t *testing.T) {
+				a, b, _ := copyOfDatabase(t, mode)
+				first := a.version("n.db")
+				a.sh(rewrite+"; "+leave, "n.db")
+				sync(a, b)
+				last := a.version("n.db")
+				switch a.Run("restore", "n.db", "--version", first); then {
+				case "undone":
+					a.Run("restore", "n.db", "--version", last)
+				case "the log too":
+					a.Run("restore", "n.db-wal")
+				}
+				sync(a, b)
+				b.expectDatabases(values, want...)
+			})
+		}
+	}
+}
+
+// version returns the id of the file at a path.
+func (d *device) version(path string) string {
+	var history []struct{ Version string }
+	d.JSON(&history, "history", path)
+	return history[0].Version
+}
+
+func TestRestoreTakesNoOtherFileForALog(t *testing.T) {
+	a, _ := pair(t)
+	a.sh(`for i in 1 2; do head -c 512 /dev/urandom > travel; sync travel; done; echo 'the first day' > travel-journal`)
+	a.Run("sync")
+	a.Run("restore", "travel")
+	a.expect("travel-journal", "the first day\n")
+}
+
+func TestCommitsInALogBeatARemovalMadeApart(t *testing.T) {
+	for removal, want := range map[string][]string{
+		"rm n.db": {"1"}, "mv n.db other.db": {"0", "1"},
+		"mv n.db other.db; sqlite3 other.db 'update t set v = 2'":              {"1", "2"},
+		"mv n.db other.db; sqlite3 n.db 'create table t as select 3 as v'; ls": {"0", "1", "3"},
+	} {
+		t.Run(removal, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, "wal")
+			apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() { b.sh(removal) })
+			a.world.Eventually("the database is back", func() error {
+				_, err := os.Stat(a.path("n.db"))
+				return err
+			})
+			a.expectDatabases(values, want...)
+		})
+	}
+}
+
+func TestDatabaseThatIsRemovedBesideItsLogStaysAway(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	a.sh(`for d in own other all moved last; do mkdir $d; cp n.db $d; set $d/n.db; ` + leaveInLog + `; done`)
+	sync(a, b)
+	a.sh(`rm own/n.db`)
+	b.sh(`rm other/n.db all/n.db*; mv moved/n.db moved/other.db`)
+	sync(b, a)
+	a.sh(`touch own/*-wal other/*-wal moved/*-wal`)
+	apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() { b.sh(`rm n.db; touch own/*-wal other/*-wal moved/*-wal`) })
+	a.world.Eventually("the logs have been looked at", func() error {
+		_, err := os.Stat(a.path("n.db"))
+		return err
+	})
+	sync(a, b)
+	if got := a.sh(`echo */*.db`); got != "last/n.db moved/other.db\n" {
+		t.Errorf("the databases are %s", got)
+	}
+}
+
+func TestLogsThatAreWrittenApartEachKeepADatabase(t *testing.T) {
+	for _, first := range []string{":", rewrite} {
+		t.Run(first[:1], func(t *testing.T) {
+			a, b, local := copyOfDatabase(t, "wal")
+			apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() {
+				b.sh(first+`; sqlite3 "$1" ".dbconfig no_ckpt_on_close on" "update t set v = 3"`, "n.db")
+			})
+			if first == rewrite {
+				a.Run("get", "/", local)
+				wantLocalValues(a, local+"/n.db", "3")
+				a.sh(`test "$(sqlite3 "$1"/*rescued*.db "$2")" = 1`, local, values)
+			}
+			a.expectDatabases(values, "1", "3")
+		})
+	}
+}
