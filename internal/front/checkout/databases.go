@@ -23,7 +23,7 @@ type logOf struct {
 	base               note
 	had                bool         // as own in merge
 	moved              bool         // The copy is new to the device, and base was put from some other place.
-	replaced           *files.Entry // the database that was there, if it had other bytes
+	replaced           *files.Entry // the database that was there, if it had other bytes or was to be replaced
 }
 
 // A rescue is a database from history that is to be saved beside its log, under another name.
@@ -31,6 +31,8 @@ type rescue struct {
 	db   *files.Entry // nil if the path's history does not have it
 	as   string
 	seen note // of db
+	// log is noted only once db is saved, or the next put would take it for untouched.
+	log []sighting
 }
 
 // watchLogs is called with the lock, once a file has been saved. A lone one lacks all its logs: the
@@ -120,7 +122,7 @@ func (m *merge) placeLog(ctx context.Context, name string, item *files.Item, log
 	} else if now != nil {
 		at = files.RescuedName(at, *item.MTime, false)
 	}
-	m.rescue = &rescue{db, at, own}
+	m.rescue = &rescue{db: db, as: at, seen: own}
 	return at + sqlite.WAL
 }
 

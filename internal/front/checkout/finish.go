@@ -54,9 +54,13 @@ func (p *Put) Finish(ctx context.Context, result *files.Result) (err error) {
 		}
 	}
 	for _, r := range p.rescues {
-		add(p.saveRescued(ctx, r))
+		more, failure := p.saveRescued(ctx, r)
+		if add(more, failure); failure == nil {
+			p.note(files.Replace, r.log...)
+		}
 	}
 	for _, refs := range p.packed {
+		add(p.mergePacked(ctx, refs))
 		add(p.updateRefs(ctx, refs))
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"lockbox/internal/rules/folder"
@@ -18,6 +19,7 @@ type packedRefs struct {
 	name, path string // of the repository
 	attrs      files.Attrs
 	text       bytes.Buffer
+	rival      *files.Entry // the folder's, if both had changed
 	// seen is noted only once the refs are up to date, or the next put would take them for untouched.
 	seen []sighting
 }
@@ -35,7 +37,8 @@ func readPacked(name string, item *files.Item) *packedRefs {
 // packedBefore is what a repository in the copy had packed when it last matched the folder.
 type packedBefore struct {
 	ids        map[string]string // nil if history no longer has that
-	own, known bool              // as in merge
+	text       string
+	own, known bool // as in merge
 }
 
 func (p *Put) packedBefore(ctx context.Context, name, at string) packedBefore {
@@ -50,7 +53,8 @@ func (p *Put) packedBefore(ctx context.Context, name, at string) packedBefore {
 		before = packedBefore{ids: map[string]string{}, own: true, known: true} // It had packed nothing.
 	} else if before.known {
 		if text := p.readVersion(ctx, at, base, git.MaxPackedRefs); text != nil {
-			before.ids = maps.Collect(git.Packed(string(text)))
+			before.text = string(text)
+			before.ids = maps.Collect(git.Packed(before.text))
 		}
 	}
 	if p.wasPacked == nil {
@@ -72,6 +76,46 @@ func (m *merge) startFromPacked(ctx context.Context, name, at string) {
 			m.base, m.own, m.known = note{state: m.Ledger.stateOfText(id), era: m.Ledger.era}, before.own, packed
 		}
 	}
+}
+
+// mergePacked gives the packed refs that have been put the changes of those that they have pushed aside. git
+// reads only one file, and would lose the other's tags and bring back branches whose commits are gone.
+func (p *Put) mergePacked(ctx context.Context, refs *packedRefs) (result files.Result, err error) {
+	before := p.packedBefore(ctx, refs.name, refs.path)
+	if refs.rival == nil || before.ids == nil || refs.rival.Size() > git.MaxPackedRefs {
+		return result, nil
+	}
+	rival, err := p.Folder.OpenEntry(ctx, refs.rival)
+	if err != nil {
+		return result, err
+	}
+	defer rival.Close()
+	theirs, err := io.ReadAll(rival.Body())
+	if err != nil {
+		return result, err
+	}
+	base := git.WithPacked(before.text, refs.text.String(), func(ref, id string) bool { // To pack a ref is not to change it.
+		was, had := p.had(path.Join(refs.name, ref), path.Join(refs.path, ref))
+		return had && was.content() == p.Ledger.stateOfText(id).content()
+	})
+	merged, whole := git.MergePacked(base, refs.text.String(), string(theirs))
+	entries, err := p.Folder.List(ctx, clean(refs.path))
+	ours := slices.IndexFunc(entries, func(e files.Entry) bool {
+		return e.Name == git.PackedRefs && p.Ledger.stateOf(&e).content() == refs.seen[0].state.content()
+	})
+	aside := slices.IndexFunc(entries, func(e files.Entry) bool { return e.ConflictOf != "" && e.Dot == refs.rival.Dot })
+	if ours < 0 || aside < 0 { // Someone has been quicker.
+		return result, err
+	}
+	result, err = p.Folder.Put(ctx, path.Join(refs.path, git.PackedRefs), strings.NewReader(merged), files.PutOptions{Base: &entries[ours]})
+	if err != nil || !whole {
+		return result, err
+	}
+	gone, err := p.Folder.Remove(ctx, path.Join(refs.path, entries[aside].Name), false)
+	if result.Receipts = append(result.Receipts, gone.Receipts...); err == nil {
+		p.Conflicts--
+	}
+	return result, err
 }
 
 // updateRefs puts each packed ref that has a file of its own in the folder, as if the copy still had

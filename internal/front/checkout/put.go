@@ -72,6 +72,8 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			seen := []sighting{{k, s, !m.own || m.base.unsynced || s.content() != m.base.content() || wrote}}
 			if refs != nil {
 				refs.seen, seen = seen, nil
+			} else if m.rescue != nil {
+				m.rescue.log, seen = seen, nil
 			}
 			p.note(choice, seen...)
 		} else if m.base.unsynced && m.doubt == nil && m.base.era == p.Ledger.era { // Its save has been replaced, and history may forget that.
@@ -107,7 +109,9 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			return
 		}
 		if p.watchLogs(name, at, m.own, replaced); refs != nil {
-			p.packed = append(p.packed, refs)
+			if p.packed = append(p.packed, refs); choice == files.KeepBoth {
+				refs.rival = replaced
+			}
 		} else if m.rescue != nil {
 			p.rescues = append(p.rescues, *m.rescue)
 		}
@@ -115,10 +119,10 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
 		s = p.Ledger.stateOf(next)
-		if choice, replaced = m.choose(now, next, s), nil; now != nil && now.Content.Sum != next.Content.Sum {
+		wrote = now == nil || now.Content.Sum != next.Content.Sum
+		if choice, replaced = m.choose(now, next, s), nil; wrote || p.Replace { // Equal databases may have other logs.
 			replaced = now
 		}
-		wrote = now == nil || replaced != nil
 		p.noteDatabase(at, next.Size(), choice != files.Drop || !wrote)
 		return choice
 	}

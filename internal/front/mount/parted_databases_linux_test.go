@@ -124,3 +124,28 @@ func TestLogsThatAreWrittenApartEachKeepADatabase(t *testing.T) {
 		})
 	}
 }
+
+func TestPutThatReplacesAnEqualDatabaseClearsItsLog(t *testing.T) {
+	for _, args := range [][2]string{{"", "/"}, {"/n.db", "n.db"}} {
+		t.Run(args[0]+" "+args[1], func(t *testing.T) {
+			a, b, local := copyOfDatabase(t, "wal")
+			b.sh(leaveInLog, "n.db")
+			sync(b, a)
+			a.Run("put", "--replace", local+args[0], args[1])
+			a.expectDatabases(values, "0")
+		})
+	}
+}
+
+func TestPutRepeatsARescueThatFailed(t *testing.T) {
+	a, _, local := copyOfDatabase(t, "wal")
+	a.sh(`rm n.db`)
+	a.Run("sync")
+	a.Run("history", "--purge", "n.db", "--yes")
+	a.sh(leaveInLog, local+"/n.db")
+	for range 2 {
+		if a.Try(nil, "put", local, "/").Status == 0 {
+			t.Errorf("the put succeeds, and the folder has %s", a.Run("ls"))
+		}
+	}
+}

@@ -66,3 +66,28 @@ func TestPutHidesNoBranchOfAFirstPackingOrBelowADirectoryCalledRefs(t *testing.T
 		})
 	}
 }
+
+func TestPutMergesPackedRefs(t *testing.T) {
+	for _, atFirst := range []string{"git gc -q", ":"} {
+		t.Run(atFirst, func(t *testing.T) {
+			a, b := pair(t, "git")
+			local := a.world.Path("local")
+			a.sh(`git init -qb main "$1"; cd "$1"; git commit -qm one --allow-empty; git checkout -qb old
+				git commit -qm two --allow-empty; git checkout -q main; `+atFirst, local)
+			a.Run("put", local, "p")
+			for _, round := range []string{"1", "2"} {
+				sync(a, b)
+				b.sh(`cd p; git tag -am release "b$1"; test $1 = 2 || git branch -D old; git reflog expire --expire=now --all; git gc -q --prune=now`, round)
+				sync(b, a)
+				a.sh(`cd "$1"; git tag "a$2"; git pack-refs --all`, local, round)
+				a.Run("put", local, "p")
+				a.Run("put", local, "p")
+			}
+			sync(a, b)
+			got := b.sh(`cd p; echo $(git tag; git branch --format='%(refname:short)'; git log --all --format=%s; ls .git | grep packed)`)
+			if want := "a1 a2 b1 b2 main one packed-refs\n"; got != want {
+				t.Errorf("the repository has %q, not %q", got, want)
+			}
+		})
+	}
+}

@@ -88,9 +88,28 @@ func MergePacked(base, ours, theirs string) (merged string, whole bool) {
 			whole = false
 		}
 	}
+	return packedText(lines), whole
+}
+
+// WithPacked returns a PackedRefs with the lines that another has for some refs.
+func WithPacked(text, other string, wanted func(ref, id string) bool) string {
+	lines, ok := packedLines(text)
+	more, otherOK := packedLines(other)
+	if !ok || !otherOK {
+		return text
+	}
+	for ref, id := range Packed(other) {
+		if wanted(ref, id) {
+			lines[ref] = more[ref]
+		}
+	}
+	return packedText(lines)
+}
+
+func packedText(lines map[string]string) string {
 	var b strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(lines)) {
 		b.WriteString(lines[name])
 	}
-	return b.String(), whole
+	return b.String()
 }

@@ -4,21 +4,33 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/git"
 )
 
 // Walk calls fn with what is under path, parents first, or with path itself if that is no
 // directory. fn may use the folder, which may change from one directory to the next.
 // It fails with ErrBusy if other walks hold too many entries for too long.
 func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(Entry, Presence) error) error {
-	top, err := f.Stat(ctx, path)
+	return (&walker{ctx: ctx, f: f, recursive: recursive, fn: fn}).walk(path)
+}
+
+// WalkToCopy is a recursive Walk that gives no git repository a ref without its objects, though git is at work in it.
+func (f *Folder) WalkToCopy(ctx context.Context, path string, fn func(Entry, Presence) error) error {
+	return (&walker{ctx: ctx, f: f, recursive: true, toCopy: true, fn: fn}).walk(path)
+}
+
+func (w *walker) walk(path string) error {
+	top, err := w.f.Stat(w.ctx, path)
 	if err != nil {
 		return err
 	}
-	w := walker{ctx: ctx, f: f, recursive: recursive, fn: fn, awaiting: sync.OnceValue(f.shared.r.AwaitingPinned)}
+	w.awaiting = sync.OnceValue(w.f.shared.r.AwaitingPinned)
 	if top.IsDir() {
 		return w.enter(&top)
 	}
@@ -29,6 +41,7 @@ type walker struct {
 	ctx       context.Context
 	f         *Folder
 	recursive bool
+	toCopy    bool
 	fn        func(Entry, Presence) error
 	awaiting  func() map[folder.DirID]bool
 	held      int // the room that it has of f.listings, whose lock guards this
@@ -63,7 +76,35 @@ func (w *walker) enter(dir *Entry) error {
 			e.ConflictOf = dir.Path + "/" + e.ConflictOf
 		}
 	}
-	return w.visit(entries)
+	if !w.toCopy || !isRepository(entries) {
+		return w.visit(entries)
+	}
+	err = w.visit(slices.DeleteFunc(entries, func(e Entry) bool { return slices.Contains(lastOfRepository[:], e.Name) }))
+	for _, name := range lastOfRepository {
+		if err != nil {
+			break
+		}
+		switch e, failure := w.f.In(dir.Dir).Stat(w.ctx, name); {
+		case failure == nil:
+			e.Path = strings.TrimPrefix(dir.Path+"/"+name, "/")
+			err = w.visit([]Entry{e})
+		case !errors.Is(failure, fs.ErrNotExist):
+			err = pathError("list", dir.Path, errors.Unwrap(failure))
+		}
+	}
+	return err
+}
+
+// lastOfRepository has what git writes first, and so is read last and afresh. It packs a ref before
+// it deletes the ref's file, and stores an object before it names that. The packs come after the loose
+// objects by their name.
+var lastOfRepository = [...]string{git.PackedRefs, git.IndexName, "objects"}
+
+func isRepository(entries []Entry) bool {
+	has := func(name string) bool {
+		return slices.ContainsFunc(entries, func(e Entry) bool { return e.Name == name })
+	}
+	return has(git.Head) && has("objects") && has("refs")
 }
 
 func (w *walker) visit(entries []Entry) error {
