@@ -149,3 +149,12 @@ func TestPutRepeatsARescueThatFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestTornConflictCopyIsRescuedWithItsJournal(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "delete")
+	apart(a, b, func() { a.sh(`sqlite3 n.db 'update t set v = 1'; `+dieInTransaction, "n.db") }, func() {
+		b.sh(rewrite+`; sqlite3 n.db 'update t set v = 3'; sqlite3 n.db 'update t set v = 2'`, "n.db")
+	})
+	b.sh(`ls; rm -f *conflict*`)
+	b.expectDatabases(values, "1", "2")
+}

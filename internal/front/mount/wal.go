@@ -35,9 +35,9 @@ func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
 // setAsideListed is setAsideIfAstray for an entry of a listing. A log's conflict copy stays while a
 // program here has the log open, since that may be the one which it is still writing.
 func (t *table) setAsideListed(dir *node, e *folder.Entry) (gone bool, err error) {
-	if e.ConflictOf == "" {
+	if suffix := files.LogSuffix(e); suffix == "" || e.ConflictOf == "" && suffix == sqlite.WAL {
 		return t.setAsideIfAstray(spot{dir, e.Name})
-	} else if log := dir.dir.children[path.Base(e.ConflictOf)]; !files.IsLog(e) || log != nil && log.file != nil {
+	} else if log := dir.dir.children[path.Base(e.ConflictOf)]; log != nil && log.file != nil {
 		return false, nil
 	}
 	return t.setAside(spot{dir, e.Name})

@@ -105,18 +105,19 @@ func makeWay(dir *os.Root, l leaf, temp string) error {
 // inPlaceOf returns what a tree gives for a file of the folder. That is the file, unless it is a log that
 // would corrupt the database beside it.
 func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]files.Entry, error) {
-	if s.Folder.IsSpentJournal(ctx, e.Path, &e) {
-		return nil, nil
-	} else if !files.IsLog(&e) {
+	suffix := files.LogSuffix(&e)
+	if suffix == "" {
 		return []files.Entry{e}, nil
 	}
 	aside, _, err := s.Folder.SetAsideIfAstray(ctx, e.Path, true)
-	if err != nil && e.ConflictOf == "" {
+	if aside == "" && s.Folder.IsSpentJournal(ctx, e.Path, &e) {
+		return nil, nil
+	} else if err != nil && e.ConflictOf == "" {
 		return nil, fmt.Errorf("it is the log of another version of its database, which is in history, and cannot be set aside with that: %w", err)
 	} else if aside == "" {
 		return []files.Entry{e}, nil
 	}
-	log, err := s.Folder.Stat(ctx, aside+sqlite.WAL)
+	log, err := s.Folder.Stat(ctx, aside+suffix)
 	if db, missing := s.Folder.Stat(ctx, aside); missing == nil {
 		return []files.Entry{db, log}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/sqlite"
 )
@@ -104,13 +105,13 @@ func (w View) TakenUnawares(path string, sum [16]byte, self circle.DeviceID) *Ve
 		all := slices.Concat(w.t.headsOf(db.File), w.t.pastOf(db.object()))
 		var last Removal // its last deletion or change of name
 		for _, v := range all {
-			for _, change := range [...]Removal{v.by, {Authors: []circle.DeviceID{v.Author}, order: v.Order, Deleted: v.Moves > db.Moves}} {
+			for _, change := range [...]Removal{v.by, {Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, order: v.Order, Deleted: v.Moves > db.Moves}} {
 				if change.Deleted && change.order > last.order {
 					last = change
 				}
 			}
 		}
-		if slices.Contains(last.Authors, self) && last.order < log.Order {
+		if byCheckpoint := last.Dot == (causal.Dot{}); !byCheckpoint && slices.Contains(last.Authors, self) && last.order < log.Order {
 			return db
 		}
 	}

@@ -34,9 +34,15 @@ func RescuedName(db string, mtime int64, ignored bool) string {
 	return path.Join(path.Dir(db), MarkedName(path.Base(db), "rescued", time.Unix(0, mtime), ignored))
 }
 
-// IsLog reports whether e has the name of a write-ahead log, or is a conflict copy of such a file.
-func IsLog(e *Entry) bool {
-	return e.Kind == folder.File && strings.HasSuffix(cmp.Or(e.ConflictOf, e.Name), sqlite.WAL)
+// LogSuffix returns the end of e's name if that is a write-ahead log's or a journal's, and otherwise
+// nothing. A conflict copy goes by the name that it has lost.
+func LogSuffix(e *Entry) string {
+	for _, suffix := range sqlite.Changes {
+		if e.Kind == folder.File && strings.HasSuffix(cmp.Or(e.ConflictOf, e.Name), suffix) {
+			return suffix
+		}
+	}
+	return ""
 }
 
 // tiedTo returns the sum of the database that a log is for, if the log says.
@@ -49,7 +55,11 @@ func tiedTo(log *Entry) (db [16]byte, ok bool) {
 }
 
 // isAstray reports whether SQLite would not find a log beside its own database, and returns the sum of that.
-func (f *Folder) isAstray(ctx context.Context, at, name string, log, db *Entry) (tied [16]byte, astray bool) {
+func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *Entry) (tied [16]byte, astray bool) {
+	log := &file.Entry
+	if LogSuffix(log) == sqlite.Journal {
+		return f.tornCopy(ctx, at, name, file)
+	}
 	tied, ok := tiedTo(log)
 	if log.ConflictOf != "" {
 		return tied, ok && log.Size() > 0
@@ -66,8 +76,25 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, log, db *Entry) 
 	return tied, ok && tied != db.Content.Sum
 }
 
-// SetAsideIfAstray looks at a write-ahead log. If another device has replaced its database, or the log is a
-// conflict copy, the two that belong together are saved under a new name, and it returns the database's.
+// tornCopy returns the sum of the conflict copy of a database that a journal would roll back, if there is one.
+func (f *Folder) tornCopy(ctx context.Context, at, name string, journal *File) (sum [16]byte, ok bool) {
+	copies, _ := f.shared.copiesOf(name) // With none, the journal stays where it is.
+	if copies == nil || journal.Ignored || !journal.Local || !sqlite.Starts(journal, sqlite.JournalMagic) {
+		return sum, false
+	}
+	left, _ := f.writer(ctx, at, &journal.Entry)
+	history, _ := f.History().Of(ctx, name)
+	var last *Entry // that device's last save of the database
+	for i := range history {
+		if e := &history[i].Entry; e.Kind == folder.File && e.Author == left && (last == nil || e.Time > last.Time) {
+			last, sum = e, e.Content.Sum
+		}
+	}
+	return sum, last != nil && last.ConflictOf != ""
+}
+
+// SetAsideIfAstray looks at a write-ahead log or a journal. If another device has replaced its database, or
+// either is a conflict copy, the two that belong together are saved under a new name, and it returns the database's.
 // Unless it may wait, it fails with EAGAIN for content that is not here.
 func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (aside string, res Result, err error) {
 	log, err := f.Open(ctx, at)
@@ -75,9 +102,13 @@ func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (as
 		return "", res, nil //nolint:nilerr // The caller meets it too.
 	}
 	defer log.Close()
-	name := strings.TrimSuffix(path.Join(path.Dir(at), path.Base(cmp.Or(log.ConflictOf, at))), sqlite.WAL)
+	suffix := LogSuffix(&log.Entry)
+	if suffix == "" {
+		return "", res, nil
+	}
+	name := strings.TrimSuffix(path.Join(path.Dir(at), path.Base(cmp.Or(log.ConflictOf, at))), suffix)
 	db, _ := f.Stat(ctx, name)
-	tied, astray := f.isAstray(ctx, at, name, &log.Entry, &db)
+	tied, astray := f.isAstray(ctx, at, name, log, &db)
 	if !astray {
 		return "", res, nil
 	}
@@ -99,7 +130,7 @@ func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (as
 	case db.Time < log.Time:
 		return "", res, syscall.EAGAIN // Its database may have yet to arrive.
 	}
-	if err = f.copyTo(ctx, aside+sqlite.WAL, log, wait, &res); err != nil {
+	if err = f.copyTo(ctx, aside+suffix, log, wait, &res); err != nil {
 		return "", res, err
 	}
 	gone, err := f.If(at, func(still *Entry) error {
@@ -121,7 +152,7 @@ func (f *Folder) freeRescuedName(ctx context.Context, name string, log *Entry, d
 		return err == nil && e.Content.Sum != own
 	}
 	for mtime := log.MTime; ; mtime += int64(time.Second) {
-		if as := RescuedName(name, mtime, log.Ignored); !taken(as, db) && !taken(as+sqlite.WAL, log.Content.Sum) {
+		if as := RescuedName(name, mtime, log.Ignored); !taken(as, db) && !taken(as+LogSuffix(log), log.Content.Sum) {
 			return as
 		}
 	}

@@ -1,0 +1,19 @@
+# The conflict copy of a log had no database
+
+**Found by** the tester of the clients.
+
+**Showed.** Two devices left commits in one database's log. The loser's was `db-wal (conflict …)`, which SQLite cannot open, and the first read changed the database that it fitted.
+A database that lost while torn was likewise parted from its hot journal.
+
+**Cause.** Conflict copies are named file by file, and only the name `db-wal` was looked at for a tie.
+
+**Fix.** A listing on the mount, or a `get` of the tree, saves the copy and the database that it is tied to as a rescued pair. A hot journal is saved likewise with its device's conflict copy of the database, which also stays.
+The mount waits while a program has the log open. Pairs whose logs were written in one second get different names.
+
+**Not taken.** Giving the copies matching names would have 0.2.0 show another folder, and a database that is not in conflict has no copy to name.
+
+**Tests.** `TestLogsThatAreWrittenApartEachKeepADatabase`, `TestTornConflictCopyIsRescuedWithItsJournal`.
+
+**Cost.** Once the pair is saved, `conflicts` no longer lists the log. The device's log has a warning.
+
+**Left.** If programs die in a transaction on both sides, and one side's database keeps the name but the other's journal does, the first's journal stays a conflict copy. This was read from the code, and not seen.
