@@ -115,7 +115,9 @@ func TestLogsThatAreWrittenApartEachKeepADatabase(t *testing.T) {
 			apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() {
 				b.sh(first+`; sqlite3 "$1" ".dbconfig no_ckpt_on_close on" "update t set v = 3"`, "n.db")
 			})
-			if first == rewrite {
+			if first != rewrite { // The loser folds the other's log in.
+				a.sh(`sqlite3 n.db "$1"`, values)
+			} else {
 				a.Run("get", "/", local)
 				wantLocalValues(a, local+"/n.db", "3")
 				a.sh(`test "$(sqlite3 "$1"/*rescued*.db "$2")" = 1`, local, values)

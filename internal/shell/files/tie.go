@@ -62,7 +62,7 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	}
 	tied, ok := tiedTo(log)
 	if log.ConflictOf != "" {
-		return tied, ok && log.Size() > 0
+		return tied, ok && log.Size() > sqlite.WALHeader && !f.isFolded(ctx, name, log, tied)
 	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
 		return tied, false
 	}
@@ -74,6 +74,22 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 		tied, ok = f.databaseWhenSaved(ctx, name, log)
 	}
 	return tied, ok && tied != db.Content.Sum
+}
+
+// isFolded reports whether a log's own device has gone on to write the database, where no other device's
+// log was there to be folded in instead. A reader elsewhere leaves such logs behind as conflict copies.
+func (f *Folder) isFolded(ctx context.Context, name string, log *Entry, tied [16]byte) bool {
+	saves, _ := f.History().Of(ctx, name) // With none, nothing says so.
+	if !slices.ContainsFunc(saves, func(r folder.Revision) bool {
+		return r.Kind == folder.File && r.Author == log.Author && r.Time > log.Time && r.Content.Sum != tied
+	}) {
+		return false
+	}
+	logs, _ := f.History().Of(ctx, name+sqlite.WAL) // The log then stays where it is.
+	return !slices.ContainsFunc(logs, func(r folder.Revision) bool {
+		db, ok := tiedTo(&r.Entry)
+		return ok && db == tied && r.Author != log.Author && r.Size() > sqlite.WALHeader
+	})
 }
 
 // tornCopy returns the sum of the conflict copy of a database that a journal would roll back, if there is one.
