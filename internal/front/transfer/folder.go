@@ -43,7 +43,9 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 		if err != nil {
 			return err
 		}
-		if !root.IsDir() {
+		if root.ConflictOf != "" && !root.IsDir() { // It harms no database, and is asked for by name.
+			return now(s.load(ctx, root, "."))
+		} else if !root.IsDir() {
 			if leaves, err := s.inPlaceOf(ctx, root); err != nil || len(leaves) != 1 || leaves[0].Path != root.Path {
 				return fmt.Errorf("%s: %w", top, cmp.Or(err, error(syscall.ENOENT)))
 			}
@@ -57,7 +59,7 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 			return err
 		}
 		name := func(e files.Entry) string { return strings.TrimPrefix(e.Path[len(root.Path):], "/") }
-		return s.Folder.Walk(ctx, top, true, func(e files.Entry, _ files.Presence) error {
+		return s.Folder.WalkToCopy(ctx, top, func(e files.Entry, _ files.Presence) error {
 			if e.IsDir() {
 				return now(s.describe(e, name(e)))
 			}
