@@ -9,6 +9,11 @@
 **Fix.** It asks `files.IsSpentJournal`, as `get` does, which looks in history for the device that gave each file its bytes. That look no longer stops at a conflict copy.
 The mount's own copy of the rule, and of SQLite's names, is gone.
 
-**Test.** `TestChangeOfAttributesHidesNoJournal`.
+**Also found.** The test first passed without the fix. The guess that a large journal could not be read without waiting was wrong: the mount judged a journal only as it first looked the name up.
+So one that was spent later still showed. On the device where the program had died, it rolled the other device's database back to no rows. It is now judged again at each open.
+
+**Tests.** `TestChangeOfAttributesHidesNoJournal`, `TestJournalThatWasSeenBeforeItWasSpentUndoesNothing`.
+
+**Left.** On a cache, a spent journal whose content is not here still shows.
 
 **Cost.** Two reads of history when a hot journal is looked up.

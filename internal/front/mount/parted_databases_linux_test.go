@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"bytes"
 	"os"
 	"testing"
 )
@@ -9,15 +10,29 @@ func TestChangeOfAttributesHidesNoJournal(t *testing.T) {
 	for _, change := range []string{"chmod 600 n.db", "touch n.db", "rm n.db"} {
 		t.Run(change, func(t *testing.T) {
 			a, b, _ := copyOfDatabase(t, "delete")
-			a.sh(dieInTransaction, "n.db")
+			a.sh(`mkdir d; cp n.db d; `+dieInTransaction, "d/n.db") // B's mount has yet to look in there.
 			sync(a, b)
-			if b.sh(change); change == "rm n.db" {
-				b.Run("restore", "n.db")
+			if b.sh("cd d; " + change); change == "rm n.db" {
+				b.Run("restore", "d/n.db")
 			}
 			sync(b, a)
-			b.expectDatabases(values, "0")
+			wantLocalValues(b, "d/n.db", "0")
 		})
 	}
+}
+
+func TestJournalThatWasSeenBeforeItWasSpentUndoesNothing(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "delete")
+	a.sh(dieInTransaction+"; ls -l", "n.db")
+	sync(a, b)
+	b.sh(rewrite, local+"/n.db")
+	db, err := os.ReadFile(local + "/n.db")
+	must(t, err)
+	if b.Try(bytes.NewReader(db), "put", "-", "n.db").Status != 0 {
+		t.Fatal("the put fails")
+	}
+	sync(b, a)
+	a.expectDatabases(values, "2")
 }
 
 func TestRestoredDatabaseHasItsOwnLog(t *testing.T) {

@@ -3,8 +3,10 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"lockbox/internal/rules/content"
@@ -23,30 +25,36 @@ func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
 	}
 }
 
-// setAsideIfAstray runs before a program lists or opens a name. It reports whether that was a log
-// which has gone, since another device has replaced its database.
+// setAsideIfAstray runs before a program opens a name. It reports whether that was a log which has
+// gone, since another device has replaced its database.
 func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
-	if !strings.HasSuffix(at.name, sqlite.WAL) || t.overtaken(at.database()) {
+	if _, suffix := databaseName(at.name); !slices.Contains(sqlite.Changes[:], suffix) || at.isOpen() || t.overtaken(at.database()) {
 		return false, nil
 	}
-	return t.setAside(at)
+	gone, err = t.setAside(at)
+	if n := at.occupant(); n != nil && at.unsavedDatabase() == nil { // A journal may have been spent since it was looked up.
+		view := at.parent.dir.view
+		if e, missing := view.Stat(t.ctx, at.name); missing == nil && view.IsSpentJournal(t.noWait, at.name, &e) {
+			t.supersede(n, at)
+			return true, nil
+		}
+	}
+	return gone, err
 }
 
 // setAsideListed is setAsideIfAstray for an entry of a listing. A log's conflict copy stays while a
 // program here has the log open, since that may be the one which it is still writing.
 func (t *table) setAsideListed(dir *node, e *folder.Entry) (gone bool, err error) {
-	if suffix := files.LogSuffix(e); suffix == "" || e.ConflictOf == "" && suffix == sqlite.WAL {
-		return t.setAsideIfAstray(spot{dir, e.Name})
-	} else if log := dir.dir.children[path.Base(e.ConflictOf)]; log != nil && log.file != nil {
+	at, own := spot{dir, e.Name}, spot{dir, path.Base(cmp.Or(e.ConflictOf, e.Name))}
+	if files.LogSuffix(e) == "" || at.isOpen() || own.isOpen() || t.overtaken(own.database()) {
 		return false, nil
 	}
-	return t.setAside(spot{dir, e.Name})
+	return t.setAside(at)
 }
 
+func (at spot) isOpen() bool { return at.occupant() != nil && at.occupant().file != nil }
+
 func (t *table) setAside(at spot) (gone bool, err error) {
-	if n := at.occupant(); n != nil && n.file != nil {
-		return false, nil
-	}
 	aside, res, err := at.parent.dir.view.By(order.Mover).SetAsideIfAstray(t.ctx, at.name, false) // Nothing may wait under the table's lock.
 	if _, err = t.made(res, err); aside != "" {
 		t.recheck(at)
