@@ -13,10 +13,11 @@ The mount waits while a program has the log open. Pairs whose logs were written 
 **Not taken.** Giving the copies matching names would have 0.2.0 show another folder, and a database that is not in conflict has no copy to name.
 
 **Wrong guess.** At first every such copy was rescued. But a mere reader on another device leaves dozens, all folded in long ago, and `TestReaderElsewhereUndoesNoCommit` found as many databases.
-A log now stays a conflict copy if its own device has written the database since, unless another device had a log for the same version.
+A log now stays a conflict copy if its own device has written the database since, unless another device had a log for the same version and
+the database lacks this one's pages. Without that last look, `TestDatabaseOpenOnBothDevices` found a database too many.
 
 **Tests.** `TestLogsThatAreWrittenApartEachKeepADatabase`, `TestTornConflictCopyIsRescuedWithItsJournal`.
 
-**Cost.** Once the pair is saved, `conflicts` no longer lists the log. The device's log has a warning.
+**Cost.** Once the pair is saved, `conflicts` no longer lists the log. The device's log has a warning. A copy that stays is weighed again at each listing.
 
 **Left.** If programs die in a transaction on both sides, and one side's database keeps the name but the other's journal does, the first's journal stays a conflict copy. This was read from the code, and not seen.

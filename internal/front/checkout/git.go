@@ -101,7 +101,7 @@ func (p *Put) mergePacked(ctx context.Context, refs *packedRefs) (result files.R
 	merged, whole := git.MergePacked(base, refs.text.String(), string(theirs))
 	entries, err := p.Folder.List(ctx, clean(refs.path))
 	ours := slices.IndexFunc(entries, func(e files.Entry) bool {
-		return e.Name == git.PackedRefs && p.Ledger.stateOf(&e).content() == refs.seen[0].state.content()
+		return e.Name == git.PackedRefs && p.Ledger.stateOf(&e).content() == refs.seen[0].content()
 	})
 	aside := slices.IndexFunc(entries, func(e files.Entry) bool { return e.ConflictOf != "" && e.Dot == refs.rival.Dot })
 	if ours < 0 || aside < 0 { // Someone has been quicker.

@@ -30,9 +30,6 @@ const (
 	JournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"
 )
 
-// WALHeader is the size of a write-ahead log that has no commit.
-const WALHeader = 32
-
 // MinPage divides the size of every database.
 const MinPage = 512
 

@@ -62,7 +62,7 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	}
 	tied, ok := tiedTo(log)
 	if log.ConflictOf != "" {
-		return tied, ok && log.Size() > sqlite.WALHeader && !f.isFolded(ctx, name, log, tied)
+		return tied, ok && log.Size() > sqlite.WALHeader && !f.isFolded(ctx, name, file, tied)
 	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
 		return tied, false
 	}
@@ -76,20 +76,33 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	return tied, ok && tied != db.Content.Sum
 }
 
-// isFolded reports whether a log's own device has gone on to write the database, where no other device's
-// log was there to be folded in instead. A reader elsewhere leaves such logs behind as conflict copies.
-func (f *Folder) isFolded(ctx context.Context, name string, log *Entry, tied [16]byte) bool {
+// isFolded reports whether a log's own device has gone on to fold it into the database. A program that
+// closes does so, and may yet leave the log behind as a conflict copy. What is not here passes for folded.
+func (f *Folder) isFolded(ctx context.Context, name string, log *File, tied [16]byte) bool {
 	saves, _ := f.History().Of(ctx, name) // With none, nothing says so.
-	if !slices.ContainsFunc(saves, func(r folder.Revision) bool {
-		return r.Kind == folder.File && r.Author == log.Author && r.Time > log.Time && r.Content.Sum != tied
-	}) {
+	var next *Entry
+	for i := range saves {
+		e := &saves[i].Entry
+		if e.Kind == folder.File && e.Author == log.Author && e.Time > log.Time && e.Content.Sum != tied && (next == nil || e.Time < next.Time) {
+			next = e
+		}
+	}
+	if next == nil {
 		return false
 	}
 	logs, _ := f.History().Of(ctx, name+sqlite.WAL) // The log then stays where it is.
-	return !slices.ContainsFunc(logs, func(r folder.Revision) bool {
+	if !slices.ContainsFunc(logs, func(r folder.Revision) bool {
 		db, ok := tiedTo(&r.Entry)
 		return ok && db == tied && r.Author != log.Author && r.Size() > sqlite.WALHeader
-	})
+	}) {
+		return true // There was no other to fold in.
+	}
+	db, err := f.OpenEntry(ctx, next)
+	if err != nil {
+		return false
+	}
+	defer db.Close()
+	return !db.Local || !log.Local || sqlite.Folded(log, log.Size(), db)
 }
 
 // tornCopy returns the sum of the conflict copy of a database that a journal would roll back, if there is one.
