@@ -14,7 +14,8 @@ The mount waits while a program has the log open. Pairs whose logs were written 
 
 **Wrong guess.** At first every such copy was rescued. But a mere reader on another device leaves dozens, all folded in long ago, and `TestReaderElsewhereUndoesNoCommit` found as many databases.
 A log now stays a conflict copy if its own device has written the database since, unless another device had a log for the same version and
-the database lacks this one's pages. Without that last look, `TestDatabaseOpenOnBothDevices` found a database too many.
+the database lacks this one's pages.
+`TestDatabaseOpenOnBothDevices` then found one too many, rescued while its program was still running elsewhere. So another device's log waits for its index, which is saved as the program ends, or else for a minute.
 
 **Tests.** `TestLogsThatAreWrittenApartEachKeepADatabase`, `TestTornConflictCopyIsRescuedWithItsJournal`.
 

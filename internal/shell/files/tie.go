@@ -62,7 +62,7 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	}
 	tied, ok := tiedTo(log)
 	if log.ConflictOf != "" {
-		return tied, ok && log.Size() > sqlite.WALHeader && !f.isFolded(ctx, name, file, tied)
+		return tied, ok && log.Size() > sqlite.WALHeader && !f.inUseElsewhere(ctx, name, log) && !f.isFolded(ctx, name, file, tied)
 	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
 		return tied, false
 	}
@@ -74,6 +74,18 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 		tied, ok = f.databaseWhenSaved(ctx, name, log)
 	}
 	return tied, ok && tied != db.Content.Sum
+}
+
+// inUseElsewhere reports whether another device's program may still be writing a log, which it will
+// fold in by itself. A mount saves the log's index only once the program has ended.
+func (f *Folder) inUseElsewhere(ctx context.Context, name string, log *Entry) bool {
+	if r := f.shared.r; log.Author == r.Self() || r.Now().Sub(time.Unix(0, log.Time)).Abs() > time.Minute {
+		return false
+	}
+	indexes, _ := f.History().Of(ctx, name+sqlite.Index) // With none, only time will tell.
+	return !slices.ContainsFunc(indexes, func(r folder.Revision) bool {
+		return r.Kind == folder.File && r.Author == log.Author && r.Time >= log.MTime
+	})
 }
 
 // isFolded reports whether a log's own device has gone on to fold it into the database. A program that
