@@ -24,9 +24,9 @@ func (a *archive) staging() bool { return a.firm.Pending().Has(gate) }
 // stage has a version wait for the gate, if it is or builds on one that a checkpoint brings.
 func (a *archive) stage(v *folder.Version, f *firm.Version) {
 	unshown := func(d causal.Dot) bool { return a.log.Covered().Has(d) && !a.tree.Shown.Has(d) }
-	brought := func(d causal.Dot) bool { return unshown(d) && !a.tree.Past.Has(d) && !a.tree.Stubs.Has(d) }
-	// A need that is dead counts too, since what replaced it may be staged.
-	if brought(v.Dot) || slices.ContainsFunc(v.Needs, unshown) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return brought(ref.Dot) }) {
+	brought := unshown(v.Dot) && !a.tree.Past.Has(v.Dot) && !a.tree.Stubs.Has(v.Dot)
+	// A dead version counts too, since what replaced it may be staged, and so may what it followed.
+	if brought || slices.ContainsFunc(v.Needs, unshown) || slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return unshown(ref.Dot) }) {
 		f.Bases, f.Listable = append(f.Bases, gate), false
 	}
 }

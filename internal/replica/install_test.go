@@ -101,3 +101,34 @@ func TestInstallOutlivesASnapshotThatWasTakenDuringIt(t *testing.T) {
 	away.open()
 	away.wantFile("f", []byte("f2"))
 }
+
+// An edit does not name among its needs the version that it replaces, but follows all that this did.
+func TestAnEditOfADeadVersionWaitsForTheCheckpoint(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "c", "away")
+	author, b, away := n[0], n[1], n[3]
+	author.inOrder = true
+	author.write("f0", "g0", "x0")
+	w.run(time.Second)
+	w.isolate(away)
+	first := author.write("f1").Versions[0]
+	author.write("g1")
+	w.run(time.Second)
+	w.isolate(author)
+	last := author.write("g2").Versions[0]
+	b.write("g3")
+	b.remove("x")
+	w.run(time.Second)
+	w.checkpoint(b)
+	w.connect(author, b)
+	w.run(time.Second)
+
+	w.unreconciled = true
+	w.connect(b, away)
+	w.run(time.Second)
+	if tree := away.archive.tree; !tree.Waiting.Has(first.Dot) || !tree.Waiting.Has(last.Dot) {
+		t.Fatalf("the first save waits: %v; the last: %v", tree.Waiting.Has(first.Dot), tree.Waiting.Has(last.Dot))
+	}
+	w.unreconciled = false
+	w.run(time.Second)
+	w.wantEverywhere([]*node{b, away}, "f1", "g2", "g3")
+}
