@@ -170,3 +170,23 @@ func TestEvictedCacheKeepsItsRenameOfAnAbsentFile(t *testing.T) {
 	n[1].wantFile("f", data)
 	n[1].wantFile("g", data)
 }
+
+func TestSecondDeviceToReturnGivesNoLinkedFileItsOldNamesAgain(t *testing.T) {
+	w, n := newWorld(t, "stays", "first", "second")
+	stays, first, second := n[0], n[1], n[2]
+	w.isolate(stays)
+	first.write("f0")
+	first.plan(func(p *folder.Plan) error { return p.Link("f", "g", nil) })
+	w.run(time.Second)
+	w.isolate(first)
+	stays.evict(second)
+	first.evictAndRejoin(stays)
+	w.connect(first, stays)
+	w.run(10 * time.Second)
+	first.remove("g")
+	first.move("f", "h")
+	w.run(time.Second)
+	second.joinAgain(stays)
+	w.wantEverywhere(n, "f0")
+	second.wantFile("h", []byte("f0"))
+}

@@ -173,6 +173,9 @@ func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.first)))
 	if h := p.t.headsOf(FileID(id[:])); len(h.bodies()) == 1 { // It has come back under another of its names.
 		merged := h.merge()
+		if _, lost := h.unlinked()[at.hash()]; lost || slices.Contains(merged.names, at) { // And under this one too.
+			return nil
+		}
 		m, _ = merged.describe(h.bodies()[0])
 		m.Role = Move
 		m.setNames(append(m.Names(), at))
