@@ -210,7 +210,7 @@ func (c *catchUp) levelWith(s *Session) bool {
 // review moves on, if it is time.
 func (c *catchUp) review() {
 	r, a := c.r, &c.r.archive
-	if c.behind() || c.Partial || !c.Met || len(r.erasure.dots)+len(a.skipped) > 0 {
+	if c.behind() || c.Partial || !c.Met || len(r.erasure.dots)+len(r.doubts.unsure)+len(a.skipped) > 0 {
 		c.hearPeers()
 	}
 	if len(c.awaited) > 0 {

@@ -290,3 +290,36 @@ func TestRefilledDeviceDoubtsAFileWhoseSuccessorIsABareHeader(t *testing.T) {
 		t.Errorf("the version of %d bytes is served", e.Content.Size)
 	}
 }
+
+// The device knows that a save was synced, and has yet to ask the only member that could have it.
+func TestEvictingTheSourceOfARefillEndsNoDoubt(t *testing.T) {
+	w, n := newWorld(t, "source", "b", "refilling")
+	source, b, refilling := n[0], n[1], n[2]
+	source.inOrder = true
+	source.write("f0")
+	synced := source.write("f1").Versions[0]
+	w.run(time.Second)
+	w.isolate(source)
+	w.isolate(refilling)
+	source.put("large", random(3<<20))
+	source.remove("f")
+	w.run(time.Second)
+	source.mu.Do(func() { source.historian.expire(source.archive.tree.Get(synced.Dot)) })
+	refilling.erase("store")
+	refilling.erase("synced")
+	refilling.refillOverSlowLink(source)
+	wantDoubt := func(when string) {
+		if e := must.Get(refilling.archive.tree.Lookup("f")); refilling.Doubt(e.Version) == nil {
+			t.Fatalf("the replaced version is served %s the eviction", when)
+		}
+	}
+	wantDoubt("before")
+	w.isolate(refilling)
+	b.evict(source)
+	must.Get(0, refilling.Merge(b.Log().Since(refilling.Log().Heads())))
+	w.run(5 * time.Second)
+	wantDoubt("after")
+	w.connect(refilling, b)
+	w.run(5 * time.Second)
+	refilling.wantFile("f", []byte("f1"))
+}

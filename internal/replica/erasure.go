@@ -79,12 +79,18 @@ func (e *erasure) wanted() causal.Set {
 // advancing reports whether some versions may be about to show, with nothing more from a peer.
 func (e *erasure) advancing() bool { return e.r.archive.firm.Busy() || e.r.archive.firm.Tangled() }
 
-// moreToShow reports whether that is so, or a checkpoint is being installed, or a member has
-// content that this device waits for.
+// moreToShow reports whether that is so, or a checkpoint is being installed, or a member has,
+// or may have, content that this device waits for.
 func (e *erasure) moreToShow() bool {
 	wanted := e.wanted()
 	none, _ := e.r.book.Count(wanted)
-	return e.advancing() || e.r.archive.staging() || !none.Includes(wanted)
+	return e.advancing() || e.r.archive.staging() || !none.Includes(wanted) || e.unheard()
+}
+
+// unheard reports whether a save waits that is known to be synced, and some member has yet to supply all that it can.
+func (e *erasure) unheard() bool {
+	a := &e.r.archive
+	return len(a.tree.Waiting.Intersect(a.firm.KnownSynced()).Minus(a.firm.Empty())) > 0 && !e.r.catchUp.askedEveryone()
 }
 
 // hides reports whether the folder may lack a synced version because of the erasure.

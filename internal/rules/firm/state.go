@@ -91,6 +91,9 @@ func (s *State) Spared() causal.Set { return s.spared }
 // Waived returns the pending versions that nothing waits for.
 func (s *State) Waived() causal.Set { return s.waived }
 
+// KnownSynced returns the pending versions whose content is known to have been on two members.
+func (s *State) KnownSynced() causal.Set { return s.synced }
+
 // Empty returns the pending versions that have no content.
 func (s *State) Empty() causal.Set { return s.empty }
 
