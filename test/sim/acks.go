@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -181,6 +182,17 @@ func (s *save) whyWaitsAtHome(here func(*text) bool) excuse {
 	return ""
 }
 
+// whyUnlisted returns the excuse, if there is one, for a waiting move not showing on its own device.
+func whyUnlisted(t *folder.Tree, d causal.Dot, here func(*folder.Version) bool, member func(circle.DeviceID) bool) excuse {
+	move := t.Get(d)
+	for edit := range t.Each(causal.SetOf(move.Needs...).Intersect(t.Waiting)) {
+		if move.Role == folder.Move && edit.File == move.File && edit.Role == folder.Edit && len(edit.Replaces) == 0 && !here(edit) && !member(edit.Author) {
+			return unlistedWithItsFile
+		}
+	}
+	return ""
+}
+
 func (w *world) checkOnDisk(s *save, d *device) {
 	if err := w.onDisk(s, d); err != nil {
 		w.fail(Durable, "%v was acknowledged, but would not survive a power cut on %v: %v", s, d, err)
@@ -202,13 +214,13 @@ func (w *world) onDisk(s *save, d *device) error {
 		return fmt.Errorf("it would not start: %w", err)
 	}
 	var edit *folder.Version
-	there := true
+	there, log := true, r.Log()
 	atHome := s.whyWaitsAtHome(func(t *text) bool { return w.checkContent(r.Lease(lane.Urgent).Local(), t.ref) == nil })
 	err = r.View(func(t *folder.Tree) {
 		for _, dot := range [...]causal.Dot{s.last.Dot, s.edit} {
 			var why excuse
 			if t.Waiting.Has(dot) && d == s.by {
-				why = atHome
+				why = cmp.Or(atHome, whyUnlisted(t, dot, r.Has, log.Live))
 			}
 			waits := why != ""
 			if waits {

@@ -83,7 +83,11 @@ func (p *process) checkAnswers() {
 				continue
 			}
 			if p.w.counts["answer withheld"]++; !doubtsAbsence(r.DoubtAt, t, s.last.Dot) && !listedWhileWaiting(t, s) {
-				p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
+				if why := whyDenied(r.DoubtAt, t, s.last.Dot); why != "" {
+					p.w.excuse(why)
+				} else {
+					p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
+				}
 			}
 			for _, old := range s.replaces {
 				if v := head(t, old.Dot); v != nil && !s.keeps(old) && r.Doubt(v) == nil {
@@ -121,6 +125,24 @@ func doubtsName(doubt doubter, t *folder.Tree, l folder.Link, waiting causal.Set
 		}
 	}
 	return false
+}
+
+// whyDenied returns the excuse, if there is one, for not doubting every name while only a save's header is here.
+// Either a waiting successor has the save's name, which is then in doubt, or a user has taken that away.
+func whyDenied(doubt doubter, t *folder.Tree, d causal.Dot) excuse {
+	if !t.Waiting.Has(d) || t.Get(d).Kind != folder.Stub {
+		return ""
+	}
+	var why excuse
+	for v := range t.Each(t.Waiting) {
+		if v.Kind == folder.Stub || !t.Ancestors(causal.SetOf(v.Dot)).Has(d) {
+			continue
+		} else if !doubtsAbsence(doubt, t, v.Dot) {
+			return ""
+		}
+		why = deniedAsReplaced
+	}
+	return why
 }
 
 // listedWhileWaiting reports whether a save waits for its content, and its file or its

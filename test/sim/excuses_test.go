@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/table"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -259,6 +260,15 @@ var doctorings = []doctoring{
 		r.saved.what, r.saved.borrowed = undoes, []*text{r.saved.text}
 		return r.saved.whyWaitsAtHome(func(*text) bool { return !explained })
 	}},
+	{unlistedWithItsFile, "the file's author is a member", renamedWhileAbsent(func(edit *folder.Version) { edit.Author = circle.DeviceID{} })},
+	{unlistedWithItsFile, "the file is here", renamedWhileAbsent(func(edit *folder.Version) { edit.Content.Size = 0 })},
+	{unlistedWithItsFile, "it is another file", renamedWhileAbsent(func(edit *folder.Version) { edit.File[0]++ })},
+	{deniedAsReplaced, "the successor's name is denied too", bareUnderASuccessor(func(_, next *folder.Version) { next.Name = "denied" })},
+	{deniedAsReplaced, "nothing replaces it", bareUnderASuccessor(func(_, next *folder.Version) { next.Replaces = nil })},
+	{deniedAsReplaced, "the successor is a bare header too", bareUnderASuccessor(func(_, next *folder.Version) { next.Meta = folder.Meta{} })},
+	{deniedAsReplaced, "the device knows the save's name", bareUnderASuccessor(func(save, next *folder.Version) {
+		save.Meta = folder.Meta{Kind: folder.File, Name: "denied", File: next.File}
+	})},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {
@@ -479,6 +489,42 @@ func followsAStuckSave(spoil func(*text)) func(*record, bool) excuse {
 			spoil(lost.text)
 		}
 		return r.headers.whyShown(next.versions, func(h twinHeader) bool { return !r.texts[h.content.Sum].lost }, r.texts)
+	}
+}
+
+func waitingTree(versions ...*folder.Version) *folder.Tree {
+	tree := folder.NewTree(table.New(table.Config{}), folder.Hooks{})
+	for _, v := range versions {
+		tree.Add(v, false)
+	}
+	return tree
+}
+
+// renamedWhileAbsent doctors a device that has renamed a removed device's new file, of which it has no content.
+func renamedWhileAbsent(spoil func(edit *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		edit, removed := r.report.Version, circle.DeviceID{1}
+		move := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Needs: []causal.Dot{edit.Dot}}, Meta: edit.Meta}
+		if move.Role, edit.Author = folder.Move, removed; !explained {
+			spoil(edit)
+		}
+		return whyUnlisted(waitingTree(edit, move), move.Dot, func(v *folder.Version) bool { return v.Content.Size == 0 }, func(id circle.DeviceID) bool { return id != removed })
+	}
+}
+
+// bareUnderASuccessor doctors a device that has only the header of a save, and doubts the name of the one that replaces it.
+func bareUnderASuccessor(spoil func(save, next *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		save, next := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}}}, r.report.Version
+		if next.Replaces = []causal.Ref{save.Ref()}; !explained {
+			spoil(save, next)
+		}
+		return whyDenied(func(_ folder.DirID, path string, scope folder.Scope) error {
+			if path == "report" || scope != folder.OneName {
+				return replica.ErrCatchingUp
+			}
+			return nil
+		}, waitingTree(save, next), save.Dot)
 	}
 }
 
