@@ -241,7 +241,7 @@ func (l *ledger) mayUndo(suspect *device, e folder.Entry, victims []*folder.Vers
 
 // whyUndone returns the excuse, if there is one, for an undo taking bytes that its suspect never saved.
 // They must be there only because the suspect changed their names or set them apart as a file of their
-// own, which another device had not seen as it deleted or replaced them.
+// own, which another device had not seen as it deleted or replaced them. An undo may since have put that change back.
 func (e *ending) whyUndone(suspect *device, taken folder.Entry, moves ...*folder.Version) excuse {
 	apart := slices.DeleteFunc(slices.Clone(e.textOf(taken).removals), func(r removal) bool {
 		setApart := slices.ContainsFunc(taken.Version.Replaces, func(ref causal.Ref) bool { return ref.Dot == r.old.Dot }) ||
@@ -249,7 +249,10 @@ func (e *ending) whyUndone(suspect *device, taken folder.Entry, moves ...*folder
 		return r.by.by == suspect || r.old.File != taken.File && !setApart || r.old.Dot == taken.Dot || !e.tookEffect(r)
 	})
 	replaced := slices.ContainsFunc(apart, func(r removal) bool { return !r.unlinks() || len(apart) >= len(r.old.Names()) })
-	if replaced && slices.ContainsFunc(e.saves, func(s *save) bool { return s.by == suspect && s.versions.Has(taken.Dot) }) {
+	putBack := slices.ContainsFunc(e.saves, func(s *save) bool { return s.what == undoes && s.versions.Has(taken.Dot) })
+	if replaced && slices.ContainsFunc(e.saves, func(s *save) bool {
+		return s.by == suspect && (s.versions.Has(taken.Dot) || putBack && slices.ContainsFunc(moves, func(v *folder.Version) bool { return s.versions.Has(v.Dot) }))
+	}) {
 		return keptBySuspect
 	}
 	return ""

@@ -310,6 +310,8 @@ var doctorings = []doctoring{
 	{keptBySuspect, "the rival's save was torn", undoneAfterSettingApart(func(r *record, rival *save, _ *folder.Version) { delete(r.headers, rival.last.Dot) })},
 	{replacedByALostFile, "a survivor has its bytes after all", renamedOverByALostFile(func(r *record, _ *save) { r.held = func(*text) bool { return true } })},
 	{keptBySuspect, "the suspect itself replaced them", undoneAfterSettingApart(func(r *record, rival *save, _ *folder.Version) { rival.by = r.a })},
+	{keptBySuspect, "the rename was another's", undoneAfterBeingPutBack(func(r *record, rename, _ *save) { rename.by = r.b })},
+	{keptBySuspect, "a user has restored the file", undoneAfterBeingPutBack(func(_ *record, _, back *save) { back.what = restores })},
 	{droppedOnAFalseYes, "the disk was lost long before", func(r *record, explained bool) excuse {
 		if r.b.lostUntil = time.Minute; explained {
 			r.b.lostUntil = time.Hour
@@ -466,6 +468,19 @@ func undoneAfterSettingApart(spoil func(r *record, rival *save, again *folder.Ve
 			spoil(r, rival, again.Version)
 		}
 		return r.whyUndone(r.a, again)
+	}
+}
+
+// undoneAfterBeingPutBack has a rename the report while b replaces it, and an undo of b's then put back the rename.
+func undoneAfterBeingPutBack(spoil func(r *record, rename, back *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		rival, _ := r.put("report", r.report)
+		rename, moved := r.rename(r.report, "moved")
+		back, again := r.add(undoes, "moved", r.saved.text)
+		if rival.by, back.by = r.b, r.b; !explained {
+			spoil(r, rename, back)
+		}
+		return r.whyUndone(r.a, again, moved.Version)
 	}
 }
 
