@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"testing"
 
 	"lockbox/internal/rules/ignore"
 )
@@ -45,6 +46,16 @@ func (v view) hasFiles(dir string) bool {
 		}
 	}
 	return false
+}
+
+// hasOnlyHusks reports whether a directory has nothing but deleted ones, which had stayed for the sake of ignored files.
+func (v view) hasOnlyHusks(dir string, rules map[token][]string) bool {
+	for name, e := range v {
+		if covered, _ := v.matches(name+"/", rules); name != dir && under(name, dir) && (e.token != 0 || !e.ignored || covered) {
+			return false
+		}
+	}
+	return dir != "" && v.hasChildren(dir)
 }
 
 // madeUp reports whether a device chose the name. Such names depend on what else is there.
@@ -159,4 +170,19 @@ func (v view) shared() view {
 // hasRulesInConflict reports whether the device may cover more than matches says.
 func (v view) hasRulesInConflict() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(v)), func(name string) bool { return strings.Contains(name, ignore.FileName+" (conflict") })
+}
+
+func TestOnlyEmptyDeletedDirectoriesAreHusks(t *testing.T) {
+	rules, husk := map[token][]string{1: {"x/"}}, entry{ignored: true}
+	for i, v := range []view{
+		{"a": {}, "a/x": husk},
+		{"a": {}},
+		{"a": {}, "a/x": {}},
+		{"a": {}, "a/x": husk, "a/x/f": {token: 2, ignored: true}},
+		{"a": {}, "a/x": husk, ignore.FileName: {token: 1}},
+	} {
+		if got := v.hasOnlyHusks("a", rules); got != (i == 0) {
+			t.Errorf("%v: got %t", v, got)
+		}
+	}
 }

@@ -392,6 +392,9 @@ func (s *schedule) compare(before, after view, a *action, err error) {
 			return // Such a directory may go as the call begins.
 		}
 	}
+	if !a.ok && err == nil && before.isDir(a.from) && before.hasOnlyHusks(a.moved, s.rules) {
+		return // So may those in the target of a move, which is then empty.
+	}
 	if errors.Is(err, replica.ErrNotHere) && before[a.from].absent && before[a.moved].token != 0 && maps.Equal(before, after) {
 		return // A move over a file is a save, and needs its bytes.
 	}
