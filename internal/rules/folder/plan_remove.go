@@ -75,7 +75,10 @@ func (p *Plan) keepOtherSides(id FileID) {
 	rest := slices.DeleteFunc(slices.Clone(h), func(v *Version) bool {
 		return slices.ContainsFunc(p.Drafts, func(d Draft) bool { return slices.Contains(d.Replaces, v.Ref()) })
 	})
-	if rest.bodies() == nil || slices.ContainsFunc(p.Drafts, func(d Draft) bool { return d.File == id }) {
+	if slices.ContainsFunc(p.Drafts, func(d Draft) bool { return d.File == id }) {
+		return
+	} else if rest.bodies() == nil {
+		p.takeAlong(rest, h)
 		return
 	}
 	next := slices.MinFunc(rest.bodies(), nameOrder)
@@ -97,6 +100,17 @@ func (p *Plan) keepOtherSides(id FileID) {
 		p.Drafts = append(p.Drafts, Draft{Meta: was, Needs: []causal.Dot{next.Dot}})
 	}
 	p.strike(stale)
+}
+
+// takeAlong has a file's touches go with the last of its heads that the drafts replace. By themselves
+// they have no name, so history would not keep them for an undo.
+func (p *Plan) takeAlong(touches, h heads) {
+	for i := len(p.Drafts) - 1; i >= 0; i-- {
+		if d := &p.Drafts[i]; slices.ContainsFunc(h, func(v *Version) bool { return slices.Contains(d.Replaces, v.Ref()) }) {
+			d.replace(touches[:min(len(touches), strikeSize)])
+			return
+		}
+	}
 }
 
 // linkedFile is a file with several names, of which some are being deleted.

@@ -69,3 +69,21 @@ func TestUndoKeepsEachSideWhereverItsStepsEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole(t *testing.T) {
+	a, thief := pair(t, "f")
+	a.put("f", "one")
+	thief.put("f", "two")
+	thief.chmod("f", 0o600)
+	meet(a, thief)
+	since := thief.clock + 1
+	thief.move("f", thief.copyPath())
+	meet(a, thief)
+	a.undo(thief, since)
+	a.want("f=two", "f~A=one")
+	for _, path := range []string{"f", a.copyPath()} {
+		if mode := a.stat(path).Mode; mode != 0o600 {
+			t.Errorf("%s has mode %o", path, mode)
+		}
+	}
+}
