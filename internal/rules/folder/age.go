@@ -32,7 +32,7 @@ func (t *records) byAge(versions []*Version) []*Version {
 		for _, ref := range v.Replaces {
 			under[v.Dot] = append(under[v.Dot], ref.Dot)
 		}
-		if v.cameLate() {
+		if v.cameLate() || v.overtaken() {
 			next := t.heir(v)
 			list[i].date, under[next] = v.Time, append(under[next], v.Dot)
 			under[v.Dot] = t.throughStubs(under[v.Dot])
@@ -58,6 +58,11 @@ func (t *records) byAge(versions []*Version) []*Version {
 
 // cameLate reports whether v was known to be replaced before it came.
 func (v *Version) cameLate() bool { return v.came == v.went+1 && v.carried() == nil }
+
+// overtaken reports whether what has replaced v came before it, and had to wait.
+func (v *Version) overtaken() bool {
+	return v.by.order != 0 && v.by.order < v.Order && v.carried() == nil
+}
 
 // heir returns the first of a past version's successors that is no stub, if that is known.
 func (t *records) heir(v *Version) causal.Dot {

@@ -100,3 +100,22 @@ func TestLateVersionIsNewerThanWhatItReplacedByWayOfAStub(t *testing.T) {
 	b.pull(a)
 	b.wantHistory("f", "apart", "last", "late", "first", "old")
 }
+
+// A checkpoint lists the first version, which comes after those that are waiting to replace it.
+func TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten(t *testing.T) {
+	a, b := pair(t, "f")
+	known := len(a.log)
+	for _, text := range []string{"first", "stub", "later", "last"} {
+		a.wait(time.Minute)
+		a.put("f", text)
+	}
+	first, stub, later := a.log[known], Version{Header: a.log[known+1].Header}, a.log[known+2]
+	first.Order, later.Order = 0, 0
+	b.Add(&stub, false)
+	b.Add(&later, false)
+	b.Add(&first, true)
+	b.Show(b.Get(later.Dot))
+	b.Drop(b.Get(stub.Dot))
+	b.receive(a.log[known+3])
+	b.wantHistory("f", "last", "later", "first", "old")
+}
