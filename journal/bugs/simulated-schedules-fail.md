@@ -1,11 +1,31 @@
-# Schedules of the simulator that still fail
+# Schedules of the simulator that fail
 
-**Open. Found by** sweeps of fresh seeds. Replay one with `lockbox-lab sim --trace --seed=N`. A change to the product can shift a schedule, so each names a commit on which it failed.
+**Partly open. Found by** sweeps of fresh seeds. Replay one with `lockbox-lab sim --trace --seed=N`. A change to the product can shift a schedule, so each names a commit on which it failed.
+Each fix was tried on that commit too, since a pass on a later one proves nothing.
 
-| Seed | Commit | Fails with | Known |
+## Open
+
+| Seed | Commit | Fails with | Cause |
 |---|---|---|---|
-| 375 | df14da8 | honest: a device denies a synced save | Its content is erased, a power cut during the refill loses its headers, and two starts later it answers. It first failed with [the longer wait at a start](start-beside-hung-hub-denies-files.md), which may only have shifted the schedule. |
-| 332116 | 0bc97ac | honest: a refilling device serves a version that a synced put replaced | Not traced. |
-| 930003996 | 0bc97ac | same: a rename is undone | A device that joins again brings back its own name for a linked file, which another returning device had brought under a new id. No bytes are lost. |
-| 915000003, with `--crash-at=233` | 0bc97ac | same: a removed name is back | Two devices each delete one of a file's two names while apart. |
-| 918010946 | 0bc97ac | honest: history is out of order | The cause is not confirmed. |
+| 915000003, with `--crash-at=233` | 0bc97ac | same: a removed name is back | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one of them: see `heads.allNames`. To let both go would lose a file that each user meant to keep. |
+| `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. |
+| `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
+
+## Fixed in the product
+
+| Seed | Commit | How it showed, and the cause | The fix | Test |
+|---|---|---|---|---|
+| 3933 | 80268bb | A patch showed ahead of the same program's earlier change. A header does not list among its needs the version that it replaces. A checkpoint had forgotten that one, so nothing tied the patch to the staged changes which it followed. | A version waits for the checkpoint if it replaces one that is covered and not shown, as it did if it needs one. An edit that was made apart may now wait for the rest of a checkpoint. | `TestAnEditOfADeadVersionWaitsForTheCheckpoint` |
+| 332116 | 0bc97ac | A refilled device served a version that a synced put had replaced. It had that put's header and mark. Its source left, and the other member had never been heard, which counted as holding nothing. | While a save waits that is known to be synced, the doubt lasts until every member has been asked. Going by the member's reported headers failed: a half-finished exchange has those and not the content. | `TestEvictingTheSourceOfARefillEndsNoDoubt` |
+| 930003996 | 0bc97ac | A rename and a deletion of a linked file's names were undone. One device had joined again and brought the file back. A second one then added each name that it knew. | It adds no name that the file has, or has lost. | `TestSecondDeviceToReturnGivesNoLinkedFileItsOldNamesAgain` |
+| 918010946 | 0bc97ac | History was out of order. A checkpoint listed a version that came after its waiting successors, and a later one forgot the stub between them. | A version that came after its replacer goes by its date. | `TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten` |
+| `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
+
+## The check was wrong
+
+| Seed | Commit | What the trace shows | What is now accepted |
+|---|---|---|---|
+| 3777 | e7407cf | The rename is on the disk, and waits. It is of a placeholder whose author has since been evicted, and such a file leaves the folder with its moves until its content comes. | The excuse `unlistedWithItsFile`. |
+| 375 | df14da8 | The denied name is an editor's temporary one, which a later save had renamed away. The device has only the first save's header, and doubts the new name. It answers as it did before its content was erased. To doubt the whole folder instead would stop a new device for as long as a download takes. | The excuse `deniedAsReplaced`. |
+| 770009671 | 80268bb | One device undid its own saves of a file, and put back another's move of it. The other then undid that move, which was all that kept the file. | `keptBySuspect` also covers a move that an undo has put back. |
+| `test/foldersim` 1284 | 80268bb | A directory was moved over one that had only a deleted directory in it. That had stayed for an ignored file, which was gone. The model already let such a directory go as a call begins, but only if it was the target. | `hasOnlyHusks`. |

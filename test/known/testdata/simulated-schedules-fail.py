@@ -4,7 +4,7 @@
 
 import subprocess, sys
 
-SCHEDULES = [(915000003, 233), (918010946, 0), (930003996, 0), (332116, 0), (375, 0)]
+SCHEDULES = [(915000003, 233)]
 
 failed = [
     seed
