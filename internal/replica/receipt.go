@@ -90,7 +90,7 @@ func (a *archive) owed() causal.Set {
 func (a *archive) unsynced(among causal.Set) causal.Set {
 	among = among.Minus(a.voidCuts())
 	none, one := a.r.book.Count(among)
-	tweaks := none.Intersect(a.tree.Shown).Minus(a.tree.Files)
+	tweaks := none.Intersect(a.tree.Shown).Minus(a.tree.Files).Minus(a.r.committer.undurable())
 	for _, p := range a.r.book.Peers {
 		none = none.Minus(tweaks.Intersect(p.Headers).Minus(p.Blocked))
 	}
