@@ -19,7 +19,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 332116 | 0bc97ac | A refilled device served a version that a synced put had replaced. It had that put's header and mark. Its source left, and the other member had never been heard, which counted as holding nothing. | While a save waits that is known to be synced, the doubt lasts until every member has been asked. Going by the member's reported headers failed: a half-finished exchange has those and not the content. | `TestEvictingTheSourceOfARefillEndsNoDoubt` |
 | 771001676 | 80268bb | A rename was called synced with one copy. A move whose bytes nobody holds counts a peer's header as enough, and a move that its author had yet to commit passed for one. | That no longer covers a move whose bytes are here. | `TestMoveIsNotSyncedByOneHeaderWhileItsAuthorCommits` |
 | 930003996 | 0bc97ac | A rename and a deletion of a linked file's names were undone. One device had joined again and brought the file back. A second one then added each name that it knew. | It adds no name that the file has, or has lost. | `TestSecondDeviceToReturnGivesNoLinkedFileItsOldNamesAgain` |
-| 918010946 | 0bc97ac | History was out of order. A checkpoint listed a version that came after its waiting successors, and a later one forgot the stub between them. | A version that came after its replacer goes by its date. | `TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten` |
+| 918010946; 2043448 | 0bc97ac; ada6498 | History was out of order. A checkpoint listed a version that came after its waiting successors, and a later one forgot the stub between them. | A version that came after its replacer goes by its date. | `TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong
@@ -27,6 +27,9 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | Seed | Commit | What the trace shows | What is now accepted |
 |---|---|---|---|
 | 3777 | e7407cf | The rename is on the disk, and waits. It is of a placeholder whose author has since been evicted, and such a file leaves the folder with its moves until its content comes. | The excuse `unlistedWithItsFile`. |
+| 2032272 | ada6498 | The same, with a chmod. | The same. |
 | 375 | df14da8 | The denied name is an editor's temporary one, which a later save had renamed away. The device has only the first save's header, and doubts the new name. It answers as it did before its content was erased. To doubt the whole folder instead would stop a new device for as long as a download takes. | The excuse `deniedAsReplaced`. |
-| 770009671 | 80268bb | One device undid its own saves of a file, and put back another's move of it. The other then undid that move, which was all that kept the file. | `keptBySuspect` also covers a move that an undo has put back. |
+| 770009671; 2051010 | 80268bb; ada6498 | One device undid its own saves of a file, and put back another's move of it. The other then undid that move, which was all that kept the file. | `keptBySuspect` also covers a move that an undo has put back. |
+| 2031083 | ada6498 | A returning device's file was overwritten twice before it joined once more, and the last text is in the folder. The check followed only one replacement. | It follows the chain: `leadsTo`. |
+| 2006591 | ada6498 | A returning device brought one name of a file back as a link to the circle's newer bytes, and another as a copy. Both name the same origin. A user deleted the copy, and the link, which was there all along, passed for its return. | `onlyNames` also covers a deletion, if file, bytes and path all differ. |
 | `test/foldersim` 1284 | 80268bb | A directory was moved over one that had only a deleted directory in it. That had stayed for an ignored file, which was gone. The model already let such a directory go as a call begins, but only if it was the target. | `hasOnlyHusks`. |

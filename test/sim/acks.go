@@ -182,11 +182,11 @@ func (s *save) whyWaitsAtHome(here func(*text) bool) excuse {
 	return ""
 }
 
-// whyUnlisted returns the excuse, if there is one, for a waiting move not showing on its own device.
+// whyUnlisted returns the excuse, if there is one, for a waiting move or touch not showing on its own device.
 func whyUnlisted(t *folder.Tree, d causal.Dot, here func(*folder.Version) bool, member func(circle.DeviceID) bool) excuse {
 	move := t.Get(d)
 	for edit := range t.Each(causal.SetOf(move.Needs...).Intersect(t.Waiting)) {
-		if move.Role == folder.Move && edit.File == move.File && edit.Role == folder.Edit && len(edit.Replaces) == 0 && !here(edit) && !member(edit.Author) {
+		if move.Role != folder.Edit && edit.File == move.File && edit.Role == folder.Edit && len(edit.Replaces) == 0 && !here(edit) && !member(edit.Author) {
 			return unlistedWithItsFile
 		}
 	}

@@ -32,8 +32,8 @@ const (
 	placeholder excuse = "listed for an author that lost it"
 	// An undo of content that is elsewhere is on its own disk, and has yet to show. No user is told that it is saved: see checkInEffect.
 	waitsAtHome excuse = "saved, and waits for a file that is elsewhere"
-	// A rename of a file that is elsewhere is on its own disk. It has left the folder with that file, whose author has been removed.
-	unlistedWithItsFile excuse = "renamed, and unlisted with a removed device's file"
+	// A rename or chmod of a file that is elsewhere is on its own disk. It has left the folder with that file, whose author has been removed.
+	unlistedWithItsFile excuse = "changed, and unlisted with a removed device's file"
 	// A device denies the name of a save of which it has only the header. A later save has taken that name away, and it doubts the new one.
 	deniedAsReplaced excuse = "denied as replaced, by a save that is in doubt"
 	// A change shows without the one before it, whose author has lost it or never had its content.

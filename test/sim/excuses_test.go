@@ -119,6 +119,19 @@ var doctorings = []doctoring{
 		}
 		return r.verdict()
 	}},
+	{"holds", "the last save replaced another file", func(r *record, explained bool) excuse {
+		s, old := r.put("report", r.report)
+		if !explained {
+			_, old = r.put("other")
+		}
+		if last, _ := r.put("report", old); s.leadsTo(last.text) {
+			return "holds"
+		}
+		return "fails"
+	}},
+	{"holds", "the link is of the deleted file", linkedBesideADeletedCopy(func(r *record, link *folder.Entry) { link.File = r.report.File })},
+	{"holds", "the link has the deleted bytes", linkedBesideADeletedCopy(func(r *record, link *folder.Entry) { link.Content = r.report.Content })},
+	{"holds", "the link has the deleted name", linkedBesideADeletedCopy(func(r *record, link *folder.Entry) { link.Path = r.report.Path })},
 	{"holds", "the stale twin is not marked as a conflict", func(r *record, explained bool) excuse {
 		_, moved := r.rename(r.report, "moved")
 		_, edited := r.put("report", r.report)
@@ -504,6 +517,23 @@ func followsAStuckSave(spoil func(*text)) func(*record, bool) excuse {
 			spoil(lost.text)
 		}
 		return r.headers.whyShown(next.versions, func(h twinHeader) bool { return !r.texts[h.content.Sum].lost }, r.texts)
+	}
+}
+
+// linkedBesideADeletedCopy has a returning device give another file one of the report's names. The report is then deleted.
+func linkedBesideADeletedCopy(spoil func(r *record, link *folder.Entry)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, link := r.put("other")
+		link.File[0]++
+		link.Dot.Seq, link.Version.Role, link.Version.Extra = 99, folder.Move, &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}
+		s, _ := r.add("remove", "report", nil, r.report)
+		if !explained {
+			spoil(r, &link)
+		}
+		if r.final = []folder.Entry{link}; r.checkGone(s, r.report) != nil {
+			return "fails"
+		}
+		return "holds"
 	}
 }
 

@@ -174,9 +174,10 @@ func repeats(v *folder.Version, id folder.VersionID) bool {
 }
 
 // onlyNames reports whether f repeats old for its names alone, as the link of a device that
-// joins again does, while s took away only old's bytes, or changed a separate copy of them.
+// joins again does, while s took away only old's bytes, or changed or deleted a separate copy of them.
 func onlyNames(f folder.Entry, s *save, old folder.Entry) bool {
-	return s.text != nil && s.source == nil && f.Version.Role == folder.Move && (f.Content.Sum != old.Content.Sum || f.File != old.File)
+	otherBytes, otherFile := f.Content.Sum != old.Content.Sum, f.File != old.File
+	return s.source == nil && f.Version.Role == folder.Move && (s.text != nil && (otherBytes || otherFile) || otherBytes && otherFile && f.Path != old.Path)
 }
 
 // broughtBack reports whether a user has asked for a file's text again, or has made a change

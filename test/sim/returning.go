@@ -38,11 +38,16 @@ func (w *world) noteBelongings(d *device) {
 	d.belongings = slices.DeleteFunc(d.belongings, func(b belonging) bool {
 		t := w.ledger.textOf(b.Entry)
 		return t != nil && b.at < d.joinedAt && slices.ContainsFunc(t.removals, func(r removal) bool {
-			return r.by.by == d && r.by.at > b.at || r.by.text != nil && slices.ContainsFunc(all, func(next belonging) bool {
-				return next.at == d.joinedAt && w.ledger.textOf(next.Entry) == r.by.text
+			return r.by.by == d && r.by.at > b.at || slices.ContainsFunc(all, func(next belonging) bool {
+				return next.at == d.joinedAt && r.by.leadsTo(w.ledger.textOf(next.Entry))
 			})
 		})
 	})
+}
+
+// leadsTo reports whether s has saved t, or a text that later saves have replaced, one by one, with t.
+func (s *save) leadsTo(t *text) bool {
+	return s.text != nil && (s.text == t || slices.ContainsFunc(s.text.removals, func(r removal) bool { return r.by.at > s.at && r.by.leadsTo(t) }))
 }
 
 func (w *world) shownWhole(d *device, on *simdisk.Disk) (shown []folder.Entry) {
