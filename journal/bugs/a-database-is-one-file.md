@@ -26,4 +26,4 @@ The first grouping took any `NAME` and `NAME-journal` for a pair, and let an unr
 **Not taken.** `get` could have written an astray pair from history and left the folder alone. The next `put` would then have deleted the folder's log as one that the copy had dropped.
 
 **Cost.** `get` deletes local logs, with any commits in them, as it has always replaced local edits. A `put` of a database that is checkpointed during all three reads fails, and so does
-a lone `get` of one that changes meanwhile. A read of a tree can change the folder, as a listing on the mount does. An `export` that cannot do so names the log and fails.
+a lone `get` of one that changes meanwhile. A read of a tree can change the folder, as a listing on the mount does.

@@ -26,6 +26,7 @@ const (
 	CodeBadRequest  = "bad-request"
 	CodeWrongPhrase = "wrong-phrase"
 	CodeNotFound    = "not-found"
+	CodeIsDirectory = "is-directory"
 )
 
 // HasCode reports whether err is the device's answer with that code.

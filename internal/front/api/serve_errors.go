@@ -81,7 +81,7 @@ var causes = []struct {
 	{net.ErrClosed, http.StatusServiceUnavailable, "stopped", "the device stopped"},
 	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", ""},
 	{syscall.ENOTEMPTY, http.StatusConflict, "not-empty", ""},
-	{syscall.EISDIR, http.StatusConflict, "is-directory", ""},
+	{syscall.EISDIR, http.StatusConflict, CodeIsDirectory, ""},
 	{syscall.ENOTDIR, http.StatusConflict, "not-directory", ""},
 	{syscall.EINVAL, http.StatusBadRequest, CodeBadRequest, ""},
 	{folder.ErrPathTooLong, http.StatusBadRequest, CodeBadRequest, ""},

@@ -58,7 +58,7 @@ func (p *Put) clearLog(ctx context.Context, log logOf) (result files.Result, err
 	now, err := p.Folder.Stat(ctx, at)
 	remove := false
 	switch {
-	case err != nil || now.Kind != folder.File || !p.startsWith(ctx, log.path, sqlite.Magic):
+	case err != nil || now.Kind != folder.File || !p.reads(ctx, log.path, isDatabase) || p.reads(ctx, at, sqlite.IsOther):
 	case p.Replace || (log.had || log.moved && now.Author == p.Self) && p.holds(ctx, &now, log.base):
 		remove = true
 	case log.replaced != nil && log.suffix == sqlite.WAL && now.Size() > 0:
@@ -92,14 +92,16 @@ func (p *Put) clearLog(ctx context.Context, log logOf) (result files.Result, err
 	return result, err
 }
 
-// startsWith takes a file whose start cannot be read for one that does not.
-func (p *Put) startsWith(ctx context.Context, at, magic string) bool {
+func isDatabase(file io.ReaderAt) bool { return sqlite.Starts(file, sqlite.Magic) }
+
+// reads reports whether a file opens, and passes a test.
+func (p *Put) reads(ctx context.Context, at string, test func(io.ReaderAt) bool) bool {
 	file, err := p.Folder.Open(ctx, at)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	return sqlite.Starts(file, magic)
+	return test(file)
 }
 
 // placeLog ties a write-ahead log to the database that the copy has, and returns where it is to

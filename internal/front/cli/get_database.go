@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/transfer"
@@ -16,7 +18,11 @@ func (e *env) getLogs(ctx context.Context, client *api.Client, x *transfer.Extra
 		return nil
 	}
 	for _, suffix := range sqlite.Changes {
-		if _, err := e.getTree(ctx, client, x, path+suffix, db.local+suffix); err != nil && !api.HasCode(err, api.CodeNotFound) {
+		found, err := hasLog(ctx, client, path+suffix)
+		if found {
+			_, err = e.getTree(ctx, client, x, path+suffix, db.local+suffix)
+		}
+		if err != nil && !api.HasCode(err, api.CodeNotFound) {
 			return err
 		}
 	}
@@ -27,4 +33,17 @@ func (e *env) getLogs(ctx context.Context, client *api.Client, x *transfer.Extra
 		err = fmt.Errorf("%s changed while its log was read: get it again before you open it", path)
 	}
 	return errors.Join(err, now.Close())
+}
+
+// hasLog reports whether the folder has a database's log at a path.
+func hasLog(ctx context.Context, client *api.Client, path string) (bool, error) {
+	file, err := client.Open(ctx, path, "")
+	if api.HasCode(err, api.CodeIsDirectory) || api.HasCode(err, api.CodeBadRequest) { // The name is too long for any file.
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	start, err := io.ReadAll(io.LimitReader(file, sqlite.MinPage))
+	return err == nil && !sqlite.IsOther(bytes.NewReader(start)), err
 }

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 )
@@ -135,4 +136,39 @@ func TestPutTakesNoLogFromARunningProgram(t *testing.T) {
 	sync(a, b)
 	b.Run("get", "n.db", b.world.Path("last.db"))
 	wantLocalValues(b, b.world.Path("last.db"), "3")
+}
+
+func TestFilesThatOnlyHaveALogsNameAreLeftAlone(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "delete")
+	a.sh(`echo mine > "$1/n.db-journal"; mkdir "$1/n.db-wal"; echo one > script; echo two > script-wal; echo diary > n.db-journal`, local)
+	sync(a, b)
+	b.sh(`echo edited > script`)
+	sync(b, a)
+	a.Run("get", "n.db", local)
+	a.Run("get", "n.db", local+"/"+strings.Repeat("n", 250))
+	a.Run("get", "/", local+"-all")
+	a.Run("put", "--replace", local+"/n.db", "n.db")
+	got := a.sh(`cat "$1/n.db-journal" n.db-journal "$1-all/script-wal"; ls | xargs`, local)
+	if want := "mine\ndiary\ntwo\nn.db n.db-journal script script-wal\n"; got != want {
+		t.Errorf("got %q, and not %q", got, want)
+	}
+}
+
+func TestExportOfARemovedHomeHasAnAstrayLogWithItsDatabase(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "wal")
+	apart(b, a, func() { b.sh(rewrite, "n.db") }, func() {
+		a.sh(leaveInLog, local+"/n.db")
+		a.Run("put", local, "/", "--wait", "saved")
+	})
+	b.Run("evict", a.Name, "--yes", "--wait")
+	a.world.Eventually("it hears", func() error {
+		if a.Try(nil, "ls").Status == 0 {
+			return errors.New("it still lists the folder")
+		}
+		return nil
+	})
+	a.Stop()
+	a.Run("export", local+"-out")
+	wantLocalValues(b, local+"-out/n.db", "2")
+	wantLocalValues(b, strings.TrimSpace(b.sh(`ls "$1"/*rescued*.db`, local+"-out")), "1")
 }

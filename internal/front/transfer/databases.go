@@ -27,14 +27,27 @@ func IsDatabase(local string) bool {
 	return sqlite.Starts(f, sqlite.Magic)
 }
 
+// isLog reports whether a local file is a database's log, by its first bytes.
+func isLog(lstat func(string) (fs.FileInfo, error), open func(string) (*os.File, error), name string) bool {
+	if info, err := lstat(name); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	f, err := open(name)
+	if err != nil {
+		return true // Its database may need it.
+	}
+	defer f.Close()
+	return !sqlite.IsOther(f)
+}
+
 // withLogs returns the databases of a local directory that have logs, and those logs, each with its database's name.
 func withLogs(dir string, children []fs.DirEntry) map[string]string {
 	dbOf := map[string]string{}
 	for _, child := range children {
-		db, isLog := sqlite.DatabaseOf(child.Name())
-		if _, nested := sqlite.DatabaseOf(db); !isLog || nested || !child.Type().IsRegular() || child.Name() == db+sqlite.Index {
+		db, named := sqlite.DatabaseOf(child.Name())
+		if _, nested := sqlite.DatabaseOf(db); !named || nested || child.Name() == db+sqlite.Index {
 			continue
-		} else if local := filepath.Join(dir, db); isRegular(local) && IsDatabase(local) {
+		} else if local := filepath.Join(dir, db); isRegular(local) && IsDatabase(local) && isLog(os.Lstat, os.Open, filepath.Join(dir, child.Name())) {
 			dbOf[child.Name()], dbOf[db] = db, db
 		}
 	}
@@ -53,7 +66,7 @@ func ScanDatabase(local, name string) (items []*Item) {
 		db := scanLeaf(local, name, 0)
 		items = []*Item{db}
 		for _, suffix := range sqlite.Changes {
-			if isRegular(local + suffix) {
+			if isLog(os.Lstat, os.Open, local+suffix) {
 				items = append(items, scanLeaf(local+suffix, name+suffix, 0))
 			}
 		}
@@ -79,12 +92,12 @@ func ScanDatabase(local, name string) (items []*Item) {
 func makeWay(dir *os.Root, l leaf, temp string) error {
 	l.dir.mu.Lock()
 	defer l.dir.mu.Unlock()
-	if _, isLog := sqlite.DatabaseOf(l.name); isLog {
+	if _, named := sqlite.DatabaseOf(l.name); named {
 		l.dir.logs = append(l.dir.logs, l.name)
 	}
 	for _, suffix := range sqlite.Logs {
 		log := l.name + suffix
-		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() {
+		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() || !isLog(dir.Lstat, dir.Open, log) {
 			continue
 		}
 		f, err := dir.Open(temp)
@@ -102,24 +115,37 @@ func makeWay(dir *os.Root, l leaf, temp string) error {
 	return nil
 }
 
+// A given is a file of the folder or its history, and the path that a tree gives it.
+type given struct {
+	files.Entry
+	as string
+}
+
 // inPlaceOf returns what a tree gives for a file of the folder. That is the file, unless it is a log that
 // would corrupt the database beside it.
-func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]files.Entry, error) {
+func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]given, error) {
 	suffix := files.LogSuffix(&e)
 	if suffix == "" {
-		return []files.Entry{e}, nil
+		return []given{{e, e.Path}}, nil
 	}
 	aside, _, err := s.Folder.SetAsideIfAstray(ctx, e.Path, true)
-	if aside == "" && s.Folder.IsSpentJournal(ctx, e.Path, &e) {
+	switch {
+	case aside == "" && s.Folder.IsSpentJournal(ctx, e.Path, &e):
 		return nil, nil
-	} else if err != nil && e.ConflictOf == "" {
-		return nil, fmt.Errorf("it is the log of another version of its database, which is in history, and cannot be set aside with that: %w", err)
-	} else if aside == "" {
-		return []files.Entry{e}, nil
+	case err != nil && e.ConflictOf == "": // The folder cannot be changed, as on a removed device.
+		aside, db := s.Folder.AsideFor(ctx, e.Path)
+		if aside == "" {
+			return nil, fmt.Errorf("it is the log of another version of its database, and cannot be set aside with that: %w", err)
+		} else if db == nil {
+			return []given{{e, aside + suffix}}, nil
+		}
+		return []given{{*db, aside}, {e, aside + suffix}}, nil
+	case aside == "":
+		return []given{{e, e.Path}}, nil
 	}
 	log, err := s.Folder.Stat(ctx, aside+suffix)
 	if db, missing := s.Folder.Stat(ctx, aside); missing == nil {
-		return []files.Entry{db, log}, err
+		return []given{{db, aside}, {log, log.Path}}, err
 	}
-	return []files.Entry{log}, err
+	return []given{{log, log.Path}}, err
 }

@@ -46,7 +46,7 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 		if root.ConflictOf != "" && !root.IsDir() { // It harms no database, and is asked for by name.
 			return now(s.load(ctx, root, "."))
 		} else if !root.IsDir() {
-			if leaves, err := s.inPlaceOf(ctx, root); err != nil || len(leaves) != 1 || leaves[0].Path != root.Path {
+			if leaves, err := s.inPlaceOf(ctx, root); err != nil || len(leaves) != 1 || leaves[0].as != root.Path {
 				return fmt.Errorf("%s: %w", top, cmp.Or(err, error(syscall.ENOENT)))
 			}
 			return now(s.load(ctx, root, "."))
@@ -58,19 +58,19 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 		if err := now(it); err != nil {
 			return err
 		}
-		name := func(e files.Entry) string { return strings.TrimPrefix(e.Path[len(root.Path):], "/") }
+		name := func(at string) string { return strings.TrimPrefix(at[len(root.Path):], "/") }
 		return s.Folder.WalkToCopy(ctx, top, func(e files.Entry, _ files.Presence) error {
 			if e.IsDir() {
-				return now(s.describe(e, name(e)))
+				return now(s.describe(e, name(e.Path)))
 			}
 			leaves, err := s.inPlaceOf(ctx, e)
 			if err != nil {
-				it := s.describe(e, name(e))
+				it := s.describe(e, name(e.Path))
 				it.Err = err
 				return now(it)
 			}
 			for _, e := range leaves {
-				if err := later(func() *Item { return s.load(ctx, e, name(e)) }); err != nil {
+				if err := later(func() *Item { return s.load(ctx, e.Entry, name(e.as)) }); err != nil {
 					return err
 				}
 			}

@@ -43,6 +43,20 @@ func DatabaseOf(log string) (db string, ok bool) {
 	return db, ok
 }
 
+// IsOther reports whether a file with a log's name is something else, such as a diary called
+// travel-journal. One that is empty or cannot be read is not, and SQLite zeroes the start of a spent journal.
+func IsOther(file io.ReaderAt) bool {
+	const indexLittle, indexBig = "\x18\xe2\x2d\x00", "\x00\x2d\xe2\x18" // its version, in the writer's byte order
+	start := make([]byte, len(JournalMagic))
+	n, _ := file.ReadAt(start, 0)
+	for _, magic := range [...]string{WALMagic, JournalMagic, indexLittle, indexBig} {
+		if strings.HasPrefix(string(start[:n]), magic) {
+			return false
+		}
+	}
+	return strings.Trim(string(start[:n]), "\x00") != ""
+}
+
 // Starts reports whether a file starts with magic. One that cannot be read does not.
 func Starts(file io.ReaderAt, magic string) bool {
 	start := make([]byte, len(magic))

@@ -143,35 +143,16 @@ func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (as
 		return "", res, nil //nolint:nilerr // The caller meets it too.
 	}
 	defer log.Close()
-	suffix := LogSuffix(&log.Entry)
-	if suffix == "" {
-		return "", res, nil
-	}
-	name := strings.TrimSuffix(path.Join(path.Dir(at), path.Base(cmp.Or(log.ConflictOf, at))), suffix)
-	db, _ := f.Stat(ctx, name)
-	tied, astray := f.isAstray(ctx, at, name, log, &db)
-	if !astray {
-		return "", res, nil
-	}
-	aside = f.freeRescuedName(ctx, name, &log.Entry, tied)
-	base, err := f.OpenBytes(ctx, name, tied)
-	if errors.Is(err, syscall.ENOENT) && log.ConflictOf == "" { // It may have been renamed.
-		base, err = f.openAnywhere(ctx, tied)
-	}
-	switch {
-	case err == nil:
+	aside, base, err := f.placeFor(ctx, at, log, wait)
+	if aside == "" {
+		return "", res, err
+	} else if base != nil {
 		defer base.Close()
 		if err := f.copyTo(ctx, aside, base, wait, &res); err != nil {
 			return "", res, err
 		}
-	case !errors.Is(err, syscall.ENOENT):
-		return "", res, err
-	case log.ConflictOf != "":
-		return "", res, nil // It does no harm where it is.
-	case db.Time < log.Time:
-		return "", res, syscall.EAGAIN // Its database may have yet to arrive.
 	}
-	if err = f.copyTo(ctx, aside+suffix, log, wait, &res); err != nil {
+	if err = f.copyTo(ctx, aside+LogSuffix(&log.Entry), log, wait, &res); err != nil {
 		return "", res, err
 	}
 	gone, err := f.If(at, func(still *Entry) error {
@@ -184,6 +165,51 @@ func (f *Folder) SetAsideIfAstray(ctx context.Context, at string, wait bool) (as
 		return "", res, err
 	}
 	return aside, res, nil
+}
+
+// AsideFor returns what SetAsideIfAstray would, and the log's own database if history has it. It changes nothing.
+func (f *Folder) AsideFor(ctx context.Context, at string) (aside string, db *Entry) {
+	log, err := f.Open(ctx, at)
+	if err != nil {
+		return "", nil
+	}
+	defer log.Close()
+	aside, base, _ := f.placeFor(ctx, at, log, true) // There is then no name.
+	if base == nil {
+		return aside, nil
+	}
+	defer base.Close()
+	return aside, new(base.Entry)
+}
+
+// placeFor returns the name for a log's database if the log is astray, and opens that unless it is forgotten.
+func (f *Folder) placeFor(ctx context.Context, at string, log *File, wait bool) (aside string, base *File, err error) {
+	suffix := LogSuffix(&log.Entry)
+	if suffix == "" || (log.Local || wait) && sqlite.IsOther(log) {
+		return "", nil, nil
+	}
+	name := strings.TrimSuffix(path.Join(path.Dir(at), path.Base(cmp.Or(log.ConflictOf, at))), suffix)
+	db, _ := f.Stat(ctx, name)
+	tied, astray := f.isAstray(ctx, at, name, log, &db)
+	if !astray {
+		return "", nil, nil
+	} else if !log.Local && !wait {
+		return "", nil, syscall.EAGAIN
+	}
+	base, err = f.OpenBytes(ctx, name, tied)
+	if errors.Is(err, syscall.ENOENT) && log.ConflictOf == "" { // It may have been renamed.
+		base, err = f.openAnywhere(ctx, tied)
+	}
+	switch {
+	case err == nil:
+	case !errors.Is(err, syscall.ENOENT):
+		return "", nil, err
+	case log.ConflictOf != "":
+		return "", nil, nil // It does no harm where it is.
+	case db.Time < log.Time:
+		return "", nil, syscall.EAGAIN // Its database may have yet to arrive.
+	}
+	return f.freeRescuedName(ctx, name, &log.Entry, tied), base, nil
 }
 
 // freeRescuedName passes over the names of other pairs, whose logs were written in the same second.
