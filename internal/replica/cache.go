@@ -87,14 +87,25 @@ func (c *cacher) reclaim() error {
 }
 
 // scarce returns those of some versions that fewer than two other members have, and will keep.
+// So is what a member that is leaving has, and no other in reach: see unpassed.
 func (c *cacher) scarce(among causal.Set) causal.Set {
 	others := copies.Book{Peers: c.r.book.Peers}
+	var handed causal.Set
 	for f := range c.r.peers.flows() {
 		if f.session.leaving() {
 			others.Peers = slices.DeleteFunc(slices.Clone(others.Peers), func(p *copies.Report) bool { return p == f.report })
+			handed = handed.Union(among.Intersect(f.report.Content))
 		}
 	}
-	return others.Thin(among)
+	if len(handed) == 0 {
+		return others.Thin(among)
+	}
+	for f := range c.r.peers.flows() {
+		if !f.session.leaving() {
+			handed = handed.Minus(f.report.Content.Minus(f.report.Blocked))
+		}
+	}
+	return others.Thin(among).Union(handed)
 }
 
 func (c *cacher) needed(among causal.Set) causal.Set {
@@ -240,7 +251,7 @@ func (c *cacher) rewant() {
 	for v := range r.each(idle) {
 		if !w.fetcher.Finishing(v.Dot) && !c.admits(v) {
 			if w.Unqueue(v.Dot); w.fetcher.Stop(v.Dot) {
-				r.collector.Urge()
+				r.collector.GiveUp(r.cfg.Now())
 			}
 		}
 	}

@@ -44,13 +44,13 @@ func (r *Replica) Earlier(e *folder.Entry) {
 // lastWhole returns what has been kept for an entry whose content is not here, or nil.
 func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 	tree, kept, forerunner := r.archive.tree, r.earlier.Of(e.File), r.earlier.Forerunner(e.File)
-	if kept == nil && forerunner == nil || e.Kind != folder.File || r.Has(e.Version) {
+	if kept == nil && forerunner == nil || e.Kind != folder.File || e.ConflictOf != "" || r.Has(e.Version) {
 		return nil
 	}
 	edits := r.earlier.AbsentEdits(e.Version, func(h *folder.Version) bool { return h.Content == e.Content })
 	if kept == nil && len(edits) == len(r.archive.editsUnder(&e.Meta)) { // It is no side of a conflict.
 		return forerunner
-	} else if kept = r.earlier.StandIns(edits, kept...); len(kept) == 0 || e.ConflictOf != "" {
+	} else if kept = r.earlier.StandIns(edits, kept...); len(kept) == 0 {
 		return nil
 	} else if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) {
 		return old

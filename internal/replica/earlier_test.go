@@ -135,3 +135,23 @@ func TestPinFollowsAFileThatWasMovedAndSavedAnewMeanwhile(t *testing.T) {
 		t.Errorf("the pin is lost\n%s", Describe(cache.Replica))
 	}
 }
+
+func TestConflictCopyDoesNotReadAsTheFileBeforeIt(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	c, old := n[2], n[0].put("f", random(4<<10)).Versions[0]
+	halfSent(w, n, func() {
+		n[0].remove("f")
+		n[0].put("f", random(3<<20))
+	})
+	c.wantStandIn("f", old)
+	c.plan(func(p *folder.Plan) error {
+		p.Showing(c.Earlier)
+		return p.Remove("f", false)
+	})
+	w.run(time.Second)
+	entries := must.Get(c.archive.tree.List(""))
+	side := entries[slices.IndexFunc(entries, func(e folder.Entry) bool { return e.ConflictOf != "" })]
+	if c.Earlier(&side); side.Content == old.Content {
+		t.Errorf("%s reads as what was deleted", side.Path)
+	}
+}

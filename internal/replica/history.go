@@ -46,14 +46,17 @@ func (h *historian) takesNoRoom(d causal.Dot) bool {
 }
 
 // wrote is called with this device's new versions. A deletion on a full disk is meant to free space,
-// so it leaves no history here: earlier versions may hold the same chunks.
+// so it leaves no history here. This device's earlier saves may hold the same chunks, and go too,
+// unless there is room to write the file again: many programs save by deleting first.
 func (h *historian) wrote(versions []*folder.Version) {
 	r := h.r
 	for _, v := range versions {
 		if v.Strike && (r.space.Full() || r.space.Disk().Spare() < 0) {
 			for _, ref := range v.Replaces {
 				if old := r.archive.tree.Get(ref.Dot); old != nil && old.ReplacedBy() == v.Dot {
-					h.purged.AddAll(r.archive.tree.PastOfDeleted(old))
+					if h.purged.Add(old.Dot); r.space.Full() || r.space.Disk().Free < old.Content.Size {
+						h.purged.AddAll(r.archive.tree.OwnPastOfDeleted(old, r.self))
+					}
 				}
 			}
 			r.alarms[Upkeep].Soon()

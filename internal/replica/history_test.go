@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
@@ -43,5 +44,56 @@ func TestDeletionOnAFullDiskTakesTheEarlierVersionsAlong(t *testing.T) {
 	a.remove("f")
 	if w.run(10 * time.Second); a.Status().Stored > 1<<20 || !a.archive.tree.Past.Has(other) {
 		t.Errorf("it stores %d bytes\n%s", a.Status().Stored, Describe(a.Replica))
+	}
+}
+
+func TestDeletionOnATightDiskLeavesWhatAThiefReplaced(t *testing.T) {
+	w, n := newWorld(t, "a", "thief")
+	a, thief, free := n[0], n[1], int64(1<<40)
+	a.restart(func() { a.cfg.Disk = tightDisk{a.cfg.Disk, &free} })
+	w.connectAll()
+	var good causal.Set
+	for _, author := range n {
+		good.Add(author.put("f", random(1000)).Versions[0].Dot)
+		w.run(time.Second)
+	}
+	thief.put("f", random(2<<20))
+	w.run(5 * time.Second)
+	a.evict(thief)
+	free = 1 << 20
+	w.run(2 * time.Second)
+	a.remove("f")
+	if w.run(10 * time.Second); a.Status().Stored > 1<<20 || !a.archive.tree.Past.Includes(good) {
+		t.Errorf("it stores %d bytes, and should keep %v\n%s", a.Status().Stored, good, Describe(a.Replica))
+	}
+}
+
+func TestSaveThatDeletesFirstKeepsEarlierVersionsOnALowDisk(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, free := n[0], int64(4<<20)
+	a.restart(func() { a.cfg.Disk = tightDisk{a.cfg.Disk, &free} })
+	w.connectAll()
+	first := a.put("f", random(1000)).Versions[0].Dot
+	w.run(time.Second)
+	a.put("f", random(1000))
+	w.run(time.Second)
+	a.remove("f")
+	a.put("f", random(1000))
+	if w.run(10 * time.Second); !a.archive.tree.Past.Has(first) {
+		t.Errorf("its history is gone\n%s", Describe(a.Replica))
+	}
+}
+
+func TestAStartExpiresHistoryUnprompted(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	old := a.put("f", random(1000)).Versions[0].Dot
+	a.put("f", random(1000))
+	w.run(time.Second)
+	for day := 1; day <= 31; day++ {
+		a.restart(func() { w.now = w.now.Add(24*time.Hour - time.Minute) })
+		if w.run(5 * time.Second); a.archive.tree.Past.Has(old) != (day <= 30) {
+			t.Fatalf("after the start on day %d, history has %v", day, a.archive.tree.Past)
+		}
 	}
 }

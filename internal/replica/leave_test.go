@@ -89,3 +89,22 @@ func TestLeaveNeedsNobodyInReachIfEveryMemberHasTheFiles(t *testing.T) {
 		t.Error("it has not left")
 	}
 }
+
+func TestCacheTakesOverWhatTwoOfflineMembersHold(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c", "cache")
+	a, cache := n[0], n[3]
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	v := a.put("f", random(3<<20)).Versions[0]
+	w.run(10 * time.Second)
+	w.isolate(n[1])
+	w.isolate(n[2])
+	if w.run(2 * reconnectTime); cache.Has(v) {
+		t.Fatal("the cache has the file")
+	}
+	defer a.AskToTakeOver()()
+	w.run(5 * time.Second)
+	if count, _ := a.Unpassed(); count > 0 || !cache.Has(v) {
+		t.Errorf("the cache has not taken it\n%s", Describe(cache.Replica))
+	}
+}

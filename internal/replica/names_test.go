@@ -92,6 +92,9 @@ func TestRenameThatHasComeTooLateForTheContentIsToldOf(t *testing.T) {
 	w.run(10 * lossDelay)
 	for _, d := range n {
 		d.wantNames(1)
+		if s := d.Status(); s.Unsynced+s.UnsyncedChanges > 0 || s.Unheld != 1 || s.AbsentThin != 1 {
+			t.Errorf("status is %+v", s)
+		}
 	}
 	n[2].wantSync(ErrUnheld)
 	n[2].remove("g")

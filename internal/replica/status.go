@@ -111,10 +111,22 @@ func (r *Replica) Status() Status {
 		if r.Holders(v) != nil { // Only the change is unsynced, and not the file's bytes.
 			none.Remove(v.Dot)
 			s.Unsynced--
+		} else if v.Role != folder.Edit { // It was made without the bytes, and nobody is known to have them.
+			if s.Unsynced--; len(r.book.Knowers(v.Dot)) > 1 {
+				thin.Remove(v.Dot)
+				s.UnsyncedChanges--
+			}
 		}
 	}
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
+	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.
+	untried := a.tree.Waiting.Minus(a.firm.Waived()).Minus(r.book.Content).Minus(r.committer.undurable()).Minus(incoming).Minus(r.cache.parked)
+	for v := range a.tree.Each(causal.SetOf(untried.Take(step)...)) {
+		if v.Author != r.self && r.log.Live(v.Author) && v.Role == folder.Edit && v.Content.Stored() && !r.space.Fits(v.Content.Size) {
+			updates.Add(v.Dot)
+		}
+	}
 	unfit := absent.Intersect(r.wants.Unfit).Union(updates)
 	s.AbsentThin += r.book.Thin(updates).Minus(thin).Len()
 	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)

@@ -80,7 +80,7 @@ func (s *upkeeper) work() time.Time {
 	}
 	turn := r.collector.TakeTurn()
 	r.historian.work(periodic)
-	if turn > 0 || r.collector.Urged() || s.collectionDue(periodic && !first) {
+	if r.collector.Again(now) || turn > 0 || r.collector.Urged() || s.collectionDue(periodic && !first) {
 		errs = append(errs, s.collect())
 	}
 	if turn > 0 {

@@ -184,6 +184,34 @@ func TestLeavingWithoutTheContent(t *testing.T) {
 	}
 }
 
+func TestLeavingWhileTheOtherHolderIsOff(t *testing.T) {
+	w, a, b := pair(t)
+	files := album(a, 3)
+	want := map[string]string{}
+	for i := range 3 {
+		from, to := fmt.Sprintf("album/%02d", i), fmt.Sprint("album/photo", i)
+		a.Run("mv", from, to)
+		want[to] = files[from]
+	}
+	c := cacheOf(w, a, "1MiB")
+	awaitAbsent(c, 3)
+	w.Settle(a, b, c)
+	b.Stop()
+	c.Stop()
+	awaitPeers(a, 0)
+	wantFailure(t, a.Try(nil, "leave", "--yes"), 1, "no other member is online to take over")
+	c.Up("--cache-size", "1MiB")
+	awaitPeers(a, 1)
+	a.Run("leave", "--yes")
+	c.Await("has heard that alpha left", func(s api.Status) bool { return len(s.Members) == 2 })
+	a.Stop()
+	plan, err := c.API.PlanEviction(t.Context(), "beta")
+	if must(t, err); says(plan.Warnings, "is known to hold") {
+		t.Errorf("the cache should have every file, but evicting beta warns %q", plan.Warnings)
+	}
+	wantFiles(t, want, c)
+}
+
 func TestEvictingTheLastHolderWarnsOfItsRenamedFiles(t *testing.T) {
 	w, a, b := pair(t)
 	album(a, 3)

@@ -222,6 +222,9 @@ func absentHolders(known device.Safety, now time.Time) (doubts, reliance []strin
 
 // whyAbsent speaks of the files that are not here, and have too few copies elsewhere.
 func (s *Status) whyAbsent(obstacles []string) string {
+	if s.Unheld > 0 && s.Incoming == 0 && obstacles == nil && s.PeersOnline == len(s.Members)-1 {
+		return "no member is known to have the content of " + text.Count(s.Unheld, "file") + ", which may be lost. `lockbox ls -lR` shows which."
+	}
 	sentence := "this device has yet to fetch " + text.Count(s.AbsentUnsynced, "file") + " with no second copy. "
 	if s.Incoming == 0 && obstacles == nil {
 		return sentence + "`lockbox ls -lR` shows which."

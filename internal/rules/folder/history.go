@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 )
 
 // A Revision is a version in a file's history. Its Kind may be Deleted.
@@ -218,13 +219,14 @@ func (w View) filedElsewhere(among causal.Set, under func(Link) bool) (dots caus
 	return dots
 }
 
-// PastOfDeleted returns a version that has been deleted, and if nothing is left of its file, all
-// the past of that.
-func (t *records) PastOfDeleted(v *Version) causal.Set {
-	dots := causal.SetOf(v.Dot)
+// OwnPastOfDeleted returns the past versions of v's file that a device both wrote and replaced, if
+// nothing is left of that file. Any other may be what undoes a thief's work.
+func (t *records) OwnPastOfDeleted(v *Version, self circle.DeviceID) (dots causal.Set) {
 	if v.Kind.hasBody() && t.headsOf(v.File).bodies() == nil {
-		for k := range t.rows.Scan(v.object().pastPrefix(), "") {
-			dots.Add(lastDot(k))
+		for _, old := range t.pastOf(v.object()) {
+			if k := describe(old, nil); !k.protected && k.author == [8]byte(self[:]) {
+				dots.Add(old.Dot)
+			}
 		}
 	}
 	return dots

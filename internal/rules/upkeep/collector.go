@@ -18,6 +18,8 @@ type Collector struct {
 	Alarm *clock.Alarm
 
 	quietAt time.Time
+	// againAt, unless zero, is when the chunks of a fetch that was given up have stopped coming.
+	againAt time.Time
 	// demanded counts the calls of Demand, and served those that have been seen to.
 	demanded, served int
 	running, urged   bool
@@ -31,6 +33,24 @@ func (c *Collector) NoteArrival(now time.Time) { c.quietAt = now.Add(QuietTime) 
 func (c *Collector) Urge() {
 	c.urged = true
 	c.Alarm.Soon()
+}
+
+// GiveUp is Urge for a fetch that has been stopped. A second collection frees what was still on its way.
+func (c *Collector) GiveUp(now time.Time) {
+	c.againAt = now.Add(QuietTime)
+	c.Urge()
+}
+
+// Again reports, once, that it is time for that. Until then it sets the alarm.
+func (c *Collector) Again(now time.Time) bool {
+	if c.againAt.IsZero() {
+		return false
+	} else if now.Before(c.againAt) {
+		c.Alarm.By(c.againAt)
+		return false
+	}
+	c.againAt = time.Time{}
+	return true
 }
 
 // Urged reports whether that one has yet to begin.

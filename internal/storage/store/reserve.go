@@ -43,6 +43,8 @@ type Reserve struct {
 	size int64
 	// floor is the part that deletes leave for evictions.
 	floor int64
+	// filled is set once it has had its full size in this run.
+	filled bool
 }
 
 // OpenReserve returns the reserve of a store that is not open.
@@ -84,6 +86,13 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	defer r.mu.Unlock()
 	r.floor = logRoom + 2*(logBytes+min(indexBytes, SegmentSize))
 	want := r.floor + logRoom + moveRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
+	defer func() {
+		// An earlier run may have made it smaller than the floor is now. Unless deletions
+		// get part of the room for a second segment, nothing can ever be freed.
+		if r.filled = r.filled || r.size >= want; !r.filled {
+			r.floor -= min(indexBytes, SegmentSize, logRoom+moveRoom)
+		}
+	}()
 	if r.short.Load() {
 		if err := r.resize(want + logRoom); err != nil {
 			return errors.Join(err, r.resize(r.size), r.holdFloor())

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -99,5 +100,27 @@ func TestRewrapTakesBackTheOldSegmentsRoom(t *testing.T) {
 		}
 		must.Get(0, errors.Join(reserve.fs.Rename(root+"/next", root+"/segment"), reserve.fs.SyncDir(root)))
 		takeBack()
+	}
+}
+
+// An earlier run made the reserve for a smaller index, and the disk has filled since.
+func TestReserveThatCannotGrowStillTakesDeletions(t *testing.T) {
+	const index, log = 100 << 10, 4 << 10
+	d, _, _ := evictions(t)
+	reserve := must.Get(OpenReserve(d.Mount()))
+	must.Get(0, reserve.resize(logRoom+2*(log+index)))
+	d.Full = d.Used()
+	if err := reserve.Refill(index, log); !IsFull(err) {
+		t.Fatal(err)
+	}
+	write := func(name string, size int) func() error {
+		return func() error { return disk.WriteFile(reserve.fs, root+"/"+name, make([]byte, size)) }
+	}
+	deleted := 0
+	for reserve.ForDeletion(1000, write(fmt.Sprint(deleted), 1000)) == nil {
+		deleted++
+	}
+	if _, err := reserve.ForRewrap(index-slack, log, write("segment", index-slack)); err != nil || deleted < 20 {
+		t.Errorf("after %d deletions, a rewrap gives %v", deleted, err)
 	}
 }
