@@ -356,8 +356,13 @@ func TestEachDeletionShowsWhenItReturns(t *testing.T) {
 
 func TestDirectoryArrivesWhileAFileIsMade(t *testing.T) {
 	a, b := pair(t)
-	f := a.open("x", os.O_CREATE|os.O_WRONLY)
+	// A new file is saved within seconds even if it is empty, and must not reach B first.
+	a.Stop()
 	b.sh(`mkdir x; printf B > x/y`)
+	b.Pause()
+	a.up()
+	f := a.open("x", os.O_CREATE|os.O_WRONLY)
+	b.Resume()
 	a.world.Eventually("the directory is on A", func() error {
 		_, err := a.API.List(t.Context(), "x/y", false)
 		return err

@@ -51,7 +51,7 @@ func (ids *identities) number(n *node) {
 
 // settle records that n holds e's bytes.
 func (ids *identities) settle(n *node, e *folder.Entry) {
-	n.stored, n.fileID, n.links = versionOf(e), e.File, linksOf(e)
+	n.stored, n.fileID, n.links, n.private = versionOf(e), e.File, linksOf(e), e.Ignored
 	if !n.stored.exists() && !e.IsDir() {
 		return
 	}

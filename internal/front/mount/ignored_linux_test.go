@@ -27,9 +27,11 @@ func TestUnsavedFileStaysIgnoredAfterACrashTakesItsRule(t *testing.T) {
 }
 
 // Files here move between the synced and the ignored all the time, and while open.
+//
+// It runs apart from other tests. They are one program to a mount, which would take
+// the files that are open here, with their rules, for the sources of a copy.
 func TestRandomOperationsAmongIgnoredFiles(t *testing.T) {
 	need(t)
-	t.Parallel()
 	for seed, rules := range []string{"*\n", "a\ne\n", "/d/*\nb\n", "d/\n", "c\n/e\n", "*\n!d\n!a\n"} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			a, _ := pair(t)

@@ -38,6 +38,7 @@ type node struct {
 	unlinked bool
 	marker   bool // see marker
 	foreign  bool // its bytes were written on another device
+	private  bool // it is ignored, or waits for its maker's rules
 	links    uint16
 	mode     uint32
 	size     int64
@@ -96,14 +97,14 @@ func (v version) base() *folder.Entry {
 }
 
 // is reports whether e differs from n in attributes at most. A file with one name
-// may change its id unnoticed, as an editor's backup does.
+// may change its id unnoticed, as an editor's backup does, and any gets a new one as it is sent.
 func (n *node) is(e *folder.Entry) bool {
 	switch {
 	case n.kind != e.Kind:
 		return false
 	case n.kind == folder.Dir:
 		return n.dir.id == e.Dir
-	case n.fileID != e.File && (n.links > 1 || len(n.aliases) > 0 || linksOf(e) > 1):
+	case n.fileID != e.File && (!n.private || e.Ignored) && (n.links > 1 || len(n.aliases) > 0 || linksOf(e) > 1):
 		return false
 	case n.kind == folder.Symlink:
 		return n.extra.Target == e.Target()

@@ -16,6 +16,11 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 	return f.writing(ctx, "move "+from+" to", to, func() (res Result, err error) {
 		m := f.move(from, to, opts.To)
 		m.NoReplace, m.Base = opts.NoReplace, opts.Base
+		if first := f.ignored.SendFirst(m); first.Files != nil {
+			if _, err := f.outbox.send(ctx, first); err != nil {
+				return res, err
+			}
+		}
 		uncovered, err := f.ignored.Rename(m, func(src, dst ignored.Place) (err error) {
 			if opts.To = &dst.Dir; src.Side == dst.Side {
 				res, err = f.at(src).rename(from, to, opts)
@@ -70,6 +75,9 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	w := folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(&e), Base: m.Base, Exclusive: m.NoReplace}
 	release, err := target.takeIn(lease, &w)
 	defer release()
+	if err == nil {
+		err = target.unlinkForRename(m.To, &w)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -88,6 +96,19 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	gone, err := source.apply(lane.Urgent, m.From, func(p *folder.Plan) error { return removeIfStill(p, m.From, &e) })
 	res.Receipts = append(res.Receipts, gone.Receipts...)
 	return res, err
+}
+
+// unlinkForRename takes path from a file that has other names, since w would change it under them all.
+func (l *layer) unlinkForRename(path string, w *folder.Write) error {
+	linked, err := inTree(l, func(t *folder.Tree) (bool, error) {
+		e, _ := t.At(l.dir).Lookup(path) // The write reports a bad path.
+		return ignored.IsLinked(&e), nil
+	})
+	if err == nil && linked && !w.Exclusive {
+		w.Base = nil
+		_, err = l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.Remove(path, false) })
+	}
+	return err
 }
 
 // removeIfStill removes the file at path if it still has e's bytes.

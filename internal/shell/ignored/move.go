@@ -41,6 +41,33 @@ func (s *Store) ends(m *Move) (src, dst spot, err error) {
 	return src, dst, err
 }
 
+// IsLinked reports whether e is a file with several names.
+func IsLinked(e *Entry) bool { return e.Extra != nil && len(e.Extra.Links) > 0 }
+
+// SendFirst returns the names of a held file that has several, if a rename is about to send it.
+// It would otherwise part from those that stay behind.
+func (s *Store) SendFirst(m Move) (names Selection) {
+	if files, _ := s.Held(); files == 0 {
+		return names
+	}
+	leave := s.enter()
+	src, dst, err := s.ends(&m) // The rename reports any failure.
+	on := Private
+	if e := src.shown(); err == nil && isHeld(e) && IsLinked(e) && !dst.shown().IsDir() && (!m.NoReplace || !exists(dst.shown())) {
+		on, _ = s.sideAfter(&m, &src, &dst, false)
+	}
+	if leave(); on == Shared {
+		var file Selection
+		file.add(&src.private)
+		for _, e := range s.stillHeld(file) {
+			if !s.staysIgnored(&e) && s.canJudge(&e) == nil {
+				names.add(&e)
+			}
+		}
+	}
+	return names
+}
+
 // Rename calls rename with the places of a move's two ends. They are on different sides
 // only for a file or link. If an ignored directory has left the rules' cover, it returns
 // what the caller is then to send.
@@ -76,7 +103,10 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case old.IsDir():
 		err = syscall.EISDIR
 	default:
-		to, held = s.sideAfter(&m, &src, &dst, leaves)
+		// A hold is no reason to part a synced file from its other names.
+		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) {
+			to, held = Shared, false
+		}
 	}
 	if err == nil {
 		err = s.makeWay(to, parentOf(dst.path))
@@ -91,6 +121,9 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case !isDir:
 		if m.ByProgram && from == to && (from == Private || ignore.IsBackup(src.path, dst.path)) {
 			s.vacate(src.path, vacancy{on: from, held: isHeld(src.shown()), to: dst.path})
+		}
+		if to == Shared && isHeld(&dst.private) && !dst.private.IsDir() {
+			_, err = s.sides.change(Private, func(p *folder.Plan) error { return p.Remove(dst.path, false) })
 		}
 		s.refilled(dst.path)
 		if to == Private && (held || isHeld(src.shown())) {
@@ -201,7 +234,8 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 		return syscall.EPERM
 	case isHeld(src.shown()):
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
-		if to, _, err := s.sideFor(&dst, Intent{}, false); err != nil || to != on {
+		// A name that would only be held need not wait if its file is synced already.
+		if to, held, err := s.sideFor(&dst, Intent{}, false); err != nil || to != on && !held {
 			return cmp.Or(err, error(syscall.EXDEV))
 		}
 	}

@@ -1,0 +1,42 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+func TestHeldFilesKeepHardLinksWhole(t *testing.T) {
+	for name, c := range map[string]struct{ script, check string }{
+		"a link where one was":    {`rm held; ln synced held`, `test held -ef synced`},
+		"a link moved over one":   {`ln synced link; mv link held`, `test held -ef synced`},
+		"its link moved over one": {`ln held link; mv link synced`, `test held -ef synced`},
+		"a move over its link":    {`ln held link; mv synced link`, `test "$(cat held link)" = heldsynced`},
+		"its move over a link":    {`ln synced link; mv held link`, `test "$(cat synced link)" = syncedheld`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "tar")
+			a.write("synced", "synced")
+			a.unpacking("held")
+			a.sh(c.script + "; " + c.check)
+			sync(a, b)
+			for _, d := range []*device{a, b} {
+				d.sh(c.check + `; test "$(ls | wc -l)" = 2`)
+			}
+		})
+	}
+}
+
+func TestOpenFileWithTwoNamesIsTheSameOnceItIsSent(t *testing.T) {
+	a, b := pair(t, "tar")
+	a.unpacking("one")
+	a.sh(`ln one two`)
+	f := a.open("two", os.O_WRONLY|os.O_APPEND)
+	sync(a, b)
+	must(t, os.Remove(a.path("two")))
+	fmt.Fprint(f, " more")
+	must(t, f.Close())
+	sync(a, b)
+	a.expectFiles(".", "one more")
+	b.expectFiles(".", "one more")
+}
