@@ -15,8 +15,8 @@ deleted name that stayed, and a rename that changed the other names of the file 
 - That copy was saved as the target's next version, and so under all the target's names. The name is now taken from the target first. This holds for ignored files too.
 - A file gets a new id as it is sent. The mount took an open one with several names for another device's, and spared it when it was deleted.
 
-**Tests.** `TestHeldFilesKeepHardLinksWhole` and `TestOpenFileWithTwoNamesIsTheSameOnceItIsSent`. The random operations, with a source's `*` over three of their
-names, failed on 2 seeds of 8 with only the first fix, and pass on 40 with all. The test among ignored files now runs apart, so that a seed fixes what the other does.
+**Tests.** `TestHeldFilesKeepHardLinksWhole` and `TestOpenFileWithTwoNamesIsTheSameOnceItIsSent`. `TestRandomOperationsAmongHeldFiles` has by design what
+the other met by chance. It failed on 2 seeds of 8 with only the first fix, and passes on 40 with all. The test among ignored files now runs apart, so that a seed fixes what the other does.
 
 **Wrong guesses.** Load, and a race in the mount's table of links.
 

@@ -108,6 +108,24 @@ func (s *side) step(rng *rand.Rand) (op, outcome string) {
 func TestRandomOperations(t *testing.T) {
 	need(t)
 	t.Parallel()
+	compareRandomOperations(t)
+}
+
+// The mount takes this process for one that copies some of the names from beside a rule, and holds
+// those. It would do so for any other test, so none runs meanwhile.
+func TestRandomOperationsAmongHeldFiles(t *testing.T) {
+	need(t)
+	source := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(source, ".lockboxignore"), []byte("*\n"), 0o600))
+	for _, name := range []string{"a", "b", "e"} {
+		f, err := os.Create(filepath.Join(source, name))
+		must(t, err)
+		t.Cleanup(func() { f.Close() })
+	}
+	compareRandomOperations(t)
+}
+
+func compareRandomOperations(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			a, b := pair(t)
