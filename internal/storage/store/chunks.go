@@ -170,11 +170,15 @@ func (c *Chunks) Has(id content.ChunkID) (commit lane.Lane, ok bool) {
 }
 
 // Append appends a chunk to buf. A chunk that fails its check is dropped from
-// the store, and the error is ErrDamaged.
+// the store, and the error is ErrDamaged. Like Has, it keeps the chunk through a
+// collection that is under way: a writer shares what it could read of its base.
 func (c *Chunks) Append(buf []byte, id content.ChunkID) ([]byte, error) {
 	for {
 		c.mu.Lock()
 		loc, _, ok := c.find(keyOf(id))
+		if ok {
+			c.keep(keyOf(id), loc, nil)
+		}
 		c.mu.Unlock()
 		if !ok {
 			return buf, ErrAbsent

@@ -71,3 +71,17 @@ func TestPowerCutWhileAFullDiskFreesLosesNoChunk(t *testing.T) {
 		}
 	}
 }
+
+// A writer shares the chunks of its base that it could read, and may begin after the marking has ended.
+func TestCollectionKeepsWhatIsReadMeanwhile(t *testing.T) {
+	s := open(t, t.TempDir())
+	chunks := putChunks(s, 20, nil)
+	s.Chunks.FinishPacks()
+	collection := s.Chunks.BeginCollection()
+	defer collection.End()
+	readable(s, chunks[:2])
+	must.Get(0, collection.Sweep())
+	if read, rest := readable(s, chunks[:2]), readable(s, chunks[2:]); read != 2 || rest != 0 {
+		t.Errorf("%d of the chunks that were read are left, and %d others", read, rest)
+	}
+}
