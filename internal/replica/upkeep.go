@@ -126,6 +126,7 @@ func (s *upkeeper) collectionDue(periodic bool) bool {
 // lock meanwhile.
 func (s *upkeeper) refillReserve() error {
 	r := s.r
+	r.store.Reserve.Measured(r.archive.shelf.Size(), r.log.Size())
 	relieved, err := r.space.Refill(r.archive.shelf.Size(), r.log.Size())
 	if relieved {
 		r.wants.retryUnfit()

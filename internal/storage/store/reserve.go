@@ -43,6 +43,8 @@ type Reserve struct {
 	size int64
 	// floor is the part that deletes leave for evictions.
 	floor int64
+	// least is what an eviction needs now, without room to grow. It is zero if that is not known.
+	least atomic.Int64
 	// filled is set once it has had its full size in this run.
 	filled bool
 }
@@ -88,9 +90,9 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	want := r.floor + logRoom + moveRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
 	defer func() {
 		// An earlier run may have made it smaller than the floor is now. Unless deletions
-		// get part of the room for a second segment, nothing can ever be freed.
-		if r.filled = r.filled || r.size >= want; !r.filled {
-			r.floor -= min(indexBytes, SegmentSize, logRoom+moveRoom)
+		// get what an eviction can do without, nothing can ever be freed.
+		if r.filled = r.filled || r.size >= want; !r.filled && r.least.Load() > 0 {
+			r.floor = max(r.least.Load(), r.floor-logRoom-moveRoom)
 		}
 	}()
 	if r.short.Load() {
@@ -109,6 +111,11 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	}
 	r.short.Store(false)
 	return nil
+}
+
+// Measured tells the next Refill, which is given room to grow, the true sizes of the index and the log.
+func (r *Reserve) Measured(indexBytes, logBytes int64) {
+	r.least.Store(logRoom + 2*logBytes + min(indexBytes, SegmentSize) + slack)
 }
 
 // Trim gives up all but what an eviction needs, until the next Refill.
@@ -212,7 +219,15 @@ func (r *Reserve) ForDeletion(size int, write func() error) error {
 	if err := write(); !IsFull(err) {
 		return err
 	}
-	return r.spend(func() int64 { return min(r.size, max(r.floor, r.size-int64(size)-slack)) }, write)
+	var spent int64
+	err := r.spend(func() int64 {
+		spent = max(0, min(r.size-r.floor, int64(size)+slack))
+		return r.size - spent
+	}, write)
+	if err != nil { // Other writes would use up what a smaller deletion needs.
+		r.takeBack(spent)
+	}
+	return err
 }
 
 // spend cuts the reserve to the size that keep returns, and runs write.

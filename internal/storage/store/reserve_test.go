@@ -110,11 +110,16 @@ func TestReserveThatCannotGrowStillTakesDeletions(t *testing.T) {
 	reserve := must.Get(OpenReserve(d.Mount()))
 	must.Get(0, reserve.resize(logRoom+2*(log+index)))
 	d.Full = d.Used()
+	reserve.Measured(index, log)
 	if err := reserve.Refill(index, log); !IsFull(err) {
 		t.Fatal(err)
 	}
 	write := func(name string, size int) func() error {
 		return func() error { return disk.WriteFile(reserve.fs, root+"/"+name, make([]byte, size)) }
+	}
+	size := reserve.size
+	if err := reserve.ForDeletion(moveRoom, func() error { return errFull }); err == nil || reserve.size != size {
+		t.Errorf("a write that failed with %v has taken %d bytes", err, size-reserve.size)
 	}
 	deleted := 0
 	for reserve.ForDeletion(1000, write(fmt.Sprint(deleted), 1000)) == nil {
