@@ -1,6 +1,7 @@
 package drafts
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"errors"
@@ -53,6 +54,7 @@ func Find(home disk.FS, f *files.Folder, keys [][]byte, log *slog.Logger) (*Left
 		_ = d.load() // The attempt to save it says what is wrong.
 		l.drafts = append(l.drafts, d)
 	}
+	l.pair()
 	l.note(replica.ErrCatchingUp)
 	return l, nil
 }
@@ -84,12 +86,19 @@ func (l *Left) Try(ctx context.Context) error {
 	l.working.Lock()
 	defer l.working.Unlock()
 	var failure error
-	l.drafts = slices.DeleteFunc(l.drafts, func(d *leftover) bool {
-		var err error
+	unsaved := map[*leftover]error{}
+	for _, d := range l.drafts {
 		if !d.saved {
-			err = d.save(ctx)
+			unsaved[d] = d.save(ctx)
+			d.saved = unsaved[d] == nil
 		}
-		if d.saved = err == nil; d.saved {
+	}
+	// A draft that has followed its mate must never be left alone, or it would take its file's name.
+	followersFirst := slices.Clone(l.drafts)
+	slices.SortStableFunc(followersFirst, firstIf(func(d *leftover) bool { return d.follows }))
+	l.drafts = slices.DeleteFunc(followersFirst, func(d *leftover) bool {
+		err := cmp.Or(unsaved[d], unsaved[d.mate])
+		if err == nil {
 			err = d.loss()
 		}
 		if err != nil && (d.saved || d.ends == 0) {
@@ -102,7 +111,9 @@ func (l *Left) Try(ctx context.Context) error {
 			failure = err
 			return false
 		}
-		d.release()
+		if d.release(); d.mate != nil {
+			d.mate.mate = nil
+		}
 		return true
 	})
 	if l.note(failure); failure != nil {
@@ -160,10 +171,12 @@ func (l *Left) Each(ctx context.Context, use func(*Recovered, error)) {
 }
 
 func (d *leftover) offer(ctx context.Context, use func(*Recovered, error)) (ok bool) {
-	r, err := d.recover(ctx)
+	all, err := d.recover(ctx)
 	if err != nil {
-		err = fmt.Errorf("the unsaved writes to %s: %w", d.label(), err)
+		use(nil, fmt.Errorf("the unsaved writes to %s: %w", d.label(), err))
 	}
-	use(r, err)
+	for _, r := range all {
+		use(r, nil)
+	}
 	return err == nil
 }

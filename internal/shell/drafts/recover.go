@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/cipher"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -33,6 +35,10 @@ type leftover struct {
 	pin *replica.Lease
 	// saved says that the last whole state is in a version on the disk.
 	saved, remainsSaved bool
+	// mate is the draft of this database's log, or of this log's database. follows says
+	// that only that sends this one beside its file.
+	mate    *leftover
+	follows bool
 }
 
 func (d *leftover) label() string {
@@ -160,6 +166,8 @@ type Recovered struct {
 	key    content.Key
 	at     site
 	beside bool
+	// whole says that the base was found, and isNew that it neither has nor had a file.
+	whole, isNew bool
 }
 
 // Close lets go of the content.
@@ -197,10 +205,10 @@ func (d *leftover) leaseBase(ctx context.Context, at *site) (lease *replica.Leas
 	return lease, s.Base, true, err
 }
 
-// recover makes the file of the last whole state. An update takes its file's name, as after
+// build makes the file of the last whole state. An update takes its file's name, as after
 // a crash on a local disk. A rewrite is half done, and so goes beside the file, as does an
 // update to a version that is no longer current.
-func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
+func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 	if err := d.load(); err != nil {
 		return nil, err
 	}
@@ -210,7 +218,7 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 	}
 	lease, base, whole, err := d.leaseBase(ctx, &at)
 	s := &d.state
-	r := &Recovered{Lease: lease, at: at, Attrs: files.Attrs{Mode: &s.Mode, MTime: &s.MTime, Xattrs: s.Xattrs}}
+	r := &Recovered{Lease: lease, at: at, whole: whole, Attrs: files.Attrs{Mode: &s.Mode, MTime: &s.MTime, Xattrs: s.Xattrs}}
 	if err == nil {
 		e := d.folder.NewEditor(lease, base)
 		if err = d.replay(e, lease); err == nil {
@@ -224,38 +232,72 @@ func (d *leftover) recover(ctx context.Context) (*Recovered, error) {
 		}
 		return nil, err
 	}
-	isNew := at.now.Kind == folder.Stub && s.Base.Size == 0
-	r.beside = d.pastDamage || !isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at))
-	if r.beside = r.beside && !hasBytes(&at.now, r.Content); r.beside {
-		mark := "unfinished"
-		if !whole {
-			mark = "fragments"
-		} else if d.pastDamage {
-			mark = "damaged"
-		}
-		r.at.name = files.MarkedName(at.name, mark, time.Unix(0, s.MTime), d.folder.Ignores(lease))
-	} else if !isNew {
-		if !s.ModeSet {
-			r.Attrs.Mode = &r.at.now.Mode
-		}
-		if !s.XattrsSet {
-			r.Attrs.Xattrs = at.now.Xattrs()
-		}
+	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
+	r.beside = d.pastDamage || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
+	r.beside = r.beside && !hasBytes(&at.now, r.Content)
+	return r, nil
+}
+
+// besideName returns another name for r, or for the database whose log that is. It is the same at every start.
+func (d *leftover) besideName(r *Recovered, name string) string {
+	mark := "unfinished"
+	if !r.whole {
+		mark = "fragments"
+	} else if d.pastDamage {
+		mark = "damaged"
 	}
-	if r.Path = r.at.path(ctx); r.beside || isNew {
-		return r, nil
+	if name = files.MarkedName(name, mark, time.Unix(0, d.state.MTime), false); d.folder.Ignores(r.Lease) {
+		return ignore.AsideName(name, fmt.Sprintf("%x", sha256.Sum256([]byte(d.name))))
 	}
-	names, err := d.folder.NamesOf(ctx, at.now.File)
+	return name
+}
+
+// recover returns the draft's file, after the copy of a database that it needs, if any.
+func (d *leftover) recover(ctx context.Context) ([]*Recovered, error) {
+	r, err := d.build(ctx)
 	if err != nil {
-		r.Close()
 		return nil, err
 	}
+	all := []*Recovered{r}
+	db, err := d.place(ctx, r)
+	if db != nil {
+		all = []*Recovered{db, r}
+	}
+	if err == nil && !r.beside && !r.isNew {
+		err = d.inherit(ctx, r)
+	}
+	if err != nil {
+		closeAll(all)
+		return nil, err
+	}
+	for _, r := range all {
+		r.Path = r.at.path(ctx)
+	}
+	return all, nil
+}
+
+func closeAll(all []*Recovered) {
+	for _, r := range all {
+		r.Close()
+	}
+}
+
+// inherit gives r the attributes and the other names of the file that it replaces.
+func (d *leftover) inherit(ctx context.Context, r *Recovered) error {
+	if !d.state.ModeSet {
+		r.Attrs.Mode = &r.at.now.Mode
+	}
+	if !d.state.XattrsSet {
+		r.Attrs.Xattrs = r.at.now.Xattrs()
+	}
+	names, err := d.folder.NamesOf(ctx, r.at.now.File)
+	own := r.at.path(ctx)
 	for _, l := range names {
-		if other := (&site{dir: d.folder.In(l.Parent), name: l.Name}).path(ctx); len(names) > 1 && other != r.Path {
+		if other := (&site{dir: d.folder.In(l.Parent), name: l.Name}).path(ctx); len(names) > 1 && other != own {
 			r.Links = append(r.Links, other)
 		}
 	}
-	return r, nil
+	return err
 }
 
 // setBack reports whether another device has saved the base's bytes again since the draft's last
@@ -273,11 +315,15 @@ func (d *leftover) save(ctx context.Context) error {
 	if errors.Is(d.folder.Replica().View(func(*folder.Tree) {}), replica.ErrRemoved) {
 		return replica.ErrRemoved
 	}
-	r, err := d.recover(ctx)
-	if err != nil {
-		return err
+	all, err := d.recover(ctx)
+	defer closeAll(all)
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = d.commit(ctx, all[i])
 	}
-	defer r.Close()
+	return err
+}
+
+func (d *leftover) commit(ctx context.Context, r *Recovered) error {
 	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease}
 	if r.beside {
 		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) { // An earlier start has saved it.
