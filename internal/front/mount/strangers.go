@@ -5,6 +5,7 @@ package mount
 import (
 	"errors"
 	"maps"
+	"math/big"
 	"slices"
 	"syscall"
 
@@ -13,7 +14,7 @@ import (
 	"lockbox/internal/rules/folder"
 )
 
-// maxGlimpses bounds those of one name, since nothing says when a stranger has ended.
+// maxGlimpses bounds those of one name, since nothing says when a stranger has ended. Older ones join a crowd.
 const maxGlimpses = 16
 
 // strangers catches the stale saves of programs that the device cannot see, as from a container.
@@ -26,6 +27,7 @@ type strangers struct {
 	*table
 	seen     *seen
 	glimpses map[nameHash][]glimpse // oldest first
+	crowds   map[nameHash]*crowd
 	taken    map[slot]*takenVersion
 }
 
@@ -33,6 +35,35 @@ type strangers struct {
 type glimpse struct {
 	owner uint64
 	version
+}
+
+// A crowd stands for any number of glimpses, in a fixed size. It may take a stranger for a stale one, but never the reverse.
+type crowd struct {
+	version
+	// These have a bit for each owner that had that version, and for each that had another.
+	latest, earlier big.Int
+}
+
+func crowdBit(owner uint64) int { return int(owner % 4096) } // The kernel has scrambled it.
+
+func (c *crowd) add(g glimpse) {
+	if !g.same(c.version) {
+		c.earlier.Or(&c.earlier, &c.latest)
+		c.latest.SetInt64(0)
+		c.version = g.version
+	}
+	c.latest.SetBit(&c.latest, crowdBit(g.owner), 1)
+}
+
+// missed reports whether a stranger had another version than e when it last closed the file at a name.
+func (s *strangers) missed(owner uint64, name nameHash, e *folder.Entry) bool {
+	for _, g := range s.glimpses[name] {
+		if g.owner == owner {
+			return !g.sameBytes(e)
+		}
+	}
+	c, bit := s.crowds[name], crowdBit(owner)
+	return c != nil && (c.earlier.Bit(bit) == 1 || c.latest.Bit(bit) == 1 && !c.sameBytes(e))
 }
 
 // A takenVersion is another device's, which some stranger has emptied or taken from its name.
@@ -105,9 +136,7 @@ func (s *strangers) settle(n *node) {
 	if t == nil {
 		return
 	}
-	t.unseen = t.unseen || slices.ContainsFunc(s.glimpses[n.slot().hash()], func(g glimpse) bool {
-		return g.owner == n.closer && !g.sameBytes(&t.Entry)
-	})
+	t.unseen = t.unseen || s.missed(n.closer, n.slot().hash(), &t.Entry)
 	if n.dirty() {
 		return
 	}
@@ -118,7 +147,6 @@ func (s *strangers) settle(n *node) {
 	}
 }
 
-// glimpse makes room by dropping one of the same version, which is the least likely to be missed.
 func (s *strangers) glimpse(owner uint64, n *node) {
 	if n.unlinked || !n.stored.exists() {
 		return
@@ -127,8 +155,11 @@ func (s *strangers) glimpse(owner uint64, n *node) {
 		name := at.slot().hash()
 		all := slices.DeleteFunc(s.glimpses[name], func(g glimpse) bool { return g.owner == owner })
 		if len(all) >= maxGlimpses {
-			i := max(0, slices.IndexFunc(all, func(g glimpse) bool { return g.same(n.stored) }))
-			all = slices.Delete(all, i, i+1)
+			if s.crowds[name] == nil {
+				s.crowds[name] = &crowd{}
+			}
+			s.crowds[name].add(all[0])
+			all = slices.Delete(all, 0, 1)
 		}
 		s.glimpses[name] = append(all, glimpse{owner, n.stored})
 	}

@@ -19,14 +19,18 @@ func TestStaleSavesFromOutsideTheDevicesContainer(t *testing.T) {
 	a.world.Settle(a.Node, b.Node)
 
 	const editor = `exec python3 -uc '
-import os, sys
+import os, subprocess, sys
 def load(): open("f").close()
+def crowd():
+    readers = [subprocess.Popen(["sh", "-c", "read x < f; echo; read x"], stdin=-1, stdout=-1) for _ in range(40)]
+    for r in readers: r.stdout.readline()
+    for r in readers: r.communicate()
 def write(name, mode="w"):
     with open(name, mode) as f: f.truncate(0); f.write("A"); f.flush(); os.fsync(f.fileno())
 for line in sys.stdin: exec(line.removesuffix("; echo done\n")); print("done")'`
 	saves := []string{
 		`write("f")`, `write("f", "r+")`, `write("new"); os.rename("new", "f")`,
-		`os.rename("f", "f~"); write("f"); os.remove("f~")`, `os.remove("f"); write("f")`,
+		`os.rename("f", "f~"); write("f"); os.remove("f~")`, `os.remove("f"); write("f")`, `write("f"); crowd()`,
 	}
 	for i, save := range saves {
 		dir := fmt.Sprint(i)
