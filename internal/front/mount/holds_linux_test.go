@@ -203,3 +203,29 @@ func TestGetOntoTheMountFollowsTheRules(t *testing.T) {
 		b.expect(name, "text\n")
 	}
 }
+
+func TestRulesBehindALinkAreNoPartOfACopy(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`to=$PWD; cd "$1"; mkdir -p app/dist site; echo dist/ > app/.lockboxignore; echo 1 > app/dist/app.js
+		ln -s ../app/dist site/dist; cp -rL site "$to/site"`, t.TempDir())
+	sync(a, b)
+	b.expect("site/dist/app.js", "1\n")
+}
+
+func TestOnlyPerlsTemporaryFileStandsForAnIgnoredOne(t *testing.T) {
+	a, b := pair(t, "perl")
+	a.sh(`echo '*.log' > .lockboxignore; echo hit > a.log
+		perl -MFcntl -e 'open I, "a.log"; for ("report.csv", "Makefile") { sysopen O, $_, O_WRONLY|O_CREAT|O_EXCL or die; print O 1; close O }'
+		perl -pi -e 'print; kill 9, $$' a.log || true`)
+	sync(a, b)
+	b.expectOnlySaved(".lockboxignore", "Makefile", "report.csv")
+}
+
+func TestTemporaryNameOfACopyDoesNotGetItIgnored(t *testing.T) {
+	a, b := pair(t, "rsync")
+	a.sh(`mkdir from to; echo '.*' > to/.lockboxignore; echo 1 > from/y~; echo 2 > from/notes.tmp; rsync -r from/ to/rsync`)
+	a.Run("get", "from", a.path("to/get"))
+	sync(a, b)
+	b.expectFiles("to/rsync", "1\n", "2\n")
+	b.expectFiles("to/get", "1\n", "2\n")
+}

@@ -38,8 +38,18 @@ var habits = map[string]ignored.Habit{
 	"git": ignored.Remakes, "lockbox": ignored.CopiesTrees,
 }
 
-// inPlaceEditors write a file's next version under a name that says nothing of it.
-var inPlaceEditors = []string{"sed", "gsed", "perl", "ruby"}
+var (
+	perlTemporary = regexp.MustCompile(`^\w{8}$`)
+	perlInPlace   = regexp.MustCompile(`^-[0-9aclnpstTuUwWX]*i`)
+)
+
+// editsInPlace reports whether a program is writing a file's next version, under a name that says nothing of it.
+func editsInPlace(command string, by program, name string) bool {
+	if command == "perl" {
+		return perlTemporary.MatchString(name) && slices.ContainsFunc(argumentsOf(by[0].id()), perlInPlace.MatchString)
+	}
+	return command == "sed" || command == "gsed"
+}
 
 // patchTemporary is what patch adds to a file's name for the next version, which it makes before it opens the file.
 var patchTemporary = regexp.MustCompile(`\.[a-z][[:alnum:]]{6}$`)
@@ -177,7 +187,7 @@ func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool, now 
 	command := describeProcess(in.Pid).name // An exec may have changed it since it was last seen.
 	does := habitsOf(command, by) | now
 	if !isDir && fs.readsIgnored(by, parent) {
-		if does |= ignored.ReadsIgnored; does&ignored.MakesAnew != 0 && slices.Contains(inPlaceEditors, command) {
+		if does |= ignored.ReadsIgnored; does&ignored.MakesAnew != 0 && editsInPlace(command, by, name) {
 			does |= ignored.CopiesIgnored
 		}
 	}

@@ -78,7 +78,15 @@ func (s *sources) habitsIn(in *fuse.InHeader, name string) ignored.Habit {
 
 // copiesAll reports whether a program makes a directory only to copy all that is in its source.
 func copiesAll(by life) bool {
-	return slices.Contains([]string{"cp", "gcp", "mv", "gmv"}, describeProcess(by.id()).name) && !slices.Contains(argumentsOf(by.id()), "--parents")
+	return slices.Contains([]string{"cp", "gcp", "mv", "gmv"}, describeProcess(by.id()).name) && !slices.ContainsFunc(argumentsOf(by.id()), picksFiles)
+}
+
+// picksFiles reports whether an option has cp copy files without the directories that they are in, as it does through a link.
+func picksFiles(option string) bool {
+	if strings.HasPrefix(option, "--") {
+		return strings.HasPrefix(option, "--pa") || strings.HasPrefix(option, "--der") // --parents and --dereference
+	}
+	return strings.HasPrefix(option, "-") && strings.ContainsAny(option, "LH")
 }
 
 // copier returns who makes a file, in which directory, and how many of that and those above it

@@ -48,6 +48,9 @@ var (
 // version: notes~, notes.bak, app.log.1, or any name that ends as vim's and Word's do.
 func IsBackup(from, to string) bool {
 	old, next := path.Base(from), path.Base(to)
+	if slices.Contains(Originals(old), next) || slices.Contains(Staged(old), next) {
+		return false // A working copy takes its file's name.
+	}
 	number, longer := strings.CutPrefix(next, old)
 	gains := func(end string) bool { return strings.HasSuffix(next, end) && !strings.HasSuffix(old, end) }
 	return gains("~") || gains(".tmp") || longer && rotated.MatchString(number) || slices.Contains(Originals(next), old)
