@@ -9,3 +9,20 @@
 | Since 95de33f the lab raced no join against an eviction, and lost no two disks of one circle. | `TestSmokeWithRaces` plays `smoke.json` again, and every check must hold. It does not count refused operations, or saves that never become readable: with two disks lost, those go by the pace. |
 | Since 22a703c the outside check never restored a damaged backup. | It does, and records that loss as damage too. `TestADamagedBackupIsMended` plays it. The product passed. |
 | Two tests of the terminal failed under `nohup`, since their device inherited an ignored SIGHUP. | They start it with the signal's default action. Resetting it for every test would let a closed terminal end a run under `nohup`. |
+
+## Second readings of the checks that changed with the later fixes
+
+Each was read by someone who had not written it.
+
+| Check | Verdict |
+|---|---|
+| `TestRenameThatHasComeTooLateForTheContentIsToldOf`, `TestMappedWritesWaitForRoom`, `TestDamageIsToldFromATornEnd`, `TestPowerCutsLoseNoAcceptedEviction`, `TestHasItBeenUnlockedSince`, `TestAnEvictionIsNotCompleteForLackOfMembers`, `TestDirectoryArrivesWhileAFileIsMade` | As strict. |
+| `TestDraftOutlastsJoiningAgain`, `TestEvictionLeavesADraftOfTheLatestWrites` | As strict about loss. They now want the draft beside its file, as the manual says. |
+| `TestOnlyTheHelloOfProtocol1MeansAnything` | As strict only together with `TestOldAndNewSayWhichToUpgrade`, which CI runs. |
+| `TestLeavingWithoutTheContent` | Easier: the other holder was online. That hid [a bug](cache-refuses-handover-of-two-holders.md). `TestLeavingWhileTheOtherHolderIsOff` has the case. |
+| `TestUndoFailsUnlessItIsDone` | No longer showed that a start expires history. `TestAStartExpiresHistoryUnprompted` does. |
+| `TestSaveThatACheckpointForgotWithoutItsContentComesBack` | Its new restart wrote a file whose absence it was to test. |
+| `TestRestoredDirectoryHasTheLogThatWentWithItsDatabase` | A mutant of `isLeftover` passed it. It has a third case, which catches that. |
+| The simulator's `unlistedWithItsFile`, `deniedAsReplaced`, `leadsTo`, and the wider `keptBySuspect` and `onlyNames` | Sound. Each needs the very removal, successor or undo that explains it. The first has no doctored record for a chmod. |
+| The folder simulation's `hasOnlyHusks` | Sound, but it skips the comparison for that one step, as the case above it does. |
+| The third case of the script `admin-not-told-of-only-copy` | The script's mistake. The cache had fetched the file back, and read it with the laptop gone. |

@@ -48,7 +48,7 @@ func TestUndoPutsNoLogBesideANewerDatabase(t *testing.T) {
 
 func TestRestoredDirectoryHasTheLogThatWentWithItsDatabase(t *testing.T) {
 	for _, order := range [][]string{{"d"}, {"d/db", "d/db-wal", "d"}, {"d/db-wal", "d/db", "d"}} {
-		for _, byNameFirst := range []bool{false, true} {
+		for _, first := range []string{"", "restored", "saved again"} {
 			a, _ := pair(t, "d/db-wal", "d/note")
 			a.put("d/db", page("checkpointed"))
 			a.wait(time.Minute)
@@ -56,8 +56,10 @@ func TestRestoredDirectoryHasTheLogThatWentWithItsDatabase(t *testing.T) {
 				a.remove(path)
 				a.wait(time.Second)
 			}
-			if byNameFirst {
+			if first == "restored" {
 				a.restore("d/db", "")
+			} else if first != "" {
+				a.put("d/db", page("checkpointed"))
 			}
 			a.restore("d", "")
 			a.want("d/", "d/db=checkpointed", "d/db-wal=old", "d/note=old")
