@@ -141,8 +141,17 @@ func TestServiceMovesAPassphraseToTheKeyring(t *testing.T) {
 	}
 	n.Up()
 	n.Save("f", "1")
+	if out, err := session.command(w.Binary, "service", "uninstall").CombinedOutput(); err == nil || !strings.Contains(string(out), n.Home) {
+		t.Errorf("without --home, uninstall gave %v: %s", err, out)
+	}
 	wantFailure(t, n.Try(nil, "service", "uninstall"), 1, "stop `lockbox up`")
 	n.Stop()
+	wantFailure(t, n.Try(nil, "service", "uninstall"), 1, "needs its passphrase")
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE="+w.WriteFile("guess", "not the passphrase"))
+	wantFailure(t, n.Try(nil, "service", "uninstall"), 1, "check the passphrase")
+	n.Up() // The keyring still unlocks it.
+	n.Stop()
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE="+w.Path("unlock"))
 	n.Run("service", "uninstall")
 	logOut()
 	n.Env = withPassphrase

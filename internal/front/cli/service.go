@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
@@ -13,6 +14,8 @@ import (
 	"lockbox/internal/shell/device"
 	"lockbox/internal/storage/identity"
 )
+
+const homeArg = "--home="
 
 type serviceCmd struct {
 	Install   serviceInstallCmd   `cmd:"" help:"Start the device now and at each login, with the flags of 'up'."`
@@ -59,7 +62,7 @@ func (c *serviceInstallCmd) spec(home string) (spec service.Spec, err error) {
 			return spec, err
 		}
 	}
-	spec.Command = append([]string{program, "up", "--home=" + home}, c.args()...)
+	spec.Command = append([]string{program, "up", homeArg + home}, c.args()...)
 	if file := os.Getenv(identity.UnlockFileVar); file != "" {
 		file, err = disk.Abs(file)
 		spec.Env = []string{identity.UnlockFileVar + "=" + file}
@@ -117,24 +120,31 @@ func (e *env) unlockUnattended(home disk.FS, running bool) error {
 
 type serviceUninstallCmd struct{}
 
-func (serviceUninstallCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	home, err := e.home(deviceRole)
+func (serviceUninstallCmd) Run(ctx context.Context, e *env) error {
+	own, err := e.home(deviceRole)
 	if err != nil {
 		return err
 	}
-	lent, err := identity.Lent(disk.Dir(home))
-	if err != nil {
-		return err
+	homes := []string{own}
+	for _, word := range service.Command() {
+		if home, ok := strings.CutPrefix(word, homeArg); ok && home != own {
+			homes = []string{home, own}
+		}
 	}
 	file, err := service.Uninstall()
-	if err != nil && (!lent || !errors.Is(err, service.ErrNotInstalled)) {
+	if err != nil && !errors.Is(err, service.ErrNotInstalled) {
 		return err
 	}
-	if lent {
-		if err := e.restorePassphrase(ctx, disk.Dir(home), client); err != nil {
-			return fmt.Errorf("the service is gone, but the system keyring still unlocks this home in place of its passphrase: %w, and run this again", err)
+	for _, home := range homes {
+		if restored, failure := e.restorePassphrase(ctx, home); failure != nil {
+			return fmt.Errorf("the service is gone, but the system keyring still unlocks %s. To go back to its passphrase, run this again with that as --home: %w", home, failure)
+		} else if restored {
+			err = nil
+			e.notef("Its passphrase unlocks %s again, in place of the system keyring.", home)
 		}
-		e.notef("Its passphrase unlocks this home again, in place of the system keyring.")
+	}
+	if err != nil {
+		return err
 	}
 	return e.result(map[string]string{"file": file}, func() {
 		if file != "" {
@@ -143,9 +153,13 @@ func (serviceUninstallCmd) Run(ctx context.Context, e *env, client *api.Client) 
 	})
 }
 
-func (e *env) restorePassphrase(ctx context.Context, home disk.FS, client *api.Client) error {
-	if _, err := client.Status(ctx); err == nil {
-		return errors.New("stop `lockbox up`")
+// restorePassphrase undoes unlockUnattended, if that moved the home.
+func (e *env) restorePassphrase(ctx context.Context, home string) (restored bool, _ error) {
+	if lent, err := identity.Lent(disk.Dir(home)); err != nil || !lent {
+		return false, err
+	} else if _, err := api.NewClient(home).Status(ctx); err == nil {
+		return false, errors.New("first stop `lockbox up`")
 	}
-	return identity.TakeBack(home, e.secret())
+	err := identity.TakeBack(disk.Dir(home), e.secret(), e.secret())
+	return err == nil, err
 }

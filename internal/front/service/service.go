@@ -3,6 +3,7 @@
 package service
 
 import (
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"html"
@@ -29,6 +30,7 @@ type Spec struct {
 type manager struct {
 	file        string
 	render      func(Spec) string
+	command     func(rendered string) []string
 	start, stop [][]string
 }
 
@@ -38,10 +40,11 @@ func currentManager() (*manager, error) {
 		config, err := os.UserConfigDir()
 		systemctl := func(args ...string) []string { return append([]string{"systemctl", "--user"}, args...) }
 		return &manager{
-			file:   filepath.Join(config, "systemd", "user", "lockbox.service"),
-			render: systemdUnit,
-			start:  [][]string{systemctl("daemon-reload"), systemctl("enable", "lockbox.service"), systemctl("restart", "lockbox.service")},
-			stop:   [][]string{systemctl("disable", "--now", "lockbox.service")},
+			file:    filepath.Join(config, "systemd", "user", "lockbox.service"),
+			render:  systemdUnit,
+			command: systemdCommand,
+			start:   [][]string{systemctl("daemon-reload"), systemctl("enable", "lockbox.service"), systemctl("restart", "lockbox.service")},
+			stop:    [][]string{systemctl("disable", "--now", "lockbox.service")},
 		}, err
 	case "darwin":
 		home, err := os.UserHomeDir()
@@ -51,8 +54,9 @@ func currentManager() (*manager, error) {
 			render: func(spec Spec) string {
 				return launchdAgent(spec, filepath.Join(home, "Library", "Logs", "lockbox.log"))
 			},
-			start: [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
-			stop:  [][]string{{"launchctl", "unload", "-w", file}},
+			command: launchdCommand,
+			start:   [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
+			stop:    [][]string{{"launchctl", "unload", "-w", file}},
 		}, err
 	}
 	return nil, errors.New("only systemd and launchd are supported: have this system's own scheduler run `lockbox up` at login")
@@ -76,6 +80,16 @@ func Install(spec Spec) (file string, err error) {
 		return "", fmt.Errorf("wrote %s, but could not start it: run this again in a login session (%w)", m.file, err)
 	}
 	return m.file, nil
+}
+
+// Command returns the command that is installed, or nil if none can be read.
+func Command() []string {
+	m, err := currentManager()
+	if err != nil {
+		return nil
+	}
+	rendered, _ := os.ReadFile(m.file)
+	return m.command(string(rendered))
 }
 
 // ErrNotInstalled means that there is nothing to uninstall.
@@ -130,6 +144,27 @@ MemorySwapMax=0
 [Install]
 WantedBy=default.target
 `, strings.ReplaceAll(quote(spec.Command), "$", "$$"), quote(spec.Env))
+}
+
+func systemdCommand(unit string) (command []string) {
+	_, line, _ := strings.Cut(unit, "\nExecStart=")
+	line = strings.NewReplacer("%%", "%", "$$", "$").Replace(line)
+	for {
+		quoted, err := strconv.QuotedPrefix(line)
+		if err != nil {
+			return command
+		}
+		word, _ := strconv.Unquote(quoted)
+		command, line = append(command, word), strings.TrimPrefix(line[len(quoted):], " ")
+	}
+}
+
+func launchdCommand(agent string) []string {
+	var plist struct {
+		Command []string `xml:"dict>array>string"`
+	}
+	_ = xml.Unmarshal([]byte(agent), &plist)
+	return plist.Command
 }
 
 // launchdAgent names a log, since launchd would discard the output.

@@ -36,6 +36,14 @@ func TestLaunchdAgentKeepsArgumentsLiteral(t *testing.T) {
 	}
 }
 
+func TestTheCommandIsReadBack(t *testing.T) {
+	for _, got := range [][]string{systemdCommand(systemdUnit(awkward)), launchdCommand(launchdAgent(awkward, "/log"))} {
+		if !slices.Equal(got, awkward.Command) {
+			t.Errorf("got %q", got)
+		}
+	}
+}
+
 func TestLaunchdAgentHasALog(t *testing.T) {
 	if agent := launchdAgent(awkward, "/a&b.log"); !strings.Contains(agent, "<key>StandardErrorPath</key><string>/a&amp;b.log</string>") {
 		t.Error(agent)

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"lockbox/internal/base/disk"
@@ -11,7 +12,7 @@ import (
 // the old key file would keep keys that the device later erases.
 const formerFile = "identity/former"
 
-// Lend is Reseal of a home's keys that TakeBack can undo, without the first secret.
+// Lend is Reseal of a home's keys that TakeBack can undo.
 func Lend(home disk.FS, from, to Secret) error {
 	sealed, err := disk.ReadFile(home, KeysFile)
 	if err != nil {
@@ -46,20 +47,29 @@ func Lent(home disk.FS) (bool, error) {
 	return headers[0] == headers[1], nil
 }
 
-// TakeBack undoes Lend, in a home that is Lent and whose device is not running.
-func TakeBack(home disk.FS, with Secret) error {
+// TakeBack undoes Lend, in a home that is Lent and whose device is not running. It changes nothing unless
+// to is the first secret, since a user who has forgotten that would be locked out.
+func TakeBack(home disk.FS, with, to Secret) error {
 	sealed, err := disk.ReadFile(home, formerFile)
 	if err != nil {
 		return err
 	}
 	plain, err := Open(with, sealed)
-	if err != nil {
+	if errors.Is(err, ErrLocked) {
+		return fmt.Errorf("%s is damaged: restore it from a backup", formerFile)
+	} else if err != nil {
 		return err
 	}
 	defer clear(plain)
 	former, err := Import(plain)
 	if err == nil {
-		err = Reseal(home, KeysFile, with, former)
+		sealed, err = Seal(former, nil)
+	}
+	if err == nil {
+		_, err = Open(to, sealed)
+	}
+	if err == nil {
+		err = Reseal(home, KeysFile, with, to)
 	}
 	if err != nil {
 		return err
