@@ -47,3 +47,26 @@ func TestABackupCopiedOverAHomeForgetsNoEviction(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradeOnAFullDiskKeepsItsEvictionsOnceThereIsRoom(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "thief")
+	a, b, thief := n[0], n[1], n[2]
+	backup := t.TempDir()
+	b.restart(func() { copyOver(b.home, backup) })
+	w.connectAll()
+	a.evict(thief)
+	w.run(5 * time.Second)
+	full := b.fillable()
+	b.restart(func() {
+		must.Get(0, os.Remove(must.Get(filepath.Glob(b.home + "/store/index-*/log-*"))[0]))
+		*full = true
+	})
+	w.run(5 * time.Second)
+	*full = false
+	w.run(time.Minute)
+	b.put("secret", []byte("after the eviction"))
+	w.run(time.Second)
+	if b.restart(func() { copyOver(backup, b.home) }); b.Log().Live(thief.self) {
+		t.Error("the thief is a member again")
+	}
+}

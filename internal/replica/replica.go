@@ -225,6 +225,11 @@ func Open(cfg Config) (*Replica, error) {
 	defer r.mu.Unlock()
 	log, err := sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified)
 	if err == nil {
+		// A disk with no room for it must still start.
+		if store.IsFull(sidecar.AdoptRemovals(cfg.Disk, cfg.Tenure, log)) {
+			r.store.Reserve.MarkShort()
+			r.space.Owe(r.adoptRemovals)
+		}
 		r.setLog(log)
 		r.health.tap(Event{Kind: EpochSeen, Log: r.log, Epoch: r.log.Epoch()})
 		err = r.snapshots.load()
@@ -243,6 +248,16 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.Wake(job)
 	}
 	return r, nil
+}
+
+// adoptRemovals is called without the lock.
+func (r *Replica) adoptRemovals() error {
+	r.gate.Lock()
+	defer r.gate.Unlock()
+	if err := r.Err(); err != nil { // The disk may have a later log.
+		return err
+	}
+	return sidecar.AdoptRemovals(r.cfg.Disk, r.cfg.Tenure, r.Log())
 }
 
 // Close makes everything durable and releases the store. The shell has stopped

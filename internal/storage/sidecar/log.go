@@ -78,11 +78,6 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 	if err == nil && union.Len() > 0 && apart {
 		err = writeBoth(fsys, tenure, reserve, union)
 	}
-	// An earlier release kept no third copy, and a disk with no room for one must still start.
-	// A backup in format 1 leaves the second copy alone.
-	if err == nil && !store.HasOldIndex(fsys, tenure) {
-		_ = keepRemovals(fsys, tenure, union, func(write func() error) error { return write() })
-	}
 	return union, err
 }
 

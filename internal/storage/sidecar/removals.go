@@ -50,6 +50,15 @@ func listRemovals(fsys disk.FS, tenure [8]byte) (names []string, _ error) {
 	return names, err
 }
 
+// AdoptRemovals gives a home the third copy, which an earlier release did not keep. The log is
+// the current one, and must not change meanwhile. It leaves the reserve to new evictions.
+func AdoptRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
+	if store.HasOldIndex(fsys, tenure) { // A backup in format 1 leaves the second copy alone.
+		return nil
+	}
+	return keepRemovals(fsys, tenure, log, func(write func() error) error { return write() })
+}
+
 // keepRemovals makes sure of a sound third copy for the log's removals, and deletes
 // those that it replaces. It has run call its write.
 func keepRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log, run func(write func() error) error) error {

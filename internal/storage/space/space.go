@@ -37,6 +37,7 @@ type Gauge struct {
 	// unfitFree is the least room at which the versions that did not fit are tried again.
 	// So they are once there is room for unfitSize, which the smallest would take.
 	unfitFree, unfitSize int64
+	owed                 func() error // see Owe
 }
 
 // New returns a Gauge that has yet to measure anything.
@@ -114,6 +115,10 @@ func (g *Gauge) Retry(any, anyway bool) bool {
 // Outgrown reports whether the reserve is too small to rewrite so many bytes.
 func (g *Gauge) Outgrown(size int64) bool { return size > g.reserved }
 
+// Owe has Refill keep the disk full until write, which found no room, has succeeded. It is
+// called without the lock.
+func (g *Gauge) Owe(write func() error) { g.owed = write }
+
 // Refill sizes the reserve for segments and a log of the given sizes, and reports whether that
 // has ended a spell of being full. It lets go of the lock meanwhile.
 func (g *Gauge) Refill(segments, log int64) (relieved bool, err error) {
@@ -122,7 +127,17 @@ func (g *Gauge) Refill(segments, log int64) (relieved bool, err error) {
 	}
 	grow := func(n int64) int64 { return n + n/4 + 16<<10 }
 	reserve := &g.cfg.Store.Reserve
+	var unpaid error
+	if g.owed != nil {
+		if unpaid = lock.Without(g.cfg.Lock, g.owed); unpaid == nil {
+			g.owed = nil
+		}
+	}
 	err = lock.Without(g.cfg.Lock, func() error { return reserve.Refill(grow(segments), grow(log)) })
+	if unpaid != nil {
+		reserve.MarkShort()
+		err = unpaid
+	}
 	if g.reserved = grow(segments) + grow(log); err != nil || !g.full || reserve.Check() != nil {
 		return false, err
 	}
