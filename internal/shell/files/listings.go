@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +19,7 @@ const (
 	firstWalks = 4
 	// fewListed is the size of a directory that needs no room.
 	fewListed = 64
-	// listingWait is how long a walk waits for room while none is given back.
+	// listingWait is how long a walk waits for room while none of those that hold it moves.
 	listingWait = 5 * time.Second
 )
 
@@ -31,6 +32,7 @@ type listings struct {
 	holders []*walker // in the order that they came
 	total   int
 	freed   chan struct{} // closed when some is given back; nil unless a walk waits
+	steps   atomic.Uint64 // counts the entries that holders have passed on
 }
 
 // take gives w room for n more entries. If there is none, it returns a channel to wait on.
@@ -70,13 +72,23 @@ func (l *listings) give(w *walker, n int) {
 	}
 }
 
+// step is called by a walk for each entry that it passes on.
+func (l *listings) step(w *walker) {
+	if w.held > 0 { // Only its own goroutine changes that.
+		l.steps.Add(1)
+	}
+}
+
 // await is take that waits for the room.
 func (l *listings) await(ctx context.Context, w *walker, n int) error {
 	for later := l.take(w, n); later != nil; later = l.take(w, n) {
+		steps := l.steps.Load()
 		select {
 		case <-later:
 		case <-time.After(listingWait):
-			return ErrBusy
+			if l.steps.Load() == steps {
+				return ErrBusy
+			}
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -1,20 +1,20 @@
 package files_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
 
-func TestStalledWalksHoldABoundedNumberOfEntries(t *testing.T) {
-	t.Parallel()
-	const size, most = 4000, 140_000
+func withLargeDirectory(t *testing.T, size int) *node {
 	n := start(t, nil)
 	res := n.must(n.Import(t.Context(), func(yield func(files.Item, error) bool) {
 		for i := 0; i < size && yield(files.Item{Path: fmt.Sprint("large/", i), Kind: folder.File, Body: strings.NewReader("")}, nil); i++ {
@@ -22,6 +22,14 @@ func TestStalledWalksHoldABoundedNumberOfEntries(t *testing.T) {
 	}))
 	_, err := n.Wait(t.Context(), res, replica.Saved, 0)
 	check(t, err)
+	return n
+}
+
+func TestStalledWalksHoldABoundedNumberOfEntries(t *testing.T) {
+	t.Parallel()
+	const size, most = 4000, 140_000
+	n := withLargeDirectory(t, size)
+	var err error
 	var walks sync.WaitGroup
 	resume, outcome := make(chan struct{}), make(chan error, 1)
 	for held := 0; err == nil && held <= most; held += size {
@@ -43,4 +51,30 @@ func TestStalledWalksHoldABoundedNumberOfEntries(t *testing.T) {
 	close(resume)
 	walks.Wait()
 	check(t, n.Walk(t.Context(), "", true, ignore))
+}
+
+func TestAWalkWaitsBehindThoseThatAreSlowButMove(t *testing.T) {
+	t.Parallel()
+	const size, fit = 4000, 32
+	n := withLargeDirectory(t, size)
+	var walks, holding sync.WaitGroup
+	slow, cancel := context.WithCancel(t.Context())
+	for range fit {
+		holding.Add(1)
+		walks.Go(func() {
+			holds := sync.OnceFunc(holding.Done)
+			defer holds()
+			_ = n.Walk(t.Context(), "large", false, func(files.Entry, files.Presence) error {
+				holds()
+				time.Sleep(50 * time.Millisecond)
+				return slow.Err()
+			})
+		})
+	}
+	holding.Wait()
+	time.AfterFunc(7*time.Second, cancel) // longer than a walk waits for stalled ones
+	err := n.Walk(t.Context(), "large", false, func(files.Entry, files.Presence) error { return nil })
+	cancel()
+	walks.Wait()
+	check(t, err)
 }

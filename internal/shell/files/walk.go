@@ -15,7 +15,7 @@ import (
 
 // Walk calls fn with what is under path, parents first, or with path itself if that is no
 // directory. fn may use the folder, which may change from one directory to the next.
-// It fails with ErrBusy if other walks hold too many entries for too long.
+// It fails with ErrBusy if other walks hold too many entries, and have all stalled.
 func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(Entry, Presence) error) error {
 	return (&walker{ctx: ctx, f: f, recursive: recursive, fn: fn}).walk(path)
 }
@@ -120,6 +120,7 @@ func (w *walker) visit(entries []Entry) error {
 			if where[i].Pinned && part[i].IsDir() {
 				where[i].Local = !w.awaiting()[part[i].Dir]
 			}
+			w.f.listings.step(w)
 			if err = w.fn(part[i], where[i]); err == nil && w.recursive && part[i].IsDir() {
 				err = w.enter(&part[i])
 			}
