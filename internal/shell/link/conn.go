@@ -62,6 +62,7 @@ type Conn struct {
 	acked    chan struct{} // tells the bulk sender to look at its window again
 	tasks    sync.WaitGroup
 	taken    [lane.Count]atomic.Uint64 // see Taken
+	leaving  leaving
 
 	mu         sync.Mutex
 	session    Session

@@ -2,6 +2,7 @@ package link
 
 import (
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"lockbox/internal/base/lane"
@@ -18,12 +19,44 @@ func (c *Conn) Delivered() uint64 {
 }
 
 // Given is a count that grows by about the bytes that get through to the peer, or to a relay.
-// Over TCP only Linux tells of the urgent lane's.
+// Over TCP only Linux tells of the urgent lane's, and only while a long frame is leaving.
 func (c *Conn) Given() uint64 {
 	if q, ok := c.carrier.(*quicCarrier); ok {
 		return q.control.acked.Load() + c.Delivered()
 	}
-	return askKernel(c.carrier.(*stream).Conn).acked + c.Delivered()
+	return c.leaving.acked(c.carrier.(*stream)) + c.Delivered()
+}
+
+// leaving follows long frames until the peer's kernel has them. That goes on taking short ones
+// for a process that is paused, which is no progress.
+type leaving struct {
+	mu      sync.Mutex
+	writing int
+	pending bool // the last has not been seen to leave the socket
+	count   uint64
+}
+
+// begin is called before a frame is written, and end after.
+func (l *leaving) begin(frame []byte) { l.add(frame, 1) }
+func (l *leaving) end(frame []byte)   { l.add(frame, -1) }
+
+func (l *leaving) add(frame []byte, n int) {
+	if len(frame) >= longFrame {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.writing, l.pending = l.writing+n, true
+	}
+}
+
+func (l *leaving) acked(s *stream) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pending {
+		written := l.writing == 0 && s.sock.settled()
+		state := askKernel(s.Conn)
+		l.count, l.pending = state.acked, !written || state.progress != delivered
+	}
+	return l.count
 }
 
 // Taken is a count that grows while a long frame is arriving on a lane, or waits for the download limit.

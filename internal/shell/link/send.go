@@ -50,6 +50,8 @@ func (c *Conn) sendUrgent() {
 }
 
 func (c *Conn) sendUrgentFrame(frame []byte) bool {
+	c.leaving.begin(frame)
+	defer c.leaving.end(frame)
 	for len(frame) > 0 {
 		n := c.up.step(min(len(frame), maxPiece/4))
 		c.up.pay(c.ctx, lane.Urgent, n)
@@ -96,6 +98,8 @@ func (c *Conn) sendBulk() {
 }
 
 func (c *Conn) sendBulkFrame(frame []byte) bool {
+	c.leaving.begin(frame)
+	defer c.leaving.end(frame)
 	for len(frame) > 0 {
 		n := c.up.step(min(len(frame), c.awaitRoom()))
 		if n == 0 {

@@ -112,3 +112,12 @@ func (s *socket) settle() (err error) {
 	}
 	return err
 }
+
+// settled reports, without waiting, whether no write is under way.
+func (s *socket) settled() bool {
+	if !s.mu.TryLock() {
+		return false
+	}
+	defer s.mu.Unlock()
+	return s.behind == nil || len(s.behind) > 0
+}
