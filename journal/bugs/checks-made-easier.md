@@ -16,7 +16,7 @@ Each was read by someone who had not written it.
 
 | Check | Verdict |
 |---|---|
-| `TestRenameThatHasComeTooLateForTheContentIsToldOf`, `TestMappedWritesWaitForRoom`, `TestDamageIsToldFromATornEnd`, `TestPowerCutsLoseNoAcceptedEviction`, `TestHasItBeenUnlockedSince`, `TestAnEvictionIsNotCompleteForLackOfMembers`, `TestDirectoryArrivesWhileAFileIsMade` | As strict. |
+| `TestRenameThatHasComeTooLateForTheContentIsToldOf`, `TestMappedWritesWaitForRoom`, `TestDamageIsToldFromATornEnd`, `TestPowerCutsLoseNoAcceptedEviction`, `TestHasItBeenUnlockedSince`, `TestAnEvictionIsNotCompleteForLackOfMembers`, `TestDirectoryArrivesWhileAFileIsMade`, `TestServiceMovesAPassphraseToTheKeyring` | As strict. |
 | `TestDraftOutlastsJoiningAgain`, `TestEvictionLeavesADraftOfTheLatestWrites` | As strict about loss. They now want the draft beside its file, as the manual says. |
 | `TestOnlyTheHelloOfProtocol1MeansAnything` | As strict only together with `TestOldAndNewSayWhichToUpgrade`, which CI runs. |
 | `TestLeavingWithoutTheContent` | Easier: the other holder was online. That hid [a bug](cache-refuses-handover-of-two-holders.md). `TestLeavingWhileTheOtherHolderIsOff` has the case. |

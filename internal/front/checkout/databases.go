@@ -189,22 +189,27 @@ func (p *Put) lastSeen(k keys) (note, bool) {
 }
 
 // anywhere returns the database that a note describes, wherever it has been moved, or nil.
-func (p *Put) anywhere(ctx context.Context, n note) (found *files.Entry) {
-	_ = p.Folder.Walk(ctx, "", true, func(e files.Entry, _ files.Presence) error { // The caller says that there is none.
+func (p *Put) anywhere(ctx context.Context, n note) (found *files.Entry, err error) {
+	err = p.Folder.Walk(ctx, "", true, func(e files.Entry, _ files.Presence) error {
 		if e.Kind != folder.File || e.Size()%sqlite.MinPage != 0 || !p.holds(ctx, &e, n) {
 			return nil
 		}
 		found = &e
 		return fs.SkipAll
 	})
-	return found
+	if found != nil {
+		return found, nil
+	}
+	return nil, err
 }
 
-func (p *Put) saveRescued(ctx context.Context, r rescue) (files.Result, error) {
+func (p *Put) saveRescued(ctx context.Context, r rescue) (_ files.Result, err error) {
 	if r.db == nil {
-		r.db = p.anywhere(ctx, r.seen)
+		r.db, err = p.anywhere(ctx, r.seen)
 	}
-	if r.db == nil {
+	if err != nil {
+		return files.Result{}, err
+	} else if r.db == nil {
 		return files.Result{}, fmt.Errorf("%s: the folder has forgotten the database that this log is for: close the database, and put it again", r.as+sqlite.WAL)
 	}
 	db, err := p.Folder.OpenEntry(ctx, r.db)
