@@ -168,9 +168,10 @@ func (c *atticCopy) knows(v *folder.Version) bool {
 	heads := a.tree.Siblings(&v.Meta)
 	if !a.log.Dead().Has(v.Dot) { // A checkpoint lists it, and it never came.
 		return len(heads) > 0 && a.tree.Expects(v.Ref())
+	} else if c.old.Unsynced.Has(v.Dot) && v.Content.Size > fetch.Small {
+		return false // A checkpoint of format 2 also forgot the saves that were given up, for want of their content.
 	} else if len(heads) == 0 {
-		// A checkpoint of format 2 also forgot the saves that were given up, for want of their content.
-		return !c.gap && (!c.old.Unsynced.Has(v.Dot) || v.Content.Size <= fetch.Small)
+		return !c.gap
 	}
 	replaced := c.old.Tree.Ancestors(causal.SetOf(v.Dot))
 	return !slices.ContainsFunc(heads, func(h *folder.Version) bool { return replaced.Has(h.Dot) })

@@ -88,25 +88,49 @@ func TestSalvagedCacheCountsTheHistoryThatItLacks(t *testing.T) {
 }
 
 func TestSaveThatACheckpointForgotWithoutItsContentComesBack(t *testing.T) {
-	w, n := newWorld(t, "desktop", "laptop")
-	desktop, laptop, video := n[0], n[1], random(tooLarge)
-	w.isolate(laptop)
-	save := laptop.put("video", video)
-	w.run(time.Second)
-	desktop.hearOf(save, laptop)
-	desktop.evict(laptop)
-	// Format 2 gave a save up by striking it.
-	desktop.mu.Do(func() { must.Get(0, desktop.reconciler.write(folder.Strikes([]causal.Ref{save.Versions[0].Ref()}))) })
-	desktop.historian.purged.Add(save.Versions[0].Dot)
-	desktop.collector.Demand()
-	w.run(5 * time.Second)
-	if desktop.checkpointNow(); !desktop.archive.log.Dead().Has(save.Versions[0].Dot) {
-		t.Fatal("no checkpoint has forgotten the save")
+	for name, c := range map[string]struct{ edit, started bool }{
+		"new, started before it joins":  {false, true},
+		"new, joins straight away":      {false, false},
+		"edit, started before it joins": {true, true},
+		"edit, joins straight away":     {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "desktop", "laptop")
+			desktop, laptop, video := n[0], n[1], random(tooLarge)
+			want := []string{string(video)}
+			if c.edit {
+				want = append(want, "first")
+				laptop.put("video", []byte("first"))
+				w.run(time.Second)
+			}
+			w.isolate(laptop)
+			save := laptop.put("video", video)
+			w.run(time.Second)
+			desktop.hearOf(save, laptop)
+			desktop.evict(laptop)
+			// Format 2 gave a save up by saving the old bytes anew, and striking it.
+			if c.edit {
+				desktop.put("video", []byte("first"))
+			}
+			desktop.mu.Do(func() { must.Get(0, desktop.reconciler.write(folder.Strikes([]causal.Ref{save.Versions[0].Ref()}))) })
+			desktop.historian.purged.AddAll(desktop.archive.tree.Past)
+			desktop.historian.purged.Add(save.Versions[0].Dot)
+			desktop.collector.Demand()
+			w.run(5 * time.Second)
+			if desktop.checkpointNow(); !desktop.archive.log.Dead().Has(save.Versions[0].Dot) {
+				t.Fatal("no checkpoint has forgotten the save")
+			}
+			// Format 2 had no such file either. A start writes it.
+			remove := func() { must.Get(0, laptop.cfg.Disk.Remove(sidecar.InheritedName(store.IndexDir(laptop.cfg.Tenure)))) }
+			if c.started {
+				laptop.restart(remove)
+			} else {
+				remove()
+			}
+			laptop.joinAgain(desktop)
+			w.wantEverywhere(n, want...)
+		})
 	}
-	// Format 2 had no such file either.
-	laptop.restart(func() { must.Get(0, laptop.cfg.Disk.Remove(sidecar.InheritedName(store.IndexDir(laptop.cfg.Tenure)))) })
-	laptop.joinAgain(desktop)
-	w.wantEverywhere(n, string(video))
 }
 
 func TestDeletedSaveStaysAwayThoughItsAuthorNeverHeardThatItWasSynced(t *testing.T) {

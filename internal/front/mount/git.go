@@ -59,8 +59,8 @@ func (t *table) mendGitFile(at spot) {
 
 // Every `git status` makes index.lock, and renames or deletes it. If two devices shared that file, each
 // git would at times do so to the other's, halfway through a commit. So it is withheld, and its
-// bytes are saved straight to the index. The lock of a ref is withheld until it is renamed, since
-// git would take its conflict copy for another ref, and stop at it.
+// bytes are saved straight to the index. So are those of a ref's lock to the ref: there a git that renamed
+// the other's lock would lose its own commit.
 
 // isGitLock reports whether a new file is one of those, and would be synced.
 func (t *table) isGitLock(at spot) bool {
@@ -85,14 +85,22 @@ func (t *table) isGitLock(at spot) bool {
 
 func (n *node) unsavedLock() bool { return n.dirty() && n.file.gitLock && !n.stored.exists() }
 
+// locksRef reports whether n may be the lock of a ref, which is saved long after it is written.
+func (n *node) locksRef(ref *node) bool { return n.name == ref.name+".lock" && n.name != git.IndexLock }
+
 // A mover makes a rename in the folder.
 type mover func(dir *files.Folder, from, to string, opts folder.RenameOptions) (files.Result, error)
 
 // move is the mover of a file that the folder has.
 func (t *table) move(dir *files.Folder, from, to string, opts folder.RenameOptions) (files.Result, error) {
 	dir.RankIndex(from, to, &opts)
+	return t.watchingHead(dir, from, to, func() (files.Result, error) { return dir.Rename(t.ctx, from, to, opts) })
+}
+
+// watchingHead makes a rename, and has git's index follow if that moves a HEAD.
+func (t *table) watchingHead(dir *files.Folder, from, to string, rename func() (files.Result, error)) (files.Result, error) {
 	followHead := dir.WatchHead(from, to)
-	res, err := dir.Rename(t.ctx, from, to, opts)
+	res, err := rename()
 	if err != nil {
 		return res, err
 	}
@@ -103,9 +111,9 @@ func (t *table) move(dir *files.Folder, from, to string, opts folder.RenameOptio
 	return res, nil
 }
 
-// lockToSave returns the unsaved lock that a rename is to make the index, or nil.
+// lockToSave returns the unsaved lock that a rename is to make the index or a ref, or nil.
 func (nm *namer) lockToSave(in *fuse.RenameIn, from, to string) *openFile {
-	if from != git.IndexLock || to != git.IndexName || in.Newdir != in.NodeId || in.Flags != 0 {
+	if from != to+".lock" || in.Newdir != in.NodeId || in.Flags != 0 {
 		return nil
 	}
 	parent, status := nm.enter(in.NodeId)
@@ -115,15 +123,15 @@ func (nm *namer) lockToSave(in *fuse.RenameIn, from, to string) *openFile {
 	defer nm.mu.Unlock()
 	n, target := parent.dir.children[from], parent.dir.children[to]
 	old, err := parent.dir.view.Stat(nm.ctx, to)
-	// A save would reach the other names of an index that has several.
+	// A save would reach the other names of a file that has several.
 	if n == nil || !n.unsavedLock() || target != nil && target.held() || err == nil && (old.Kind != folder.File || linksOf(&old) > 1) {
 		return nil
 	}
 	return n.file
 }
 
-// saveIndex answers the rename of such a lock, unless that has just been saved or deleted.
-func (nm *namer) saveIndex(in *fuse.RenameIn, f *openFile) (status fuse.Status, done bool) {
+// saveLock answers the rename of such a lock, unless that has just been saved or deleted.
+func (nm *namer) saveLock(in *fuse.RenameIn, from, to string, f *openFile) (status fuse.Status, done bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
@@ -137,7 +145,13 @@ func (nm *namer) saveIndex(in *fuse.RenameIn, f *openFile) (status fuse.Status, 
 	n, done := f.node, true
 	save := func(dir *files.Folder, _, _ string, opts folder.RenameOptions) (files.Result, error) {
 		attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}
-		res, err := dir.CommitIndex(nm.ctx, ref, key, files.PutOptions{Attrs: attrs, Base: opts.Base, From: f.lease})
+		put := files.PutOptions{Attrs: attrs, Base: opts.Base, From: f.lease}
+		res, err := nm.watchingHead(dir, from, to, func() (files.Result, error) {
+			if to == git.IndexName {
+				return dir.CommitIndex(nm.ctx, ref, key, put)
+			}
+			return dir.Commit(nm.ctx, to, ref, key, put)
+		})
 		if err == nil {
 			nm.ids.settle(n, &res.Entry)
 			nm.setDirty(f, false)
@@ -145,12 +159,12 @@ func (nm *namer) saveIndex(in *fuse.RenameIn, f *openFile) (status fuse.Status, 
 		}
 		return res, err
 	}
-	status = nm.changeIn(&in.InHeader, git.IndexLock, func(parent *node) error {
-		if done = parent.dir.children[git.IndexLock] == n && n.unsavedLock(); !done {
+	status = nm.changeIn(&in.InHeader, from, func(parent *node) error {
+		if done = parent.dir.children[from] == n && n.unsavedLock(); !done {
 			return nil
 		}
-		defer nm.own(spot{parent, git.IndexName})()
-		return nm.rename(nm.seen.programs.of(in.Pid), parent, git.IndexLock, parent, git.IndexName, false, save)
+		defer nm.own(spot{parent, to})()
+		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, parent, to, false, save)
 	})
 	return status, done
 }

@@ -206,3 +206,69 @@ func TestLockOfARefStaysOnItsMachine(t *testing.T) {
 		t.Errorf("the repository has %q", got)
 	}
 }
+
+func TestLockOfARefIsNotSavedOnItsWayToTheRef(t *testing.T) {
+	a, _ := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty; git commit -qm two --allow-empty; git tag v1`)
+	for _, ref := range []string{"heads/main", "tags/v1"} {
+		if out, err := a.Command(t.Context(), "history", "r/.git/refs/"+ref+".lock").CombinedOutput(); err == nil {
+			t.Errorf("the folder has had the lock: %s", out)
+		}
+	}
+}
+
+func TestThirdDevicesStashesAndTagsAreMergedToo(t *testing.T) {
+	a, b := pair(t, "git")
+	c := newDevice(t, a.world, "server")
+	c.Join(a.Node)
+	c.up()
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+	a.world.Settle(a.Node, b.Node, c.Node)
+	sync(a, c)
+	work := func(d *device) func() {
+		return func() {
+			d.sh(`cd r; for i in 1 2; do echo $1$i > f; git stash -qm $1$i; done; git tag $1; git pack-refs`, d.Name)
+		}
+	}
+	const list = `cd r; git stash list; git tag`
+	c.Stop()
+	apart(a, b, work(a), work(b))
+	a.sh(list)
+	apart(a, b, func() {}, func() {
+		b.Stop()
+		c.up()
+		work(c)()
+		b.up()
+	})
+	sync(a, c)
+	if got := c.sh(list); strings.Count(got, "\n") != 9 {
+		t.Errorf("the stashes and tags are %q", got)
+	}
+}
+
+func TestLockOfARefReplacesNoCommitThatCameAfterItWasWritten(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty`)
+	sync(a, b)
+	shell := a.start(`cd r/.git/refs/heads; exec sh`)
+	shell.do(`read id < main; git commit-tree -p $id -m two HEAD^{tree} > main.lock`)
+	b.sh(`cd r/.git/refs/heads; git commit-tree -p HEAD -m three HEAD^{tree} > next; mv next main`)
+	sync(a, b)
+	shell.do(`read id < main; mv main.lock main`)
+	if got := a.sh(`cd r; git log --all --format=%s | sort | xargs`); got != "one three two\n" {
+		t.Errorf("the branches have %q", got)
+	}
+}
+
+func TestOldCopyOfTheIndexStaysAsideWhenItsCommitReturns(t *testing.T) {
+	a, b := pair(t, "git")
+	local := a.world.Path("local")
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
+	apart(a, b, func() { a.sh(`cd r; echo 2 > new; git add .; git commit -qm two`) }, func() { b.sh(`cd r; touch f; git status`) })
+	a.Run("get", "r", local)
+	a.sh(`cd "$1"; git reset --soft HEAD~`, local)
+	a.Run("put", local, "r")
+	if got := a.sh(`cd r; git status --short`); got != "A  new\n" {
+		t.Errorf("git's status is %q", got)
+	}
+}

@@ -205,7 +205,7 @@ func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to
 		return fuse.EINVAL
 	}
 	if lock := nm.lockToSave(in, from, to); lock != nil {
-		if status, done := nm.saveIndex(in, lock); done {
+		if status, done := nm.saveLock(in, from, to, lock); done {
 			return status
 		}
 	}
@@ -252,7 +252,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		defer nm.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
-	switch earlier, stale := nm.seen.behindInMoving(by, &e, target); {
+	switch earlier, stale := nm.seen.behindInMoving(by, n, &e, target); {
 	case nm.holdsIn(target):
 		return syscall.ENOTEMPTY
 	case target == nil && old.Kind != folder.Stub:

@@ -100,10 +100,15 @@ func (s *seen) known(by program, keys []slot) (sighting, bool) {
 	return sighting{}, false
 }
 
-// behindInMoving is behind for a program that moves a file, which is e, over target. Bytes that were
+// behindInMoving is behind for a program that moves n, which is e, over target. Bytes that were
 // saved before the program saw a version are not made from that, whatever it has read since.
-func (s *seen) behindInMoving(by program, e *folder.Entry, target *node) (version, bool) {
+func (s *seen) behindInMoving(by program, n *node, e *folder.Entry, target *node) (version, bool) {
 	earlier, stale := s.behind(by, target)
+	if target != nil && !stale && n.locksRef(target) {
+		if known, _ := s.known(by, target.keys()); n.mtime < known.since {
+			return known.before, true
+		}
+	}
 	switch {
 	case target == nil || e.Version == nil:
 	case e.ConflictOf != "" && e.Parent == target.parent.dir.id && path.Base(e.ConflictOf) == target.name: // Its user chooses a side, and need not read the other.

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lockbox/internal/base/lane"
@@ -27,12 +28,13 @@ func (l *layer) self() (e Entry) {
 	return e
 }
 
-// head returns the state of the HEAD in l's directory.
+// head returns the state of the HEAD in l's directory. That includes when it came to its commit, so that
+// an index from an earlier visit does not pass for the present one.
 func (l *layer) head() digest {
-	text, _ := l.readLocal(maxRef, l.named(git.Head))
+	text, file := l.readLocal(maxRef, l.named(git.Head))
 	ref, symbolic := git.BranchOf(string(text))
 	if !symbolic {
-		return digestOf(string(text))
+		return stateOf(text, nil, file.MTime)
 	}
 	common := l
 	if above := l.in(l.self().Parent).self(); above.Name == "worktrees" {
@@ -43,14 +45,21 @@ func (l *layer) head() digest {
 		packed, _ := common.readLocal(git.MaxPackedRefs, common.named(git.PackedRefs))
 		for name, packedID := range git.Packed(string(packed)) {
 			if name == ref {
-				id = []byte(packedID)
+				id, file.MTime = []byte(packedID), 0
 			}
 		}
 	}
 	if id == nil { // It has no commit yet, or keeps its refs in a table.
 		return digest{}
 	}
-	return digestOf(string(text) + string(id))
+	return stateOf(text, id, file.MTime)
+}
+
+func stateOf(head, branch []byte, mtime int64) digest {
+	if head == nil {
+		return digest{}
+	}
+	return digestOf(string(head) + string(branch) + strconv.FormatInt(mtime, 10))
 }
 
 // checkouts returns the directories whose HEAD may move if a file in l's does.

@@ -108,7 +108,8 @@ func reachBack(t *folder.Tree, dots causal.Set) bool {
 	return true
 }
 
-// replaceText does nothing if old has just been replaced.
+// replaceText does nothing if old has just been replaced. The text stands where old did,
+// so that a side which comes later is still its equal.
 func (l *layer) replaceText(old *Entry, text string) (Result, error) {
 	lease := l.lease()
 	defer lease.Release()
@@ -119,7 +120,10 @@ func (l *layer) replaceText(old *Entry, text string) (Result, error) {
 	return l.apply(lane.Urgent, old.Path, func(p *folder.Plan) error {
 		if now, _ := p.Lookup(old.Path); now.Dot != old.Dot {
 			return nil
+		} else if err := p.Put(old.Path, folder.Write{Content: ref, Key: key, Base: old}); err != nil {
+			return err
 		}
-		return p.Put(old.Path, folder.Write{Content: ref, Key: key, Base: old})
+		p.StandBy(old, refreshStep, l.r.Self(), old.Version.Tag())
+		return nil
 	})
 }
