@@ -147,6 +147,35 @@ func TestIndexGoesWithTheBranchThatWasCheckedOutApart(t *testing.T) {
 	}
 }
 
+func TestIndexGoesWithABranchThatItsCommitterHasLeft(t *testing.T) {
+	for name, c := range map[string]struct{ onA, later string }{
+		"add":            {onA: `echo 2 > f; git add f; git commit -qm two`},
+		"all":            {onA: `echo 2 > f; git commit -qam two`},
+		"and works more": {onA: `echo 2 > f; git commit -qam two`, later: `echo 3 > f; git commit -qam three`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "git")
+			a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one; git branch topic`)
+			apart(a, b, func() { a.sh(`cd r; git checkout -q topic; ` + c.onA + `; git checkout -q main`) }, func() {
+				b.sh(`cd r; git checkout -q topic; echo 1 > staged; git add staged`)
+				if c.later != "" {
+					b.Stop()
+					a.up()
+					a.sh(`cd r; ` + c.later)
+					a.Stop()
+					b.up()
+				}
+			})
+			for _, d := range []*device{b, a} {
+				if got := d.sh(`cd r; echo 1 > "$1"; git add "$1"; git commit -qm next; git show --name-status --format=%D; cat staged`, d.Name); got != "HEAD -> topic\n\nA\t"+d.Name+"\n1\n" {
+					t.Errorf("on %s the next commit has %q", d.Name, got)
+				}
+				sync(a, b)
+			}
+		})
+	}
+}
+
 // These are the steps of `git commit -a`, with all of another device's `git status` before the last.
 func TestAnotherDevicesGitLeavesTheLockAlone(t *testing.T) {
 	for name, end := range map[string]string{"renamed": `mv index.lock index`, "deleted": `rm index.lock`} {

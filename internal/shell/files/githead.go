@@ -31,35 +31,41 @@ func (l *layer) self() (e Entry) {
 // head returns the state of the HEAD in l's directory. That includes when it came to its commit, so that
 // an index from an earlier visit does not pass for the present one.
 func (l *layer) head() digest {
+	state, _ := l.readHead()
+	return state
+}
+
+// common returns the directory that has the refs and objects of the checkout in l's.
+func (l *layer) common() *layer {
+	if above := l.in(l.self().Parent).self(); above.Name == "worktrees" {
+		return l.in(above.Parent)
+	}
+	return l
+}
+
+// readHead is head, and also returns the text of the commit's id.
+func (l *layer) readHead() (state digest, commit string) {
 	text, file := l.readLocal(maxRef, l.named(git.Head))
 	ref, symbolic := git.BranchOf(string(text))
-	if !symbolic {
-		return stateOf(text, nil, file.MTime)
+	if text == nil {
+		return digest{}, ""
+	} else if !symbolic {
+		return digestOf(string(text) + strconv.FormatInt(file.MTime, 10)), string(text)
 	}
-	common := l
-	if above := l.in(l.self().Parent).self(); above.Name == "worktrees" {
-		common = l.in(above.Parent)
-	}
+	common := l.common()
 	id, file := common.readLocal(maxRef, common.named(ref))
 	if file.Kind == folder.Stub {
 		packed, _ := common.readLocal(git.MaxPackedRefs, common.named(git.PackedRefs))
 		for name, packedID := range git.Packed(string(packed)) {
 			if name == ref {
-				id, file.MTime = []byte(packedID), 0
+				id = []byte(packedID)
 			}
 		}
 	}
 	if id == nil { // It has no commit yet, or keeps its refs in a table.
-		return digest{}
+		return digest{}, ""
 	}
-	return stateOf(text, id, file.MTime)
-}
-
-func stateOf(head, branch []byte, mtime int64) digest {
-	if head == nil {
-		return digest{}
-	}
-	return digestOf(string(head) + string(branch) + strconv.FormatInt(mtime, 10))
+	return digestOf(string(text) + string(id) + strconv.FormatInt(file.MTime, 10)), string(id)
 }
 
 // checkouts returns the directories whose HEAD may move if a file in l's does.
@@ -131,30 +137,61 @@ func putAgain(p *folder.Plan, side *Entry) error {
 	return p.Put(git.IndexName, folder.Write{Content: side.Content, Attrs: Attrs{MTime: &side.MTime}, Base: side})
 }
 
-// MatchIndex swaps git's index with a conflict copy, if that goes with HEAD and the index does not.
+// MatchIndex swaps git's index with a conflict copy or a past version, if that goes with HEAD and the index does not.
 func (f *Folder) MatchIndex() (Result, error) { return f.shared.matchIndex() }
 
 func (l *layer) matchIndex() (Result, error) {
-	if copies, err := l.copiesOf(git.IndexName); copies == nil {
+	copies, err := l.copiesOf(git.IndexName)
+	if copies == nil {
 		return Result{}, err
 	}
-	head := l.head()
+	head, commit := l.readHead()
+	past := l.pastIndex(copies, head, commit)
 	return l.apply(lane.Urgent, git.IndexName, func(p *folder.Plan) error {
 		now, _ := p.Lookup(git.IndexName)
-		if has := tagOf(&now).head; head == (digest{}) || has == (digest{}) || has == head {
+		if !isAstray(&now, head) {
 			return nil
 		}
-		copies := p.CopiesOf(git.IndexName)
-		i := slices.IndexFunc(copies, func(e Entry) bool { return tagOf(&e).head == head && l.local(&e) })
+		sides := append(p.CopiesOf(git.IndexName), past...)
+		i := slices.IndexFunc(sides, func(e Entry) bool { return tagOf(&e).head == head && l.local(&e) })
 		if i < 0 {
 			return nil
-		} else if err := putAgain(p, &copies[i]); err != nil {
+		} else if err := putAgain(p, &sides[i]); err != nil {
 			return err
 		}
 		// If HEAD has merely come ahead of its index, that will still win.
-		p.StandBy(&now, refreshStep, l.r.Self(), copies[i].Version.Tag())
+		p.StandBy(&now, refreshStep, l.r.Self(), sides[i].Version.Tag())
 		return nil
 	})
+}
+
+// isAstray reports whether an index is known to go with another state of HEAD.
+func isAstray(index *Entry, head digest) bool {
+	has := tagOf(index).head
+	return head != digest{} && has != digest{} && has != head
+}
+
+// pastIndex returns, if there is one, the index that a device had before it left the branch which has won. The tag
+// does not tell it, since git writes the next branch's index before it moves HEAD. It must have the commit's tree.
+// A copy of a lower rank is from a conflict that git has gone on from.
+func (l *layer) pastIndex(copies []Entry, head digest, commit string) []Entry {
+	now, _ := inTree(l, l.named(git.IndexName)) // One that is gone has no tag.
+	object, ok := git.LoosePath(commit)
+	if !ok || !isAstray(&now, head) || !slices.ContainsFunc(copies, func(e Entry) bool { return e.Rank == now.Rank }) {
+		return nil
+	}
+	common := l.common()
+	loose, _ := common.readLocal(git.MaxCommit, common.named(object))
+	tree := git.TreeOf(loose)
+	history, _ := inTree(l, func(t *folder.Tree) ([]folder.Revision, error) { return t.At(l.dir).History(git.IndexName) })
+	for i := range history {
+		if e := &history[i].Entry; tree != "" && !history[i].Current && tagOf(e) == (indexTag{head, digestOf(tree)}) {
+			if x := asIndex(l.readLocal(git.MaxIndex, dotted(e.Dot))); x != nil && x.Tree == tree {
+				return []Entry{*e}
+			}
+		}
+	}
+	return nil
 }
 
 func (l *layer) copiesOf(name string) ([]Entry, error) {
