@@ -21,7 +21,7 @@ Each was read by someone who had not written it.
 | `TestOnlyTheHelloOfProtocol1MeansAnything` | As strict only together with `TestOldAndNewSayWhichToUpgrade`, which CI runs. |
 | `TestLeavingWithoutTheContent` | Easier: the other holder was online. That hid [a bug](cache-refuses-handover-of-two-holders.md). `TestLeavingWhileTheOtherHolderIsOff` has the case. |
 | `TestUndoFailsUnlessItIsDone` | No longer showed that a start expires history. `TestAStartExpiresHistoryUnprompted` does. |
-| `TestSaveThatACheckpointForgotWithoutItsContentComesBack` | Its new restart wrote a file whose absence it was to test. |
+| `TestSaveThatACheckpointForgotWithoutItsContentComesBack` | Its new restart wrote a file whose absence it was to test. It now has both cases. |
 | `TestRestoredDirectoryHasTheLogThatWentWithItsDatabase` | A mutant of `isLeftover` passed it. It has a third case, which catches that. |
 | The simulator's `unlistedWithItsFile`, `deniedAsReplaced`, `leadsTo`, and the wider `keptBySuspect` and `onlyNames` | Sound. Each needs the very removal, successor or undo that explains it. The first has no doctored record for a chmod. |
 | The folder simulation's `hasOnlyHusks` | Sound, but it skips the comparison for that one step, as the case above it does. |
