@@ -10,7 +10,6 @@
 
 **Cost.** Honest admins but the first cannot evict through such a hub until then. Their eviction stays in their ledger.
 
-**The only hub** at first did not wait, since it has no other. Waiting for the root key's home would have stopped every other admin after a blackout, so it waits for that or for any member, which brings its
-hub list. `TestTheOnlyHubObeysNoRevokedAdminAfterALoss` shows it. The cost is that another admin's ledger reaches it just after the first member, and not before.
+**Open.** The only hub still obeys, and so do two emptied hubs that reach only each other. A new `hub-config` carries the revocations.
 
-**Left.** It still obeys if that member has not heard of the revocation either, and so do two emptied hubs that reach only each other. A new `hub-config` carries the revocations.
+Making the only hub wait for the root key's home or any member was tried, and undone: it [kept out an honest admin's eviction](only-hub-refuses-second-admins-eviction.md), which is worse.

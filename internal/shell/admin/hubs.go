@@ -81,9 +81,7 @@ func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error 
 	// Before, for a hub that has come up since the last change, and after, for this one.
 	before := op.locking.moveShares(ctx, nil)
 	defer op.locking.moveShares(ctx, before)
-	if len(remove) > 0 {
-		op.pool.passOnMemory(ctx)
-	}
+	op.pool.passOnMemory(ctx)
 	return op.pool.publish(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {

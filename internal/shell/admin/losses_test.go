@@ -142,33 +142,47 @@ func TestOneCircleDoesNotAccountForItsEnrolment(t *testing.T) {
 	})
 }
 
-func TestTheOnlyHubObeysNoRevokedAdminAfterALoss(t *testing.T) {
+func TestTheOnlyHubTakesAnyAdminsLedgerAfterALoss(t *testing.T) {
 	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
-		d, homes := o.Circle("ann", "desk", "laptop", "tablet"), map[string]admin.Config{}
-		for _, name := range []string{"sam", "kim"} {
-			var file []byte
-			o.Check(o.Admin.Colleagues.Add(name, func(f []byte) error { file = f; return nil }))
-			homes[name] = o.Config(t.TempDir())
-			colleague := o.Keep(admin.Accept(homes[name], file))
-			must.Get(colleague.Evictor.Evict(t.Context(), "ann", "tablet"))
-			o.Check(colleague.Close())
-		}
-		lose := prepare()
-		o.Check(errors.Join(o.Admin.Colleagues.Revoke(t.Context(), "sam"), o.Admin.Close()))
-		o.Pass(5 * time.Second)
-		for _, device := range d {
-			device.Stop()
-		}
+		d, home := o.Circle("ann", "desk", "laptop"), o.Config(t.TempDir())
+		var file []byte
+		o.Check(o.Admin.Colleagues.Add("sam", func(f []byte) error { file = f; return nil }))
+		o.Check(o.Admin.Close())
+		d[0].Stop()
+		d[1].Stop()
+		lose, sam := prepare(), o.Keep(admin.Accept(home, file))
+		must.Get(sam.Evictor.Evict(t.Context(), "ann", "laptop"))
+		o.Check(sam.Close())
 		lose()
-		_, _ = o.Keep(admin.Open(homes["sam"])).Evictor.Evict(t.Context(), "ann", d[0].ID.String())
-		o.Start(d[1])
-		if o.Pass(time.Minute); !d[1].Log().Live(d[0].ID) {
-			t.Fatal("the revoked admin evicted the desk")
-		}
-		if e, err := o.Keep(admin.Open(homes["kim"])).Evictor.Evict(t.Context(), "ann", "desk"); err != nil || e.State == admin.Pending {
-			t.Fatalf("once a member has connected, another admin gets %+v, %v", e, err)
+		sam = o.Keep(admin.Open(home))
+		_, err := sam.Operator.Refill(t.Context())
+		o.Check(errors.Join(err, sam.Close()))
+		if o.Start(d[0]); d[0].Log().Live(d[1].ID) {
+			t.Fatal("the eviction is gone")
 		}
 	})
+}
+
+func TestHubsThatAreAddedInTurnAreNoLoss(t *testing.T) {
+	for name, want := range map[string]error{"intact": nil, "emptied": admin.ErrForgotten} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+				enrol(t, o, "ann", time.Hour)
+				o.Circle("ann", "laptop")
+				if o.Pass(5 * time.Second); want != nil {
+					blackout(t, o)
+				}
+				for _, addr := range []string{"hub2:7400", "hub3:7400", "hub4:7400"} {
+					o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{addr}))
+					o.AddHub(addr)
+					o.Pass(5 * time.Second)
+				}
+				if _, err := offboard(t, o, "ann"); !errors.Is(err, want) {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
 }
 
 func TestWarningsTellTwinsApartAndAllowForADeviceThatLeft(t *testing.T) {

@@ -55,7 +55,7 @@ func (p *hubPool) present(partial *Partial) []*hubLink {
 }
 
 // passOnMemory tells the younger hubs how far back the hubs' logs go between them. Otherwise it
-// would look like a loss when the last old disk goes. A hub that misses it merely stays doubtful.
+// would look like a loss when the last old disk goes, or a third new one comes. A hub that misses it merely stays doubtful.
 func (p *hubPool) passOnMemory(ctx context.Context) {
 	replies, _ := round(ctx, p.connect(), everyHub, 1, askMemory)
 	m := memoryOf(p.lists.Hubs(), replies)

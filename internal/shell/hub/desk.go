@@ -28,7 +28,7 @@ const (
 
 var (
 	errUnsteady   = errors.New("it has yet to take over its share from the other hubs")
-	errUninformed = wire.Refuse(wire.Refilling, "it has a new disk, and has yet to hear from another hub, a member or the root key's home which admins are revoked")
+	errUninformed = wire.Refuse(wire.Refilling, "it has a new disk, and has yet to hear from another hub or the root key's home which admins are revoked")
 )
 
 // desk answers admins.

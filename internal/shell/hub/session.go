@@ -192,18 +192,6 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		if !d.seated.Load() {
 			return errNotMember
 		}
-		s.informBy(m)
-	}
-}
-
-// informBy lets the only hub learn from a member which admins are revoked. A device
-// that has a newer list than the hub's sends it before its first report or heartbeat.
-func (s *server) informBy(m wire.Message) {
-	switch m.(type) {
-	case *wire.Report, *wire.Ping:
-		if !s.memory.Informed() && len(s.list.get().Hubs) == 1 {
-			s.peers.change(s.memory.Inform)
-		}
 	}
 }
 

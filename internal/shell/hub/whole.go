@@ -53,13 +53,13 @@ func (p *peers) outgrown(list *org.HubList) bool {
 }
 
 // awaitRevocations reports whether the hub knows which admins are revoked, as well as it can.
-// One that has lost its disk waits a moment for another hub or, if it is the only one, for a member.
+// One that has lost its disk waits a moment for another hub. The only hub has nobody to wait for.
 func (p *peers) awaitRevocations(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, refillGrace)
 	defer cancel()
 	for {
 		changed := p.watch()
-		if p.memory.Informed() {
+		if p.memory.Informed() || len(p.list.get().Hubs) == 1 {
 			return true
 		}
 		select {
