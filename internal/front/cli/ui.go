@@ -40,5 +40,8 @@ func (c *uiCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 type adminConsoleCmd struct{ pageFlags }
 
 func (c *adminConsoleCmd) Run(ctx context.Context, e *env) error {
-	return e.asAdmin(func(a *admin.Admin) error { return c.serve(ctx, e, web.Console(a)) })
+	return e.asAdmin(func(a *admin.Admin) error {
+		a.Connect()
+		return c.serve(ctx, e, web.Console(a))
+	})
 }

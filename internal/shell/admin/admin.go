@@ -95,6 +95,9 @@ func Open(cfg Config) (*Admin, error) {
 	return a, nil
 }
 
+// Connect starts to keep the hubs stocked from the ledger, without waiting for a call that needs them.
+func (a *Admin) Connect() { a.pool.connect() }
+
 // Close drops the connections.
 func (a *Admin) Close() error {
 	a.pool.close()
