@@ -23,7 +23,7 @@ func (h *home) readBirth(id circle.DeviceID) (noted, original bool) {
 	return bytes.HasPrefix(data, id[:]) || err != nil && !errors.Is(err, fs.ErrNotExist), bytes.Equal(data, birthRecord(id, born))
 }
 
-// isCopy reports whether the device first ran in another home, where it may still be running.
+// isCopy reports whether the device was made in another home, where it may still be running.
 func (h *home) isCopy(id circle.DeviceID) bool {
 	noted, original := h.readBirth(id)
 	return noted && !original

@@ -100,6 +100,20 @@ func TestAStartedCopyConfirmsNoLock(t *testing.T) {
 	}
 }
 
+func TestACopyFromBeforeTheFirstStartConfirmsNoLock(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	n := newNode(t)
+	_, err := Join(n.ctx(), n.cfg, a.invite(), "n", false)
+	n.check(err)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	backup := n.backUpAsCopy().up()
+	backup.awaitSealed()
+	backup.down()
+	if locks := must.Get(helpdesk.Locking.Locks(a.ctx(), "user", "n")); locks[0].State != admin.Unconfirmed {
+		t.Fatalf("the device may be running, and the hubs say %+v", locks[0])
+	}
+}
+
 func TestAStartedCopyHidesNoAllowance(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	setPolicy(helpdesk, a, org.UnlockHub)
