@@ -25,4 +25,5 @@ Each was read by someone who had not written it.
 | `TestRestoredDirectoryHasTheLogThatWentWithItsDatabase` | A mutant of `isLeftover` passed it. It has a third case, which catches that. |
 | The simulator's `unlistedWithItsFile`, `deniedAsReplaced`, `leadsTo`, and the wider `keptBySuspect` and `onlyNames` | Sound. Each needs the very removal, successor or undo that explains it. The first has no doctored record for a chmod. |
 | The folder simulation's `hasOnlyHusks` | Sound, but it skips the comparison for that one step, as the case above it does. |
+| `TestTheOnlyHubObeysNoRevokedAdminAfterALoss` | Removed with the fix that it tested, which kept evictions out. The bug is open again, with a script. |
 | The third case of the script `admin-not-told-of-only-copy` | The script's mistake. The cache had fetched the file back, and read it with the laptop gone. |
