@@ -175,3 +175,28 @@ func TestTornConflictCopyIsRescuedWithItsJournal(t *testing.T) {
 	b.sh(`ls; rm -f *conflict*`)
 	b.expectDatabases(values, "1", "2")
 }
+
+func TestRestoreBringsBackNoOtherFileForALog(t *testing.T) {
+	a, _ := pair(t)
+	a.sh(`head -c 1024 /dev/urandom > plan; echo 'the first day' > plan-journal`)
+	a.Run("sync")
+	a.Run("rm", "plan")
+	a.Run("rm", "plan-journal")
+	a.Run("restore", "plan")
+	if got := a.sh(`ls`); got != "plan\n" {
+		t.Errorf("the folder has %q", got)
+	}
+}
+
+func TestDatabaseThatIsBroughtBackTakesNoLaterLog(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	sync(a, b)
+	first := b.version("n.db")
+	apart(a, b, func() { a.sh(rewrite+"; "+leaveInLog, "n.db") }, func() {
+		b.sh(`rm n.db`)
+		b.Run("restore", "n.db", "--version", first)
+	})
+	if got := b.sh(`sqlite3 n.db "$1"; sqlite3 *rescued*.db "$1"`, values); got != "0\n1\n" {
+		t.Errorf("the databases have %q", got)
+	}
+}

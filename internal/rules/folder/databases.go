@@ -11,24 +11,32 @@ import (
 
 // A SQLite database's last commits may be in a log beside it, which corrupts any other version of it.
 
+// A Log is a file with a database's name and a suffix. It is there and SQLite would replay it, or
+// else it is Other: it has been deleted, and was not SQLite's.
+type Log struct {
+	Suffix string
+	Other  bool
+}
+
 // restoreLogs is called before a file at path gets e's bytes. The logs that went with those come back
-// with them. Of the logs that are there, which the caller names by suffix, none stays beside other bytes.
-func (p *Plan) restoreLogs(path string, e *Entry, logs []string) error {
+// with them. Of the logs that are there, which the caller names, none stays beside other bytes.
+func (p *Plan) restoreLogs(path string, e *Entry, logs []Log) error {
 	n, err := p.resolve(path, enterEver)
 	if err != nil || n.in == nil || n.sub != nil {
 		return nil //nolint:nilerr // The write meets it too.
 	}
 	history := p.t.history(&n)
 	last := slices.IndexFunc(history, func(r Revision) bool { return r.Kind != Deleted })
-	if last >= 0 && history[last].Content.Sum == e.Content.Sum {
-		if n.isFile() {
-			return nil
-		}
-		logs = nil // They were left behind by its deletion.
+	same := last >= 0 && history[last].Content.Sum == e.Content.Sum // Its deletion may have left its logs behind.
+	if same && n.isFile() {
+		return nil
 	}
 	for _, suffix := range sqlite.Changes {
+		if slices.Contains(logs, Log{Suffix: suffix, Other: true}) {
+			continue
+		}
 		log := p.t.child(n.in, n.name+suffix)
-		stale, own := log.isFile() && slices.Contains(logs, suffix), p.t.logThatWentWith(&log, e)
+		stale, own := !same && log.isFile() && slices.Contains(logs, Log{Suffix: suffix}), p.t.logThatWentWith(&log, e)
 		switch {
 		case own != nil && (stale || !log.found()) && !p.passesOver([]*Version{own}, log.link()):
 			err = p.putBack(path+suffix, new(NewEntry(own, own.Meta, path+suffix)))

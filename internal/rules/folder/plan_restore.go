@@ -11,8 +11,8 @@ import (
 // no id it takes the version before, or what was deleted last. For a directory it brings back
 // everything deleted under it, pausing for a Job. A path that ends in a slash means a directory.
 //
-// logs has the suffixes of the files beside path that are known to be SQLite's. See restoreLogs.
-func (p *Plan) Restore(path, id string, logs ...string) error {
+// logs has what is known of the files beside path. See restoreLogs.
+func (p *Plan) Restore(path, id string, logs ...Log) error {
 	if id != "" {
 		e, err := p.Version(path, id)
 		if err != nil {
@@ -45,7 +45,7 @@ func (p *Plan) Restore(path, id string, logs ...string) error {
 	return ErrNoEarlier
 }
 
-func (p *Plan) restoreFile(path string, e *Entry, logs []string) error {
+func (p *Plan) restoreFile(path string, e *Entry, logs []Log) error {
 	if err := p.restoreLogs(path, e, logs); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	})
 }
 
-func (l *layer) restore(path, id string, logs []string) (Result, error) {
+func (l *layer) restore(path, id string, logs []folder.Log) (Result, error) {
 	res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
 		p.Bound(l.r.Reach, report)
 		return p.Restore(path, id, logs...)

@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
@@ -67,8 +66,11 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 		return tied, false
 	}
 	// A log's own device may have folded some of it in, unless it has been deleted and has come back alone.
-	writer, revived := f.writer(ctx, at, log)
-	if same, _ := f.writer(ctx, name, db); same == writer && (!ok || !revived || log.Time <= db.Time) {
+	// Nor are bytes from before the log, which another device has put back, the result of that.
+	logged, revived := f.firstSave(ctx, at, log)
+	wrote, _ := f.firstSave(ctx, name, db)
+	parted := revived && log.Time > db.Time || db.Author != wrote.Author && wrote.Time < logged.Time
+	if wrote.Author == logged.Author && (!ok || !parted) {
 		return tied, false
 	} else if !ok {
 		tied, ok = f.databaseWhenSaved(ctx, name, log)
@@ -123,11 +125,11 @@ func (f *Folder) tornCopy(ctx context.Context, at, name string, journal *File) (
 	if copies == nil || journal.Ignored || !journal.Local || !sqlite.Starts(journal, sqlite.JournalMagic) {
 		return sum, false
 	}
-	left, _ := f.writer(ctx, at, &journal.Entry)
+	left, _ := f.firstSave(ctx, at, &journal.Entry)
 	history, _ := f.History().Of(ctx, name)
 	var last *Entry // that device's last save of the database
 	for i := range history {
-		if e := &history[i].Entry; e.Kind == folder.File && e.Author == left && (last == nil || e.Time > last.Time) {
+		if e := &history[i].Entry; e.Kind == folder.File && e.Author == left.Author && (last == nil || e.Time > last.Time) {
 			last, sum = e, e.Content.Sum
 		}
 	}
@@ -240,28 +242,49 @@ func (f *Folder) openAnywhere(ctx context.Context, sum [16]byte) (*File, error) 
 	return f.OpenEntry(ctx, &found[0])
 }
 
-// logsOf returns the suffixes of the synced logs that SQLite would replay into the file at a path. One
-// that is for another database is set aside first.
-func (f *Folder) logsOf(ctx context.Context, db string) (suffixes []string, res Result, err error) {
-	if _, res, err = f.SetAsideIfAstray(ctx, db+sqlite.WAL, true); err != nil {
+// logsOf returns what is known of the files with the names of the logs of the file at a path.
+// A log that is for another database is set aside first.
+func (f *Folder) logsOf(ctx context.Context, db string) (logs []folder.Log, res Result, err error) {
+	e, _ := f.Stat(ctx, db)                            // With none, it may have been a database.
+	plain := e.IsDir() || e.Size()%sqlite.MinPage != 0 // What cannot be read beside it is then in nobody's way.
+	if _, res, err = f.SetAsideIfAstray(ctx, db+sqlite.WAL, true); err != nil && !plain {
 		return nil, res, fmt.Errorf("its log is for another version, and cannot be set aside with that: %w", err)
 	}
 	for i, magic := range [...]string{sqlite.WALMagic, sqlite.JournalMagic} {
-		log, err := f.Open(ctx, db+sqlite.Changes[i])
+		suffix := sqlite.Changes[i]
+		log, err := f.Open(ctx, db+suffix)
 		if err != nil {
+			if f.wasOther(ctx, db+suffix) {
+				logs = append(logs, folder.Log{Suffix: suffix, Other: true})
+			}
 			continue
 		}
 		start := make([]byte, len(magic))
 		if log.Size() > int64(len(magic)) && !log.Ignored {
 			_, err = log.ReadAt(start, 0)
 		}
-		if err = errors.Join(err, log.Close()); err != nil {
+		if err = errors.Join(err, log.Close()); err != nil && !plain {
 			return nil, res, fmt.Errorf("reading its log: %w", err)
 		} else if string(start) == magic {
-			suffixes = append(suffixes, sqlite.Changes[i])
+			logs = append(logs, folder.Log{Suffix: suffix})
 		}
 	}
-	return suffixes, res, nil
+	return logs, res, nil
+}
+
+// wasOther reports whether the last file that had a log's name is here, and is not SQLite's.
+func (f *Folder) wasOther(ctx context.Context, at string) bool {
+	history, _ := f.History().Of(ctx, at) // With none, nothing can come back.
+	i := slices.IndexFunc(history, func(r folder.Revision) bool { return r.Kind == folder.File })
+	if i < 0 {
+		return false
+	}
+	last, err := f.OpenEntry(ctx, &history[i].Entry)
+	if err != nil {
+		return false
+	}
+	defer last.Close()
+	return last.Local && sqlite.IsOther(last)
 }
 
 // databaseWhenSaved stands in for the tie of a log that has none, as one from 0.2.0. It returns
@@ -310,19 +333,19 @@ func (f *Folder) IsSpentJournal(ctx context.Context, at string, e *Entry) bool {
 	if !sqlite.Starts(journal, sqlite.JournalMagic) {
 		return false
 	}
-	left, _ := f.writer(ctx, at, e)
-	wrote, _ := f.writer(ctx, name, &db)
-	return left != wrote
+	left, _ := f.firstSave(ctx, at, e)
+	wrote, _ := f.firstSave(ctx, name, &db)
+	return left.Author != wrote.Author
 }
 
-// writer returns the device that gave a file its bytes. Others may since have changed its attributes, or restored it.
+// firstSave returns the version that gave a file its bytes. Others may since have changed its attributes, or restored it.
 // revived says that it has been deleted since.
-func (f *Folder) writer(ctx context.Context, at string, e *Entry) (first circle.DeviceID, revived bool) {
-	history, _ := f.History().Of(ctx, at) // The last author is the best guess without it.
-	first, deleted := e.Author, false
+func (f *Folder) firstSave(ctx context.Context, at string, e *Entry) (first *Entry, revived bool) {
+	history, _ := f.History().Of(ctx, at) // The last one is the best guess without it.
+	first, deleted := e, false
 	for i := range history {
 		if past := &history[i]; past.Kind == folder.File && past.Content.Sum == e.Content.Sum {
-			first, revived = past.Author, deleted
+			first, revived = &past.Entry, deleted
 		} else if past.Kind == folder.Deleted {
 			deleted = true
 		} else if !past.Current { // A conflict copy comes in between.
