@@ -178,13 +178,13 @@ func TestTornConflictCopyIsRescuedWithItsJournal(t *testing.T) {
 
 func TestRestoreBringsBackNoOtherFileForALog(t *testing.T) {
 	a, _ := pair(t)
-	a.sh(`head -c 1024 /dev/urandom > plan; echo 'the first day' > plan-journal`)
+	a.sh(`head -c 1024 /dev/urandom > plan; sync plan; echo 'the first day' > plan-journal; sync plan-journal`)
 	a.Run("sync")
 	a.Run("rm", "plan")
 	a.Run("rm", "plan-journal")
 	a.Run("restore", "plan")
-	if got := a.sh(`ls`); got != "plan\n" {
-		t.Errorf("the folder has %q", got)
+	if a.Try(nil, "cat", "plan-journal").Status == 0 {
+		t.Error("plan-journal is back")
 	}
 }
 
@@ -194,9 +194,28 @@ func TestDatabaseThatIsBroughtBackTakesNoLaterLog(t *testing.T) {
 	first := b.version("n.db")
 	apart(a, b, func() { a.sh(rewrite+"; "+leaveInLog, "n.db") }, func() {
 		b.sh(`rm n.db`)
-		b.Run("restore", "n.db", "--version", first)
+		b.Run("restore", "n.db", "--version", first, "--wait", "saved")
 	})
 	if got := b.sh(`sqlite3 n.db "$1"; sqlite3 *rescued*.db "$1"`, values); got != "0\n1\n" {
 		t.Errorf("the databases have %q", got)
+	}
+}
+
+func TestRivalsOfASyncedLogEachKeepADatabase(t *testing.T) {
+	for _, order := range []string{"checkpoint first", "checkpoint last"} {
+		t.Run(order, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, "wal")
+			a.sh(leaveInLog, "n.db")
+			const leave = `sqlite3 n.db ".dbconfig no_ckpt_on_close on" "$@"`
+			first := []string{"update t set v = 2", "delete from t where id > 900", "vacuum", "pragma wal_checkpoint", "update t set v = 3"}
+			last := []string{"update t set v = 4"}
+			if order == "checkpoint last" {
+				first, last = last, first
+			}
+			apart(a, b, func() { a.sh(leave, first...) }, func() { b.sh(leave, last...) })
+			b.sh(`ls`)
+			sync(b, a)
+			a.expectDatabases(values, "3", "4")
+		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
@@ -60,6 +61,13 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 		}
 		name := func(at string) string { return strings.TrimPrefix(at[len(root.Path):], "/") }
 		return s.Folder.WalkToCopy(ctx, top, func(e files.Entry, _ files.Presence) error {
+			if s.Folder.Replica().Starved() { // Members are then asked about each name.
+				if _, err := s.Folder.Stat(ctx, e.Path); errors.Is(err, replica.ErrStarved) && !e.IsDir() {
+					it := s.describe(e, name(e.Path))
+					it.Err = err
+					return now(it)
+				}
+			}
 			if e.IsDir() {
 				return now(s.describe(e, name(e.Path)))
 			}

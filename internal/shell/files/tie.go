@@ -47,6 +47,9 @@ func LogSuffix(e *Entry) string {
 // tiedTo returns the sum of the database that a log is for, if the log says.
 func tiedTo(log *Entry) (db [16]byte, ok bool) {
 	tied, ok := bytes.CutPrefix(log.Xattrs()[TieAttr], log.Content.Sum[:])
+	if !ok && log.Version != nil { // The sides of a conflict all show the attributes of one.
+		tied, ok = bytes.CutPrefix(log.Version.Xattrs()[TieAttr], log.Content.Sum[:])
+	}
 	if !ok || len(tied) != len(db) {
 		return db, false
 	}
