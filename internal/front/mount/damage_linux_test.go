@@ -160,3 +160,32 @@ func TestEmptiedDeviceRefills(t *testing.T) {
 	a.world.Settle(a.Node, b.Node)
 	b.expect("f", "kept")
 }
+
+func TestGetOnAFullDiskGivesNoOutdatedFile(t *testing.T) {
+	a := onSmallDisk(t)
+	b := newDevice(t, a.world, "desktop")
+	b.Join(a.Node)
+	b.up()
+	a.sh(`mkdir d other; echo old > d/changed; echo same > other/same`)
+	sync(a, b)
+	a.Stop()
+	filler := filepath.Join(a.Home, "filler")
+	if err := os.WriteFile(filler, make([]byte, 48<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("filling the disk gave %v", err)
+	}
+	defer os.Remove(filler)
+	b.sh(`cd d; for i in $(seq 30); do head -c 9000 /dev/urandom > $i; done; echo new > changed; sync changed`)
+	a.up()
+	a.world.Eventually("it knows that the file has changed", func() error {
+		if a.Try(nil, "cat", "d/changed").Stdout == "old\n" {
+			return errors.New("it gives the old file")
+		}
+		return nil
+	})
+	out := a.world.Path("out")
+	status := a.Try(nil, "get", "d", out).Status
+	if got, _ := os.ReadFile(out + "/changed"); string(got) == "old\n" {
+		t.Errorf("get exits %d with the old file", status)
+	}
+	a.Run("get", "other", a.world.Path("other"))
+}
