@@ -301,3 +301,14 @@ func TestOldCopyOfTheIndexStaysAsideWhenItsCommitReturns(t *testing.T) {
 		t.Errorf("git's status is %q", got)
 	}
 }
+
+func TestEmptyingAReflogInTurnMakesNoConflict(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty; git reflog`)
+	sync(a, b)
+	b.sh(`cd r; git commit -qm two --allow-empty`)
+	sync(b, a)
+	if got := a.sh(`cd r; git reflog expire --expire=now --all; find . -name '*conflict*'`); got != "" {
+		t.Errorf("the conflict copies are %q", got)
+	}
+}

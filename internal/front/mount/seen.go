@@ -104,7 +104,7 @@ func (s *seen) known(by program, keys []slot) (sighting, bool) {
 // saved before the program saw a version are not made from that, whatever it has read since.
 func (s *seen) behindInMoving(by program, n *node, e *folder.Entry, target *node) (version, bool) {
 	earlier, stale := s.behind(by, target)
-	if target != nil && !stale && n.locksRef(target) {
+	if target != nil && !stale && n.locksRef(target) && n.size > 0 { // git makes a lock before it reads, and may write nothing.
 		if known, _ := s.known(by, target.keys()); n.mtime < known.since {
 			return known.before, true
 		}
