@@ -52,7 +52,7 @@ func (m *watermark) save(anyway bool) error {
 		return nil
 	}
 	// A full disk still takes deletions, and is just when a user may delete the store.
-	err := r.store.Reserve.ForDeletion(len(causal.AppendSet(causal.AppendSet(nil, next.Headers), next.Firm)), func() error {
+	err := r.store.Reserve.ForReplacement(len(causal.AppendSet(causal.AppendSet(nil, next.Headers), next.Firm)), func() error {
 		return sidecar.WriteSynced(r.cfg.Disk, r.cfg.Tenure, next.Headers, next.Firm)
 	})
 	r.mu.Lock()

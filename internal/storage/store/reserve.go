@@ -216,18 +216,30 @@ func (r *Reserve) takeBack(n int64) int64 {
 // ForDeletion runs write, and if the disk is full, again with about its size given up. It
 // leaves enough for an eviction.
 func (r *Reserve) ForDeletion(size int, write func() error) error {
-	if err := write(); !IsFull(err) {
-		return err
-	}
-	var spent int64
-	err := r.spend(func() int64 {
-		spent = max(0, min(r.size-r.floor, int64(size)+slack))
-		return r.size - spent
-	}, write)
+	spent, err := r.spendOnce(size, write)
 	if err != nil { // Other writes would use up what a smaller deletion needs.
 		r.takeBack(spent)
 	}
 	return err
+}
+
+// ForReplacement is ForDeletion for a file that takes an old one's place. That leaves as much
+// room as there was, so it takes back what it can before other programs do.
+func (r *Reserve) ForReplacement(size int, write func() error) error {
+	spent, err := r.spendOnce(size, write)
+	r.takeBack(spent)
+	return err
+}
+
+// spendOnce runs write, and if the disk is full, again with about its size given up, down to the floor.
+func (r *Reserve) spendOnce(size int, write func() error) (spent int64, err error) {
+	if err = write(); IsFull(err) {
+		err = r.spend(func() int64 {
+			spent = max(0, min(r.size-r.floor, int64(size)+slack))
+			return r.size - spent
+		}, write)
+	}
+	return spent, err
 }
 
 // spend cuts the reserve to the size that keep returns, and runs write.

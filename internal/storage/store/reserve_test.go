@@ -129,3 +129,16 @@ func TestReserveThatCannotGrowStillTakesDeletions(t *testing.T) {
 		t.Errorf("after %d deletions, a rewrap gives %v", deleted, err)
 	}
 }
+
+// Another program takes every free byte before each write.
+func TestReplacementTakesBackTheReserve(t *testing.T) {
+	d, reserve, _ := evictions(t)
+	write := func() error { return disk.WriteFile(reserve.fs, root+"/mark", make([]byte, 100)) }
+	must.Get(0, write())
+	for n := range 200 {
+		d.Full = d.Used()
+		if err := reserve.ForReplacement(100, write); err != nil {
+			t.Fatalf("write %d: %v", n+1, err)
+		}
+	}
+}
