@@ -49,3 +49,19 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 - dulwich, from memory, deletes a ref's file under its lock before it rewrites `packed-refs`, which `isPackedBranch` would ignore.
 - Not tried: reftable and newer gits, slow clocks, circles mixed with 0.2.0. The fixes for restored devices and moved repositories were only read.
+
+## From the testers of the later fixes
+
+None has a script.
+
+- A device whose `store/` is restored from an older copy served an old version, while one member had lost its packs and the other was off. It repeats with one seed of a tester's load, and the cause is unknown.
+- `sync` waited about 60 s with every member online, after a flipped byte on a cache. A synced rename was undone after two homes were restored from backups. Each was seen once.
+- A device that has lost its store cannot start on a full disk.
+- `export` of a killed home that has lost its newest segment exits 0 without the last saves. An unsynced `chmod` is dropped when a device joins again.
+- A backup from before a join or a new circle, copied over the home, replaces the keys. Saves that only that device had are then unreadable.
+- A leaver destroys its key once one member has its record, and tells no other.
+- A mere reader of a database with a write-ahead log leaves dozens of conflict copies of that log. git, used by turns, leaves some of `COMMIT_EDITMSG` and its reflogs.
+- `HEAD.lock` still reaches other devices. `restore --version` of a database swaps its log without saying so.
+- The passes over a failing block have no pause between them, so a short outage may still cost one.
+- On an overloaded machine these failed once each, and not again: `TestSmoke` and `TestSmokeInShards` (a save was refused while an emptied device caught up), `TestThirdDeviceThatJoinsDuringAnUploadWorksOnOtherNames` (no cause found),
+  and `TestARenewalKeepsAnAllowanceThatCameMeanwhile` (its hub took over 3 s to give the policy).

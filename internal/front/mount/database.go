@@ -84,7 +84,7 @@ func (sv *saver) beforeWrite(f *openFile, off int64, parts [][]byte) error {
 	p := parts[0]
 	sv.mu.Lock()
 	n, began := f.node, false
-	err := n.checkCheckpoint(sv.now)
+	err := sv.checkCheckpoint(n)
 	switch {
 	case !strings.HasSuffix(n.name, sqlite.Journal):
 	case off == 0 && len(p) >= journalHeaderSize:
@@ -115,12 +115,30 @@ func (at spot) unsavedDatabase() *node {
 // checkCheckpoint refuses a write to n while a program has its write-ahead log open, which another device
 // is still writing, and nobody here has. SQLite's last reader folds the log into the database, and that save
 // would race the other device's next commit. If it cannot, it quietly leaves both as they are.
-func (n *node) checkCheckpoint(now func() int64) error {
-	wal := n.log(sqlite.WAL)
-	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign || n.log(sqlite.Index) == nil {
+func (t *table) checkCheckpoint(n *node) error {
+	if n.log(sqlite.Index) == nil {
 		return nil
-	} else if age := now() - wal.node.ctime; wal.masks || max(age, -age) < saveTime {
+	}
+	wal := t.openLog(n)
+	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign {
+		return nil
+	} else if age := t.now() - wal.node.ctime; wal.masks || max(age, -age) < saveTime {
 		return syscall.EBUSY
+	}
+	return nil
+}
+
+// openLog returns the open file of n's write-ahead log, if there is one. It has lost its name if
+// another device deleted it between a program's lookup and its open.
+func (t *table) openLog(n *node) *openFile {
+	if wal := n.log(sqlite.WAL); wal != nil {
+		return wal
+	}
+	at := spot{n.parent, n.name + sqlite.WAL}
+	for f := range t.held {
+		if f.node.spot == at && !f.node.unlinked && f.writers > 0 {
+			return f
+		}
 	}
 	return nil
 }

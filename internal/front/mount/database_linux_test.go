@@ -1,12 +1,15 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // A session is a SQLite program that stays open.
@@ -156,4 +159,27 @@ func TestIndexNeverOvertakesItsLog(t *testing.T) {
 	a.write("index", "2")
 	b.eventually("index", "2")
 	b.expect("data", "one\ntwo\n")
+}
+
+// O_PATH stands for the lookup that the kernel makes just before an open.
+func TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
+	a.sh(leaveInLog, "n.db")
+	sync(a, b)
+	found := b.open("n.db-wal", unix.O_PATH)
+	a.sh(rewrite, "n.db")
+	sync(a, b)
+	b.sh(`test ! -e n.db-wal`)
+	log, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", found.Fd()), os.O_RDWR, 0)
+	must(t, err)
+	defer log.Close()
+	b.open("n.db-shm", os.O_RDWR|os.O_CREATE)
+	db := b.open("n.db", os.O_RDWR)
+	if _, err = db.WriteAt(make([]byte, 4096), 4096); err == nil {
+		err = db.Sync()
+	}
+	if !errors.Is(err, unix.EBUSY) {
+		t.Errorf("the checkpoint gives %v", err)
+	}
 }
