@@ -1,5 +1,7 @@
 # Commits in a log lost to a deletion or rename made apart
 
+It stays open where [0.2.0 deletes the database](../../test/known/testdata/old-deleter-revives-no-database.py), since the deleting device does the mending.
+
 **Found by** the tester of the clients.
 
 **Showed.** One device left commits in `db-wal` while another renamed `db`, or deleted its directory. Only the log was left, and the first `sqlite3 db` deleted it.

@@ -1,0 +1,14 @@
+# What the fixes since 0.2.0 cost the main job
+
+52a241d and e8ae3e4 were each timed three times, in turn, on an idle machine of 32 cores, with `lockbox-lab bench save small large --scale=0.25`. These are medians, with ranges.
+
+| Figure | 52a241d | e8ae3e4 |
+|---|---|---|
+| 4 KiB to synced, 300 ms apart, p50, ms | 3.01 (2.87 to 3.02) | 2.94 (2.77 to 3.04) |
+| The same, p99, ms | 5.88 (5.69 to 9.13) | 8.41 (4.93 to 9.56) |
+| 4 KiB to synced, 5 ms apart, p50, ms | 2.36 (2.11 to 2.47) | 1.94 (1.94 to 2.35) |
+| 5,000 files on two devices, s | 0.292 (0.275 to 0.313) | 0.319 (0.290 to 0.319) |
+| 1 GB on two devices, s | 1.26 (1.19 to 1.91) | 1.22 (1.11 to 1.28) |
+
+Every pair of ranges overlaps, so three runs show no cost. Small files may be up to a tenth slower. These rows use neither the mount, `get`, a cache nor a hub, where most of the fixes are.
+Each bug's file says what its own fix cost, or that it was not timed.
