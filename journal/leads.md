@@ -65,3 +65,4 @@ None has a script.
 - The passes over a failing block have no pause between them, so a short outage may still cost one.
 - On an overloaded machine these failed once each, and not again: `TestSmoke` and `TestSmokeInShards` (a save was refused while an emptied device caught up), `TestThirdDeviceThatJoinsDuringAnUploadWorksOnOtherNames` (no cause found),
   and `TestARenewalKeepsAnAllowanceThatCameMeanwhile` (its hub took over 3 s to give the policy).
+- Under the race detector, beside other heavy work, four tests of `shell/device` failed at one moment in `newOrg`: two devices that can meet only through the hub had not met after a minute. Setting up had taken them 18 s. The cause is not known.
