@@ -47,8 +47,9 @@ type campus struct {
 
 var campusLink = wan.Shape{RTT: 44 * time.Millisecond, Mbit: 60}
 
+// Such tests do not run in parallel: under the race detector a bubble leaves the process one
+// processor, which starves the tests that go by the real clock.
 func onCampus(t *testing.T, devices int, test func(*campus)) {
-	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := &campus{t: t, listen: map[string]*farListener{}}
 		c.udp.Reshape(campusLink)
