@@ -63,9 +63,5 @@ None has a script.
 - A mere reader of a database with a write-ahead log leaves dozens of conflict copies of that log. git, used by turns, leaves some of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices. `restore --version` of a database swaps its log without saying so.
 - The passes over a failing block have no pause between them, so a short outage may still cost one.
-- On an overloaded machine these failed once each, and not again: `TestSmoke` and `TestSmokeInShards` (a save was refused while an emptied device caught up), `TestThirdDeviceThatJoinsDuringAnUploadWorksOnOtherNames` (no cause found),
-  and `TestARenewalKeepsAnAllowanceThatCameMeanwhile` (its hub took over 3 s to give the policy).
-- Under the race detector, beside other heavy work, four tests of `shell/device` failed at one moment in `newOrg`: two devices that can meet only through the hub had not met after a minute. Setting up had taken them 18 s.
-  It then failed in CI alone. A bubble leaves the process one processor under the race detector, and those of `onCampus` ran in parallel with every test on the real clock. They no longer do.
 - `TestTreeImportedOnBothIsStoredOnce` failed once in four runs of CI, and in none of 84 by itself: the second copy of a file was not freed in two minutes. A collection that meets a chunk while it is pinned or
   read may forget that it was released. That is a guess, and 1d206fa5 would have made it likelier.

@@ -27,3 +27,4 @@ Each was read by someone who had not written it.
 | The folder simulation's `hasOnlyHusks` | Sound, but it skips the comparison for that one step, as the case above it does. |
 | `TestTheOnlyHubObeysNoRevokedAdminAfterALoss` | Removed with the fix that it tested, which kept evictions out. The bug is open again, with a script. |
 | The third case of the script `admin-not-told-of-only-copy` | The script's mistake. The cache had fetched the file back, and read it with the laptop gone. |
+| `onCampus` in `shell/device`, no longer parallel (23042809) | As strict. No bound, seed or assertion changed, and those tests go by a fake clock. [No other package has that mix](tests-failed-on-a-busy-machine.md). |

@@ -18,7 +18,7 @@ func TestARenewalKeepsAnAllowanceThatCameMeanwhile(t *testing.T) {
 	a.awaitSealed()
 	old := *a.keys.Load()
 	h := &home{Config: a.down().cfg.withDefaults()}
-	policy := must.Get(must.Get(h.keepers(share.HomeOf(old.Circle, old.ID))).Policy(a.ctx(), nil, false))
+	policy := a.askPolicy(must.Get(h.keepers(share.HomeOf(old.Circle, old.ID))))
 	next := old
 	a.check(next.Guard(rand.Reader, old.Generation.Next(time.Now()), policy))
 	a.check(next.Save(h.Disk, identity.NextFile, h.Secret))

@@ -124,6 +124,17 @@ func setPolicy(helpdesk *admin.Admin, n *node, policy string) {
 	n.check(helpdesk.Locking.SetPolicy(n.ctx(), policy))
 }
 
+// askPolicy is for setting a scene. Policy gives up after 3 s, which a busy machine may take.
+func (n *node) askPolicy(hubs unlock.Hubs) (policy *org.Notice) {
+	n.t.Helper()
+	n.eventually("heard the policy", func() bool {
+		var err error
+		policy, err = hubs.Policy(n.ctx(), nil, false)
+		return err == nil
+	})
+	return policy
+}
+
 func TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare(t *testing.T) {
 	allow := func(n *node, span time.Duration) {
 		key, err := Unlock(n.ctx(), n.cfg, &span)
@@ -157,8 +168,7 @@ func TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare(t *testing.T) {
 			setPolicy(helpdesk, a, org.UnlockHub)
 			hubs, err := n.home.keepers(share.HomeOf(keys.Circle, keys.ID))
 			n.check(err)
-			policy, err := hubs.Policy(n.ctx(), nil, false)
-			n.check(errors.Join(err, keys.SignTicket(policy)))
+			n.check(keys.SignTicket(n.askPolicy(hubs)))
 			_, err = hubs.Deposit(n.ctx(), unlock.Depositor{Key: keys.Sign, Share: keys.Share(), Ticket: keys.Ticket}, unlock.Everyone)
 			n.check(errors.Join(err, keys.Save(n.cfg.Disk, identity.KeysFile, n.cfg.Secret)))
 			n.up()

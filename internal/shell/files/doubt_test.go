@@ -30,10 +30,12 @@ func joinDuringUpload(t *testing.T, names ...string) *node {
 		check(t, err)
 	}
 	program := founder.ForPrograms().By(1)
-	founder.must(program.Put(ctx, "films/first", bytes.NewReader(random(64<<20)), files.PutOptions{}))
-	founder.must(program.Put(ctx, "films/second", strings.NewReader("text"), files.PutOptions{}))
+	first := founder.must(program.Put(ctx, "films/first", bytes.NewReader(random(64<<20)), files.PutOptions{}))
+	second := founder.must(program.Put(ctx, "films/second", strings.NewReader("text"), files.PutOptions{}))
+	// The joiner fills from a report, which has only what is durable. It doubts no later save.
+	_, err := founder.Wait(ctx, files.Result{Receipts: append(first.Receipts, second.Receipts...)}, replica.Saved, 0)
+	check(t, err)
 	joiner := &node{tb: t}
-	var err error
 	joiner.device, err = device.Start(cfg)
 	check(t, err)
 	t.Cleanup(func() { check(t, joiner.device.Close()) })

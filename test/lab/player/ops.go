@@ -60,7 +60,7 @@ func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 	}
 	r, err := l.device(l.ctx)
 	if err == nil {
-		err = l.operate(r, change, &outcome)
+		err = l.operateAsMember(r, change, &outcome)
 	}
 	for errors.Is(err, errChanged) {
 		if change.Verb == plan.Create {
@@ -73,6 +73,25 @@ func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 		outcome.NotHere = errors.Is(err, replica.ErrNotHere) || errors.Is(err, syscall.EHOSTDOWN)
 	}
 	l.record(outcome)
+}
+
+// operateAsMember is operate, repeated once if the device refused it for want of the membership log.
+// One that has lost its disk takes no save until a hub or a member has shown that it belongs.
+func (l *life) operateAsMember(r *running, c change, outcome *record.Event) error {
+	listed := func() bool { _, known := r.Log().Device(r.ID()); return known }
+	wasListed := listed()
+	err := l.operate(r, c, outcome)
+	if wasListed || !errors.Is(err, replica.ErrCatchingUp) {
+		return err
+	}
+	for changed := r.Replica().Changed(replica.Membership); !listed(); changed = r.Replica().Changed(replica.Membership) {
+		select {
+		case <-changed:
+		case <-l.ctx.Done():
+			return err
+		}
+	}
+	return l.operate(r, c, outcome)
 }
 
 // change is an operation with the bytes that it writes.
