@@ -63,5 +63,3 @@ None has a script.
 - A mere reader of a database with a write-ahead log leaves dozens of conflict copies of that log. git, used by turns, leaves some of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices. `restore --version` of a database swaps its log without saying so.
 - The passes over a failing block have no pause between them, so a short outage may still cost one.
-- `TestTreeImportedOnBothIsStoredOnce` failed once in four runs of CI, and in none of 84 by itself: the second copy of a file was not freed in two minutes. A collection that meets a chunk while it is pinned or
-  read may forget that it was released. That is a guess, and 1d206fa5 would have made it likelier.

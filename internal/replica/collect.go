@@ -29,15 +29,17 @@ func (s *upkeeper) collect() error {
 	r.wants.writeOff()
 	collection := r.store.Chunks.BeginCollection()
 	defer collection.End()
-	freeing := r.collector.Released > 0 || urged && r.cache.on()
+	before, released := r.store.Chunks.Inventory().Size(), r.collector.Released
+	defer func() { r.collector.Freed(before-r.store.Chunks.Inventory().Size(), released, r.cfg.Now()) }()
+	freeing := released > 0 || urged && r.cache.on()
 	r.collector.Released, r.collector.Claimed = 0, 0
 	marker := r.stock.Walker(nil)
 	var marked causal.Set
 	// The second pass is for versions that have taken over content meanwhile, from
 	// some that have then gone. Any later one takes it from these.
 	for range 2 {
-		passing := s.unkept()
-		roots, pins := r.archive.bodies().Minus(passing).Minus(marked), r.leases.Pinned(passing)
+		bodies, passing := r.archive.bodies(), s.unkept()
+		roots, pins := bodies.Minus(passing).Minus(marked), r.leases.Pinned(bodies, passing)
 		marked = marked.Union(roots)
 		err := lock.Without(&r.mu, func() error {
 			marker.Broken(r.archive.tree.Each(roots))

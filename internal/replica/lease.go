@@ -115,10 +115,10 @@ func (l *Lease) Release() {
 	l.endStreams()
 	r.store.Chunks.Release(&l.hold)
 	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
-		r.upkeeper.abandoned.Store(true) // This may be the very write that filled the disk.
-		r.cfg.Wake(Upkeep)
+		r.upkeeper.abandon(1) // This may be the very write that filled the disk.
 	}
-	if r.leases.Remove(&l.holder) {
+	read, spared := r.leases.Remove(&l.holder)
+	if r.upkeeper.abandon(spared); read {
 		r.cfg.Wake(Timers)
 	}
 }

@@ -21,8 +21,8 @@ type upkeeper struct {
 
 	// noticed is the last step of the store's growth that has been acted on.
 	noticed atomic.Int64
-	// abandoned is set when a writer has let go of its chunks on a full disk.
-	abandoned atomic.Bool
+	// abandoned counts the bytes that leases have let go of, and that the collector has yet to hear of.
+	abandoned atomic.Int64
 
 	periodAt time.Time
 	scrubbed int
@@ -45,6 +45,14 @@ func (s *upkeeper) finishBatch(b *store.Batch, err error) error {
 	return err
 }
 
+// abandon notes chunks that only a lease has kept. It is called with or without the lock.
+func (s *upkeeper) abandon(size int64) {
+	if size > 0 {
+		s.abandoned.Add(size)
+		s.r.cfg.Wake(Upkeep)
+	}
+}
+
 // noteGrowth is called after the segments or the log have grown.
 func (s *upkeeper) noteGrowth() {
 	if r := s.r; r.space.Outgrown(r.archive.shelf.Size() + r.log.Size()) {
@@ -63,7 +71,7 @@ func (s *upkeeper) work() time.Time {
 	defer r.mu.Unlock()
 	now := r.cfg.Now()
 	first, periodic := s.periodAt.IsZero(), !now.Before(s.periodAt)
-	if !r.alarms[Upkeep].Rung(now) && !periodic && !r.wants.chunkLost.Load() && !s.abandoned.Load() {
+	if !r.alarms[Upkeep].Rung(now) && !periodic && !r.wants.chunkLost.Load() && s.abandoned.Load() == 0 {
 		return clock.Earliest(r.alarms[Upkeep].At, s.periodAt)
 	} else if periodic {
 		s.periodAt = now.Add(upkeepPeriod)
@@ -71,9 +79,7 @@ func (s *upkeeper) work() time.Time {
 	if first {
 		r.collector.NoteArrival(now)
 	}
-	if s.abandoned.Swap(false) {
-		r.collector.Release(1)
-	}
+	r.collector.Release(s.abandoned.Swap(0))
 	var errs []error
 	if r.wants.chunkLost.Swap(false) {
 		errs = append(errs, r.wants.recheck())

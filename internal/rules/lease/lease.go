@@ -25,6 +25,8 @@ type Holder struct {
 	pins []Pin
 	// demanded has the chunks that it has asked peers for, and has yet to read.
 	demanded []content.ChunkID
+	// spared is the size of the largest file that a collection has left only because it was pinned.
+	spared int64
 }
 
 func (h *Holder) last() (pin Pin) {
@@ -54,16 +56,17 @@ func (t *Table) Add(h *Holder, ref content.Ref, d causal.Dot) {
 	t.holders[h], h.pins = true, append(h.pins, Pin{ref, d})
 }
 
-// Remove lets go of all that a holder keeps. It reports whether TakeRead has news.
-func (t *Table) Remove(h *Holder) (read bool) {
+// Remove lets go of all that a holder keeps. It reports whether TakeRead has news, and
+// about how much a collection would have freed but for this holder.
+func (t *Table) Remove(h *Holder) (read bool, spared int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if read = h.demanded != nil && h.last().Dot != (causal.Dot{}); read {
 		t.read.Add(h.last().Dot)
 	}
 	delete(t.holders, h)
-	*h = Holder{}
-	return read
+	spared, *h = h.spared, Holder{}
+	return read, spared
 }
 
 // File returns what a holder has last pinned.
@@ -115,14 +118,18 @@ func (t *Table) Open() (dots causal.Set) {
 }
 
 // Pinned returns what a collection must keep. Of the passing versions, which can be
-// fetched again, that is only the chunks that are about to be read.
-func (t *Table) Pinned(passing causal.Set) (refs []content.Ref) {
+// fetched again, that is only the chunks that are about to be read. bodies has the versions
+// that have not expired.
+func (t *Table) Pinned(bodies, passing causal.Set) (refs []content.Ref) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for h := range t.holders {
 		for _, pin := range h.pins {
 			if !passing.Has(pin.Dot) {
 				refs = append(refs, pin.Ref)
+			}
+			if pin.Dot != (causal.Dot{}) && !bodies.Has(pin.Dot) {
+				h.spared = max(h.spared, pin.Ref.Size)
 			}
 		}
 		for _, id := range h.demanded {

@@ -18,7 +18,7 @@ type Collector struct {
 	Alarm *clock.Alarm
 
 	quietAt time.Time
-	// againAt, unless zero, is when the chunks of a fetch that was given up have stopped coming.
+	// againAt, unless zero, is when the chunks that a collection has had to leave have stopped coming and going.
 	againAt time.Time
 	// demanded counts the calls of Demand, and served those that have been seen to.
 	demanded, served int
@@ -41,7 +41,16 @@ func (c *Collector) GiveUp(now time.Time) {
 	c.Urge()
 }
 
-// Again reports, once, that it is time for that. Until then it sets the alarm.
+// Freed is called after a collection that was to free about so many released bytes. Chunks stay if a
+// peer reads or sends them meanwhile, and nothing releases them again. So if much is left, a second follows.
+func (c *Collector) Freed(freed, released int64, now time.Time) {
+	if released-freed > MinGarbage/4 {
+		c.againAt = now.Add(QuietTime)
+		c.Alarm.By(c.againAt)
+	}
+}
+
+// Again reports, once, that it is time for a second collection. Until then it sets the alarm.
 func (c *Collector) Again(now time.Time) bool {
 	if c.againAt.IsZero() {
 		return false
