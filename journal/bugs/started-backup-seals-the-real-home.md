@@ -16,4 +16,4 @@ Leaving it to `restore-shares`: an export of an old backup, and then a routine r
 
 **Cost.** A share's file has a field more once a home has renewed. A hub that is taken back to 0.2.0 treats such a file as lost. A member's backup from before a renewal now opens, with the hubs and on their record.
 
-**Left.** The root key remakes only the newest generation. If two keepers are lost or replaced between the copy's start and the real home's, and a hub still has the copy's ticket, the real home stays locked.
+The root key at first remade only the newest generation, which [locked the real home out when hubs changed](copy-then-new-hub-locks-home-out.md).

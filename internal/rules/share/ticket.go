@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/keepers"
@@ -91,12 +92,19 @@ func (s Share) Deposit(list *org.HubList, ticket Signed[Ticket], home Home, hub 
 
 // A Restoration is the root key's deposits with one hub.
 type Restoration struct {
-	_         struct{} `cbor:",toarray"`
 	Root, Hub org.Key
 	// Once lets homes that are no longer members have these pieces, one time.
 	Once     bool
 	Deposits []Deposit
+	// Beside are members' other generations, to be kept beside the one that the hub then holds.
+	Beside []Deposit
 }
+
+// MarshalCBOR leaves out an empty Beside, which a hub of 0.2.0 cannot read.
+func (r Restoration) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&r, 4) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (r *Restoration) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, r, 4) }
 
 func (Restoration) domain() string     { return "lockbox share restoration\x00" }
 func (r Restoration) signer() [32]byte { return r.Root }

@@ -111,11 +111,19 @@ func (l *hubLink) is(caller *wire.Caller) bool {
 	return l.caller == caller
 }
 
-// A lodged is one home's ticket, and the hubs that have a sound piece.
-type lodged struct {
+// A generation is one of a home's tickets, and the hubs that have a sound piece of it.
+type generation struct {
 	signed share.Signed[share.Ticket]
 	ticket share.Ticket
 	sound  []org.Key
+	beside []org.Key // those that have it as a displaced one
+}
+
+// A lodged is what the hubs have of one home.
+type lodged struct {
+	*generation // the latest that any hub has as its first
+	// all has the rest too. A copy of a home may have renewed its keys, so the home may need any.
+	all    map[share.Generation]*generation
 	before []org.Key // those that have a piece as a release begins
 	whole  bool      // a hub has all of the share
 	pieces int       // that are sound, even if not of the kind that the list calls for; a whole one counts twice
@@ -124,6 +132,18 @@ type lodged struct {
 // standing reports whether the hubs could give the share back as they are. An accepted
 // eviction leaves one piece at most, so remaking the others cannot undo one.
 func (l *lodged) standing() bool { return l.pieces >= 2 }
+
+// count notes the first ticket that a hub has of a home.
+func (l *lodged) count(g *generation, held wire.Testimony) {
+	if l.generation == nil || g.ticket.Generation > l.ticket.Generation {
+		l.generation, l.pieces, l.whole = g, 0, false
+	}
+	if g == l.generation && held.Sound {
+		if l.pieces++; held.Whole {
+			l.pieces, l.whole = l.pieces+1, true
+		}
+	}
+}
 
 // tickets gathers the tickets that a question asks for.
 func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[share.Home]*lodged, error) {
@@ -134,23 +154,24 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[s
 		if err != nil {
 			return nil, err
 		}
+		counted := map[share.Home]bool{}
 		for _, held := range page.Held {
 			t, err := held.Ticket.Open()
 			if err != nil {
 				continue
 			}
-			if known := found[t.Home]; known == nil || t.Generation > known.ticket.Generation {
-				found[t.Home] = &lodged{signed: held.Ticket, ticket: t}
+			if found[t.Home] == nil {
+				found[t.Home] = &lodged{all: map[share.Generation]*generation{}}
 			}
 			l := found[t.Home]
-			if t.Generation != l.ticket.Generation || !held.Testimony.Sound {
-				continue
+			g := cmp.Or(l.all[t.Generation], &generation{signed: held.Ticket, ticket: t})
+			holders := &g.beside
+			if l.all[t.Generation] = g; !counted[t.Home] {
+				l.count(g, held.Testimony)
+				holders, counted[t.Home] = &g.sound, true
 			}
-			if l.pieces++; held.Testimony.Whole {
-				l.pieces, l.whole = l.pieces+1, true
-			}
-			if held.Testimony.Whole == share.Unsplit(r.list) {
-				l.sound = append(l.sound, key)
+			if held.Testimony.Sound && held.Testimony.Whole == share.Unsplit(r.list) {
+				*holders = append(*holders, key)
 			}
 		}
 	}
@@ -175,7 +196,10 @@ func (r *restorer) holders(ctx context.Context, home share.Home) (keys []org.Key
 
 // deposit gives pieces to the keepers that lack them, and adds those that take them to sound.
 func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) (changed map[share.Home]bool, err error) {
-	batches, changed := map[org.Key][]share.Deposit{}, map[share.Home]bool{}
+	batches, changed := map[org.Key]*share.Restoration{}, map[share.Home]bool{}
+	for hub := range r.hubs {
+		batches[hub] = &share.Restoration{Root: r.list.Root, Hub: hub, Once: once}
+	}
 	for home, l := range homes {
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
 		inReach := slices.DeleteFunc(keepers.Of(r.list, home.Circle), func(h org.Hub) bool { return r.hubs[h.Key] == nil })
@@ -190,16 +214,21 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 				continue
 			}
 			if s, err := secret(); err == nil { // A device that sealed nonsense harms only itself.
-				batches[hub.Key] = append(batches[hub.Key], s.Deposit(r.list, l.signed, home, hub.Key))
+				batches[hub.Key].Deposits = append(batches[hub.Key].Deposits, s.Deposit(r.list, l.signed, home, hub.Key))
 			}
 			if once && share.Unsplit(r.list) { // Each whole share would be an unlock of its own.
 				break
 			}
 		}
+		if !once {
+			r.addBeside(batches, l, inReach)
+		}
 	}
-	for hub, deposits := range batches {
-		signed := share.Sign(share.Restoration{Root: r.list.Root, Hub: hub, Once: once, Deposits: deposits}, r.root)
-		restored, err := wire.Call[wire.Restored](ctx, r.hubs[hub], &wire.Restore{Restoration: signed})
+	for hub, batch := range batches {
+		if batch.Deposits == nil && batch.Beside == nil {
+			continue
+		}
+		restored, err := wire.Call[wire.Restored](ctx, r.hubs[hub], &wire.Restore{Restoration: share.Sign(*batch, r.root)})
 		if err != nil {
 			return nil, err
 		}
@@ -210,6 +239,23 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 		}
 	}
 	return changed, nil
+}
+
+// addBeside adds the pieces of a home's other generations that some keepers lack, the latest first.
+func (r *restorer) addBeside(batches map[org.Key]*share.Restoration, l *lodged, hubs []org.Hub) {
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(l.all))) {
+		g := l.all[number]
+		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(g.ticket) })
+		for _, hub := range hubs {
+			has := slices.Contains(g.sound, hub.Key) || slices.Contains(g.beside, hub.Key)
+			if c := r.hubs[hub.Key]; g == l.generation || has || c.Version1() || c.Version2() {
+				continue
+			}
+			if s, err := secret(); err == nil {
+				batches[hub.Key].Beside = append(batches[hub.Key].Beside, s.Deposit(r.list, g.signed, g.ticket.Home, hub.Key))
+			}
+		}
+	}
 }
 
 // restore gives each keeper the pieces that it lacks, of the members whose ticket is on any

@@ -95,13 +95,13 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 			}
 		}
 		calls.Go(func() error {
-			c.Write(call, answer(d.handle(ctx, cert, m)))
+			c.Write(call, answer(d.handle(ctx, c, cert, m)))
 			return nil
 		})
 	}
 }
 
-func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wire.Message, error) {
+func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire.Message) (wire.Message, error) {
 	switch m.(type) {
 	case *wire.Submit, *wire.Notices:
 		if !d.peers.awaitRevocations(ctx) {
@@ -147,7 +147,7 @@ func (d *desk) handle(ctx context.Context, admin *org.Cert, m wire.Message) (wir
 		d.ledgers.note(d.peers.follow(), admin.Key, missing)
 		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
 	case *wire.ListShares:
-		return d.shares.listShares(m)
+		return d.shares.listShares(m, !c.Version1() && !c.Version2())
 	case *wire.ListSeals:
 		return d.shares.listSeals(m)
 	case *wire.Restore:

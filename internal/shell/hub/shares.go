@@ -177,12 +177,13 @@ func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home,
 	}
 	var displaced *share.Piece
 	err = s.update(home, func(e *vault.Entry, _ bool) bool {
-		if piece := e.DisplacedPiece(ticket.Generation); piece != nil && given && e.Sound() && r.dossier().Log.Live(home.Device) {
+		live := r.dossier().Log.Live(home.Device)
+		if piece := e.DisplacedPiece(ticket.Generation); piece != nil && given && e.Sound() && live {
 			displaced = piece
 			return false
 		} else if held, _ := e.Ticket.Peek(); piece == nil && held.Generation < ticket.Generation { // The hub missed a renewal, or has forgotten it.
 			e.DropPiece()
-		} else if e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
+		} else if news := live && e.NoteTicket(plea.Ticket); !news && e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
 			return false
 		}
 		if e.Account.Refused = now(); e.Piece == nil {

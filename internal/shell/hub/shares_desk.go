@@ -3,6 +3,7 @@ package hub
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,8 +14,8 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-// listShares answers an admin.
-func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
+// listShares answers an admin. With displaced, a home's ticket is followed by those of its other generations.
+func (s *shares) listShares(m *wire.ListShares, displaced bool) (page *wire.Shares, err error) {
 	homes := m.Homes
 	if len(homes) == 0 {
 		if homes, err = s.vault.Homes(m.Shelf); err != nil {
@@ -34,9 +35,22 @@ func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
 		// The root key is not asked to remake what no keeper may hold.
 		case e.Ticket != nil && (len(m.Homes) > 0 || !s.knowsRemoved(home)):
 			page.Held = append(page.Held, wire.Held{Ticket: e.Ticket, Testimony: testimony(e)})
+			if displaced {
+				page.Held = append(page.Held, heldBeside(e)...)
+			}
 		}
 	}
 	return page, nil
+}
+
+func heldBeside(e *vault.Entry) (held []wire.Held) {
+	for _, d := range e.Displaced {
+		if d.Ticket != nil {
+			sound := d.Piece != nil && e.Sound()
+			held = append(held, wire.Held{Ticket: d.Ticket, Testimony: wire.Testimony{Sound: sound, Whole: sound && d.Piece.Whole}})
+		}
+	}
+	return held
 }
 
 // listSeals answers an admin who lists the fleet.
@@ -84,6 +98,24 @@ func (s *shares) restore(ctx context.Context, admin *org.Cert, m *wire.Restore) 
 		})
 	}
 	_ = deposits.Wait()
+	for _, d := range r.Beside {
+		if home, kept := s.depositBeside(d); kept && !slices.Contains(restored.Homes, home) {
+			restored.Homes = append(restored.Homes, home)
+		}
+	}
 	s.log.Info("the root key restored shares", "admin", admin.Name, "homes", len(restored.Homes), "removed_devices_too", r.Once)
 	return restored, nil
+}
+
+// depositBeside needs no look at the log: the piece is released and erased only with the sound one that it joins.
+func (s *shares) depositBeside(d share.Deposit) (home share.Home, kept bool) {
+	t, err := openTicket(d.Ticket)
+	if err != nil {
+		return home, false
+	}
+	if err := s.update(t.Home, func(e *vault.Entry, _ bool) bool { kept = e.KeepBeside(d); return kept }); err != nil {
+		_ = s.failed(err)
+		return home, false
+	}
+	return t.Home, kept
 }

@@ -44,49 +44,15 @@ type Entry struct {
 	Once share.Time
 	// Doubted says that the piece came from a copy, and may have been erased since.
 	Doubted bool
-	// Displaced has the pieces that this one has taken the place of, oldest first. A copy of a
-	// home can renew its keys, and then the home itself still needs one of these.
+	// Displaced has the home's other generations, oldest first.
 	Displaced []Displaced
 }
-
-// A Displaced is the piece of some other generation.
-type Displaced struct {
-	_          struct{} `cbor:",toarray"`
-	Generation share.Generation
-	Piece      share.Piece
-}
-
-const maxDisplaced = 16
 
 // MarshalCBOR leaves out an empty list of displaced pieces.
 func (e Entry) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&e, 6) }
 
 // UnmarshalCBOR reverses MarshalCBOR.
 func (e *Entry) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, e, 6) }
-
-// Keep takes a member's deposit, whose ticket has been checked.
-func (e *Entry) Keep(d share.Deposit) {
-	ticket, _ := d.Ticket.Peek()
-	if held, err := e.Ticket.Peek(); err == nil && e.Piece != nil && e.Once == 0 {
-		e.Displaced = append(e.Displaced, Displaced{Generation: held.Generation, Piece: *e.Piece})
-	}
-	// Once shares are split, no one hub may be able to give one.
-	kept := slices.DeleteFunc(e.Displaced, func(old Displaced) bool {
-		return old.Generation == ticket.Generation || old.Piece.Whole && !d.Piece.Whole
-	})
-	e.DropPiece()
-	if e.Ticket, e.Piece = d.Ticket, &d.Piece; len(kept) > 0 {
-		e.Displaced = kept[max(0, len(kept)-maxDisplaced):]
-	}
-}
-
-// DisplacedPiece returns that of a generation, or nil.
-func (e *Entry) DisplacedPiece(g share.Generation) *share.Piece {
-	if i := slices.IndexFunc(e.Displaced, func(old Displaced) bool { return old.Generation == g }); i >= 0 {
-		return &e.Displaced[i].Piece
-	}
-	return nil
-}
 
 // Erase forgets the piece, and the ticket from which the root key could remake it.
 func (e *Entry) Erase() { e.Ticket = nil; e.DropPiece() }
