@@ -102,30 +102,43 @@ func (p *Plan) eachUser(ctx context.Context, f func(context.Context, []*Outcome)
 	return work.Wait()
 }
 
-// RecheckAll is Recheck for a plan. Each row that has a new warning becomes a bad one.
+// RecheckAll is Recheck for a plan. Each row that has a new warning, or could no longer be planned, becomes a bad one.
 func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
 	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
 		rows = slices.DeleteFunc(slices.Clone(rows), func(o *Outcome) bool { return o.Result != Planned })
 		if len(rows) == 0 {
 			return nil
 		}
-		views, partial, err := ev.logs.gather(ctx, rows[0].User, quickHubs)
+		again, err := ev.replan(ctx, rows, quickHubs)
+		if IsPartial(err) || slices.ContainsFunc(again, func(o *Outcome) bool { return o.Result == Bad }) {
+			again, err = ev.replan(ctx, rows, everyHub)
+		}
 		if err != nil {
 			return err
 		}
-		ev.logs.addSeals(ctx, partial, views...)
-		var again []*Outcome
-		for _, o := range rows {
-			again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
-		}
-		ev.planRows(ctx, again, views, partial)
 		for i, o := range rows {
-			if err := newWarnings(o.grave, again[i].grave); err != nil {
+			if again[i].Result == Bad {
+				o.Result, o.Error = Bad, again[i].Error
+			} else if err := newWarnings(o.grave, again[i].grave); err != nil {
 				o.fail(err)
 			}
 		}
 		return nil
 	})
+}
+
+// replan plans one user's rows afresh, for the same devices.
+func (ev *Evictor) replan(ctx context.Context, rows []*Outcome, n need) (again []*Outcome, err error) {
+	views, partial, err := ev.logs.gather(ctx, rows[0].User, n)
+	if err != nil {
+		return nil, err
+	}
+	ev.logs.addSeals(ctx, partial, views...)
+	for _, o := range rows {
+		again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
+	}
+	ev.planRows(ctx, again, views, partial)
+	return again, nil
 }
 
 // EvictAll carries out a plan, and updates its outcomes. It also sends again

@@ -60,6 +60,19 @@ func TestAnEvictionStopsAtAWarningThatCameAfterTheQuestion(t *testing.T) {
 	})
 }
 
+func TestAListsRowThatCannotBeCheckedAgainIsNotCarriedOut(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "laptop")
+		plan := must.Get(o.Admin.Evictor.PlanEvictions(t.Context(), strings.NewReader("user,device\nann,laptop\n")))
+		d[0].Stop()
+		d[1].Stop()
+		blackout(t, o)
+		o.Circle("ann", "tablet")
+		o.Check(o.Admin.Evictor.RecheckAll(t.Context(), plan))
+		wantResults(t, plan.Outcomes, "bad")
+	})
+}
+
 func TestAnApprovalDropsNoMember(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		desk, next := o.Circle("ann", "desk")[0], org.NewKey()
