@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,8 +98,12 @@ func (e *env) listing(value any, err error, header []string, rows func() [][]str
 	return answered(err, func() error { return e.result(value, func() { e.table(header, rows()) }) })
 }
 
-// writePrivate durably writes a file that only its owner can read.
+// writePrivate durably writes a file that only its owner can read. It takes the place of any
+// file of that name, which must therefore not be a link or a device, such as /dev/stdout.
 func writePrivate(path string, data []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a plain file: give --out another name", path)
+	}
 	return disk.WriteFile(disk.Dir(filepath.Dir(path)), filepath.Base(path), data)
 }
 
