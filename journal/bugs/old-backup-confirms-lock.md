@@ -6,9 +6,11 @@
 
 **Fix.** `init` and `join` write it, after the keys. Before them, a join that failed would make a copy's old keys pass for the original.
 
-**Test.** `TestACopyFromBeforeTheFirstStartConfirmsNoLock`.
+A home of 0.2.0 is a copy if its file of keys was made after its last change. `cp -a`, `rsync -a`, `tar` and backup programs leave it so, since they put the old time on a new file.
 
-**Cost.** A home that is made in one place, and copied to another before its first start, now counts as a copy.
+**Test.** `TestACopyFromBeforeTheFirstStartConfirmsNoLock` and `TestACopyOfAHomeOf020ConfirmsNoLock`.
 
-**Open.** A backup from 0.2.0 has the same bytes as the home that is upgraded. Calling both copies would stop every upgraded device from confirming. Files that were born after their
-last change would show some copies, but not those of a plain `cp -r`.
+**Cost.** A home that is made in one place, and copied to another before its first start, now counts as a copy. So does one that was moved to another disk under 0.2.0, as it would if it were moved now.
+
+**Open.** A copy from 0.2.0 that has new times, as after `cp -r`, has the same bytes as the home that is upgraded, and times as consistent. Calling both copies would stop every upgraded device from confirming.
+Keepers could notice two homes that each claim to be the first, but only once both have run this release and reached them, and the copy may come first. The script now copies with `cp -r`.

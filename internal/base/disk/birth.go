@@ -1,5 +1,10 @@
 package disk
 
+import (
+	"io/fs"
+	"time"
+)
+
 // birth returns when the file system made a file, in nanoseconds, or 0 if it does
 // not say. No program can set it, so a copy or a restored file has another.
 func birth(f File) int64 {
@@ -7,6 +12,29 @@ func birth(f File) int64 {
 		return born.birth()
 	}
 	return 0
+}
+
+// Restored reports whether a file was made after its last change, as a copy is by any program that
+// keeps times. It is false for a file that cannot be read, or where the system does not say.
+func Restored(fsys FS, name string) bool {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	file, ok := f.(interface{ Stat() (fs.FileInfo, error) })
+	if !ok || birth(f) == 0 {
+		return false
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return false
+	}
+	rounding := 10 * time.Millisecond // of a change's time, on exFAT
+	if info.ModTime().Nanosecond() == 0 {
+		rounding = 2 * time.Second // on FAT
+	}
+	return time.Unix(0, birth(f)).Sub(info.ModTime()) > rounding
 }
 
 // WriteNewborn is WriteFile for content that names the birth of its own file.

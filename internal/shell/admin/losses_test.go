@@ -185,6 +185,50 @@ func TestHubsThatAreAddedInTurnAreNoLoss(t *testing.T) {
 	}
 }
 
+func TestHubsThatAreAddedAtOnceAreNoLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after []int // the hubs that are emptied
+		want          error
+	}{
+		"intact":            {},
+		"two of them lost":  {after: []int{1, 2}},
+		"all of them lost":  {after: []int{1, 2, 3}, want: admin.ErrForgotten},
+		"every hub lost":    {after: []int{0, 1, 2, 3}, want: admin.ErrForgotten},
+		"the old one first": {before: []int{0}, want: admin.ErrForgotten},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+				lose := func(hubs []int) {
+					o.Pass(5 * time.Second)
+					for _, h := range o.Hubs {
+						h.Stop()
+					}
+					for _, i := range hubs {
+						o.Hubs[i].Empty()
+					}
+					for _, h := range o.Hubs {
+						h.Start()
+					}
+					o.Pass(5 * time.Second)
+					must.Get(o.Admin.Operator.Refill(t.Context()))
+				}
+				enrol(t, o, "ann", time.Hour)
+				o.Circle("ann", "laptop")
+				lose(c.before)
+				addrs := []string{"hub2:7400", "hub3:7400", "hub4:7400"}
+				o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, addrs))
+				for _, addr := range addrs {
+					o.AddHub(addr)
+				}
+				lose(c.after)
+				if _, err := offboard(t, o, "ann"); !errors.Is(err, c.want) {
+					t.Fatal(err)
+				}
+			})
+		})
+	}
+}
+
 func TestWarningsTellTwinsApartAndAllowForADeviceThatLeft(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "laptop")[0]

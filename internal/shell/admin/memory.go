@@ -22,6 +22,8 @@ var ErrForgotten = errors.New("the hubs have lost their records")
 type memory struct {
 	list *org.HubList
 	told []*wire.Memory
+	// added are those among them that joined the list on the disk that they still have.
+	added map[*wire.Memory]bool
 }
 
 // askMemory returns nil for a hub that does not know the question.
@@ -38,13 +40,13 @@ func askMemory(ctx context.Context, hub *wire.Caller) (*wire.Memory, error) {
 
 func (p *hubPool) recall(ctx context.Context) (memory, error) {
 	replies, err := each(ctx, p, everyHub, askMemory)
-	return memoryOf(p.lists.Hubs(), replies), err
+	return p.memoryOf(replies), err
 }
 
 // recallWithout asks once, and only the hubs that have just answered, so that a slow one holds up no eviction.
 func (p *hubPool) recallWithout(ctx context.Context, partial *Partial) memory {
 	replies, _ := round(ctx, p.present(partial), everyHub, 1, askMemory)
-	return memoryOf(p.lists.Hubs(), replies)
+	return p.memoryOf(replies)
 }
 
 // present returns the links to the hubs that an answer was not built without.
@@ -58,7 +60,7 @@ func (p *hubPool) present(partial *Partial) []*hubLink {
 // would look like a loss when the last old disk goes, or a third new one comes. A hub that misses it merely stays doubtful.
 func (p *hubPool) passOnMemory(ctx context.Context) {
 	replies, _ := round(ctx, p.connect(), everyHub, 1, askMemory)
-	m := memoryOf(p.lists.Hubs(), replies)
+	m := p.memoryOf(replies)
 	for range len(m.list.Hubs) - len(replies) { // An absent hub vouches for nothing.
 		m.told = append(m.told, &wire.Memory{Logs: math.MaxInt64})
 	}
@@ -70,24 +72,52 @@ func (p *hubPool) passOnMemory(ctx context.Context) {
 	})
 }
 
-func memoryOf(list *org.HubList, replies []reply[wire.Memory]) memory {
-	m := memory{list: list}
+func (p *hubPool) memoryOf(replies []reply[wire.Memory]) memory {
+	m, byAddr := memory{list: p.lists.Hubs(), added: map[*wire.Memory]bool{}}, map[string]*wire.Memory{}
 	for _, r := range replies {
 		if r.value != nil {
-			m.told = append(m.told, r.value)
+			m.told, byAddr[r.addr] = append(m.told, r.value), r.value
+		}
+	}
+	for _, change := range slices.Backward(p.lists.self.register.Changes()) {
+		if len(change.Retired) > 0 { // That hub's losses now show only in the times of those that came before it went.
+			break
+		}
+		older := slices.DeleteFunc(slices.Clone(m.told), func(told *wire.Memory) bool {
+			return told.Since > change.Time || slices.ContainsFunc(change.Added, func(h org.Hub) bool { return byAddr[h.Addr] == told })
+		})
+		for _, hub := range change.Added {
+			if told := byAddr[hub.Addr]; told != nil && onFirstDisk(hub.Key, told.Since, older) {
+				m.added[told] = true
+			}
 		}
 	}
 	return m
 }
 
-// since returns the time before which all the keepers of some circle may have lost it, or 0.
+// onFirstDisk reports whether a hub has met some older ones, and each first with the disk that it has had since some time.
+func onFirstDisk(hub org.Key, since int64, older []*wire.Memory) (witnessed bool) {
+	for _, witness := range older {
+		met, ok := witness.Met[hub]
+		if ok && met.Time().Unix() < since {
+			return false
+		}
+		witnessed = witnessed || ok
+	}
+	return witnessed
+}
+
+// since returns the time before which all the keepers of some circle may have lost it, or 0. An added
+// hub is young, but has lost nothing, so it does not count.
 func (m memory) since() int64 {
 	var losses []int64
 	for _, told := range m.told {
-		losses = append(losses, told.Logs)
+		if !m.added[told] {
+			losses = append(losses, told.Logs)
+		}
 	}
 	slices.Sort(losses)
-	if i := len(losses) - len(keepers.First(m.list.Hubs)); i >= 0 {
+	if i := len(losses) - min(keepers.Count, len(m.list.Hubs)-len(m.added)); i >= 0 && i < len(losses) {
 		return losses[i]
 	}
 	return 0

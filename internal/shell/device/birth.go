@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/identity"
 )
 
 const birthFile = "birth"
@@ -25,13 +26,22 @@ func (h *home) readBirth(id circle.DeviceID) (noted, original bool) {
 
 // isCopy reports whether the device was made in another home, where it may still be running.
 func (h *home) isCopy(id circle.DeviceID) bool {
-	noted, original := h.readBirth(id)
-	return noted && !original
+	if noted, original := h.readBirth(id); noted {
+		return !original
+	}
+	return disk.Restored(h.Disk, identity.KeysFile) // Release 0.2.0 wrote no record.
 }
 
 // noteBirth writes the record only once, so that a copy stays a copy.
 func (h *home) noteBirth(id circle.DeviceID) {
-	if noted, _ := h.readBirth(id); !noted {
-		_ = disk.WriteNewborn(h.Disk, birthFile, func(born int64) []byte { return birthRecord(id, born) }) // Or the next start does.
+	if noted, _ := h.readBirth(id); noted {
+		return
 	}
+	copied := h.isCopy(id)
+	_ = disk.WriteNewborn(h.Disk, birthFile, func(born int64) []byte { // Or the next start does.
+		if copied {
+			born = ^born
+		}
+		return birthRecord(id, born)
+	})
 }

@@ -114,6 +114,24 @@ func TestACopyFromBeforeTheFirstStartConfirmsNoLock(t *testing.T) {
 	}
 }
 
+func TestACopyOfAHomeOf020ConfirmsNoLock(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	a.check(os.Remove(filepath.Join(a.down().cfg.Home, birthFile))) // That release wrote none.
+	backup, written := a.backUpAsCopy(), time.Now().Add(-time.Hour)
+	a.check(os.Chtimes(filepath.Join(backup.cfg.Home, identity.KeysFile), written, written))
+	for range 2 {
+		backup.up().down()
+		if locks := must.Get(helpdesk.Locking.Locks(a.ctx(), "user", "a")); locks[0].State != admin.Unconfirmed {
+			t.Fatalf("the device may be running, and the hubs say %+v", locks[0])
+		}
+	}
+	if a.up().down(); a.home.isCopy(a.id) {
+		t.Error("the home that is upgraded in place takes itself for a copy")
+	}
+}
+
 func TestAStartedCopyHidesNoAllowance(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	setPolicy(helpdesk, a, org.UnlockHub)

@@ -122,7 +122,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Done{}, d.memory.ExtendLogs(m.Logs)
 	case *wire.Whole:
 		since, logs := d.memory.Since()
-		return &wire.Memory{Since: since, Logs: logs, Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has)}, nil
+		return &wire.Memory{Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has)}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
 		d.list.catchUp()

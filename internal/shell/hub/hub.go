@@ -134,6 +134,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.memory, err = vault.OpenMemory(cfg.Disk, marks.Era, s.store.intact); err != nil {
 		return err
 	}
+	_ = marks.Advance(s.list.get()) // So that the first hub to call is shown one. makeMarks reports a failure.
 	s.log.Info("listening", "addr", listener.Addr().String(), "organisation", hubs.Org, "circles", s.store.circles.Load())
 
 	// The disk outlasts the connections, to record their last contacts.

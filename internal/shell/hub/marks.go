@@ -52,6 +52,9 @@ func (s *shares) swapMarks(ctx context.Context, l *peerLink, peer *wire.Caller) 
 	if err != nil {
 		return err
 	}
+	if mark, err := theirs.Mine.Peek(); err == nil && question.Yours == nil {
+		s.memory.Meet(l.hub.Key, mark.Time)
+	}
 	s.marks.Keep(l.hub.Key, theirs.Mine)
 	_, err = s.showMarks(l, theirs)
 	return err

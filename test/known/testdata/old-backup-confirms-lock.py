@@ -1,6 +1,6 @@
 """Under the hub policy, Ann backs up her laptop's home while it runs 0.2.0, and then upgrades. With the laptop unlocked and away from any network,
-she starts the backup on another machine, and stops it. The laptop is then stolen as it is. It never locked, so `admin locks --since` must not answer `no`.
-With CONTROL=1 the backup is made after the upgrade."""
+she copies the backup to another machine with `cp -r`, starts it, and stops it. The laptop is then stolen as it is. It never locked, so `admin locks --since`
+must not answer `no`. With CONTROL=1 the backup is made after the upgrade."""
 
 from hubs_lib import *
 
@@ -17,7 +17,7 @@ with org() as w:
     until(lambda: w.listed(laptop).get("online"), "the laptop connects")
     laptop.put("mine.txt", b"top secret", "all")
     other = w.node("other")
-    sh("cp", "-a", laptop.backup() if CONTROL else backup, other.home)
+    sh("cp", "-r", laptop.backup() if CONTROL else backup, other.home)
     w.split([laptop], [desk, *w.hubs])
     time.sleep(3)
     other.start()

@@ -3,10 +3,14 @@ package vault
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"sync"
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/tuple"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 )
 
 const memoryFile = "memory"
@@ -26,13 +30,20 @@ type Memory struct {
 
 // storedMemory is what the file holds.
 type storedMemory struct {
-	_     struct{} `cbor:",toarray"`
-	Born  int64    // as in an Entry
+	Born  int64 // as in an Entry
 	Since int64
 	Logs  int64
 	// Uninformed says that nobody who knows of revoked admins has called since the loss.
 	Uninformed bool
+	// Met has the time of the first mark that each hub has ever shown, if that was since the loss.
+	Met map[org.Key]share.Time
 }
+
+// MarshalCBOR leaves out an empty Met.
+func (s storedMemory) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&s, 4) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (s *storedMemory) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, s, 4) }
 
 // OpenMemory reads that of a hub's home. It begins again if the home is a copy, or its
 // logs are not intact. A home of 0.2.0 has no such file, and is taken to have lost nothing.
@@ -86,6 +97,22 @@ func (m *Memory) ExtendLogs(since int64) error {
 	m.stored.Logs = min(m.stored.Logs, since)
 	m.mu.Unlock()
 	return m.Save()
+}
+
+// Meet notes another hub's first mark. The next Save makes it last.
+func (m *Memory) Meet(hub org.Key, mark share.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	met := map[org.Key]share.Time{hub: mark}
+	maps.Copy(met, m.stored.Met) // A map that has been handed out is never changed.
+	m.stored.Met = met
+}
+
+// Met returns what Meet has noted. The caller must not change it.
+func (m *Memory) Met() map[org.Key]share.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stored.Met
 }
 
 // Informed reports whether Inform has been called since the disk last lost anything.

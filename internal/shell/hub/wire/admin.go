@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -37,14 +39,21 @@ type Steady struct {
 // Memory answers an admin who sends Whole as a call, which a hub of 0.2.0 refuses. It says
 // what the hub may have lost. As a call, it gives a hub the Logs of all the hubs together.
 type Memory struct {
-	_ struct{} `cbor:",toarray"`
 	// Since is when its disk was last found empty, damaged or restored, in Unix seconds.
 	Since int64
 	// Refilled are the admins whose ledgers it has had, since it started and the hubs last changed.
 	Refilled []org.Key
 	// Logs is Since for circles' logs, which other hubs may have made good.
 	Logs int64
+	// Met has the time of the first mark that it had from each hub, by that hub's clock.
+	Met map[org.Key]share.Time
 }
+
+// MarshalCBOR leaves out an empty Met.
+func (m Memory) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 3) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Memory) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 3) }
 
 // Find asks for one user's circles, or with no user for a page of the circles
 // that have evictions.
