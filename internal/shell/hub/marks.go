@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/shell/hub/vault"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -25,7 +26,7 @@ func (s *shares) makeMarks(ctx context.Context) {
 		if err := errors.Join(s.marks.Advance(s.list.get()), s.memory.Save()); err != nil {
 			_ = s.failed(err) // The last mark stands.
 			// These files are new each time, so this is more than one bad block.
-			if errors.Is(err, syscall.EIO) {
+			if errors.Is(err, syscall.EIO) || errors.Is(err, vault.ErrReplaced) {
 				s.broken.note(err)
 			}
 		}

@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"maps"
@@ -15,6 +16,9 @@ import (
 
 const memoryFile = "memory"
 
+// ErrReplaced means that the home is no longer the one that the hub opened.
+var ErrReplaced = errors.New("the hub's home has been deleted or replaced while it ran: start it again")
+
 // A Memory says how far back a hub's disk is known to have lost nothing. Of earlier
 // times, the hub's not having something does not show that it never was.
 type Memory struct {
@@ -23,6 +27,7 @@ type Memory struct {
 	openEra int64
 	fsys    disk.FS
 	saving  sync.Mutex // so that a disk which hangs holds up no reader
+	written []byte     // by the last Save, unless that failed
 
 	mu     sync.Mutex
 	stored storedMemory
@@ -69,16 +74,36 @@ func OpenMemory(fsys disk.FS, era func() int64, intact bool) (*Memory, error) {
 
 // Save writes a new file. Call it often: a restore that copies only the files
 // which have changed would otherwise leave this one, and go unnoticed.
+// It refuses with ErrReplaced to vouch for a home that was put in this one's place.
 func (m *Memory) Save() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
+	if m.replaced() {
+		return ErrReplaced
+	}
 	m.mu.Lock()
 	stored := m.stored
 	m.mu.Unlock()
-	return disk.WriteNewborn(m.fsys, memoryFile, func(born int64) []byte {
+	var data []byte
+	err := disk.WriteNewborn(m.fsys, memoryFile, func(born int64) []byte {
 		stored.Born = born ^ m.openEra
-		return seal(stored)
+		data = seal(stored)
+		return data
 	})
+	if m.written = nil; err == nil {
+		m.written = data
+	}
+	return err
+}
+
+// replaced reports whether the file is gone, or is whole and not the last that was written.
+func (m *Memory) replaced() bool {
+	if m.written == nil {
+		return false
+	}
+	data, err := disk.ReadFile(m.fsys, memoryFile)
+	whole, _ := unseal(data, new(storedMemory))
+	return errors.Is(err, fs.ErrNotExist) || whole && !bytes.Equal(data, m.written)
 }
 
 // Since returns that time, in Unix seconds, and the same for the logs alone.
