@@ -19,7 +19,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 - A renewal resets the times of directories that hold ignored files, on the other device too (one run).
 - `leave` during a renewal's 6 s should get its signing key back from `identity/next` (read).
-- A hub does not notice its home being deleted or replaced while it runs; `--out` of admin commands replaces a link or device file (read).
 
 ## The fixes to joining again
 
@@ -34,8 +33,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 ## The fixes to hubs
 
-- With two hubs, a `release` that exits 3 and is run again leaves one on each hub, and the home opened twice (one run).
-- Read only: a second list headed `manager,email` is taken for rows. `RecheckAll` passes a row that its quick look cannot find. A count of unsynced files that has merely changed is a "new warning".
 - Not tried: the console in a browser, full hubs, damaged logs, phrase approval, altered audits, and load.
 
 ## The fixes to the mount

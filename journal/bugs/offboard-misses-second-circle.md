@@ -12,4 +12,4 @@ Saying so on every run was tried first. No offboarding of those people could the
 
 **Cost.** After all keepers are emptied or copied, everyone who was enrolled before takes two runs to reach exit 0.
 
-**Left.** The second run cannot know more than the first. Nothing that outlasts the hubs says how many circles an enrolment has founded.
+**Left.** The second run [cannot know more](second-offboard-misses-second-circle.md) than the first. Nothing that outlasts the hubs says how many circles an enrolment has founded.
