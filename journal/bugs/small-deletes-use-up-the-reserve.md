@@ -1,4 +1,4 @@
-# Small deletions use up the reserve (open)
+# Small deletions use up the reserve
 
 **Found by** the tester who checked a record of requests.
 
@@ -6,8 +6,13 @@
 
 **Cause.** `Reserve.ForDeletion` takes back what it gave up only if the write fails. In one traced run, moving chunks out of packs (`Chunks.evacuate`) gave up 687 KB, the deletions 135 KB, and the watermark 75 KB.
 
-**Mended.** The watermark only replaces a file, and now takes its room back at once. `TestReplacementTakesBackTheReserve` shows it.
+A refill takes all that the reserve lacks or nothing, so the room that the packs gave back went to the other program.
 
-**Wrong guess.** That the watermark was the main cause. With it mended, nearly 200 of 500 deletions are still refused, and the large one was in one run of two.
+**Fix.** Moving chunks repays the reserve after each chunk and each pack. The watermark only replaces a file, and takes its room back at once too.
+The tester's script had 194 of 500 deletions refused before, and none in two runs after, with three quarters of the room for deletions left.
 
-**Not tried.** Having `evacuate` take back the room that each shortened or removed pack frees, as a rewrap does with its old segment.
+**Tests.** `TestFullDiskRepaysTheReserveAsItFrees` and `TestReplacementTakesBackTheReserve`.
+
+**Wrong guess.** That the watermark was the main cause. With only that mended, as many deletions were refused.
+
+**Cost.** A few more calls of `fallocate` for each chunk that a full disk moves. A deletion's own record still takes room, and the other program can take the up to 8 KiB that are given up with it.

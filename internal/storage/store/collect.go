@@ -134,7 +134,11 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 	if err := c.store.Err(); err != nil {
 		return err // the table may have left chunks out
 	}
-	written, err := c.Written(), c.store.Reserve.Check()
+	// The reserve gets back what it has lent as soon as there is room, before other programs take that.
+	reserve, owed := &c.store.Reserve, int64(0)
+	repay := func() { owed -= reserve.takeBack(owed) }
+	defer repay()
+	written, err := c.Written(), reserve.Check()
 	if err == nil {
 		err = c.move(slices.All(contents), func(_ placed, write func() error) error { return write() })
 	}
@@ -146,7 +150,10 @@ func (c *Chunks) evacuate(pack uint32, contents []placed) error {
 			} else if err := c.shorten(pack, int64(p.Off)+int64(p.Len)); err != nil {
 				return err
 			}
-			return c.store.Reserve.ForDeletion(int(p.Len), write)
+			spent, err := reserve.spendOnce(int(p.Len), write)
+			owed += spent
+			repay()
+			return err
 		})
 	}
 	if err == nil && c.Written() > written {

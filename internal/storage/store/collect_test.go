@@ -53,6 +53,15 @@ func TestFullDiskFreesPartOfAPack(t *testing.T) {
 	}
 }
 
+// Another program may take what is free, and a Refill takes either all that it needs or nothing.
+func TestFullDiskRepaysTheReserveAsItFrees(t *testing.T) {
+	_, s, kept := fullStore(2)
+	before := s.Reserve.size
+	if must.Get(0, sweep(s, kept)); s.Reserve.size < before {
+		t.Errorf("the reserve has fallen from %d to %d bytes", before, s.Reserve.size)
+	}
+}
+
 func TestPowerCutWhileAFullDiskFreesLosesNoChunk(t *testing.T) {
 	for cutAt, cut := 1, true; cut; cutAt++ {
 		d, s, kept := fullStore(2)
