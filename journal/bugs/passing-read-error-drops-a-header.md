@@ -9,9 +9,11 @@ and `verify` was clean. In another run a device served the version before its ow
 were taken for damaged, and the segment was soon written again without them. [The earlier fix](passing-read-error-drops-last-copy.md) had named this gap.
 
 **Fix.** The blocks that fail are read again for as long as any of them comes back, and are given up after three passes in which none does. Every reader of the home shares that code.
+Those passes take no time, so an outage that began midway, or found part of the file in the kernel's cache, outlasted them. So before the last pass the cache is dropped, and a block that had been
+given is read again. If none comes, the disk is away: the read fails and the device stops, as it does if no block of a segment can be read.
 
-**Left.** An outage that begins midway through a segment's blocks, and outlasts those passes, still looks like damage.
+**Not taken.** A pause between the passes. Any pause is shorter than some outage, and each read of a sector that is really bad would pay it.
 
 **Cost.** A sector that is really bad is tried at least three times, and a disk may take seconds over each.
 
-**Test.** `TestSalvageGivesUpOnlyBlocksThatKeepFailing`.
+**Tests.** `TestSalvageGivesUpOnlyBlocksThatKeepFailing` and `TestSalvageTakesNoOutageForDamage`.

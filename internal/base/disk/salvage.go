@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 )
 
@@ -31,22 +32,36 @@ func SalvageCounting(fsys FS, name string) (data []byte, unread int, err error) 
 	return data[:n], unread, err
 }
 
+// A Medium is the part of a File that SalvageAt needs.
+type Medium interface {
+	io.ReaderAt
+	DropCache()
+}
+
 // SalvageAt reads until b is full or the file ends. A block that the medium cannot give, such as
 // a bad sector or one that fails the file system's checksum, reads as zeros. So it costs what
-// the same block would if it had changed in silence, and no more.
-func SalvageAt(f io.ReaderAt, b []byte, off int64) (n, unread int, err error) {
+// the same block would if it had changed in silence, and no more. If the medium no longer gives
+// the other blocks either, it is away and not damaged, and the read fails.
+func SalvageAt(f Medium, b []byte, off int64) (n, unread int, err error) {
 	if n, err = f.ReadAt(b, off); !unreadable(err) {
 		if errors.Is(err, io.EOF) {
 			err = nil
 		}
 		return n, 0, err
 	}
-	var left []span
+	outage := err
+	var left, given []span
+	if n > 0 {
+		given = append(given, span{0, n})
+	}
 	for n < len(b) {
 		next := min(len(b), n+BlockSize-int((off+int64(n))%BlockSize))
 		left, n = append(left, span{n, next}), next
 	}
 	for vain := 0; vain < vainPasses && left != nil; vain++ {
+		if vain == vainPasses-1 && given != nil && !givesAny(f, given, off) {
+			return 0, 0, outage
+		}
 		var failed []span
 		for _, s := range left {
 			if s.from >= n {
@@ -56,7 +71,7 @@ func SalvageAt(f io.ReaderAt, b []byte, off int64) (n, unread int, err error) {
 			case unreadable(err):
 				failed = append(failed, s)
 			case got == s.to-s.from:
-				vain = -1
+				vain, given = -1, append(given, s)
 			case errors.Is(err, io.EOF):
 				n = s.from + got
 			default:
@@ -70,6 +85,15 @@ func SalvageAt(f io.ReaderAt, b []byte, off int64) (n, unread int, err error) {
 		unread += s.to - s.from
 	}
 	return n, unread, nil
+}
+
+// givesAny reports whether the medium itself, and not the kernel's memory, gives one of some blocks.
+func givesAny(f Medium, blocks []span, off int64) bool {
+	f.DropCache()
+	return slices.ContainsFunc(blocks, func(s span) bool {
+		_, err := f.ReadAt(make([]byte, 1), off+int64(s.from))
+		return !unreadable(err)
+	})
 }
 
 // vainPasses is how often the blocks that are left must all fail again. What is taken for damaged

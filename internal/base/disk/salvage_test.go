@@ -21,6 +21,19 @@ func (r *failingReader) ReadAt(b []byte, off int64) (int, error) {
 	return r.Reader.ReadAt(b, off)
 }
 
+func (*failingReader) DropCache() {}
+
+func TestSalvageTakesNoOutageForDamage(t *testing.T) {
+	data := make([]byte, 20*BlockSize)
+	rand.Read(data)
+	for end := 6; end < 100; end++ { // The first read fails, the next four give a block each, and then the disk is away.
+		f, got := &failingReader{Reader: bytes.NewReader(data), fails: func(call int, _, _ int64) bool { return call == 1 || call > 5 && call <= end }}, make([]byte, len(data))
+		if _, unread, err := SalvageAt(f, got, 0); err == nil && (unread > 0 || !bytes.Equal(got, data)) {
+			t.Fatalf("an outage until read %d costs %d bytes", end, unread)
+		}
+	}
+}
+
 func TestSalvageGivesUpOnlyBlocksThatKeepFailing(t *testing.T) {
 	const skip = 100
 	data := make([]byte, 20*BlockSize+7)
