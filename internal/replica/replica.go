@@ -214,7 +214,7 @@ func Open(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	st, err := store.Open(store.Config{
-		Disk: cfg.Disk, Home: cfg.Home, Tenure: cfg.Tenure, Rand: cfg.Rand,
+		Disk: cfg.Disk, Home: cfg.Home, Tenure: cfg.Tenure, Rand: cfg.Rand, Copied: sidecar.ReadSynced(cfg.Disk, cfg.Tenure).Copy,
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
 	})
 	if err != nil {

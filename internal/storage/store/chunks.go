@@ -35,6 +35,8 @@ type Chunks struct {
 	due      func()
 	series   series
 	packSize int64
+	// mixed is set if Open has found other packs than the table was made for.
+	mixed bool
 	// The first tail takes the urgent lane, and the rest share the bulk one.
 	tails [1 + bulkTails]tail
 	turn  atomic.Uint32

@@ -97,7 +97,7 @@ func (c *Chunks) inventory() (v Inventory) {
 func (c *Chunks) Holds(v Inventory) (all bool) {
 	c.series.mu.Lock()
 	defer c.series.mu.Unlock()
-	all = true
+	all = !c.mixed
 	for _, s := range v {
 		f := c.series.files[s.Num]
 		c.series.last, all = max(c.series.last, s.Num), all && (s.Size == 0 || f != nil && f.sound >= s.Size)
@@ -105,7 +105,7 @@ func (c *Chunks) Holds(v Inventory) (all bool) {
 	return all
 }
 
-func (c *Chunks) open(rand io.Reader) error {
+func (c *Chunks) open(rand io.Reader, copied bool) error {
 	c.holds = map[*Hold]struct{}{}
 	for i := range c.tails {
 		c.tails[i].series, c.tails[i].bulk = &c.series, i > 0
@@ -113,23 +113,23 @@ func (c *Chunks) open(rand io.Reader) error {
 	if err := c.series.open(c.store.fs, chunkDir, packSuffix); err != nil {
 		return err
 	}
-	// The ids are hashes of ciphertext, so the table's key need be no secret.
-	t, state, err := table.Open(table.Config{Disk: c.store.fs, Path: path.Join(chunkDir, "table"), Rand: rand, Scattered: true})
-	if err != nil {
-		return err
-	}
-	c.table = t
-	r := compact.NewReader(state)
-	c.series.last = max(c.series.last, uint32(r.Uvarint()))
-	listed := map[uint32]int64{}
-	for _, s := range ReadInventory(r) {
-		listed[s.Num] = s.Size
-	}
-	var data []byte
 	for _, f := range c.series.sorted() {
 		if err := c.series.adopt(false, false, f); err != nil {
 			return err
 		}
+	}
+	listed, err := c.openTable(rand)
+	if c.mixed = err == nil && copied && !c.matches(listed); c.mixed {
+		c.table.Rest()
+		if err = c.table.Discard(); err == nil {
+			listed, err = c.openTable(rand)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var data []byte
+	for _, f := range c.series.sorted() {
 		from := listed[f.num]
 		if f.listed, f.sound = f.size, f.size; from >= f.size {
 			continue
@@ -147,6 +147,43 @@ func (c *Chunks) open(rand io.Reader) error {
 		}
 	}
 	return c.removeOldListings()
+}
+
+// openTable returns how much of each pack the table lists.
+func (c *Chunks) openTable(rand io.Reader) (listed map[uint32]int64, err error) {
+	// The ids are hashes of ciphertext, so the table's key need be no secret.
+	t, state, err := table.Open(table.Config{Disk: c.store.fs, Path: path.Join(chunkDir, "table"), Rand: rand, Scattered: true})
+	if err != nil {
+		return nil, err
+	}
+	r := compact.NewReader(state)
+	c.table, c.series.last, listed = t, max(c.series.last, uint32(r.Uvarint())), map[uint32]int64{}
+	for _, s := range ReadInventory(r) {
+		listed[s.Num] = s.Size
+	}
+	return listed, nil
+}
+
+// matches reports whether each pack is as long as the table says, and has the last chunk that is
+// listed in it. The table knows a pack only by its number, which a store that was lost gives out again.
+func (c *Chunks) matches(listed map[uint32]int64) bool {
+	last := map[uint32]placed{}
+	c.each(func(p placed) {
+		if p.Off >= last[p.File].Off {
+			last[p.File] = p
+		}
+	})
+	for _, f := range c.series.sorted() {
+		if p, ok := last[f.num]; f.size < listed[f.num] {
+			return false
+		} else if ok {
+			_, r, _ := c.series.read(p.Loc, nil) // After an error the record fails its check.
+			if id, _, ok := splitChunk(r); !ok || keyOf(id) != p.key {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // listRest lists the chunks of a pack from an offset on, and notes its first flaw.

@@ -102,6 +102,8 @@ type Config struct {
 	Home   disk.FS
 	Tenure [8]byte
 	Rand   io.Reader
+	// Copied says that the home is a copy, which may have been made over the files of another.
+	Copied bool
 	// PackFull is called when a pack fills up and awaits a bulk Commit.
 	PackFull func()
 	// SaveDue is called when the table of chunks awaits Chunks.Save.
@@ -131,7 +133,7 @@ func Open(cfg Config) (*Store, error) {
 		err = s.Reserve.open(fsys)
 	}
 	if err == nil {
-		err = s.Chunks.open(cfg.Rand)
+		err = s.Chunks.open(cfg.Rand, cfg.Copied)
 	}
 	if err == nil {
 		err = s.Index.open(IndexDir(tenure))

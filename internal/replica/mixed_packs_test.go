@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/storage/sidecar"
+)
+
+// writeOver writes a backup's files over those of a home, and leaves the others.
+func writeOver(home, backup string) error {
+	return fs.WalkDir(os.DirFS(backup), ".", func(name string, e fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if e.IsDir() {
+			return os.MkdirAll(filepath.Join(home, name), 0o700)
+		}
+		return os.WriteFile(filepath.Join(home, name), must.Get(os.ReadFile(filepath.Join(backup, name))), 0o600)
+	})
+}
+
+// A store that was lost has numbered its packs from 1 again, and the backup is too small to have a table of chunks.
+func TestBackupCopiedOverARefilledStoreVouchesForNothingThatItOverwrote(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b, backup := n[0], n[1], t.TempDir()
+	files := map[string][]byte{"old": random(600 << 10), "new": random(3 << 20)}
+	a.put("old", files["old"])
+	w.run(2 * time.Second)
+	b.restart(func() { must.Get(0, os.CopyFS(backup, os.DirFS(b.home))) })
+	a.put("new", files["new"])
+	b.erase("store")
+	w.connectAll()
+	w.run(5 * time.Second)
+	b.restart(func() {
+		must.Get(0, writeOver(b.home, backup))
+		if !sidecar.ReadSynced(b.cfg.Disk, b.cfg.Tenure).Copy {
+			t.Skip("this file system does not say when a file was made")
+		}
+	})
+	w.connectAll()
+	w.run(5 * time.Second)
+	w.isolate(b)
+	for name, data := range files {
+		b.wantFile(name, data)
+	}
+}
