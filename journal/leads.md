@@ -4,7 +4,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 ## The record of clients' requests
 
-- In one run `store/chunks` was lost and refilled, and later a backup was copied over the home. The device said `local`, with 3 copies, after `sync --wait all`, for chunks that read as damaged; they were back by the next barrier. Probably pack numbers are used again, and the table of chunks knows a pack by number and size only. Seen once; no script.
 - An emptied device that refills from a stale member (known) also loses `evict`'s warning "some files may be on a alone", and says "Safe: the folder is empty".
 - `sync` on a clone once exited 0 while saying "Catching up: this device does not have the whole folder yet" (A9).
 - By reading: a clone or restored home waives the other copy's pending save as its own (`losses.unheld`); a backup from a circle of one marks its new saves firm with one copy (`noteCopies`).
@@ -59,4 +58,3 @@ None has a script.
 - A leaver destroys its key once one member has its record, and tells no other.
 - A mere reader of a database with a write-ahead log leaves dozens of conflict copies of that log. git, used by turns, leaves some of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices. `restore --version` of a database swaps its log without saying so.
-- The passes over a failing block have no pause between them, so a short outage may still cost one.
