@@ -40,3 +40,32 @@ func TestOpenFileWithTwoNamesIsTheSameOnceItIsSent(t *testing.T) {
 	a.expectFiles(".", "one more")
 	b.expectFiles(".", "one more")
 }
+
+func TestLinkAtAHeldNameIsPartedByItsRules(t *testing.T) {
+	for name, script := range map[string]string{
+		"moved over it":        `ln synced link; mv link p/.env`,
+		"linked over it":       `ln -f synced p/.env || cp synced p/.env`,
+		"linked where it was":  `rm p/.env; ln synced p/.env || cp synced p/.env`,
+		"its own link is sent": `echo -n synced > p/.env; ln p/.env link; mv link synced`,
+	} {
+		for _, rules := range []string{"before", "after"} {
+			t.Run(name+"/rules "+rules, func(t *testing.T) {
+				a, b := pair(t, "tar")
+				a.write("synced", "synced")
+				tar, add := a.unpacking("p/.env")
+				if rules == "after" {
+					a.sh(script)
+				}
+				if add("p/.lockboxignore", ".env"); rules == "before" {
+					a.sh(script)
+				}
+				tar.finish()
+				a.sh(`echo -n ' secret' >> p/.env`)
+				sync(a, b)
+				a.expect("p/.env", "synced secret")
+				b.expect("synced", "synced")
+				b.expectFiles("p", ".env")
+			})
+		}
+	}
+}

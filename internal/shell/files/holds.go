@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
 	"lockbox/internal/shell/ignored"
 )
@@ -26,13 +27,29 @@ func (f *Folder) release(ctx context.Context, all bool) error {
 	return f.ignored.Release(ctx, all, func(wanted ignored.Selection) error {
 		_, err := f.outbox.send(ctx, wanted)
 		return err
-	})
+	}, func(path string, g ignored.Guest) error { return f.In(folder.DirID{}).part(ctx, path, g) })
+}
+
+// part makes an ignored file of a guest. Its content is fetched first, while the folder is still in use.
+func (f *Folder) part(ctx context.Context, path string, g ignored.Guest) error {
+	if file, err := f.shared.openPath(ctx, path); err == nil { // A link has no content, and the move meets any other failure.
+		defer file.Close()
+		if !file.Local {
+			if err := file.Keep()(ctx); err != nil {
+				return pathError("ignore", path, err)
+			}
+		}
+	}
+	return pathError("ignore", path, f.ignored.Part(g, func(path string, from, to ignored.Place) error {
+		_, err := f.cross(context.WithoutCancel(ctx), f.at(from), f.at(to), &ignored.Move{From: path, To: path, NoReplace: true}, nil)
+		return err
+	}))
 }
 
 // Holds reports whether any entries are held, and how often some have been released.
 func (f *Folder) Holds() (holding bool, released uint64) {
 	files, dirs := f.ignored.Held()
-	return files+dirs > 0, f.ignored.Released()
+	return files+dirs > 0 || f.ignored.HasGuests(), f.ignored.Released()
 }
 
 // FinishCopies returns once what programs have finished copying to path is no longer held.

@@ -17,7 +17,8 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 		m := f.move(from, to, opts.To)
 		m.NoReplace, m.Base = opts.NoReplace, opts.Base
 		if first := f.ignored.SendFirst(m); first.Files != nil {
-			if _, err := f.outbox.send(ctx, first); err != nil {
+			_, err := f.outbox.send(ctx, first)
+			if f.ignored.SentFirst(first); err != nil {
 				return res, err
 			}
 		}

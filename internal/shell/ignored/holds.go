@@ -104,6 +104,7 @@ type hold struct {
 	// staging is the name of the latest file that the program means to rename.
 	staging string
 	entries Selection
+	guests  []Guest
 	// covered has the paths of what it has made that the rules covered at the time. ruled says
 	// that it has made a rules file since, which may ask for some of those.
 	covered []string
@@ -127,6 +128,8 @@ type holds struct {
 	mu      sync.Mutex
 	open    []*hold
 	sending Selection
+	// parting says that Release has taken guests.
+	parting bool
 }
 
 // begin needs the lock.

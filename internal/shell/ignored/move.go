@@ -84,7 +84,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		return send, err
 	}
 	from, isDir := src.holder(), src.shown().IsDir()
-	to, leaves, held := from, false, isHeld(src.shown())
+	to, leaves, held, isGuest := from, false, isHeld(src.shown()), false
 	if from == Private {
 		if leaves, err = s.leavesCover(&m, &src, &dst); err != nil {
 			return send, err
@@ -103,9 +103,8 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case old.IsDir():
 		err = syscall.EISDIR
 	default:
-		// A hold is no reason to part a synced file from its other names.
-		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) {
-			to, held = Shared, false
+		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) && !s.covered(dst.path, false) {
+			to, held, isGuest = Shared, false, true
 		}
 	}
 	if err == nil {
@@ -125,7 +124,9 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		if to == Shared && isHeld(&dst.private) && !dst.private.IsDir() {
 			_, err = s.sides.change(Private, func(p *folder.Plan) error { return p.Remove(dst.path, false) })
 		}
-		s.refilled(dst.path)
+		if s.refilled(dst.path); isGuest {
+			s.host(folder.DirID{}, dst.path)
+		}
 		if to == Private && (held || isHeld(src.shown())) {
 			err = s.moved(&src, dst.path, held)
 		}
@@ -224,7 +225,7 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 	}
 	defer s.enter()()
 	src, dst, err := s.ends(&m)
-	on := src.holder()
+	on, isGuest := src.holder(), false
 	switch {
 	case err != nil:
 		return err
@@ -234,13 +235,16 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 		return syscall.EPERM
 	case isHeld(src.shown()):
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
-		// A name that would only be held need not wait if its file is synced already.
-		if to, held, err := s.sideFor(&dst, Intent{}, false); err != nil || to != on && !held {
+		to, held, err := s.sideFor(&dst, Intent{}, false)
+		if isGuest = to != on && held && !s.covered(dst.path, false); err != nil || to != on && !isGuest {
 			return cmp.Or(err, error(syscall.EXDEV))
 		}
 	}
 	if err := s.makeWay(on, parentOf(dst.path)); err != nil {
 		return err
 	}
-	return link(s.place(on, m.FromDir, &src), s.place(on, m.ToDir, &dst))
+	if err = link(s.place(on, m.FromDir, &src), s.place(on, m.ToDir, &dst)); err == nil && isGuest {
+		s.host(folder.DirID{}, dst.path)
+	}
+	return err
 }

@@ -35,8 +35,8 @@ func (s *Store) AwaitHolds(ctx context.Context) bool {
 }
 
 // Release ends the holds that are over, or all of them. What the rules cover becomes ignored,
-// and send is given the rest. What it leaves is tried again later.
-func (s *Store) Release(ctx context.Context, all bool, send func(Selection) error) error {
+// and send is given the rest. part is given the guests that they cover. What either leaves is tried again later.
+func (s *Store) Release(ctx context.Context, all bool, send func(Selection) error, part func(path string, g Guest) error) error {
 	select {
 	case s.holds.releasing <- struct{}{}:
 		defer func() { <-s.holds.releasing }()
@@ -44,9 +44,14 @@ func (s *Store) Release(ctx context.Context, all bool, send func(Selection) erro
 		return ctx.Err()
 	}
 	began := s.sides.shared.Now()
-	taken, covered := s.holds.take(all, began)
-	if taken.empty() && covered == nil {
-		return nil
+	retry := func() time.Time {
+		now := s.sides.shared.Now()
+		return now.Add(releaseRetry + retryFactor*now.Sub(began))
+	}
+	taken, covered, guests := s.holds.take(all, began)
+	guests, unparted := s.partCovered(guests, part)
+	if s.holds.putBackGuests(guests, retry()); taken.empty() && covered == nil {
+		return unparted
 	}
 	held := s.stillHeld(taken)
 	dated := s.datedDirs(held)
@@ -56,9 +61,8 @@ func (s *Store) Release(ctx context.Context, all bool, send func(Selection) erro
 	left := s.ignoreCovered(taken)
 	s.dropMirrors(held)
 	s.holds.released.Add(1)
-	now := s.sides.shared.Now()
-	s.holds.putBack(left, now.Add(releaseRetry+retryFactor*now.Sub(began)))
-	return err
+	s.holds.putBack(left, retry())
+	return cmp.Or(err, unparted)
 }
 
 // addAskedFor selects those of some ignored entries that a pattern with ! has come to uncover.
@@ -94,13 +98,14 @@ func (s *Store) ignoreCovered(taken Selection) (left Selection) {
 	return left
 }
 
-// take returns the entries that are due, and the paths of the covered ones that new rules may ask for.
-func (hs *holds) take(all bool, now time.Time) (due Selection, covered []string) {
+// take returns the entries that are due, the paths of the covered ones that new rules may ask for, and the guests to judge.
+func (hs *holds) take(all bool, now time.Time) (due Selection, covered []string, guests []Guest) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	hs.open = slices.DeleteFunc(hs.open, func(h *hold) bool {
 		over := h.over(now)
-		if !over && !all && !h.due && !h.full() {
+		ending := over || all || h.due || h.full()
+		if guests = append(guests, h.takeGuests(ending)...); !ending {
 			return false
 		}
 		if h.ruled {
@@ -117,7 +122,8 @@ func (hs *holds) take(all bool, now time.Time) (due Selection, covered []string)
 		h.entries = Selection{Files: slices.Clone(files[n:])}
 		return over && h.entries.empty() && (len(h.announced) == 0 || now.Sub(h.until) > lateSave && h.Ended())
 	})
-	return hs.sending, covered
+	hs.parting = guests != nil
+	return hs.sending, covered, guests
 }
 
 func (hs *holds) putBack(left Selection, until time.Time) {
@@ -259,7 +265,9 @@ func (s *Store) reinstate(e *Entry) error {
 
 // HoldsAt reports whether there may be held entries at or under a path.
 func (s *Store) HoldsAt(dir folder.DirID, name string) bool {
-	if files, dirs := s.Held(); files+dirs == 0 {
+	if s.HasGuests() { // A file does not say by which of its names it is opened.
+		return true
+	} else if files, dirs := s.Held(); files+dirs == 0 {
 		return false
 	}
 	at, _ := s.sides.find(dir, name) // A bad path has nothing.
