@@ -57,4 +57,4 @@ None has a script.
 - A backup from before a join or a new circle, copied over the home, replaces the keys. Saves that only that device had are then unreadable.
 - A leaver destroys its key once one member has its record, and tells no other.
 - A mere reader of a database with a write-ahead log leaves dozens of conflict copies of that log. git, used by turns, leaves some of `COMMIT_EDITMSG` and its reflogs.
-- `HEAD.lock` still reaches other devices. `restore --version` of a database swaps its log without saying so.
+- `HEAD.lock` still reaches other devices.

@@ -14,6 +14,6 @@ So one that was spent later still showed. On the device where the program had di
 
 **Tests.** `TestChangeOfAttributesHidesNoJournal`, `TestJournalThatWasSeenBeforeItWasSpentUndoesNothing`.
 
-**Left.** On a cache, a spent journal whose content is not here still shows.
+On a cache it [first has to be fetched](spent-journal-shows-on-a-cache.md).
 
 **Cost.** Two reads of history when a hot journal is looked up.

@@ -16,5 +16,5 @@ which the mount's guard lets pass. The record ignores the attribute, or each log
 
 **Tests.** `TestLogThatIsPutLaterStaysWithItsDatabase`, and `TestUntiedLogIsNotReplayedIntoANewerDatabase`, which now puts its log from another local name so that it stays untied.
 
-**Left.** A log from `put -`, from a local name that does not end in `-wal`, or from 0.2.0 has only the first fix. If history no longer has the copy's database, the log is rescued alone. `put` counts a rescue
+**Left.** A log from 0.2.0 has only the first fix. One from `put -`, or from a local name that does not end in `-wal`, is [tied to the database that is there](piped-log-corrupts-database.md). If history no longer has the copy's database, the log is rescued alone. `put` counts a rescue
 as a conflict, though `lockbox conflicts` does not list it.

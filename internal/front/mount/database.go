@@ -49,6 +49,12 @@ func (n *node) log(suffix string) *openFile {
 	return nil
 }
 
+// mayBeDatabase reports whether n may be what a file with the name of its write-ahead log is for. With
+// locking_mode=EXCLUSIVE, SQLite keeps the log's index in memory.
+func (n *node) mayBeDatabase() bool {
+	return n.log(sqlite.Index) != nil || n.size > 0 && n.size%sqlite.MinPage == 0 && n.log(sqlite.WAL) != nil
+}
+
 // unsavedJournal returns n's journal, if that is hot and in no version.
 func (n *node) unsavedJournal() *openFile {
 	if f := n.log(sqlite.Journal); f != nil && f.hot && f.dirty {
@@ -116,7 +122,7 @@ func (at spot) unsavedDatabase() *node {
 // is still writing, and nobody here has. SQLite's last reader folds the log into the database, and that save
 // would race the other device's next commit. If it cannot, it quietly leaves both as they are.
 func (t *table) checkCheckpoint(n *node) error {
-	if n.log(sqlite.Index) == nil {
+	if !n.mayBeDatabase() {
 		return nil
 	}
 	wal := t.openLog(n)

@@ -183,3 +183,32 @@ func TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened(t *testing.T) {
 		t.Errorf("the checkpoint gives %v", err)
 	}
 }
+
+func TestLogOfADatabaseThatIsLockedExclusivelyIsTied(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
+	s := a.session(`pragma locking_mode=exclusive; update t set v = 5; pragma wal_checkpoint`)
+	sync(a, b)
+	s.run(`pragma synchronous=off; update t set v = 1`) // It writes the log again from its start, which only a draft keeps.
+	a.awaitDrafts(1)
+	a.kill()
+	b.sh(rewrite, "n.db")
+	b.Run("sync", "--wait", "saved")
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	if got := fmt.Sprint(a.databases(values)); got != "[1 2]" && got != "[2 5]" { // The draft may be from the middle of the update.
+		t.Errorf("the databases give %s", got)
+	}
+}
+
+func TestExclusiveReaderFoldsInNoLogOfAnotherDevice(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	a.sh(leaveInLog+`; rm n.db-shm`, "n.db")
+	sync(a, b)
+	before := b.version("n.db")
+	b.sh(`sqlite3 n.db "pragma locking_mode=exclusive; $1"`, values)
+	if b.version("n.db") != before {
+		t.Error("the reader has changed the database")
+	}
+}

@@ -4,9 +4,13 @@ package mount
 
 import (
 	"context"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"lockbox/internal/rules/sqlite"
 )
 
 // A change to a file that is not here waits until all of it is. These wait under no
@@ -49,6 +53,28 @@ func (nm *namer) fetchSource(interrupted <-chan struct{}, in *fuse.RenameIn, fro
 		status = nm.interruptibly(interrupted, source.Keep())
 	}
 	return func() { closeSource(source) }, status
+}
+
+// fetchJournal is called before an open. If only a file's bytes can tell whether it is a spent journal,
+// they are here from then until release is called.
+func (o *opener) fetchJournal(interrupted <-chan struct{}, in *fuse.OpenIn) (release func(), _ fuse.Status) {
+	release = func() {}
+	n, status := o.enter(in.NodeId)
+	if !status.Ok() {
+		return release, status
+	} else if !strings.HasSuffix(n.name, sqlite.Journal) || n.held() || !n.attached() || in.Flags&syscall.O_TRUNC != 0 {
+		o.mu.Unlock()
+		return release, fuse.OK
+	}
+	view, name := n.parent.dir.view, n.name
+	o.mu.Unlock()
+	journal, err := view.Open(o.ctx, name)
+	if err != nil {
+		return release, fuse.OK // The open will say what is wrong.
+	} else if !journal.Local && view.MayBeSpentJournal(o.ctx, name, &journal.Entry) {
+		status = o.interruptibly(interrupted, journal.Keep())
+	}
+	return func() { closeSource(journal) }, status
 }
 
 // interruptibly runs wait, whose context ends a little after a signal: see interruptGrace.

@@ -119,7 +119,12 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	if in.Flags&syscall.O_TRUNC != 0 {
 		fs.strangers.taking(&in.InHeader, in.NodeId, "")
 	}
-	status := fs.opener.Open(interrupted, in, out)
+	release, status := fs.opener.fetchJournal(interrupted, in)
+	defer release()
+	if !status.Ok() {
+		return status
+	}
+	status = fs.opener.Open(interrupted, in, out)
 	if in.Pid == 0 { // Only its close says who it is.
 		out.OpenFlags &^= fuse.FOPEN_NOFLUSH
 	}

@@ -3,7 +3,10 @@ package mount_test
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
+
+	"lockbox/internal/front/api"
 )
 
 func TestChangeOfAttributesHidesNoJournal(t *testing.T) {
@@ -218,4 +221,42 @@ func TestRivalsOfASyncedLogEachKeepADatabase(t *testing.T) {
 			a.expectDatabases(values, "3", "4")
 		})
 	}
+}
+
+func TestSpentJournalThatIsNotHereUndoesNothing(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "delete")
+	a.sh(`sqlite3 n.db 'update t set pad = randomblob(1500)'; `+dieInTransaction, "n.db")
+	sync(a, b)
+	b.sh(rewrite, local+"/n.db")
+	db, err := os.ReadFile(local + "/n.db")
+	must(t, err)
+	if b.Try(bytes.NewReader(db), "put", "-", "n.db").Status != 0 {
+		t.Fatal("the put fails")
+	}
+	sync(b, a)
+	c := newDevice(t, a.world, "small")
+	c.Join(a.Node)
+	c.Up("--mount", c.dir, "--cache-size", "1MiB")
+	c.Run("sync")
+	c.awaitAbsent(1, "n.db-journal")
+	c.expectDatabases(values, "2")
+}
+
+func TestRestoreNamesALogThatItReplaces(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	first := a.version("n.db")
+	a.sh(rewrite+"; "+leaveInLog, "n.db")
+	sync(a, b)
+	last := a.version("n.db")
+	a.Run("restore", "n.db", "--version", first)
+	a.sh(`sqlite3 n.db ".dbconfig no_ckpt_on_close on" "update t set v = 3"`)
+	sync(a, b)
+	var change api.Change
+	if a.JSON(&change, "restore", "n.db", "--version", last); !slices.Equal(change.LeftOut, []string{"n.db-wal"}) {
+		t.Errorf("the restore leaves out %q", change.LeftOut)
+	}
+	a.Run("restore", "n.db-wal") // as the message advises
+	sync(a, b)
+	b.sh(`ls`)
+	b.expectDatabases(values, "2", "3")
 }

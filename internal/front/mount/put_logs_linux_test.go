@@ -1,6 +1,10 @@
 package mount_test
 
-import "testing"
+import (
+	"bytes"
+	"os"
+	"testing"
+)
 
 func TestPutFromAnotherPlaceLeavesNoOutdatedLog(t *testing.T) {
 	a, local := putOpenDatabase(t)
@@ -102,4 +106,30 @@ func TestPutOverADatabaseSetsTheMountsLogAside(t *testing.T) {
 	a.Run("sync")
 	a.Run("put", local, "n.db")
 	a.expectDatabases(values, "1", "2")
+}
+
+// The other device's database is the earlier, so by their times the log would pass for its own.
+func TestLogFromAnywhereStaysWithTheDatabaseThatItWasSavedBeside(t *testing.T) {
+	for _, how := range []string{"put -", "put", "cp"} {
+		t.Run(how, func(t *testing.T) {
+			a, b, local := copyOfDatabase(t, "wal")
+			a.sh(leaveInLog+`; mv "$1-wal" "$1.log"`, local+"/n.db")
+			log, err := os.ReadFile(local + "/n.db.log")
+			must(t, err)
+			apart(b, a, func() { b.sh(rewrite, "n.db") }, func() {
+				switch how {
+				case "put":
+					a.Run("put", local+"/n.db.log", "n.db-wal", "--wait", "saved")
+				case "cp":
+					a.sh(`cp "$1" n.db-wal`, local+"/n.db.log")
+				default:
+					if a.Try(bytes.NewReader(log), "put", "-", "n.db-wal", "--wait", "saved").Status != 0 {
+						t.Fatal("the put fails")
+					}
+				}
+			})
+			b.sh(`ls`)
+			b.expectDatabases(values, "1", "2")
+		})
+	}
 }

@@ -18,7 +18,7 @@ import (
 
 // tie adds files.TieAttr to a save of n, if that is the log of an open database.
 func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
-	if db := n.database(); strings.HasSuffix(n.name, sqlite.WAL) && db != nil && db.held() && db.stored.exists() && db.log(sqlite.Index) != nil {
+	if db := n.database(); strings.HasSuffix(n.name, sqlite.WAL) && db != nil && db.held() && db.stored.exists() && db.mayBeDatabase() {
 		attrs.Xattrs = map[string][]byte{}
 		maps.Copy(attrs.Xattrs, n.xattrs())
 		attrs.Xattrs[files.TieAttr] = files.Tie(log, content.Ref{Sum: db.stored.sum})

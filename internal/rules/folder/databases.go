@@ -37,11 +37,13 @@ func (p *Plan) restoreLogs(path string, e *Entry, logs []Log) error {
 		}
 		log := p.t.child(n.in, n.name+suffix)
 		stale, own := !same && log.isFile() && slices.Contains(logs, Log{Suffix: suffix}), p.t.logThatWentWith(&log, e)
+		if stale && (own == nil || own.Content.Sum != log.file.parts[0].bodies[0].Content.Sum) {
+			p.leaveOut(log.link())
+		}
 		switch {
 		case own != nil && (stale || !log.found()) && !p.passesOver([]*Version{own}, log.link()):
 			err = p.putBack(path+suffix, new(NewEntry(own, own.Meta, path+suffix)))
 		case stale:
-			p.leaveOut(log.link())
 			err = p.Remove(path+suffix, false)
 		}
 		if err != nil {

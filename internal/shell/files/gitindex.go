@@ -167,7 +167,7 @@ func (f *Folder) CommitIndex(ctx context.Context, ref content.Ref, key content.K
 	base, rank := f.shared.ranking(sealedIndex(from, ref), opts.Base)
 	opts.Base = base
 	return f.writing(ctx, "save", git.IndexName, func() (Result, error) {
-		return f.commit(git.IndexName, base, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+		return f.commit(ctx, git.IndexName, base, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			if err := p.Put(git.IndexName, w); err != nil || rank == nil || l.ignoredBy != nil {
 				return err
 			}

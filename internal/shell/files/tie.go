@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
@@ -27,6 +29,32 @@ const TieAttr = "user.lockbox.database"
 
 // Tie returns the value of TieAttr.
 func Tie(log, db content.Ref) []byte { return slices.Concat(log.Sum[:], db.Sum[:]) }
+
+// tieLog ties a write-ahead log whose writer has not, as one from a pipe, to the database that is beside it here.
+// Other devices could only go by the time, and might pick a version that this one has yet to hear of.
+func (f *Folder) tieLog(ctx context.Context, at string, from *replica.Lease, w *folder.Write) {
+	name, isLog := strings.CutSuffix(at, sqlite.WAL)
+	if !isLog || bytes.HasPrefix(w.Xattrs[TieAttr], w.Content.Sum[:]) {
+		return
+	}
+	old, _ := f.Stat(ctx, at)
+	db, _ := f.Stat(ctx, name) // With none, there is nothing to tie it to.
+	if db.Kind != folder.File || db.Ignored || old.Content.Sum == w.Content.Sum {
+		return
+	}
+	log := content.NewReader(from, w.Content)
+	defer log.Close()
+	if !sqlite.Starts(log, sqlite.WALMagic) {
+		return
+	}
+	kept := w.Xattrs
+	if kept == nil {
+		kept = old.Xattrs()
+	}
+	w.Xattrs = map[string][]byte{}
+	maps.Copy(w.Xattrs, kept)
+	w.Xattrs[TieAttr] = Tie(w.Content, db.Content)
+}
 
 // RescuedName returns the name under which a database is kept with a log that was last written at mtime.
 func RescuedName(db string, mtime int64, ignored bool) string {
@@ -68,7 +96,7 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
 		return tied, false
 	}
-	// A log's own device may have folded some of it in, unless it has been deleted and has come back alone.
+	// A log's own device may have folded some of it in, unless it has gone and has come back alone.
 	// Nor are bytes from before the log, which another device has put back, the result of that.
 	logged, revived := f.firstSave(ctx, at, log)
 	wrote, _ := f.firstSave(ctx, name, db)
@@ -320,20 +348,28 @@ func (f *Folder) copyTo(ctx context.Context, name string, from *File, wait bool,
 // IsSpentJournal reports whether e, which is at a path, would roll back a transaction in a database that another
 // device has written since. Whoever leaves a journal that is needed has written the database too.
 func (f *Folder) IsSpentJournal(ctx context.Context, at string, e *Entry) bool {
+	return f.isSpentIf(ctx, at, e, func() (hot bool) {
+		journal, err := f.OpenEntry(ctx, e)
+		if err != nil {
+			return false
+		}
+		defer journal.Close()
+		return sqlite.Starts(journal, sqlite.JournalMagic)
+	})
+}
+
+// MayBeSpentJournal is as much of IsSpentJournal as can be told without e's bytes.
+func (f *Folder) MayBeSpentJournal(ctx context.Context, at string, e *Entry) bool {
+	return f.isSpentIf(ctx, at, e, func() bool { return true })
+}
+
+func (f *Folder) isSpentIf(ctx context.Context, at string, e *Entry, isHot func() bool) bool {
 	name, isJournal := strings.CutSuffix(at, sqlite.Journal)
 	if !isJournal || e.Kind != folder.File {
 		return false
 	}
 	db, _ := f.Stat(ctx, name) // With none, it can harm none.
-	if db.Kind != folder.File || db.Author == e.Author && db.Time < e.Time {
-		return false
-	}
-	journal, err := f.OpenEntry(ctx, e)
-	if err != nil {
-		return false
-	}
-	defer journal.Close()
-	if !sqlite.Starts(journal, sqlite.JournalMagic) {
+	if db.Kind != folder.File || db.Author == e.Author && db.Time < e.Time || !isHot() {
 		return false
 	}
 	left, _ := f.firstSave(ctx, at, e)
@@ -342,17 +378,20 @@ func (f *Folder) IsSpentJournal(ctx context.Context, at string, e *Entry) bool {
 }
 
 // firstSave returns the version that gave a file its bytes. Others may since have changed its attributes, or restored it.
-// revived says that it has been deleted since.
+// revived says that it has had those bytes before a deletion, or before other bytes.
 func (f *Folder) firstSave(ctx context.Context, at string, e *Entry) (first *Entry, revived bool) {
 	history, _ := f.History().Of(ctx, at) // The last one is the best guess without it.
-	first, deleted := e, false
+	first, deleted, replaced := e, false, false
 	for i := range history {
-		if past := &history[i]; past.Kind == folder.File && past.Content.Sum == e.Content.Sum {
-			first, revived = &past.Entry, deleted
-		} else if past.Kind == folder.Deleted {
+		switch past := &history[i]; {
+		case past.Kind == folder.File && past.Content.Sum == e.Content.Sum:
+			if revived = deleted || replaced; !replaced {
+				first = &past.Entry
+			}
+		case past.Kind == folder.Deleted:
 			deleted = true
-		} else if !past.Current { // A conflict copy comes in between.
-			break
+		case !past.Current: // A conflict copy comes in between.
+			replaced = true
 		}
 	}
 	return first, revived

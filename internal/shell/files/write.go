@@ -107,7 +107,7 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 			return Result{}, err
 		}
 		to := opts.Review.place(path, lease, ref)
-		return f.commit(to, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+		return f.commit(ctx, to, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			return l.put(p, to, w, &old, opts.Choose)
 		})
 	})
@@ -162,14 +162,15 @@ func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Edit
 func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
 	return f.writing(ctx, "save", path, func() (Result, error) {
 		from := cmp.Or(opts.From, f.shared.lease())
-		return f.commit(path, opts.Base, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
+		return f.commit(ctx, path, opts.Base, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
 			return p.Put(path, w)
 		})
 	})
 }
 
 // commit has plan write w, whose content from holds, on the layer that takes it.
-func (f *Folder) commit(path string, base *Entry, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
+func (f *Folder) commit(ctx context.Context, path string, base *Entry, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
+	f.tieLog(ctx, path, from, &w)
 	to := f.intent(base)
 	to.Begun = ignored.Side(f.Ignores(from))
 	return f.writeAt(path, to, func(l *layer) (Result, error) {
