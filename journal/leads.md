@@ -56,5 +56,5 @@ None has a script.
 - `export` of a killed home that has lost its newest segment exits 0 without the last saves. An unsynced `chmod` is dropped when a device joins again.
 - A backup from before a join or a new circle, copied over the home, replaces the keys. Saves that only that device had are then unreadable.
 - A leaver destroys its key once one member has its record, and tells no other.
-- A mere reader of a database with a write-ahead log leaves dozens of conflict copies of that log. git, used by turns, leaves some of `COMMIT_EDITMSG` and its reflogs.
+- git, used by turns, leaves conflict copies of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices.

@@ -12,7 +12,7 @@ The mount waits while a program has the log open. Pairs whose logs were written 
 
 **Not taken.** Giving the copies matching names would have 0.2.0 show another folder, and a database that is not in conflict has no copy to name.
 
-**Wrong guess.** At first every such copy was rescued. But a mere reader on another device leaves dozens, all folded in long ago, and `TestReaderElsewhereUndoesNoCommit` found as many databases.
+**Wrong guess.** At first every such copy was rescued. But a mere reader on another device [left dozens](reader-deletes-writers-log.md), all folded in long ago, and `TestReaderElsewhereUndoesNoCommit` found as many databases.
 A log now stays a conflict copy if its own device has written the database since, unless another device had a log for the same version and
 the database lacks this one's pages.
 `TestDatabaseOpenOnBothDevices` then found one too many, rescued while its program was still running elsewhere. So another device's log waits for its index, which is saved as the program ends, or else for a minute.

@@ -128,10 +128,30 @@ func (t *table) checkCheckpoint(n *node) error {
 	wal := t.openLog(n)
 	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign {
 		return nil
-	} else if age := t.now() - wal.node.ctime; wal.masks || max(age, -age) < saveTime {
+	} else if wal.masks || t.isRecent(wal.node) {
 		return syscall.EBUSY
 	}
 	return nil
+}
+
+func (t *table) isRecent(n *node) bool {
+	age := t.now() - n.ctime
+	return max(age, -age) < saveTime
+}
+
+// onlyReads reports whether log is a write-ahead log that another device is still writing, and a program has its
+// database open and has not changed that. SQLite's last reader deletes a log in which it has found nothing
+// to fold in, but commits may have come since. Such a deletion is left undone.
+func (s *seen) onlyReads(by program, log *node) bool {
+	if !strings.HasSuffix(log.name, sqlite.WAL) || !log.foreign || log.dirty() || !s.isRecent(log) {
+		return false
+	}
+	db := log.database()
+	if db == nil || !db.held() || db.file.changedAt != 0 || db.size == 0 || db.size%sqlite.MinPage != 0 {
+		return false
+	}
+	known, _ := s.known(by, db.keys())
+	return by[0] != 0 && known.by[0].is(by[0])
 }
 
 // openLog returns the open file of n's write-ahead log, if there is one. It has lost its name if

@@ -212,3 +212,21 @@ func TestExclusiveReaderFoldsInNoLogOfAnotherDevice(t *testing.T) {
 		t.Error("the reader has changed the database")
 	}
 }
+
+func TestReaderDeletesNoCommitThatHasComeMeanwhile(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "wal")
+	a.sh(leaveInLog+`; head -c 32 "$1-wal" > n.db-wal`, local+"/n.db")
+	sync(a, b)
+	reader := b.session(values)
+	a.sh(leaveInLog, "n.db")
+	sync(a, b)
+	reader.finish()
+	sync(b, a)
+	for _, d := range []*device{b, a} {
+		wantLocalValues(d, "n.db", "1")
+	}
+	sync(a, b)
+	if names := a.sh(`ls`); strings.Contains(names, "-wal") {
+		t.Errorf("the folder has %s", names)
+	}
+}

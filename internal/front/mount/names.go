@@ -172,8 +172,7 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 		return syscall.ENOTEMPTY
 	}
 	// A file that is being written may have no version yet, or hide another's.
-	if !n.held() || (n.stored.exists() && n.is(&e)) {
-		by := nm.seen.programs.of(in.Pid)
+	if by := nm.seen.programs.of(in.Pid); (!n.held() || n.stored.exists() && n.is(&e)) && !nm.seen.onlyReads(by, n) {
 		known, unseen := nm.seen.behind(by, n)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		spare := unseen && known.by[0].is(by[0]) && n.links == 1
