@@ -34,3 +34,25 @@ func TestManualsStepsMergeCommitsMadeApart(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitKeepsItsMessageWhileAnotherDeviceWritesOne(t *testing.T) {
+	for _, hook := range []string{"prepare-commit-msg", "commit-msg"} {
+		t.Run(hook, func(t *testing.T) {
+			a, b := pair(t, "git")
+			a.sh(`git init -qb main repo; cd repo; git commit -qm first --allow-empty`)
+			sync(a, b)
+			hooks := t.TempDir()
+			must(t, os.WriteFile(hooks+"/"+hook, []byte("#!/bin/sh\necho waiting >&4; read go <&3; sed -i 's/$/, signed/' \"$1\"\n"), 0o700))
+			commit := a.start(`cd repo; git -c core.hooksPath="$1" commit -qm mine --allow-empty 3<&0 4>&1`, hooks)
+			commit.await("waiting")
+			sync(a, b)
+			b.sh(`cat repo/.git/COMMIT_EDITMSG; echo theirs > repo/.git/COMMIT_EDITMSG`)
+			sync(b, a)
+			a.expect("repo/.git/COMMIT_EDITMSG", "theirs\n")
+			commit.finish()
+			if got := a.sh(`git -C repo log -1 --format=%s`); got != "mine, signed\n" {
+				t.Errorf("the message is %q", got)
+			}
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 // A browser answers the requests that find and list names.
 type browser struct {
 	*table
+	seen     *seen
 	listings map[uint64]*listing
 }
 
@@ -62,7 +63,9 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 	b.retries[thread] = r
 	if n.kind == folder.File && !n.held() {
 		closeSource(r.found)
-		r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.
+		if r.found = b.seen.ownMessage(thread, spot{parent, name}); r.found == nil {
+			r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.
+		}
 		if b.retries[thread] = r; r.found != nil && !b.reconcile(n, spot{parent, name}, &r.found.Entry) {
 			b.forget(n, 0)
 			n = b.place(parent, name, &r.found.Entry)

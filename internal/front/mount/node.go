@@ -71,6 +71,8 @@ type directory struct {
 	// shown says that a program has looked it up, and so may be watching it.
 	shown bool
 	model string // the name of a large file that a new one may be a copy of
+	// composer is the last git to have written a message in it.
+	composer life
 }
 
 // A version is as much of an Entry as says what a save replaces.

@@ -147,6 +147,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		sv.attach(n, n.spot)
 	}
 	sv.seen.replaced(n, base)
+	n.noteMessage(by)
 	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
 		sv.seen.saw(h.by, n, sv.now())
 	}
