@@ -119,7 +119,7 @@ func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fu
 	if in.Flags&syscall.O_TRUNC != 0 {
 		fs.strangers.taking(&in.InHeader, in.NodeId, "")
 	}
-	release, status := fs.opener.fetchJournal(interrupted, in)
+	release, status := fs.fetchJournal(interrupted, in)
 	defer release()
 	if !status.Ok() {
 		return status
