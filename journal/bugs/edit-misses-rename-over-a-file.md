@@ -11,6 +11,6 @@ No format changes. An editor's backup is not followed once its name has a new fi
 
 **A wrong guess.** The first version went by `Superseded`, which is not set on a version that history keeps.
 
-**Left.** With no history, or after a kill, the edit still comes back under the old name, and both texts stay.
+**Left.** See [open-file-misses-rename-without-history](open-file-misses-rename-without-history.md).
 
 **Test.** `TestOpenFileFollowsARenameOverAnother`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
 )
 
 // update has a program write "EDIT" into a file and keep it open. It returns the bytes that result.
@@ -191,4 +192,22 @@ func TestExportHasTheDrafts(t *testing.T) {
 	if len(a.drafts()) != 2 {
 		t.Errorf("the home has the drafts %q", a.drafts())
 	}
+}
+
+func TestDraftFollowsARenameOverAnotherFile(t *testing.T) {
+	a, b := pair(t, "dd")
+	old := string(noise(300_000))
+	a.Put("draft", old)
+	a.Put("final", "older")
+	sync(a, b)
+	want := a.update("draft", old)
+	a.awaitDrafts(1)
+	b.sh(`mv draft final`)
+	b.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
+	a.kill()
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	b.expectFiles(".", want)
+	b.expect("final", want)
 }

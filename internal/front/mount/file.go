@@ -27,7 +27,8 @@ type openFile struct {
 	handles, writers, mappers int
 	dirty                     bool
 	dirtySince                time.Time
-	changedAt                 uint64  // orders the saves of a flush
+	changedAt                 uint64 // orders the saves of a flush
+	heir                      heir
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
 	hot                       bool    // it is the journal of a transaction: see withheld

@@ -88,13 +88,33 @@ func (t *table) namesOf(n *node) []folder.Link {
 	if names != nil || err != nil {
 		return names
 	}
-	names, _ = t.folder.NamesOfHeir(t.ctx, n.stored.base())
+	if heir := t.heirOf(n); heir != (folder.FileID{}) {
+		names, _ = t.folder.NamesOf(t.ctx, heir)
+	}
 	if len(names) > 0 && folder.IsBackupOf(names[0], folder.Link{Parent: n.parent.dir.id, Name: n.name}) {
 		if _, err := n.parent.dir.view.Stat(t.ctx, n.name); err == nil { // An editor has only set it aside.
 			return nil
 		}
 	}
 	return names
+}
+
+// An heir is the file that a version has been renamed over.
+type heir struct {
+	of   version
+	file folder.FileID
+}
+
+// heirOf returns the file that n's has been renamed over, or else zero. An open file remembers
+// that, since history may forget it before the next save.
+func (t *table) heirOf(n *node) folder.FileID {
+	file, _ := t.folder.HeirOf(t.ctx, n.stored.base()) // The caller's next step meets any error.
+	if f := n.file; f != nil && file != (folder.FileID{}) {
+		f.heir = heir{n.stored, file}
+	} else if f != nil && f.heir.of == n.stored {
+		return f.heir.file
+	}
+	return file
 }
 
 // elsewhere returns the name of n's file, if it has left n's own and has n's bytes.

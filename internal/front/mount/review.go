@@ -145,6 +145,7 @@ func (nf *notifier) review(at slot, since uint64) []event {
 	op := eventCreate
 	switch known := was != nil && was.id < since; {
 	case was != nil && was.held() && (was.dirty() || was.file.masks):
+		nf.heirOf(was)
 		return nil // until it is let go
 	case err != nil && was != nil && was.dir != nil:
 		op = eventRemoveDir

@@ -182,3 +182,22 @@ func TestOpenFileFollowsARenameOverAnother(t *testing.T) {
 	b.expectFiles("twice", "EDIT!\n")
 	b.expectFiles("edited", "EDIT!\n", "draft\nB\n", "old\n")
 }
+
+func TestOpenFileFollowsARenameThatHistoryHasForgotten(t *testing.T) {
+	a, b := serialPair(t) // another test's child would close the files too
+	a.sh(`echo draft > draft; echo older > final`)
+	sync(a, b)
+	first := a.version("draft")
+	f := a.open("draft", os.O_RDWR)
+	b.sh(`mv draft final; echo done > last`)
+	sync(b, a)
+	a.eventually("last", "done\n")
+	a.Run("history", "--purge", "/", "--yes")
+	if a.Try(nil, "cat", "draft", "--version", first).Status == 0 {
+		t.Fatal("history still has the file")
+	}
+	_, err := f.WriteString("EDIT!")
+	must(t, errors.Join(err, f.Close()))
+	sync(a, b)
+	b.expectFiles(".", "EDIT!\n", "done\n")
+}

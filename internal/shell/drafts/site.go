@@ -58,7 +58,29 @@ func (d *leftover) locate(ctx context.Context) (site, error) {
 	} else if s.Path == "" && s.Base.Size > 0 {
 		return d.search(ctx, sites[0])
 	}
-	return sites[0], nil
+	return d.heirOf(ctx, sites[0]), nil
+}
+
+// heirOf returns the name that the draft's file has been renamed over, if that still has the base, and otherwise own.
+func (d *leftover) heirOf(ctx context.Context, own site) site {
+	s := &d.state
+	history, _ := own.dir.History().Of(ctx, own.name) // Any failure leaves the draft its own name, where it replaces nothing.
+	i := slices.IndexFunc(history, func(r folder.Revision) bool { return r.File == s.File && !r.Ignored && hasBytes(&r.Entry, s.Base) })
+	if i < 0 {
+		return own
+	}
+	heir, _ := d.folder.HeirOf(ctx, &history[i].Entry)
+	if heir == (folder.FileID{}) {
+		return own
+	}
+	names, _ := d.folder.NamesOf(ctx, heir)
+	for _, l := range names {
+		at := site{dir: d.folder.In(l.Parent), name: l.Name}
+		if at.now, _ = at.dir.Stat(ctx, at.name); hasBytes(&at.now, s.Base) {
+			return at
+		}
+	}
+	return own
 }
 
 // search is for a draft that says nothing of its file but a name that leads nowhere, as one of

@@ -63,15 +63,10 @@ func (f *Folder) NamesOf(ctx context.Context, id folder.FileID) ([]folder.Link, 
 	})
 }
 
-// NamesOfHeir returns the names of the file that a synced one, e, has since been renamed over.
-func (f *Folder) NamesOfHeir(ctx context.Context, e *Entry) ([]folder.Link, error) {
-	return reading(ctx, f, "find the names of", "a file", func() ([]folder.Link, error) {
-		return inTree(&f.shared, func(t *folder.Tree) ([]folder.Link, error) {
-			if heir := t.HeirOf(e.Dot); heir != (folder.FileID{}) {
-				return t.NamesOf(heir), nil
-			}
-			return nil, nil
-		})
+// HeirOf returns the file that a synced one, e, has since been renamed over, or else zero.
+func (f *Folder) HeirOf(ctx context.Context, e *Entry) (folder.FileID, error) {
+	return reading(ctx, f, "find the names of", "a file", func() (folder.FileID, error) {
+		return inTree(&f.shared, func(t *folder.Tree) (folder.FileID, error) { return t.HeirOf(e.Dot), nil })
 	})
 }
 

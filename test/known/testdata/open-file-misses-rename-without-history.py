@@ -1,21 +1,21 @@
-"""A keeps no history. A program there has written to `draft`, and keeps it open. B renames `draft` over `final`, and syncs. The program then closes it.
-The save should follow the rename, and leave one file, `final`, with the edit. With CONTROL=1 A keeps history."""
+"""A program on A has written to `draft`, and keeps it open. B renames `draft` over `final`, and syncs. A purges its history, and is killed.
+The recovered edit should follow the rename, and leave one file, `final`. With CONTROL=1 A keeps its history."""
 
-# Needs luck.
-
-from known_lib import *
+from mount_lib import CONTROL, Program, settle, sh, sync, until, verdict, world
 
 with world() as w:
     a, b = w.circle("ab", mount=True)
-    CONTROL or a.restart("--history-days", "0")
-    a.shell("echo draft > draft; echo older > final")
-    settle([a, b])
-    with open(a.mount / "draft", "r+b", buffering=0) as f:
-        f.write(b"EDIT!")
-        # Starting a program here would close a copy of the file, and so save it.
-        os.rename(b.mount / "draft", b.mount / "final")
-        until(lambda: a.read("final") != b"older\n", "the rename arrives")
-        time.sleep(3)
+    sh("echo draft > draft; echo older > final", a.mount)
+    sync(a, b)
+    p = Program()
+    p(f"f = open('{a.mount}/draft', 'r+b', buffering=0); f.write(b'EDIT!')")
+    until(lambda: any((a.home / "drafts-1").glob("*")), "the edit has a draft")
+    sh("mv draft final", b.mount)
+    sync(b)
+    CONTROL or a.run("history", "--purge", "/", "--yes")
+    a.stop(kill=True), p.end()
+    sh(f"umount -l {a.mount}", "/", check=False)
+    a.up(mount=True)
     settle([a, b]), settle([a, b])
-    files = b.contents()
+    files = b.folder()
     verdict(files != {"final": b"EDIT!\n"}, f"the folder has {files}")
