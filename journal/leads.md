@@ -36,7 +36,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 ## The fixes to the mount
 
-- Writer on main, reader on 0.2.0, WAL with `synchronous=FULL`: 19 extra names, conflict copies, in 4 s (one run; 21 with both on 0.2.0). docs/mount.md says only that the *writing* device must be new.
 - Writer on 0.2.0, reader on main, rollback journals: `db-journal (conflict ...)` copies, and "disk I/O error" for the reader (one run).
 - A stray `db-shm` stayed after a WAL writer and a remote reader had both closed.
 - Not tried: held files across new keys; real file managers and sftp; power cuts; mappings and `O_SYNC`; the stale-editor fixes.
