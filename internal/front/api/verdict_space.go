@@ -12,7 +12,7 @@ func (s *Status) judgeSpace(known device.Safety) {
 	s.Problems = append(s.Problems, unfitFiles(known)...)
 	for _, dir := range known.Foreign {
 		s.Problems = append(s.Problems, "This device did not write "+text.Safe(dir)+" in its home, or no longer has the keys to it. No space is freed while it is there. "+
-			"If identity/ is from a backup, put back the newer one. Otherwise stop the device and delete that directory.")
+			"If identity/ is from a backup, put back the newer one, or stop the device and try `lockbox export` or `lockbox init --new-circle`, which use a spare key. Otherwise stop the device and delete that directory.")
 	}
 	if known.PinsLost {
 		s.Problems = append(s.Problems, "This device's list of pins is damaged, so nothing is pinned: pin again what it should keep.")

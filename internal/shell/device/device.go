@@ -108,6 +108,9 @@ func (d *Device) open(m mode) error {
 	if err := h.recallLimits(); err != nil {
 		return err
 	}
+	if m == exporting {
+		h.adoptSpares(h.Disk, keys, h.Secret)
+	}
 	d.id, d.name = keys.ID, keys.Name
 	d.keys.Store(keys)
 	d.latch = newLatch(d)
@@ -149,6 +152,9 @@ func (d *Device) open(m mode) error {
 	}
 	h.noteBirth(d.id)
 	h.discardRetractions(d.id)
+	if err := h.tendSpares(keys); err != nil { // A full disk must not keep the device from starting.
+		h.Logger.Warn("the spare of this home's key stays as it is until the next start", "error", err)
+	}
 	jobs.Start(d.replica)
 	stillThere, err := h.presenceCheck()
 	if err != nil {

@@ -110,6 +110,12 @@ func (h *home) past() (*identity.Keys, *circle.Log, error) {
 	}
 	if keys != nil {
 		log, err := sidecar.ReadLogs(h.Disk, keys.Tenure, keys.Circle)
+		for _, spare := range h.adoptSpares(h.Disk, keys, h.Secret) {
+			// That tenure's files must not reach a device that it knew to be evicted.
+			if later, unread := sidecar.ReadLogs(h.Disk, spare.Tenure, keys.Circle); err == nil && unread == nil {
+				log, err = log.Merge(later.Since(log.Heads()))
+			}
+		}
 		return keys, log, err
 	}
 	// A store is only ever made after keys are. New keys could not open it.

@@ -85,8 +85,12 @@ func (g *ignoredFiles) open(d *Device, m mode) error {
 // loadKeys returns nil if nothing has been ignored yet. Stale keys are sealed under one
 // of the device's earlier keys, which a thief may have.
 func (g *ignoredFiles) loadKeys() (keys *identity.Keys, stale bool, err error) {
-	for i, kem := range g.d.keys.Load().KEMs() {
-		keys, err = identity.Load(g.disk(), identity.KeysFile, ignoredSecret(&identity.Keys{KEM: kem}))
+	var secrets []identity.Secret
+	for _, kem := range g.d.keys.Load().KEMs() {
+		secrets = append(secrets, ignoredSecret(&identity.Keys{KEM: kem}))
+	}
+	for i, secret := range secrets {
+		keys, err = identity.Load(g.disk(), identity.KeysFile, secret)
 		if stale = i > 0; !errors.Is(err, identity.ErrLocked) {
 			break
 		}
@@ -97,6 +101,9 @@ func (g *ignoredFiles) loadKeys() (keys *identity.Keys, stale bool, err error) {
 			err = fmt.Errorf("their keys are missing: put %s/%s back from a backup", ignoredDir, identity.KeysFile)
 		}
 		return nil, false, err
+	}
+	if err == nil && (stale || g.mode == exporting) {
+		g.d.home.adoptSpares(g.disk(), keys, secrets...)
 	}
 	return keys, stale, err
 }
@@ -136,12 +143,19 @@ func (g *ignoredFiles) found(old *identity.Keys) (*identity.Keys, error) {
 		func() error { return h.Disk.Mkdir(ignoredDir) },
 		func() error { return h.Disk.SyncDir(".") },
 		func() error { return replica.Create(g.disk(), keys.Tenure, log) },
+		func() error {
+			if old == nil {
+				return nil
+			}
+			return keys.KeepSpare(g.disk(), store.IndexDir(keys.Tenure), ignoredSecret(g.d.keys.Load()))
+		},
 		func() error { return g.save(keys) },
 	} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("make the store of ignored files: %w", err)
 		}
 	}
+	_ = removeSpares(g.disk(), store.IndexDir(keys.Tenure)) // The device's old keys open those. Otherwise they go with their indexes.
 	return keys, nil
 }
 

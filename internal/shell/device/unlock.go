@@ -190,7 +190,7 @@ func (h *home) sealed() bool {
 	_, err := identity.Load(h.Disk, identity.KeysFile, h.Secret)
 	_, guarded := errors.AsType[*identity.Guarded](err)
 	names, err := h.Disk.List(path.Dir(identity.KeysFile))
-	return guarded && err == nil && !slices.ContainsFunc(names, func(name string) bool {
+	return guarded && err == nil && !h.hasSpares() && !slices.ContainsFunc(names, func(name string) bool {
 		return strings.HasPrefix(name, path.Base(identity.JoiningFile))
 	})
 }

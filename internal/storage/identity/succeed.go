@@ -37,11 +37,14 @@ func (k *Keys) Succeed(old *Keys) {
 	for _, use := range lastingUses {
 		k.Lasting[use] = old.LastingKey(use)
 	}
-	// Releases up to 0.2.0 did not note whose indexes they had left, so no list would be whole.
-	if k.Former = nil; len(old.OldKEM) == 0 || len(old.Former) > 0 {
+	if k.Former = nil; old.listsFormer() {
 		k.Former = slices.Concat([]circle.DeviceID{old.ID}, old.FormerIDs())
 	}
 }
+
+// listsFormer is false of the keys of releases up to 0.2.0, which did not note whose indexes
+// they had left. No list that grew from those would be whole.
+func (k *Keys) listsFormer() bool { return len(k.OldKEM) == 0 || len(k.Former) > 0 }
 
 // FormerIDs returns Former for as long as there are old keys, and so may be old indexes.
 func (k *Keys) FormerIDs() []circle.DeviceID {

@@ -1,0 +1,115 @@
+package device
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/org"
+)
+
+// snapshot reads a stopped home, and returns what copies that over it again, as `cp -a` would.
+func (n *node) snapshot() (copyOver func()) {
+	files := map[string][]byte{}
+	n.check(filepath.WalkDir(n.cfg.Home, func(name string, e fs.DirEntry, err error) error {
+		if err == nil && e.Type().IsRegular() {
+			files[name], err = os.ReadFile(name)
+		}
+		return err
+	}))
+	return func() {
+		for name, data := range files {
+			n.check(os.MkdirAll(filepath.Dir(name), 0o700))
+			n.check(os.WriteFile(name, data, 0o600))
+		}
+	}
+}
+
+func (n *node) exports(want map[string]string) {
+	n.t.Helper()
+	var err error
+	n.Device, err = OpenForExport(n.cfg)
+	n.check(err)
+	for path, text := range want {
+		n.reads(path, text)
+	}
+	n.check(n.Shortfall(""))
+	n.down()
+}
+
+func TestBackupWithEarlierKeysCopiedOverAHomeLosesNoLaterSave(t *testing.T) {
+	for _, way := range []string{"join", "new circle"} {
+		t.Run(way, func(t *testing.T) {
+			c := newCircle(t, "a", "b")
+			a, b := c[0], c[1]
+			a.put(ignore.FileName, "*.key\n", replica.Synced)
+			a.put("old.key", "private", replica.Saved)
+			copyOver := a.down().snapshot()
+			enter := func() {
+				if way == "join" {
+					a.join(b, "a", false)
+				} else {
+					_, _, err := Refound(a.cfg, "a", nil)
+					a.check(err)
+					a.up()
+				}
+				a.eventually("erased its old keys", func() bool { return len(a.keysOnDisk().OldKEM) == 0 })
+			}
+			if way == "join" {
+				b.evict(a)
+			}
+			enter()
+			b.down()
+			a.put("thesis", "long", replica.Saved)
+			a.put("new.key", "secret", replica.Saved)
+			a.down()
+			copyOver()
+			want := map[string]string{"thesis": "long", "old.key": "private", "new.key": "secret"}
+			a.exports(want)
+
+			if s := a.up().Replica().Status(); len(s.Foreign) != 1 {
+				t.Errorf("a start with the backup's keys must leave the later index alone, and leaves %v", s.Foreign)
+			}
+			a.down()
+			b.up()
+			enter()
+			for path, text := range want {
+				a.reads(path, text)
+			}
+			if s := a.Replica().Status(); s.Files != 2 || s.Conflicts+len(s.Foreign) > 0 {
+				t.Errorf("%d files, %d conflicts, and %v left", s.Files, s.Conflicts, s.Foreign)
+			}
+		})
+	}
+}
+
+func TestJoinAfterABackupKeepsTheEvictionsOfTheLaterTenure(t *testing.T) {
+	c := newCircle(t, "a", "b", "thief")
+	a, b, thief := c[0], c[1], c[2].down()
+	copyOver := a.down().snapshot()
+	b.evict(a)
+	a.join(b, "a", false).awaitState(circle.Member)
+	b.down()
+	a.evict(thief)
+	a.down()
+	copyOver()
+	if a.join(b.up(), "a", false).Log().Live(thief.ID()) {
+		t.Error("the later tenure's files come back to a circle that has the evicted device")
+	}
+}
+
+func TestASealedHomeHasNoSpareKey(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	a.evict(b.down())
+	if !b.join(a, "b", false).home.hasSpares() {
+		t.Fatal("a home that has joined again has no spare key")
+	}
+	setPolicy(helpdesk, a, org.UnlockHub)
+	if b.awaitSealed(); b.home.hasSpares() {
+		t.Error("the local secret alone opens a key")
+	}
+}
