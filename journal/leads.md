@@ -52,8 +52,7 @@ None has a script.
 - A device whose `store/` is restored from an older copy served an old version, while one member had lost its packs and the other was off. It repeats with one seed of a tester's load, and the cause is unknown.
 - `sync` waited about 60 s with every member online, after a flipped byte on a cache. A synced rename was undone after two homes were restored from backups. Each was seen once.
 - A device that has lost its store cannot start on a full disk.
-- `export` of a killed home that has lost its newest segment exits 0 without the last saves. An unsynced `chmod` is dropped when a device joins again.
-- A backup from before a join or a new circle, copied over the home, replaces the keys. Saves that only that device had are then unreadable.
+- An unsynced `chmod` is dropped when a device joins again.
 - A leaver destroys its key once one member has its record, and tells no other.
 - git, used by turns, leaves conflict copies of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices.

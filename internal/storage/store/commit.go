@@ -106,7 +106,11 @@ func (s *Store) Commit(l lane.Lane) error {
 		s.hurried.Store(&done)
 		defer close(done)
 	}
-	return s.commit(tails...)
+	err := s.commit(tails...)
+	if err == nil {
+		s.Index.newest.note()
+	}
+	return err
 }
 
 // giveWay waits a little for any urgent commit. An fsync is several requests to the

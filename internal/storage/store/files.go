@@ -25,6 +25,9 @@ type series struct {
 	fs          disk.FS
 	dir, suffix string
 
+	// noted has the numbers of the notes that open found: see newest.go.
+	noted []uint32
+
 	mu    sync.Mutex
 	files map[uint32]*file
 	last  uint32
@@ -70,6 +73,8 @@ func (s *series) open(fsys disk.FS, dir, suffix string) error {
 			s.last = max(s.last, uint32(n))
 			if name == stem+suffix {
 				s.files[uint32(n)] = &file{num: uint32(n), named: true}
+			} else if name == stem+newestSuffix {
+				s.noted = append(s.noted, uint32(n))
 			}
 		}
 	}
