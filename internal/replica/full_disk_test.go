@@ -125,6 +125,25 @@ func TestOnlyHolderIsNamedThoughItsReportIsForgotten(t *testing.T) {
 	}
 }
 
+func TestFileOfAnEvictedWriterIsNamedThoughItsHoldersReportIsForgotten(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	a, b, c := n[0], n[1], n[2]
+	w.between(a, b).urgentOnly, w.between(a, c).urgentOnly = true, true
+	c.put("big", random(2<<20))
+	c.write("small") // This brings the header along.
+	w.run(time.Minute)
+	b.evict(c)
+	w.run(2 * time.Second)
+	if count, paths := a.MaybeOnlyOn(b.self); count != 0 {
+		t.Errorf("b has said what it holds, yet %q may be there", paths)
+	}
+	w.isolate(a)
+	a.restart(a.dropIndex)
+	if count, paths := a.MaybeOnlyOn(b.self); count != 1 || fmt.Sprint(paths) != "[big]" {
+		t.Errorf("%d files may be only on b: %q", count, paths)
+	}
+}
+
 func TestHeadersThatDoNotFitAreNoProgress(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a, b := n[0], n[1]

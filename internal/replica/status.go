@@ -266,6 +266,30 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 	return only.Len(), somePaths(tree, only)
 }
 
+// MaybeOnlyOn counts the files that no member is known to hold, and that no other member wrote, unless
+// the given one has just said what it holds. It names a few. A kill forgets the latest reports.
+func (r *Replica) MaybeOnlyOn(id circle.DeviceID) (count int, paths []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for f := range r.peers.flows() {
+		if f.session.peer == id && f.reported() {
+			return 0, nil
+		}
+	}
+	if r.book.Peer(id) == nil {
+		return 0, nil
+	}
+	tree := r.archive.tree
+	unheld, _ := r.book.Count(tree.Files.Minus(r.committer.undurable()))
+	var maybe causal.Set
+	for v := range tree.Each(unheld) {
+		if r.book.Peer(v.Author) == nil && r.Holders(v) == nil {
+			maybe.Add(v.Dot)
+		}
+	}
+	return maybe.Len(), somePaths(tree, maybe)
+}
+
 // somePaths names a few of some versions.
 func somePaths(tree *folder.Tree, dots causal.Set) (paths []string) {
 	const named = 5

@@ -76,6 +76,9 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	if target == o.d.id && s.Absent > 0 {
 		p.add("%s", absentWarning(s.Absent))
 	}
+	if count, paths := o.d.replica.MaybeOnlyOn(target); count > 0 {
+		p.add("No member is known to hold %s, which may be on %s alone.", text.Files(count, paths), text.Safe(s.Log.Label(target)))
+	}
 	if s.State == replica.CatchingUp && target != o.d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
 	}
