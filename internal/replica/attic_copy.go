@@ -146,9 +146,16 @@ func (c *atticCopy) write(s folder.Stray, fill filler) ([]*folder.Version, error
 	return made.Versions, err
 }
 
-// ours returns the circle's record of one of the attic's versions, or nil.
+// ours returns the circle's record of one of the attic's versions, or of the one that it echoes, or nil.
 func (c *atticCopy) ours(v *folder.Version) *folder.Version {
-	if ours := c.r.archive.tree.Get(v.Dot); c.sameCircle && ours != nil && ours.ID == v.ID {
+	tree := c.r.archive.tree
+	if ours := tree.Get(v.Dot); c.sameCircle && ours != nil && ours.ID == v.ID {
+		return ours
+	} else if !c.sameCircle || v.Echoes() == (causal.Dot{}) {
+		return nil
+	}
+	original := v.Extra.Origin.Echoes
+	if ours := tree.Get(original.Dot); ours != nil && ours.Ref() == original && (ours.Kind == folder.Stub || ours.Content == v.Content) {
 		return ours
 	}
 	return nil
@@ -158,10 +165,10 @@ func (c *atticCopy) ours(v *folder.Version) *folder.Version {
 func (c *atticCopy) knows(v *folder.Version) bool {
 	r, a := c.r, &c.r.archive
 	if ours := c.ours(v); ours != nil {
-		if a.live(v.Dot) {
-			r.wants.requeue(causal.SetOf(v.Dot).Minus(r.book.Content)) // Its content may be nowhere else.
+		if a.live(ours.Dot) {
+			r.wants.requeue(causal.SetOf(ours.Dot).Minus(r.book.Content)) // Its content may be nowhere else.
 		}
-		return ours.Kind != folder.Stub || !a.tree.Waiting.Has(v.Dot) // Otherwise only its header ever came.
+		return ours.Kind != folder.Stub || !a.tree.Waiting.Has(ours.Dot) // Otherwise only its header ever came.
 	} else if !c.sameCircle || a.tree.Get(v.Dot) != nil || !a.log.Covered().Has(v.Dot) {
 		return false
 	}

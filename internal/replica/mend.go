@@ -13,12 +13,25 @@ import (
 // its segments alone, and no member will supply a damaged envelope. So whatever only the table
 // still knows is said again. It is first looked for on overlay, which shows the home and keeps nothing
 // that is written, so that a sound home stays as it is.
-func Mend(cfg Config, overlay disk.FS) error {
+func Mend(cfg Config, overlay disk.FS) error { return mend(cfg, overlay, (*archive).unwritten) }
+
+// MendUnshared is Mend for a return to the same circle. It writes nothing if the members can supply all that is damaged.
+func MendUnshared(cfg Config, overlay disk.FS) error {
+	return mend(cfg, overlay, func(a *archive) causal.Set {
+		unshared := a.unwritten()
+		for _, p := range a.r.book.Peers {
+			unshared = unshared.Minus(p.Content)
+		}
+		return unshared
+	})
+}
+
+func mend(cfg Config, overlay disk.FS, atRisk func(*archive) causal.Set) error {
 	cfg.Offline, cfg.Wake = true, func(Job) {}
 	trial := cfg
 	trial.Disk, trial.Salvage = overlay, true
 	damaged := false
-	if err := audited(trial, func(r *Replica) error { damaged = len(r.archive.unwritten()) > 0; return nil }); err != nil || !damaged {
+	if err := audited(trial, func(r *Replica) error { damaged = len(atRisk(&r.archive)) > 0; return nil }); err != nil || !damaged {
 		return err
 	}
 	return audited(cfg, func(r *Replica) error {

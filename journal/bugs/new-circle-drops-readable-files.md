@@ -10,7 +10,7 @@
 
 **Not chosen.** Reading the old table in the new tenure. Its key would have to outlive the keys that a renewal is meant to end.
 
-**Left.** Joining the same circle again mends nothing: the members usually have the envelope, and saying a whole chain again could bring back files that they have since deleted. `verify` tells of a loss there.
+**Left.** Joining the same circle again was [seen to later](damaged-rejoin-loses-file.md).
 
 **Cost.** `init --new-circle`, a join of another circle and a renewal read the segments once more.
 

@@ -146,9 +146,12 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		return Membership{}, fmt.Errorf("%s is in another circle: run `lockbox leave` first, or choose another --home", h.Home)
 	}
 	if old != nil && !code.For(old.Circle) {
-		if err := h.confirmMove(old); err != nil {
-			return Membership{}, err
-		}
+		err = h.confirmMove(old)
+	} else if old != nil {
+		err = h.confirmReturn(old)
+	}
+	if err != nil {
+		return Membership{}, err
 	}
 	keys, retry, err := h.joiningKeys(code, old, keepKey)
 	if err != nil {

@@ -17,8 +17,18 @@ func (h *home) confirmMove(keys *identity.Keys) error {
 		return nil
 	} else if err := h.confirmLacks(keys); err != nil {
 		return err
-	} else if err := replica.Mend(h.replicaConfig(keys), disk.CopyOnWrite(disk.Dir(h.Home))); err != nil && h.Confirm != nil {
-		return h.Confirm("This home's index may be damaged, and cannot be repaired, so files that still read may be lost to the new circle (" +
+	}
+	return h.mend(keys, replica.Mend, "to the new circle")
+}
+
+// confirmReturn mends what only this home has, before it joins its own circle again.
+func (h *home) confirmReturn(keys *identity.Keys) error {
+	return h.mend(keys, replica.MendUnshared, "when it joins again")
+}
+
+func (h *home) mend(keys *identity.Keys, mend func(replica.Config, disk.FS) error, when string) error {
+	if err := mend(h.replicaConfig(keys), disk.CopyOnWrite(disk.Dir(h.Home))); err != nil && h.Confirm != nil {
+		return h.Confirm("This home's index may be damaged, and cannot be repaired, so files that still read may be lost " + when + " (" +
 			text.Safe(err.Error()) + "). To keep them, run `lockbox export` first.")
 	}
 	return nil

@@ -46,3 +46,33 @@ func TestNewCircleKeepsWhatOnlyTheTableKnows(t *testing.T) {
 		})
 	}
 }
+
+func TestJoiningAgainKeepsWhatOnlyTheTableKnows(t *testing.T) {
+	c := newCircle(t, "a", "b")
+	a, b := c[0], c[1]
+	a.put("notes", "first", replica.Synced)
+	a.down().up().awaitState(circle.Member)
+	for _, path := range []string{"kept", "edited", "deleted"} {
+		a.put(path, "old", replica.Synced)
+	}
+	b.down()
+	a.put("notes", "second", replica.Saved)
+	a.put("thesis", "long", replica.Saved)
+	a.down()
+	names, err := filepath.Glob(filepath.Join(a.cfg.Home, "store/index-*/*.seg"))
+	a.check(err)
+	a.check(os.Truncate(names[len(names)-1], 0))
+	b.up().evict(a)
+	b.put("edited", "new", replica.Saved)
+	_, err = b.Files().Remove(b.ctx(), "deleted", false)
+	b.check(err)
+	a.cfg.Confirm = func(warning string) error { t.Error(warning); return nil }
+	a.join(b, "a", false).eventually("brought its files back", func() bool { return !a.Status().Returning })
+	settle(a, b)
+	for path, text := range map[string]string{"kept": "old", "edited": "new", "notes": "first", "thesis": "long"} {
+		b.reads(path, text)
+	}
+	if s := b.Replica().Status(); s.Files != 5 || s.Conflicts != 1 || s.Damaged > 0 { // The second notes are a copy.
+		t.Errorf("%d files, %d conflicts, %d damaged", s.Files, s.Conflicts, s.Damaged)
+	}
+}
