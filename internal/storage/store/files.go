@@ -71,9 +71,10 @@ func (s *series) open(fsys disk.FS, dir, suffix string) error {
 		stem, _, _ := strings.Cut(name, ".")
 		if n, err := strconv.ParseUint(stem, 10, 32); err == nil {
 			s.last = max(s.last, uint32(n))
-			if name == stem+suffix {
+			switch name {
+			case stem + suffix:
 				s.files[uint32(n)] = &file{num: uint32(n), named: true}
-			} else if name == stem+newestSuffix {
+			case stem + newestSuffix:
 				s.noted = append(s.noted, uint32(n))
 			}
 		}
