@@ -1,6 +1,6 @@
 # Joining the same circle again dropped files that still read
 
-**Found by** the tester of the operator's tools.
+**Found by** reading the fix for a new circle, which left it.
 
 **Symptom.** One block of a segment was zeroed, and every file still read. The device was evicted and joined again, and the files that only it had were gone.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It also names the current files that the target wrote, and that nobody is known to hold. After a rebuild that can name a file which an offline member has.
 
-**Left.** A file that another device wrote, and that only the target still has, is not named until the target has reported again.
+**Left.** A file that another device wrote, and that only the target still has, was [seen to later](evict-misses-file-of-another-writer.md).
 
 **Test.** `TestOnlyHolderIsNamedThoughItsReportIsForgotten`.

@@ -1,6 +1,6 @@
 # After a crash, evict did not name a file that only its target had
 
-**Found by** the tester of the known limits.
+**Found by** reading [an earlier fix](evict-forgets-only-holder.md), which left it.
 
 **Symptom.** C wrote a file that only B stored, and was evicted. A was killed, and `evict b` there said nothing of the file.
 
