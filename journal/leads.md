@@ -49,7 +49,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 None has a script.
 
-- A device whose `store/` is restored from an older copy served an old version, while one member had lost its packs and the other was off. It repeats with one seed of a tester's load, and the cause is unknown.
 - `sync` waited about 60 s with every member online, after a flipped byte on a cache. A synced rename was undone after two homes were restored from backups. Each was seen once.
 - A device that has lost its store cannot start on a full disk.
 - An unsynced `chmod` is dropped when a device joins again.

@@ -67,6 +67,7 @@ func (c *catchUp) doubtStore(emptied bool) {
 	if c.emptied = emptied && len(dirs) == 1 && len(c.r.book.Peers) > 0; !c.alone() && c.fallenBehind() {
 		c.Filled = false
 	}
+	c.mark.recall()
 }
 
 func (c *catchUp) fallenBehind() bool { return c.emptied || !c.mark.reached() }

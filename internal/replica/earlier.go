@@ -48,7 +48,9 @@ func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 		return nil
 	}
 	edits := r.earlier.AbsentEdits(e.Version, func(h *folder.Version) bool { return h.Content == e.Content })
-	if kept == nil && len(edits) == len(r.archive.editsUnder(&e.Meta)) { // It is no side of a conflict.
+	if !r.cfg.Salvage && slices.ContainsFunc(edits, r.mayHaveServed) { // An export says which files are old.
+		return nil
+	} else if kept == nil && len(edits) == len(r.archive.editsUnder(&e.Meta)) { // It is no side of a conflict.
 		return forerunner
 	} else if kept = r.earlier.StandIns(edits, kept...); len(kept) == 0 {
 		return nil
@@ -56,4 +58,11 @@ func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 		return old
 	}
 	return nil
+}
+
+// mayHaveServed reports whether an edit may once have been whole here. The version before it would
+// then be a step back for the programs that have read or written it.
+func (r *Replica) mayHaveServed(v *folder.Version) bool {
+	_, author, _ := v.Byline()
+	return author == r.self && v.Author == r.self || r.wants.damaged.Has(v.Dot) || r.catchUp.mark.before.Has(v.Dot)
 }

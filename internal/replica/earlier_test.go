@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -153,5 +156,68 @@ func TestConflictCopyDoesNotReadAsTheFileBeforeIt(t *testing.T) {
 	side := entries[slices.IndexFunc(entries, func(e folder.Entry) bool { return e.ConflictOf != "" })]
 	if c.Earlier(&side); side.Content == old.Content {
 		t.Errorf("%s reads as what was deleted", side.Path)
+	}
+}
+
+// wantNoStandIn requires that a path's content is absent, and that it reads as no earlier version.
+func (n *node) wantNoStandIn(path string) {
+	n.w.t.Helper()
+	e := must.Get(n.archive.tree.Lookup(path))
+	current := e.Content
+	if n.Has(e.Version) {
+		n.w.t.Fatalf("%s is whole\n%s", path, Describe(n.Replica))
+	} else if n.Earlier(&e); e.Content != current {
+		n.w.t.Fatalf("%s has gone back to an earlier version\n%s", path, Describe(n.Replica))
+	}
+}
+
+func TestRestoredDiskServesNothingOlderThanItHasServed(t *testing.T) {
+	for name, c := range map[string]struct {
+		part   string
+		writer int
+	}{"store": {"store", 1}, "home": {"", 0}} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "c")
+			a, writer := n[0], n[c.writer]
+			writer.put("f", random(4<<10))
+			w.run(time.Second)
+			part, backup := filepath.Join(a.home, c.part), t.TempDir()
+			a.restart(func() { must.Get(0, os.CopyFS(backup, os.DirFS(part))) })
+			w.connectAll()
+			halfSent(w, n, func() {
+				writer.put("f", random(3<<20))
+				writer.write("y0")
+			})
+			a.restart(func() { must.Get(0, errors.Join(os.RemoveAll(part), os.CopyFS(part, os.DirFS(backup)))) })
+			for range 2 {
+				w.connect(a, n[2])
+				w.run(time.Minute)
+				a.wantNoStandIn("f")
+				a.restart(a.dropIndex)
+			}
+		})
+	}
+}
+
+func TestRebuiltIndexServesNothingInPlaceOfADamagedVersion(t *testing.T) {
+	for writer, name := range []string{"its own", "another's"} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b")
+			a := n[0]
+			n[writer].put("f", random(300<<10))
+			w.run(time.Second)
+			a.restart(func() {})
+			w.connectAll()
+			save := n[writer].put("f", random(300<<10))
+			w.run(time.Second)
+			w.isolate(a)
+			a.damage(save)
+			a.scrub()
+			a.restart(a.dropIndex)
+			w.run(time.Minute)
+			a.scrub()
+			w.run(time.Minute)
+			a.wantNoStandIn("f")
+		})
 	}
 }

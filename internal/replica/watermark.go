@@ -22,6 +22,20 @@ type watermark struct {
 	sidecar.Synced
 	// dueAt, unless zero, is when to bring that up to date.
 	dueAt time.Time
+	// before has the headers that the file named whenever the store was found to lack some. Programs
+	// here may have read any of those versions.
+	before causal.Set
+}
+
+// recall is called after the replay, to bring before up to date.
+func (m *watermark) recall() {
+	cfg, dir := &m.r.cfg, store.IndexDir(m.r.cfg.Tenure)
+	if cfg.Salvage {
+		return
+	} else if m.before = sidecar.ReadBefore(cfg.Disk, dir); !m.reached() && !m.before.Includes(m.Headers) {
+		m.before = m.before.Union(m.Headers)
+		_ = sidecar.WriteBefore(cfg.Disk, dir, m.before) // A full disk must still start.
+	}
 }
 
 // reached reports whether the archive has all that it once shared.

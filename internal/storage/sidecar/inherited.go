@@ -5,10 +5,8 @@ import (
 	"io/fs"
 	"path"
 
-	"lockbox/internal/base/compact"
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/storage/store"
 )
 
 // InheritedName is the file that lists what an index had from releases up to 0.2.0.
@@ -19,14 +17,13 @@ func NoteInherited(fsys disk.FS, dir string, dots causal.Set) error {
 	if _, err := disk.Salvage(fsys, InheritedName(dir)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return disk.WriteFile(fsys, InheritedName(dir), store.AppendRecord(nil, store.KindMark, func(b []byte) []byte { return causal.AppendSet(b, dots) }))
+	return writeDots(fsys, InheritedName(dir), dots)
 }
 
 // Inherited returns those of some versions that it lists. If it cannot be read, that may be all.
 func Inherited(fsys disk.FS, dir string, among causal.Set) causal.Set {
-	data, err := disk.Salvage(fsys, InheritedName(dir))
-	if record, ok := store.ParseRecord(data); ok && err == nil {
-		return among.Intersect(causal.ReadSet(compact.NewReader(record.Payload)))
+	if dots, sound, _ := readDots(fsys, InheritedName(dir)); sound {
+		return among.Intersect(dots)
 	}
 	return among
 }
