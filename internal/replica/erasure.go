@@ -15,6 +15,7 @@ type erasure struct {
 // waits may have been synced, if its marks had yet to become durable. A later waiver does
 // not excuse it, even at the next start, since that may come from an old disk of its author's.
 func (e *erasure) begin() {
+	e.r.store.Chunks.SkipLost(e.r.cfg.Now())
 	e.dots = e.left().Union(e.r.wants.damaged).Union(e.waiting().Minus(e.r.archive.firm.Waived()))
 }
 

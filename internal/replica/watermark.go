@@ -27,12 +27,15 @@ type watermark struct {
 	before causal.Set
 }
 
-// recall is called after the replay, to bring before up to date.
+// recall is called after the replay, to act on a store that proves to be old.
 func (m *watermark) recall() {
 	cfg, dir := &m.r.cfg, store.IndexDir(m.r.cfg.Tenure)
 	if cfg.Salvage {
 		return
-	} else if m.before = sidecar.ReadBefore(cfg.Disk, dir); !m.reached() && !m.before.Includes(m.Headers) {
+	} else if m.before = sidecar.ReadBefore(cfg.Disk, dir); m.reached() {
+		return
+	}
+	if m.r.store.Chunks.SkipLost(cfg.Now()); !m.before.Includes(m.Headers) {
 		m.before = m.before.Union(m.Headers)
 		_ = sidecar.WriteBefore(cfg.Disk, dir, m.before) // A full disk must still start.
 	}

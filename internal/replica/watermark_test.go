@@ -65,3 +65,25 @@ func TestWatermarkIsKeptOnAFullDisk(t *testing.T) {
 	w.run(5 * time.Second)
 	a.wantDoubt("f")
 }
+
+func TestRefillUsesNoNumberOfALostPack(t *testing.T) {
+	for _, part := range []string{"store", "store/chunks"} {
+		t.Run(part, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b")
+			a, data := n[0], random(300<<10)
+			a.put("f", data)
+			w.run(5 * time.Second)
+			lost := a.storeFiles("chunks/*.pack")
+			a.erase(part)
+			a.restart(func() {})
+			w.connectAll()
+			w.run(5 * time.Second)
+			a.wantFile("f", data)
+			for _, name := range lost {
+				if _, err := os.Stat(name); err == nil {
+					t.Errorf("a backup that is copied over the home would replace %s", name)
+				}
+			}
+		})
+	}
+}

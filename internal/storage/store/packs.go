@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/content"
 )
@@ -55,6 +56,17 @@ func (c *Chunks) settled() []*file {
 
 // Packs returns the numbers of all packs, oldest first.
 func (c *Chunks) Packs() []uint32 { return c.series.numbers() }
+
+// SkipLost is called when packs of unknown numbers have been lost. It has new ones take numbers that those are
+// unlikely to have had, since a backup may yet be copied over the home, and a pack is known by number and size.
+func (c *Chunks) SkipLost(now time.Time) {
+	const least, spread, limit = 10_000, 100_000, 50_000_000 // Names have eight digits.
+	c.series.mu.Lock()
+	defer c.series.mu.Unlock()
+	if c.series.last < limit {
+		c.series.last += least + uint32(uint64(now.UnixMilli())%spread)
+	}
+}
 
 // Check reads the chunks of the given packs from the disk and compares each
 // with its hash. It drops those that fail, and takes back any that pass again. After each pack it calls more with
