@@ -50,8 +50,5 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 None has a script.
 
 - `sync` waited about 60 s with every member online, after a flipped byte on a cache. A synced rename was undone after two homes were restored from backups. Each was seen once.
-- A device that has lost its store cannot start on a full disk.
-- An unsynced `chmod` is dropped when a device joins again.
-- A leaver destroys its key once one member has its record, and tells no other.
 - git, used by turns, leaves conflict copies of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices.
