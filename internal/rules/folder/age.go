@@ -38,17 +38,23 @@ func (t *records) byAge(versions []*Version) []*Version {
 			under[v.Dot] = t.throughStubs(under[v.Dot])
 		}
 	}
+	for _, old := range list { // Stubs may be all that ties a version to its successor.
+		if v := among[old.Dot][0]; v.by.Dot != (causal.Dot{}) && among[v.by.Dot] == nil && v.carried() == nil {
+			next := t.heir(v)
+			under[next] = append(under[next], v.Dot)
+		}
+	}
 	slices.SortStableFunc(list, func(a, b dated) int { return cmp.Compare(a.date, b.date) })
 	sorted := make([]*Version, 0, len(list))
 	var add func(causal.Dot)
 	add = func(d causal.Dot) {
-		if same := among[d]; same != nil {
-			delete(among, d)
-			for _, old := range under[d] {
-				add(old)
-			}
-			sorted = append(sorted, same...)
+		same, older := among[d], under[d] // A version that is forgotten still links those on either side.
+		delete(among, d)
+		delete(under, d)
+		for _, old := range older {
+			add(old)
 		}
+		sorted = append(sorted, same...)
 	}
 	for _, v := range list {
 		add(v.Dot)

@@ -119,3 +119,28 @@ func TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten(t *testing.T) {
 	b.receive(a.log[known+3])
 	b.wantHistory("f", "last", "later", "first", "old")
 }
+
+// Only the stubs tie the first version to the later one, which came before all of them.
+func TestVersionThatCameBeforeItsStubsIsOlderThanWhatReplacedThem(t *testing.T) {
+	for _, c := range []struct{ stubs, forgotten int }{{1, 0}, {1, 1}, {3, 0}, {3, 1}} {
+		a, b := pair(t, "f")
+		known := len(a.log)
+		for _, text := range slices.Concat([]string{"first"}, []string{"x", "y", "z"}[:c.stubs], []string{"later", "last"}) {
+			a.wait(time.Minute)
+			a.put("f", text)
+		}
+		first, stubs, later := a.log[known], a.log[known+1:][:c.stubs], a.log[known+1+c.stubs]
+		first.Order, later.Order = 0, 0
+		b.Add(&later, false)
+		b.Add(&first, true)
+		for _, v := range stubs {
+			b.Add(&Version{Header: v.Header}, false)
+		}
+		b.Show(b.Get(later.Dot))
+		for _, v := range stubs[c.stubs-c.forgotten:] {
+			b.Drop(b.Get(v.Dot))
+		}
+		b.receive(a.log[len(a.log)-1])
+		b.wantHistory("f", "last", "later", "first", "old")
+	}
+}
