@@ -5,6 +5,14 @@ and renames the link. The file ends as `old` and `extra`.
 
 **Cause.** The link's rename counts as a move, and wins. The plain rename lists no lost name.
 
-**Fix.** None. Two changes to what is written were thought through. If every rename listed its lost name, two renames made apart
-would give both names. If renaming a link did not count, the link's old name would return wherever it had been seen. So the rule
-of merging must change, and 0.2.0 would then show another folder. No bytes are lost.
+**Why no writer can fix it.** 0.2.0 must show the same folder, so the rule of merging stays, and only what is written can change. By that rule a version
+that lists any lost name keeps all its names, unless another lists them as lost. A writer cannot know what is done apart, and so has three choices. Each was built and tried.
+
+| Choice | This case | What breaks |
+|---|---|---|
+| The plain rename lists `old` as lost | right | Any two renames of one file that are made apart give it both names. |
+| The link's rename lists nothing | right | A renamed link gets its former name back from any edit that was made apart. |
+| As today | `old` and `extra` | This case. |
+
+The first two break commoner cases. A chore could take `old` away afterwards, but only while a head still shows that `new` came from it. After an edit none does, and the
+same heads arise from a rename of `new` to `old`, which must stand. It was not built. No bytes are lost.

@@ -8,7 +8,6 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | Seed | Commit | Fails with | Cause |
 |---|---|---|---|
 | 915000003, with `--crash-at=233` | 0bc97ac | same: a removed name is back | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one of them: see `heads.allNames`. To let both go would lose a file that each user meant to keep. |
-| 790007995 | e047999 | honest: history is out of order | A device that had joined again got two new versions of a file from a checkpoint, then an old one, and then the stub between them, which was later forgotten. Not traced further. No bytes are lost. |
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
 
@@ -22,6 +21,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 790003461 | e047999 | A cache lost bytes of a file as it was being written. The writer shared chunks of its base, of which the cache had a part and meant to keep none. It pinned that base after a collection had done its marking. | Reading a chunk keeps it through a collection that is under way, as asking for it did. | `TestCollectionKeepsWhatIsReadMeanwhile` |
 | 930003996 | 0bc97ac | A rename and a deletion of a linked file's names were undone. One device had joined again and brought the file back. A second one then added each name that it knew. | It adds no name that the file has, or has lost. | `TestSecondDeviceToReturnGivesNoLinkedFileItsOldNamesAgain` |
 | 918010946; 2043448 | 0bc97ac; ada6498 | History was out of order. A checkpoint listed a version that came after its waiting successors, and a later one forgot the stub between them. | A version that came after its replacer goes by its date. | `TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten` |
+| 790007995 | 75f5229b | History was out of order. A device got two new versions from a checkpoint, then an old one, and only then the stub between them, which was later forgotten. The old one was neither late nor overtaken by what replaced it. | The old one names the stub as its replacer, and the new one replaces that. History follows this link, whether the stub is here or not. Across two stubs that are both forgotten there is still no link. | `TestVersionThatCameBeforeItsStubsIsOlderThanWhatReplacedThem` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong

@@ -96,6 +96,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			case t.Shown.Has(ref.Dot):
 				take(old, by)
 			case (old.by.Authors == nil || old.by.echo && !removal.echo) && t.Past.Has(ref.Dot):
+				if old.by.Authors == nil && t.leavesBody(v, gone) {
+					t.noteOutlived(old)
+				}
 				t.rows.Delete(historyKey(old))
 				t.file(old, old.at, removal, by)
 			default:

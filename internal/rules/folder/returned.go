@@ -31,6 +31,29 @@ func (t *Tree) notePassing(v *Version) {
 	}
 }
 
+// leavesBody reports whether v, which is taking effect, shows a file, or gives way to one that does.
+func (t *Tree) leavesBody(v *Version, gone *Removal) bool {
+	if gone != nil {
+		return !gone.Deleted && t.Shown.Has(gone.Dot)
+	}
+	return v.Kind.hasBody()
+}
+
+// noteOutlived is notePassing for a version that came as history, and for those that it has replaced.
+// Their carriers have stayed until a successor shows, since that might have been lost.
+func (t *Tree) noteOutlived(v *Version) {
+	for trail, i := []*Version{v}, 0; len(t.returns) > 0 && i < min(len(trail), maxTrail); i++ {
+		if trail[i].carried() == nil {
+			t.noteReturn(trail[i])
+		}
+		for _, ref := range trail[i].Replaces {
+			if old := t.Named(ref); old != nil && old.cameLate() {
+				trail = append(trail, old)
+			}
+		}
+	}
+}
+
 // noteReturn is called with each version that takes effect.
 func (t *Tree) noteReturn(v *Version) {
 	if o := v.carried(); o == nil {
