@@ -8,7 +8,6 @@
 
 **Fix.** A piece is read in steps, each paid for before the next, and under a low limit a connection's buffer is fixed at 64 to 208 KiB.
 
-**What is left.** Each connection may still be its buffer and one first window ahead, a few hundred kilobytes, once. The same case now takes in 1.6 MB in its first 30 s, of which 0.6 MB is the limit.
-A receiver cannot take back a window that it has given.
+The same case then still took in 1.6 MB in its first 30 s, for [another cause](connections-run-ahead-of-download-limit.md).
 
 **Test.** `TestALongUrgentFrameIsReadAtTheLimitAndShowsItsProgress`.

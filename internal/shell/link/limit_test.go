@@ -43,3 +43,31 @@ func TestALongUrgentFrameIsReadAtTheLimitAndShowsItsProgress(t *testing.T) {
 		<-b.got[lane.Urgent]
 	})
 }
+
+func TestAFirstTransferStaysNearALowLimit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const rate = 20_000
+		a, b := overPipe(t, nil, NewLimit(rate))
+		a.push(lane.Bulk, make([]byte, 300_000))
+		for s := int64(1); s <= 10; s++ {
+			time.Sleep(time.Second)
+			b.Conn.mu.Lock()
+			arrived := b.inbox.arrived
+			b.Conn.mu.Unlock()
+			if arrived < s*rate || arrived > s*rate+2*minWindow {
+				t.Fatalf("after %d s, %d bytes have come", s, arrived)
+			}
+		}
+		<-b.got[lane.Bulk]
+	})
+}
+
+func TestOneWholePieceConfirmedOpensTheWindow(t *testing.T) {
+	var w window
+	now := time.Now()
+	piece := int64(w.room(now))
+	w.send(piece, now)
+	if w.ack(piece, 0, now.Add(30*time.Millisecond)); w.size < firstWindow {
+		t.Errorf("the window is %d", w.size)
+	}
+}

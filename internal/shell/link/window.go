@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	// firstWindow is where a window starts, once the peer has shown that it has no low limit.
 	firstWindow = 256 << 10
 	minWindow   = 4 * minPiece
 	// baseLife is how long a measurement of the empty path is trusted.
@@ -19,6 +20,7 @@ const (
 // empty path's time plus a quarter.
 type window struct {
 	creditOnly           bool // the carrier keeps the queue short itself
+	opened               bool // size has been raised to firstWindow
 	size                 int64
 	sent, arrived, freed int64 // running totals of piece costs
 	flights              []flight
@@ -56,7 +58,7 @@ func (w *window) room(now time.Time) int {
 		return piece
 	}
 	if w.size == 0 {
-		w.size, w.trend = firstWindow, 3
+		w.size, w.trend = minWindow, 3
 	}
 	// A piece takes a sixteenth of the round trip to send, or 250 µs if that is
 	// longer: smaller ones would only cost system calls.
@@ -92,6 +94,10 @@ func (w *window) send(cost int64, now time.Time) {
 func (w *window) ack(arrived, freed int64, now time.Time) bool {
 	if arrived < w.arrived || arrived > w.sent || freed < w.freed || freed > w.sent {
 		return false
+	}
+	// A peer with a limit confirms only a twentieth of a second's worth at once.
+	if !w.opened && arrived-w.arrived >= minPiece {
+		w.size, w.opened = max(w.size, firstWindow), true
 	}
 	w.arrived, w.freed = arrived, freed
 	n := 0
