@@ -17,7 +17,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 ## The operator's tools
 
 - A renewal resets the times of directories that hold ignored files, on the other device too (one run). It did not repeat in two tries without a mount, with the times set and unset.
-- `leave` during a renewal's 6 s should get its signing key back from `identity/next` (read).
 
 ## The fixes to joining again
 

@@ -74,6 +74,9 @@ func (d *Device) retireKeys(status replica.Status) error {
 	case len(keys.OldKEM) > 0 && self.State == circle.Member && !status.Returning && !d.underOldKey:
 		keys.OldKEM, keys.Renewing = nil, false
 	case keys.Sign != nil && self.State == circle.Left && d.owner.leaveIsKnown():
+		if err := disk.Discard(d.home.Disk, identity.NextFile); err != nil { // An unfinished renewal has the key too.
+			return err
+		}
 		keys.Sign = nil
 	default:
 		return nil
