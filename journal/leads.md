@@ -48,6 +48,6 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 
 None has a script.
 
-- `sync` waited about 60 s with every member online, after a flipped byte on a cache. A synced rename was undone after two homes were restored from backups. Each was seen once.
+- `sync` waited about 60 s with every member online, after a flipped byte on a cache ([one such wait](bugs/cache-stops-dropping-for-a-minute.md) is fixed, but may not be that one). A synced rename was undone after two homes were restored from backups. Each was seen once.
 - git, used by turns, leaves conflict copies of `COMMIT_EDITMSG` and its reflogs.
 - `HEAD.lock` still reaches other devices.

@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
+	"lockbox/internal/replica/fence"
 )
 
 func TestCacheFreesWhatComesAfterItHasGivenUpAFetch(t *testing.T) {
@@ -29,6 +30,20 @@ func TestCacheFreesWhatComesAfterItHasGivenUpAFetch(t *testing.T) {
 	must.Get(0, err)
 	lease.Release()
 	if w.run(time.Minute); cache.Status().Stored > 1<<20 {
+		t.Errorf("it stores %d bytes\n%s", cache.Status().Stored, Describe(cache.Replica))
+	}
+}
+
+// A read that ends meanwhile has the cache vouch for a leaving file again.
+func TestCacheDropsOnAfterAllThatWasLeavingHasStayed(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	cache := n[2]
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	saved := cache.put("f", random(2<<20)).Versions[0]
+	w.stepUntil(func() bool { return len(cache.fence.Leaving()) > 0 })
+	cache.mu.Do(func() { cache.wants.consider(saved, nil) })
+	if w.run(fence.AnswerTime / 4); cache.Status().Stored > 1<<20 {
 		t.Errorf("it stores %d bytes\n%s", cache.Status().Stored, Describe(cache.Replica))
 	}
 }

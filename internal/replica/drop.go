@@ -39,7 +39,7 @@ func (c *cacher) askToDrop(dots causal.Set) {
 // of the lock meanwhile.
 func (c *cacher) dropGranted() {
 	r, n := c.r, &c.r.fence
-	if len(n.Leaving()) == 0 {
+	if !n.Raised() {
 		return
 	}
 	var gone causal.Set

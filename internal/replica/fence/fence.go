@@ -33,11 +33,15 @@ type Fence struct {
 	question uint64
 	until    time.Time
 	retreats int
+	raised   bool
 }
 
 // Leaving returns the versions whose content is here, and is vouched for to nobody. Callers
 // must not change the set.
 func (n *Fence) Leaving() causal.Set { return n.leaving }
+
+// Raised reports whether a question has yet to be ended by Lower, even if nothing is leaving any more.
+func (n *Fence) Raised() bool { return n.raised }
 
 // Until returns the end of the wait for answers, or of the retreat, or the zero time.
 func (n *Fence) Until() time.Time { return n.until }
@@ -52,7 +56,7 @@ func (n *Fence) Raise(dots causal.Set, now time.Time) bool {
 		return false
 	}
 	n.leaving, n.until = causal.SetOf(dots.Take(maxLeaving)...), now.Add(AnswerTime)
-	n.question++
+	n.question, n.raised = n.question+1, true
 	return true
 }
 
@@ -101,7 +105,7 @@ func (n *Fence) Lower(peers []*Peer, granted causal.Set, now time.Time, rand io.
 	for _, p := range peers {
 		p.questionDue, p.awaited, p.yes = nil, 0, nil
 	}
-	if kept, n.leaving = n.leaving, nil; granted.Includes(kept) {
+	if kept, n.leaving, n.raised = n.leaving, nil, false; granted.Includes(kept) {
 		n.until, n.retreats = time.Time{}, 0
 		return kept
 	}
