@@ -16,6 +16,7 @@ would have it download whatever a new member is still fetching from elsewhere.
 
 **What is left.** Reports are not passed on. Once the cache has dropped a file, the laptop knows of no second copy, so `status` says that the file is only there, and `sync` does not end
 ([script](../../test/known/testdata/sync-behind-a-cache-never-ends.py)). That errs on the safe side. To end it, a receipt would have to count hearsay, or the cache to keep everything.
+The firm mark will not do as hearsay: it says that a version once had two copies, and stays when they are lost.
 Nor is a file passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
 
 **Tests.** `TestACachePassesOnWhatItDoesNotKeep` and `TestACacheFetchesNothingForAMemberThatReachesAHolder`.
