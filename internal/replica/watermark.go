@@ -27,18 +27,27 @@ type watermark struct {
 	before causal.Set
 }
 
-// recall is called after the replay, to act on a store that proves to be old.
+// recall is called after the replay, to act on what the file knows and the store does not.
 func (m *watermark) recall() {
 	cfg, dir := &m.r.cfg, store.IndexDir(m.r.cfg.Tenure)
 	if cfg.Salvage {
 		return
 	} else if m.before = sidecar.ReadBefore(cfg.Disk, dir); m.reached() {
+		m.restoreMarks()
 		return
 	}
 	if m.r.store.Chunks.SkipLost(cfg.Now()); !m.before.Includes(m.Headers) {
 		m.before = m.before.Union(m.Headers)
 		_ = sidecar.WriteBefore(cfg.Disk, dir, m.before) // A full disk must still start.
 	}
+}
+
+// restoreMarks makes firm again the saves that were whole here, and now wait. A firm mark can take 15 s to
+// reach a segment, and without it damage to such a save would bring back the version before.
+func (m *watermark) restoreMarks() {
+	a := &m.r.archive
+	waiting := a.tree.Waiting.Intersect(m.Firm)
+	a.hearFirm(a.own(waiting).Union(waiting.Intersect(m.r.wants.damaged)))
 }
 
 // reached reports whether the archive has all that it once shared.

@@ -87,3 +87,27 @@ func TestRefillUsesNoNumberOfALostPack(t *testing.T) {
 		})
 	}
 }
+
+func TestKillAndDamageDoNotTakeBackASyncedSave(t *testing.T) {
+	for writer, name := range []string{"its own", "another's"} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b")
+			a, data := n[0], random(300<<10)
+			a.put("f", random(300<<10))
+			w.run(time.Minute)
+			save := n[writer].put("f", data)
+			w.run(3 * time.Second)
+			a.damage(save)
+			a.kill()
+			a.open()
+			w.run(time.Minute)
+			if got, err := a.read("f"); err == nil {
+				t.Fatalf("it reads %d bytes\n%s", len(got), Describe(a.Replica))
+			}
+			a.wantNoStandIn("f")
+			w.connectAll()
+			w.run(time.Minute)
+			a.wantFile("f", data)
+		})
+	}
+}
