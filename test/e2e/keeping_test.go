@@ -251,3 +251,29 @@ func TestAScanLeavesTheDaysWork(t *testing.T) {
 	b.Stop()
 	c.Run("get", "notes", w.Path("notes"))
 }
+
+func TestPinIsNotContentWithAnEarlierVersion(t *testing.T) {
+	w, a, b := pair(t)
+	c := w.Node("third")
+	c.Join(a)
+	c.Up()
+	old, current := proctest.Random(300_000), proctest.Random(3<<20)
+	a.Put("d/f", old)
+	w.Settle(a, b, c)
+	c.Stop()
+	a.Put("d/f", current)
+	w.Settle(a, b)
+	c.Up("--download-limit", "20KB")
+	c.Await("has heard of the new version", func(s api.Status) bool { return s.Absent == 1 })
+	a.Stop()
+	b.Stop()
+	awaitPeers(c, 0)
+	for _, path := range []string{"d/f", "/"} {
+		if r := c.Try(nil, "pin", path); r.Status == 0 || !strings.Contains(r.Stderr, "online") {
+			t.Errorf("pin %s: %+v", path, r)
+		}
+	}
+	if c.Cat("d/f") != old {
+		t.Error("the earlier version does not stand in")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"lockbox/internal/front/checkout"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
@@ -78,6 +80,9 @@ func (s *reader) conflicts(r *http.Request) ([]Entry, error) {
 }
 
 func (s *reader) history(r *http.Request) ([]Revision, error) {
+	if _, err := s.files.Stat(r.Context(), r.PathValue("path")); errors.Is(err, replica.ErrCatchingUp) {
+		return nil, err // It cannot say which version is current.
+	}
 	past, err := s.files.History().Of(r.Context(), r.PathValue("path"))
 	revisions, log := make([]Revision, len(past)), s.device.Log()
 	for i, p := range past {

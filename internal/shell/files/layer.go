@@ -28,6 +28,8 @@ type layer struct {
 	forPrograms bool
 	program     order.Program
 	condition   *condition
+	// noStandIns shows a file's current version even if only its last whole one can be read.
+	noStandIns bool
 	// ignoredBy is the shared replica, if r is the private one.
 	ignoredBy *replica.Replica
 	place     ignored.Place
@@ -143,9 +145,15 @@ func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
 	}
 	if l.present(&e); e.Version != nil {
 		err = l.r.Doubt(e.Version)
-		l.r.Earlier(&e)
+		l.standIn(&e)
 	}
 	return e, err
+}
+
+func (l *layer) standIn(e *Entry) {
+	if !l.noStandIns {
+		l.r.Earlier(e)
+	}
 }
 
 func (l *layer) version(t *folder.Tree, path, id string) (Entry, error) {
@@ -289,7 +297,7 @@ func (l *layer) list(path string) ([]Entry, error) {
 			return err
 		}
 		return p.EachEntry(path, func(e Entry) {
-			l.r.Earlier(&e)
+			l.standIn(&e)
 			emit(e)
 		})
 	})
@@ -311,17 +319,20 @@ func (l *layer) presenceNow(e *Entry) (p Presence) {
 }
 
 func (l *layer) remove(path string, recursive bool) (Result, error) {
+	plan := func(p *folder.Plan) error { return l.planRemoval(p, path, recursive) }
 	if !recursive {
-		return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.Remove(path, false) })
+		return l.apply(lane.Urgent, path, plan)
 	}
-	return l.changeInSteps(lane.Bulk, path, func(p *folder.Plan) error {
-		if e, err := p.Lookup(path); err == nil && e.IsDir() {
-			if err := l.r.DoubtAt(l.dir, path, folder.Subtree); err != nil {
-				return err // what has yet to arrive would stay
-			}
+	return l.changeInSteps(lane.Bulk, path, plan)
+}
+
+func (l *layer) planRemoval(p *folder.Plan, path string, recursive bool) error {
+	if e, err := p.Lookup(path); err == nil && e.IsDir() {
+		if err := l.r.DoubtAt(l.dir, path, folder.Subtree); err != nil {
+			return err // what has yet to arrive would stay
 		}
-		return p.Remove(path, true)
-	})
+	}
+	return p.Remove(path, recursive)
 }
 
 func (l *layer) rename(from, to string, opts RenameOptions) (Result, error) {

@@ -65,7 +65,7 @@ func (f *Folder) Remove(ctx context.Context, path string, recursive bool) (Resul
 func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, error) {
 	unlink := func(l *layer) (Result, error) {
 		return l.apply(lane.Urgent, path, func(p *folder.Plan) error {
-			err := p.Remove(path, false)
+			err := l.planRemoval(p, path, false)
 			if err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike() && l.r.DeletesInBurst() {
 				sure()
 			}

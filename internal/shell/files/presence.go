@@ -48,11 +48,13 @@ func (f *Folder) Pin(ctx context.Context, path string) (res Result, err error) {
 	if err := f.StartPin(ctx, path); err != nil {
 		return res, err
 	}
+	current := *f
+	current.shared.noStandIns = true
 	// A file may be replaced while it is on its way.
 	for again := true; again; {
 		var dots causal.Set
 		res, again = Result{}, false
-		err = f.Walk(ctx, path, true, func(e Entry, p Presence) error {
+		err = current.Walk(ctx, path, true, func(e Entry, p Presence) error {
 			if res.count(&e.Meta); e.Content.Stored() && !e.Ignored {
 				dots.Add(e.Dot)
 				again = again || !p.Local && p.Pinned
