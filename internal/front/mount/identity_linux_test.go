@@ -51,7 +51,13 @@ func TestTreeImportedOnBothIsStoredOnce(t *testing.T) {
 	save := func(d *device) func() {
 		return func() {
 			must(t, os.MkdirAll(d.path("tree/sub"), 0o755))
-			d.write("tree/sub/f", string(noise))
+			// The end goes first. Appends that take over two seconds make a version of part of the file, which history rightly keeps.
+			f := d.open("tree/sub/f", os.O_WRONLY|os.O_CREATE)
+			for _, part := range [][2]int{{size - 1, size}, {0, size - 1}} {
+				_, err := f.WriteAt(noise[part[0]:part[1]], int64(part[0]))
+				must(t, err)
+			}
+			must(t, f.Close())
 		}
 	}
 	apart(a, b, save(a), save(b))
