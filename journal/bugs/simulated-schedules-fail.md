@@ -10,6 +10,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 915000003, with `--crash-at=233` | 0bc97ac | same: a removed name is back | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one of them: see `heads.allNames`. To let both go would lose a file that each user meant to keep. |
 | 1100006931; 1200001229 | 75f5229b | kept: a version that no header replaces is not shown | The check, which counts a bare header as having reached a device. The author sent only that, since it had replaced the version. In the first it was evicted before the successor left, and brought that back. In the second a power cut tore both, and neither had been called saved. The check is unchanged. |
 | 1100015219 | 75f5229b | honest: a synced chmod is denied | The check. On a device whose content was erased, the chmod waits for its file's bytes, and a user there deleted the file's directory. A waiting chmod puts no name in doubt, on purpose: see `Unshown`. The check is unchanged. |
+| 881002810 | 575cd846 | durable: an acknowledged removal is not there | A cache dropped a file and gave it a second name, as another device deleted it. The cache then removed the first name. That was written as an edit of bytes that it lacks, which waits there, and was called saved. Not traced further. |
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
 
