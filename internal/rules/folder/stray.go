@@ -19,6 +19,8 @@ type Stray struct {
 	// first is the path of the first of its names, and whole has them in their order.
 	first string
 	whole *Meta
+	// mate is the version that gave its mate's bytes, if it had one: see mateOf.
+	mate *Version
 }
 
 // A strayDir is a directory of another tenure's folder. The root's is nil.
@@ -36,7 +38,7 @@ func (t *naming) Strays() (strays []Stray) {
 		for _, name := range t.fileNames(g) {
 			for _, f := range t.slot(g, name).files {
 				f.copy = false
-				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.linkPath(f.parts[0].meta.link()), &f.parts[0].meta})
+				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.linkPath(f.parts[0].meta.link()), &f.parts[0].meta, t.bodyOfMate(g, name)})
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -170,6 +172,9 @@ func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 		return err
 	}
 	at, rank := Link{n.in.home().id, n.name}, n.slot.underrank(nil, 0)
+	if !n.isFile() && p.t.overrides(&s, &n) {
+		rank = asideRank
+	}
 	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.first)))
 	if h := p.t.headsOf(FileID(id[:])); len(h.bodies()) == 1 { // It has come back under another of its names.
 		merged := h.merge()

@@ -56,13 +56,15 @@ func (d *leftover) database(ctx context.Context, r *Recovered) (db site, sum [16
 
 // harmsDatabase reports whether r could corrupt a database if it took its name. Damage leaves one of
 // a pair at an earlier state than the other, and another device may have replaced a log's database.
+// A log that may replace nothing, as after a join, changes its database even if its own name is free.
 func (d *leftover) harmsDatabase(ctx context.Context, r *Recovered) bool {
 	db, sum, isLog := d.database(ctx, r)
-	if isLog && d.mate == nil && db.now.Kind == folder.File && db.now.Content.Sum != sum && !d.folder.WroteHere(&db.now) {
-		return true
-	}
 	reader := content.NewReader(r.Lease, r.Content)
 	defer reader.Close()
+	if isLog && d.mate == nil && db.now.Kind == folder.File && !d.folder.WroteHere(&db.now) &&
+		(db.now.Content.Sum != sum || d.state.Rewrite && sqlite.Starts(reader, sqlite.WALMagic)) {
+		return true
+	}
 	if !isLog && !sqlite.Starts(reader, sqlite.Magic) {
 		return false
 	}
