@@ -67,13 +67,9 @@ func (t *table) isGitLock(at spot) bool {
 	if !strings.HasSuffix(at.name, ".lock") {
 		return false
 	}
-	hasHead := func(n *node) bool {
-		_, err := n.dir.view.Stat(t.ctx, git.Head)
-		return err == nil
-	}
-	found := at.name == git.IndexLock && hasHead(at.parent)
+	found := at.name == git.IndexLock && t.isRepository(at.parent)
 	for dir, depth := at.parent, 0; !found && dir.parent != nil && depth < folder.MaxDepth; dir, depth = dir.parent, depth+1 {
-		found = dir.name == "refs" && hasHead(dir.parent)
+		found = dir.name == "refs" && (t.isRepository(dir.parent) || dir.parent.name == "logs" && t.isRepository(dir.parent.parent))
 	}
 	if !found {
 		return false
@@ -81,6 +77,19 @@ func (t *table) isGitLock(at spot) bool {
 	lease := at.parent.dir.view.LeaseFor(at.name, nil)
 	defer lease.Release()
 	return !t.folder.Ignores(lease)
+}
+
+// isRepository reports whether git would take a directory for a repository's own, or for a linked worktree's.
+func (t *table) isRepository(dir *node) bool {
+	if dir == nil {
+		return false
+	}
+	kind := func(name string) folder.Kind {
+		e, _ := dir.dir.view.Stat(t.ctx, name) // What is missing has no kind.
+		return e.Kind
+	}
+	head := kind(git.Head)
+	return (head == folder.File || head == folder.Symlink) && (kind("objects") != folder.Stub || kind("commondir") == folder.File)
 }
 
 func (n *node) unsavedLock() bool { return n.dirty() && n.file.gitLock && !n.stored.exists() }
