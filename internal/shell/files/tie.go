@@ -92,6 +92,9 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	}
 	tied, ok := tiedTo(log)
 	if log.ConflictOf != "" {
+		if !ok {
+			tied, ok = f.firstTie(ctx, at, log)
+		}
 		return tied, ok && log.Size() > sqlite.WALHeader && !f.inUseElsewhere(ctx, name, log) && !f.isFolded(ctx, name, file, tied)
 	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
 		return tied, false
@@ -102,7 +105,7 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	wrote, _ := f.firstSave(ctx, name, db)
 	parted := revived && log.Time > db.Time || db.Author != wrote.Author && wrote.Time < logged.Time
 	if wrote.Author == logged.Author && (!ok || !parted) {
-		return tied, false
+		return tied, ok && f.madeApart(ctx, name, file, tied, logged, wrote)
 	} else if !ok {
 		tied, ok = f.databaseWhenSaved(ctx, name, log)
 	}
@@ -162,6 +165,11 @@ func (f *Folder) tornCopy(ctx context.Context, at, name string, journal *File) (
 	for i := range history {
 		if e := &history[i].Entry; e.Kind == folder.File && e.Author == left.Author && (last == nil || e.Time > last.Time) {
 			last, sum = e, e.Content.Sum
+		}
+	}
+	for i := range copies {
+		if last != nil && savedWith(left, &copies[i], last) {
+			return copies[i].Content.Sum, true
 		}
 	}
 	return sum, last != nil && last.ConflictOf != ""
