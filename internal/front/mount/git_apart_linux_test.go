@@ -176,6 +176,19 @@ func TestIndexGoesWithABranchThatItsCommitterHasLeft(t *testing.T) {
 	}
 }
 
+func TestOldCopyOfTheIndexHidesNoFreshConflict(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one; git branch topic`)
+	apart(a, b, func() { a.sh(`cd r; echo 2 > f; git commit -qam two`) }, func() { b.sh(`cd r; git status`) })
+	b.sh(`cd r; git status; ls .git/index*conflict*`)
+	apart(a, b, func() { a.sh(`cd r; echo 1 > g; git add g; git commit -qm three; git checkout -q topic`) }, func() {
+		b.sh(`cd r; git checkout -q main`)
+	})
+	if got := b.sh(`cd r; echo 1 > next; git add next; git commit -qm next; git show --name-status --format=%D`); got != "HEAD -> main\n\nA\tnext\n" {
+		t.Errorf("the next commit has %q", got)
+	}
+}
+
 // These are the steps of `git commit -a`, with all of another device's `git status` before the last.
 func TestAnotherDevicesGitLeavesTheLockAlone(t *testing.T) {
 	for name, end := range map[string]string{"renamed": `mv index.lock index`, "deleted": `rm index.lock`} {

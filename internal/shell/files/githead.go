@@ -31,7 +31,7 @@ func (l *layer) self() (e Entry) {
 // head returns the state of the HEAD in l's directory. That includes when it came to its commit, so that
 // an index from an earlier visit does not pass for the present one.
 func (l *layer) head() digest {
-	state, _ := l.readHead()
+	state, _ := l.readHead(git.Head)
 	return state
 }
 
@@ -43,9 +43,9 @@ func (l *layer) common() *layer {
 	return l
 }
 
-// readHead is head, and also returns the text of the commit's id.
-func (l *layer) readHead() (state digest, commit string) {
-	text, file := l.readLocal(maxRef, l.named(git.Head))
+// readHead is head for HEAD or a conflict copy of it, and also returns the text of the commit's id.
+func (l *layer) readHead(name string) (state digest, commit string) {
+	text, file := l.readLocal(maxRef, l.named(name))
 	ref, symbolic := git.BranchOf(string(text))
 	if text == nil {
 		return digest{}, ""
@@ -56,8 +56,8 @@ func (l *layer) readHead() (state digest, commit string) {
 	id, file := common.readLocal(maxRef, common.named(ref))
 	if file.Kind == folder.Stub {
 		packed, _ := common.readLocal(git.MaxPackedRefs, common.named(git.PackedRefs))
-		for name, packedID := range git.Packed(string(packed)) {
-			if name == ref {
+		for packedRef, packedID := range git.Packed(string(packed)) {
+			if packedRef == ref {
 				id = []byte(packedID)
 			}
 		}
@@ -145,7 +145,7 @@ func (l *layer) matchIndex() (Result, error) {
 	if copies == nil {
 		return Result{}, err
 	}
-	head, commit := l.readHead()
+	head, commit := l.readHead(git.Head)
 	past := l.pastIndex(copies, head, commit)
 	return l.apply(lane.Urgent, git.IndexName, func(p *folder.Plan) error {
 		now, _ := p.Lookup(git.IndexName)
@@ -173,11 +173,10 @@ func isAstray(index *Entry, head digest) bool {
 
 // pastIndex returns, if there is one, the index that a device had before it left the branch which has won. The tag
 // does not tell it, since git writes the next branch's index before it moves HEAD. It must have the commit's tree.
-// A copy of a lower rank is from a conflict that git has gone on from.
 func (l *layer) pastIndex(copies []Entry, head digest, commit string) []Entry {
 	now, _ := inTree(l, l.named(git.IndexName)) // One that is gone has no tag.
 	object, ok := git.LoosePath(commit)
-	if !ok || !isAstray(&now, head) || !slices.ContainsFunc(copies, func(e Entry) bool { return e.Rank == now.Rank }) {
+	if !ok || !isAstray(&now, head) || !l.inFreshConflict(&now, copies) {
 		return nil
 	}
 	common := l.common()
@@ -192,6 +191,17 @@ func (l *layer) pastIndex(copies []Entry, head digest, commit string) []Entry {
 		}
 	}
 	return nil
+}
+
+// inFreshConflict reports whether git has yet to go on from a conflict of its index. A copy of a lower rank may be
+// from an old one. But beside an old copy each save raises the rank, so it is also enough that the index
+// goes with a HEAD which has lost.
+func (l *layer) inFreshConflict(index *Entry, copies []Entry) bool {
+	heads, _ := l.copiesOf(git.Head) // With none, the ranks decide.
+	return slices.ContainsFunc(copies, func(e Entry) bool { return e.Rank == index.Rank }) || slices.ContainsFunc(heads, func(e Entry) bool {
+		lost, _ := l.readHead(e.Name)
+		return lost == tagOf(index).head
+	})
 }
 
 func (l *layer) copiesOf(name string) ([]Entry, error) {
