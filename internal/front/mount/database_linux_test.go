@@ -230,3 +230,13 @@ func TestReaderDeletesNoCommitThatHasComeMeanwhile(t *testing.T) {
 		t.Errorf("the folder has %s", names)
 	}
 }
+
+func TestRefusedCheckpointLeavesNoPageInTheCache(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	a.session(`update t set v = 1`)
+	sync(a, b)
+	b.sh(`sqlite3 n.db "$1"`, values)
+	if b.read("n.db") != b.Cat("n.db") {
+		t.Error("the mount shows bytes that the folder does not have")
+	}
+}

@@ -176,7 +176,20 @@ func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
 }
 
 func (fi *fileIO) Writev(interrupted <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
-	h, off, done := fi.opener.handle(in.Fh), int64(in.Offset), 0
+	h := fi.opener.handle(in.Fh)
+	done, status := fi.writeParts(interrupted, h, in, parts)
+	if done < in.Size && !h.direct && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		// The kernel has copied the bytes into its cache before it asked, and may keep them there.
+		fi.mu.Lock()
+		h.file.node.refused = true // for an open that comes before the notice
+		fi.notices.add(notice{inode: h.file.node.id, pages: true})
+		fi.mu.Unlock()
+	}
+	return done, status
+}
+
+func (fi *fileIO) writeParts(interrupted <-chan struct{}, h *handle, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
+	off, done := int64(in.Offset), 0
 	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
 		return 0, status
 	}

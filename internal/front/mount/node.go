@@ -39,6 +39,7 @@ type node struct {
 	marker   bool // see marker
 	foreign  bool // its bytes were written on another device
 	private  bool // it is ignored, or waits for its maker's rules
+	refused  bool // a write to it has failed, and the kernel may have cached those bytes
 	links    uint16
 	mode     uint32
 	size     int64

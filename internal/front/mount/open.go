@@ -180,7 +180,7 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *fuse.OpenO
 	h.direct = o.coherentDirectIO && flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.handles == 0 &&
 		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)
 	out.Fh, out.OpenFlags = o.newID(), 0
-	if h.earlier == nil || !h.mappable { // A read from the cache would go unnoticed.
+	if (h.earlier == nil || !h.mappable) && !f.node.refused { // A read from the cache would go unnoticed.
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	if h.direct {
