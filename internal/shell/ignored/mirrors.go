@@ -51,7 +51,9 @@ type mirrors struct {
 	sides               *sides
 	wake                chan struct{}
 	pending, hasOrphans atomic.Bool
-	failed              atomic.Bool // Some slot could not be aligned.
+	// aligning says that what was pending is still being worked on.
+	aligning atomic.Bool
+	failed   atomic.Bool // Some slot could not be aligned.
 
 	notes   sync.Mutex
 	slots   map[slot]struct{}
@@ -142,6 +144,8 @@ func (m *mirrors) await(ctx context.Context) bool {
 
 // catchUp aligns what has been noted. No other call on the folder may be under way.
 func (m *mirrors) catchUp() {
+	m.aligning.Store(true)
+	defer m.aligning.Store(false)
 	m.notes.Lock()
 	slots := m.slots
 	m.slots = nil

@@ -45,7 +45,9 @@ func (s *Store) Report() Report {
 	if s.idle() || s.sides.doubt("") != nil {
 		return Report{}
 	}
-	s.catchUp()
+	if s.catchUp(); s.mirrors.aligning.Load() { // Another call has begun that work.
+		s.enter()()
+	}
 	return s.review.report()
 }
 
