@@ -67,6 +67,24 @@ func TestRestoringADirectoryKeepsBothSidesOfAConflict(t *testing.T) {
 	}
 }
 
+func TestRestoringADirectoryRedoesNoMoveThatWasUndone(t *testing.T) {
+	for _, c := range [][2]string{{"d/report", "d/junk/x"}, {"d/report", "d/a"}, {"d/a", "d/report"}, {"d/junk/x", "d/report"}} {
+		from, to := c[0], c[1]
+		a, b := pair(t, from, "d/junk/other")
+		b.wait(time.Hour)
+		since := b.clock
+		b.move(from, to)
+		meet(a, b)
+		a.wait(2 * time.Hour)
+		a.undo(b, since)
+		a.put(from, "new")
+		a.remove("d")
+		a.restore("d", "")
+		meet(a, b)
+		b.want("d/", "d/junk/", "d/junk/other=old", from+"=new", to+"=old")
+	}
+}
+
 func (d *device) undo(who *device, since int64) (report []Undone) {
 	d.do(func(p *Plan) error {
 		p.Undo(who.id, since, func(u Undone) { report = append(report, u) })

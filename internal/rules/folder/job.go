@@ -59,7 +59,7 @@ func (j *Job) Step(into *Plan) (done bool, err error) {
 	_, more := j.next()
 	p := j.plan
 	into.Drafts, into.Subject, into.Replaced, into.Kept = p.Drafts, p.Subject, p.Replaced, p.Kept
-	p.Drafts, p.Subject, p.Replaced, p.Kept = nil, -1, nil, nil
+	p.Drafts, p.Subject, p.Replaced, p.Kept, p.revived = nil, -1, nil, nil, nil
 	return !more, j.err
 }
 

@@ -34,6 +34,7 @@ type Plan struct {
 	now     int64
 	made    map[Link]*dir        // directories that the drafts make
 	written map[Link]int         // the draft that writes a file
+	revived map[FileID][]Link    // the names of the deleted files that the drafts bring back
 	parted  []part               // sides of conflicts that the drafts take from their files
 	reach   func(*Version) Reach // see Bound
 	missed  func(Undone)

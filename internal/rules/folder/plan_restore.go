@@ -94,9 +94,12 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 		return true
 	}
 	asItWas := n.slot.files == nil && n.slot.holds == nil && !slices.ContainsFunc(all, func(s side) bool {
-		return len(p.t.headsOf(s.File)) > 0 || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())
+		return p.livesElsewhere(s.File, n) || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())
 	})
 	if asItWas {
+		for _, s := range all {
+			p.noteRevived(&s.meta)
+		}
 		first := len(p.Drafts)
 		p.bringBack(slices.DeleteFunc(past, func(v *Version) bool {
 			return !slices.ContainsFunc(all, func(s side) bool { return s.File == v.File })
@@ -111,7 +114,7 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 	var rank int16
 	for i, s := range all {
 		m, victims := s.meta, []*Version(nil)
-		if len(p.t.headsOf(m.File)) > 0 { // It lives on under another name.
+		if p.livesElsewhere(m.File, n) {
 			m.File = FileID(s.ID[:])
 		}
 		if m.setNames(append([]Link{n.link()}, slices.DeleteFunc(p.freeNames(&m, top), func(l Link) bool { return l == s.at })...)); i == 0 {
@@ -123,8 +126,23 @@ func (p *Plan) undeleteName(n *node, top group) bool {
 		m.SetOrigin(s.inPlace())
 		m.adopt()
 		p.draft(&m, victims)
+		p.noteRevived(&m)
 	}
 	return true
+}
+
+// livesElsewhere reports whether a file that was deleted from n has another name, or is given one by the
+// drafts. After an undo of a move, both of its names have a last deletion.
+func (p *Plan) livesElsewhere(file FileID, n *node) bool {
+	names := p.revived[file]
+	return len(p.t.headsOf(file)) > 0 || names != nil && !slices.Contains(names, n.link())
+}
+
+func (p *Plan) noteRevived(m *Meta) {
+	if p.revived == nil {
+		p.revived = map[FileID][]Link{}
+	}
+	p.revived[m.File] = append(p.revived[m.File], m.Names()...)
 }
 
 // freeNames returns those of m's names that are under top, and that nothing has.
