@@ -229,3 +229,37 @@ func TestTemporaryNameOfACopyDoesNotGetItIgnored(t *testing.T) {
 	b.expectFiles("to/rsync", "1\n", "2\n")
 	b.expectFiles("to/get", "1\n", "2\n")
 }
+
+func TestWhatTheRulesAtItsSourceCoverWaitsForTheEndOfALargeCopy(t *testing.T) {
+	for name, last := range map[string]string{"the rules come": ".lockboxignore", "they never do": "src/a.c"} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			p := a.start(ruledProject+`head -c 35000000 /dev/urandom > "$1/out/app"; touch "$1/slow"
+				exec python3 -uc 'import os, shutil, sys
+copy = lambda name: shutil.copy(sys.argv[1] + "/" + name, "p/" + name)
+os.makedirs("p/src"); os.mkdir("p/out"); copy("out/app"); copy(".env")
+with open(sys.argv[1] + "/slow"), open("p/slow", "w"):
+	print("copying"); sys.stdin.read()
+copy(sys.argv[2])' "$1" "$2"`, t.TempDir(), last)
+			p.await("copying")
+			a.sh(`ls p/out`) // That sends what is due.
+			p.finish()
+			sync(a, b)
+			if a.expect("p/.env", "text\n"); last == ".lockboxignore" {
+				b.expectNoTrace("p/.env", "p/out/app")
+			} else {
+				b.expect("p/.env", "text\n")
+			}
+		})
+	}
+}
+
+func TestLargeCopyThroughLinksSendsNothingThatItsRulesCover(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`to=$PWD; cd "$1"; touch 1 2 3; set -- $(ls -i | sort -n | awk '{print $2}') # cp goes by inode numbers.
+		mv "$1" video; mv "$2" .env; mv "$3" .lockboxignore
+		head -c 40000000 /dev/urandom > video; echo secret > .env; echo .env > .lockboxignore; cp -rL "$PWD" "$to/p"`, t.TempDir())
+	sync(a, b)
+	b.expectNoTrace("p/.env")
+	b.expect("p/.lockboxignore", ".env\n")
+}

@@ -73,7 +73,7 @@ func (s *sources) habitsIn(in *fuse.InHeader, name string) ignored.Habit {
 	case copiesAll(by):
 		return ignored.CopiesIgnored
 	}
-	return ignored.CopiesTrees // A script may have picked this file, and then never brings the rules.
+	return ignored.CopiesTrees | ignored.PicksIgnored // A script may have picked this file, and then never brings the rules.
 }
 
 // copiesAll reports whether a program makes a directory only to copy all that is in its source.

@@ -70,7 +70,7 @@ type Maker struct {
 }
 
 // A Habit is something that a Maker does.
-type Habit uint8
+type Habit uint16
 
 // The habits.
 const (
@@ -86,6 +86,8 @@ const (
 	ReadsIgnored
 	// CopiesIgnored says that the file which it now makes is ignored where it comes from.
 	CopiesIgnored
+	// PicksIgnored is CopiesIgnored for a program that may never bring the rules which say so.
+	PicksIgnored
 	// GoesOn says that it is still at a copy, though this file need not be held.
 	GoesOn
 	// MakesAnew says that it refuses to open a file that exists, as mkstemp does.
@@ -101,6 +103,12 @@ type hold struct {
 	// announced has the names that the program has begun and not saved, and last the latest of them.
 	announced map[slot]mark
 	last      slot
+	// writing says that the latest is a file, and is not saved yet.
+	writing bool
+	// picks has the announced names that the rules at their source cover, and picked the entries
+	// made there. Those wait for the end of the copy, however large it is.
+	picks  map[slot]bool
+	picked Selection
 	// staging is the name of the latest file that the program means to rename.
 	staging string
 	entries Selection
@@ -109,7 +117,7 @@ type hold struct {
 	// that it has made a rules file since, which may ask for some of those.
 	covered []string
 	ruled   bool
-	// bytes is the size of all that it has held.
+	// bytes is the size of all that has been in entries.
 	bytes int64
 	// due says that its entries are to be sent though the program is still at work.
 	due bool
@@ -134,7 +142,7 @@ type holds struct {
 
 // begin needs the lock.
 func (hs *holds) begin(by Maker, until time.Time) *hold {
-	h := &hold{Maker: by, until: until, announced: map[slot]mark{}}
+	h := &hold{Maker: by, until: until, announced: map[slot]mark{}, picks: map[slot]bool{}}
 	hs.open = append(hs.open, h)
 	pace.Poke(hs.wake)
 	return h
@@ -152,8 +160,11 @@ func (hs *holds) announce(at slot, as mark, isDir, ofIgnored bool, by Maker, now
 	} else {
 		return
 	}
-	if h.last = at; !h.full() || ofIgnored {
+	if h.last, h.writing = at, !isDir; !h.full() || ofIgnored {
 		h.announced[at] = as
+	}
+	if by.Habits&PicksIgnored != 0 {
+		h.picks[at] = true
 	}
 	if by.Habits&Stages != 0 && !isDir {
 		h.staging = at.name
@@ -174,11 +185,13 @@ func (hs *holds) hasten(by order.Program) bool {
 	return false
 }
 
-func (hs *holds) prolong(by order.Program, now time.Time) {
+// goOn notes a name that a program makes, and that is not to be held.
+func (hs *holds) goOn(at slot, by order.Program, now time.Time) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	for _, h := range hs.open {
 		if h.Program == by {
+			h.last, h.writing = at, true
 			h.prolong(now)
 		}
 	}
@@ -218,14 +231,20 @@ func (hs *holds) saved(at slot, e *Entry, now time.Time) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	var into *hold
+	var picked bool
 	for _, h := range hs.open {
 		if at.name != "" && (h.announced[at] != "" || h.last == at) {
+			picked, h.writing = h.picks[at], h.writing && h.last != at
 			delete(h.announced, at)
+			delete(h.picks, at)
 			h.prolong(now)
 			into, h.ruled = h, h.ruled || at.name == ignore.FileName
 		}
 	}
 	if !isHeld(e) {
+		return
+	} else if picked {
+		into.picked.add(e)
 		return
 	} else if into == nil && len(hs.open) > 0 {
 		into = hs.open[len(hs.open)-1]
@@ -242,7 +261,7 @@ func (hs *holds) count() (files, dirs int, open bool) {
 	defer hs.mu.Unlock()
 	files, dirs = len(hs.sending.Files), len(hs.sending.Dirs)
 	for _, h := range hs.open {
-		files, dirs = files+len(h.entries.Files), dirs+len(h.entries.Dirs)
+		files, dirs = files+len(h.entries.Files)+len(h.picked.Files), dirs+len(h.entries.Dirs)
 	}
 	return files, dirs, len(hs.open) > 0 || files+dirs > 0
 }
@@ -279,7 +298,7 @@ func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) (o
 	}
 	if by.Habits&(CopiesTrees|MayCopyTrees|ReadsIgnored|CopiesIgnored) == 0 {
 		if by.Habits&GoesOn != 0 {
-			s.holds.prolong(by.Program, now)
+			s.holds.goOn(slot{dir, name}, by.Program, now)
 		}
 		return false
 	}
@@ -294,7 +313,7 @@ func (s *Store) Announce(dir folder.DirID, name string, isDir bool, by Maker) (o
 		if by.Habits&CopiesIgnored != 0 || of.on == Private && !of.held && by.Habits&MakesAnew != 0 {
 			as = mark(name)
 		}
-		s.holds.announce(slot{dir, name}, as, isDir, of.on == Private || by.Habits&(ReadsIgnored|CopiesIgnored) != 0, by, now)
+		s.holds.announce(slot{dir, name}, as, isDir, of.on == Private || by.Habits&(ReadsIgnored|CopiesIgnored|PicksIgnored) != 0, by, now)
 	}
 	_, inGit := ignore.GitDir(at.path) // Nothing that it rests on is held.
 	return overtakes && !inGit && s.holds.hasten(by.Program)

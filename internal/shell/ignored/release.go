@@ -111,6 +111,9 @@ func (hs *holds) take(all bool, now time.Time) (due Selection, covered []string,
 		if h.ruled {
 			covered, h.ruled = append(covered, h.covered...), false
 		}
+		if !h.picked.empty() && (all || h.Ended() || over && !h.writing) { // One large file can take longer than a pause.
+			hs.sending.Files, h.picked = append(hs.sending.Files, h.picked.Files...), Selection{}
+		}
 		files := h.entries.Files
 		// A file that is being staged has yet to get the name that it is judged by.
 		n := len(files)
@@ -120,7 +123,7 @@ func (hs *holds) take(all bool, now time.Time) (due Selection, covered []string,
 		h.due = false
 		hs.sending.Dirs, hs.sending.Files = append(hs.sending.Dirs, h.entries.Dirs...), append(hs.sending.Files, files[:n]...)
 		h.entries = Selection{Files: slices.Clone(files[n:])}
-		return over && h.entries.empty() && (len(h.announced) == 0 || now.Sub(h.until) > lateSave && h.Ended())
+		return over && h.entries.empty() && h.picked.empty() && (len(h.announced) == 0 || now.Sub(h.until) > lateSave && h.Ended())
 	})
 	hs.parting = guests != nil
 	return hs.sending, covered, guests
