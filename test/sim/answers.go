@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -83,7 +84,7 @@ func (p *process) checkAnswers() {
 				continue
 			}
 			if p.w.counts["answer withheld"]++; !doubtsAbsence(r.DoubtAt, t, s.last.Dot) && !listedWhileWaiting(t, s) {
-				if why := whyDenied(r.DoubtAt, t, s.last.Dot); why != "" {
+				if why := cmp.Or(whyDenied(r.DoubtAt, t, s.last.Dot), p.w.watch.twin.whyUntouched(p.device, t, s.last.Dot)); why != "" {
 					p.w.excuse(why)
 				} else {
 					p.w.fail(Honest, "%v answers as if there were no %v, which was synced", p.device, s)
@@ -143,6 +144,21 @@ func whyDenied(doubt doubter, t *folder.Tree, d causal.Dot) excuse {
 		why = deniedAsReplaced
 	}
 	return why
+}
+
+// whyUntouched returns the excuse, if there is one, for not listing the file of a touch that waits.
+// The version that it waits for has been deleted on d, so the file would be gone with the touch too.
+func (t twin) whyUntouched(d *device, tree *folder.Tree, touch causal.Dot) excuse {
+	if !tree.Waiting.Has(touch) || tree.Get(touch).Role != folder.Touch {
+		return ""
+	}
+	for dot, h := range t {
+		if at, entered := h.entered[d]; entered && at == d.indexedAt() && h.Strike && !tree.Waiting.Has(dot) &&
+			slices.ContainsFunc(t[touch].Needs, func(need causal.Dot) bool { return t[need].file == t[touch].file && h.victims().Has(need) }) {
+			return deniedAsDeleted
+		}
+	}
+	return ""
 }
 
 // listedWhileWaiting reports whether a save waits for its content, and its file or its

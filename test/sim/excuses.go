@@ -36,6 +36,12 @@ const (
 	unlistedWithItsFile excuse = "changed, and unlisted with a removed device's file"
 	// A device denies the name of a save of which it has only the header. A later save has taken that name away, and it doubts the new one.
 	deniedAsReplaced excuse = "denied as replaced, by a save that is in doubt"
+	// A chmod waits for its file's content, and the device has deleted the file meanwhile. A touch loses to a deletion.
+	deniedAsDeleted excuse = "denied, with the file that it touched deleted"
+	// Only the header of a replaced version was sent. Its body and its successor were then torn, or left with their author's tenure.
+	sentAsReplaced excuse = "sent as replaced, and its successor never came"
+	// Devices that were apart have between them deleted every name of a file, and none the file. It keeps one.
+	lastNameStays excuse = "its last name, since each was deleted apart"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"
 	// A change shows without the one before it, which could have passed for synced, and whose content is gone.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/test/sim/simdisk"
 )
 
 // A record is a doctored ending. In it, one device has saved a report, which the other has too.
@@ -281,6 +283,24 @@ var doctorings = []doctoring{
 	{deniedAsReplaced, "the successor is a bare header too", bareUnderASuccessor(func(_, next *folder.Version) { next.Meta = folder.Meta{} })},
 	{deniedAsReplaced, "the device knows the save's name", bareUnderASuccessor(func(save, next *folder.Version) {
 		save.Meta = folder.Meta{Kind: folder.File, Name: "denied", File: next.File}
+	})},
+	{deniedAsDeleted, "it is a rename, which outlives a deletion", touchedAndDeleted(func(_ *record, touch, _ *folder.Version) { touch.Role = folder.Move })},
+	{deniedAsDeleted, "the deletion is of another file that it follows", touchedAndDeleted(func(_ *record, touch, _ *folder.Version) { touch.File[0]++ })},
+	{deniedAsDeleted, "the deletion is of another version", touchedAndDeleted(func(_ *record, _, strike *folder.Version) { strike.Replaces[0].Seq++ })},
+	{deniedAsDeleted, "the file was saved over instead", touchedAndDeleted(func(_ *record, _, strike *folder.Version) { strike.Strike = false })},
+	{deniedAsDeleted, "the deletion went with the device's disk", touchedAndDeleted(func(r *record, _, _ *folder.Version) { r.b.lostAt = r.tick() })},
+	{sentAsReplaced, "a survivor has had its body", replacedBeforeItWasSent(func(r *record, _ *causal.Set, _ *folder.Version) { r.headers.enter(r.b, r.report.Version) })},
+	{sentAsReplaced, "nothing ever replaced it", replacedBeforeItWasSent(func(_ *record, _ *causal.Set, next *folder.Version) { next.Replaces = nil })},
+	{sentAsReplaced, "it was only waived", replacedBeforeItWasSent(func(_ *record, _ *causal.Set, next *folder.Version) { next.GivesUp = true })},
+	{sentAsReplaced, "a survivor has had the successor", replacedBeforeItWasSent(func(r *record, _ *causal.Set, next *folder.Version) { r.headers.enter(r.b, next) })},
+	{sentAsReplaced, "the successor is in the frontier", replacedBeforeItWasSent(func(_ *record, frontier *causal.Set, next *folder.Version) { frontier.Add(next.Dot) })},
+	{lastNameStays, "the other deletion came after this one", eachNameDeleted(func(_ *record, other *save) { other.replaces[0].Extra = nil })},
+	{lastNameStays, "one device deleted both", eachNameDeleted(func(r *record, other *save) { other.by = r.a })},
+	{lastNameStays, "the other deletion was torn", eachNameDeleted(func(r *record, other *save) { delete(r.headers, other.last.Dot) })},
+	{lastNameStays, "both deleted the same name", eachNameDeleted(func(r *record, other *save) { other.replaces[0] = r.report })},
+	{lastNameStays, "both names are back", eachNameDeleted(func(r *record, other *save) { r.final = append(r.final, other.replaces[0]) })},
+	{lastNameStays, "nobody deleted its third name", eachNameDeleted(func(r *record, _ *save) {
+		r.report.Extra.Links = append(r.report.Extra.Links, folder.Link{Name: "third"})
 	})},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
@@ -570,6 +590,54 @@ func bareUnderASuccessor(spoil func(save, next *folder.Version)) func(*record, b
 			}
 			return nil
 		}, waitingTree(save, next), save.Dot)
+	}
+}
+
+// touchedAndDeleted doctors a device on which a chmod waits for the report's content, and which has deleted the report.
+func touchedAndDeleted(spoil func(r *record, touch, strike *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		touch := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 98}, Needs: []causal.Dot{r.report.Dot}}, Meta: r.report.Meta}
+		strike := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: r.report.Dot}}, Strike: true}}
+		if touch.Role = folder.Touch; !explained {
+			spoil(r, touch, strike)
+		}
+		r.headers.enter(r.b, touch)
+		r.headers.enter(r.b, strike)
+		r.headers[strike.Dot].entered[r.b] = 0
+		return r.headers.whyUntouched(r.b, waitingTree(touch), touch.Dot)
+	}
+}
+
+// replacedBeforeItWasSent doctors a lone survivor that has only the report's header. The author had saved over it.
+func replacedBeforeItWasSent(spoil func(r *record, frontier *causal.Set, next *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		r.b.disk = simdisk.New(rand.New(rand.NewPCG(1, 1)))
+		r.headers.enter(r.b, &folder.Version{Header: r.report.Version.Header})
+		next := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: r.report.Dot}}}, Meta: r.report.Meta}
+		frontier := causal.SetOf(r.report.Dot)
+		if !explained {
+			spoil(r, &frontier, next)
+		}
+		r.headers.enter(r.a, next)
+		return r.headers.whyBare(r.report.Dot, frontier, []*device{r.b})
+	}
+}
+
+// eachNameDeleted doctors two devices that have each deleted another of the report's two names. One of them is back.
+func eachNameDeleted(spoil func(r *record, other *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		linked := r.report
+		linked.Path, linked.Name, linked.Extra = "other", "other", &folder.Extra{Links: r.report.Names()}
+		r.report.Extra = &folder.Extra{Links: linked.Names()[:1]}
+		s, _ := r.add("remove", "dir", nil, r.report)
+		other, _ := r.add("remove", "other", nil, linked)
+		if other.by = r.b; !explained {
+			spoil(r, other)
+		}
+		if r.checkGone(s, r.report) != nil {
+			return "fails"
+		}
+		return r.used[0]
 	}
 }
 

@@ -28,6 +28,8 @@ type twinHeader struct {
 	held map[*device]int
 	// entered has the devices that have had it, each with its indexedAt of that time.
 	entered map[*device]int
+	// opened is entered for the devices that have had its body too.
+	opened map[*device]int
 	// shownOver has what was left under an edit, in each device's history, as it first showed there.
 	shownOver map[*device]causal.Set
 }
@@ -35,11 +37,11 @@ type twinHeader struct {
 func (t twin) enter(d *device, v *folder.Version) {
 	h := t[v.Dot]
 	if h.entered == nil {
-		h.entered, h.held, h.shownOver = map[*device]int{}, map[*device]int{}, map[*device]causal.Set{}
+		h.entered, h.opened, h.held, h.shownOver = map[*device]int{}, map[*device]int{}, map[*device]int{}, map[*device]causal.Set{}
 	}
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.indexedAt()
 	if v.Kind != folder.Stub || v.Strike {
-		h.content, h.file, h.cut = v.Content, v.File, v.Kind == folder.Cuts
+		h.content, h.file, h.cut, h.opened[d] = v.Content, v.File, v.Kind == folder.Cuts, d.indexedAt()
 		h.empty = v.Role != folder.Edit && !v.Provisional || v.Kind != folder.File
 	}
 	t[v.Dot] = h
@@ -59,6 +61,7 @@ func (t twin) forgetTorn(d *device) {
 	for _, h := range t {
 		if !ids[h.ID] {
 			delete(h.entered, d)
+			delete(h.opened, d)
 		}
 	}
 }
@@ -72,8 +75,13 @@ func (t twin) within(dots causal.Set) twin {
 
 // reached reports whether d has had the version since it last lost its disk or its
 // membership, or has its envelope from before.
-func (h twinHeader) reached(d *device) (found bool) {
-	if at, ok := h.entered[d]; ok && at == d.indexedAt() {
+func (h twinHeader) reached(d *device) bool { return h.among(h.entered, d) }
+
+// reachedWhole is reached for more than the bare header.
+func (h twinHeader) reachedWhole(d *device) bool { return h.among(h.opened, d) }
+
+func (h twinHeader) among(had map[*device]int, d *device) (found bool) {
+	if at, ok := had[d]; ok && at == d.indexedAt() {
 		return true
 	}
 	must.Get(0, scan.Home(d.disk.Synced().Mount(), func(s scan.Envelope) { found = found || s.ID == h.ID }))
@@ -160,12 +168,26 @@ func (t twin) whyShown(shown causal.Set, surely func(twinHeader) bool, texts map
 	return followsALostFile
 }
 
+// whyBare returns the excuse, if there is one, for not showing a version that nothing in the frontier replaces.
+// Its author has replaced it, and so sent only its header. No survivor has that successor, or its own body.
+func (t twin) whyBare(dot causal.Dot, frontier causal.Set, survivors []*device) excuse {
+	if slices.ContainsFunc(survivors, t[dot].reachedWhole) {
+		return ""
+	}
+	for next, h := range t {
+		if h.Author == t[dot].Author && h.victims().Has(dot) && !frontier.Has(next) && !slices.ContainsFunc(survivors, h.reached) {
+			return sentAsReplaced
+		}
+	}
+	return ""
+}
+
 // check requires that d shows what the headers of its frontier amount to. Content that a
 // survivor has must count. Content that is gone may, and need not be waited for, if it could have passed for synced. A
 // checkpoint can bring into the frontier a version that has reached no survivor. Whether its
 // content was owed is for the ending to say.
 func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, excused func(excuse)) (p *problem) {
-	frontier := replica.Frontier(d.proc.replica)
+	all, frontier := t, replica.Frontier(d.proc.replica)
 	if t = t.within(frontier); len(t) != frontier.Len() {
 		return problemf(Same, "%v has admitted a version that nobody wrote", d)
 	}
@@ -182,7 +204,11 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, ex
 			excused(why)
 		}
 		for dot := range sure.Minus(maybeReplaced).Minus(tree.Shown).All() {
-			if h := t[dot]; !h.Strike && !h.repeats && slices.ContainsFunc(survivors, h.reached) {
+			if h := t[dot]; h.Strike || h.repeats || !slices.ContainsFunc(survivors, h.reached) {
+				continue
+			} else if why := all.whyBare(dot, frontier, survivors); why != "" {
+				excused(why)
+			} else {
 				p = problemf(Kept, "%v does not show %v, which no header replaces", d, dot)
 			}
 		}
