@@ -40,6 +40,9 @@ var errDisk = wire.Refuse(wire.Full, "the hub's disk has failed")
 // failed turns the disk's failure into an answer. If no write can succeed, the hub can let no
 // device unlock, and must not pass for ready: it exits, as it would if its log could not be written.
 func (s *server) failed(err error) *wire.Refusal {
+	if errors.Is(err, context.Canceled) { // The caller hung up, or the hub is stopping.
+		return wire.Refuse(wire.Full, "the hub did not finish writing")
+	}
 	s.log.Error("the disk has failed", "err", err)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EROFS) {
 		s.broken.note(err)
