@@ -48,9 +48,19 @@ func ask[T any](ctx context.Context, p *hubPool, request wire.Message, n need) (
 	return each(ctx, p, n, func(ctx context.Context, c *wire.Caller) (*T, error) { return wire.Call[T](ctx, c, request) })
 }
 
-// each is ask for an exchange of several calls.
+// each is ask for an exchange of several calls, which may be repeated.
 func each[T any](ctx context.Context, p *hubPool, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
-	return insist(ctx, p, 1, func() ([]reply[T], []error) { return round(ctx, p.connect(), n, quorum(p.lists.Hubs()), exchange) })
+	return insist(ctx, p, 1, func() ([]reply[T], []error) { return listedRound(ctx, p, n, quorum(p.lists.Hubs()), exchange) })
+}
+
+// listedRound is a round of the listed hubs. It starts again if it learns of another, which must not pass for absent.
+func listedRound[T any](ctx context.Context, p *hubPool, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], []error) {
+	for {
+		links := p.connect()
+		if replies, failures := round(ctx, links, n, quorum, exchange); ctx.Err() != nil || !p.outgrown(links) {
+			return replies, failures
+		}
+	}
 }
 
 // insist repeats a round of calls for a while, until it has enough replies. It

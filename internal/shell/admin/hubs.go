@@ -143,14 +143,19 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 	var unreached error
 	var stocked []reply[wire.Done]
-	for _, l := range op.pool.connect() {
-		caller, absence := l.get(ctx)
-		if absence != nil {
-			unreached = errors.Join(unreached, absence)
-		} else if failure := op.pool.stock(ctx, l, caller); failure != nil {
-			err = errors.Join(err, failure)
-		} else {
-			stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
+	for list := (*org.HubList)(nil); list != op.lists.Hubs(); { // A list that is learnt on the way changes each hub's part.
+		var links []*hubLink
+		list, links = op.pool.roster()
+		stocked, unreached, err = nil, nil, nil
+		for _, l := range links {
+			caller, absence := l.get(ctx)
+			if absence != nil {
+				unreached = errors.Join(unreached, absence)
+			} else if failure := op.pool.stock(ctx, l, caller); failure != nil {
+				err = errors.Join(err, failure)
+			} else {
+				stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
+			}
 		}
 	}
 	if len(stocked) == len(op.lists.Hubs().Hubs) {

@@ -146,6 +146,22 @@ func (p *hubPool) roster() (list *org.HubList, links []*hubLink) {
 	return list, links
 }
 
+// outgrown reports whether a hub has been listed that none of some links is to.
+func (p *hubPool) outgrown(links []*hubLink) bool {
+	return slices.ContainsFunc(p.connect(), func(l *hubLink) bool { return !slices.Contains(links, l) })
+}
+
+// followAlone has the links follow the list if none is up. Otherwise keepStocked does, and
+// doing so at once could cut off a hub that is just being told of its removal.
+func (p *hubPool) followAlone() {
+	p.mu.Lock()
+	links := p.ordered
+	p.mu.Unlock()
+	if !slices.ContainsFunc(links, (*hubLink).up) {
+		p.connect()
+	}
+}
+
 func (p *hubPool) keep(ctx context.Context, l *hubLink) {
 	for pause := redialPause; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
 		began := time.Now()
@@ -159,6 +175,7 @@ func (p *hubPool) keep(ctx context.Context, l *hubLink) {
 			}
 		}
 		l.set(nil, err, slow)
+		p.followAlone() // Even a failed handshake may bring a list.
 		select {
 		case <-time.After(pause):
 		case <-l.nudge:

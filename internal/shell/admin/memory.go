@@ -59,7 +59,7 @@ func (p *hubPool) present(partial *Partial) []*hubLink {
 // passOnMemory tells the younger hubs how far back the hubs' logs go between them. Otherwise it
 // would look like a loss when the last old disk goes, or a third new one comes. A hub that misses it merely stays doubtful.
 func (p *hubPool) passOnMemory(ctx context.Context) {
-	replies, _ := round(ctx, p.connect(), everyHub, 1, askMemory)
+	replies, _ := listedRound(ctx, p, everyHub, 1, askMemory)
 	m := p.memoryOf(replies)
 	for range len(m.list.Hubs) - len(replies) { // An absent hub vouches for nothing.
 		m.told = append(m.told, &wire.Memory{Logs: math.MaxInt64})
@@ -154,7 +154,7 @@ func (lib *library) checkRemembered(ctx context.Context, user string, views []*v
 	if err != nil || !m.postdates(open) {
 		return err
 	}
-	return fmt.Errorf("%w of before %s, and %q may have a circle that has been off since: the hubs refuse it, and it needs this command again once it has tried to connect",
+	return fmt.Errorf("%w of before %s, or first started then, and %q may have a circle that has been off since: the hubs refuse it, and it needs this command again once it has tried to connect",
 		ErrForgotten, spell(when(m.since())), user)
 }
 

@@ -30,7 +30,7 @@ func (u *Unheard) Error() string {
 func (p *hubPool) announce(ctx context.Context) *Unheard {
 	ctx, cancel := context.WithTimeout(ctx, announceWait)
 	defer cancel()
-	replies, _ := round(ctx, p.connect(), everyHub, 1, p.lists.tell)
+	replies, _ := listedRound(ctx, p, everyHub, 1, p.lists.tell)
 	if partial := absent(p.lists.Hubs(), replies); partial != nil {
 		return &Unheard{Hubs: partial.Absent, All: len(partial.Absent) == partial.Hubs}
 	}

@@ -47,8 +47,12 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
 	}
 	defer p.lists.adopt(next)
 	if len(reached) > 0 {
-		_, err = each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+		offer := func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
 			return &wire.Done{}, p.lists.offer(ctx, hub, next)
+		}
+		// One round, for the hubs that this list adds cannot be running yet.
+		_, err = insist(ctx, p, 1, func() ([]reply[wire.Done], []error) {
+			return round(ctx, p.connect(), everyHub, quorum(p.lists.Hubs()), offer)
 		})
 	}
 	if err != nil || len(reached) == 0 {

@@ -86,9 +86,8 @@ func (lk *Locking) newRestorer(ctx context.Context) (*restorer, error) {
 	if err != nil {
 		return nil, err
 	}
-	links := lk.pool.connect()
 	replies, err := each(ctx, lk.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
-		for _, l := range links {
+		for _, l := range lk.pool.connect() {
 			if l.is(hub) {
 				return &wire.Done{}, lk.pool.stock(ctx, l, hub)
 			}

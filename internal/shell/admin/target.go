@@ -86,7 +86,7 @@ func (lib *library) pick(ctx context.Context, user, nameOrID string, views []*vi
 		return t, err
 	}
 	if m := lib.pool.recallWithout(ctx, partial); m.postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, m) {
-		return target{}, fmt.Errorf("%q may have another device called %q, since the hubs have lost their records of before %s; if you mean %s, give its id",
+		return target{}, fmt.Errorf("%q may have another device called %q, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
 			user, nameOrID, spell(when(m.since())), ids([]target{t}))
 	}
 	return t, ctx.Err()
