@@ -16,3 +16,6 @@ Each hub now notes the first mark that it ever has from another. An added hub wh
 
 **Left.** The old hubs must run this release. If three added hubs all lose their disks before any old hub has met them and saved that, which takes 10 s, the loss is not noticed.
 They can then have lost only what devices told them meanwhile, or what an old hub handed over in those seconds before it was killed.
+
+**Open.** If the only old hub loses its disk before any `refill` or further change, its notes go with it, and the added hubs count as lost again. Nothing else shows that their disks are their first, so the doubt stays.
+The tester of this fix found it, and `lost-witness-passes-for-a-loss.py` shows it.

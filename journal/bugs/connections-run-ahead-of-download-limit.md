@@ -15,3 +15,5 @@
 **Cost.** A TCP connection's first large transfer can take a round trip more. At 100 Mbit/s and 30 ms, the medians of five first saves were 169 ms for 200 kB and 405 ms for 2 MB, against 165 and 370 ms in 0.2.0.
 
 **Left.** A sender of 0.2.0 still starts at 256 KiB. So does any under a limit of 160 KiB/s or more, where that is under 2 s.
+
+Through a relay with a round trip of 200 ms, on a busy machine, the first save of 2 MB reached its peer in 0.9 to 1.2 s, against 0.7 to 0.8 s in 0.2.0 (four runs each). Saves of 200 kB differed by under 0.1 s.
