@@ -172,7 +172,7 @@ func isAstray(index *Entry, head digest) bool {
 }
 
 // pastIndex returns, if there is one, the index that a device had before it left the branch which has won. The tag
-// does not tell it, since git writes the next branch's index before it moves HEAD. It must have the commit's tree.
+// does not tell it, since git writes the next branch's index before it moves HEAD. It is best known by the commit's tree.
 func (l *layer) pastIndex(copies []Entry, head digest, commit string) []Entry {
 	now, _ := inTree(l, l.named(git.IndexName)) // One that is gone has no tag.
 	object, ok := git.LoosePath(commit)
@@ -182,13 +182,42 @@ func (l *layer) pastIndex(copies []Entry, head digest, commit string) []Entry {
 	common := l.common()
 	loose, _ := common.readLocal(git.MaxCommit, common.named(object))
 	tree := git.TreeOf(loose)
+	if tree == "" {
+		return nil
+	}
 	history, _ := inTree(l, func(t *folder.Tree) ([]folder.Revision, error) { return t.At(l.dir).History(git.IndexName) })
 	for i := range history {
-		if e := &history[i].Entry; tree != "" && !history[i].Current && tagOf(e) == (indexTag{head, digestOf(tree)}) {
+		if e := &history[i].Entry; !history[i].Current && tagOf(e) == (indexTag{head, digestOf(tree)}) {
 			if x := asIndex(l.readLocal(git.MaxIndex, dotted(e.Dot))); x != nil && x.Tree == tree {
 				return []Entry{*e}
 			}
 		}
+	}
+	return lastOfVisit(history, head)
+}
+
+// lastOfVisit is for a commit beside which something stayed staged, so that no index had its tree. Of a device's
+// versions in a row that have one tag, the first may be from before the commit, and the last the next branch's.
+func lastOfVisit(history []folder.Revision, head digest) []Entry {
+	var visit []Entry // the newest first
+	var before Entry
+	for i := range history {
+		if e := &history[i].Entry; visit != nil && e.Author != visit[0].Author {
+			continue
+		} else if tagOf(e).head == head {
+			visit = append(visit, *e)
+		} else if visit != nil {
+			before = *e
+			break
+		}
+	}
+	switch {
+	case len(visit) == 1 && visit[0].Content == before.Content: // It only got the tag.
+		return visit
+	case len(visit) == 2 && visit[0].MTime < visit[1].Time: // A commit writes it before the branch moves, and saves it after.
+		return visit[:1]
+	case len(visit) >= 2:
+		return visit[1:2]
 	}
 	return nil
 }
