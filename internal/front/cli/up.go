@@ -86,6 +86,9 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 			} else if rebuilds++; errors.Is(err, replica.ErrRebuild) && rebuilds <= maxRebuilds {
 				cfg.Logger.Warn("the index is damaged, and is being rebuilt")
 			} else {
+				if c.Mount != "" && rebuilds > 1 { // A mount that stopped for a rebuild may not have been replaced.
+					_ = mount.ClearDead(c.Mount) // One that stays only gives errors.
+				}
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	if !isMember(f) {
 		// Not an error: the device must still run, to say what happened to it.
 		opts.Logger.Warn("not mounting, because this device is no longer a member")
+		_ = ClearDead(dir) // One that stays only gives errors.
 		close(m.stopped)
 		return m, nil
 	}
@@ -156,7 +158,9 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
 		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
 	default:
-		if failed := detach(fs.mountPoint()); failed != nil {
+		if m.returning() {
+			break
+		} else if failed := detach(fs.mountPoint()); failed != nil {
 			err = errors.Join(err, fmt.Errorf("unmount %s: %w", m.dir, failed))
 		}
 	}
@@ -166,6 +170,12 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 	fs.keeper.draftAll()
 	fs.stop(server)
 	return err
+}
+
+// returning reports whether the folder is to be mounted here again once the index has been rebuilt.
+// Only Linux cuts programs off without an unmount.
+func (m *Mount) returning() bool {
+	return runtime.GOOS == "linux" && errors.Is(m.fs.folder.Replica().Err(), replica.ErrRebuild) && m.fs.mountPoint() == m.dir
 }
 
 // awaitEnd reports whether the mount ends because the device was removed.
@@ -232,7 +242,9 @@ func (m *Mount) Err() error {
 	return nil
 }
 
-// Close saves the open files and unmounts. Call it before closing the device.
+// Close saves the open files and unmounts. Call it before closing the device. If that has stopped with
+// replica.ErrRebuild, it may leave a dead mount for the next Start or for ClearDead, since programs
+// would take the bare directory for an empty folder.
 func (m *Mount) Close() error {
 	m.cancel()
 	<-m.stopped

@@ -18,11 +18,8 @@ func prepare(dir, home string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("cannot mount: %w", err)
 	}
-	var space syscall.Statfs_t
-	if isDead(syscall.Statfs(dir, &space)) || isDead(syscall.Stat(dir, new(syscall.Stat_t))) {
-		if err := detach(dir); err != nil {
-			return "", fmt.Errorf("cannot clear the dead mount on %s: %w", dir, err)
-		}
+	if err := ClearDead(dir); err != nil {
+		return "", err
 	}
 	if home, err := resolve(home); err == nil && strings.HasPrefix(dir+"/", home+"/") {
 		return "", fmt.Errorf("%s is inside the device's home: choose a directory outside it", dir)
@@ -34,6 +31,18 @@ func prepare(dir, home string) (string, error) {
 		return "", fmt.Errorf("something is already mounted on %s: unmount it, or choose another directory", dir)
 	}
 	return dir, nil
+}
+
+// ClearDead unmounts dir if it has a mount that nothing serves.
+func ClearDead(dir string) error {
+	dir, err := resolve(dir)
+	if err == nil && (isDead(syscall.Statfs(dir, new(syscall.Statfs_t))) || isDead(syscall.Stat(dir, new(syscall.Stat_t)))) {
+		err = detach(dir)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot clear the dead mount on %s: %w", dir, err)
+	}
+	return nil
 }
 
 // resolve returns the absolute path that leads where path does, through no link. Its end may be

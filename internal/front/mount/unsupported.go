@@ -19,6 +19,9 @@ func Start(string, *files.Folder, Options) (*Mount, error) {
 	return nil, fmt.Errorf("there is no mount on %s: run without --mount, and use put, get and cat", runtime.GOOS)
 }
 
+// ClearDead does nothing.
+func ClearDead(string) error { return nil }
+
 // Rekey does nothing.
 func Rekey(disk.FS, []byte, []byte) error { return nil }
 
