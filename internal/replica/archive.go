@@ -38,6 +38,8 @@ type archive struct {
 	// has a gap before them or has forked, or a false checkpoint denies them. What
 	// they say is to be said again: see reconciler.restate.
 	stranded causal.Set
+	// cutShort has the versions that were stranded before a commit had made them durable.
+	cutShort causal.Set
 	// firm says which versions are pending, and when each takes effect. searchAt is when it may
 	// next search for groups.
 	firm     firm.State
@@ -114,6 +116,9 @@ func (a *archive) hooks() folder.Hooks {
 
 // kept returns the dots of all the versions that the tree has.
 func (a *archive) kept() causal.Set { return a.bodies().Union(a.tree.Stubs) }
+
+// unarrived returns the versions that a checkpoint lists, and of which nothing is here.
+func (a *archive) unarrived() causal.Set { return a.missing.Minus(a.kept()) }
 
 // unexplained returns the dots that have been admitted, and are neither here, wanted nor under a checkpoint.
 func (a *archive) unexplained() causal.Set {
@@ -369,11 +374,26 @@ func (a *archive) close(c causal.ChainID) {
 	}
 }
 
+// uncommitted returns those of some admitted versions whose headers or content a commit has yet to make durable.
+func (a *archive) uncommitted(among causal.Set) causal.Set {
+	return among.Minus(a.r.book.Frontier.Dots()).Union(among.Intersect(a.r.committer.undurable()))
+}
+
+// strandedOnDisk returns the stranded versions that are durable. No report has them until they are
+// said again, and that needs a member.
+func (a *archive) strandedOnDisk() causal.Set {
+	if len(a.stranded) == 0 {
+		return nil
+	}
+	return a.stranded.Minus(a.cutShort).Minus(a.uncommitted(a.stranded.Intersect(a.log.Frontier.Dots())))
+}
+
 // retract strands what a chain has beyond a tip.
 func (a *archive) retract(to causal.Tip) {
 	r := a.r
 	lost := a.log.Retract(to).Set()
 	a.stranded.AddAll(lost)
+	a.cutShort.AddAll(a.uncommitted(lost))
 	a.missing.RemoveAll(lost)
 	r.book.Firm.RemoveAll(lost)
 	r.committer.disown(lost)

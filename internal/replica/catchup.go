@@ -372,10 +372,6 @@ func (c *catchUp) expectsCall() bool {
 func (r *Replica) Incomplete() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// The index that a clean stop saves has all that the segments had.
-	if lost := r.store.Index.LostEnd(); lost > 0 && (r.index.position == 0 || r.store.Unclean() && lost >= r.index.position) {
-		return true
-	}
-	return !r.catchUp.filledOnDisk || r.catchUp.fallenBehind() || r.catchUp.Partial || r.attic.any() || len(r.archive.missing.Minus(r.archive.kept()))+len(r.archive.lost)+len(r.attic.forfeited())+
+	return r.snapshots.lostEnd || !r.catchUp.filledOnDisk || r.catchUp.fallenBehind() || r.catchUp.Partial || r.attic.any() || len(r.archive.unarrived())+len(r.archive.lost)+len(r.attic.forfeited())+
 		len(r.wants.damaged.Intersect(r.archive.tree.Waiting)) > 0
 }

@@ -154,7 +154,9 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 	left := &t.left[level]
 	switch level {
 	case Saved:
-		*left = left.Minus(r.book.Content)
+		if *left = left.Minus(r.book.Content); t.barrier != nil {
+			*left = left.Minus(r.archive.strandedOnDisk())
+		}
 	case Synced:
 		*left = r.archive.unsynced(*left)
 	default:

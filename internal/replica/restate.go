@@ -28,6 +28,7 @@ func (rc *reconciler) restate() error {
 	err := rc.write(again.Drafts(a.log.Dead()))
 	if err == nil && len(stranded) > 0 {
 		a.stranded.RemoveAll(stranded)
+		a.cutShort.RemoveAll(stranded)
 		rc.r.wants.damaged.RemoveAll(stranded)
 		rc.r.checkpoints.forgetDue = true
 	}

@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/clock"
 	"lockbox/internal/base/compact"
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/table"
 	"lockbox/internal/rules/causal"
@@ -38,6 +39,10 @@ type snapshots struct {
 	}
 	// freshLoss is set if this run was the first to find some of the archive's lost versions.
 	freshLoss bool
+	// rebuilding is set during a replay of all the segments, which may take several runs.
+	rebuilding bool
+	// lostEnd says that the newest segment was gone at the start, and that the index did not have all of it.
+	lostEnd bool
 	// freeing is set while the disk may have the note of sweep.go. index.writing guards it.
 	freeing bool
 }
@@ -137,7 +142,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	for _, set := range []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped, a.returned} {
 		b = causal.AppendSet(b, set)
 	}
-	return r.earlier.AppendForerunners(r.historian.calendar.Append(b))
+	return compact.AppendFlags(r.earlier.AppendForerunners(r.historian.calendar.Append(b)), s.rebuilding)
 }
 
 // thaw takes in what freeze returned. It reports whether the packs are as they were.
@@ -169,6 +174,9 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	}
 	if in.More() {
 		r.earlier.LoadForerunners(in)
+	}
+	if in.More() {
+		in.Flags(&s.rebuilding)
 	}
 	r.store.Index.SkipPast(r.index.position - 1)
 	for _, t := range a.log.Frontier {
@@ -203,7 +211,11 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	r.earlier = fallback.Keeper{Tree: a.tree, Has: r.Has, Keeps: a.meansToKeep}
 	r.wants.fetcher.Mends = r.wants.mends
 	a.tree.SetNow(cfg.Now().UnixNano())
+	s.rebuilding = state == nil
 	intact := state == nil || s.thaw(state)
+	if lost := r.store.Index.LostEnd(); lost > 0 { // The index that a clean stop saves has all that the segments had.
+		s.lostEnd = r.index.position == 0 || r.store.Unclean() && lost >= r.index.position
+	}
 	r.book.SetMembers(r.log.Members())
 	if err = cmp.Or(r.overcount.load(), r.catchUp.load(dir)); err != nil {
 		return err
@@ -214,7 +226,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 		}
 	}
 	a.replaying = true
-	defer func() { a.replaying = false }()
+	defer func() { a.replaying, s.rebuilding = false, false }()
 	if held := slices.Clone(r.book.Content); !intact {
 		r.index.soon()
 		if err := r.wants.recheck(); err != nil {
@@ -256,6 +268,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	if err := r.checkpoints.recallSkipped(state == nil && r.catchUp.Filled); err != nil {
 		return err
 	}
+	s.weighLosses(dir)
 	if s.finishLoad(); cfg.Salvage {
 		_ = r.findContent() // Stale names what it could not read.
 	}
@@ -276,13 +289,24 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	return r.health.check()
 }
 
+// weighLosses has a store count as not filled if the replay has lost headers, since there is no telling
+// what they replaced. The disk hears first: an index that has been saved shows no loss.
+func (s *snapshots) weighLosses(dir string) {
+	r, a := s.r, &s.r.archive
+	// A checkpoint keeps what it lists in the frontier. With no index, only staging says that those had yet to come.
+	listed := s.rebuilding && !a.staging() && r.checkpoints.local().LacksListed() || s.freshLoss && len(a.lost.Intersect(a.unarrived())) > 0
+	a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered())
+	if c := &r.catchUp; (listed || s.freshLoss && len(a.lost) > 0) && !c.alone() {
+		if c.Filled = false; disk.Remove(r.cfg.Disk, filledName(dir)) == nil { // or saveFilled tries again
+			c.filledOnDisk = false
+		}
+	}
+}
+
 func (s *snapshots) finishLoad() {
 	r, a := s.r, &s.r.archive
 	a.tree.Settle()
 	frontier := a.log.Frontier.Dots()
-	if a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered()); len(a.lost) > 0 && !r.catchUp.alone() && s.freshLoss {
-		r.catchUp.Filled = false // There is no telling what they replaced.
-	}
 	a.stranded.AddAll(r.checkpoints.Disputed.Intersect(a.kept()))
 	// All that Open finds is durable.
 	r.book.Frontier = slices.Clone(a.log.Frontier)

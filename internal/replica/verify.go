@@ -31,7 +31,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	r.mu.Do(func() {
 		err = r.health.usable()
 		r.wants.watching = append(r.wants.watching, &found)
-		found = r.wants.damaged.Union(r.archive.lost).Union(r.losses.left())
+		found = r.wants.damaged.Union(r.archive.lost).Union(r.lostListed()).Union(r.losses.left())
 		old = r.losses.damagedHistory()
 	})
 	defer r.mu.Do(func() {
@@ -66,8 +66,25 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 		if report.tally(r, found.Minus(r.losses.harmless())); err == nil {
 			r.attic.tellForfeits(&report)
 		}
+		if r.snapshots.lostEnd && len(r.book.Peers) == 0 && report.Damaged == report.Repaired {
+			report.Damaged++
+			report.Lost = append(report.Lost, lostEndNotice)
+		}
 	})
 	return report, err
+}
+
+const (
+	lostEndNotice  = "(name unknown) the newest segment of the store is gone, and files may be missing or older"
+	namelessNotice = "(name unknown) some changes are lost, and their files may be missing or older"
+)
+
+// lostListed returns the versions that a checkpoint lists and that are not here, unless they may merely have yet to come.
+func (r *Replica) lostListed() causal.Set {
+	if c := &r.catchUp; !c.alone() && (c.Filled || c.joined) {
+		return nil
+	}
+	return r.checkpoints.local().Lacking()
 }
 
 // awaitRepairs waits until the members in reach have supplied what they can of some damaged
@@ -104,7 +121,7 @@ func (w *wants) repairing(found causal.Set) bool {
 		return true
 	}
 	restating := len(left.Intersect(a.missing.Union(a.stranded))) > 0 && !r.space.Full()
-	lost := found.Intersect(a.lost)
+	lost := found.Intersect(a.lost.Union(a.unarrived()))
 	for f := range r.peers.flows() {
 		if !f.caughtUp() && len(lost.Intersect(f.report.Headers)) > 0 && !r.space.Full() {
 			return true
@@ -120,7 +137,8 @@ func (w *wants) repairing(found causal.Set) bool {
 
 func (report *Report) tally(r *Replica, found causal.Set) {
 	tree := r.archive.tree
-	left := found.Intersect(r.wants.damaged.Union(r.archive.lost).Union(r.losses.tell()))
+	nameless := found.Intersect(r.archive.lost.Union(r.checkpoints.local().Lacking()))
+	left := found.Intersect(r.wants.damaged.Union(nameless).Union(r.losses.tell()))
 	report.Damaged, report.Repaired, report.StaleEnvelopes = found.Len(), found.Len()-left.Len(), r.rewrapper.stale()
 	for v := range tree.Each(left) {
 		if id, _, _ := v.Byline(); tree.Past.Has(v.Dot) {
@@ -128,6 +146,9 @@ func (report *Report) tally(r *Replica, found causal.Set) {
 		} else if v.Kind != folder.Stub {
 			report.Lost = append(report.Lost, tree.Path(v))
 		}
+	}
+	if len(nameless) > 0 {
+		report.Lost = append(report.Lost, namelessNotice)
 	}
 	slices.Sort(report.Lost)
 	report.Lost = slices.Compact(report.Lost)

@@ -55,7 +55,10 @@ func Agrees(log *causal.Log, ours, theirs *causal.Checkpoint) bool {
 }
 
 // LacksListed reports whether the log's checkpoints list a version of which nothing is here.
-func (l Local) LacksListed() bool {
+func (l Local) LacksListed() bool { return len(l.Lacking()) > 0 }
+
+// Lacking returns those versions.
+func (l Local) Lacking() causal.Set {
 	lacking := l.Missing.Minus(l.Kept).Minus(l.Log.Pending())
-	return len(lacking.Minus(l.Tree.Expected(lacking))) > 0
+	return lacking.Minus(l.Tree.Expected(lacking))
 }

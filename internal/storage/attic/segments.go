@@ -37,9 +37,11 @@ func (h Home) Segments(dir string) (*Segments, error) {
 	var found causal.Set
 	err := store.EachSegment(h.Disk, dir, func(name string, data []byte) error {
 		c, err := shelf.Parse(0, data)
-		if err != nil || c.Table == nil {
-			s.headless.AddAll(shelf.Marks(data))
+		if err != nil {
 			return err
+		} else if c.Table == nil {
+			s.headless.AddAll(c.Marks)
+			return nil
 		}
 		s.Circle, s.names, s.counts = c.Table.Circle, append(s.names, name), append(s.counts, len(c.Items))
 		for _, it := range c.Items {

@@ -134,7 +134,7 @@ type Contents struct {
 func Parse(num uint32, data []byte, kems ...hpke.PrivateKey) (c *Contents, err error) {
 	c = &Contents{Items: make([]Item, 0, len(data)/usualRecord)}
 	if c.Table, c.openers, err = OpenTable(data, kems...); c.Table == nil {
-		c.Flawed = len(data) > 0
+		c.Marks, c.Flawed = marksIn(data), len(data) > 0
 		return c, err
 	} else if len(c.openers) > 0 {
 		c.opener = c.openers[0]
@@ -159,8 +159,8 @@ func Parse(num uint32, data []byte, kems ...hpke.PrivateKey) (c *Contents, err e
 	return c, nil
 }
 
-// Marks returns the marks of a segment, even one whose table is unreadable.
-func Marks(data []byte) (dots causal.Set) {
+// marksIn is for a segment whose table is unreadable. Its marks are all that says what it had.
+func marksIn(data []byte) (dots causal.Set) {
 	for record := range store.Records(data) {
 		if record.Kind == store.KindMark {
 			dots.AddAll(causal.ReadSet(compact.NewReader(record.Payload)))

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+// newestSegment returns the name of its file.
+func (n *node) newestSegment() string {
+	names := n.storeFiles("index-*/*.seg")
+	return names[len(names)-1]
+}
+
+// checkpointAll puts all that a device has under a checkpoint, which takes a needless header.
+func (w *world) checkpointAll(n *node) {
+	n.write("z0", "z1")
+	w.run(time.Second)
+	n.expireAll()
+	w.checkpoint(n)
+}
+
+func (n *node) wantVerifyToFail() {
+	n.w.t.Helper()
+	if report := n.verify(); report.Damaged == report.Repaired || len(report.Lost) == 0 {
+		n.w.t.Errorf("verify passes: %+v", report)
+	}
+}
+
+func (n *node) wantVerifyToPass() {
+	n.w.t.Helper()
+	if report := n.verify(); report.Damaged > report.Repaired || len(report.Lost) > 0 {
+		n.w.t.Errorf("verify fails: %+v", report)
+	}
+}
+
+func TestEnvelopeThatIsLostUnderACheckpointIsNotDenied(t *testing.T) {
+	for name, lose := range map[string]func(a *node, body []byte){
+		"an envelope":           func(a *node, body []byte) { a.flip("index-*/*.seg", body) },
+		"the segment and marks": func(a *node, _ []byte) { must.Get(0, os.Remove(a.storeFiles("index-*/*.seg")[0])) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b")
+			a := n[0]
+			body := a.storedBody(a.write("f0"))
+			w.run(time.Second)
+			a.restart(func() {})
+			w.connectAll()
+			a.write("g0", "g1")
+			w.run(time.Second)
+			w.checkpointAll(a)
+			a.restart(func() {
+				lose(a, body)
+				a.dropIndex()
+			})
+			a.restart(func() {}) // before any job has run
+			for range 2 {
+				w.run(5 * time.Second)
+				a.wantDoubt("f")
+				a.wantVerifyToFail()
+				a.restart(func() {})
+			}
+			w.connectAll()
+			w.run(5 * time.Second)
+			a.wantFile("f", []byte("f0"))
+			a.wantVerifyToPass()
+		})
+	}
+}
+
+func TestRebuildThatIsKilledHalfWayStillFindsALossUnderACheckpoint(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	body := a.storedBody(a.write("f0"))
+	a.write("g0", "g1")
+	w.run(time.Second)
+	w.checkpointAll(a)
+	a.restart(func() {
+		a.flip("index-*/*.seg", body)
+		a.dropIndex()
+	})
+	a.mu.Do(func() { // as a long replay does
+		a.snapshots.rebuilding = true
+		must.Get(0, a.snapshots.write(a.snapshots.freeze(a.archive.shelf.Position())))
+		a.health.stop(ErrClosed)
+	})
+	a.snapshots.close()
+	must.Get(0, os.WriteFile(a.storeFiles("index-*")[0]+"/filled", nil, 0o600))
+	a.open()
+	w.run(5 * time.Second)
+	a.wantDoubt("f")
+}
+
+func TestVerifyFailsOnALoneDeviceThatHasLostEnvelopes(t *testing.T) {
+	for name, lose := range map[string]func(a *node, body []byte){
+		"both tables of a segment": func(a *node, _ []byte) {
+			a.kill()
+			f := must.Get(os.OpenFile(a.newestSegment(), os.O_WRONLY, 0))
+			must.Get(f.WriteAt(make([]byte, 4096), 0))
+			must.Get(0, f.Close())
+		},
+		"the newest segment": func(a *node, _ []byte) {
+			a.kill()
+			must.Get(0, os.Remove(a.newestSegment()))
+		},
+		"one under a checkpoint": func(a *node, body []byte) {
+			a.w.checkpointAll(a)
+			must.Get(0, a.Close())
+			a.flip("index-*/*.seg", body)
+			a.dropIndex()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a")
+			a := n[0]
+			a.write("e0")
+			a.restart(func() {})
+			body := a.storedBody(a.write("f0"))
+			for _, text := range []string{"g0", "h0", "i0", "j0", "k0", "l0", "m0", "m1"} {
+				a.write(text)
+				w.run(time.Second / 2)
+			}
+			lose(a, body)
+			a.open()
+			if !a.Incomplete() {
+				t.Error("an export would pass")
+			}
+			w.run(5 * time.Second)
+			a.wantFile("e", []byte("e0"))
+			a.wantVerifyToFail()
+		})
+	}
+}
+
+func TestBarrierIsSavedThoughVersionsBehindAGapNeedAMember(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	body := a.storedBody(a.write("f0"))
+	a.write("g0", "h0")
+	a.remove("h")
+	w.run(time.Second)
+	a.restart(func() {
+		a.flip("index-*/*.seg", body)
+		a.dropIndex()
+	})
+	if w.run(5 * time.Second); len(a.archive.stranded) == 0 {
+		t.Fatal("nothing is stranded")
+	}
+	a.wantLevel(a.Barrier(Saved), Saved, true)
+	a.wantLevel(a.Barrier(Synced), Synced, false)
+}
+
+func TestBarrierIsNotSavedByAForkThatCutsACommitShort(t *testing.T) {
+	_, n := newWorld(t, "a", "b")
+	a := n[0]
+	save := a.put("f", random(1<<10))
+	a.mu.Do(func() { a.archive.close(save.Versions[0].Chain) })
+	a.wantLevel(a.Barrier(Saved), Saved, false)
+}
