@@ -278,7 +278,7 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing, unfollow
 		fresh := d.Key != content.Key{}
 		if x.Key = d.Key; !fresh {
 			x.Borrowed = r.lacks(d)
-			x.Firm = x.Borrowed && (d.Firm || d.Echoes() != causal.Dot{} && !r.archive.firm.Pending().Has(d.Echoes()))
+			x.Firm = x.Borrowed && (d.Firm || r.archive.restatesFirm(d))
 		}
 		// The drafts of a change are in order. Of a bulk one, only those that remove others are.
 		at, removal := &placings[i], removes(d)

@@ -57,6 +57,19 @@ func (a *archive) provisional(m *folder.Meta) bool {
 	})
 }
 
+// restatesFirm reports whether a draft gives a file only bytes that a firm version gave it. That
+// is an echo, or a change of names to a file that only moves keep, which takes their place as an edit.
+func (a *archive) restatesFirm(d *folder.Draft) bool {
+	if echoed := d.Echoes(); echoed != (causal.Dot{}) {
+		return !a.firm.Pending().Has(echoed)
+	}
+	return d.Role == folder.Edit && slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
+		v := a.tree.Named(ref)
+		return v != nil && v.Role == folder.Move && v.File == d.File && v.Content == d.Content &&
+			a.tree.Files.Has(v.Dot) && !a.firm.Pending().Has(v.Dot)
+	})
+}
+
 // mayStand reports whether ref names a live version, which a checkpoint may have yet to bring,
 // or a power cut may have taken.
 func (a *archive) mayStand(ref causal.Ref) bool {

@@ -10,7 +10,6 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 915000003, with `--crash-at=233` | 0bc97ac | same: a removed name is back | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one of them: see `heads.allNames`. To let both go would lose a file that each user meant to keep. |
 | 1100006931; 1200001229 | 75f5229b | kept: a version that no header replaces is not shown | The check, which counts a bare header as having reached a device. The author sent only that, since it had replaced the version. In the first it was evicted before the successor left, and brought that back. In the second a power cut tore both, and neither had been called saved. The check is unchanged. |
 | 1100015219 | 75f5229b | honest: a synced chmod is denied | The check. On a device whose content was erased, the chmod waits for its file's bytes, and a user there deleted the file's directory. A waiting chmod puts no name in doubt, on purpose: see `Unshown`. The check is unchanged. |
-| 881002810 | 575cd846 | durable: an acknowledged removal is not there | A cache dropped a file and gave it a second name, as another device deleted it. The cache then removed the first name. That was written as an edit of bytes that it lacks, which waits there, and was called saved. Not traced further. |
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
 
@@ -25,6 +24,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 930003996 | 0bc97ac | A rename and a deletion of a linked file's names were undone. One device had joined again and brought the file back. A second one then added each name that it knew. | It adds no name that the file has, or has lost. | `TestSecondDeviceToReturnGivesNoLinkedFileItsOldNamesAgain` |
 | 918010946; 2043448 | 0bc97ac; ada6498 | History was out of order. A checkpoint listed a version that came after its waiting successors, and a later one forgot the stub between them. | A version that came after its replacer goes by its date. | `TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten` |
 | 790007995 | 75f5229b | History was out of order. A device got two new versions from a checkpoint, then an old one, and only then the stub between them, which was later forgotten. The old one was neither late nor overtaken by what replaced it. | The old one names the stub as its replacer, and the new one replaces that. History follows this link, whether the stub is here or not. Across two stubs that are both forgotten there is still no link. | `TestVersionThatCameBeforeItsStubsIsOlderThanWhatReplacedThem` |
+| 881002810 | 575cd846 | A cache removed one name of a linked file, and the name stayed. | See [its entry](cache-keeps-a-removed-link.md). | `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong

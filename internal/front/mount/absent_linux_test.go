@@ -146,3 +146,46 @@ func TestEditOfAFileThatWasNotHereIsWholeOnItsAuthor(t *testing.T) {
 	c.Up("--mount", c.dir, "--cache-size", "1MiB")
 	c.expect("log", "log"+content+"a line")
 }
+
+// Only its new names keep the file, so taking one away makes an edit of bytes that the cache lacks.
+func TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion(t *testing.T) {
+	for name, remove := range map[string]func(*device){
+		"rm":         func(c *device) { c.sh(`rm d/link`) },
+		"mv over it": func(c *device) { c.sh(`mv small d/link; rm d/link`) },
+		"rm -r":      func(c *device) { c.Run("rm", "-r", "d", "--wait", "saved") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, c, content := withoutContent(t, "f")
+			start := func() { c.Up("--mount", c.dir, "--cache-size", "1MiB") }
+			c.sh(`mkdir d; echo small > small`)
+			sync(a, b, c)
+			c.Stop()
+			a.sh(`rm f`)
+			a.Stop()
+			b.Stop()
+			start()
+			c.sh(`ln f d/link; ln f kept`)
+			meet := func() {
+				a.up()
+				b.up()
+				a.world.Settle(a.Node, b.Node, c.Node)
+				sync(a, b, c)
+			}
+			meet()
+			a.Stop()
+			b.Stop()
+			remove(c)
+			for range 2 {
+				c.Run("sync", "--wait", "saved")
+				c.sh(`test ! -e d/link`)
+				c.kill()
+				start()
+			}
+			meet()
+			for _, d := range []*device{a, b, c} {
+				d.expect("kept", "f"+content)
+				d.sh(`test ! -e d/link`)
+			}
+		})
+	}
+}

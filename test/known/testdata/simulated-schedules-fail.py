@@ -4,7 +4,7 @@
 
 import subprocess, sys
 
-SCHEDULES = [(915000003, 233), (790007995, 0), (881002810, 0)]
+SCHEDULES = [(915000003, 233), (790007995, 0)]
 
 failed = [
     seed
