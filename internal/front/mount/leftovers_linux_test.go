@@ -15,7 +15,8 @@ func TestUntiedLogIsNotReplayedIntoANewerDatabase(t *testing.T) {
 	apart(a, b, func() {
 		a.sh(`mv "$1-wal" "$1.log"`, copied)
 		a.Run("put", copied+".log", "n.db-wal", "--wait", "saved")
-		must(t, syscall.Removexattr(a.path("n.db-wal"), files.TieAttr)) // 0.2.0 sets none.
+		// 0.2.0 sets no tie. A bare system call may be interrupted.
+		a.world.Eventually("the tie is removed", func() error { return syscall.Removexattr(a.path("n.db-wal"), files.TieAttr) })
 	},
 		func() { b.sh(`sqlite3 n.db "update t set v = 2; delete from t where id > 900; vacuum"`) })
 	if got := b.sh(`sqlite3 n.db "pragma integrity_check; $1"`, values); got != "ok\n2\n" {

@@ -249,6 +249,7 @@ func TestRestoreNamesALogThatItReplaces(t *testing.T) {
 	sync(a, b)
 	last := a.version("n.db")
 	a.Run("restore", "n.db", "--version", first)
+	a.Run("sync", "--wait", "saved") // Only this waits until the mount shows it.
 	a.sh(`sqlite3 n.db ".dbconfig no_ckpt_on_close on" "update t set v = 3"`)
 	sync(a, b)
 	var change api.Change
