@@ -40,8 +40,6 @@ const (
 	deniedAsDeleted excuse = "denied, with the file that it touched deleted"
 	// Only the header of a replaced version was sent. Its body and its successor were then torn, or left with their author's tenure.
 	sentAsReplaced excuse = "sent as replaced, and its successor never came"
-	// Devices that were apart have between them deleted every name of a file, and none the file. It keeps one.
-	lastNameStays excuse = "its last name, since each was deleted apart"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"
 	// A change shows without the one before it, which could have passed for synced, and whose content is gone.

@@ -294,14 +294,6 @@ var doctorings = []doctoring{
 	{sentAsReplaced, "it was only waived", replacedBeforeItWasSent(func(_ *record, _ *causal.Set, next *folder.Version) { next.GivesUp = true })},
 	{sentAsReplaced, "a survivor has had the successor", replacedBeforeItWasSent(func(r *record, _ *causal.Set, next *folder.Version) { r.headers.enter(r.b, next) })},
 	{sentAsReplaced, "the successor is in the frontier", replacedBeforeItWasSent(func(_ *record, frontier *causal.Set, next *folder.Version) { frontier.Add(next.Dot) })},
-	{lastNameStays, "the other deletion came after this one", eachNameDeleted(func(_ *record, other *save) { other.replaces[0].Extra = nil })},
-	{lastNameStays, "one device deleted both", eachNameDeleted(func(r *record, other *save) { other.by = r.a })},
-	{lastNameStays, "the other deletion was torn", eachNameDeleted(func(r *record, other *save) { delete(r.headers, other.last.Dot) })},
-	{lastNameStays, "both deleted the same name", eachNameDeleted(func(r *record, other *save) { other.replaces[0] = r.report })},
-	{lastNameStays, "both names are back", eachNameDeleted(func(r *record, other *save) { r.final = append(r.final, other.replaces[0]) })},
-	{lastNameStays, "nobody deleted its third name", eachNameDeleted(func(r *record, _ *save) {
-		r.report.Extra.Links = append(r.report.Extra.Links, folder.Link{Name: "third"})
-	})},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {
@@ -620,24 +612,6 @@ func replacedBeforeItWasSent(spoil func(r *record, frontier *causal.Set, next *f
 		}
 		r.headers.enter(r.a, next)
 		return r.headers.whyBare(r.report.Dot, frontier, []*device{r.b})
-	}
-}
-
-// eachNameDeleted doctors two devices that have each deleted another of the report's two names. One of them is back.
-func eachNameDeleted(spoil func(r *record, other *save)) func(*record, bool) excuse {
-	return func(r *record, explained bool) excuse {
-		linked := r.report
-		linked.Path, linked.Name, linked.Extra = "other", "other", &folder.Extra{Links: r.report.Names()}
-		r.report.Extra = &folder.Extra{Links: linked.Names()[:1]}
-		s, _ := r.add("remove", "dir", nil, r.report)
-		other, _ := r.add("remove", "other", nil, linked)
-		if other.by = r.b; !explained {
-			spoil(r, other)
-		}
-		if r.checkGone(s, r.report) != nil {
-			return "fails"
-		}
-		return r.used[0]
 	}
 }
 

@@ -120,7 +120,7 @@ func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 	for _, f := range e.final {
 		switch {
-		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old) && !e.deletedUnseen(s, old) && !e.unlinkedApart(s, old):
+		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old) && !e.deletedUnseen(s, old):
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
 		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
@@ -203,26 +203,6 @@ func (e *ending) deletedUnseen(s *save, old folder.Entry) bool {
 		e.excused(outlivedItsRename)
 	}
 	return unseen
-}
-
-// unlinkedApart reports whether the name that s deleted is the only one that its file has left, and each
-// of the others was deleted on a device that still showed this one.
-func (e *ending) unlinkedApart(s *save, old folder.Entry) bool {
-	own := folder.Link{Parent: old.Parent, Name: old.Name}
-	stays := func(name folder.Link) bool {
-		return name != own && !slices.ContainsFunc(e.saves, func(other *save) bool {
-			_, known := e.headers[other.last.Dot]
-			return known && other.by != s.by && other.text == nil && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
-				return gone.File == old.File && gone.Parent == name.Parent && gone.Name == name.Name && slices.Contains(gone.Names(), own)
-			})
-		})
-	}
-	if s.text != nil || len(old.Names()) < 2 || slices.ContainsFunc(old.Names(), stays) ||
-		slices.ContainsFunc(e.final, func(f folder.Entry) bool { return f.File == old.File && f.ConflictOf == "" && f.Path != old.Path }) {
-		return false
-	}
-	e.excused(lastNameStays)
-	return true
 }
 
 // namedAgain reports whether another save has given a file the name that s took from it.
