@@ -28,3 +28,13 @@ Each was read by someone who had not written it.
 | `TestTheOnlyHubObeysNoRevokedAdminAfterALoss` | Removed with the fix that it tested, which kept evictions out. The bug is open again, with a script. |
 | The third case of the script `admin-not-told-of-only-copy` | The script's mistake. The cache had fetched the file back, and read it with the laptop gone. |
 | `onCampus` in `shell/device`, no longer parallel (23042809) | As strict. No bound, seed or assertion changed, and those tests go by a fake clock. [No other package has that mix](tests-failed-on-a-busy-machine.md). |
+| The simulator's excuse `lastNameStays` (7fae5a63) | Easier, and removed. It accepted [an open bug](two-names-deleted-apart.md). |
+| The simulator's `sentAsReplaced` and `deniedAsDeleted` | Sound. The first needs that no survivor has had the body or its successor. The second needs a deletion, in effect on that device, of the version that the chmod waits for. |
+| `TestTreeImportedOnBothIsStoredOnce` (d35c54b6) | As strict. It still fails if duplicates are never dropped. A file that stays open is indeed saved after 2 s. |
+| The lab's `operateAsMember` (75f5229b) | Excuses one refusal, by a device that has no membership log and so may take no save. The operation must then pass. |
+| `joinDuringUpload`, `askPolicy` (75f5229b), the tests of `lease` | As strict. Only their set-up or a signature changed. |
+| `TestUntiedLogIsNotReplayedIntoANewerDatabase` | As strict: without removing the tie it would no longer test its case. That call is now repeated if it is interrupted. |
+| `TestRestoreNamesALogThatItReplaces` | It used the mount straight after a command, which only `sync` waits for. It now syncs first. |
+| The scripts `old-backup-confirms-lock`, `piped-log-corrupts-database` and `open-file-misses-rename-without-history`, narrowed | True. Each earlier form passes, and each new one shows its bug. |
+| The script `rejoin-duplicate-becomes-stale-copy` | Only its description changed. It still shows. |
+| Nine scripts that went with their fixes, between 8291d549 and d60e2a14 | Each was run again, and passes. |
