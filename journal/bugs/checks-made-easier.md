@@ -38,3 +38,4 @@ Each was read by someone who had not written it.
 | The scripts `old-backup-confirms-lock`, `piped-log-corrupts-database` and `open-file-misses-rename-without-history`, narrowed | True. Each earlier form passes, and each new one shows its bug. |
 | The script `rejoin-duplicate-becomes-stale-copy` | Only its description changed. It still shows. |
 | Nine scripts that went with their fixes, between 8291d549 and d60e2a14 | Each was run again, and passes. |
+| `TestMountGivesErrorsWhileTheIndexIsRebuilt` | It wrote the file that it then leased. A child that a parallel test forked meanwhile would have had the lease refused. It no longer opens it to write. |

@@ -22,8 +22,8 @@ func TestMountGivesErrorsWhileTheIndexIsRebuilt(t *testing.T) {
 	dirs, _ := filepath.Glob(filepath.Join(a.Home, "store", "index-*"))
 	// Only a start opens this file, and a lease holds it up there.
 	before := filepath.Join(dirs[0], "before")
-	must(t, os.WriteFile(before, nil, 0o600))
-	lease, err := os.Open(before)
+	// It is never opened to write, since another test's child could inherit that, and the lease be refused.
+	lease, err := os.OpenFile(before, os.O_RDONLY|os.O_CREATE, 0o600)
 	must(t, err)
 	defer lease.Close()
 	_, err = unix.FcntlInt(lease.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
