@@ -37,7 +37,7 @@ type catchUp struct {
 	// had by then. owed has those that the report still lacks.
 	whole bool
 	owed  causal.Set
-	// misleading is set while an erasure keeps it from being whole.
+	// misleading is set while an erasure or a doubt keeps it from being whole.
 	misleading bool
 	// starved is set from a start that a full disk has cut short, until there is room and the headers have come: see outdatedAt.
 	starved atomic.Bool
@@ -235,7 +235,7 @@ func (c *catchUp) review() {
 	r.doubts.review()
 	c.mark.touch()
 	was := c.misleading
-	if c.misleading = r.erasure.misleads(); was && !c.misleading {
+	if c.misleading = r.erasure.misleads() || r.doubts.misleads(); was && !c.misleading {
 		c.owed = a.log.Frontier.Dots()
 	}
 	if len(c.owed) > 0 {

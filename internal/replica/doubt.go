@@ -64,6 +64,19 @@ func (d *doubts) review() {
 	}
 }
 
+// misleads reports whether a peer that refills from this device would serve what this one doubts. That peer
+// is told which saves are known to be synced, but not that a third member has the content of others.
+// What nobody has does not count, or it would never be waived.
+func (d *doubts) misleads() bool {
+	r := d.r
+	if len(d.unsure) == 0 || r.archive.firm.KnownSynced().Includes(d.unsure) {
+		return false
+	}
+	lacking := r.wants.lacking().Intersect(r.erasure.waiting())
+	none, _ := r.book.Count(lacking)
+	return !none.Includes(lacking)
+}
+
 // behindLost returns the versions that may have their content, and wait for a save that nobody holds.
 // Its author, if that is a member, will waive it.
 func (d *doubts) behindLost() causal.Set {

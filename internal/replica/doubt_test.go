@@ -110,6 +110,30 @@ func TestRefilledDeviceNeverDeniesALargeSaveThatAMemberHas(t *testing.T) {
 	}
 }
 
+// The edit may have been synced, for all that the emptied device knows. The new one has never heard its holder.
+func TestDeviceInDoubtIsNoWitness(t *testing.T) {
+	w, n := newWorld(t, "emptied", "author")
+	emptied, author := n[0], n[1]
+	author.put("f", []byte("old"))
+	w.run(time.Second)
+	emptied.erase("store")
+	edited := random(8 << 20)
+	author.put("f", edited)
+	emptied.refillOverSlowLink(author)
+	w.isolate(author)
+	fresh := w.admit(emptied, "new")
+	w.connect(emptied, fresh)
+	w.run(time.Minute)
+	for _, d := range []*node{emptied, fresh} {
+		if e := must.Get(d.archive.tree.Lookup("f")); d.Doubt(e.Version) == nil {
+			t.Errorf("%s vouches for the version of %d bytes", d.name, e.Content.Size)
+		}
+	}
+	w.connect(emptied, author)
+	w.run(time.Minute)
+	fresh.wantFile("f", edited)
+}
+
 func TestDoubtAfterARefillOutlivesAKill(t *testing.T) {
 	w, n := newWorld(t, "emptied", "author")
 	emptied, author := n[0], n[1]
