@@ -7,6 +7,7 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 - An emptied device that refills from a stale member (known) also loses `evict`'s warning "some files may be on a alone", and says "Safe: the folder is empty".
 - `sync` on a clone once exited 0 while saying "Catching up: this device does not have the whole folder yet" (A9).
 - By reading: a clone or restored home waives the other copy's pending save as its own (`losses.unheld`); a backup from a circle of one marks its new saves firm with one copy (`noteCopies`).
+- Seen only in the simulator (1100015219 at 75f5229b): a device that has lost its content, and the mark of a synced chmod, lists the file with its old mode until the bytes are back. `Unshown` leaves out touches.
 
 ## Clients and connectors
 

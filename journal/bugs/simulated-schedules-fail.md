@@ -7,10 +7,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 
 | Seed | Commit | Fails with | Cause |
 |---|---|---|---|
-| 915000003, with `--crash-at=233` | 0bc97ac | same: a removed name is back | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one of them: see `heads.allNames`. To let both go would lose a file that each user meant to keep. |
-| 1100006931; 1200001229 | 75f5229b | kept: a version that no header replaces is not shown | The check, which counts a bare header as having reached a device. The author sent only that, since it had replaced the version. In the first it was evicted before the successor left, and brought that back. In the second a power cut tore both, and neither had been called saved. The check is unchanged. |
-| 1100015219 | 75f5229b | honest: a synced chmod is denied | The check. On a device whose content was erased, the chmod waits for its file's bytes, and a user there deleted the file's directory. A waiting chmod puts no name in doubt, on purpose: see `Unshown`. The check is unchanged. |
-| `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. |
+| `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. Tried: taking for the thief's whatever puts back its echo, while the original is in history. That mends the seed, and 12,000 pass. But by reading, it strikes the copy even where the original cannot return for want of its content, so it was left out. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
 
 ## Fixed in the product
@@ -25,6 +22,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 918010946; 2043448 | 0bc97ac; ada6498 | History was out of order. A checkpoint listed a version that came after its waiting successors, and a later one forgot the stub between them. | A version that came after its replacer goes by its date. | `TestOvertakenVersionIsOldOnceTheStubAboveItIsForgotten` |
 | 790007995 | 75f5229b | History was out of order. A device got two new versions from a checkpoint, then an old one, and only then the stub between them, which was later forgotten. The old one was neither late nor overtaken by what replaced it. | The old one names the stub as its replacer, and the new one replaces that. History follows this link, whether the stub is here or not. Across two stubs that are both forgotten there is still no link. | `TestVersionThatCameBeforeItsStubsIsOlderThanWhatReplacedThem` |
 | 881002810 | 575cd846 | A cache removed one name of a linked file, and the name stayed. | See [its entry](cache-keeps-a-removed-link.md). | `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion` |
+| 1310006369 | 7bf229c3 | A new device served a version that a synced put had replaced. | See [its entry](device-in-doubt-passes-for-a-witness.md). | `TestDeviceInDoubtIsNoWitness` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong
@@ -37,4 +35,18 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 770009671; 2051010 | 80268bb; ada6498 | One device undid its own saves of a file, and put back another's move of it. The other then undid that move, which was all that kept the file. | `keptBySuspect` also covers a move that an undo has put back. |
 | 2031083 | ada6498 | A returning device's file was overwritten twice before it joined once more, and the last text is in the folder. The check followed only one replacement. | It follows the chain: `leadsTo`. |
 | 2006591 | ada6498 | A returning device brought one name of a file back as a link to the circle's newer bytes, and another as a copy. Both name the same origin. A user deleted the copy, and the link, which was there all along, passed for its return. | `onlyNames` also covers a deletion, if file, bytes and path all differ. |
+| 1100006931; 1200001229 | 75f5229b | The check counted a bare header as a version that had reached a device. The author sent only that, since it had replaced the version. In the first it was evicted before the successor left, and brought that back. In the second a power cut tore both, and neither had been called saved. | The excuse `sentAsReplaced`. It needs the author's successor, and that no survivor has had that or the body. |
+| 1100015219 | 75f5229b | On a device whose content was erased, a synced chmod waits for its file's bytes. A user there deleted the file's directory, and the file would be gone with the chmod too. Until then it was listed with its old mode, which the check has always accepted: see [the leads](../leads.md). | The excuse `deniedAsDeleted`. It needs a touch, and a deletion on that device of the version that it waits for. |
+| 915000003, with `--crash-at=233` | 0bc97ac | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one. [The format](../../docs/formats/meta.md) says so, and 0.2.0 does the same. | The excuse `lastNameStays`. Only one name may be back, and each other must have been deleted by a device that still showed it. |
 | `test/foldersim` 1284 | 80268bb | A directory was moved over one that had only a deleted directory in it. That had stayed for an ignored file, which was gone. The model already let such a directory go as a call begins, but only if it was the target. | `hasOnlyHusks`. |
+
+The three excuses `sentAsReplaced`, `deniedAsDeleted` and `lastNameStays` were each tried on the commit of its seed, and have 16 doctored records between them.
+Three broken products fail the very same seeds with them as without:
+
+| Fault | Schedules | Fail | Of those, by the check that changed |
+|---|---|---|---|
+| The mutant `checkpoint-too-early` | 54 | 22 | 3 |
+| `Unshown` notes no name | 600 | 2 | 1 |
+| `keptNames` ignores lost names | 600 of `working-apart` | 15 | 15 |
+
+A stricter check, that no deleted link is back under any version, failed 3 of 7,000 schedules. In each an edit that was made apart had outlived the deletion of the whole file, as it should.
