@@ -12,3 +12,14 @@
 
 Every pair of ranges overlaps, so three runs show no cost. Small files may be up to a tenth slower. These rows use neither the mount, `get`, a cache nor a hub, where most of the fixes are.
 Each bug's file says what its own fix cost, or that it was not timed.
+
+## The workloads
+
+Each was played once, shortly after b59d1cee, on one busy machine. So the waits compare with nothing. All six checks passed in each, with no errors.
+
+| Workload | Devices | Operations |
+|---|---|---|
+| `office-day` | 908 | 14,993 |
+| `rough-day` | 503 | 19,823 |
+| `harrowgate --scale 0.02 --hubs 5` | 3,575 | 7,269 |
+| `blackout --scale 0.02 --hubs 5` | 3,595 | 3,710 |

@@ -37,10 +37,9 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 2006591 | ada6498 | A returning device brought one name of a file back as a link to the circle's newer bytes, and another as a copy. Both name the same origin. A user deleted the copy, and the link, which was there all along, passed for its return. | `onlyNames` also covers a deletion, if file, bytes and path all differ. |
 | 1100006931; 1200001229 | 75f5229b | The check counted a bare header as a version that had reached a device. The author sent only that, since it had replaced the version. In the first it was evicted before the successor left, and brought that back. In the second a power cut tore both, and neither had been called saved. | The excuse `sentAsReplaced`. It needs the author's successor, and that no survivor has had that or the body. |
 | 1100015219 | 75f5229b | On a device whose content was erased, a synced chmod waits for its file's bytes. A user there deleted the file's directory, and the file would be gone with the chmod too. Until then it was listed with its old mode, which the check has always accepted: see [the leads](../leads.md). | The excuse `deniedAsDeleted`. It needs a touch, and a deletion on that device of the version that it waits for. |
-| 915000003, with `--crash-at=233` | 0bc97ac | Two devices each delete another of a file's two names while apart. Neither has deleted the file, so it keeps one. [The format](../../docs/formats/meta.md) says so, and 0.2.0 does the same. | The excuse `lastNameStays`. Only one name may be back, and each other must have been deleted by a device that still showed it. |
 | `test/foldersim` 1284 | 80268bb | A directory was moved over one that had only a deleted directory in it. That had stayed for an ignored file, which was gone. The model already let such a directory go as a call begins, but only if it was the target. | `hasOnlyHusks`. |
 
-The three excuses `sentAsReplaced`, `deniedAsDeleted` and `lastNameStays` were each tried on the commit of its seed, and have 16 doctored records between them.
+The excuses `sentAsReplaced` and `deniedAsDeleted` were each tried on the commit of its seed, and have doctored records. A third, for seed 915000003, was taken out by its second reader, since it accepted [an open bug](two-names-deleted-apart.md).
 Three broken products fail the very same seeds with them as without:
 
 | Fault | Schedules | Fail | Of those, by the check that changed |
