@@ -39,3 +39,6 @@ Each was read by someone who had not written it.
 | The script `rejoin-duplicate-becomes-stale-copy` | Only its description changed. It still shows. |
 | Nine scripts that went with their fixes, between 8291d549 and d60e2a14 | Each was run again, and passes. |
 | `TestMountGivesErrorsWhileTheIndexIsRebuilt` | It wrote the file that it then leased. A child that a parallel test forked meanwhile would have had the lease refused. It no longer opens it to write. |
+| The change to `TestUntiedLogIsNotReplayedIntoANewerDatabase` (1c2544c5) | As strict. The call is set-up, must still succeed, and no assertion changed. It is repeated after any error, and not only `EINTR`. |
+| The change to `TestRestoreNamesALogThatItReplaces` (1c2544c5) | As strict about logs: no assertion changed. Its `sync` steps round [a lag of the mount](mount-lags-behind-a-command.md), which the test met only by chance. That has a script of its own. |
+| The change to `TestMountGivesErrorsWhileTheIndexIsRebuilt` (540373c1) | As strict. The same empty file gets the same lease, and the test still waits for the device to break it. |

@@ -9,4 +9,4 @@ starting point.
 
 **Test.** `TestChmodOfADirectoryThatGetFoundIsPut`.
 
-**Left.** An extended attribute that is set on that directory before the first `put` is still not saved.
+**Left.** An extended attribute that is set on that directory before the first `put` is still not saved. [A script](../../test/known/testdata/put-misses-attribute-of-got-directory.py) shows it.

@@ -9,6 +9,6 @@
 **Fix.** Every handshake over TCP, with a member, a hub or a sponsor, asks the kernel each second whether it is retransmitting in vain, or has later bytes and not the first. If so a second
 connection with the smallest segments runs beside it. Dialling again on any slow handshake would have doubled the load on a hub in a storm.
 
-**What is left.** Only Linux tells this, and only there are segments limited.
+**What is left.** Only Linux tells this, and only there are segments limited. [A script](../../test/known/testdata/narrow-path-outside-linux.py) runs the other systems' code on Linux, where it fails. Their own kernels may find the smaller size, which has not been tried.
 
 **Test.** `TestAHandshakePassesAPathThatWasNarrowFromTheStart`.

@@ -1,6 +1,6 @@
 # A lying keeper can spoil the piece that another makes
 
-**Found by** the tester of the fixes to hubs, by reading. It has not been played, since it takes a changed hub.
+**Found by** the tester of the fixes to hubs, by reading. [A script](../../test/known/testdata/lying-keeper-spoils-a-mended-piece.py) builds such a hub, and shows it.
 
 **Cause.** A keeper [makes a missing piece](two-keeper-outages-lock-owner-out.md) from the other two's parts, and cannot check the sum. If one lies, the piece is wrong and counts as sound.
 That hub can then refuse an unlock alone, though two honest keepers are up, and `admin restore-shares` does not replace the piece. Nobody learns the share by it.

@@ -9,4 +9,4 @@ attribute.
 
 **Test.** `TestPutMergesAModeWithAnAttribute`.
 
-**Left.** If both sides change attributes, the local ones win.
+**Left.** If both sides change attributes, the local ones win. [A script](../../test/known/testdata/put-drops-other-devices-attribute.py) shows it.

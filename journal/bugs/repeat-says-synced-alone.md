@@ -8,4 +8,4 @@
 
 **Test.** `TestRepeatedMkdirWaitsForItsSecondCopy`.
 
-**Left.** A repeated `rm -f` or undo still exits 0, having no version to name.
+**Left.** A repeated `rm -f` or undo still exits 0, having no version to name. [A script](../../test/known/testdata/repeated-rm-passes-for-synced.py) shows it.

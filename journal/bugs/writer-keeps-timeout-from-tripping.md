@@ -10,6 +10,6 @@
 
 **Not chosen.** Comparing the kernel's count with the bytes of frames. TLS and a relay add to it, so it drifts, and a slow transfer would time out.
 
-**Left.** Later saves of 16 KiB or more count until the peer's socket buffer is full.
+**Left.** Later saves of 16 KiB or more count until the peer's socket buffer is full. Over TCP, saves of 20 kB made 3 s into 18. Over QUIC they did not. [A script](../../test/known/testdata/large-saves-delay-timeout.py) shows it.
 
 **Test.** `TestShortFramesAreNoProgressOfALongOneThatHasLeft`.
