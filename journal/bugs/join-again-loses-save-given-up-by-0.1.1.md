@@ -10,6 +10,6 @@
 
 **Cost.** The segments of 0.1.1 do not say which of a device's own saves were synced. So such a home also brings back its files of over 1 MiB that others deleted while it was away, if a checkpoint has forgotten them.
 
-**Still open.** A new file that was synced on two devices of 0.1.1, both evicted, and then given up and forgotten, cannot be told from one that was deleted if the device that returns had only received it.
+**Still open.** A new file that was synced on two devices of 0.1.1, both evicted, and then given up and forgotten, cannot be told from one that was deleted if the device that returns had only received it. One try on the real programs, with three devices and a purge, did not show it.
 
 **Test.** `TestSaveThatACheckpointForgotWithoutItsContentComesBack`.

@@ -12,4 +12,4 @@
 
 **Not taken.** Checkpoints of both formats look alike, and a later one takes the place of an earlier. Segments look alike too.
 
-**Left.** A device that last ran 0.2.0 has no such file, and still brings the save back. A file that must be deleted twice is the lesser fault.
+**Left.** A device that last ran 0.2.0 has no such file, and still brings the save back. [A script](../../test/known/testdata/old-device-returns-with-deleted-file.py) shows it. A file that must be deleted twice is the lesser fault.

@@ -11,4 +11,4 @@ Reading the file's first bytes would be surer, but a plan has no content, and it
 
 **Test.** `TestUndoBringsBackALogThatFitsAndAFileThatIsNone`, and `TestUndoPutsNoLogBesideANewerDatabase` for the report.
 
-**Left.** One plain file in 512 has such a size. Its namesake is then named and left alone, and the undo exits 0.
+**Left.** One plain file in 512 has such a size. Its namesake is then named and left alone, and the undo exits 0. [A script](../../test/known/testdata/undo-skips-namesake-of-plain-file.py) shows it.
