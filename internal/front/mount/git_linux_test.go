@@ -42,7 +42,7 @@ func TestCommitKeepsItsMessageWhileAnotherDeviceWritesOne(t *testing.T) {
 			a.sh(`git init -qb main repo; cd repo; git commit -qm first --allow-empty`)
 			sync(a, b)
 			hooks := t.TempDir()
-			must(t, os.WriteFile(hooks+"/"+hook, []byte("#!/bin/sh\necho waiting >&4; read go <&3; sed -i 's/$/, signed/' \"$1\"\n"), 0o700))
+			must(t, os.WriteFile(hooks+"/"+hook, []byte("#!/bin/sh\necho waiting >&4; read go <&3; for i in 1 2; do cp \"$1\" \"$0.copy\" && grep -qx mine \"$0.copy\" || exit; done; sed -i 's/$/, signed/' \"$1\"\n"), 0o700))
 			commit := a.start(`cd repo; git -c core.hooksPath="$1" commit -qm mine --allow-empty 3<&0 4>&1`, hooks)
 			commit.await("waiting")
 			sync(a, b)

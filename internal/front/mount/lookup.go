@@ -63,12 +63,16 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 	b.retries[thread] = r
 	if n.kind == folder.File && !n.held() {
 		closeSource(r.found)
-		if r.found = b.seen.ownMessage(thread, spot{parent, name}); r.found == nil {
+		own := b.seen.ownMessage(thread, spot{parent, name})
+		if r.found = own; own == nil {
 			r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.
 		}
 		if b.retries[thread] = r; r.found != nil && !b.reconcile(n, spot{parent, name}, &r.found.Entry) {
+			shown := n.ino
 			b.forget(n, 0)
-			n = b.place(parent, name, &r.found.Entry)
+			if n = b.place(parent, name, &r.found.Entry); own != nil {
+				n.ino = shown // cp refuses a file whose number is not the one that stat gave.
+			}
 		}
 	}
 	b.reveal(n, out)

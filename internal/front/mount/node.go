@@ -29,6 +29,8 @@ type node struct {
 	identity uint64 // see identityOf; zero until it is saved
 
 	maker life // the process that created it, if that was in this run
+	// copier is the process that last saved it, if that had it open only to write.
+	copier life
 	// closer is the lock owner of the last stranger to close it after writing.
 	closer uint64
 	// shedAt is when a change from elsewhere last took a name from it, and left or gave it another.

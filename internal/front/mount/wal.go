@@ -25,6 +25,25 @@ func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
 	}
 }
 
+// followCopy is told of each save. A log that is copied in ahead of its database is tied to the one that is about
+// to be replaced. So it is tied anew if the same program then copies a database there, or another does soon after.
+func (t *table) followCopy(n *node, by program) {
+	if n.copier = 0; n.file.writer == nil || n.file.writer.mappable { // SQLite opens its files to read them too.
+		return
+	}
+	n.copier = by[0]
+	at := spot{n.parent, n.name + sqlite.WAL}
+	log := at.occupant()
+	if log == nil || log.copier == 0 || log.dirty() || !log.copier.is(by[0]) && !t.isRecent(log) {
+		return
+	}
+	defer t.own(at)()
+	view := at.parent.dir.view.By(by.writer())
+	if _, err := t.made(view.Retie(t.ctx, at.name, content.Ref{Sum: log.stored.sum}, content.Ref{Sum: n.stored.sum})); err != nil {
+		t.log.Warn("a log that was copied in still names the database that has been replaced", "error", withoutName(err))
+	}
+}
+
 // setAsideIfAstray runs before a program opens a name. It reports whether that was a log which has
 // gone, since another device has replaced its database.
 func (t *table) setAsideIfAstray(at spot) (gone bool, err error) {
