@@ -1,11 +1,18 @@
-# A kill just after a checkpoint corrupts an unsynchronised database (open)
+# A kill just after a checkpoint corrupts an unsynchronised database
 
 **Found by** the tester of the fixes to databases. 0.2.0 has it too.
 
 **Symptom.** One writer commits, checkpoints and commits again, and the device is killed. 12 and 13 of 14 databases were then malformed, on the other device too. With `NORMAL` or `FULL` none was.
 
-**Cause,** read from the code and not confirmed. The log and the database are each drafted on their own timer, so the restarted log outlives the checkpoint that it rests on. Restarting a log could save the database first, as beginning a journal does.
+**Cause.** The log and the database were each kept on their own timer. So a restarted log outlived the checkpoint that it rests on, or a checkpoint met an older, shorter log.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** The mount makes the two saves that `NORMAL` asks for: of the log when a checkpoint begins, and of the database when the log starts again.
 
-**Test.** `test/known/testdata/kill-after-checkpoint-corrupts-database.py`, expected to fail.
+**Not taken.** Saving only the database leaves it beside the older log. Saving the log before each page would make a version a page while another connection commits.
+
+**Cost.** With `OFF`, 10,000 commits took 3.5 and 3.9 s, against 2.5 and 2.6 s in 0.2.0, on a busy machine. That is the pace of `NORMAL`, which has not changed. Each checkpoint makes two versions.
+
+**Left.** A checkpoint is taken to begin when the database was saved, or a write goes back to an earlier page. If a reader holds one back, and the next has only later pages, the log waits for its timer.
+So it does if it cannot be saved. Both were read from the code, and not seen.
+
+**Tests.** `TestKillAfterAnUnsyncedCheckpointLeavesASoundDatabase`, `TestLogIsSavedBeforeItsCheckpoint`.

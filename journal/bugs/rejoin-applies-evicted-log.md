@@ -6,7 +6,7 @@
 
 **Cause.** A device that joins again replaces nothing, but a log changes its database by merely taking a free name. So did the draft of a log that had never been saved.
 
-**Fix.** A log gets its name only if its database has come back too, and has its own. Otherwise it is a conflict copy that never takes the name, which a listing saves with its database as a `rescued` pair. The draft goes beside, with a copy of its database.
+**Fix.** A log gets its name only if its database has come back too, and has its own. Otherwise it is a conflict copy that never takes the name, which is saved with its database as a `rescued` pair. The draft goes beside, with a copy of its database.
 
 **Cost.** An honest laptop's last commits are in the copy. After an ordinary crash with `synchronous=OFF`, so are those of a log that was made just after another was deleted, if the database is another device's.
 

@@ -14,6 +14,6 @@ If the bytes are not here, a database that was saved before the log has none of 
 
 **Cost.** While a log lies beside a checkpoint from another chain, a listing reads the log's pages. If the checkpoint is partial, it reads both versions of the database. That was not timed.
 
-**Left.** A database that is later than the log is trusted if it or the tied version is not on this disk. So is any beside a log of 0.2.0, which has no tie. `inUseElsewhere` still goes by authors, which at worst saves a spare pair.
+**Left.** A database that is later than the log is trusted if it or the tied version is not on this disk. A log of 0.2.0, which has no tie, is weighed against the version before it, [which fails if the restored home wrote it](old-restored-home-corrupts-database.md). `inUseElsewhere` still goes by authors, which at worst saves a spare pair.
 
-**Tests.** `TestRestoredHomePutsNoLogIntoAnotherDatabase`, `TestRestoredHomeRollsBackNoOtherDatabase`, and for the ordinary case `TestLogStaysBesideItsCheckpointFromALaterRun`.
+**Tests.** `TestRestoredHomePutsNoLogIntoAnotherDatabase`, `TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase`, `TestRestoredHomeRollsBackNoOtherDatabase`, and for the ordinary case `TestLogStaysBesideItsCheckpointFromALaterRun`.

@@ -1,11 +1,16 @@
-# A restored home's log keeps a database from opening (open)
+# A restored home's log keeps a database from opening
 
 **Found by** the tester of the fixes to databases. It came with bf12ee6d, which stays, since without it such a log corrupted the database.
 
 **Symptom.** A home is backed up while a database has a log, which is then folded in. The home is restored, and commits to the log offline. After they meet, opening the log gives `EAGAIN`, still after 20 s.
 
-**Cause,** read from the code and not confirmed. `placeFor` finds no tied version, and takes it to have yet to arrive. It came and went, so nothing ends the wait.
+**Cause.** `placeFor` found no tied version, and took it to have yet to arrive. It came and went, so nothing ended the wait. On a cache, nothing fetched the bytes that the open lacked.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** A database that has the log's first commits comes after the tied version, and stands in for it in the rescued pair. The restored home itself waits for nothing, since it has had that version.
+An open that lacks the bytes of a log or its databases fetches them, and tries again.
 
-**Test.** `test/known/testdata/restored-log-stops-database-opening.py`, expected to fail.
+**Not taken.** The log does not keep its name beside such a database, which may have later changes too. For the same reason the rescued copy may be unsound, where otherwise there would be none.
+
+**Left.** [Any other forgotten database](forgotten-database-stops-opening.md).
+
+**Tests.** `TestCheckpointStandsInForALogsForgottenDatabase`, `TestRestoredHomeAwaitsNoForgottenDatabase`, `TestCacheOpensADatabaseWhoseLogIsAstray`.

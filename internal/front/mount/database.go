@@ -99,8 +99,10 @@ func (sv *saver) beforeWrite(f *openFile, off int64, parts [][]byte) error {
 		f.hot = false // It names a transaction over several databases, which only their journals can undo.
 	}
 	sv.mu.Unlock()
-	if !began {
+	if err != nil {
 		return err
+	} else if !began {
+		return sv.keepCheckpointInOrder(f, off, p)
 	}
 	if err = sv.reclaim(func() *node { return n.unsavedDatabase() }); err == nil { // With synchronous=OFF, nothing else saves a commit.
 		sv.mu.Lock()

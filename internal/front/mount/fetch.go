@@ -77,6 +77,31 @@ func (o *opener) fetchJournal(interrupted <-chan struct{}, in *fuse.OpenIn) (rel
 	return func() { closeSource(journal) }, status
 }
 
+// fetchForLog is called when an open has lacked something. If that was of a write-ahead
+// log, the bytes that decide where it belongs are here from then until release is called.
+func (o *opener) fetchForLog(interrupted <-chan struct{}, in *fuse.OpenIn) (release func(), _ fuse.Status) {
+	n, status := o.enter(in.NodeId)
+	if !status.Ok() {
+		return func() {}, status
+	} else if !n.attached() {
+		o.mu.Unlock()
+		return func() {}, fuse.EAGAIN
+	}
+	view, name := n.parent.dir.view, n.name
+	o.mu.Unlock()
+	needed := view.OpenToPlace(o.ctx, name)
+	for _, file := range needed {
+		if status.Ok() && !file.Local {
+			status = o.interruptibly(interrupted, file.Keep())
+		}
+	}
+	return func() {
+		for _, file := range needed {
+			closeSource(file)
+		}
+	}, status
+}
+
 // interruptibly runs wait, whose context ends a little after a signal: see interruptGrace.
 func (env *env) interruptibly(interrupted <-chan struct{}, wait func(context.Context) error) fuse.Status {
 	ctx, cancel := context.WithCancel(env.ctx)

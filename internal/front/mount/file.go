@@ -35,6 +35,7 @@ type openFile struct {
 	gitLock                   bool    // it was made as one of git's locks: see git.go
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
+	lastPage                  int64   // where it was last written, if it is a database with a write-ahead log
 	kept                      []*node // references that stand in for the kernel's
 	// writer made the latest change. stale, if set, made one without having seen
 	// the version that it changed.

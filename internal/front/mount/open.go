@@ -73,6 +73,14 @@ func (o *opener) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		return status
 	}
 	h, status := o.open(&in.InHeader, in.Flags, out)
+	if status == fuse.EAGAIN {
+		release, fetched := o.fetchForLog(interrupted, in)
+		defer release()
+		if !fetched.Ok() {
+			return fetched
+		}
+		h, status = o.open(&in.InHeader, in.Flags, out)
+	}
 	if status.Ok() && in.Flags&syscall.O_TRUNC != 0 {
 		if status = o.changer.resize(interrupted, h, 0); !status.Ok() {
 			_ = o.release(out.Fh) // nothing was changed, so nothing is saved

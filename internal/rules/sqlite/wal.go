@@ -50,6 +50,32 @@ func Folded(log io.ReaderAt, size int64, db io.ReaderAt) bool {
 	return true
 }
 
+// FoldedInPart reports whether a database has the size, and every page, that
+// a write-ahead log gives it up to some commit. It says no if either cannot be read.
+func FoldedInPart(log io.ReaderAt, logSize int64, db io.ReaderAt, dbSize int64) bool {
+	header, page, ok := readHeader(log)
+	if !ok {
+		return false
+	}
+	frame, stored, differ := make([]byte, frameHeader+page), make([]byte, page), map[uint32]bool{}
+	for at := int64(WALHeader); at+frameHeader+page <= logSize; at += frameHeader + page {
+		got, _ := log.ReadAt(frame, at) // The end of a file may come with the last byte.
+		n := binary.BigEndian.Uint32(frame)
+		if got < len(frame) || n == 0 || !bytes.Equal(frame[8:16], header[16:24]) {
+			return false
+		}
+		if has, _ := db.ReadAt(stored, int64(n-1)*page); int64(has) == page && bytes.Equal(frame[frameHeader:], stored) {
+			delete(differ, n)
+		} else {
+			differ[n] = true
+		}
+		if pages := binary.BigEndian.Uint32(frame[4:]); len(differ) == 0 && pages > 0 && int64(pages)*page == dbSize {
+			return true
+		}
+	}
+	return false
+}
+
 // SizeAfter returns the size of a database after a write-ahead log's last commit, or zero if it has none.
 func SizeAfter(log io.ReaderAt, size int64) int64 {
 	header, page, ok := readHeader(log)

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -39,7 +40,7 @@ func (f *Folder) reviveDatabases(ctx context.Context) {
 		changed = map[folder.Link]bool{}
 		mu.Unlock()
 		for log := range logs {
-			if f.In(log.Parent).reviveDatabase(ctx, log.Name) != nil { // It is tried again with the next.
+			if dir := f.In(log.Parent); cmp.Or(dir.reviveDatabase(ctx, log.Name), dir.rescueReturned(ctx, log.Name)) != nil { // It is tried again with the next.
 				mu.Lock()
 				changed[log] = true
 				mu.Unlock()
@@ -74,4 +75,17 @@ func (f *Folder) reviveDatabase(ctx context.Context, at string) error {
 	}
 	defer db.Close()
 	return f.copyTo(ctx, strings.TrimSuffix(at, sqlite.WAL), db, true, new(Result))
+}
+
+// rescueReturned saves each log that this device has brought back at a join, as a conflict copy, with
+// its database. With history off, that version is gone after the next commit, which no listing need precede.
+func (f *Folder) rescueReturned(ctx context.Context, name string) error {
+	copies, err := f.shared.copiesOf(name)
+	for i := range copies {
+		if v := copies[i].Version; v != nil && v.Carries() && v.Author == f.shared.r.Self() {
+			_, _, failed := f.SetAsideIfAstray(ctx, copies[i].Name, true)
+			err = cmp.Or(err, failed)
+		}
+	}
+	return err
 }

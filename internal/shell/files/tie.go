@@ -104,12 +104,11 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	logged, revived := f.firstSave(ctx, at, log)
 	wrote, _ := f.firstSave(ctx, name, db)
 	parted := revived && log.Time > db.Time || db.Author != wrote.Author && wrote.Time < logged.Time
-	if wrote.Author == logged.Author && (!ok || !parted) {
-		return tied, ok && f.madeApart(ctx, name, file, tied, logged, wrote)
-	} else if !ok {
+	own := wrote.Author == logged.Author && (!ok || !parted)
+	if !ok && (!own || log.MTime < db.MTime && logged.Time < wrote.Time) { // A pair that is put back has its log first, but keeps its times.
 		tied, ok = f.databaseWhenSaved(ctx, name, log)
 	}
-	return tied, ok && tied != db.Content.Sum
+	return tied, ok && tied != db.Content.Sum && (!own || f.madeApart(ctx, name, file, tied, logged, wrote))
 }
 
 // inUseElsewhere reports whether another device's program may still be writing a log, which it will
@@ -139,11 +138,11 @@ func (f *Folder) isFolded(ctx context.Context, name string, log *File, tied [16]
 		return false
 	}
 	logs, _ := f.History().Of(ctx, name+sqlite.WAL) // The log then stays where it is.
-	if !slices.ContainsFunc(logs, func(r folder.Revision) bool {
+	if next.Dot.Chain == log.Dot.Chain && !slices.ContainsFunc(logs, func(r folder.Revision) bool {
 		db, ok := tiedTo(&r.Entry)
 		return ok && db == tied && r.Author != log.Author && r.Size() > sqlite.WALHeader
 	}) {
-		return true // There was no other to fold in.
+		return true // There was no other to fold in. On another chain, its author may have been restored from a backup.
 	}
 	db, err := f.OpenEntry(ctx, next)
 	if err != nil {
@@ -241,13 +240,18 @@ func (f *Folder) placeFor(ctx context.Context, at string, log *File, wait bool) 
 	if errors.Is(err, syscall.ENOENT) && log.ConflictOf == "" { // It may have been renamed.
 		base, err = f.openAnywhere(ctx, tied)
 	}
+	if errors.Is(err, syscall.ENOENT) && log.ConflictOf == "" {
+		if base = f.openCheckpoint(ctx, name, log); base != nil {
+			tied, err = base.Content.Sum, nil
+		}
+	}
 	switch {
 	case err == nil:
 	case !errors.Is(err, syscall.ENOENT):
 		return "", nil, err
 	case log.ConflictOf != "":
 		return "", nil, nil // It does no harm where it is.
-	case db.Time < log.Time:
+	case db.Time < log.Time && !f.wasWrittenWithout(&log.Entry, &db):
 		return "", nil, syscall.EAGAIN // Its database may have yet to arrive.
 	}
 	return f.freeRescuedName(ctx, name, &log.Entry, tied), base, nil

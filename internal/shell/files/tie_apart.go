@@ -39,6 +39,12 @@ func (f *Folder) madeApart(ctx context.Context, name string, log *File, tied [16
 	return !sqlite.Checkpointed(log, log.Size(), base, db, db.Size())
 }
 
+// wasWrittenWithout reports whether this home wrote a log while it lacked a database, which it has lost
+// to a backup and got back since. The log's own database has then been here, and is not on its way.
+func (f *Folder) wasWrittenWithout(log, db *Entry) bool {
+	return log.Author == db.Author && f.WroteHere(log) && !f.WroteHere(db)
+}
+
 // savedWith reports whether a journal was saved with one side of a database, and not with another by its author.
 func savedWith(journal, side, other *Entry) bool {
 	gap := func(db *Entry) time.Duration { return time.Duration(db.Time - journal.Time).Abs() }

@@ -1,5 +1,5 @@
-"""History is off. A laptop has 200 synced rows in a database, and offline commits 10 more to its log. It is evicted and joins again. Its program then opens
-the database by name, commits a row and closes, before anything has listed the directory. Some database must have the 10 rows. With CONTROL=1 a listing comes first."""
+"""History is off. A laptop has 200 synced rows in a database, and offline commits 10 more to its log. It is evicted, the desk changes the database,
+and the laptop joins again. Some database must have the 10 rows. With CONTROL=1 the desk changes nothing."""
 
 import os
 import time
@@ -28,12 +28,12 @@ with world() as w:
     sh(f"sqlite3 d/x.db '.dbconfig no_ckpt_on_close on' {insert(201, 210)}", laptop.mount)
     laptop.stop()
     up(desk).run("evict", "b", "--yes")
+    CONTROL or sh(f"sqlite3 d/x.db {insert(500, 510)}", desk.mount)
+    time.sleep(3)
     laptop.run("join", desk.json("invite")["code"], "--name", "b")
     up(laptop)
     time.sleep(3)
     settle([desk, laptop])
-    CONTROL and os.listdir(laptop.mount / "d")
-    sh(f"sqlite3 d/x.db {insert(999, 999)}", laptop.mount)
     for d in (laptop, desk, laptop):
         sync(laptop, desk)
         os.listdir(d.mount / "d")
