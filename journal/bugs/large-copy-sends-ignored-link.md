@@ -1,11 +1,15 @@
-# A large copy sends an ignored file that it reaches through a link (open)
+# A large copy sends an ignored file that it reaches through a link
 
 **Found by** the tester of the fixes to the mount. 0.2.0 has it too, and 67600eac missed it.
 
 **Symptom.** `.env` is a link to `../production`. `cp -rL` reaches it after 32 MiB and before the rules, and the other device gets it.
 
-**Cause,** read from the code and not confirmed. `sources.habitsIn` wants an open file with the new file's name, and the open one is the link's target. The rules that it last read for that program and directory would do.
+**Cause.** `sources.habitsIn` found a file's source by what the program has open, and that is the link's target. A target of the same name, or a link to a directory, gave it the rules of the wrong place.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** `mount/origins.go` works out where the source must be, from the program's last plain file or from the arguments of `cp`. If there is a link on that path, the rules beside the link are asked too. They only hold a file, so a wrong guess costs a delay.
 
-**Test.** `test/known/testdata/large-copy-sends-ignored-link.py`, expected to fail.
+**Wrong guess.** The rules last read for that directory would not do: the link may be its first file.
+
+**Test.** `TestLargeCopySendsNoLinkThatItsRulesCover`.
+
+**Cost.** An `lstat` or a few for a file that does not come from where the last one did, and a reading of the rules for each link. A script's source is still unknown until it has copied a plain file.

@@ -20,13 +20,15 @@ import (
 // sources finds the rules of a tree that is being copied onto the mount, where it is copied
 // from. They may come last, or never if the copy is cut short.
 //
-// A program is taken to copy a file if it has made the directory, and has another file of the same name open.
+// A program is taken to copy a file if it has made the directory, and has another file of the same name open
+// or finds a link of that name at the source.
 type sources struct {
 	*table
 	seen *seen
 
 	// These are under the table's lock.
 	last   sourceRules
+	origin origin // of the latest file that was not reached through a link
 	missed struct {
 		by    life
 		dir   *node
@@ -39,9 +41,8 @@ const maxMisses = 4
 
 // sourceRules are those for the files that one program copies from a directory to another.
 type sourceRules struct {
-	by       life
-	from, to string
-	rules    ignore.Rules
+	origin
+	rules ignore.Rules
 }
 
 // habitsIn returns what the rules at its source say of a program that makes a file.
@@ -50,30 +51,43 @@ func (s *sources) habitsIn(in *fuse.InHeader, name string) ignored.Habit {
 	if made == 0 {
 		return 0
 	}
-	open := pathsOpenIn(by.id())
-	i := slices.IndexFunc(open, func(p string) bool { return path.Base(p) == name })
-	if i < 0 {
+	const picks = ignored.CopiesTrees | ignored.PicksIgnored // A script may have picked this file, and then never brings the rules.
+	file, open, found := path.Join(to, name), pathsOpenIn(by.id()), origin{by: by, to: to}
+	if i := slices.IndexFunc(open, func(p string) bool { return path.Base(p) == name }); i >= 0 {
+		found.from = path.Dir(open[i])
+	}
+	overLink, linked := s.rulesOverLink(found, name, made)
+	if found.from == "" && !linked {
 		return 0
 	}
 	s.mu.Lock()
 	last := s.last
 	s.mu.Unlock()
-	if from := path.Dir(open[i]); last.by != by || last.from != from || last.to != to {
-		last = sourceRules{by, from, to, s.rulesInTime(from, to, made)}
+	if found.from == "" {
+		last = sourceRules{origin: found}
+	} else if last.origin != found {
+		last = sourceRules{found, inTime(func() ignore.Rules { return s.rules(found.from, to, made) })}
 	}
 	s.mu.Lock()
-	s.last, s.missed.times = last, 0
-	s.mu.Unlock()
-	covers := func(name string) bool { return last.rules.Match(name, false) }
-	switch file := path.Join(to, name); {
-	case last.rules.Empty():
-		return 0
-	case !covers(file) && !slices.ContainsFunc(last.rules.Originals(file), covers):
-		return ignored.GoesOn
-	case copiesAll(by):
-		return ignored.CopiesIgnored
+	if s.last, s.missed.times = last, 0; !linked {
+		s.origin = found
 	}
-	return ignored.CopiesTrees | ignored.PicksIgnored // A script may have picked this file, and then never brings the rules.
+	s.mu.Unlock()
+	switch covered := covers(last.rules, file); {
+	case covered && copiesAll(by):
+		return ignored.CopiesIgnored
+	case covered, covers(overLink, file):
+		return picks
+	case last.rules.Empty() && overLink.Empty():
+		return 0
+	}
+	return ignored.GoesOn
+}
+
+// covers reports whether rules match a file, or the one that it is a working copy of.
+func covers(rules ignore.Rules, file string) bool {
+	match := func(name string) bool { return rules.Match(name, false) }
+	return !rules.Empty() && (match(file) || slices.ContainsFunc(rules.Originals(file), match))
 }
 
 // copiesAll reports whether a program makes a directory only to copy all that is in its source.
@@ -109,15 +123,15 @@ func (s *sources) copier(in *fuse.InHeader) (by life, dir string, made int) {
 	return by, parent.path(), made
 }
 
-// rulesInTime gives up on a source that does not answer. It may be this mount under another name.
-func (s *sources) rulesInTime(from, to string, depth int) ignore.Rules {
-	found := make(chan ignore.Rules, 1)
-	go func() { found <- s.rules(from, to, depth) }()
+// inTime gives up on a source that does not answer. It may be this mount under another name.
+func inTime[T any](ask func() T) (nothing T) {
+	found := make(chan T, 1)
+	go func() { found <- ask() }()
 	select {
-	case rules := <-found:
-		return rules
+	case answer := <-found:
+		return answer
 	case <-time.After(time.Second):
-		return ignore.Rules{}
+		return nothing
 	}
 }
 
