@@ -297,3 +297,13 @@ for name in "big/video", "secret", "more", ".lockboxignore": shutil.copy("src/" 
 		})
 	}
 }
+
+func TestCancelledCopyKeepsNothingHeld(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.start(ruledProject+`exec python3 -uc 'import os, shutil, sys
+os.mkdir("p"); shutil.copy(sys.argv[1] + "/.env", "p")
+with open(sys.argv[1] + "/.lockboxignore"), open("p/.lockboxignore", "w"):
+	os.remove("p/.lockboxignore")
+print("cancelled"); sys.stdin.read()' "$1"`, t.TempDir()).await("cancelled")
+	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "p/.env").Status != 0, "it has not") })
+}

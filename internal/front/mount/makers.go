@@ -56,7 +56,7 @@ var patchTemporary = regexp.MustCompile(`\.[a-z][[:alnum:]]{6}$`)
 
 func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	fs.announce(&in.InHeader, name, false, fs.habitsInCreating(in, name))
-	return fs.opener.Create(interrupted, in, name, out)
+	return fs.abandonUnlessMade(&in.InHeader, name, fs.opener.Create(interrupted, in, name, out))
 }
 
 func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -66,7 +66,7 @@ func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name 
 
 func (fs *fileSystem) Symlink(interrupted <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	fs.announce(in, name, false, 0)
-	return fs.namer.Symlink(interrupted, in, target, name, out)
+	return fs.abandonUnlessMade(in, name, fs.namer.Symlink(interrupted, in, target, name, out))
 }
 
 func (fs *fileSystem) Unlink(interrupted <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -178,6 +178,18 @@ func (fs *fileSystem) announce(in *fuse.InHeader, name string, isDir bool, does 
 	if fs.introduce(in, name, isDir, does) {
 		fs.folder.SendDue(fs.ctx)
 	}
+}
+
+// abandonUnlessMade passes on the outcome of making an announced file. No hold is to wait for one that was refused.
+func (fs *fileSystem) abandonUnlessMade(in *fuse.InHeader, name string, made fuse.Status) fuse.Status {
+	if made.Ok() {
+		return made
+	}
+	if parent, status := fs.enter(in.NodeId); status.Ok() {
+		defer fs.mu.Unlock()
+		parent.dir.view.Abandon(name)
+	}
+	return made
 }
 
 // introduce is the part of announce that needs the lock.

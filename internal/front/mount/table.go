@@ -149,7 +149,9 @@ func (t *table) unlink(n *node) {
 	t.ids.drop(n)
 	n.unlinked, n.ctime = true, t.now()
 	if n.file != nil {
-		t.setDirty(n.file, false)
+		if t.setDirty(n.file, false); !n.stored.exists() {
+			n.parent.dir.view.Abandon(n.name)
+		}
 	}
 	if n.dir != nil && t.dirs[n.dir.id] == n {
 		delete(t.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead

@@ -14,6 +14,9 @@ func (f *Folder) Announce(path string, isDir bool, by ignored.Maker) bool {
 	return f.ignored.Announce(f.shared.dir, path, isDir, by)
 }
 
+// Abandon is ignored.Store.Abandon.
+func (f *Folder) Abandon(path string) { f.ignored.Abandon(f.shared.dir, path) }
+
 // SendDue sends what need be held no longer.
 func (f *Folder) SendDue(ctx context.Context) {
 	_ = f.release(ctx, false) // What fails stays held, and is tried again.

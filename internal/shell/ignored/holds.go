@@ -103,7 +103,7 @@ type hold struct {
 	// announced has the names that the program has begun and not saved, and last the latest of them.
 	announced map[slot]mark
 	last      slot
-	// writing says that the latest is a file, and is not saved yet.
+	// writing says that the latest is a file, and is neither saved nor abandoned yet.
 	writing bool
 	// picks has the announced names that the rules at their source cover, and picked the entries
 	// made there. Those wait for the end of the copy, however large it is.
@@ -192,6 +192,22 @@ func (hs *holds) goOn(at slot, by order.Program, now time.Time) {
 	for _, h := range hs.open {
 		if h.Program == by {
 			h.last, h.writing = at, true
+			h.prolong(now)
+		}
+	}
+}
+
+// Abandon says that an announced file will never be saved.
+func (s *Store) Abandon(dir folder.DirID, name string) {
+	if s.start == nil {
+		return
+	}
+	now := s.sides.shared.Now()
+	s.holds.mu.Lock()
+	defer s.holds.mu.Unlock()
+	for _, h := range s.holds.open {
+		if h.writing && h.last == (slot{dir, name}) {
+			h.writing = false
 			h.prolong(now)
 		}
 	}
