@@ -1,11 +1,13 @@
-# An open writer follows the synced name of a parted link (open)
+# An open writer follows the synced name of a parted link
 
 **Found by** the tester of the fixes to the mount. 0.2.0 sends the bytes too. That they miss the ignored name came with 51ad2607.
 
 **Symptom.** What a program writes to `p/.env` across the arrival of the rules is missing there, and is sent under the file's other name.
 
-**Cause,** read from the code and not confirmed. `Folder.part` copies the stored version without telling the mount, whose open file follows the other name.
+**Cause.** All the names of a file share a node on the mount, and one that is open for writing keeps its names whatever the folder says. Its save found the bytes that it knew under the other name.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** When a name becomes an ignored copy of such a file, the node takes sides (`mount/parted.go`). It becomes the ignored file if a writer has that path open, or if the kernel knows no other. Otherwise it gives the name up.
 
-**Test.** `test/known/testdata/parted-name-loses-open-writers-bytes.py`, expected to fail.
+**Test.** `TestWriterStaysWithItsNameWhenRulesPartALink`.
+
+**Limits.** The kernel has one inode for both. So if both names are open for writing, all the writes go to the ignored one. If both are known and the opener's files cannot be seen, as on macOS or once it has exited, they go to the synced one, as does a save in the moment of the parting.

@@ -69,3 +69,45 @@ func TestLinkAtAHeldNameIsPartedByItsRules(t *testing.T) {
 		}
 	}
 }
+
+func TestWriterStaysWithItsNameWhenRulesPartALink(t *testing.T) {
+	for opened, want := range map[string]struct{ ignored, synced string }{
+		"p/.env": {"text 1 2 3", "text"},
+		"synced": {"text 3", "text 1 2"},
+	} {
+		t.Run(opened, func(t *testing.T) {
+			a, b := pair(t, "tar")
+			a.write("synced", "text")
+			tar, add := a.unpacking("p/.env")
+			a.sh(`ln synced link; mv link p/.env`)
+			f := a.open(opened, os.O_WRONLY|os.O_APPEND)
+			add("p/.lockboxignore", ".env")
+			tar.finish()
+			a.sh(`ls p`) // That has the rules judge the name, and the mount hear of it.
+			fmt.Fprint(f, " 1")
+			must(t, f.Sync())
+			fmt.Fprint(f, " 2")
+			a.sh(`echo -n ' 3' >> p/.env`)
+			must(t, f.Close())
+			sync(a, b)
+			a.expect("p/.env", want.ignored)
+			a.expect("synced", want.synced)
+			b.expect("synced", want.synced)
+			b.expectFiles("p", ".env")
+		})
+	}
+}
+
+func TestLinkThatIsRenamedAgainIsPartedByItsRules(t *testing.T) {
+	a, b := pair(t, "tar")
+	a.write("synced", "synced")
+	tar, add := a.unpacking("p/config")
+	a.sh(`ln synced link; mv link p/config; mv p/config p/.env`)
+	add("p/.lockboxignore", ".env")
+	tar.finish()
+	a.sh(`echo -n ' secret' >> p/.env`)
+	sync(a, b)
+	a.expect("p/.env", "synced secret")
+	b.expect("synced", "synced")
+	b.expectFiles("p", ".env")
+}
