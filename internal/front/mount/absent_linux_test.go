@@ -189,3 +189,28 @@ func TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion(t *testing.T) {
 		})
 	}
 }
+
+func TestFileIsTheSameToStatAndOpenWhenItsEarlierVersionStandsIn(t *testing.T) {
+	a, b := pair(t)
+	c := newDevice(t, a.world, "slow")
+	c.Join(a.Node)
+	c.up()
+	a.write("f", proctest.Random(100_000))
+	old := a.read("f")
+	sync(a, b, c)
+	c.Stop()
+	content := proctest.Random(6 << 20)
+	a.write("f", content)
+	a.Run("sync")
+	c.Up("--mount", c.dir, "--download-limit", "20kB")
+	c.world.Eventually("the new version is listed", func() error {
+		info, err := os.Stat(c.path("f"))
+		return errIf(err != nil || info.Size() != int64(len(content)), "it is not")
+	})
+	c.sh(`ls -l`)
+	a.Stop()
+	b.Stop()
+	c.world.Eventually("the earlier version stands in", func() error { return errIf(c.Try(nil, "cat", "f").Status != 0, "it does not") })
+	c.sh(`cp f copy`)
+	c.expect("copy", old)
+}

@@ -265,7 +265,10 @@ func (t *table) reveal(n *node, out *fuse.EntryOut) {
 	if out.NodeId = n.id; n.dir != nil {
 		n.dir.shown = true
 	}
-	out.SetEntryTimeout(cacheTime)
+	// No notice comes when a file's last whole version takes its place, or gives it back.
+	if n.kind != folder.File || n.private || n.size == 0 || !t.folder.Replica().Wavers(n.fileID, n.stored.place) {
+		out.SetEntryTimeout(cacheTime)
+	}
 	out.SetAttrTimeout(cacheTime)
 	t.describe(n, &out.Attr)
 }
