@@ -83,7 +83,7 @@ func TestWriterStaysWithItsNameWhenRulesPartALink(t *testing.T) {
 			f := a.open(opened, os.O_WRONLY|os.O_APPEND)
 			add("p/.lockboxignore", ".env")
 			tar.finish()
-			a.sh(`ls p`) // That has the rules judge the name, and the mount hear of it.
+			a.world.Eventually("the names part", func() error { return a.shell(`test p/.env -ef synced && exit 1; cat p/.env synced`).Run() })
 			fmt.Fprint(f, " 1")
 			must(t, f.Sync())
 			fmt.Fprint(f, " 2")

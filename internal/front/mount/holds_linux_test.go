@@ -289,7 +289,7 @@ for name in "big/video", "secret", "more", ".lockboxignore": shutil.copy("src/" 
 				for name in $3 more .lockboxignore; do
 					case $name in big) mkdir src/big;; secret) ln -s "../vault/$2" src/secret;; *) touch src/$name;; esac
 				done
-				head -c 34000000 /dev/urandom > src/big/video; head -c 8000000 /dev/urandom > src/more; echo secret > src/.lockboxignore; `+c.copy, source, c.target, c.order)
+				head -c 34000000 /dev/urandom > src/big/video; head -c 50000000 /dev/urandom > src/more; echo secret > src/.lockboxignore; `+c.copy, source, c.target, c.order)
 			sync(a, b)
 			a.expect(c.secret, "text\n")
 			b.expectNoTrace(c.secret)
