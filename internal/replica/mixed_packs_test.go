@@ -48,3 +48,28 @@ func TestBackupCopiedOverARefilledStoreVouchesForNothingThatItOverwrote(t *testi
 		b.wantFile(name, data)
 	}
 }
+
+func TestHomeThatWasPutBackUsesNoNumberOfALaterBackupsPack(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, older := n[0], t.TempDir()
+	a.restart(func() {
+		must.Get(0, os.CopyFS(older, os.DirFS(a.home)))
+		must.Get(0, os.RemoveAll(filepath.Join(older, "synced"))) // Release 0.2.0 writes none.
+	})
+	w.connectAll()
+	a.put("f", random(300<<10))
+	w.run(5 * time.Second)
+	later := a.storeFiles("chunks/*.pack")
+	w.isolate(a)
+	a.restart(func() {
+		must.Get(0, os.RemoveAll(a.home))
+		must.Get(0, os.CopyFS(a.home, os.DirFS(older)))
+	})
+	a.restart(func() {}) // The first run writes no pack.
+	a.put("g", random(300<<10))
+	for _, name := range later {
+		if _, err := os.Stat(name); err == nil {
+			t.Errorf("the later backup would replace %s", name)
+		}
+	}
+}

@@ -33,13 +33,22 @@ func (m *watermark) recall() {
 	if cfg.Salvage {
 		return
 	} else if m.before = sidecar.ReadBefore(cfg.Disk, dir); m.reached() {
-		m.restoreMarks()
+		if m.restoreMarks(); m.mayBeRestored() {
+			m.r.store.Chunks.SkipLost(cfg.Now())
+		}
 		return
 	}
 	if m.r.store.Chunks.SkipLost(cfg.Now()); !m.before.Includes(m.Headers) {
 		m.before = m.before.Union(m.Headers)
 		_ = sidecar.WriteBefore(cfg.Disk, dir, m.before) // A full disk must still start.
 	}
+}
+
+// mayBeRestored reports whether the home may have been put back whole from a backup, so that a later
+// one has packs that it knows nothing of. A used home with no file is of a release that wrote none.
+func (m *watermark) mayBeRestored() bool {
+	r := m.r
+	return !r.cfg.Offline && (m.Copy || !m.Original && (r.index.position > 0 || len(r.store.Index.Segments()) > 0))
 }
 
 // restoreMarks makes firm again the saves that were whole here, and now wait. A firm mark can take 15 s to

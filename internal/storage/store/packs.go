@@ -57,14 +57,23 @@ func (c *Chunks) settled() []*file {
 // Packs returns the numbers of all packs, oldest first.
 func (c *Chunks) Packs() []uint32 { return c.series.numbers() }
 
-// SkipLost is called when packs of unknown numbers have been lost. It has new ones take numbers that those are
+// SkipLost is called at the start, if packs of unknown numbers may have been lost. It has new ones take numbers that those are
 // unlikely to have had, since a backup may yet be copied over the home, and a pack is known by number and size.
 func (c *Chunks) SkipLost(now time.Time) {
 	const least, spread, limit = 10_000, 100_000, 50_000_000 // Names have eight digits.
-	c.series.mu.Lock()
-	defer c.series.mu.Unlock()
-	if c.series.last < limit {
-		c.series.last += least + uint32(uint64(now.UnixMilli())%spread)
+	s := &c.series
+	s.mu.Lock()
+	if s.last < limit {
+		s.last += least + uint32(uint64(now.UnixMilli())%spread)
+	}
+	last := s.last
+	s.mu.Unlock()
+	// This run may write no pack, and the next not know to skip. A full disk must still start.
+	if !slices.Contains(s.noted, last) && Touch(s.fs, s.name(last, newestSuffix)) == nil {
+		for _, older := range s.noted {
+			_ = s.fs.Remove(s.name(older, newestSuffix)) // One that stays says nothing beside a higher number.
+		}
+		s.noted = []uint32{last}
 	}
 }
 
