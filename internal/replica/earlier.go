@@ -48,20 +48,28 @@ func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 		return nil
 	}
 	edits := r.earlier.AbsentEdits(e.Version, func(h *folder.Version) bool { return h.Content == e.Content })
-	if !r.cfg.Salvage && slices.ContainsFunc(edits, r.mayHaveServed) { // An export says which files are old.
-		return nil
-	} else if kept == nil && len(edits) == len(r.archive.editsUnder(&e.Meta)) { // It is no side of a conflict.
-		return forerunner
+	var old *folder.Version
+	if kept == nil && len(edits) == len(r.archive.editsUnder(&e.Meta)) { // It is no side of a conflict.
+		old = forerunner
 	} else if kept = r.earlier.StandIns(edits, kept...); len(kept) == 0 {
 		return nil
-	} else if old := tree.Get(kept[0]); old != nil && tree.MayReadAs(e.Version, old) {
-		return old
+	} else if old = tree.Get(kept[0]); old == nil || !tree.MayReadAs(e.Version, old) {
+		return nil
 	}
-	return nil
+	if !r.cfg.Salvage && r.stepsBack(old, edits) { // An export says which files are old.
+		return nil
+	}
+	return old
 }
 
-// mayHaveServed reports whether an edit may once have been whole here. The version before it would
-// then be a step back for the programs that have read or written it.
+// stepsBack reports whether programs here may have read or written a later version than old: one of
+// the edits that it would stand in for, or one on the way to them.
+func (r *Replica) stepsBack(old *folder.Version, edits []*folder.Version) bool {
+	skips, sure := r.archive.tree.Skips(old, edits, r.mayHaveServed)
+	return skips || !sure && r.catchUp.mark.before.Has(old.Dot) || slices.ContainsFunc(edits, r.mayHaveServed)
+}
+
+// mayHaveServed reports whether an edit may once have been whole here.
 func (r *Replica) mayHaveServed(v *folder.Version) bool {
 	_, author, _ := v.Byline()
 	return author == r.self && v.Author == r.self || r.wants.damaged.Has(v.Dot) || r.catchUp.mark.before.Has(v.Dot)

@@ -221,3 +221,65 @@ func TestRebuiltIndexServesNothingInPlaceOfADamagedVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredStoreServesNothingOlderUnderALaterSave(t *testing.T) {
+	for name, c := range map[string]struct {
+		writer           int
+		anew, checkpoint bool
+	}{
+		"its own":            {},
+		"another's":          {writer: 1},
+		"deleted first":      {anew: true},
+		"under a checkpoint": {checkpoint: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "c", "headers")
+			a, b, headers := n[0], n[1], n[3]
+			a.put("f", random(4<<10))
+			w.run(time.Second)
+			part, backup := filepath.Join(a.home, "store"), t.TempDir()
+			a.restart(func() { must.Get(0, os.CopyFS(backup, os.DirFS(part))) })
+			w.connectAll()
+			w.run(time.Second)
+			for _, other := range n[:3] {
+				w.between(other, headers).urgentOnly = true
+			}
+			if c.anew {
+				a.remove("f")
+			}
+			n[c.writer].put("f", random(3<<20))
+			n[c.writer].write("x0")
+			w.run(5 * time.Second)
+			w.isolate(a)
+			b.put("f", random(3<<20))
+			b.write("y0")
+			if w.run(5 * time.Second); c.checkpoint {
+				for _, member := range n[1:] {
+					member.expireAll()
+				}
+				w.checkpoint(b)
+			}
+			w.isolate(headers)
+			a.restart(func() { must.Get(0, errors.Join(os.RemoveAll(part), os.CopyFS(part, os.DirFS(backup)))) })
+			w.connect(a, headers)
+			w.run(time.Minute)
+			a.wantNoStandIn("f")
+		})
+	}
+}
+
+func TestOwnSideOfAConflictDoesNotKeepTheOtherFromItsLastWholeVersion(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	c, old := n[2], n[0].put("f", random(4<<10)).Versions[0]
+	w.run(time.Second)
+	w.isolate(c)
+	c.put("f", random(4<<10))
+	c.put("f", random(4<<10))
+	theirs := n[0].put("f", random(3<<20)).Versions[0]
+	w.run(2 * time.Second)
+	w.connectAll()
+	w.run(5 * time.Second)
+	if c.stepsBack(c.archive.tree.Get(old.Dot), []*folder.Version{c.archive.tree.Get(theirs.Dot)}) {
+		t.Errorf("nothing may stand in for the other side\n%s", Describe(c.Replica))
+	}
+}

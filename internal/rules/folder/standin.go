@@ -78,6 +78,29 @@ func (t *records) StandIns(heads, past []*Version) []*Version {
 	return best
 }
 
+// Skips reports whether a past edit, in the place of some shown ones, would pass over another that
+// counts, and that came between them. Unless sure is set, not all that came between are known.
+func (t *records) Skips(past *Version, heads []*Version, counts func(*Version) bool) (skips, sure bool) {
+	matters := func(v *Version) bool { return v.Role == Edit && v.Content != past.Content && counts(v) }
+	tr := t.trailOf(past)
+	for v := range t.Each(tr.later) {
+		if !t.Shown.Has(v.Dot) && !v.Strike && matters(v) && slices.ContainsFunc(t.StandIns(heads, []*Version{v}), func(fit *Version) bool { return fit != nil }) {
+			return true, true
+		}
+	}
+	for _, v := range heads {
+		// A forerunner's trail may end at its deletion.
+		for steps := 0; steps < maxTrail && v.File != past.File; steps++ {
+			if v = t.before(v); v == nil || v.Dot == past.Dot {
+				break
+			} else if matters(v) {
+				return true, true
+			}
+		}
+	}
+	return false, !tr.broken
+}
+
 // Forerunner returns the last whole version of another file whose place a shown edit has taken, or
 // nil if the edit's own file has one. Saving over a conflict copy makes a new file, and so does
 // deleting a file before writing it, as git and tar do.
