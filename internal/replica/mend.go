@@ -9,6 +9,9 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
+// ErrLostEnd is returned by MendUnshared, once it has done what it can, if the home has lost changes of which it knows nothing more.
+var ErrLostEnd = errors.New("the newest segment of the store is gone")
+
 // Mend readies a stopped home's index to become an attic of another circle. An attic is read from
 // its segments alone, and no member will supply a damaged envelope. So whatever only the table
 // still knows is said again. It is first looked for on overlay, which shows the home and keeps nothing
@@ -17,13 +20,19 @@ func Mend(cfg Config, overlay disk.FS) error { return mend(cfg, overlay, (*archi
 
 // MendUnshared is Mend for a return to the same circle. It writes nothing if the members can supply all that is damaged.
 func MendUnshared(cfg Config, overlay disk.FS) error {
-	return mend(cfg, overlay, func(a *archive) causal.Set {
+	lostEnd := false
+	err := mend(cfg, overlay, func(a *archive) causal.Set {
+		lostEnd = a.r.snapshots.lostEnd
 		unshared := a.unwritten()
 		for _, p := range a.r.book.Peers {
 			unshared = unshared.Minus(p.Content)
 		}
 		return unshared
 	})
+	if err == nil && lostEnd {
+		return ErrLostEnd
+	}
+	return err
 }
 
 func mend(cfg Config, overlay disk.FS, atRisk func(*archive) causal.Set) error {

@@ -1,11 +1,17 @@
-# Joining again says nothing of a lost newest segment (open)
+# Joining again said nothing of a lost newest segment
 
 **Found by** the tester of the fixes to homes and stores. 0.2.0 has it too.
 
-**Symptom.** A device saves five files offline, is killed, and loses its newest segment. `export` exits 1, but after `join`, `verify` and `status` find nothing wrong.
+**Symptom.** A device saved five files offline, was killed, and lost its newest segment. `export` exited 1, but `join` said nothing, and then `verify` and `status` found nothing wrong.
 
-**Cause,** read from the code and not confirmed. Only `Incomplete` looks at `LostEnd`. `confirmReturn` and the attic do not.
+**Cause.** Only `Incomplete` looked at `LostEnd`, and a return to the same circle does not ask it.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** `join` warns before it changes the keys, and on a terminal asks whether to go on. The files cannot be brought back: their keys were in the segment.
 
-**Test.** `test/known/testdata/rejoin-hides-lost-newest-segment.py`, expected to fail.
+**Not chosen.** A forfeit, which would fail a later `verify`. Nothing says which versions the segment had, so it would also fail when the members have supplied them all.
+
+**Left.** The next segment takes over the note, so a home that has written one since the loss gives no warning.
+
+**Cost.** None: `join` already opened the home.
+
+**Test.** `TestJoiningAgainWarnsOfALostNewestSegment`.

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"errors"
 	"strings"
 
 	"lockbox/internal/base/disk"
@@ -27,11 +28,15 @@ func (h *home) confirmReturn(keys *identity.Keys) error {
 }
 
 func (h *home) mend(keys *identity.Keys, mend func(replica.Config, disk.FS) error, when string) error {
-	if err := mend(h.replicaConfig(keys), disk.CopyOnWrite(disk.Dir(h.Home))); err != nil && h.Confirm != nil {
-		return h.Confirm("This home's index may be damaged, and cannot be repaired, so files that still read may be lost " + when + " (" +
-			text.Safe(err.Error()) + "). To keep them, run `lockbox export` first.")
+	err := mend(h.replicaConfig(keys), disk.CopyOnWrite(disk.Dir(h.Home)))
+	if err == nil || h.Confirm == nil {
+		return nil
+	} else if errors.Is(err, replica.ErrLostEnd) {
+		return h.Confirm("This home has lost the newest segment of its store, so the last changes that it had not synced are lost, " +
+			"and their files may be missing or older. If you have a later backup of this home, put that back first.")
 	}
-	return nil
+	return h.Confirm("This home's index may be damaged, and cannot be repaired, so files that still read may be lost " + when + " (" +
+		text.Safe(err.Error()) + "). To keep them, run `lockbox export` first.")
 }
 
 func (h *home) confirmLacks(keys *identity.Keys) error {
