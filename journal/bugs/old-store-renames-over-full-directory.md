@@ -1,11 +1,13 @@
-# A device that is catching up renames over a directory that is not empty (open)
+# A device that was catching up renamed over a directory that was not empty
 
 **Found by** the tester of the fixes to homes and stores. 0.2.0 has it too, and b59d1cee missed it.
 
-**Symptom.** With an old store, `rmdir d` is refused, but renaming a directory onto `d` succeeds though it has a synced file. The two merge later.
+**Symptom.** With an old store, `rmdir d` was refused, but renaming a directory onto `d` succeeded though it had a synced file. The two merged later.
 
-**Cause,** read from the code and not confirmed. `layer.rename` does not ask `DoubtAt` about a directory that it replaces.
+**Cause.** `layer.rename` did not ask `DoubtAt` about a directory that it replaced.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** It asks, as a removal does, once the rename has passed its other checks.
 
-**Test.** `test/known/testdata/old-store-renames-over-full-directory.py`, expected to fail.
+**Cost.** While the device doubts what a directory holds, a rename onto it fails even if it is empty.
+
+**Test.** `TestOldStoreRenamesNothingOverADirectoryThatSeemsEmpty`.

@@ -94,6 +94,9 @@ type View struct {
 // has been deleted.
 func (t *Tree) At(dir DirID) View { return View{t: t, dir: dir} }
 
+// At returns the view of the same tree from another directory.
+func (w View) At(dir DirID) View { return w.t.At(dir) }
+
 // Lookup is View.Lookup from the root.
 func (t *Tree) Lookup(path string) (Entry, error) { return View{t: t}.Lookup(path) }
 

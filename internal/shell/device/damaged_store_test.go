@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
 )
 
 func TestJoiningAgainWarnsOfALostNewestSegment(t *testing.T) {
@@ -38,4 +39,21 @@ func TestJoiningAgainWarnsOfALostNewestSegment(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOldStoreRenamesNothingOverADirectoryThatSeemsEmpty(t *testing.T) {
+	nodes := newCircle(t, "a", "b")
+	a, b := nodes[0], nodes[1]
+	for _, dir := range []string{"d", "e"} {
+		_, err := a.Files().Mkdir(a.ctx(), dir, files.Attrs{}, false)
+		a.check(err)
+	}
+	store, backup := filepath.Join(a.down().cfg.Home, "store"), t.TempDir()
+	a.check(os.CopyFS(backup, os.DirFS(store)))
+	a.up().put("d/f", "text", replica.Synced)
+	a.down()
+	b.down()
+	a.check(errors.Join(os.RemoveAll(store), os.CopyFS(store, os.DirFS(backup))))
+	_, err := a.up().Files().ForPrograms().Rename(a.ctx(), "e", "d", files.RenameOptions{})
+	wantErr(t, err, replica.ErrCatchingUp)
 }

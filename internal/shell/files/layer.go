@@ -336,7 +336,16 @@ func (l *layer) planRemoval(p *folder.Plan, path string, recursive bool) error {
 }
 
 func (l *layer) rename(from, to string, opts RenameOptions) (Result, error) {
-	return l.apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Rename(from, to, opts) })
+	return l.apply(lane.Urgent, to, func(p *folder.Plan) error {
+		if err := p.Rename(from, to, opts); err != nil || len(p.Drafts) == 0 {
+			return err
+		}
+		in := *cmp.Or(opts.To, &l.dir)
+		if e, err := p.At(in).Lookup(to); err == nil && e.IsDir() {
+			return l.r.DoubtAt(in, to, folder.Subtree) // It may only seem empty.
+		}
+		return nil
+	})
 }
 
 func (l *layer) setAttrs(path string, attrs Attrs) (Result, error) {
