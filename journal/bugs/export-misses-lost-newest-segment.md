@@ -10,7 +10,7 @@
 
 **Not chosen.** Taking chunks that no version uses for evidence. Any kill during a write leaves some.
 
-**Left.** A segment that has only lost its end still looks like a save that was cut short. Telling those apart would take a second fsync for each save.
+**Left.** A segment that has [only lost its end](cut-segment-goes-unnoticed.md).
 
 **Cost.** One file is made and one deleted for each segment, with no fsync.
 
