@@ -1,11 +1,14 @@
-# Deleting another device's live log succeeds and does nothing (open)
+# Deleting another device's live log succeeded and did nothing
 
 **Found by** the tester of the fixes to the mount. It came with 9d215808, which stays, since without it a reader could delete commits.
 
 **Symptom.** Each `unlink` returns 0, the log stays on all devices, and `rmdir` gives `ENOTEMPTY`.
 
-**Cause,** read from the code and not confirmed. `seen.onlyReads` cannot tell SQLite's deletion at close from the program's own. SQLite closes the log first, and this program has it open.
+**Cause.** `seen.onlyReads` could not tell SQLite's deletion at close from the program's own.
 
-**Fix.** None has been tried: it was found too late for one to be tested.
+**Fix.** SQLite closes the log before it deletes it. So a program that still has the log open gets its deletion.
+Its `close` is what counts, since the release of a handle can come after the `unlink`.
 
-**Test.** `test/known/testdata/unlink-of-log-is-not-done.py`, expected to fail.
+**Test.** `TestProgramDeletesAnotherDevicesLogThatItHasOpen`.
+
+**Left.** The deletion is still left undone for a minute if the program has the database open and not its log.

@@ -15,6 +15,11 @@ import (
 // been made or emptied waits for Release: other devices must not see that state.
 func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h := o.handle(in.Fh)
+	if closer := o.seen.closerOf(in.Pid); closer == 0 || closer.is(h.by[0]) { // A child closes only its copy.
+		o.mu.Lock()
+		h.noteClose()
+		o.mu.Unlock()
+	}
 	o.saver.saveLogsBefore(h.file)
 	noRoom := o.checkRoomForMapping(h, in.Pid)
 	h.file.mu.Lock()
@@ -25,6 +30,11 @@ func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	err := o.saver.saveLocked(h.file)
 	h.written = err != nil
 	return o.status(cmp.Or(err, noRoom))
+}
+
+func (h *handle) noteClose() {
+	n := h.file.node
+	n.unclosed = slices.DeleteFunc(n.unclosed, func(other *handle) bool { return other == h })
 }
 
 // checkRoomForMapping fails if the disk is full, and a program that closes a file can go on writing
@@ -76,7 +86,7 @@ func (o *opener) release(fh uint64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	o.mu.Lock()
-	if h.writes {
+	if h.noteClose(); h.writes {
 		f.writers--
 	}
 	if h.mappable {

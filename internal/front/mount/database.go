@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -146,6 +147,8 @@ func (t *table) isRecent(n *node) bool {
 // to fold in, but commits may have come since. Such a deletion is left undone.
 func (s *seen) onlyReads(by program, log *node) bool {
 	if !strings.HasSuffix(log.name, sqlite.WAL) || !log.foreign || log.dirty() || !s.isRecent(log) {
+		return false
+	} else if slices.ContainsFunc(log.unclosed, func(h *handle) bool { return h.by[0].is(by[0]) }) { // SQLite closes it first.
 		return false
 	}
 	db := log.database()

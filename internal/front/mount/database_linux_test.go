@@ -240,3 +240,20 @@ func TestRefusedCheckpointLeavesNoPageInTheCache(t *testing.T) {
 		t.Error("the mount shows bytes that the folder does not have")
 	}
 }
+
+func TestProgramDeletesAnotherDevicesLogThatItHasOpen(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	a.sh(`mkdir d; cp n.db d; `+leaveInLog, "d/n.db")
+	sync(a, b)
+	for _, name := range []string{"d/n.db", "d/n.db-wal"} {
+		f, err := os.OpenFile(b.path(name), os.O_RDWR, 0)
+		must(t, err)
+		defer f.Close()
+		_, err = f.Read(make([]byte, 32))
+		must(t, err)
+	}
+	must(t, os.Remove(b.path("d/n.db-wal")))
+	if names := b.Run("ls", "d"); strings.Contains(names, "-wal") {
+		t.Errorf("the folder has %s", names)
+	}
+}

@@ -55,6 +55,8 @@ type node struct {
 
 	dir  *directory
 	file *openFile // while it is open
+	// unclosed has its handles for writing that their programs have yet to close. Unlike a release, a close is heard of at once.
+	unclosed []*handle
 }
 
 // A spot is a name in a directory that has a node.

@@ -196,6 +196,7 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *fuse.OpenO
 	}
 	if f.handles++; h.writes {
 		f.writers++
+		f.node.unclosed = append(f.node.unclosed, h)
 		o.hold(f)
 	} else {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
