@@ -33,8 +33,12 @@ const (
 	quickHubs             // one at least, and all that are just behind the second with something to tell
 )
 
+// fullQuorum is the quorum of any list but that of one hub. It serves a round
+// whose list may grow, since a round of one hub ends with that hub's answer.
+const fullQuorum = 2
+
 // quorum returns how many hubs must hold a record for it to be accepted.
-func quorum(list *org.HubList) int { return min(2, len(list.Hubs)) }
+func quorum(list *org.HubList) int { return min(fullQuorum, len(list.Hubs)) }
 
 type reply[T any] struct {
 	addr   string
@@ -50,7 +54,7 @@ func ask[T any](ctx context.Context, p *hubPool, request wire.Message, n need) (
 
 // each is ask for an exchange of several calls, which may be repeated.
 func each[T any](ctx context.Context, p *hubPool, n need, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], error) {
-	return insist(ctx, p, 1, func() ([]reply[T], []error) { return listedRound(ctx, p, n, quorum(p.lists.Hubs()), exchange) })
+	return insist(ctx, p, 1, func() ([]reply[T], []error) { return listedRound(ctx, p, n, fullQuorum, exchange) })
 }
 
 // listedRound is a round of the listed hubs. It starts again if it learns of another, which must not pass for absent.

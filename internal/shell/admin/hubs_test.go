@@ -123,3 +123,18 @@ func TestALedgerReachesAHubThatHasANewKey(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstEvictionWaitsForHubsThatJoinedTheOnlyOne(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "desk", "laptop")
+		sam := addAdmin(t, o, "sam")
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), nil, []string{"hub2:7400", "hub3:7400"}))
+		o.AddHub("hub2:7400")
+		o.AddHub("hub3:7400")
+		o.Pass(time.Minute)
+		o.Freeze("hub2")
+		o.Freeze("hub3")
+		defer time.AfterFunc(500*time.Millisecond, o.Heal).Stop()
+		o.Check(must.Get(sam.Evictor.Preview(t.Context(), "ann", "laptop")).Partial.Err())
+	})
+}
