@@ -139,7 +139,8 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 
 // Refill waits until every hub that can be reached holds its part of the ledger, and
 // returns how many those are. Any other call starts the same work, but does not
-// wait for much of it. The error may be a *Partial.
+// wait for much of it. Refill then enters the hubs' evictions in the ledger, since a home
+// that has been restored lacks its own latest ones. The error may be a *Partial.
 func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 	var unreached error
 	var stocked []reply[wire.Done]
@@ -157,6 +158,10 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 				stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
 			}
 		}
+	}
+	if len(stocked) > 0 {
+		views, _, _ := op.logs.gather(ctx, "", everyHub) // Hubs that have just lost their disks may refuse.
+		err = errors.Join(err, op.logs.keepEvictions(views))
 	}
 	if len(stocked) == len(op.lists.Hubs().Hubs) {
 		op.pool.passOnMemory(ctx)

@@ -17,6 +17,16 @@ func (lib *library) unsettled(c *org.Cert) bool {
 	return !lib.self.register.IsAdmin(c) && !lib.self.ledger.inherited(c.Key)
 }
 
+// keepEvictions fails unless the ledger holds the evictions of some views. Fetching them only tries.
+func (lib *library) keepEvictions(views []*view) error {
+	for _, v := range views {
+		if err := lib.self.ledger.keep(v.Log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // inherit enters in the root home's ledger every eviction that the hubs have, unless it has those of
 // all revoked admins already. They are settled if every hub answers, and the hubs have lost nothing
 // that could reopen a device. If before is not nil, it is what the hubs said just before a revocation.
@@ -29,10 +39,8 @@ func (lib *library) inherit(ctx context.Context, before *memory) error {
 	if err != nil {
 		return fmt.Errorf("run `lockbox admin refill` when every hub answers: %w", err)
 	}
-	for _, v := range views {
-		if err := lib.self.ledger.keep(v.Log); err != nil {
-			return err
-		}
+	if err := lib.keepEvictions(views); err != nil {
+		return err
 	}
 	if partial != nil { // They can still act through those. The next call settles it.
 		return nil

@@ -127,3 +127,28 @@ func TestEvictionsOutlastTheirAdminsLedger(t *testing.T) {
 		})
 	}
 }
+
+func TestARefillGivesARestoredHomeItsEvictionsBack(t *testing.T) {
+	for name, away := range map[string]int{"every hub": 0, "one hub down": 1} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				restore, d := backUp(t, o), o.Circle("ann", "desk", "lost")
+				d[0].Stop()
+				d[1].Stop()
+				o.Evict("ann", "lost")
+				o.Pass(5 * time.Second)
+				restore()
+				for _, h := range o.Hubs[:away] {
+					h.Stop()
+				}
+				if hubs, err := o.Admin.Operator.Refill(t.Context()); hubs != 3-away || (err != nil) != (away > 0) {
+					t.Fatalf("refilled %d hubs: %v", hubs, err)
+				}
+				blackout(t, o)
+				if o.Start(d[0]); d[0].Log().Live(d[1].ID) {
+					t.Fatal("the eviction is gone")
+				}
+			})
+		})
+	}
+}
