@@ -60,5 +60,4 @@ None has a script.
 - SQLite by turns, with kills, leaves a conflict copy of the log about once in 100 uses, with no row missing.
 - After a join, a database that the circle has deleted comes back twice. `wal_checkpoint(TRUNCATE)` and a kill leave a needless `unfinished` pair.
 - Read only: a kill between `table.Discard` and the next save of the index may forget that packs were mixed. After an old store a rightful stand-in may be refused. `enrol` records an enrolment before it refuses a bad `--out`.
-- Simulator seed 77312611 fails at a63074bc. A patch of a file that has since been deleted is called synced, while on the second device it and the deletion still wait for the bytes of an earlier move. It is not known whether the receipt or the check is wrong.
 - Not tried: real power cuts, circles mixed with 0.2.0, and the fixes 316a72fb, 81fb46ea, 7bf229c3, 7be03ecc, 23dc21b3, 8584d54a and 6eebf9fb, which no tester had.

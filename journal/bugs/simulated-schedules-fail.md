@@ -23,6 +23,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 790007995 | 75f5229b | History was out of order. A device got two new versions from a checkpoint, then an old one, and only then the stub between them, which was later forgotten. The old one was neither late nor overtaken by what replaced it. | The old one names the stub as its replacer, and the new one replaces that. History follows this link, whether the stub is here or not. Across two stubs that are both forgotten there is still no link. | `TestVersionThatCameBeforeItsStubsIsOlderThanWhatReplacedThem` |
 | 881002810 | 575cd846 | A cache removed one name of a linked file, and the name stayed. | See [its entry](cache-keeps-a-removed-link.md). | `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion` |
 | 1310006369 | 7bf229c3 | A new device served a version that a synced put had replaced. | See [its entry](device-in-doubt-passes-for-a-witness.md). | `TestDeviceInDoubtIsNoWitness` |
+| 77312611 | e8f41a41 | A deletion, and the patch that it replaced, were called synced while they waited on the second device. | See [its entry](early-news-passes-for-a-copy.md). | `TestHeaderThatEarlyNewsCoversIsBlockedUntilTheAnswer` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong

@@ -22,6 +22,8 @@ type Report struct {
 	// These are as in Book. They are not remembered from one run to the next, so neither are
 	// the content and headers of the versions that are blocked.
 	Blocked, Firm causal.Set
+	// asked has a bit for each bucket whose content has been asked for, and not yet told.
+	asked uint32
 }
 
 // Book has this device's report and those of the other members. It is not safe

@@ -130,6 +130,23 @@ func TestHeaderThatADigestProvesIsBlockedUntilTheAnswer(t *testing.T) {
 	}
 }
 
+func TestHeaderThatEarlyNewsCoversIsBlockedUntilTheAnswer(t *testing.T) {
+	a, b := newEnds(nil)
+	free, blocked, fresh := causal.Dot{Seq: 1}, causal.Dot{Seq: 2}, causal.Dot{Seq: 3}
+	a.Frontier, a.Content, a.Blocked = causal.Frontier{{Dot: blocked}}, causal.SetOf(free, blocked), causal.SetOf(blocked)
+	a.begin()
+	b.hear()
+	a.Frontier = causal.Frontier{{Dot: fresh}}
+	a.Content.Add(fresh)
+	a.untold.Note(a.Frontier, causal.SetOf(fresh))
+	a.tell()
+	b.hear()
+	if p := b.Peers[0]; !p.Headers.Has(blocked) || !p.Blocked.Has(blocked) || p.Blocked.Has(fresh) {
+		t.Errorf("the peer has %v, of which %v are blocked", p.Headers, p.Blocked)
+	}
+	settle(t, a, b)
+}
+
 func TestLargeReportComesInParts(t *testing.T) {
 	a, b := newEnds(nil)
 	for i := range 20_000 {

@@ -155,6 +155,7 @@ func (b *Book) Compare(p *Report, theirs *Digests) (ask Ask) {
 			ask.Firm |= 1 << i
 		}
 	}
+	p.asked = ask.Content
 	return ask
 }
 
@@ -207,7 +208,12 @@ func (p *Report) Apply(n *News) bool {
 		if n.Cleared.Firm&(1<<i) != 0 {
 			setBucket(&p.Firm, i, nil)
 		}
+		// News can overtake the answer. Its tips then cover earlier headers, which may be blocked.
+		if p.asked&^n.Cleared.Content&(1<<i) != 0 {
+			p.Blocked.AddAll(tipsIn(n.Tips, i).Dots().Minus(p.Headers))
+		}
 	}
+	p.asked &^= n.Cleared.Content
 	beyond := n.Tips.Beyond()
 	p.Headers.RemoveAll(beyond)
 	p.Content.RemoveAll(beyond)
