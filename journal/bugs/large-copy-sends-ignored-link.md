@@ -12,4 +12,6 @@
 
 **Test.** `TestLargeCopySendsNoLinkThatItsRulesCover`.
 
-**Cost.** An `lstat` or a few for a file that does not come from where the last one did, and a reading of the rules for each link. A script's source is still unknown until it has copied a plain file.
+**Cost.** An `lstat` or a few for a file that does not come from where the last one did, and a reading of the rules for each link.
+
+**Left.** A script's source is unknown until it has copied a plain file, since all that it has open is the link's target. `test/known/testdata/script-sends-first-ignored-link.py` shows it.

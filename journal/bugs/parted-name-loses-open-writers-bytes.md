@@ -10,4 +10,5 @@
 
 **Test.** `TestWriterStaysWithItsNameWhenRulesPartALink`.
 
-**Limits.** The kernel has one inode for both. So if both names are open for writing, all the writes go to the ignored one. If both are known and the opener's files cannot be seen, as on macOS or once it has exited, they go to the synced one, as does a save in the moment of the parting.
+**Left.** The kernel has one inode for both. So if both names are open for writing, all the writes go to the ignored one. If both are known and the opener's files cannot be seen, as on macOS or once it has exited, they go to the synced one, as does a save in the moment of the parting.
+`test/known/testdata/parted-link-mixes-its-writers.py` shows both names open, and an opener that has exited. To choose the ignored name whenever the opener is gone would only misplace the writes of one that opened the synced name.
