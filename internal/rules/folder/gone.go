@@ -3,7 +3,6 @@ package folder
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
 // EachGone emits what has been deleted from a directory, which may itself be deleted, and is
@@ -91,10 +90,5 @@ func (t *records) lastDeleted(g group, name string) []*Version {
 	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
 		return nil
 	}
-	return slices.DeleteFunc(past, func(v *Version) bool {
-		// rm -r on a mount removes the sides one by one.
-		together := v.by.Deleted && last.Order < v.by.order && slices.Equal(v.by.Authors, last.by.Authors) &&
-			time.Duration(v.by.Time-last.by.Time).Abs() < scratchTime
-		return !together && (v.by.Dot != last.by.Dot || v.by.Time != last.by.Time)
-	})
+	return t.deletedWith(last, past)
 }
