@@ -23,7 +23,7 @@ func (t *records) noteDropped(v *Version) {
 		return
 	}
 	t.forgetDropped(v)
-	names, _ := t.droppedBy(v)
+	names := t.droppedBy(v)
 	if v.by.Deleted {
 		names = append(names, slices.DeleteFunc(v.Names(), func(l Link) bool { return l == v.at })...)
 	}
@@ -49,7 +49,7 @@ func (t *records) forgetDropped(v *Version) {
 // A lastNamed is the last version in which a linked file had a name, as if it had been deleted there.
 type lastNamed struct {
 	*Version
-	renamed bool // see droppedBy
+	renamed bool // see renamedByLink
 }
 
 // droppedAt returns one for each time that a name was deleted from a linked file.
@@ -58,11 +58,11 @@ func (t *records) droppedAt(g group, name string) (found []lastNamed) {
 		at := Link{d.id, name}
 		for _, v := range t.versionsUnder(key(droppedRows, d.id[:], name, "\x00")) {
 			had, by := *v, v.by
-			names, renamed := t.droppedBy(v)
-			if dropped := slices.Contains(names, at); dropped && !t.Waiting.Has(v.Dot) {
-				had = *t.movedFrom(v)
+			renamed := false
+			if slices.Contains(t.droppedBy(v), at) && !t.Waiting.Has(v.Dot) {
+				had, renamed = *t.movedFrom(v), t.renamedByLink(v)
 				by = v.removal(had.Ref(), &had)
-			} else if renamed = false; !by.Deleted || !slices.Contains(v.Names(), at) || slices.Contains(t.NamesOf(v.File), at) {
+			} else if !by.Deleted || !slices.Contains(v.Names(), at) || slices.Contains(t.NamesOf(v.File), at) {
 				continue
 			}
 			had.setNames(append([]Link{at}, had.Names()...))
@@ -71,6 +71,21 @@ func (t *records) droppedAt(g group, name string) (found []lastNamed) {
 		}
 	}
 	return found
+}
+
+// linkedSince reports whether a linked file has both got and lost a name since an admission.
+// A side that was set apart since may have had the name before, under another id.
+func (t *records) linkedSince(g group, name string, order uint64) bool {
+	return slices.ContainsFunc(t.droppedAt(g, name), func(link lastNamed) bool {
+		return !link.renamed && link.Order > order && !slices.ContainsFunc(t.versionsOf(link.File), func(v *Version) bool {
+			return (v.Order <= order || v.isEcho()) && slices.Contains(v.Names(), link.at)
+		})
+	})
+}
+
+// versionsOf returns a file's heads and its past.
+func (t *records) versionsOf(id FileID) []*Version {
+	return slices.Concat(t.headsOf(id), t.pastOf(object{id: id}))
 }
 
 // pastOfDropped returns what linked files were up to the deletion of one of their names.

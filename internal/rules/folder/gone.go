@@ -80,14 +80,14 @@ func sides(versions []*Version) (out []side) {
 }
 
 // lastDeleted returns what a name's last deletion removed: a file, or each side of a
-// conflict. It returns nil if the name's last file went in another way.
+// conflict. It returns nil if the name's last file went in another way, or is filed under another name.
 func (t *records) lastDeleted(g group, name string) []*Version {
 	past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() })
 	if len(past) == 0 {
 		return nil
 	}
 	last := t.lastGone(past)
-	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
+	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) || t.linkedSince(g, name, last.by.order) {
 		return nil
 	}
 	return t.deletedWith(last, past)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 )
 
 // Deleting one of a file's several names is a move, and the file's history is filed under
@@ -50,15 +51,14 @@ func (w View) DroppedNames(path string) (names []DroppedName, err error) {
 			}
 		}
 		for _, id := range files {
-			for _, v := range slices.Concat(t.headsOf(id), t.pastOf(object{id: id})) {
+			for _, v := range t.versionsOf(id) {
 				moves.Add(v.Dot)
 			}
 		}
 	}
 	for v := range t.Each(moves) {
-		dropped, renamed := t.droppedBy(v)
-		for _, l := range dropped {
-			if wanted(l) && (!renamed || !t.isUnder(v.link(), top)) {
+		for _, l := range t.droppedBy(v) {
+			if wanted(l) && (!t.isUnder(v.link(), top) || !t.renamedByLink(v)) {
 				names = append(names, DroppedName{t.linkPath(l), v.File, v.Order})
 			}
 		}
@@ -74,20 +74,38 @@ func (t *naming) isUnder(l Link, top group) bool {
 	return d != nil && slices.ContainsFunc(top, func(up *dir) bool { return d.depth() >= up.depth() && d.ancestor(up.depth()) == up })
 }
 
-// droppedBy returns the names that a move took from its file, if it gave it none. renamed
-// says that the file lost its only name just after it got a second.
-func (t *records) droppedBy(v *Version) (names []Link, renamed bool) {
+// droppedBy returns the names that a move took from its file, if it gave it none.
+func (t *records) droppedBy(v *Version) (names []Link) {
 	last := t.movedFrom(v)
 	if last == nil {
-		return nil, false
+		return nil
 	}
 	had, has := last.Names(), v.Names()
 	names = slices.DeleteFunc(slices.Clone(had), func(l Link) bool { return slices.Contains(has, l) })
 	if len(names)+len(has) != len(had) {
-		return nil, false
+		return nil
 	}
-	first := t.movedFrom(last)
-	return names, first != nil && slices.Equal(first.Names(), names) && last.Author == v.Author && v.Time-last.Time < int64(linkRenameTime)
+	return names
+}
+
+// renamedByLink reports whether a move that dropped a name ended a rename: the file lost its only name
+// just after it got a second. If the file or that name's directory went soon after, the move may as
+// well have begun that deletion. It then counts only for a temporary file, which was made, linked and
+// unlinked in one go.
+func (t *records) renamedByLink(v *Version) bool {
+	soon := func(author circle.DeviceID, from, to int64, within time.Duration) bool {
+		return author == v.Author && to-from < int64(within)
+	}
+	link := t.movedFrom(v)
+	first := t.movedFrom(link)
+	if first == nil || !slices.Equal(first.Names(), t.droppedBy(v)) || !soon(link.Author, link.Time, v.Time, linkRenameTime) {
+		return false
+	} else if soon(first.Author, first.Time, link.Time, linkRenameTime) && link.Chain == v.Chain && link.Seq+1 == v.Seq {
+		return true
+	}
+	return !slices.ContainsFunc(append(t.pastOf(object{first.Parent, true}), v), func(old *Version) bool {
+		return old.by.Deleted && old.by.order > v.Order && len(old.by.Authors) > 0 && soon(old.by.Authors[0], v.Time, old.by.Time, scratchTime)
+	})
 }
 
 // movedFrom returns the version whose names a move has changed, if that is still kept.
@@ -113,7 +131,11 @@ func (t *records) movedFrom(v *Version) *Version {
 // name gets its last bytes. It fails with EEXIST if the name is taken.
 func (p *Plan) GiveBack(name DroppedName) error {
 	if others := p.t.NamesOf(name.file); len(others) > 0 {
-		return p.link(p.t.linkPath(others[0]), name.Path, nil, true)
+		from := p.t.linkPath(others[0])
+		if err := p.link(from, name.Path, nil, true); err != nil {
+			return err
+		}
+		return p.linkCopies(from, name.Path)
 	}
 	edits := slices.DeleteFunc(p.t.pastOf(object{id: name.file}), func(v *Version) bool { return v.Role != Edit || !v.Kind.hasBody() })
 	if _, err := p.Lookup(name.Path); err == nil {
@@ -123,6 +145,41 @@ func (p *Plan) GiveBack(name DroppedName) error {
 	}
 	last := p.t.newest(edits)
 	return p.putBack(name.Path, new(NewEntry(last, last.Meta, name.Path)))
+}
+
+// linkCopies gives the name to, which the file at from is getting back, to the sides that were set
+// apart from that file while it had the name. Deleting one name of a conflict sets them apart.
+func (p *Plan) linkCopies(from, to string) error {
+	src, err := p.existing(from)
+	if err != nil {
+		return err
+	}
+	dst, err := p.resolve(to, p.t.enterDir)
+	if err != nil {
+		return err
+	}
+	id := src.file.parts[0].meta.File
+	hadName := func(echo *Version) bool {
+		return echo.isEcho() && echo.File == sideID(id, echo.original()) && slices.ContainsFunc(p.t.versionsOf(id), func(v *Version) bool {
+			return v.Order < echo.Order && slices.ContainsFunc(v.Names(), dst.is)
+		})
+	}
+	for _, f := range src.slot.files {
+		side := &f.parts[0]
+		m := side.meta
+		if !f.copy || !side.whole || len(m.Names()) >= MaxLinks || slices.ContainsFunc(m.Names(), dst.is) || !slices.ContainsFunc(p.t.versionsOf(m.File), hadName) {
+			continue
+		}
+		m.setNames(append(m.Names(), dst.link()))
+		i := p.tweak(m, Move, side.bodies, side.tweaks)
+		p.Drafts[i].rankNames(func(l Link) int16 {
+			if l == dst.link() {
+				return asideRank
+			}
+			return side.meta.rankAt(l)
+		})
+	}
+	return nil
 }
 
 // WroteLinked reports whether the last Put wrote a file that has several names. A Plan cannot

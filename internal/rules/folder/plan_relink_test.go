@@ -1,7 +1,10 @@
 package folder
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,6 +35,110 @@ func TestDroppedNames(t *testing.T) {
 			t.Errorf("at %s: %q, want %q", path, got, want)
 		}
 	}
+}
+
+// restoreWithLinks restores a directory, and then gives back its dropped names, as the command does.
+func (d *device) restoreWithLinks(path string) {
+	d.Helper()
+	names := must.Get(d.At(DirID{}).DroppedNames(path))
+	if err := d.try(func(p *Plan) error { return p.Restore(path, "") }); err != nil && !errors.Is(err, ErrNoEarlier) {
+		d.Fatal(err)
+	}
+	for _, name := range names {
+		if err := d.try(func(p *Plan) error { return p.GiveBack(name) }); err != nil && !errors.Is(err, syscall.EEXIST) {
+			d.Fatal(err)
+		}
+	}
+}
+
+func TestRestorePutsNoOlderFileAtALinkedName(t *testing.T) {
+	for _, remove := range []func(*device){
+		func(a *device) { a.removeOneByOne("d", false) },
+		func(a *device) { a.removeOneByOne("d", true) },
+		func(a *device) { a.remove("d") },
+	} {
+		a, _ := pair(t, "d/a", "d/z")
+		a.put("d/m", "new")
+		a.remove("d/a")
+		a.remove("d/z")
+		a.link("d/m", "d/a")
+		a.link("d/m", "d/z")
+		a.wait(time.Hour)
+		remove(a)
+		a.restoreWithLinks("d")
+		a.want("d/", "d/a=new", "d/m=new", "d/z=new")
+	}
+}
+
+func TestRestoreKeepsAFileThatSharedItsNameWithALink(t *testing.T) {
+	for _, backward := range []bool{false, true} {
+		a, b := pair(t, "d/m")
+		a.link("d/m", "d/a")
+		b.put("d/a", "B")
+		meet(a, b)
+		a.wait(time.Hour)
+		a.removeOneByOne("d", backward)
+		a.restoreWithLinks("d")
+		if got := textOf(&a.stat("d/a").Meta); got != "B" && !slices.ContainsFunc(a.ConflictCopies(), func(e Entry) bool { return textOf(&e.Meta) == "B" }) {
+			t.Errorf("restored %q", a.listing())
+		}
+	}
+}
+
+func TestRestoreGivesBackANameThatWentJustAfterALink(t *testing.T) {
+	for _, second := range []string{"d/s/f", "d/r/g"} {
+		for _, gone := range []string{"d/r", "d"} {
+			a, _ := pair(t, "d/r/f", "d/s/other")
+			a.wait(time.Hour)
+			a.put("d/s/tmp", "old")
+			a.link("d/s/tmp", "d/s/object")
+			a.remove("d/s/tmp")
+			a.link("d/r/f", second)
+			before := a.listing()
+			a.removeOneByOne("d/r", false)
+			if gone == "d" {
+				a.remove("d")
+			}
+			a.restoreWithLinks("d")
+			a.want(before...)
+		}
+	}
+}
+
+func linkedConflict(t *testing.T, first, second string) (a, b *device) {
+	a, b = pair(t, first)
+	a.link(first, second)
+	meet(a, b)
+	a.put(first, "A")
+	b.put(first, "B")
+	meet(a, b)
+	a.wait(time.Hour)
+	return a, b
+}
+
+func TestRestoreGivesEachNameItsConflictCopy(t *testing.T) {
+	for _, ext := range []string{"", ".txt"} { // A copy is listed after its file, or before.
+		for _, backward := range []bool{false, true} {
+			t.Run(fmt.Sprint(ext, backward), func(t *testing.T) {
+				a, b := linkedConflict(t, "d/f"+ext, "d/g"+ext)
+				before := summary(walk(t, a.Tree, ""), shortPath)
+				a.removeOneByOne("d", backward)
+				a.restoreWithLinks("d")
+				meet(a, b)
+				a.want(before...)
+			})
+		}
+	}
+}
+
+func TestRestoreGivesNoCopyToANameThatHadNone(t *testing.T) {
+	a, _ := linkedConflict(t, "d/f", "d/g")
+	a.link("d/f", "d/h")
+	before := summary(walk(t, a.Tree, ""), shortPath)
+	a.wait(time.Hour)
+	a.remove("d/h")
+	a.restoreWithLinks("d")
+	a.want(before...)
 }
 
 func (d *device) wantGone(path string, want ...string) {

@@ -44,7 +44,7 @@ func (t *records) dirWentBetween(v, last *Version) bool {
 
 // struckAlone reports whether a move or touch was deleted while its file stayed, as by an undo.
 func (t *records) struckAlone(v *Version) bool {
-	return v.by.Deleted && slices.ContainsFunc(slices.Concat(t.headsOf(v.File), t.pastOf(v.object())), func(body *Version) bool {
+	return v.by.Deleted && slices.ContainsFunc(t.versionsOf(v.File), func(body *Version) bool {
 		return body.Role == Edit && body.Order < v.by.order && (t.isShown(body) || body.by.order > v.by.order)
 	})
 }
