@@ -60,4 +60,15 @@ None has a script.
 - SQLite by turns, with kills, leaves a conflict copy of the log about once in 100 uses, with no row missing.
 - After a join, a database that the circle has deleted comes back twice. `wal_checkpoint(TRUNCATE)` and a kill leave a needless `unfinished` pair.
 - Read only: a kill between `table.Discard` and the next save of the index may forget that packs were mixed. After an old store a rightful stand-in may be refused. `enrol` records an enrolment before it refuses a bad `--out`.
-- Not tried: real power cuts, circles mixed with 0.2.0, and the fixes 316a72fb, 81fb46ea, 7bf229c3, 7be03ecc, 23dc21b3, 8584d54a and 6eebf9fb, which no tester had.
+- Not tried: real power cuts, circles mixed with 0.2.0, and the fixes 316a72fb, 81fb46ea, 7bf229c3, 7be03ecc, 23dc21b3 and 8584d54a, which no tester had.
+
+## From the last tester of the operator's tools
+
+None has a script.
+
+- With four hubs, all up and 300 ms away, an ordinary `evict --dry-run` once said "2 of 4" and exited 3.
+- A home that joined again under this release, and took up the hub policy under 0.2.0, keeps `index-*/key` (its KEM seed under the local secret alone) while admins are told `sealed_by_eviction: yes`. `export` was refused. Nobody tried to open anything with that file.
+- The files of a `cp -r` that was cut short are ignored files once the device is taken back to 0.2.0. `status` says so, and they are sent when it is upgraded again.
+- In mixed circles a mount can show an old mode while the API agrees everywhere. As far as it was traced, it was always the device of 0.2.0.
+- Under the hub policy, `init` by an offboarded user first says "connect to the network and try again".
+- Not tried: a browser, the keyring, packages, staff lists, power cuts, wrong clocks, and the fixes to [`refill`](bugs/restored-admin-home-loses-evictions.md) and to [the first eviction](bugs/first-evict-skips-added-hubs.md).
