@@ -72,6 +72,9 @@ func (c *catchUp) doubtStore(emptied bool) {
 
 func (c *catchUp) fallenBehind() bool { return c.emptied || !c.mark.reached() }
 
+// lacksShared reports whether the store has lost headers that a member may yet give back.
+func (c *catchUp) lacksShared() bool { return !c.Filled && !c.alone() && c.fallenBehind() }
+
 func isFilled(fsys disk.FS, dir string) (bool, error) { return exists(fsys, filledName(dir)) }
 
 func exists(fsys disk.FS, name string) (bool, error) {

@@ -159,3 +159,75 @@ func TestBarrierIsNotSavedByAForkThatCutsACommitShort(t *testing.T) {
 	a.mu.Do(func() { a.archive.close(save.Versions[0].Chain) })
 	a.wantLevel(a.Barrier(Saved), Saved, false)
 }
+
+func TestEnvelopeThatWasPendingAtACheckpointIsNotDenied(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b := n[0], n[1]
+	a.put("old", []byte("first"))
+	w.run(time.Second)
+	a.restart(func() {})
+	w.connectAll()
+	w.run(time.Second)
+	w.between(a, b).urgentOnly = true
+	data := random(3 << 20)
+	saves := []*Receipt{a.put("new", data), a.put("old", data)}
+	w.run(time.Second)
+	segment := a.newestSegment()
+	a.restart(func() {})
+	k := a.checkpoints.local().Propose(nil, 100)
+	for _, signer := range n {
+		k.Sign(signer.cfg.Sign)
+	}
+	for _, signer := range n {
+		signer.checkpoints.keep(k, func() bool { return true })
+	}
+	w.connectAll()
+	w.run(5 * time.Second)
+	for _, save := range saves {
+		if d := save.Versions[0].Dot; !a.archive.log.Pending().Has(d) || a.archive.firm.Pending().Has(d) {
+			t.Fatal("a save was not synced just after the checkpoint")
+		}
+	}
+	a.restart(func() {
+		must.Get(0, os.Remove(segment))
+		a.dropIndex()
+	})
+	for range 2 {
+		w.run(5 * time.Second)
+		a.wantDoubt("new")
+		a.wantDoubt("old")
+		a.wantVerifyToFail()
+		a.restart(func() {})
+	}
+	w.connectAll()
+	w.stepUntil(func() bool { return a.catchUp.Filled })
+	if len(a.archive.unarrived()) > 0 {
+		t.Error("the store is filled before the envelopes are back")
+	}
+	w.run(5 * time.Second)
+	a.wantFile("new", data)
+	a.wantFile("old", data)
+	a.wantVerifyToPass()
+}
+
+func TestVerifyFailsUntilALostNewestSegmentIsBack(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.write("e0")
+	a.restart(func() {})
+	w.connectAll()
+	a.write("f0")
+	w.run(5 * time.Second)
+	a.restart(func() {
+		must.Get(0, os.Remove(a.newestSegment()))
+		a.dropIndex()
+	})
+	for range 2 {
+		w.run(5 * time.Second)
+		a.wantVerifyToFail()
+		a.restart(func() {})
+	}
+	w.connectAll()
+	a.wantVerifyToPass()
+	a.wantFile("f", []byte("f0"))
+}

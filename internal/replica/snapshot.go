@@ -294,7 +294,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 func (s *snapshots) weighLosses(dir string) {
 	r, a := s.r, &s.r.archive
 	// A checkpoint keeps what it lists in the frontier. With no index, only staging says that those had yet to come.
-	listed := s.rebuilding && !a.staging() && r.checkpoints.local().LacksListed() || s.freshLoss && len(a.lost.Intersect(a.unarrived())) > 0
+	listed := s.rebuilding && !a.staging() && len(r.checkpoints.local().Absent()) > 0 || s.freshLoss && len(a.lost.Intersect(a.unarrived())) > 0
 	a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered())
 	if c := &r.catchUp; (listed || s.freshLoss && len(a.lost) > 0) && !c.alone() {
 		if c.Filled = false; disk.Remove(r.cfg.Disk, filledName(dir)) == nil { // or saveFilled tries again

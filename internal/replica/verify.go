@@ -57,6 +57,9 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
+	if err := r.catchUp.await(ctx, func() bool { return r.catchUp.lacksShared() && r.catchUp.starting() }); err != nil {
+		return report, err
+	}
 	unanimous, err := r.awaitRepairs(ctx, &found)
 	r.mu.Do(func() {
 		if unanimous { // History that was known to be lost here, and that no member has, is about to be let go.
@@ -66,25 +69,39 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 		if report.tally(r, found.Minus(r.losses.harmless())); err == nil {
 			r.attic.tellForfeits(&report)
 		}
-		if r.snapshots.lostEnd && len(r.book.Peers) == 0 && report.Damaged == report.Repaired {
+		if notice := r.uncountedLoss(); notice != "" && report.Damaged == report.Repaired {
 			report.Damaged++
-			report.Lost = append(report.Lost, lostEndNotice)
+			report.Lost = append(report.Lost, notice)
 		}
 	})
 	return report, err
 }
 
+// uncountedLoss describes a loss of versions that nothing in the store names, if there is one.
+func (r *Replica) uncountedLoss() string {
+	switch alone := len(r.book.Peers) == 0; {
+	case alone && r.snapshots.lostEnd:
+		return lostEndNotice
+	case r.catchUp.lacksShared():
+		return behindNotice
+	}
+	return ""
+}
+
 const (
 	lostEndNotice  = "(name unknown) the newest segment of the store is gone, and files may be missing or older"
+	behindNotice   = "(name unknown) the store has lost synced changes: bring another member online"
 	namelessNotice = "(name unknown) some changes are lost, and their files may be missing or older"
 )
 
 // lostListed returns the versions that a checkpoint lists and that are not here, unless they may merely have yet to come.
 func (r *Replica) lostListed() causal.Set {
-	if c := &r.catchUp; !c.alone() && (c.Filled || c.joined) {
+	if c := &r.catchUp; c.alone() {
+		return r.checkpoints.local().Lacking()
+	} else if c.Filled || c.joined {
 		return nil
 	}
-	return r.checkpoints.local().Lacking()
+	return r.checkpoints.local().Absent()
 }
 
 // awaitRepairs waits until the members in reach have supplied what they can of some damaged
@@ -137,7 +154,7 @@ func (w *wants) repairing(found causal.Set) bool {
 
 func (report *Report) tally(r *Replica, found causal.Set) {
 	tree := r.archive.tree
-	nameless := found.Intersect(r.archive.lost.Union(r.checkpoints.local().Lacking()))
+	nameless := found.Intersect(r.archive.lost.Union(r.checkpoints.local().Absent()))
 	left := found.Intersect(r.wants.damaged.Union(nameless).Union(r.losses.tell()))
 	report.Damaged, report.Repaired, report.StaleEnvelopes = found.Len(), found.Len()-left.Len(), r.rewrapper.stale()
 	for v := range tree.Each(left) {

@@ -58,7 +58,10 @@ func Agrees(log *causal.Log, ours, theirs *causal.Checkpoint) bool {
 func (l Local) LacksListed() bool { return len(l.Lacking()) > 0 }
 
 // Lacking returns those versions.
-func (l Local) Lacking() causal.Set {
-	lacking := l.Missing.Minus(l.Kept).Minus(l.Log.Pending())
-	return lacking.Minus(l.Tree.Expected(lacking))
+func (l Local) Lacking() causal.Set { return l.Absent().Minus(l.Log.Pending()) }
+
+// Absent is Lacking with those that are listed as pending. They may have been synced since, or may never come.
+func (l Local) Absent() causal.Set {
+	absent := l.Missing.Minus(l.Kept)
+	return absent.Minus(l.Tree.Expected(absent))
 }
