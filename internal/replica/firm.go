@@ -63,11 +63,22 @@ func (a *archive) restatesFirm(d *folder.Draft) bool {
 	if echoed := d.Echoes(); echoed != (causal.Dot{}) {
 		return !a.firm.Pending().Has(echoed)
 	}
-	return d.Role == folder.Edit && slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
-		v := a.tree.Named(ref)
-		return v != nil && v.Role == folder.Move && v.File == d.File && v.Content == d.Content &&
-			a.tree.Files.Has(v.Dot) && !a.firm.Pending().Has(v.Dot)
-	})
+	return len(a.keepers(d).Minus(a.firm.Pending())) > 0
+}
+
+// keepers returns the moves that alone keep a file, if a draft is the edit that takes their place with the same bytes.
+func (a *archive) keepers(d *folder.Draft) (moves causal.Set) {
+	if d.Role != folder.Edit || d.IsStrike() {
+		return nil
+	}
+	for _, ref := range d.Replaces {
+		if !a.tree.Files.Has(ref.Dot) {
+			continue
+		} else if v := a.tree.Named(ref); v != nil && v.Role == folder.Move && v.File == d.File && v.Content == d.Content {
+			moves.Add(v.Dot)
+		}
+	}
+	return moves
 }
 
 // mayStand reports whether ref names a live version, which a checkpoint may have yet to bring,

@@ -27,13 +27,13 @@ type AbsentError struct{ Entries []folder.Entry }
 func (*AbsentError) Error() string { return ErrNotHere.Error() }
 func (*AbsentError) Unwrap() error { return ErrNotHere }
 
-// RequireWhole returns an *AbsentError if some of the drafts give a file bytes that are
-// not all here. A move, a touch or an echo gives it none. Call it from the plan of a Change.
+// RequireWhole returns an *AbsentError if some of the drafts give a file bytes that are not all here.
+// A move, a touch or an echo gives it none, nor an edit that stands for one. Call it from the plan of a Change.
 func (r *Replica) RequireWhole(drafts []folder.Draft) error {
 	var absent []folder.Entry
 	for i := range drafts {
 		d := &drafts[i]
-		if d.Role != folder.Edit || d.Echoes() != (causal.Dot{}) {
+		if d.Role != folder.Edit || d.Echoes() != (causal.Dot{}) || r.archive.onlyTweaks(d) {
 			continue
 		} else if r.lacks(d) {
 			absent = append(absent, folder.Entry{Meta: d.Meta, Dot: r.archive.tree.Source(d)})
@@ -43,6 +43,22 @@ func (r *Replica) RequireWhole(drafts []folder.Draft) error {
 		return nil
 	}
 	return &AbsentError{absent}
+}
+
+// onlyTweaks reports whether an edit takes effect without its content, and retires no other bytes.
+func (a *archive) onlyTweaks(d *folder.Draft) bool {
+	return a.restatesFirm(d) && !slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
+		v := a.tree.Named(ref)
+		return v != nil && a.tree.Files.Has(v.Dot) && v.Content != d.Content
+	})
+}
+
+// TweaksUnsynced reports whether a draft changes the names of a file that only moves keep, and whose bytes
+// are not synced. It takes effect only with those. One that brings back a past version does not count.
+// Call it from the plan of a Change.
+func (r *Replica) TweaksUnsynced(d *folder.Draft) bool {
+	restores := d.Extra != nil && d.Extra.Origin != nil
+	return !d.Firm && !restores && len(r.archive.keepers(d)) > 0 && !r.archive.restatesFirm(d)
 }
 
 // lacks reports whether some of a draft's content is not here. A short walk cannot tell

@@ -14,6 +14,6 @@ A rename or a chmod fetches that first. The removal of a name does not, since it
 
 **Not chosen.** Fetching first would make `rm` fail offline, and for good if nobody has the bytes.
 
-**What is left.** If the move is not firm either, because its bytes never had two copies, the removal still waits for them. No run has shown that.
+**What is left.** If the move is not firm either, because its bytes never had two copies, the removal [fetches them first](removed-link-of-half-sent-file-stays.md).
 
 **Cost.** One look-up for each replaced version, when a change reuses bytes that are not here.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -213,4 +214,75 @@ func TestFileIsTheSameToStatAndOpenWhenItsEarlierVersionStandsIn(t *testing.T) {
 	c.world.Eventually("the earlier version stands in", func() error { return errIf(c.Try(nil, "cat", "f").Status != 0, "it does not") })
 	c.sh(`cp f copy`)
 	c.expect("copy", old)
+}
+
+func TestOfflineCacheRenamesAFileThatOutlivedItsDeletion(t *testing.T) {
+	for name, change := range map[string]string{"mv": `mv g h`, "ln": `ln g h; rm g`, "chmod": `chmod 600 g; mv g h`} {
+		t.Run(name, func(t *testing.T) {
+			a, b, c, content := withoutContent(t, "f", "other")
+			start := func() { c.Up("--mount", c.dir, "--cache-size", "1MiB") }
+			meet := func() {
+				a.up()
+				b.up()
+				a.world.Settle(a.Node, b.Node, c.Node)
+				sync(a, b, c)
+			}
+			c.Stop()
+			a.sh(`rm f`)
+			a.Stop()
+			b.Stop()
+			start()
+			c.sh(`mv f g`)
+			meet()
+			a.Stop()
+			b.Stop()
+			c.sh(`if mv g other; then exit 1; fi`) // That would retire a file for bytes that are not here.
+			c.sh(change)
+			c.Run("sync", "--wait", "saved")
+			c.kill()
+			start()
+			c.sh(`test -e h; test ! -e g`)
+			meet()
+			for _, d := range []*device{a, b, c} {
+				d.expect("h", "f"+content)
+				d.expect("other", "other"+content)
+				d.sh(`test ! -e g`)
+			}
+		})
+	}
+}
+
+func TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError(t *testing.T) {
+	a, b := pair(t)
+	slowly := func() { a.Up("--upload-limit", "10kB") }
+	awaitName := func(name string) {
+		a.world.Eventually("b lists "+name, func() error {
+			_, err := os.Stat(filepath.Join(b.dir, name))
+			return err
+		})
+	}
+	content := proctest.Random(20 << 20)
+	a.Stop()
+	slowly()
+	a.Save("f", content)
+	awaitName("f")
+	b.Stop()
+	a.Run("rm", "f", "--wait", "saved")
+	a.Run("mkdir", "later", "--wait", "saved")
+	a.Stop()
+	b.up()
+	b.sh(`ln f one; ln f two`)
+	slowly()
+	awaitName("later")
+	a.Stop()
+	b.sh(`if rm one; then test ! -e one; fi`)
+	b.Run("sync", "--wait", "saved")
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	b.sh(`rm -f one; test ! -e one`)
+	sync(a, b)
+	for _, d := range []*device{a, b} {
+		d.expect("two", content)
+		d.sh(`test ! -e one`)
+	}
 }

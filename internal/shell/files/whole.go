@@ -37,11 +37,15 @@ func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)
 // requireWhole refuses a plan whose subject reuses content that is not here. Its other
 // drafts only keep what the folder has already, such as an editor's backup or a deleted
 // tree, and must not fail for want of it. They take effect once two members have them.
+// But one that takes a name from a file is what the user asked for, and must not be left waiting.
 func (l *layer) requireWhole(p *folder.Plan) error {
-	if p.Subject < 0 {
-		return nil
+	var asked []folder.Draft
+	for i := range p.Drafts {
+		if i == p.Subject || l.r.TweaksUnsynced(&p.Drafts[i]) {
+			asked = append(asked, p.Drafts[i])
+		}
 	}
-	return l.r.RequireWhole(p.Drafts[p.Subject:][:1])
+	return l.r.RequireWhole(asked)
 }
 
 // Keep has all of the file's content stay on this disk until Close, once it is here. It
