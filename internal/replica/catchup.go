@@ -30,6 +30,8 @@ type catchUp struct {
 	mark         watermark
 	// emptied says that the store was found with no header, though it has had some.
 	emptied bool
+	// bereft says that the store was found to lack headers that it has had, with nobody to refill from.
+	bereft bool
 	// joined says that Join made the store, and that no earlier run has filled it. It has lost nothing.
 	joined bool
 	// whole is set while the device tells its peers that it lacks no header. For that it
@@ -67,6 +69,7 @@ func (c *catchUp) doubtStore(emptied bool) {
 	if c.emptied = emptied && len(dirs) == 1 && len(c.r.book.Peers) > 0; !c.alone() && c.fallenBehind() {
 		c.Filled = false
 	}
+	c.bereft = c.alone() && !c.mark.reached()
 	c.mark.recall()
 }
 

@@ -105,6 +105,14 @@ func TestVerifyFailsOnALoneDeviceThatHasLostEnvelopes(t *testing.T) {
 			a.kill()
 			must.Get(0, os.Remove(a.newestSegment()))
 		},
+		"an earlier run's segment": func(a *node, _ []byte) {
+			segment := a.newestSegment()
+			a.restart(func() {})
+			a.write("n0")
+			must.Get(0, a.Close())
+			must.Get(0, os.Remove(segment))
+			a.dropIndex()
+		},
 		"one under a checkpoint": func(a *node, body []byte) {
 			a.w.checkpointAll(a)
 			must.Get(0, a.Close())

@@ -82,6 +82,8 @@ func (r *Replica) uncountedLoss() string {
 	switch alone := len(r.book.Peers) == 0; {
 	case alone && r.snapshots.lostEnd:
 		return lostEndNotice
+	case alone && r.catchUp.bereft:
+		return namelessNotice
 	case r.catchUp.lacksShared():
 		return behindNotice
 	}

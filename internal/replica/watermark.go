@@ -13,7 +13,7 @@ import (
 const watermarkDelay = time.Second
 
 // watermark remembers, outside the store, the headers that were durable both here and on another
-// member. A store that lacks some is old or has been emptied, however complete it looks, and a
+// member, or here in a circle of one. A store that lacks some is old or has been emptied, however complete it looks, and a
 // member that lacks some is too stale to end its refill. It also remembers which were firm, since a
 // member can have a header without having heard that.
 type watermark struct {
@@ -105,6 +105,9 @@ func (m *watermark) current() sidecar.Synced {
 	here, shared := r.book.Frontier.Dots(), m.Headers
 	for _, p := range r.book.Peers {
 		shared = shared.Union(here.Intersect(p.Headers))
+	}
+	if r.catchUp.alone() && !r.cfg.Offline { // One copy is all that a save can have, and nothing else shows the loss of a whole run's.
+		shared = shared.Union(here)
 	}
 	if r.catchUp.Filled { // What every member has failed to supply is gone.
 		shared = shared.Intersect(r.archive.log.Frontier.Dots())

@@ -9,7 +9,7 @@ A device with peers has its watermark for all three.
 
 **Fix.** The marks are read without the table, and `verify` counts all three, as changes whose names are unknown. The files cannot be brought back: their keys were wrapped under the table.
 
-**Limits.** A newest segment that is gone is told of only until the next start, since the next segment takes over the note. A loss that takes every mark, and that no index, checkpoint or later header
-contradicts, leaves nothing to find.
+**Limits.** A newest segment that is gone is told of only until the next start, since the next segment takes over the note. The loss of an older one
+has [its own entry](verify-passes-on-lone-device-without-older-segment.md).
 
 **Test.** `TestVerifyFailsOnALoneDeviceThatHasLostEnvelopes`.
