@@ -595,3 +595,25 @@ None lost a write that was owed, or left a wrap for an evicted key.
 | 7075 | The check's | A device on an old disk renamed a file from a name that it had since left, and lost. And the audit had deleted one of a lost file's names, which then showed other bytes. | Both are allowed, for that name alone. |
 
 The records of 7072 and 7075 pass as they are, and those of 7029 and 7045 once the undo's outcome is filled in by hand. Each allowance has doctored records that still fail.
+
+## The last record
+
+The tester of the record of clients' requests played three loads on a63074bc, with checkers that are not in this repository.
+
+| Load | Size | Result |
+|---|---|---|
+| Links, moves and deletions made apart, through the mount, commands and API, with caches. Kills, pauses, lost indexes, emptied and restored stores and homes, joining again and checkpoints. Three runs had hubs, which suffered the same. | 34 runs, about 24,600 requests | No loss, no divergence, and no change by a refill. A cache [refused some renames](bugs/cache-cannot-rename-file-that-outlived-deletion.md). Four falsified records were all caught. |
+| Writes under power cuts, partitions and evictions, with hubs killed, paused and emptied | 20 runs, about 9,000 synced writes | 15 were clean. Four had alarms that begin with [a move over another device's edit](bugs/move-over-read-file-makes-conflict.md). One found a marker: see below. |
+| An earlier tester's load | 20 runs | All were clean. |
+
+Seven ways out of a new device's doubt (81fb46ea) all converged. Every damaged segment on a device that had missed a checkpoint gave `catching-up`, and 28 kills of a lone device amid checkpoints gave no false alarm.
+Scripts aimed at the code found five more bugs, all of which 0.2.0 has too: two of `verify`, and one each of a checkpoint, a hard link and a timeout. The loads were not played again after those fixes.
+The record says nothing of the pages, locking under the hub policy, installing and upgrading, or what is on the wire, and little of networks and hubs.
+
+### A marker in two homes
+
+One run found a plaintext marker in the homes of its two devices without a cache. The homes were not kept, and the check did not say which marker, or where. Four reruns of the seed found none.
+
+Chance is the likeliest cause, but is not proven. Three markers have five bytes. In the last rerun a full home had 194 MB, and the full homes have the same sealed chunks, so one match shows in all of
+them, and seldom in a cache of 10 MB. That is 3 × 194e6 / 2^40, or one run in 1,900, and about 1% for the 23 runs that the tester made. In that rerun no home had even the first four bytes of those markers.
+The first three were in the full homes 38 to 41 times, where chance gives 35 and the magic numbers that begin with `LBX` a few more. A marker for a search of this size needs eight bytes or more.
