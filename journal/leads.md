@@ -72,3 +72,13 @@ None has a script.
 - In mixed circles a mount can show an old mode while the API agrees everywhere. As far as it was traced, it was always the device of 0.2.0.
 - Under the hub policy, `init` by an offboarded user first says "connect to the network and try again".
 - Not tried: a browser, the keyring, packages, staff lists, power cuts, wrong clocks, and the fixes to [`refill`](bugs/restored-admin-home-loses-evictions.md) and to [the first eviction](bugs/first-evict-skips-added-hubs.md).
+
+## From the last tester of clients
+
+None has a script.
+
+- After two earlier restores, a conflict copy whose file had been moved away came back under the plain name, as in 0.2.0. No bytes are missing.
+- Three random histories with hard links, conflicts or an undo gave wrong or missing names after a restore. They look like [a bug that is fixed](bugs/restore-puts-older-file-at-linked-name.md), but were neither reduced nor played again.
+- Used by turns from long-lived shells, `git reset --hard`, `git restore f`, `git checkout REV -- f` and `git commit` (`COMMIT_EDITMSG`) leave needless conflict copies, as in 0.2.0. One `sort -o f f` did.
+- A restored repository also gets back deleted branches, a popped `refs/stash` and `gc.pid`.
+- Not tried: the API beyond plain `GET` and `PUT`, ignore rules, caches, circles mixed with 0.2.0.
