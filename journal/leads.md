@@ -8,6 +8,11 @@ What the testers of January 2027 suspected or had no time for, by the part teste
 - `sync` on a clone once exited 0 while saying "Catching up: this device does not have the whole folder yet" (A9).
 - By reading: a clone or restored home waives the other copy's pending save as its own (`losses.unheld`); a backup from a circle of one marks its new saves firm with one copy (`noteCopies`).
 - Seen only in the simulator (1100015219 at 75f5229b): a device that has lost its content, and the mark of a synced chmod, lists the file with its old mode until the bytes are back. `Unshown` leaves out touches.
+- A lone device that has lost envelopes under a checkpoint forgets the loss once a second device joins: `verify` passes again. `status` never told of it.
+- A new device's doubt is only in its index. With that lost, it serves the version before the waiting one. That save was unsynced in the one run, so the answer was not wrong.
+- A device that filled from one in doubt stayed `catching-up` after the absent author was evicted, until a third member came on. Its `sync` said "Everything is synced" meanwhile.
+- A plaintext marker was once found in two homes. Chance is [the likeliest cause](outside-check.md#a-marker-in-two-homes).
+- Not tried in [the last record](outside-check.md#the-last-record): wrong clocks, running clones, the hub policy, circles mixed with 0.2.0.
 
 ## Clients and connectors
 
