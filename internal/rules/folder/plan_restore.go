@@ -13,36 +13,44 @@ import (
 //
 // logs has what is known of the files beside path. See restoreLogs.
 func (p *Plan) Restore(path, id string, logs ...Log) error {
+	e, top, err := p.toRestore(path, id)
+	switch {
+	case err != nil:
+		return err
+	case e != nil:
+		return p.restoreFile(path, e, logs)
+	case !p.undelete(top, top):
+		return ErrNoEarlier
+	}
+	return nil
+}
+
+// toRestore returns the version of a file that Restore is to bring back, or else the directory.
+func (p *Plan) toRestore(path, id string) (*Entry, group, error) {
 	if id != "" {
 		e, err := p.Version(path, id)
-		if err != nil {
-			return err
-		}
-		return p.restoreFile(path, &e, logs)
+		return &e, nil, err
 	}
 	n, err := p.resolve(path, enterEver)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	dirOnly := strings.HasSuffix(path, "/")
 	if _, err := p.Lookup(path); errors.Is(err, syscall.ENOTDIR) || dirOnly && n.isFile() {
-		return syscall.ENOTDIR
+		return nil, nil, syscall.ENOTDIR
 	}
 	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
 	last := slices.IndexFunc(history, func(r Revision) bool { return !r.Current })
 	switch top := n.ever(); {
 	case n.sub != nil || !n.isFile() && top != nil && (dirOnly || last < 0 || history[last].IsDir()):
-		if !p.undelete(top, top) {
-			return ErrNoEarlier
-		}
-		return nil
+		return nil, top, nil
 	case dirOnly || len(history) == 0:
-		return syscall.ENOENT
+		return nil, nil, syscall.ENOENT
 	}
 	if earlier := p.earlier(&n, history); len(earlier) > 0 {
-		return p.restoreFile(path, &earlier[0].Entry, logs)
+		return &earlier[0].Entry, nil, nil
 	}
-	return ErrNoEarlier
+	return nil, nil, ErrNoEarlier
 }
 
 func (p *Plan) restoreFile(path string, e *Entry, logs []Log) error {
