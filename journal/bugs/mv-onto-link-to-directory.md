@@ -9,4 +9,4 @@ file too.
 
 **Test.** `TestCommandsTakeLinksAndSlashesAsAShellDoes`.
 
-**Left.** A link with an absolute target is still replaced. [A script](../../test/known/testdata/mv-replaces-absolute-link.py) shows it.
+**Left.** A link with an absolute target was [fixed later](mv-replaces-absolute-link.md).

@@ -98,3 +98,29 @@ func TestCommandsTakePathsAsOtherProgramsDo(t *testing.T) {
 		t.Errorf("after the refusals the folder has %q, want %q", got, want)
 	}
 }
+
+func TestMoveFollowsAnAbsoluteLinkToADirectory(t *testing.T) {
+	w, a, _ := pair(t)
+	top := w.Path("Lockbox")
+	a.Stop()
+	a.Up("--mount", top)
+	for _, name := range []string{"one", "two", "three", "four", "dir/other"} {
+		a.Put(name, name)
+	}
+	a.Run("sync", "--wait=saved")
+	for name, target := range map[string]string{"in": filepath.Join(top, "dir"), "out": w.Dir, "dead": filepath.Join(top, "none")} {
+		must(t, os.Symlink(target, filepath.Join(top, name)))
+	}
+	a.Run("sync", "--wait=saved")
+	if r := a.Try(nil, "mv", "one", "out"); r.Status != 1 {
+		t.Errorf("a move out of the folder gives %+v", r)
+	}
+	a.Run("mv", "one", "in")
+	a.Run("mv", "two", "three", "in")
+	a.Run("mv", "four", "dead")
+	for at, want := range map[string]string{"dir/one": "one", "dir/two": "two", "dir/three": "three", "dead": "four"} {
+		if got := a.Cat(at); got != want {
+			t.Errorf("%s has %q", at, got)
+		}
+	}
+}

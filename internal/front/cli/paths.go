@@ -82,6 +82,26 @@ func (e *env) folderPath(ctx context.Context, typed string) (string, error) {
 	return found.Path, nil
 }
 
+// throughAbsoluteLink returns the directory of the folder that is meant by a link with an absolute
+// target, and any other path as it is. The device follows only relative links, which mean the same everywhere.
+func (e *env) throughAbsoluteLink(ctx context.Context, client *api.Client, name string) (string, error) {
+	history, _ := client.History(ctx, name) // The command itself meets a failure.
+	if len(history) == 0 || !history[0].Current || !path.IsAbs(history[0].Target) || !isDir(history[0].Target) {
+		return name, nil
+	}
+	home, err := e.home(deviceRole)
+	if err != nil {
+		return "", err
+	}
+	found, err := place.Of(history[0].Target)
+	if err != nil {
+		return "", err
+	} else if found == nil || !sameFile(home, found.Home) {
+		return "", fmt.Errorf("%s leads out of the folder: delete the link first, if it is to be replaced", name)
+	}
+	return found.Path + "/.", nil
+}
+
 // wayIn returns the shortest start of a local path that leads into a mount.
 func wayIn(local string) string {
 	for i, c := range []byte(local) {

@@ -182,7 +182,10 @@ func (c *mvCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		return usageError(errors.New("mv needs a path to move and a path to move it to"))
 	}
 	sources, to := c.Paths[:len(c.Paths)-1], c.Paths[len(c.Paths)-1]
-	if len(sources) > 1 {
+	to, err := e.throughAbsoluteLink(ctx, client, to)
+	if err != nil {
+		return err
+	} else if len(sources) > 1 {
 		to += "/." // It must be a directory, or each would replace the last.
 	}
 	moved := map[string]string{}
