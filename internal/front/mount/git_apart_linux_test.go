@@ -103,6 +103,32 @@ func TestPutOfAnIndexThatWasOnlyLookedAtUndoesNoCommit(t *testing.T) {
 	}
 }
 
+func TestSecondPutEndsWhatTheCopyHasFinished(t *testing.T) {
+	for start, state := range map[string]string{"merge": "MERGE_HEAD", "cherry-pick": "CHERRY_PICK_HEAD", "rebase": "rebase-merge"} {
+		t.Run(start, func(t *testing.T) {
+			a, _ := pair(t, "git")
+			local := a.world.Path("local")
+			putAndExpect := func(want string) {
+				t.Helper()
+				a.Run("put", local, "p")
+				a.Run("sync", "--wait", "saved") // Only this waits until the mount shows it.
+				if got := a.sh(`if test -e "p/.git/$1"; then printf busy; else printf idle; fi`, state); got != want {
+					t.Fatalf("the folder's repository is %s", got)
+				}
+			}
+			a.sh(`git init -qb main "$1"; cd "$1"; c() { echo $1 > f; git add f; git commit -qm $1; }
+				c first; git checkout -b topic; c theirs; git checkout main; c ours; git $2 topic || true`, local, start)
+			putAndExpect("busy")
+			putAndExpect("busy")
+			a.sh(`git -C "$1" $2 --abort`, local, start)
+			putAndExpect("idle")
+			a.sh(`git -C p $1 topic || true`, start) // The same again, but not the copy's.
+			a.Run("sync", "--wait", "saved")
+			putAndExpect("busy")
+		})
+	}
+}
+
 func TestSecondPutLeavesNoOutdatedLogOrRef(t *testing.T) {
 	a, _ := pair(t, "git", "sqlite3")
 	local := a.world.Path("local")

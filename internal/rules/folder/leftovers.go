@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"lockbox/internal/rules/git"
 	"lockbox/internal/rules/sqlite"
 )
 
@@ -83,12 +84,7 @@ func (p *Plan) leaveOut(at Link) {
 
 // isGitsState reports whether a name is one by which git knows that an operation is under way.
 func (t *naming) isGitsState(at Link) bool {
-	switch at.Name {
-	case "CHERRY_PICK_HEAD", "REVERT_HEAD", "REBASE_HEAD", "AUTO_MERGE", "SQUASH_MSG", "MERGE_HEAD", "MERGE_MODE", "MERGE_MSG", "MERGE_RR",
-		"rebase-merge", "rebase-apply", "sequencer":
-		return t.inGitDir(at)
-	}
-	return false
+	return slices.Contains(git.States[:], at.Name) && t.inGitDir(at)
 }
 
 // inGitDir reports whether a name is among a repository's own files. A bare one may have work trees in it.
