@@ -87,3 +87,4 @@ None has a script.
 - Used by turns from long-lived shells, `git reset --hard`, `git restore f`, `git checkout REV -- f` and `git commit` (`COMMIT_EDITMSG`) leave needless conflict copies, as in 0.2.0. One `sort -o f f` did.
 - A restored repository also gets back deleted branches, a popped `refs/stash` and `gc.pid`.
 - Not tried: the API beyond plain `GET` and `PUT`, ignore rules, caches, circles mixed with 0.2.0.
+- Read only: `isAstray` compares a log's time with its database's, and a chmod moves either. So a chmod of a database whose log was restored alone may hide that they are parted.
