@@ -1,11 +1,11 @@
-# A hard link that was renamed again before a copy's rules came stayed synced
+# A hard link that is renamed again before a copy's rules come stays synced (open)
 
 **Found by** the tester of the fixes to the mount.
 
-**Symptom.** During a copy, a synced file with two names was moved over a held one, and from there to `.env`. The rules then covered `.env`, but what was written to it was sent.
+**Symptom.** During a copy, a synced file with two names is moved over a held one, and from there to `.env`. The rules then cover `.env`, but what is written to it is sent.
 
-**Cause.** A hold knew such a [guest](linked-file-over-held-one-is-sent.md) only by the name that it first took.
+**Cause.** A hold knows such a [guest](linked-file-over-held-one-is-sent.md) only by the name that it first took.
 
-**Fix.** A guest that is moved to a new name is a guest there too. One that takes a synced file's place is that file, as before.
+**Tried.** 369008a1 made it a guest under each new name. That [deleted a synced file elsewhere](renamed-guest-is-deleted-elsewhere.md), and once cut a hard link at `mv f f.bak; mv f.bak f`, so it is undone. To leave out names that are covered already would cure only the first.
 
-**Test.** `TestLinkThatIsRenamedAgainIsPartedByItsRules`.
+**Test.** `test/known/testdata/renamed-guest-stays-synced.py`, expected to fail.

@@ -61,7 +61,7 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		unanswered: unanswered{fuse.NewDefaultRawFileSystem()},
 		seen:       seen, sources: &sources{table: t, seen: seen}, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
 		strangers: &strangers{t, seen, map[nameHash][]glimpse{}, map[nameHash]*crowd{}, map[slot]*takenVersion{}},
-		notifier:  &notifier{t, opener, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
+		notifier:  &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }
 

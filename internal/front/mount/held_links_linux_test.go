@@ -70,44 +70,48 @@ func TestLinkAtAHeldNameIsPartedByItsRules(t *testing.T) {
 	}
 }
 
-func TestWriterStaysWithItsNameWhenRulesPartALink(t *testing.T) {
-	for opened, want := range map[string]struct{ ignored, synced string }{
-		"p/.env": {"text 1 2 3", "text"},
-		"synced": {"text 3", "text 1 2"},
-	} {
-		t.Run(opened, func(t *testing.T) {
+func TestHeldLinkOverAnIgnoredFileLeavesItsOtherNameToSync(t *testing.T) {
+	for name, rules := range map[string]string{"that a rule covers": ".env", "whose rule has gone": "other"} {
+		t.Run(name, func(t *testing.T) {
 			a, b := pair(t, "tar")
-			a.write("synced", "text")
-			tar, add := a.unpacking("p/.env")
-			a.sh(`ln synced link; mv link p/.env`)
-			f := a.open(opened, os.O_WRONLY|os.O_APPEND)
-			add("p/.lockboxignore", ".env")
+			a.sh(`echo .env > .lockboxignore; echo old > .env; echo "$1" > .lockboxignore`, rules)
+			tar, _ := a.unpacking("held")
+			a.sh(`ln held link; mv link .env`)
 			tar.finish()
-			a.world.Eventually("the names part", func() error { return a.shell(`test p/.env -ef synced && exit 1; cat p/.env synced`).Run() })
-			fmt.Fprint(f, " 1")
-			must(t, f.Sync())
-			fmt.Fprint(f, " 2")
-			a.sh(`echo -n ' 3' >> p/.env`)
-			must(t, f.Close())
 			sync(a, b)
-			a.expect("p/.env", want.ignored)
-			a.expect("synced", want.synced)
-			b.expect("synced", want.synced)
-			b.expectFiles("p", ".env")
+			a.sh(`echo -n ' secret' >> .env`)
+			sync(a, b)
+			a.expect(".env", "held secret")
+			b.expect("held", "held")
+			b.expectNoTrace(".env")
 		})
 	}
 }
 
-func TestLinkThatIsRenamedAgainIsPartedByItsRules(t *testing.T) {
+func TestLinkThatLeavesACopyStaysSynced(t *testing.T) {
 	a, b := pair(t, "tar")
+	a.write(".lockboxignore", "*.log")
 	a.write("synced", "synced")
-	tar, add := a.unpacking("p/config")
-	a.sh(`ln synced link; mv link p/config; mv p/config p/.env`)
+	tar, _ := a.unpacking("p/held")
+	a.sh(`ln synced link; mv link p/held; rm synced; mv p/held notes.log`)
+	tar.finish()
+	sync(a, b)
+	b.expect("notes.log", "synced")
+}
+
+func TestWriterOfASyncedNameMayReadTheOneThatIsParted(t *testing.T) {
+	a, b := pair(t, "tar")
+	a.write("synced", "text")
+	tar, add := a.unpacking("p/.env")
+	a.sh(`ln synced link; mv link p/.env`)
+	reader, f := a.open("p/.env", os.O_RDONLY), a.open("synced", os.O_WRONLY|os.O_APPEND)
 	add("p/.lockboxignore", ".env")
 	tar.finish()
-	a.sh(`echo -n ' secret' >> p/.env`)
 	sync(a, b)
-	a.expect("p/.env", "synced secret")
-	b.expect("synced", "synced")
-	b.expectFiles("p", ".env")
+	a.sh(`echo -n ' 1' >> synced`)
+	fmt.Fprint(f, " 2")
+	must(t, f.Close())
+	must(t, reader.Close())
+	sync(a, b)
+	b.expect("synced", "text 1 2")
 }

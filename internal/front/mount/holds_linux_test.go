@@ -266,36 +266,23 @@ func TestLargeCopyThroughLinksSendsNothingThatItsRulesCover(t *testing.T) {
 	b.expect("p/.lockboxignore", ".env\n")
 }
 
-func TestLargeCopySendsNoLinkThatItsRulesCover(t *testing.T) {
-	const cp = `cp -rL src "$to/p"`
-	const script = `python3 -c 'import os, shutil, sys
-os.makedirs(sys.argv[1] + "/big")
-for name in "big/video", "secret", "more", ".lockboxignore": shutil.copy("src/" + name, sys.argv[1] + "/" + name)' "$to/p"`
-	for name, c := range map[string]struct{ order, target, copy, secret string }{
-		"to another name":     {"big secret", "production", cp, "p/secret"},
-		"to the same name":    {"big secret", "secret", cp, "p/secret"},
-		"to a directory":      {"big secret", ".", cp, "p/secret/production"},
-		"as the first file":   {"secret big", "production", cp, "p/secret"},
-		"that a script reads": {"big secret", "production", script, "p/secret"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b := pair(t, "python3")
-			source := t.TempDir() // A tmpfs numbers files as they are made, and cp goes by those numbers.
-			if err := unix.Mount("tmpfs", source, "tmpfs", 0, "size=100m,mode=700"); err != nil {
-				t.Skipf("making a small disk: %v", err)
-			}
-			t.Cleanup(func() { must(t, unix.Unmount(source, unix.MNT_DETACH)) })
-			a.sh(`to=$PWD; cd "$1"; mkdir vault src; echo text | tee vault/production > vault/secret
-				for name in $3 more .lockboxignore; do
-					case $name in big) mkdir src/big;; secret) ln -s "../vault/$2" src/secret;; *) touch src/$name;; esac
-				done
-				head -c 34000000 /dev/urandom > src/big/video; head -c 50000000 /dev/urandom > src/more; echo secret > src/.lockboxignore; `+c.copy, source, c.target, c.order)
-			sync(a, b)
-			a.expect(c.secret, "text\n")
-			b.expectNoTrace(c.secret)
-			b.expect("p/.lockboxignore", "secret\n")
-		})
+// A device that is killed in a call to its own mount waits for its own answer, and never ends.
+func TestRulesAtASourceAreNotReadThroughTheMount(t *testing.T) {
+	a, b := pair(t)
+	a.write("rules", ".env\n")
+	sync(a, b)
+	opens, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	must(t, err)
+	defer unix.Close(opens)
+	_, err = unix.InotifyAddWatch(opens, a.path("rules"), unix.IN_ACCESS)
+	must(t, err)
+	a.sh(`to=$PWD; cd "$1"; ln -s "$to" Projects; mkdir p; echo text > p/.env
+		ln -s "$1/Projects/rules" p/.lockboxignore; cp -r p "$to"`, t.TempDir())
+	if n, _ := unix.Read(opens, make([]byte, 4096)); n > 0 {
+		t.Error("the device has read from its own mount")
 	}
+	sync(a, b)
+	b.expectNoTrace("p/.env")
 }
 
 func TestCancelledCopyKeepsNothingHeld(t *testing.T) {

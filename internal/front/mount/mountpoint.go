@@ -48,27 +48,34 @@ func ClearDead(dir string) error {
 // resolve returns the absolute path that leads where path does, through no link. Its end may be
 // missing or a dead mount, at which filepath.EvalSymlinks fails.
 func resolve(path string) (string, error) {
+	done, _, err := resolveUntil(path, func(string) bool { return false })
+	return done, err
+}
+
+// resolveUntil is resolve, but goes no further than a place that stop picks. It also returns the names that are left.
+func resolveUntil(path string, stop func(string) bool) (done string, todo []string, _ error) {
 	const maxLinks = 40
-	done, todo := "/", strings.Split(path, "/")
+	done, todo = "/", strings.Split(path, "/")
 	if !filepath.IsAbs(path) {
 		cwd, err := os.Getwd()
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
 		todo = append(strings.Split(cwd, "/"), todo...)
 	}
 	for links := 0; len(todo) > 0; {
 		next := filepath.Join(done, todo[0])
-		todo = todo[1:]
-		if target, err := os.Readlink(next); err != nil {
+		if todo = todo[1:]; stop(next) {
+			return next, todo, nil
+		} else if target, err := os.Readlink(next); err != nil {
 			done = next
 		} else if links++; links > maxLinks {
-			return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
+			return "", nil, fmt.Errorf("%s: %w", path, syscall.ELOOP)
 		} else if todo = append(strings.Split(target, "/"), todo...); filepath.IsAbs(target) {
 			done = "/"
 		}
 	}
-	return done, nil
+	return done, nil, nil
 }
 
 // isDead reports whether an error comes from a mount whose daemon has gone. Linux

@@ -85,5 +85,8 @@ func (*inotifier) writeBack()                  {}
 // pathsOpenIn finds none, since macOS tells only a C library.
 func pathsOpenIn(uint32) []string { return nil }
 
-// mapsForWriting cannot tell, for the same reason.
+// cachedInode finds none. It is only asked about what pathsOpenIn finds.
+func cachedInode(string) (device, ino uint64) { return 0, 0 }
+
+// mapsForWriting cannot tell, as pathsOpenIn cannot.
 func mapsForWriting(uint32, uint64) bool { return false }

@@ -138,6 +138,15 @@ func pathsOpenIn(id uint32) (paths []string) {
 	return paths
 }
 
+// cachedInode returns the device and the number of a name's inode, or zeros. At the root of a mount, it asks its server nothing.
+func cachedInode(name string) (device, ino uint64) {
+	var st unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, name, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO, &st) != nil {
+		return 0, 0
+	}
+	return unix.Mkdev(st.Dev_major, st.Dev_minor), st.Ino
+}
+
 // mapsForWriting reports whether a process has a shared, writable mapping of an inode.
 func mapsForWriting(id uint32, ino uint64) bool {
 	for line := range strings.Lines(string(readUnlessInExec(id, "maps"))) {

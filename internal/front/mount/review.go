@@ -17,7 +17,6 @@ import (
 // A notifier tells the kernel and watchers of changes made elsewhere.
 type notifier struct {
 	*table
-	opener *opener
 	// reviewed is where each directory that has changed elsewhere was then.
 	reviewed map[folder.DirID]slot
 }
@@ -45,7 +44,6 @@ func (nf *notifier) notify(server *conn) {
 		case <-q.wake:
 		}
 		names, barriers := nf.takeReports()
-		nf.opener.followPartings(names)
 		moves := nf.findMoves(names)
 		for _, at := range slices.SortedFunc(maps.Keys(names), func(a, b slot) int { return cmp.Compare(names[a].last, names[b].last) }) {
 			nf.look(at, names, moves)

@@ -20,15 +20,13 @@ import (
 // sources finds the rules of a tree that is being copied onto the mount, where it is copied
 // from. They may come last, or never if the copy is cut short.
 //
-// A program is taken to copy a file if it has made the directory, and has another file of the same name open
-// or finds a link of that name at the source.
+// A program is taken to copy a file if it has made the directory, and has another file of the same name open.
 type sources struct {
 	*table
 	seen *seen
 
 	// These are under the table's lock.
 	last   sourceRules
-	origin origin // of the latest file that was not reached through a link
 	missed struct {
 		by    life
 		dir   *node
@@ -41,8 +39,9 @@ const maxMisses = 4
 
 // sourceRules are those for the files that one program copies from a directory to another.
 type sourceRules struct {
-	origin
-	rules ignore.Rules
+	by       life
+	from, to string
+	rules    ignore.Rules
 }
 
 // habitsIn returns what the rules at its source say of a program that makes a file.
@@ -51,43 +50,30 @@ func (s *sources) habitsIn(in *fuse.InHeader, name string) ignored.Habit {
 	if made == 0 {
 		return 0
 	}
-	const picks = ignored.CopiesTrees | ignored.PicksIgnored // A script may have picked this file, and then never brings the rules.
-	file, open, found := path.Join(to, name), pathsOpenIn(by.id()), origin{by: by, to: to}
-	if i := slices.IndexFunc(open, func(p string) bool { return path.Base(p) == name }); i >= 0 {
-		found.from = path.Dir(open[i])
-	}
-	overLink, linked := s.rulesOverLink(found, name, made)
-	if found.from == "" && !linked {
+	open := pathsOpenIn(by.id())
+	i := slices.IndexFunc(open, func(p string) bool { return path.Base(p) == name })
+	if i < 0 {
 		return 0
 	}
 	s.mu.Lock()
 	last := s.last
 	s.mu.Unlock()
-	if found.from == "" {
-		last = sourceRules{origin: found}
-	} else if last.origin != found {
-		last = sourceRules{found, inTime(func() ignore.Rules { return s.rules(found.from, to, made) })}
+	if from := path.Dir(open[i]); last.by != by || last.from != from || last.to != to {
+		last = sourceRules{by, from, to, s.rulesInTime(from, to, made)}
 	}
 	s.mu.Lock()
-	if s.last, s.missed.times = last, 0; !linked {
-		s.origin = found
-	}
+	s.last, s.missed.times = last, 0
 	s.mu.Unlock()
-	switch covered := covers(last.rules, file); {
-	case covered && copiesAll(by):
-		return ignored.CopiesIgnored
-	case covered, covers(overLink, file):
-		return picks
-	case last.rules.Empty() && overLink.Empty():
+	covers := func(name string) bool { return last.rules.Match(name, false) }
+	switch file := path.Join(to, name); {
+	case last.rules.Empty():
 		return 0
+	case !covers(file) && !slices.ContainsFunc(last.rules.Originals(file), covers):
+		return ignored.GoesOn
+	case copiesAll(by):
+		return ignored.CopiesIgnored
 	}
-	return ignored.GoesOn
-}
-
-// covers reports whether rules match a file, or the one that it is a working copy of.
-func covers(rules ignore.Rules, file string) bool {
-	match := func(name string) bool { return rules.Match(name, false) }
-	return !rules.Empty() && (match(file) || slices.ContainsFunc(rules.Originals(file), match))
+	return ignored.CopiesTrees | ignored.PicksIgnored // A script may have picked this file, and then never brings the rules.
 }
 
 // copiesAll reports whether a program makes a directory only to copy all that is in its source.
@@ -123,15 +109,15 @@ func (s *sources) copier(in *fuse.InHeader) (by life, dir string, made int) {
 	return by, parent.path(), made
 }
 
-// inTime gives up on a source that does not answer. It may be this mount under another name.
-func inTime[T any](ask func() T) (nothing T) {
-	found := make(chan T, 1)
-	go func() { found <- ask() }()
+// rulesInTime gives up on a source that does not answer. It may be on a network.
+func (s *sources) rulesInTime(from, to string, depth int) ignore.Rules {
+	found := make(chan ignore.Rules, 1)
+	go func() { found <- s.rules(from, to, depth) }()
 	select {
-	case answer := <-found:
-		return answer
+	case rules := <-found:
+		return rules
 	case <-time.After(time.Second):
-		return nothing
+		return ignore.Rules{}
 	}
 }
 
@@ -158,13 +144,31 @@ func (s *sources) rules(from, to string, depth int) ignore.Rules {
 
 // read returns nil unless name is a small regular file.
 func (s *sources) read(name string) (data []byte) {
-	if inside, ok := strings.CutPrefix(name, s.mountPoint()+"/"); ok {
+	if inside, outside := s.locate(name); inside != "" {
 		if file, err := s.folder.Open(s.ctx, inside); err == nil {
 			defer closeSource(file)
 			data, _ = io.ReadAll(io.NewSectionReader(file, 0, min(file.Content.Size, ignore.MaxSize))) // The copy meets any error too.
 		}
-	} else if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() && info.Size() <= ignore.MaxSize {
-		data, _ = os.ReadFile(name) // as above
+	} else if info, err := os.Lstat(outside); err == nil && info.Mode().IsRegular() && info.Size() <= ignore.MaxSize {
+		data, _ = os.ReadFile(outside) // as above
 	}
 	return data
+}
+
+// locate returns where a path leads: to a name in the folder, to one outside that has no link in it, or to neither.
+// It takes no step inside the mount, under whatever name. A thread that was killed there would wait for ever.
+func (s *sources) locate(name string) (inside, outside string) {
+	own, root := cachedInode(s.mountPoint())
+	end, rest, err := resolveUntil(name, func(at string) bool {
+		device, _ := cachedInode(at)
+		return device == own || device == 0
+	})
+	if device, ino := cachedInode(end); err != nil || own == 0 || device == 0 {
+		return "", ""
+	} else if device != own {
+		return "", end
+	} else if ino == root {
+		return path.Join(rest...), ""
+	}
+	return "", "" // A part of the mount is bound there.
 }

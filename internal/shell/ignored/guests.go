@@ -44,13 +44,6 @@ func (hs *holds) host(now time.Time, g Guest) {
 	}
 }
 
-// hosts reports whether a synced entry is a guest.
-func (hs *holds) hosts(e *Entry) bool {
-	hs.mu.Lock()
-	defer hs.mu.Unlock()
-	return slices.ContainsFunc(hs.open, func(h *hold) bool { return slices.Contains(h.guests, Guest{slot{e.Parent, e.Name}, e.File}) })
-}
-
 // HasGuests reports whether a synced name may yet become an ignored one.
 func (s *Store) HasGuests() bool {
 	s.holds.mu.Lock()

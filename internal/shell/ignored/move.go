@@ -105,8 +105,11 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	default:
 		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) && !s.covered(dst.path, false) {
 			to, held, isGuest = Shared, false, true
-		} else if _, refills := s.vacated(dst.path); from == Shared && !exists(old) && !refills && !s.sides.knows(m.Base) {
-			isGuest = s.holds.hosts(&src.shared) // A held file, too, is judged by its last name.
+		} else if to == Private && !held && isHeld(src.shown()) && IsLinked(&src.private) {
+			// Its other names would be ignored with this one. The end of the hold parts them, if a rule says so.
+			if held = s.covered(dst.path, false); !held {
+				err = syscall.EXDEV
+			}
 		}
 	}
 	if err == nil {

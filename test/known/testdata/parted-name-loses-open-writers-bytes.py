@@ -1,0 +1,29 @@
+"""While `tar` unpacks a project, a synced file with two names is moved over `p/.env`, and a program opens `p/.env` to append. The rules come. The program
+then writes a secret and closes. `p/.env` must have it, and B must not. With CONTROL=1 the program opens the file after the rules have come."""
+
+import subprocess
+import time
+
+from mount_lib import CONTROL, Program, sh, sync, verdict, world
+
+with world() as w:
+    a, b = w.circle("ab", mount=True)
+    sh("mkdir -p src/p; cd src; echo old > p/.env; echo .env > p/.lockboxignore; tar cf ../p.tar -b1 --no-recursion p p/.env p/.lockboxignore", w.root)
+    sh("echo template > sample; ln sample other", a.mount)
+    sync(a, b)
+    archive = (w.root / "p.tar").read_bytes()
+    rules = archive.index(b"p/.lockboxignore")
+    tar = subprocess.Popen(["tar", "x", "-b1"], cwd=a.mount, stdin=subprocess.PIPE, bufsize=0)
+    tar.stdin.write(archive[:rules])
+    sh("until test -s p/.env; do sleep 0.1; done; mv sample p/.env", a.mount)
+    p, opening = Program(), f"f = open('{a.mount}/p/.env', 'a')"
+    CONTROL or p(opening)
+    tar.communicate(archive[rules:])
+    time.sleep(1)
+    sync(a, b)
+    CONTROL and p(opening)
+    p("f.write('SECRET'); f.close()")
+    p.end()
+    sync(a, b)
+    here, sent = (a.mount / "p/.env").read_bytes(), sorted(path for path, data in b.folder().items() if b"SECRET" in data)
+    verdict(bool(sent) or b"SECRET" not in here, f"p/.env has {here}, and B has the secret in {sent}")
