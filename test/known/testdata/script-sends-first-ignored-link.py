@@ -1,5 +1,5 @@
 """A project's `.env` is a symbolic link to a file of another name, and its rules cover `.env`. A script that follows links copies `.env`, then 72 MB
-of other files, then the rules. B must not get `.env`. With CONTROL=1 the script copies a plain file first."""
+of other files, then the rules. B must not get `.env`. With CONTROL=1 `.env` is a plain file."""
 
 import os
 
@@ -7,9 +7,9 @@ from mount_lib import CONTROL, Program, sh, sync, verdict, world
 
 with world() as w:
     a, b = w.circle("ab", mount=True)
-    sh("mkdir p; echo SECRET > production; cd p; ln -s ../production .env; echo text > notes; echo .env > .lockboxignore", w.root)
+    sh(f"mkdir p; echo SECRET > production; cd p; {'cp' if CONTROL else 'ln -s'} ../production .env; echo text > notes; echo .env > .lockboxignore", w.root)
     sh("for name in big more; do head -c 36000000 /dev/urandom > p/$name; done", w.root)
-    order = (["notes", ".env"] if CONTROL else [".env", "notes"]) + ["big", "more", ".lockboxignore"]
+    order = [".env", "notes", "big", "more", ".lockboxignore"]
     script = Program()
     script(f"import shutil; os.mkdir('{a.mount}/p')\nfor name in {order}: shutil.copy('{w.root}/p/' + name, '{a.mount}/p/' + name)")
     script.end()
