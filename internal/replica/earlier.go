@@ -19,7 +19,11 @@ func (a *archive) unheld(v *folder.Version) bool { return len(a.r.book.Holders(v
 func (a *archive) noteRetired(v *folder.Version) {
 	r := a.r
 	whole := r.Has(v)
-	r.earlier.Retired(v, a.replaying && (whole && a.log.Dead().Has(v.Dot) || !whole && r.wants.mayBeHere(v.Dot)))
+	if !a.replaying { // One that was damaged while current is the last to have been read, should it be repaired.
+		r.earlier.Retired(v, !whole && r.wants.damaged.Has(v.Dot))
+		return
+	}
+	r.earlier.Retired(v, whole && a.log.Dead().Has(v.Dot) || !whole && r.wants.mayBeHere(v.Dot))
 }
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,

@@ -222,6 +222,34 @@ func TestRebuiltIndexServesNothingInPlaceOfADamagedVersion(t *testing.T) {
 	}
 }
 
+func TestVersionThatIsRepairedAfterItWasReplacedStandsIn(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c", "damaged", "headers")
+	writer, damaged, headers := n[0], n[3], n[4]
+	writer.put("f", random(4<<10))
+	w.run(time.Second)
+	damaged.restart(func() {})
+	w.connectAll()
+	w.run(time.Second)
+	for _, other := range n[:4] {
+		w.between(other, headers).urgentOnly = true
+	}
+	second := writer.put("f", random(3<<20))
+	writer.write("x0")
+	w.run(2 * time.Second)
+	w.isolate(damaged)
+	damaged.damage(second)
+	damaged.kill()
+	halfSent(w, n, func() { writer.put("f", random(3<<20)) })
+	w.isolate(headers)
+	damaged.open()
+	w.connect(damaged, headers)
+	w.run(5 * time.Second)
+	damaged.wantNoStandIn("f")
+	w.connect(damaged, n[2]) // It has the second version, and not the third.
+	w.run(time.Minute)
+	damaged.wantStandIn("f", second.Versions[0])
+}
+
 func TestRestoredStoreServesNothingOlderUnderALaterSave(t *testing.T) {
 	for name, c := range map[string]struct {
 		writer           int
