@@ -311,3 +311,38 @@ func TestOwnSideOfAConflictDoesNotKeepTheOtherFromItsLastWholeVersion(t *testing
 		t.Errorf("nothing may stand in for the other side\n%s", Describe(c.Replica))
 	}
 }
+
+func TestRefilledStoreKeepsItsLastWholeVersionUnderLaterSaves(t *testing.T) {
+	for name, saves := range map[string]int{"many saves": 70, "a checkpoint": 3} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "c", "headers")
+			a, b, headers := n[0], n[1], n[3]
+			backup, part := t.TempDir(), filepath.Join(a.home, "store")
+			a.restart(func() { must.Get(0, os.CopyFS(backup, os.DirFS(part))) })
+			w.connectAll()
+			old := b.put("f", random(4<<10)).Versions[0]
+			w.run(5 * time.Second)
+			a.restart(func() { must.Get(0, errors.Join(os.RemoveAll(part), os.CopyFS(part, os.DirFS(backup)))) })
+			w.connectAll()
+			w.run(time.Minute)
+			a.restart(func() {})
+			w.between(b, headers).urgentOnly, w.between(n[2], headers).urgentOnly = true, true
+			for range saves - 1 {
+				b.put("f", random(4<<10))
+				w.run(time.Second)
+			}
+			b.put("f", random(3<<20))
+			b.write("y0")
+			if w.run(5 * time.Second); name == "a checkpoint" {
+				for _, member := range n[1:] {
+					member.expireAll()
+				}
+				w.checkpoint(b)
+			}
+			w.isolate(headers)
+			w.connect(a, headers)
+			w.run(time.Minute)
+			a.wantStandIn("f", old)
+		})
+	}
+}

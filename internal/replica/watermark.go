@@ -23,7 +23,7 @@ type watermark struct {
 	// dueAt, unless zero, is when to bring that up to date.
 	dueAt time.Time
 	// before has the headers that the file named whenever the store was found to lack some. Programs
-	// here may have read any of those versions.
+	// here may have read any of those versions, or one that followed it, until it has been regained.
 	before causal.Set
 }
 
@@ -78,12 +78,14 @@ func (m *watermark) save(anyway bool) error {
 	r := m.r
 	r.mu.Lock()
 	var next sidecar.Synced
+	var regained causal.Set
 	due := (anyway || !m.dueAt.IsZero() && !r.cfg.Now().Before(m.dueAt)) && !r.cfg.Salvage
 	if due {
-		m.dueAt, next = time.Time{}, m.current()
+		m.dueAt, next, regained = time.Time{}, m.current(), m.regained()
 		due = !slices.Equal(next.Headers, m.Headers) || !slices.Equal(next.Firm, m.Firm) || !m.Original && !r.cfg.Offline
 	}
-	if r.mu.Unlock(); !due {
+	r.mu.Unlock()
+	if m.forget(regained); !due {
 		return nil
 	}
 	// A full disk still takes deletions, and is just when a user may delete the store.
@@ -98,6 +100,27 @@ func (m *watermark) save(anyway bool) error {
 		m.dueAt, err = r.cfg.Now().Add(retryTime), nil // The older mark is still true.
 	}
 	return err
+}
+
+// regained returns the versions of before that are current and whole, now that the store has caught up.
+// Programs are given those, so nothing that the store has lost came after them.
+func (m *watermark) regained() causal.Set {
+	r := m.r
+	if len(m.before) == 0 || !r.catchUp.whole || r.cfg.Offline {
+		return nil
+	}
+	return m.before.Intersect(r.archive.tree.Files).Intersect(r.book.Content)
+}
+
+// forget takes some versions out of before. It is called without the lock.
+func (m *watermark) forget(dots causal.Set) {
+	if len(dots) == 0 {
+		return
+	}
+	r := m.r
+	var left causal.Set
+	r.mu.Do(func() { m.before = m.before.Minus(dots); left = m.before })
+	_ = sidecar.WriteBefore(r.cfg.Disk, store.IndexDir(r.cfg.Tenure), left) // The older file only refuses more.
 }
 
 func (m *watermark) current() sidecar.Synced {

@@ -11,6 +11,6 @@ a version from before the store was found to be old does not stand in.
 
 **Left.** A device that has no header of the version between, and whose store was never found to be old, cannot know that it had it.
 
-**Cost.** One more walk, of at most 64 versions, when a file that is not here has a stand-in. After a store is put back, more files give an error while their holders are away.
+**Cost.** One more walk, of at most 64 versions, when a file that is not here has a stand-in. After a store is put back, more files give an error while their holders are away, [until it has caught up](refilled-store-denies-earlier-version.md).
 
 **Test.** `TestRestoredStoreServesNothingOlderUnderALaterSave`. `TestOwnSideOfAConflictDoesNotKeepTheOtherFromItsLastWholeVersion` guards the other way.

@@ -9,8 +9,8 @@ import (
 
 func beforeName(dir string) string { return path.Join(dir, "before") }
 
-// ReadBefore returns the versions that a home had before its store was found to be old. A file that
-// cannot be read says nothing.
+// ReadBefore returns the versions that a home had before its store was found to be old, and has not regained.
+// A file that cannot be read says nothing.
 func ReadBefore(fsys disk.FS, dir string) causal.Set {
 	dots, _, _ := readDots(fsys, beforeName(dir))
 	return dots
