@@ -73,3 +73,38 @@ func TestHomeThatWasPutBackUsesNoNumberOfALaterBackupsPack(t *testing.T) {
 		}
 	}
 }
+
+func TestHomeThatWasPutBackSkipsPackNumbersWhateverItDoesFirst(t *testing.T) {
+	for name, first := range map[string]func(a, b *node){
+		"it joins again": func(a, b *node) {
+			b.evict(a)
+			a.joinAgain(b)
+		},
+		"it is opened offline": func(a, _ *node) { a.restart(func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b")
+			a, older := n[0], t.TempDir()
+			a.put("base", random(4<<10))
+			w.run(5 * time.Second)
+			a.restart(func() { must.Get(0, os.CopyFS(older, os.DirFS(a.home))) })
+			earlier := a.storeFiles("chunks/*.pack")
+			a.put("f", random(300<<10))
+			later := a.storeFiles("chunks/*.pack")[len(earlier):]
+			a.restart(func() {
+				must.Get(0, os.RemoveAll(a.home))
+				must.Get(0, os.CopyFS(a.home, os.DirFS(older)))
+				must.Get(0, os.RemoveAll(filepath.Join(a.home, "synced"))) // Release 0.2.0 writes none.
+				a.cfg.Offline = true
+			})
+			a.cfg.Offline = false
+			first(a, n[1])
+			a.put("g", random(300<<10))
+			for _, name := range later {
+				if _, err := os.Stat(name); err == nil {
+					t.Errorf("the later backup would replace %s", name)
+				}
+			}
+		})
+	}
+}

@@ -45,10 +45,17 @@ func (m *watermark) recall() {
 }
 
 // mayBeRestored reports whether the home may have been put back whole from a backup, so that a later
-// one has packs that it knows nothing of. A used home with no file is of a release that wrote none.
+// one has packs that it knows nothing of. A used home with no file is of a release that wrote none,
+// or has joined again.
 func (m *watermark) mayBeRestored() bool {
 	r := m.r
-	return !r.cfg.Offline && (m.Copy || !m.Original && (r.index.position > 0 || len(r.store.Index.Segments()) > 0))
+	if r.cfg.Offline || m.Original {
+		return false
+	}
+	dirs, _ := store.IndexDirs(r.cfg.Disk) // Open has just listed them.
+	return m.Copy || r.index.position > 0 || len(r.store.Index.Segments()) > 0 || slices.ContainsFunc(dirs, func(dir string) bool {
+		return dir != store.IndexDir(r.cfg.Tenure) && dir != store.OldIndexDir(r.cfg.Tenure)
+	})
 }
 
 // restoreMarks makes firm again the saves that were whole here, and now wait. A firm mark can take 15 s to
@@ -82,7 +89,9 @@ func (m *watermark) save(anyway bool) error {
 	due := (anyway || !m.dueAt.IsZero() && !r.cfg.Now().Before(m.dueAt)) && !r.cfg.Salvage
 	if due {
 		m.dueAt, next, regained = time.Time{}, m.current(), m.regained()
-		due = !slices.Equal(next.Headers, m.Headers) || !slices.Equal(next.Firm, m.Firm) || !m.Original && !r.cfg.Offline
+		if due = !r.cfg.Offline; m.Original { // A file of its own would hide a restore from the first run that is online.
+			due = !slices.Equal(next.Headers, m.Headers) || !slices.Equal(next.Firm, m.Firm)
+		}
 	}
 	r.mu.Unlock()
 	if m.forget(regained); !due {
