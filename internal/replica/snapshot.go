@@ -214,9 +214,11 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	s.rebuilding = state == nil
 	intact := state == nil || s.thaw(state)
 	if lost := r.store.Index.LostEnd(); lost > 0 { // The index that a clean stop saves has all that the segments had.
-		s.lostEnd = r.index.position == 0 || r.store.Unclean() && lost >= r.index.position
+		s.lostEnd = r.index.position == 0 || r.store.Unclean() && lost >= r.index.position || r.store.Index.Missed()
 	}
-	r.book.SetMembers(r.log.Members())
+	if r.book.SetMembers(r.log.Members()); s.lostEnd && !r.catchUp.alone() { // For one that is alone, verify would go on failing.
+		r.store.Index.NoteMissed()
+	}
 	if err = cmp.Or(r.overcount.load(), r.catchUp.load(dir)); err != nil {
 		return err
 	}

@@ -11,7 +11,9 @@ import (
 )
 
 func TestJoiningAgainWarnsOfALostNewestSegment(t *testing.T) {
-	for name, lose := range map[string]bool{"lost": true, "kept": false} {
+	for name, c := range map[string]struct{ lose, start bool }{
+		"lost": {lose: true}, "lost, and started since": {lose: true, start: true}, "kept": {}, "kept, and started since": {start: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newCircle(t, "a", "b")
 			a, b := nodes[0], nodes[1]
@@ -24,15 +26,18 @@ func TestJoiningAgainWarnsOfALostNewestSegment(t *testing.T) {
 			for _, name := range append(tables, filepath.Join(b.cfg.Home, "store/closed")) {
 				b.check(os.Remove(name))
 			}
-			if lose {
+			if c.lose {
 				names, err := filepath.Glob(filepath.Join(b.cfg.Home, "store/index-*/*.seg"))
 				b.check(err)
 				b.check(os.Remove(names[len(names)-1]))
 			}
+			if c.start {
+				b.up().down()
+			}
 			a.up().evict(b)
 			refusal := errors.New("not confirmed")
 			b.cfg.Confirm = func(string) error { return refusal }
-			if _, err = Join(b.ctx(), b.cfg, a.invite(), "b", false); lose {
+			if _, err = Join(b.ctx(), b.cfg, a.invite(), "b", false); c.lose {
 				wantErr(t, err, refusal)
 			} else {
 				b.check(err)

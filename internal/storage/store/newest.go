@@ -7,7 +7,7 @@ import (
 	"lockbox/internal/base/disk"
 )
 
-const newestSuffix = ".newest"
+const newestSuffix, missedSuffix = ".newest", ".missed"
 
 // newest keeps an empty file that is named after the last segment to have been committed. A lost
 // segment shows in those that follow it, and this stands in for them at the end. It is only evidence,
@@ -64,3 +64,17 @@ func (n *newest) forget(nums []uint32) error {
 
 // LostEnd returns the number of the newest segment if Open found it gone, and otherwise 0.
 func (x *Index) LostEnd() uint32 { return x.newest.lost }
+
+// NoteMissed records that the segment which LostEnd names had changes that nothing else has. The
+// next clean stop would hide that.
+func (x *Index) NoteMissed() {
+	if !x.Missed() {
+		_ = Touch(x.series.fs, x.series.name(x.newest.lost, missedSuffix)) // A full disk must still start.
+	}
+}
+
+// Missed reports whether some run has done so.
+func (x *Index) Missed() bool {
+	_, err := disk.ReadFile(x.series.fs, x.series.name(x.newest.lost, missedSuffix))
+	return err == nil
+}
