@@ -55,7 +55,7 @@ func (f *Folder) reviveDatabase(ctx context.Context, at string) error {
 	if HasNoPlace(err) {
 		return nil
 	}
-	tied, ok := tiedTo(&log)
+	tied, ok := f.tieOf(ctx, at, &log)
 	if !ok || log.Size() == 0 || log.Ignored {
 		return err
 	}

@@ -90,11 +90,8 @@ func (f *Folder) isAstray(ctx context.Context, at, name string, file *File, db *
 	if LogSuffix(log) == sqlite.Journal {
 		return f.tornCopy(ctx, at, name, file)
 	}
-	tied, ok := tiedTo(log)
+	tied, ok := f.tieOf(ctx, at, log)
 	if log.ConflictOf != "" {
-		if !ok {
-			tied, ok = f.firstTie(ctx, at, log)
-		}
 		return tied, ok && log.Size() > sqlite.WALHeader && !f.inUseElsewhere(ctx, name, log) && !f.isFolded(ctx, name, file, tied)
 	} else if db.Kind != folder.File || ok && tied == db.Content.Sum { // With no database, it can harm none.
 		return tied, false
@@ -394,6 +391,10 @@ func (f *Folder) isSpentIf(ctx context.Context, at string, e *Entry, isHot func(
 func (f *Folder) firstSave(ctx context.Context, at string, e *Entry) (first *Entry, revived bool) {
 	history, _ := f.History().Of(ctx, at) // The last one is the best guess without it.
 	first, deleted, replaced := e, false, false
+	edit := slices.IndexFunc(history, func(r folder.Revision) bool {
+		return r.Kind == folder.File && r.Content.Sum == e.Content.Sum && r.Version.Role == folder.Edit
+	})
+	history = history[max(edit, 0):] // Other bytes that are listed since then were its rivals, and never replaced it.
 	for i := range history {
 		switch past := &history[i]; {
 		case past.Kind == folder.File && past.Content.Sum == e.Content.Sum:

@@ -22,7 +22,7 @@ func (f *Folder) OpenToPlace(ctx context.Context, at string) (all []*File) {
 	if db, err := f.Open(ctx, name); err == nil {
 		all = append(all, db)
 	}
-	if tied, ok := tiedTo(&log.Entry); ok {
+	if tied, ok := f.tieOf(ctx, at, &log.Entry); ok {
 		if base, err := f.OpenBytes(ctx, name, tied); err == nil {
 			all = append(all, base)
 		}
