@@ -56,3 +56,16 @@ func TestRestoreFindsALogThatWasCopiedInFirst(t *testing.T) {
 	b.sh(`ls`)
 	b.expectDatabases(values, "1")
 }
+
+func TestLogThatFollowedItsDatabaseIsNotTiedToTheNext(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "wal")
+	a.backUp(local, "1")
+	a.backUp(local, "2")
+	a.sh(`cp "$1/1/n.db" "$1/1/n.db-wal" .`, local)
+	sync(a, b)
+	first := a.version("n.db-wal")
+	a.sh(`cp "$1/2/n.db" .`, local)
+	if sync(a, b); a.version("n.db-wal") != first {
+		t.Error("the log has been saved again")
+	}
+}

@@ -29,7 +29,7 @@ type node struct {
 	identity uint64 // see identityOf; zero until it is saved
 
 	maker life // the process that created it, if that was in this run
-	// copier is the process that last saved it, if that had it open only to write.
+	// copier is the process that last saved it, if that had it open only to write, and has yet to copy its log or database.
 	copier life
 	// closer is the lock owner of the last stranger to close it after writing.
 	closer uint64

@@ -27,8 +27,13 @@ func (n *node) tie(attrs *folder.Attrs, log content.Ref) {
 
 // followCopy is told of each save. A log that is copied in ahead of its database is tied to the one that is about
 // to be replaced. So it is tied anew if the same program then copies a database there, or another does soon after.
+// A log that has followed its database keeps its tie.
 func (t *table) followCopy(n *node, by program) {
 	if n.copier = 0; n.file.writer == nil || n.file.writer.mappable { // SQLite opens its files to read them too.
+		return
+	}
+	if db := n.database(); strings.HasSuffix(n.name, sqlite.WAL) && db != nil && db.copier != 0 && db.copier.is(by[0]) {
+		db.copier = 0 // The pair is complete.
 		return
 	}
 	n.copier = by[0]
@@ -37,6 +42,7 @@ func (t *table) followCopy(n *node, by program) {
 	if log == nil || log.copier == 0 || log.dirty() || !log.copier.is(by[0]) && !t.isRecent(log) {
 		return
 	}
+	n.copier = 0 // A log that comes next begins another pair.
 	defer t.own(at)()
 	view := at.parent.dir.view.By(by.writer())
 	if _, err := t.made(view.Retie(t.ctx, at.name, content.Ref{Sum: log.stored.sum}, content.Ref{Sum: n.stored.sum})); err != nil {
