@@ -35,6 +35,39 @@ func TestManualsStepsMergeCommitsMadeApart(t *testing.T) {
 	}
 }
 
+func TestHookAppendsToItsOwnCommitsMessage(t *testing.T) {
+	for theirs, atOnce := range map[string]bool{"b": false, "a longer one from b": false, "written apart": true} {
+		t.Run(theirs, func(t *testing.T) {
+			a, b := pair(t, "git")
+			a.sh(`git init -qb main repo; cd repo; git commit -qm first --allow-empty`)
+			sync(a, b)
+			hooks := t.TempDir()
+			must(t, os.WriteFile(hooks+"/commit-msg", []byte("#!/bin/sh\necho waiting >&4; read go <&3; echo one >> \"$1\" && echo two >> \"$1\"\n"), 0o700))
+			if atOnce { // A's message is then a conflict copy.
+				b.Stop()
+			}
+			commit := a.start(`cd repo; git -c core.hooksPath="$1" commit -qm mine --allow-empty 3<&0 4>&1`, hooks)
+			commit.await("waiting")
+			if atOnce {
+				a.Pause()
+				b.up()
+			} else {
+				sync(a, b)
+			}
+			if b.sh(`cat repo/.git/COMMIT_EDITMSG; echo "$1" > repo/.git/COMMIT_EDITMSG`, theirs); atOnce {
+				a.Resume()
+				a.world.Settle(a.Node, b.Node)
+			}
+			sync(b, a)
+			a.expect("repo/.git/COMMIT_EDITMSG", theirs+"\n")
+			commit.finish()
+			if got := a.sh(`git -C repo log -1 --format=%s`); got != "mine one two\n" {
+				t.Errorf("the message is %q", got)
+			}
+		})
+	}
+}
+
 func TestCommitKeepsItsMessageWhileAnotherDeviceWritesOne(t *testing.T) {
 	for _, hook := range []string{"prepare-commit-msg", "commit-msg"} {
 		t.Run(hook, func(t *testing.T) {

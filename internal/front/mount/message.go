@@ -5,6 +5,7 @@ package mount
 import (
 	"slices"
 	"strings"
+	"syscall"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
@@ -17,9 +18,13 @@ import (
 func isMessage(name string) bool { return strings.HasSuffix(name, "_EDITMSG") }
 
 // noteMessage is told of each save.
-func (n *node) noteMessage(by program) {
-	if isMessage(n.name) && by[0] != 0 && describeProcess(by[0].id()).name == "git" {
-		n.parent.dir.composer = by[0]
+func (n *node) noteMessage(by program, saved *folder.Entry) {
+	if !isMessage(n.name) {
+		return
+	}
+	dir := n.parent.dir
+	if dir.amended, dir.amendedAs = new(*saved), n.name; by[0] != 0 && describeProcess(by[0].id()).name == "git" {
+		dir.composer = by[0]
 	}
 }
 
@@ -33,6 +38,9 @@ func (s *seen) ownMessage(thread uint32, at spot) *files.File {
 	view := at.parent.dir.view
 	history, _ := view.History().Of(s.ctx, at.name) // With none, there is only the folder's.
 	var last *folder.Entry
+	if at.parent.dir.amendedAs == at.name {
+		last = at.parent.dir.amended
+	}
 	for i := range history {
 		if e := &history[i].Entry; e.Kind == folder.File && (last == nil || e.Time > last.Time) && view.WroteHere(e) {
 			last = e
@@ -43,6 +51,11 @@ func (s *seen) ownMessage(thread uint32, at spot) *files.File {
 	}
 	own, _ := view.OpenEntry(s.ctx, last) // as above
 	return own
+}
+
+// usesBytes reports whether an open is to read a file or add to it. touch does neither, and could not set the times of an earlier version.
+func usesBytes(flags uint32) bool {
+	return flags&syscall.O_TRUNC == 0 && (flags&syscall.O_ACCMODE != syscall.O_WRONLY || flags&syscall.O_APPEND != 0)
 }
 
 // isOthersMessage reports whether a thread that opens n is to look its name up again, and get its own message.

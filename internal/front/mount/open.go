@@ -102,7 +102,7 @@ func (o *opener) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*hand
 	if gone, err := o.setAsideIfAstray(n.spot); gone || err != nil {
 		return nil, o.status(cmp.Or(err, error(syscall.ESTALE)))
 	}
-	if o.mendGitFile(n.spot); accessFor(flags) == fuse.R_OK && o.seen.isOthersMessage(in.Pid, n) && o.retries.begin(in.Pid) {
+	if o.mendGitFile(n.spot); usesBytes(flags) && o.seen.isOthersMessage(in.Pid, n) && o.retries.begin(in.Pid) {
 		return nil, o.status(syscall.ESTALE)
 	}
 	if err := o.openNode(in, n); err != nil {

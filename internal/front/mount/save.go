@@ -147,7 +147,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		sv.attach(n, n.spot)
 	}
 	sv.seen.replaced(n, base)
-	if n.noteMessage(by); !moved {
+	if n.noteMessage(by, e); !moved {
 		sv.followCopy(n, by)
 	}
 	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
