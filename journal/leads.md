@@ -88,3 +88,12 @@ None has a script.
 - A restored repository also gets back deleted branches, a popped `refs/stash` and `gc.pid`.
 - Not tried: the API beyond plain `GET` and `PUT`, ignore rules, caches, circles mixed with 0.2.0.
 - Read only: `isAstray` compares a log's time with its database's, and a chmod moves either. So a chmod of a database whose log was restored alone may hide that they are parted.
+
+## From the tester of the fixes for SQLite
+
+None has a script.
+
+- With history off, plain offline use left a log giving `EAGAIN` in 3 of 40 sequences, with no restored home. It is of the kind of [the forgotten database](bugs/forgotten-database-stops-opening.md), and a63074bc has it too.
+- If one device runs 0.2.0, logs that are written or copied apart are lost or paired wrongly. The manual says that the writer needs 0.2.1.
+- Two of 240 random sequences left a corrupt rescued copy, on a63074bc too. One was two copies and a `chmod`, and then a checkpoint with `synchronous=OFF` against a commit. They were not reduced, nor run again after [the fix for rival logs](bugs/rescue-of-one-log-unties-the-other.md).
+- Not tried: a log at a join (`rescueReturned`), restored homes, and a cache (`fetchForLog`).

@@ -17,7 +17,8 @@ A log that its own device had folded in was then rescued for nothing, and one wh
 **Not taken.** Merging this attribute by side would give 0.2.0 another folder. Saving the right tie at the rescue would leave out `rm`, `chmod`, `restore` and a deleter of 0.2.0.
 
 **Tests.** `TestLogKeepsItsDatabaseWhenItsRivalIsRescued`, `TestLogThatWasCopiedInFirstKeepsItsDatabaseAgainstARival`.
-In 620 random histories of two devices, each side committed, checkpointed or not, and left its log or not, and in 460 of them it might also copy a pair in. Every database was sound, and every commit was in one.
+`TestRivalsOfASyncedLogEachKeepADatabase` had expected the bug: B's log was replayed into A's database, and had so many pages that the result passed. It now expects that database by itself too.
+In 300 random histories of two devices, each side committed, checkpointed or not, left its log or not, and might copy a pair in. Every database was sound, and every commit was in one.
 That is weak evidence: the bug showed in only 1 of 120 such histories before.
 
 **Left.** A log that ends with no tie at all, because its rival had none, still goes by the time. `put` compares only the tie that a log shows when it replaces the database. Both were read from the code, and not seen.

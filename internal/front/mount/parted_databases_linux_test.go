@@ -212,13 +212,14 @@ func TestRivalsOfASyncedLogEachKeepADatabase(t *testing.T) {
 			const leave = `sqlite3 n.db ".dbconfig no_ckpt_on_close on" "$@"`
 			first := []string{"update t set v = 2", "delete from t where id > 900", "vacuum", "pragma wal_checkpoint", "update t set v = 3"}
 			last := []string{"update t set v = 4"}
+			want := []string{"2", "3", "4"} // B's log has the name, and is not for the database that A's checkpoint has left there.
 			if order == "checkpoint last" {
-				first, last = last, first
+				first, last, want = last, first, want[1:]
 			}
 			apart(a, b, func() { a.sh(leave, first...) }, func() { b.sh(leave, last...) })
 			b.sh(`ls`)
 			sync(b, a)
-			a.expectDatabases(values, "3", "4")
+			a.expectDatabases(values, want...)
 		})
 	}
 }

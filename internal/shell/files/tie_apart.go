@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
 )
 
@@ -49,16 +48,4 @@ func (f *Folder) wasWrittenWithout(log, db *Entry) bool {
 func savedWith(journal, side, other *Entry) bool {
 	gap := func(db *Entry) time.Duration { return time.Duration(db.Time - journal.Time).Abs() }
 	return side.Dot.Chain == journal.Dot.Chain && other.Dot.Chain != journal.Dot.Chain && gap(side) < gap(other)
-}
-
-// firstTie returns the tie of a log's conflict copy, from the version that gave it its bytes. When the
-// other side of a conflict is deleted, the one that stays is saved again with that side's attributes.
-func (f *Folder) firstTie(ctx context.Context, at string, log *Entry) (db [16]byte, ok bool) {
-	history, _ := f.History().Of(ctx, at) // With none, the copy stays where it is.
-	for i := 0; i < len(history) && !ok; i++ {
-		if e := &history[i].Entry; e.Kind == folder.File && e.Content.Sum == log.Content.Sum {
-			db, ok = tiedTo(e)
-		}
-	}
-	return db, ok
 }

@@ -32,3 +32,14 @@ func (f *Folder) tieOf(ctx context.Context, at string, log *Entry) (db [16]byte,
 	}
 	return f.firstTie(ctx, at, log)
 }
+
+// firstTie returns the last tie that history has for a log's bytes.
+func (f *Folder) firstTie(ctx context.Context, at string, log *Entry) (db [16]byte, ok bool) {
+	history, _ := f.History().Of(ctx, at) // With none, the log stays where it is.
+	for i := 0; i < len(history) && !ok; i++ {
+		if e := &history[i].Entry; e.Kind == folder.File && e.Content.Sum == log.Content.Sum {
+			db, ok = tiedTo(e)
+		}
+	}
+	return db, ok
+}
