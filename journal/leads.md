@@ -97,3 +97,12 @@ None has a script.
 - If one device runs 0.2.0, logs that are written or copied apart are lost or paired wrongly. The manual says that the writer needs 0.2.1.
 - Two of 240 random sequences left a corrupt rescued copy, on a63074bc too. One was two copies and a `chmod`, and then a checkpoint with `synchronous=OFF` against a commit. They were not reduced, nor run again after [the fix for rival logs](bugs/rescue-of-one-log-unties-the-other.md).
 - Not tried: a log at a join (`rescueReturned`), restored homes, and a cache (`fetchForLog`).
+
+## From the tester of the fixes for old stores
+
+None has a script.
+
+- The upgrade from 0.1.0 skips no pack numbers. A second backup of 0.1.0 over it did no harm in one run.
+- `ignored.clearTarget` removes a shared directory with no `DoubtAt` when the source is an ignored one. With an old store an earlier check refused it. A state with doubt about one name only was not reached.
+- Read only: `Skips` takes an own side of a conflict whose trail is broken, as after 64 saves, for a version between.
+- From the sweep for those fixes: simulator seeds 88150221 ("saves without having all of it") and 88151338 ("whole when it joined again, and that is gone") fail with and without them. Neither has been looked into.
