@@ -109,6 +109,7 @@ type Replica struct {
 	moved          atomic.Uint64
 	sent, received atomic.Int64
 	leases         lease.Table
+	fetched        sync.Map // from a *Lease to the content.Ref that it keeps whole
 	stride         tempo.Stride
 
 	mu     lock.Mutex

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -104,6 +105,24 @@ func (l *Lease) Fetch(e *folder.Entry) error {
 		}
 	}
 	return nil
+}
+
+// NoteFetched says that some content which the lease keeps is now all here. The lease must come from Until.
+func (l *Lease) NoteFetched(ref content.Ref) {
+	l.r.fetched.Store(l, ref)
+	context.AfterFunc(l.ctx, func() { l.r.fetched.Delete(l) })
+}
+
+// KeepIfFetched is Keep for an entry that another lease has fetched and still keeps. It reports whether
+// that is so. Has says so only later, once the chunks have been counted. Call it inside View.
+func (l *Lease) KeepIfFetched(e *folder.Entry) bool {
+	for other, ref := range l.r.fetched.Range {
+		if keeper, ok := other.(*Lease); ok && ref == e.Content && keeper.ctx.Err() == nil {
+			l.Keep(e)
+			return keeper.ctx.Err() == nil // or else it may have let go first
+		}
+	}
+	return false
 }
 
 // Reach says whether a version's content could be fetched now. Call it inside View, or from

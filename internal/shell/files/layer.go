@@ -193,7 +193,7 @@ func (l *layer) open(ctx context.Context, find func(*folder.Tree) (Entry, error)
 			return syscall.ELOOP
 		}
 		file.lease.PinEntry(&file.Entry)
-		file.Local = l.local(&file.Entry)
+		file.Local = l.local(&file.Entry) || file.lease.KeepIfFetched(&file.Entry)
 		return nil
 	})
 	if err != nil {

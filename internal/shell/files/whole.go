@@ -93,6 +93,10 @@ func (f *File) Keep() (fetch func(context.Context) error) {
 	return func(ctx context.Context) error {
 		lease := f.lease.Replica().Lease(lane.Urgent).Until(ctx)
 		defer lease.Release()
-		return lease.Fetch(&f.Entry)
+		err := lease.Fetch(&f.Entry)
+		if err == nil {
+			f.lease.NoteFetched(f.Content)
+		}
+		return err
 	}
 }
