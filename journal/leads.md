@@ -106,3 +106,12 @@ None has a script.
 - `ignored.clearTarget` removes a shared directory with no `DoubtAt` when the source is an ignored one. With an old store an earlier check refused it. A state with doubt about one name only was not reached.
 - Read only: `Skips` takes an own side of a conflict whose trail is broken, as after 64 saves, for a version between.
 - From the sweep for those fixes: simulator seeds 88150221 ("saves without having all of it") and 88151338 ("whole when it joined again, and that is gone") fail with and without them. Neither has been looked into.
+
+## The fixes for copies and ignore rules
+
+None has a script.
+
+- `pathsOpenIn` reads 128 of a program's files. With 200 open, a writer was not followed by a fix that is now undone (seen once). The search for a copy's source has the same bound.
+- `cp -rL` of 2,000 files in a linked directory with 300 rules took 6.6 s against 3.8 s (one run), with be39d65f, which is undone.
+- `cp -al` of a project fails with `EXDEV` for an ignored file that it meets before the rules.
+- Read only: an ignored file with several names that is moved over a held one makes all of them held, so one that no rule covers any more would be sent.
