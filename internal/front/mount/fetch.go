@@ -92,7 +92,7 @@ func (o *opener) fetchForLog(interrupted <-chan struct{}, in *fuse.OpenIn) (rele
 	needed := view.OpenToPlace(o.ctx, name)
 	for _, file := range needed {
 		if status.Ok() && !file.Local {
-			status = o.interruptibly(interrupted, file.KeepAsLocal())
+			status = o.interruptibly(interrupted, file.Keep())
 		}
 	}
 	return func() {

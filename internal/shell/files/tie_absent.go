@@ -3,9 +3,7 @@ package files
 import (
 	"context"
 	"strings"
-	"time"
 
-	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
 )
 
@@ -30,22 +28,6 @@ func (f *Folder) OpenToPlace(ctx context.Context, at string) (all []*File) {
 		}
 	}
 	return all
-}
-
-// KeepAsLocal is Keep, and its fetch also waits until the next open would find the file Local. The
-// replica notes that a little after the last chunk has come. If it does not, that open reports it.
-func (f *File) KeepAsLocal() (fetch func(context.Context) error) {
-	bytes, r := f.Keep(), f.lease.Replica()
-	return func(ctx context.Context) error {
-		err := bytes(ctx)
-		for began, noted := time.Now(), false; err == nil && time.Since(began) < 10*time.Second; err = ctx.Err() {
-			if err = r.View(func(*folder.Tree) { noted = r.Has(f.Version) }); noted || err != nil {
-				break
-			}
-			time.Sleep(2 * time.Millisecond)
-		}
-		return err
-	}
 }
 
 // openCheckpoint opens the database with a name if it has a log's first commits, and otherwise returns nil.
