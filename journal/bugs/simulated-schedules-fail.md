@@ -38,6 +38,8 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 2006591 | ada6498 | A returning device brought one name of a file back as a link to the circle's newer bytes, and another as a copy. Both name the same origin. A user deleted the copy, and the link, which was there all along, passed for its return. | `onlyNames` also covers a deletion, if file, bytes and path all differ. |
 | 1100006931; 1200001229 | 75f5229b | The check counted a bare header as a version that had reached a device. The author sent only that, since it had replaced the version. In the first it was evicted before the successor left, and brought that back. In the second a power cut tore both, and neither had been called saved. | The excuse `sentAsReplaced`. It needs the author's successor, and that no survivor has had that or the body. |
 | 1100015219 | 75f5229b | On a device whose content was erased, a synced chmod waits for its file's bytes. A user there deleted the file's directory, and the file would be gone with the chmod too. Until then it was listed with its old mode, which the check has always accepted: see [the leads](../leads.md). | The excuse `deniedAsDeleted`. It needs a touch, and a deletion on that device of the version that it waits for. |
+| 88151338 | 8c4f2312 | A device undid its own unsent save, and the undo waited for the earlier bytes. It joined again and got those, so the file was as the undo asked. The undone save is not in history, as no replaced save of an earlier tenure is. The seed fails since 4ee9d37c, which only shifted it: the scene `undo-waits-over-a-return` fails alike on a63074bc. | The excuse `undoneBeforeItReturned`. It needs that device's undo of that version, and the bytes that it put back in the folder or rightly taken from it. |
+| 88150221 | 8c4f2312 | A cache linked a synced file that it lacked, and that only a move kept. That is written as an edit. Since c4460384 it [needs no content](cache-keeps-a-removed-link.md), on purpose, and the check had not followed. The scene `cache-renames-what-a-move-keeps` passes on a63074bc, where the cache fetched first. | The excuse `standsForAMove`. It needs a change of names or mode to bytes that could pass for synced, which replaces a move of them and no other bytes. |
 | `test/foldersim` 1284 | 80268bb | A directory was moved over one that had only a deleted directory in it. That had stayed for an ignored file, which was gone. The model already let such a directory go as a call begins, but only if it was the target. | `hasOnlyHusks`. |
 
 The excuses `sentAsReplaced` and `deniedAsDeleted` were each tried on the commit of its seed, and have doctored records. A third, for seed 915000003, was taken out by its second reader, since it accepted [an open bug](two-names-deleted-apart.md).
@@ -48,5 +50,7 @@ Three broken products fail the very same seeds with them as without:
 | The mutant `checkpoint-too-early` | 54 | 22 | 3 |
 | `Unshown` notes no name | 600 | 2 | 1 |
 | `keptNames` ignores lost names | 600 of `working-apart` | 15 | 15 |
+
+So do two more, with and without `standsForAMove` and `undoneBeforeItReturned`. The mutant `change-without-fetching` fails 19 of 200 schedules of `three-caches`. A `copyStray` that brings back no new file fails 2 of 200 of `returning`.
 
 A stricter check, that no deleted link is back under any version, failed 3 of 7,000 schedules. In each an edit that was made apart had outlived the deletion of the whole file, as it should.

@@ -165,29 +165,34 @@ func (w *world) undo() {
 		if w.oneIn(2) {
 			since = genesis.Add(w.now + suspect.skew - w.upTo(20*w.climate.gap)).UnixNano()
 		}
-		var foreign []folder.Entry
-		p.change(lane.Bulk, &save{what: undoes, path: "/"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-			if err := p.replica.Doubt(nil); err != nil {
-				return err
-			}
-			plan.Undo(suspect.id(), since, func(folder.Undone) {})
-			w.ledger.bringBack(s, plan.Drafts, t)
-			s.mayReplace = replacedBy(plan.Drafts, t)
-			foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
-				return w.ledger.mayUndo(suspect, e, victimsOf(plan.Drafts, t)) || slices.Contains(s.brings, w.ledger.textOf(e))
-			})
-			return nil
-		})
-		for _, e := range foreign {
-			if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
-				continue
-			} else if why := p.known().whyUndone(suspect, e, p.movesUnder(e)...); why != "" {
-				w.excuse(why)
-			} else {
-				w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
-			}
-		}
+		p.undo(suspect, since)
 	})
+}
+
+func (p *process) undo(suspect *device, since int64) {
+	w := p.w
+	var foreign []folder.Entry
+	p.change(lane.Bulk, &save{what: undoes, path: "/"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+		if err := p.replica.Doubt(nil); err != nil {
+			return err
+		}
+		plan.Undo(suspect.id(), since, func(folder.Undone) {})
+		w.ledger.bringBack(s, plan.Drafts, t)
+		s.mayReplace = replacedBy(plan.Drafts, t)
+		foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
+			return w.ledger.mayUndo(suspect, e, victimsOf(plan.Drafts, t)) || slices.Contains(s.brings, w.ledger.textOf(e))
+		})
+		return nil
+	})
+	for _, e := range foreign {
+		if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
+			continue
+		} else if why := p.known().whyUndone(suspect, e, p.movesUnder(e)...); why != "" {
+			w.excuse(why)
+		} else {
+			w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
+		}
+	}
 }
 
 // victimsOf returns the versions that some drafts replace, with nil for one that is unknown.

@@ -62,6 +62,10 @@ const (
 	syncedByLies excuse = "synced on the word of two thieves"
 	// An undo takes bytes that only its suspect's change had kept, since another device replaced them apart.
 	keptBySuspect excuse = "undone, and only the suspect had kept it"
+	// A returning device's own undo had replaced the text, and was waiting for bytes that the circle had.
+	undoneBeforeItReturned excuse = "undone at home, by an undo that waited"
+	// Only a move keeps a synced file, so a change of its names or mode is written as an edit. It gives the file no other bytes.
+	standsForAMove excuse = "saved without its bytes, in the place of a move"
 )
 
 const excusePrefix = "excuse: "

@@ -294,6 +294,19 @@ var doctorings = []doctoring{
 	{sentAsReplaced, "it was only waived", replacedBeforeItWasSent(func(_ *record, _ *causal.Set, next *folder.Version) { next.GivesUp = true })},
 	{sentAsReplaced, "a survivor has had the successor", replacedBeforeItWasSent(func(r *record, _ *causal.Set, next *folder.Version) { r.headers.enter(r.b, next) })},
 	{sentAsReplaced, "the successor is in the frontier", replacedBeforeItWasSent(func(_ *record, frontier *causal.Set, next *folder.Version) { frontier.Add(next.Dot) })},
+	{undoneBeforeItReturned, "the undo was another device's", undoneAtHome(func(r *record, undo *save, _ *belonging) { undo.by = r.b })},
+	{undoneBeforeItReturned, "it was no undo", undoneAtHome(func(_ *record, undo *save, _ *belonging) { undo.what = "put" })},
+	{undoneBeforeItReturned, "the undo came after the join", undoneAtHome(func(_ *record, _ *save, b *belonging) { b.at = 0 })},
+	{undoneBeforeItReturned, "the undo replaced another version", undoneAtHome(func(_ *record, _ *save, b *belonging) { b.Dot.Seq = 99 })},
+	{undoneBeforeItReturned, "the undo put back another file", undoneAtHome(func(_ *record, _ *save, b *belonging) { b.File[0]++ })},
+	{undoneBeforeItReturned, "the undo had nothing to wait for", undoneAtHome(func(_ *record, undo *save, _ *belonging) { undo.borrowed = nil })},
+	{undoneBeforeItReturned, "what it put back is gone too", undoneAtHome(func(r *record, _ *save, _ *belonging) { r.final = nil })},
+	{standsForAMove, "it is a restore", linkedUnfetched(func(s *save, _, _ *folder.Version) { s.source = nil })},
+	{standsForAMove, "the file had other bytes", linkedUnfetched(func(s *save, _, _ *folder.Version) { s.source.Content.Size++ })},
+	{standsForAMove, "the bytes were never on two devices", linkedUnfetched(func(s *save, _, _ *folder.Version) { clear(s.text.beenOn) })},
+	{standsForAMove, "it replaces no move", linkedUnfetched(func(_ *save, move, _ *folder.Version) { move.Role = folder.Edit })},
+	{standsForAMove, "the move is of another file", linkedUnfetched(func(_ *save, move, _ *folder.Version) { move.File[0]++ })},
+	{standsForAMove, "it replaces other bytes too", linkedUnfetched(func(_ *save, _, touch *folder.Version) { touch.Content.Size++ })},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {
@@ -612,6 +625,32 @@ func replacedBeforeItWasSent(spoil func(r *record, frontier *causal.Set, next *f
 		}
 		r.headers.enter(r.a, next)
 		return r.headers.whyBare(r.report.Dot, frontier, []*device{r.b})
+	}
+}
+
+// undoneAtHome has a save over the report, undo that without the report's bytes, and join again. The circle hears of neither.
+func undoneAtHome(spoil func(r *record, undo *save, b *belonging)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, mine := r.put("report", r.report)
+		undo, _ := r.add(undoes, "report", r.saved.text, mine)
+		undo.borrowed = []*text{r.saved.text}
+		all, b := r.headers, belonging{mine, r.tick()}
+		if r.headers = all.within(r.saved.versions); !explained {
+			spoil(r, undo, &b)
+		}
+		return r.whyNotBack(r.a, b, all, r.accounted())
+	}
+}
+
+// linkedUnfetched has a link of the report replace a move and a touch of it.
+func linkedUnfetched(spoil func(link *save, move, touch *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		link, edit := r.rename(r.report, "other")
+		move, touch := &folder.Version{Meta: r.report.Meta}, &folder.Version{Meta: r.report.Meta}
+		if move.Role, touch.Role = folder.Move, folder.Touch; !explained {
+			spoil(link, move, touch)
+		}
+		return link.whyUnfetched(&edit.Meta, []*folder.Version{move, touch})
 	}
 }
 

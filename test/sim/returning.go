@@ -75,12 +75,34 @@ func (w *world) checkBelongings(e *ending, survivors []*device) *problem {
 				continue
 			}
 			w.counts["file owed to a returning device"]++
-			if !accounted[t] {
+			if accounted[t] {
+				continue
+			} else if why := e.whyNotBack(d, b, w.watch.twin, accounted); why != "" {
+				e.excused(why)
+			} else {
 				return problemf(Kept, "%v had %s (%.6s) whole when it joined again, and that is gone", d, b.Path, b.ID)
 			}
 		}
 	}
 	return nil
+}
+
+// whyNotBack returns the excuse, if there is one, for a belonging that is gone. Before the join, an undo
+// on its device replaced that very version with bytes that were elsewhere, and those are accounted for.
+// The circle has them already, so no survivor gets the undo's header, which is among all.
+func (e *ending) whyNotBack(d *device, b belonging, all twin, accounted map[*text]bool) excuse {
+	for _, r := range e.textOf(b.Entry).removals {
+		if r.by.by != d || r.by.what != undoes || r.by.at > b.at {
+			continue
+		}
+		for dot := range r.by.versions.All() {
+			h := all[dot]
+			if next := e.texts[h.content.Sum]; h.file == b.File && h.victims().Has(b.Dot) && slices.Contains(r.by.borrowed, next) && accounted[next] {
+				return undoneBeforeItReturned
+			}
+		}
+	}
+	return ""
 }
 
 // playReturns is a random script in which devices are evicted, and join again, while changes are

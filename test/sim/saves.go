@@ -242,7 +242,11 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 			if err := p.replica.RequireWhole(plan.Drafts[plan.Subject:][:1]); err != nil {
 				return nil, err
 			} else if d := &plan.Drafts[plan.Subject]; d.Kind == folder.File && d.Role == folder.Edit && p.lacks(d.Content) && !p.fuse.blown && !p.rotten {
-				p.w.fail(Kept, "%v saves %s without having all of it", p.device, s.path)
+				if why := s.whyUnfetched(&d.Meta, victimsOf([]folder.Draft{*d}, t)); why != "" {
+					p.w.excuse(why)
+				} else {
+					p.w.fail(Kept, "%v saves %s without having all of it", p.device, s.path)
+				}
 			}
 		}
 		planned, removes = len(plan.Drafts) > 0, removesFile(plan.Drafts, t)
@@ -262,6 +266,18 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 	} else if err != nil {
 		p.refused(err)
 	}
+}
+
+// whyUnfetched returns the excuse, if there is one, for an edit whose content is not here. The save only renames, links
+// or touches a text that could pass for synced. The edit replaces a move of that file and text, and no other bytes.
+func (s *save) whyUnfetched(edit *folder.Meta, victims []*folder.Version) excuse {
+	keeps := func(v *folder.Version) bool { return v != nil && v.Role == folder.Move && v.File == edit.File }
+	differs := func(v *folder.Version) bool { return v != nil && v.Kind == folder.File && v.Content != edit.Content }
+	if s.source == nil || s.source.Content != edit.Content || !s.text.maySeemSynced() ||
+		!slices.ContainsFunc(victims, keeps) || slices.ContainsFunc(victims, differs) {
+		return ""
+	}
+	return standsForAMove
 }
 
 // removesFile reports whether drafts remove a file, or put another in its place. A device that

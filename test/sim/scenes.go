@@ -17,6 +17,39 @@ var scenes = map[string]scene{
 	"returning":           {devices: 4, takes: 40, script: playReturns},
 	"last-holder-returns": {devices: 4, takes: 20, script: playLastHolder},
 
+	// A cache saves over a file that it lacks, and undoes that. The undo still waits as it joins again.
+	"undo-waits-over-a-return": {devices: 3, takes: 20, script: func(s stage) {
+		w, cache := s.w, s.w.devices[2]
+		cache.cacheSize = 1
+		s.kill(2)
+		s.rest()
+		s.save(0, "report")
+		s.rest()
+		s.cut(2, 0)
+		s.cut(2, 1)
+		s.save(2, "report")
+		s.rest()
+		s.on(2, func(p *process) { p.undo(cache, 0) })
+		w.evictBy(w.anchor, cache.id())
+		s.rest()
+		key, kems := w.newIdentity()
+		w.admit(w.anchor, cache, key, kems)
+		s.rest()
+	}},
+
+	// A cache renames a file that only a move keeps, since a deletion was made apart.
+	"cache-renames-what-a-move-keeps": {devices: 3, takes: 20, script: func(s stage) {
+		s.w.devices[2].cacheSize = 1
+		s.kill(2)
+		s.rest()
+		s.save(0, "report")
+		s.rest()
+		s.rename(0, "report", "moved")
+		s.remove(1, "report")
+		s.rest()
+		s.rename(2, "moved", "again")
+	}},
+
 	// An unsynced save hides a synced one for longer than history is kept. Its author
 	// still counts as a holder of the synced one.
 	"unsynced-over-synced": {devices: 2, takes: 20, script: func(s stage) {
