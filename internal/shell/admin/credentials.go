@@ -26,7 +26,7 @@ func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir, new(sync.Map)}}
+	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir, org.KeyOf(k.Admin), new(sync.Map)}}
 	if me.cert, err = org.ParseCert(k.Cert); err != nil {
 		return nil, nil, err
 	}

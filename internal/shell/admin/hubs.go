@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -159,9 +160,12 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 			}
 		}
 	}
+	var copied []reply[wire.Index]
 	if len(stocked) > 0 {
-		views, _, _ := op.logs.gather(ctx, "", everyHub) // Hubs that have just lost their disks may refuse.
-		err = errors.Join(err, op.logs.keepEvictions(views))
+		var failure error
+		if copied, failure = op.logs.copyEvictions(ctx); failure != nil {
+			err = errors.Join(err, fmt.Errorf("copy the hubs' evictions into the ledger: %w", failure))
+		}
 	}
 	if len(stocked) == len(op.lists.Hubs().Hubs) {
 		op.pool.passOnMemory(ctx)
@@ -171,7 +175,7 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 	if err != nil || len(stocked) == 0 || wire.Refused(unreached, wire.Denied) {
 		return len(stocked), errors.Join(err, unreached)
 	}
-	return len(stocked), absent(op.lists.Hubs(), stocked).Err()
+	return len(stocked), cmp.Or(absent(op.lists.Hubs(), stocked), absent(op.lists.Hubs(), copied)).Err()
 }
 
 // Announce gives each hub the notices that it lacks, and takes those that this

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
 )
 
 // ErrUncopied means that an admin is revoked, but that some evictions may be in their ledger alone.
@@ -25,6 +26,25 @@ func (lib *library) keepEvictions(views []*view) error {
 		}
 	}
 	return nil
+}
+
+// copyEvictions enters the hubs' evictions in the ledger, and returns the answers of those that listed theirs.
+func (lib *library) copyEvictions(ctx context.Context) ([]reply[wire.Index], error) {
+	replies, err := each(ctx, lib.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+		index, err := readIndex(ctx, hub, "")
+		if wire.Refused(err, wire.Denied) { // It has none, and cannot vouch for the other hubs.
+			return &wire.Index{}, nil
+		}
+		return index, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	views, err := lib.views(ctx, "", replies)
+	if err != nil {
+		return nil, err
+	}
+	return replies, lib.keepEvictions(views)
 }
 
 // inherit enters in the root home's ledger every eviction that the hubs have, unless it has those of

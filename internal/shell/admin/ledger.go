@@ -26,6 +26,8 @@ const (
 	inheritedSuffix = ".inherited"
 	checkBatch      = 10_000
 	refillBatch     = 128
+	// copyAge is how many years older than its record the entry of another's eviction is made to look.
+	copyAge = 20
 )
 
 // A ledger keeps each record that the admin has signed, and each eviction that they
@@ -34,6 +36,7 @@ const (
 // comparing with a hub reads none of them.
 type ledger struct {
 	fsys    disk.Dir
+	admin   org.Key
 	damaged *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
 }
 
@@ -74,10 +77,18 @@ func (l ledger) keep(log *circle.Log) error {
 		if err := l.add(log, last.ID); err != nil {
 			return fmt.Errorf("write the ledger: %w", err)
 		}
-		if signed := when(last.Time); signed.Before(time.Now()) {
-			_ = os.Chtimes(path, time.Time{}, signed) // It is only for newestFirst.
-		}
+		_ = os.Chtimes(path, time.Time{}, l.stamp(last.Time, rest)) // It is only for newestFirst.
 	}
+}
+
+// stamp returns the file time for a copy of some evictions, of which the last was signed at some time.
+// Hubs ration what one admin sends, so others' evictions go behind those that only this ledger may have.
+func (l ledger) stamp(signed int64, evictions []*circle.Record) time.Time {
+	t := time.Unix(min(max(signed, 0), time.Now().Unix()), 0)
+	if slices.ContainsFunc(evictions, func(r *circle.Record) bool { return r.Cert != nil && r.Cert.Key == l.admin }) {
+		return t
+	}
+	return t.AddDate(-copyAge, 0, 0)
 }
 
 // markAccepted remembers that enough hubs stored a record, for when they are
@@ -149,7 +160,7 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.R
 }
 
 // newestFirst sorts entries so that those which members may not have seen do
-// not wait behind years of others.
+// not wait behind years of others. The admin's own come first: see stamp.
 func (l ledger) newestFirst(refs []wire.Ref) []wire.Ref {
 	written := make(map[wire.Ref]time.Time, len(refs))
 	for _, ref := range refs {
