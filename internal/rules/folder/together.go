@@ -21,10 +21,16 @@ func (t *records) deletedWith(last *Version, past []*Version) []*Version {
 	}
 	undone := t.undoneTo(last.File)
 	madeByUndone := map[FileID]bool{}
+	var othersToo []FileID // An undo may keep a file that another device has had a hand in.
 	for _, v := range near {
-		if v.File != last.File && v.Role != Touch && slices.ContainsFunc(undone, func(u undoneChange) bool { return u.covers(v) }) {
+		if v.File == last.File || !slices.ContainsFunc(undone, func(u undoneChange) bool { return u.covers(v) }) {
+			othersToo = append(othersToo, v.File)
+		} else if v.Role != Touch {
 			madeByUndone[v.File] = true
 		}
+	}
+	for _, id := range othersToo {
+		delete(madeByUndone, id)
 	}
 	return slices.DeleteFunc(slices.Clone(near), func(v *Version) bool {
 		bodyWent := func(body *Version) bool {
@@ -43,9 +49,11 @@ func (t *records) dirWentBetween(v, last *Version) bool {
 }
 
 // struckAlone reports whether a move or touch was deleted while its file stayed, as by an undo.
+// Deleting one side of a conflict also strikes its moves, but then other bytes stay.
 func (t *records) struckAlone(v *Version) bool {
 	return v.by.Deleted && slices.ContainsFunc(t.versionsOf(v.File), func(body *Version) bool {
-		return body.Role == Edit && body.Order < v.by.order && (t.isShown(body) || body.by.order > v.by.order)
+		return body.Role == Edit && body.Order < v.by.order && (t.isShown(body) || body.by.order > v.by.order) &&
+			(v.Role != Move || body.body() == v.body())
 	})
 }
 
@@ -53,8 +61,10 @@ func (t *records) struckAlone(v *Version) bool {
 type undoneChange struct{ change, undo Removal }
 
 // covers reports whether the same undo struck v: its device wrote v after the change, and before the undo.
+// An echo does not count, for its bytes are older than it is.
 func (u undoneChange) covers(v *Version) bool {
-	return slices.Contains(u.change.Authors, v.Author) && u.change.order <= v.Order && v.Order < u.undo.order && slices.Equal(u.undo.Authors, v.by.Authors)
+	return !v.isEcho() && slices.Contains(u.change.Authors, v.Author) && u.change.order <= v.Order && v.Order < u.undo.order &&
+		slices.Equal(u.undo.Authors, v.by.Authors)
 }
 
 // undoneTo returns the changes to a deleted file that undos have taken back.

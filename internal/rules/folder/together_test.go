@@ -97,3 +97,37 @@ func TestRestoreGivesNoFileOfAReplacedDirectory(t *testing.T) {
 		a.want("site/", "site/index=old")
 	}
 }
+
+func TestRestoreGivesBackAFileThatAnUndoKept(t *testing.T) {
+	for _, backward := range []bool{false, true} {
+		a, b := pair(t, "d/f")
+		b.wait(time.Hour)
+		since := b.clock
+		b.remove("d/f")
+		b.put("d/g", "new")
+		meet(a, b)
+		a.move("d/g", "d/f")
+		a.undo(b, since)
+		a.copyPath()
+		before := summary(walk(t, a.Tree, ""), shortPath)
+		a.removeOneByOne("d", backward)
+		a.restore("d", "")
+		a.want(before...)
+	}
+}
+
+func TestRestoreGivesBackTheCopyOfAFileThatWasLinkedApart(t *testing.T) {
+	a, b := pair(t, "d/a")
+	a.put("d/a", "A")
+	a.link("d/a", "d/e")
+	b.wait(time.Second)
+	b.put("d/a", "B")
+	meet(a, b)
+	entries, before := walk(t, a.Tree, "d"), summary(walk(t, a.Tree, ""), shortPath)
+	for _, i := range []int{1, 0, 3, 2} { // Each copy goes before its file.
+		a.remove(entries[i].Path)
+	}
+	a.remove("d")
+	a.restoreWithLinks("d")
+	a.want(before...)
+}
