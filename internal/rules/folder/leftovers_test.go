@@ -120,3 +120,12 @@ func TestDroppedNameComesBackWithItsConflictCopy(t *testing.T) {
 	meet(a, b)
 	a.want("d/", "d/f=B", "d/f~A=A", "g=B", "g~A=A")
 }
+
+func TestRestoredBareRepositoryHasNoLockWhateverItsName(t *testing.T) {
+	a, _ := pair(t, "d/s/HEAD", "d/s/HEAD.lock", "d/s/refs/main.lock", "d/s/tree/Cargo.lock", "d/plain/HEAD", "d/plain/Cargo.lock")
+	a.mkdir("d/s/objects")
+	a.remove("d")
+	a.restore("d", "")
+	a.want("d/", "d/s/", "d/s/HEAD=old", "d/s/objects/", "d/s/refs/", "d/s/tree/", "d/s/tree/Cargo.lock=old",
+		"d/plain/", "d/plain/HEAD=old", "d/plain/Cargo.lock=old")
+}
