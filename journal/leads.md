@@ -115,3 +115,16 @@ None has a script.
 - `cp -rL` of 2,000 files in a linked directory with 300 rules took 6.6 s against 3.8 s (one run), with be39d65f, which is undone.
 - `cp -al` of a project fails with `EXDEV` for an ignored file that it meets before the rules.
 - Read only: an ignored file with several names that is moved over a held one makes all of them held, so one that no rule covers any more would be sent.
+
+## From the tester of the fixes for restore
+
+None has a script.
+
+- git beside another busy writer, and then `rm -r` and `restore`, gives back 8 to 17 temporary files that git counts as garbage. That is the price of [restoring a freshly linked name](bugs/restore-leaves-out-freshly-linked-name.md).
+- A restore of linked files can add a spare conflict copy: of undone bytes, or beside a name that had none. Each showed in 1 of 200 random directories, repeats, and is new since a63074bc.
+- After an undo, two sides came back swapped. It was seen twice, and neither history did it again.
+- Random histories with links and conflicts, deleted name by name, still restore with wrong or missing names, though fewer than on a63074bc. Only [one](bugs/restore-confuses-linked-file-with-rival.md) was reduced.
+- Commits to a SQLite log that are made apart can leave a conflict copy with "no such table", and a restore adds one more copy. a63074bc has it too.
+- An undo removes the device's new file although another has since run `chmod` or `touch` on it.
+- From the sweep for those fixes: simulator seed 91736177 ("would not survive a power cut") fails on 8c4f2312, with and without them. The rename is of a file whose content is not on the device. It has not been looked into further.
+- Not tried: `put` of trees, and a link that is half sent.
