@@ -128,3 +128,13 @@ None has a script.
 - An undo removes the device's new file although another has since run `chmod` or `touch` on it.
 - From the sweep for those fixes: simulator seed 91736177 ("would not survive a power cut") fails on 8c4f2312, with and without them. The rename is of a file whose content is not on the device. It has not been looked into further.
 - Not tried: `put` of trees, and a link that is half sent.
+
+## From the tester of the fixes for admins
+
+None has a script.
+
+- Read only: `keep` trusts a file's name, so `refill` does not mend a damaged entry of the ledger while the hubs still have the record.
+- Read only: `refill` exited 0 if a hub took the ledger but listed its evictions too late. It [now exits 3](bugs/refill-hides-failed-copy.md), which was not tried with a slow hub.
+- `refill` exits 1 if the admin's disk is full. That is meant, and the hubs are still stocked.
+- About 200 rounds of `put`, `mv` and `rm` under faults found no false receipt after a9a96d3a, but are not known to have met the overtaking news that it deals with.
+- Not tried: mounts, power cuts, the console, and an answer of over 8,192 tips.
