@@ -11,6 +11,6 @@
 **Still open.** A run that writes a segment ends the warning, and `verify` and `status` say nothing of it on a device that has other members. Nothing says which versions the segment had,
 so a warning that lasted would also be given after the members had supplied them all. The files cannot be brought back in any case: their keys were in the segment.
 
-**Cost.** One empty file and one fsync of a directory, after such a loss.
+**Cost.** One empty file and one fsync of a directory, after such a loss. The warning can be [a false alarm](caught-up-home-fails-export.md).
 
 **Test.** `TestJoiningAgainWarnsOfALostNewestSegment`. `test/known/testdata/later-save-hides-lost-newest-segment.py` shows the rest, and is expected to fail.

@@ -10,4 +10,4 @@ the last is not asked, nor the first if the database was replaced. A packed ref 
 
 **Test.** `TestSecondPutLeavesNoOutdatedLogOrRef`.
 
-**Left.** A second `get` left a local log, which was [fixed later](second-get-leaves-stale-log.md). So was [git's `MERGE_HEAD`](put-keeps-finished-merge.md). `put` leaves git's locks that the copy once had.
+**Left.** A second `get` left a local log, which was [fixed later](second-get-leaves-stale-log.md). `put` leaves git's `MERGE_HEAD` and locks that the copy once had. That is [still open](put-keeps-finished-merge.md).

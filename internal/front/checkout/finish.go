@@ -6,7 +6,6 @@ import (
 	"path"
 	"strings"
 
-	"lockbox/internal/rules/git"
 	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
@@ -14,30 +13,26 @@ import (
 // A put deletes nothing just because the copy lacks it. But two kinds of file override another, and
 // their programs delete them once that one is up to date: a database's log, and a ref that git packs.
 // Left in the folder, the first would corrupt the new database, and the second would set a branch back.
-// git also deletes its note of a merge that is over. Left there, that would give the next commit a second parent.
 
 // overriders gathers what a put must look at once all its items are saved. Names are relative to the top.
 type overriders struct {
-	listed  map[string]bool // the logs, refs and git.States that the copy has
+	listed  map[string]bool // the logs and refs that the copy has
 	ours    map[string]bool // see noteDatabase
 	logs    []logOf
 	rescues []rescue
 	packed  []*packedRefs
-
-	repositories []repository
 }
 
 // list is called with each file and link.
 func (p *Put) list(name string, item *files.Item) {
-	p.mu.Lock()
-	if p.listed == nil {
-		p.listed = map[string]bool{}
-	}
 	if _, isLog := sqlite.DatabaseOf(name); isLog || strings.Contains(name, "refs/") {
+		p.mu.Lock()
+		if p.listed == nil {
+			p.listed = map[string]bool{}
+		}
 		p.listed[name] = true
+		p.mu.Unlock()
 	}
-	p.watchStates(name, clean(item.Path))
-	p.mu.Unlock()
 	_, item.HadLog = p.had(name+sqlite.WAL, clean(item.Path)+sqlite.WAL)
 }
 
@@ -67,11 +62,6 @@ func (p *Put) Finish(ctx context.Context, result *files.Result) (err error) {
 	for _, refs := range p.packed {
 		add(p.mergePacked(ctx, refs))
 		add(p.updateRefs(ctx, refs))
-	}
-	for _, repo := range p.repositories {
-		for _, state := range git.States {
-			add(p.clearState(ctx, path.Join(repo.name, state), path.Join(repo.path, state)))
-		}
 	}
 	return err
 }

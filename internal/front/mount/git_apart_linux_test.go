@@ -103,29 +103,45 @@ func TestPutOfAnIndexThatWasOnlyLookedAtUndoesNoCommit(t *testing.T) {
 	}
 }
 
-func TestSecondPutEndsWhatTheCopyHasFinished(t *testing.T) {
-	for start, state := range map[string]string{"merge": "MERGE_HEAD", "cherry-pick": "CHERRY_PICK_HEAD", "rebase": "rebase-merge"} {
-		t.Run(start, func(t *testing.T) {
-			a, _ := pair(t, "git")
-			local := a.world.Path("local")
-			putAndExpect := func(want string) {
-				t.Helper()
-				a.Run("put", local, "p")
-				a.Run("sync", "--wait", "saved") // Only this waits until the mount shows it.
-				if got := a.sh(`if test -e "p/.git/$1"; then printf busy; else printf idle; fi`, state); got != want {
-					t.Fatalf("the folder's repository is %s", got)
-				}
-			}
-			a.sh(`git init -qb main "$1"; cd "$1"; c() { echo $1 > f; git add f; git commit -qm $1; }
-				c first; git checkout -b topic; c theirs; git checkout main; c ours; git $2 topic || true`, local, start)
-			putAndExpect("busy")
-			putAndExpect("busy")
-			a.sh(`git -C "$1" $2 --abort`, local, start)
-			putAndExpect("idle")
-			a.sh(`git -C p $1 topic || true`, start) // The same again, but not the copy's.
-			a.Run("sync", "--wait", "saved")
-			putAndExpect("busy")
-		})
+// twoClashes makes a repository in "$1" whose branches main and topic clash in two commits each.
+const twoClashes = `git init -qb main "$1"; cd "$1"; c() { echo $2 > $1; git add $1; git commit -qm $2; }
+	c f first; c g first; git checkout -qb topic; c f theirs; c g theirs; git checkout -q main; c f ours; c g ours
+	`
+
+func TestPutSavesARepeatedMergeAfterAPurge(t *testing.T) {
+	a, b := pair(t, "git")
+	first, local := b.world.Path("first"), a.world.Path("local")
+	b.sh(twoClashes+`git merge topic || test -e .git/MERGE_HEAD`, first)
+	b.Run("put", first, "r")
+	sync(b, a)
+	a.Run("get", "r", local)
+	a.sh(`git -C "$1" merge --abort`, local)
+	a.Run("put", local, "r")
+	sync(a, b)
+	a.Run("history", "--purge", "/", "--yes")
+	a.sh(`cd "$1"; git merge topic || test -e .git/MERGE_HEAD; echo both | tee f > g; git add f g`, local)
+	a.Run("put", local, "r")
+	sync(a, b)
+	if got := b.sh(`cd r; git commit -qm merged; git log -1 --format=%p`); len(strings.Fields(got)) != 2 {
+		t.Errorf("the merge's commit has the parents %q", got)
+	}
+}
+
+func TestPutOfAnAbortedRebaseLeavesAnotherCopysWhole(t *testing.T) {
+	a, b := pair(t, "git")
+	goesOn, aborts := a.world.Path("goes-on"), b.world.Path("aborts")
+	a.sh(twoClashes+`git rebase topic || test -e .git/rebase-merge`, goesOn)
+	a.Run("put", goesOn, "r")
+	sync(a, b)
+	b.Run("get", "r", aborts)
+	b.sh(`git -C "$1" rebase --abort`, aborts)
+	b.Run("put", aborts, "r")
+	sync(b, a)
+	a.sh(`cd "$1"; echo both > f; git add f; GIT_EDITOR=true git rebase --continue || test -e .git/rebase-merge`, goesOn)
+	a.Run("put", goesOn, "r")
+	sync(a, b)
+	if got := b.sh(`cd r; git rebase --abort 2>&1 || true; git symbolic-ref HEAD; test ! -e .git/rebase-merge || echo stuck`); got != "refs/heads/main\n" {
+		t.Errorf("aborting the folder's rebase gives %q", got)
 	}
 }
 
