@@ -1,5 +1,5 @@
 """While `tar` unpacks, a synced file with two names is moved over `p/.env`, and a program has the name `other` open to append. Right after `tar`, the shell
-appends to `p/.env`, which must get the bytes. With CONTROL=1 the program has closed the file by then."""
+appends to `p/.env`, which must get the bytes, and B must not. With CONTROL=1 the program has closed the file by then."""
 
 import subprocess
 import time
@@ -25,4 +25,4 @@ with world() as w:
     p.end()
     sync(a, b)
     here, there = (a.mount / "p/.env").read_bytes(), b.folder()["other"]
-    verdict(b"LATER" not in here, f"p/.env has {here}, and other has {there} on B")
+    verdict(b"LATER" not in here or b"LATER" in there, f"p/.env has {here}, and other has {there} on B")

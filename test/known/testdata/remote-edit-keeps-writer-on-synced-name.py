@@ -1,5 +1,6 @@
 """While `tar` unpacks, a synced file with two names is moved over `p/.env`, and a program opens that to append. B edits the file. The rules come, and the
-program writes a secret. `p/.env` must have it, and B must not. With CONTROL=1 the program opens the file after the rules have come."""
+program writes a secret. `p/.env` must have it, and B must not. With CONTROL=1 the program opens the file after the rules have come.
+The fault shows without B's edit too, as in parted-name-loses-open-writers-bytes. The edit is here because it defeated a fix for that."""
 
 import subprocess
 import time

@@ -1,5 +1,6 @@
 """A project's `.env` is a symbolic link to a file of another name, and its rules cover `.env`. A script that follows links copies `.env`, then 72 MB
-of other files, then the rules. B must not get `.env`. With CONTROL=1 `.env` is a plain file."""
+of other files, then the rules. B must not get `.env`. With CONTROL=1 `.env` is a plain file.
+The control isolates the link, and not its being first: this is large-copy-sends-ignored-link by a script."""
 
 import os
 
