@@ -6,6 +6,6 @@
 
 **Cause.** `cp` deletes `a` and makes it again, so it is held. It links that to a temporary name, and moves this over the ignored `z.log`. A file that replaces an ignored one loses its held mark, and all of a file's names share that mark.
 
-**Fix.** A held file with several names stays held, and the end of the hold judges each name, as in the first copy. If no rule covers the ignored name any more, that would send it. So the move gives `EXDEV`, and `mv` copies the file.
+**Fix.** A held file with several names stays held, and the end of the hold judges each name, as in the first copy. If no rule covers the ignored name any more, that would send it. So the move gives `EXDEV`, and `mv` copies the file. A rule that goes later [needed another fix](second-copy-with-new-rules-sends-ignored.md).
 
 **Test.** `TestHeldLinkOverAnIgnoredFileLeavesItsOtherNameToSync`.

@@ -88,6 +88,30 @@ func TestHeldLinkOverAnIgnoredFileLeavesItsOtherNameToSync(t *testing.T) {
 	}
 }
 
+func TestHeldLinkOverAnIgnoredFileStaysIgnoredWhenItsRuleGoes(t *testing.T) {
+	for _, end := range []string{"finished", "killed"} {
+		t.Run(end, func(t *testing.T) {
+			a, b := pair(t, "tar")
+			a.sh(`echo '*.log' > .lockboxignore; mkdir d; echo old | tee y.log > d/z.log`)
+			tar, _ := a.unpacking("held")
+			a.sh(`ln held link; mv link y.log; ln held link; mv link d/z.log; chmod 600 held; echo '*.tmp' > .lockboxignore`)
+			if end == "killed" {
+				must(t, a.open(".lockboxignore", os.O_RDONLY).Sync())
+				a.kill()
+				a.up()
+			} else {
+				tar.finish()
+			}
+			sync(a, b)
+			a.sh(`echo -n ' secret' >> y.log`)
+			sync(a, b)
+			a.expect("y.log", "held secret")
+			b.expect("held", "held")
+			b.expectNoTrace("y.log", "d/z.log")
+		})
+	}
+}
+
 func TestLinkThatLeavesACopyStaysSynced(t *testing.T) {
 	a, b := pair(t, "tar")
 	a.write(".lockboxignore", "*.log")

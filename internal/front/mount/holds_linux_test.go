@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -283,6 +284,50 @@ func TestRulesAtASourceAreNotReadThroughTheMount(t *testing.T) {
 	}
 	sync(a, b)
 	b.expectNoTrace("p/.env")
+}
+
+func TestRulesAtASourceAreFoundThroughLinksAndBindMounts(t *testing.T) {
+	for name, c := range map[string]struct{ script, source string }{
+		"a link beside them":    {`ln -s ../v1/rules work/p/.lockboxignore`, "work/p"},
+		"a linked directory":    {`ln -s v1 work/current; ln -s "$PWD/work/current/rules" "$1/p/.lockboxignore"`, "$1/p"},
+		"out and in again":      {`ln -s "$PWD/work" "$1/in"; ln -s "$1/in/v1/rules" work/p/.lockboxignore`, "work/p"},
+		"a bound directory":     {`echo .env > work/p/.lockboxignore`, "$1/bound/p"},
+		"a link in a bound one": {`ln -s ../v1/rules work/p/.lockboxignore`, "$1/bound/p"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			outside := t.TempDir()
+			a.sh(`mkdir -p work/p work/v1 "$1/p" "$1/bound"; echo .env > work/v1/rules; echo text | tee "$1/p/.env" > work/p/.env
+				head -c 35000000 /dev/urandom > "$1/big"; touch "$1/p/slow" work/p/slow; `+c.script, outside)
+			if bound := outside + "/bound"; strings.Contains(c.source, "bound") {
+				if err := unix.Mount(a.path("work"), bound, "", unix.MS_BIND, ""); err != nil {
+					t.Skipf("binding a directory: %v", err)
+				}
+				t.Cleanup(func() { must(t, unix.Unmount(bound, unix.MNT_DETACH)) })
+			}
+			sync(a, b)
+			opens, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+			must(t, err)
+			defer unix.Close(opens)
+			_, err = unix.InotifyAddWatch(opens, a.path("work/v1/rules"), unix.IN_ACCESS)
+			must(t, err)
+			p := a.start(`exec python3 -uc 'import os, shutil, sys
+copy = lambda name: shutil.copy(sys.argv[2] + "/" + name, "q/" + name)
+os.mkdir("q"); copy(".env"); shutil.copy(sys.argv[1] + "/big", "q/big")
+with open(sys.argv[2] + "/slow"), open("q/slow", "w"):
+	print("copying"); sys.stdin.read()
+open("q/.lockboxignore", "w").write(".env")' "$1" "`+c.source+`"`, outside)
+			p.await("copying")
+			a.sh(`ls q`) // That sends what is due.
+			p.finish()
+			if n, _ := unix.Read(opens, make([]byte, 4096)); n > 0 {
+				t.Error("the device has read from its own mount")
+			}
+			sync(a, b)
+			a.expect("q/.env", "text\n")
+			b.expectNoTrace("q/.env")
+		})
+	}
 }
 
 func TestCancelledCopyKeepsNothingHeld(t *testing.T) {

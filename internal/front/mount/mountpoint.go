@@ -48,34 +48,37 @@ func ClearDead(dir string) error {
 // resolve returns the absolute path that leads where path does, through no link. Its end may be
 // missing or a dead mount, at which filepath.EvalSymlinks fails.
 func resolve(path string) (string, error) {
-	done, _, err := resolveUntil(path, func(string) bool { return false })
-	return done, err
+	return resolveBy(path, func(name string) (string, error) {
+		target, _ := os.Readlink(name) // What cannot be read is taken for no link.
+		return target, nil
+	})
 }
 
-// resolveUntil is resolve, but goes no further than a place that stop picks. It also returns the names that are left.
-func resolveUntil(path string, stop func(string) bool) (done string, todo []string, _ error) {
+// resolveBy is resolve, but asks targetOf about each step in turn. That returns nothing for what is no link.
+func resolveBy(path string, targetOf func(string) (string, error)) (string, error) {
 	const maxLinks = 40
-	done, todo = "/", strings.Split(path, "/")
+	done, todo := "/", strings.Split(path, "/")
 	if !filepath.IsAbs(path) {
 		cwd, err := os.Getwd()
 		if err != nil {
-			return "", nil, err
+			return "", err
 		}
 		todo = append(strings.Split(cwd, "/"), todo...)
 	}
 	for links := 0; len(todo) > 0; {
 		next := filepath.Join(done, todo[0])
-		if todo = todo[1:]; stop(next) {
-			return next, todo, nil
-		} else if target, err := os.Readlink(next); err != nil {
+		todo = todo[1:]
+		if target, err := targetOf(next); err != nil {
+			return "", err
+		} else if target == "" {
 			done = next
 		} else if links++; links > maxLinks {
-			return "", nil, fmt.Errorf("%s: %w", path, syscall.ELOOP)
+			return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
 		} else if todo = append(strings.Split(target, "/"), todo...); filepath.IsAbs(target) {
 			done = "/"
 		}
 	}
-	return done, nil, nil
+	return done, nil
 }
 
 // isDead reports whether an error comes from a mount whose daemon has gone. Linux

@@ -155,20 +155,61 @@ func (s *sources) read(name string) (data []byte) {
 	return data
 }
 
-// locate returns where a path leads: to a name in the folder, to one outside that has no link in it, or to neither.
-// It takes no step inside the mount, under whatever name. A thread that was killed there would wait for ever.
+// locate returns where a path leads, through no link: to a name in the folder, to one outside, or to neither.
+// It asks the kernel about nothing inside the mount, under whatever name. A thread that was killed there would wait for ever.
 func (s *sources) locate(name string) (inside, outside string) {
-	own, root := cachedInode(s.mountPoint())
-	end, rest, err := resolveUntil(name, func(at string) bool {
-		device, _ := cachedInode(at)
-		return device == own || device == 0
-	})
-	if device, ino := cachedInode(end); err != nil || own == 0 || device == 0 {
-		return "", ""
-	} else if device != own {
-		return "", end
-	} else if ino == root {
-		return path.Join(rest...), ""
+	own, _ := cachedInode(s.mountPoint())
+	var entrance, shows string // where the walk last entered the mount, and the path in the folder that is there
+	within := func(at string) (string, bool) {
+		rest, ok := strings.CutPrefix(at+"/", entrance+"/")
+		return path.Join(shows, rest), ok && entrance != ""
 	}
-	return "", "" // A part of the mount is bound there.
+	end, err := resolveBy(name, func(at string) (target string, err error) {
+		if inside, ok := within(at); ok {
+			return s.targetOf(inside)
+		}
+		switch device, ino := cachedInode(at); {
+		case own == 0, device == 0:
+			err = os.ErrNotExist
+		case device == own:
+			entrance = at
+			shows, err = s.pathOfInode(ino)
+		default:
+			target, _ = os.Readlink(at) // What is no link has none.
+		}
+		return target, err
+	})
+	if err != nil {
+		return "", ""
+	} else if inside, ok := within(end); ok {
+		return inside, ""
+	}
+	return "", end
+}
+
+// targetOf returns that of a link in the folder, and nothing for any other entry.
+func (s *sources) targetOf(name string) (string, error) {
+	if name == "" {
+		return "", nil
+	}
+	e, err := s.folder.Stat(s.ctx, name)
+	if err != nil || e.Kind != folder.Symlink {
+		return "", err
+	}
+	return e.Target(), nil
+}
+
+// pathOfInode returns the path of the root, or of a directory of the mount that is bound elsewhere.
+func (s *sources) pathOfInode(ino uint64) (string, error) {
+	if ino == fuse.FUSE_ROOT_ID {
+		return "", nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.dirs {
+		if n.ino == ino && n.attached() {
+			return n.path(), nil
+		}
+	}
+	return "", os.ErrNotExist
 }

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -29,15 +31,23 @@ const (
 
 // A mark is the value of heldAttr. It is plainMark, or else a name under which the file stands
 // for an ignored one. If its maker never gives it another, it stays ignored.
+// After either come the paths at which it has replaced an ignored file, each behind markSeparator.
 type mark string
 
-const plainMark mark = "\x01"
+const (
+	plainMark     mark = "\x01"
+	markSeparator      = "\x00"
+	maxMark            = 4 << 10
+)
 
 func markOf(e *Entry) mark { return mark(e.Xattrs()[heldAttr]) }
 
 func isHeld(e *Entry) bool { return markOf(e) != "" }
 
-func standsForIgnored(e *Entry) bool { return markOf(e) != plainMark && markOf(e) == mark(e.Name) }
+func standsForIgnored(e *Entry) bool {
+	parts := strings.Split(string(markOf(e)), markSeparator)
+	return mark(parts[0]) != plainMark && parts[0] == e.Name || slices.Contains(parts[1:], e.Path)
+}
 
 // Unmark takes from an entry of the private side what is not its user's.
 func Unmark(e *Entry) {
@@ -364,6 +374,20 @@ func (s *Store) mark(name string, held bool) error {
 			return err
 		}
 		return p.SetAttrs(name, Place{held: held}.Keep(folder.Attrs{Xattrs: AttrsOf(&e).Xattrs}))
+	})
+	return err
+}
+
+// keepIgnoredAt has a held file stay ignored at a path that it is about to get, whatever the rules
+// come to say. With no room to note that, it has the program copy the file.
+func (s *Store) keepIgnoredAt(name, to string) error {
+	_, err := s.sides.change(Private, func(p *folder.Plan) error {
+		e, err := p.Lookup(name)
+		as := markOf(&e) + mark(markSeparator+to)
+		if err != nil || !isHeld(&e) || len(as) > maxMark {
+			return cmp.Or(err, error(syscall.EXDEV))
+		}
+		return p.SetAttrs(name, Place{held: true, vacant: true, mark: as}.Keep(folder.Attrs{Xattrs: AttrsOf(&e).Xattrs}))
 	})
 	return err
 }

@@ -106,8 +106,10 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) && !s.covered(dst.path, false) {
 			to, held, isGuest = Shared, false, true
 		} else if to == Private && !held && isHeld(src.shown()) && IsLinked(&src.private) {
-			// Its other names would be ignored with this one. The end of the hold parts them, if a rule says so.
-			if held = s.covered(dst.path, false); !held {
+			// Its other names would be ignored with this one. The end of the hold parts them.
+			if held = s.covered(dst.path, false); held {
+				err = s.keepIgnoredAt(src.path, dst.path)
+			} else {
 				err = syscall.EXDEV
 			}
 		}
