@@ -138,3 +138,11 @@ None has a script.
 - `refill` exits 1 if the admin's disk is full. That is meant, and the hubs are still stocked.
 - About 200 rounds of `put`, `mv` and `rm` under faults found no false receipt after a9a96d3a, but are not known to have met the overtaking news that it deals with.
 - Not tried: mounts, power cuts, the console, and an answer of over 8,192 tips.
+
+## From the tester of the undone fixes for copies
+
+None has a script.
+
+- A source on another file system that is mounted inside the folder has its rules missed (seen once, on a63074bc too).
+- Once no rule covers an ignored linked name, a second `cp -a` fails and leaves its old bytes. That is the documented `EXDEV`, but `cp` does not fall back to copying.
+- Not tried: a kill while a source's rules are being read.
