@@ -1,18 +1,17 @@
-# `restore` left out the log of a database that had been overwritten
+# `restore` leaves out the log of a database that has been overwritten (open)
 
 **Found by** the fixer of logs and their databases.
 
-**Showed.** After `cp other.db n.db; rm n.db-wal`, `restore n.db` gave the old database without the commits in its log, and said nothing.
+**Symptom.** After `cp other.db n.db; rm n.db-wal`, `restore n.db` gives the old database without the commits in its log, and says nothing. They are in history, and `restore n.db-wal` brings them back.
+[The script](../../test/known/testdata/restore-leaves-out-log-of-overwritten-database.py) shows this.
 
-**Cause.** A log came back only if it was deleted along with its database, or by a restore. In history, an overwrite looks just like SQLite folding the log in and deleting it.
+**Cause.** A log comes back only if it was deleted along with its database, or by a restore. In history, an overwrite looks just like SQLite folding the log in and deleting it.
 
-**Fix.** The bytes tell the two apart (`droppedLog` in `files/restore.go`). The last log that is tied to the version comes back if the next version has a page that is in neither.
-The log must have been deleted after the overwrite, or within a minute before it.
-
-**Test.** `TestRestoreBringsBackTheLogOfAnOverwrittenDatabase`.
+**Tried, and undone.** 63056cfa compared the bytes. The last log that was tied to the version came back if the next version had a page that was in neither.
+That took a folded log for a dropped one [after a conflict](restore-after-conflict-replays-folded-log.md), and for [a database of an odd size](restore-replays-log-of-odd-sized-database.md).
+SQLite then replayed the very changes that the restore was to undo. That is a wrong answer in plain use, and worse than this bug, which takes deleting a log by hand.
 
 **Not taken.** Asking whether the next version has the whole log would bring the log back after a checkpoint that was saved in two steps, and so undo the restore.
 
-**Cost.** Restoring a database that has had a log reads both versions and the log once.
-
-**Left.** The log stays in history if it has no tie, as one from 0.2.0, if another log replaced it, or if any of the three files is not on this disk. Restore it by name.
+**Left to try.** Compare the log with every successor of the version, on each side of a conflict, and bring it back only if each is shown to lack it. "Cannot tell" must leave it deleted.
+The commit has a test for seven kinds of overwrite and checkpoint, which was removed with it.

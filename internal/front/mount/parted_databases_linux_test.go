@@ -243,29 +243,28 @@ func TestSpentJournalThatIsNotHereUndoesNothing(t *testing.T) {
 	c.expectDatabases(values, "2")
 }
 
-func TestRestoreBringsBackTheLogOfAnOverwrittenDatabase(t *testing.T) {
-	for name, c := range map[string]struct{ then, want string }{
-		"copied over":     {`cp "$1" n.db; rm n.db-wal`, "1"},
-		"log first":       {`rm n.db-wal; cp "$1" n.db`, "1"},
-		"emptied":         {`: > n.db; rm n.db-wal`, "1"},
-		"renamed over":    {`cp "$1" new; mv new n.db; rm n.db-wal`, "1"},
-		"used since":      {`cp "$1" n.db; rm n.db-wal; sqlite3 n.db ".dbconfig no_ckpt_on_close on" "update t set v = 3"`, "1"},
-		"folded in":       {`sqlite3 n.db "select count(*) from t"`, "0"},
-		"folded in later": {`sqlite3 n.db "pragma synchronous=off; update t set v = 3"`, "0"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b, local := copyOfDatabase(t, "wal")
+func TestRestoreAfterAConflictReplaysNoFoldedLog(t *testing.T) {
+	for i, who := range []string{"a", "b"} {
+		t.Run(who, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, "wal")
 			first := a.version("n.db")
-			a.sh(rewrite, local+"/n.db")
-			a.sh(leaveInLog, "n.db")
+			apart(a, b, func() { a.sh(`sqlite3 n.db "update t set v = 1"`) }, func() { b.sh(`sqlite3 n.db "update t set v = 2"`) })
+			[]*device{a, b}[i].Run("restore", "n.db", "--version", first)
 			sync(a, b)
-			a.sh(c.then, local+"/n.db")
-			sync(a, b)
-			a.Run("restore", "n.db", "--version", first)
-			sync(a, b)
-			b.expectDatabases(values, c.want)
+			sync(b, a)
+			wantLocalValues(b, "n.db", "0")
 		})
 	}
+}
+
+func TestRestoreOfAnOddSizedDatabaseReplaysNoFoldedLog(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	first := a.version("n.db")
+	a.sh(`sqlite3 n.db ".filectrl chunk_size 1000000" "update t set v = 1"`)
+	sync(a, b)
+	a.Run("restore", "n.db", "--version", first)
+	sync(a, b)
+	wantLocalValues(b, "n.db", "0")
 }
 
 func TestRestoreNamesALogThatItReplaces(t *testing.T) {

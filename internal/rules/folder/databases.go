@@ -12,41 +12,10 @@ import (
 // A SQLite database's last commits may be in a log beside it, which corrupts any other version of it.
 
 // A Log is a file with a database's name and a suffix. It is there and SQLite would replay it, or
-// else it is Other: it has been deleted, and was not SQLite's. With Dropped, it is the Log of an Overwrite
-// instead, and has commits that no version of the database has.
+// else it is Other: it has been deleted, and was not SQLite's.
 type Log struct {
-	Suffix  string
-	Other   bool
-	Dropped causal.Dot
-}
-
-// An Overwrite is a version of a database, the version that replaced it, and its last write-ahead
-// log, which has been deleted. Only their bytes tell whether SQLite had folded that in.
-type Overwrite struct{ DB, Next, Log Entry }
-
-// Overwritten returns the Overwrite of what Restore would bring back, or nil. isFor reports whether a log was written for a database.
-func (p *Plan) Overwritten(path, id string, isFor func(log, db *Entry) bool) *Overwrite {
-	e, _, err := p.toRestore(path, id)
-	if err != nil || e == nil {
-		return nil
-	}
-	n, err := p.resolve(path+sqlite.WAL, enterEver)
-	if err != nil || n.in == nil {
-		return nil
-	}
-	entry := func(v *Version) Entry { return NewEntry(v, v.Meta, path) }
-	logs := slices.DeleteFunc(p.t.editsAt(n.in[0], n.name), func(v *Version) bool { return !isFor(new(entry(v)), e) })
-	edits := slices.DeleteFunc(p.t.databaseEdits(n.link()), func(v *Version) bool { return v.Content.Sum != e.Content.Sum })
-	if len(logs) == 0 || len(edits) == 0 {
-		return nil
-	}
-	log, db := p.t.newest(logs), p.t.newest(edits)
-	next := p.t.Get(db.by.Dot)
-	// A log that went well before its database did was not wanted with it.
-	if !log.by.Deleted || log.by.Time < max(db.Time, db.by.Time-int64(scratchTime)) || next == nil || next.Kind != File {
-		return nil
-	}
-	return &Overwrite{*e, entry(next), entry(log)}
+	Suffix string
+	Other  bool
 }
 
 // restoreLogs is called before a file at path gets e's bytes. The logs that went with those come back
@@ -68,9 +37,6 @@ func (p *Plan) restoreLogs(path string, e *Entry, logs []Log) error {
 		}
 		log := p.t.child(n.in, n.name+suffix)
 		stale, own := !same && log.isFile() && slices.Contains(logs, Log{Suffix: suffix}), p.t.logThatWentWith(&log, e)
-		if i := slices.IndexFunc(logs, func(l Log) bool { return l.Suffix == suffix && l.Dropped != causal.Dot{} }); own == nil && i >= 0 {
-			own = p.t.Get(logs[i].Dropped)
-		}
 		if stale && (own == nil || own.Content.Sum != log.file.parts[0].bodies[0].Content.Sum) {
 			p.leaveOut(log.link())
 		}

@@ -13,44 +13,36 @@ import (
 //
 // logs has what is known of the files beside path. See restoreLogs.
 func (p *Plan) Restore(path, id string, logs ...Log) error {
-	e, top, err := p.toRestore(path, id)
-	switch {
-	case err != nil:
-		return err
-	case e != nil:
-		return p.restoreFile(path, e, logs)
-	case !p.undelete(top, top):
-		return ErrNoEarlier
-	}
-	return nil
-}
-
-// toRestore returns the version of a file that Restore is to bring back, or else the directory.
-func (p *Plan) toRestore(path, id string) (*Entry, group, error) {
 	if id != "" {
 		e, err := p.Version(path, id)
-		return &e, nil, err
+		if err != nil {
+			return err
+		}
+		return p.restoreFile(path, &e, logs)
 	}
 	n, err := p.resolve(path, enterEver)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	dirOnly := strings.HasSuffix(path, "/")
 	if _, err := p.Lookup(path); errors.Is(err, syscall.ENOTDIR) || dirOnly && n.isFile() {
-		return nil, nil, syscall.ENOTDIR
+		return syscall.ENOTDIR
 	}
 	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
 	last := slices.IndexFunc(history, func(r Revision) bool { return !r.Current })
 	switch top := n.ever(); {
 	case n.sub != nil || !n.isFile() && top != nil && (dirOnly || last < 0 || history[last].IsDir()):
-		return nil, top, nil
+		if !p.undelete(top, top) {
+			return ErrNoEarlier
+		}
+		return nil
 	case dirOnly || len(history) == 0:
-		return nil, nil, syscall.ENOENT
+		return syscall.ENOENT
 	}
 	if earlier := p.earlier(&n, history); len(earlier) > 0 {
-		return &earlier[0].Entry, nil, nil
+		return p.restoreFile(path, &earlier[0].Entry, logs)
 	}
-	return nil, nil, ErrNoEarlier
+	return ErrNoEarlier
 }
 
 func (p *Plan) restoreFile(path string, e *Entry, logs []Log) error {

@@ -8,7 +8,6 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/sqlite"
 )
 
 // Restore saves a version in path's history as a new one. With no id it takes
@@ -22,7 +21,6 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
-		logs = append(logs, h.f.droppedLog(ctx, path, id)...)
 		restore := func() (Result, error) {
 			res, err := l.restore(path, id, logs)
 			res.Receipts = append(aside.Receipts, res.Receipts...)
@@ -57,38 +55,6 @@ func (l *layer) restore(path, id string, logs []folder.Log) (Result, error) {
 	})
 	res.Undone = folder.SortUndone(missed)
 	return res, err
-}
-
-// droppedLog returns the deleted write-ahead log of the database that is to be restored, if that was overwritten
-// without the log's commits. One that SQLite has folded in stays deleted, or it would undo the restore.
-// So does one that cannot be judged from what is on this disk.
-func (f *Folder) droppedLog(ctx context.Context, path, id string) []folder.Log {
-	was, _ := readInSteps(&f.shared, func(p *folder.Plan, emit func(*folder.Overwrite)) error { // The restore meets a failure too.
-		emit(p.Overwritten(path, id, func(log, db *Entry) bool {
-			tied, ok := tiedTo(log)
-			return ok && tied == db.Content.Sum
-		}))
-		return nil
-	})
-	if len(was) == 0 || was[0] == nil {
-		return nil
-	}
-	var all []*File
-	for _, e := range [...]*Entry{&was[0].Log, &was[0].DB, &was[0].Next} {
-		file, err := f.OpenEntry(ctx, e)
-		if err != nil {
-			return nil
-		}
-		defer file.Close()
-		if all = append(all, file); !file.Local {
-			return nil
-		}
-	}
-	log, db, next := all[0], all[1], all[2]
-	if sqlite.SizeAfter(log, log.Size()) == 0 || next.Size() > 0 && sqlite.Checkpointed(log, log.Size(), db, next, next.Size()) {
-		return nil
-	}
-	return []folder.Log{{Suffix: sqlite.WAL, Dropped: log.Dot}}
 }
 
 // droppedNames fails on a device that lacks some history, as any choice from it must.
