@@ -21,6 +21,9 @@ A log that its own device had folded in was then rescued for nothing, and one wh
 In 300 random histories of two devices, each side committed, checkpointed or not, left its log or not, and might copy a pair in. Every database was sound, and every commit was in one.
 That is weak evidence: the bug showed in only 1 of 120 such histories before.
 
+**Second reading.** The tester of the last fixes for SQLite read the change to that test (77b85e07), and found it right and at least as strict: the comparison is still exact, with integrity checks.
+The test passes 5 of 5, and fails 3 of 3 before f32273b9, with the old answer.
+
 **Left.** A log that ends with no tie at all, because its rival had none, still goes by the time. `put` compares only the tie that a log shows when it replaces the database. Both were read from the code, and not seen.
 
 **Cost.** Such a log's history is read at each listing and open, until it is written again.

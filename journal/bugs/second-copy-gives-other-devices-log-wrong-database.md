@@ -15,4 +15,4 @@ and [B's log lost its tie](rescue-of-one-log-unties-the-other.md).
 
 **Left.** A log that was copied ahead of its database, or by another program, is still tied to a further database that is copied within the minute. The log that follows replaces it.
 
-**Cost.** None.
+**Cost.** A log that comes ahead of its database [keeps the wrong tie](one-copier-gives-log-earlier-database.md) if the same process had copied the database before that.
