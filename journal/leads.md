@@ -146,3 +146,13 @@ None has a script.
 - A source on another file system that is mounted inside the folder has its rules missed (seen once, on a63074bc too).
 - Once no rule covers an ignored linked name, a second `cp -a` fails and leaves its old bytes. That is the documented `EXDEV`, but `cp` does not fall back to copying.
 - Not tried: a kill while a source's rules are being read.
+
+## From the tester of the last fixes for SQLite
+
+None has a script.
+
+- Listing on a cache does not rescue a log's conflict copy. In 2 of 60 histories one stayed, with commits in no database. No full device listed those. The same two failed on a63074bc.
+- The wait that 1c784859 added (`KeepAsLocal`, up to 10 s a file) seemed needless beside 4099e574, and was never hit in 16 opens. e273fd1b has since removed it.
+- vim in compatible mode, run as a hook after another device's message has come, often warns "changed since reading it", on a63074bc too.
+- With `synchronous=OFF`, a connection with a checkpoint in the middle now leaves two versions, as `FULL` does. So a plain `restore` goes back less far than on a63074bc.
+- A file of 40 MB that was edited on a cache kept it over its size while a reader had it open, on a63074bc too. It shrank within a second of the close.
