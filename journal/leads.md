@@ -156,3 +156,12 @@ None has a script.
 - vim in compatible mode, run as a hook after another device's message has come, often warns "changed since reading it", on a63074bc too.
 - With `synchronous=OFF`, a connection with a checkpoint in the middle now leaves two versions, as `FULL` does. So a plain `restore` goes back less far than on a63074bc.
 - A file of 40 MB that was edited on a cache kept it over its size while a reader had it open, on a63074bc too. It shrank within a second of the close.
+
+## From the tester of the last fixes for stores and `put`
+
+None has a script.
+
+- With c082a784, which is [undone](bugs/put-keeps-finished-merge.md), a copy that aborted also ended a merge or an `edit` stop on which the folder had worked, since only the state files were compared. That work stayed as conflict copies of the files, `HEAD` and `index`.
+- `git rebase --abort` on one device's mount, after another's `put`, left a conflict copy of a file in the work tree. Seen in one run, and in one of a63074bc.
+- Read only: since ca57c07d a version counts as regained while a successor that was read here is still waiting. Under 64 further saves it might stand in for that one.
+- Not tried: offline reads beyond the earlier scripts, upgrades from 0.1.x, and the checkers under load.
