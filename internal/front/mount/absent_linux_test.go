@@ -286,19 +286,3 @@ func TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError(t *testing
 		d.sh(`test ! -e one`)
 	}
 }
-
-func TestTimeoutBoundsTheFetchBeforeAMove(t *testing.T) {
-	a, b, c, content := withoutContent(t, "f", "g")
-	a.Pause()
-	b.Pause()
-	// With no bound, the fetch ends once the members count as offline, and with another message.
-	if r := c.Try(nil, "mv", "f", "g", "--timeout", "1s"); r.Status != 1 || !strings.Contains(r.Stderr, "made no progress") {
-		t.Errorf("the move ended with %+v", r)
-	}
-	a.Resume()
-	b.Resume()
-	a.world.Settle(a.Node, b.Node, c.Node)
-	c.expect("g", "g"+content)
-	c.Run("mv", "f", "g", "--timeout", "5m")
-	c.expect("g", "f"+content)
-}

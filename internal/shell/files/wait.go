@@ -64,27 +64,18 @@ func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Durati
 	return nil
 }
 
-func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
+func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
 	if idle <= 0 {
 		return r.Wait(ctx, receipt, level)
 	}
-	err = untilStalled(ctx, r, idle, func(slice context.Context) (err error) {
-		holders, err = r.Wait(slice, receipt, level)
-		return err
-	})
-	return holders, err
-}
-
-// untilStalled calls wait again each time that its deadline passes. After idle without progress it returns ErrStalled.
-func untilStalled(ctx context.Context, r *replica.Replica, idle time.Duration, wait func(context.Context) error) error {
 	const checks = 8
 	var gauge *replica.Gauge // Most waits end before they need one.
 	for still := 0; still < checks; still++ {
 		slice, cancel := context.WithTimeout(ctx, idle/checks)
-		err := wait(slice)
+		holders, err := r.Wait(slice, receipt, level)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return err
+			return holders, err
 		}
 		if gauge == nil {
 			gauge = r.Gauge()
@@ -94,5 +85,5 @@ func untilStalled(ctx context.Context, r *replica.Replica, idle time.Duration, w
 			still = -1
 		}
 	}
-	return ErrStalled
+	return nil, ErrStalled
 }

@@ -3,9 +3,6 @@ package files
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
-	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
@@ -16,39 +13,6 @@ import (
 // other content that is not here.
 const maxFetchRounds = 4
 
-var errFetchStalled = fmt.Errorf("nothing was changed, since fetching the file made no progress: %w", replica.ErrNotHere)
-
-type patienceKey struct{}
-
-// WithPatience returns a context for a change that gives up, with replica.ErrNotHere, if what it must fetch first makes
-// no progress for so long. A second is the least, so that a caller who waits for nothing can still be served.
-func WithPatience(ctx context.Context, idle time.Duration) context.Context {
-	return context.WithValue(ctx, patienceKey{}, max(idle, time.Second))
-}
-
-// whileMoving returns a context that ends with ctx's patience, if that has any. The caller calls stop.
-func (l *layer) whileMoving(ctx context.Context) (_ context.Context, stop func()) {
-	idle, ok := ctx.Value(patienceKey{}).(time.Duration)
-	if !ok {
-		return ctx, func() {}
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		err := untilStalled(ctx, l.r, idle, func(slice context.Context) error {
-			<-slice.Done()
-			return slice.Err()
-		})
-		if errors.Is(err, ErrStalled) {
-			cancel(errFetchStalled)
-		}
-	})
-	return ctx, func() {
-		cancel(nil)
-		watcher.Wait()
-	}
-}
-
 // fetchingFirst runs a change, after fetching whatever it turns out to reuse.
 func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)) (Result, error) {
 	res, err := change()
@@ -56,8 +20,6 @@ func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)
 	if !ok {
 		return res, err
 	}
-	ctx, stop := l.whileMoving(ctx)
-	defer stop()
 	lease := l.lease().Until(ctx)
 	defer lease.Release()
 	for round := 0; ok && round < maxFetchRounds; round++ {
