@@ -30,6 +30,9 @@ type catchUp struct {
 	mark         watermark
 	// emptied says that the store was found with no header, though it has had some.
 	emptied bool
+	// unused says that it may instead never have had one, as after a kill in the first save: it was
+	// filled, no segment is known to be gone, and the watermark is the home's own.
+	unused bool
 	// bereft says that the store was found to lack headers that it has had, with nobody to refill from.
 	bereft bool
 	// joined says that Join made the store, and that no earlier run has filled it. It has lost nothing.
@@ -66,6 +69,7 @@ func (c *catchUp) load(dir string) (err error) {
 // its file says. A home of an earlier release has no watermark, and shows that only if it is emptied.
 func (c *catchUp) doubtStore(emptied bool) {
 	dirs, _ := store.IndexDirs(c.r.cfg.Disk) // The packs may be an earlier tenure's, or those of format 1.
+	c.unused = c.Filled && !c.r.snapshots.lostEnd && c.mark.Original
 	if c.emptied = emptied && len(dirs) == 1 && len(c.r.book.Peers) > 0; !c.alone() && c.fallenBehind() {
 		c.Filled = false
 	}
@@ -76,7 +80,9 @@ func (c *catchUp) doubtStore(emptied bool) {
 func (c *catchUp) fallenBehind() bool { return c.emptied || !c.mark.reached() }
 
 // lacksShared reports whether the store has lost headers that a member may yet give back.
-func (c *catchUp) lacksShared() bool { return !c.Filled && !c.alone() && c.fallenBehind() }
+func (c *catchUp) lacksShared() bool {
+	return !c.Filled && !c.alone() && (c.emptied && !c.unused || !c.mark.reached())
+}
 
 func isFilled(fsys disk.FS, dir string) (bool, error) { return exists(fsys, filledName(dir)) }
 

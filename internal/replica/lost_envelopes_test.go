@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"os"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 )
 
@@ -238,4 +240,37 @@ func TestVerifyFailsUntilALostNewestSegmentIsBack(t *testing.T) {
 	w.connectAll()
 	a.wantVerifyToPass()
 	a.wantFile("f", []byte("f0"))
+}
+
+func TestVerifyTellsAKilledFirstSaveFromALostOne(t *testing.T) {
+	for _, lost := range []string{"", "index-*/*.seg", "index-*"} {
+		w, n := newWorld(t, "a", "b")
+		a := n[0]
+		w.run(5 * time.Second)
+		w.isolate(a)
+		if data := random(3 << 20); lost != "" {
+			a.put("f", data)
+		} else if _, _, err := w.codec.Write(a.Lease(lane.Urgent), bytes.NewReader(data)); err != nil {
+			t.Fatal(err)
+		}
+		must.Get(0, a.store.Commit(lane.Urgent))
+		a.kill()
+		for _, name := range a.storeFiles("index-*/table.manifest") {
+			must.Get(0, os.Remove(name))
+		}
+		if lost != "" {
+			for _, name := range a.storeFiles(lost) {
+				must.Get(0, os.RemoveAll(name))
+			}
+		}
+		a.open()
+		w.run(5 * time.Second)
+		if !a.catchUp.emptied {
+			t.Fatalf("without %q, the store does not look emptied", lost)
+		} else if lost == "" {
+			a.wantVerifyToPass()
+		} else {
+			a.wantVerifyToFail()
+		}
+	}
 }
