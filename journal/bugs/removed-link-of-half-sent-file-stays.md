@@ -10,6 +10,6 @@
 
 **Not chosen.** Showing the edit at once. By the code, the next start would waive it as a save that no member has, and the name would come back.
 
-**Cost.** In this state one of several names cannot be removed offline. That ends once the content has come, or the move is given up.
+**Cost.** In this state one of several names cannot be removed offline. That ends once the content has come, or the move is given up. It also [blocks `rm -r`](half-sent-link-blocks-rm-r.md) of its directory.
 
 **Test.** `TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError`.

@@ -12,6 +12,6 @@
 
 **Left.** The loss is told of only until the device has run once, since the watermark then follows the store, and `status` does not show it. The watermark is written with the index, so it lacks the last saves before a kill.
 
-**Cost.** A lone device replaces one small file each time that it saves its index. No save waits for that.
+**Cost.** A lone device replaces one small file each time that it saves its index. No save waits for that. A copy of a running home [can be called damaged](running-lone-backup-fails-export.md).
 
 **Test.** `TestVerifyFailsOnALoneDeviceThatHasLostEnvelopes`, with "an earlier run's segment".
