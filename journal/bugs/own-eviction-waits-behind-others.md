@@ -13,6 +13,6 @@ What a restored home fetches of its own keeps its date. Undoing b3ad4f6e would h
 
 **Test.** `TestAnAdminsOwnEvictionGoesBeforeTheCopies`.
 
-**Cost.** The copies, including those of a revoked admin's evictions, wait behind all of the admin's own. If those exceed the allowance, it takes `refill` or an open console to deliver them.
+**Cost.** The copies, except [a revoked admin's](revoked-admins-eviction-waits-behind-old-ones.md), wait behind all of the admin's own. If those exceed the allowance, it takes `refill` or an open console to deliver them.
 
 **Left.** A home that is copied without its files' times loses the order, as it did before.

@@ -21,7 +21,7 @@ func (lib *library) unsettled(c *org.Cert) bool {
 // keepEvictions fails unless the ledger holds the evictions of some views. Fetching them only tries.
 func (lib *library) keepEvictions(views []*view) error {
 	for _, v := range views {
-		if err := lib.self.ledger.keep(v.Log); err != nil {
+		if err := lib.self.ledger.keep(v.Log, lib.self.register.IsAdmin); err != nil {
 			return err
 		}
 	}

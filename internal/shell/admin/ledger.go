@@ -26,7 +26,7 @@ const (
 	inheritedSuffix = ".inherited"
 	checkBatch      = 10_000
 	refillBatch     = 128
-	// copyAge is how many years older than its record the entry of another's eviction is made to look.
+	// copyAge is how many years older than its record the entry of another serving admin's eviction is made to look.
 	copyAge = 20
 )
 
@@ -62,7 +62,7 @@ func (l ledger) add(log *circle.Log, record circle.RecordID) error {
 
 // keep adds entries until they hold all of a log's evictions. Whoever signed one may be
 // revoked, or away when the hubs need it back.
-func (l ledger) keep(log *circle.Log) error {
+func (l ledger) keep(log *circle.Log, isAdmin func(*org.Cert) bool) error {
 	for kept := []circle.RecordID{}; ; {
 		rest := slices.DeleteFunc(log.Revocations(kept), func(r *circle.Record) bool { return r.Kind != circle.Evict })
 		if len(rest) == 0 {
@@ -71,21 +71,23 @@ func (l ledger) keep(log *circle.Log) error {
 		last := rest[len(rest)-1] // Its entry covers all in its past.
 		kept = append(kept, last.ID)
 		path := filepath.Join(string(l.fsys), entryName(wire.Ref{Circle: log.ID(), Record: last.ID}))
-		if _, err := os.Stat(path); err == nil {
+		t := l.stamp(last.Time, rest, isAdmin)
+		if info, err := os.Stat(path); err != nil {
+			if err := l.add(log, last.ID); err != nil {
+				return fmt.Errorf("write the ledger: %w", err)
+			}
+		} else if !t.After(info.ModTime()) { // It is later if a signer has been revoked since.
 			continue
 		}
-		if err := l.add(log, last.ID); err != nil {
-			return fmt.Errorf("write the ledger: %w", err)
-		}
-		_ = os.Chtimes(path, time.Time{}, l.stamp(last.Time, rest)) // It is only for newestFirst.
+		_ = os.Chtimes(path, time.Time{}, t) // It is only for newestFirst.
 	}
 }
 
 // stamp returns the file time for a copy of some evictions, of which the last was signed at some time.
-// Hubs ration what one admin sends, so others' evictions go behind those that only this ledger may have.
-func (l ledger) stamp(signed int64, evictions []*circle.Record) time.Time {
+// Hubs ration what one admin sends, so those that another admin can bring back go behind this admin's own and a revoked admin's.
+func (l ledger) stamp(signed int64, evictions []*circle.Record, isAdmin func(*org.Cert) bool) time.Time {
 	t := time.Unix(min(max(signed, 0), time.Now().Unix()), 0)
-	if slices.ContainsFunc(evictions, func(r *circle.Record) bool { return r.Cert != nil && r.Cert.Key == l.admin }) {
+	if slices.ContainsFunc(evictions, func(r *circle.Record) bool { return r.Cert != nil && (r.Cert.Key == l.admin || !isAdmin(r.Cert)) }) {
 		return t
 	}
 	return t.AddDate(-copyAge, 0, 0)
@@ -160,7 +162,7 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.R
 }
 
 // newestFirst sorts entries so that those which members may not have seen do
-// not wait behind years of others. The admin's own come first: see stamp.
+// not wait behind years of others. Those that only this ledger may have come first: see stamp.
 func (l ledger) newestFirst(refs []wire.Ref) []wire.Ref {
 	written := make(map[wire.Ref]time.Time, len(refs))
 	for _, ref := range refs {

@@ -22,10 +22,7 @@ func TestAnAdminsOwnEvictionGoesBeforeTheCopies(t *testing.T) {
 		d[0].Stop()
 		d[1].Stop()
 		o.Evict("ann", "lost")
-		// Files are stamped by the real clock, and records by the fake one.
-		for _, name := range must.Get(filepath.Glob(filepath.Join(o.Home, "ledger", "*"))) {
-			o.Check(os.Chtimes(name, time.Time{}, time.Now()))
-		}
+		stampLedger(o)
 		for i := range 3 {
 			user := fmt.Sprint("user", i)
 			o.Circle(user, "pc")[0].Stop()
@@ -35,17 +32,56 @@ func TestAnAdminsOwnEvictionGoesBeforeTheCopies(t *testing.T) {
 		o.Pass(2 * time.Second)
 		must.Get(o.Admin.Operator.Refill(t.Context()))
 		o.Check(sam.Close())
-		o.Check(o.Admin.Close())
-		o.Limits.AdminPerMinute = 1
-		o.Hubs[0].Stop()
-		o.Hubs[0].Empty()
-		o.Hubs[0].Start()
-		o.Pass(5 * time.Second)
-		o.Keep(admin.Open(o.Config(o.Home))).Fleet.Health(t.Context())
-		if o.Start(d[0]); d[0].Log().Live(d[1].ID) {
-			t.Fatal("the eviction still waits")
-		}
+		wantEvictionSentFirst(t, o, d[0], d[1])
 	})
+}
+
+func TestARevokedAdminsEvictionGoesBeforeOlderOnes(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		t.Run(fmt.Sprint("copied before: ", copied), func(t *testing.T) {
+			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+				d, sam := o.Circle("ann", "desk", "lost"), addAdmin(t, o, "sam")
+				d[0].Stop()
+				d[1].Stop()
+				for i := range 3 {
+					user := fmt.Sprint("user", i)
+					o.Circle(user, "pc")[0].Stop()
+					o.Evict(user, "pc")
+				}
+				stampLedger(o)
+				o.Pass(2 * time.Second)
+				must.Get(sam.Evictor.Evict(t.Context(), "ann", "lost"))
+				o.Check(sam.Close())
+				if copied {
+					must.Get(o.Admin.Operator.Refill(t.Context()))
+				}
+				o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+				wantEvictionSentFirst(t, o, d[0], d[1])
+			})
+		})
+	}
+}
+
+// stampLedger dates the root home's entries now. Files are stamped by the real clock, and records by the fake one.
+func stampLedger(o *hubtest.Org) {
+	for _, name := range must.Get(filepath.Glob(filepath.Join(o.Home, "ledger", "*"))) {
+		o.Check(os.Chtimes(name, time.Time{}, time.Now()))
+	}
+}
+
+// wantEvictionSentFirst empties the hub, and lets the root home send it one entry.
+func wantEvictionSentFirst(t *testing.T, o *hubtest.Org, member, evicted *hubtest.Device) {
+	t.Helper()
+	o.Check(o.Admin.Close())
+	o.Limits.AdminPerMinute = 1
+	o.Hubs[0].Stop()
+	o.Hubs[0].Empty()
+	o.Hubs[0].Start()
+	o.Pass(5 * time.Second)
+	o.Keep(admin.Open(o.Config(o.Home))).Fleet.Health(t.Context())
+	if o.Start(member); member.Log().Live(evicted.ID) {
+		t.Fatal("the eviction still waits")
+	}
 }
 
 // A tappedNetwork calls a function before each write to a connection that it has dialled.

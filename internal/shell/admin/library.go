@@ -148,7 +148,7 @@ func (lib *library) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.
 			fetches.Go(func() error {
 				return wire.FetchAll(ctx, hub, batch, func(updates []dossier.Update) {
 					for _, u := range updates {
-						_ = lib.self.ledger.keep(lib.merge(u).Log) // A full disk must not keep an admin from looking.
+						_ = lib.self.ledger.keep(lib.merge(u).Log, lib.self.register.IsAdmin) // A full disk must not keep an admin from looking.
 					}
 				})
 			})
