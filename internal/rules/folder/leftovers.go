@@ -91,16 +91,10 @@ func (t *naming) isGitsState(at Link) bool {
 func (t *naming) inGitDir(at Link) bool {
 	gits := true
 	for d, depth := t.dirs[at.Parent], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
-		if d.name == ".git" || gits && t.isBareRepository(d) {
+		if d.name == ".git" || gits && strings.HasSuffix(d.name, ".git") && len(t.editsAt(d, "HEAD")) > 0 {
 			return true
 		}
 		gits = slices.Contains([]string{"refs", "reftable", "objects", "logs", "info", "worktrees", "modules"}, d.name)
 	}
 	return false
-}
-
-// isBareRepository reports whether d has had a HEAD, and either a repository's name or the rest of what git looks for.
-func (t *naming) isBareRepository(d *dir) bool {
-	return len(t.editsAt(d, "HEAD")) > 0 &&
-		(strings.HasSuffix(d.name, ".git") || t.group(d).everSub("objects") != nil && t.group(d).everSub("refs") != nil)
 }

@@ -121,11 +121,17 @@ func TestDroppedNameComesBackWithItsConflictCopy(t *testing.T) {
 	a.want("d/", "d/f=B", "d/f~A=A", "g=B", "g~A=A")
 }
 
-func TestRestoredBareRepositoryHasNoLockWhateverItsName(t *testing.T) {
-	a, _ := pair(t, "d/s/HEAD", "d/s/HEAD.lock", "d/s/refs/main.lock", "d/s/tree/Cargo.lock", "d/plain/HEAD", "d/plain/Cargo.lock")
-	a.mkdir("d/s/objects")
-	a.remove("d")
-	a.restore("d", "")
-	a.want("d/", "d/s/", "d/s/HEAD=old", "d/s/objects/", "d/s/refs/", "d/s/tree/", "d/s/tree/Cargo.lock=old",
-		"d/plain/", "d/plain/HEAD=old", "d/plain/Cargo.lock=old")
+func TestRestoreGivesBackTheLockFilesOfAFormerBareRepository(t *testing.T) {
+	a, _ := pair(t, "p/HEAD")
+	a.mkdir("p/objects")
+	a.mkdir("p/refs")
+	for _, name := range []string{"p/HEAD", "p/objects", "p/refs"} {
+		a.remove(name)
+	}
+	a.mkdir("p/modules")
+	a.put("p/Cargo.lock", "A")
+	a.put("p/modules/yarn.lock", "B")
+	a.remove("p")
+	a.restore("p", "")
+	a.want("p/", "p/Cargo.lock=A", "p/HEAD=old", "p/modules/", "p/modules/yarn.lock=B", "p/objects/", "p/refs/")
 }
