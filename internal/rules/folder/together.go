@@ -23,7 +23,7 @@ func (t *records) deletedWith(last *Version, past []*Version) []*Version {
 	madeByUndone := map[FileID]bool{}
 	var othersToo []FileID // An undo may keep a file that another device has had a hand in.
 	for _, v := range near {
-		if v.File == last.File || !slices.ContainsFunc(undone, func(u undoneChange) bool { return u.covers(v) }) {
+		if v.File == last.File || !slices.ContainsFunc(undone, func(u undoneChange) bool { return u.covers(v) }) || t.namedByOthers(v.File, undone) {
 			othersToo = append(othersToo, v.File)
 		} else if v.Role != Touch {
 			madeByUndone[v.File] = true
@@ -65,6 +65,15 @@ type undoneChange struct{ change, undo Removal }
 func (u undoneChange) covers(v *Version) bool {
 	return !v.isEcho() && slices.Contains(u.change.Authors, v.Author) && u.change.order <= v.Order && v.Order < u.undo.order &&
 		slices.Equal(u.undo.Authors, v.by.Authors)
+}
+
+// namedByOthers reports whether a device that was not undone moved or linked a file between a change and its undo.
+func (t *records) namedByOthers(id FileID, undone []undoneChange) bool {
+	return slices.ContainsFunc(t.versionsOf(id), func(v *Version) bool {
+		return v.Role == Move && slices.ContainsFunc(undone, func(u undoneChange) bool {
+			return !slices.Contains(u.change.Authors, v.Author) && u.change.order <= v.Order && v.Order < u.undo.order
+		})
+	})
 }
 
 // undoneTo returns the changes to a deleted file that undos have taken back.
