@@ -165,3 +165,11 @@ None has a script.
 - `git rebase --abort` on one device's mount, after another's `put`, left a conflict copy of a file in the work tree. Seen in one run, and in one of a63074bc.
 - Read only: since ca57c07d a version counts as regained while a successor that was read here is still waiting. Under 64 further saves it might stand in for that one.
 - Not tried: offline reads beyond the earlier scripts, upgrades from 0.1.x, and the checkers under load.
+
+## From the tester of the last fixes for admins and `restore`
+
+None has a script.
+
+- With one hub of three 1.2 s or 2 s away each way, `refill` exits 3, where a63074bc and 0.2.0 exit 0. That is as documented. At 0.8 s it exits 0.
+- Undone bytes come back as a spare copy if the undoer had moved the file away and back. After an undone `rm f; echo > n; ln n f`, a restore gives the undone bytes at `f`. a63074bc has both.
+- Not tried: the console, large fleets, symbolic links, and conflicts from partitions.
