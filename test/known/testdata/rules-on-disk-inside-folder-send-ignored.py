@@ -1,0 +1,21 @@
+"""Another file system is mounted on a directory of the folder. The `.lockboxignore` of a project outside is a link to a file on that.
+`cp -rL` copies the project into the folder, and 72 MB come before the rules. B must not get `.env`. With CONTROL=1 nothing is mounted there."""
+
+import os
+
+from mount_lib import CONTROL, need, sh, sync, verdict, world
+
+with world() as w:
+    a, b = w.circle("ab", mount=True)
+    # A tmpfs numbers files as they are made, and cp goes by those numbers.
+    sh("mkdir src; mount -t tmpfs none src; mkdir -p src/p/app", w.root)
+    source = w.root / "src/p"
+    sh("for name in big more; do head -c 36000000 /dev/urandom > app/$name; done; echo SECRET > app/.env", source)
+    sh("mkdir disk" if CONTROL else "mkdir disk; mount -t tmpfs none disk", a.mount)
+    sh(f"echo .env > disk/rules; ln -s $PWD/disk/rules {source}/.lockboxignore", a.mount)
+    sync(a, b)
+    order = [os.path.basename(line.rstrip("'")) for line in sh(f"cp -rLv {source} q", a.mount).splitlines()]
+    need(max(order.index("big"), order.index(".env")) < order.index(".lockboxignore"), f"cp went in the order {order}")
+    sync(a, b)
+    names = sorted(os.listdir(b.mount / "q/app"))
+    verdict(".env" in names, f"cp went in the order {order}, and B has {names} in q/app")
