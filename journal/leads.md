@@ -173,3 +173,17 @@ None has a script.
 - With one hub of three 1.2 s or 2 s away each way, `refill` exits 3, where a63074bc and 0.2.0 exit 0. That is as documented. At 0.8 s it exits 0.
 - Undone bytes come back as a spare copy if the undoer had moved the file away and back. After an undone `rm f; echo > n; ln n f`, a restore gives the undone bytes at `f`. a63074bc has both.
 - Not tried: the console, large fleets, symbolic links, and conflicts from partitions.
+
+## From the tester of the fixes to `verify`
+
+None has a script.
+
+- A checkpoint that lists a pending version whose envelope never came, which is [a fix's stated cost](bugs/lost-envelope-pending-at-checkpoint-denies-file.md), was not produced.
+- Not tried: power cuts, hubs, homes of 0.1.1, and full disks in a circle.
+
+## From the tester of the last fix for a copy's rules
+
+None has a script.
+
+- If a second `cp -a` first meets a synced name whose file has no other synced name, it writes in place, deletes the ignored names and gets `EXDEV`. All but one of them stay deleted. a63074bc has it too, and it is akin to [the bug with `tar`](bugs/second-unpack-deletes-linked-synced-name.md).
+- Not tried: a held mark that reaches 4 KiB, a directory renamed during the hold, a paused second Lockbox mount, and an overlay.
