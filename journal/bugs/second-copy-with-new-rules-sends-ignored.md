@@ -12,4 +12,4 @@
 
 **Cost.** One more change on the private side for each such move.
 
-**Left.** From the code: if a directory above the name is renamed before the hold ends, the rules alone judge it. So they do if the copy deletes the ignored name before it links it.
+**Left.** From the code: if a directory above the name is renamed before the hold ends, the rules alone judge it. A name that the copy deletes before it links it has [a fix of its own](second-copy-sends-relinked-ignored-name.md).

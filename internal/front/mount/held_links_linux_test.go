@@ -112,6 +112,31 @@ func TestHeldLinkOverAnIgnoredFileStaysIgnoredWhenItsRuleGoes(t *testing.T) {
 	}
 }
 
+func TestHeldLinkAtADeletedIgnoredNameStaysIgnoredWhenItsRuleGoes(t *testing.T) {
+	for _, end := range []string{"finished", "killed"} {
+		t.Run(end, func(t *testing.T) {
+			a, b := pair(t, "tar")
+			a.sh(`echo '*.log' > .lockboxignore; echo old > z.log`)
+			tar, _ := a.unpacking("held")
+			a.sh(`rm z.log; ln held z.log; ln held other; echo '*.tmp' > .lockboxignore`)
+			must(t, a.open(".lockboxignore", os.O_RDONLY).Sync())
+			if end == "killed" {
+				a.kill()
+				a.up()
+			} else {
+				tar.finish()
+			}
+			sync(a, b)
+			a.sh(`echo -n ' secret' >> z.log`)
+			sync(a, b)
+			a.expect("z.log", "held secret")
+			b.expect("held", "held")
+			b.expect("other", "held")
+			b.expectNoTrace("z.log")
+		})
+	}
+}
+
 func TestLinkThatLeavesACopyStaysSynced(t *testing.T) {
 	a, b := pair(t, "tar")
 	a.write(".lockboxignore", "*.log")

@@ -241,6 +241,11 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 	case src.shown().IsDir():
 		return syscall.EPERM
 	case isHeld(src.shown()):
+		if last, ok := s.vacated(dst.path); ok && last.on == Private && !last.held { // cp deletes a name to link it again.
+			if err := s.keepIgnoredAt(src.path, dst.path); err != nil {
+				return err
+			}
+		}
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
 		to, held, err := s.sideFor(&dst, Intent{}, false)
 		if isGuest = to != on && held && !s.covered(dst.path, false); err != nil || to != on && !isGuest {
