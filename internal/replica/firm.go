@@ -136,6 +136,23 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	}
 }
 
+// showOwnTweaks takes this device's provisional moves and touches, in the order of a replay, and shows those whose
+// files are now listed. A replay judges them before it has acted on what lists a placeholder.
+func (a *archive) showOwnTweaks(dots []causal.Dot) {
+	for _, d := range dots {
+		if a.staging() || !a.firm.Waiting().Has(d) || a.firm.Waived().Has(d) || a.stranded.Has(d) {
+			continue
+		} else if v := a.tree.Get(d); v == nil || v.Kind == folder.Stub || len(a.editsUnder(&v.Meta)) == 0 {
+			continue
+		}
+		a.firm.Force(d)
+		a.show(causal.SetOf(d))
+		for a.firm.Busy() {
+			a.advance()
+		}
+	}
+}
+
 // noteCopies is called with versions that have gained a copy. In a circle of one, a
 // durable version is as safe as it can be.
 func (a *archive) noteCopies(dots causal.Set) {

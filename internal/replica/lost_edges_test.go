@@ -227,3 +227,35 @@ func TestSavedRenameOfAPlaceholderShowsAfterAKillWithNoPacks(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestSavedRenameOfAPlaceholderThatWasListedLateShowsAfterAKill(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	author.inOrder = true
+	author.put("earlier", random(3<<20))
+	data := random(3 << 20)
+	author.put("f", data)
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	if _, err := b.archive.tree.Lookup("f"); err == nil {
+		t.Fatal("f is listed ahead of the save that it follows")
+	}
+	b.plan(func(p *folder.Plan) error { return p.Put("earlier", folder.Write{}) })
+	b.move("f", "g")
+	renamed := b.move("g", "h")
+	w.settle()
+	b.wantLevel(renamed, Saved, true)
+	b.kill()
+	b.open()
+	for name, want := range map[string]bool{"f": false, "g": false, "h": true} {
+		if _, err := b.archive.tree.Lookup(name); (err == nil) != want {
+			t.Errorf("looking up %s gives %v", name, err)
+		}
+	}
+	w.connectAll()
+	w.run(time.Minute)
+	author.wantFile("h", data)
+	b.wantFile("h", data)
+}

@@ -344,6 +344,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		}
 		r.rewrapper.auditDue = r.rewrapper.auditDue || c.Flawed && saved != nil
 		marks := sync.OnceValue(func() causal.Set { return s.marksOf(num, c) })
+		var tweaks []causal.Dot
 		a.tree.Batch(func() {
 			for i := range c.Items {
 				x := &arrival{Item: c.Items[i]}
@@ -354,7 +355,9 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 					needsContent := x.meta.Role == folder.Edit && x.meta.Content.Stored() || x.Header.Provisional && !x.Borrowed
 					x.own = x.Header.Author == r.self && !x.Received && (!erased || !needsContent)
 					x.marked = x.own && (c.Marks.Has(x.Header.Dot) || marks().Has(x.Header.Dot))
-					s.replayOne(x, num, saved)
+					if s.replayOne(x, num, saved); x.own && x.Header.Provisional && a.tree.Waiting.Has(x.Header.Dot) {
+						tweaks = append(tweaks, x.Header.Dot)
+					}
 				}
 			}
 		})
@@ -363,6 +366,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 			a.advance()
 		}
 		a.advance()
+		a.showOwnTweaks(tweaks)
 		r.committer.unrecorded.RemoveAll(c.Firm)
 		marked = marked.Minus(saved)
 		r.wants.damaged.AddAll(marked.Intersect(a.tree.Shown).Union(marked.Intersect(a.tree.Waiting)).Minus(r.committer.undurable()))

@@ -24,6 +24,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 881002810 | 575cd846 | A cache removed one name of a linked file, and the name stayed. | See [its entry](cache-keeps-a-removed-link.md). | `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion` |
 | 1310006369 | 7bf229c3 | A new device served a version that a synced put had replaced. | See [its entry](device-in-doubt-passes-for-a-witness.md). | `TestDeviceInDoubtIsNoWitness` |
 | 77312611 | e8f41a41 | A deletion, and the patch that it replaced, were called synced while they waited on the second device. | See [its entry](early-news-passes-for-a-copy.md). | `TestHeaderThatEarlyNewsCoversIsBlockedUntilTheAnswer` |
+| 91736177 | 8c4f2312 | The saved rename of a placeholder did not show after a power cut. | See [its entry](rename-of-placeholder-undone-by-restart.md). | `TestSavedRenameOfAPlaceholderThatWasListedLateShowsAfterAKill` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong

@@ -1,0 +1,16 @@
+# A restart took back the saved rename of a placeholder
+
+**Found by** a sweep of the simulator, with seed 91736177 on 8c4f2312.
+
+**Symptom.** A device renamed a file whose content it lacked, and the rename was called saved. After a kill or a power cut the file had its old name, until its content came.
+
+**Cause.** A device shows its own move of a placeholder at once, if the file is listed. A replay asked that as it read the move, and lists placeholders that
+waited for another change only at the end of the segment.
+
+**Fix.** At the end of each segment, the replay asks again for the device's own moves and touches that still wait: `showOwnTweaks`.
+
+**Test.** `TestSavedRenameOfAPlaceholderThatWasListedLateShowsAfterAKill`.
+
+**Wrong guess.** That c4460384 caused it. That is about edits which stand for moves, and this is a plain move. The rule at fault is in 0.2.0 too.
+
+**Cost.** Not timed. A replay looks once more at each such move.
