@@ -105,7 +105,6 @@ None has a script.
 - The upgrade from 0.1.0 skips no pack numbers. A second backup of 0.1.0 over it did no harm in one run.
 - `ignored.clearTarget` removes a shared directory with no `DoubtAt` when the source is an ignored one. With an old store an earlier check refused it. A state with doubt about one name only was not reached.
 - Read only: `Skips` takes an own side of a conflict whose trail is broken, as after 64 saves, for a version between.
-- From the sweep for those fixes: simulator seeds 88150221 ("saves without having all of it") and 88151338 ("whole when it joined again, and that is gone") fail with and without them. Neither has been looked into.
 
 ## The fixes for copies and ignore rules
 
@@ -126,7 +125,6 @@ None has a script.
 - Random histories with links and conflicts, deleted name by name, still restore with wrong or missing names, though fewer than on a63074bc. Only [one](bugs/restore-confuses-linked-file-with-rival.md) was reduced.
 - Commits to a SQLite log that are made apart can leave a conflict copy with "no such table", and a restore adds one more copy. a63074bc has it too.
 - An undo removes the device's new file although another has since run `chmod` or `touch` on it.
-- From the sweep for those fixes: simulator seed 91736177 ("would not survive a power cut") fails on 8c4f2312, with and without them. The rename is of a file whose content is not on the device. It has not been looked into further.
 - Not tried: `put` of trees, and a link that is half sent.
 
 ## From the tester of the fixes for admins
