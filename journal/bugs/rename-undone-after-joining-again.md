@@ -7,6 +7,9 @@
 The likeliest is [a link made apart](link-apart-undoes-rename.md), for which the judge has no excuse. A file got its first link in round 3 in 4 of 17 plain records, and that round cuts the devices apart soon after the return.
 Random appends, renames and links on two devices of `rules/folder` broke the judge's rule in 47 of 5,668 short histories. All began with a file of one name, and the 13 shortest were all that bug.
 
+It failed once more in CI, shortly after e273fd1b, in the same round and with the same kind of file. 70 runs of `lockbox-lab outside` with that seed and those events, 14 at a time, then all passed.
+So it takes about one run in a hundred, and there is still no record of one.
+
 **Wrong guess.** That the returning device showed a name from before it had caught up. In the records that were searched, it never used a name that had been gone for 1.5 s.
 
 **Fix.** None. The judge is unchanged, since it is right to call that a fault.

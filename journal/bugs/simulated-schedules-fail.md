@@ -53,5 +53,6 @@ Three broken products fail the very same seeds with them as without:
 | `keptNames` ignores lost names | 600 of `working-apart` | 15 | 15 |
 
 So do two more, with and without `standsForAMove` and `undoneBeforeItReturned`. The mutant `change-without-fetching` fails 19 of 200 schedules of `three-caches`. A `copyStray` that brings back no new file fails 2 of 200 of `returning`.
+Their second reader found both as narrow as their seeds need: the first wants the device's own undo of that very version, and the second refuses any change of bytes.
 
 A stricter check, that no deleted link is back under any version, failed 3 of 7,000 schedules. In each an edit that was made apart had outlived the deletion of the whole file, as it should.
