@@ -15,6 +15,7 @@ Those testers found a regression in most groups of fixes, usually within a quart
 | b3ad4f6e copied evictions into each ledger | [An admin's own waited behind them](bugs/own-eviction-waits-behind-others.md). | Mended twice |
 | d4439b66 kept the device off its own mount | [It missed rules behind a link](bugs/rules-through-link-in-folder-send-ignored.md). | Mended, but [not for a bound file](bugs/bound-rules-file-sends-ignored.md) |
 | 8718a603 served no version older than one seen | [A refilled store denied a whole one](bugs/refilled-store-denies-earlier-version.md). | Mended |
+| a7c96c6e kept a relinked name ignored | [A copy with many such links fails](bugs/fresh-copy-loses-ignored-links.md). | Kept, since a leak is worse |
 | 27b42288 and 7c451e06 noticed lost segments | [False alarms](bugs/running-lone-backup-fails-export.md). | Kept, since a silent loss is worse |
 
 Five of the six that were undone guessed what another program had meant, from names, times or open files. Each guess was right for its script, and wrong for a neighbouring case that had worked.

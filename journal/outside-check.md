@@ -607,7 +607,8 @@ The tester of the record of clients' requests played three loads on a63074bc, wi
 | An earlier tester's load | 20 runs | All were clean. |
 
 Seven ways out of a new device's doubt (81fb46ea) all converged. Every damaged segment on a device that had missed a checkpoint gave `catching-up`, and 28 kills of a lone device amid checkpoints gave no false alarm.
-Scripts aimed at the code found five more bugs, all of which 0.2.0 has too: two of `verify`, and one each of a checkpoint, a hard link and a timeout. The loads were not played again after those fixes.
+Scripts aimed at the code found five more bugs, all of which 0.2.0 has too: two of `verify`, and one each of a checkpoint, a hard link and a timeout.
+The three loads were played again on 7e33fc7c, the last change to the code, with two seeds each. Their only complaint was that `ln` of a conflict copy gives `EPERM`, which [the manual](../docs/mount.md) says it does.
 The record says nothing of the pages, locking under the hub policy, installing and upgrading, or what is on the wire, and little of networks and hubs.
 
 ### A marker in two homes
