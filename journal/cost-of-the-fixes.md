@@ -28,7 +28,7 @@ The ranges overlap again, and small files are again a little slower.
 ## The workloads
 
 Each was played once, shortly after b59d1cee, on one busy machine. So the waits compare with nothing. All six checks passed in each, with no errors.
-The first three were played again on 7e33fc7c, the last change to the code, with the same result. On 123c734f, `lockbox-lab mutate` caught all 36 mutants.
+All four were played again on 7e33fc7c, the last change to the code, with the same result. On 123c734f, `lockbox-lab mutate` caught all 36 mutants.
 
 | Workload | Devices | Operations |
 |---|---|---|
