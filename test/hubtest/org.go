@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/shell/admin"
-	"lockbox/internal/shell/hub"
-	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/hub"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/bubble"
 )

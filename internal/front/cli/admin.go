@@ -12,7 +12,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/link"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"lockbox/internal/base/text"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/admin"
 )
 
 type adminAuditCmd struct {

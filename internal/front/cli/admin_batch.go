@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 // readBatch passes read the list in a file, and names the file in its error.

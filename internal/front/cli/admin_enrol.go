@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 type adminHubConfigCmd struct {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"lockbox/internal/base/text"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/admin"
 )
 
 type adminPolicyCmd struct {

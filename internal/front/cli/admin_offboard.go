@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 type adminOffboardCmd struct {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 type adminUsersCmd struct {

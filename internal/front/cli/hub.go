@@ -12,7 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/shell/hub"
+	"lockbox/internal/fleet/hub"
 	"lockbox/internal/shell/link"
 )
 

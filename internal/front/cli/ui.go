@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/web"
-	"lockbox/internal/shell/admin"
 )
 
 type pageFlags struct {

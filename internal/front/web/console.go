@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 const searchRows = 20

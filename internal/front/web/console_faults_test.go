@@ -3,7 +3,7 @@ package web
 import (
 	"testing"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/test/proctest"
 )
 

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 // unlocked answers whether a device has been unlocked since it was lost.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/test/proctest"
 )
 

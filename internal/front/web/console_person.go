@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 // A roster is one person's devices, in all their circles.

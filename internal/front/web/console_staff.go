@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 )
 
 const (

@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/hub/wal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/admin"
 	"lockbox/internal/shell/hub/dossier"
-	"lockbox/internal/shell/hub/wal"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/proctest"

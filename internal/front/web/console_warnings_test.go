@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/test/proctest"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/hub/keepers"
 )
 
 const (

@@ -20,8 +20,8 @@ import (
 	"github.com/cloudflare/circl/secretsharing"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/hub/keepers"
 )
 
 // A Share is a scalar of ristretto255.

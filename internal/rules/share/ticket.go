@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/hub/keepers"
 )
 
 // MaxTicket bounds a signed ticket.

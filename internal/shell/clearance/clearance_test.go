@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/test/hubtest"
 )

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/rules/keepers"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/admin"
 	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/hub"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/shell/admin"
-	"lockbox/internal/shell/hub"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/storage/identity"
 )

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/admin"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"

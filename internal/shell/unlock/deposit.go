@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 )
 

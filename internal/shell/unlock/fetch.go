@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/front/api"
-	"lockbox/internal/shell/admin"
 	"lockbox/test/proctest"
 )
 

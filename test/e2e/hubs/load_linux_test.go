@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/hubtest"

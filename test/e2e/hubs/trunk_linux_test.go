@@ -15,7 +15,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pace"
-	"lockbox/internal/shell/hub"
+	"lockbox/internal/fleet/hub"
 	"lockbox/internal/shell/link"
 )
 

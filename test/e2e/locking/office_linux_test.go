@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/hub/vault"
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/admin"
-	"lockbox/internal/shell/hub/vault"
 	"lockbox/test/proctest"
 )
 

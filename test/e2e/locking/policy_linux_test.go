@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/front/api"
-	"lockbox/internal/shell/admin"
 )
 
 func TestAStolenDiskAndItsSecretOpenNothing(t *testing.T) {

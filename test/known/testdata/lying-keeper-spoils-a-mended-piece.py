@@ -3,7 +3,7 @@ and the liar stops. The two honest hubs must unlock the laptop. With CONTROL=1 t
 
 from hubs_lib import *
 
-SOURCE = Path("internal/shell/hub/shares_mend.go").resolve()
+SOURCE = Path("internal/fleet/hub/shares_mend.go").resolve()
 ANSWER = "\treturn &wire.Part{Ticket: e.Ticket, Pair: sha256.Sum256(secret), Value: e.Piece.Part("
 LIE = '\tprintln("gave a part")\n' + ("" if CONTROL else "\tself = asker.hub.Key\n\tself[0] ^= 1\n")
 

@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/shell/hub"
+	"lockbox/internal/fleet/hub"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/record"
 	"lockbox/test/lab/stage"

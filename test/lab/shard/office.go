@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/plan"

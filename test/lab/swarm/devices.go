@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/link"
 	"lockbox/test/hubtest"
 )

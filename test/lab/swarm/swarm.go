@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/pace"
-	"lockbox/internal/shell/admin"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/storage/identity"
 )

@@ -17,9 +17,9 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
-	"lockbox/internal/shell/hub/keepers"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/shell/hub/keepers"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/shell/hub/wire"
 )
 

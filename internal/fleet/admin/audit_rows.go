@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// auditRows puts what people read first, and the evidence after it.
+func auditRows(format int, dossiers []*dossier.Dossier, notices []*org.Notice) []Row {
+	slices.SortFunc(dossiers, func(a, b *dossier.Dossier) int {
+		return cmp.Or(cmp.Compare(a.User(), b.User()), circle.Compare(a.Log.ID(), b.Log.ID()))
+	})
+	var evictions, others, records []Row
+	for _, d := range dossiers {
+		id := d.Log.ID().String()
+		for _, r := range d.Log.Records() {
+			records = append(records, Row{Kind: rowRecord, Circle: id, Evidence: encode(r.Marshal())})
+			if r.Kind == circle.Evict {
+				evictions = append(evictions, evictionRows(format, d, r)...)
+			} else {
+				others = append(others, changeRow(d, r))
+			}
+		}
+		for _, request := range d.Requests {
+			row := deviceRow(rowRequest, d, request.Member, request.Time)
+			row.State, row.Evidence = "waiting", encode(request.Marshal())
+			others = append(others, row)
+		}
+	}
+	if format == 1 {
+		return append(evictions, records...)
+	}
+	said, evidence := noticeRows(notices)
+	return slices.Concat(evictions, others, said, records, evidence)
+}
+
+func deviceRow(kind string, d *dossier.Dossier, id circle.DeviceID, unix int64) Row {
+	device, _ := d.Log.Device(id)
+	return Row{Kind: kind, User: d.User(), Device: device.Name, DeviceID: id.String(), Circle: d.Log.ID().String(), Time: stamp(unix)}
+}
+
+// changeRow describes a record that is no eviction.
+func changeRow(d *dossier.Dossier, r *circle.Record) Row {
+	row := deviceRow(rowJoin, d, r.Subject, r.Time)
+	switch r.Kind {
+	case circle.Found:
+		row.By, row.State, row.MemberID = "enrolment by admin "+r.Cert.Issuer.Name, "founded", r.Cert.Key.String()
+	case circle.Join:
+		row.By, row.State, row.MemberID = signer(d.Log, r), "joined", r.Member.String()
+	case circle.Phrase:
+		row = deviceRow(rowPhrase, d, r.Member, r.Time)
+		if row.By, row.State = signer(d.Log, r), "replaced"; r.Cert != nil {
+			row.State = "forgotten, and approved"
+		}
+	default:
+		row.Kind, row.State = rowLeave, "left"
+	}
+	return row
+}
+
+func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
+	about := deviceRow(rowEviction, d, r.Subject, 0)
+	about.Eviction = r.ID.String()
+	rows := []Row{about}
+	rows[0].By, rows[0].State, rows[0].Time = signer(d.Log, r), cmp.Or(ending(d, r.ID), "open"), stamp(r.Time)
+	devices := dossier.Awaited(d.Log, r.ID)
+	if format > 1 {
+		devices = append(devices, removed(d.Log, r.ID)...)
+	} else if rows[0].State == NoMembers {
+		rows[0].State = Complete
+	}
+	for _, m := range devices {
+		c, row := d.Confirmation(r.ID, m.ID), about
+		row.Kind, row.Member, row.MemberID, row.State = rowMember, m.Name, m.ID.String(), c.Stage.String()
+		if c.Stage != 0 {
+			row.Time, row.Evidence = stamp(c.Time), encode(c.Proof())
+		}
+		if m.State != circle.Member {
+			if row.Kind = rowRemoved; c.Stage == 0 && format >= unconfirmedFormat {
+				row.State = "did not confirm"
+			} else if c.Stage == 0 {
+				row.State = "never heard"
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// noticeRows describes the enrolments, their endings and the admins.
+func noticeRows(notices []*org.Notice) (rows, evidence []Row) {
+	slices.SortFunc(notices, register.Compare)
+	notices = slices.CompactFunc(notices, func(a, b *org.Notice) bool { return a.ID == b.ID })
+	revoked := map[org.Key]bool{}
+	for _, n := range notices {
+		if n.List != nil {
+			for _, key := range n.List.Revoked {
+				revoked[key] = true
+			}
+		}
+	}
+	for _, n := range notices {
+		evidence = append(evidence, Row{Kind: rowNotice, Evidence: encode(n.Marshal())})
+		if n.Kind == org.Ruled || n.Kind == org.Released {
+			rows = append(rows, policyRow(n))
+		}
+		if n.Admin == nil {
+			continue
+		}
+		row := Row{By: "admin " + n.Admin.Name, Time: stamp(n.Time), MemberID: n.Admin.Key.String()}
+		switch n.Kind {
+		case org.Certified:
+			if row.Kind, row.State = rowAdmin, "active"; revoked[n.Admin.Key] {
+				row.State = "revoked"
+			}
+			rows = append(rows, row)
+		case org.Enrolled:
+			for _, u := range n.Users {
+				row.Kind, row.User, row.MemberID, row.State = rowEnrolment, u.Name, u.Key.String(), "expires "+cmp.Or(stamp(n.Expires), "never")
+				rows = append(rows, row)
+			}
+		case org.Ended, org.Offboarded:
+			row.Kind, row.User, row.State = rowEnding, n.User, "all ended"
+			if n.Kind == org.Offboarded {
+				row.State = "offboarded"
+			} else if !n.Earlier && len(n.Keys) == 1 {
+				row.State, row.MemberID = "ended", n.Keys[0].String()
+			}
+			rows = append(rows, row)
+		default:
+		}
+	}
+	return rows, evidence
+}

@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"io"
+
+	"lockbox/internal/fleet/admin/sheet"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+const rowsAtOnce = 32
+
+// What became of a row.
+const (
+	Done     = "done"
+	Planned  = "planned" // in a dry run
+	Already  = "already" // an earlier run did it
+	Repeated = "repeated"
+	Bad      = "bad"
+)
+
+// An Outcome is what became of one row of a list.
+type Outcome struct {
+	Line     int       `json:"line"`
+	User     string    `json:"user"`
+	Device   string    `json:"device,omitempty"`
+	Result   string    `json:"result"`
+	Error    string    `json:"error,omitempty"`
+	File     string    `json:"file,omitempty"`
+	DeviceID string    `json:"device_id,omitempty"`
+	Epoch    string    `json:"epoch,omitempty"`
+	State    string    `json:"state,omitempty"`
+	Warnings []string  `json:"warnings,omitempty"`
+	Eviction *Eviction `json:"-"`
+	Leaver   *Leaver   `json:"leaver,omitempty"`
+
+	doubtful bool
+	grave    []string // as in Preview
+}
+
+func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }
+
+// readList returns an outcome for each row, and groups the good ones by user.
+func readList(list io.Reader, columns ...string) (outcomes []Outcome, byUser [][]*Outcome, err error) {
+	rows, err := sheet.Read(list, columns...)
+	if err != nil {
+		return nil, nil, err
+	}
+	outcomes, byUser = groupRows(rows)
+	return outcomes, byUser, nil
+}
+
+func groupRows(rows []sheet.Row) (outcomes []Outcome, byUser [][]*Outcome) {
+	outcomes = make([]Outcome, len(rows))
+	groups := map[string]int{}
+	for i, row := range rows {
+		o := &outcomes[i]
+		if o.Line, o.User = row.Line, row.Cells[0]; len(row.Cells) > 1 {
+			o.Device = row.Cells[1]
+		}
+		if row.Err == nil {
+			row.Err = org.CheckName(o.User)
+		}
+		if row.Err != nil {
+			o.fail(row.Err)
+			continue
+		}
+		group, ok := groups[dossier.Fold(o.User)]
+		if !ok {
+			group, byUser = len(byUser), append(byUser, nil)
+			groups[dossier.Fold(o.User)] = group
+		}
+		byUser[group] = append(byUser[group], o)
+	}
+	return outcomes, byUser
+}

@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"sync"
+
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/org"
+)
+
+// credentials are who an admin is, and what their home holds.
+type credentials struct {
+	home     home
+	key      ed25519.PrivateKey
+	cert     *org.Cert
+	ledger   ledger
+	register *register.Register
+	hasRoot  bool
+}
+
+// openCredentials unlocks a home, and returns its hub list too.
+func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
+	h := newHome(cfg)
+	k, err := h.keys()
+	if err != nil {
+		return nil, nil, err
+	}
+	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir, org.KeyOf(k.Admin), new(sync.Map)}}
+	if me.cert, err = org.ParseCert(k.Cert); err != nil {
+		return nil, nil, err
+	}
+	list, err := ReadHubs(cfg.Home)
+	if err != nil {
+		return nil, nil, err
+	}
+	if list.Root != me.cert.Root {
+		return nil, nil, errors.New("the home's hub list is another organisation's: restore the home from a backup")
+	}
+	_ = h.dir.Mkdir(ledgerDir) // A backup may have dropped it while it was empty. Its first use reports a failure.
+	return me, list, me.openRegister(k, list)
+}
+
+// openRegister also enters what the home knew before it had a register.
+func (me *credentials) openRegister(k *keys, list *org.HubList) (err error) {
+	if me.register, err = register.Open(me.home.dir, me.cert.Root); err != nil {
+		return err
+	}
+	notices := [][]byte{org.CertNotice(me.cert)}
+	for _, data := range k.Certified {
+		if cert, err := org.DecodeCert(data); err == nil {
+			notices = append(notices, org.CertNotice(cert))
+		}
+	}
+	// A full disk must not keep an admin from looking. They are saved with the next.
+	me.register.Note(list)
+	_ = me.register.Take(notices...)
+	return nil
+}
+
+func (me *credentials) rootKeys() (*keys, error) {
+	k, err := me.home.keys()
+	if err == nil && len(k.Root) == 0 {
+		err = errors.New("this needs the root key: run it in the home that `lockbox admin init` made")
+	}
+	return k, err
+}

@@ -1,0 +1,157 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// standInWait is how long a silent hub has before the next is called too.
+	standInWait = 500 * time.Millisecond
+	// After a blackout evictions go first, and the register to a few hubs at a
+	// time. The rest may have it from those before their turn comes.
+	ledgerLead    = time.Second
+	noticesAtOnce = 16
+	// restockEvery is how often a connected hub is checked for having become a stand-in.
+	restockEvery = 2 * time.Second
+)
+
+// deliver calls the first three hubs in a circle's order that can be reached,
+// until as many have answered as make a record accepted.
+func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Message) (replies []reply[wire.Done], failures []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	list, links := p.roster()
+	if links == nil {
+		return nil, []error{p.ctx.Err()}
+	}
+	results, running := make(chan reply[wire.Done], len(links)), 0
+	order := p.lists.placements.order(list, id)
+	callNext := func() {
+		if len(order) > 0 {
+			l := links[order[0]]
+			order, running = order[1:], running+1
+			go func() {
+				results <- call(ctx, l, func(ctx context.Context, c *wire.Caller) (*wire.Done, error) {
+					return wire.Call[wire.Done](ctx, c, request)
+				})
+			}()
+		}
+	}
+	for range keepers.Count {
+		callNext()
+	}
+	hedge := time.NewTicker(standInWait)
+	defer hedge.Stop()
+	for running > 0 {
+		select {
+		case <-hedge.C:
+			// The next that is connected may be far down the order, in a site that is cut off.
+			if i := slices.IndexFunc(order, func(place uint8) bool { return links[place].up() }); i >= 0 {
+				order = slices.Concat(order[i:i+1], order[:i], order[i+1:])
+				callNext()
+			}
+		case r := <-results:
+			if running--; r.err != nil {
+				if failures = append(failures, r.err); ctx.Err() == nil {
+					callNext()
+				}
+			} else if !p.lists.accepts(id, r.addr) {
+				defer time.AfterFunc(secondWait, cancel).Stop()
+			} else if replies = append(replies, r); len(replies) >= quorum(list) {
+				cancel()
+			} else {
+				defer time.AfterFunc(secondWait, cancel).Stop()
+			}
+		}
+	}
+	return replies, failures
+}
+
+// assigned returns a test for the records that a hub should hold: those of the
+// circles that it keeps or, with standIn, for which it is one of the first three
+// that are connected.
+func (p *hubPool) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
+	list, links := p.roster()
+	self := slices.Index(list.Hubs, hub)
+	reachable := func(place uint8) bool { return !standIn || int(place) == self || links[place].up() }
+	return func(ref wire.Ref) bool {
+		return links != nil && self >= 0 && slices.Contains(keepers.InReach(p.lists.placements.order(list, ref.Circle), reachable), uint8(self))
+	}
+}
+
+// stock gives a hub the register, and its part of the ledger.
+func (p *hubPool) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	ledger, done := context.WithTimeout(ctx, ledgerLead)
+	notices := make(chan error)
+	go func() {
+		<-ledger.Done()
+		p.noticeTurns <- struct{}{} // Each holder's connection ends with ctx.
+		defer func() { <-p.noticeTurns }()
+		notices <- p.lists.syncNotices(ctx, hub)
+	}()
+	err := p.stockLedger(ctx, l, hub)
+	done()
+	return errors.Join(err, <-notices)
+}
+
+// stockLedger gives a hub its part of the ledger: first as a keeper, and then, once
+// the other hubs have had a moment to answer, as a stand-in.
+func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	if err := p.self.ledger.refill(ctx, hub, p.assigned(l.hub, false)); err != nil || len(p.lists.Hubs().Hubs) <= keepers.Count {
+		return err
+	}
+	trying, cancel := context.WithTimeout(ctx, standInWait)
+	defer cancel()
+	var tries sync.WaitGroup
+	for _, other := range p.connect() {
+		if !other.up() {
+			tries.Go(func() { _, _ = other.get(trying) }) // Its state is what counts.
+		}
+	}
+	if tries.Wait(); p.absentees() == "" {
+		return nil
+	}
+	return p.self.ledger.refill(ctx, hub, p.assigned(l.hub, true))
+}
+
+// absentees names the hubs that are not connected.
+func (p *hubPool) absentees() (addrs string) {
+	for _, l := range p.connect() {
+		if !l.up() {
+			addrs += l.hub.Addr + " "
+		}
+	}
+	return addrs
+}
+
+// keepStocked repeats stock whenever the hubs in reach have changed, until the
+// connection ends. It calls stocked after the first time.
+func (p *hubPool) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller, stocked func()) {
+	var list *org.HubList
+	var absent string
+	for {
+		if now, absentNow := p.lists.Hubs(), p.absentees(); now != list || absentNow != absent {
+			list, absent = now, absentNow
+			if wire.Refused(p.stock(ctx, l, hub), wire.Refilling) { // Otherwise it is tried on each connection, and Refill reports errors.
+				list = nil
+			}
+			stocked()
+		} else {
+			_, _ = p.lists.tell(ctx, hub) // Another admin may have changed the policy. It is tried again soon.
+		}
+		select {
+		case <-time.After(restockEvery):
+		case <-hub.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// hubLists follows the organisation's hub list, and in the root key's home signs the next.
+type hubLists struct {
+	self       *credentials
+	placements placements
+
+	mu    sync.Mutex
+	list  *org.HubList
+	rival uint64 // the highest serial that two lists are known to share
+}
+
+// Hubs returns the newest list known.
+func (h *hubLists) Hubs() *org.HubList {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.list
+}
+
+// learn takes a hub list that a hub has sent.
+func (h *hubLists) learn(data []byte) {
+	if list, err := org.ParseHubList(data); err == nil {
+		h.adopt(list)
+	}
+}
+
+// adopt keeps a list's revocations, and the list if it is newer. What cannot be
+// saved is learnt again next time.
+func (h *hubLists) adopt(list *org.HubList) {
+	h.self.register.Note(list)
+	_ = h.self.register.Save()
+	allowed := h.self.register.Allows(list)
+	if allowed && list.Replaces(h.Hubs()) {
+		_ = h.self.home.saveHubs(list)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if allowed && list.Replaces(h.list) {
+		h.list = list
+	} else if list.Root == h.list.Root && list.Serial >= h.list.Serial && !bytes.Equal(list.Marshal(), h.list.Marshal()) {
+		h.rival = max(h.rival, list.Serial)
+	}
+}
+
+func (h *hubLists) tell(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+	if hub.Version1() {
+		return nil, errors.New("a hub runs an older Lockbox: upgrade the hubs first")
+	}
+	return &wire.Done{}, h.syncNotices(ctx, hub)
+}
+
+// syncNotices leaves the same notices here and on a hub, and the list that they call for.
+func (h *hubLists) syncNotices(ctx context.Context, hub *wire.Caller) error {
+	if err := errors.Join(h.self.register.Refresh(), h.self.register.Sync(ctx, hub)); err != nil {
+		return err
+	}
+	for _, change := range h.self.register.Changes() {
+		h.adopt(change.List)
+	}
+	if amended, err := h.amend(); err != nil || !amended {
+		return err
+	}
+	return h.self.register.Sync(ctx, hub)
+}
+
+// offer gives a hub the notices, and then a list.
+func (h *hubLists) offer(ctx context.Context, hub *wire.Caller, list *org.HubList) error {
+	err := h.self.register.Sync(ctx, hub)
+	if err == nil {
+		_, err = wire.Call[wire.Done](ctx, hub, &wire.Hubs{List: list.Marshal()})
+	}
+	return err
+}
+
+// amend signs a list that has all that the root key has ever said, if this is the
+// root key's home and the current list does not.
+func (h *hubLists) amend() (amended bool, err error) {
+	if !h.self.hasRoot || !h.draftAfter(h.Hubs()).stale {
+		return false, nil
+	}
+	next, err := h.relist(func(d *draft) error {
+		if !d.stale { // The link to another hub was quicker.
+			return errNothingToAmend
+		}
+		return nil
+	})
+	if errors.Is(err, errNothingToAmend) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	h.adopt(next)
+	return true, nil
+}
+
+func (h *hubLists) draftAfter(last *org.HubList) *draft {
+	d := &draft{last: last}
+	d.HubList, d.stale = h.self.register.Amend(last)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	d.stale, d.Serial = d.stale || h.rival >= last.Serial, max(d.Serial, h.rival+1)
+	return d
+}
+
+// relist signs and saves the next list, with a notice of what edit changed.
+func (h *hubLists) relist(edit func(*draft) error) (next *org.HubList, err error) {
+	err = h.self.home.locked(func() error {
+		k, keysErr := h.self.rootKeys()
+		last, listErr := ReadHubs(string(h.self.home.dir))
+		if err := errors.Join(keysErr, listErr, h.self.register.Refresh()); err != nil {
+			return err
+		}
+		d := h.draftAfter(last)
+		d.root, d.change = k.Root, org.Statement{Kind: org.Relisted, Time: time.Now().Unix(), Salt: []byte(rand.Text())}
+		if err := edit(d); err != nil {
+			return err
+		}
+		if next, err = d.Sign(k.Root); err != nil {
+			return err
+		}
+		if err := h.self.register.Take(d.change.SignAsRoot(next, k.Root)); err != nil {
+			return err
+		}
+		_ = disk.WriteFile(h.self.home.dir, hubsFile, next.Marshal()) // The notice has the list, so the change stands.
+		return nil
+	})
+	return next, err
+}
+
+// accepts reports whether a hub's copy counts towards accepting an eviction. Under
+// the hub policy only the keepers' do, since it is they who erase the share.
+func (h *hubLists) accepts(id circle.ID, addr string) bool {
+	return !h.self.register.Policy().NeedsHub() || h.keeps(id, addr)
+}
+
+// keeps reports whether a hub is one of a circle's keepers.
+func (h *hubLists) keeps(id circle.ID, addr string) bool {
+	list := h.Hubs()
+	return slices.ContainsFunc(keepers.First(h.placements.order(list, id)), func(place uint8) bool { return list.Hubs[place].Addr == addr })
+}
+
+// placements remembers circles' orders of the hubs, which cost a hash for each.
+type placements struct {
+	mu     sync.Mutex
+	list   *org.HubList
+	orders map[circle.ID][]uint8
+}
+
+func (p *placements) order(list *org.HubList, id circle.ID) []uint8 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.list != list {
+		p.list, p.orders = list, map[circle.ID][]uint8{}
+	}
+	if p.orders[id] == nil {
+		p.orders[id] = keepers.Order(list, id)
+	}
+	return p.orders[id]
+}

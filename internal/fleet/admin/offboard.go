@@ -1,0 +1,261 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+)
+
+// ErrPending means that a record is signed, but not yet accepted.
+var ErrPending = errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on")
+
+var errStranger = errors.New("nobody of that name has a device or a listed enrolment")
+
+// A Leaver is someone to offboard.
+type Leaver struct {
+	User         string     `json:"user"`
+	Devices      []Device   `json:"devices"`    // to be evicted
+	Enrolments   int        `json:"enrolments"` // listed, and to be ended
+	Already      bool       `json:"already"`    // there is nothing left to do
+	Evictions    []Eviction `json:"evictions"`  // that Offboard made
+	Warnings     []string   `json:"warnings"`
+	Consequences []string   `json:"consequences"`
+	Partial      *Partial   `json:"partial,omitempty"`
+
+	circles  [][32]byte
+	lost     error // an ErrForgotten, if the hubs may have lost one
+	shutOut  bool  // an offboarding covers every enrolment
+	returned bool  // enrolled again after one
+}
+
+// Grave returns the warnings on which a confirmation rests.
+func (l *Leaver) Grave() []string { return grave(l.Warnings) }
+
+// Recheck fails if a preview has gained a warning. Call it when the admin has taken time to confirm.
+func (st *Staff) Recheck(ctx context.Context, shown *Leaver) error {
+	now, err := st.leaver(ctx, shown.User)
+	if err != nil {
+		return err
+	}
+	return newWarnings(shown.Grave(), now.Grave())
+}
+
+// RecheckAll is Recheck for a plan. Each row that has a new warning becomes a bad one.
+func (st *Staff) RecheckAll(ctx context.Context, p *Plan) error {
+	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
+		if o := rows[0]; o.Result == Planned {
+			if err := st.Recheck(ctx, o.Leaver); err != nil {
+				o.Leaver = nil
+				o.fail(err)
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// PreviewOffboarding says what offboarding a user would do. It changes nothing.
+func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, error) {
+	if err := org.CheckName(user); err != nil {
+		return nil, err
+	}
+	if _, err := st.pool.consult(ctx); err != nil {
+		return nil, err
+	}
+	return st.leaver(ctx, user)
+}
+
+func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
+	views, partial, err := st.logs.circlesOf(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	entries, endings := st.self.register.Entries(user), st.self.register.Endings(user)
+	switch {
+	case len(views)+len(entries)+len(endings) > 0:
+	case partial != nil:
+		return nil, fmt.Errorf("user %q was not found, but %w", user, partial)
+	default:
+		return nil, fmt.Errorf("%q: %w; check the name, or run `lockbox admin enrolments end` for one that an older Lockbox wrote", user, errStranger)
+	}
+	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Warnings: []string{}, Partial: partial}
+	st.logs.addSeals(ctx, partial, views...)
+	for _, v := range views {
+		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
+		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)
+	}
+	last, returned := st.lastOffboarding(user)
+	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
+	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
+	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0 && !partial.couldHideACircle()
+	for _, d := range l.Devices {
+		for _, warning := range d.fileWarnings() {
+			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
+		}
+	}
+	if l.lost = st.logs.checkRemembered(ctx, user, views, l.shutOut); errors.Is(l.lost, ErrForgotten) {
+		l.Warnings = append(l.Warnings, "Some devices may be missing here: "+l.lost.Error()+".")
+		l.Already = false
+	} else if l.lost != nil {
+		return nil, l.lost
+	}
+	l.Consequences = offboardingConsequences(l.Devices)
+	return l, nil
+}
+
+// label is a device's name, with its id if another of the leaver's looks the same.
+func (l *Leaver) label(d Device) string {
+	if slices.ContainsFunc(l.Devices, func(other Device) bool { return other.ID != d.ID && text.Key(other.Name) == text.Key(d.Name) }) {
+		return text.Distinct(d.Name, d.ID, d.Joined)
+	}
+	return d.Name
+}
+
+// lastOffboarding returns a user's last offboarding, if any, and whether they have been enrolled since.
+func (st *Staff) lastOffboarding(user string) (last *org.Notice, returned bool) {
+	for _, n := range st.self.register.Endings(user) {
+		if n.Kind == org.Offboarded {
+			last = n
+		}
+	}
+	return last, last != nil && slices.ContainsFunc(st.self.register.Entries(user), func(e register.Entry) bool {
+		return e.Time >= last.Time && !slices.Contains(last.Keys, e.Key)
+	})
+}
+
+func (st *Staff) hasLeft(user string) bool {
+	last, returned := st.lastOffboarding(user)
+	return last != nil && !returned
+}
+
+// IsOffboarded reports whether someone with these devices has been offboarded, and nothing is left to do.
+func (st *Staff) IsOffboarded(user string, devices []Device) bool {
+	return st.hasLeft(user) && !slices.ContainsFunc(devices, func(d Device) bool { return !d.removed() })
+}
+
+// Offboard ends every enrolment of some people, and then evicts every device
+// that they have, even one that has joined since the preview. The error is a
+// *Partial, an *Unheard or ErrPending if all is signed but hubs are missing, and an
+// ErrForgotten if they may have lost a circle.
+func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
+	var notices [][]byte
+	for _, l := range leavers {
+		if !l.shutOut {
+			notice := st.endingOf(org.Offboarded, l.User)
+			notice.Kept = l.circles // Their devices must stay on the hubs to hear of their eviction.
+			notices = append(notices, notice.SignAsAdmin(st.self.cert, st.self.key))
+		}
+	}
+	if err := st.self.register.Take(notices...); err != nil {
+		return err
+	}
+	unheard := st.pool.announce(ctx)
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(rowsAtOnce)
+	for _, l := range leavers {
+		work.Go(func() error { return st.evictEvery(ctx, l) })
+	}
+	if err := work.Wait(); err != nil {
+		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
+	}
+	var partial *Partial
+	var lost error
+	for _, l := range leavers {
+		if lost = errors.Join(lost, l.lost); l.Partial.couldHideACircle() {
+			return fmt.Errorf("the enrolments are ended, but some devices may NOT be evicted; run this again: %w", l.Partial)
+		}
+	}
+	for _, l := range leavers {
+		if partial = cmp.Or(partial, l.Partial); slices.ContainsFunc(l.Evictions, func(e Eviction) bool { return e.State == Pending }) {
+			return ErrPending
+		}
+	}
+	if partial == nil && unheard != nil {
+		return unheard
+	}
+	return cmp.Or(partial.Err(), lost)
+}
+
+// evictEvery needs one pass: a join that it does not see is concurrent with the
+// eviction of its sponsor, and so is void. Leaving voids no join, so a device that
+// has left is evicted too.
+func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
+	views, partial, err := st.logs.circlesOf(ctx, l.User)
+	if err != nil {
+		return err
+	}
+	l.Partial = partial
+	for _, v := range views {
+		for _, d := range v.Log.Devices() {
+			if d.State == circle.Evicted {
+				continue
+			}
+			e, err := st.evictor.evict(ctx, target{v, d}) // All on the same heads.
+			if err != nil {
+				return err
+			}
+			l.Evictions = append(l.Evictions, e)
+		}
+	}
+	return nil
+}
+
+// PlanOffboarding finds the person in each row of a list. It changes nothing.
+func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, error) {
+	outcomes, byUser, err := readList(list, "user")
+	if err == nil {
+		_, err = st.pool.consult(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Outcomes: outcomes, byUser: byUser}
+	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
+		l, err := st.leaver(ctx, rows[0].User)
+		switch {
+		case errors.Is(err, errStranger) || IsPartial(err):
+			rows[0].fail(err)
+		case err != nil:
+			return err
+		case l.returned:
+			rows[0].fail(fmt.Errorf("%q was offboarded and has been enrolled again: if they have left again, offboard them by name", l.User))
+		default:
+			if rows[0].Result, rows[0].Leaver, rows[0].Warnings = Planned, l, l.Warnings; l.Already {
+				rows[0].Result = Already
+			}
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.Partial = cmp.Or(p.Partial, l.Partial)
+		}
+		for _, o := range rows[1:] {
+			o.Result = Repeated
+		}
+		return nil
+	})
+}
+
+// OffboardAll carries out a plan from PlanOffboarding, and updates its outcomes.
+func (st *Staff) OffboardAll(ctx context.Context, p *Plan) error {
+	var leavers []*Leaver
+	for _, o := range p.Outcomes {
+		if o.Leaver != nil {
+			leavers = append(leavers, o.Leaver)
+		}
+	}
+	err := st.Offboard(ctx, leavers...)
+	for i, o := range p.Outcomes {
+		if o.Result == Planned && (err == nil || IsWaiting(err)) {
+			p.Outcomes[i].Result = Done
+		}
+	}
+	return err
+}

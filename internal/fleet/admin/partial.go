@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+)
+
+// A Partial says that an answer was built without some of the hubs, any of
+// which may know of a circle, a join or an eviction that the others do not.
+//
+// A method that returns one as its error returns what the other hubs know with it.
+type Partial struct {
+	Absent []string `json:"absent"` // addresses of the hubs that did not answer, or could not vouch for their answer
+	Hubs   int      `json:"hubs"`   // in the list
+}
+
+func (p *Partial) Error() string {
+	return fmt.Sprintf("this answer is partial, from %d of %d hubs: it lacks whatever only %s may know",
+		p.Hubs-len(p.Absent), p.Hubs, strings.Join(p.Absent, ", "))
+}
+
+// Err returns p as an error, which is nil if p is.
+func (p *Partial) Err() error {
+	if p == nil {
+		return nil
+	}
+	return p
+}
+
+// couldHideACircle reports whether all the keepers of some circle may be absent.
+func (p *Partial) couldHideACircle() bool { return p != nil && len(p.Absent) >= keepers.Count }
+
+// SplitPartial separates the error that comes with an answer from one that
+// comes instead of it.
+func SplitPartial(err error) (*Partial, error) {
+	if p, ok := err.(*Partial); ok { //nolint:errorlint // One that is wrapped explains a failure.
+		return p, nil
+	}
+	return nil, err
+}
+
+// IsPartial reports whether err, be it a failure or not, is owed to absent hubs.
+func IsPartial(err error) bool {
+	_, ok := errors.AsType[*Partial](err)
+	return ok
+}
+
+// absent returns the listed hubs that gave no reply, or nil.
+func absent[T any](list *org.HubList, replies []reply[T]) *Partial {
+	p := &Partial{Hubs: len(list.Hubs)}
+	for _, hub := range list.Hubs {
+		if !slices.ContainsFunc(replies, func(r reply[T]) bool { return r.addr == hub.Addr }) {
+			p.Absent = append(p.Absent, hub.Addr)
+		}
+	}
+	if p.Absent == nil {
+		return nil
+	}
+	return p
+}

@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/fleet/hub/vault"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// The answers to whether a device's disk opens nothing once it is removed. A device in
+// an organisation that has never had the hub policy has none.
+const (
+	Sealed = "yes"
+	// Unsealed is a device that does not follow the policy, or has yet to renew its keys.
+	Unsealed = "no"
+	// Allowed is one that has taken an offline allowance, and has not renewed its keys since.
+	Allowed = "allowance"
+	// NotYetSealed is a removed one whose keepers can still give back its share.
+	NotYetSealed = "share-held"
+	// MaybeSealed is one of which too few keepers have word.
+	MaybeSealed = "unknown"
+)
+
+// A Sealing says what a device's removal does to the files on its disk.
+type Sealing struct {
+	Seal         string    `json:"sealed_by_eviction,omitempty"`
+	OfflineUntil time.Time `json:"offline_until,omitzero"`
+	// SealedFrom is when it last got new keys, if it held files before that.
+	SealedFrom time.Time `json:"sealed_from,omitzero"`
+}
+
+// A sealTally adds up the hubs' word on one home's seal.
+type sealTally struct {
+	seal              share.Seal
+	voices, pieces    int
+	released, offline share.Time // of the last release
+}
+
+// add counts only a present keeper's voice. A former one is told of no later allowance.
+func (t *sealTally) add(told wire.HomeSeal, keeper bool) {
+	if keeper && told.Seal != (share.Seal{}) {
+		t.voices++
+	}
+	if told.Holds {
+		t.pieces++
+	}
+	if t.seal = t.seal.Merge(told.Seal); told.Released > t.released {
+		t.released, t.offline = told.Released, told.Offline
+	}
+}
+
+// sealing calls a home sealed only if any hubs that could have given it an allowance
+// include one that has been heard.
+func (t sealTally) sealing(list *org.HubList, unknowing int, removed bool) Sealing {
+	enough := min(len(list.Hubs), keepers.Count) - share.Needed(list) + 1
+	switch {
+	case t.seal.Intact() && removed && t.pieces >= share.Needed(list):
+		return Sealing{Seal: NotYetSealed}
+	case t.seal.Intact() && t.voices >= enough:
+		return Sealing{Seal: Sealed, SealedFrom: t.seal.Closed.Began().Time()}
+	case t.seal.Intact() || t.voices == 0 && unknowing >= share.Needed(list):
+		return Sealing{Seal: MaybeSealed}
+	case t.offline != 0:
+		return Sealing{Seal: Allowed, OfflineUntil: t.offline.Time()}
+	}
+	return Sealing{Seal: Unsealed}
+}
+
+// seals is what the hubs know of some homes' seals. Nil stands for no policy, ever.
+type seals struct {
+	list   *org.HubList
+	silent int              // hubs that did not answer
+	lost   map[string]int64 // when each hub last lost its records, if that was under a policy
+	homes  map[share.Home]sealTally
+}
+
+func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State, contact int64) Sealing {
+	if s == nil {
+		return Sealing{}
+	}
+	unknowing := s.silent
+	if len(s.lost) > 0 {
+		for _, hub := range keepers.Of(s.list, id) {
+			if s.lost[hub.Addr] > contact { // The device has not run since, to tell it again.
+				unknowing++
+			}
+		}
+	}
+	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, state == circle.Evicted || state == circle.Left)
+}
+
+// askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
+func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(context.Context, *wire.Caller) (*wire.Seals, error)) *seals {
+	if lib.self.register.Policy() == nil {
+		return nil
+	}
+	s := &seals{list: lib.lists.Hubs(), lost: map[string]int64{}, homes: map[share.Home]sealTally{}}
+	type answer struct {
+		seals  *wire.Seals
+		memory *wire.Memory
+	}
+	// A hub that fails counts as silent.
+	replies, _ := round(ctx, lib.pool.present(partial), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*answer, error) {
+		var a answer
+		var calls errgroup.Group
+		calls.Go(func() (err error) { a.seals, err = read(ctx, hub); return err })
+		calls.Go(func() (err error) { a.memory, err = askMemory(ctx, hub); return err })
+		return &a, calls.Wait()
+	})
+	for _, r := range replies {
+		if m := r.value.memory; m != nil && m.Since >= lib.self.register.Policy().Time {
+			s.lost[r.addr] = m.Since
+		}
+		for _, told := range r.value.seals.Homes {
+			t := s.homes[told.Home]
+			t.add(told, lib.lists.keeps(told.Home.Circle, r.addr))
+			s.homes[told.Home] = t
+		}
+	}
+	s.silent = len(s.list.Hubs) - len(replies)
+	return s
+}
+
+// addSeals has some views' devices say whether they are sealed.
+func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*view) {
+	var homes []share.Home
+	for _, v := range views {
+		for _, d := range v.Log.Devices() {
+			homes = append(homes, share.HomeOf(v.Log.ID(), d.ID))
+		}
+	}
+	if len(homes) == 0 {
+		return
+	}
+	s := lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
+		page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: homes})
+		if err != nil {
+			return nil, err
+		}
+		told := &wire.Seals{}
+		for _, held := range page.Held {
+			if account, err := held.Account.Peek(); err == nil { // The connection proves whose word it is.
+				told.Homes = append(told.Homes, wire.SealOf(account))
+			}
+		}
+		return told, nil
+	})
+	for _, v := range views {
+		v.seals = s
+	}
+}
+
+// allSeals returns the seals of the whole fleet.
+func (lib *library) allSeals(ctx context.Context, partial *Partial) *seals {
+	return lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
+		var pages [vault.Shelves][]wire.HomeSeal
+		shelves, ctx := errgroup.WithContext(ctx)
+		shelves.SetLimit(shelvesAtOnce)
+		for shelf := range vault.Shelves {
+			shelves.Go(func() error {
+				page, err := wire.Call[wire.Seals](ctx, hub, &wire.ListSeals{Shelf: uint8(shelf)})
+				if err == nil {
+					pages[shelf] = page.Homes
+				}
+				return err
+			})
+		}
+		err := shelves.Wait()
+		return &wire.Seals{Homes: slices.Concat(pages[:]...)}, err
+	})
+}

@@ -1,0 +1,371 @@
+package hub
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"lockbox/internal/fleet/hub/vault"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// pleaEvery keeps a home that asks again and again from wearing the disk.
+const pleaEvery = 10 * time.Second
+
+var errNoPiece = wire.Refuse(wire.Unreachable, "it has no piece of this home's share")
+
+// shares keeps pieces of devices' unlock shares, and gives them back.
+type shares struct {
+	*server
+	vault *vault.Vault
+	marks *vault.Marks
+	// wanted has the share.Generation that each home of version 2 has just pleaded for.
+	wanted sync.Map
+}
+
+func now() share.Time { return share.At(time.Now()) }
+
+// errDisk is no denial, since another hub may do what was asked.
+var errDisk = wire.Refuse(wire.Full, "the hub's disk has failed")
+
+// failed turns the disk's failure into an answer. If no write can succeed, the hub can let no
+// device unlock, and must not pass for ready: it exits, as it would if its log could not be written.
+func (s *server) failed(err error) *wire.Refusal {
+	if errors.Is(err, context.Canceled) { // The caller hung up, or the hub is stopping.
+		return wire.Refuse(wire.Full, "the hub did not finish writing")
+	}
+	s.log.Error("the disk has failed", "err", err)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EROFS) {
+		s.broken.note(err)
+	}
+	return errDisk
+}
+
+// update is the vault's, but first drops a piece that was made for another key: that which
+// this hub had before, or that of a hub whose disk it has a copy of. It fits no other piece.
+func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool) bool) error {
+	self := org.KeyOf(s.key)
+	return s.vault.Update(home, func(e *vault.Entry, known bool) bool {
+		foreign := e.Piece != nil && !e.Piece.Whole && !e.MadeFor(self)
+		if foreign {
+			e.DropPiece()
+		}
+		return change(e, known) || foreign
+	})
+}
+
+// get returns a home's entry, or nil.
+func (s *shares) get(home share.Home) (found *vault.Entry, err error) {
+	err = s.update(home, func(e *vault.Entry, known bool) bool {
+		if known {
+			found = e
+		}
+		return false
+	})
+	return found, err
+}
+
+// unlock answers a locked home. A piece leaves only after the note of that is durable.
+func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wire.Unlock) *wire.Refusal {
+	if refusal := s.unlisted(); refusal != nil {
+		return refusal
+	}
+	offline := time.Duration(m.Offline) * time.Second
+	if offline > share.MaxAllowance {
+		return wire.Refuse(wire.Denied, "that offline allowance is too long")
+	}
+	r := s.store.open(m.Home.Circle)
+	defer s.store.release(r)
+	s.peers.awaitWitnesses(ctx)
+	verdict := s.peers.consult(ctx, r)
+	s.clearDoubt(ctx, m.Home)
+	// A former keeper takes no part in accepting an eviction. If keepers lack their pieces, one may have been why.
+	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
+	release, refusal, inquire := &wire.Release{}, errNoPiece, false
+	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
+		device, known := r.dossier().Log.Device(m.Home.Device)
+		release.Removed = known && device.State != circle.Member
+		ticket, _ := e.Ticket.Peek() // Without one, no key is the asker's.
+		switch {
+		case e.Piece == nil || ticket.Asker != asker:
+			return false
+		case e.Once > now():
+			release.Piece, release.Once = e.Piece, true
+			e.Erase()
+		case !known || release.Removed || e.Once != 0:
+			return false
+		case verdict != sure || e.Doubted || !vouched:
+			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
+			return false
+		case c.Version2() && e.Displaced != nil:
+			wanted, ok := s.wanted.LoadAndDelete(m.Home)
+			if inquire = !ok; inquire {
+				return false
+			}
+			release.Piece = cmp.Or(e.DisplacedPiece(wanted.(share.Generation)), e.Piece)
+		default:
+			release.Piece = e.Piece
+		}
+		if e.Account.Released, e.Account.Offline = (share.Opening{Spell: m.Spell.Name(), Time: now()}), 0; offline > 0 {
+			e.Account.Offline = share.At(time.Now().Add(offline))
+		}
+		if offline > 0 || release.Once { // The home keeps either on its disk.
+			e.Account.Seal = e.Account.Seal.Break(ticket.Generation)
+		}
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	}
+	if c.Write(0, release); release.Piece != nil {
+		_ = s.hearPlea(c, r, asker, m.Home, verdict, !release.Once) // A home pleads even so if the pieces do not fit.
+		return nil
+	}
+	if inquire {
+		return s.hearGeneration(c, m.Home)
+	}
+	if release.Removed {
+		refusal = wire.Refuse(wire.Denied, "this device is no longer a member")
+	}
+	if denied := s.hearPlea(c, r, asker, m.Home, verdict, false); denied != nil {
+		return denied
+	}
+	return refusal
+}
+
+// hearGeneration learns which of several pieces a home of version 2 needs. Such a home pleads
+// only if it is given none, and then asks again.
+func (s *shares) hearGeneration(c *wire.Conn, home share.Home) *wire.Refusal {
+	if plea, err := readPlea(c); err == nil {
+		ticket, _ := plea.Ticket.Peek() // The asker may have any of them.
+		s.wanted.Store(home, ticket.Generation)
+		time.AfterFunc(pleaEvery, func() { s.wanted.Delete(home) })
+	}
+	return wire.Refuse(wire.Refilling, "it has pieces of several copies of this home, and now knows which to give")
+}
+
+func readPlea(c *wire.Conn) (*wire.Plea, error) {
+	defer time.AfterFunc(strangerTime, c.Close).Stop()
+	c.ReadLimit = deviceFrame
+	_, m, err := c.Read()
+	return wire.As[wire.Plea](m, err)
+}
+
+// hearPlea keeps a refused home's ticket for the root key. After a blackout the
+// home may also be the only one to bring its circle's log, or the end of it. If it has
+// been given a member's piece, it may have a displaced one too.
+func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home, verdict verdict, given bool) *wire.Refusal {
+	plea, err := readPlea(c)
+	if err != nil {
+		return errNoPiece
+	}
+	ticket, err := openTicket(plea.Ticket)
+	if err != nil || ticket.Home != home || ticket.Asker != asker {
+		return wire.Refuse(wire.Denied, "the ticket is not this home's")
+	}
+	if refusal := s.hearLog(&session{device: home.Device, room: r}, plea.Records, verdict); refusal != nil {
+		return refusal
+	}
+	if _, known := r.dossier().Log.Device(home.Device); !known {
+		return errNoPiece
+	}
+	var displaced *share.Piece
+	err = s.update(home, func(e *vault.Entry, _ bool) bool {
+		live := r.dossier().Log.Live(home.Device)
+		if piece := e.DisplacedPiece(ticket.Generation); piece != nil && given && e.Sound() && live {
+			displaced = piece
+			return false
+		} else if held, _ := e.Ticket.Peek(); piece == nil && held.Generation < ticket.Generation { // The hub missed a renewal, or has forgotten it.
+			e.DropPiece()
+		} else if news := live && e.NoteTicket(plea.Ticket); !news && e.Ticket != nil && time.Since(e.Account.Refused.Time()) < pleaEvery {
+			return false
+		}
+		if e.Account.Refused = now(); e.Piece == nil {
+			e.Ticket = plea.Ticket
+		}
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	} else if displaced != nil {
+		c.Write(0, &wire.Release{Piece: displaced})
+	}
+	return nil
+}
+
+func openTicket(signed share.Signed[share.Ticket]) (share.Ticket, error) {
+	if len(signed) > share.MaxTicket {
+		return share.Ticket{}, errors.New("the ticket is too long")
+	}
+	return signed.Open()
+}
+
+// entrust takes a piece from a running device, or gives it up.
+func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.DeviceID, m *wire.Entrust) *wire.Refusal {
+	if m.Home.Device != device {
+		return wire.Refuse(wire.Denied, "that share is another device's")
+	}
+	if refusal := s.hearRecords(ctx, m.Home, m.Records); refusal != nil {
+		return refusal
+	}
+	s.wanted.Delete(m.Home) // It may be renewing.
+	running := func(e *vault.Entry) {
+		e.Account.Running, e.Account.Seal = share.Opening{Spell: m.Spell.Name(), Time: now()}, e.Account.Seal.Merge(m.Seal)
+		if m.Seal.Broken != 0 {
+			e.Account.Seal = e.Account.Seal.Break(m.Seal.Broken)
+		}
+	}
+	if m.Deposit != nil {
+		if t, err := m.Deposit.Ticket.Peek(); err != nil || t.Home != m.Home {
+			return wire.Refuse(wire.Denied, "the ticket is not this home's")
+		}
+		if _, refusal := s.deposit(ctx, *m.Deposit, false, running); refusal != nil {
+			return refusal
+		}
+	} else if err := s.update(m.Home, func(e *vault.Entry, known bool) bool { e.Erase(); running(e); return known }); err != nil {
+		return s.failed(err)
+	}
+	c.Write(0, &wire.Done{})
+	return nil
+}
+
+// hearRecords takes the log from a home that has just entered or left its circle, and is not running.
+func (s *shares) hearRecords(ctx context.Context, home share.Home, records [][]byte) *wire.Refusal {
+	if len(records) == 0 {
+		return nil
+	}
+	d := &session{device: home.Device, room: s.store.open(home.Circle)}
+	defer s.store.release(d.room)
+	refusal := s.hearLog(d, records, s.peers.consult(ctx, d.room))
+	if err := s.store.wal.Wait(ctx); err != nil {
+		return s.failed(err)
+	}
+	return refusal
+}
+
+// hearLog takes a home's log as it would a running device's.
+func (s *shares) hearLog(d *session, records [][]byte, verdict verdict) *wire.Refusal {
+	if refusal := s.found(d, records, verdict); refusal != nil {
+		return refusal
+	}
+	_ = d.room.hear(d, nil, dossier.Update{Records: records}) // Only the device's own standing is needed.
+	return s.barred(d)
+}
+
+// tellPolicy answers a home that is about to enter a circle.
+func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
+	if refusal := s.unlisted(); refusal != nil {
+		return refusal
+	}
+	if first, _, _ := dossier.New(m.Circle).Merge(s.store.root, dossier.Update{Records: m.Founding[:min(len(m.Founding), 1)]}); first.Log.Len() > 0 {
+		if err := s.register.CheckEnded(first.Log); err != nil {
+			return wire.Refuse(wire.Denied, err.Error())
+		}
+	}
+	answer := &wire.Policy{}
+	if policy := s.register.Policy(); policy != nil {
+		answer.Notice = policy.Marshal()
+	} else if !s.ready.Load() {
+		return errRefilling
+	}
+	c.Write(0, answer)
+	return nil
+}
+
+// deposit stores a member's piece or, with once, a removed device's.
+func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also func(*vault.Entry)) (home share.Home, refusal *wire.Refusal) {
+	t, err := openTicket(d.Ticket)
+	if err != nil || len(d.Keepers) > keepers.Count {
+		return home, wire.Refuse(wire.Denied, "the deposit is malformed")
+	}
+	r := s.store.open(t.Home.Circle)
+	defer s.store.release(r)
+	if s.unlisted() != nil || !r.placement().keeps(nil) {
+		return home, wire.Refuse(wire.Refilling, "it is not one of the circle's keepers")
+	}
+	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
+	err = s.update(t.Home, func(e *vault.Entry, _ bool) bool {
+		live := r.dossier().Log.Live(t.Home.Device)
+		if !live && !once {
+			refusal = errNotMember
+			return false
+		}
+		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), d.Keepers
+		if e.Keep(d); !live {
+			e.Once, e.Displaced = share.At(time.Now().Add(share.ReleaseLasts)), nil
+		}
+		also(e)
+		return true
+	})
+	if err != nil {
+		return home, s.failed(err)
+	}
+	return t.Home, refusal
+}
+
+// report notes that a home has locked. It may have been evicted.
+func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
+	locked, err := m.Locked.Open()
+	if err != nil || len(m.Locked) > share.MaxTicket {
+		return wire.Refuse(wire.Denied, "the report is not signed by its device")
+	}
+	kept := false
+	err = s.update(locked.Home, func(e *vault.Entry, known bool) bool {
+		if kept = known; !known || slices.Equal(e.Account.Locked, m.Locked) {
+			return false
+		}
+		e.Account.Locked, e.Account.Heard, e.Account.Seal = m.Locked, now(), e.Account.Seal.Merge(locked.Seal)
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	} else if !kept {
+		return errNoPiece
+	}
+	c.Write(0, &wire.Done{})
+	return nil
+}
+
+func isGone(d circle.Device) bool { return d.State == circle.Evicted || d.State == circle.Left }
+
+// eraseRemoved returns once the pieces of a log's evicted and departed devices
+// are durably gone.
+func (s *shares) eraseRemoved(log *circle.Log) (err error) {
+	for _, d := range log.Devices() {
+		if isGone(d) {
+			err = errors.Join(err, s.erase(share.HomeOf(log.ID(), d.ID)))
+		}
+	}
+	return err
+}
+
+// erase spares a piece that the root key has released.
+func (s *shares) erase(home share.Home) error {
+	return s.update(home, func(e *vault.Entry, _ bool) bool {
+		if e.Piece == nil || e.Once > now() {
+			return false
+		}
+		e.Erase()
+		return true
+	})
+}
+
+// logChanged erases in the background, so it may be called under a room's lock.
+func (s *shares) logChanged(log *circle.Log) {
+	if slices.ContainsFunc(log.Devices(), isGone) {
+		s.peers.running.Go(func() {
+			if err := s.eraseRemoved(log); err != nil {
+				_ = s.failed(err) // The piece is refused all the same, and the next sweep tries again.
+			}
+		})
+	}
+}

@@ -1,0 +1,197 @@
+package hub
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/hub/vault"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// lookEvery is how often the policy, the list and the links are compared with before.
+	lookEvery   = 500 * time.Millisecond
+	sweepEvery  = time.Hour
+	homesAtOnce = 32
+)
+
+func testimony(e *vault.Entry) wire.Testimony {
+	if e == nil || !e.Sound() {
+		return wire.Testimony{}
+	}
+	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
+	return wire.Testimony{Sound: true, Whole: e.Piece.Whole, Generation: ticket.Generation, Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken}
+}
+
+// testify answers another hub.
+func (s *shares) testify(home share.Home) (*wire.Testimony, error) {
+	e, err := s.get(home)
+	return new(testimony(e)), err
+}
+
+// poll asks each of a home's keepers, this hub among them. An absent one's answer is nil.
+func (s *shares) poll(ctx context.Context, home share.Home) (*org.HubList, map[org.Key]*wire.Testimony) {
+	ctx, cancel := context.WithTimeout(ctx, consultTime)
+	defer cancel()
+	pl, answers := s.peers.roster.Load().place(home.Circle), map[org.Key]*wire.Testimony{}
+	for _, place := range keepers.First(pl.order) {
+		var answer *wire.Testimony
+		if l := pl.links[place]; l == nil {
+			answer, _ = s.testify(home) // A failing disk counts as a lost piece.
+		} else if peer := l.out.Load(); peer != nil && !peer.Overdue() {
+			answer, _ = wire.Call[wire.Testimony](ctx, peer, &wire.Witness{Home: home}) // The link reports its own failure.
+		}
+		answers[pl.list.Hubs[place].Key] = answer
+	}
+	return pl.list, answers
+}
+
+// othersHold reports whether the home has other keepers, and each holds a sound
+// piece. An accepted eviction would have erased one of those.
+func (s *shares) othersHold(ctx context.Context, home share.Home) bool {
+	_, answers := s.poll(ctx, home)
+	delete(answers, org.KeyOf(s.key))
+	for _, answer := range answers {
+		if answer == nil || !answer.Sound {
+			return false
+		}
+	}
+	return len(answers) > 0
+}
+
+// keepersVouch reports whether one of the home's keepers holds a sound piece, and none
+// is known to have lost the one that it was given along with this hub's.
+func (s *shares) keepersVouch(ctx context.Context, home share.Home) (held bool) {
+	e, _ := s.get(home) // Without an entry there is nothing to vouch for.
+	_, answers := s.poll(ctx, home)
+	for hub, answer := range answers {
+		if answer == nil || e == nil {
+			continue
+		}
+		if !answer.Sound && slices.Contains(e.Account.Keepers, hub) {
+			return false
+		}
+		held = held || answer.Sound
+	}
+	return held
+}
+
+// clearDoubt trusts a piece from a restored backup again, if the others vouch for it.
+func (s *shares) clearDoubt(ctx context.Context, home share.Home) {
+	if e, _ := s.get(home); e != nil && e.Doubted && s.othersHold(ctx, home) {
+		_ = s.update(home, func(e *vault.Entry, _ bool) bool { e.Doubted = false; return true }) // Or it stays in doubt.
+	}
+}
+
+// advise tells a device the policy, and where to put its share back.
+func (s *shares) advise(ctx context.Context, d *session) {
+	policy, m := s.register.Policy(), &wire.Policy{}
+	if policy != nil {
+		m.Notice = policy.Marshal()
+	}
+	if d.guarded.Load() {
+		list, answers := s.poll(ctx, share.HomeOf(d.room.id, d.device))
+		maps.DeleteFunc(answers, func(_ org.Key, answer *wire.Testimony) bool { return answer == nil })
+		generations := map[share.Generation]bool{}
+		for _, answer := range answers {
+			if answer.Sound {
+				generations[answer.Generation], m.Broken = true, max(m.Broken, answer.Broken)
+			}
+		}
+		for hub, answer := range answers {
+			// A whole share stays until there are keepers enough for its pieces.
+			misshapen := answer.Whole != share.Unsplit(list) && len(answers) >= share.Needed(list)
+			if answer.Sound && len(generations) == 1 {
+				m.Held = answer.Generation
+			}
+			if !answer.Sound || misshapen || answer.Unheard || len(generations) > 1 {
+				m.Lacking = append(m.Lacking, hub)
+			}
+		}
+	}
+	if (policy != nil || m.Lacking != nil) && !d.conn.Version1() {
+		d.conn.Send(m)
+	}
+}
+
+// follow calls act at the start, and whenever the policy or the list has changed,
+// another hub has connected or an hour has passed, until ctx ends.
+func (s *shares) follow(ctx context.Context, act func(context.Context)) {
+	var policy *org.Notice
+	var ro *roster
+	var known []*wire.Caller
+	for last := (time.Time{}); pace.Sleep(ctx, lookEvery); {
+		p, r := s.register.Policy(), s.peers.roster.Load()
+		due, callers := p != policy || r != ro || time.Since(last) > sweepEvery, []*wire.Caller{}
+		for l := range r.others {
+			if c := l.out.Load(); c != nil {
+				due, callers = due || !slices.Contains(known, c), append(callers, c)
+			}
+		}
+		if policy, ro, known = p, r, callers; due {
+			act(ctx)
+			last = time.Now()
+		}
+	}
+}
+
+func (s *shares) adviseAll(ctx context.Context) {
+	var devices errgroup.Group
+	devices.SetLimit(homesAtOnce)
+	for r := range s.store.all {
+		if seats := r.seats.Load(); seats != nil {
+			for _, d := range *seats {
+				devices.Go(func() error { s.advise(ctx, d); return nil })
+			}
+		}
+	}
+	_ = devices.Wait()
+}
+
+// sweep erases the pieces that this hub should no longer hold, settles doubts, and has other keepers make those that they lack.
+func (s *shares) sweep(ctx context.Context) {
+	var homes errgroup.Group
+	homes.SetLimit(homesAtOnce)
+	for shelf := 0; shelf < vault.Shelves && ctx.Err() == nil; shelf++ {
+		listed, err := s.vault.Homes(uint8(shelf))
+		if err != nil {
+			_ = s.failed(err)
+		}
+		for _, home := range listed {
+			homes.Go(func() error { return s.tend(ctx, home) })
+		}
+	}
+	if err := homes.Wait(); err != nil {
+		_ = s.failed(err)
+	}
+}
+
+func (s *shares) tend(ctx context.Context, home share.Home) error {
+	e, err := s.get(home)
+	if e == nil || e.Piece == nil {
+		return err
+	}
+	r := s.store.open(home.Circle)
+	defer s.store.release(r)
+	kept := r.placement().keeps(nil)
+	if !kept && s.unlisted() == nil { // It is not told of this circle's evictions.
+		s.peers.consult(ctx, r)
+	}
+	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil || !kept && s.othersHold(ctx, home) {
+		return s.erase(home)
+	}
+	if e.Doubted {
+		s.clearDoubt(ctx, home)
+	} else if held := testimony(e); held.Sound && !held.Whole {
+		s.offerMend(ctx, &wire.Mend{Home: home, Generation: held.Generation})
+	}
+	return nil
+}
