@@ -29,6 +29,7 @@ const (
 const (
 	metaFormat      = 2
 	rankedFormat    = 3 // for a Meta with Ranks or a Stand
+	taggedFormat    = 4 // for one with Fields
 	modeBits        = 0o7777
 	defaultFileMode = 0o644
 	defaultDirMode  = 0o755
@@ -46,7 +47,7 @@ var errMalformed = errors.New("malformed version metadata")
 func (m *Meta) Validate() error {
 	x := m.extra()
 	if m.Kind == Cuts {
-		if len(x.Cuts) > maxCuts || *m != (Meta{Kind: Cuts, Extra: m.Extra}) || x.Origin != nil {
+		if len(x.Cuts) > maxCuts || *m != (Meta{Kind: Cuts, Extra: m.Extra}) || x.Origin != nil || x.Fields != nil {
 			return errMalformed
 		}
 		return nil
@@ -68,6 +69,7 @@ func (m *Meta) Validate() error {
 		m.Kind != File && m.Content != content.Ref{},
 		!m.Kind.hasBody() && len(x.Links)+len(x.Unlinked)+len(x.Ranks) > 0,
 		len(x.Unlinked) > maxUnlinked || len(x.Ranks) > MaxLinks,
+		!fieldsFit(x.Fields),
 		m.Content.Size < 0:
 		return fmt.Errorf("fields do not fit the kind of version: %w", syscall.EINVAL)
 	case (m.Kind == Symlink) == (x.Target == "") || strings.ContainsRune(x.Target, 0):
@@ -109,7 +111,7 @@ func AppendMeta(b []byte, m *Meta) []byte {
 		b = compact.AppendBytes(b, x.Target)
 	default:
 	}
-	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil, len(x.Unlinked) > 0, len(x.Ranks) > 0)
+	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil, len(x.Unlinked) > 0, len(x.Ranks) > 0, len(x.Fields) > 0)
 	if len(x.Links) > 0 {
 		b = compact.AppendList(b, x.Links, appendLink)
 	}
@@ -122,6 +124,9 @@ func AppendMeta(b []byte, m *Meta) []byte {
 	if len(x.Ranks) > 0 {
 		b = compact.AppendList(b, x.Ranks, appendNameRank)
 	}
+	if len(x.Fields) > 0 {
+		b = appendFields(b, x.Fields)
+	}
 	if len(x.Xattrs) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(x.Xattrs)) {
 			b = compact.AppendBytes(compact.AppendBytes(b, name), x.Xattrs[name])
@@ -132,6 +137,9 @@ func AppendMeta(b []byte, m *Meta) []byte {
 
 // format returns the oldest format that has all of x's fields.
 func (x *Extra) format() byte {
+	if len(x.Fields) > 0 {
+		return taggedFormat
+	}
 	if len(x.Ranks) > 0 || x.Origin != nil && x.Origin.Stand != nil {
 		return rankedFormat
 	}
@@ -149,7 +157,7 @@ func readLink(r *compact.Reader) Link {
 // ParseMeta decodes and validates all of b. It keeps no reference to b, and
 // leaves m alone on an error.
 func ParseMeta(b []byte, m *Meta) error {
-	if len(b) > 0 && b[0] > rankedFormat {
+	if len(b) > 0 && b[0] > taggedFormat {
 		return ErrNewerMeta
 	}
 	r := compact.NewReader(b)
@@ -195,8 +203,8 @@ func readMeta(r *compact.Reader) (m Meta) {
 		x.Target = string(r.BytesUpTo(MaxTarget))
 	default:
 	}
-	var linked, copied, unlinked, ranked bool
-	if r.Flags(&linked, &copied, &unlinked, &ranked); linked {
+	var linked, copied, unlinked, ranked, tagged bool
+	if r.Flags(&linked, &copied, &unlinked, &ranked, &tagged); linked {
 		if x.Links = compact.ReadList(r, readLink); x.Links == nil {
 			r.Fail()
 		}
@@ -214,7 +222,10 @@ func readMeta(r *compact.Reader) (m Meta) {
 			r.Fail()
 		}
 	}
-	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || unlinked || ranked || x.Xattrs != nil {
+	if tagged {
+		x.Fields = readFields(r)
+	}
+	if x.Xattrs = ReadXattrs(r); x.Target != "" || linked || copied || unlinked || ranked || tagged || x.Xattrs != nil {
 		m.Extra = new(x)
 	}
 	return m

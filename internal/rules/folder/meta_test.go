@@ -78,7 +78,7 @@ func TestBadMetaIsRefused(t *testing.T) {
 			t.Errorf("accepted %+v", m)
 		}
 	}
-	if err := ParseMeta([]byte{rankedFormat + 1, 1}, new(Meta)); !errors.Is(err, ErrNewerMeta) {
+	if err := ParseMeta([]byte{taggedFormat + 1, 1}, new(Meta)); !errors.Is(err, ErrNewerMeta) {
 		t.Errorf("a newer format gives %v", err)
 	}
 }

@@ -90,6 +90,7 @@ type Extra struct {
 	Ranks    []NameRank // for the names under which Meta.Rank does not hold
 	Origin   *Origin
 	Cuts     []Cut
+	Fields   map[Tag]string
 }
 
 var noExtra Extra
@@ -107,7 +108,7 @@ func (m *Meta) editExtra(edit func(*Extra)) {
 	if edit(&x); len(x.Xattrs) == 0 {
 		x.Xattrs = nil
 	}
-	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Unlinked)+len(x.Ranks)+len(x.Cuts) > 0 {
+	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Unlinked)+len(x.Ranks)+len(x.Cuts)+len(x.Fields) > 0 {
 		m.Extra = new(x)
 	}
 }
