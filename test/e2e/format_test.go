@@ -196,7 +196,7 @@ func TestNewerHomesAreRefusedAndLeftAlone(t *testing.T) {
 		upgrade func(home string)
 		command []string
 	}{
-		{"desktop", func(home string) { must(t, os.Rename(home+"/store/format-1", home+"/store/format-4")) }, []string{"up", "--no-lan"}},
+		{"desktop", func(home string) { must(t, os.Rename(home+"/store/format-1", home+"/store/format-5")) }, []string{"up", "--no-lan"}},
 		{"desktop", bump("identity/keys", len("LBXSEAL")), []string{"up", "--no-lan"}},
 		{"admin", bump("admin-keys", len("LBXSEAL")), []string{"admin", "devices"}},
 		{"hub1", bump("*/*", len("LBXHUB\n")), []string{"hub", "--config", "CONFIG"}},

@@ -16,12 +16,13 @@ import (
 
 const (
 	// Version is the protocol that this release speaks.
-	Version = 3
+	Version = 4
 	// helloVersion is that of a hello, which has not changed. So a device that speaks only
-	// protocol 2 still exchanges logs with this one, and hears of evictions.
+	// protocol 2 or 3 still exchanges logs with this one, and hears of evictions.
 	helloVersion = 2
-	// firmMarks is in the Supports of every device that speaks protocol 3.
-	firmMarks = "firm"
+	// Every hello's Supports has these. Without the first, a device of protocol 3 would
+	// tell its user that this one is the older.
+	firmMarks, format4 = "firm", "format-4"
 	// MaxFrame bounds a frame.
 	MaxFrame = 2 << 20
 
@@ -82,12 +83,23 @@ type Hello struct {
 // AppendHello appends a whole frame, which still needs its Counts.
 func AppendHello(b []byte, h *Hello) []byte {
 	stated := *h
-	stated.Supports = append(slices.Clip(h.Supports), firmMarks)
+	stated.Supports = append(slices.Clip(h.Supports), firmMarks, format4)
 	body, err := cbor.Marshal(&stated)
 	if err != nil {
 		panic(err) // a Hello holds nothing that cannot be encoded
 	}
 	return append(begin(b, kindHello), body...)
+}
+
+func parseHello(body []byte) (*Hello, error) {
+	h := new(Hello)
+	err := cbor.Unmarshal(body, h)
+	h.Outdated = !slices.Contains(h.Supports, format4)
+	h.Supports = slices.DeleteFunc(h.Supports, func(s string) bool { return s == firmMarks || s == format4 })
+	if len(h.Supports) == 0 {
+		h.Supports = nil
+	}
+	return h, err
 }
 
 func begin(b []byte, kind byte) []byte {
@@ -123,12 +135,7 @@ func Parse(b []byte) (Frame, error) {
 	case kind == kindHello && version == firstVersion:
 		f.Hello, err = parseFirstHello(r.Rest())
 	case kind == kindHello:
-		f.Hello = new(Hello)
-		err = cbor.Unmarshal(r.Rest(), f.Hello)
-		f.Hello.Outdated = !slices.Contains(f.Hello.Supports, firmMarks)
-		if f.Hello.Supports = slices.DeleteFunc(f.Hello.Supports, func(s string) bool { return s == firmMarks }); len(f.Hello.Supports) == 0 {
-			f.Hello.Supports = nil
-		}
+		f.Hello, err = parseHello(r.Rest())
 	case kind == kindData && version < Version: // It counts, and means nothing.
 	case kind == kindData:
 		f.Data, err = parseData(r)

@@ -3,7 +3,7 @@
 //	store/chunks/N.pack        chunks, appended
 //	store/chunks/table*        where each chunk lies; rebuilt from the packs
 //	store/index-TENURE-2/N.seg a wrap table, then envelopes, appended
-//	store/format-3             empty; its name is the format
+//	store/format-4             empty; its name is the format
 //	store/reserve              space held back for a full disk
 //	store/closed               left by a run that committed everything
 //

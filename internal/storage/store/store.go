@@ -22,8 +22,8 @@ const (
 	indexPrefix = "index-"
 	// The format is the name of an empty file, which no flipped bit can change.
 	formatPrefix = "format-"
-	format       = 3
-	formatName   = root + "/" + formatPrefix + "3"
+	format       = 4
+	formatName   = root + "/" + formatPrefix + "4"
 	closedName   = root + "/closed"
 )
 
@@ -58,7 +58,7 @@ func IndexDirs(fsys disk.FS) ([]string, error) {
 		if strings.HasPrefix(name, indexPrefix) {
 			dirs = append(dirs, path.Join(root, name))
 		}
-		if number, ok := strings.CutPrefix(name, formatPrefix); ok && !slices.Contains([]string{"1", "2", strconv.Itoa(format)}, number) {
+		if number, ok := strings.CutPrefix(name, formatPrefix); ok && !slices.Contains([]string{"1", "2", "3", strconv.Itoa(format)}, number) {
 			return nil, fmt.Errorf("the store has format %q and was written by a newer Lockbox: upgrade this one", number)
 		}
 	}

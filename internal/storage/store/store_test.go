@@ -154,7 +154,7 @@ func TestCommitFailsOnceTheDiskHasVanished(t *testing.T) {
 
 func TestNewerStoreIsRefusedAndLeftAlone(t *testing.T) {
 	home := t.TempDir()
-	must.Get(0, errors.Join(os.Mkdir(home+"/store", 0o700), os.WriteFile(home+"/store/format-4", nil, 0o600)))
+	must.Get(0, errors.Join(os.Mkdir(home+"/store", 0o700), os.WriteFile(home+"/store/format-5", nil, 0o600)))
 	_, err := Open(config(disk.Dir(home)))
 	if names := must.Get(os.ReadDir(home + "/store")); err == nil || !strings.Contains(err.Error(), "newer") || len(names) != 1 {
 		t.Errorf("got %v, and the store has %v", err, names)

@@ -53,7 +53,7 @@ func TestExportAndEvictionLeaveFormat1AsItIs(t *testing.T) {
 	if len(index) != 1 {
 		t.Fatalf("the new indexes are %q", index)
 	}
-	before[0][lost.Home+"/store/format-3"] = digest("")
+	before[0][lost.Home+"/store/format-4"] = digest("")
 	before[0][index[0]+"/log"] = digest(string(h.ReadFile("lost/identity/log")))
 	wantSame(t, "the lost store", stored(lost), before[0])
 	wantSame(t, "the laptop's store", stored(laptop), before[1])

@@ -7,8 +7,10 @@
 //	go test ./test/e2e/migration -format1 PROGRAM -seeds 20
 //
 // Those of format 2 are in 2-unsettled.tgz, with their steps in format2_test.go. The flag
-// -format2 takes that release, built from commit eefbbbe. The flags default to LOCKBOX_FORMAT1 and
-// LOCKBOX_FORMAT2, which CI sets to what test/build-release has built.
+// -format2 takes that release, built from commit eefbbbe.
 //
-// Those of format 3 are in 3-lived-in.tgz, with their steps in format3_test.go.
+// Those of format 3 are in 3-lived-in.tgz, with their steps in format3_test.go. The flag -format3
+// takes that format's last release, built from commit 46a7575a.
+//
+// The flags default to LOCKBOX_FORMAT1 and so on, which CI sets to what test/build-release has built.
 package migration

@@ -235,30 +235,3 @@ func TestAnUpgradeWhoseIndexAFullDiskRefusesCanBeDoneAgain(t *testing.T) {
 		})
 	}
 }
-
-func TestADeviceOfFormat2IsToldToUpgradeAndStillHearsOfAnEviction(t *testing.T) {
-	w := needFormat2(t)
-	program := w.Binary
-	w.Binary = *format2
-	all := w.Circle("new", "old", "lost")
-	upgraded, old := all[0], all[1]
-	stop(upgraded, all[2])
-	upgraded.Program = program
-	upgraded.Up()
-	upgraded.Await("says which to upgrade", func(s api.Status) bool {
-		return strings.Contains(strings.Join(s.Problems, ""), "old runs an older Lockbox")
-	})
-	upgraded.Run("evict", "lost", "--yes")
-	old.Await("has heard", func(s api.Status) bool { return len(s.Members) == 2 })
-	w.Eventually("the old device says so too", func() error {
-		if log := string(w.ReadFile("old.log")); !strings.Contains(log, "upgrade this device") {
-			return errors.New(log)
-		}
-		return nil
-	})
-	upgraded.Stop()
-	upgraded.Program = *format2
-	if r := upgraded.Try(nil, "up", "--no-lan", "--listen", upgraded.Addr); r.Status == 0 || !strings.Contains(r.Stderr, "newer Lockbox") {
-		t.Errorf("on the upgraded home, the old program gave %+v", r)
-	}
-}

@@ -14,7 +14,7 @@ import (
 	"lockbox/test/proctest"
 )
 
-var format3 = flag.String("format3", "", "with -freeze: the program that released format 3")
+var format3 = flag.String("format3", os.Getenv("LOCKBOX_FORMAT3"), "the program that released format 3")
 
 // lived has a circle that the release of format 3 left with more than its synced files. The laptop
 // was killed with files open, and has a local copy. The found device was evicted, and has joined

@@ -104,3 +104,55 @@ func TestTheOldProgramOpensWhatTheNewHasOnlyRead(t *testing.T) {
 		t.Errorf("on a migrated home the old program gives %+v", r)
 	}
 }
+
+func TestOnlyLogsPassToAnEarlierFormatUntilItIsUpgraded(t *testing.T) {
+	for flag, release := range map[string]string{"format2": *format2, "format3": *format3} {
+		t.Run(flag, func(t *testing.T) {
+			if release == "" {
+				t.Skip("only with -" + flag)
+			}
+			t.Parallel()
+			w := proctest.New(t)
+			program := w.Binary
+			w.Binary = release
+			all := w.Circle("new", "old", "lost")
+			upgraded, old := all[0], all[1]
+			stop(upgraded, all[2])
+			old.Save("from-old", "1")
+			upgraded.Program = program
+			upgraded.Up()
+			upgraded.Await("says which to upgrade", func(s api.Status) bool {
+				return strings.Contains(strings.Join(s.Problems, ""), "old runs an older Lockbox")
+			})
+			upgraded.Save("from-new", "2")
+			upgraded.Run("evict", "lost", "--yes")
+			old.Await("has heard", func(s api.Status) bool { return len(s.Members) == 2 })
+			w.Eventually("the old device says so too", func() error {
+				if log := old.Log(); !strings.Contains(log, "upgrade this device") {
+					return errors.New(log)
+				}
+				return nil
+			})
+			if len(list(old)) != 1 || len(list(upgraded)) != 1 {
+				t.Errorf("files have passed: the old device has %v, and the new %v", contents(old), contents(upgraded))
+			}
+
+			upgraded.Stop()
+			upgraded.Program = release
+			r := upgraded.Try(nil, "up", "--no-lan", "--listen", upgraded.Addr)
+			if r.Status == 0 || !strings.Contains(r.Stderr, "newer Lockbox") {
+				t.Errorf("on the upgraded home, the old program gave %+v", r)
+			}
+
+			old.Stop()
+			for _, n := range all[:2] {
+				n.Program = program
+				n.Up()
+			}
+			w.Settle(upgraded, old)
+			for _, n := range all[:2] {
+				wantSame(t, n.Name, contents(n), map[string]string{"from-old": "1", "from-new": "2"})
+			}
+		})
+	}
+}
