@@ -45,7 +45,7 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		}
 		return limitSegments(socket, usualSegment)
 	}}
-	return d.DialContext(ctx, "tcp", addr)
+	return dialTCP(ctx, d, addr)
 }
 
 // Listen accepts connections on addr.

@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -198,9 +200,33 @@ func connect(conn net.Conn, user *url.Userinfo, addr string) error {
 	const maxAnswer = 64 << 10
 	answer, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxAnswer)), request) //nolint:bodyclose // the body is the tunnel
 	if err == nil && answer.StatusCode == http.StatusProxyAuthRequired {
-		err = errors.New("it refuses the user and password in HTTPS_PROXY (407)")
+		err = refusal(answer.Header.Values("Proxy-Authenticate"), user != nil)
 	} else if err == nil && answer.StatusCode != http.StatusOK {
 		err = fmt.Errorf("it answered %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
 	}
 	return err
+}
+
+// In a challenge (RFC 9110, section 11.3) a scheme is a word that starts an element, and is no parameter's name.
+var (
+	quotedText = regexp.MustCompile(`"(\\.|[^"\\])*"`)
+	schemeName = regexp.MustCompile(`^\s*([\w-]{1,32})(\s*$|\s+[^=\s])`)
+)
+
+// refusal explains an answer of 407.
+func refusal(challenges []string, gavePassword bool) error {
+	var schemes []string
+	for element := range strings.SplitSeq(quotedText.ReplaceAllString(strings.Join(challenges, ","), ""), ",") {
+		if match := schemeName.FindStringSubmatch(element); match != nil {
+			schemes = append(schemes, match[1])
+		}
+	}
+	isBasic := func(scheme string) bool { return strings.EqualFold(scheme, "Basic") }
+	switch {
+	case len(schemes) > 0 && !slices.ContainsFunc(schemes, isBasic):
+		return fmt.Errorf("it wants %s authentication, and Lockbox speaks only Basic (407)", strings.Join(schemes, " or "))
+	case !gavePassword:
+		return errors.New("it wants a user and password, and HTTPS_PROXY has none (407)")
+	}
+	return errors.New("it refuses the user and password in HTTPS_PROXY (407)")
 }

@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 )
 
 // repeatFor is how long a query is sent again, which costs less than sealing another.
@@ -109,7 +110,7 @@ func resolve(ctx context.Context, addr string) (places []netip.AddrPort, err err
 	if err != nil {
 		return nil, err
 	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	ips, err := link.Lookup(ctx, host)
 	for _, ip := range ips {
 		if ip = ip.Unmap(); !slices.ContainsFunc(places, func(p netip.AddrPort) bool { return p.Addr().Is4() == ip.Is4() }) {
 			places = append(places, netip.AddrPortFrom(ip, uint16(port)))
