@@ -134,7 +134,7 @@ func (b *Beacon) arrange(ctx context.Context) error {
 			} else if len(here) > 0 {
 				conn, failure := openSocket(ifi, group)
 				if err = errors.Join(err, failure); failure == nil {
-					next[at] = b.run(ctx, newStation(conn, group, name, here, b.sighted))
+					next[at] = b.run(ctx, newStation(conn, group, name, here, func(s sighting) { b.sighted(s, ifi.Name) }))
 				}
 			}
 		}
@@ -154,19 +154,31 @@ func (b *Beacon) run(ctx context.Context, s *station) *running {
 	return &running{s, stop}
 }
 
-func (b *Beacon) sighted(s sighting) {
+// sighted passes on what was heard on an interface. A link-local address means something only there.
+func (b *Beacon) sighted(s sighting, zone string) {
+	for i, addr := range s.addrs {
+		if a, err := netip.ParseAddrPort(addr); err == nil && linkLocal(a) {
+			s.addrs[i] = netip.AddrPortFrom(a.Addr().WithZone(zone), a.Port()).String()
+		}
+	}
 	b.found(func(id circle.DeviceID) bool { return isAlias(s.alias, b.circle, id) }, s.addrs)
 }
 
 // addrsOn returns those of addrs that an interface with the given prefixes has.
+// Link-local ones count only if it has no other, as on a bare cable.
 func addrsOn(prefixes []netip.Prefix, addrs []string) (here []netip.AddrPort) {
 	for _, addr := range addrs {
 		if a, err := netip.ParseAddrPort(addr); err == nil && has(prefixes, a) {
 			here = append(here, a)
 		}
 	}
+	if others := slices.DeleteFunc(slices.Clone(here), linkLocal); len(others) > 0 {
+		return others
+	}
 	return here
 }
+
+func linkLocal(a netip.AddrPort) bool { return a.Addr().IsLinkLocalUnicast() }
 
 func has(prefixes []netip.Prefix, a netip.AddrPort) bool {
 	return slices.ContainsFunc(prefixes, func(p netip.Prefix) bool { return p.Addr() == a.Addr() })

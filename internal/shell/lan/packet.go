@@ -157,7 +157,7 @@ func sightings(m *dns.Message) (found []sighting) {
 			case *dns.AAAAResource:
 				ip = netip.AddrFrom16(body.AAAA)
 			}
-			if ip.IsGlobalUnicast() && sameName(other.Header.Name, srv.Target) && len(s.addrs) < maxAddrs {
+			if (ip.IsGlobalUnicast() || ip.IsLinkLocalUnicast()) && sameName(other.Header.Name, srv.Target) && len(s.addrs) < maxAddrs {
 				s.addrs = append(s.addrs, netip.AddrPortFrom(ip, srv.Port).String())
 			}
 		}
