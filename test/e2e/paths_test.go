@@ -93,6 +93,9 @@ func TestCommandsTakePathsAsOtherProgramsDo(t *testing.T) {
 	wantFailure(t, tryIn(a, project, "", "rm", "../../README.md"), 1, "leads out of the folder")
 	wantFailure(t, tryIn(a, project, "", "rm", "none/../../README.md"), 1, "does not exist")
 	wantFailure(t, tryIn(b, project, "", "rm", "README.md"), 1, "another home")
+	if r := tryIn(b, project, "", "status"); !strings.Contains(r.Stderr, "another home") {
+		t.Errorf("in another home's folder, status gives %+v", r)
+	}
 	wantFailure(t, tryIn(a, project, "mkdir gone && cd gone && rmdir ../gone && ", "rm", "README.md"), 1, "has been removed")
 	if got := agreed(t, a, b); !maps.Equal(got, want) {
 		t.Errorf("after the refusals the folder has %q, want %q", got, want)

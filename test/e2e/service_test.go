@@ -229,3 +229,49 @@ func TestANewHomeRefusesAWeakPassphrase(t *testing.T) {
 	n.Run("join", code, "--name", "laptop")
 	admin.Run("admin", "init", "--name", "helpdesk", "--hub", admin.Addr)
 }
+
+func TestARecoveryKeyOpensABackupWithoutItsKeyring(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n, fresh := newDesktop(t, w), w.Node("laptop"), w.Node("fresh")
+	n.Env = append(session.env, "LOCKBOX_UNLOCK_FILE=")
+	logOut := session.logIn(t)
+	if said := n.Run("init", "--name", "laptop"); !strings.Contains(said, "keyring") || !strings.Contains(said, "recovery-key") {
+		t.Errorf("init says %q", said)
+	}
+	n.Up()
+	n.Save("thesis", "years")
+	key := n.Run("recovery-key")
+	n.Stop()
+	logOut()
+	must(t, os.CopyFS(fresh.Home, os.DirFS(n.Home)))
+	fresh.Env = slices.Clone(n.Env)
+	wantFailure(t, fresh.Try(nil, "export", w.Path("out")), 1, "recovery key")
+	fresh.Env = append(fresh.Env, "LOCKBOX_UNLOCK_FILE="+w.WriteFile("key", key))
+	fresh.Run("export", w.Path("out"))
+	fresh.Init("--new-circle")
+	if fresh.Up(); string(w.ReadFile("out/thesis")) != "years" || fresh.Cat("thesis") != "years" {
+		t.Error("the file is not back")
+	}
+}
+
+func TestEachHomeHasAServiceThatOutlastsAnUpgrade(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, link := newDesktop(t, w), w.Path("user/bin/lockbox")
+	must(t, os.Symlink(w.Binary, link))
+	homes, units := []*proctest.Node{w.Node("private"), w.Node("work")}, [2]struct{ File string }{}
+	for i, n := range slices.Concat(homes, homes) {
+		if n.Program, n.Env = link, slices.Concat(n.Env, session.env); i < len(homes) {
+			n.Init()
+		}
+		n.JSON(&units[i%2], "service", "install")
+	}
+	for i, n := range homes {
+		if unit, err := os.ReadFile(units[i].File); !strings.Contains(string(unit), fmt.Sprintf(`%q "up" "--home=%s"`, link, n.Home)) {
+			t.Errorf("%s has the unit %s: %v", n.Name, unit, err)
+		}
+		n.Run("service", "uninstall")
+		wantFailure(t, n.Try(nil, "service", "uninstall"), 1, "no service")
+	}
+}

@@ -109,7 +109,7 @@ func (c company) untilAlone(ctx context.Context) error {
 			connected = time.Now()
 		case len(c.device.Log().Members()) == 1:
 			return errOnlyMember
-		case c.device.Replica().ExpectsMember():
+		case c.device.ExpectsMember():
 		case time.Since(connected) > dialGrace:
 			return errUnreachable
 		}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/term"
 
+	"lockbox/internal/front/api"
 	"lockbox/internal/front/transfer"
 	"lockbox/internal/shell/device"
 )
@@ -28,7 +29,8 @@ type joined struct {
 	Phrase string `json:"phrase,omitempty"`
 }
 
-func (e *env) showNextStep(m device.Membership) {
+func (e *env) showNextStep(m device.Membership, cfg device.Config) {
+	e.showSeal(m, cfg.Secret)
 	if m.Kept {
 		e.printf("The files whose content was in this home are kept.")
 	}
@@ -74,7 +76,7 @@ func (c *initCmd) Run(e *env) error {
 		e.printf("Founded a circle, with %s as its first device.\n", c.Name)
 		e.showPhrase(phrase)
 		e.printf("")
-		e.showNextStep(m)
+		e.showNextStep(m, cfg)
 	})
 	if err = cmp.Or(err, e.delivered()); err != nil {
 		return fmt.Errorf("the circle's phrase could not be written, so run this again with --new-circle: %w", err)
@@ -105,7 +107,7 @@ func (c *joinCmd) Run(ctx context.Context, e *env) error {
 	}
 	return e.result(joined{Circle: m.Circle.String(), Device: m.Device.String()}, func() {
 		e.printf("%s has joined the circle.", c.Name)
-		e.showNextStep(m)
+		e.showNextStep(m, cfg)
 	})
 }
 
@@ -121,8 +123,11 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	}
 	d, err := device.OpenForExport(cfg)
 	if errors.Is(err, device.ErrInUse) {
-		return fmt.Errorf("%w; while it runs, `lockbox get` does the same", err)
-	} else if err != nil {
+		if s, _ := api.NewClient(cfg.Home).Status(ctx); s.State == "member" {
+			err = fmt.Errorf("%w; while it runs, `lockbox get` does the same", err)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	unknownSize := func(context.Context) int64 { return 0 }

@@ -48,12 +48,15 @@ func (doctorCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return errors.New("not everything can be reached")
 }
 
-// whatDeviceKnows asks the running device. Without one, the remembered peers
+// whatDeviceKnows asks the running device. Without one, or if it is locked, the remembered peers
 // stand in for the members.
 func whatDeviceKnows(ctx context.Context, client *api.Client, book mesh.Book) (*doctor.Report, error) {
 	report := &doctor.Report{Addresses: []string{}, Peers: []doctor.Peer{}}
 	status, err := client.Status(ctx)
-	if errors.Is(err, api.ErrNotRunning) {
+	if err == nil && status.State == doctor.Locked {
+		report.State, report.Problems = status.State, []string{status.Verdict}
+	}
+	if errors.Is(err, api.ErrNotRunning) || report.State == doctor.Locked {
 		for _, id := range slices.SortedFunc(maps.Keys(book), circle.Compare) {
 			report.Peers = append(report.Peers, doctor.Peer{Key: id, ID: id.String(), Name: text.ShortID(id.String())})
 		}

@@ -17,6 +17,9 @@ import (
 // resolvePaths rewrites a command's arguments that are tagged `folder`, so that
 // each names what the user meant. See folderPath.
 func (e *env) resolvePaths(ctx context.Context, command *kong.Node) error {
+	if command.Tag.Has("whole") {
+		return e.checkFolder()
+	}
 	values := command.Positional
 	for _, flag := range command.Flags {
 		values = append(values, flag.Value)
@@ -40,6 +43,20 @@ func (e *env) resolvePaths(ctx context.Context, command *kong.Node) error {
 		}
 		v.SetString(resolved)
 	}
+	return nil
+}
+
+// checkFolder is for a command that speaks of the whole folder, which a user takes to be the one that they are in.
+func (e *env) checkFolder() error {
+	cwd, _ := place.Of(".") // A directory that has gone is in no folder.
+	home, err := e.home(deviceRole)
+	if err != nil || cwd == nil || sameFile(home, cwd.Home) {
+		return err
+	}
+	if e.homeFlag == "" {
+		return fmt.Errorf("this directory is in the folder of another home: add --home %s", cwd.Home)
+	}
+	e.notef("This is about the home %s. You are in the folder of another home: for that, add --home %s", home, cwd.Home)
 	return nil
 }
 

@@ -37,6 +37,8 @@ type root struct {
 	Join    joinCmd    `cmd:"" group:"Setting up" help:"Join a circle with an invite code."`
 	Service serviceCmd `cmd:"" group:"Setting up" help:"Start the device at login."`
 
+	RecoveryKey recoveryKeyCmd `cmd:"" group:"Setting up" help:"Print a secret that opens a backup of this home."`
+
 	Put       putCmd       `cmd:"" group:"Files" help:"Save a file or a tree in the folder."`
 	Get       getCmd       `cmd:"" group:"Files" help:"Write a file or a tree out to the local disk."`
 	Cat       catCmd       `cmd:"" group:"Files" help:"Print a file."`
@@ -49,13 +51,13 @@ type root struct {
 	Unignore  unignoreCmd  `cmd:"" group:"Files" help:"Sync the ignored files that no rule covers any more."`
 	History   historyCmd   `cmd:"" group:"Files" help:"List a path's versions."`
 	Restore   restoreCmd   `cmd:"" group:"Files" help:"Bring back a version, or undo what a device changed."`
-	Conflicts conflictsCmd `cmd:"" group:"Files" help:"List the conflict copies."`
+	Conflicts conflictsCmd `cmd:"" whole:"" group:"Files" help:"List the conflict copies."`
 	Export    exportCmd    `cmd:"" group:"Files" help:"Write the files out of a home, with no daemon and no network."`
 
-	Status  statusCmd  `cmd:"" group:"Checking" help:"Say whether it is safe to close the lid."`
-	Sync    syncCmd    `cmd:"" group:"Checking" help:"Wait until this device and those online hold the same files."`
+	Status  statusCmd  `cmd:"" whole:"" group:"Checking" help:"Say whether it is safe to close the lid."`
+	Sync    syncCmd    `cmd:"" whole:"" group:"Checking" help:"Wait until this device and those online hold the same files."`
 	Inspect inspectCmd `cmd:"" group:"Checking" help:"Show who can read a file and who holds it."`
-	Verify  verifyCmd  `cmd:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
+	Verify  verifyCmd  `cmd:"" whole:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
 	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached."`
 
 	Devices devicesCmd `cmd:"" group:"Devices" help:"List the circle's devices."`

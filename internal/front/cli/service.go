@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
@@ -14,8 +13,6 @@ import (
 	"lockbox/internal/shell/device"
 	"lockbox/internal/storage/identity"
 )
-
-const homeArg = "--home="
 
 type serviceCmd struct {
 	Install   serviceInstallCmd   `cmd:"" help:"Start the device now and at each login, with the flags of 'up'."`
@@ -53,7 +50,7 @@ func (c *serviceInstallCmd) Run(ctx context.Context, e *env, client *api.Client)
 
 // spec returns the command that runs the device as it would run from here.
 func (c *serviceInstallCmd) spec(home string) (spec service.Spec, err error) {
-	program, err := os.Executable()
+	program, err := service.Program()
 	if err != nil {
 		return spec, err
 	}
@@ -62,7 +59,7 @@ func (c *serviceInstallCmd) spec(home string) (spec service.Spec, err error) {
 			return spec, err
 		}
 	}
-	spec.Command = append([]string{program, "up", homeArg + home}, c.args()...)
+	spec.Command = append([]string{program, "up", service.HomeArg + home}, c.args()...)
 	if file := os.Getenv(identity.UnlockFileVar); file != "" {
 		file, err = disk.Abs(file)
 		spec.Env = []string{identity.UnlockFileVar + "=" + file}
@@ -78,6 +75,7 @@ func (f upFlags) args() (args []string) {
 		}
 	}
 	add("listen", f.Listen, f.Listen != "")
+	add("advertise", f.Advertise, f.Advertise != "")
 	add("mount", f.Mount, f.Mount != "")
 	add("no-lan", f.NoLAN, f.NoLAN)
 	add("upload-limit", f.UploadLimit, f.UploadLimit != 0)
@@ -126,12 +124,10 @@ func (serviceUninstallCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	homes := []string{own}
-	for _, word := range service.Command() {
-		if home, ok := strings.CutPrefix(word, homeArg); ok && home != own {
-			homes = []string{home, own}
-		}
+	if served := service.Homes(); e.homeFlag == "" && len(served) == 1 && served[0] != own {
+		homes = []string{served[0], own}
 	}
-	file, err := service.Uninstall()
+	file, err := service.Uninstall(homes[0])
 	if err != nil && !errors.Is(err, service.ErrNotInstalled) {
 		return err
 	}

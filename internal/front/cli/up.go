@@ -18,11 +18,13 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/drafts"
+	"lockbox/internal/shell/mesh"
 )
 
 // upFlags say how a device runs.
 type upFlags struct {
 	Listen        string    `placeholder:"ADDR" help:"Where to listen for other devices. By default, the port used last time."`
+	Advertise     string    `placeholder:"HOST:PORT" help:"Tell the members that this device can also be reached here, as through a router's forwarded port. It is remembered, until you give 'none'."`
 	Mount         string    `placeholder:"DIR" help:"Show the folder in this directory."`
 	NoLAN         bool      `name:"no-lan" help:"Do not look for other devices on the local network."`
 	UploadLimit   byteSize  `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
@@ -31,6 +33,9 @@ type upFlags struct {
 	HistoryDays   *uint16   `placeholder:"30" help:"How many days old versions stay restorable. 0 keeps none. It is remembered."`
 	HistorySize   *byteSize `placeholder:"SIZE" help:"The space that old versions may take, such as 20GB. It is remembered."`
 }
+
+// Validate is called by the parser.
+func (f upFlags) Validate() error { return mesh.CheckAdvertise(f.Advertise) }
 
 func (f upFlags) retention() (r folder.Retention) {
 	if f.HistoryDays != nil {
@@ -72,6 +77,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	}
 	var log upLog
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e)
+	cfg.Advertise = c.Advertise
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	if cfg.Retention = c.retention(); c.CacheSize != nil {
 		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)

@@ -23,6 +23,9 @@ import (
 // patience is how long an address has to answer.
 const patience = 4 * time.Second
 
+// Locked is the State of a device whose process is up, but has no keys and so no connections.
+const Locked = "locked"
+
 // A Report starts as what the device knows, and Examine adds the findings.
 type Report struct {
 	Running      bool     `json:"running"`
@@ -177,7 +180,7 @@ func (r *Report) judge() {
 	removed := r.Running && r.State != "member" && r.State != "catching-up"
 	local := len(r.Addresses) == 1 && (strings.HasPrefix(r.Addresses[0], "127.") || strings.HasPrefix(r.Addresses[0], "[::1]"))
 	absent := slices.ContainsFunc(r.Peers, func(p Peer) bool { return !p.Online })
-	problem(!r.Running, "This device is not running. Start it with `lockbox up`.")
+	problem(!r.Running && r.State != Locked, "This device is not running. Start it with `lockbox up`.")
 	problem(removed, "This device is out of its circle ("+r.State+"), so members and hubs turn it away. See `lockbox join`.")
 	problem(local && absent, "This device listens on loopback only, so no other machine can dial it. Check its network, and --listen.")
 	if len(r.Hubs) > 0 && !answers(r.Hubs) {

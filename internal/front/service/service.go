@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"html"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,25 +33,26 @@ type manager struct {
 	start, stop [][]string
 }
 
-func currentManager() (*manager, error) {
+// managerOf returns the system's manager for the service of a name.
+func managerOf(name string) (*manager, error) {
 	switch runtime.GOOS {
 	case "linux":
 		config, err := os.UserConfigDir()
 		systemctl := func(args ...string) []string { return append([]string{"systemctl", "--user"}, args...) }
 		return &manager{
-			file:    filepath.Join(config, "systemd", "user", "lockbox.service"),
+			file:    filepath.Join(config, "systemd", "user", name+".service"),
 			render:  systemdUnit,
 			command: systemdCommand,
-			start:   [][]string{systemctl("daemon-reload"), systemctl("enable", "lockbox.service"), systemctl("restart", "lockbox.service")},
-			stop:    [][]string{systemctl("disable", "--now", "lockbox.service")},
+			start:   [][]string{systemctl("daemon-reload"), systemctl("enable", name+".service"), systemctl("restart", name+".service")},
+			stop:    [][]string{systemctl("disable", "--now", name+".service")},
 		}, err
 	case "darwin":
 		home, err := os.UserHomeDir()
-		file := filepath.Join(home, "Library", "LaunchAgents", "lockbox.plist")
+		file := filepath.Join(home, "Library", "LaunchAgents", name+".plist")
 		return &manager{
 			file: file,
 			render: func(spec Spec) string {
-				return launchdAgent(spec, filepath.Join(home, "Library", "Logs", "lockbox.log"))
+				return launchdAgent(spec, name, filepath.Join(home, "Library", "Logs", name+".log"))
 			},
 			command: launchdCommand,
 			start:   [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
@@ -63,9 +63,9 @@ func currentManager() (*manager, error) {
 }
 
 // Install starts the command now and at each login, in place of any installed
-// before. It returns the file that it wrote.
+// before for the same home. It returns the file that it wrote.
 func Install(spec Spec) (file string, err error) {
-	m, err := currentManager()
+	m, err := managerOf(nameFor(homeIn(spec.Command)))
 	if err != nil {
 		return "", err
 	}
@@ -82,26 +82,16 @@ func Install(spec Spec) (file string, err error) {
 	return m.file, nil
 }
 
-// Command returns the command that is installed, or nil if none can be read.
-func Command() []string {
-	m, err := currentManager()
-	if err != nil {
-		return nil
-	}
-	rendered, _ := os.ReadFile(m.file)
-	return m.command(string(rendered))
-}
-
 // ErrNotInstalled means that there is nothing to uninstall.
-var ErrNotInstalled = errors.New("no service is installed")
+var ErrNotInstalled = errors.New("no service is installed for this home")
 
 // Uninstall undoes Install, and returns the file that it removed.
-func Uninstall() (file string, err error) {
-	m, err := currentManager()
+func Uninstall(home string) (file string, err error) {
+	m, err := managerOf(nameFor(home))
 	if err != nil {
 		return "", err
 	}
-	if _, err := os.Stat(m.file); errors.Is(err, fs.ErrNotExist) {
+	if !sameHome(m.home(), home) {
 		return "", ErrNotInstalled
 	}
 	if err := run(m.stop); err != nil {
@@ -168,7 +158,7 @@ func launchdCommand(agent string) []string {
 }
 
 // launchdAgent names a log, since launchd would discard the output.
-func launchdAgent(spec Spec, log string) string {
+func launchdAgent(spec Spec, name, log string) string {
 	var command, env strings.Builder
 	for _, word := range spec.Command {
 		fmt.Fprintf(&command, "<string>%s</string>", html.EscapeString(word))
@@ -179,13 +169,13 @@ func launchdAgent(spec Spec, log string) string {
 	}
 	return fmt.Sprintf(`<?xml version="1.0" encoding="UTF-8"?>
 <plist version="1.0"><dict>
-<key>Label</key><string>lockbox</string>
-<key>ProgramArguments</key><array>%s</array>
+<key>Label</key><string>%[4]s</string>
+<key>ProgramArguments</key><array>%[1]s</array>
 <key>EnvironmentVariables</key><dict>%s</dict>
 <key>StandardOutPath</key><string>%[3]s</string>
 <key>StandardErrorPath</key><string>%[3]s</string>
 <key>RunAtLoad</key><true/>
 <key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
 </dict></plist>
-`, &command, &env, html.EscapeString(log))
+`, &command, &env, html.EscapeString(log), name)
 }

@@ -31,13 +31,13 @@ func TestLaunchdAgentKeepsArgumentsLiteral(t *testing.T) {
 	var plist struct {
 		Command []string `xml:"dict>array>string"`
 	}
-	if err := xml.Unmarshal([]byte(launchdAgent(awkward, "/log")), &plist); err != nil || !slices.Equal(plist.Command, awkward.Command) {
+	if err := xml.Unmarshal([]byte(launchdAgent(awkward, firstName, "/log")), &plist); err != nil || !slices.Equal(plist.Command, awkward.Command) {
 		t.Errorf("got %q, %v", plist.Command, err)
 	}
 }
 
 func TestTheCommandIsReadBack(t *testing.T) {
-	for _, got := range [][]string{systemdCommand(systemdUnit(awkward)), launchdCommand(launchdAgent(awkward, "/log"))} {
+	for _, got := range [][]string{systemdCommand(systemdUnit(awkward)), launchdCommand(launchdAgent(awkward, firstName, "/log"))} {
 		if !slices.Equal(got, awkward.Command) {
 			t.Errorf("got %q", got)
 		}
@@ -45,7 +45,7 @@ func TestTheCommandIsReadBack(t *testing.T) {
 }
 
 func TestLaunchdAgentHasALog(t *testing.T) {
-	if agent := launchdAgent(awkward, "/a&b.log"); !strings.Contains(agent, "<key>StandardErrorPath</key><string>/a&amp;b.log</string>") {
+	if agent := launchdAgent(awkward, firstName, "/a&b.log"); !strings.Contains(agent, "<key>StandardErrorPath</key><string>/a&amp;b.log</string>") {
 		t.Error(agent)
 	}
 }

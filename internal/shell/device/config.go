@@ -32,6 +32,8 @@ type Config struct {
 	Reseal func(home disk.FS, from, to func(use string) []byte) error
 	// Listen is "host:port". By default it is the port of the last run.
 	Listen string
+	// Advertise is as in package mesh.
+	Advertise string
 	// Version is the program's, which an organisation's admins get to see.
 	Version string
 	// LAN turns on discovery by mDNS.

@@ -34,6 +34,8 @@ type Membership struct {
 	Device circle.DeviceID
 	// Kept says that the home had been a member before, and has kept its files.
 	Kept bool
+	// Guarded says that the home is under the hub policy.
+	Guarded bool
 }
 
 // Init founds a circle, and returns its owner phrase, which nothing stores. The
@@ -84,6 +86,9 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	if err := h.confirmMove(old); err != nil {
 		return m, "", err
 	}
+	if err := h.rehearse(); err != nil {
+		return m, "", err
+	}
 	keys, keysErr := identity.Generate(h.Rand, name)
 	phrase, owner, ownerErr := newOwner(h.Rand)
 	if err := errors.Join(keysErr, ownerErr); err != nil {
@@ -114,6 +119,21 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 		leave()
 	}
 	return m, phrase, err
+}
+
+// rehearse does what could fail here, before anything is made on a hub or in a log, where it
+// could not be unmade. It settles the home's secret, and tries the disk with about what enter writes.
+func (h *home) rehearse() error {
+	const trialFile, trialSize = "trial", 32 << 10
+	sealed, err := identity.Seal(h.Secret, make([]byte, trialSize))
+	if err != nil {
+		return err
+	}
+	err = disk.WriteFile(h.Disk, trialFile, sealed)
+	if err = errors.Join(err, disk.Discard(h.Disk, trialFile)); err != nil {
+		return fmt.Errorf("write to the home: %w", err)
+	}
+	return nil
 }
 
 // mayBeMember is true of a home that has lost its log, as well as of a live one.
@@ -149,6 +169,9 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		err = h.confirmMove(old)
 	} else if old != nil {
 		err = h.confirmReturn(old)
+	}
+	if err == nil {
+		err = h.rehearse()
 	}
 	if err != nil {
 		return Membership{}, err
@@ -308,5 +331,5 @@ func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book
 	}
 	h.noteBirth(keys.ID)
 	h.discardRetractions(keys.ID)
-	return Membership{Circle: keys.Circle, Device: keys.ID, Kept: old != nil}, nil
+	return Membership{Circle: keys.Circle, Device: keys.ID, Kept: old != nil, Guarded: keys.Ticket != nil}, nil
 }

@@ -62,7 +62,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 	n.desk.Admitted = func(newcomer circle.DeviceID) { watch.Joined(newcomer, time.Now()) }
 	n.mesh, err = mesh.Listen(mesh.Config{
 		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
-		Upload: h.UploadLimit, Download: h.DownloadLimit,
+		Upload: h.UploadLimit, Download: h.DownloadLimit, Advertise: h.Advertise,
 		Log:     r.Log,
 		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
 		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
@@ -182,6 +182,19 @@ func (d *Device) Peers() []mesh.Peer {
 		return n.mesh.Peers()
 	}
 	return nil
+}
+
+// ExpectsMember reports whether a session with another member may be on its way. A far relay
+// takes seconds, so that holds while a hub lists a member, or is still being dialled for the first time.
+func (d *Device) ExpectsMember() bool {
+	hub := d.Hub()
+	if hub == nil {
+		return d.replica.ExpectsMember()
+	}
+	listed := func(m circle.Device) bool { return m.ID != d.id && hub.Online(m.ID) }
+	status := hub.Status()
+	dialling := status.Hub == "" && status.Err == nil
+	return dialling || slices.ContainsFunc(d.Log().Members(), listed) || d.replica.ExpectsMember()
 }
 
 // cloned returns the members, this one included, that run on two machines at once.

@@ -29,6 +29,8 @@ type bookFile struct {
 	Circle  string              `json:"circle,omitempty"` // empty until the first run after a join
 	Port    uint16              `json:"port,omitempty"`
 	Peers   map[string][]string `json:"peers"`
+	// Advertise is what the device was last told of its own address.
+	Advertise string `json:"advertise,omitempty"`
 	// Far has the peers that were last reached over QUIC.
 	Far []string `json:"far,omitempty"`
 	// Joined is when Remember wrote the book. The first run drops it.
@@ -144,6 +146,7 @@ type writtenPeer struct {
 
 func (m *Mesh) bookFile() bookFile {
 	f, book := bookFile{Circle: m.roster.log.ID().String(), Port: m.port.bound.Port()}, m.roster.book()
+	f.Advertise = m.port.advertised
 	f.setBook(book)
 	m.written = written{m.roster.log.ID(), map[circle.DeviceID]writtenPeer{}}
 	for id, addrs := range book {

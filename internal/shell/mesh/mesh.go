@@ -28,7 +28,11 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Listen is "host:port". With no port, or port 0, the port of the last run
 	// is used if it is free, so that addresses which peers remember stay good.
-	Listen  string
+	Listen string
+	// Advertise is a further address at which members are told to dial, such as a router's
+	// forwarded port. If it is empty, the last run's holds.
+	Advertise string
+
 	Network link.Network
 	Disk    disk.FS // the home
 	LAN     bool    // find and announce devices by mDNS
@@ -128,6 +132,7 @@ func Listen(cfg Config) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.Advertise = advertising(cfg.Advertise, file.Advertise)
 	s := &shell{cfg: cfg, poke: make(chan struct{}, 1)}
 	if s.port, err = openPort(&cfg, file.Port); err != nil {
 		return nil, err

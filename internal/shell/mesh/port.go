@@ -23,6 +23,8 @@ type port struct {
 	udp      *link.Endpoint // nil if there is none
 	bound    netip.AddrPort
 	up, down *link.Limit
+	// advertised is an address that the user has given, or "".
+	advertised string
 
 	mu        sync.Mutex
 	local     []netip.Addr // the machine's addresses, if we listen on them all
@@ -32,7 +34,7 @@ type port struct {
 }
 
 func openPort(cfg *Config, last uint16) (_ *port, err error) {
-	o := &port{up: link.NewLimit(cfg.Upload), down: link.NewLimit(cfg.Download)}
+	o := &port{up: link.NewLimit(cfg.Upload), down: link.NewLimit(cfg.Download), advertised: cfg.Advertise}
 	addr := cfg.Listen
 	if addr == "" {
 		addr = ":0"
@@ -54,6 +56,7 @@ func openPort(cfg *Config, last uint16) (_ *port, err error) {
 		o.local = localAddrs()
 		o.addrs = announced(o.local, o.bound.Port())
 	}
+	o.addrs = o.withAdvertised(o.addrs)
 	o.listenUDP(cfg)
 	return o, nil
 }
@@ -104,7 +107,7 @@ func (o *port) everyNetwork() (addrs []string) {
 		return slices.Clone(o.addrs)
 	}
 	for _, ip := range o.local {
-		if ip.IsGlobalUnicast() {
+		if ip.IsGlobalUnicast() || ip.IsLinkLocalUnicast() {
 			addrs = append(addrs, netip.AddrPortFrom(ip, o.bound.Port()).String())
 		}
 	}
@@ -147,7 +150,7 @@ func (o *port) move(local []netip.Addr) (changed, lost bool) {
 		return false, false
 	}
 	lost = slices.ContainsFunc(o.local, func(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !slices.Contains(local, ip) })
-	o.local, o.addrs = local, announced(local, o.bound.Port())
+	o.local, o.addrs = local, o.withAdvertised(announced(local, o.bound.Port()))
 	o.public, o.reflected = netip.AddrPort{}, time.Time{}
 	return true, lost
 }

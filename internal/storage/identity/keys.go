@@ -156,7 +156,7 @@ func Load(home disk.FS, name string, with Secret) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain, err := Open(with, sealed)
+	plain, err := openIn(home, with, sealed)
 	if err != nil {
 		return nil, err
 	}

@@ -18,15 +18,25 @@ func Lend(home disk.FS, from, to Secret) error {
 	if err != nil {
 		return err
 	}
-	plain, err := Open(from, sealed)
+	plain, err := openIn(home, from, sealed)
 	if clear(plain); err != nil {
 		return err
 	}
-	former := Export(from)
+	first := from
+	if lent, err := Lent(home); err != nil {
+		return err
+	} else if lent { // It is a backup, which its recovery key has opened.
+		if first, err = formerSecret(home, from); err != nil {
+			return err
+		}
+	}
+	former := Export(first)
 	defer clear(former)
 	if sealed, err = Seal(to, former); err != nil {
 		return err
 	} else if err := disk.WriteFile(home, formerFile, sealed); err != nil {
+		return err
+	} else if err := linkRecovery(home, first, from, to); err != nil {
 		return err
 	}
 	return Reseal(home, KeysFile, from, to)
@@ -50,18 +60,8 @@ func Lent(home disk.FS) (bool, error) {
 // TakeBack undoes Lend, in a home that is Lent and whose device is not running. It changes nothing unless
 // to is the first secret, since a user who has forgotten that would be locked out.
 func TakeBack(home disk.FS, with, to Secret) error {
-	sealed, err := disk.ReadFile(home, formerFile)
-	if err != nil {
-		return err
-	}
-	plain, err := Open(with, sealed)
-	if errors.Is(err, ErrLocked) {
-		return fmt.Errorf("%s is damaged: restore it from a backup", formerFile)
-	} else if err != nil {
-		return err
-	}
-	defer clear(plain)
-	former, err := Import(plain)
+	var sealed []byte
+	former, err := formerSecret(home, with)
 	if err == nil {
 		sealed, err = Seal(former, nil)
 	}
@@ -74,5 +74,21 @@ func TakeBack(home disk.FS, with, to Secret) error {
 	if err != nil {
 		return err
 	}
-	return disk.Remove(home, formerFile)
+	return errors.Join(disk.Remove(home, formerFile), disk.Discard(home, recoveryFile))
+}
+
+// formerSecret returns the one that a Lent home had first.
+func formerSecret(home disk.FS, with Secret) (Secret, error) {
+	sealed, err := disk.ReadFile(home, formerFile)
+	if err != nil {
+		return nil, err
+	}
+	plain, err := openIn(home, with, sealed)
+	if errors.Is(err, ErrLocked) {
+		return nil, fmt.Errorf("%s is damaged: restore it from a backup", formerFile)
+	} else if err != nil {
+		return nil, err
+	}
+	defer clear(plain)
+	return Import(plain)
 }

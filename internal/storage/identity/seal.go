@@ -4,6 +4,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -18,6 +19,7 @@ import (
 
 	"golang.org/x/crypto/argon2"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 )
 
@@ -121,7 +123,10 @@ func Seal(with Secret, plain []byte) ([]byte, error) {
 
 // Open reverses Seal. A wrong secret gives ErrLocked, and so does damage past
 // the header, which cannot be told from one.
-func Open(with Secret, sealed []byte) ([]byte, error) {
+func Open(with Secret, sealed []byte) ([]byte, error) { return openIn(nil, with, sealed) }
+
+// openIn is Open for a file of a home, where a recovery key may lead to another key.
+func openIn(home disk.FS, with Secret, sealed []byte) ([]byte, error) {
 	m, salt, err := parseHeader(sealed)
 	if err != nil {
 		return nil, err
@@ -145,7 +150,13 @@ func Open(with Secret, sealed []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	forms := [][]byte{material}
+	recovery, isRecovery, mistyped := parseRecovery(material)
+	if isRecovery && mistyped == nil {
+		if plain, err := open(followRecovery(home, recovery, header)); err == nil {
+			return plain, nil
+		}
+	}
+	forms := [][]byte{material} // Even a recovery key may have been chosen as another home's passphrase.
 	if m == byPassphrase {
 		forms = spellings(material)
 	}
@@ -158,7 +169,16 @@ func Open(with Secret, sealed []byte) ([]byte, error) {
 			return plain, nil
 		}
 	}
-	return nil, ErrLocked
+	return nil, cmp.Or(mistyped, ErrLocked)
+}
+
+// InKeyring reports whether the system keyring has the secret of the file that was last opened or sealed.
+func InKeyring(with Secret) bool {
+	s := with.state()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m, _, _ := parseHeader(s.header)
+	return m == byKeyring
 }
 
 func parseHeader(sealed []byte) (method, []byte, error) {

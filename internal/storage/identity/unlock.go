@@ -71,11 +71,17 @@ func (u user) choose(salt []byte) (method, []byte, error) {
 func (u user) recall(m method, salt []byte) ([]byte, error) {
 	switch {
 	case m == byRawKey:
-		return nil, ErrLocked
+		return u.askRecovery(ErrLocked)
 	case m == byKeyring:
+		if key := u.recoveryInFile(); key != nil {
+			return key, nil
+		}
 		key, err := u.getFromKeyring(salt)
-		if err != nil {
-			return nil, fmt.Errorf("this home's secret is in the system keyring: log in to the desktop that made it and unlock the keyring (%s)", err.Error())
+		if errors.Is(err, errInterrupted) {
+			return nil, err
+		} else if err != nil {
+			return u.askRecovery(fmt.Errorf("this home's secret is in the system keyring: log in to the desktop that made it and unlock the keyring, "+
+				"or set %s to a file with the home's recovery key (%s)", UnlockFileVar, err.Error()))
 		}
 		return []byte(key), nil
 	case u.file != "":
@@ -86,6 +92,29 @@ func (u user) recall(m method, salt []byte) ([]byte, error) {
 		return nil, fmt.Errorf("this home needs its passphrase: set %s to a file that holds it (%w)", UnlockFileVar, err)
 	}
 	return p, nil
+}
+
+// recoveryInFile returns the content of the unlock file, if that is a recovery key.
+func (u user) recoveryInFile() []byte {
+	if u.file == "" {
+		return nil
+	}
+	text, _ := u.readFile() // It may be meant for another home.
+	if _, found, _ := parseRecovery(text); !found {
+		return nil
+	}
+	return text
+}
+
+// askRecovery asks for the recovery key of a home whose own secret is missing, for the given reason.
+func (u user) askRecovery(missing error) ([]byte, error) {
+	key, err := u.Ask("This machine cannot give the home's secret. Its recovery key: ")
+	if err != nil {
+		return nil, fmt.Errorf("%w; %w", missing, err)
+	} else if _, found, _ := parseRecovery(key); !found {
+		return nil, missing
+	}
+	return key, nil
 }
 
 // readFile ignores a final line ending, so that the file and the prompt agree.

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/storage/identity"
+)
+
+type recoveryKeyCmd struct{}
+
+func (recoveryKeyCmd) Run(e *env) error {
+	home, err := e.home(deviceRole)
+	if err != nil {
+		return err
+	}
+	key, err := identity.RecoveryKey(disk.Dir(home), e.secret())
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", home, device.ErrNoDevice)
+	} else if err != nil {
+		return err
+	}
+	return e.result(map[string]string{"recovery_key": key}, func() {
+		e.printf("%s", key)
+		e.notef("This opens any copy of %s. Keep it with the owner phrase, away from this device and its backups.", home)
+		e.notef("To use it, type it when asked for the home's secret, or put it in the file that %s names.", identity.UnlockFileVar)
+	})
+}
+
+// showSeal says what a backup of a new home will need.
+func (e *env) showSeal(m device.Membership, secret identity.Secret) {
+	seal := "the passphrase that you chose"
+	if identity.InKeyring(secret) {
+		seal = "a secret in this machine's keyring"
+	} else if file := os.Getenv(identity.UnlockFileVar); file != "" {
+		seal = "the secret in " + file
+	}
+	if m.Guarded {
+		e.printf("This home is sealed by %s, and by your organisation's hubs. A backup of it needs both.", seal)
+		return
+	}
+	e.printf("This home is sealed by %s. The owner phrase does not open a backup of it.", seal)
+	e.printf("If you will make backups, run `lockbox recovery-key` and keep what it prints.")
+}
