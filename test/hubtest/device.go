@@ -74,6 +74,15 @@ func (d *Device) Admit(name string) (*Device, error) {
 	return n, err
 }
 
+// Evict evicts another member, as the owner.
+func (d *Device) Evict(other *Device) error {
+	draft, err := d.Log().Evict(other.ID, d.ID, org.KeyOf(d.Owner))
+	if err != nil {
+		return err
+	}
+	return d.Sign(draft, d.Key, d.Owner)
+}
+
 // Sign signs a draft and adds it to the device's log.
 func (d *Device) Sign(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
 	return errors.Join(draft.Sign(keys...), d.Merge([][]byte{draft.Marshal()}))

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 type census struct {
 	mu      sync.Mutex
 	circles map[circle.ID]*counted
-	hubs    []*wire.Caller // those that answered
+	hubs    []reply[wire.Done] // of those that have not failed
 	partial *Partial
 }
 
@@ -32,10 +33,7 @@ func (lib *library) takeCensus(ctx context.Context) (*census, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.partial = absent(lib.lists.Hubs(), replies)
-	for _, r := range replies {
-		c.hubs = append(c.hubs, r.caller)
-	}
+	c.hubs = replies
 	if err := c.fetch(ctx, lib, func(one *counted) bool { return one.disputed != nil }); err != nil {
 		return nil, err
 	}
@@ -86,20 +84,29 @@ func (c *census) add(hub *wire.Caller, listings []dossier.Listing) {
 }
 
 // fetch merges every hub's dossier of some circles. It asks the hubs in turn, so
-// that each sends only what those before it lacked.
+// that each sends only what those before it lacked. One that fails makes the census partial.
 func (c *census) fetch(ctx context.Context, lib *library, wanted func(*counted) bool) error {
-	for _, hub := range c.hubs {
+	var answered []reply[wire.Done]
+	var failure error
+	for _, r := range c.hubs {
+		hub := r.caller
 		var have []wire.Have
 		for id, one := range c.circles {
 			if wanted(one) && slices.Contains(one.sources, hub) {
 				have = append(have, wire.HaveOf(lib.dossier(id)))
 			}
 		}
-		if err := lib.fetchAll(ctx, map[*wire.Caller][]wire.Have{hub: have}); err != nil {
-			return err
+		if err := lib.fetchAll(ctx, map[*wire.Caller][]wire.Have{hub: have})[hub]; err != nil {
+			failure = err
+		} else {
+			answered = append(answered, r)
 		}
 	}
-	return nil
+	c.hubs, c.partial = answered, absent(lib.lists.Hubs(), answered)
+	if ctx.Err() == nil && answered == nil {
+		return fmt.Errorf("%w: %w", ErrNoHub, failure)
+	}
+	return ctx.Err()
 }
 
 // count fills in an overview's figures.

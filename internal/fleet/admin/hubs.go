@@ -153,7 +153,9 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 			caller, absence := l.get(ctx)
 			if absence != nil {
 				unreached = errors.Join(unreached, absence)
-			} else if failure := op.pool.stock(ctx, l, caller); failure != nil {
+			} else if failure := op.pool.stock(ctx, l, caller); failure != nil && caller.Ended() {
+				unreached = errors.Join(unreached, failure)
+			} else if failure != nil {
 				err = errors.Join(err, failure)
 			} else {
 				stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})

@@ -40,7 +40,7 @@ func (lib *library) copyEvictions(ctx context.Context) ([]reply[wire.Index], err
 	if err != nil {
 		return nil, err
 	}
-	views, err := lib.views(ctx, "", replies)
+	views, replies, err := lib.views(ctx, "", replies)
 	if err != nil {
 		return nil, err
 	}

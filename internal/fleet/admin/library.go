@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,8 +54,8 @@ func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *
 	if err != nil {
 		return nil, nil, err
 	}
+	views, replies, err := lib.views(ctx, user, replies)
 	partial := absent(lib.lists.Hubs(), replies)
-	views, err := lib.views(ctx, user, replies)
 	if user != "" && partial.couldHideACircle() && len(lib.spareEnrolments(user, views)) > 0 {
 		for _, v := range views {
 			v.siblings = true
@@ -77,11 +78,45 @@ func (lib *library) spareEnrolments(user string, views []*view) []register.Entry
 	})
 }
 
-// views fetches and verifies what some hubs' indexes list.
-func (lib *library) views(ctx context.Context, user string, replies []reply[wire.Index]) ([]*view, error) {
-	views := map[circle.ID]*view{}
+// views fetches and verifies what some hubs' indexes list. A hub that fails meanwhile counts
+// as one that never answered, so it also returns the replies of the rest.
+func (lib *library) views(ctx context.Context, user string, replies []indexReply) ([]*view, []indexReply, error) {
+	for {
+		failed := lib.fetchAll(ctx, lib.wants(user, replies))
+		if len(failed) == 0 {
+			return lib.viewsOf(user, replies), replies, nil
+		}
+		first := replies[0].caller
+		replies = slices.DeleteFunc(replies, func(r indexReply) bool { return failed[r.caller] != nil })
+		if len(replies) == 0 || ctx.Err() != nil {
+			return nil, nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", ErrNoHub, failed[first]))
+		}
+	}
+}
+
+type indexReply = reply[wire.Index]
+
+// wants chooses one hub to ask for each dossier that differs from the library's.
+func (lib *library) wants(user string, replies []indexReply) map[*wire.Caller][]wire.Have {
 	sources := map[dossier.Digest]bool{}
 	wants := map[*wire.Caller][]wire.Have{}
+	for _, r := range replies {
+		for _, entry := range r.value.Entries {
+			have := wire.HaveOf(lib.dossier(entry.Circle))
+			if user != "" { // The digest covers last contacts only roughly.
+				have.Digest = dossier.Digest{}
+			}
+			if !sources[entry.Digest] && have.Digest != entry.Digest {
+				wants[r.caller], sources[entry.Digest] = append(wants[r.caller], have), true
+			}
+		}
+	}
+	return wants
+}
+
+// viewsOf adds what the indexes say to the dossiers that have been fetched.
+func (lib *library) viewsOf(user string, replies []indexReply) []*view {
+	views := map[circle.ID]*view{}
 	for _, r := range replies {
 		for _, entry := range r.value.Entries {
 			v := views[entry.Circle]
@@ -95,24 +130,14 @@ func (lib *library) views(ctx context.Context, user string, replies []reply[wire
 					v.holders[id]++
 				}
 			}
-			have := wire.HaveOf(lib.dossier(entry.Circle))
-			if user != "" { // The digest covers last contacts only roughly.
-				have.Digest = dossier.Digest{}
-			}
-			if !sources[entry.Digest] && have.Digest != entry.Digest {
-				wants[r.caller], sources[entry.Digest] = append(wants[r.caller], have), true
-			}
 		}
-	}
-	if err := lib.fetchAll(ctx, wants); err != nil {
-		return nil, err
 	}
 	for id, v := range views {
 		if v.Dossier = lib.dossier(id); v.User() == "" || user != "" && dossier.Fold(v.User()) != dossier.Fold(user) {
 			delete(views, id)
 		}
 	}
-	return slices.SortedFunc(maps.Values(views), func(x, y *view) int { return circle.Compare(x.Log.ID(), y.Log.ID()) }), nil
+	return slices.SortedFunc(maps.Values(views), func(x, y *view) int { return circle.Compare(x.Log.ID(), y.Log.ID()) })
 }
 
 // readIndex returns all the pages of an index, in order of circle.
@@ -138,26 +163,35 @@ func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index,
 	return index, nil
 }
 
-// fetchAll asks each hub for the rest of some dossiers, and merges the answers.
-func (lib *library) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have) error {
-	fetches, ctx := errgroup.WithContext(ctx)
+// fetchAll asks each hub for the rest of some dossiers, and merges the answers. It returns the hubs that failed.
+func (lib *library) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.Have) map[*wire.Caller]error {
+	var mu sync.Mutex
+	failed := map[*wire.Caller]error{}
+	var fetches errgroup.Group
 	fetches.SetLimit(fetchesAtOnce)
 	for hub, wanted := range wants {
 		slices.SortFunc(wanted, func(x, y wire.Have) int { return circle.Compare(x.Circle, y.Circle) })
 		for batch := range slices.Chunk(wanted, fetchBatch) {
 			fetches.Go(func() error {
-				return wire.FetchAll(ctx, hub, batch, func(updates []dossier.Update) {
-					for _, u := range updates {
-						_ = lib.self.ledger.keep(lib.merge(u).Log, lib.self.register.IsAdmin) // A full disk must not keep an admin from looking.
-					}
-				})
+				if err := wire.FetchAll(ctx, hub, batch, lib.take); err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					failed[hub] = err
+				}
+				return nil
 			})
 		}
 	}
-	if err := fetches.Wait(); err != nil {
-		return fmt.Errorf("a hub failed while answering; try again: %w", err)
+	_ = fetches.Wait()
+	return failed
+}
+
+// take merges some updates, and enters their evictions in the ledger.
+func (lib *library) take(updates []dossier.Update) {
+	for _, u := range updates {
+		// A full disk must not keep an admin from looking.
+		_ = lib.self.ledger.keep(lib.merge(u).Log, lib.self.register.IsAdmin)
 	}
-	return nil
 }
 
 func (lib *library) dossier(id circle.ID) *dossier.Dossier {

@@ -76,8 +76,41 @@ type restorer struct {
 	root    ed25519.PrivateKey
 	recover func(share.Ticket) (share.Share, error)
 	list    *org.HubList
-	hubs    map[org.Key]*wire.Caller // those that answer
-	partial *Partial
+	hubs    map[org.Key]*wire.Caller // those that answered at first
+	failed  sync.Map                 // has the keys of those that have not since
+}
+
+// callHub returns a hub's answer, or nil. A hub that has failed once counts as absent.
+func callHub[T any](ctx context.Context, r *restorer, hub org.Key, request wire.Message) *T {
+	if !r.reaches(hub) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shelfWait)
+	defer cancel()
+	answer, err := wire.Call[T](ctx, r.hubs[hub], request)
+	if err != nil {
+		r.failed.Store(hub, true)
+	}
+	return answer
+}
+
+func (r *restorer) reaches(hub org.Key) bool {
+	_, failed := r.failed.Load(hub)
+	return r.hubs[hub] != nil && !failed
+}
+
+// shortfall returns a *Partial if some hubs have been absent, and ErrNoHub if all have.
+func (r *restorer) shortfall(ctx context.Context) error {
+	var present []reply[wire.Done]
+	for _, hub := range r.list.Hubs {
+		if r.reaches(hub.Key) {
+			present = append(present, reply[wire.Done]{addr: hub.Addr})
+		}
+	}
+	if present == nil {
+		return cmp.Or(ctx.Err(), ErrNoHub)
+	}
+	return cmp.Or(ctx.Err(), absent(r.list, present).Err())
 }
 
 // newRestorer first gives the hubs this admin's evictions, which they may have lost.
@@ -100,7 +133,6 @@ func (lk *Locking) newRestorer(ctx context.Context) (*restorer, error) {
 			r.hubs[r.list.Hubs[i].Key] = reply.caller
 		}
 	}
-	r.partial = absent(r.list, replies)
 	return r, err
 }
 
@@ -145,13 +177,13 @@ func (l *lodged) count(g *generation, held wire.Testimony) {
 }
 
 // tickets gathers the tickets that a question asks for.
-func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[share.Home]*lodged, error) {
+func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[share.Home]*lodged {
 	found := map[share.Home]*lodged{}
 	question.Tickets = true
-	for key, hub := range r.hubs {
-		page, err := wire.Call[wire.Shares](ctx, hub, &question)
-		if err != nil {
-			return nil, err
+	for key := range r.hubs {
+		page := callHub[wire.Shares](ctx, r, key, &question)
+		if page == nil {
+			continue
 		}
 		counted := map[share.Home]bool{}
 		for _, held := range page.Held {
@@ -174,15 +206,15 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) (map[s
 			}
 		}
 	}
-	return found, nil
+	return found
 }
 
 // holders returns the hubs that have a piece of a home's share, even one from a release.
-func (r *restorer) holders(ctx context.Context, home share.Home) (keys []org.Key, err error) {
-	for key, hub := range r.hubs {
-		page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: []share.Home{home}})
-		if err != nil {
-			return nil, err
+func (r *restorer) holders(ctx context.Context, home share.Home) (keys []org.Key) {
+	for key := range r.hubs {
+		page := callHub[wire.Shares](ctx, r, key, &wire.ListShares{Homes: []share.Home{home}})
+		if page == nil {
+			continue
 		}
 		for _, held := range page.Held {
 			if account, err := held.Account.Open(); err == nil && account.Home == home && account.Holds {
@@ -190,18 +222,18 @@ func (r *restorer) holders(ctx context.Context, home share.Home) (keys []org.Key
 			}
 		}
 	}
-	return keys, nil
+	return keys
 }
 
 // deposit gives pieces to the keepers that lack them, and adds those that take them to sound.
-func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) (changed map[share.Home]bool, err error) {
+func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) map[share.Home]bool {
 	batches, changed := map[org.Key]*share.Restoration{}, map[share.Home]bool{}
 	for hub := range r.hubs {
 		batches[hub] = &share.Restoration{Root: r.list.Root, Hub: hub, Once: once}
 	}
 	for home, l := range homes {
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
-		inReach := slices.DeleteFunc(keepers.Of(r.list, home.Circle), func(h org.Hub) bool { return r.hubs[h.Key] == nil })
+		inReach := slices.DeleteFunc(keepers.Of(r.list, home.Circle), func(h org.Hub) bool { return !r.reaches(h.Key) })
 		if l.whole && len(inReach) < share.Needed(r.list) { // One piece would take the whole share's place.
 			continue
 		}
@@ -227,9 +259,9 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 		if batch.Deposits == nil && batch.Beside == nil {
 			continue
 		}
-		restored, err := wire.Call[wire.Restored](ctx, r.hubs[hub], &wire.Restore{Restoration: share.Sign(*batch, r.root)})
-		if err != nil {
-			return nil, err
+		restored := callHub[wire.Restored](ctx, r, hub, &wire.Restore{Restoration: share.Sign(*batch, r.root)})
+		if restored == nil {
+			continue
 		}
 		for _, home := range restored.Homes {
 			if l := homes[home]; l != nil {
@@ -237,7 +269,7 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 			}
 		}
 	}
-	return changed, nil
+	return changed
 }
 
 // addBeside adds the pieces of a home's other generations that some keepers lack, the latest first.
@@ -259,32 +291,25 @@ func (r *restorer) addBeside(batches map[org.Key]*share.Restoration, l *lodged, 
 
 // restore gives each keeper the pieces that it lacks, of the members whose ticket is on any
 // hub and that may selects. It returns for how many homes it did so. Calls of may do not overlap.
-func (r *restorer) restore(ctx context.Context, may func(share.Home, *lodged) bool) (homes int, err error) {
+func (r *restorer) restore(ctx context.Context, may func(share.Home, *lodged) bool) (homes int) {
 	var mu sync.Mutex
-	shelves, ctx := errgroup.WithContext(ctx)
+	var shelves errgroup.Group
 	shelves.SetLimit(shelvesAtOnce)
 	for shelf := range vault.Shelves {
 		shelves.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, shelfWait)
-			defer cancel()
-			found, err := r.tickets(ctx, wire.ListShares{Shelf: uint8(shelf)})
-			if err != nil {
-				return err
-			}
+			found := r.tickets(ctx, wire.ListShares{Shelf: uint8(shelf)})
 			mu.Lock()
 			maps.DeleteFunc(found, func(home share.Home, l *lodged) bool { return !may(home, l) })
 			mu.Unlock()
-			changed, err := r.deposit(ctx, found, false)
+			changed := r.deposit(ctx, found, false)
 			mu.Lock()
 			defer mu.Unlock()
 			homes += len(changed)
-			return err
+			return nil
 		})
 	}
-	if err := shelves.Wait(); err != nil {
-		return homes, fmt.Errorf("a hub failed while shares were being restored; try again: %w", err)
-	}
-	return homes, nil
+	_ = shelves.Wait()
+	return homes
 }
 
 // RestoreShares gives each keeper the pieces that it lacks, and returns for how many homes
@@ -302,7 +327,7 @@ func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes 
 	}
 	var damage error
 	withheld := 0
-	homes, err = r.restore(ctx, func(home share.Home, l *lodged) bool {
+	homes = r.restore(ctx, func(home share.Home, l *lodged) bool {
 		switch lost := lk.self.ledger.damage(func(id circle.ID) bool { return id == home.Circle }); {
 		case l.standing():
 			return true
@@ -315,11 +340,11 @@ func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes 
 		}
 		return false
 	})
-	if err == nil && withheld > 0 {
+	if withheld > 0 {
 		err = fmt.Errorf("%w of %s, which an admin may have evicted: have %s run `lockbox admin refill`, and run this again. To go on without an admin's evictions, give --without NAME",
 			ErrForgotten, text.Count(withheld, "device"), strings.Join(awaited, " and "))
 	}
-	return homes, cmp.Or(err, damage, r.partial.Err())
+	return homes, cmp.Or(err, damage, r.shortfall(ctx))
 }
 
 // awaitedAdmins names the other admins whose ledgers some hub has yet to be given, and the
@@ -356,7 +381,7 @@ func (lk *Locking) moveShares(ctx context.Context, before map[share.Home]bool) (
 	}
 	standing = map[share.Home]bool{}
 	if r, err := lk.newRestorer(ctx); err == nil {
-		_, _ = r.restore(ctx, func(home share.Home, l *lodged) bool {
+		r.restore(ctx, func(home share.Home, l *lodged) bool {
 			standing[home] = l.standing()
 			return l.standing() || before[home]
 		})
@@ -380,8 +405,8 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	if t.device.State == circle.Member {
 		return device, fmt.Errorf("%s is a member, and needs no release: if it cannot unlock, run `lockbox admin restore-shares`", t.device.Name)
 	}
-	found, err := r.tickets(ctx, wire.ListShares{Homes: []share.Home{home}})
-	if err != nil {
+	found := r.tickets(ctx, wire.ListShares{Homes: []share.Home{home}})
+	if _, err := SplitPartial(r.shortfall(ctx)); err != nil {
 		return device, err
 	}
 	if maps.DeleteFunc(found, func(h share.Home, _ *lodged) bool { return h != home }); len(found) == 0 {
@@ -394,12 +419,10 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	if _, err := lk.pool.consult(ctx); err != nil {
 		return device, err
 	}
-	found[home].sound = nil
-	if found[home].before, err = r.holders(ctx, home); err != nil {
-		return device, err
-	}
-	if _, err = r.deposit(ctx, found, true); err == nil && len(found[home].sound) < share.Needed(r.list) {
+	found[home].sound, found[home].before = nil, r.holders(ctx, home)
+	r.deposit(ctx, found, true)
+	if len(found[home].sound) < share.Needed(r.list) {
 		err = fmt.Errorf("%w: too few of its keepers took the release, so try again when they are back", ErrNoHub)
 	}
-	return device, cmp.Or(err, r.partial.Err())
+	return device, cmp.Or(err, r.shortfall(ctx))
 }

@@ -72,7 +72,7 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wi
 	}
 	defer endTurn()
 	s.metrics.handshakes.Add(1)
-	secure, key, err := link.Server(ctx, paced, s.key, link.ProtoHub, link.ProtoHub2, link.ProtoHub1)
+	secure, key, err := link.Server(ctx, paced, s.key, wire.Protocols...)
 	if err != nil {
 		return nil, key, nil
 	}
@@ -89,6 +89,9 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	case *wire.Attach:
 		s.exchangeLists(c, hello.Hubs)
 		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Watch:
+		s.exchangeLists(c, hello.Hubs)
+		return s.serveWatcher(ctx, c, circle.DeviceID(key), hello)
 	case *wire.Peer:
 		s.exchangeLists(c, hello.Hubs)
 		return s.peers.serve(ctx, c, org.Key(key))

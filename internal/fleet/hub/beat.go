@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"lockbox/internal/shell/hub/wire"
@@ -32,11 +33,15 @@ func (s *store) beat(ctx context.Context) {
 
 // beat takes no lock, since a room that is busy verifying is no sign of a dead hub.
 func (r *room) beat(frame []byte) {
-	if sessions := r.seats.Load(); sessions != nil {
-		for _, s := range *sessions {
-			if !s.conn.Version1() {
-				s.conn.SendFrame(frame)
-			}
-		}
+	sessions := r.watching()
+	if seats := r.seats.Load(); seats != nil {
+		sessions = append(slices.Clip(*seats), sessions...)
+	}
+	if len(sessions) == 0 {
+		return
+	}
+	lease := r.placement().lease()
+	for _, s := range sessions {
+		s.beat(frame, lease)
 	}
 }

@@ -86,9 +86,10 @@ type server struct {
 	memory   *vault.Memory
 	metrics  metrics
 
-	ready   atomic.Bool
-	devices atomic.Int64
-	broken  breakdown
+	ready    atomic.Bool
+	devices  atomic.Int64
+	watchers atomic.Int64
+	broken   breakdown
 }
 
 // Run serves until ctx ends or the disk fails.

@@ -42,6 +42,7 @@ func (s *server) exposition() (out []byte) {
 	}{
 		{"ready", ready, "1 if the hub is listed, and has refilled from the hubs in reach."},
 		{"devices", s.devices.Load(), "Devices connected to this hub."},
+		{"watchers", s.watchers.Load(), "Devices of other hubs that do not hear from this one."},
 		{"devices_limit", s.limits.Devices, "Devices that this hub will take."},
 		{"circles", s.store.circles.Load(), "Circles whose logs this hub holds."},
 		{"peers", s.peers.connected(), "Other hubs that this one is connected to."},

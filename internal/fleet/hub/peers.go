@@ -60,6 +60,8 @@ type peerLink struct {
 	relist chan struct{}               // asks for this hub's share again
 	out    atomic.Pointer[wire.Caller] // the one that this hub dialled; nil while it is down
 	in     atomic.Pointer[wire.Conn]
+	// silentSince counts while out is nil.
+	silentSince atomic.Pointer[time.Time]
 
 	// The peers' lock guards these.
 	failed   bool    // its last connection or attempt did
@@ -72,10 +74,7 @@ type peerLink struct {
 func (l *peerLink) answers() bool { return l.out.Load() != nil }
 func (l *peerLink) listens() bool { return l.in.Load() != nil }
 
-func (l *peerLink) overdue() bool {
-	caller := l.out.Load()
-	return caller != nil && caller.Overdue()
-}
+func (l *peerLink) overdue() bool { return l.answers() && !l.heard() }
 
 func newPeers(s *server) *peers {
 	return &peers{
@@ -110,6 +109,7 @@ func (p *peers) follow() *roster {
 		if ro.links[i] = left[hub]; ro.links[i] == nil && hub.Key != org.KeyOf(p.key) {
 			ctx, stop := context.WithCancel(p.ctx)
 			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1)}
+			l.silentSince.Store(new(time.Now()))
 			ro.links[i], fresh = l, append(fresh, func() { p.keep(ctx, l) })
 		}
 		delete(left, hub)
@@ -225,7 +225,9 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 		return err
 	}
 	p.change(func() { l.out.Store(caller); l.failed = false; p.memory.Inform() })
+	defer func() { l.silentSince.Store(new(time.Now().Add(-caller.Silence()))) }()
 	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { renew(ctx, caller); return nil })
 	tasks.Go(func() error { return p.pullNotices(ctx, caller, notices) })
 	tasks.Go(func() error { return p.keepShare(ctx, l, caller) })
 	tasks.Go(func() error {

@@ -18,6 +18,7 @@ type room struct {
 	store    *store
 	current  atomic.Pointer[dossier.Dossier] // replaced under mu
 	seats    atomic.Pointer[[]*session]      // a copy of sessions
+	watchers atomic.Pointer[[]*session]      // replaced under mu
 	placed   atomic.Pointer[placement]
 	users    int        // those that have it open; the bucket's lock guards this
 	founding sync.Mutex // held while a device's log is checked for an empty room
@@ -126,7 +127,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	}
 	r.store.peers.shares.logChanged(next.Log)
 	r.store.metrics.records.Add(int64(len(news.Records)))
-	for _, s := range slices.Clone(r.sessions) {
+	for _, s := range slices.Concat(r.sessions, r.watching()) {
 		if !s.tell(next.Log) {
 			r.remove(s)
 		}
@@ -177,6 +178,11 @@ func (r *room) enter(s *session) bool {
 		return false
 	}
 	s.welcome(d)
+	s.tellLease(r.placement().lease())
+	if s.watching {
+		r.addWatcher(s)
+		return true
+	}
 	if old := r.session(s.device); old != nil {
 		go old.conn.Finish(errReplaced) // If the device hears this, it has a clone.
 		r.sessions = slices.DeleteFunc(r.sessions, func(other *session) bool { return other == old })
@@ -197,7 +203,9 @@ func (r *room) leave(s *session) {
 }
 
 func (r *room) remove(s *session) {
-	if i := slices.Index(r.sessions, s); i >= 0 {
+	if s.watching {
+		r.removeWatcher(s)
+	} else if i := slices.Index(r.sessions, s); i >= 0 {
 		r.sessions = slices.Delete(r.sessions, i, i+1)
 		r.seats.Store(new(slices.Clone(r.sessions)))
 		s.seated.Store(false)

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,11 @@ type session struct {
 	unsure  atomic.Bool  // it has yet to be sent Checked
 	guarded atomic.Bool  // its keys need its share
 	asking  atomic.Int32 // vouchers that it waits for
+
+	watching bool // it is attached to another hub
+	skipped  int  // beats in a row; only the store's beat uses it
+	leasing  sync.Mutex
+	lease    *wire.Lease // as last sent
 
 	// The room's lock guards these.
 	heads    []circle.RecordID // what it has, or has been sent
@@ -136,9 +142,14 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	}
 	defer s.devices.Add(-1)
 	full := s.devices.Add(1) > int64(s.limits.Devices)
-	c.ReadLimit = deviceFrame
 	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
-	d.room = s.store.open(hello.Circle)
+	return s.serveSession(ctx, d, hello.Circle, full)
+}
+
+func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, full bool) *wire.Refusal {
+	c, device := d.conn, d.device
+	c.ReadLimit = deviceFrame
+	d.room = s.store.open(id)
 	defer s.store.release(d.room)
 	if full {
 		return s.turnAway(ctx, d)
@@ -156,18 +167,10 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	defer func() { d.room.touch(heard) }()
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
-	if verdict != sure {
-		s.metrics.unsure.Add(1)
+	if !d.watching {
+		s.greet(ctx, d, verdict)
 	}
-	switch {
-	case c.Version1():
-	case verdict == sure:
-		c.Send(&wire.Checked{})
-	default:
-		d.unsure.Store(true)
-		pace.Poke(s.peers.doubts)
-	}
-	s.shares.advise(ctx, d)
+
 	c.Patience = devicePatience
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
 	for read, current := time.Now(), time.Now(); ; {
@@ -191,8 +194,26 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		}
 		if !d.seated.Load() {
 			return errNotMember
+		} else if d.watching && s.crowded() {
+			return errFull
 		}
 	}
+}
+
+// greet tells a device that has just been seated whether its log has been checked, and the policy.
+func (s *server) greet(ctx context.Context, d *session, verdict verdict) {
+	if verdict != sure {
+		s.metrics.unsure.Add(1)
+	}
+	switch {
+	case d.conn.Version1():
+	case verdict == sure:
+		d.conn.Send(&wire.Checked{})
+	default:
+		d.unsure.Store(true)
+		pace.Poke(s.peers.doubts)
+	}
+	s.shares.advise(ctx, d)
 }
 
 // turnAway refuses a device that the hub has no room for. If either may have an eviction

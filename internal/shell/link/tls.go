@@ -21,8 +21,10 @@ const (
 	ProtoSync   = "lockbox-sync/1"
 	ProtoStripe = "lockbox-stripe/2"
 	ProtoInvite = "lockbox-invite/1"
-	ProtoHub    = "lockbox-hub/3"
-	// ProtoHub2 lacks only the count of ignored files.
+	ProtoHub    = "lockbox-hub/4"
+	// ProtoHub3 lacks leases, standing orders and the proofs for unlocking.
+	ProtoHub3 = "lockbox-hub/3"
+	// ProtoHub2 also lacks the count of ignored files.
 	ProtoHub2 = "lockbox-hub/2"
 	// ProtoHub1 stays, since a device that has not been upgraded must still hear of an eviction.
 	ProtoHub1 = "lockbox-hub/1"

@@ -156,7 +156,7 @@ func (c *Client) Cloned() bool {
 
 // CheckedAt returns when the device asked for the connection over which it has
 // merged all that the circle's keepers hold, and is being told of each change. It
-// is zero if there is none, or while the hub is quiet.
+// is zero if there is none, or while the hub is quiet or its lease has lapsed.
 func (c *Client) CheckedAt() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -48,7 +48,7 @@ type attachment struct {
 	caller  *wire.Caller
 	began   time.Time
 	serving context.Context   // ends with the attachment
-	events  chan wire.Message // Log, Welcome, Checked and the Beat that ends a quiet spell, in order
+	events  chan wire.Message // Log, Welcome, Checked, Lease and the Beat that ends a quiet spell, in order
 
 	silence *time.Timer // fires when a beat is overdue
 
@@ -64,6 +64,7 @@ type attachment struct {
 	confirmed map[circle.RecordID]dossier.Stage // nil until it is welcomed
 	addrs     []string
 	list      *org.HubList
+	lease     wire.Lease
 }
 
 // Run keeps the connection until ctx ends.
@@ -133,6 +134,8 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 	wait := firstReturn
 	retry := time.After(pace.Jitter(wait))
 	var unlisted <-chan time.Time
+	var resting <-chan time.Time // set for a while after a try to leave a lapsed lease
+	watching := watches{}
 	for {
 		if list := c.Hubs(); list != a.list {
 			a.conn.Send(&wire.Hubs{List: list.Marshal()})
@@ -142,6 +145,9 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 			retry = time.After(pace.Jitter(wait))
 		}
 		c.report(a)
+		if better := c.tendWatches(a, watching); better != nil && other.result == nil && resting == nil {
+			other, resting = c.startMove(notices, better), time.After(pace.Jitter(watchEvery))
+		}
 		select {
 		case m := <-a.events:
 			if _, back := m.(*wire.Beat); back && other.fleeing {
@@ -159,9 +165,14 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 			other = c.startMove(notices, slices.DeleteFunc(keepers.Rank(c.Hubs(), c.cfg.Circle), func(h org.Hub) bool { return h == a.hub }))
 			other.fleeing = true
 		case <-c.changed:
+		case <-resting:
+			resting = nil
 		case <-retry:
 			if other.result == nil {
-				other = c.startMove(notices, c.preferredTo(a.hub))
+				other = c.startMove(notices, c.preferredTo(a))
+			}
+			if other.result == nil && len(a.lease.Unheard) > 0 {
+				retry = time.After(pace.Jitter(wait))
 			}
 		case next := <-other.result:
 			if other = (move{}); next != nil {
@@ -187,11 +198,11 @@ func (a *attachment) close() {
 	}
 }
 
-// preferredTo returns the hubs that rank above one.
-func (c *Client) preferredTo(hub org.Hub) []org.Hub {
+// preferredTo returns the hubs that rank above an attachment's, but for those that it does not hear from.
+func (c *Client) preferredTo(a *attachment) []org.Hub {
 	hubs := keepers.Rank(c.Hubs(), c.cfg.Circle)
-	if i := slices.Index(hubs, hub); i >= 0 {
-		return hubs[:i]
+	if i := slices.Index(hubs, a.hub); i >= 0 {
+		return slices.DeleteFunc(hubs[:i], func(h org.Hub) bool { return slices.Contains(a.lease.Unheard, h.Key) })
 	}
 	return hubs
 }
@@ -234,7 +245,7 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 		if c.CheckedAt().IsZero() {
 			a.pass(serving, m)
 		}
-	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests:
+	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests, *wire.Lease:
 		a.pass(serving, m)
 	case *wire.Policy:
 		if c.cfg.Policy != nil {
@@ -270,26 +281,17 @@ func (c *Client) take(a *attachment, m wire.Message) {
 	case *wire.Checked:
 		if a.member {
 			a.checked = a.began
-			c.setChecked(a.checked)
+			c.setChecked(a.vouchedAt())
 		}
+	case *wire.Lease:
+		a.lease = *m
+		c.setChecked(a.vouchedAt())
 	case *wire.Beat:
-		c.setChecked(a.checked)
+		c.setChecked(a.vouchedAt())
 	case *wire.Log:
-		if len(m.Records) > 0 {
-			if err := c.cfg.Merge(m.Records); err != nil {
-				// The device may lack an eviction, so this is no answer.
-				c.cfg.Logger.Warn("cannot take a hub's records", "hub", a.hub.Addr, "err", err)
-				a.member = false
-				a.conn.Close()
-				return
-			}
-		}
-		a.heads, a.member = m.Heads, m.Member
+		c.takeLog(a, m)
 	case *wire.Welcome:
-		a.confirmed = map[circle.RecordID]dossier.Stage{}
-		for _, confirmation := range m.Confirmed {
-			a.confirmed[confirmation.Eviction] = confirmation.Stage
-		}
+		a.takeWelcome(m)
 		if !a.member {
 			return
 		}
@@ -307,14 +309,53 @@ func (c *Client) take(a *attachment, m wire.Message) {
 	}
 }
 
-// report tells the hub whatever it does not know about the device.
-func (c *Client) report(a *attachment) {
+// vouchedAt is the attachment's part in CheckedAt.
+func (a *attachment) vouchedAt() time.Time {
+	if a.lease.Lapsed() {
+		return time.Time{}
+	}
+	return a.checked
+}
+
+func (c *Client) takeLog(a *attachment, m *wire.Log) {
+	if len(m.Records) > 0 {
+		if err := c.cfg.Merge(m.Records); err != nil {
+			// The device may lack an eviction, so this is no answer.
+			c.cfg.Logger.Warn("cannot take a hub's records", "hub", a.hub.Addr, "err", err)
+			a.member = false
+			a.conn.Close()
+			return
+		}
+	}
+	a.heads, a.member = m.Heads, m.Member
+}
+
+func (a *attachment) takeWelcome(m *wire.Welcome) {
+	a.confirmed = map[circle.RecordID]dossier.Stage{}
+	for _, confirmation := range m.Confirmed {
+		a.confirmed[confirmation.Eviction] = confirmation.Stage
+	}
+}
+
+// reportLog gives a hub the records and the confirmations that it lacks.
+func (c *Client) reportLog(a *attachment) {
 	log := c.cfg.Log()
 	if log.Epoch() != a.epoch {
 		a.conn.Send(&wire.Log{Heads: log.Heads(), Records: log.Since(a.heads)})
 		a.epoch = log.Epoch()
 		pace.Poke(a.recount)
 	}
+	if !a.member || a.confirmed == nil {
+		return
+	}
+	if confirmations := c.confirm(a, log); confirmations != nil {
+		a.conn.Send(&wire.Confirm{Confirmations: confirmations})
+	}
+}
+
+// report tells the device's own hub whatever it does not know about it.
+func (c *Client) report(a *attachment) {
+	c.reportLog(a)
 	if !a.member || a.confirmed == nil {
 		return
 	}
@@ -325,9 +366,6 @@ func (c *Client) report(a *attachment) {
 	if !a.guarded && c.cfg.Guarded != nil && c.cfg.Guarded() && !a.conn.Version1() {
 		a.conn.Send(&wire.Guarded{})
 		a.guarded = true
-	}
-	if confirmations := c.confirm(a, log); confirmations != nil {
-		a.conn.Send(&wire.Confirm{Confirmations: confirmations})
 	}
 }
 

@@ -91,17 +91,28 @@ func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
 
 // Overdue reports whether the other end has missed a heartbeat.
 func (c *Caller) Overdue() bool {
-	return c.silence() > Heartbeat+time.Second
+	return c.Silence() > Heartbeat+time.Second
 }
 
 // Paused reports whether the other end has been unheard for longer than a running caller waits.
 // The silence then says nothing of the other end: this process was stopped, or its machine asleep.
-func (c *Caller) Paused() bool { return c.silence() > Silence+time.Second }
+func (c *Caller) Paused() bool { return c.Silence() > Silence+time.Second }
 
-func (c *Caller) silence() time.Duration { return time.Since(c.began) - time.Duration(c.heard.Load()) }
+// Silence returns how long ago the last message came.
+func (c *Caller) Silence() time.Duration { return time.Since(c.began) - time.Duration(c.heard.Load()) }
 
 // Done is closed once the connection has ended and notice has returned.
 func (c *Caller) Done() <-chan struct{} { return c.done }
+
+// Ended reports whether Done is closed.
+func (c *Caller) Ended() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
 
 // Err says why the connection ended, once Done is closed.
 func (c *Caller) Err() error { return c.err }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,9 @@ const (
 // Express is offered among the protocols by hubs and admins, and never chosen. It
 // puts their handshakes in a queue apart from the devices'.
 const Express = "lockbox-express"
+
+// Protocols are the versions of the hub protocol, the newest first.
+var Protocols = []string{link.ProtoHub, link.ProtoHub3, link.ProtoHub2, link.ProtoHub1}
 
 // ErrWrongKey means that something other than the listed hub answered.
 var ErrWrongKey = errors.New("what answers there does not hold that hub's key: check the address, and that the hub runs with its newest configuration")
@@ -78,7 +82,7 @@ func connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, 
 		if note(); ctx.Err() != nil {
 			return nil, errors.Join(ctx.Err(), raw.Close())
 		}
-		secure, theirs, err := link.ClientOf(ctx, raw, key, host, append([]string{link.ProtoHub, link.ProtoHub2, link.ProtoHub1}, hints...)...)
+		secure, theirs, err := link.ClientOf(ctx, raw, key, host, slices.Concat(Protocols, hints)...)
 		if err != nil {
 			return nil, err
 		}
@@ -258,6 +262,9 @@ func (c *Conn) Version1() bool { return c.protocol == link.ProtoHub1 }
 
 // Version2 reports whether the other end knows the second version, and no later one.
 func (c *Conn) Version2() bool { return c.protocol == link.ProtoHub2 }
+
+// Before4 reports whether the other end lacks the messages of the fourth version.
+func (c *Conn) Before4() bool { return c.protocol != link.ProtoHub }
 
 // Secret returns 32 bytes that only the two ends can work out, and that differ with the context.
 func (c *Conn) Secret(context []byte) ([]byte, error) {

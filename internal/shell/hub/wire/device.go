@@ -57,6 +57,25 @@ type Beat struct {
 	_ struct{} `cbor:",toarray"`
 }
 
+// Lease names the circle's keepers that the hub does not hear from, and whose news it may
+// therefore miss. The hub sends it after Welcome, and whenever they change.
+type Lease struct {
+	_       struct{} `cbor:",toarray"`
+	Unheard []org.Key
+}
+
+// Lapsed reports whether those keepers are enough to accept an eviction.
+func (l *Lease) Lapsed() bool { return len(l.Unheard) >= 2 }
+
+// Watch is the hello of a device that is attached to another hub. It is answered as Attach is,
+// but only records and confirmations pass, and the device does not count as online here.
+type Watch struct {
+	_      struct{} `cbor:",toarray"`
+	Hubs   []byte   // as in Attach
+	Circle circle.ID
+	Heads  []circle.RecordID
+}
+
 // Stored tells a device that the records up to these heads are durable.
 type Stored struct {
 	_     struct{} `cbor:",toarray"`

@@ -1,7 +1,7 @@
 // Package wire is the protocol that devices, admins and hubs speak to a hub.
 // docs/formats/hub.md specifies it.
 //
-// The dialling side opens with a hello that says what it is: Attach, Peer,
+// The dialling side opens with a hello that says what it is: Attach, Watch, Peer,
 // Admin, Probe, Dial, Knock or Answer. TLS has already proved its key.
 package wire
 
@@ -47,6 +47,7 @@ var kinds = []Message{
 	&CompareNotices{}, &NoticeIDs{}, &FetchNotices{}, &Notices{}, &Report{}, &Requests{},
 	&Unlock{}, &Release{}, &Plea{}, &Entrust{}, &Latched{}, &Policy{}, &Guarded{}, &Witness{}, &Testimony{}, &ListShares{}, &Shares{}, &Restore{}, &Restored{},
 	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{}, &Mend{}, &AskPart{}, &Part{},
+	&Lease{}, &Watch{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

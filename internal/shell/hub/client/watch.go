@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// watchEvery, jittered, is the least time between tries of a hub that is to be watched.
+	watchEvery = 3 * time.Second
+	// watchTimeout ends a try before the system's resending of a lost dial has grown slow.
+	watchTimeout = 6 * time.Second
+)
+
+// A watch exchanges records with a hub whose news the device's own hub may miss.
+type watch struct {
+	stop    context.CancelFunc
+	changed chan struct{} // says that there may be something to report
+	vouches atomic.Bool   // it is connected, and its own lease has not lapsed
+}
+
+// watches are those of one attachment. Only Run's goroutine uses the map.
+type watches map[org.Hub]*watch
+
+// watched returns the hubs that a lease leaves to the device: the keepers that it names
+// and, once it has lapsed, the hubs that would stand in for those.
+func watched(ranked []org.Hub, own org.Hub, lease *wire.Lease) (hubs []org.Hub) {
+	for _, hub := range ranked[:min(len(ranked), 2*keepers.Count)] {
+		if hub != own && (lease.Lapsed() || slices.Contains(lease.Unheard, hub.Key)) {
+			hubs = append(hubs, hub)
+		}
+	}
+	return hubs
+}
+
+// tendWatches makes an attachment's watches fit its lease, and has each report. It returns
+// the hubs to move to, if the lease has lapsed and theirs have not.
+func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) {
+	if len(a.lease.Unheard)+len(running) == 0 {
+		return nil
+	}
+	wanted := watched(keepers.Rank(c.Hubs(), c.cfg.Circle), a.hub, &a.lease)
+	for hub, w := range running {
+		if !slices.Contains(wanted, hub) {
+			w.stop()
+			delete(running, hub)
+		}
+	}
+	for _, hub := range wanted {
+		if running[hub] == nil {
+			running[hub] = c.startWatch(a.serving, hub)
+		}
+		pace.Poke(running[hub].changed)
+		if a.lease.Lapsed() && running[hub].vouches.Load() {
+			better = append(better, hub)
+		}
+	}
+	return better
+}
+
+func (c *Client) startWatch(ctx context.Context, hub org.Hub) *watch {
+	ctx, stop := context.WithCancel(ctx)
+	w := &watch{stop: stop, changed: make(chan struct{}, 1)}
+	c.tasks.Go(func() {
+		for ctx.Err() == nil {
+			next := time.Now().Add(pace.Jitter(watchEvery))
+			c.watch(ctx, hub, w)
+			w.vouches.Store(false)
+			pace.Sleep(ctx, time.Until(next))
+		}
+	})
+	return w
+}
+
+// watch runs one connection to its end. Failure is no news, since the hub is probably down.
+func (c *Client) watch(ctx context.Context, hub org.Hub, w *watch) {
+	heads := c.cfg.Log().Heads()
+	heads = heads[:min(len(heads), circle.MaxParents)]
+	hello := &wire.Watch{Hubs: wire.ListDigest(c.Hubs()), Circle: c.cfg.Circle, Heads: heads}
+	dialling, cancel := context.WithTimeout(ctx, watchTimeout)
+	conn, first, err := wire.Open[wire.Log](dialling, c.cfg.Network, c.cfg.Key, hub, nil, hello, c.Learn)
+	cancel()
+	if err != nil {
+		return
+	}
+	ctx, cancel = context.WithCancel(ctx)
+	a := &attachment{hub: hub, conn: conn, events: make(chan wire.Message)}
+	caller := wire.NewCaller(conn, func(m wire.Message) error {
+		a.pass(ctx, m)
+		return nil
+	})
+	defer caller.Stop()
+	defer cancel()
+	c.takeLog(a, first)
+	for {
+		c.reportLog(a)
+		select {
+		case m := <-a.events:
+			c.takeWatched(a, w, m)
+		case <-w.changed:
+		case <-caller.Done():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Client) takeWatched(a *attachment, w *watch, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Log:
+		c.takeLog(a, m)
+	case *wire.Welcome:
+		a.takeWelcome(m)
+	case *wire.Hubs:
+		c.Learn(m.List)
+	case *wire.Lease:
+		w.vouches.Store(a.member && !m.Lapsed())
+		c.Changed()
+	}
+}
