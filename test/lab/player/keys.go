@@ -58,7 +58,8 @@ func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
 			dots = append(dots, ref.Dot)
 		}
 		for _, d := range dots {
-			if old := t.Get(d); old != nil && r.Replica().Has(old) {
+			// One that is not yet marked as here may have been fetched for this very edit.
+			if old := t.Get(d); old != nil {
 				refs = append(refs, old.Content)
 			}
 		}
@@ -73,9 +74,10 @@ func (l *life) recordKeys(r *running, op int, v *folder.Version) error {
 	seen := map[content.Ref]bool{}
 	var keys []record.Hash
 	for _, ref := range refs {
-		if keys, err = appendChunkKeys(nil, lease, ref, seen); err != nil {
-			return err
-		}
+		keys, err = appendChunkKeys(nil, lease, ref, seen)
+	}
+	if err != nil { // An earlier version that cannot be read only makes more keys count as new.
+		return err
 	}
 	l.tap.mu.Lock()
 	defer l.tap.mu.Unlock()
