@@ -56,6 +56,18 @@ func (r *Replica) Barrier(level Level) *Receipt {
 	return receipt
 }
 
+// NamesBarrier returns a receipt for the changes here that give no file its bytes, such as deletions and moves.
+func (r *Replica) NamesBarrier() *Receipt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	receipt := new(Receipt)
+	receipt.addOwed(r)
+	for level := range receipt.left {
+		receipt.left[level] = receipt.left[level].Minus(r.archive.tree.Files)
+	}
+	return receipt
+}
+
 // HeaderBarrier returns a receipt that is Synced once every header that online members
 // have now is here.
 func (r *Replica) HeaderBarrier() *Receipt {

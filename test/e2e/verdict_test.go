@@ -188,3 +188,17 @@ func TestTypoInThePhraseNamesTheWord(t *testing.T) {
 	a.UsePhrase(strings.Join(words, " "))
 	wantFailure(t, a.Try(nil, "evict", "beta", "--yes"), 1, "word 4")
 }
+
+func TestARepeatedRemovalWaitsForTheFirst(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("dir/file", "text")
+	w.Settle(a, b)
+	b.Stop()
+	a.Run("rm", "-f", "never-there", "nor/this")
+	for range 2 {
+		wantFailure(t, a.Try(nil, "rm", "-f", "dir/file", "--timeout=100ms"), 3, "saved on this device")
+	}
+	b.Up()
+	w.Settle(a, b)
+	a.Run("rm", "-f", "dir/file")
+}

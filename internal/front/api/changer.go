@@ -66,6 +66,12 @@ func (c Changer) Remove(ctx context.Context, path string, recursive bool) (Chang
 	return c.write(ctx, http.MethodDelete, at("files", path), url.Values{"recursive": {strconv.FormatBool(recursive)}}, nil)
 }
 
+// RemoveAny is Remove that accepts a path which is gone already. It still waits for that to be synced.
+func (c Changer) RemoveAny(ctx context.Context, path string, recursive bool) (Change, error) {
+	query := url.Values{"recursive": {strconv.FormatBool(recursive)}, "force": {"true"}}
+	return c.write(ctx, http.MethodDelete, at("files", path), query, nil)
+}
+
 // Mkdir makes a directory.
 func (c Changer) Mkdir(ctx context.Context, path string, parents bool) (Change, error) {
 	return c.write(ctx, http.MethodPost, at("mkdir", path), url.Values{"parents": {strconv.FormatBool(parents)}}, nil)

@@ -124,7 +124,11 @@ func remove(f *files.Folder, r *http.Request) (files.Result, error) {
 			return files.Result{}, fmt.Errorf("%s: %w", name, syscall.ENOTDIR)
 		}
 	}
-	return f.Remove(ctx, name, recursive)
+	res, err := f.Remove(ctx, name, recursive)
+	if errors.Is(err, syscall.ENOENT) && flag(r, "force") {
+		return f.Absence(), nil
+	}
+	return res, err
 }
 
 func mkdir(f *files.Folder, r *http.Request) (files.Result, error) {

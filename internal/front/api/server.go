@@ -107,7 +107,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/verify":           answer(reads.verify).taking(),
 
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
-		"DELETE /v1/files/{path...}": writes.write(writes.conditional(remove), conditions, "recursive"),
+		"DELETE /v1/files/{path...}": writes.write(writes.conditional(remove), conditions, "recursive", "force"),
 		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),
 		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
 		"POST /v1/mkdir/{path...}":   writes.write(writes.conditional(mkdir), conditions, "parents"),

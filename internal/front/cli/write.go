@@ -210,11 +210,10 @@ type rmCmd struct {
 
 func (c *rmCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	return c.changeEach(ctx, e, client, c.Paths, func(path string, wait api.Wait) (api.Change, error) {
-		change, err := client.Change(wait).Remove(ctx, path, c.Recursive)
-		if c.Force && api.HasCode(err, api.CodeNotFound) {
-			err = nil
+		if c.Force {
+			return client.Change(wait).RemoveAny(ctx, path, c.Recursive)
 		}
-		return change, err
+		return client.Change(wait).Remove(ctx, path, c.Recursive)
 	})
 }
 

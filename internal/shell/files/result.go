@@ -31,6 +31,11 @@ type Receipt struct {
 // Ignored reports whether that part stays on this device.
 func (r Receipt) Ignored() bool { return r.private != nil }
 
+// Absence returns a Result to wait on for a name that was not there to delete. Whatever took it away may not be synced yet.
+func (f *Folder) Absence() Result {
+	return Result{Receipts: []Receipt{{Receipt: f.shared.r.NamesBarrier()}}}
+}
+
 // Latest returns the receipts of a change, after those of earlier ones that they do
 // not cover. What is ignored reaches the disk apart from what is shared.
 func Latest(earlier, change []Receipt) []Receipt {
