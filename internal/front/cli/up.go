@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/fusefs"
 	"lockbox/internal/front/mount"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
@@ -93,7 +94,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 				cfg.Logger.Warn("the index is damaged, and is being rebuilt")
 			} else {
 				if c.Mount != "" && rebuilds > 1 { // A mount that stopped for a rebuild may not have been replaced.
-					_ = mount.ClearDead(c.Mount) // One that stays only gives errors.
+					_ = fusefs.Driver{}.ClearDead(c.Mount) // One that stays only gives errors.
 				}
 				return err
 			}
@@ -122,7 +123,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	if c.Mount != "" {
 		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
 			Home: cfg.Home, Key: d.LocalKey(drafts.KeyUse), Logger: cfg.Logger,
-			Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true,
+			Driver: fusefs.Driver{Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true},
 		})
 		if startErr != nil {
 			return errors.Join(startErr, l.Close())
@@ -155,4 +156,4 @@ func resealMount(home disk.FS, from, to func(use string) []byte) error {
 // mountHelperCmd is the process that a mount starts for itself.
 type mountHelperCmd struct{}
 
-func (mountHelperCmd) Run(e *env) error { return mount.RunHelper(e.stdin, e.stdout) }
+func (mountHelperCmd) Run(e *env) error { return fusefs.RunHelper(e.stdin, e.stdout) }

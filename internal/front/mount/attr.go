@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -8,13 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"lockbox/internal/rules/folder"
 )
-
-// blockSize is the size of read and write that programs are advised to use.
-const blockSize = 256 << 10
 
 func (n *node) fileType() uint32 {
 	switch n.kind {
@@ -27,27 +20,22 @@ func (n *node) fileType() uint32 {
 	}
 }
 
-func (t *table) describe(n *node, out *fuse.Attr) {
+func (t *table) describe(n *node, out *Attr) {
 	// A directory's one link tells find and its kin not to count subdirectories by it.
-	*out = fuse.Attr{
-		Ino: n.ino, Mode: n.fileType() | n.mode, Owner: t.owner, Nlink: uint32(n.links),
-		Size: uint64(n.size), Blocks: uint64(n.size+511) / 512,
-	}
-	if n.size > blockSize {
-		out.Blksize = blockSize
+	*out = Attr{
+		Ino: n.ino, Mode: n.fileType() | n.mode, Links: uint32(n.links),
+		Size: n.size, MTime: n.mtime, CTime: n.ctime,
 	}
 	if n.unlinked && !n.marker {
-		out.Nlink = 0
+		out.Links = 0
 	}
-	mtime, ctime := time.Unix(0, n.mtime), time.Unix(0, n.ctime)
-	out.SetTimes(&mtime, &mtime, &ctime)
 }
 
 // permits checks the owner's mode bits, since the kernel lets nobody else in.
 // Leaving it to the kernel would cost a request after each change to a directory.
-func (n *node) permits(in *fuse.InHeader, access uint32) bool {
-	if in.Uid == 0 && !n.marker {
-		return access&fuse.X_OK == 0 || n.dir != nil || n.mode&0o111 != 0
+func (n *node) permits(in Call, access uint32) bool {
+	if in.Superuser && !n.marker {
+		return access&mayRun == 0 || n.dir != nil || n.mode&0o111 != 0
 	}
 	return access&^(n.mode>>6)&7 == 0
 }
@@ -58,56 +46,50 @@ type attributes struct {
 	fileIO *fileIO
 }
 
-func (a *attributes) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	n, status := a.enter(in.NodeId)
-	if !status.Ok() {
-		return status
+func (a *attributes) Access(in Call, access uint32) error {
+	n, err := a.enter(in.Node)
+	if err != nil {
+		return err
 	}
 	defer a.mu.Unlock()
-	if !n.permits(&in.InHeader, in.Mask) {
-		return fuse.EACCES
+	if !n.permits(in, access) {
+		return syscall.EACCES
 	}
-	return fuse.OK
+	return nil
 }
 
-func (a *attributes) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return a.answerAttr(in.NodeId, out, func(*node) error { return nil })
+func (a *attributes) GetAttr(in Call, out *Attr) error {
+	return a.answerAttr(in.Node, out, func(*node) error { return nil })
 }
 
-func (a *attributes) answerAttr(id uint64, out *fuse.AttrOut, change func(*node) error) fuse.Status {
-	n, status := a.enter(id)
-	if !status.Ok() {
-		return status
+func (a *attributes) answerAttr(id uint64, out *Attr, change func(*node) error) error {
+	n, err := a.enter(id)
+	if err != nil {
+		return err
 	}
 	defer a.mu.Unlock()
-	err := change(n)
-	out.SetTimeout(cacheTime)
-	a.describe(n, &out.Attr)
-	return a.status(err)
+	err = change(n)
+	a.describe(n, out)
+	return err
 }
 
-func (a *attributes) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	// Owners are not stored. Root's tar and rsync set them all the same.
-	if uid, ok := in.GetUID(); ok && uid != a.owner.Uid && a.owner.Uid != 0 {
-		return fuse.EPERM
-	}
-	if _, ok := in.GetSize(); ok {
-		if status := a.fileIO.truncate(interrupted, in); !status.Ok() {
-			return status
+func (a *attributes) SetAttr(in AttrCall, out *Attr) error {
+	if in.Size != nil {
+		if err := a.fileIO.truncate(in); err != nil {
+			return err
 		}
 	}
-	return a.answerAttr(in.NodeId, out, func(n *node) error {
+	return a.answerAttr(in.Node, out, func(n *node) error {
 		var attrs folder.Attrs
-		if mode, ok := in.GetMode(); ok && mode != n.mode {
-			attrs.Mode = &mode
+		if in.Mode != nil && *in.Mode != n.mode {
+			attrs.Mode = in.Mode
 		}
-		const truncation = fuse.FATTR_SIZE | fuse.FATTR_MTIME_NOW // which has set the time already
-		if t, ok := in.GetMTime(); ok && in.Valid&truncation != truncation {
-			if mtime := clampTime(t); mtime != n.mtime || n.dir != nil {
+		if in.MTime != nil {
+			if mtime := clampTime(*in.MTime); mtime != n.mtime || n.dir != nil {
 				attrs.MTime = &mtime
 			}
 		}
-		return a.setAttrs(&in.InHeader, n, attrs)
+		return a.setAttrs(in.Call, n, attrs)
 	})
 }
 
@@ -135,7 +117,7 @@ func (t *table) refreshNames(n *node) error {
 }
 
 // setAttrs makes a version at once if the folder has n. The time of unsaved bytes goes with them.
-func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) error {
+func (a *attributes) setAttrs(in Call, n *node, attrs folder.Attrs) error {
 	if attrs.Mode == nil && attrs.MTime == nil && attrs.Xattrs == nil {
 		return nil
 	}
@@ -148,7 +130,7 @@ func (a *attributes) setAttrs(in *fuse.InHeader, n *node, attrs folder.Attrs) er
 		a.setDirty(n.file, true)
 	}
 	switch {
-	case n.id == fuse.FUSE_ROOT_ID:
+	case n.id == RootID:
 		if err := a.root.save(*cmp.Or(attrs.Mode, &n.mode), *cmp.Or(attrs.MTime, &n.mtime)); err != nil {
 			return err
 		}

@@ -1,20 +1,16 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"cmp"
 	"slices"
 	"syscall"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // Flush is close(2), of one of the descriptors that may share a handle. A shell
 // closes one between emptying a file and writing it, so a file that has only
 // been made or emptied waits for Release: other devices must not see that state.
-func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	h := o.handle(in.Fh)
+func (o *opener) Flush(in CloseCall) error {
+	h := o.handle(in.Handle)
 	if closer := o.seen.closerOf(in.Pid); closer == 0 || closer.is(h.by[0]) { // A child closes only its copy.
 		o.mu.Lock()
 		h.noteClose()
@@ -25,11 +21,11 @@ func (o *opener) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	if !h.written || !h.endsSave(o.seen.closerOf(in.Pid)) {
-		return o.status(noRoom)
+		return noRoom
 	}
 	err := o.saver.saveLocked(h.file)
 	h.written = err != nil
-	return o.status(cmp.Or(err, noRoom))
+	return cmp.Or(err, noRoom)
 }
 
 func (h *handle) noteClose() {
@@ -40,12 +36,8 @@ func (h *handle) noteClose() {
 // checkRoomForMapping fails if the disk is full, and a program that closes a file can go on writing
 // through a mapping. Those writes reach the mount only when no call is left to fail.
 func (o *opener) checkRoomForMapping(h *handle, thread uint32) error {
-	if !h.mappable {
+	if !h.mappable || !isFull(o.home) {
 		return nil
-	}
-	var space syscall.Statfs_t
-	if err := syscall.Statfs(o.home, &space); err != nil || space.Blocks == 0 || space.Bavail*uint64(space.Bsize) >= maxTransfer {
-		return nil //nolint:nilerr // Nothing says that it is full.
 	}
 	if closer := o.seen.closerOf(thread); closer.is(h.by[0]) && mapsForWriting(closer.id(), h.file.node.ino) {
 		return syscall.ENOSPC
@@ -64,9 +56,9 @@ func (h *handle) endsSave(closer life) bool {
 	return closer.is(h.by[0]) && writer.exited()
 }
 
-func (o *opener) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	f := o.handle(in.Fh).file
-	err := o.release(in.Fh)
+func (o *opener) Release(fh uint64) {
+	f := o.handle(fh).file
+	err := o.release(fh)
 	o.mu.Lock()
 	journal := f.node.unsavedJournal()
 	o.mu.Unlock()
@@ -114,11 +106,11 @@ func (o *opener) release(fh uint64) error {
 	return err
 }
 
-func (o *opener) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return o.sync(o.handle(in.Fh))
+func (o *opener) Fsync(fh uint64) error {
+	return o.sync(o.handle(fh))
 }
 
-func (o *opener) sync(h *handle) fuse.Status {
+func (o *opener) sync(h *handle) error {
 	o.saver.saveLogsBefore(h.file)
 	save := o.saver.saveLocked
 	o.mu.Lock()
@@ -127,23 +119,23 @@ func (o *opener) sync(h *handle) fuse.Status {
 	}
 	o.mu.Unlock()
 	if err := o.saver.locked(h.file, save); err != nil {
-		return o.status(err)
+		return err
 	}
 	return o.awaitSaved(h.file.node.id)
 }
 
-func (o *opener) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return o.awaitSaved(in.NodeId)
+func (o *opener) FsyncDir(in Call) error {
+	return o.awaitSaved(in.Node)
 }
 
 // awaitSaved waits until a node and the latest change are on this disk. It
 // ignores signals, as fsync does on other file systems.
-func (o *opener) awaitSaved(id uint64) fuse.Status {
-	n, status := o.enter(id)
-	if !status.Ok() {
-		return status
+func (o *opener) awaitSaved(id uint64) error {
+	n, err := o.enter(id)
+	if err != nil {
+		return err
 	}
 	receipts := slices.Concat(n.receipts, o.latest)
 	o.mu.Unlock()
-	return o.status(o.awaitDisk(receipts))
+	return o.awaitDisk(receipts)
 }

@@ -1,4 +1,5 @@
-// Package mount shows the folder as a directory, through FUSE.
+// Package mount shows the folder as a directory. It has the nodes, the open files and the
+// saving, for any system. A Driver, such as package fusefs, passes it the requests of a kernel.
 //
 // An inode stands for one file's bytes as this machine's programs have left
 // them. New bytes from anywhere else get a new inode, as if renamed into place.
@@ -26,6 +27,6 @@
 //	drafter     writes those, which the device's next start saves
 //	budget      bounds the memory of the open files
 //	dirTimes    keeps directories' times across runs
-//	notifier    tells the kernel of changes made elsewhere, some of them by the courier
+//	notifier    tells the kernel of changes made elsewhere
 //	inotifier   tells the programs that watch for them
 package mount

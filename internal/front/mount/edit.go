@@ -1,11 +1,7 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"syscall"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/content"
 )
@@ -17,7 +13,7 @@ type changer struct{ *table }
 const setID = syscall.S_ISUID | syscall.S_ISGID
 
 // edit runs a change to a file's bytes.
-func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Status {
+func (ch *changer) edit(h *handle, change func(*content.Editor) error) error {
 	f, n := h.file, h.file.node
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -43,7 +39,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 	err := change(f.editor)
 	ch.budget.count(f)
 	if err != nil && f.editor.Changes() == before {
-		return ch.status(err) // Saving the old bytes now would put them over any newer ones.
+		return err // Saving the old bytes now would put them over any newer ones.
 	}
 
 	ch.mu.Lock()
@@ -56,14 +52,14 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) fuse.Stat
 		f.stale = h
 	}
 	ch.findModel(f)
-	if n.mode&setID != 0 && ch.owner.Uid != 0 {
+	if n.mode&setID != 0 && !ch.superuser {
 		n.mode, f.modeSet = n.mode&^setID, true
 		ch.notices.add(notice{inode: n.id})
 	}
 	if h.direct && f.handles > 1 {
 		ch.notices.add(notice{inode: n.id, pages: true})
 	}
-	return ch.status(err)
+	return err
 }
 
 // rebase lets go of the chunks that earlier saves needed, or a database that
@@ -84,10 +80,10 @@ func (ch *changer) rebase(f *openFile) {
 	f.source = source
 }
 
-func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) fuse.Status {
+func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) error {
 	if size > 0 {
-		if status := ch.fetch(interrupted, h.file); !status.Ok() {
-			return status
+		if err := ch.fetch(interrupted, h.file); err != nil {
+			return err
 		}
 	}
 	return ch.edit(h, func(e *content.Editor) error {

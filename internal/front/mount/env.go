@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -11,8 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
@@ -20,10 +16,10 @@ import (
 
 // env is what every part of a mount needs, and none has to lock.
 type env struct {
-	folder *files.Folder
-	home   string
-	log    *slog.Logger
-	owner  fuse.Owner
+	folder    *files.Folder
+	home      string
+	log       *slog.Logger
+	superuser bool // the device runs as root
 
 	// ctx ends when the mount stops.
 	ctx    context.Context
@@ -45,7 +41,7 @@ type env struct {
 func newEnv(f *files.Folder, opts Options) *env {
 	env := &env{
 		folder: f.ForPrograms(), home: opts.Home, log: opts.Logger,
-		owner:       fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())},
+		superuser:   os.Geteuid() == 0,
 		answerEarly: func(uint64) {}, budget: budget{held: map[*openFile]int64{}},
 	}
 	env.ctx, env.cancel = context.WithCancel(context.Background())
@@ -61,30 +57,30 @@ func (env *env) newID() uint64 {
 
 func (env *env) now() int64 { return env.folder.Replica().Now().UnixNano() }
 
-const errStopped = fuse.Status(syscall.ENOTCONN)
+const errStopped = syscall.ENOTCONN
 
-// status is what a program is told of err.
-func (env *env) status(err error) fuse.Status {
+// Errno is what a program is told of err.
+func (env *env) Errno(err error) syscall.Errno {
 	var errno syscall.Errno
 	switch {
 	case err == nil:
-		return fuse.OK
+		return 0
 	case errors.Is(err, replica.ErrCatchingUp):
-		return fuse.EAGAIN
+		return syscall.EAGAIN
 	case errors.Is(err, replica.ErrRemoved), env.ctx.Err() != nil:
 		return errStopped
 	case errors.Is(err, context.Canceled):
-		return fuse.EINTR
+		return syscall.EINTR
 	case errors.Is(err, replica.ErrNotHere):
 		if minute := time.Now().Unix() / 60; env.lastAbsence.Swap(minute) != minute {
 			env.log.Warn("a program cannot read a file on the mount", "error", withoutName(err))
 		}
-		return fuse.Status(syscall.EHOSTDOWN)
+		return syscall.EHOSTDOWN
 	case errors.As(err, &errno):
-		return fuse.Status(errno)
+		return errno
 	}
 	env.log.Error("a request on the mount failed", "error", withoutName(err))
-	return fuse.EIO
+	return syscall.EIO
 }
 
 // withoutName keeps file names out of the log.
@@ -97,7 +93,7 @@ func withoutName(err error) error {
 
 // awaitReadyToList waits while the device catches up with a directory. It does so outside
 // the lock, so that the waiting program can be interrupted.
-func (t *table) awaitReadyToList(interrupted <-chan struct{}, id uint64) fuse.Status {
+func (t *table) awaitReadyToList(interrupted <-chan struct{}, id uint64) error {
 	return t.await(interrupted, func(ctx context.Context) error {
 		var dir folder.DirID
 		t.mu.Lock()
@@ -111,7 +107,7 @@ func (t *table) awaitReadyToList(interrupted <-chan struct{}, id uint64) fuse.St
 
 // awaitReadyFor is awaitReadyToList for a request about one name in a directory's node, or
 // with no name, about the node's own.
-func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string) fuse.Status {
+func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string) error {
 	r := t.folder.Replica()
 	return t.await(interrupted, func(ctx context.Context) error {
 		var at spot
@@ -134,7 +130,7 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 	})
 }
 
-func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) error) fuse.Status {
+func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) error) error {
 	err := env.folder.Replica().Ready(env.noWait)
 	if errors.Is(err, context.Canceled) || env.folder.Replica().Starved() {
 		ctx, cancel := context.WithCancel(env.ctx)
@@ -149,9 +145,9 @@ func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) e
 		err = ready(ctx)
 	}
 	if errors.Is(err, replica.ErrCatchingUp) && !errors.Is(err, replica.ErrStarved) {
-		return fuse.OK // what is here can be read
+		return nil // what is here can be read
 	}
-	return env.status(err)
+	return err
 }
 
 func (env *env) awaitDisk(receipts []files.Receipt) error {

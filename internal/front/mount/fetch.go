@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -8,8 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"lockbox/internal/rules/sqlite"
 )
 
@@ -17,93 +13,93 @@ import (
 // lock, so that other programs go on and the waiting one can be interrupted.
 
 // fetch is called before a change that keeps some of a file's bytes.
-func (ch *changer) fetch(interrupted <-chan struct{}, f *openFile) fuse.Status {
+func (ch *changer) fetch(interrupted <-chan struct{}, f *openFile) error {
 	f.mu.RLock()
 	if f.whole || f.source == nil || f.source.Local {
 		f.mu.RUnlock()
-		return fuse.OK
+		return nil
 	}
 	fetch := f.source.Keep()
 	f.mu.RUnlock()
-	status := ch.interruptibly(interrupted, fetch)
-	if status.Ok() {
+	err := ch.interruptibly(interrupted, fetch)
+	if err == nil {
 		f.mu.Lock()
 		f.whole = true
 		f.mu.Unlock()
 	}
-	return status
+	return err
 }
 
 // fetchSource is called before a rename. If that saves a file's bytes over another
 // file's, they are here from then until release is called.
-func (nm *namer) fetchSource(interrupted <-chan struct{}, in *fuse.RenameIn, from, to string) (release func(), _ fuse.Status) {
+func (nm *namer) fetchSource(in RenameCall, from, to string) (release func(), _ error) {
 	release = func() {}
-	parent, status := nm.enter(in.NodeId)
-	if !status.Ok() {
-		return release, status
+	parent, err := nm.enter(in.Node)
+	if err != nil {
+		return release, err
 	}
-	view, over := parent.dir.view, nm.nodes[in.Newdir].dir.children[to] != nil
+	view, over := parent.dir.view, nm.nodes[in.NewDir].dir.children[to] != nil
 	if nm.mu.Unlock(); !over {
-		return release, fuse.OK
+		return release, nil
 	}
 	source, err := view.Open(nm.ctx, from)
 	if err != nil {
-		return release, fuse.OK // It has no bytes, or the rename will say what is wrong.
+		return release, nil // It has no bytes, or the rename will say what is wrong.
 	} else if !source.Local {
-		status = nm.interruptibly(interrupted, source.Keep())
+		err = nm.interruptibly(in.Interrupted, source.Keep())
 	}
-	return func() { closeSource(source) }, status
+	return func() { closeSource(source) }, err
 }
 
 // fetchJournal is called before an open. If only a file's bytes can tell whether it is a spent journal,
 // they are here from then until release is called.
-func (o *opener) fetchJournal(interrupted <-chan struct{}, in *fuse.OpenIn) (release func(), _ fuse.Status) {
+func (o *opener) fetchJournal(in OpenCall) (release func(), _ error) {
 	release = func() {}
-	n, status := o.enter(in.NodeId)
-	if !status.Ok() {
-		return release, status
+	n, err := o.enter(in.Node)
+	if err != nil {
+		return release, err
 	} else if !strings.HasSuffix(n.name, sqlite.Journal) || n.held() || !n.attached() || in.Flags&syscall.O_TRUNC != 0 {
 		o.mu.Unlock()
-		return release, fuse.OK
+		return release, nil
 	}
 	view, name := n.parent.dir.view, n.name
 	o.mu.Unlock()
 	journal, err := view.Open(o.ctx, name)
 	if err != nil {
-		return release, fuse.OK // The open will say what is wrong.
+		return release, nil // The open will say what is wrong.
 	} else if !journal.Local && view.MayBeSpentJournal(o.ctx, name, &journal.Entry) {
-		status = o.interruptibly(interrupted, journal.Keep())
+		err = o.interruptibly(in.Interrupted, journal.Keep())
 	}
-	return func() { closeSource(journal) }, status
+	return func() { closeSource(journal) }, err
 }
 
 // fetchForLog is called when an open has lacked something. If that was of a write-ahead
 // log, the bytes that decide where it belongs are here from then until release is called.
-func (o *opener) fetchForLog(interrupted <-chan struct{}, in *fuse.OpenIn) (release func(), _ fuse.Status) {
-	n, status := o.enter(in.NodeId)
-	if !status.Ok() {
-		return func() {}, status
+func (o *opener) fetchForLog(in OpenCall) (release func(), _ error) {
+	n, err := o.enter(in.Node)
+	if err != nil {
+		return func() {}, err
 	} else if !n.attached() {
 		o.mu.Unlock()
-		return func() {}, fuse.EAGAIN
+		return func() {}, syscall.EAGAIN
 	}
 	view, name := n.parent.dir.view, n.name
 	o.mu.Unlock()
 	needed := view.OpenToPlace(o.ctx, name)
 	for _, file := range needed {
-		if status.Ok() && !file.Local {
-			status = o.interruptibly(interrupted, file.Keep())
+		if err == nil && !file.Local {
+			err = o.interruptibly(in.Interrupted, file.Keep())
 		}
 	}
 	return func() {
 		for _, file := range needed {
 			closeSource(file)
 		}
-	}, status
+	}, err
 }
 
 // interruptibly runs wait, whose context ends a little after a signal: see interruptGrace.
-func (env *env) interruptibly(interrupted <-chan struct{}, wait func(context.Context) error) fuse.Status {
+func (env *env) interruptibly(interrupted <-chan struct{}, wait func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(env.ctx)
 	defer cancel()
 	go func() {
@@ -113,5 +109,5 @@ func (env *env) interruptibly(interrupted <-chan struct{}, wait func(context.Con
 		case <-ctx.Done():
 		}
 	}()
-	return env.status(wait(ctx))
+	return wait(ctx)
 }

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -10,8 +8,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
@@ -88,40 +84,40 @@ type fileIO struct {
 // expect one that they handle to fail the read of a file.
 const interruptGrace = 500 * time.Millisecond
 
-func (fi *fileIO) Read(interrupted <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+func (fi *fileIO) Read(in Call, fh uint64, buf []byte, off int64) (int, error) {
 	fi.mu.Lock()
-	h := fi.opener.handles[in.Fh]
-	f, distant, off := h.file, h.file.distant, int64(in.Offset)
+	h := fi.opener.handles[fh]
+	f, distant := h.file, h.file.distant
 	if h.earlier != nil && !f.dirty {
 		h.earlier = nil
 		fi.seen.saw(h.by, f.node, fi.now())
 	}
 	fi.mu.Unlock()
 	if !distant {
-		return fi.read(f, buf[:in.Size], off)
+		return fi.read(f, buf, off)
 	}
 
 	// It may wait for a peer, and so must be free to outlast the request and its buffer.
-	var result fuse.ReadResult
-	done, own := make(chan fuse.Status, 1), make([]byte, in.Size)
+	var n int
+	done, own := make(chan error, 1), make([]byte, len(buf))
 	go func() {
-		var status fuse.Status
-		result, status = fi.read(f, own, off)
-		done <- status
+		var err error
+		n, err = fi.read(f, own, off)
+		done <- err
 	}()
 	for late := (<-chan time.Time)(nil); ; {
 		select {
-		case status := <-done:
-			return result, status
-		case <-interrupted:
-			interrupted, late = nil, time.After(interruptGrace)
+		case err := <-done:
+			return copy(buf, own[:n]), err
+		case <-in.Interrupted:
+			in.Interrupted, late = nil, time.After(interruptGrace)
 		case <-late:
-			return nil, fuse.EINTR
+			return 0, syscall.EINTR
 		}
 	}
 }
 
-func (fi *fileIO) read(f *openFile, buf []byte, from int64) (fuse.ReadResult, fuse.Status) {
+func (fi *fileIO) read(f *openFile, buf []byte, from int64) (int, error) {
 	_ = fi.budget.makeRoom() // A full disk fails only writes.
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -130,21 +126,21 @@ func (fi *fileIO) read(f *openFile, buf []byte, from int64) (fuse.ReadResult, fu
 	var err error
 	switch {
 	case f.closed:
-		return nil, errStopped
+		return 0, errStopped
 	case f.editor != nil:
 		n, err = f.editor.ReadAt(buf, from)
 	case f.source != nil:
 		n, err = f.source.ReadAt(buf, from)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fi.status(err)
+		return 0, err
 	}
 	for off, page := range f.backlog {
 		if at := off - from; at < int64(n) && -at < int64(len(page)) {
 			copy(buf[max(at, 0):n], page[max(-at, 0):])
 		}
 	}
-	return fuse.ReadResultData(buf[:n]), fuse.OK
+	return n, nil
 }
 
 // applyBacklog must succeed before any other change, and before a save.
@@ -176,30 +172,30 @@ func (f *openFile) write(p []byte, off int64, mapped bool) (n int, err error) {
 	return len(p), nil
 }
 
-func (fi *fileIO) Writev(interrupted <-chan struct{}, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
-	h := fi.opener.handle(in.Fh)
-	done, status := fi.writeParts(interrupted, h, in, parts)
-	if done < in.Size && !h.direct && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+func (fi *fileIO) Writev(in WriteCall, parts [][]byte) (int, error) {
+	h := fi.opener.handle(in.Handle)
+	done, err := fi.writeParts(h, in, parts)
+	if done < in.Size && !h.direct && !in.Mapped {
 		// The kernel has copied the bytes into its cache before it asked, and may keep them there.
 		fi.mu.Lock()
 		h.file.node.refused = true // for an open that comes before the notice
 		fi.notices.add(notice{inode: h.file.node.id, pages: true})
 		fi.mu.Unlock()
 	}
-	return done, status
+	return done, err
 }
 
-func (fi *fileIO) writeParts(interrupted <-chan struct{}, h *handle, in *fuse.WriteIn, parts [][]byte) (uint32, fuse.Status) {
-	off, done := int64(in.Offset), 0
-	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
-		return 0, status
+func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, error) {
+	off, done := in.Offset, 0
+	if err := fi.changer.fetch(in.Interrupted, h.file); err != nil {
+		return 0, err
 	}
 	if err := fi.saver.beforeWrite(h.file, off, parts); err != nil {
-		return 0, fi.status(err)
+		return 0, err
 	}
 	noRoom := fi.budget.makeRoom()
-	status := fi.changer.edit(h, func(e *content.Editor) (err error) {
-		c, size, mapped := &h.file.changes, e.Size(), in.WriteFlags&fuse.WRITE_CACHE != 0
+	err := fi.changer.edit(h, func(e *content.Editor) (err error) {
+		c, size, mapped := &h.file.changes, e.Size(), in.Mapped
 		if !mapped { // see backlog
 			err = noRoom
 		}
@@ -219,36 +215,36 @@ func (fi *fileIO) writeParts(interrupted <-chan struct{}, h *handle, in *fuse.Wr
 		return err
 	})
 	if done > 0 {
-		status = fuse.OK // a short write; the next one meets the error
+		err = nil // a short write; the next one meets the error
 	}
-	if status.Ok() && h.direct && in.Flags&syscall.O_DSYNC != 0 { // For other handles the kernel sends an fsync.
-		if status = fi.opener.sync(h); !status.Ok() {
-			return 0, status
+	if err == nil && h.direct && in.Sync { // For other handles the kernel sends an fsync.
+		if err = fi.opener.sync(h); err != nil {
+			return 0, err
 		}
 	}
-	return uint32(done), status
+	return done, err
 }
 
 // truncate is ftruncate(2), or truncate(2), which makes a version at once.
-func (fi *fileIO) truncate(interrupted <-chan struct{}, in *fuse.SetAttrIn) fuse.Status {
-	if fh, ok := in.GetFh(); ok {
-		return fi.changer.resize(interrupted, fi.opener.handle(fh), int64(in.Size))
+func (fi *fileIO) truncate(in AttrCall) error {
+	if in.Handle != 0 {
+		return fi.changer.resize(in.Interrupted, fi.opener.handle(in.Handle), *in.Size)
 	}
-	var opened fuse.OpenOut
-	h, status := fi.opener.open(&in.InHeader, syscall.O_RDWR, &opened)
-	if !status.Ok() {
-		return status
+	var opened Opened
+	h, err := fi.opener.open(in.Call, syscall.O_RDWR, &opened)
+	if err != nil {
+		return err
 	}
-	if status = fi.changer.resize(interrupted, h, int64(in.Size)); status.Ok() {
+	if err = fi.changer.resize(in.Interrupted, h, *in.Size); err == nil {
 		h.file.mu.Lock()
-		if status = fi.status(fi.saver.saveLocked(h.file)); !status.Ok() && h.file.changes.written == nil {
+		if err = fi.saver.saveLocked(h.file); err != nil && h.file.changes.written == nil {
 			h.file.changes.rewrite = true // so that it does not take effect later
-			h.file.changes.refuse(0, syscall.Errno(status))
+			h.file.changes.refuse(0, err)
 		}
 		h.file.mu.Unlock()
 	}
-	_ = fi.opener.release(opened.Fh) // any failure is the one above
-	return status
+	_ = fi.opener.release(opened.Handle) // any failure is the one above
+	return err
 }
 
 // The modes of Linux's fallocate(2).
@@ -259,16 +255,16 @@ const (
 )
 
 // Fallocate reserves nothing, since what a write will need is not known before it.
-func (fi *fileIO) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+func (fi *fileIO) Fallocate(in AllocateCall) error {
 	switch {
 	case in.Mode&^(keepSize|punchHole|zeroRange) != 0:
-		return fuse.ENOTSUP
+		return syscall.ENOTSUP
 	case in.Mode == keepSize:
-		return fuse.OK
+		return nil
 	}
-	h, end := fi.opener.handle(in.Fh), int64(in.Offset+in.Length)
-	if status := fi.changer.fetch(interrupted, h.file); !status.Ok() {
-		return status
+	h, end := fi.opener.handle(in.Handle), in.Offset+in.Length
+	if err := fi.changer.fetch(in.Interrupted, h.file); err != nil {
+		return err
 	}
 	return fi.changer.edit(h, func(e *content.Editor) error {
 		h.written = true
@@ -276,10 +272,10 @@ func (fi *fileIO) Fallocate(interrupted <-chan struct{}, in *fuse.FallocateIn) f
 			return err
 		}
 		if in.Mode&(punchHole|zeroRange) != 0 {
-			if err := e.Clear(h.file.lease, int64(in.Offset), end); err != nil {
+			if err := e.Clear(h.file.lease, in.Offset, end); err != nil {
 				return err
 			}
-			h.file.changes.cleared(span{From: int64(in.Offset), To: end})
+			h.file.changes.cleared(span{From: in.Offset, To: end})
 		}
 		if in.Mode&keepSize == 0 && end > e.Size() {
 			h.file.changes.cleared(span{From: e.Size(), To: content.MaxSize})

@@ -1,13 +1,9 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"cmp"
 	"path"
 	"strings"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/git"
@@ -121,12 +117,12 @@ func (t *table) watchingHead(dir *files.Folder, from, to string, rename func() (
 }
 
 // lockToSave returns the unsaved lock that a rename is to make the index or a ref, or nil.
-func (nm *namer) lockToSave(in *fuse.RenameIn, from, to string) *openFile {
-	if from != to+".lock" || in.Newdir != in.NodeId || in.Flags != 0 {
+func (nm *namer) lockToSave(in RenameCall, from, to string) *openFile {
+	if from != to+".lock" || in.NewDir != in.Node || in.NoReplace {
 		return nil
 	}
-	parent, status := nm.enter(in.NodeId)
-	if !status.Ok() {
+	parent, err := nm.enter(in.Node)
+	if err != nil {
 		return nil
 	}
 	defer nm.mu.Unlock()
@@ -140,16 +136,16 @@ func (nm *namer) lockToSave(in *fuse.RenameIn, from, to string) *openFile {
 }
 
 // saveLock answers the rename of such a lock, unless that has just been saved or deleted.
-func (nm *namer) saveLock(in *fuse.RenameIn, from, to string, f *openFile) (status fuse.Status, done bool) {
+func (nm *namer) saveLock(in RenameCall, from, to string, f *openFile) (err error, done bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
-		return fuse.OK, false
+		return nil, false
 	}
 	defer nm.saver.letGo(f)
 	ref, key, err := f.seal()
 	if err = cmp.Or(nm.saver.spoiled(f), err); err != nil {
-		return nm.status(err), true
+		return err, true
 	}
 	n, done := f.node, true
 	save := func(dir *files.Folder, _, _ string, opts folder.RenameOptions) (files.Result, error) {
@@ -168,12 +164,12 @@ func (nm *namer) saveLock(in *fuse.RenameIn, from, to string, f *openFile) (stat
 		}
 		return res, err
 	}
-	status = nm.changeIn(&in.InHeader, from, func(parent *node) error {
+	err = nm.changeIn(in.Call, from, func(parent *node) error {
 		if done = parent.dir.children[from] == n && n.unsavedLock(); !done {
 			return nil
 		}
 		defer nm.own(spot{parent, to})()
 		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, parent, to, false, save)
 	})
-	return status, done
+	return err, done
 }

@@ -1,13 +1,9 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"errors"
 	"slices"
 	"syscall"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/folder"
 )
@@ -24,33 +20,35 @@ type listing struct {
 	asOf    uint64
 }
 
-func (b *browser) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	n, status := b.enter(in.NodeId)
-	if !status.Ok() {
-		return status
+func (b *browser) OpenDir(in Call, out *Opened) error {
+	n, err := b.enter(in.Node)
+	if err != nil {
+		return err
 	}
 	defer b.mu.Unlock()
-	if !n.permits(&in.InHeader, fuse.R_OK) {
-		return fuse.EACCES
+	if !n.permits(in, mayRead) {
+		return syscall.EACCES
 	}
-	out.Fh = b.newID()
-	b.listings[out.Fh] = &listing{dir: n}
-	return fuse.OK
+	out.Handle = b.newID()
+	b.listings[out.Handle] = &listing{dir: n}
+	return nil
 }
 
-func (b *browser) ReleaseDir(in *fuse.ReleaseIn) {
+func (b *browser) ReleaseDir(fh uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	delete(b.listings, in.Fh)
+	delete(b.listings, fh)
 }
 
-func (b *browser) ReadDir(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return b.list(interrupted, in, func(_ *node, e fuse.DirEntry) bool { return out.AddDirEntry(e) })
+// ReadDir offers an open directory's entries, from an offset on, until add refuses one.
+func (b *browser) ReadDir(in ListCall, add func(DirEntry) bool) error {
+	return b.list(in, func(_ *node, e DirEntry) bool { return add(e) })
 }
 
-func (b *browser) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return b.list(interrupted, in, func(n *node, e fuse.DirEntry) bool {
-		entry := out.AddDirLookupEntry(e)
+// ReadDirPlus is ReadDir with a Lookup of each entry, into the place that add returns. Nil refuses it.
+func (b *browser) ReadDirPlus(in ListCall, add func(DirEntry) *Entry) error {
+	return b.list(in, func(n *node, e DirEntry) bool {
+		entry := add(e)
 		if entry != nil && n != nil {
 			b.reveal(n, entry)
 		}
@@ -59,23 +57,23 @@ func (b *browser) ReadDirPlus(interrupted <-chan struct{}, in *fuse.ReadIn, out 
 }
 
 // list offers entries until add refuses one. The node is nil for "." and "..".
-func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*node, fuse.DirEntry) bool) fuse.Status {
-	if status := b.awaitReadyToList(interrupted, in.NodeId); !status.Ok() {
-		return status
+func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
+	if err := b.awaitReadyToList(in.Interrupted, in.Node); err != nil {
+		return err
 	}
-	dir, status := b.enter(in.NodeId)
-	if !status.Ok() {
-		return status
+	dir, err := b.enter(in.Node)
+	if err != nil {
+		return err
 	}
 	defer b.mu.Unlock()
-	l := b.listings[in.Fh]
+	l := b.listings[in.Handle]
 	if in.Offset == 0 || l.names == nil {
 		if err := b.snapshot(l); err != nil {
-			return b.status(err)
+			return err
 		}
 	}
 	for i := in.Offset; i < uint64(len(l.names)); i++ {
-		e := fuse.DirEntry{Name: l.names[i], Off: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}
+		e := DirEntry{Name: l.names[i], Next: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}
 		if i < 2 {
 			if i == 1 && dir.parent != nil {
 				e.Ino = dir.parent.ino
@@ -92,7 +90,7 @@ func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*n
 			if i > in.Offset {
 				break // the kernel must get the references already counted
 			}
-			return b.status(err)
+			return err
 		}
 		e.Mode, e.Ino = n.fileType(), n.ino
 		added := add(n, e)
@@ -103,7 +101,7 @@ func (b *browser) list(interrupted <-chan struct{}, in *fuse.ReadIn, add func(*n
 	if in.Offset >= uint64(len(l.names)) {
 		l.entries = nil
 	}
-	return fuse.OK
+	return nil
 }
 
 // listed returns the node at one of a listing's names.

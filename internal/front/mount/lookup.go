@@ -1,13 +1,9 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"errors"
 	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/folder"
 )
@@ -19,20 +15,20 @@ type browser struct {
 	listings map[uint64]*listing
 }
 
-func (b *browser) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if status := b.awaitReadyFor(interrupted, in.NodeId, name); !status.Ok() {
-		return status
+func (b *browser) Lookup(in Call, name string, out *Entry) error {
+	if err := b.awaitReadyFor(in.Interrupted, in.Node, name); err != nil {
+		return err
 	}
-	parent, status := b.enter(in.NodeId)
-	if !status.Ok() {
-		return status
+	parent, err := b.enter(in.Node)
+	if err != nil {
+		return err
 	}
 	defer b.mu.Unlock()
-	if !parent.permits(in, fuse.X_OK) {
-		return fuse.EACCES
+	if !parent.permits(in, mayRun) {
+		return syscall.EACCES
 	}
 	if r, ok := b.retries[in.Pid]; ok && (r.missed == spot{} || r.missed == spot{parent, name} && time.Since(r.since) < time.Second) {
-		return b.status(b.lookupAgain(in.Pid, r, parent, name, out))
+		return b.lookupAgain(in.Pid, r, parent, name, out)
 	} else if ok {
 		b.retries.end(in.Pid)
 	}
@@ -40,19 +36,19 @@ func (b *browser) Lookup(interrupted <-chan struct{}, in *fuse.InHeader, name st
 	if errors.Is(err, syscall.ENOENT) {
 		if n = b.marker(parent, name); n != nil {
 			b.reveal(n, out)
-			out.SetEntryTimeout(0) // A real file may arrive.
-			return fuse.OK
+			out.CacheName = false // A real file may arrive.
+			return nil
 		}
 	}
 	if err == nil {
 		b.reveal(n, out)
 	}
-	return b.status(err)
+	return err
 }
 
 // lookupAgain finds a name for a thread that is repeating its call, and keeps the
 // very version that it answers with.
-func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string, out *fuse.EntryOut) error {
+func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string, out *Entry) error {
 	n, err := b.child(parent, name)
 	if err != nil {
 		b.retries.end(thread)
@@ -87,11 +83,11 @@ func (b *browser) Forget(id, lookups uint64) {
 	}
 }
 
-func (b *browser) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	n, status := b.enter(in.NodeId)
-	if !status.Ok() {
-		return nil, status
+func (b *browser) Readlink(in Call) ([]byte, error) {
+	n, err := b.enter(in.Node)
+	if err != nil {
+		return nil, err
 	}
 	defer b.mu.Unlock()
-	return []byte(n.extra.Target), fuse.OK
+	return []byte(n.extra.Target), nil
 }

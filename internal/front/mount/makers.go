@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -8,8 +6,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
@@ -54,22 +50,22 @@ func editsInPlace(command string, by program, name string) bool {
 // patchTemporary is what patch adds to a file's name for the next version, which it makes before it opens the file.
 var patchTemporary = regexp.MustCompile(`\.[a-z][[:alnum:]]{6}$`)
 
-func (fs *fileSystem) Create(interrupted <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	fs.announce(&in.InHeader, name, false, fs.habitsInCreating(in, name))
-	return fs.abandonUnlessMade(&in.InHeader, name, fs.opener.Create(interrupted, in, name, out))
+func (fs *fileSystem) Create(in OpenCall, name string, out *Created) error {
+	fs.announce(in.Call, name, false, fs.habitsInCreating(in, name))
+	return fs.abandonUnlessMade(in.Call, name, fs.opener.Create(in, name, out))
 }
 
-func (fs *fileSystem) Mkdir(interrupted <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	fs.announce(&in.InHeader, name, true, 0)
-	return fs.namer.Mkdir(interrupted, in, name, out)
+func (fs *fileSystem) Mkdir(in MakeCall, name string, out *Entry) error {
+	fs.announce(in.Call, name, true, 0)
+	return fs.namer.Mkdir(in, name, out)
 }
 
-func (fs *fileSystem) Symlink(interrupted <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) Symlink(in Call, target, name string, out *Entry) error {
 	fs.announce(in, name, false, 0)
-	return fs.abandonUnlessMade(in, name, fs.namer.Symlink(interrupted, in, target, name, out))
+	return fs.abandonUnlessMade(in, name, fs.namer.Symlink(in, target, name, out))
 }
 
-func (fs *fileSystem) Unlink(interrupted <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (fs *fileSystem) Unlink(in Call, name string) error {
 	if name == ignore.FileName || name == ".gitignore" {
 		p := describeProcess(in.Pid)
 		if p.name == "git" && slices.ContainsFunc(argumentsOf(p.id), leavesCommit) {
@@ -77,22 +73,22 @@ func (fs *fileSystem) Unlink(interrupted <-chan struct{}, in *fuse.InHeader, nam
 		}
 	}
 	fs.beforeDeletion(in)
-	fs.strangers.taking(in, in.NodeId, name)
-	status := fs.namer.Unlink(interrupted, in, name)
-	if status.Ok() && in.Pid == 0 {
-		fs.strangers.left(in.NodeId, name)
+	fs.strangers.taking(in, in.Node, name)
+	err := fs.namer.Unlink(in, name)
+	if err == nil && in.Pid == 0 {
+		fs.strangers.left(in.Node, name)
 	}
-	return status
+	return err
 }
 
-func (fs *fileSystem) Rmdir(interrupted <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (fs *fileSystem) Rmdir(in Call, name string) error {
 	fs.beforeDeletion(in)
-	return fs.namer.Rmdir(interrupted, in, name)
+	return fs.namer.Rmdir(in, name)
 }
 
 // beforeDeletion sends the new files of an rsync that was told to delete only after those.
 // Any other may delete in the middle of its copy, before the rules have come.
-func (fs *fileSystem) beforeDeletion(in *fuse.InHeader) {
+func (fs *fileSystem) beforeDeletion(in Call) {
 	if holding, _ := fs.folder.Holds(); !holding {
 		return
 	}
@@ -114,26 +110,26 @@ func leavesCommit(command string) bool {
 	return slices.Contains([]string{"checkout", "switch", "bisect", "rebase"}, command)
 }
 
-func (fs *fileSystem) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	fs.awaitCopies(interrupted, in.NodeId)
+func (fs *fileSystem) Open(in OpenCall, out *Opened) error {
+	fs.awaitCopies(in.Interrupted, in.Node)
 	if in.Flags&syscall.O_TRUNC != 0 {
-		fs.strangers.taking(&in.InHeader, in.NodeId, "")
+		fs.strangers.taking(in.Call, in.Node, "")
 	}
-	release, status := fs.fetchJournal(interrupted, in)
+	release, err := fs.fetchJournal(in)
 	defer release()
-	if !status.Ok() {
-		return status
+	if err != nil {
+		return err
 	}
-	status = fs.opener.Open(interrupted, in, out)
+	err = fs.opener.Open(in, out)
 	if in.Pid == 0 { // Only its close says who it is.
-		out.OpenFlags &^= fuse.FOPEN_NOFLUSH
+		out.NoFlush = false
 	}
-	return status
+	return err
 }
 
-func (fs *fileSystem) OpenDir(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	fs.awaitCopies(interrupted, in.NodeId)
-	return fs.browser.OpenDir(interrupted, in, out)
+func (fs *fileSystem) OpenDir(in Call, out *Opened) error {
+	fs.awaitCopies(in.Interrupted, in.Node)
+	return fs.browser.OpenDir(in, out)
 }
 
 // awaitCopies keeps a program from opening part of a finished copy while that moves to the
@@ -142,8 +138,8 @@ func (fs *fileSystem) awaitCopies(interrupted <-chan struct{}, id uint64) {
 	const noticeTime = time.Second // The kernel may itself be waiting for this request.
 	holding, released := fs.folder.Holds()
 	if holding {
-		n, status := fs.enter(id)
-		if !status.Ok() {
+		n, err := fs.enter(id)
+		if err != nil {
 			return
 		}
 		var at slot
@@ -174,18 +170,18 @@ func (fs *fileSystem) awaitCopies(interrupted <-chan struct{}, id uint64) {
 }
 
 // announce tells the folder who is about to make an entry, if that has a bearing on whether it is ignored.
-func (fs *fileSystem) announce(in *fuse.InHeader, name string, isDir bool, does ignored.Habit) {
+func (fs *fileSystem) announce(in Call, name string, isDir bool, does ignored.Habit) {
 	if fs.introduce(in, name, isDir, does) {
 		fs.folder.SendDue(fs.ctx)
 	}
 }
 
 // abandonUnlessMade passes on the outcome of making an announced file. No hold is to wait for one that was refused.
-func (fs *fileSystem) abandonUnlessMade(in *fuse.InHeader, name string, made fuse.Status) fuse.Status {
-	if made.Ok() {
+func (fs *fileSystem) abandonUnlessMade(in Call, name string, made error) error {
+	if made == nil {
 		return made
 	}
-	if parent, status := fs.enter(in.NodeId); status.Ok() {
+	if parent, err := fs.enter(in.Node); err == nil {
 		defer fs.mu.Unlock()
 		parent.dir.view.Abandon(name)
 	}
@@ -193,9 +189,9 @@ func (fs *fileSystem) abandonUnlessMade(in *fuse.InHeader, name string, made fus
 }
 
 // introduce is the part of announce that needs the lock.
-func (fs *fileSystem) introduce(in *fuse.InHeader, name string, isDir bool, now ignored.Habit) (overtakes bool) {
-	parent, status := fs.enter(in.NodeId)
-	if !status.Ok() {
+func (fs *fileSystem) introduce(in Call, name string, isDir bool, now ignored.Habit) (overtakes bool) {
+	parent, err := fs.enter(in.Node)
+	if err != nil {
 		return false
 	}
 	defer fs.mu.Unlock()
@@ -228,11 +224,11 @@ func habitsOf(command string, by program) ignored.Habit {
 }
 
 // habitsInCreating returns what shows only in the call that makes a file.
-func (fs *fileSystem) habitsInCreating(in *fuse.CreateIn, name string) (does ignored.Habit) {
+func (fs *fileSystem) habitsInCreating(in OpenCall, name string) (does ignored.Habit) {
 	if in.Flags&syscall.O_EXCL != 0 {
 		does = ignored.MakesAnew
 	}
-	return does | fs.sources.habitsIn(&in.InHeader, name)
+	return does | fs.sources.habitsIn(in.Call, name)
 }
 
 // eldest returns the first of p's ancestors in a row that have its name. One of rsync's

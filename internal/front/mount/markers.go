@@ -1,14 +1,10 @@
-//go:build linux || darwin
-
 package mount
-
-import "github.com/hanwen/go-fuse/v2/fuse"
 
 // marker returns the empty file that tells an indexer to leave the folder alone,
 // since its index would hold names and words in the clear. The files are in the
 // root for those who ask by name, and are neither listed nor synced.
 func (b *browser) marker(parent *node, name string) *node {
-	if parent.id != fuse.FUSE_ROOT_ID || name != ".trackerignore" && name != ".metadata_never_index" {
+	if parent.id != RootID || name != ".trackerignore" && name != ".metadata_never_index" {
 		return nil
 	}
 	n := b.phantom(parent, name, false)

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -55,7 +53,7 @@ func (s *seen) ownMessage(thread uint32, at spot) *files.File {
 
 // usesBytes reports whether an open is to read a file or add to it. touch does neither, and could not set the times of an earlier version.
 func usesBytes(flags uint32) bool {
-	return flags&syscall.O_TRUNC == 0 && (flags&syscall.O_ACCMODE != syscall.O_WRONLY || flags&syscall.O_APPEND != 0)
+	return flags&syscall.O_TRUNC == 0 && (flags&accessMode != syscall.O_WRONLY || flags&syscall.O_APPEND != 0)
 }
 
 // isOthersMessage reports whether a thread that opens n is to look its name up again, and get its own message.

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -13,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/drafts"
@@ -26,14 +22,14 @@ const emptyPoll = time.Second
 
 // Mount is a mounted folder. Its methods are safe for concurrent use.
 type Mount struct {
-	fs       *fileSystem
-	opts     Options
-	dir      string
-	absent   atomic.Pointer[error] // why the folder is not mounted, while it should be
-	cancel   context.CancelFunc
-	stopped  chan struct{}
-	unfollow func()
-	err      error // from stopping
+	fs      *fileSystem
+	front   *FS
+	opts    Options
+	dir     string
+	absent  atomic.Pointer[error] // why the folder is not mounted, while it should be
+	cancel  context.CancelFunc
+	stopped chan struct{}
+	err     error // from stopping
 }
 
 // Start mounts f on dir, which is made if need be. A mount that a killed daemon
@@ -46,12 +42,12 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	if !isMember(f) {
 		// Not an error: the device must still run, to say what happened to it.
 		opts.Logger.Warn("not mounting, because this device is no longer a member")
-		_ = ClearDead(dir) // One that stays only gives errors.
+		_ = opts.Driver.ClearDead(dir) // One that stays only gives errors.
 		close(m.stopped)
 		return m, nil
 	}
 	var err error
-	if m.dir, err = prepare(dir, opts.Home); err != nil {
+	if m.dir, err = opts.Driver.Prepare(dir, opts.Home); err != nil {
 		return nil, err
 	}
 	fs := m.fs
@@ -59,10 +55,11 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		fs.drafter.sealer = drafts.NewSealer(opts.Key)
 		fs.dirTimes.sealer = fs.drafter.sealer
 		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafter.sealer, fs.now()))
-		fs.root.load(opts.Home, fs.nodes[fuse.FUSE_ROOT_ID])
+		fs.root.load(opts.Home, fs.nodes[RootID])
 	}
+	m.front = &FS{newInotifyFS(fs)}
 	server, err := m.mount()
-	if err != nil && !errors.Is(err, errNotEmpty) {
+	if err != nil && !errors.Is(err, ErrNotEmpty) {
 		fs.seen.opened.close()
 		return nil, err
 	}
@@ -79,32 +76,23 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	return m, nil
 }
 
-func (m *Mount) mount() (server *conn, err error) {
-	err = coverEmpty(m.dir, func() error {
-		if m.fs.mountPoint, m.unfollow, err = follow(m.dir); err != nil {
-			return err
-		}
-		m.fs.unwatch = m.fs.folder.Watch(m.fs.notices.changed)
-		m.fs.dirTimes.load()
-		if server, err = serve(m.fs, m.dir); err != nil {
-			m.fs.unwatch()
-			m.unfollow()
-			return fmt.Errorf("cannot mount on %s: %w; %s", m.dir, err, installHint)
-		}
-		return nil
-	})
+func (m *Mount) mount() (server Conn, err error) {
+	server, err = m.opts.Driver.Mount(m.front, m.dir)
+	if err != nil && m.fs.unwatch != nil {
+		m.fs.unwatch()
+	}
 	if err == nil {
 		m.absent.Store(nil)
 		m.fs.log.Info("mounted", "dir", m.dir)
-	} else if was := m.absent.Swap(&err); errors.Is(err, errNotEmpty) && was == nil {
+	} else if was := m.absent.Swap(&err); errors.Is(err, ErrNotEmpty) && was == nil {
 		m.fs.log.Error("the folder is not mounted, but goes on syncing", "error", err)
 	}
 	return server, err
 }
 
 // awaitEmpty tries to mount for as long as files are in the way.
-func (m *Mount) awaitEmpty(ctx context.Context, err error) (server *conn) {
-	for errors.Is(err, errNotEmpty) && isMember(m.fs.folder) {
+func (m *Mount) awaitEmpty(ctx context.Context, err error) (server Conn) {
+	for errors.Is(err, ErrNotEmpty) && isMember(m.fs.folder) {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -120,11 +108,10 @@ func isMember(f *files.Folder) bool {
 }
 
 // run keeps the kernel's caches true until it is time to unmount.
-func (m *Mount) run(ctx context.Context, server *conn) error {
+func (m *Mount) run(ctx context.Context, server Conn) error {
 	fs := m.fs
-	defer m.unfollow()
 	defer fs.unwatch()
-	defer server.close()
+	defer server.Close()
 	var notifier, workers sync.WaitGroup
 	notifier.Go(func() { fs.notifier.notify(server) })
 	defer notifier.Wait()
@@ -133,15 +120,13 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 	workers.Go(func() { fs.keeper.keep(working) })
 	workers.Go(func() { fs.dirTimes.keep(working) })
 	workers.Go(func() { fs.inotify.run(working, m.dir) })
-	if m.opts.FollowSleep {
-		workers.Go(func() { server.followSleep(awake, fs.keeper) })
-	}
+	workers.Go(func() { server.FollowSleep(awake, func() { fs.keeper.keepAll(0) }) }) // The battery may not last.
 
 	removed := m.awaitEnd(ctx, server)
 	wake()
 	var err error
 	select {
-	case <-server.unmounted():
+	case <-server.Unmounted():
 	default:
 		err = fs.keeper.collectMapped()
 	}
@@ -154,13 +139,13 @@ func (m *Mount) run(ctx context.Context, server *conn) error {
 		fs.log.Warn("unmounting, because this device is no longer a member", "dir", m.dir)
 	}
 	select {
-	case <-server.unmounted():
+	case <-server.Unmounted():
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
 		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
 	default:
 		if m.returning() {
 			break
-		} else if failed := detach(fs.mountPoint()); failed != nil {
+		} else if failed := server.Detach(); failed != nil {
 			err = errors.Join(err, fmt.Errorf("unmount %s: %w", m.dir, failed))
 		}
 	}
@@ -179,7 +164,7 @@ func (m *Mount) returning() bool {
 }
 
 // awaitEnd reports whether the mount ends because the device was removed.
-func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
+func (m *Mount) awaitEnd(ctx context.Context, server Conn) bool {
 	for {
 		changed := m.fs.folder.Replica().Changed(replica.Membership)
 		if !isMember(m.fs.folder) {
@@ -189,7 +174,7 @@ func (m *Mount) awaitEnd(ctx context.Context, server *conn) bool {
 		case <-changed:
 		case <-ctx.Done():
 			return false
-		case <-server.unmounted():
+		case <-server.Unmounted():
 			return false
 		}
 	}

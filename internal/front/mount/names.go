@@ -1,12 +1,8 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"errors"
 	"syscall"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
@@ -21,7 +17,7 @@ type namer struct {
 }
 
 // create answers a request that makes one new entry.
-func (nm *namer) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add func(*files.Folder) (files.Result, error)) fuse.Status {
+func (nm *namer) create(in Call, name string, out *Entry, add func(*files.Folder) (files.Result, error)) error {
 	return nm.changeIn(in, name, func(parent *node) error {
 		by := nm.seen.programs.of(in.Pid)
 		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
@@ -37,51 +33,47 @@ func (nm *namer) create(in *fuse.InHeader, name string, out *fuse.EntryOut, add 
 	})
 }
 
-func (nm *namer) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return nm.create(&in.InHeader, name, out, func(dir *files.Folder) (files.Result, error) {
+func (nm *namer) Mkdir(in MakeCall, name string, out *Entry) error {
+	return nm.create(in.Call, name, out, func(dir *files.Folder) (files.Result, error) {
 		return dir.Mkdir(nm.ctx, name, folder.Attrs{Mode: &in.Mode}, false)
 	})
 }
 
-func (nm *namer) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+func (nm *namer) Symlink(in Call, target, name string, out *Entry) error {
 	return nm.create(in, name, out, func(dir *files.Folder) (files.Result, error) {
 		return dir.Symlink(nm.ctx, name, target, files.PutOptions{Exclusive: true})
 	})
 }
 
-// Mknod makes regular files only. EPERM is the system's word for a kind of file
-// that a file system lacks.
-func (nm *namer) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
-		return fuse.EPERM
-	}
-	return nm.create(&in.InHeader, name, out, func(dir *files.Folder) (files.Result, error) {
+// Mknod makes an empty regular file.
+func (nm *namer) Mknod(in MakeCall, name string, out *Entry) error {
+	return nm.create(in.Call, name, out, func(dir *files.Folder) (files.Result, error) {
 		return dir.Commit(nm.ctx, name, content.Ref{}, content.Key{}, files.PutOptions{Attrs: folder.Attrs{Mode: &in.Mode}, Exclusive: true})
 	})
 }
 
 // saveFirst saves the file that find returns, if it has changes. Other devices must
 // get its new name with the bytes written so far.
-func (nm *namer) saveFirst(id uint64, find func(*node) *node) fuse.Status {
-	n, status := nm.enter(id)
-	if !status.Ok() {
-		return status
+func (nm *namer) saveFirst(id uint64, find func(*node) *node) error {
+	n, err := nm.enter(id)
+	if err != nil {
+		return err
 	}
 	nm.mu.Unlock()
-	return nm.status(nm.saver.reclaim(func() *node {
+	return nm.saver.reclaim(func() *node {
 		if source := find(n); source != nil && (source.dirty() || nm.overtaken(source)) {
 			return source
 		}
 		return nil
-	}))
+	})
 }
 
-func (nm *namer) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	if status := nm.saveFirst(in.Oldnodeid, func(n *node) *node { return n }); !status.Ok() {
-		return status
+func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
+	if err := nm.saveFirst(in.Source, func(n *node) *node { return n }); err != nil {
+		return err
 	}
-	return nm.changeIn(&in.InHeader, name, func(parent *node) error {
-		n := nm.nodes[in.Oldnodeid]
+	return nm.changeIn(in.Call, name, func(parent *node) error {
+		n := nm.nodes[in.Source]
 		if n.unlinked {
 			return syscall.EPERM // a marker, or the kernel would have refused
 		}
@@ -134,14 +126,14 @@ func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
 	return n, e, err
 }
 
-func (nm *namer) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (nm *namer) Unlink(in Call, name string) error {
 	if db, _ := databaseName(name); db != "" { // Removing its log says that a database is whole.
-		if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return spot{parent, name}.unsavedDatabase() }); !status.Ok() {
-			return status
+		if err := nm.saveFirst(in.Node, func(parent *node) *node { return spot{parent, name}.unsavedDatabase() }); err != nil {
+			return err
 		}
 	}
 	var unsaved *openFile
-	status := nm.changeIn(in, name, func(parent *node) error {
+	err := nm.changeIn(in, name, func(parent *node) error {
 		if n := parent.dir.children[name]; n != nil && n.dirty() {
 			unsaved = n.file
 		} else if n != nil && nm.isPackedBranch(spot{parent, name}) {
@@ -151,14 +143,14 @@ func (nm *namer) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.
 		return nm.remove(in, parent, name, false)
 	})
 	nm.saver.discard(unsaved)
-	return status
+	return err
 }
 
-func (nm *namer) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (nm *namer) Rmdir(in Call, name string) error {
 	return nm.changeIn(in, name, func(parent *node) error { return nm.remove(in, parent, name, true) })
 }
 
-func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bool) error {
+func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error {
 	n, e, err := nm.named(parent, name)
 	if errors.Is(err, syscall.ESTALE) && e.Kind == folder.File && !wantDir {
 		// It arrived after the kernel looked. ESTALE would not do: the kernel
@@ -197,37 +189,32 @@ func (nm *namer) remove(in *fuse.InHeader, parent *node, name string, wantDir bo
 	return nil
 }
 
-const renameNoReplace = 1
-
-func (nm *namer) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	if in.Flags&^renameNoReplace != 0 {
-		return fuse.EINVAL
-	}
+func (nm *namer) Rename(in RenameCall, from, to string) error {
 	if lock := nm.lockToSave(in, from, to); lock != nil {
-		if status, done := nm.saveLock(in, from, to, lock); done {
-			return status
+		if err, done := nm.saveLock(in, from, to, lock); done {
+			return err
 		}
 	}
-	if status := nm.saveFirst(in.NodeId, func(parent *node) *node { return parent.dir.children[from] }); !status.Ok() {
-		return status
+	if err := nm.saveFirst(in.Node, func(parent *node) *node { return parent.dir.children[from] }); err != nil {
+		return err
 	}
-	release, status := nm.fetchSource(interrupted, in, from, to)
+	release, err := nm.fetchSource(in, from, to)
 	defer release()
-	if !status.Ok() {
-		return status
+	if err != nil {
+		return err
 	}
 	var unsaved *openFile
 	defer func() { nm.saver.discard(unsaved) }()
-	return nm.changeIn(&in.InHeader, from, func(parent *node) error {
-		newParent := nm.nodes[in.Newdir]
+	return nm.changeIn(in.Call, from, func(parent *node) error {
+		newParent := nm.nodes[in.NewDir]
 		if n := newParent.dir.children[to]; n != nil && n.dirty() {
 			unsaved = n.file
 		}
-		if !newParent.permits(&in.InHeader, fuse.W_OK|fuse.X_OK) {
+		if !newParent.permits(in.Call, mayWrite|mayRun) {
 			return syscall.EACCES
 		}
 		defer nm.own(spot{newParent, to})()
-		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.Flags == renameNoReplace, nm.move)
+		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.NoReplace, nm.move)
 	})
 }
 

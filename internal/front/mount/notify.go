@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -7,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/folder"
@@ -42,20 +38,20 @@ type notices struct {
 // A report says when a name first and last changed, among the ids of nodes.
 type report struct{ first, last uint64 }
 
-// An eventOp is a kind of change that watchers are told of.
-type eventOp uint8
+// An EventOp is a kind of change that watchers are told of.
+type EventOp uint8
 
+// The kinds of event.
 const (
-	eventCreate eventOp = iota
-	eventWrite
-	eventAttrs
-	eventRemove
-	eventRemoveDir
-	eventMove
-	eventRetire    // of a file or directory that is itself watched
-	eventWriteBack // no change, but another call that only the helper can make
-	eventSync      // likewise
-	eventGreet     // likewise
+	EventCreate EventOp = iota
+	EventWrite
+	EventAttrs
+	EventRemove
+	EventRemoveDir
+	EventMove
+	EventRetire    // of a file or directory that is itself watched
+	EventWriteBack // no change, but another call that only the helper can make
+	EventSync      // likewise
 )
 
 func (q *notices) post(add func()) {
@@ -123,20 +119,19 @@ func (q *notices) barrier() <-chan struct{} {
 
 // An event is about a name in node, or with no name about node itself.
 type event struct {
-	op    eventOp
+	op    EventOp
 	node  *node
 	name  string
 	moved *node // what has left the name
 }
 
-// send ignores failures, which mean that the kernel has nothing to drop.
-func (n notice) send(server *conn) {
+func (n notice) send(server Conn) {
 	switch {
 	case n.pages:
-		server.InodeNotify(n.inode, 0, 0)
-	case n.inode == 0 || server.InodeNotify(n.inode, -1, 0) == fuse.ENOENT && n.parent != 0:
+		server.DropPages(n.inode)
+	case n.inode == 0 || !server.DropAttrs(n.inode) && n.parent != 0:
 		// An inode that the kernel lacks may be in a reply that it has yet to
 		// read. Dropping the name waits for that reply.
-		server.EntryNotify(n.parent, n.name)
+		server.DropName(n.parent, n.name)
 	}
 }

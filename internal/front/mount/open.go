@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -8,8 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
@@ -42,8 +39,8 @@ type opener struct {
 	handles map[uint64]*handle
 }
 
-func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	return o.changeIn(&in.InHeader, name, func(parent *node) error {
+func (o *opener) Create(in OpenCall, name string, out *Created) error {
+	return o.changeIn(in.Call, name, func(parent *node) error {
 		// The kernel has just found nothing there. What has arrived since is
 		// treated as if it came a moment later, and survives as a conflict copy.
 		o.retries.end(in.Pid)
@@ -61,54 +58,54 @@ func (o *opener) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
 		n.file, n.maker = &openFile{node: n, gitLock: o.isGitLock(n.spot)}, by[0]
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
-		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.OpenOut)
+		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.Opened)
 		o.setDirty(n.file, true)
-		o.reveal(n, &out.EntryOut)
+		o.reveal(n, &out.Entry)
 		return nil
 	})
 }
 
-func (o *opener) Open(interrupted <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if status := o.awaitReadyFor(interrupted, in.NodeId, ""); !status.Ok() {
-		return status
+func (o *opener) Open(in OpenCall, out *Opened) error {
+	if err := o.awaitReadyFor(in.Interrupted, in.Node, ""); err != nil {
+		return err
 	}
-	h, status := o.open(&in.InHeader, in.Flags, out)
-	if status == fuse.EAGAIN {
-		release, fetched := o.fetchForLog(interrupted, in)
+	h, err := o.open(in.Call, in.Flags, out)
+	if errors.Is(err, replica.ErrCatchingUp) || errors.Is(err, syscall.EAGAIN) {
+		release, fetched := o.fetchForLog(in)
 		defer release()
-		if !fetched.Ok() {
+		if fetched != nil {
 			return fetched
 		}
-		h, status = o.open(&in.InHeader, in.Flags, out)
+		h, err = o.open(in.Call, in.Flags, out)
 	}
-	if status.Ok() && in.Flags&syscall.O_TRUNC != 0 {
-		if status = o.changer.resize(interrupted, h, 0); !status.Ok() {
-			_ = o.release(out.Fh) // nothing was changed, so nothing is saved
+	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
+		if err = o.changer.resize(in.Interrupted, h, 0); err != nil {
+			_ = o.release(out.Handle) // nothing was changed, so nothing is saved
 		}
 	}
-	return status
+	return err
 }
 
-func (o *opener) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*handle, fuse.Status) {
-	n, status := o.enter(in.NodeId)
-	if !status.Ok() {
-		return nil, status
+func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
+	n, err := o.enter(in.Node)
+	if err != nil {
+		return nil, err
 	}
 	defer o.mu.Unlock()
 	if !n.permits(in, accessFor(flags)) {
-		return nil, fuse.EACCES
+		return nil, syscall.EACCES
 	}
 	h := &handle{by: o.seen.programs.of(in.Pid)}
 	if gone, err := o.setAsideIfAstray(n.spot); gone || err != nil {
-		return nil, o.status(cmp.Or(err, error(syscall.ESTALE)))
+		return nil, cmp.Or(err, error(syscall.ESTALE))
 	}
 	if o.mendGitFile(n.spot); usesBytes(flags) && o.seen.isOthersMessage(in.Pid, n) && o.retries.begin(in.Pid) {
-		return nil, o.status(syscall.ESTALE)
+		return nil, syscall.ESTALE
 	}
 	if err := o.openNode(in, n); err != nil {
-		return nil, o.status(err)
+		return nil, err
 	}
-	if accessFor(flags)&fuse.W_OK == 0 {
+	if accessFor(flags)&mayWrite == 0 {
 		n.offerAsModel()
 		if n.file.stale == nil { // or else what shows is the unsaved writes, and not the version under them
 			o.seen.saw(h.by, n, o.now())
@@ -118,22 +115,22 @@ func (o *opener) open(in *fuse.InHeader, flags uint32, out *fuse.OpenOut) (*hand
 	} else {
 		o.seen.saw(h.by, n, o.now())
 	}
-	return o.addHandle(n.file, h, flags, out), fuse.OK
+	return o.addHandle(n.file, h, flags, out), nil
 }
 
 func accessFor(flags uint32) (access uint32) {
-	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-		access |= fuse.R_OK
+	if flags&accessMode != syscall.O_WRONLY {
+		access |= mayRead
 	}
-	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
-		access |= fuse.W_OK
+	if flags&accessMode != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
+		access |= mayWrite
 	}
 	return access
 }
 
 // openNode gives n an openFile. It checks n against the folder, so that an open
 // never gets an old version just because a notice is still on its way.
-func (o *opener) openNode(in *fuse.InHeader, n *node) error {
+func (o *opener) openNode(in Call, n *node) error {
 	if n.file != nil && (n.unlinked || n.held() && n.attached()) {
 		o.retries.end(in.Pid)
 		return nil
@@ -181,30 +178,27 @@ func closeSource(f *files.File) {
 	}
 }
 
-func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *fuse.OpenOut) *handle {
-	h.file, h.writes, h.mappable = f, accessFor(flags)&fuse.W_OK != 0, flags&syscall.O_ACCMODE == syscall.O_RDWR
+func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *Opened) *handle {
+	h.file, h.writes, h.mappable = f, accessFor(flags)&mayWrite != 0, flags&accessMode == syscall.O_RDWR
 	h.appends = flags&syscall.O_APPEND != 0
 	// Bytes that are only being written need no copy in the page cache.
-	h.direct = o.coherentDirectIO && flags&syscall.O_ACCMODE == syscall.O_WRONLY && f.handles == 0 &&
+	h.direct = o.coherentDirectIO && flags&accessMode == syscall.O_WRONLY && f.handles == 0 &&
 		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)
-	out.Fh, out.OpenFlags = o.newID(), 0
+	*out = Opened{Handle: o.newID(), Direct: h.direct}
 	if (h.earlier == nil || !h.mappable) && !f.node.refused { // A read from the cache would go unnoticed.
-		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-	}
-	if h.direct {
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+		out.KeepCache = true
 	}
 	if f.handles++; h.writes {
 		f.writers++
 		f.node.unclosed = append(f.node.unclosed, h)
 		o.hold(f)
 	} else {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+		out.NoFlush = true
 	}
 	if h.mappable {
 		f.mappers++
 	}
-	o.handles[out.Fh] = h
+	o.handles[out.Handle] = h
 	return h
 }
 

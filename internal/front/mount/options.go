@@ -9,10 +9,7 @@ type Options struct {
 	// Key is 32 bytes that seal what the mount keeps in Home: the versions that
 	// programs have opened, and unsaved writes. Without one, those end with the mount.
 	Key []byte
-	// Helper is a command that calls RunHelper. Without one, inotify reports no
-	// change from elsewhere, mapped writes wait for the kernel to send them, and a kill can hang.
-	Helper []string
-	// FollowSleep pauses the programs that use the mount while the machine suspends.
-	FollowSleep bool
-	Logger      *slog.Logger
+	// Driver connects the mount to the system.
+	Driver Driver
+	Logger *slog.Logger
 }

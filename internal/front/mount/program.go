@@ -1,14 +1,11 @@
-//go:build linux || darwin
-
 package mount
 
 import (
 	"cmp"
-	"errors"
 	"slices"
-	"syscall"
 	"time"
 
+	"lockbox/internal/base/proc"
 	"lockbox/internal/rules/order"
 )
 
@@ -38,9 +35,13 @@ func (p program) writer() order.Program { return cmp.Or(order.Program(p[0].id())
 
 // process is what the system says of a thread's process.
 type process struct {
-	id, parent, group, session uint32
-	stopped, running           bool
-	name                       string
+	id, parent uint32
+	name       string
+}
+
+func describeProcess(thread uint32) process {
+	p := proc.Describe(thread)
+	return process{p.ID, p.Parent, p.Name}
 }
 
 // programs finds who is behind a request. Asking the system costs about as much
@@ -99,7 +100,7 @@ func (ps *programs) exited(p program) bool {
 }
 
 func (p program) exited() bool {
-	return p[0] == 0 || errors.Is(syscall.Kill(int(p[0].id()), 0), syscall.ESRCH)
+	return p[0] == 0 || hasExited(p[0].id())
 }
 
 // knows picks, from a name's sightings, the one that p's save would be made from.

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -35,7 +33,7 @@ func (nf *notifier) takeReports() (names map[slot]report, barriers []chan struct
 }
 
 // notify keeps the kernel's caches in step with the folder until the mount stops.
-func (nf *notifier) notify(server *conn) {
+func (nf *notifier) notify(server Conn) {
 	q := nf.notices
 	for {
 		select {
@@ -121,7 +119,7 @@ func (nf *notifier) look(at slot, names map[slot]report, moves map[slot]*move) {
 	events := append(review(m.from.slot()), review(m.to.slot())...)
 	if len(events) == 2 && m.to.parent.watchable() {
 		if n, err := nf.child(m.to.parent, m.to.name); n == m.node {
-			events = []event{{op: eventMove, node: m.from.parent, name: m.from.name, moved: n}}
+			events = []event{{op: EventMove, node: m.from.parent, name: m.from.name, moved: n}}
 		} else if err == nil {
 			nf.forget(n, 0)
 		}
@@ -142,27 +140,27 @@ func (nf *notifier) review(at slot, since uint64) []event {
 		nf.recheck(spot{parent, at.name})
 	}
 	e, err := view.Stat(nf.ctx, at.name)
-	op := eventCreate
+	op := EventCreate
 	switch known := was != nil && was.id < since; {
 	case was != nil && was.held() && (was.dirty() || was.file.masks):
 		nf.heirOf(was)
 		return nil // until it is let go
 	case err != nil && was != nil && was.dir != nil:
-		op = eventRemoveDir
+		op = EventRemoveDir
 	case err != nil:
-		op = eventRemove
+		op = EventRemove
 	case known && parent.dir.children[at.name] == was:
-		op = eventAttrs
+		op = EventAttrs
 	case known && was.kind == folder.File && e.Kind == folder.File:
-		op = eventWrite
+		op = EventWrite
 	}
-	moves := op != eventAttrs && !nf.cameLate(view, &e)
+	moves := op != EventAttrs && !nf.cameLate(view, &e)
 	if e.IsDir() {
 		moves = moves && nf.reviewed[e.Dir] != at
 		nf.reviewed[e.Dir] = at
 		delete(nf.touched, e.Dir)
 		if n := nf.dirs[e.Dir]; n != nil {
-			if parent != nil && op == eventCreate && !n.attached() {
+			if parent != nil && op == EventCreate && !n.attached() {
 				nf.attach(n, spot{parent, at.name}) // Those who watch it have followed it here.
 			}
 			n.mtime = e.MTime

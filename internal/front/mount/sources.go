@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -9,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
@@ -45,7 +41,7 @@ type sourceRules struct {
 }
 
 // habitsIn returns what the rules at its source say of a program that makes a file.
-func (s *sources) habitsIn(in *fuse.InHeader, name string) ignored.Habit {
+func (s *sources) habitsIn(in Call, name string) ignored.Habit {
 	by, to, made := s.copier(in)
 	if made == 0 {
 		return 0
@@ -91,9 +87,9 @@ func picksFiles(option string) bool {
 
 // copier returns who makes a file, in which directory, and how many of that and those above it
 // the program has made. That is zero for one that is not worth asking about.
-func (s *sources) copier(in *fuse.InHeader) (by life, dir string, made int) {
-	parent, status := s.enter(in.NodeId)
-	if !status.Ok() {
+func (s *sources) copier(in Call) (by life, dir string, made int) {
+	parent, err := s.enter(in.Node)
+	if err != nil {
 		return 0, "", 0
 	}
 	defer s.mu.Unlock()
@@ -201,7 +197,7 @@ func (s *sources) targetOf(name string) (string, error) {
 
 // pathOfInode returns the path of the root, or of a directory of the mount that is bound elsewhere.
 func (s *sources) pathOfInode(ino uint64) (string, error) {
-	if ino == fuse.FUSE_ROOT_ID {
+	if ino == RootID {
 		return "", nil
 	}
 	s.mu.Lock()

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -8,8 +6,6 @@ import (
 	"math/big"
 	"slices"
 	"syscall"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/folder"
 )
@@ -76,12 +72,12 @@ type takenVersion struct {
 
 // taking is called before a request that may empty the file at a name, or take it from there.
 // With no name, it is about the node itself.
-func (s *strangers) taking(in *fuse.InHeader, id uint64, name string) {
+func (s *strangers) taking(in Call, id uint64, name string) {
 	if in.Pid != 0 {
 		return
 	}
-	n, status := s.enter(id)
-	if !status.Ok() {
+	n, err := s.enter(id)
+	if err != nil {
 		return
 	}
 	defer s.mu.Unlock()
@@ -119,8 +115,8 @@ func (s *strangers) closed(h *handle, owner uint64) {
 
 // renamed is called after a stranger has moved a file to a name.
 func (s *strangers) renamed(id uint64, name string) {
-	parent, status := s.enter(id)
-	if !status.Ok() {
+	parent, err := s.enter(id)
+	if err != nil {
 		return
 	}
 	defer s.mu.Unlock()
@@ -168,8 +164,8 @@ func (s *strangers) glimpse(owner uint64, n *node) {
 // left is called after a stranger has taken a name from a file. Most are those of temporary
 // files, which only their makers have seen, and whose glimpses must not pile up.
 func (s *strangers) left(id uint64, name string) {
-	parent, status := s.enter(id)
-	if !status.Ok() {
+	parent, err := s.enter(id)
+	if err != nil {
 		return
 	}
 	defer s.mu.Unlock()
@@ -178,40 +174,41 @@ func (s *strangers) left(id uint64, name string) {
 	}
 }
 
-func (fs *fileSystem) Flush(interrupted <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	h, status := fs.handle(in.Fh), fuse.OK
+func (fs *fileSystem) Flush(in CloseCall) error {
+	var err error
+	h := fs.handle(in.Handle)
 	if h.writes {
-		status = fs.opener.Flush(interrupted, in)
+		err = fs.opener.Flush(in)
 	}
 	if in.Pid == 0 {
 		fs.strangers.closed(h, in.LockOwner)
 	}
-	return status
+	return err
 }
 
-func (fs *fileSystem) Release(interrupted <-chan struct{}, in *fuse.ReleaseIn) {
-	h := fs.handle(in.Fh)
-	if fs.opener.Release(interrupted, in); h.writes && h.by[0] == 0 {
+func (fs *fileSystem) Release(fh uint64) {
+	h := fs.handle(fh)
+	if fs.opener.Release(fh); h.writes && h.by[0] == 0 {
 		fs.mu.Lock()
 		defer fs.mu.Unlock()
 		fs.strangers.settle(h.file.node)
 	}
 }
 
-func (fs *fileSystem) SetAttr(interrupted <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if size, ok := in.GetSize(); ok && size == 0 {
-		fs.strangers.taking(&in.InHeader, in.NodeId, "")
+func (fs *fileSystem) SetAttr(in AttrCall, out *Attr) error {
+	if in.Size != nil && *in.Size == 0 {
+		fs.strangers.taking(in.Call, in.Node, "")
 	}
-	return fs.attributes.SetAttr(interrupted, in, out)
+	return fs.attributes.SetAttr(in, out)
 }
 
-func (fs *fileSystem) Rename(interrupted <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	fs.strangers.taking(&in.InHeader, in.NodeId, from)
-	fs.strangers.taking(&in.InHeader, in.Newdir, to)
-	status := fs.namer.Rename(interrupted, in, from, to)
-	if status.Ok() && in.Pid == 0 {
-		fs.strangers.left(in.NodeId, from)
-		fs.strangers.renamed(in.Newdir, to)
+func (fs *fileSystem) Rename(in RenameCall, from, to string) error {
+	fs.strangers.taking(in.Call, in.Node, from)
+	fs.strangers.taking(in.Call, in.NewDir, to)
+	err := fs.namer.Rename(in, from, to)
+	if err == nil && in.Pid == 0 {
+		fs.strangers.left(in.Node, from)
+		fs.strangers.renamed(in.NewDir, to)
 	}
-	return status
+	return err
 }

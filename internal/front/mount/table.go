@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -8,8 +6,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
@@ -39,25 +35,25 @@ type table struct {
 	latest []files.Receipt
 }
 
-func newTable(env *env, helper []string) *table {
+func newTable(env *env) *table {
 	t := &table{
 		env: env, notices: &notices{wake: make(chan struct{}, 1), clock: &env.lastID}, wakeKeeper: make(chan struct{}, 1),
 		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{}, held: map[*openFile]struct{}{},
 		ids: identities{map[uint64]*node{}, map[uint64]uint64{}}, retries: retries{}, touched: map[folder.DirID]int64{},
 	}
-	t.inotify = newInotifier(t, helper)
+	t.inotify = newInotifier(t)
 	root := t.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: t.now()}})
-	root.ino, root.lookups = fuse.FUSE_ROOT_ID, 1 // the first id given out
+	root.ino, root.lookups = RootID, 1 // the first id given out
 	root.dir.shown = true
 	return t
 }
 
-// enter locks the table and returns a node. Unless the status is OK, the
+// enter locks the table and returns a node. If it fails, the
 // lock is not held.
-func (t *table) enter(id uint64) (*node, fuse.Status) {
+func (t *table) enter(id uint64) (*node, error) {
 	t.mu.Lock()
 	if n := t.nodes[id]; n != nil && !t.closing.Load() {
-		return n, fuse.OK
+		return n, nil
 	}
 	t.mu.Unlock()
 	return nil, errStopped
@@ -260,16 +256,16 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 }
 
 // reveal gives the kernel a reference to n.
-func (t *table) reveal(n *node, out *fuse.EntryOut) {
+func (t *table) reveal(n *node, out *Entry) {
 	n.lookups++
-	if out.NodeId = n.id; n.dir != nil {
+	if out.Node = n.id; n.dir != nil {
 		n.dir.shown = true
 	}
 	// No notice comes when a file's last whole version takes its place, or gives it back.
 	if n.kind != folder.File || n.private || n.size == 0 || !t.folder.Replica().Wavers(n.fileID, n.stored.place) {
-		out.SetEntryTimeout(cacheTime)
+		out.CacheName = true
 	}
-	out.SetAttrTimeout(cacheTime)
+	out.CacheAttr = true
 	t.describe(n, &out.Attr)
 }
 
@@ -289,21 +285,21 @@ func (t *table) forget(n *node, lookups uint64) {
 }
 
 // changeIn runs a change to one of a directory's entries under the lock.
-func (t *table) changeIn(in *fuse.InHeader, name string, change func(parent *node) error) fuse.Status {
-	parent, status := t.enter(in.NodeId)
-	if !status.Ok() {
-		return status
+func (t *table) changeIn(in Call, name string, change func(parent *node) error) error {
+	parent, err := t.enter(in.Node)
+	if err != nil {
+		return err
 	}
 	defer t.mu.Unlock()
-	if !parent.permits(in, fuse.W_OK|fuse.X_OK) {
-		return fuse.EACCES
+	if !parent.permits(in, mayWrite|mayRun) {
+		return syscall.EACCES
 	}
 	defer t.own(spot{parent, name})()
-	err := change(parent)
+	err = change(parent)
 	if err == nil {
 		t.touchDir(parent)
 	}
-	return t.status(err)
+	return err
 }
 
 // touchDir records a change to a directory's entries, which outlasts its node.

@@ -1,5 +1,3 @@
-//go:build linux || darwin
-
 package mount
 
 import (
@@ -7,9 +5,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"lockbox/internal/front/place"
 	"lockbox/internal/rules/folder"
@@ -24,47 +19,39 @@ func (n *node) xattrs() map[string][]byte {
 	return n.extra.Xattrs
 }
 
-// answerBytes follows the convention of getxattr(2) and listxattr(2).
-func answerBytes(value, dest []byte) (uint32, fuse.Status) {
-	if copy(dest, value) < len(value) {
-		return uint32(len(value)), fuse.ERANGE
-	}
-	return uint32(len(value)), fuse.OK
-}
-
-func (a *attributes) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+func (a *attributes) GetXAttr(in Call, name string) ([]byte, error) {
 	if !strings.HasPrefix(name, userXattr) && name != place.Attr {
-		return 0, fuse.ENOTSUP // ls then stops asking about each file
+		return nil, syscall.ENOTSUP // ls then stops asking about each file
 	}
-	n, status := a.enter(in.NodeId)
-	if !status.Ok() {
-		return 0, status
+	n, err := a.enter(in.Node)
+	if err != nil {
+		return nil, err
 	}
 	defer a.mu.Unlock()
 	if name == place.Attr {
-		return a.answerPlace(n, dest)
+		return a.answerPlace(n)
 	}
 	value, ok := n.xattrs()[name]
 	if !ok {
-		return 0, fuse.ENOATTR
+		return nil, ErrNoAttr
 	}
-	return answerBytes(value, dest)
+	return value, nil
 }
 
 // answerPlace tells a command where in the folder a directory is.
-func (a *attributes) answerPlace(n *node, dest []byte) (uint32, fuse.Status) {
+func (a *attributes) answerPlace(n *node) ([]byte, error) {
 	for up, depth := n, 0; up.parent != nil; up, depth = up.parent, depth+1 {
 		if !up.attached() || depth > folder.MaxDepth { // Its path may lead to another by now.
-			return 0, fuse.Status(syscall.ESTALE)
+			return nil, syscall.ESTALE
 		}
 	}
-	return answerBytes(place.Place{Home: a.home, Path: "/" + n.path()}.Marshal(), dest)
+	return place.Place{Home: a.home, Path: "/" + n.path()}.Marshal(), nil
 }
 
-func (a *attributes) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	n, status := a.enter(in.NodeId)
-	if !status.Ok() {
-		return 0, status
+func (a *attributes) ListXAttr(in Call) ([]byte, error) {
+	n, err := a.enter(in.Node)
+	if err != nil {
+		return nil, err
 	}
 	defer a.mu.Unlock()
 	var names []byte
@@ -73,53 +60,53 @@ func (a *attributes) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte
 			names = append(append(names, name...), 0)
 		}
 	}
-	return answerBytes(names, dest)
+	return names, nil
 }
 
-func (a *attributes) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return a.editXattrs(&in.InHeader, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
+func (a *attributes) SetXAttr(in XattrCall, name string, value []byte) error {
+	return a.editXattrs(in.Call, name, func(xattrs map[string][]byte, exists bool) error {
 		switch {
-		case exists && in.Flags&unix.XATTR_CREATE != 0:
-			return fuse.Status(syscall.EEXIST)
-		case !exists && in.Flags&unix.XATTR_REPLACE != 0:
-			return fuse.ENOATTR
+		case exists && in.MustBeNew:
+			return syscall.EEXIST
+		case !exists && in.MustExist:
+			return ErrNoAttr
 		}
 		xattrs[name] = slices.Clone(value)
-		return fuse.OK
+		return nil
 	})
 }
 
-func (a *attributes) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return a.editXattrs(in, name, func(xattrs map[string][]byte, exists bool) fuse.Status {
+func (a *attributes) RemoveXAttr(in Call, name string) error {
+	return a.editXattrs(in, name, func(xattrs map[string][]byte, exists bool) error {
 		if delete(xattrs, name); !exists {
-			return fuse.ENOATTR
+			return ErrNoAttr
 		}
-		return fuse.OK
+		return nil
 	})
 }
 
-func (a *attributes) editXattrs(in *fuse.InHeader, name string, edit func(xattrs map[string][]byte, exists bool) fuse.Status) fuse.Status {
-	n, status := a.enter(in.NodeId)
-	if !status.Ok() {
-		return status
+func (a *attributes) editXattrs(in Call, name string, edit func(xattrs map[string][]byte, exists bool) error) error {
+	n, err := a.enter(in.Node)
+	if err != nil {
+		return err
 	}
 	defer a.mu.Unlock()
 	if !strings.HasPrefix(name, userXattr) || n.parent == nil {
-		return fuse.ENOTSUP
+		return syscall.ENOTSUP
 	}
 	if err := a.refreshNames(n); err != nil {
-		return a.status(err)
+		return err
 	}
 	xattrs := map[string][]byte{}
 	maps.Copy(xattrs, n.xattrs())
 	_, exists := xattrs[name]
-	if status := edit(xattrs, exists); !status.Ok() {
-		return status
+	if err := edit(xattrs, exists); err != nil {
+		return err
 	}
 	// Checked now, or a file that is being written could never be saved.
 	probe := folder.Meta{Kind: folder.File, Name: n.name, Extra: &folder.Extra{Xattrs: xattrs}}
 	if err := probe.Validate(); err != nil {
-		return a.status(err)
+		return err
 	}
-	return a.status(a.setAttrs(in, n, folder.Attrs{Xattrs: xattrs}))
+	return a.setAttrs(in, n, folder.Attrs{Xattrs: xattrs})
 }

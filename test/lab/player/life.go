@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/front/fusefs"
 	"lockbox/internal/front/mount"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/storage/identity"
@@ -144,7 +145,9 @@ func (l *life) start() error {
 	r := &running{Device: d}
 	if l.Mount {
 		if err = os.MkdirAll(l.mountPoint(), 0o700); err == nil {
-			r.mount, err = mount.Start(l.mountPoint(), d.Files().ForManyPrograms(), mount.Options{Home: stage.Home(l.dir), Logger: l.logger(l.String())})
+			r.mount, err = mount.Start(l.mountPoint(), d.Files().ForManyPrograms(), mount.Options{
+				Home: stage.Home(l.dir), Driver: fusefs.Driver{}, Logger: l.logger(l.String()),
+			})
 		}
 		if err != nil {
 			return errors.Join(err, d.Close())

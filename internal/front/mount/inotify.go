@@ -29,8 +29,8 @@ const (
 // It must be another process. A thread of this one that is killed while it waits
 // for its own mount would keep /dev/fuse open, and so wait for ever.
 type inotifier struct {
-	table   *table
-	command []string
+	table *table
+	start func() (Helper, error) // nil if there is none
 	// attic names a directory in the root that only the helper can find. In it
 	// files go by their numbers, since they may have no name left.
 	attic  string
@@ -44,14 +44,14 @@ type inotifier struct {
 
 	mu     sync.Mutex // taken before the table's
 	dir    string
-	helper *helper
+	helper Helper
 	ended  bool
 	warned bool
 }
 
 // A scene is what the helper's present step is meant to find.
 type scene struct {
-	op     eventOp
+	op     EventOp
 	path   []*node // from the root to the directory
 	name   string
 	target *node
@@ -59,14 +59,14 @@ type scene struct {
 	found  bool // the helper has been given target
 }
 
-func newInotifier(t *table, command []string) *inotifier {
-	return &inotifier{table: t, command: command, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
+func newInotifier(t *table) *inotifier {
+	return &inotifier{table: t, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
 }
 
 // add is called with the table's lock.
 func (in *inotifier) add(events ...event) {
 	for _, ev := range events {
-		if in.command != nil && !in.queued[ev] {
+		if in.start != nil && !in.queued[ev] {
 			in.queue, in.queued[ev] = append(in.queue, ev), true
 			if pace.Poke(in.wake); ev.moved != nil {
 				ev.moved.lookups++ // The kernel forgets it with its old name.
@@ -78,7 +78,7 @@ func (in *inotifier) add(events ...event) {
 // retire tells those who watch n itself that it has lost its name.
 func (in *inotifier) retire(n *node) {
 	if n.lookups > 0 && (n.dir == nil || n.dir.shown) {
-		in.add(event{op: eventRetire, node: n})
+		in.add(event{op: EventRetire, node: n})
 	}
 }
 
@@ -152,34 +152,34 @@ func (in *inotifier) tell(ev event) {
 }
 
 func (ev event) halves() []event {
-	n, gone := ev.moved, eventRemove
+	n, gone := ev.moved, EventRemove
 	if n.dir != nil {
-		gone = eventRemoveDir
+		gone = EventRemoveDir
 	}
-	return []event{{op: gone, node: ev.node, name: ev.name}, {op: eventCreate, node: n.parent, name: n.name}}
+	return []event{{op: gone, node: ev.node, name: ev.name}, {op: EventCreate, node: n.parent, name: n.name}}
 }
 
 // stage sets the scene for an event, unless nobody can be waiting for it any more.
-func (in *inotifier) stage(ev event) (s step, ok bool) {
+func (in *inotifier) stage(ev event) (s Step, ok bool) {
 	n, dir := ev.node, ev.node
 	if n.lookups == 0 {
 		return s, false
 	}
-	in.scene, s = scene{op: ev.op, name: ev.name}, step{Op: ev.op, Name: ev.name}
+	in.scene, s = scene{op: ev.op, name: ev.name}, Step{Op: ev.op, Name: ev.name}
 	switch {
-	case ev.op == eventRetire && (n.attached() || n.held()):
+	case ev.op == EventRetire && (n.attached() || n.held()):
 		return s, false
-	case ev.op == eventRetire && n.dir == nil:
+	case ev.op == EventRetire && n.dir == nil:
 		in.scene.target, in.scene.name = n, strconv.FormatUint(n.id, 10)
 		s.Path, s.Name = []string{in.attic}, in.scene.name
 		return s, true
-	case ev.op == eventRetire:
+	case ev.op == EventRetire:
 		if !in.table.deleted(n) {
 			return s, false
 		}
 		dir, in.scene.target, in.scene.name = n.parent, n, n.name
 		s.Name, s.Kind = n.name, folder.Dir
-	case ev.op == eventMove:
+	case ev.op == EventMove:
 		to := ev.moved.spot
 		if !ev.moved.attached() || ev.moved.held() {
 			return s, false
@@ -187,15 +187,15 @@ func (in *inotifier) stage(ev event) (s step, ok bool) {
 			return s, false
 		}
 		in.scene.target, in.scene.to, s.ToName = ev.moved, to, to.name
-	case ev.op == eventRemove || ev.op == eventRemoveDir:
+	case ev.op == EventRemove || ev.op == EventRemoveDir:
 	default:
 		child, err := in.table.child(dir, ev.name)
 		if err != nil {
 			return s, false
 		}
-		if s.Kind, s.Executable = child.kind, child.mode&0o111 != 0; ev.op == eventCreate && child.file != nil {
+		if s.Kind, s.Executable = child.kind, child.mode&0o111 != 0; ev.op == EventCreate && child.file != nil {
 			// Creating it would cut the name from the open file, as /proc shows it.
-			s.Op, in.scene.op = eventWrite, eventWrite
+			s.Op, in.scene.op = EventWrite, EventWrite
 		}
 		in.table.forget(child, 0)
 	}
@@ -231,7 +231,7 @@ func (in *inotifier) writeBack() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.running() {
-		in.play(step{Op: eventWriteBack})
+		in.play(Step{Op: EventWriteBack})
 		pace.Poke(in.wake) // to start the wait for dismissing the helper
 	}
 }
@@ -250,25 +250,25 @@ func (in *inotifier) awaitWriteBack(n *node) bool {
 		in.scene = s
 	}
 	name := strconv.FormatUint(n.id, 10)
-	setScene(scene{op: eventSync, name: name, target: n})
+	setScene(scene{op: EventSync, name: name, target: n})
 	defer setScene(scene{})
 	defer pace.Poke(in.wake)
-	return in.play(step{Op: eventSync, Path: []string{in.attic}, Name: name})
+	return in.play(Step{Op: EventSync, Path: []string{in.attic}, Name: name})
 }
 
-func (in *inotifier) running() bool { return in.command != nil && in.dir != "" && !in.ended }
+func (in *inotifier) running() bool { return in.start != nil && in.dir != "" && !in.ended }
 
 // play has the helper take a step, and reports whether its calls succeeded.
-func (in *inotifier) play(s step) (taken bool) {
+func (in *inotifier) play(s Step) (taken bool) {
 	s.Root, s.Attic = in.table.mountPoint(), in.attic
 	var err error
 	if in.helper == nil {
-		if in.helper, err = startHelper(in.command); err == nil {
-			in.thread.Store(in.helper.thread)
+		if in.helper, err = in.start(); err == nil {
+			in.thread.Store(in.helper.Thread())
 		}
 	}
 	if err == nil {
-		taken, err = in.helper.ask(s)
+		taken, err = in.helper.Take(s)
 	}
 	if err != nil {
 		if in.dismiss(); !in.table.closing.Load() && !in.warned {
@@ -283,7 +283,7 @@ func (in *inotifier) play(s step) (taken bool) {
 func (in *inotifier) dismiss() {
 	if in.helper != nil {
 		in.thread.Store(0) // before the id is free for another
-		in.helper.kill()
+		in.helper.Kill()
 		in.helper = nil
 	}
 }

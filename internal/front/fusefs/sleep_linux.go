@@ -1,4 +1,4 @@
-package mount
+package fusefs
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lockbox/internal/base/proc"
 	"lockbox/internal/shell/logind"
 )
 
@@ -56,7 +57,7 @@ func (p *pauser) admit(request uint64, thread uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.active[request] = thread; p.on && thread != 0 {
-		p.stop(describeProcess(thread))
+		p.stop(proc.Describe(thread))
 	}
 }
 
@@ -85,32 +86,32 @@ func (p *pauser) entrust(ids ...uint32) {
 }
 
 // stop begins with any shell that would take the process's stop for a Ctrl-Z.
-func (p *pauser) stop(proc process) {
-	if proc.id <= 1 || int(proc.id) == os.Getpid() || proc.stopped || slices.Contains(p.stopped, proc.id) {
+func (p *pauser) stop(who proc.Info) {
+	if who.ID <= 1 || int(who.ID) == os.Getpid() || who.Stopped || slices.Contains(p.stopped, who.ID) {
 		return
 	}
-	for child := proc; ; {
-		parent := describeProcess(child.parent)
-		if parent.id <= 1 || parent.session != proc.session || int(parent.id) == os.Getpid() {
+	for child := who; ; {
+		parent := proc.Describe(child.Parent)
+		if parent.ID <= 1 || parent.Session != who.Session || int(parent.ID) == os.Getpid() {
 			break
 		}
-		if parent.group != child.group {
+		if parent.Group != child.Group {
 			p.stop(parent)
-			for tries := 0; tries < 1000 && slices.Contains(p.stopped, parent.id) && !describeProcess(parent.id).stopped; tries++ {
+			for tries := 0; tries < 1000 && slices.Contains(p.stopped, parent.ID) && !proc.Describe(parent.ID).Stopped; tries++ {
 				time.Sleep(time.Millisecond)
 			}
 			break
 		}
 		child = parent
 	}
-	parent := describeProcess(proc.parent) // before it can follow suit
-	if !parent.stopped {
-		p.entrust(parent.id)
+	parent := proc.Describe(who.Parent) // before it can follow suit
+	if !parent.Stopped {
+		p.entrust(parent.ID)
 	}
-	if p.entrust(proc.id); unix.Kill(int(proc.id), unix.SIGSTOP) == nil {
-		p.stopped = append(p.stopped, proc.id)
-		if parent.id > 1 && !parent.stopped {
-			p.above = append(p.above, parent.id)
+	if p.entrust(who.ID); unix.Kill(int(who.ID), unix.SIGSTOP) == nil {
+		p.stopped = append(p.stopped, who.ID)
+		if parent.ID > 1 && !parent.Stopped {
+			p.above = append(p.above, parent.ID)
 		}
 	}
 }
@@ -122,7 +123,7 @@ func (p *pauser) pause() {
 	p.on = true
 	for _, thread := range p.active {
 		if thread != 0 {
-			p.stop(describeProcess(thread))
+			p.stop(proc.Describe(thread))
 		}
 	}
 	p.mu.Unlock()
@@ -149,7 +150,7 @@ func (p *pauser) resume() {
 		_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
 	}
 	if p.helper != nil {
-		defer p.helper.kill()
+		defer p.helper.Kill()
 	}
 	if p.stopped, p.helper = nil, nil; p.continueAbove() {
 		go func() {
@@ -172,22 +173,22 @@ func (p *pauser) continueAbove() bool {
 	p.above = slices.DeleteFunc(p.above, func(id uint32) bool {
 		// One that is only asking after its children is shown as asleep, but waits on nothing.
 		waitsOn, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id))
-		parent := describeProcess(id)
-		if parent.stopped {
+		parent := proc.Describe(id)
+		if parent.Stopped {
 			_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
 		}
-		return !parent.running && string(waitsOn) != "0"
+		return !parent.Running && string(waitsOn) != "0"
 	})
 	return len(p.above) > 0
 }
 
 // followSleep readies the mount for each sleep, until ctx ends.
-func (c *conn) followSleep(ctx context.Context, k *keeper) {
+func (c *conn) followSleep(ctx context.Context, beforeSleep func()) {
 	defer c.pauser.resume()
 	logind.Follow(ctx, "Pausing the programs that use the folder", logind.Hooks{
 		Sleep: func() {
 			c.pauser.pause()
-			k.keepAll(0) // The battery may not last.
+			beforeSleep()
 		},
 		Wake: c.pauser.resume, Changed: func() {},
 	})

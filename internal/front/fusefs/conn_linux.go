@@ -1,4 +1,4 @@
-package mount
+package fusefs
 
 import (
 	"encoding/binary"
@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"lockbox/internal/front/mount"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -58,14 +60,13 @@ type messageBuffers struct{ in, out [maxTransfer + 4096]byte }
 var buffers = sync.Pool{New: func() any { return new(messageBuffers) }}
 
 // newConn serves fs on the descriptor of a new mount, which it takes over.
-func newConn(fd int, fs *fileSystem) (*conn, error) {
+func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 	c := &conn{
-		log: fs.log, protocol: fuse.NewProtocolServer(newInotifyFS(fs), fs.options()),
+		log: fs.log, protocol: fuse.NewProtocolServer(fs, fs.options()),
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}
-	fs.nodes[rootAlias] = fs.nodes[fuse.FUSE_ROOT_ID]
-	c.pauser = pauser{log: fs.log, command: fs.inotify.command, interrupt: c.interrupt, active: map[uint64]uint32{}}
+	c.pauser = pauser{log: fs.log, command: fs.helper, interrupt: c.interrupt, active: map[uint64]uint32{}}
 	if runtime.NumCPU() > 1 {
 		c.spin = spinTime
 	}
@@ -79,7 +80,7 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.device.Close())
 	}
-	c.courier = courier{log: fs.log, command: fs.inotify.command, device: c.raw}
+	c.courier = courier{log: fs.log, command: fs.helper, device: c.raw}
 	b := buffers.Get().(*messageBuffers)
 	defer buffers.Put(b)
 	hello, err := c.receive(b.in[:])
@@ -89,8 +90,18 @@ func newConn(fd int, fs *fileSystem) (*conn, error) {
 		return nil, err
 	}
 	// Since 7.39, a direct write drops the cached pages that it covers.
-	fs.coherentDirectIO = binary.NativeEndian.Uint32(hello[inHeaderSize+4:]) >= 39
-	fs.answerEarly = func(request uint64) { _ = c.send(make([]byte, outHeaderSize), 0, request) } // as in answer
+	host.CoherentDirectIO = binary.NativeEndian.Uint32(hello[inHeaderSize+4:]) >= 39
+	host.AnswerEarly = func(request uint64) { _ = c.send(make([]byte, outHeaderSize), 0, request) } // as in answer
+	if fs.helper != nil {
+		host.StartHelper = func() (mount.Helper, error) {
+			h, err := startHelper(fs.helper)
+			if err != nil {
+				return nil, err
+			}
+			return h, nil
+		}
+	}
+	fs.core.Attach(host)
 	c.answer(hello, b.out[:])
 	go c.read()
 	return c, nil

@@ -1,4 +1,4 @@
-package mount
+package fusefs
 
 import (
 	"bytes"
@@ -10,8 +10,6 @@ import (
 const (
 	// reservedName is that of a file for which go-fuse answers by itself, in the root.
 	reservedName = ".go-fuse-epoll-hack"
-	// rootAlias is a second id for the root, which go-fuse does not know as that.
-	rootAlias    = 1 << 63
 	nodeIDOffset = 16
 )
 

@@ -1,4 +1,4 @@
-package mount
+package fusefs
 
 import (
 	"encoding/gob"
@@ -13,19 +13,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lockbox/internal/front/mount"
 	"lockbox/internal/rules/folder"
 )
 
-// A step is one event, as the helper is told of it.
+// A step is one thing that the helper is told to do.
 type step struct {
-	Root, Attic string
-	Op          eventOp
-	Path        []string // of the directory
-	Name        string
-	ToPath      []string // where a move ends
-	ToName      string
-	Kind        folder.Kind
-	Executable  bool
+	mount.Step
+	// Greet, if set, is the whole step: see greet.
+	Greet bool
 	// Paused, if set, is the whole step: a process that the helper is to continue if its input ends.
 	Paused uint32
 	// Notice, if set, is the whole step: a message for the kernel.
@@ -57,7 +53,7 @@ func startHelper(command []string, files ...*os.File) (*helper, error) {
 	}
 	h := &helper{cmd: cmd, enc: gob.NewEncoder(steps), dec: gob.NewDecoder(answers)}
 	if err := h.dec.Decode(&h.thread); err != nil {
-		h.kill()
+		h.Kill()
 		return nil, err
 	}
 	return h, nil
@@ -71,13 +67,17 @@ func (h *helper) ask(s step) (taken bool, err error) {
 	return taken, err
 }
 
-func (h *helper) kill() {
+func (h *helper) Thread() uint32 { return h.thread }
+
+func (h *helper) Take(s mount.Step) (bool, error) { return h.ask(step{Step: s}) }
+
+func (h *helper) Kill() {
 	_ = h.cmd.Process.Kill()
 	_ = h.cmd.Wait()
 }
 
-// RunHelper is the whole work of the process that Options.Helper starts, with its
-// standard input and output. See inotifier, pauser and courier.
+// RunHelper is the whole work of the process that Driver.Helper starts, with its
+// standard input and output. See mount.Helper, pauser and courier.
 func RunHelper(in io.Reader, out io.Writer) error {
 	runtime.LockOSThread() // The mount knows it by its thread.
 	steps, answers := gob.NewDecoder(in), gob.NewEncoder(out)
@@ -97,7 +97,7 @@ func RunHelper(in io.Reader, out io.Writer) error {
 		case s.Notice != nil:
 			outlast()
 			notice.begin(s.Notice, func() { _ = answers.Encode(true) }) // If that fails, the input ends too.
-		case s.Op == eventGreet:
+		case s.Greet:
 			greet(s.Root)
 			err = answers.Encode(true)
 		default:
@@ -130,7 +130,7 @@ func (s *step) take() error {
 		return err
 	}
 	return within(root, s.Path, func(dir int) error {
-		if s.Op != eventMove {
+		if s.Op != mount.EventMove {
 			return s.act(dir)
 		}
 		return within(root, s.ToPath, func(to int) error { return unix.Renameat2(dir, s.Name, to, s.ToName, unix.RENAME_NOREPLACE) })
@@ -156,19 +156,19 @@ func within(dir int, path []string, use func(dir int) error) error {
 
 func (s *step) act(dir int) error {
 	switch s.Op {
-	case eventCreate:
+	case mount.EventCreate:
 		return errors.Join(s.create(dir), s.write(dir))
-	case eventWrite:
+	case mount.EventWrite:
 		return s.write(dir)
-	case eventAttrs:
+	case mount.EventAttrs:
 		return s.touch(dir, unix.UTIME_NOW)
-	case eventRemove:
+	case mount.EventRemove:
 		return unix.Unlinkat(dir, s.Name, 0)
-	case eventRemoveDir:
+	case mount.EventRemoveDir:
 		return unix.Unlinkat(dir, s.Name, unix.AT_REMOVEDIR)
-	case eventRetire:
+	case mount.EventRetire:
 		return s.retire(dir)
-	case eventSync:
+	case mount.EventSync:
 		return using(dir, s.Name, unix.O_RDONLY, unix.Fsync)
 	default:
 		return using(dir, ".", unix.O_RDONLY, unix.Syncfs)

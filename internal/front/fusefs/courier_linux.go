@@ -1,4 +1,4 @@
-package mount
+package fusefs
 
 import (
 	"encoding/binary"
@@ -65,7 +65,7 @@ func (c *courier) start() error {
 
 func (c *courier) dismiss() {
 	if c.helper != nil {
-		c.helper.kill()
+		c.helper.Kill()
 		c.helper = nil
 	}
 }

@@ -1,0 +1,9 @@
+// Package proc asks the system about running processes.
+package proc
+
+// Info is what the system says of a process. Only Linux fills in all of it.
+type Info struct {
+	ID, Parent, Group, Session uint32
+	Stopped, Running           bool
+	Name                       string
+}

@@ -1,0 +1,6 @@
+//go:build !linux && !darwin
+
+package proc
+
+// Describe finds no process on this system.
+func Describe(uint32) Info { return Info{} }

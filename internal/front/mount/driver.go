@@ -1,0 +1,91 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"lockbox/internal/rules/folder"
+)
+
+// ErrNotEmpty is a Driver's refusal of a directory that has files in it.
+var ErrNotEmpty = errors.New("a mount would hide the files in it, which are not encrypted")
+
+// A Driver connects an FS to one system's interface for file systems.
+type Driver interface {
+	// Prepare returns the absolute path of a directory to mount on, which must be outside home.
+	Prepare(dir, home string) (string, error)
+	// ClearDead unmounts dir if it has a mount that nothing serves.
+	ClearDead(dir string) error
+	// Mount calls fs.Attach, and then passes the requests about dir to fs.
+	Mount(fs *FS, dir string) (Conn, error)
+}
+
+// A Conn is the kernel's end of a mount.
+type Conn interface {
+	// DropAttrs reports false if the kernel does not know the node.
+	DropAttrs(node uint64) bool
+	DropPages(node uint64)
+	DropName(parent uint64, name string)
+	// FollowSleep calls beforeSleep each time that the machine is about to sleep, until ctx ends.
+	FollowSleep(ctx context.Context, beforeSleep func())
+	// Unmounted is closed when no more requests will come.
+	Unmounted() <-chan struct{}
+	// Detach unmounts, even if the mount is in use.
+	Detach() error
+	// Close cuts off any program that is still inside.
+	Close()
+}
+
+// FS answers a Driver's requests. Its methods are safe for concurrent use, and Errno
+// says what a program is to be told of their errors.
+type FS struct{ *inotifyFS }
+
+// Host is what a system does for an FS. Only MountPoint is required.
+type Host struct {
+	// MountPoint says where the mount is now.
+	MountPoint func() string
+	// CoherentDirectIO says that the kernel drops the cached pages under a direct write.
+	CoherentDirectIO bool
+	// AnswerEarly tells the kernel that a request has succeeded. It ignores the answer that follows.
+	AnswerEarly func(unique uint64)
+	StartHelper func() (Helper, error)
+}
+
+// Attach must be called once, before the first request.
+func (fs *FS) Attach(host Host) {
+	fs.mountPoint, fs.coherentDirectIO, fs.inotify.start = host.MountPoint, host.CoherentDirectIO, host.StartHelper
+	if host.AnswerEarly != nil {
+		fs.answerEarly = host.AnswerEarly
+	}
+	fs.unwatch = fs.folder.Watch(fs.notices.changed)
+	fs.dirTimes.load()
+}
+
+// Home returns Options.Home.
+func (fs *FS) Home() string { return fs.home }
+
+// Logger returns the mount's.
+func (fs *FS) Logger() *slog.Logger { return fs.log }
+
+// A Helper is another process, which makes system calls on the mount so that the kernel
+// reports them to watchers, or hands over mapped pages.
+type Helper interface {
+	// Thread is the Pid of its calls.
+	Thread() uint32
+	// Take reports whether a step's calls succeeded.
+	Take(Step) (bool, error)
+	Kill()
+}
+
+// A Step is one event, as a Helper is told of it.
+type Step struct {
+	Root, Attic string
+	Op          EventOp
+	Path        []string // of the directory
+	Name        string
+	ToPath      []string // where a move ends
+	ToName      string
+	Kind        folder.Kind
+	Executable  bool
+}
