@@ -145,6 +145,8 @@ type ownerRequest struct {
 
 // phraseRequest is the body of a call that replaces the owner phrase, or takes a step towards that.
 type phraseRequest struct {
+	// AnswerTo, with Forgotten, is an empty sealed phrase, which has the new one come back sealed.
+	AnswerTo  string `json:"answer_to,omitempty"`
 	Phrase    string `json:"phrase,omitempty"`
 	Forgotten bool   `json:"forgotten,omitempty"`
 	Propose   bool   `json:"propose,omitempty"`

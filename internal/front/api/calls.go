@@ -29,6 +29,10 @@ func (c *Client) Log(ctx context.Context) ([]Record, error) {
 
 // Invite makes a one-time code.
 func (c *Client) Invite(ctx context.Context, phrase string) (Invitation, error) {
+	phrase, _, err := c.sealPhrase(ctx, phrase)
+	if err != nil {
+		return Invitation{}, err
+	}
 	return post[Invitation](ctx, c, "invite", ownerRequest{Phrase: phrase})
 }
 
@@ -39,6 +43,10 @@ func (c *Client) PlanEviction(ctx context.Context, device string) (EvictionPlan,
 
 // Evict removes a device from the circle.
 func (c *Client) Evict(ctx context.Context, device, phrase string) (MembershipChange, error) {
+	phrase, _, err := c.sealPhrase(ctx, phrase)
+	if err != nil {
+		return MembershipChange{}, err
+	}
 	return post[MembershipChange](ctx, c, "evict", ownerRequest{Phrase: phrase, Device: device})
 }
 
@@ -55,7 +63,7 @@ func (c *Client) Leave(ctx context.Context) (MembershipChange, error) {
 
 // ProposePhrase makes a new owner phrase, and changes nothing yet.
 func (c *Client) ProposePhrase(ctx context.Context, old string) (MembershipChange, error) {
-	return post[MembershipChange](ctx, c, "phrase", phraseRequest{Phrase: old, Propose: true})
+	return c.newPhrase(ctx, old, func(sealed string) phraseRequest { return phraseRequest{Phrase: sealed, Propose: true} })
 }
 
 // ConfirmPhrase replaces the owner phrase with a proposed one.
@@ -65,7 +73,7 @@ func (c *Client) ConfirmPhrase(ctx context.Context, proposal string) (Membership
 
 // ForgotPhrase makes a new owner phrase, which works once an admin approves it.
 func (c *Client) ForgotPhrase(ctx context.Context) (MembershipChange, error) {
-	return post[MembershipChange](ctx, c, "phrase", phraseRequest{Forgotten: true})
+	return c.newPhrase(ctx, "", func(sealed string) phraseRequest { return phraseRequest{Forgotten: true, AnswerTo: sealed} })
 }
 
 // at returns the route for a path in the folder.

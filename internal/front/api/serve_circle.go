@@ -129,6 +129,10 @@ func describeChange(change device.Change) MembershipChange {
 	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub, Already: change.Already}
 }
 
+func (s *circleServer) startSigner(*http.Request) ([]byte, error) {
+	return s.device.Owner().StartSigner()
+}
+
 func (s *circleServer) invite(r *http.Request) (Invitation, error) {
 	req, err := readJSON[ownerRequest](r)
 	if err != nil {
@@ -209,8 +213,8 @@ func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
 		proposal, err = owner.ProposePhrase(r.Context(), req.Phrase)
 	case phraseRequest{Confirm: req.Confirm}:
 		change, err = owner.ConfirmPhrase(r.Context(), req.Confirm)
-	case phraseRequest{Forgotten: true}:
-		proposal.Phrase, code, err = owner.ForgotPhrase(r.Context())
+	case phraseRequest{Forgotten: true, AnswerTo: req.AnswerTo}:
+		proposal.Phrase, code, err = owner.ForgotPhrase(r.Context(), req.AnswerTo)
 	default:
 		err = badRequest("give either phrase, forgotten or confirm, and propose only with phrase")
 	}

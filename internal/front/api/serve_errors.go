@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/files"
+	"lockbox/internal/shell/signer"
 )
 
 func badRequest(format string, args ...any) error {
@@ -86,6 +87,7 @@ var causes = []struct {
 	{syscall.EINVAL, http.StatusBadRequest, CodeBadRequest, ""},
 	{folder.ErrPathTooLong, http.StatusBadRequest, CodeBadRequest, ""},
 	{syscall.ENAMETOOLONG, http.StatusBadRequest, CodeBadRequest, "a name holds 255 bytes at most"},
+	{signer.ErrGone, http.StatusBadRequest, CodeBadRequest, ""},
 	{fs.ErrExist, http.StatusConflict, "exists", ""},
 	{fs.ErrNotExist, http.StatusNotFound, CodeNotFound, ""},
 }

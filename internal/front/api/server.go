@@ -99,6 +99,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"GET /v1/inspect/{path...}": answer(reads.inspect).taking(),
 		"GET /v1/search":            answer(reads.search).taking("q", "from"),
 		"GET /v1/deleted/{path...}": answer(reads.deleted).taking("from"),
+		"POST /v1/signer":           answer(circle.startSigner).taking(jsonBody),
 		"POST /v1/invitation":       answer(circle.inviteOutcome).taking(jsonBody),
 		"GET /v1/conflicts":         answer(reads.conflicts).taking(),
 		"POST /v1/purge/{path...}":  answer(writes.purge).taking(),

@@ -78,6 +78,7 @@ type root struct {
 	Complete   completeCmd   `cmd:"" hidden:""`
 	Manual     manualCmd     `cmd:"" hidden:""`
 
+	Signer      signerCmd      `cmd:"" hidden:""`
 	MountHelper mountHelperCmd `cmd:"" hidden:""`
 }
 

@@ -78,7 +78,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	}
 	var log upLog
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e)
-	cfg.Advertise = c.Advertise
+	cfg.Advertise, cfg.Signer = c.Advertise, signerCommand()
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	if cfg.Retention = c.retention(); c.CacheSize != nil {
 		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)

@@ -34,6 +34,8 @@ type Config struct {
 	Listen string
 	// Advertise is as in package mesh.
 	Advertise string
+	// Signer, if set, is a command that calls signer.Serve.
+	Signer []string
 	// Version is the program's, which an organisation's admins get to see.
 	Version string
 	// LAN turns on discovery by mDNS.

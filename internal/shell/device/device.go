@@ -182,6 +182,7 @@ func (d *Device) shutDown() (err error) {
 	defer d.home.unlock()
 	d.stop(errClosed)
 	d.watcher.Wait()
+	d.owner.signers.Close()
 	err = errors.Join(d.disconnect(), d.ignored.close())
 	if d.runner != nil {
 		d.runner.Stop()

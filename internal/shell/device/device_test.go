@@ -195,7 +195,7 @@ func TestReplacedPhraseStopsWorkingEverywhere(t *testing.T) {
 	wantErr(t, err, circle.ErrWrongPhrase)
 	b.phrase = proposal.Phrase
 	newNode(t).join(b, "c", false).awaitState(circle.Member)
-	_, _, err = a.Owner().ForgotPhrase(a.ctx())
+	_, _, err = a.Owner().ForgotPhrase(a.ctx(), "")
 	wantText(t, err, "no admin")
 }
 

@@ -12,7 +12,6 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/org"
 )
 
 // gatherWait bounds the search for a newer log, which must never hold up an
@@ -177,11 +176,15 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 // network. For a device that is evicted already it signs nothing, and succeeds only
 // if it can tell that the device has not joined again.
 func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
-	member, owner, err := o.authority(o.d.Log(), phrase)
+	by, err := o.signers.Authority(phrase, o.d.home.Rand)
 	if err != nil {
 		return Change{}, err
 	}
-	defer clear(owner)
+	defer by.Close()
+	member, owner, err := o.authority(o.d.Log(), by)
+	if err != nil {
+		return Change{}, err
+	}
 	if dev, _ := o.d.Log().Device(target); dev.State == circle.Evicted {
 		o.gather(ctx)
 	}
@@ -189,9 +192,9 @@ func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string
 	if dev, _ := log.Device(target); dev.State == circle.Evicted {
 		return o.stillEvicted(ctx, log, target)
 	}
-	draft, err := log.Evict(target, o.d.id, org.KeyOf(owner))
+	draft, err := log.Evict(target, o.d.id, owner)
 	if err == nil {
-		err = o.record(draft, member, owner)
+		err = o.record(draft, member, by)
 	}
 	if err != nil {
 		return Change{}, err

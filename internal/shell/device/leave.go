@@ -78,7 +78,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	for {
 		draft, err := o.d.Log().Leave(o.d.id)
 		if err == nil {
-			err = o.sign(draft, key)
+			err = o.sign(draft, key, nil)
 		}
 		if err != nil {
 			return err

@@ -134,7 +134,7 @@ func TestAStaleMemberHearsBeforeItTalksToTheThief(t *testing.T) {
 
 func TestForgottenPhraseWorksOnceApproved(t *testing.T) {
 	helpdesk, a, b := newOrg(t)
-	phrase, code, err := a.Owner().ForgotPhrase(a.ctx())
+	phrase, code, err := a.Owner().ForgotPhrase(a.ctx(), "")
 	a.check(err)
 	_, err = a.Owner().Invite(phrase)
 	wantErr(t, err, circle.ErrWrongPhrase)

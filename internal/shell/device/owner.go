@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/invite"
+	"lockbox/internal/shell/signer"
 )
 
 const (
@@ -44,6 +45,7 @@ type Owner struct {
 	// From then on, leave says who had its leave.
 	keyDestroyed chan struct{}
 	leave        Change
+	signers      signer.Pool
 	pending      atomic.Pointer[pendingPhrase]
 	company      atomic.Pointer[company]
 }
@@ -90,26 +92,38 @@ func (o *Owner) signingKey(log *circle.Log) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-// authority returns the two keys behind an owner's record. The caller erases
-// the owner key.
-func (o *Owner) authority(log *circle.Log, phrase string) (member, owner ed25519.PrivateKey, err error) {
-	if member, err = o.signingKey(log); err != nil {
-		return nil, nil, err
+// authority returns the two keys behind an owner's record.
+func (o *Owner) authority(log *circle.Log, by signer.Authority) (member ed25519.PrivateKey, owner org.Key, err error) {
+	if member, err = o.signingKey(log); err == nil {
+		owner, err = by.Key()
 	}
-	if owner, err = circle.OwnerKey(phrase); err != nil {
-		return nil, nil, err
+	if err == nil && !log.IsOwner(owner) {
+		err = circle.ErrWrongPhrase
 	}
-	if !log.IsOwner(org.KeyOf(owner)) {
-		return nil, nil, circle.ErrWrongPhrase
+	return member, owner, err
+}
+
+// StartSigner returns a key to which one phrase can be sealed. An Owner takes that in place of the phrase,
+// which then never enters this process.
+func (o *Owner) StartSigner() ([]byte, error) {
+	key, err := o.signers.Start(o.d.home.Signer)
+	if err != nil { // A machine that is out of processes must still be able to evict.
+		o.d.home.Logger.Warn("the owner phrase may stay in this device's memory until it restarts", "error", err)
+		return o.signers.Start(nil)
 	}
-	return member, owner, nil
+	return key, nil
 }
 
 // Invite returns a code that admits one device within invite.Lifetime.
 func (o *Owner) Invite(phrase string) (string, error) {
 	log := o.d.Log()
-	_, owner, err := o.authority(log, phrase)
+	by, err := o.signers.Authority(phrase, o.d.home.Rand)
 	if err != nil {
+		return "", err
+	}
+	_, owner, err := o.authority(log, by)
+	if err != nil {
+		by.Close()
 		return "", err
 	}
 	var code invite.Code
@@ -117,10 +131,10 @@ func (o *Owner) Invite(phrase string) (string, error) {
 	if n == nil {
 		err = errOffline
 	} else if err = log.RoomFor(circle.DeviceID{}); err == nil {
-		code, err = n.desk.Open(owner) // which takes over the key
+		code, err = n.desk.Open(owner, by) // which takes over the signer
 	}
 	if err != nil {
-		clear(owner)
+		by.Close()
 		return "", err
 	}
 	code.Addrs = n.mesh.Addrs()
@@ -133,15 +147,18 @@ func (o *Owner) Invite(phrase string) (string, error) {
 	return code.String(), nil
 }
 
-// sign dates a draft and signs it.
-func (o *Owner) sign(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
+// sign dates a draft and signs it. by is nil if it needs no owner.
+func (o *Owner) sign(draft *circle.Draft, member ed25519.PrivateKey, by signer.Authority) error {
 	draft.Time = o.d.home.Now().Unix()
-	return draft.Sign(keys...)
+	if err := draft.Sign(member); err != nil || by == nil {
+		return err
+	}
+	return by.Sign(draft)
 }
 
 // record signs a draft, and returns once this device has seen it.
-func (o *Owner) record(draft *circle.Draft, keys ...ed25519.PrivateKey) error {
-	if err := o.sign(draft, keys...); err != nil {
+func (o *Owner) record(draft *circle.Draft, member ed25519.PrivateKey, by signer.Authority) error {
+	if err := o.sign(draft, member, by); err != nil {
 		return err
 	}
 	o.company.Store(&company{o.d.Online(), time.Now().Add(returnWait)})

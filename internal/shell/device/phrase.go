@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/org"
 )
 
 // ErrNoProposal reports a new phrase that can no longer be confirmed.
@@ -31,24 +30,27 @@ type Proposal struct {
 // ProposePhrase gathers the newest log in reach, and makes a new owner phrase. Nothing
 // changes until it is confirmed. Only the latest proposal stands.
 func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error) {
+	by, err := o.signers.Authority(old, o.d.home.Rand)
+	if err != nil {
+		return Proposal{}, err
+	}
+	defer by.Close()
 	if _, err := o.signingKey(o.d.Log()); err != nil {
 		return Proposal{}, err
 	}
 	o.gather(ctx)
 	heard, log := o.spread(ctx), o.d.Log()
-	member, owner, err := o.authority(log, old)
+	member, owner, err := o.authority(log, by)
 	if err != nil {
 		return Proposal{}, err
 	}
-	defer clear(owner)
-	phrase, next, err := newOwner(o.d.home.Rand)
+	next, phrase, err := by.Successor()
 	if err != nil {
 		return Proposal{}, err
 	}
-	defer clear(next)
-	draft, err := log.Phrase(org.KeyOf(next), o.d.id, org.KeyOf(owner))
+	draft, err := log.Phrase(next, o.d.id, owner)
 	if err == nil {
-		err = o.sign(draft, next, member, owner)
+		err = o.sign(draft, member, by)
 	}
 	if err != nil {
 		return Proposal{}, err
@@ -84,7 +86,13 @@ func (o *Owner) ConfirmPhrase(ctx context.Context, id string) (Change, error) {
 
 // ForgotPhrase leaves a request with a hub, and returns the phrase that will be
 // the owner's once an admin approves it, and the code that they need for that.
-func (o *Owner) ForgotPhrase(ctx context.Context) (phrase, code string, err error) {
+// given is empty, or an empty phrase that is sealed, in which case the new one is too.
+func (o *Owner) ForgotPhrase(ctx context.Context, given string) (phrase, code string, err error) {
+	by, err := o.signers.Authority(given, o.d.home.Rand)
+	if err != nil {
+		return "", "", err
+	}
+	defer by.Close()
 	log := o.d.Log()
 	member, err := o.signingKey(log)
 	if err != nil {
@@ -94,16 +102,15 @@ func (o *Owner) ForgotPhrase(ctx context.Context) (phrase, code string, err erro
 	if client == nil {
 		return "", "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
 	}
-	phrase, next, err := newOwner(o.d.home.Rand)
+	next, phrase, err := by.Successor()
 	if err != nil {
 		return "", "", err
 	}
-	defer clear(next)
-	draft, err := log.ForgottenPhrase(org.KeyOf(next), o.d.id)
+	draft, err := log.ForgottenPhrase(next, o.d.id)
 	if err != nil {
 		return "", "", err
 	}
-	if err := o.sign(draft, next, member); err != nil {
+	if err := o.sign(draft, member, by); err != nil {
 		return "", "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)

@@ -42,23 +42,32 @@ type Desk struct {
 	invites []*invite
 }
 
+// A Signer has the private half of an owner key.
+type Signer interface {
+	Sign(*circle.Draft) error
+	Close()
+}
+
 type invite struct {
 	secret  [16]byte
 	expires time.Time
 	timer   *time.Timer
-	owner   ed25519.PrivateKey // nil once used or expired
+	owner   org.Key
+	signer  Signer // nil once used or expired
 	usedBy  *circle.DeviceID
 }
 
 func (v *invite) forgetOwner() {
 	v.timer.Stop()
-	clear(v.owner)
-	v.owner = nil
+	if v.signer != nil {
+		v.signer.Close()
+	}
+	v.signer = nil
 }
 
 // Open starts an invite, and returns its code, which has no addresses yet. The
-// desk takes over the owner key, and erases it after one use or Lifetime.
-func (d *Desk) Open(owner ed25519.PrivateKey) (Code, error) {
+// desk takes over the signer, and closes it after one use or Lifetime.
+func (d *Desk) Open(owner org.Key, signer Signer) (Code, error) {
 	log, self := d.Log(), circle.IDOf(d.Key)
 	id := log.ID()
 	code := Code{circle: fingerprintOf("circle", id[:]), sponsor: fingerprintOf("sponsor", self[:])}
@@ -73,7 +82,7 @@ func (d *Desk) Open(owner ed25519.PrivateKey) (Code, error) {
 	}
 	// A timer stands still while a laptop sleeps, and the wall clock can be set
 	// back. The invite ends with whichever runs out first.
-	v := &invite{secret: code.secret, expires: d.Now().Round(0).Add(Lifetime), owner: owner}
+	v := &invite{secret: code.secret, expires: d.Now().Round(0).Add(Lifetime), owner: owner, signer: signer}
 	v.timer = time.AfterFunc(Lifetime, func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -141,7 +150,7 @@ func (d *Desk) draft(h hello, bound []byte, peer circle.DeviceID) (*invite, *cir
 		case log.Live(peer):
 			return v, nil, nil
 		}
-		draft, err := log.Join(peer, h.Name, h.KEM, circle.IDOf(d.Key), org.KeyOf(v.owner))
+		draft, err := log.Join(peer, h.Name, h.KEM, circle.IDOf(d.Key), v.owner)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -158,10 +167,10 @@ func (d *Desk) check(v *invite, log *circle.Log, peer circle.DeviceID) error {
 		return nil
 	case v.usedBy != nil:
 		return ErrUsed
-	case v.owner == nil || !d.Now().Before(v.expires):
+	case v.signer == nil || !d.Now().Before(v.expires):
 		v.forgetOwner()
 		return ErrExpired
-	case !log.Live(circle.IDOf(d.Key)) || !log.IsOwner(org.KeyOf(v.owner)):
+	case !log.Live(circle.IDOf(d.Key)) || !log.IsOwner(v.owner):
 		return ErrVoid
 	}
 	return nil
@@ -180,7 +189,7 @@ func (d *Desk) admit(v *invite, offered *circle.Draft, c consent, peer circle.De
 		if err != nil || record.ID() != offered.ID() {
 			return errors.New("the newcomer signed another record than the one offered")
 		}
-		if err := record.Sign(d.Key, v.owner); err != nil {
+		if err := errors.Join(record.Sign(d.Key), v.signer.Sign(record)); err != nil {
 			return err
 		}
 		if err := d.Merge([][]byte{record.Marshal()}); err != nil {

@@ -82,7 +82,7 @@ func newSponsor(t *testing.T) *sponsor {
 }
 
 func (s *sponsor) code() Code {
-	code := must.Get(s.Open(bytes.Clone(s.owner)))
+	code := must.Get(s.Open(org.KeyOf(s.owner), keySigner(bytes.Clone(s.owner))))
 	code.Addrs = []string{s.addr}
 	return code
 }
@@ -101,7 +101,7 @@ func wantJoin(t *testing.T, n Newcomer, code Code, want error) {
 func TestCodeAdmitsOneOfManyAndForgetsTheOwnerKey(t *testing.T) {
 	s := newSponsor(t)
 	owner := bytes.Clone(s.owner)
-	code := must.Get(s.Open(owner))
+	code := must.Get(s.Open(org.KeyOf(owner), keySigner(owner)))
 	code.Addrs = []string{s.addr}
 	var wg sync.WaitGroup
 	var admitted atomic.Int32
@@ -224,3 +224,8 @@ func TestNewcomerSignsOnlyItsOwnJoin(t *testing.T) {
 		t.Error("signed its own leave")
 	}
 }
+
+type keySigner ed25519.PrivateKey
+
+func (k keySigner) Sign(d *circle.Draft) error { return d.Sign(ed25519.PrivateKey(k)) }
+func (k keySigner) Close()                     { clear(k) }

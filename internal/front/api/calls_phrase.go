@@ -1,0 +1,29 @@
+package api
+
+import (
+	"context"
+
+	"lockbox/internal/shell/signer"
+)
+
+// sealPhrase seals a phrase to a new signer of the device's, so that the device itself never has it.
+func (c *Client) sealPhrase(ctx context.Context, phrase string) (string, func(string) (string, error), error) {
+	key, err := post[[]byte](ctx, c, "signer", struct{}{})
+	if err != nil {
+		return "", nil, err
+	}
+	return signer.Seal(phrase, key)
+}
+
+// newPhrase makes a request whose answer has a new phrase, and opens that.
+func (c *Client) newPhrase(ctx context.Context, old string, request func(sealed string) phraseRequest) (MembershipChange, error) {
+	sealed, open, err := c.sealPhrase(ctx, old)
+	if err != nil {
+		return MembershipChange{}, err
+	}
+	change, err := post[MembershipChange](ctx, c, "phrase", request(sealed))
+	if err == nil {
+		change.Phrase, err = open(change.Phrase)
+	}
+	return change, err
+}

@@ -1,0 +1,146 @@
+package signer
+
+import (
+	"crypto/rand"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"sync"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+)
+
+// A request is one call of an Authority, or the sealed phrase that comes before them.
+type request struct {
+	Sealed         string
+	Key, Successor bool
+	Sign           []byte
+}
+
+type reply struct {
+	Key    org.Key
+	Phrase string
+	Signed []byte
+	Err    string
+}
+
+// Serve is the signer's process. It returns once it has signed, or its input ends.
+func Serve(in io.Reader, out io.Writer) error {
+	own, requests, replies := newKey(), gob.NewDecoder(in), gob.NewEncoder(out)
+	var first request
+	if err := errors.Join(replies.Encode(own.PublicKey().Bytes()), requests.Decode(&first)); err != nil {
+		return err
+	}
+	phrase, answerTo, err := open(first.Sealed, own)
+	if err != nil {
+		return err
+	}
+	authority := Plain(phrase, rand.Reader)
+	defer authority.Close()
+	for {
+		var q request
+		var a reply
+		switch err = requests.Decode(&q); {
+		case err != nil:
+			return err
+		case q.Key:
+			a.Key, err = authority.Key()
+		case q.Successor:
+			if a.Key, phrase, err = authority.Successor(); err == nil {
+				a.Phrase, err = seal(phrase, answerTo, own)
+			}
+		default:
+			a.Signed, err = signed(q.Sign, authority)
+		}
+		if err != nil {
+			a.Err = err.Error()
+		}
+		if err := replies.Encode(a); err != nil || q.Sign != nil {
+			return err
+		}
+	}
+}
+
+func signed(record []byte, by Authority) ([]byte, error) {
+	draft, err := circle.ParseDraft(record)
+	if err != nil {
+		return nil, err
+	}
+	err = by.Sign(draft)
+	return draft.Marshal(), err
+}
+
+// A process is the device's end of a signer.
+type process struct {
+	key      []byte
+	requests *gob.Encoder
+	replies  *gob.Decoder
+	end      func()
+}
+
+// start runs a command that calls Serve. With no command, a goroutine stands in for it.
+func start(command []string) (*process, error) {
+	var p process
+	if command == nil {
+		in, requests := io.Pipe()
+		replies, out := io.Pipe()
+		go func() { _, _ = out.CloseWithError(Serve(in, out)), in.Close() }()
+		p = process{nil, gob.NewEncoder(requests), gob.NewDecoder(replies), func() { _ = requests.Close() }}
+	} else {
+		cmd := exec.Command(command[0], command[1:]...)
+		requests, inErr := cmd.StdinPipe()
+		replies, outErr := cmd.StdoutPipe()
+		if err := errors.Join(inErr, outErr); err != nil {
+			return nil, err
+		} else if err := cmd.Start(); err != nil {
+			return nil, err
+		}
+		end := sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() }) // How it ended is of no interest.
+		p = process{nil, gob.NewEncoder(requests), gob.NewDecoder(replies), end}
+	}
+	if err := p.replies.Decode(&p.key); err != nil {
+		p.end()
+		return nil, err
+	}
+	return &p, nil
+}
+
+func (p *process) ask(q request) (a reply, err error) {
+	if p.requests.Encode(q) != nil || p.replies.Decode(&a) != nil {
+		return a, ErrGone
+	}
+	if typo, mistyped := strings.CutPrefix(a.Err, circle.ErrMistyped.Error()); mistyped {
+		err = fmt.Errorf("%w%s", circle.ErrMistyped, typo)
+	} else if a.Err != "" {
+		err = errors.New(a.Err)
+	}
+	return a, err
+}
+
+func (p *process) Key() (org.Key, error) {
+	a, err := p.ask(request{Key: true})
+	return a.Key, err
+}
+
+func (p *process) Successor() (org.Key, string, error) {
+	a, err := p.ask(request{Successor: true})
+	return a.Key, a.Phrase, err
+}
+
+func (p *process) Sign(draft *circle.Draft) error {
+	a, err := p.ask(request{Sign: draft.Marshal()})
+	if err != nil {
+		return err
+	}
+	whole, err := circle.ParseDraft(a.Signed)
+	if err == nil {
+		*draft = *whole
+	}
+	return err
+}
+
+func (p *process) Close() { p.end() }
