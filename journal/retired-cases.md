@@ -5,3 +5,7 @@ Each script or test below was replaced by one that is as strict about the user's
 
 | Retired | What it expected, and why that is now wrong | Replaced by | Read |
 |---|---|---|---|
+| `folder/leftovers_test.go` | That `restore DIR` leaves out journals and locks by name. It now leaves out whatever was deleted earlier. | `TestRestoredDirectoryIsAsItLastWas`, `TestRestoreGivesAStateThatExisted` | no |
+| `TestRestore`, `TestRestoringADirectoryKeepsBothSidesOfAConflict`, `TestRestoringADirectoryRedoesNoMoveThatWasUndone` | That one restore also revives files that were deleted before the directory was | The same tests, which want the last state, and `TestRestoreGoesBackOneDeletionAtATimeAndRevivesNoLock` | no |
+| `TestUndoGoesOnWhenAFrozenDeviceWakes`, `TestUndoGoesOnWhenAnAbsentDeviceBringsMore`, `TestUndoGoesOnWhenTheHolderOfAFileReturns` | That an undo later deletes by itself, and ends in silence | The same tests, which want the status to tell, then approve, and end with the same files | no |
+| `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | no |

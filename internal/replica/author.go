@@ -44,6 +44,8 @@ type author struct {
 	r    *Replica
 	open [penCount]chain
 	time int64
+	// began tells this run's programs from an earlier one's that had the same ids.
+	began int64
 	// written has all that this run has written. edits has those of them whose bytes a user gave.
 	written, edits causal.Set
 	// unsent has what earlier runs wrote, and no member had all of as this one began.
@@ -55,6 +57,7 @@ type author struct {
 // is in no report, and yet this device may be all that has it.
 func (a *author) begin() {
 	r := a.r
+	a.began = r.cfg.Now().UnixNano()
 	a.recall()
 	none, _ := r.book.Count(r.archive.tree.Shown)
 	for v := range r.archive.tree.Each(none) {
@@ -219,6 +222,9 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 	if cuts := r.archive.tree.CutsAfter(drafts); cuts != nil {
 		drafts = slices.Concat(drafts, cuts)
 	}
+	for i := 0; i < len(drafts) && by != 0; i++ {
+		drafts[i].Intent.Op = causal.NewOp(a.began, uint64(by))
+	}
 	placings, err := a.placings(p, by, drafts)
 	if err != nil {
 		return err
@@ -290,6 +296,7 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing, unfollow
 		a.time = max(a.time+1, now)
 		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), at.partOfMore(r.archive.tree, d)
 		h.Repeats, h.GivesUp, h.Provisional = d.Repeats, d.GivesUp, !d.Firm && r.archive.provisional(&d.Meta)
+		h.Intent, h.Undoes = d.Intent, d.Undoes
 		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d), slices.Collect(at.follows.All())); !h.Strike {
 			if err := d.Validate(); err != nil {
 				return nil, err

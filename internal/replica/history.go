@@ -246,3 +246,6 @@ func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err err
 	})
 	return p, err
 }
+
+// Retention says how much history this device keeps.
+func (r *Replica) Retention() folder.Retention { return r.cfg.Retention }

@@ -51,7 +51,7 @@ func TestUndoGoesOnWhenTheHolderOfAFileReturns(t *testing.T) {
 	away.Up(slowCache...)
 	await("the undo has met the thief's change", func() bool { return note() != before })
 	holder.Up()
-	await("the undo has ended", func() bool { return note() == "" })
+	await("the undo tells of it", func() bool { return strings.Contains(note(), `"Restored":{"Count":1}`) })
 	w.Eventually("the report is back", func() error {
 		if holder.Cat("report") != report {
 			return errors.New("it is still the thief's")

@@ -274,12 +274,7 @@ func TestUndoGoesOnWhenAnAbsentDeviceBringsMore(t *testing.T) {
 	a.Kill()
 	a.Up()
 	away.Up()
-	w.Eventually("the undo has ended", func() error {
-		if _, err := os.Stat(filepath.Join(a.Home, "undos-1")); err == nil {
-			return errors.New("it is still open")
-		}
-		return nil
-	})
+	approveLateUndo(t, w, a)
 	w.Settle(a, away)
 	wantFiles(t, map[string]string{"report": "good", "letter": "good"}, a, away)
 }
@@ -297,12 +292,7 @@ func TestUndoGoesOnWhenAFrozenDeviceWakes(t *testing.T) {
 	a.Run("evict", "gamma", "--yes")
 	locally(a, "restore", "--device=gamma", "--since", since)
 	away.Resume()
-	w.Eventually("the undo has ended", func() error {
-		if _, err := os.Stat(filepath.Join(a.Home, "undos-1")); err == nil {
-			return errors.New("it is still open")
-		}
-		return nil
-	})
+	approveLateUndo(t, w, a)
 	w.Settle(a, away)
 	wantFiles(t, map[string]string{"report": "good"}, a, away)
 }
@@ -322,4 +312,31 @@ func TestUndoNamesChangesWhoseDatesItCannotTrust(t *testing.T) {
 		t.Errorf("undid %v, and is unsure of %q", change.Undone, change.Unsure)
 	}
 	wantFiles(t, map[string]string{"honest": "seen in time", "late": "the owner's, or back-dated"}, a)
+}
+
+// approveLateUndo waits until an undo has brought back "report" by itself and asks about
+// "ransom", and then runs the command that the status gives.
+func approveLateUndo(t *testing.T, w *proctest.World, a *node) {
+	t.Helper()
+	var said string
+	w.Eventually("the status tells of the undo", func() error {
+		s := a.Status()
+		said = strings.Join(slices.Concat(s.Problems, s.Notes), "\n")
+		if !strings.Contains(said, "delete 1 file (ransom)") || !strings.Contains(said, "brought back 1 file (report)") {
+			return errors.New(said)
+		}
+		return nil
+	})
+	if a.Cat("report") != "good" || a.Cat("ransom") != "pay" {
+		t.Fatalf("the status is wrong: %s", said)
+	}
+	_, command, _ := strings.Cut(said, "`lockbox restore --device")
+	command, _, _ = strings.Cut(command, "`")
+	a.Run(strings.Fields("restore --device" + command)...)
+	w.Eventually("the undo has ended", func() error {
+		if _, err := os.Stat(filepath.Join(a.Home, "undos-1")); err == nil {
+			return errors.New("it is still open")
+		}
+		return nil
+	})
 }

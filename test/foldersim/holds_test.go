@@ -48,7 +48,9 @@ func TestLongCommandsTakeShortSteps(t *testing.T) {
 		do("rm -r", 0, func() (files.Result, error) { return a.files.Remove(s.ctx, "tree", true) })
 		do("restore", count, func() (files.Result, error) { return a.files.History().Restore(s.ctx, "tree", "") })
 		do("rm -r elsewhere", 0, func() (files.Result, error) { return b.files.Remove(s.ctx, "tree", true) })
-		do("undo", count, func() (files.Result, error) { return a.files.History().Undo(s.ctx, b.shared.Self(), time.Time{}) })
+		do("undo", count, func() (files.Result, error) {
+			return a.files.History().Undo(s.ctx, files.Undo{Device: b.shared.Self(), Since: time.Time{}})
+		})
 		do("purge", count, func() (files.Result, error) {
 			_, err := a.files.History().Purge(s.ctx, "tree")
 			return files.Result{}, err

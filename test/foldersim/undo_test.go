@@ -31,7 +31,7 @@ func TestUndoThatIsRepeatedOnACacheWritesEachFileOnce(t *testing.T) {
 		var res files.Result
 		for range 3 { // No frame moves meanwhile, so the content cannot come.
 			s.check(s.call(func() (err error) {
-				res, err = cache.files.History().Undo(s.ctx, thief.shared.Self(), since)
+				res, err = cache.files.History().Undo(s.ctx, files.Undo{Device: thief.shared.Self(), Since: since})
 				return err
 			}, func() { s.doJob(cache) }))
 			if !slices.Equal(res.Undone, []folder.Undone{{Path: "f", Action: folder.Restored}}) {

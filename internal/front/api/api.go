@@ -221,19 +221,21 @@ type Change struct {
 	// and changed in the folder. Conflicts counts those that had changed in both.
 	Skipped   int `json:"skipped,omitempty"`
 	Conflicts int `json:"conflicts,omitempty"`
-	// Undone lists what an undo did, or would do.
+	// Undone lists what an undo or a restore did, or would do.
 	Undone []Undone `json:"undone,omitempty"`
 	// Unsure has the paths at which an undo leaves a change that is dated before its
 	// time, but arrived after it.
 	Unsure []string `json:"unsure,omitempty"`
-	// LeftOut has the journals, logs and locks that a restore or an undo does not bring back.
+	// LeftOut has the files under a restored directory that were deleted at another time, and stay deleted.
 	LeftOut []string `json:"left_out,omitempty"`
 }
 
-// Undone is one step of undoing a device's changes.
+// Undone is one step of an undo or a restore.
 type Undone struct {
 	Path   string `json:"path"`
 	Action string `json:"action"`
+	// From is the path that it leaves, if it is renamed back.
+	From string `json:"from,omitempty"`
 }
 
 // Inspection is what a version's stored envelope says.

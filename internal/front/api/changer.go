@@ -85,7 +85,27 @@ func (c Changer) Move(ctx context.Context, from, to string) (Change, error) {
 // Restore brings back a version. With none it undeletes the path, or else
 // brings back the version before the current one.
 func (c Changer) Restore(ctx context.Context, path, version string) (Change, error) {
-	return c.write(ctx, http.MethodPost, at("restore", path), url.Values{"version": {version}}, nil)
+	return c.RestoreWith(ctx, path, Restoring{Version: version})
+}
+
+// Restoring qualifies a restore.
+type Restoring struct {
+	Version string
+	// At, in place of a Version, makes the path what it was then.
+	At     time.Time
+	DryRun bool
+}
+
+// RestoreWith is Restore with more choices.
+func (c Changer) RestoreWith(ctx context.Context, path string, how Restoring) (Change, error) {
+	query := url.Values{"version": {how.Version}}
+	if !how.At.IsZero() {
+		query.Set("at", how.At.Format(time.RFC3339Nano))
+	}
+	if how.DryRun {
+		query.Set("dry_run", "true")
+	}
+	return c.write(ctx, http.MethodPost, at("restore", path), query, nil)
 }
 
 // Undo puts back everything that a device has changed since a time.

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/files"
 )
 
@@ -29,7 +30,7 @@ func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 	}
 	s.gatherHistory(r.Context())
 	if flag(r, "dry_run") {
-		result.Undone, err = s.files.History().PlanUndo(r.Context(), author.ID, since)
+		result.Undone, err = s.device.Undoer().Plan(r.Context(), author.ID, since)
 	} else {
 		result, err = s.device.Undoer().Undo(r.Context(), author.ID, since)
 	}
@@ -41,6 +42,45 @@ func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 			text.Time(since), text.Safe(author.Name), text.Time(at.In(since.Location())))
 	}
 	return result, err
+}
+
+func (s *writer) restore(f *files.Folder, r *http.Request) (result files.Result, err error) {
+	ctx, name, query := r.Context(), r.PathValue("path"), r.URL.Query()
+	var at time.Time
+	if query.Has("at") {
+		switch at, err = time.Parse(time.RFC3339, query.Get("at")); {
+		case err != nil || at.IsZero():
+			return result, badRequest("at must be an RFC 3339 time")
+		case query.Get("version") != "":
+			return result, badRequest("give a version or a time, and not both")
+		case at.After(s.device.Replica().Now()):
+			return result, badRequest("%s is in the future, so nothing was restored", text.Time(at))
+		}
+	}
+	s.gatherHistory(ctx)
+	switch {
+	case flag(r, "dry_run"):
+		result.Undone, err = f.History().PlanRestore(ctx, name, query.Get("version"), at)
+		return result, err
+	case !at.IsZero():
+		return f.History().RestoreAt(ctx, name, at)
+	}
+	return f.History().Restore(ctx, name, query.Get("version"))
+}
+
+// judgeUndos tells of what undos have found since their commands ended.
+func (s *Status) judgeUndos(known device.Safety) {
+	for _, u := range known.LateUndos {
+		news := "More changes by " + label(known, u.Device) + " arrived after their undo. "
+		if n := u.Restored; n.Count > 0 {
+			s.Notes = append(s.Notes, news+"It has brought back "+text.Files(n.Count, n.First)+".")
+		}
+		if n := u.Unapproved; n.Count > 0 {
+			command := "lockbox restore --device " + text.ShortID(u.Device.String()) + " --since " + u.Since.Format(time.RFC3339Nano)
+			s.Problems = append(s.Problems, news+"It waits for your approval to delete "+text.Files(n.Count, n.First)+
+				". Run `"+command+"`, first with `--dry-run`.")
+		}
+	}
 }
 
 // gatherHistory gives members a moment to connect to a cache, whose history is on them.
@@ -69,7 +109,7 @@ func (c *Change) report(steps []folder.Undone) {
 		case folder.LeftOut:
 			c.LeftOut = append(c.LeftOut, step.Path)
 		default:
-			c.Undone = append(c.Undone, Undone{Path: step.Path, Action: string(step.Action)})
+			c.Undone = append(c.Undone, Undone{Path: step.Path, Action: string(step.Action), From: step.From})
 		}
 	}
 	c.Unsure = slices.Compact(c.Unsure)
@@ -83,6 +123,10 @@ func leftOver(done Change) error {
 	}
 	if count, paths := done.pathsWith(folder.NotHere); count != "" {
 		reasons = append(reasons, fmt.Sprintf("what %s held before (%s) is only on members that are offline; bring one online, and do this again", count, paths))
+	}
+	if count, paths := done.pathsWith(folder.Unapproved); count != "" {
+		reasons = append(reasons, fmt.Sprintf("the list did not have %s (%s), so nothing is deleted there; "+
+			"do this again to delete that too", count, paths))
 	}
 	if reasons == nil {
 		return nil
@@ -107,3 +151,16 @@ func (c *Change) pathsWith(action folder.Action) (count, names string) {
 	}
 	return count, strings.Join(paths, ", ")
 }
+
+// Removals counts the steps that delete something.
+func (c *Change) Removals() (n int) {
+	for _, step := range c.Undone {
+		if step.Removes() {
+			n++
+		}
+	}
+	return n
+}
+
+// Removes reports whether the step deletes something.
+func (u Undone) Removes() bool { return u.Action == string(folder.Removed) }

@@ -192,8 +192,3 @@ func move(f *files.Folder, r *http.Request) (files.Result, error) {
 	}
 	return f.Rename(ctx, from, to, options)
 }
-
-func (s *writer) restore(f *files.Folder, r *http.Request) (files.Result, error) {
-	s.gatherHistory(r.Context())
-	return f.History().Restore(r.Context(), r.PathValue("path"), r.URL.Query().Get("version"))
-}

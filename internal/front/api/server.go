@@ -113,7 +113,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
 		"POST /v1/mkdir/{path...}":   writes.write(writes.conditional(mkdir), conditions, "parents"),
 		"POST /v1/move/{path...}":    writes.write(writes.conditional(move), conditions, "to", "replaces"),
-		"POST /v1/restore/{path...}": writes.write(writes.conditional(writes.restore), conditions, "version"),
+		"POST /v1/restore/{path...}": writes.write(writes.conditional(writes.restore), conditions, "version", "at", "dry_run"),
 
 		"POST /v1/unignore/{path...}": writes.writeTree(writes.unignore),
 		"POST /v1/undo":               writes.write(writes.undo, "device", "since", "dry_run"),

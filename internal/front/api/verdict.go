@@ -52,6 +52,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 			"A save shows once it is here or on two devices, and after the saves that it follows.")
 	}
 	s.judgeSpace(known)
+	s.judgeUndos(known)
 	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {
 		s.Notes = append(s.Notes, "No member is known to have the content of "+text.Count(s.Unheld, "file")+": `lockbox ls -lR` shows them with 0 copies. "+
 			"If their holders are gone for good, `lockbox restore PATH` brings back an earlier version.")

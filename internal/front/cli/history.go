@@ -83,22 +83,62 @@ func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 type restoreCmd struct {
 	Path    string `arg:"" optional:"" folder:"" help:"A deleted file or directory to bring back, or a file to take back one version."`
 	Version string `placeholder:"ID" help:"Bring back this version from the path's history."`
+	At      string `placeholder:"TIME" help:"Make the path what it was then, such as 3h, 2d or '2027-01-05 14:30'. What is newer goes into history."`
 	Device  string `placeholder:"NAME_OR_ID" help:"In place of a path: undo everything that this device changed."`
 	Since   string `placeholder:"TIME" help:"With --device: from when, such as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'."`
-	DryRun  bool   `short:"n" help:"With --device: list what would change, and change nothing."`
+	DryRun  bool   `short:"n" help:"List what would change, and change nothing."`
 	waitFlags
 }
 
 func (c *restoreCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	switch {
-	case c.Path != "" && c.Device == "" && c.Since == "" && !c.DryRun:
-		change, err := client.Change(c.wait()).Restore(ctx, c.Path, c.Version)
-		defer warnLeftOut(e, change)
-		return e.changed(change, err, func() { e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level]) })
-	case c.Path == "" && c.Version == "" && c.Device != "" && c.Since != "":
+	case c.Path != "" && c.Device == "" && c.Since == "" && (c.Version == "" || c.At == ""):
+		return c.restore(ctx, e, client)
+	case c.Path == "" && c.Version == "" && c.At == "" && c.Device != "" && c.Since != "":
 		return c.undo(ctx, e, client)
 	}
-	return usageError(errors.New("use either `restore PATH [--version ID]` or `restore --device NAME --since TIME [--dry-run]`"))
+	return usageError(errors.New("use either `restore PATH [--version ID | --at TIME]` or `restore --device NAME --since TIME`"))
+}
+
+func (c *restoreCmd) restore(ctx context.Context, e *env, client *api.Client) (err error) {
+	how := api.Restoring{Version: c.Version, DryRun: c.DryRun}
+	if c.At != "" {
+		if how.At, err = parseTime(c.At, time.Now()); err != nil {
+			return usageError(err)
+		} else if how.At.IsZero() {
+			return usageError(errors.New("no history goes back to " + c.At))
+		}
+	}
+	change, err := client.Change(c.wait()).RestoreWith(ctx, c.Path, how)
+	if api.HasCode(err, api.CodeIncomplete) {
+		return errors.Join(e.result(change, func() { listUndone(e, change) }), err)
+	}
+	return e.changed(change, err, func() {
+		const screenful = 40
+		if n := len(change.Undone); c.DryRun || c.At != "" || n > 1 && n <= screenful || n == 1 && change.Version == "" {
+			listUndone(e, change)
+		}
+		switch {
+		case c.At != "" && len(change.Undone) == 0:
+			e.printf("%s is already as it was at %s.", c.Path, localTime(how.At))
+		case c.DryRun:
+			e.printf("That would make %s. Run it again without --dry-run to do so.", countUndone(change))
+		default:
+			e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level])
+		}
+		if n := len(change.LeftOut); n > 0 {
+			e.printf("Not among them: %s deleted at other times. `restore` again goes back one more deletion, and `--at TIME` to a time.",
+				text.Count(n, "file"))
+		}
+	})
+}
+
+func countUndone(change api.Change) string {
+	count := text.Count(len(change.Undone), "change")
+	if n := change.Removals(); n > 0 {
+		count += " (" + text.Count(n, "deletion") + ")"
+	}
+	return count
 }
 
 func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error {
@@ -109,7 +149,6 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 	stop := e.showProgress(ctx, syncGauge(client))
 	change, err := client.Change(c.wait()).Undo(ctx, c.Device, since, c.DryRun)
 	stop()
-	defer warnLeftOut(e, change)
 	if api.HasCode(err, api.CodeIncomplete) {
 		return errors.Join(e.result(change, func() { listUndone(e, change) }), err)
 	}
@@ -126,16 +165,13 @@ func (c *restoreCmd) undo(ctx context.Context, e *env, client *api.Client) error
 	})
 }
 
-func warnLeftOut(e *env, change api.Change) {
-	for _, path := range change.LeftOut {
-		e.notef("%s is left out, as an outdated journal, log or lock. If you need it, restore it by name.", text.Safe(path))
-	}
-}
-
 func listUndone(e *env, change api.Change) {
 	rows, show := make([][]string, len(change.Undone)), pathPrinter()
 	for i, step := range change.Undone {
 		rows[i] = []string{step.Action, show(step.Path)}
+		if step.From != "" {
+			rows[i][1] += " (from " + show(step.From) + ")"
+		}
 	}
 	for _, path := range change.Unsure {
 		rows = append(rows, []string{"unsure", show(path)})

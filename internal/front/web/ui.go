@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"time"
@@ -187,7 +188,7 @@ func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marke
 	change, err = u.client.Change(saved).Undo(r.Context(), query.Get("device"), since, true)
 	facts := make([]string, len(change.Undone))
 	for i, step := range change.Undone {
-		facts[i] = step.Action + " " + step.Path
+		facts[i] = step.Action + " " + step.Path + "\x00" + step.From
 	}
 	slices.Sort(facts)
 	return since, change, mark(facts...), err
@@ -198,24 +199,28 @@ func (u ui) undoing(r *http.Request) (page, error) {
 	query := r.URL.Query()
 	device, _, err := u.device(r.Context(), query.Get("device"))
 	data := struct {
-		Device           api.Device
-		Since, Zone, For string
-		Changes          int
-		Planned          bool
-		Steps            window[api.Undone]
+		Device             api.Device
+		Since, Zone, For   string
+		Changes, Deletions int
+		Planned            bool
+		Steps              window[api.Undone]
 	}{Device: device, Since: r.FormValue("since"), Zone: time.Now().Format("MST")}
 	if err != nil || data.Since == "" {
 		return show("undo", data), err
 	}
 	_, change, marked, problem := u.planUndo(r)
-	steps := change.Undone
+	steps, deletions := change.Undone, change.Removals()
 	for _, path := range change.Unsure {
 		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
 	}
-	for _, path := range change.LeftOut {
-		steps = append(steps, api.Undone{Path: path, Action: "left-out"})
-	}
-	data.Changes = len(change.Undone)
+	// What needs a look comes first, and not on a later page.
+	slices.SortStableFunc(steps, func(a, b api.Undone) int {
+		return cmp.Or(trueFirst(a.Removes(), b.Removes()), trueFirst(a.Action != "restore", b.Action != "restore"))
+	})
+	data.Changes, data.Deletions = len(change.Undone), deletions
+	// After a refusal the address has the time of the earlier list, and the pager must not lead back to that.
+	r = r.Clone(r.Context())
+	r.URL.RawQuery = url.Values{"device": {device.ID}, "since": {data.Since}, "from": query["from"]}.Encode()
 	data.Planned, data.Steps, data.For = problem == nil, windowOf(r, "from", steps), marked
 	return page{Template: "undo", Data: data, Problem: problem}, nil
 }

@@ -55,6 +55,10 @@ type Header struct {
 	// Provisional is set on a move or touch of bytes that its author did not know to be synced.
 	// It needs them as an edit does, or it could keep a file listed that nobody can read.
 	Provisional bool
+	// Intent says what it was meant as.
+	Intent Intent
+	// Undoes is set on the strike with which an undo ends.
+	Undoes *Undoing
 }
 
 // MaxRepeaters bounds the Authors of a Repeat.
@@ -129,7 +133,9 @@ const Format = 2
 
 // appendShared encodes what the signed and the indexed forms have in common.
 func (h *Header) appendShared(b []byte) []byte {
-	b = append(compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp, h.Provisional), h.Author[:]...)
+	meant, undoes := h.Intent != Intent{}, h.Undoes != nil
+	b = compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp, h.Provisional, meant, undoes)
+	b = append(b, h.Author[:]...)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(h.Time)), uint64(len(h.Replaces)))
 	for _, ref := range h.Replaces {
 		b = append(AppendDot(b, ref.Dot), ref.Check[:]...)
@@ -142,12 +148,19 @@ func (h *Header) appendShared(b []byte) []byte {
 		b = compact.AppendList(b, h.Repeats.Authors, func(b []byte, id circle.DeviceID) []byte { return append(b, id[:]...) })
 		b = binary.BigEndian.AppendUint64(b, uint64(h.Repeats.Time))
 	}
+	if meant {
+		b = AppendIntent(b, h.Intent)
+	}
+	if undoes {
+		b = AppendUndoing(b, h.Undoes)
+	}
 	return b
 }
 
 func (h *Header) readShared(r *compact.Reader) {
-	var repeats bool
-	if r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp, &h.Provisional); h.GivesUp && !h.Strike || h.Provisional && h.Strike {
+	var repeats, meant, undoes bool
+	r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp, &h.Provisional, &meant, &undoes)
+	if (h.GivesUp || undoes) && !h.Strike || h.Provisional && h.Strike {
 		r.Fail()
 	}
 	h.Author, h.Time = circle.DeviceID(r.Fixed(len(h.Author))), int64(r.Uint64())
@@ -164,6 +177,13 @@ func (h *Header) readShared(r *compact.Reader) {
 			h.Repeats.Authors = append(h.Repeats.Authors, circle.DeviceID(r.Fixed(len(h.Author))))
 		}
 		h.Repeats.Time = int64(r.Uint64())
+	}
+	h.Intent, h.Undoes = Intent{}, nil
+	if meant {
+		h.Intent = ReadIntent(r)
+	}
+	if undoes {
+		h.Undoes = ReadUndoing(r)
 	}
 }
 

@@ -30,13 +30,14 @@ func StrikeAgain(versions []*Version) (drafts []Draft) {
 		author circle.DeviceID
 		time   int64
 		order  uint64
+		intent causal.Intent
 	}
 	index := map[deed]int{}
 	var deeds []Draft
 	add := func(by deed, repeats *causal.Repeat, refs ...causal.Ref) {
 		i, ok := index[by]
 		if !ok {
-			i, index[by], deeds = len(deeds), len(deeds), append(deeds, Draft{Repeats: repeats})
+			i, index[by], deeds = len(deeds), len(deeds), append(deeds, Draft{Repeats: repeats, Intent: by.intent})
 		}
 		deeds[i].Replaces = append(deeds[i].Replaces, refs...)
 	}
@@ -45,18 +46,18 @@ func StrikeAgain(versions []*Version) (drafts []Draft) {
 		if v.GivesUp {
 			drafts = append(drafts, Draft{Replaces: slices.Clone(v.Replaces), Repeats: own, GivesUp: true})
 			continue
-		} else if add(deed{v.Author, own.Time, v.Order}, own, v.Replaces...); v.Strike || len(v.by.Authors) == 0 {
-			add(deed{v.Author, own.Time, v.Order}, own, v.Ref())
+		} else if add(deed{v.Author, own.Time, v.Order, v.Intent}, own, v.Replaces...); v.Strike || len(v.by.Authors) == 0 {
+			add(deed{v.Author, own.Time, v.Order, v.Intent}, own, v.Ref())
 			continue
 		}
 		authors := slices.Clone(v.by.Authors)
 		slices.Reverse(authors)
-		add(deed{v.by.Authors[0], v.by.Time, v.by.order}, causal.NewRepeat(authors, v.by.Time), v.Ref())
+		add(deed{v.by.Authors[0], v.by.Time, v.by.order, v.by.intent}, causal.NewRepeat(authors, v.by.Time), v.Ref())
 	}
 	for _, d := range deeds {
 		slices.SortStableFunc(d.Replaces, func(a, b causal.Ref) int { return a.Compare(b.Dot) })
 		for _, strike := range Strikes(slices.Compact(d.Replaces)) {
-			strike.Repeats = d.Repeats
+			strike.Repeats, strike.Intent = d.Repeats, d.Intent
 			drafts = append(drafts, strike)
 		}
 	}

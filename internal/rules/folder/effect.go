@@ -111,6 +111,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	}
 	switch {
 	case v.Strike:
+		t.noteUndo(v)
 		if t.Strikes.Add(v.Dot); v.GivesUp {
 			t.Waivers.Add(v.Dot)
 		}

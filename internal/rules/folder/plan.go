@@ -32,13 +32,14 @@ type Plan struct {
 	rand    io.Reader
 	salt    [6]byte
 	now     int64
+	intent  causal.Intent        // see begin
 	made    map[Link]*dir        // directories that the drafts make
 	written map[Link]int         // the draft that writes a file
 	revived map[FileID][]Link    // the names of the deleted files that the drafts bring back
 	parted  []part               // sides of conflicts that the drafts take from their files
 	reach   func(*Version) Reach // see Bound
-	missed  func(Undone)
-	own     causal.Set   // see Resume
+	report  func(Undone)
+	terms   UndoTerms
 	standIn func(*Entry) // see Showing
 }
 
@@ -328,7 +329,7 @@ func (p *Plan) draft(m *Meta, victims []*Version) int {
 		p.strike(victims[strikeSize:])
 		victims = victims[:strikeSize]
 	}
-	p.Drafts = append(p.Drafts, Draft{Meta: *m})
+	p.Drafts = append(p.Drafts, Draft{Meta: *m, Intent: p.intent})
 	p.Drafts[len(p.Drafts)-1].replace(victims)
 	return len(p.Drafts) - 1
 }
@@ -345,7 +346,7 @@ func (d *Draft) replace(victims []*Version) {
 func (p *Plan) strike(victims []*Version) {
 	for part := range slices.Chunk(victims, strikeSize) {
 		if n := len(p.Drafts) - 1; n < 0 || !p.Drafts[n].IsStrike() || len(p.Drafts[n].Replaces)+len(part) > strikeSize {
-			p.Drafts = append(p.Drafts, Draft{})
+			p.Drafts = append(p.Drafts, Draft{Intent: p.intent})
 		}
 		p.Drafts[len(p.Drafts)-1].replace(part)
 	}

@@ -85,26 +85,6 @@ func TestRestoreKeepsAFileThatSharedItsNameWithALink(t *testing.T) {
 	}
 }
 
-func TestRestoreGivesBackANameThatWentJustAfterALink(t *testing.T) {
-	for _, second := range []string{"d/s/f", "d/r/g"} {
-		for _, gone := range []string{"d/r", "d"} {
-			a, _ := pair(t, "d/r/f", "d/s/other")
-			a.wait(time.Hour)
-			a.put("d/s/tmp", "old")
-			a.link("d/s/tmp", "d/s/object")
-			a.remove("d/s/tmp")
-			a.link("d/r/f", second)
-			before := a.listing()
-			a.removeOneByOne("d/r", false)
-			if gone == "d" {
-				a.remove("d")
-			}
-			a.restoreWithLinks("d")
-			a.want(before...)
-		}
-	}
-}
-
 func linkedConflict(t *testing.T, first, second string) (a, b *device) {
 	a, b = pair(t, first)
 	a.link(first, second)

@@ -20,6 +20,7 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	case !recursive && !n.sub.empty():
 		return syscall.ENOTEMPTY
 	}
+	p.begin(causal.ByUser)
 	p.keepParent(&n)
 	if p.spares(n.file) {
 		return p.holdName(&n, nil)

@@ -5,14 +5,17 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"lockbox/internal/rules/causal"
 )
 
 // Restore writes an earlier version of path as a new one, which is this device's own save. With
-// no id it takes the version before, or what was deleted last. For a directory it brings back
-// everything deleted under it, pausing for a Job. A path that ends in a slash means a directory.
+// no id it takes the version before, or what was deleted last. For a directory it takes back
+// the last sweep, pausing for a Job. A path that ends in a slash means a directory.
 //
 // logs has what is known of the files beside path. See restoreLogs.
 func (p *Plan) Restore(path, id string, logs ...Log) error {
+	p.begin(causal.ByRestore)
 	if id != "" {
 		e, err := p.Version(path, id)
 		if err != nil {
@@ -32,7 +35,7 @@ func (p *Plan) Restore(path, id string, logs ...Log) error {
 	last := slices.IndexFunc(history, func(r Revision) bool { return !r.Current })
 	switch top := n.ever(); {
 	case n.sub != nil || !n.isFile() && top != nil && (dirOnly || last < 0 || history[last].IsDir()):
-		if !p.undelete(top, top) {
+		if !p.undelete(top) {
 			return ErrNoEarlier
 		}
 		return nil
@@ -54,45 +57,20 @@ func (p *Plan) restoreFile(path string, e *Entry, logs []Log) error {
 
 func (p *Plan) putBack(path string, e *Entry) error {
 	attrs := Attrs{Mode: &e.Mode, MTime: &e.MTime, Xattrs: orEmpty(e.Xattrs())}
+	clean, _ := CleanPath(path) // Put reports a bad one.
+	p.tell(Undone{Path: clean, Action: Restored})
 	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs})
 }
 
-// undelete reports whether anything in g, which is top or under it, was there to bring back.
-func (p *Plan) undelete(g, top group) (found bool) {
-	g = slices.Clone(g)
-	if d := g.home(); !d.exists() && d.ghost != nil {
-		p.draft(new(d.meta()), d.heads)
-		found = true
-	}
-	for name := range p.namesIn(g, historyRows) {
-		if n := p.t.child(g, name); !n.found() {
-			found = p.undeleteName(&n, top) || found
-		}
-	}
-	for name := range p.subdirs(g, true) {
-		switch sub, at, gone := g.everSub(name), (Link{g[0].id, name}), g.sub(name) == nil; {
-		case sub == nil, gone && p.t.slot(g, name).files != nil:
-		case gone && p.t.isGitsState(at):
-			p.leaveOut(at)
-		default:
-			found = p.undelete(sub, top) || found
-		}
-	}
-	return found
-}
-
-// undeleteName brings back what was last deleted from n, with its other names under top.
-func (p *Plan) undeleteName(n *node, top group) bool {
-	past := p.t.lastDeleted(n.in, n.name)
+// undeleteName brings back versions that were deleted from n together, with their other names under top.
+func (p *Plan) undeleteName(n *node, top group, past []*Version) bool {
 	all := sides(past)
 	if len(all) == 0 {
-		return false
-	} else if p.t.isLeftover(n.link(), all[0].Version) {
-		p.leaveOut(n.link())
 		return false
 	} else if p.passesOver(past, n.link()) {
 		return true
 	}
+	p.tell(Undone{Path: p.t.linkPath(n.link()), Action: Restored})
 	asItWas := n.slot.files == nil && n.slot.holds == nil && !slices.ContainsFunc(all, func(s side) bool {
 		return p.livesElsewhere(s.File, n) || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())
 	})

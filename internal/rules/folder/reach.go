@@ -1,10 +1,6 @@
 package folder
 
-import (
-	"slices"
-
-	"lockbox/internal/rules/causal"
-)
+import "slices"
 
 // A Reach says whether a version's content can be had. History lists versions whose content
 // is elsewhere, as on a device with a cache. Writing one again takes effect only once its
@@ -21,33 +17,36 @@ const (
 	Nowhere
 )
 
-// Bound has Undo, and the Restore of a directory, bring back only what is InReach. They
-// report each other file to missed.
-func (p *Plan) Bound(reach func(*Version) Reach, missed func(Undone)) {
-	p.reach, p.missed = reach, missed
+// Bound has Undo, and the restoring of a directory, bring back only what is InReach. A restore
+// calls report with each of its effects, and with each file that it passes over.
+func (p *Plan) Bound(reach func(*Version) Reach, report func(Undone)) {
+	p.reach, p.report = reach, report
 }
 
-// Resume tells Undo of this device's own versions that wait for their content. Those that an
-// earlier undo wrote are then Kept, and not written again.
-func (p *Plan) Resume(waiting causal.Set) { p.own = waiting }
+func (p *Plan) tell(step Undone) {
+	if p.report != nil {
+		p.report(step)
+	}
+}
 
-// passesOver reports whether some past versions, which were to come back under a name, cannot.
-func (p *Plan) passesOver(past []*Version, at Link) bool {
+// unreachable returns why some past versions cannot come back, or nothing.
+func (p *Plan) unreachable(past []*Version) Action {
 	worst := InReach
 	for _, v := range past {
 		if p.reach != nil && v.Role == Edit && v.Content.Stored() {
 			worst = max(worst, p.bestReach(v))
 		}
 	}
-	switch worst {
-	case InReach:
-		return false
-	case OutOfReach:
-		p.missed(Undone{p.t.linkPath(at), NotHere})
-	case Nowhere:
-		p.missed(Undone{p.t.linkPath(at), Beyond})
+	return [...]Action{OutOfReach: NotHere, Nowhere: Beyond}[worst]
+}
+
+// passesOver is unreachable for versions that were to come back under a name, and reports that.
+func (p *Plan) passesOver(past []*Version, at Link) bool {
+	missing := p.unreachable(past)
+	if missing != "" {
+		p.tell(Undone{Path: p.t.linkPath(at), Action: missing})
 	}
-	return true
+	return missing != ""
 }
 
 // bestReach lets any version of v's file that has the same content stand in for it.

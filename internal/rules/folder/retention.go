@@ -21,6 +21,9 @@ type Retention struct {
 	Bytes int64
 }
 
+// Covers reports whether r keeps what was replaced so long ago.
+func (r Retention) Covers(ago time.Duration) bool { return max(ago, 0) <= cmp.Or(r.Age, DefaultAge) }
+
 // None, as a field of a Retention, keeps nothing on that account.
 const None = -1
 

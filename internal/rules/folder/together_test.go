@@ -116,24 +116,6 @@ func TestRestoreGivesBackAFileThatAnUndoKept(t *testing.T) {
 	}
 }
 
-func TestRestoreGivesBackAFileThatALinkKeptFromAnUndo(t *testing.T) {
-	for _, link := range []string{"d/h", "h"} {
-		a, b := pair(t, "d/f")
-		b.wait(time.Hour)
-		since := b.clock
-		b.remove("d/f")
-		b.put("d/f", "new")
-		meet(a, b)
-		a.link("d/f", link)
-		a.undo(b, since)
-		a.copyPath()
-		before := summary(walk(t, a.Tree, ""), shortPath)
-		a.removeOneByOne("d", false)
-		a.restoreWithLinks("d")
-		a.want(before...)
-	}
-}
-
 func TestRestoreGivesBackTheCopyOfAFileThatWasLinkedApart(t *testing.T) {
 	a, b := pair(t, "d/a")
 	a.put("d/a", "A")

@@ -1,59 +1,71 @@
 package folder
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
 
-// An Action is what Undo does to a path.
-type Action string
-
-// The actions of Undo.
-const (
-	Restored Action = "restore"
-	Removed  Action = "remove"
-	// Beyond means that history no longer has all that was there before.
-	Beyond Action = "beyond-history"
-	// NotHere means that what was there before is only on members that are offline.
-	NotHere Action = "not-here"
-	// Unsure means that a change stays, though its date may be false.
-	Unsure Action = "unsure"
-	// LeftOut means that a journal, a log or a lock does not come back, since it would do harm.
-	LeftOut Action = "left-out"
-)
-
-// Undone reports one effect of Undo.
-type Undone struct {
-	Path   string
-	Action Action
+// UndoTerms qualify an Undo.
+type UndoTerms struct {
+	// Self is this device, and Waiting has its versions that wait for their content. Those that an
+	// earlier undo wrote are Kept, and not written again.
+	Self    circle.DeviceID
+	Waiting causal.Set
+	// OnlyNew leaves those out of the report.
+	OnlyNew bool
+	// Evicted, if set, tells whose undos of other devices count for nothing.
+	Evicted func(circle.DeviceID) bool
+	// MayRemove, if set, is asked about the version of each file or directory that is to be deleted.
+	MayRemove func(causal.Dot) bool
 }
+
+// Under sets the terms of an Undo.
+func (p *Plan) Under(terms UndoTerms) { p.terms = terms }
 
 // Undo takes back what a device has done since a time: what it replaced returns, and what
 // it made is deleted. Anything that another device has changed afterwards is left alone,
-// unless that only brought back an earlier one of the changes. Undo covers the whole folder,
+// unless that change has been undone too. Undo covers the whole folder,
 // reads every version, and pauses for a Job. It calls report in no order: see SortUndone.
 func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	t := p.t
+	p.begin(causal.ByUndo)
 	p.settle()
-	u := undo{Plan: p, suspect: suspect{device: device, since: since}, report: report, coming: map[causal.Dot]causal.Dot{}}
+	p.report = report
+	u := undo{Plan: p, suspect: suspect{device: device, since: since}, names: newOutlook(t)}
+	u.coming, u.undone = map[causal.Dot]causal.Dot{}, map[circle.DeviceID][]pastUndo{}
 	dirs, files := u.survey()
+	// What is to go is listed first, under the names that the user knows. It is struck only once all is
+	// back. A later step, or a second run after a crash, would take the strike of a side that the device
+	// set apart for another's deletion of the original.
+	var made causal.Set
+	files = slices.DeleteFunc(files, func(o object) bool {
+		p.pause()
+		needless, bringBack := u.rewind(t.headsOf(o.id), t.pastOf(o))
+		for _, v := range needless {
+			made.Add(v.Dot)
+		}
+		return bringBack == nil
+	})
 	// A directory returns before its files, and goes after them.
-	var needless []*Version
+	var needless []heads
 	for _, o := range dirs {
-		if p.pause(); t.dirs[o.id] != nil {
-			needless = append(needless, u.rewind(t.dirs[o.id].heads, t.pastOf(o))...)
+		if p.pause(); t.dirs[o.id] == nil {
+			continue
+		}
+		bad, bringBack := u.rewind(t.dirs[o.id].heads, t.pastOf(o))
+		if needless = append(needless, bad); bringBack != nil {
+			bringBack()
 		}
 	}
-	// Nothing is struck until all is back. A later step, or a second run after a crash, would take
-	// the strike of a side that the device set apart for another's deletion of the original.
-	var made causal.Set
+	u.tellReturns()
 	for _, o := range files {
 		p.pause()
-		for _, v := range u.rewind(t.headsOf(o.id), t.pastOf(o)) {
-			made.Add(v.Dot)
+		if _, bringBack := u.rewind(t.headsOf(o.id), t.pastOf(o)); bringBack != nil {
+			bringBack()
+			u.tellReturns()
 		}
 	}
 	for v := range t.Each(made) {
@@ -61,26 +73,57 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 			p.strike(heads{v})
 		}
 	}
-	for _, v := range slices.Backward(needless) {
-		p.pause()
-		p.strike(heads{v})
-	}
-}
-
-// SortUndone sorts a report by path, and leaves out what it says twice.
-func SortUndone(report []Undone) []Undone {
-	slices.SortStableFunc(report, func(a, b Undone) int { return cmp.Compare(a.Path, b.Path) })
-	return slices.Compact(report)
+	u.removeDirs(needless)
+	u.record()
 }
 
 type undo struct {
 	*Plan
 	suspect
-	report func(Undone)
+	// until is the latest date among the device's changes, or zero if there are none.
+	until int64
+	// undone has the earlier undos of other devices. own says whether those that the device
+	// itself has made count for the file at hand.
+	undone map[circle.DeviceID][]pastUndo
+	own    bool
+
+	names   outlook
+	returns []comeback
 	// coming has, for some versions, the waiting one by which an earlier undo replaces them.
 	coming map[causal.Dot]causal.Dot
 	// absent has the versions that cannot come back for want of their content.
 	absent causal.Set
+	beyond causal.Set
+}
+
+type comeback struct {
+	Undone
+	at Link
+}
+
+// record tells all devices of this undo, unless an earlier one says as much.
+func (u *undo) record() {
+	if u.until != 0 && !slices.ContainsFunc(u.t.undosOf(u.device), func(old pastUndo) bool {
+		return old.by == u.terms.Self && old.Since <= u.since && old.Until >= u.until
+	}) {
+		undoes := &causal.Undoing{Device: u.device, Since: u.since, Until: u.until}
+		u.Drafts = append(u.Drafts, Draft{Intent: u.intent, Undoes: undoes})
+	}
+}
+
+// wasUndone reports whether an earlier undo was meant for what another device did at a time.
+// That may have left the change alone, for the sake of a later one that is now undone as well.
+func (u *undo) wasUndone(author circle.DeviceID, time int64) bool {
+	undos, known := u.undone[author]
+	if !known && author != u.device {
+		undos = slices.DeleteFunc(u.t.undosOf(author), func(old pastUndo) bool {
+			return u.terms.Evicted != nil && u.terms.Evicted(old.by)
+		})
+		u.undone[author] = undos
+	}
+	return slices.ContainsFunc(undos, func(old pastUndo) bool {
+		return (old.by != u.device || u.own) && old.Since <= time && time <= old.Until
+	})
 }
 
 // survey returns what the device has changed, and reports the changes that are unsure.
@@ -91,7 +134,7 @@ func (u *undo) survey() (dirs, files []object) {
 		u.widenHorizon(v)
 		u.pause()
 	}
-	for v := range t.Each(u.own) {
+	for v := range t.Each(u.terms.Waiting) {
 		for i := 0; i < len(v.Replaces) && v.isPutBack() && !v.isEcho(); i++ {
 			u.coming[v.Replaces[i].Dot] = v.Dot
 		}
@@ -99,9 +142,15 @@ func (u *undo) survey() (dirs, files []object) {
 	}
 	met := map[object]bool{}
 	for v := range t.Each(kept) {
+		if u.itWrote(v) && v.Intent.Cause != causal.ByUndo {
+			u.until = max(u.until, v.asOrigin().Time)
+		}
+		if u.itRemoved(v) && v.by.intent.Cause != causal.ByUndo {
+			u.until = max(u.until, v.by.Time)
+		}
 		switch shown, o := t.Shown.Has(v.Dot), v.object(); {
 		case v.Kind == Cuts || v.Kind == Stub:
-		case !met[o] && (shown && u.wrote(v) || !shown && u.removed(v)):
+		case !met[o] && (shown && u.itWrote(v) || !shown && u.itRemoved(v)):
 			if met[o] = true; o.dir {
 				dirs = append(dirs, o)
 			} else {
@@ -126,22 +175,59 @@ func (u *undo) original(v *Version) *Version {
 	return v
 }
 
-func (u *undo) wrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) }
+// itWrote reports whether v is one of the device's changes, or repeats one.
+func (u *undo) itWrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) }
+
+// wrote and removed also cover the changes that earlier undos were meant for.
+func (u *undo) wrote(v *Version) bool {
+	o := v.asOrigin()
+	return u.itWrote(v) || u.wasUndone(o.Author, o.Time)
+}
+
+func (u *undo) removed(v *Version) bool {
+	by := &v.by
+	return u.itRemoved(v) ||
+		len(by.Authors) > 0 && by.intent.Cause != causal.ByUndo && u.wasUndone(by.Authors[len(by.Authors)-1], by.Time)
+}
 
 func (u *undo) unsure(v *Version) bool { return !u.wrote(v) && u.suspect.unsure(u.original(v)) }
 
-// removed is the suspect's, and covers an echo that was struck because of a change.
-func (u *undo) removed(v *Version) bool {
+// itRemoved is the suspect's removed, and covers an echo that was struck because of a change.
+func (u *undo) itRemoved(v *Version) bool {
 	return u.suspect.removed(v) || v.by.Deleted && slices.ContainsFunc(u.t.enders(v), func(by Removal) bool {
 		return slices.Contains(by.Authors, u.device) && u.dated(by.Time, v.went)
 	})
 }
 
-func (u *undo) note(path string, a Action) { u.report(Undone{path, a}) }
+func (u *undo) note(path string, a Action) { u.tell(Undone{Path: path, Action: a}) }
 
-// rewind undoes the changes to one file or directory. It returns the versions that the
-// caller must strike.
-func (u *undo) rewind(h heads, past []*Version) (needless []*Version) {
+// noteReturn notes that a file or directory, which has some heads, comes back as m.
+func (u *undo) noteReturn(m *Meta, now heads) {
+	u.returns = append(u.returns, comeback{u.names.returns(m, now), m.link()})
+}
+
+// tellReturns reports those, once the places of all directories are known.
+func (u *undo) tellReturns() {
+	for _, step := range u.returns {
+		if step.Path = u.names.after(step.at); step.From == step.Path {
+			step.From = ""
+		}
+		u.tell(step.Undone)
+		u.t.rows.Charge(1)
+		u.pause()
+	}
+	u.returns = u.returns[:0]
+}
+
+// rewind weighs the changes to one file or directory. It returns the versions that the
+// caller must strike, or else what drafts its return.
+func (u *undo) rewind(h heads, past []*Version) (needless heads, bringBack func()) {
+	// A thief's undo is one more change to take back. But a user who undoes another device here, and
+	// then this one, does not want the other's bytes back.
+	u.own = u.device == u.terms.Self && slices.ContainsFunc(h, func(v *Version) bool {
+		o := v.asOrigin()
+		return v.Intent.Cause == causal.ByUndo && o.Author == u.device && o.Time >= u.since
+	})
 	var bad, good heads
 	for _, v := range h {
 		if u.wrote(v) {
@@ -158,32 +244,156 @@ func (u *undo) rewind(h heads, past []*Version) (needless []*Version) {
 	if !hasEdit(lost) && !hasEdit(good) && u.beyondHistory(h, past) {
 		// The nearest that history has is better than what the device left.
 		last := u.t.newest(all)
-		u.note(u.t.Path(last), Beyond)
+		if !u.beyond.Has(last.Dot) { // A file is weighed twice.
+			u.beyond.Add(last.Dot)
+			u.note(u.t.Path(last), Beyond)
+		}
 		earlier := slices.DeleteFunc(slices.Clone(past), func(v *Version) bool { return u.wrote(v) || v.Role != Edit })
 		if len(earlier) == 0 {
-			return nil
+			return nil, nil
 		}
 		lost = append(lost, u.t.newest(earlier))
 	}
 	switch {
 	case hasEdit(lost), lost.bodies() != nil && good.bodies() == nil: // A move alone can keep a file alive.
-		u.restore(lost, bad, good)
+		bringBack = func() { u.restore(lost, bad, good) }
 	case len(bad) == 0:
 	case good.bodies() == nil || bad.bodies() != nil && bad.bodies()[0].Role == Edit:
-		if needless = bad; bad[0].Kind != Deleted {
-			u.note(u.t.Path(bad[0]), Removed)
+		if rest := sides(good); bad[0].Kind == Dir && rest != nil && rest[0].meta.link() != h.names()[0] {
+			u.noteReturn(&rest[0].meta, h)
+		}
+		if bad[0].Kind == Dir || u.removeFile(bad, good) {
+			needless = bad
 		}
 	default: // Only its names or attributes were changed.
 		m, _ := slices.Concat(good, lost).merge().describe(good.bodies()[0])
 		if len(lost) == 0 {
 			needless = bad
-		} else {
-			u.bringBack(lost, bad, true, func(*Meta) {})
 		}
-		u.holdAgain(&m, bad[0].Order)
-		u.note(u.t.linkPath(m.link()), Restored)
+		bringBack = func() {
+			u.bringBack(lost, bad, true, func(*Meta) {})
+			u.holdAgain(&m, bad[0].Order)
+			u.noteReturn(&m, h)
+		}
 	}
-	return needless
+	return needless, bringBack
+}
+
+func (u *undo) mayRemove(versions heads) bool {
+	ok := true
+	for _, v := range versions {
+		ok = (u.terms.MayRemove == nil || u.terms.MayRemove(v.Dot)) && ok
+	}
+	return ok
+}
+
+// approved reports whether some versions may be deleted, and otherwise says that they wait.
+func (u *undo) approved(path string, versions heads) bool {
+	ok := u.mayRemove(versions)
+	if !ok {
+		u.note(path, Unapproved)
+	}
+	return ok
+}
+
+// removeFile reports whether the bad heads of a file, which replaced nothing, are to be struck.
+func (u *undo) removeFile(bad, good heads) bool {
+	bodies, names := bad.bodies(), slices.Concat(bad, good).names()
+	if bodies == nil {
+		return true // Touches of nothing.
+	}
+	sameBytes := func(v *Version) bool { return v.body() == bodies[0].body() }
+	if slices.ContainsFunc(good, func(v *Version) bool { return v.Role == Edit && sameBytes(v) }) && len(bodies) == 1 {
+		if m, _ := good.merge().describe(good.bodies()[0]); m.link() != names[0] {
+			u.noteReturn(&m, slices.Concat(bad, good))
+		}
+		return true
+	} else if slices.ContainsFunc(good, func(v *Version) bool { return v.Role != Edit && !v.Incidental() && sameBytes(v) }) {
+		return false // Another device has renamed it, or changed its attributes.
+	}
+	at := names[0]
+	files := []file{{name: at.Name, parts: []part{{bodies: bodies}}}}
+	if g := u.t.handy(u.t.dirs[at.Parent]); g != nil && !u.t.crowdedIn(g, at.Name) {
+		files = u.t.named(g, at.Name)
+	}
+	if bodies[0].Kind != Deleted && !u.approved(u.names.before(at), bodies) {
+		return false
+	}
+	for _, v := range bad {
+		u.names.leaving.Add(v.Dot)
+	}
+	if rest := sides(good); rest != nil && (rest[0].meta.link() != at || rest[0].Role != Edit) {
+		u.noteReturn(&rest[0].meta, slices.Concat(bad, good))
+	}
+	if bodies[0].Kind != Deleted && len(files) > 0 {
+		u.noteRemoved(at, files, bodies)
+	}
+	return true
+}
+
+// noteRemoved reports what becomes of the entries under a name once some bodies have gone.
+func (u *undo) noteRemoved(at Link, files []file, bodies []*Version) {
+	has := func(f file, test func(*Version) bool) bool {
+		return slices.ContainsFunc(f.parts, func(p part) bool { return slices.ContainsFunc(p.bodies, test) })
+	}
+	stays := func(f file) bool {
+		return has(f, func(v *Version) bool { return !u.wrote(v) && !u.names.leaving.Has(v.Dot) })
+	}
+	goes := func(v *Version) bool {
+		return slices.ContainsFunc(bodies, func(b *Version) bool { return b.Dot == v.Dot })
+	}
+	path := func(f file) string { return u.names.before(Link{at.Parent, f.name}) }
+	for _, f := range files {
+		if !has(f, goes) || stays(f) {
+			continue
+		}
+		u.note(path(f), Removed)
+		if i := slices.IndexFunc(files, stays); i > 0 && !f.copy && files[i].parts[0].rank() != asideRank {
+			u.returns = append(u.returns, comeback{Undone{Action: Restored, From: path(files[i])}, at})
+		}
+	}
+}
+
+// removeDirs strikes the heads of the directories that the device has made.
+func (u *undo) removeDirs(needless []heads) {
+	byDepth := map[int][]heads{}
+	for _, bad := range needless {
+		u.t.rows.Charge(1)
+		if u.pause(); len(bad) > 0 && u.t.dirs[bad[0].Dir] != nil {
+			depth := u.t.dirs[bad[0].Dir].depth()
+			byDepth[depth] = append(byDepth[depth], bad)
+		}
+	}
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(byDepth))) {
+		for _, bad := range byDepth[depth] {
+			if u.pause(); u.t.dirs[bad[0].Dir] != nil {
+				u.removeDir(u.t.dirs[bad[0].Dir], bad)
+			}
+		}
+	}
+}
+
+func (u *undo) removeDir(d *dir, bad heads) {
+	honest := func(d *dir) bool { return slices.DeleteFunc(slices.Clone(d.heads), u.wrote).bodies() != nil }
+	if d.parent != nil && !honest(d) {
+		path := u.names.before(Link{d.parent.id, d.name})
+		if u.names.stays(u.View, d) { // Its entries keep it.
+			if u.mayRemove(bad) {
+				u.strike(bad)
+			}
+			return
+		} else if !u.approved(path, bad) {
+			return
+		}
+		u.names.gone[d.id] = true
+		if !slices.ContainsFunc(u.t.handy(d), func(twin *dir) bool {
+			_, moves := u.names.will[twin.id]
+			return !u.names.gone[twin.id] && !moves
+		}) {
+			u.note(path, Removed)
+		}
+	}
+	u.strike(bad)
 }
 
 // restore brings back what was lost, in place of the bad heads. It yields the name to any
@@ -194,10 +404,8 @@ func (u *undo) restore(lost, bad, good heads) {
 		return
 	}
 	at := shown[0].meta.link()
-	if u.outgrown(at, shown[0].by.order) {
-		u.note(u.t.linkPath(at), LeftOut)
-		return
-	} else if u.passesOver(lost, at) {
+	if missing := u.unreachable(lost); missing != "" {
+		u.note(u.names.after(at), missing)
 		for _, v := range lost {
 			u.absent.Add(v.Dot)
 		}
@@ -213,20 +421,38 @@ func (u *undo) restore(lost, bad, good heads) {
 		}
 		return
 	}
+	above := int16(asideRank)
+	if shown[0].Kind != Dir && len(shown) == 1 && u.terms.MayRemove != nil {
+		above = u.aboveUnapproved(at, bad)
+	}
 	if earlier := u.underWay(slices.Concat(lost, bad)); earlier != nil {
-		u.Kept = append(u.Kept, earlier...)
+		if u.Kept = append(u.Kept, earlier...); u.terms.OnlyNew {
+			return
+		}
 	} else {
 		u.bringBack(lost, bad, false, func(m *Meta) {
-			if rank := newcomers.underrank(bad, m.rankAt(at)); rank != m.rankAt(at) {
+			if rank := newcomers.underrank(bad, max(m.rankAt(at), above)); rank != m.rankAt(at) {
 				m.setRank(rank)
 			}
 		})
 	}
 	u.holdAgain(&shown[0].meta, shown[0].by.order)
-	u.note(u.t.linkPath(at), Restored)
+	u.noteReturn(&shown[0].meta, slices.Concat(bad, good))
 	if slices.ContainsFunc(shown, func(s side) bool { return u.unsure(s.Version) }) {
-		u.note(u.t.linkPath(at), Unsure)
+		u.note(u.names.after(at), Unsure)
 	}
+}
+
+// aboveUnapproved returns a rank that takes a name back from the device's files that may not be deleted yet.
+func (u *undo) aboveUnapproved(at Link, going heads) int16 {
+	files := slices.DeleteFunc(u.t.slot(u.t.group(u.t.dir(at.Parent)), at.Name).files, func(f file) bool {
+		body := f.parts[0].bodies[0]
+		return !u.wrote(body) || u.terms.MayRemove(body.Dot)
+	})
+	if rank, rivals := (slot{files: files}).outrank(going); rivals {
+		return rank
+	}
+	return asideRank
 }
 
 // underWay returns the waiting versions by which an earlier undo replaces all of some, or nil.
@@ -266,7 +492,11 @@ func (u *undo) newcomers(l Link, order uint64) slot {
 
 // alike reports whether a user could see no difference between two versions.
 func alike(a, b *Meta) bool {
-	return slices.Equal(a.Names(), b.Names()) && a.body() == b.body() && Attrs{&a.Mode, &a.MTime, orEmpty(a.Xattrs())}.Describe(b)
+	return slices.Equal(a.Names(), b.Names()) && sameButForName(a, b)
+}
+
+func sameButForName(a, b *Meta) bool {
+	return a.body() == b.body() && Attrs{&a.Mode, &a.MTime, orEmpty(a.Xattrs())}.Describe(b)
 }
 
 // takenUp reports whether another device has since changed the file that lost v.
@@ -294,6 +524,8 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 				slices.ContainsFunc(all, func(honest *Version) bool { return !u.wrote(honest) && honest.link() == later.at }))
 		case later.isPutBack():
 			return slices.Contains(later.Replaces, v.Ref()) || later.Extra.Origin.ID == v.asOrigin().ID && (v.Role != Touch || later.Role == Touch)
+		case u.rolledBack(later, all):
+			return false
 		case later.Kind == Dir || o != nil:
 			return true
 		}
@@ -301,6 +533,18 @@ func (u *undo) takenUp(v *Version, all []*Version) bool {
 			old := u.t.Named(ref)
 			return ref == v.Ref() || old == nil || u.wrote(old)
 		})
+	})
+}
+
+// rolledBack reports whether an undo has since put back what v's file was before v. An undo that
+// was made before format 4 has left no other record.
+func (u *undo) rolledBack(v *Version, all []*Version) bool {
+	return !u.t.isShown(v) && slices.ContainsFunc(all, func(back *Version) bool {
+		return back.Order > v.Order && back.isPutBack() && !back.isEcho() && back.Author != u.device &&
+			slices.ContainsFunc(back.Replaces, func(ref causal.Ref) bool {
+				old := u.t.Named(ref)
+				return old != nil && old.by.order <= v.Order && slices.Contains(old.by.Authors, v.Author)
+			})
 	})
 }
 

@@ -178,6 +178,7 @@ type Removal struct {
 	Time    int64
 	// Deleted says that nothing was put in its place.
 	Deleted bool
+	intent  causal.Intent
 	order   uint64
 	// echo says that it only said the version again.
 	echo bool
@@ -195,7 +196,7 @@ func (v *Version) removal(ref causal.Ref, old *Version) Removal {
 		ref = old.original()
 	}
 	by := Removal{
-		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order,
+		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order, intent: v.Intent,
 		Deleted: v.Strike || v.Kind == Deleted || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
 	}
 	if v.Repeats != nil && !by.echo {
@@ -208,15 +209,24 @@ func (v *Version) removal(ref causal.Ref, old *Version) Removal {
 
 func appendRemoval(b []byte, by Removal) []byte {
 	b = compact.AppendList(causal.AppendDot(b, by.Dot), by.Authors, func(b []byte, id circle.DeviceID) []byte { return append(b, id[:]...) })
-	return binary.AppendUvarint(compact.AppendFlags(binary.AppendVarint(b, by.Time), by.Deleted, by.echo), by.order)
+	meant := by.intent != causal.Intent{}
+	b = binary.AppendUvarint(compact.AppendFlags(binary.AppendVarint(b, by.Time), by.Deleted, by.echo, meant), by.order)
+	if meant {
+		b = causal.AppendIntent(b, by.intent)
+	}
+	return b
 }
 
 func readRemoval(r *compact.Reader) (by Removal) {
 	by.Dot = causal.ReadDot(r)
 	by.Authors = compact.ReadList(r, readDevice)
 	by.Time = r.Varint()
-	r.Flags(&by.Deleted, &by.echo)
+	var meant bool
+	r.Flags(&by.Deleted, &by.echo, &meant)
 	by.order = r.Uvarint()
+	if meant {
+		by.intent = causal.ReadIntent(r)
+	}
 	return by
 }
 
@@ -268,6 +278,9 @@ type Draft struct {
 	Needs []causal.Dot
 	// Repeats is set by a repair.
 	Repeats *causal.Repeat
+	// Intent and Undoes are as in the header. A program's change takes that program's Op.
+	Intent causal.Intent
+	Undoes *causal.Undoing
 	// Cuts must be published with it, in a version of their own: see CutsAfter.
 	Cuts []Cut
 	// gists are those of the carriers that it replaces.

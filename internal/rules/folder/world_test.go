@@ -107,6 +107,7 @@ func (d *device) sign(draft Draft) Version {
 	d.clock++
 	h := causal.Header{
 		Author: d.id, Dot: d.tip, Time: d.clock + d.skew, Strike: draft.IsStrike(),
+		Intent: draft.Intent, Undoes: draft.Undoes,
 		Repeats: draft.Repeats, Replaces: draft.Replaces, Needs: slices.Concat(draft.Needs, d.Needs(&draft)),
 	}
 	_, _ = d.rand.Read(h.ID[:])

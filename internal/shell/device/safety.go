@@ -24,6 +24,8 @@ type Safety struct {
 	Untold []*circle.Record
 	// Others has every other member.
 	Others []Other
+	// LateUndos has what undos have found since their commands ended.
+	LateUndos []LateUndo
 	// HistoryFull lists the devices some of whose replaced versions history has
 	// no room to shield.
 	HistoryFull []circle.DeviceID
@@ -91,6 +93,7 @@ func (d *Device) Safety() Safety {
 		s.Others[i].SoleCopies = sole[s.Others[i].ID]
 	}
 	status := d.replica.Status()
+	s.LateUndos = d.undoer.found()
 	s.HistoryFull, s.LostSaves, s.HeldBack = status.Unshielded, status.Lost, status.Held
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -26,6 +27,10 @@ const (
 	// undoPatience bounds a wait without progress, and spaces the tries after one.
 	undoPatience = 30 * time.Second
 	undoGap      = time.Second
+	// listLife is how long a dry run's list binds the undo that follows it.
+	listLife = time.Hour
+	// newsLife is how long the status tells of what an undo has brought back later.
+	newsLife = 7 * 24 * time.Hour
 )
 
 // An openUndo is the undo of an evicted device's changes, of which members that
@@ -40,6 +45,51 @@ type openUndo struct {
 	// waiting has them, unless that was before a restart.
 	Unfinished bool
 	waiting    causal.Set
+
+	// Restored counts what has come back since the user's command, last at RestoredAt.
+	Restored   SomePaths
+	RestoredAt time.Time
+	// Unapproved counts what only another command will delete.
+	Unapproved SomePaths
+}
+
+// SomePaths is a count of paths, with the first few unless the device has restarted. No name is stored in the clear.
+type SomePaths struct {
+	Count int
+	First []string `json:"-"`
+}
+
+func (s *SomePaths) add(path string) {
+	const most = 5
+	if s.Count++; len(s.First) < most {
+		s.First = append(slices.Clip(s.First), path)
+	}
+}
+
+// note takes in the report of a run that no user has asked for.
+func (u *openUndo) note(report []folder.Undone, now time.Time) {
+	u.Unapproved = SomePaths{}
+	for _, step := range report {
+		if step.Action == folder.Unapproved {
+			u.Unapproved.add(step.Path)
+		} else if step.Action == folder.Restored {
+			u.Restored.add(step.Path)
+			u.RestoredAt = now
+		}
+	}
+}
+
+// A LateUndo is what an undo has found since its command ended.
+type LateUndo struct {
+	Device               circle.DeviceID
+	Since                time.Time
+	Restored, Unapproved SomePaths
+}
+
+// A shownList is what a dry run has said that it would delete.
+type shownList struct {
+	since, at time.Time
+	removes   causal.Set
 }
 
 // An Undoer takes back other devices' changes, and remembers the undos that are open.
@@ -52,26 +102,52 @@ type Undoer struct {
 	logger  *slog.Logger
 	added   chan struct{}
 
-	mu   sync.Mutex // held while an undo runs
-	list []openUndo
+	mu    sync.Mutex // held while an undo runs
+	list  []openUndo
+	shown map[circle.DeviceID]shownList
+
+	late atomic.Pointer[[]LateUndo]
 }
 
 // Undoer returns the device's.
 func (d *Device) Undoer() *Undoer { return d.undoer }
 
-// Undo takes back what a device has done since a time. If that device is evicted,
-// this one goes on to take back what other members bring of it later.
+// Plan reports what Undo would do. The next Undo of those changes deletes nothing else.
+func (x *Undoer) Plan(ctx context.Context, author circle.DeviceID, since time.Time) ([]folder.Undone, error) {
+	report, removes, err := x.files.History().PlanUndo(ctx, files.Undo{Device: author, Since: since})
+	if err != nil {
+		return nil, err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.shown == nil {
+		x.shown = map[circle.DeviceID]shownList{}
+	}
+	x.shown[author] = shownList{since, x.replica.Now(), removes}
+	return report, nil
+}
+
+// Undo takes back what a device has done since a time. If that device is evicted, this one goes on
+// to bring back what other members' news of it has taken. It deletes nothing more by itself.
 func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Time) (files.Result, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	result, err := x.files.History().Undo(ctx, author, since)
-	if err != nil || !x.isEvicted(author) {
+	undo := files.Undo{Device: author, Since: since}
+	if list, ok := x.shown[author]; ok && !since.Before(list.since) && x.replica.Now().Sub(list.at) < listLife {
+		undo.Approved = &list.removes
+	}
+	result, err := x.files.History().Undo(ctx, undo)
+	if err != nil {
 		return result, err
+	}
+	delete(x.shown, author)
+	if !x.isEvicted(author) {
+		return result, nil
 	}
 	i := slices.IndexFunc(x.list, func(u openUndo) bool { return u.Device == author })
 	if i < 0 {
 		x.list = append(x.list, openUndo{Device: author, Since: since})
-	} else if since.Before(x.list[i].Since) {
+	} else if !since.After(x.list[i].Since) {
 		x.list[i] = openUndo{Device: author, Since: since}
 	}
 	select {
@@ -88,9 +164,39 @@ func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Ti
 func (x *Undoer) unfinished() (ids []circle.DeviceID) {
 	open, _ := x.prune() // The list is right even if it cannot be stored.
 	for _, u := range open {
-		ids = append(ids, u.Device)
+		if !x.hasMetAll(u) || u.Unapproved.Count > 0 {
+			ids = append(ids, u.Device)
+		}
 	}
 	return ids
+}
+
+// found returns what the undos have to tell. It does not wait for one that runs.
+func (x *Undoer) found() []LateUndo {
+	if late := x.late.Load(); late != nil {
+		return *late
+	}
+	return nil
+}
+
+func (x *Undoer) publish() {
+	var late []LateUndo
+	for _, u := range x.list {
+		if u.Restored.Count+u.Unapproved.Count > 0 {
+			late = append(late, LateUndo{u.Device, u.Since, u.Restored, u.Unapproved})
+		}
+	}
+	x.late.Store(&late)
+}
+
+// hasMetAll reports whether no member can bring more of the changes.
+func (x *Undoer) hasMetAll(u openUndo) bool {
+	for _, m := range x.replica.Log().Members() {
+		if m.ID != x.replica.Self() && !slices.Contains(u.Covered, m.ID) {
+			return false
+		}
+	}
+	return !u.Unfinished
 }
 
 func (x *Undoer) isEvicted(id circle.DeviceID) bool {
@@ -177,7 +283,8 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 			continue
 		}
 		waiting := x.replica.WaitingFrom(u.Device)
-		result, err := x.files.History().Undo(ctx, u.Device, u.Since)
+		again := files.Undo{Device: u.Device, Since: u.Since, Approved: new(causal.Set), OnlyNew: true}
+		result, err := x.files.History().Undo(ctx, again)
 		if err == nil {
 			_, err = x.files.Wait(ctx, result, replica.Saved, undoPatience)
 		}
@@ -187,6 +294,7 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 		if len(result.Undone) > 0 {
 			x.logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
 		}
+		x.list[i].note(result.Undone, x.replica.Now())
 		x.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
 		if slices.ContainsFunc(result.Undone, func(step folder.Undone) bool { return step.Action == folder.NotHere }) {
 			x.list[i].Covered = nil // A member that was covered earlier may be the one with the content.
@@ -196,20 +304,15 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 	return online, x.save()
 }
 
-// prune drops the undos that have covered every member, or whose device is
+// prune drops the undos that have covered every member and have nothing to tell, or whose device is
 // back, and returns the rest.
 func (x *Undoer) prune() ([]openUndo, error) {
-	var others []circle.DeviceID
-	for _, m := range x.replica.Log().Members() {
-		if m.ID != x.replica.Self() {
-			others = append(others, m.ID)
-		}
-	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	n := len(x.list)
 	x.list = slices.DeleteFunc(x.list, func(u openUndo) bool {
-		return !x.isEvicted(u.Device) || len(without(others, u.Covered)) == 0 && !u.Unfinished
+		quiet := u.Unapproved.Count == 0 && x.replica.Now().Sub(u.RestoredAt) > newsLife
+		return !x.isEvicted(u.Device) || x.hasMetAll(u) && quiet
 	})
 	if len(x.list) < n {
 		return slices.Clone(x.list), x.save()
@@ -225,6 +328,7 @@ func (x *Undoer) tag(data []byte) []byte {
 }
 
 func (x *Undoer) save() error {
+	x.publish()
 	if len(x.list) == 0 {
 		return disk.Remove(x.disk, undosFile)
 	}
@@ -236,6 +340,7 @@ func (x *Undoer) save() error {
 }
 
 func (x *Undoer) load() {
+	defer x.publish()
 	data, err := disk.ReadFile(x.disk, undosFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return

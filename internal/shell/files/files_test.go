@@ -171,10 +171,10 @@ func TestUndoAcrossDevices(t *testing.T) {
 	a.spread(a.put("f", "mine"), b)
 	b.put("note", "pay")
 	b.spread(b.put("f", "junk"), a)
-	planned, err := a.History().PlanUndo(t.Context(), b.device.ID(), time.Time{})
+	planned, _, err := a.History().PlanUndo(t.Context(), files.Undo{Device: b.device.ID(), Since: time.Time{}})
 	check(t, err)
 	a.want("f=junk", "note=pay")
-	res := a.must(a.History().Undo(t.Context(), b.device.ID(), time.Time{}))
+	res := a.must(a.History().Undo(t.Context(), files.Undo{Device: b.device.ID(), Since: time.Time{}}))
 	if !slices.Equal(res.Undone, planned) || len(planned) != 2 {
 		t.Errorf("planned %v, did %v", planned, res.Undone)
 	}

@@ -94,37 +94,62 @@ func (h History) Gone(ctx context.Context, path string) ([]Entry, error) {
 	})
 }
 
-// Undo takes back, across the whole folder, what a device has done since a time
-// by its own clock. The zero time means all that it has ever done.
-func (h History) Undo(ctx context.Context, device circle.DeviceID, since time.Time) (Result, error) {
+// An Undo asks to take back what a device has done since a time, by its own clock. The zero time
+// means all that it has ever done.
+type Undo struct {
+	Device circle.DeviceID
+	Since  time.Time
+	// Approved, if set, has all that may be deleted, as PlanUndo gave it. The rest is reported as Unapproved.
+	Approved *causal.Set
+	// OnlyNew leaves out of the report what an earlier run has begun to bring back.
+	OnlyNew bool
+}
+
+// Undo covers the whole folder.
+func (h History) Undo(ctx context.Context, u Undo) (Result, error) {
+	var mayRemove func(causal.Dot) bool
+	if u.Approved != nil {
+		mayRemove = u.Approved.Has
+	}
 	return h.f.writing(ctx, "undo changes in", "/", func() (Result, error) {
-		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(device, since))
+		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
 		res.Undone = folder.SortUndone(report)
 		return res, err
 	})
 }
 
-// PlanUndo reports what Undo would do.
-func (h History) PlanUndo(ctx context.Context, device circle.DeviceID, since time.Time) ([]folder.Undone, error) {
-	return reading(ctx, h.f, "undo changes in", "/", func() ([]folder.Undone, error) {
-		report, err := readInSteps(&h.f.shared, h.undoing(device, since))
-		return folder.SortUndone(report), err
+// PlanUndo reports what Undo would do, and the versions that it would delete.
+func (h History) PlanUndo(ctx context.Context, u Undo) (report []folder.Undone, removes causal.Set, err error) {
+	report, err = reading(ctx, h.f, "undo changes in", "/", func() ([]folder.Undone, error) {
+		return readInSteps(&h.f.shared, h.undoing(u, func(d causal.Dot) bool {
+			removes.Add(d)
+			return true
+		}))
 	})
+	return folder.SortUndone(report), removes, err
 }
 
-func (h History) undoing(device circle.DeviceID, since time.Time) func(*folder.Plan, func(folder.Undone)) error {
-	waiting := h.f.shared.r.WaitingFrom(h.f.shared.r.Self())
+func (h History) undoing(u Undo, mayRemove func(causal.Dot) bool) func(*folder.Plan, func(folder.Undone)) error {
+	r := h.f.shared.r
+	log := r.Log()
+	terms := folder.UndoTerms{Self: r.Self(), Waiting: r.WaitingFrom(r.Self()), OnlyNew: u.OnlyNew, MayRemove: mayRemove}
+	terms.Evicted = func(id circle.DeviceID) bool {
+		device, _ := log.Device(id)
+		return device.State == circle.Evicted
+	}
 	return func(p *folder.Plan, report func(folder.Undone)) error {
-		p.Resume(waiting)
-		if err := h.f.shared.r.DoubtHistory(); err != nil {
+		if err := r.DoubtHistory(); err != nil {
 			return err
 		}
-		p.Bound(h.f.shared.r.Reach, report)
-		// Unlike UnixNano, Sub saturates for times out of range.
-		p.Undo(device, int64(since.Sub(time.Unix(0, 0))), report)
+		p.Under(terms)
+		p.Bound(r.Reach, report)
+		p.Undo(u.Device, unixNano(u.Since), report)
 		return nil
 	}
 }
+
+// unixNano saturates for times out of range, unlike time.Time.UnixNano.
+func unixNano(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }
 
 // Purge forgets this device's history of path and of all under it, and returns once
 // the space is free. Other devices keep theirs.

@@ -3,8 +3,10 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/folder"
@@ -12,8 +14,7 @@ import (
 
 // Restore saves a version in path's history as a new one. With no id it takes
 // the newest that differs from what is there, and for a directory it brings
-// back everything deleted under it. The Result's Undone has the files of those whose
-// content cannot be had.
+// back what was last deleted there. The Result's Undone says what came back, and what did not.
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
@@ -46,6 +47,43 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 		}
 		return res, err
 	})
+}
+
+// RestoreAt makes a file or directory what it was at a time.
+func (h History) RestoreAt(ctx context.Context, path string, at time.Time) (Result, error) {
+	l := &h.f.shared
+	return h.f.writing(ctx, "restore", path, func() (Result, error) {
+		res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, "", at))
+		res.Undone = folder.SortUndone(report)
+		return res, err
+	})
+}
+
+// PlanRestore reports what Restore would do or, with a time, RestoreAt.
+func (h History) PlanRestore(ctx context.Context, path, id string, at time.Time) ([]folder.Undone, error) {
+	l := &h.f.shared
+	return reading(ctx, h.f, "restore", path, func() ([]folder.Undone, error) {
+		report, err := readInSteps(l, l.restoring(path, id, at))
+		return folder.SortUndone(report), err
+	})
+}
+
+var errTooLongAgo = fmt.Errorf("this device's history does not go back to that time: %w", syscall.EINVAL)
+
+// restoring fails on a device that lacks some history, as any choice from that must.
+func (l *layer) restoring(path, id string, at time.Time) func(*folder.Plan, func(folder.Undone)) error {
+	return func(p *folder.Plan, report func(folder.Undone)) error {
+		p.Bound(l.r.Reach, report)
+		switch doubt := l.r.DoubtHistory(); {
+		case doubt != nil && id == "":
+			return doubt
+		case at.IsZero():
+			return p.Restore(path, id)
+		case !l.r.Retention().Covers(l.r.Now().Sub(at)):
+			return errTooLongAgo
+		}
+		return p.RestoreAt(path, unixNano(at))
+	}
 }
 
 func (l *layer) restore(path, id string, logs []folder.Log) (Result, error) {

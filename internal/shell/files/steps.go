@@ -38,7 +38,7 @@ func readInSteps[T any](l *layer, work func(*folder.Plan, func(T)) error) ([]T, 
 	defer g.stop()
 	for on, done := lane.Urgent, false; !done; on = lane.Bulk {
 		var err error
-		if stopped := l.r.ViewFor(on, func(t *folder.Tree) { done, err = g.run(t.At(l.dir).Plan(nil, 0), work) }); stopped != nil {
+		if stopped := l.r.ViewFor(on, func(t *folder.Tree) { done, err = g.run(t.At(l.dir).Plan(l.r.Rand(), 0), work) }); stopped != nil {
 			return nil, stopped
 		} else if err != nil {
 			return nil, err

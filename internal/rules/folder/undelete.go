@@ -1,0 +1,193 @@
+package folder
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/sweep"
+)
+
+// An undeletion takes back the last sweep of a directory. It replaces nothing.
+type undeletion struct {
+	*Plan
+	top   group
+	log   sweep.Log
+	end   sweep.Change
+	sweep sweep.Sweep
+	// whole says that top itself has been deleted.
+	whole bool
+	found bool
+}
+
+// undelete reports whether anything at or under top was there to bring back. It pauses for a Job.
+func (p *Plan) undelete(top group) bool {
+	u := undeletion{Plan: p, top: slices.Clone(top), whole: top[0].parent != nil && !top.home().exists()}
+	u.gather(u.top)
+	var known bool
+	if last := p.t.lastOfDirs(u.top); u.whole && last != nil {
+		u.end, known = p.t.endsOf(last)[0], true
+	}
+	if !known {
+		u.end, _ = u.log.LastOpen()
+	}
+	u.sweep = u.log.EndingAt(u.end, known, func() {
+		p.t.rows.Charge(1)
+		p.pause()
+	})
+	if u.whole && !u.reviveDirs(u.top) && u.top.home().ghost != nil {
+		u.reviveDir(u.top.home())
+	}
+	u.revive(u.top)
+	return u.found
+}
+
+// endsOf returns the deletions of a past version, of which devices that were apart may have made several.
+func (t *records) endsOf(v *Version) (ends []sweep.Change) {
+	for steps := 0; !v.by.Deleted && t.Stubs.Has(v.by.Dot) && steps < maxTrail; steps++ {
+		v = t.Get(v.by.Dot) // History no longer has its later versions.
+	}
+	add := func(by Removal) {
+		if by.Deleted && len(by.Authors) > 0 {
+			end := sweep.Change{Author: by.Authors[len(by.Authors)-1], Intent: by.intent, Time: by.Time, Seen: v.went}
+			if v.cameLate() {
+				end.Seen = min(v.went, by.Time)
+			}
+			ends = append(ends, end)
+		}
+	}
+	byCheckpoint := v.by.Dot == causal.Dot{}
+	if !byCheckpoint {
+		add(v.by)
+	}
+	for _, d := range v.alsoBy {
+		if by := t.Get(d); by != nil && v.carried() == nil {
+			add(by.removal(v.Ref(), v))
+		}
+	}
+	if byCheckpoint && ends == nil {
+		add(v.by)
+	}
+	return ends
+}
+
+// lastOfDirs returns the last version to be deleted of some directories, or nil.
+func (t *records) lastOfDirs(g group) *Version {
+	var past []*Version
+	for _, d := range g {
+		past = append(past, t.pastOf(object{d.id, true})...)
+	}
+	past = slices.DeleteFunc(past, func(v *Version) bool { return t.endsOf(v) == nil })
+	if len(past) == 0 {
+		return nil
+	}
+	return t.lastGone(past)
+}
+
+// gather tells the log of all the saves and deletions under g.
+func (u *undeletion) gather(g group) {
+	t := u.t
+	saved := func(v *Version) {
+		if v.Role == Edit && v.Kind.hasBody() && !v.isEcho() {
+			_, author, at := v.Byline()
+			u.log.Saved(sweep.Change{Author: author, Intent: v.Intent, Time: at, Seen: min(v.came, at)})
+		}
+	}
+	for name := range u.namesIn(g, nameRows) {
+		for _, f := range t.slot(g, name).files {
+			saved(f.parts[0].bodies[0])
+		}
+	}
+	for name := range u.namesIn(g, historyRows) {
+		var open causal.Set
+		if n := t.child(g, name); !n.found() {
+			for _, v := range t.lastDeleted(g, name) {
+				if !u.livesElsewhere(v.File, &n) || n.slot.files != nil {
+					open.Add(v.Dot)
+				}
+			}
+		}
+		for _, v := range t.pastAt(g, name) {
+			saved(v)
+			for _, end := range t.endsOf(v) {
+				isDir := v.Kind == Dir
+				u.log.Deleted(sweep.Deletion{Change: end, Dir: isDir, Open: open.Has(v.Dot) || isDir && u.isOpen(g, v)})
+			}
+		}
+	}
+	for name := range u.subdirs(g, true) {
+		if sub := g.everSub(name); sub != nil && !u.blocked(g, name) {
+			u.gather(sub)
+		}
+	}
+}
+
+// isOpen reports whether a past version of a directory in g is one that could come back.
+func (u *undeletion) isOpen(g group, v *Version) bool {
+	d, n := u.t.dirs[v.Dir], u.t.child(g, v.at.Name)
+	return d != nil && !d.exists() && d.name == v.at.Name && slices.Contains(g, d.parent) && !n.found()
+}
+
+// blocked reports whether a file has taken the name of a deleted directory. One that has just
+// come back was that directory's conflict copy.
+func (u *undeletion) blocked(g group, name string) bool {
+	return g.sub(name) == nil && slices.ContainsFunc(u.t.slot(g, name).files, func(f file) bool {
+		return f.parts[0].bodies[0].Intent != u.intent
+	})
+}
+
+// swept reports whether a past version went in the sweep. Where nothing tells how it went, it is
+// safer to bring it back: a checkpoint removes at once what many operations have deleted.
+func (u *undeletion) swept(v *Version) bool {
+	if slices.ContainsFunc(u.t.endsOf(v), u.sweep.Has) {
+		return true
+	} else if v.by.Dot != (causal.Dot{}) || v.alsoBy != nil || v.carried() != nil {
+		return false
+	} else if v.by.Authors == nil {
+		return u.whole && u.end.Op == 0
+	}
+	return time.Duration(v.went-u.end.Seen).Abs() < scratchTime
+}
+
+// reviveDirs brings back those of some directories with one path that went in the sweep.
+func (u *undeletion) reviveDirs(g group) (found bool) {
+	for _, d := range g {
+		if !d.exists() && d.ghost != nil && slices.ContainsFunc(u.t.pastOf(object{d.id, true}), u.swept) {
+			u.reviveDir(d)
+			found = true
+		}
+	}
+	return found
+}
+
+func (u *undeletion) reviveDir(d *dir) {
+	m := d.meta()
+	u.draft(&m, d.heads)
+	u.tell(Undone{Path: u.t.linkPath(m.link()), Action: Restored})
+	u.found = true
+}
+
+// revive brings back what the sweep took from under g.
+func (u *undeletion) revive(g group) {
+	t := u.t
+	for name := range u.namesIn(g, historyRows) {
+		n := t.child(g, name)
+		if n.found() {
+			continue
+		}
+		past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() || !u.swept(v) })
+		if len(past) > 0 && u.undeleteName(&n, u.top, t.deletedWith(t.lastGone(past), past)) {
+			u.found = true
+		} else if sides(t.lastDeleted(g, name)) != nil {
+			u.tell(Undone{Path: t.linkPath(n.link()), Action: LeftOut})
+		}
+	}
+	for name := range u.subdirs(g, true) {
+		if sub := g.everSub(name); sub != nil && !u.blocked(g, name) {
+			if !sub.home().exists() {
+				u.reviveDirs(sub)
+			}
+			u.revive(sub)
+		}
+	}
+}

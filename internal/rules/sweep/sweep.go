@@ -1,0 +1,160 @@
+// Package sweep finds the last sweep of a directory: the deletions that a user made as one act,
+// and that restoring the directory takes back. It knows no program and no file's name.
+//
+// The base of a sweep is one operation, as its author has recorded it. If that deleted the
+// directory along with files, it is all. But `find -exec rm` or `rm *; rmdir` is many operations. So
+// a sweep also takes in those just before it that did nothing but delete, back to the last save.
+// Either way, what was there before the sweep is a state that the directory really had.
+package sweep
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+const (
+	// maxPause ends an operation. A file manager is one process for weeks.
+	maxPause = int64(time.Minute)
+	// maxGap is the longest time between two operations of one sweep.
+	maxGap = int64(10 * time.Second)
+	second = int64(time.Second)
+)
+
+// A Change is a save or a deletion.
+type Change struct {
+	Author circle.DeviceID
+	causal.Intent
+	// Time is by the author's clock, which orders its own changes.
+	Time int64
+	// Seen is by this device's, which orders those of different authors.
+	Seen int64
+}
+
+// A Deletion is the end of a file or directory.
+type Deletion struct {
+	Change
+	Dir bool
+	// Open says that it could come back: nothing has its name.
+	Open bool
+}
+
+type operation struct {
+	author circle.DeviceID
+	op     uint32
+}
+
+func (c *Change) operation() operation { return operation{c.Author, c.Op} }
+
+func (c *Change) after(other *Change) bool {
+	return cmp.Or(cmp.Compare(c.Seen, other.Seen), cmp.Compare(c.Time, other.Time)) > 0
+}
+
+type moment struct {
+	author circle.DeviceID
+	second int64
+}
+
+type event struct {
+	Deletion
+	save bool
+}
+
+// A Log gathers what history has of a directory and all below it, in any order. The zero Log is empty.
+type Log struct {
+	events   map[moment][]event
+	savers   map[operation]bool
+	lastOpen map[operation]Deletion
+	// lastSave is a user's last, and lastDeletion anyone's.
+	lastSave, lastDeletion Change
+}
+
+func (l *Log) add(e event) {
+	if l.events == nil {
+		l.events, l.savers, l.lastOpen = map[moment][]event{}, map[operation]bool{}, map[operation]Deletion{}
+	}
+	at := moment{e.Author, e.Time / second}
+	l.events[at] = append(l.events[at], e)
+}
+
+// Saved notes that a file got new bytes.
+func (l *Log) Saved(c Change) {
+	l.add(event{Deletion{Change: c}, true})
+	if c.Cause != causal.ByUser {
+		return
+	}
+	if c.Op != 0 {
+		l.savers[c.operation()] = true
+	}
+	if c.after(&l.lastSave) {
+		l.lastSave = c
+	}
+}
+
+// Deleted notes a deletion.
+func (l *Log) Deleted(d Deletion) {
+	l.add(event{Deletion: d})
+	if last, ok := l.lastOpen[d.operation()]; d.Open && (!ok || d.after(&last.Change)) {
+		l.lastOpen[d.operation()] = d
+	}
+	if d.after(&l.lastDeletion) {
+		l.lastDeletion = d.Change
+	}
+}
+
+// LastOpen returns the end of the last sweep that has yet to be taken back.
+//
+// A program that saves here also deletes its own locks and journals, and an undo deletes what is not
+// wanted. Their deletions count only if there is no other, and nothing has happened since.
+func (l *Log) LastOpen() (end Change, ok bool) {
+	for op, d := range l.lastOpen {
+		if !l.savers[op] && d.Cause == causal.ByUser && (!ok || d.after(&end)) {
+			end, ok = d.Change, true
+		}
+	}
+	if last, open := l.lastOpen[l.lastDeletion.operation()]; !ok && open && !l.lastSave.after(&last.Change) {
+		return last.Change, true
+	}
+	return end, ok
+}
+
+// A Sweep is some deletions by one device.
+type Sweep struct {
+	ops      map[operation]bool
+	from, to int64
+}
+
+// Has reports whether a deletion is part of s.
+func (s *Sweep) Has(c Change) bool {
+	return s.ops[c.operation()] && s.from <= c.Time && c.Time <= s.to
+}
+
+// EndingAt returns the sweep that ends with a deletion. whole says that this was the deletion of the
+// directory itself. pace is called at each event.
+func (l *Log) EndingAt(end Change, whole bool, pace func()) Sweep {
+	s := Sweep{ops: map[operation]bool{end.operation(): true}, from: end.Time, to: end.Time}
+	closed := false // to further operations
+	for at := end.Time / second; at >= (s.from-maxPause)/second; at-- {
+		events := l.events[moment{end.Author, at}]
+		slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(b.Time, a.Time) })
+		for _, e := range events {
+			pace()
+			op, gap := e.operation(), s.from-e.Time
+			member := s.ops[op] && (e.Op != 0 || gap == 0)
+			switch {
+			case e.Time > end.Time:
+			case gap > maxPause, e.save && member && e.Cause == causal.ByUser:
+				return s
+			case e.save:
+				closed = true
+			case member, !closed && gap <= maxGap && !l.savers[op] && e.Cause == end.Cause:
+				s.ops[op], s.from = true, e.Time
+				closed = closed || whole && !e.Dir && e.Op != 0 && e.Op == end.Op
+			}
+		}
+	}
+	return s
+}
