@@ -11,7 +11,6 @@ import (
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/storage/attic"
-	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -31,8 +30,7 @@ type attics struct {
 	tried   bool // whatever is still there cannot be brought back for now
 	// resealed is set once they hold no wrap for another device.
 	resealed bool
-	resealAt time.Time  // after a failure
-	forfeits causal.Set // see forfeit.go
+	resealAt time.Time // after a failure
 }
 
 type atticDir struct {
@@ -53,13 +51,8 @@ func (t *attics) home(alone bool) attic.Home {
 
 func (t *attics) open() error {
 	cfg := &t.r.cfg
-	var err error
-	if t.forfeits, err = sidecar.ReadForfeits(cfg.Disk, store.IndexDir(cfg.Tenure)); err != nil {
-		return err
-	}
-	if a := &t.r.archive; !cfg.Salvage && !errors.Is(t.r.health.usable(), ErrRemoved) {
-		// Without the note, a later return only brings back more.
-		_ = sidecar.NoteInherited(cfg.Disk, store.IndexDir(cfg.Tenure), a.log.Frontier.Dots().Union(a.firm.Pending()))
+	if a, x := &t.r.archive, &t.r.record; !x.Sorted && !errors.Is(t.r.health.usable(), ErrRemoved) {
+		x.Inherited, x.Sorted = a.log.Frontier.Dots().Union(a.firm.Pending()), true
 	}
 	names, err := store.IndexDirs(cfg.Disk)
 	for _, name := range names {
@@ -85,7 +78,8 @@ func (t *attics) add(name string) error {
 			return err
 		}
 	}
-	returned, err := exists(cfg.Disk, returnedName(name))
+	files, err := cfg.Disk.List(name)
+	returned := slices.Contains(files, path.Base(returnedName(name)))
 	// The returned ones go last, since the successors that they await may be in another attic.
 	at := 0
 	for at < len(t.dirs) && (returned || !t.dirs[at].returned) {
@@ -187,7 +181,7 @@ func (t *attics) take(d *atticDir) error {
 	}
 	if err = cmp.Or(err, c.unread); err == nil {
 		err = lock.Without(&r.mu, func() error {
-			if err := errors.Join(r.store.Commit(lane.Bulk), r.doubts.save()); err != nil || len(awaited) == 0 {
+			if err := errors.Join(r.store.Commit(lane.Bulk), r.saveRecord()); err != nil || len(awaited) == 0 {
 				return err
 			}
 			return store.Touch(r.cfg.Disk, returnedName(d.name))

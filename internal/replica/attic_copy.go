@@ -47,8 +47,9 @@ func (c *atticCopy) copy() error {
 	if err != nil {
 		return err
 	}
-	r.erasure.suspect(c.old.Unshown) // It may have lost them along with their marks.
-	return r.attic.forfeit(c.old.Lost(r.cfg.Circle, a.tree))
+	r.catchUp.Suspect(r.holdings(), c.old.Unshown) // It may have lost them along with their marks.
+	r.catchUp.do(r.catchUp.Forfeit(r.holdings(), c.old.Lost(r.cfg.Circle, a.tree)))
+	return nil
 }
 
 func (c *atticCopy) whole(v *folder.Version) bool {

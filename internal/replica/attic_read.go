@@ -73,7 +73,9 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 	}
 	old := segments.Folder(needless)
 	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}
-	old.Unsynced = sidecar.Inherited(r.cfg.Disk, dir, a.own(a.firm.Pending()))
+	if old.Unsynced = a.own(a.firm.Pending()); segments.Record.Sorted {
+		old.Unsynced = old.Unsynced.Intersect(segments.Record.Inherited)
+	}
 	for v := range a.tree.Each(segments.Borrowed) {
 		if v.Role == folder.Edit && v.Kind == folder.File {
 			old.Borrowed[v.Content] = true

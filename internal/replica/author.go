@@ -109,7 +109,7 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	drafts, err := plan(r.archive.tree)
 	if stopped := cmp.Or(r.health.check(), r.health.writable()); stopped != nil {
 		return nil, stopped
-	} else if err = cmp.Or(err, r.doubts.removalErr(drafts)); err != nil {
+	} else if err = cmp.Or(err, r.catchUp.removalErr(drafts)); err != nil {
 		return new(Receipt), err
 	}
 	backlog := r.archive.tree.Backlog()

@@ -18,6 +18,8 @@ import (
 // ErrUnheld fails a barrier while the folder lists a file that no member can read.
 var ErrUnheld = errors.New("every copy of a file is lost: restore an earlier version, save it again or delete it")
 
+var errImperilled = errors.New("this device has lost the content of a save, and no member that it has asked has a copy")
+
 var errUnfitting = fmt.Errorf("this device lacks files that its disk has no room for: free some space, unpin them, or give it a --cache-size: %w", syscall.ENOSPC)
 
 // unheldTime is how long the members have to find content that has come with another version,
@@ -30,6 +32,8 @@ type barrier struct {
 	// awaited is what the peers held as the last of them answered the ping.
 	awaited  causal.Set
 	answered bool
+	// asked has those of them that have stayed in reach to supply it.
+	asked []circle.DeviceID
 	// forsaken has the versions that every member has said it lacks. They are asked once more
 	// at askAt, with pingAgain.
 	forsaken  causal.Set
@@ -104,7 +108,7 @@ func (b *barrier) fetched(r *Replica) bool {
 		for f := range r.peers.flows() {
 			b.awaited = b.awaited.Union(f.report.Headers)
 		}
-		b.answered = true
+		b.answered, b.asked = true, r.peers.inReach()
 		r.puller.hasten()
 	}
 	// This is asked after every frame, so what is quickest to find comes first.
@@ -117,7 +121,9 @@ func (b *barrier) fetched(r *Replica) bool {
 	if !b.headers && (awaits(r.committer.undurable()) || awaits(r.wants.coming()) || r.cache.undecided(b.awaited)) {
 		return false
 	}
-	return !r.catchUp.expectsRemovals()
+	left := r.peers.inReach()
+	b.asked = slices.DeleteFunc(b.asked, func(id circle.DeviceID) bool { return !slices.Contains(left, id) })
+	return !r.catchUp.ExpectsRemovals()
 }
 
 // answered reports whether every online member has answered a ping.
@@ -137,28 +143,60 @@ func (s *Session) owesAnswer(ping uint64) bool {
 // whole reports whether nothing is lost. If something is, it fails the barrier, but only once no
 // more is about to be given up, so that one failure tells of it all.
 func (b *barrier) whole(r *Replica, owed causal.Set) bool {
-	l, a := &r.losses, &r.archive
-	forsaken := l.forsaken(b.forsaken).Intersect(b.awaited.Union(r.wants.damaged))
+	c, a := &r.catchUp, &r.archive
+	forsaken := b.findForsaken(r).Intersect(b.awaited.Union(r.wants.damaged))
 	if !b.forsaken.Includes(forsaken) {
 		b.askAt, b.pingAgain = r.cfg.Now().Add(unheldTime), 0
 	}
 	b.forsaken = forsaken
-	l.note()
+	c.noteWaived()
 	lost, _ := r.book.Count(owed.Intersect(a.firm.Waived()).Intersect(a.firm.Waiting()))
-	if len(forsaken)+len(lost)+len(l.left()) == 0 {
-		return true
-	} else if l.undecided(forsaken) || len(forsaken) > 0 && !b.confirmed(r) {
+	h := r.holdings()
+	if len(forsaken)+len(lost)+len(c.Lost(h))+len(c.Nameless(h)) == 0 {
+		return len(c.Imperilled(h)) == 0
+	} else if c.AboutToWaive(h, r.peers.inReach(), forsaken) || len(forsaken) > 0 && !b.confirmed(r) {
 		return false
 	}
-	l.giveUp(forsaken.Minus(a.tree.Files)) // No waiver is coming, and no user can delete what is not listed.
-	b.failure = naming(ErrLost, a.tree, lost.Union(l.tell()))
-	if unheld := naming(ErrUnheld, a.tree, forsaken.Intersect(a.tree.Files)); b.failure == nil {
-		b.failure = unheld
-	} else if unheld != nil {
-		b.failure = fmt.Errorf("%w; and %w", b.failure, unheld)
+	c.giveUp(forsaken.Minus(a.tree.Files)) // No waiver is coming, and no user can delete what is not listed.
+	untold, nameless := c.tell()
+	b.fail(naming(ErrLost, a.tree, lost.Union(untold)))
+	if len(nameless) > 0 {
+		b.fail(fmt.Errorf("%w (%s, whose names went with part of this device's store)", ErrLost, text.Count(nameless.Len(), "change")))
 	}
+	b.fail(naming(ErrUnheld, a.tree, forsaken.Intersect(a.tree.Files)))
 	return false
 }
+
+// fail adds to the failure, unless err is nil.
+func (b *barrier) fail(err error) {
+	if b.failure == nil {
+		b.failure = err
+	} else if err != nil {
+		b.failure = fmt.Errorf("%w; and %w", b.failure, err)
+	}
+}
+
+// findForsaken returns the files whose content no member has, once all are in reach to say so.
+// While one is away it looks only among those that it has found before.
+func (b *barrier) findForsaken(r *Replica) causal.Set {
+	switch everyone := len(r.peers.inReach()) == len(r.book.Peers); {
+	case !everyone && len(b.forsaken) == 0, r.space.Full():
+		return nil
+	case everyone:
+		return r.holdings().Forsaken()
+	}
+	return r.holdings().Forsaken().Intersect(b.forsaken)
+}
+
+// Imperilled names the saves that hold up a barrier, since they may be lost.
+func (r *Replica) Imperilled() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return naming(errImperilled, r.archive.tree, r.catchUp.Imperilled(r.holdings()))
+}
+
+// Asked returns the members that have answered a barrier, once it has been waited for.
+func (t *Receipt) Asked() []circle.DeviceID { return t.barrier.asked }
 
 // confirmed reports whether the members have said a second time that they lack the forsaken.
 func (b *barrier) confirmed(r *Replica) bool {

@@ -65,7 +65,7 @@ func TestCutOfALostSaveIsNotWaitedFor(t *testing.T) {
 	if len(a.archive.firm.Waived().Intersect(a.archive.tree.Shown)) == 0 {
 		t.Fatal("no cut is left")
 	}
-	a.mu.Do(func() { a.losses.tell() })
+	a.mu.Do(func() { a.catchUp.tell() })
 	barrier := a.Barrier(Synced)
 	w.run(time.Second)
 	if a.wantLevel(barrier, Synced, true); a.Status().UnsyncedChanges > 0 {

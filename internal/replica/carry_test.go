@@ -10,8 +10,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/storage/sidecar"
-	"lockbox/internal/storage/store"
+	"lockbox/internal/storage/root"
 )
 
 // carrierOf stores some bytes, and describes them as the nth version of a file of format 1.
@@ -120,8 +119,8 @@ func TestSaveThatACheckpointForgotWithoutItsContentComesBack(t *testing.T) {
 			if desktop.checkpointNow(); !desktop.archive.log.Dead().Has(save.Versions[0].Dot) {
 				t.Fatal("no checkpoint has forgotten the save")
 			}
-			// Format 2 had no such file either. A start writes it.
-			remove := func() { must.Get(0, laptop.cfg.Disk.Remove(sidecar.InheritedName(store.IndexDir(laptop.cfg.Tenure)))) }
+			// Format 2 did not say what it had inherited either. A start does.
+			remove := func() { laptop.editRecord(func(r *root.Record) { r.Inherited, r.Sorted = nil, false }) }
 			if c.started {
 				laptop.restart(remove)
 			} else {

@@ -79,7 +79,7 @@ func Describe(r *Replica) string {
 	defer r.mu.Unlock()
 	a, w := &r.archive, &r.wants
 	var b strings.Builder
-	fmt.Fprintf(&b, "%.6s filled=%t starting=%t partial=%t whole=%t", r.self, r.catchUp.Filled, r.catchUp.Starting, r.catchUp.Partial, r.catchUp.whole)
+	fmt.Fprintf(&b, "%.6s filled=%t starting=%t partial=%t whole=%t", r.self, r.catchUp.Filled, r.catchUp.Starting, r.catchUp.Partial, r.catchUp.Claim.Whole())
 	for _, set := range []struct {
 		name string
 		dots causal.Set
@@ -88,6 +88,7 @@ func Describe(r *Replica) string {
 		{"past", a.tree.Past}, {"held", r.book.Content}, {"missing", a.missing}, {"stranded", a.stranded}, {"pending", a.firm.Pending()},
 		{"spared", a.firm.Spared()}, {"waived", a.firm.Waived()}, {"firm", r.book.Firm}, {"earlier", r.earlier.Dots()},
 		{"lost", a.lost}, {"damaged", w.damaged}, {"wanted", w.lacking()}, {"unfit", w.Unfit},
+		{"erased", r.catchUp.Refetching()}, {"unsure", r.catchUp.Unsure}, {"gone", r.catchUp.Gone}, {"skipped", a.skipped},
 		{"parked", r.cache.parked}, {"leaving", r.fence.Leaving()}, {"thin", r.book.Thin(a.owed())},
 	} {
 		if len(set.dots) > 0 {

@@ -28,8 +28,8 @@ type checkpoints struct {
 	sidecar.Exceptions
 	// unsteady is set while their file may lack some that have taken effect.
 	unsteady bool
-	// noted is what the file of skipped versions has.
-	noted causal.Set
+	// going has the doomed versions while the checkpoints are being installed.
+	going causal.Set
 
 	// writing is held from choosing what the file will hold until the log has it. It
 	// comes before the replica's lock.
@@ -274,18 +274,11 @@ func (c *checkpoints) spareDoomed() {
 func (c *checkpoints) removeDoomed() {
 	r, a := c.r, &c.r.archive
 	due := a.doomed() // Another may be taken on meanwhile, and what that dooms has to wait.
+	c.going = due
 	c.install()
-	for _, k := range a.log.Checkpoints() {
-		by := folder.Removal{Time: r.cfg.Now().UnixNano(), Deleted: true}
-		for _, s := range k.Signers {
-			by.Authors = append(by.Authors, s.ID)
-		}
-		for v := range r.each(due.Intersect(a.doomed()).Intersect(k.Dead())) {
-			a.tree.SetNow(by.Time)
-			a.tree.Remove(v, by)
-			r.index.touch()
-			c.forgetDue = true
-		}
+	c.going = nil
+	for v := range r.each(due.Intersect(a.doomed())) {
+		c.remove(v)
 	}
 }
 

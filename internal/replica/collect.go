@@ -23,7 +23,7 @@ func (s *upkeeper) collect() error {
 		return err
 	}
 	// A store that has lost headers may have the last copy of their content, and so frees none even if it is full.
-	if c := &r.catchUp; r.attic.any() || r.health.usable() != nil || !c.Filled && c.fallenBehind() || (!c.Filled || c.Partial) && !r.space.KnownFull() {
+	if c := &r.catchUp; r.attic.any() || r.health.usable() != nil || c.Refilling(r.holdings()) || (!c.Filled || c.Partial) && !r.space.KnownFull() {
 		return nil // chunks may be here ahead of their versions
 	}
 	r.wants.writeOff()
@@ -73,7 +73,7 @@ func (s *upkeeper) collect() error {
 // for garbage. Only a full disk is collected then. It lets go of the lock meanwhile.
 func (s *upkeeper) blind() bool {
 	r := s.r
-	damaged, walker := r.wants.damaged.Intersect(r.archive.tree.Files).Minus(r.erasure.dots), r.stock.Walker(nil)
+	damaged, walker := r.wants.damaged.Intersect(r.archive.tree.Files).Minus(r.catchUp.Refetching()), r.stock.Walker(nil)
 	if len(damaged) == 0 || r.space.KnownFull() {
 		return false
 	}

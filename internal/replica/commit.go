@@ -131,7 +131,14 @@ func (c *committer) commit(l lane.Lane) {
 		return
 	}
 
-	err := lock.Without(&r.mu, func() error { return r.store.Commit(l) })
+	note := r.noteCommit(tips)
+	err := lock.Without(&r.mu, func() error {
+		err := r.store.Commit(l)
+		if err == nil {
+			note()
+		}
+		return err
+	})
 
 	group := c.committing[l]
 	c.committing[l] = nil

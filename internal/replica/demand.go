@@ -162,7 +162,7 @@ func (l *Lease) explain(err error) error {
 	} else if r.committer.has(d) {
 		r.wants.noteDamage()
 		return ErrDamaged
-	} else if r.erasure.awaited().Has(d) && !r.cfg.Salvage {
+	} else if r.catchUp.Refetching().Has(d) && !r.cfg.Salvage {
 		return ErrCatchingUp
 	} else if r.wants.damaged.Has(d) || errors.Is(err, ErrDamaged) {
 		return ErrDamaged

@@ -57,10 +57,11 @@
 //
 // A start goes:
 //
+//	record.go    read what the store has had, and was still asking
 //	snapshot.go  open the index, and replay the segments written since; format2.go converts an old one
 //	report.go    learn what each peer has
 //	pull.go      ask one for the headers that are lacking; answer.go answers
-//	catchup.go   until they are here, refuse the answers that could be wrong
+//	catchup.go   tell package catchup; doubt.go refuses the answers that could be wrong
 //
 // In the background, as jobs.go lists:
 //
@@ -71,7 +72,6 @@
 //	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
 //	attic_read.go  replay that tenure; attic_copy.go chooses what to save
-//	forfeit.go     tell of those that are lost
 //
 // One mutex guards the state. Once Open has returned it is never held over an
 // fsync, nor while the bodies of files are hashed or copied, nor for more than

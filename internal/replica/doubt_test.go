@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/folder"
 )
 
@@ -142,7 +143,7 @@ func TestDoubtAfterARefillOutlivesAKill(t *testing.T) {
 	w.connect(emptied, author)
 	w.stepUntil(func() bool {
 		w.now = w.now.Add(200 * time.Millisecond)
-		return emptied.catchUp.filledOnDisk
+		return emptied.recorded().Filled
 	})
 	emptied.kill()
 	emptied.open()
@@ -179,7 +180,8 @@ func TestManyWaitingNamesAreLearntInSteps(t *testing.T) {
 	}
 	a.killAndErase()
 	w.run(time.Minute)
-	a.doubts.names = folder.Unshown{}
+	a.catchUp.Machine = catchup.Machine{Start: a.catchUp.Start, Memory: a.catchUp.Memory} // which knows no names
+	a.catchUp.Resume(nil, nil)
 	if sure, ready := a.answers("top", folder.Entries); sure || ready {
 		t.Fatal("it answers before it knows the names")
 	}
@@ -330,7 +332,7 @@ func TestEvictingTheSourceOfARefillEndsNoDoubt(t *testing.T) {
 	w.run(time.Second)
 	source.mu.Do(func() { source.historian.expire(source.archive.tree.Get(synced.Dot)) })
 	refilling.erase("store")
-	refilling.erase("synced")
+	refilling.erase("root-record")
 	refilling.refillOverSlowLink(source)
 	wantDoubt := func(when string) {
 		if e := must.Get(refilling.archive.tree.Lookup("f")); refilling.Doubt(e.Version) == nil {

@@ -70,11 +70,11 @@ func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 // the edits that it would stand in for, or one on the way to them.
 func (r *Replica) stepsBack(old *folder.Version, edits []*folder.Version) bool {
 	skips, sure := r.archive.tree.Skips(old, edits, r.mayHaveServed)
-	return skips || !sure && r.catchUp.mark.before.Has(old.Dot) || slices.ContainsFunc(edits, r.mayHaveServed)
+	return skips || !sure && r.catchUp.Before.Has(old.Dot) || slices.ContainsFunc(edits, r.mayHaveServed)
 }
 
 // mayHaveServed reports whether an edit may once have been whole here.
 func (r *Replica) mayHaveServed(v *folder.Version) bool {
 	_, author, _ := v.Byline()
-	return author == r.self && v.Author == r.self || r.wants.damaged.Has(v.Dot) || r.catchUp.mark.before.Has(v.Dot)
+	return author == r.self && v.Author == r.self || r.wants.damaged.Has(v.Dot) || r.catchUp.Before.Has(v.Dot)
 }

@@ -175,11 +175,11 @@ func TestErasedDeviceCallsItselfWholeOnlyOnceItsReportExplainsItsFolder(t *testi
 	w.run(time.Minute)
 	a.stalled, p.urgentOnly = true, false
 	w.stepUntil(func() bool { return a.archive.tree.Shown.Has(saved.Dot) })
-	if a.mu.Do(a.catchUp.review); a.catchUp.whole {
+	if a.mu.Do(a.catchUp.review); a.catchUp.Claim.Whole() {
 		t.Error("it is whole, though a peer could not tell from its report that the save is to be had")
 	}
 	a.stalled = false
-	w.stepUntil(func() bool { return a.catchUp.whole })
+	w.stepUntil(func() bool { return a.catchUp.Claim.Whole() })
 }
 
 func TestRefilledDeviceDoesNotDenyAFileThatWaitsForAnother(t *testing.T) {
@@ -270,7 +270,7 @@ func TestSecondDeviceAnswersDuringItsFirstSync(t *testing.T) {
 			if err := joiner.Doubt(nil); !errors.Is(err, tc.want) || (joiner.readyNow() == nil) != (tc.want == nil) {
 				t.Errorf("a listing meets %v, and Ready says %v", err, joiner.readyNow())
 			}
-			if left, _ := filepath.Glob(filepath.Join(joiner.home, "store/*/joined")); left != nil {
+			if joiner.recorded().Joined {
 				t.Error("a filled store still passes for a new one")
 			}
 		})

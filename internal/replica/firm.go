@@ -157,6 +157,9 @@ func (a *archive) showOwnTweaks(dots []causal.Dot) {
 // durable version is as safe as it can be.
 func (a *archive) noteCopies(dots causal.Set) {
 	r := a.r
+	if lone := dots.Intersect(r.catchUp.Lone.Withheld); len(lone) > 0 {
+		a.releaseMarks(lone.Minus(r.book.Thin(lone)))
+	}
 	if dots = dots.Intersect(a.firm.Pending()); len(dots) == 0 {
 		return
 	} else if len(r.book.Peers) > 0 || !r.log.Live(r.self) {
@@ -164,6 +167,13 @@ func (a *archive) noteCopies(dots causal.Set) {
 	}
 	a.firm.Synced(dots)
 	a.advance()
+}
+
+// releaseMarks passes on those that the device made while it was alone, for versions that are now synced.
+func (a *archive) releaseMarks(synced causal.Set) {
+	if dots := a.r.catchUp.Lone.Release(synced); len(dots) > 0 {
+		a.noteFirm(dots.Intersect(a.r.book.Firm))
+	}
 }
 
 // hearFirm takes another's word that some versions are firm.
@@ -246,7 +256,9 @@ func (a *archive) show(dots causal.Set) causal.Set {
 	tree.Batch(func() {
 		for _, v := range versions {
 			if v = tree.Get(v.Dot); v != nil {
+				outgoing := r.checkpoints.outgoing(v)
 				tree.Show(v)
+				r.checkpoints.remove(outgoing...)
 			}
 		}
 	})

@@ -22,7 +22,7 @@ func (w *world) admit(inviter *node, name string) *node {
 	n.cfg.KEM = []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}
 	log := inviter.Log()
 	log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), name, n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
-	must.Get(0, inviter.Merge(log.Since(inviter.Log().Heads())))
+	must.Get(0, inviter.Admit(log.Since(inviter.Log().Heads())))
 	must.Get(0, Join(n.cfg.Disk, n.cfg.Tenure, log))
 	n.open()
 	return n

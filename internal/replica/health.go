@@ -35,13 +35,21 @@ func (h *health) stop(err error) {
 	h.halt()
 }
 
-// check stops the replica if a read of an index has failed. Whatever acts on what
-// it has read from one calls this first.
+// check stops the replica if a read of an index has failed, or a commit has taken back what it could
+// not make durable. Whatever acts on what it has read calls this first.
 func (h *health) check() error {
-	if h.err == nil && (h.rows.Err() != nil || h.store.Chunks.TableErr() != nil) {
+	switch {
+	case h.err != nil:
+	case h.rows.Err() != nil || h.store.Chunks.TableErr() != nil:
 		h.stop(ErrRebuild)
+	case h.store.Err() != nil:
+		h.diskFailed(h.store.Err())
 	}
 	return h.err
+}
+
+func (h *health) diskFailed(err error) {
+	h.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
 }
 
 // diskError stops the replica unless the disk is merely full, or the device has been removed.
@@ -54,7 +62,7 @@ func (h *health) diskError(err error) {
 	if (store.IsFull(err) || err == nil && s.Reserve.Check() != nil) && s.Err() == nil {
 		h.space.NoteFull()
 	} else if err != nil && !errors.Is(err, ErrRemoved) {
-		h.stop(fmt.Errorf("the disk that holds this device's home failed: %w", err))
+		h.diskFailed(err)
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -43,11 +42,14 @@ func (r *Replica) Inspect(v *folder.Version) (Inspection, error) {
 		return Inspection{}, err
 	}
 	in := Inspection{
-		Epoch: table.Epoch, Recipients: slices.Clone(table.Recipients),
+		Epoch:   table.Epoch,
 		Holders: r.book.Holders(v.Dot), Wraps: map[circle.DeviceID][]byte{},
 	}
 	for i, id := range table.Recipients {
-		in.Wraps[id] = it.Envelope.Wraps[i*envelope.WrapSize:][:envelope.WrapSize]
+		if r.log.Live(id) || !a.shelf.Blanked(v.Segment, r.log.Epoch()) {
+			in.Recipients = append(in.Recipients, id)
+			in.Wraps[id] = it.Envelope.Wraps[i*envelope.WrapSize:][:envelope.WrapSize]
+		}
 	}
 	return in, nil
 }

@@ -69,6 +69,44 @@ func (c *checkpoints) install() {
 	r.index.soon()
 }
 
+// outgoing returns the doomed versions whose place v is about to take: its like in the same file, or another file at
+// its name. They go in the same step, or they would show as conflict copies until all is installed.
+func (c *checkpoints) outgoing(v *folder.Version) (found []*folder.Version) {
+	if len(c.going) == 0 || v.File == (folder.FileID{}) {
+		return nil
+	}
+	a := &c.r.archive
+	stays := func(old *folder.Version) bool { return !c.going.Has(old.Dot) || a.stranded.Has(old.Dot) }
+	found = slices.DeleteFunc(a.tree.Siblings(&v.Meta), func(old *folder.Version) bool { return stays(old) || old.Role != v.Role })
+	if e, err := a.tree.At(v.Parent).Lookup(v.Name); err == nil && !e.IsDir() && e.File != v.File {
+		if other := a.tree.Siblings(&e.Meta); !slices.ContainsFunc(other, stays) {
+			found = append(found, other...)
+		}
+	}
+	return found
+}
+
+// remove puts doomed versions in history, as the work of their checkpoint's signers.
+func (c *checkpoints) remove(versions ...*folder.Version) {
+	r, a := c.r, &c.r.archive
+	for _, v := range versions {
+		by := folder.Removal{Time: r.cfg.Now().UnixNano(), Deleted: true}
+		for _, k := range a.log.Checkpoints() {
+			if by.Authors == nil && k.Frontier.Has(v.Dot) && !k.Live.Has(v.Dot) {
+				for _, s := range k.Signers {
+					by.Authors = append(by.Authors, s.ID)
+				}
+			}
+		}
+		if v = a.tree.Get(v.Dot); v != nil { // Removing another may have changed it.
+			a.tree.SetNow(by.Time)
+			a.tree.Remove(v, by)
+		}
+		r.index.touch()
+		c.forgetDue = true
+	}
+}
+
 // due reports whether the checkpoints have all that they list, or nothing left to remove, or
 // an earlier run has begun to install them.
 func (c *checkpoints) due() bool {

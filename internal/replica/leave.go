@@ -118,10 +118,13 @@ func (r *Replica) AskToTakeOver() (end func()) {
 
 // told returns this device's report as its peers are to hear it.
 func (r *Replica) told() *copies.Book {
-	if r.peers.departures == 0 {
+	withheld := r.catchUp.Lone.Withheld
+	if r.peers.departures == 0 && len(withheld) == 0 {
 		return &r.book
 	}
 	book := r.book
-	book.Content = nil
+	if book.Firm = book.Firm.Minus(withheld); r.peers.departures > 0 {
+		book.Content = nil
+	}
 	return &book
 }

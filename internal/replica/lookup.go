@@ -35,7 +35,7 @@ func (c *catchUp) confirms(at lookup.Place) bool {
 }
 
 // ErrStarved refuses an answer that a member has said is out of date.
-var ErrStarved = fmt.Errorf("another device has changed this, and there is no room for the news: free some space on this device's disk: %w", ErrCatchingUp)
+var ErrStarved = fmt.Errorf("another device may have changed this, and there is no room for the news: free some space on this device's disk: %w", ErrCatchingUp)
 
 // Starved reports whether ReadyFor may wait or refuse though Ready does not. It takes no lock.
 func (r *Replica) Starved() bool { return r.catchUp.starved.Load() }
@@ -53,6 +53,8 @@ func (c *catchUp) outdatedAt(at lookup.Place) (waits bool, err error) {
 		case !f.reported():
 			waits = true
 		case len(f.pulling.Goal) == 0 || f.lookups.Settled(at):
+		case ours == lookup.Uncompared:
+			return false, ErrStarved
 		case theirs == ours, e.Version != nil && !e.IsDir() && !f.report.Headers.Has(e.Version.Dot):
 			f.lookups.Settle(at)
 		case f.lookups.Awaits(at):
@@ -60,6 +62,7 @@ func (c *catchUp) outdatedAt(at lookup.Place) (waits bool, err error) {
 				f.wake(lane.Urgent)
 			}
 		case theirs != [32]byte{}:
+			f.lookups.Forget(at) // The member may only have yet to get a change from here.
 			return false, ErrStarved
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
+	"lockbox/internal/storage/root"
 )
 
 // newestSegment returns the name of its file.
@@ -85,11 +86,11 @@ func TestRebuildThatIsKilledHalfWayStillFindsALossUnderACheckpoint(t *testing.T)
 	})
 	a.mu.Do(func() { // as a long replay does
 		a.snapshots.rebuilding = true
-		must.Get(0, a.snapshots.write(a.snapshots.freeze(a.archive.shelf.Position())))
+		must.Get(0, a.snapshots.writeAtStart(a.archive.shelf.Position()))
 		a.health.stop(ErrClosed)
 	})
 	a.snapshots.close()
-	must.Get(0, os.WriteFile(a.storeFiles("index-*")[0]+"/filled", nil, 0o600))
+	a.editRecord(func(r *root.Record) { r.Filled = true })
 	a.open()
 	w.run(5 * time.Second)
 	a.wantDoubt("f")
@@ -246,14 +247,13 @@ func TestVerifyTellsAKilledFirstSaveFromALostOne(t *testing.T) {
 	for _, lost := range []string{"", "index-*/*.seg", "index-*"} {
 		w, n := newWorld(t, "a", "b")
 		a := n[0]
-		w.run(5 * time.Second)
 		w.isolate(a)
 		if data := random(3 << 20); lost != "" {
 			a.put("f", data)
 		} else if _, _, err := w.codec.Write(a.Lease(lane.Urgent), bytes.NewReader(data)); err != nil {
 			t.Fatal(err)
 		}
-		must.Get(0, a.store.Commit(lane.Urgent))
+		a.committer.commit(lane.Bulk)
 		a.kill()
 		for _, name := range a.storeFiles("index-*/table.manifest") {
 			must.Get(0, os.Remove(name))
@@ -265,11 +265,11 @@ func TestVerifyTellsAKilledFirstSaveFromALostOne(t *testing.T) {
 		}
 		a.open()
 		w.run(5 * time.Second)
-		if !a.catchUp.emptied {
-			t.Fatalf("without %q, the store does not look emptied", lost)
-		} else if lost == "" {
+		if lost == "" {
+			must.Get(0, a.Doubt(nil))
 			a.wantVerifyToPass()
 		} else {
+			a.wantDoubt("f")
 			a.wantVerifyToFail()
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/root"
 	"lockbox/internal/storage/sidecar"
 )
 
@@ -79,7 +80,7 @@ func TestRefilledDeviceDoesNotServeTheVersionBeforeASyncedOne(t *testing.T) {
 	author.write("f0")
 	w.run(time.Second)
 	// b is part of the way through a refill.
-	b.restart(func() { must.Get(0, os.Remove(b.storeFiles("index-*/filled")[0])) })
+	b.restart(func() { b.editRecord(func(r *root.Record) { r.Filled = false }) })
 	large := "f" + string(random(3<<20))
 	receipt := author.write(large)
 	w.run(time.Second)

@@ -22,6 +22,13 @@ func (r *Replica) Merge(records [][]byte) error {
 	return extendLog(r, func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
 }
 
+// Admit is Merge for a join that this device has just sponsored.
+func (r *Replica) Admit(records [][]byte) error {
+	r.mu.Do(func() { r.peers.admitting++ })
+	defer r.mu.Do(func() { r.peers.admitting-- })
+	return r.Merge(records)
+}
+
 // extendLog adds records to the log, makes them durable, and enters the new epoch.
 // It first tries extend without holding r.gate. A stranger can offer seconds of
 // checking that adds nothing, and an eviction must not queue behind that.
@@ -80,7 +87,7 @@ func enterEpoch(r *Replica, log *circle.Log) {
 		}
 	}
 	r.book.SetMembers(log.Members())
-	r.overcount.review(nil)
+	r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), nil) | r.catchUp.MembersChanged(r.holdings(), r.peers.admitting > 0))
 	for _, s := range r.peers.sessions {
 		s.logChanged()
 	}

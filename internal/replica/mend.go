@@ -10,7 +10,7 @@ import (
 )
 
 // ErrLostEnd is returned by MendUnshared, once it has done what it can, if the home has lost changes of which it knows nothing more.
-var ErrLostEnd = errors.New("the newest segment of the store is gone")
+var ErrLostEnd = errors.New("the store has lost changes that were not synced")
 
 // Mend readies a stopped home's index to become an attic of another circle. An attic is read from
 // its segments alone, and no member will supply a damaged envelope. So whatever only the table
@@ -22,7 +22,7 @@ func Mend(cfg Config, overlay disk.FS) error { return mend(cfg, overlay, (*archi
 func MendUnshared(cfg Config, overlay disk.FS) error {
 	lostEnd := false
 	err := mend(cfg, overlay, func(a *archive) causal.Set {
-		lostEnd = a.r.snapshots.lostEnd
+		lostEnd = a.r.catchUp.LostUnshared(a.r.holdings())
 		unshared := a.unwritten()
 		for _, p := range a.r.book.Peers {
 			unshared = unshared.Minus(p.Content)

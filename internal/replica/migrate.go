@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/attic"
 	"lockbox/internal/storage/format1"
+	"lockbox/internal/storage/root"
 	"lockbox/internal/storage/store"
 )
 
@@ -33,9 +35,6 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 	return true, migrate(r, func(all bool) error {
 		r.committer.commit(lane.Bulk)
 		err := r.Err()
-		if err == nil && all {
-			err = r.catchUp.saveFilled()
-		}
 		if err == nil {
 			err = r.snapshots.save(all)
 		}
@@ -45,11 +44,11 @@ func migrateAtOpen(r *Replica) (done bool, err error) {
 
 // readMigration needs no lock.
 func readMigration(r *Replica, alone, shownOnly bool) (*format1.Migration, bool, error) {
-	filled, err := isFilled(r.cfg.Disk, store.OldIndexDir(r.cfg.Tenure))
+	old, err := root.Read(r.cfg.Disk, store.OldIndexDir(r.cfg.Tenure))
 	if err != nil {
 		return nil, false, err
 	}
-	return r.attic.home(alone).Migration(r.cfg.Tenure, filled, shownOnly)
+	return r.attic.home(alone).Migration(r.cfg.Tenure, old.Filled, shownOnly)
 }
 
 // showUnmigrated shows a folder of format 1 from memory, and leaves its store as it is.
@@ -57,7 +56,9 @@ func readMigration(r *Replica, alone, shownOnly bool) (*format1.Migration, bool,
 func showUnmigrated(r *Replica) error {
 	m, filled, err := readMigration(r, true, true)
 	if m != nil && err == nil {
-		r.index.unstored, r.catchUp.Filled, r.catchUp.filledOnDisk = true, filled, filled && !m.Incomplete
+		if r.index.unstored, r.catchUp.Filled = true, filled; m.Incomplete {
+			r.catchUp.Forfeit(r.holdings(), causal.SetOf(root.Unknown))
+		}
 		r.book.Content.AddAll(attic.Show(r.archive.tree, m))
 	}
 	return err
@@ -87,7 +88,7 @@ func migrate(r *Replica, save func(all bool) error) error {
 		return err
 	}
 	return lock.Without(&r.mu, func() error {
-		if err := save(true); err != nil {
+		if err := cmp.Or(save(true), r.saveRecord()); err != nil {
 			return err
 		}
 		return store.FinishMigration(r.cfg.Disk, r.cfg.Tenure)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/must"
-	"lockbox/internal/storage/sidecar"
+	"lockbox/internal/storage/root"
 )
 
 // writeOver writes a backup's files over those of a home, and leaves the others.
@@ -37,7 +37,7 @@ func TestBackupCopiedOverARefilledStoreVouchesForNothingThatItOverwrote(t *testi
 	w.run(5 * time.Second)
 	b.restart(func() {
 		must.Get(0, writeOver(b.home, backup))
-		if !sidecar.ReadSynced(b.cfg.Disk, b.cfg.Tenure).Copy {
+		if !root.OriginOf(b.cfg.Disk, b.cfg.Tenure).Copy {
 			t.Skip("this file system does not say when a file was made")
 		}
 	})
@@ -54,7 +54,7 @@ func TestHomeThatWasPutBackUsesNoNumberOfALaterBackupsPack(t *testing.T) {
 	a, older := n[0], t.TempDir()
 	a.restart(func() {
 		must.Get(0, os.CopyFS(older, os.DirFS(a.home)))
-		must.Get(0, os.RemoveAll(filepath.Join(older, "synced"))) // Release 0.2.0 writes none.
+		must.Get(0, os.RemoveAll(filepath.Join(older, "root-record"))) // Release 0.2.0 writes none.
 	})
 	w.connectAll()
 	a.put("f", random(300<<10))
@@ -94,7 +94,7 @@ func TestHomeThatWasPutBackSkipsPackNumbersWhateverItDoesFirst(t *testing.T) {
 			a.restart(func() {
 				must.Get(0, os.RemoveAll(a.home))
 				must.Get(0, os.CopyFS(a.home, os.DirFS(older)))
-				must.Get(0, os.RemoveAll(filepath.Join(a.home, "synced"))) // Release 0.2.0 writes none.
+				must.Get(0, os.RemoveAll(filepath.Join(a.home, "root-record"))) // Release 0.2.0 writes none.
 				a.cfg.Offline = true
 			})
 			a.cfg.Offline = false

@@ -58,7 +58,7 @@ func TestKillJustAfterACheckpointKeepsTheFile(t *testing.T) {
 			}
 			w.run(10 * time.Second)
 			if got, err := away.read("f"); os.IsNotExist(err) {
-				t.Errorf("read %q and %v; the state is %s, and whole is %v", got, err, away.Status().State, away.catchUp.whole)
+				t.Errorf("read %q and %v; the state is %s, and whole is %v", got, err, away.Status().State, away.catchUp.Claim.Whole())
 			}
 			n[0].erase("store")
 			n[1].erase("store")

@@ -28,6 +28,8 @@ type peers struct {
 	refused   int64
 	// These count those that have begun and not ended: see leave.go.
 	departures, handovers int
+	// admitting counts the calls of Admit that are under way.
+	admitting int
 }
 
 func (p *peers) flows() iter.Seq[*flow] {

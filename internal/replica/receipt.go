@@ -190,7 +190,7 @@ func (t *Receipt) shows(r *Replica) bool {
 	a := &r.archive
 	for v := range a.tree.Each(t.bare.Intersect(a.tree.Waiting.Union(r.committer.undurable())).Intersect(a.firm.Pending()).Minus(a.firm.Empty())) {
 		if !v.Incidental() && (v.Role == folder.Edit || a.tree.Waiting.Has(v.Dot)) {
-			t.lost = r.losses.isLost(v.Dot)
+			t.lost = r.archive.isLost(v.Dot)
 			return false
 		}
 	}
@@ -225,7 +225,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		if len(holders) == 0 && bare && r.archive.isTweak(d) {
 			holders = informed(r.book.Knowers(d)) // The bytes that it names are lost, and it stands without them.
 		}
-		if t.lost = r.losses.isLost(d); settled && enough(holders, bare) {
+		if t.lost = r.archive.isLost(d); settled && enough(holders, bare) {
 			return holders, true
 		} else if !settled && r.archive.tree.Strikes.Has(d) && r.archive.log.Frontier.Has(d) {
 			return nil, false

@@ -45,7 +45,7 @@ func (rc *reconciler) work() time.Time {
 	if r.alarms[Reconcile].Hopeful = !rc.calm(); !r.alarms[Reconcile].Hopeful && !r.cfg.Salvage {
 		if r.peers.anyFlow() || len(r.book.Peers) == 0 {
 			rc.giveUpMissing()
-			err = cmp.Or(rc.restate(), r.losses.review())
+			err = cmp.Or(rc.restate(), r.catchUp.reviewLosses())
 			a.relist()
 		}
 		var later folder.Draft
@@ -65,7 +65,7 @@ func (rc *reconciler) work() time.Time {
 		}
 		r.alarms[Reconcile].By(r.checkpoints.propose())
 	}
-	r.losses.note()
+	r.catchUp.noteWaived()
 	again := r.attic.reseal()
 	r.alarms[Reconcile].By(again)
 	rc.compare(!r.cfg.Salvage && rc.calm())

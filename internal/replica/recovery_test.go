@@ -104,7 +104,7 @@ func TestStoreThatHasLostItsHeadersDeniesNothing(t *testing.T) {
 	for name, patterns := range map[string][]string{
 		"segments and index": {"index-*/*.seg", "index-*/table*"},
 		"packs too":          {"index-*/*.seg", "index-*/table*", "chunks/*"},
-		"of an old release":  {"index-*/*.seg", "index-*/table*", "../synced"},
+		"of an old release":  {"index-*/*.seg", "index-*/table*", "index-*/root", "../root-record"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, n := newWorld(t, "a", "b")
@@ -112,6 +112,7 @@ func TestStoreThatHasLostItsHeadersDeniesNothing(t *testing.T) {
 			a.write("f0")
 			w.run(time.Second)
 			a.restart(func() {
+				must.Get(0, os.WriteFile(a.storeFiles("index-*")[0]+"/filled", nil, 0o600)) // It counts if there is no record.
 				for _, pattern := range patterns {
 					for _, file := range a.storeFiles(pattern) {
 						must.Get(0, os.Remove(file))
@@ -134,7 +135,7 @@ func TestStaleMemberDoesNotEndARefill(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(n[2])
 	a.write("f1")
-	w.run(2 * watermarkDelay)
+	w.run(2 * recordDelay)
 	a.kill()
 	must.Get(0, os.RemoveAll(a.storeFiles("")[0]))
 	a.open()
@@ -152,7 +153,7 @@ func TestUnsyncedSaveDoesNotHoldUpARefill(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(a)
 	a.write("f1")
-	w.run(2 * watermarkDelay)
+	w.run(2 * recordDelay)
 	a.erase("store")
 	w.connect(a, n[1])
 	w.run(5 * time.Second)

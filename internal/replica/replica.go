@@ -26,6 +26,7 @@ import (
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/pins"
 	"lockbox/internal/storage/reseal"
+	"lockbox/internal/storage/root"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/space"
 	"lockbox/internal/storage/store"
@@ -133,12 +134,9 @@ type Replica struct {
 	contact     contact.State
 	puller      puller
 	catchUp     catchUp
-	erasure     erasure
-	doubts      doubts
 	earlier     fallback.Keeper
 	checkpoints checkpoints
 	reconciler  reconciler
-	losses      losses
 	historian   historian
 	space       *space.Gauge
 	collector   upkeep.Collector
@@ -146,26 +144,26 @@ type Replica struct {
 	rewrapper   rewrapper
 	index       index
 	snapshots   snapshots
-	overcount   overcount
+	record      record
 	attic       attics
 }
 
 // Create starts the store of a new circle's first device, which is complete
 // though empty. Files of an earlier tenure are kept.
 func Create(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
-	return startStore(fsys, tenure, log, filledName)
+	return startStore(fsys, tenure, log, true)
 }
 
 // Join starts the store of a new device. It is empty, but unlike an erased one has lost nothing.
 func Join(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
-	return startStore(fsys, tenure, log, joinedName)
+	return startStore(fsys, tenure, log, false)
 }
 
-func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, mark func(dir string) string) error {
+func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, founder bool) error {
 	if err := store.Prepare(fsys, tenure); err != nil {
 		return err
 	}
-	if err := store.Touch(fsys, mark(store.IndexDir(tenure))); err != nil {
+	if err := root.Create(fsys, tenure, founder); err != nil {
 		return err
 	}
 	return sidecar.WriteLog(fsys, log)
@@ -180,10 +178,9 @@ func newReplica(cfg Config, self circle.DeviceID) *Replica {
 	}
 	r.collector.Alarm, r.index.alarm = &r.alarms[Upkeep], &r.alarms[Snapshot]
 	r.archive.r, r.author.r, r.committer.r = r, r, r
-	r.wants.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.reconciler.r, r.losses.r = r, r, r, r, r, r
+	r.wants.r, r.puller.r, r.catchUp.r, r.checkpoints.r, r.reconciler.r = r, r, r, r, r
 	r.historian.r, r.upkeeper.r, r.rewrapper.r, r.snapshots.r, r.attic.r = r, r, r, r, r
-	r.cache.r, r.erasure.r, r.overcount.r = r, r, r
-	r.sender.r, r.doubts.r = r, r
+	r.cache.r, r.sender.r = r, r
 	return r
 }
 
@@ -215,7 +212,7 @@ func Open(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	st, err := store.Open(store.Config{
-		Disk: cfg.Disk, Home: cfg.Home, Tenure: cfg.Tenure, Rand: cfg.Rand, Copied: sidecar.ReadSynced(cfg.Disk, cfg.Tenure).Copy,
+		Disk: cfg.Disk, Home: cfg.Home, Tenure: cfg.Tenure, Rand: cfg.Rand, Copied: root.OriginOf(cfg.Disk, cfg.Tenure).Copy,
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
 	})
 	if err != nil {
@@ -225,6 +222,9 @@ func Open(cfg Config) (*Replica, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	log, err := sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified)
+	if err == nil {
+		err = r.openRecord()
+	}
 	if err == nil {
 		// A disk with no room for it must still start.
 		if store.IsFull(sidecar.AdoptRemovals(cfg.Disk, cfg.Tenure, log)) {
@@ -237,6 +237,12 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	if err == nil {
 		err = errors.Join(r.openPins(), r.attic.open())
+	}
+	if err == nil {
+		// What this start has found may not show at the next. A full disk must still start.
+		if err = lock.Without(&r.mu, r.saveRecord); store.IsFull(err) {
+			err = nil
+		}
 	}
 	if err != nil {
 		r.snapshots.close()
@@ -272,7 +278,7 @@ func (r *Replica) Close() error {
 		r.committer.commit(lane.Bulk)
 		if err = errors.Join(r.Err(), r.store.Commit(lane.Bulk)); err == nil {
 			_ = r.snapshots.save(true) // a cache, which a full disk may refuse
-			_ = r.overcount.save()     // If that fails too, nothing can be written.
+			_ = r.tendRecord(true)     // If that fails too, nothing can be written.
 			if r.store.Err() == nil {
 				r.store.MarkClosed()
 			}
@@ -291,7 +297,7 @@ func (r *Replica) Close() error {
 func (r *Replica) Err() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.health.err
+	return r.health.check()
 }
 
 // Self returns the device's id.

@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/storage/fetch"
@@ -19,7 +20,7 @@ type exchange struct {
 	untold     copies.Untold
 	// answering is set from the peer's Ask until all of the answer has left.
 	answering       bool
-	toldWhole       bool
+	toldClaim       catchup.Claim
 	toldCheckpoints []causal.ID
 
 	// remembered is the peer's frontier from before the flow, until it has reported.
@@ -27,8 +28,8 @@ type exchange struct {
 	compared   bool
 	// reportedAt is when the peer's report became complete, or zero.
 	reportedAt time.Time
-	// whole says that the peer knows of nothing that it lacks.
-	whole bool
+	// claim says what the peer knows itself to lack.
+	claim catchup.Claim
 
 	pingDue bool
 	pong    uint64 // the last that the peer has answered
@@ -48,20 +49,24 @@ func (f *flow) appendReport(frame []byte) []byte {
 	if f.askDue != nil {
 		frame, f.askDue = protocol.AppendAsk(frame, *f.askDue), nil
 	}
-	ids, whole := r.checkpoints.ids, r.catchUp.whole
-	if !f.untold.Empty() || f.answering || whole != f.toldWhole || !slices.Equal(ids, f.toldCheckpoints) {
+	ids, claim := r.checkpoints.ids, r.catchUp.Claim
+	if !f.untold.Empty() || f.answering || !slices.Equal(ids, f.toldCheckpoints) {
 		n := protocol.News{News: r.told().Tell(&f.untold)}
 		if !slices.Equal(ids, f.toldCheckpoints) {
 			n.Checkpoints, f.toldCheckpoints = ids, ids
 		}
 		if f.untold.Empty() {
-			n.Complete, f.answering, f.toldWhole = f.answering, false, whole
+			n.Complete, f.answering = f.answering, false
 		} else {
-			f.toldWhole = f.toldWhole && whole
 			f.wake(lane.Urgent)
 		}
-		n.Whole = f.toldWhole
 		frame = protocol.AppendNews(frame, &n)
+	}
+	if !f.untold.Empty() && !claim.Equal(f.toldClaim) {
+		claim = catchup.Claim{} // A new one is true only of the whole report.
+	}
+	if !claim.Equal(f.toldClaim) {
+		frame, f.toldClaim = protocol.AppendClaim(frame, claim), claim
 	}
 	frame = f.lookups.Append(frame)
 	if f.pongDue > 0 && f.untold.Empty() {
@@ -83,7 +88,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		f.remembered, f.compared = slices.Clone(f.report.Headers), true
 		held := slices.Clone(f.report.Content)
 		ask := r.book.Compare(f.report, d.Digests)
-		r.overcount.review(held.Minus(f.report.Content))
+		r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), held.Minus(f.report.Content)))
 		if f.askDue = &ask; ask == (copies.Ask{}) {
 			f.completeReport()
 		} else if ask.Tips != 0 {
@@ -100,6 +105,9 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		if err := f.takeNews(n); err != nil {
 			return err
 		}
+	}
+	if d.Claim != nil {
+		f.takeClaim(*d.Claim)
 	}
 	if err := f.lookups.Take(d, r.archive.tree, r.catchUp.Filled); err != nil {
 		return err
@@ -138,7 +146,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	if !f.report.Apply(&n.News) {
 		return errors.New("the peer claims to hold too much")
 	} else if gone := held.Minus(f.report.Content).Union(n.Lost); len(gone) > 0 {
-		r.overcount.review(gone)
+		r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), gone))
 	}
 	a.distrust(f.report, n.Gained.Union(n.Firm))
 	if n.Checkpoints != nil {
@@ -150,14 +158,11 @@ func (f *flow) takeNews(n *protocol.News) error {
 		f.pulling.NoteTips(n.Tips, a.log.Frontier)
 		f.noteGain(n.Gained)
 		a.hearFirm(n.Firm.Intersect(f.report.Firm))
+		a.releaseMarks(n.Firm)
 	} else { // A save that left as the flow began need not wait for the rest of the report.
 		a.noteCopies(n.Gained.Intersect(r.author.written))
 	}
-	if n.Whole && !f.whole {
-		// What it could not supply before, it may have now.
-		f.pulling.Goal, f.pulling.Asked = slices.Clone(f.pulling.Lead), nil
-	}
-	if f.whole = n.Whole; len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
+	if len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
 		r.alarms[Reconcile].Later()
 	}
 	if len(n.Lost) > 0 {
@@ -170,6 +175,15 @@ func (f *flow) takeNews(n *protocol.News) error {
 	r.index.touch()
 	r.alarms[Reconcile].Nudge()
 	return nil
+}
+
+func (f *flow) takeClaim(claim catchup.Claim) {
+	if claim.Sound && (!f.claim.Sound || !claim.Awaits.Includes(f.claim.Awaits) || f.claim.Doubts && !claim.Doubts) {
+		// What it could not supply before, it may have now.
+		f.pulling.Goal, f.pulling.Asked = slices.Clone(f.pulling.Lead), nil
+	}
+	f.claim = claim
+	f.r.alarms[Reconcile].Nudge()
 }
 
 // completeReport is called once the peer has told or confirmed all of its report in
@@ -186,9 +200,10 @@ func (f *flow) completeReport() {
 	f.pulling.Goal = slices.Clone(f.pulling.Lead)
 	f.noteGain(f.report.Content)
 	r.archive.hearFirm(f.report.Firm)
+	r.archive.releaseMarks(f.report.Firm)
 	f.outbox.acknowledge()
 	r.sender.resume(f)
-	r.overcount.review(nil)
+	r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), nil))
 	r.wants.recount()
 	r.index.touch()
 	r.alarms[Reconcile].Later()

@@ -17,11 +17,11 @@ func TestLoneDeviceWaitsToBeDialledOnlyIfItIsACopy(t *testing.T) {
 	a.restart(func() {})
 	must.Get(0, a.readyNow())
 	a.restart(func() {
-		data, born, err := disk.ReadWithBirth(a.cfg.Disk, "synced")
+		data, born, err := disk.ReadWithBirth(a.cfg.Disk, "root-record")
 		if must.Get(0, err); born == 0 {
 			t.Skip("this file system does not say when a file was made")
 		}
-		for name, now := filepath.Join(a.home, "synced"), born; now == born; _, now, _ = disk.ReadWithBirth(a.cfg.Disk, "synced") {
+		for name, now := filepath.Join(a.home, "root-record"), born; now == born; _, now, _ = disk.ReadWithBirth(a.cfg.Disk, "root-record") {
 			must.Get(0, os.Remove(name))
 			must.Get(0, os.WriteFile(name, data, 0o600))
 		}

@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/storage/audit"
 	"lockbox/internal/storage/shelf"
+	"lockbox/internal/storage/store"
 )
 
 // rewrapper rewrites segments: first those whose wraps are of another epoch, and then
@@ -18,6 +19,8 @@ type rewrapper struct {
 	r *Replica
 	// thorough is set until no segment has any waste.
 	thorough bool
+	// cramped is set from a rewrap that finds no room until none is left.
+	cramped bool
 	// auditDue is set when some segment may have lost an envelope.
 	auditDue bool
 	// scrubDue, unless zero, picks the segment that the scrub is to check next.
@@ -27,7 +30,11 @@ type rewrapper struct {
 	busy sync.Mutex
 }
 
+// stale counts the envelopes that are still to be rewrapped. With no room for that, blanking is all that can be done.
 func (w *rewrapper) stale() int {
+	if w.cramped {
+		return w.r.archive.shelf.Exposed(w.r.log.Epoch()) + w.r.attic.stale()
+	}
 	return w.r.archive.shelf.Stale(w.r.log.Epoch()) + w.r.attic.stale()
 }
 
@@ -55,13 +62,18 @@ func (w *rewrapper) work() time.Time {
 	}
 	rewrite := a.shelf.Plan(r.log.Epoch(), r.index.position, w.thorough)
 	if rewrite == nil || !rewrite.Epochs && r.space.Full() {
-		w.thorough = false
+		w.thorough, w.cramped = false, false
 		r.health.diskError(w.check())
 		r.clock.Signal(Progress)
 		return time.Time{}
 	}
 	err := w.rewrite(rewrite)
-	if r.health.diskError(err); err != nil {
+	r.health.diskError(err)
+	if rewrite.Epochs && store.IsFull(err) {
+		w.cramped = true
+		r.health.diskError(w.blank())
+	}
+	if err != nil {
 		w.thorough = false
 		r.clock.Signal(Progress)
 		return r.cfg.Now().Add(retryTime)
@@ -78,6 +90,32 @@ func (w *rewrapper) work() time.Time {
 	r.clock.Signal(Progress)
 	r.cfg.Wake(Rewrap)
 	return time.Time{}
+}
+
+// blank destroys the wraps for removed devices where they lie. It lets go of the lock meanwhile.
+func (w *rewrapper) blank() error {
+	r := w.r
+	for r.health.usable() == nil {
+		blanking := r.archive.shelf.PlanBlanking(r.log)
+		if blanking == nil {
+			break
+		}
+		err := lock.Without(&r.mu, func() error {
+			if err := r.store.Commit(lane.Bulk); err != nil {
+				return err
+			}
+			return blanking.Write()
+		})
+		if err != nil {
+			return err
+		}
+		blanking.End()
+		if r.moved.Add(1); w.stale() == 0 {
+			r.peers.sayHello()
+			r.clock.Signal(Membership)
+		}
+	}
+	return nil
 }
 
 // rewrite lets go of the lock meanwhile.

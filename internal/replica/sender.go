@@ -38,7 +38,7 @@ func (s *sender) refresh() {
 		if f.declined = f.declined.Intersect(s.queue.Queued()); len(f.declined) > 0 {
 			f.peer.Limited = true
 		}
-		if f.feed.Due() && f.whole {
+		if f.feed.Due() && f.claim.Whole() {
 			f.peer.Asked = min(f.peer.Asked, uplink.Needed)
 		} else if f.feed.Due() { // Its users are waiting for the headers.
 			f.peer.Asked = min(f.peer.Asked, uplink.Backlog)

@@ -65,7 +65,7 @@ func (r *Replica) envelopeSize() int { return 512 + 64*len(r.book.Peers) }
 func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
 	r := f.r
 	next := parcel{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
-		Synced: r.book.Firm.Has(v.Dot),
+		Synced: r.book.Firm.Has(v.Dot) && !r.catchUp.Lone.Withheld.Has(v.Dot),
 		Held:   r.holds(v),
 		Pushed: pushed,
 		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),

@@ -4,15 +4,12 @@ import (
 	"fmt"
 	"slices"
 
-	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/storage/sidecar"
-	"lockbox/internal/storage/store"
 )
 
 // A checkpoint brings the folder as it is, and the history that it covers is fetched afterwards.
-// Until then a file beside the index lists that history, since a rebuild could not tell it from
+// Until then the root record lists that history, since a rebuild could not tell it from
 // what has been purged here.
 
 var errLacksHistory = fmt.Errorf("some history has yet to arrive: %w", ErrCatchingUp)
@@ -30,15 +27,6 @@ func (a *archive) skippedBy(k *causal.Checkpoint) causal.Set {
 	return k.Dead().Minus(a.log.Frontier.Dots().Minus(a.missing)).Minus(a.kept())
 }
 
-// recallSkipped is called once the archive is loaded, and is told whether that took a rebuild.
-func (c *checkpoints) recallSkipped(rebuilt bool) (err error) {
-	r := c.r
-	if c.noted, err = sidecar.ReadSkipped(r.cfg.Disk, store.IndexDir(r.cfg.Tenure)); rebuilt {
-		r.archive.skipped = r.archive.skipped.Intersect(c.noted)
-	}
-	return err
-}
-
 // noteSkipped stores what is skipped once all of a list has been taken on. It is called like write.
 func (c *checkpoints) noteSkipped(list []*causal.Checkpoint) error {
 	r := c.r
@@ -48,25 +36,22 @@ func (c *checkpoints) noteSkipped(list []*causal.Checkpoint) error {
 			dots.AddAll(r.archive.skippedBy(k))
 		}
 	}
-	if slices.Equal(dots, c.noted) {
+	noted := r.record.Skipped
+	if slices.Equal(dots, noted) {
 		return nil
 	}
-	err := lock.Without(&r.mu, func() error {
-		if err := r.store.Commit(lane.Urgent); err != nil { // What has come must outlast the note that it had not.
-			return err
-		}
-		return sidecar.WriteSkipped(r.cfg.Disk, store.IndexDir(r.cfg.Tenure), dots)
-	})
-	if err == nil {
-		c.noted = dots
+	r.record.Skipped, r.record.urgent = dots, true // What has come must outlast the note that it had not.
+	err := lock.Without(&r.mu, r.saveRecord)
+	if err != nil {
+		r.record.Skipped = noted
 	}
 	return err
 }
 
-// forgetSkipped removes the file once nothing is left to fetch. It lets go of the lock meanwhile.
+// forgetSkipped empties that list once nothing is left to fetch. It lets go of the lock meanwhile.
 func (c *checkpoints) forgetSkipped() error {
 	r := c.r
-	if len(c.noted) == 0 || len(r.archive.skipped) > 0 {
+	if len(r.record.Skipped) == 0 || len(r.archive.skipped) > 0 {
 		return nil
 	}
 	lock.Without(&r.mu, func() bool { c.writing.Lock(); return true })

@@ -35,7 +35,7 @@ func TestHistoryThatACheckpointSkippedIsAwaitedAndFetched(t *testing.T) {
 		}
 		w.connectAll()
 		w.run(10 * time.Second)
-		if err := doubt(); err != nil || !c.archive.tree.Past.Has(deleted.Dot) || len(c.storeFiles("index-*/skipped")) > 0 {
+		if err := doubt(); err != nil || !c.archive.tree.Past.Has(deleted.Dot) || len(c.recorded().Skipped) > 0 {
 			t.Errorf("with a rebuild %v, the history is not fetched, or its note stays: %v", rebuild, err)
 		}
 	}

@@ -11,12 +11,14 @@ import (
 
 	"lockbox/internal/base/clock"
 	"lockbox/internal/base/compact"
-	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/base/table"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/fallback"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/root"
 	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
@@ -41,10 +43,8 @@ type snapshots struct {
 	freshLoss bool
 	// rebuilding is set during a replay of all the segments, which may take several runs.
 	rebuilding bool
-	// lostEnd says that the newest segment was gone at the start, and that the index did not have all of it.
-	lostEnd bool
-	// freeing is set while the disk may have the note of sweep.go. index.writing guards it.
-	freeing bool
+	// former is a set that only earlier formats fill: the unproven of format 2, or the untold of format 3.
+	former causal.Set
 }
 
 func (s *snapshots) work() (again time.Time) {
@@ -56,7 +56,7 @@ func (s *snapshots) work() (again time.Time) {
 			due, r.alarms[Snapshot].At = false, r.reconciler.restUntil
 		}
 	})
-	err := cmp.Or(r.overcount.save(), r.catchUp.saveFilled(), r.catchUp.mark.save(false), r.store.Chunks.Save(false))
+	err := cmp.Or(r.tendRecord(false), r.store.Chunks.Save(false))
 	if due && err == nil {
 		err = s.save(idle)
 	}
@@ -70,14 +70,14 @@ func (s *snapshots) work() (again time.Time) {
 		r.stock.Rest()
 		r.store.Rest()
 	}
-	return clock.Earliest(r.alarms[Snapshot].At, r.catchUp.mark.dueAt)
+	return clock.Earliest(r.alarms[Snapshot].At, r.record.dueAt)
 }
 
 // save is called without the lock. With all, it saves the table of chunks too.
 func (s *snapshots) save(all bool) error {
 	saved, err := s.saveIndex()
 	if saved {
-		err = cmp.Or(s.r.store.Chunks.Save(all), s.r.catchUp.mark.save(true))
+		err = cmp.Or(s.r.store.Chunks.Save(all), s.r.tendRecord(true))
 	}
 	return err
 }
@@ -95,29 +95,42 @@ func (s *snapshots) saveIndex() (saved bool, err error) {
 	r.wants.writeOff()
 	r.committer.mark(nil) // An index that is rebuilt has only the segments to go by.
 	position := r.archive.shelf.Position()
-	state, counted := s.freeze(position), r.overcount.frozen()
+	state, written := s.freeze(position), r.catchUp.Frozen()
 	r.mu.Unlock()
 	if err := s.write(state); err != nil {
 		return false, err
 	}
 	r.mu.Do(func() {
 		r.index.position = position
-		counted()
+		r.record.Freeing = false
+		r.catchUp.do(written(r.holdings()))
 	})
 	r.cfg.Wake(Rewrap)
-	return true, s.endFreeing()
+	return true, r.saveRecord()
 }
 
+// write is called without the lock. The record goes first, since an index that has been saved shows no loss.
 func (s *snapshots) write(state []byte) error {
 	if err := s.r.store.Commit(lane.Bulk); err != nil {
+		return err
+	} else if err := s.r.saveRecord(); err != nil {
 		return err
 	}
 	return s.r.archive.rows.Save(state)
 }
 
+// writeAtStart saves the index of a replica that is being loaded, unless the disk is full.
+func (s *snapshots) writeAtStart(position uint32) error {
+	state := s.freeze(position)
+	if err := lock.Without(&s.r.mu, func() error { return s.write(state) }); !store.IsFull(err) {
+		return err
+	}
+	return nil
+}
+
 func (s *snapshots) sets() []*causal.Set {
 	r := s.r
-	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &r.losses.untold, &r.wants.damaged, &r.historian.unmeasured, &r.archive.lost}
+	sets := []*causal.Set{&r.cache.parked, &r.archive.missing, &r.archive.stranded, &s.former, &r.wants.damaged, &r.historian.unmeasured, &r.archive.lost}
 	return append(sets, r.cache.recency.Sets()...)
 }
 
@@ -139,7 +152,8 @@ func (s *snapshots) freeze(position uint32) []byte {
 	}
 	a.rows.Freeze()
 	b = a.shelf.Save(r.store.Chunks.Inventory().Append(b))
-	for _, set := range []causal.Set{r.erasure.left(), r.doubts.unsure, a.waivedAhead, a.skipped, a.returned} {
+	// Format 3 had its doubts in the first two.
+	for _, set := range []causal.Set{nil, nil, a.waivedAhead, a.skipped, a.returned} {
 		b = causal.AppendSet(b, set)
 	}
 	return compact.AppendFlags(r.earlier.AppendForerunners(r.historian.calendar.Append(b)), s.rebuilding)
@@ -164,11 +178,13 @@ func (s *snapshots) thaw(state []byte) (packsIntact bool) {
 	r.collector.Kept, r.collector.Claimed, r.collector.Released = in.Varint(), in.Varint(), in.Varint()
 	packsIntact = r.store.Chunks.Holds(store.ReadInventory(in))
 	r.rewrapper.auditDue = !a.shelf.Load(in) || r.store.Unclean()
-	for _, rare := range []*causal.Set{&r.erasure.dots, &r.doubts.unsure, &a.waivedAhead, &a.skipped, &a.returned} {
+	var erased, unsure causal.Set
+	for _, rare := range []*causal.Set{&erased, &unsure, &a.waivedAhead, &a.skipped, &a.returned} {
 		if in.More() {
 			*rare = causal.ReadSet(in)
 		}
 	}
+	r.catchUp.Resume(erased, unsure)
 	if in.More() {
 		r.historian.calendar.Load(in)
 	}
@@ -201,7 +217,10 @@ func (s *snapshots) load() (err error) {
 		return errors.New("the index was written by a newer Lockbox: upgrade this one")
 	}
 	s.segments = a.shelf
-	return s.build(dir, state)
+	if err = s.build(dir, state); err == nil && cfg.Salvage { // No job will unlist the saves that have been given up.
+		a.recede(a.tree.Shown.Intersect(a.firm.Waiting()).Intersect(a.firm.Waived()))
+	}
+	return err
 }
 
 // build makes the archive from a snapshot, which may be nil, and the segments written since.
@@ -213,15 +232,13 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	a.tree.SetNow(cfg.Now().UnixNano())
 	s.rebuilding = state == nil
 	intact := state == nil || s.thaw(state)
-	if lost := r.store.Index.LostEnd(); lost > 0 { // The index that a clean stop saves has all that the segments had.
-		s.lostEnd = r.index.position == 0 || r.store.Unclean() && lost >= r.index.position || r.store.Index.Missed()
+	converted, former := state != nil && state[0] == format2State, s.former
+	if s.former = nil; !converted {
+		r.catchUp.GiveUp(former)
 	}
-	if r.book.SetMembers(r.log.Members()); s.lostEnd && !r.catchUp.alone() { // For one that is alone, verify would go on failing.
-		r.store.Index.NoteMissed()
-	}
-	if err = cmp.Or(r.overcount.load(), r.catchUp.load(dir)); err != nil {
-		return err
-	}
+	s.inheritLostEnd()
+	r.book.SetMembers(r.log.Members())
+	overcounted := s.forgetOvercount()
 	if r.cache.on() { // The replay keeps the last whole version of a file only if that is pinned.
 		if err = r.openPins(); err != nil {
 			return err
@@ -253,11 +270,8 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	if list != nil && !a.staging() {
 		r.checkpoints.obey()
 	}
-	converted := state != nil && state[0] == format2State
 	if converted {
-		unproven := r.losses.untold // It had that set in this one's place.
-		r.losses.untold = nil
-		convertIndex(a, unproven)
+		convertIndex(a, former)
 	}
 	erased := !intact || len(r.store.Chunks.Packs()) == 0
 	if err == nil {
@@ -266,43 +280,66 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	r.catchUp.doubtStore(state == nil && len(a.kept()) == 0 && len(r.store.Chunks.Packs())+len(list) > 0)
-	if err := r.checkpoints.recallSkipped(state == nil && r.catchUp.Filled); err != nil {
-		return err
-	}
-	s.weighLosses(dir)
+	s.weigh(state == nil, len(list))
+	r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), overcounted))
 	if s.finishLoad(); cfg.Salvage {
 		_ = r.findContent() // Stale names what it could not read.
 	}
 	r.checkpoints.resume()
-	if err := s.resumeFreeing(); err != nil {
-		return err
-	}
+	s.resumeFreeing()
 	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
-		r.erasure.begin()
+		r.store.Chunks.SkipLost(cfg.Now())
+		r.catchUp.PacksErased(r.holdings())
 	}
 	// Once there is a pack again, nothing else would show an erasure. A conversion that is
 	// not saved is done again at the next start, to the same effect.
 	if (erased || converted) && !cfg.Salvage {
-		if err := s.write(s.freeze(a.shelf.Position())); !store.IsFull(err) {
+		if err := s.writeAtStart(a.shelf.Position()); err != nil {
 			return err
 		}
 	}
 	return r.health.check()
 }
 
-// weighLosses has a store count as not filled if the replay has lost headers, since there is no telling
-// what they replaced. The disk hears first: an index that has been saved shows no loss.
-func (s *snapshots) weighLosses(dir string) {
+// inheritLostEnd takes over what a store of format 3 knew of the loss of its newest segment. The index
+// that a clean stop saves has all that the segments had.
+func (s *snapshots) inheritLostEnd() {
+	r, found := s.r, &s.r.record.found
+	if found.LostEnd > 0 && (found.Missed || r.index.position == 0 || r.store.Unclean() && found.LostEnd >= r.index.position) {
+		r.catchUp.Forfeit(r.holdings(), causal.SetOf(root.Unknown))
+	}
+}
+
+// forgetOvercount counts no member's copies until it has reported again, if the record says that the
+// saved reports are not to be believed. It returns what they had.
+func (s *snapshots) forgetOvercount() (dots causal.Set) {
+	if r := s.r; r.catchUp.Overcount {
+		for _, p := range r.book.Peers {
+			dots.AddAll(p.Content)
+			p.Content = nil
+		}
+		r.index.soon()
+	}
+	return dots
+}
+
+// weigh has what the replay has found compared with the record.
+func (s *snapshots) weigh(rebuilt bool, checkpoints int) {
 	r, a := s.r, &s.r.archive
 	// A checkpoint keeps what it lists in the frontier. With no index, only staging says that those had yet to come.
-	listed := s.rebuilding && !a.staging() && len(r.checkpoints.local().Absent()) > 0 || s.freshLoss && len(a.lost.Intersect(a.unarrived())) > 0
-	a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered())
-	if c := &r.catchUp; (listed || s.freshLoss && len(a.lost) > 0) && !c.alone() {
-		if c.Filled = false; disk.Remove(r.cfg.Disk, filledName(dir)) == nil { // or saveFilled tries again
-			c.filledOnDisk = false
-		}
+	absent := r.checkpoints.local().Absent()
+	listed := s.rebuilding && !a.staging() && len(absent) > 0 || s.freshLoss && len(a.lost.Intersect(a.unarrived())) > 0
+	a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered()).Minus(r.catchUp.Mended)
+	dirs, _ := store.IndexDirs(r.cfg.Disk) // The packs may be an earlier tenure's, or those of format 1.
+	r.catchUp.Weigh(r.holdings(), catchup.Findings{
+		Copy: r.record.found.Copy, Rebuilt: rebuilt, Salvage: r.cfg.Salvage,
+		Bare: rebuilt && len(dirs) == 1 && len(a.kept()) == 0 && len(r.store.Chunks.Packs())+checkpoints > 0,
+		Gaps: listed || s.freshLoss && len(a.lost) > 0,
+	})
+	if rebuilt && r.catchUp.Filled {
+		a.skipped = a.skipped.Intersect(r.record.Skipped)
 	}
+	r.heedRecord()
 }
 
 func (s *snapshots) finishLoad() {
@@ -382,7 +419,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 			r.index.touch()
 		}
 		if a.rows.Unsaved() > 4*maxUnsaved && !r.cfg.Salvage {
-			if err := s.write(s.freeze(num)); err != nil && !store.IsFull(err) {
+			if err := s.writeAtStart(num); err != nil {
 				return err
 			}
 		}

@@ -59,6 +59,8 @@ type Status struct {
 	Unshielded []circle.DeviceID
 	// Outdated has the members that run a Lockbox too old to sync with this one.
 	Outdated []circle.DeviceID
+	// Unasked has the members that have yet to answer, while the device may lack something.
+	Unasked []circle.DeviceID
 	// LastHeard is when a member last sent a frame in this run.
 	LastHeard                time.Time
 	BytesSent, BytesReceived int64
@@ -136,14 +138,19 @@ func (r *Replica) Status() Status {
 	if r.cache.on() {
 		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()
 	}
-	s.Lost = r.losses.left().Len()
+	c, h := &r.catchUp, r.holdings()
+	s.Lost = c.Lost(h).Len() + c.Nameless(h).Len()
 	s.Held = folder.WrittenBy(a.tree, a.tree.Waiting.Minus(a.firm.Waived()).Minus(a.firm.Empty()).Minus(incoming), func(id circle.DeviceID) bool {
 		return id != r.self && r.log.Live(id)
 	}).Len()
 	s.Files, s.Conflicts = a.tree.Count()
 	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
-	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(r.losses.harmless()).Minus(r.erasure.awaited()).Len() + r.attic.forfeited().Len()
-	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !r.catchUp.behind() && !r.attic.unreturned() && !r.doubts.stalled()) {
+	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(h.Harmless()).Minus(c.Refetching()).Len()
+	s.Damaged += c.Forfeited(h).Len()
+	if c.Asking(h) {
+		s.Unasked = c.Unasked(h, nil)
+	}
+	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !c.CatchingUp(h) && !r.attic.unreturned()) {
 		s.State = device.State.String()
 	}
 	for _, session := range r.peers.sessions {

@@ -203,7 +203,7 @@ func (n *node) joinAgain(inviter *node) {
 		n.cfg.KEM = append([]hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().GenerateKey())}, n.cfg.KEM...)
 		log := inviter.Log()
 		log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(n.cfg.Sign), "again", n.cfg.KEM[0].PublicKey().Bytes(), inviter.self, w.ownerKey())), n.cfg.Sign, inviter.cfg.Sign, w.owner))
-		must.Get(0, inviter.Merge(log.Since(inviter.Log().Heads())))
+		must.Get(0, inviter.Admit(log.Since(inviter.Log().Heads())))
 		must.Get(0, sidecar.WriteLog(n.cfg.Disk, log))
 	})
 }

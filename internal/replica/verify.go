@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/base/clock"
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -22,6 +23,8 @@ type Report struct {
 	// version in history has its id after its path.
 	Lost           []string
 	StaleEnvelopes int
+	// Asked has the members that were in reach to supply repairs.
+	Asked []circle.DeviceID
 }
 
 // Verify reads back every stored byte, and waits for online peers to replace
@@ -31,8 +34,8 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	r.mu.Do(func() {
 		err = r.health.usable()
 		r.wants.watching = append(r.wants.watching, &found)
-		found = r.wants.damaged.Union(r.archive.lost).Union(r.lostListed()).Union(r.losses.left())
-		old = r.losses.damagedHistory()
+		found = r.wants.damaged.Union(r.archive.lost).Union(r.lostListed()).Union(r.catchUp.lost())
+		old = r.holdings().DamagedHistory()
 	})
 	defer r.mu.Do(func() {
 		r.wants.watching = slices.DeleteFunc(r.wants.watching, func(s *causal.Set) bool { return s == &found })
@@ -57,7 +60,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	if err != nil {
 		return report, err
 	}
-	if err := r.catchUp.await(ctx, func() bool { return r.catchUp.lacksShared() && r.catchUp.starting() }); err != nil {
+	if err := r.catchUp.await(ctx, func() bool { return r.catchUp.Refilling(r.holdings()) && r.catchUp.starting() }); err != nil {
 		return report, err
 	}
 	unanimous, err := r.awaitRepairs(ctx, &found)
@@ -66,41 +69,45 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 			none, _ := r.book.Count(old)
 			found = found.Minus(none)
 		}
-		if report.tally(r, found.Minus(r.losses.harmless())); err == nil {
-			r.attic.tellForfeits(&report)
+		untold, nameless := r.catchUp.lost(), r.catchUp.Nameless(r.holdings())
+		report.tally(r, found.Minus(r.holdings().Harmless()), untold)
+		report.addNameless(nameless.Minus(found).Len(), lostSavesNotice)
+		report.addNameless(r.catchUp.Forfeited(r.holdings()).Len(), forfeitNotice)
+		if r.catchUp.Refilling(r.holdings()) && report.Damaged == report.Repaired {
+			report.addNameless(1, behindNotice)
 		}
-		if notice := r.uncountedLoss(); notice != "" && report.Damaged == report.Repaired {
-			report.Damaged++
-			report.Lost = append(report.Lost, notice)
+		if report.Asked = r.peers.inReach(); err == nil && !r.cfg.Salvage {
+			r.catchUp.tell()
+			if len(r.attic.dirs) == 0 { // An attic may yet add more.
+				r.catchUp.do(r.catchUp.ToldForfeits())
+			}
 		}
 	})
 	return report, err
 }
 
-// uncountedLoss describes a loss of versions that nothing in the store names, if there is one.
-func (r *Replica) uncountedLoss() string {
-	switch alone := len(r.book.Peers) == 0; {
-	case alone && r.snapshots.lostEnd:
-		return lostEndNotice
-	case alone && r.catchUp.bereft:
-		return namelessNotice
-	case r.catchUp.lacksShared():
-		return behindNotice
+// addNameless counts lost versions that nothing in the store names.
+func (report *Report) addNameless(count int, notice string) {
+	if count > 0 {
+		report.Damaged += count
+		report.Lost = append(report.Lost, notice)
 	}
-	return ""
 }
 
 const (
-	lostEndNotice  = "(name unknown) the newest segment of the store is gone, and files may be missing or older"
-	behindNotice   = "(name unknown) the store has lost synced changes: bring another member online"
-	namelessNotice = "(name unknown) some changes are lost, and their files may be missing or older"
+	behindNotice    = "(name unknown) the store has lost changes that may have been synced: bring another member online"
+	namelessNotice  = "(name unknown) some changes are lost, and their files may be missing or older"
+	lostSavesNotice = "(name unknown) changes that were saved here are gone from the store, " +
+		"and their files may be missing or older; this is said once"
+	forfeitNotice = "(name unknown) a change from before this device last joined or was upgraded is lost, " +
+		"and its file may be missing or older; this is said once"
 )
 
 // lostListed returns the versions that a checkpoint lists and that are not here, unless they may merely have yet to come.
 func (r *Replica) lostListed() causal.Set {
 	if c := &r.catchUp; c.alone() {
 		return r.checkpoints.local().Lacking()
-	} else if c.Filled || c.joined {
+	} else if c.Filled || c.Joined {
 		return nil
 	}
 	return r.checkpoints.local().Absent()
@@ -154,10 +161,10 @@ func (w *wants) repairing(found causal.Set) bool {
 	return restating && len(r.book.Peers) == 0
 }
 
-func (report *Report) tally(r *Replica, found causal.Set) {
+func (report *Report) tally(r *Replica, found, untold causal.Set) {
 	tree := r.archive.tree
 	nameless := found.Intersect(r.archive.lost.Union(r.checkpoints.local().Absent()))
-	left := found.Intersect(r.wants.damaged.Union(nameless).Union(r.losses.tell()))
+	left := found.Intersect(r.wants.damaged.Union(nameless).Union(untold))
 	report.Damaged, report.Repaired, report.StaleEnvelopes = found.Len(), found.Len()-left.Len(), r.rewrapper.stale()
 	for v := range tree.Each(left) {
 		if id, _, _ := v.Byline(); tree.Past.Has(v.Dot) {

@@ -352,7 +352,7 @@ func (w *wants) retryUnfit() {
 // mends reports whether a current version is damaged, and has room for so many bytes of repair.
 func (w *wants) mends(d causal.Dot, size int64) bool {
 	r := w.r
-	return w.damaged.Has(d) && r.archive.live(d) && !r.erasure.dots.Has(d) && r.space.Disk().FitsRepair(size)
+	return w.damaged.Has(d) && r.archive.live(d) && !r.catchUp.Refetching().Has(d) && r.space.Disk().FitsRepair(size)
 }
 
 // noteDamage is called, with or without the lock, when a chunk has been dropped.
@@ -366,7 +366,7 @@ func (w *wants) noteDamage() {
 func (w *wants) recheck() (err error) {
 	r, drops := w.r, w.r.store.Chunks.Drops()
 	if r.store.Chunks.TakeRestored() {
-		w.requeue(w.damaged.Union(r.losses.left()).Intersect(r.archive.bodies()).Minus(r.book.Content))
+		w.requeue(w.damaged.Union(r.catchUp.lost()).Intersect(r.archive.bodies()).Minus(r.book.Content))
 	}
 	defer func() {
 		if err == nil {
@@ -397,7 +397,7 @@ func (w *wants) recheck() (err error) {
 
 // writeOff ends the store's doubts about its packs, once nothing that they have lost is missed.
 func (w *wants) writeOff() {
-	if len(w.damaged)+len(w.r.losses.left()) == 0 && w.r.catchUp.Filled {
+	if len(w.damaged)+len(w.r.catchUp.lost()) == 0 && w.r.catchUp.Filled {
 		w.r.store.Chunks.WriteOff(w.checkedDrops)
 	}
 }
@@ -416,7 +416,7 @@ func (w *wants) noteDamaged(dots causal.Set) {
 	if w.damaged.AddAll(dots); len(dots) > 0 {
 		w.r.index.soon()
 	}
-	w.r.erasure.dots.RemoveAll(dots)
+	w.r.catchUp.FoundDamaged(dots)
 	w.r.alarms[Reconcile].Later()
 	w.r.clock.Signal(Membership)
 	for _, s := range w.watching {

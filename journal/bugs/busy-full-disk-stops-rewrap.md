@@ -11,3 +11,5 @@
 **Left.** Room is still free for a moment on its way from the reserve to a segment and back, and an eager writer can take it. The rewrap then waits for room. Handing the blocks over by renames does not close that: segments differ in size, and what is cut off a spare file is free too. Only rewriting a segment in place would, with the reserve as its journal. That needs a recovery step in every reader of segments, and a mistake in it would lose the index, so it was not done.
 
 **Tests.** `TestRewrapThatLosesItsRoomLeavesTheLogs`, `TestRewrapTakesBackTheOldSegmentsRoom`. What is left is `test/known/testdata/busy-full-disk-stops-rewrap.py`.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

@@ -13,3 +13,5 @@ So ending the warning there, or undoing 7c451e06, would hide a real loss, which 
 **Way out.** The warning ends once the device stores a change.
 
 **Test.** `test/known/testdata/caught-up-home-fails-export.py` is expected to fail.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

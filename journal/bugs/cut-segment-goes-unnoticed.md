@@ -15,3 +15,5 @@
 Either would only report the loss, since the files' keys were in the part that is gone.
 
 **Test.** `test/known/testdata/cut-segment-goes-unnoticed.py`, expected to fail.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

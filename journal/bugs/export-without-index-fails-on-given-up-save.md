@@ -10,3 +10,5 @@ With the index it passes, and a B that is started does not list the file.
 **Fix.** None was tried.
 
 **Test.** `test/known/testdata/export-without-index-fails-on-given-up-save.py`, expected to fail.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

@@ -9,4 +9,6 @@ No other member has it. The check `honest` allows only "not here". No wrong byte
 
 **Not fixed.** No fix was tried, and it has not been shown on real processes. The check is unchanged, since nobody has shown that it is wrong.
 
-**Test.** [The script](../../test/known/testdata/failed-fsync-passes-for-damage.py) plays the seed.
+**Test.** A script played the seed.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

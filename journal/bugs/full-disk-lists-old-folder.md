@@ -14,3 +14,5 @@
 | Store the headers in the reserve | It holds a few hundred at most, and then no deletion fits. |
 
 **Script.** `test/known/testdata/full-disk-lists-old-folder.py`.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

@@ -14,3 +14,5 @@ Nothing was ever saved.
 The script kills that early. With a pause of 3 s before the save, `verify` passes.
 
 **Test.** `TestVerifyTellsAKilledFirstSaveFromALostOne`, and for what is left `test/known/testdata/killed-first-save-fails-verify.py`, expected to fail.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

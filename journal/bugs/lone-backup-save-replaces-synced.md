@@ -11,3 +11,5 @@
 **Why it is hard.** The home cannot tell the two cases apart until a member calls, which may be never. The other member cannot tell this mark from a true one whose second holder it has not heard from, and doubting those would serve old versions of synced files. A fix needs a second kind of mark, on the disk and on the wire.
 
 **Script.** `test/known/testdata/lone-backup-save-replaces-synced.py`.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

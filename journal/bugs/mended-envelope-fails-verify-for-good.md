@@ -9,3 +9,5 @@
 **Fix.** None was tried. `export` still writes the files.
 
 **Test.** `test/known/testdata/mended-envelope-fails-verify-for-good.py`, expected to fail.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

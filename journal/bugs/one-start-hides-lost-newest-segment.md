@@ -14,3 +14,5 @@ so a warning that lasted would also be given after the members had supplied them
 **Cost.** One empty file and one fsync of a directory, after such a loss. The warning can be [a false alarm](caught-up-home-fails-export.md).
 
 **Test.** `TestJoiningAgainWarnsOfALostNewestSegment`. `test/known/testdata/later-save-hides-lost-newest-segment.py` shows the rest, and is expected to fail.
+
+**Closed** by [the root record](../root-record.md). Go tests have replaced the script.

@@ -147,7 +147,7 @@ func TestDeviceThatIsFarBehindAsksForTheRules(t *testing.T) {
 					s.settle()
 					s.cutPower(b)
 					if !filled {
-						s.check(disk.Remove(b.disk.Mount(), store.IndexDir(b.shared.cfg.Tenure)+"/filled"))
+						s.check(disk.Remove(b.disk.Mount(), store.IndexDir(b.shared.cfg.Tenure)+"/root"))
 					}
 					for i := range 200 {
 						s.check(s.call(func() error { _, err := save(s, a.files, fmt.Sprint("f", i)); return err }, func() { s.doJob(a) }))

@@ -10,7 +10,7 @@ import (
 func All() []Mutation {
 	return slices.Concat([]Mutation{
 		{"ack-before-fsync", sim.Durable, "acknowledges a version without committing it", []Edit{
-			{"replica/commit.go", "return r.store.Commit(l)", "return nil"}}},
+			{"replica/commit.go", "err := r.store.Commit(l)", "var err error"}}},
 		{"no-directory-sync", sim.Durable, "commits a new file without syncing its directory", []Edit{
 			{"storage/store/commit.go", "if !f.named &&", "if false &&"}}},
 		{"ignore-failed-fsync", sim.Durable, "carries on when fsync fails", []Edit{
@@ -57,12 +57,12 @@ func All() []Mutation {
 			{"rules/checkpoint/propose.go", "Frontier), live, pending)", "Frontier), live.Minus(causal.SetOf(l.Tree.Files.Minus(pending).Take(1)...)), pending)"},
 			{"rules/checkpoint/judge.go", "if (!believed || private) && !explained {", "if false && private && explained {"}}},
 		{"forget-what-was-replaced", sim.Same, "keeps showing what a checkpoint has replaced", []Edit{
-			{"replica/checkpoint.go", "a.tree.Remove(v, by)", "_ = v"}}},
+			{"replica/install.go", "a.tree.Remove(v, by)", "_ = v"}}},
 
 		{"any-peer-is-a-witness", sim.Honest, "takes the folder of a peer that is itself refilling for the whole", []Edit{
-			{"rules/catchup/fill.go", "h.witnessed || s.Whole", "true"}}},
+			{"rules/catchup/review.go", "s.Sound && !s.Doubts", "true"}}},
 		{"emptiness-forgotten", sim.Honest, "takes a half-refilled store for complete after a restart", []Edit{
-			{"replica/catchup.go", "c.filledOnDisk = c.Filled", "c.Filled = true"}}},
+			{"replica/record.go", "r.catchUp.Resume(nil, nil)", "r.catchUp.Resume(nil, nil); r.catchUp.Filled = true"}}},
 
 		{"reuse-content-key", sim.Opaque, "seals every version under one key", []Edit{
 			{"replica/author.go", "envelope.Seal(r.cfg.Circle, h, &d.Meta, x.Key,", "envelope.Seal(r.cfg.Circle, h, &d.Meta, func() content.Key { x.Key = content.Key{1}; return x.Key }(),"}}},

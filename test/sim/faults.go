@@ -92,10 +92,13 @@ func (w *world) crashAtWrite() { pick(w, w.devices).fuse.crashIn = 1 + w.rng.Int
 func (w *world) failSync()     { pick(w, w.devices).fuse.failSyncIn = 1 + w.rng.IntN(6) }
 
 func (w *world) restart() {
-	p := w.running()
-	if p == nil {
-		return
+	if p := w.running(); p != nil {
+		p.shutDown()
 	}
+}
+
+func (p *process) shutDown() {
+	w := p.w
 	p.do(0, claimLog|claimStore, func() {
 		w.note(p.device, "shut down")
 		w.dropConns(p)

@@ -115,7 +115,7 @@ func (w *world) rejoin() {
 func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.PrivateKey) {
 	owner := w.ownerOf(sponsor.seen)
 	draft := must.Get(sponsor.seen.Join(circle.IDOf(key), "d"+circle.IDOf(key).String()[:4], kems[0].PublicKey().Bytes(), sponsor.id(), org.KeyOf(owner)))
-	sponsor.proc.merge(signed(draft, key, sponsor.key, owner), func() {
+	sponsor.proc.extend((*replica.Replica).Admit, signed(draft, key, sponsor.key, owner), func() {
 		what, isNew := "rejoin", d == nil
 		if isNew {
 			what, d = "join", w.addDevice()

@@ -217,8 +217,9 @@ func describe(f protocol.Frame) string {
 	add(d.Digests != nil, "digests")
 	add(d.Ask != nil, "ask%+v", d.Ask)
 	if n := d.News; n != nil {
-		add(true, "news(tips %v lost %v gained %v checkpoints=%d complete=%t whole=%t)", n.Tips.Dots(), n.Lost, n.Gained, len(n.Checkpoints), n.Complete, n.Whole)
+		add(true, "news(tips %v lost %v gained %v checkpoints=%d complete=%t)", n.Tips.Dots(), n.Lost, n.Gained, len(n.Checkpoints), n.Complete)
 	}
+	add(d.Claim != nil, "claim%+v", d.Claim)
 	add(len(d.Chunks) > 0, "chunks=%d", len(d.Chunks))
 	for _, p := range d.Parcels {
 		var it shelf.Item

@@ -241,8 +241,13 @@ func (p *process) work(job replica.Job) {
 // merge adds records as the device's own commands and its hub client do, and
 // calls then if the replica has seen them.
 func (p *process) merge(records [][]byte, then func()) {
+	p.extend((*replica.Replica).Merge, records, then)
+}
+
+// extend is merge by a given method.
+func (p *process) extend(add func(*replica.Replica, [][]byte) error, records [][]byte, then func()) {
 	p.do(0, claimLog, func() {
-		err := p.replica.Merge(records)
+		err := add(p.replica, records)
 		if !p.alive() || p.replica.Err() != nil {
 			return
 		}

@@ -37,7 +37,8 @@ func (w *world) newPath() string {
 
 // onWriter runs a call on a device that thinks itself a member, thief or not.
 func (w *world) onWriter(call func(*process)) {
-	if d := w.any((*device).working); d != nil {
+	inUse := func(d *device) bool { return d.working() && (w.writers == nil || slices.Contains(w.writers, d)) }
+	if d := w.any(inUse); d != nil {
 		p := d.proc
 		p.do(0, 0, func() { call(p) })
 	}

@@ -8,8 +8,9 @@ import (
 // Each scene is the heart of a failure that a random search met about once in
 // 100,000 schedules.
 var scenes = map[string]scene{
-	// These three are random scripts instead, and random schedules play them too.
+	// These are random scripts instead, and random schedules play them too.
 	"working-apart": {devices: 3, takes: 60, script: playApart},
+	"in-pairs":      {devices: 4, takes: 60, script: playPairs},
 	"three-caches":  {devices: 3, takes: 60, script: playCaches},
 	"four-caches":   {devices: 4, takes: 40, stall: 50, script: playCaches},
 

@@ -10,6 +10,7 @@
 //	script.go                       what happens, with saves.go, edits.go, reads.go,
 //	                                members.go, faults.go, loss.go, thief.go and epilogue.go
 //	scenes.go, stage.go             written scripts, and the words that they use
+//	pairs.go                        a circle whose members meet only two at a time
 //	watch.go, acks.go, answers.go   the checks during the run, with shown.go
 //	ledger.go, final.go, kept.go    the checks at its end, with followed.go and twin.go
 //	excuses.go                      what the checks accept, and why
@@ -92,7 +93,7 @@ func Run(s Schedule, trace io.Writer) Result {
 			w.perform(scenes[s.Scene])
 			return
 		} else if w.oneIn(3) {
-			w.perform(scenes[pick(w, []string{"working-apart", "working-apart", "three-caches", "four-caches"})])
+			w.perform(scenes[pick(w, []string{"working-apart", "working-apart", "in-pairs", "three-caches", "four-caches"})])
 			return
 		}
 		w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2))

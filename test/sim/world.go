@@ -36,6 +36,7 @@ type world struct {
 	stirred time.Duration
 	members
 	devices []*device
+	writers []*device // unless nil, the only ones that users work on
 	conns   []*conn
 	hub     *hub // nil in a circle with no organisation
 	ledger  ledger

@@ -207,6 +207,8 @@ type Revision struct {
 
 // Change is what a write did.
 type Change struct {
+	// Poll is set by a sync that waits for other members.
+	*Poll
 	Files int   `json:"files"`
 	Bytes int64 `json:"bytes"`
 	// Version is the one that now stands at a single path.
@@ -250,6 +252,7 @@ type Inspection struct {
 
 // Verification is the outcome of checking the whole store.
 type Verification struct {
+	*Poll
 	Checked        int `json:"checked"`
 	Damaged        int `json:"damaged"`
 	Repaired       int `json:"repaired"`

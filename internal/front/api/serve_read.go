@@ -132,6 +132,6 @@ func (s *reader) verify(r *http.Request) (Verification, error) {
 	report, err := s.device.Verify(r.Context())
 	return Verification{
 		Checked: report.Checked, Damaged: report.Damaged, Repaired: report.Repaired, StaleEnvelopes: report.StaleEnvelopes,
-		Unreadable: append([]string{}, report.Lost...),
+		Unreadable: append([]string{}, report.Lost...), Poll: pollOf(s.device.Log(), s.device.Replica().Self(), report.Asked),
 	}, err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/files"
 )
@@ -149,7 +150,16 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 		return Change{}, err
 	}
 	s.company.gather(ctx)
-	done, err := s.company.await(ctx, Change{}, wait, s.files.Sync)
+	var asked []circle.DeviceID
+	done, err := s.company.await(ctx, Change{}, wait, func(ctx context.Context, level replica.Level, idle time.Duration) (err error) {
+		asked, err = s.files.SyncWith(ctx, level, idle)
+		return err
+	})
+	if err == nil && wait.Level != Saved {
+		done.Poll = pollOf(s.device.Log(), s.device.Replica().Self(), asked)
+	} else if HasCode(err, CodeWaiting) {
+		err = cmp.Or(s.imperilled(), err)
+	}
 	if done.Ignored = s.device.Status().Ignored; err == nil {
 		err = s.mount.Settle(ctx)
 	}
@@ -157,4 +167,18 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 		err = s.device.Replica().Unfitting()
 	}
 	return done, err
+}
+
+// imperilled fails a sync that has waited in vain for a save whose content is gone. That is not saved here.
+func (s *writer) imperilled() error {
+	r := s.device.Replica()
+	err := r.Imperilled()
+	if err == nil {
+		return nil
+	}
+	message := err.Error()
+	if unasked := r.Status().Unasked; len(unasked) > 0 {
+		message += ": it has yet to ask " + labels(r.Log(), unasked)
+	}
+	return &Error{Code: CodeIncomplete, Saved: &Change{}, Message: message}
 }

@@ -51,6 +51,10 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Notes = append(s.Notes, "Not shown yet: "+text.Count(known.HeldBack, "save")+" by other devices. "+
 			"A save shows once it is here or on two devices, and after the saves that it follows.")
 	}
+	if len(known.Unasked) > 0 {
+		s.Notes = append(s.Notes, "This device may lack some changes, and has yet to ask "+labels(known.Log, known.Unasked)+
+			". They need not be on at the same time.")
+	}
 	s.judgeSpace(known)
 	s.judgeUndos(known)
 	if s.Unheld > 0 && s.Incoming == 0 && s.State != replica.CatchingUp {

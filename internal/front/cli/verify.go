@@ -47,6 +47,9 @@ func (verifyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		for _, path := range report.Unreadable {
 			e.printf("Still damaged: %s", show(path))
 		}
+		if report.Damaged > 0 && report.Poll != nil {
+			e.printf("%s", pollInWords(report.Poll, "What copies they have is unknown."))
+		}
 	})
 	if err == nil && report.Damaged > report.Repaired {
 		err = fmt.Errorf("could not repair %s: bring another device online, and verify again",

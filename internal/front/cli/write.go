@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/place"
 	"lockbox/internal/front/transfer"
+	"lockbox/internal/replica"
 )
 
 // waitFlags are the flags of every command that changes the folder.
@@ -241,11 +242,12 @@ func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		if err != nil {
 			return
 		}
-		// A sync waits neither for what only offline members have, nor for what does not fit here.
-		if s, err := client.Status(ctx); err == nil && s.AbsentUnsynced > 0 && change.Level != api.Saved {
-			e.printf("This device's changes are %s%s. %s", levelInWords[change.Level], exceptIgnored(change), s.Verdict)
-		} else {
-			e.printf("Everything is %s%s.", levelInWords[change.Level], exceptIgnored(change))
-		}
+		e.printf("%s", syncVerdict(change, func() string {
+			// A sync waits neither for what only offline members have, nor for what does not fit here.
+			if s, err := client.Status(ctx); err == nil && (s.AbsentUnsynced > 0 || s.State == replica.CatchingUp) {
+				return s.Verdict
+			}
+			return ""
+		}))
 	})
 }

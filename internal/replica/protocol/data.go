@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
@@ -24,6 +25,8 @@ type Data struct {
 	Digests *copies.Digests
 	Ask     *copies.Ask
 	News    *News
+	// Claim, if not nil, replaces what the sender has said that it lacks.
+	Claim *catchup.Claim
 
 	// Checkpoint is the next part of one. A frame that has it has no Parcels.
 	Checkpoint *CheckpointPart
@@ -101,9 +104,6 @@ type News struct {
 	Checkpoints []causal.ID
 	// Complete says that the report now answers the receiver's Ask in full.
 	Complete bool
-	// Whole says that the sender knows of no header that it lacks, and that its
-	// store is not known to be old or empty.
-	Whole bool
 }
 
 // Parcel is a version in transit.
@@ -168,6 +168,7 @@ const (
 	typeCompare
 	typeSum
 	typeStranded
+	typeClaim
 )
 
 // The messages that steer the uplink. No result depends on them.
@@ -275,9 +276,12 @@ func AppendAsk(b []byte, a copies.Ask) []byte { return message(b, typeAsk, a.App
 // AppendNews appends News.
 func AppendNews(b []byte, n *News) []byte {
 	return message(b, typeNews, func(b []byte) []byte {
-		return compact.AppendList(compact.AppendFlags(n.Append(b), n.Complete, n.Whole), n.Checkpoints, appendID)
+		return compact.AppendList(compact.AppendFlags(n.Append(b), n.Complete), n.Checkpoints, appendID)
 	})
 }
+
+// AppendClaim appends a Claim.
+func AppendClaim(b []byte, c catchup.Claim) []byte { return message(b, typeClaim, c.Append) }
 
 // AppendPull appends a Pull.
 func AppendPull(b []byte, p *Pull) []byte {
@@ -370,8 +374,10 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Ask = new(copies.ReadAsk(r))
 	case typeNews:
 		d.News = &News{News: copies.ReadNews(r)}
-		r.Flags(&d.News.Complete, &d.News.Whole)
+		r.Flags(&d.News.Complete)
 		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
+	case typeClaim:
+		d.Claim = new(catchup.ReadClaim(r))
 	case typePull:
 		d.Pull = &Pull{Have: causal.ReadSet(r), Want: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
 		r.Flags(&d.Pull.Bare, &d.Pull.Again)

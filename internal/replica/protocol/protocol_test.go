@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
@@ -41,6 +42,9 @@ func encode(d *Data) []byte {
 	if d.Pulled {
 		b = AppendPulled(b)
 	}
+	if d.Claim != nil {
+		b = AppendClaim(b, *d.Claim)
+	}
 	if d.Pull != nil {
 		b = AppendPull(b, d.Pull)
 	}
@@ -57,8 +61,9 @@ var (
 		Digests: (&copies.Book{Frontier: tips, Content: dots}).Digests(), Ask: &copies.Ask{Tips: 1, Content: 1 << 31},
 		News: &News{
 			News:        copies.News{Cleared: copies.Ask{Tips: 2}, Tips: tips, Lost: dots, Gained: tips.Dots()},
-			Checkpoints: []causal.ID{{3}}, Whole: true,
+			Checkpoints: []causal.ID{{3}},
 		},
+		Claim:      &catchup.Claim{Sound: true, Awaits: dots},
 		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
 		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
 		Pull:       &Pull{Have: tips.Dots(), Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},

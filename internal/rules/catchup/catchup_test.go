@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/copies"
 )
 
 var began = time.Unix(1e9, 0)
@@ -49,43 +47,5 @@ func TestOnlyEarlyNewsStartsADeviceAgain(t *testing.T) {
 	}
 	if s.Starting, s.Met = false, true; s.News(began.Add(time.Second)) || !s.CallsUntil().IsZero() {
 		t.Error("a device that has met a member still waits for one")
-	}
-}
-
-func TestWhenARefillEnds(t *testing.T) {
-	for name, c := range map[string]struct {
-		whole, want bool
-		gaps        Gaps
-	}{
-		"a whole peer":                {true, true, Gaps{}},
-		"a peer that is refilling":    {false, false, Gaps{}},
-		"an absent member knows more": {true, false, Gaps{Promised: true}},
-		"damage has taken headers":    {true, false, Gaps{Lost: true}},
-		"nobody is left to ask":       {false, true, Gaps{AskedAll: true, Lost: true}},
-		"one may yet become whole":    {false, false, Gaps{AskedAll: true, Probing: true}},
-		"the disk is full":            {true, false, Gaps{AskedAll: true, Blocked: true}},
-	} {
-		var f Fill
-		h := f.Hear([]Source{{&copies.Report{}, c.whole}}, nil)
-		if got := f.EndRefill(h, c.gaps); got != c.want || f.Filled != c.want {
-			t.Errorf("%s: filled is %t", name, got)
-		}
-	}
-}
-
-func TestACheckpointNeedsASourceThatHasAllItCovers(t *testing.T) {
-	covered := causal.SetOf(causal.Dot{Seq: 1})
-	peer := &copies.Report{ID: circle.DeviceID{1}}
-	var f Fill
-	f.Adopted()
-	if f.EndPartial(f.Hear([]Source{{peer, true}}, covered), Gaps{Missing: true}) {
-		t.Error("a peer that lacks those headers ended the wait")
-	}
-	peer.Headers = covered
-	if !f.EndPartial(f.Hear([]Source{{peer, true}}, covered), Gaps{Missing: true}) || !f.Asked(peer.ID) {
-		t.Error("a peer that has them did not")
-	}
-	if f.Adopted(); f.Asked(peer.ID) {
-		t.Error("the next checkpoint does not ask again")
 	}
 }

@@ -1,10 +1,3 @@
-// Package catchup decides how much a device may lack, and so which answers it can give.
-//
-// A store that is known to be empty, erased or old may lack anything: see Fill. One that has
-// been restored from a backup looks complete, so each run also counts as starting until it has
-// caught up with the peers in reach: see Start.
-//
-// The package has no clock, disk or peer. It is told what has happened, and returns deadlines.
 package catchup
 
 import (

@@ -32,7 +32,7 @@ func (h *home) mend(keys *identity.Keys, mend func(replica.Config, disk.FS) erro
 	if err == nil || h.Confirm == nil {
 		return nil
 	} else if errors.Is(err, replica.ErrLostEnd) {
-		return h.Confirm("This home has lost the newest segment of its store, so the last changes that it had not synced are lost, " +
+		return h.Confirm("This home has lost the newest segment of its store, or part of one, so the last changes that it had not synced are lost, " +
 			"and their files may be missing or older. If you have a later backup of this home, put that back first.")
 	}
 	return h.Confirm("This home's index may be damaged, and cannot be repaired, so files that still read may be lost " + when + " (" +

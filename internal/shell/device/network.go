@@ -45,7 +45,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 		// Without its hubs a device would not hear of an admin's evictions.
 		return fmt.Errorf("%w; copy the file %q from another member's home", err, hubsFile)
 	}
-	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Merge, Welcome: func() invite.Welcome {
+	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Admit, Welcome: func() invite.Welcome {
 		w := invite.Welcome{ChunkSecret: keys.ChunkSecret, Addrs: n.mesh.Book(), Ruled: d.ignored.Ruled()}
 		if n.hub != nil {
 			w.Hubs = n.hub.Hubs().Marshal()

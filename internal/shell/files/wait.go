@@ -51,17 +51,21 @@ func waitForAll(ctx context.Context, r *replica.Replica, res Result, level repli
 // Sync is Wait for the whole folder. It also fetches whatever online members
 // have and this device lacks.
 func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Duration) error {
+	_, err := f.SyncWith(ctx, level, idle)
+	return err
+}
+
+// SyncWith is Sync, and returns the members that it has asked.
+func (f *Folder) SyncWith(ctx context.Context, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
 	if err := f.SendMoved(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	r := f.shared.r
-	if _, err := waitFor(ctx, r, r.Barrier(level), level, idle); err != nil {
-		return err
-	} else if r = f.ignored.Private(); r != nil {
+	barrier := f.shared.r.Barrier(level)
+	_, err := waitFor(ctx, f.shared.r, barrier, level, idle)
+	if r := f.ignored.Private(); r != nil && err == nil {
 		_, err = r.Wait(ctx, r.Barrier(replica.Saved), replica.Saved)
-		return err
 	}
-	return nil
+	return barrier.Asked(), err
 }
 
 func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {

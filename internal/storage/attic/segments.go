@@ -8,8 +8,8 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/storage/root"
 	"lockbox/internal/storage/shelf"
-	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
 
@@ -20,6 +20,7 @@ type Segments struct {
 	Self circle.DeviceID
 	// Borrowed has the versions that were made here without all their content.
 	Borrowed causal.Set
+	Record   root.Record
 
 	disk  disk.FS
 	kem   []hpke.PrivateKey
@@ -57,8 +58,8 @@ func (h Home) Segments(dir string) (*Segments, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier, err := sidecar.ReadForfeits(h.Disk, dir)
-	s.headless = s.headless.Union(s.marks).Union(earlier).Minus(found)
+	s.Record, err = root.Read(h.Disk, dir)
+	s.headless = s.headless.Union(s.marks).Union(s.Record.Lost()).Minus(found)
 	return s, err
 }
 

@@ -56,6 +56,9 @@ type segment struct {
 	num uint32
 	// epoch is zero if its table is unreadable.
 	epoch circle.Epoch
+	// tried is the last epoch in which it has been through a Blanking, and blanked the last in which that
+	// has left no wrap for a removed device.
+	tried, blanked circle.Epoch
 	// count and dead are its envelopes, and about how many are no longer needed.
 	count, dead int
 	size        int64
@@ -145,9 +148,18 @@ func (s *Shelf) Size() (n int64) {
 
 // Stale counts envelopes of other epochs. It is zero only when no file holds a
 // wrap of one.
-func (s *Shelf) Stale(epoch circle.Epoch) (n int) {
+func (s *Shelf) Stale(epoch circle.Epoch) int {
+	return s.count(func(g *segment) bool { return g.epoch != epoch })
+}
+
+// Exposed counts those of them that may still have a wrap for a removed device.
+func (s *Shelf) Exposed(epoch circle.Epoch) int {
+	return s.count(func(g *segment) bool { return g.epoch != epoch && g.blanked != epoch })
+}
+
+func (s *Shelf) count(in func(*segment) bool) (n int) {
 	for _, g := range slices.Concat(s.segments, s.leaving) {
-		if g.epoch != epoch {
+		if in(g) {
 			n += max(1, g.count)
 		}
 	}

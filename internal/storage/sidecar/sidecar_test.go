@@ -6,7 +6,6 @@ import (
 	"crypto/hpke"
 	"crypto/rand"
 	"errors"
-	"path"
 	"reflect"
 	"testing"
 
@@ -84,22 +83,6 @@ func TestPinsAreStaleUnlessSealedUnderTheNewestKey(t *testing.T) {
 	want("under an earlier key", pins, true, second, first)
 	if _, _, err := ReadPins(home, []hpke.PrivateKey{second}); !errors.Is(err, ErrPinsUnreadable) {
 		t.Errorf("under another key: %v", err)
-	}
-}
-
-func TestDamagedForfeitsStillCount(t *testing.T) {
-	home, dir := newHome(t), store.IndexDir(tenure)
-	must.Get(0, WriteForfeits(home, dir, causal.SetOf(causal.Dot{Seq: 3}, causal.Dot{Seq: 5})))
-	if got := must.Get(ReadForfeits(home, dir)); got.Len() != 2 {
-		t.Errorf("read back %v", got)
-	}
-	must.Get(0, disk.WriteFile(home, path.Join(dir, "forfeits"), []byte("x")))
-	if got := must.Get(ReadForfeits(home, dir)); got.Len() != 1 {
-		t.Errorf("a damaged file gives %v", got)
-	}
-	must.Get(0, RemoveForfeits(home, dir))
-	if got := must.Get(ReadForfeits(home, dir)); got != nil {
-		t.Errorf("a removed file gives %v", got)
 	}
 }
 

@@ -106,11 +106,7 @@ func (s *Store) Commit(l lane.Lane) error {
 		s.hurried.Store(&done)
 		defer close(done)
 	}
-	err := s.commit(tails...)
-	if err == nil {
-		s.Index.newest.note()
-	}
-	return err
+	return s.commit(tails...)
 }
 
 // giveWay waits a little for any urgent commit. An fsync is several requests to the
@@ -145,6 +141,10 @@ func (s *Store) flush(flushes []flush) error {
 	if err == nil {
 		err = syncAll(s.fs, flushes)
 	}
+	if err != nil { // Before any bytes are cut off, or a reader would take that for damage.
+		err = fmt.Errorf("make the store durable: %w", err)
+		s.failure.CompareAndSwap(nil, &err)
+	}
 	for _, f := range flushes {
 		f.series.mu.Lock()
 		if err == nil {
@@ -156,10 +156,6 @@ func (s *Store) flush(flushes []flush) error {
 		}
 		f.series.mu.Unlock()
 		f.series.release(f.file)
-	}
-	if err != nil {
-		err = fmt.Errorf("make the store durable: %w", err)
-		s.failure.CompareAndSwap(nil, &err)
 	}
 	return err
 }

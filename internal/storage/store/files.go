@@ -16,6 +16,9 @@ import (
 // maxIdle bounds the descriptors that a series keeps open only for reading.
 const maxIdle = 4
 
+// newestSuffix ends the name of an empty file that keeps its number, and all below, from being used.
+const newestSuffix = ".newest"
+
 // Loc is where a record lies. The zero Loc is nowhere.
 type Loc struct{ File, Off, Len uint32 }
 
@@ -25,7 +28,7 @@ type series struct {
 	fs          disk.FS
 	dir, suffix string
 
-	// noted has the numbers of the notes that open found: see newest.go.
+	// noted has the numbers of the notes that open found: see Chunks.SkipLost.
 	noted []uint32
 
 	mu    sync.Mutex

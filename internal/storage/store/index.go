@@ -26,7 +26,6 @@ type Index struct {
 	store  *Store
 	series series
 	tail   tail
-	newest newest
 }
 
 func (x *Index) open(dir string) error {
@@ -34,7 +33,6 @@ func (x *Index) open(dir string) error {
 	if err := x.series.open(x.store.fs, dir, segmentSuffix); err != nil {
 		return err
 	}
-	x.newest.open(&x.series)
 	const together = 16 // A million files have a thousand segments, and a slow disk takes long over each.
 	for files := range slices.Chunk(x.series.sorted(), together) {
 		if err := x.series.adopt(true, x.store.unclean, files...); err != nil {
@@ -213,8 +211,6 @@ func (s *Successor) Replace(num uint32) error {
 // them needless is durable before they go.
 func (x *Index) Remove(nums ...uint32) error {
 	if err := x.store.Commit(lane.Bulk); err != nil {
-		return err
-	} else if err := x.newest.forget(nums); err != nil {
 		return err
 	}
 	if err := x.store.fs.SyncDir(x.series.dir); err != nil || len(nums) == 0 {

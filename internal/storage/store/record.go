@@ -28,6 +28,7 @@ const (
 	KindDisputed   Kind = 'D'
 	KindDoomed     Kind = 'G'
 	KindUnstaged   Kind = 'U'
+	KindRoot       Kind = 'R'
 )
 
 // ErrDamaged reports stored bytes that are missing or fail their check.

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/circle"
+)
+
+// A Poll says whom a verdict rests on. It names each of the other members.
+type Poll struct {
+	Asked []string `json:"asked"`
+	// NotAsked has those that were out of reach. What they have is unknown.
+	NotAsked []string `json:"not_asked"`
+}
+
+func pollOf(log *circle.Log, self circle.DeviceID, asked []circle.DeviceID) *Poll {
+	p := &Poll{Asked: []string{}, NotAsked: []string{}}
+	for _, m := range log.Members() {
+		if name := text.Safe(log.Label(m.ID)); slices.Contains(asked, m.ID) {
+			p.Asked = append(p.Asked, name)
+		} else if m.ID != self {
+			p.NotAsked = append(p.NotAsked, name)
+		}
+	}
+	slices.Sort(p.Asked)
+	slices.Sort(p.NotAsked)
+	return p
+}
+
+// labels names some devices in a sentence.
+func labels(log *circle.Log, ids []circle.DeviceID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, text.Safe(log.Label(id)))
+	}
+	slices.Sort(names)
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"strings"
+
+	"lockbox/internal/front/api"
+)
+
+// syncVerdict words a sync that has passed. It speaks of everything only if every member was asked, and
+// reservation, which says what else the device knows to be amiss, is empty.
+func syncVerdict(change api.Change, reservation func() string) string {
+	level, poll := levelInWords[change.Level]+exceptIgnored(change), change.Poll
+	if poll == nil {
+		return "Everything is " + level + "."
+	}
+	sentences := []string{"This device's changes are " + level + "."}
+	if amiss := reservation(); amiss != "" {
+		sentences = append(sentences, amiss)
+	} else if len(poll.NotAsked) == 0 && len(poll.Asked) > 0 {
+		sentences[0] = "Everything is " + level + "."
+	}
+	return strings.Join(append(sentences, pollInWords(poll, "Any changes made there are unknown.")), " ")
+}
+
+// pollInWords says who was asked. unknown says what follows if some were not.
+func pollInWords(poll *api.Poll, unknown string) string {
+	words := "Asked " + strings.Join(poll.Asked, ", ") + "."
+	if len(poll.Asked) == 0 {
+		words = "No other member was asked."
+	}
+	if len(poll.NotAsked) > 0 {
+		words += " Out of reach: " + strings.Join(poll.NotAsked, ", ") + ". " + unknown
+	}
+	return words
+}

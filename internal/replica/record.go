@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/storage/root"
+	"lockbox/internal/storage/store"
+)
+
+// recordDelay gathers the changes for one write of the root record.
+const recordDelay = time.Second
+
+// record says when the store's root record is to be written. Most of that is the Memory of package catchup.
+type record struct {
+	file  *root.File
+	found root.Found
+	root.Notes
+	// urgent asks for a write at once, and dueAt, unless zero, for one by then.
+	urgent bool
+	dueAt  time.Time
+	// writing comes after the index's and the checkpoints', and before the replica's lock.
+	writing sync.Mutex
+}
+
+// openRecord is called before the archive is loaded.
+func (r *Replica) openRecord() (err error) {
+	x := &r.record
+	if x.file, x.found, err = root.Open(r.cfg.Disk, r.cfg.Tenure, &r.store.Reserve, r.store.Unclean()); err != nil {
+		return err
+	}
+	x.Notes, r.catchUp.Memory = x.found.Notes, x.found.Memory
+	r.catchUp.Resume(nil, nil)
+	r.store.Index.SkipPast(x.Newest)
+	return nil
+}
+
+// recordLater is called when the record may have fallen behind.
+func (r *Replica) recordLater() {
+	if x := &r.record; x.dueAt.IsZero() {
+		x.dueAt = r.cfg.Now().Add(recordDelay)
+		r.cfg.Wake(Snapshot)
+	}
+}
+
+// saveRecord is called without the lock. What the record rests on is made durable first.
+func (r *Replica) saveRecord() (err error) {
+	x := &r.record
+	x.writing.Lock()
+	defer x.writing.Unlock()
+	var encoded []byte
+	var commit bool
+	r.mu.Do(func() {
+		if err = r.health.check(); err != nil || r.cfg.Salvage || r.index.unstored {
+			return
+		}
+		memory, answered := r.catchUp.Remember(r.holdings(), !r.cfg.Offline)
+		if answered {
+			r.committer.mark(nil) // A member that has answered is not asked for its marks again.
+		}
+		commit, x.urgent, x.Newest = answered || x.urgent, false, r.store.Index.Last()
+		encoded = x.file.Encode(root.Record{Memory: memory, Notes: x.Notes})
+	})
+	if commit && encoded != nil {
+		err = r.store.Commit(lane.Bulk)
+	}
+	if err == nil {
+		err = x.file.Write(encoded)
+	}
+	r.mu.Do(func() {
+		if x.urgent = x.urgent || commit && err != nil; encoded != nil {
+			r.recordLater()
+		}
+	})
+	return err
+}
+
+// tendRecord writes the record and its copy outside the store, as each is due, or anyway. It is called
+// without the lock.
+func (r *Replica) tendRecord(anyway bool) error {
+	x := &r.record
+	var urgent, due bool
+	r.mu.Do(func() { urgent, due = x.urgent, anyway || !x.dueAt.IsZero() && !r.cfg.Now().Before(x.dueAt) })
+	if !due {
+		if urgent {
+			return r.saveRecord()
+		}
+		return nil
+	}
+	r.mu.Do(func() { x.dueAt = time.Time{} })
+	err := r.saveRecord()
+	if err == nil {
+		x.writing.Lock()
+		err = x.file.WriteOutside(!r.cfg.Offline)
+		x.writing.Unlock()
+	}
+	if store.IsFull(err) { // The older one is still true.
+		r.mu.Do(func() { x.dueAt = r.cfg.Now().Add(retryTime) })
+		return nil
+	}
+	return err
+}
+
+// noteCommit returns what is to be called, without the lock, once a commit has made some tips durable.
+func (r *Replica) noteCommit(tips []causal.Tip) func() {
+	if len(tips) == 0 || r.cfg.Salvage {
+		return func() {}
+	}
+	dots := causal.Frontier(tips).Dots()
+	saved := dots.Intersect(r.author.written)
+	return func() { r.record.file.Note(saved, dots.Minus(saved), r.store.Index.Last()) }
+}
+
+// heedRecord is called once the store has been weighed, to act on what the record knows and the store does not.
+func (r *Replica) heedRecord() {
+	if r.cfg.Salvage {
+		return
+	}
+	a, old := &r.archive, r.catchUp.LacksShared(r.holdings())
+	if old || r.mayBeRestored() {
+		r.store.Chunks.SkipLost(r.cfg.Now())
+	}
+	// A firm mark can take 15 s to reach a segment, and without it damage to a save would bring back the one before.
+	if waiting := a.tree.Waiting.Intersect(r.catchUp.Firm); !old {
+		a.hearFirm(a.own(waiting).Union(waiting.Intersect(r.wants.damaged)))
+	}
+}
+
+// mayBeRestored reports whether the home may have been put back whole from a backup, so that a later
+// one has packs that it knows nothing of. A used home that does not say is of a release that kept no
+// record, or has joined again.
+func (r *Replica) mayBeRestored() bool {
+	origin, tenure := r.record.found.Origin, r.cfg.Tenure
+	if r.cfg.Offline || origin.Original {
+		return false
+	}
+	dirs, _ := store.IndexDirs(r.cfg.Disk) // Open has just listed them.
+	earlier := func(dir string) bool { return dir != store.IndexDir(tenure) && dir != store.OldIndexDir(tenure) }
+	return origin.Copy || r.index.position > 0 || len(r.store.Index.Segments()) > 0 || slices.ContainsFunc(dirs, earlier)
+}

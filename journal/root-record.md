@@ -1,0 +1,61 @@
+# One root record, and one machine
+
+## The problem
+
+Fifteen open bugs had one cause: a device guessed at its own past. On the disk it inferred that from eleven side files, each added for one bug. In memory six parts of `replica` each knew some of it,
+and each command asked a different few. `sync` asked none about doubts, so it passed over a lost save while `ls` refused. What members had answered was forgotten at each stop.
+
+Now `storage/root` has one record, and `rules/catchup` one machine, whose `Memory` is most of that record.
+
+## What the record names
+
+The plan was LevelDB's manifest: the segments and their durable lengths. It was dropped before it was built.
+
+| Record | For | Against |
+|---|---|---|
+| Lengths | Sees any lost byte. | It cannot say whether lost bytes were saves or marks, nor whether a member has given them back. So it gives either the false alarm of caught-up-home-fails-export, or the silence of later-save-hides-lost-newest-segment. Each rewrite, reseal and failed fsync must lower a length first. |
+| Headers (chosen) | One subtraction finds a cut segment, a lost one and an old `store/`. The same one says when the loss is over, and how many saves are gone. | It misses a lost end that has only marks, which members repeat. It misses history under a checkpoint that goes along with the index. |
+
+A record that is a second old misses the saves just before a kill. So each commit writes its tips to the file's first page, with no fsync.
+
+Wrong guesses, each caught by a test that was there:
+
+- **"A write in place needs no room."** A test's full disk refuses those too, as btrfs may. Three facts that the next start must not miss now fall back to empty files.
+- **"A doubt can move from the index to the record."** The unsure are judged by members' reports, which only the index has. After a kill the doubt was there and the reports were not, so it ended at once.
+  The record now says so, and the doubt then waits for every member. In the other direction, a doubt that has ended stays recorded until the index has what ended it.
+
+## Two checkpoints
+
+A device that had taken on a checkpoint waited for a peer that lacked nothing. Two that had each taken on the other's waited for each other, until every member was on. The flag was too coarse.
+A peer now sends the set that it still awaits, and vouches for the rest. What has been vouched for adds up over meetings. Withdrawing the claim during each pull would have had the two ask each other again for ever, so a claim stands while it is still true.
+
+## Answers by turns
+
+An answer is recorded only if that member has nothing left to give, since a kill loses its report. Answers are dropped when the question changes: a new loss, checkpoint or epoch, a rebuilt index, or a restored home.
+
+Three things still need all members in reach at once: forgetting a listed envelope, letting damaged history go, and saying that every copy of a synced file is lost. A copy could pass to a member that had already denied it, and the first two cannot be taken back. None holds up a sync of other files.
+
+## A checkpoint showed conflicts
+
+Its versions were shown in steps, and those that it removes went in later steps. Each now goes in the step that shows its successor, found by file or by name. Making readers wait for the whole install would have stopped the mount for as long as the folder is large.
+
+## A lone device's marks
+
+"Never passed on" has a counter-example: the first join. Without marks every edited file is pending on the new device, and so is not listed until its content has come. On a small disk that is never.
+So marks are withheld when a device *learns* of members, and when it was put back from a backup. One that admits its second member itself has really been alone.
+
+Left: a disk that is rolled back whole, and that invites a new device before it meets the old ones, passes its marks through that device. And a deletion needs no mark, so one that a lone device made after a save does not wait for that save elsewhere.
+
+## Wraps on a full disk
+
+The plan was to leave wraps out of a record's checksum. That needs a new kind of record, does nothing for old segments, and hides a flipped bit in a wrap from `verify`.
+A CRC is linear, so a wrap can be zeroed but for four bytes that keep the sum. Doing so within each sector keeps the record sound at a power cut. At most 64 bits of a wrap's 480 are left, so 192 bits of the key stay unknown.
+The table still names the device, so the rewrite stays due.
+
+## A full disk listed the old folder
+
+Members could be asked about one name. Format 4 lets them be asked for a directory's digest. One of over 512 entries is refused, to bound the hold of the lock. The price is that a changed directory cannot be listed until there is room.
+
+## A failed fsync passed for damage
+
+The store cut the file back, and only its caller stopped the device, later. The failure is now noted before the cut, and every read checks it.
