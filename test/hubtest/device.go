@@ -28,6 +28,7 @@ type Device struct {
 
 	Welcomed func() // if set before Start, is called when a hub takes the device
 
+	Offboarded atomic.Bool // a hub has proved that its circle is closed
 	Answered   atomic.Bool
 	Rewrapping atomic.Bool // set to hold back its confirmations at "seen"
 
@@ -147,11 +148,12 @@ func (d *Device) Start(ctx context.Context, network link.Network) {
 				d.Welcomed()
 			}
 		},
-		Rewrapped: func(circle.Epoch) bool { return !d.Rewrapping.Load() },
-		SaveHubs:  func(list *org.HubList) { locked(func() { d.hubs = list }) },
-		Addrs:     func() []string { return []string{d.Name + ":7000"} },
-		Introduce: func(peer circle.DeviceID, addrs []string, _ bool) { locked(func() { d.met[peer] = addrs }) },
-		Relayed:   func(c net.Conn) { d.Streams <- c },
+		Offboarded: func(string) { d.Offboarded.Store(true) },
+		Rewrapped:  func(circle.Epoch) bool { return !d.Rewrapping.Load() },
+		SaveHubs:   func(list *org.HubList) { locked(func() { d.hubs = list }) },
+		Addrs:      func() []string { return []string{d.Name + ":7000"} },
+		Introduce:  func(peer circle.DeviceID, addrs []string, _ bool) { locked(func() { d.met[peer] = addrs }) },
+		Relayed:    func(c net.Conn) { d.Streams <- c },
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup

@@ -90,13 +90,16 @@ func Open(cfg Config) (*Admin, error) {
 	b := base{self, lists, pool, &library{self: self, lists: lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{}}}
 	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
 	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
-	a.Staff = &Staff{b, a.Fleet, a.Evictor}
+	a.Staff = &Staff{base: b, fleet: a.Fleet, evictor: a.Evictor}
 	a.Operator = &Operator{b, a.Locking}
 	return a, nil
 }
 
-// Connect starts to keep the hubs stocked from the ledger, without waiting for a call that needs them.
-func (a *Admin) Connect() { a.pool.connect() }
+// Connect starts to keep the hubs stocked from the ledger, and to enforce offboardings, until Close.
+func (a *Admin) Connect() {
+	a.pool.connect()
+	a.pool.tasks.Go(func() { a.Staff.keepEnforcing(a.pool.ctx) })
+}
 
 // Close drops the connections.
 func (a *Admin) Close() error {

@@ -77,7 +77,7 @@ func (st *Staff) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Durati
 		switch old, err := st.readEnrolment(path, o.User); {
 		case err != nil:
 			o.fail(err)
-		case old == nil && st.hasLeft(o.User):
+		case old == nil && st.IsOffboarded(o.User):
 			o.fail(fmt.Errorf("%q has been offboarded: remove the row, or if they are back, enrol them by name", o.User))
 		case old == nil:
 			o.Result, o.File = Planned, path

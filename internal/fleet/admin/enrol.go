@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/fleet/hub/register"
@@ -35,6 +36,8 @@ type Staff struct {
 	base
 	fleet   *Fleet
 	evictor *Evictor
+	// offboarding counts the calls of Offboard, beside which Enforce would sign the same evictions again.
+	offboarding atomic.Int32
 }
 
 // Enrol is EnrolFor with the default lifetime.

@@ -154,10 +154,7 @@ func (p *hubPool) outgrown(links []*hubLink) bool {
 // followAlone has the links follow the list if none is up. Otherwise keepStocked does, and
 // doing so at once could cut off a hub that is just being told of its removal.
 func (p *hubPool) followAlone() {
-	p.mu.Lock()
-	links := p.ordered
-	p.mu.Unlock()
-	if !slices.ContainsFunc(links, (*hubLink).up) {
+	if len(p.connected()) == 0 {
 		p.connect()
 	}
 }

@@ -47,7 +47,7 @@ func TestAHubThatIsMovedForgetsNoMoreThanItHad(t *testing.T) {
 				h.Stop()
 				h.Start()
 				o.Pass(5 * time.Second)
-				if _, err := offboard(t, o, "ann"); !errors.Is(err, want) {
+				if _, err := o.Admin.Staff.EndEnrolments(t.Context(), "ann", ""); !errors.Is(err, want) {
 					t.Fatal(err)
 				}
 			})
@@ -123,25 +123,6 @@ func TestANameIsNotTakenFromALogThatMayHaveLostItsEnd(t *testing.T) {
 	})
 }
 
-func TestOneCircleDoesNotAccountForItsEnrolment(t *testing.T) {
-	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
-		file, lose := enrol(t, o, "ann", time.Hour), prepare()
-		desk := found(o, "desk", file)
-		found(o, "laptop", file)
-		desk.Stop()
-		lose()
-		o.Pass(time.Minute)
-		if _, err := offboard(t, o, "ann"); !errors.Is(err, admin.ErrForgotten) {
-			t.Fatal(err)
-		}
-		o.Start(desk)
-		_, err := offboard(t, o, "ann")
-		if o.Pass(2 * time.Minute); err != nil || desk.Log().Live(desk.ID) {
-			t.Fatalf("the desk is still a member: %v", err)
-		}
-	})
-}
-
 func TestTheOnlyHubTakesAnyAdminsLedgerAfterALoss(t *testing.T) {
 	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
 		d, home := o.Circle("ann", "desk", "laptop"), o.Config(t.TempDir())
@@ -177,7 +158,7 @@ func TestHubsThatAreAddedInTurnAreNoLoss(t *testing.T) {
 					o.AddHub(addr)
 					o.Pass(5 * time.Second)
 				}
-				if _, err := offboard(t, o, "ann"); !errors.Is(err, want) {
+				if _, err := o.Admin.Staff.EndEnrolments(t.Context(), "ann", ""); !errors.Is(err, want) {
 					t.Fatal(err)
 				}
 			})
@@ -221,7 +202,7 @@ func TestHubsThatAreAddedAtOnceAreNoLoss(t *testing.T) {
 					o.AddHub(addr)
 				}
 				lose(c.after)
-				if _, err := offboard(t, o, "ann"); !errors.Is(err, c.want) {
+				if _, err := o.Admin.Staff.EndEnrolments(t.Context(), "ann", ""); !errors.Is(err, c.want) {
 					t.Fatal(err)
 				}
 			})

@@ -59,24 +59,6 @@ func TestHubsThatLostAReplacementDoNotCallItEvicted(t *testing.T) {
 	})
 }
 
-func TestOffboardingReachesACircleThatTheHubsHadLost(t *testing.T) {
-	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
-		file, lose := enrol(t, o, "ann", time.Hour), prepare()
-		desk := found(o, "desk", file)
-		desk.Stop()
-		lose()
-		if _, err := offboard(t, o, "ann"); !errors.Is(err, admin.ErrForgotten) {
-			t.Fatal(err)
-		}
-		o.Start(desk)
-		wantRefused(t, desk, "offboarded")
-		_, err := offboard(t, o, "ann")
-		if o.Pass(2 * time.Minute); err != nil || desk.Log().Live(desk.ID) {
-			t.Fatalf("the desk is still a member: %v", err)
-		}
-	})
-}
-
 func TestAnEndingCanKeepACircleThatTheHubsHadLost(t *testing.T) {
 	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
 		file, lose := enrol(t, o, "ann", time.Hour), prepare()

@@ -24,18 +24,19 @@ var errStranger = errors.New("nobody of that name has a device or a listed enrol
 // A Leaver is someone to offboard.
 type Leaver struct {
 	User         string     `json:"user"`
-	Devices      []Device   `json:"devices"`    // to be evicted
-	Enrolments   int        `json:"enrolments"` // listed, and to be ended
-	Already      bool       `json:"already"`    // there is nothing left to do
-	Evictions    []Eviction `json:"evictions"`  // that Offboard made
+	Devices      []Device   `json:"devices"`           // to be evicted
+	Enrolments   int        `json:"enrolments"`        // listed, and to be ended
+	Pending      int        `json:"pending,omitempty"` // evictions that are signed, and not accepted
+	Signed       bool       `json:"-"`                 // nothing in view is left to sign
+	Already      bool       `json:"already"`           // there is nothing left to do
+	Evictions    []Eviction `json:"evictions"`         // that Offboard made
 	Warnings     []string   `json:"warnings"`
 	Consequences []string   `json:"consequences"`
 	Partial      *Partial   `json:"partial,omitempty"`
 
 	circles  [][32]byte
-	lost     error // an ErrForgotten, if the hubs may have lost one
-	shutOut  bool  // an offboarding covers every enrolment
-	returned bool  // enrolled again after one
+	shutOut  bool // an offboarding covers every enrolment
+	returned bool // enrolled again after one
 }
 
 // Grave returns the warnings on which a confirmation rests.
@@ -92,21 +93,21 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	for _, v := range views {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
 		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)
+		for _, e := range st.evictor.evictions(v) {
+			if e.State == Pending {
+				l.Pending++
+			}
+		}
 	}
 	last, returned := st.lastOffboarding(user)
 	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
-	l.Devices, l.Already = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0 && !partial.couldHideACircle()
+	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
+	l.Already = l.Signed && l.Pending == 0 && !partial.couldHideACircle()
 	for _, d := range l.Devices {
 		for _, warning := range d.fileWarnings() {
 			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
 		}
-	}
-	if l.lost = st.logs.checkRemembered(ctx, user, views, l.shutOut); errors.Is(l.lost, ErrForgotten) {
-		l.Warnings = append(l.Warnings, "Some devices may be missing here: "+l.lost.Error()+".")
-		l.Already = false
-	} else if l.lost != nil {
-		return nil, l.lost
 	}
 	l.Consequences = offboardingConsequences(l.Devices)
 	return l, nil
@@ -132,21 +133,19 @@ func (st *Staff) lastOffboarding(user string) (last *org.Notice, returned bool) 
 	})
 }
 
-func (st *Staff) hasLeft(user string) bool {
+// IsOffboarded reports whether someone has been offboarded, and not enrolled since.
+func (st *Staff) IsOffboarded(user string) bool {
 	last, returned := st.lastOffboarding(user)
 	return last != nil && !returned
 }
 
-// IsOffboarded reports whether someone with these devices has been offboarded, and nothing is left to do.
-func (st *Staff) IsOffboarded(user string, devices []Device) bool {
-	return st.hasLeft(user) && !slices.ContainsFunc(devices, func(d Device) bool { return !d.removed() })
-}
-
 // Offboard ends every enrolment of some people, and then evicts every device
 // that they have, even one that has joined since the preview. The error is a
-// *Partial, an *Unheard or ErrPending if all is signed but hubs are missing, and an
-// ErrForgotten if they may have lost a circle.
+// *Partial, an *Unheard or ErrPending if all is signed but hubs are missing. The
+// notice is a standing order, which closes any other circle of theirs when it turns up.
 func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
+	st.offboarding.Add(1)
+	defer st.offboarding.Add(-1)
 	var notices [][]byte
 	for _, l := range leavers {
 		if !l.shutOut {
@@ -168,12 +167,6 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
 	}
 	var partial *Partial
-	var lost error
-	for _, l := range leavers {
-		if lost = errors.Join(lost, l.lost); l.Partial.couldHideACircle() {
-			return fmt.Errorf("the enrolments are ended, but some devices may NOT be evicted; run this again: %w", l.Partial)
-		}
-	}
 	for _, l := range leavers {
 		if partial = cmp.Or(partial, l.Partial); slices.ContainsFunc(l.Evictions, func(e Eviction) bool { return e.State == Pending }) {
 			return ErrPending
@@ -182,12 +175,9 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	if partial == nil && unheard != nil {
 		return unheard
 	}
-	return cmp.Or(partial.Err(), lost)
+	return partial.Err()
 }
 
-// evictEvery needs one pass: a join that it does not see is concurrent with the
-// eviction of its sponsor, and so is void. Leaving voids no join, so a device that
-// has left is evicted too.
 func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
 	views, partial, err := st.logs.circlesOf(ctx, l.User)
 	if err != nil {
@@ -195,18 +185,29 @@ func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
 	}
 	l.Partial = partial
 	for _, v := range views {
-		for _, d := range v.Log.Devices() {
-			if d.State == circle.Evicted {
-				continue
-			}
-			e, err := st.evictor.evict(ctx, target{v, d}) // All on the same heads.
-			if err != nil {
-				return err
-			}
-			l.Evictions = append(l.Evictions, e)
+		evictions, err := st.evictCircle(ctx, v)
+		if l.Evictions = append(l.Evictions, evictions...); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// evictCircle needs one pass: a join that it does not see is concurrent with the
+// eviction of its sponsor, and so is void. Leaving voids no join, so a device that
+// has left is evicted too.
+func (st *Staff) evictCircle(ctx context.Context, v *view) (evictions []Eviction, err error) {
+	for _, d := range v.Log.Devices() {
+		if d.State == circle.Evicted {
+			continue
+		}
+		e, err := st.evictor.evict(ctx, target{v, d}) // All on the same heads.
+		if err != nil {
+			return evictions, err
+		}
+		evictions = append(evictions, e)
+	}
+	return evictions, nil
 }
 
 // PlanOffboarding finds the person in each row of a list. It changes nothing.

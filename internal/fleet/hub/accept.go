@@ -49,6 +49,9 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 				if err := s.serve(ctx, c, key, hello); err != nil {
 					s.metrics.refusals[err.Code].Add(1)
 					s.log.Debug("refused", "from", c.RemoteAddr().String(), "reason", err.Reason)
+					if c.Before4() {
+						err = wire.Refuse(err.Code, err.Reason)
+					}
 					c.Finish(err)
 					return
 				}

@@ -135,6 +135,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Find:
 		index := d.find(m)
 		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.store.wal.Wait(ctx))
+	case *wire.FindClosed:
+		return d.findClosed(), nil
 	case *wire.Fetch:
 		return d.store.fetch(m.Have), nil
 	case *wire.Steady:

@@ -3,6 +3,7 @@ package hub
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,12 +81,13 @@ func (s *server) mayHaveLost(log *circle.Log) bool {
 	return enrolled != 0 && enrolled < since
 }
 
-// checkEnrolment refuses a circle that is new to the hub, if its enrolment has
-// been ended or has expired. One that the ending may have missed, since the hubs had
-// lost it, is stored for admins to evict or to keep. Until then its members are barred.
+// checkEnrolment refuses a circle that is new to the hub, if its enrolment has been ended or has
+// expired. One that the ending may have missed is stored for admins to evict or to keep, and
+// until then its members are barred.
 func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.Refusal {
-	lost := s.mayHaveLost(first)
-	if ending := s.register.Entry(first.Enrolment()).Ending; lost && ending != nil && first.Records()[0].Time <= ending.Time {
+	lost, closed, founded := s.mayHaveLost(first), s.closed(first), first.Records()[0].Time
+	ending := s.register.Entry(first.Enrolment()).Ending
+	if ending != nil && founded <= ending.Time && (lost || closed != nil && founded > 0) {
 		return nil
 	}
 	err := cmp.Or(s.register.CheckEnded(first), s.register.CheckNew(first, time.Now(), v == sure && !lost))
@@ -93,16 +95,43 @@ func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.
 		return nil
 	}
 	s.log.Warn("refused a new circle", "user", first.Enrolment().Name, "device", d.device.String(), "err", err)
-	return wire.Refuse(wire.Denied, err.Error())
+	return cmp.Or(closed, wire.Refuse(wire.Denied, err.Error()))
 }
 
 // barred refuses a member of a circle that got in at a hub which had not heard
 // that its enrolment was ended. Others pass, to be shown what removed them.
 func (s *server) barred(d *session) *wire.Refusal {
 	if log := d.room.dossier().Log; log.Live(d.device) {
+		if refusal := s.closed(log); refusal != nil {
+			return refusal
+		}
 		if err := s.register.CheckEnded(log); err != nil {
 			return wire.Refuse(wire.Denied, err.Error())
 		}
 	}
 	return nil
+}
+
+// closed returns the refusal that carries a standing order against a circle, or nil.
+func (s *server) closed(log *circle.Log) *wire.Refusal {
+	order, from := s.register.Order(log)
+	if order == nil || time.Now().Before(from) {
+		return nil
+	}
+	reason := "the admin " + order.Admin.Name + " has offboarded this user"
+	return &wire.Refusal{Code: wire.Denied, Reason: reason, Order: order.Marshal()}
+}
+
+// findClosed answers FindClosed.
+func (s *server) findClosed() *wire.Index {
+	index := &wire.Index{}
+	unevicted := func(d circle.Device) bool { return d.State != circle.Evicted }
+	for _, user := range s.register.Offboarded() {
+		for _, r := range s.store.users.circlesOf(user) {
+			if d := r.dossier(); slices.ContainsFunc(d.Log.Devices(), unevicted) && s.closed(d.Log) != nil {
+				index.Entries = append(index.Entries, wire.Entry{Circle: r.id, Digest: d.Digest})
+			}
+		}
+	}
+	return index
 }

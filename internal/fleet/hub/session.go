@@ -216,7 +216,7 @@ func (s *server) greet(ctx context.Context, d *session, verdict verdict) {
 	s.shares.advise(ctx, d)
 }
 
-// turnAway refuses a device that the hub has no room for. If either may have an eviction
+// turnAway refuses a device that the hub has no place for. If either may have an eviction
 // that the other lacks, they exchange their logs first. Otherwise the refusal comes at
 // once, which is what sends the device on to its next hub.
 func (s *server) turnAway(ctx context.Context, d *session) *wire.Refusal {
@@ -240,6 +240,7 @@ func (s *server) turnAway(ctx context.Context, d *session) *wire.Refusal {
 // chance to show records that make it one.
 func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.Refusal {
 	if refusal := s.barred(d); refusal != nil {
+		_ = s.turnAway(ctx, d) // It may have left, as it was told to.
 		return refusal
 	}
 	if d.room.enter(d) {
@@ -254,7 +255,10 @@ func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.R
 	}
 	refusal := s.handle(ctx, d, 0, offer)
 	d.room.touch(d.room.contactNow(d.device))
-	if refusal = cmp.Or(refusal, s.barred(d)); refusal != nil || d.room.enter(d) {
+	if refusal = cmp.Or(refusal, s.barred(d)); refusal != nil && refusal.Order != nil {
+		refusal.Code = wire.Full // A denial would keep it from hearing of its eviction for a minute.
+	}
+	if refusal != nil || d.room.enter(d) {
 		return refusal
 	}
 	// A device whose void join never spread can learn that in no other way.

@@ -93,7 +93,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	release, refusal, inquire := &wire.Release{}, errNoPiece, false
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		device, known := r.dossier().Log.Device(m.Home.Device)
-		release.Removed = known && device.State != circle.Member
+		release.Removed = known && (device.State != circle.Member || s.closed(r.dossier().Log) != nil)
 		ticket, _ := e.Ticket.Peek() // Without one, no key is the asker's.
 		switch {
 		case e.Piece == nil || ticket.Asker != asker:

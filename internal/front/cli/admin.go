@@ -52,9 +52,29 @@ func (e *env) adminConfig() (admin.Config, error) {
 	return admin.Config{Home: home, Secret: e.secret(), Network: link.Internet{}}, err
 }
 
-// asAdmin runs f with the admin's home unlocked.
-func (e *env) asAdmin(f func(*admin.Admin) error) error {
-	return e.withAdmin(admin.Open, f)
+// asAdmin runs f with the admin's home unlocked, and then enforces earlier offboardings.
+func (e *env) asAdmin(f func(*admin.Admin) error) error { return e.asAdminOrDry(false, f) }
+
+// asAdminOrDry is asAdmin for a command that may have been told to sign nothing.
+func (e *env) asAdminOrDry(dryRun bool, f func(*admin.Admin) error) error {
+	return e.withAdmin(admin.Open, func(a *admin.Admin) error {
+		if !dryRun {
+			defer e.enforce(a)
+		}
+		return f(a)
+	})
+}
+
+func (e *env) enforce(a *admin.Admin) {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	evictions, err := a.Staff.Enforce(ctx)
+	for _, one := range evictions {
+		e.notef("%s of %s, who is offboarded, has turned up. Its eviction is signed.", one.DeviceLabel, one.User)
+	}
+	if err != nil {
+		e.notef("An offboarded user has devices that are not evicted yet. The next command tries again: %v", err)
+	}
 }
 
 func (e *env) withAdmin(open func(admin.Config) (*admin.Admin, error), f func(*admin.Admin) error) error {

@@ -34,7 +34,7 @@ func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
 		return usageError(fmt.Errorf("--days must be over 0, and %d at most", maxDays))
 	}
 	lifetime := time.Duration(c.Days * float64(day))
-	return e.asAdmin(func(a *admin.Admin) error {
+	return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error {
 		if c.From != "" {
 			return c.enrolAll(ctx, e, a, lifetime)
 		}

@@ -27,7 +27,7 @@ func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
 	if c.From == "" && c.Device == "" || c.From != "" && c.User != "" {
 		return usageError(errors.New("give either a user and a device, or a list with --from"))
 	}
-	return e.asAdmin(func(a *admin.Admin) error {
+	return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error {
 		if c.From != "" {
 			return c.evictAll(ctx, e, a)
 		}

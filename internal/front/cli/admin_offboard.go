@@ -21,7 +21,7 @@ func (c *adminOffboardCmd) Run(ctx context.Context, e *env) error {
 	if (c.User == "") == (c.From == "") {
 		return usageError(errors.New("give either a user, or a list with --from"))
 	}
-	return e.asAdmin(func(a *admin.Admin) error {
+	return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error {
 		if c.From != "" {
 			return c.offboardAll(ctx, e, a)
 		}
@@ -44,10 +44,10 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 	if c.DryRun {
 		return cmp.Or(e.result(l, func() { e.printf("This would %s.", work); bullets(e.printf, l.Consequences) }), l.Partial.Err())
 	}
-	if !c.Yes && !l.Already {
+	if !c.Yes && !l.Signed {
 		bullets(e.notef, l.Consequences)
 	}
-	if err := e.confirm(c.Yes || l.Already, "This will "+work+". Go ahead?"); err != nil {
+	if err := e.confirm(c.Yes || l.Signed, "This will "+work+". Go ahead?"); err != nil {
 		return err
 	}
 	if !c.Yes {
@@ -60,8 +60,8 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 	}
 	return cmp.Or(e.result(l, func() {
 		e.printf("Evicted %s of %s, whose enrolments are ended.", text.Count(len(l.Evictions), "device"), l.User)
-		if err != nil && !errors.Is(err, admin.ErrForgotten) {
-			e.printf("Run this again when every hub answers.")
+		if err != nil {
+			e.printf("Any other circle of theirs is closed once its hub has heard of this.")
 		}
 	}), err)
 }

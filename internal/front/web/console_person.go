@@ -79,12 +79,16 @@ func (c console) person(r *http.Request) (page, error) {
 		Latest, Other []labelled
 		Locks         map[string]admin.Lock // by device
 		Offboarded    bool
+		Unfinished    bool // some device has no accepted eviction
 	}{User: query.Get("user"), Locks: map[string]admin.Lock{}}
 	var err error
-	if data.roster, err = c.rosterOf(r.Context(), data.User); err != nil {
+	data.roster, err = c.rosterOf(r.Context(), data.User)
+	data.Offboarded = c.admin.Staff.IsOffboarded(data.User)
+	if data.Offboarded && errors.Is(err, admin.ErrNoUser) {
+		return page{Template: "person", Live: true, Data: data}, nil
+	} else if err != nil {
 		return page{}, err
 	}
-	data.Offboarded = c.admin.Staff.IsOffboarded(data.User, data.devices)
 	if c.admin.Locking.HasPolicy() {
 		locks, err := c.admin.Locking.Locks(r.Context(), data.User, "")
 		if _, err = admin.SplitPartial(err); err != nil {
@@ -96,7 +100,9 @@ func (c console) person(r *http.Request) (page, error) {
 	}
 	evictions, err := c.admin.Evictor.Evictions(r.Context(), data.User)
 	partial, err := admin.SplitPartial(err)
+	data.Unfinished = slices.ContainsFunc(data.devices, func(d admin.Device) bool { return d.State != "evicted" })
 	for _, e := range slices.Backward(evictions) {
+		data.Unfinished = data.Unfinished || e.State == admin.Pending
 		if e.ID == query.Get("eviction") {
 			data.Latest = append(data.Latest, labelled{e, data.Labels, data.Locks[e.DeviceID]})
 		} else {

@@ -30,7 +30,7 @@ func (c console) leaver(r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	return page{Template: "offboard", Problem: l.Partial.Err(), Data: struct {
+	return page{Template: "offboard", Live: l.Signed, Problem: l.Partial.Err(), Data: struct {
 		*admin.Leaver
 		For string
 	}{l, leaverMark(l)}}, nil
@@ -44,11 +44,8 @@ func (c console) offboard(r *http.Request) (string, error) {
 	if err := drawnFor(r, leaverMark(l)); err != nil {
 		return "", err
 	}
-	// The page itself warns of a circle that the hubs may have lost.
-	if err = c.admin.Staff.Offboard(r.Context(), l); errors.Is(err, admin.ErrForgotten) {
-		return address("offboard", "user", l.User), nil
-	} else if admin.IsWaiting(err) {
-		return address("offboard", "user", l.User, "done", "waiting"), nil
+	if err = c.admin.Staff.Offboard(r.Context(), l); admin.IsWaiting(err) {
+		err = nil // The page says what is missing, for as long as it is.
 	}
 	return address("offboard", "user", l.User), err
 }

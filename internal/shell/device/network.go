@@ -133,7 +133,7 @@ func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identi
 				h.Logger.Warn("cannot save the new list of hubs", "error", err)
 			}
 		},
-		Guarded: d.latch.NeedsHub, Policy: d.latch.advise,
+		Guarded: d.latch.NeedsHub, Policy: d.latch.advise, Offboarded: d.latch.offboarded,
 		Addrs: m.Addrs, Introduce: m.Introduce, Relayed: m.Accept, SendDatagram: m.SendDatagram(),
 	})
 }

@@ -50,6 +50,7 @@ type Latch struct {
 	advised  chan struct{}
 	wanted   chan Reason
 	evicted  sync.Once
+	leaving  sync.Mutex
 	stalled  atomic.Pointer[error] // why the last renewal failed
 	cautions sync.Map
 	next     *identity.Keys // of a renewal that awaits the keepers; only follow uses it

@@ -32,9 +32,12 @@ func (e Entry) Open(now time.Time) bool { return e.Ending == nil && !e.Expired(n
 type roll struct {
 	entries map[string][]Entry
 	endings map[string][]*org.Notice // in order
+	orders  map[string][]order
 }
 
-func newRoll() roll { return roll{map[string][]Entry{}, map[string][]*org.Notice{}} }
+func newRoll() roll {
+	return roll{map[string][]Entry{}, map[string][]*org.Notice{}, map[string][]order{}}
+}
 
 func (l *roll) add(n *org.Notice, heard int64) {
 	switch n.Kind {
@@ -52,6 +55,9 @@ func (l *roll) add(n *org.Notice, heard int64) {
 		name := dossier.Fold(n.User)
 		l.endings[name] = append(l.endings[name], n)
 		slices.SortFunc(l.endings[name], Compare)
+		if n.Kind == org.Offboarded {
+			l.orders[name] = append(l.orders[name], order{n, heard})
+		}
 	default:
 	}
 }
@@ -68,11 +74,15 @@ func (l *roll) entry(u org.Enrollee) Entry {
 		e = l.entries[name][i]
 	}
 	for _, n := range l.endings[name] {
-		if slices.Contains(n.Keys, u.Key) || n.Earlier && e.Time < n.Time {
+		if ends(n, e) {
 			e.Ending = n
 		}
 	}
 	return e
+}
+
+func ends(n *org.Notice, e Entry) bool {
+	return slices.Contains(n.Keys, e.Key) || n.Earlier && e.Time < n.Time
 }
 
 // Entry describes the enrolment that has a certificate. By is empty if no notice

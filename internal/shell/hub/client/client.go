@@ -52,6 +52,8 @@ type Config struct {
 	Guarded func() bool
 	// Policy, if set, takes a hub's word on that. It must not block.
 	Policy func(*wire.Policy)
+	// Offboarded, if set, is called when a hub proves that an admin has closed the circle.
+	Offboarded func(admin string)
 	// SaveHubs keeps a newer list for the next start.
 	SaveHubs func(*org.HubList)
 	// Addrs returns where the device listens.

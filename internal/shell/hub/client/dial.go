@@ -107,6 +107,7 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 				pace.Poke(o.attempt.noted)
 			} else {
 				c.update(func() { c.err = o.err })
+				c.heed(o.err)
 			}
 			if !persistent && len(s.running) == 0 && s.started >= s.round {
 				return nil, o.err

@@ -98,6 +98,7 @@ func (c *Client) Run(ctx context.Context) {
 // hubs have no place for this device.
 func (c *Client) rest(ctx context.Context, err error) {
 	pause, log := lostPause, c.cfg.Log()
+	c.heed(err)
 	if wire.Refused(err, wire.Denied) {
 		if pause = deniedPause; log.Len() == 0 {
 			pause = unknownPause

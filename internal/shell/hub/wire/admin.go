@@ -63,6 +63,11 @@ type Find struct {
 	From uint16 // the first bucket
 }
 
+// FindClosed asks for the circles that an offboarding closes, and that have a device to evict. Index answers it.
+type FindClosed struct {
+	_ struct{} `cbor:",toarray"`
+}
+
 // Index answers Find, once all that it mentions is durable.
 type Index struct {
 	_       struct{} `cbor:",toarray"`

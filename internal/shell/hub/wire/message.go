@@ -14,6 +14,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
 )
@@ -47,7 +48,7 @@ var kinds = []Message{
 	&CompareNotices{}, &NoticeIDs{}, &FetchNotices{}, &Notices{}, &Report{}, &Requests{},
 	&Unlock{}, &Release{}, &Plea{}, &Entrust{}, &Latched{}, &Policy{}, &Guarded{}, &Witness{}, &Testimony{}, &ListShares{}, &Shares{}, &Restore{}, &Restored{},
 	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{}, &Mend{}, &AskPart{}, &Part{},
-	&Lease{}, &Watch{},
+	&Lease{}, &Watch{}, &FindClosed{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
@@ -116,10 +117,17 @@ const (
 
 // Refusal answers a hello or a call that the hub will not serve.
 type Refusal struct {
-	_      struct{} `cbor:",toarray"`
 	Code   Code
 	Reason string
+	// Order is the offboarding that closes the device's circle. Versions before 4 cannot read it.
+	Order []byte
 }
+
+// MarshalCBOR leaves out an empty order.
+func (r *Refusal) MarshalCBOR() ([]byte, error) { return tuple.Marshal(r, 2) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (r *Refusal) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, r, 2) }
 
 func (r *Refusal) Error() string { return r.Reason }
 

@@ -1,0 +1,52 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// evictingTime is how long, in seconds, an order leaves the circles that it names to the admin who is evicting there.
+const evictingTime = 60
+
+// An order is an offboarding, which stands for every circle of the enrolments that it ends.
+type order struct {
+	*org.Notice
+	heard int64 // when this register first held it
+}
+
+// Order returns the offboarding that closes a circle, or nil, and the time from which a hub acts on it.
+func (r *Register) Order(log *circle.Log) (n *org.Notice, from time.Time) {
+	user := log.Enrolment()
+	if user == nil {
+		return nil, from
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	name := dossier.Fold(user.Name)
+	for _, o := range r.roll.orders[name] {
+		returned := slices.ContainsFunc(r.roll.entries[name], func(e Entry) bool { return !ends(o.Notice, e) })
+		switch {
+		case !ends(o.Notice, r.roll.entry(org.Enrollee{Name: user.Name, Key: user.Key})):
+		case !dossier.Closes(o.Notice, log):
+		case !slices.Contains(o.Kept, [32]byte(log.ID())):
+			return o.Notice, from
+		case !returned: // Someone who is back may be using a circle whose eviction was cut short.
+			return o.Notice, time.Unix(o.heard+evictingTime, 0)
+		}
+	}
+	return nil, from
+}
+
+// Offboarded returns the folded names of all who have ever been offboarded.
+func (r *Register) Offboarded() (users []string) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for name := range r.roll.orders {
+		users = append(users, name)
+	}
+	return users
+}
