@@ -156,6 +156,7 @@ type lodged struct {
 	// all has the rest too. A copy of a home may have renewed its keys, so the home may need any.
 	all    map[share.Generation]*generation
 	before []org.Key // those that have a piece as a release begins
+	moved  bool      // it was standing just before a change of hubs
 	whole  bool      // a hub has all of the share
 	pieces int       // that are sound, even if not of the kind that the list calls for; a whole one counts twice
 }
@@ -201,7 +202,7 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[sh
 				l.count(g, held.Testimony)
 				holders, counted[t.Home] = &g.sound, true
 			}
-			if held.Testimony.Sound && held.Testimony.Whole == share.Unsplit(r.list) {
+			if told := held.Testimony; (told.Sound || told.Unproven) && !told.Unchecked && told.Whole == share.Unsplit(r.list) {
 				*holders = append(*holders, key)
 			}
 		}
@@ -246,6 +247,9 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 			}
 			if s, err := secret(); err == nil { // A device that sealed nonsense harms only itself.
 				batches[hub.Key].Deposits = append(batches[hub.Key].Deposits, s.Deposit(r.list, l.signed, home, hub.Key))
+			}
+			if !once && !l.standing() && !l.moved && !r.hubs[hub.Key].Before4() {
+				batches[hub.Key].Lost = append(batches[hub.Key].Lost, home)
 			}
 			if once && share.Unsplit(r.list) { // Each whole share would be an unlock of its own.
 				break
@@ -382,8 +386,8 @@ func (lk *Locking) moveShares(ctx context.Context, before map[share.Home]bool) (
 	standing = map[share.Home]bool{}
 	if r, err := lk.newRestorer(ctx); err == nil {
 		r.restore(ctx, func(home share.Home, l *lodged) bool {
-			standing[home] = l.standing()
-			return l.standing() || before[home]
+			standing[home], l.moved = l.standing(), before[home]
+			return l.standing() || l.moved
 		})
 	}
 	return standing

@@ -16,7 +16,7 @@ import (
 type metrics struct {
 	records, rejected, pulled, submissions, relayed, shed, streams, unsure, handshakes atomic.Int64
 
-	refusals [wire.Unreachable + 1]atomic.Int64 // by code
+	refusals [wire.Unproven + 1]atomic.Int64 // by code
 }
 
 // exposition returns the metrics in Prometheus's text format. Its client library

@@ -106,6 +106,14 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
 			return false
+		case e.Unproven && m.Consent == nil:
+			refusal = wire.Refuse(wire.Unproven, "its piece has been restored, and needs the owner phrase")
+			return false
+		case e.Unproven && !consents(r.dossier().Log, m):
+			refusal = wire.Refuse(wire.Unproven, "that is not this circle's owner phrase")
+			return false
+		case e.Unproven:
+			release.Piece, e.Unproven = e.Piece, false
 		case c.Version2() && e.Displaced != nil:
 			wanted, ok := s.wanted.LoadAndDelete(m.Home)
 			if inquire = !ok; inquire {
@@ -140,6 +148,12 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		return denied
 	}
 	return refusal
+}
+
+// consents reports whether the circle's owner has signed for an unlock.
+func consents(log *circle.Log, m *wire.Unlock) bool {
+	c, err := m.Consent.Open()
+	return err == nil && log.IsOwner(c.Owner) && c.Home == m.Home && c.Spell == m.Spell.Name()
 }
 
 // hearGeneration learns which of several pieces a home of version 2 needs. Such a home pleads

@@ -46,7 +46,7 @@ func (s *shares) listShares(m *wire.ListShares, displaced bool) (page *wire.Shar
 func heldBeside(e *vault.Entry) (held []wire.Held) {
 	for _, d := range e.Displaced {
 		if d.Ticket != nil {
-			sound := d.Piece != nil && e.Sound()
+			sound := d.Piece != nil && e.Current()
 			held = append(held, wire.Held{Ticket: d.Ticket, Testimony: wire.Testimony{Sound: sound, Whole: sound && d.Piece.Whole}})
 		}
 	}
@@ -89,7 +89,9 @@ func (s *shares) restore(ctx context.Context, admin *org.Cert, m *wire.Restore) 
 	deposits.SetLimit(homesAtOnce)
 	for _, d := range r.Deposits {
 		deposits.Go(func() error {
-			if home, refusal := s.deposit(ctx, d, r.Once, func(*vault.Entry) {}); refusal == nil {
+			t, _ := d.Ticket.Peek() // The deposit checks it.
+			mark := func(e *vault.Entry) { e.Unproven = t.CanConsent() && slices.Contains(r.Lost, t.Home) }
+			if home, refusal := s.deposit(ctx, d, r.Once, mark); refusal == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				restored.Homes = append(restored.Homes, home)

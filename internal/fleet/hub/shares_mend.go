@@ -60,23 +60,34 @@ func (s *shares) mend(ctx context.Context, m *wire.Mend) {
 		return
 	}
 	a, b := s.askPart(ctx, partners[0], m.Home), s.askPart(ctx, partners[1], m.Home)
-	if a == nil || b == nil || a.Pair != b.Pair || !bytes.Equal(a.Ticket, b.Ticket) {
+	if a == nil || b == nil || a.Pair != b.Pair {
 		return
 	}
 	ticket, err := openTicket(a.Ticket)
-	if err != nil || ticket.Home != m.Home {
+	other, otherErr := openTicket(b.Ticket)
+	if err != nil || otherErr != nil || ticket.Home != m.Home || !bytes.Equal(ticket.Identity(), other.Identity()) {
 		return
+	}
+	self, piece, checked := org.KeyOf(s.key), share.Sum(a.Value, b.Value), false
+	for _, t := range []share.Ticket{ticket, other} { // A liar would show one that has no commitment.
+		known, right := t.Check(self, piece)
+		if known && !right {
+			s.log.Warn("one of two keepers gave a wrong part of a piece", "device", m.Home.Device.String(),
+				"keepers", []string{partners[0].hub.Addr, partners[1].hub.Addr})
+			return
+		}
+		checked = checked || right
 	}
 	r := s.store.open(m.Home.Circle)
 	defer s.store.release(r)
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
-	self := org.KeyOf(s.key)
 	err = s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		if !r.dossier().Log.Live(m.Home.Device) || !lacks(e, ticket.Generation) {
 			return false
 		}
 		e.Account.Hub, e.Account.Keepers = self, []org.Key{self, partners[0].hub.Key, partners[1].hub.Key}
-		e.Keep(share.Deposit{Ticket: a.Ticket, Piece: share.Sum(a.Value, b.Value)})
+		e.Keep(share.Deposit{Ticket: a.Ticket, Piece: piece})
+		e.Unchecked = !checked
 		return true
 	})
 	if err != nil {
@@ -123,7 +134,12 @@ func (s *shares) part(asker *peerLink, home share.Home) (*wire.Part, error) {
 	if between == nil {
 		return nil, errNoPart
 	}
-	secret, err := between.Secret(slices.Concat(asker.hub.Key[:], e.Ticket))
+	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
+	subject := ticket.Identity()
+	if between.Before4() {
+		subject = e.Ticket
+	}
+	secret, err := between.Secret(slices.Concat(asker.hub.Key[:], subject))
 	if err != nil {
 		return nil, err
 	}

@@ -24,11 +24,15 @@ const (
 )
 
 func testimony(e *vault.Entry) wire.Testimony {
-	if e == nil || !e.Sound() {
+	if e == nil || !e.Current() {
 		return wire.Testimony{}
 	}
 	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
-	return wire.Testimony{Sound: true, Whole: e.Piece.Whole, Generation: ticket.Generation, Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken}
+	return wire.Testimony{
+		Sound: e.Sound(), Whole: e.Piece.Whole, Generation: ticket.Generation,
+		Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken,
+		Unchecked: e.Unchecked, Unproven: e.Unproven,
+	}
 }
 
 // testify answers another hub.
@@ -84,10 +88,13 @@ func (s *shares) keepersVouch(ctx context.Context, home share.Home) (held bool) 
 	return held
 }
 
-// clearDoubt trusts a piece from a restored backup again, if the others vouch for it.
+// clearDoubt trusts a piece from a backup or the root key, if the others vouch for it.
 func (s *shares) clearDoubt(ctx context.Context, home share.Home) {
-	if e, _ := s.get(home); e != nil && e.Doubted && s.othersHold(ctx, home) {
-		_ = s.update(home, func(e *vault.Entry, _ bool) bool { e.Doubted = false; return true }) // Or it stays in doubt.
+	if e, _ := s.get(home); e != nil && (e.Doubted || e.Unproven) && s.othersHold(ctx, home) {
+		_ = s.update(home, func(e *vault.Entry, _ bool) bool { // Or it stays in doubt.
+			e.Doubted, e.Unproven = false, false
+			return true
+		})
 	}
 }
 
@@ -112,7 +119,7 @@ func (s *shares) advise(ctx context.Context, d *session) {
 			if answer.Sound && len(generations) == 1 {
 				m.Held = answer.Generation
 			}
-			if !answer.Sound || misshapen || answer.Unheard || len(generations) > 1 {
+			if !answer.Sound || misshapen || answer.Unheard || answer.Unchecked || len(generations) > 1 {
 				m.Lacking = append(m.Lacking, hub)
 			}
 		}
@@ -188,7 +195,7 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil || !kept && s.othersHold(ctx, home) {
 		return s.erase(home)
 	}
-	if e.Doubted {
+	if e.Doubted || e.Unproven {
 		s.clearDoubt(ctx, home)
 	} else if held := testimony(e); held.Sound && !held.Whole {
 		s.offerMend(ctx, &wire.Mend{Home: home, Generation: held.Generation})

@@ -1,6 +1,7 @@
 package hub_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -29,6 +30,7 @@ type guarded struct {
 	hubs       unlock.Hubs
 	request    unlock.Request
 	generation share.Generation
+	released   bool // its tickets are as 0.2.1 makes them
 }
 
 // guard sets the policy, stops some devices, and has the last take up the policy.
@@ -40,6 +42,7 @@ func guard(t *testing.T, o *hubtest.Org, devices ...*hubtest.Device) *guarded {
 	d := devices[len(devices)-1]
 	g := &guarded{Device: d, o: o, t: t, request: unlock.Request{Asker: org.NewKey()}}
 	g.hubs = unlock.Hubs{Network: o.Host(d.Name), Home: share.HomeOf(d.Log().ID(), d.ID), List: o.Admin.Hubs, Learn: func([]byte) {}}
+	g.request.Owner = func() (ed25519.PrivateKey, error) { return slices.Clone(d.Owner), nil }
 	g.renew(0)
 	return g
 }
@@ -53,6 +56,9 @@ func (g *guarded) deposit(broken share.Generation) error {
 	s := share.Derive([]byte{byte(g.generation)})
 	policy := must.Get(g.hubs.Policy(g.t.Context(), nil, false))
 	ticket := share.Ticket{Home: g.hubs.Home, Asker: org.KeyOf(g.request.Asker), Escrow: must.Get(s.Escrow(g.hubs.Home, policy.Escrow)), Generation: g.generation}
+	if !g.released {
+		ticket.Pieces = s.Commitments(g.hubs.List(), g.hubs.Home)
+	}
 	g.request.Plea = wire.Plea{Ticket: share.Sign(ticket, g.Key), Records: g.Log().Since(nil)}
 	g.request.Fits = func(other share.Share) bool { return other == s }
 	depositor := unlock.Depositor{Key: g.Key, Share: s, Ticket: g.request.Plea.Ticket, Seal: share.Seal{Closed: g.generation, Broken: broken}}

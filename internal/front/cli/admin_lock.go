@@ -82,6 +82,7 @@ func (c *adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
 			return e.result(map[string]int{"restored": homes}, func() {
 				e.printf("Restored the shares of %s.", text.Count(homes, "device"))
 				e.printf("If every hub lost a device's share, it must first try to unlock. Run this again for those that wake later.")
+				e.printf("The owner of such a device then runs `lockbox unlock`, and gives their phrase.")
 			})
 		})
 	})

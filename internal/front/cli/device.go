@@ -19,7 +19,11 @@ import (
 // deviceConfig returns what every use of a device's home starts from.
 func (e *env) deviceConfig() (device.Config, error) {
 	home, err := e.home(deviceRole)
-	return device.Config{Home: home, Version: version(), Secret: e.secret(), Reseal: resealMount, Logger: slog.New(slog.DiscardHandler)}, err
+	cfg := device.Config{Home: home, Version: version(), Secret: e.secret(), Reseal: resealMount, Logger: slog.New(slog.DiscardHandler)}
+	if !e.daemon { // Only a short-lived process may hold the phrase.
+		cfg.Phrase = e.ownerPhrase
+	}
+	return cfg, err
 }
 
 // joined is the result of init and join.

@@ -15,7 +15,7 @@ const formatVersion = 1
 
 // A Statement is one of the things that this package signs.
 type Statement interface {
-	Ticket | Locked | Account | Restoration | Mark
+	Ticket | Locked | Account | Restoration | Mark | Consent
 	domain() string
 	signer() [32]byte
 }

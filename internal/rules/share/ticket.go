@@ -34,6 +34,8 @@ type Ticket struct {
 	Escrow     []byte // the share, sealed to the root key
 	Policy     int64  // the time of the policy that it follows. No older one undoes it.
 	Generation Generation
+	// Pieces is empty in a ticket of 0.2.1 or earlier.
+	Pieces []Commitment
 }
 
 func (Ticket) domain() string     { return "lockbox share ticket\x00" }
@@ -98,6 +100,8 @@ type Restoration struct {
 	Deposits []Deposit
 	// Beside are members' other generations, to be kept beside the one that the hub then holds.
 	Beside []Deposit
+	// Lost are the homes whose shares the hubs could not give back. An eviction may have been lost with them.
+	Lost []Home
 }
 
 // MarshalCBOR leaves out an empty Beside, which a hub of 0.2.0 cannot read.

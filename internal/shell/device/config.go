@@ -27,6 +27,8 @@ type Config struct {
 	Secret identity.Secret
 	// Key, if set, spares a home under the hub policy from asking its keepers. See With.
 	Key *Key
+	// Phrase, if set, asks for the owner phrase, which a restored share needs at its first unlock.
+	Phrase func() (string, error)
 	// Reseal, if set, moves files that the caller has sealed under Device.LocalKey from one
 	// key to another. Start calls it, perhaps more than once, after the home gets new keys.
 	Reseal func(home disk.FS, from, to func(use string) []byte) error

@@ -70,6 +70,7 @@ func (e entrance) guard(ctx context.Context, h *home, keys *identity.Keys, log *
 	if err := keys.Guard(h.Rand, generation, e.policy); err != nil {
 		return err
 	}
+	keys.Ticket = committed(keys, e.hubs.List())
 	d := unlock.Depositor{Key: keys.Sign, Spell: spell, Share: keys.Share(), Ticket: keys.Ticket, Records: log.Since(nil)}
 	if generation == share.First { // Otherwise its first start has yet to put the store under the new key.
 		d.Seal.Closed = generation

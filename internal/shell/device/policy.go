@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -54,6 +55,7 @@ type Latch struct {
 	stalled  atomic.Pointer[error] // why the last renewal failed
 	cautions sync.Map
 	next     *identity.Keys // of a renewal that awaits the keepers; only follow uses it
+	unlodged bool           // some keeper lacks the newest ticket; likewise
 	// unsent is the signed word of the lock, until Close has delivered it.
 	unsent atomic.Pointer[share.Signed[share.Locked]]
 }
@@ -256,7 +258,11 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 	case keys.Ticket == nil:
 		return nil
 	case news && policy.NeedsHub(): // It was off for a while, unheard.
-		return l.save(func(keys *identity.Keys) error { return keys.SignTicket(policy) })
+		return l.save(func(keys *identity.Keys) error {
+			err := keys.SignTicket(policy)
+			keys.Ticket = committed(keys, hubs.List())
+			return err
+		})
 	case news:
 		d := l.depositor(keys)
 		d.Seal = share.Seal{Broken: keys.Generation}
@@ -272,9 +278,33 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 		_ = hubs.Withdraw(ctx, d)                                                       // A piece that stays opens nothing.
 		return nil
 	}
+	return l.replenish(ctx, hubs, m)
+}
+
+// replenish gives their pieces to the keepers that lack them, and to all if the ticket must change.
+func (l *Latch) replenish(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) error {
+	keys := l.d.keys.Load()
+	if ticket := committed(keys, hubs.List()); !bytes.Equal(ticket, keys.Ticket) {
+		// If it cannot be saved, the old ticket serves.
+		err := l.save(func(keys *identity.Keys) error { keys.Ticket = ticket; return nil })
+		keys, l.unlodged = l.d.keys.Load(), l.unlodged || err == nil
+	}
 	displaced := m.Held != 0 && m.Held != keys.Generation // by a copy of this home
-	_, err = hubs.Deposit(ctx, l.depositor(keys), func(hub org.Key) bool { return displaced || slices.Contains(m.Lacking, hub) })
+	_, err := hubs.Deposit(ctx, l.depositor(keys), func(hub org.Key) bool {
+		return l.unlodged || displaced || slices.Contains(m.Lacking, hub)
+	})
+	l.unlodged = l.unlodged && err != nil
 	return err
+}
+
+// committed returns the keys' ticket, with a commitment to the piece of each of today's keepers.
+func committed(keys *identity.Keys, list *org.HubList) share.Signed[share.Ticket] {
+	t, err := keys.Ticket.Peek()
+	if err != nil || keys.Sign == nil {
+		return keys.Ticket
+	}
+	t.Pieces = keys.Share().Commitments(list, t.Home)
+	return share.Sign(t, keys.Sign)
 }
 
 // save rewrites the keys with a change.

@@ -36,6 +36,7 @@ func (l *Latch) renew(ctx context.Context, hubs unlock.Hubs, policy *org.Notice)
 		if err := next.Guard(h.Rand, next.Generation.Next(h.Now()), policy); err != nil {
 			return err
 		}
+		next.Ticket = committed(&next, hubs.List())
 		if err := next.Save(h.Disk, identity.NextFile, h.Secret); err != nil {
 			return err
 		}

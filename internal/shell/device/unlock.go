@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -95,13 +96,16 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	if log, err := sidecar.ReadLog(c.Disk, g.Home().Circle); err == nil { // Only a hub that has lost the circle needs it.
 		r.Plea.Records = log.Since(nil)
 	}
+	if c.Phrase != nil {
+		r.Owner = c.ownerKey
+	}
 	if offline != nil {
 		r.Offline = *offline
 	} else if allowance != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, allowanceWait)
 		defer cancel()
-		r.Offline, r.Patience = min(allowance.Until.Sub(c.Now()), share.MaxAllowance), 0
+		r.Offline, r.Patience, r.Owner = min(allowance.Until.Sub(c.Now()), share.MaxAllowance), 0, nil
 	}
 	s, released, err := hubs.Fetch(ctx, r)
 	refusal, _ := errors.AsType[*unlock.Refusal](err)
@@ -123,6 +127,14 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	}
 	key.Share, key.Released = &s, released
 	return key, err
+}
+
+func (c Config) ownerKey() (ed25519.PrivateKey, error) {
+	phrase, err := c.Phrase()
+	if err != nil {
+		return nil, err
+	}
+	return circle.OwnerKey(phrase)
 }
 
 // keepers returns the way to a home's hubs, for use while the device is not running.

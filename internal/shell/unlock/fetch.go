@@ -49,16 +49,20 @@ type Request struct {
 	Offline time.Duration
 	Plea    wire.Plea
 	Fits    func(share.Share) bool
+	// Owner, if set, gives the owner key. It is called only if a restored share needs that.
+	Owner func() (ed25519.PrivateKey, error)
 	// Patience is how long to go on starting new rounds.
 	Patience time.Duration
 }
 
 // A Refusal reports that the hubs did not give a home its share.
 type Refusal struct {
-	Home    share.Home
-	Removed bool // a hub says that the device is not a member
-	lost    bool // a keeper has no piece
-	reasons map[string]error
+	Home     share.Home
+	Removed  bool      // a hub says that the device is not a member
+	unproven []org.Key // the hubs that want the owner's consent
+	noPhrase error
+	lost     bool // a keeper has no piece
+	reasons  map[string]error
 }
 
 func (r *Refusal) Error() string {
@@ -68,6 +72,11 @@ func (r *Refusal) Error() string {
 	advice := "connect to the network and try again"
 	if r.lost {
 		advice = "if this lasts, ask an admin to run `lockbox admin restore-shares`"
+	}
+	if r.noPhrase != nil {
+		advice = r.noPhrase.Error()
+	} else if r.unproven != nil {
+		advice = "run `lockbox unlock`, and give the owner phrase"
 	}
 	var reasons []string
 	for _, addr := range slices.Sorted(maps.Keys(r.reasons)) {
@@ -83,10 +92,12 @@ func (r *Refusal) Error() string {
 type fetch struct {
 	Hubs
 	Request
-	pieces  map[org.Key]share.Piece
-	once    bool
-	misfit  bool // enough pieces have come, and gave no share that fits
-	refusal Refusal
+	pieces    map[org.Key]share.Piece
+	once      bool
+	consent   share.Signed[share.Consent]
+	consentTo []org.Key
+	misfit    bool // enough pieces have come, and gave no share that fits
+	refusal   Refusal
 }
 
 // Fetch returns the share, and whether the root key allowed it to a removed
@@ -104,7 +115,7 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 		if ctx.Err() != nil {
 			return s, false, ctx.Err()
 		}
-		again := h.List().Replaces(list)
+		again := f.getConsent() || h.List().Replaces(list)
 		// They are of an earlier share. Only a plea tells the keepers, and so the root key, of this one.
 		if len(f.pieces) >= share.Needed(list) && !f.once {
 			clear(f.pieces)
@@ -113,11 +124,29 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 		if again {
 			continue
 		}
-		if f.refusal.Removed || time.Now().After(deadline) {
+		if f.refusal.Removed || f.refusal.noPhrase != nil || time.Now().After(deadline) {
 			return s, false, &f.refusal
 		}
 		pace.Sleep(ctx, pace.Jitter(roundPause))
 	}
+}
+
+// getConsent reports whether the owner's consent is now at hand for a hub that has not had it.
+func (f *fetch) getConsent() bool {
+	if f.Owner == nil || f.refusal.Removed || len(f.refusal.unproven) == len(f.consentTo) {
+		return false
+	}
+	if f.consent == nil {
+		owner, err := f.Owner()
+		if err != nil {
+			f.refusal.noPhrase = err
+			return false
+		}
+		f.consent = share.Sign(share.Consent{Owner: org.KeyOf(owner), Home: f.Home, Spell: f.Spell.Name()}, owner)
+		clear(owner)
+	}
+	f.consentTo = slices.Clone(f.refusal.unproven)
+	return true
 }
 
 // useUp takes the rest of a release's pieces, so that none is left for a second unlock.
@@ -168,6 +197,9 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 		case a := <-answers:
 			if running--; a.err != nil {
 				f.refusal.Removed = f.refusal.Removed || a.release != nil && a.release.Removed
+				if wire.Refused(a.err, wire.Unproven) && !slices.Contains(f.refusal.unproven, a.hub.Key) {
+					f.refusal.unproven = append(f.refusal.unproven, a.hub.Key)
+				}
 				if slices.Contains(kept, a.hub) {
 					f.refusal.reasons[a.hub.Addr], f.refusal.lost = a.err, f.refusal.lost || a.release != nil
 				}
@@ -190,6 +222,9 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 
 func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub) (*wire.Conn, *wire.Release, error) {
 	hello := &wire.Unlock{Hubs: wire.ListDigest(list), Home: f.Home, Spell: f.Spell, Offline: uint32((f.Offline + time.Second - 1) / time.Second)}
+	if slices.Contains(f.consentTo, hub.Key) {
+		hello.Consent = f.consent
+	}
 	return wire.Open[wire.Release](ctx, f.Network, f.Asker, hub, nil, hello, f.Learn)
 }
 

@@ -53,14 +53,14 @@ func (e *Entry) Keep(d share.Deposit) {
 	}
 }
 
-// KeepBeside takes a member's deposit as a displaced piece, if the entry's own is sound and of the
+// KeepBeside takes a member's deposit as a displaced piece, if the entry's own is current and of the
 // same kind. It pushes out no other, since any of those may be the one that is in use.
 func (e *Entry) KeepBeside(d share.Deposit) (kept bool) {
 	ticket, _ := d.Ticket.Peek()
 	held, _ := e.Ticket.Peek()
 	beside := Displaced{ticket.Generation, &d.Piece, d.Ticket}
 	switch i := e.findDisplaced(ticket.Generation); {
-	case !e.Sound() || e.Piece.Whole != d.Piece.Whole || held.Generation == ticket.Generation:
+	case !e.Current() || e.Piece.Whole != d.Piece.Whole || held.Generation == ticket.Generation:
 		return false
 	case i >= 0:
 		e.Displaced[i] = beside

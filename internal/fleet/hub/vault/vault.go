@@ -46,6 +46,10 @@ type Entry struct {
 	Doubted bool
 	// Displaced has the home's other generations, oldest first.
 	Displaced []Displaced
+	// Unproven says that the root key remade the piece of a lost share, and the owner has not consented since.
+	Unproven bool
+	// Unchecked says that the piece was made from parts, and no commitment covered it.
+	Unchecked bool
 }
 
 // MarshalCBOR leaves out an empty list of displaced pieces.
@@ -58,7 +62,10 @@ func (e *Entry) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, 
 func (e *Entry) Erase() { e.Ticket = nil; e.DropPiece() }
 
 // DropPiece forgets the piece and those that it displaced, but not the ticket.
-func (e *Entry) DropPiece() { e.Piece, e.Once, e.Doubted, e.Displaced = nil, 0, false, nil }
+func (e *Entry) DropPiece() {
+	e.Piece, e.Once, e.Displaced = nil, 0, nil
+	e.Doubted, e.Unproven, e.Unchecked = false, false, false
+}
 
 // MadeFor reports whether the last deposit was with a hub that has some key. A hub of
 // 0.2.0 noted only the keys of all the keepers.
@@ -67,7 +74,10 @@ func (e *Entry) MadeFor(hub org.Key) bool {
 }
 
 // Sound reports whether there is a piece that a member may have.
-func (e *Entry) Sound() bool { return e.Piece != nil && !e.Doubted && e.Once == 0 }
+func (e *Entry) Sound() bool { return e.Current() && !e.Unproven }
+
+// Current is Sound, but for the owner's consent.
+func (e *Entry) Current() bool { return e.Piece != nil && !e.Doubted && e.Once == 0 }
 
 // A Vault is safe for concurrent use.
 type Vault struct {

@@ -113,6 +113,7 @@ const (
 	Denied                      // every hub would say the same
 	Unreachable                 // the other end of a relay is not there
 	Replaced                    // a newer connection has the same key
+	Unproven                    // the piece needs the owner's consent
 )
 
 // Refusal answers a hello or a call that the hub will not serve.

@@ -9,12 +9,18 @@ import (
 
 // Unlock is a locked home's hello, under its asker's key. The hub answers Release.
 type Unlock struct {
-	_       struct{} `cbor:",toarray"`
-	Hubs    []byte   // as in Attach
+	Hubs    []byte // as in Attach
 	Home    share.Home
 	Spell   share.Spell
-	Offline uint32 // seconds for which the home means to keep the share on its disk
+	Offline uint32                      // seconds for which the home means to keep the share on its disk
+	Consent share.Signed[share.Consent] // only for a hub that has asked for it
 }
+
+// MarshalCBOR leaves out an empty consent.
+func (m Unlock) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 4) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Unlock) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 4) }
 
 // Release answers Unlock. If it has no piece, the home sends a Plea.
 type Release struct {
@@ -101,6 +107,8 @@ type Testimony struct {
 	Generation share.Generation
 	Unheard    bool             // it has no word on that generation's seal
 	Broken     share.Generation // as in its seal
+	Unchecked  bool             // the piece was made from other hubs' parts, and may be wrong
+	Unproven   bool             // it would be sound, but awaits the owner's consent
 }
 
 // MarshalCBOR leaves out a generation of zero.
