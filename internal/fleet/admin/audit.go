@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -19,11 +20,13 @@ const (
 	auditDomain = "lockbox audit\x00"
 	// auditFormat is that of new reports. Format 1 has only the evictions, and
 	// calls one complete when no member is left to wait for.
-	auditFormat = 4
+	auditFormat = 5
 	// sealsFormat is the first whose lock rows allow for keys that have been on the disk.
 	sealsFormat = 3
 	// unconfirmedFormat is the first that does not take a removed device's silence to mean that it never heard.
 	unconfirmedFormat = 4
+	// datesFormat is the first whose lock rows count runs, and believe no time that is later than the report.
+	datesFormat = 5
 )
 
 // The kinds of row in a report.
@@ -96,7 +99,11 @@ func (fl *Fleet) Audit(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows := []Row{reportRow(fl.self.cert, auditFormat, stamp(time.Now().Unix()))}
+	now := time.Unix(time.Now().Unix(), 0)
+	if heard != nil {
+		heard.at, c.partial = now, cmp.Or(c.partial, heard.partial())
+	}
+	rows := []Row{reportRow(fl.self.cert, auditFormat, stamp(now.Unix()))}
 	if c.partial != nil {
 		for _, hub := range c.partial.Absent {
 			rows = append(rows, absentRow(hub))

@@ -63,7 +63,7 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	heard, err := verifyTestimony(root, body)
+	heard, err := verifyTestimony(root, first.Time, body)
 	if err != nil {
 		return Verdict{}, err
 	}

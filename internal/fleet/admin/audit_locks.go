@@ -87,11 +87,12 @@ func (t *testimony) rows(format int, dossiers []*dossier.Dossier) []Row {
 }
 
 // verifyTestimony reads back what rows wrote.
-func verifyTestimony(root org.Key, rows []Row) (t *testimony, err error) {
+func verifyTestimony(root org.Key, made string, rows []Row) (t *testimony, err error) {
 	for _, row := range rows {
 		switch {
 		case row.Kind == rowHubs && t == nil:
 			t = &testimony{accounts: map[share.Home][]share.Signed[share.Account]{}}
+			t.at, _ = time.Parse(time.RFC3339, made) // A bad one fails the comparison of rows.
 			if t.list, err = org.ParseHubList(decode(row.Evidence)); err != nil || t.list.Root != root {
 				return nil, errors.New("the report's hub list is not this organisation's")
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
@@ -68,6 +69,7 @@ func (c *census) add(hub *wire.Caller, listings []dossier.Listing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range listings {
+		l = l.AsOf(time.Now())
 		one := c.circles[l.Circle]
 		if one == nil {
 			one = &counted{Listing: l}

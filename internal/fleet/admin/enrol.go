@@ -82,9 +82,11 @@ type Enrolment struct {
 	Expires time.Time `json:"expires,omitzero"`
 	State   string    `json:"state"`
 	Started bool      `json:"started"` // the user has a member, or has had one since
+	// Unknown says that the hubs have no sign of a start, but may have lost one, or that its keepers may be absent.
+	Unknown bool `json:"start_unknown,omitempty"`
 }
 
-// NeverStarted reports whether someone who is still expected has yet to reach a hub.
+// NeverStarted reports whether someone who is still expected is not known to have reached a hub.
 func (e Enrolment) NeverStarted() bool { return !e.Started && e.State != EnrolmentEnded }
 
 // Enrolments lists a user's enrolments or, with no user, everyone's. The error
@@ -102,7 +104,11 @@ func (st *Staff) Enrolments(ctx context.Context, user string) ([]Enrolment, erro
 		return nil, err
 	}
 	partial, _ := errors.AsType[*Partial](err)
-	return describeEnrolments(known, devices), partial.Err()
+	list, m := describeEnrolments(known, devices), st.pool.recallWithout(ctx, partial)
+	for i := range list {
+		list[i].Unknown = !list[i].Started && (partial.couldHideACircle() || m.postdates(known[i:i+1]))
+	}
+	return list, partial.Err()
 }
 
 func describeEnrolments(entries []register.Entry, devices []Device) []Enrolment {

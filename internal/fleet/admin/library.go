@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -208,7 +209,7 @@ func (lib *library) dossier(id circle.ID) *dossier.Dossier {
 func (lib *library) merge(u dossier.Update) *dossier.Dossier {
 	for {
 		old := lib.dossier(u.Circle)
-		next, _, _ := old.Merge(lib.self.cert.Root, u)
+		next, _, _ := old.Merge(lib.self.cert.Root, u.AsOf(time.Now()))
 		lib.mu.Lock()
 		current := lib.dossiers[u.Circle]
 		if current == nil || current == old {

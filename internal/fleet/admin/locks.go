@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -40,6 +41,9 @@ type Lock struct {
 	LastRefused  time.Time `json:"last_refused,omitzero"`
 	Pieces       int       `json:"pieces"` // hubs that hold one
 	Summary      string    `json:"summary"`
+	// Answered and Silent are the addresses of the hubs that were asked.
+	Answered []string `json:"answered"`
+	Silent   []string `json:"silent,omitempty"`
 	// UnlockedSince is yes, no or unknown, if a time was asked about.
 	UnlockedSince string `json:"unlocked_since,omitempty"`
 	Answer        string `json:"answer,omitempty"` // the same, as a sentence
@@ -60,8 +64,16 @@ func (l Lock) Since(lost time.Time) (Lock, error) {
 // testimony is the hubs' signed accounts of some homes.
 type testimony struct {
 	list     *org.HubList
-	absent   []string // addresses
+	at       time.Time // when they were taken
+	absent   []string  // addresses
 	accounts map[share.Home][]share.Signed[share.Account]
+}
+
+func (t *testimony) partial() *Partial {
+	if t.absent == nil {
+		return nil
+	}
+	return &Partial{Absent: t.absent, Hubs: len(t.list.Hubs)}
 }
 
 // add keeps one account from each listed hub, if its signature is good.
@@ -95,7 +107,7 @@ func (lk *Locking) testify(ctx context.Context, homes []share.Home) (*testimony,
 		}
 		return all, nil
 	})
-	t := &testimony{list: lk.lists.Hubs(), accounts: map[share.Home][]share.Signed[share.Account]{}}
+	t := &testimony{list: lk.lists.Hubs(), at: time.Now(), accounts: map[share.Home][]share.Signed[share.Account]{}}
 	for _, r := range replies {
 		for _, held := range r.value.Held {
 			t.add(held.Account)
@@ -115,16 +127,29 @@ func (t *testimony) lock(d *dossier.Dossier, device circle.Device, contact time.
 		account, _ := signed.Peek() // add has checked it.
 		accounts = append(accounts, account)
 	}
-	f := share.Judge(t.list, d.Log.ID(), func(key org.Key) bool {
+	answered := func(key org.Key) bool {
 		return !slices.ContainsFunc(t.list.Hubs, func(h org.Hub) bool { return h.Key == key && slices.Contains(t.absent, h.Addr) })
-	}, accounts).WithContact(share.At(contact))
+	}
+	var f share.Finding
+	if format < datesFormat {
+		f = share.Judge(t.list, d.Log.ID(), answered, accounts)
+		f.Unended = 0
+	} else {
+		f = share.JudgeAt(share.At(t.at), t.list, d.Log.ID(), answered, accounts)
+	}
+	f = f.WithContact(share.At(contact))
 	l := Lock{
 		User: d.User(), Circle: d.Log.ID().String(), Device: device.Name, DeviceID: device.ID.String(), Pieces: f.Pieces, finding: f,
 		LockedSince: f.LockedSince().Time(), LastRelease: f.Released.Time(), Confirmed: f.Locked.Time(),
 		OfflineUntil: f.Offline.Time(), LastRefused: f.Refused.Time(),
 	}
 	state, sentences := summarise(f, format, func(t share.Time) string { return t.Time().In(zone).Format("2 Jan 2006, 15:04:05 MST") })
-	l.State, l.Summary = state, strings.Join(sentences, " ")
+	l.State, l.Summary, l.Silent = state, strings.Join(sentences, " "), t.absent
+	for _, hub := range t.list.Hubs {
+		if !slices.Contains(t.absent, hub.Addr) {
+			l.Answered = append(l.Answered, hub.Addr)
+		}
+	}
 	return l
 }
 
@@ -170,5 +195,5 @@ func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, er
 		}
 		locks = append(locks, heard.lock(t.Dossier, t.device, contact, auditFormat, time.Local))
 	}
-	return locks, partial.Err()
+	return locks, cmp.Or(partial, heard.partial()).Err()
 }

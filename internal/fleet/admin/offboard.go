@@ -166,6 +166,11 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	if err := work.Wait(); err != nil {
 		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
 	}
+	for _, l := range leavers {
+		if l.Partial.couldHideACircle() {
+			return fmt.Errorf("the order stands, but some devices may NOT be evicted until hubs return: %w", l.Partial)
+		}
+	}
 	var partial *Partial
 	for _, l := range leavers {
 		if partial = cmp.Or(partial, l.Partial); slices.ContainsFunc(l.Evictions, func(e Eviction) bool { return e.State == Pending }) {

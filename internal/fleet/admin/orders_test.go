@@ -30,8 +30,8 @@ func TestOneOffboardingClosesACircleThatTheHubsHadLost(t *testing.T) {
 		o.Admin.Connect()
 		o.Pass(10 * time.Second)
 		o.Start(tablet)
-		if n := len(desk.Log().Members()) + len(tablet.Log().Members()); n > 0 {
-			t.Errorf("their logs have %d members", n)
+		if desk.Log().Live(desk.ID) || tablet.Log().Live(tablet.ID) {
+			t.Error("one of them has not heard of its eviction")
 		}
 		o.Pass(5 * time.Minute)
 		if wantConnected(t, rehired); rehired.Offboarded.Load() {
@@ -64,6 +64,18 @@ func TestAnOrderSparesAnEnrolmentThatItMayNotCover(t *testing.T) {
 		back := found(o, "back", o.Unlisted("ann"))
 		if o.Pass(5 * time.Minute); back.Offboarded.Load() || !back.Log().Live(back.ID) {
 			t.Error("its circle is closed")
+		}
+	})
+}
+
+func TestNobodyIsSaidNeverToHaveStartedAfterALoss(t *testing.T) {
+	eachLoss(t, func(t *testing.T, o *hubtest.Org, prepare func() func()) {
+		file, lose := enrol(t, o, "ann", time.Hour), prepare()
+		found(o, "desk", file).Stop()
+		lose()
+		enrol(t, o, "bob", time.Hour)
+		if list := must.Get(o.Admin.Staff.Enrolments(t.Context(), "")); !list[0].Unknown || list[1].Unknown {
+			t.Errorf("the enrolments are %+v", list)
 		}
 	})
 }

@@ -189,6 +189,15 @@ var answers = map[string]string{
 	share.Unknown: "The records do not show that it was locked, with nothing on its disk to open it, from then on.",
 }
 
+// Sources says whose records the lock rests on.
+func (l Lock) Sources() string {
+	sentence := "This is from the records of " + strings.Join(l.Answered, ", ") + "."
+	if l.Silent != nil {
+		sentence += " No answer came from " + strings.Join(l.Silent, ", ") + "."
+	}
+	return sentence
+}
+
 // summarise puts a finding into sentences, as a report of some format has them.
 func summarise(f share.Finding, format int, at func(share.Time) string) (state string, sentences []string) {
 	say := func(format string, args ...any) { sentences = append(sentences, fmt.Sprintf(format, args...)) }
@@ -207,9 +216,14 @@ func summarise(f share.Finding, format int, at func(share.Time) string) (state s
 	case f.Offline != 0:
 		state = Offline
 		say("Unknown: it was allowed to unlock without a hub until %s, and has not said that the share is off its disk.", at(f.Offline))
+	case f.Misdated:
+		say("Unknown: a hub has dated an unlock in the future, so its clock has been wrong.")
 	case f.Opened != 0 && f.Locked == 0:
 		state = Unconfirmed
 		say("It was running or being unlocked at %s, and has not confirmed that it has locked since.", at(f.Opened))
+	case f.Unended != 0:
+		say("Unknown: it was running at %s, and that run never said that it ended. "+
+			"It may have crashed or lost power, or the later runs may be those of an image of its disk.", at(f.Unended))
 	case f.Absent > 0:
 		say("Unknown: %s that may have records of it did not answer.", text.Count(f.Absent, "hub"))
 	case f.Opened == 0:

@@ -10,15 +10,14 @@ import (
 
 // noteCondition keeps what a device says of itself, if that is news.
 func (s *session) noteCondition(c *dossier.Condition) {
-	old := s.room.dossier().Contact(s.device).Condition
+	old := s.room.dossier().AsOf(time.Now()).Contact(s.device).Condition
 	if !c.Valid() || c.Same(old) {
 		return
 	}
-	now := time.Now()
-	if c.Stamp = now.UnixNano(); old != nil { // Another hub's clock may be ahead.
+	if c.Stamp = s.room.store.peers.pauses.sentAt().UnixNano(); old != nil { // Another hub's clock may be ahead.
 		c.Stamp = max(c.Stamp, old.Stamp+1)
 	}
-	_ = s.room.merge(dossier.Update{Contacts: []dossier.Contact{{Device: s.device, Time: now.Unix(), Condition: c}}}, nil) // A contact is never refused.
+	_ = s.room.merge(dossier.Update{Contacts: []dossier.Contact{{Device: s.device, Time: s.heard.Time, Condition: c}}}, nil) // A contact is never refused.
 }
 
 // tellRequests says which members are asking for a new phrase, unless the device

@@ -85,6 +85,7 @@ type server struct {
 	shares   *shares
 	memory   *vault.Memory
 	metrics  metrics
+	pauses   pauses
 
 	ready    atomic.Bool
 	devices  atomic.Int64
@@ -120,6 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.register, err = register.Open(cfg.Disk, hubs.Root); err != nil {
 		return err
 	}
+	s.register.Entered = s.logNotice
 	if s.list, err = openListFile(cfg.Disk, hubs, s.register, s.log); err != nil {
 		return err
 	}
@@ -155,6 +157,7 @@ func Run(ctx context.Context, cfg Config) error {
 				s.log.Warn("cannot listen on UDP, so devices will come back more slowly, and more of those behind NATs will be relayed", "err", err)
 			}
 		})
+		parts.Go(func() { s.pauses.follow(ctx) })
 		parts.Go(func() { s.followList(ctx) })
 		parts.Go(func() { s.followRegister(ctx) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.adviseAll) })

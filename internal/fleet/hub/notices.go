@@ -3,6 +3,7 @@ package hub
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,35 @@ func (s *server) followRegister(ctx context.Context) {
 		pace.Poke(s.list.unsaved)
 		s.peers.toAll(&wire.CompareNotices{Sum: s.register.Sum()})
 		pace.Sleep(ctx, bellPause)
+	}
+}
+
+// logNotice records an admin's act, by whichever way it has reached this hub.
+func (s *server) logNotice(n *org.Notice) {
+	log := s.log
+	if n.Admin != nil {
+		log = log.With("admin", n.Admin.Name)
+	}
+	if n.Time != 0 {
+		log = log.With("signed", time.Unix(n.Time, 0).UTC().Format(time.RFC3339))
+	}
+	switch n.Kind {
+	case org.Certified:
+		log.Info("the root key appointed an admin", "key", n.Admin.Key.String())
+	case org.Enrolled:
+		for _, u := range n.Users {
+			log.Info("admin enrolled a user", "user", u.Name, "enrolment", u.Key.String())
+		}
+	case org.Ended:
+		log.Info("admin ended enrolments", "user", n.User)
+	case org.Offboarded:
+		log.Info("admin offboarded a user", "user", n.User)
+	case org.Ruled:
+		log.Info("the root key set the unlock policy", "needs_hubs", n.NeedsHub())
+	case org.Released:
+		log.Info("the root key released a removed device", "user", n.User, "device", n.Keys[0].String())
+	case org.Listed, org.Relisted:
+		log.Info("the root key signed a hub list", "serial", n.List.Serial, "revoked_admins", fmt.Sprint(n.List.Revoked))
 	}
 }
 

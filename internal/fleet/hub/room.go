@@ -47,7 +47,9 @@ func (r *room) queued() *circle.Log {
 func (r *room) merge(u dossier.Update, from *peerLink) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	next, news, err := r.dossier().Merge(r.store.root, u)
+	now := time.Now()
+	r.current.Store(r.dossier().AsOf(now)) // This hub's own clock may have been put right.
+	next, news, err := r.dossier().Merge(r.store.root, u.AsOf(now))
 	r.commit(next, news, from)
 	return err
 }
@@ -91,7 +93,7 @@ func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, err
 
 // contactNow describes a message that has just come from a device.
 func (r *room) contactNow(device circle.DeviceID) dossier.Contact {
-	now := time.Now().Unix()
+	now := r.store.peers.pauses.sentAt().Unix()
 	if removed, _ := r.dossier().Log.Device(device); isGone(removed) {
 		now++ // Rounded up, so that it shows as later than the removal, of which the device has been told.
 	}

@@ -55,8 +55,9 @@ type session struct {
 	guarded atomic.Bool  // its keys need its share
 	asking  atomic.Int32 // vouchers that it waits for
 
-	watching bool // it is attached to another hub
-	skipped  int  // beats in a row; only the store's beat uses it
+	watching bool            // it is attached to another hub
+	skipped  int             // beats in a row; only the store's beat uses it
+	heard    dossier.Contact // its last message whose date is known; only its reader uses it
 	leasing  sync.Mutex
 	lease    *wire.Lease // as last sent
 
@@ -163,8 +164,8 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	}
 	// A message is a contact, and so is a member's hanging up. The hub's own wait is none, and nor
 	// is what answers a removal, which may be the kernel of a device that has died.
-	heard := d.room.contactNow(device)
-	defer func() { d.room.touch(heard) }()
+	d.heard = d.room.contactNow(device)
+	defer func() { d.room.touch(d.heard) }()
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
 	if !d.watching {
@@ -175,16 +176,16 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	allowance := rate.NewLimiter(messagesPerSecond, messageBurst)
 	for read, current := time.Now(), time.Now(); ; {
 		// A device that only changes hubs is no news to the disk of every hub.
-		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)) > contactEvery {
-			d.room.touch(heard)
+		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)).Abs() > contactEvery {
+			d.room.touch(d.heard)
 		}
 		call, m, err := c.Read()
-		// After a pause of its own, the hub cannot tell when what it reads was sent.
+		// After a long wait for the disk, the hub cannot tell when what it reads was sent.
 		if time.Since(read) > 2*devicePatience {
 			current = time.Now().Add(wire.BeatEvery)
 		}
 		if read = time.Now(); !read.Before(current) && (err == nil || d.seated.Load() && !errors.Is(err, os.ErrDeadlineExceeded)) {
-			heard = d.room.contactNow(device)
+			d.heard = d.room.contactNow(device)
 		}
 		if err != nil || allowance.Wait(ctx) != nil {
 			return nil

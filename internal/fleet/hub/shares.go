@@ -123,7 +123,8 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		default:
 			release.Piece = e.Piece
 		}
-		if e.Account.Released, e.Account.Offline = (share.Opening{Spell: m.Spell.Name(), Time: now()}), 0; offline > 0 {
+		s.noteOpening(&e.Account, &e.Account.Released, m.Spell)
+		if e.Account.Offline = 0; offline > 0 {
 			e.Account.Offline = share.At(time.Now().Add(offline))
 		}
 		if offline > 0 || release.Once { // The home keeps either on its disk.
@@ -233,7 +234,8 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	}
 	s.wanted.Delete(m.Home) // It may be renewing.
 	running := func(e *vault.Entry) {
-		e.Account.Running, e.Account.Seal = share.Opening{Spell: m.Spell.Name(), Time: now()}, e.Account.Seal.Merge(m.Seal)
+		s.noteOpening(&e.Account, &e.Account.Running, m.Spell)
+		e.Account.Seal = e.Account.Seal.Merge(m.Seal)
 		if m.Seal.Broken != 0 {
 			e.Account.Seal = e.Account.Seal.Break(m.Seal.Broken)
 		}
@@ -326,6 +328,33 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 	return t.Home, refusal
 }
 
+// noteOpening sets one of an account's openings, and makes it the last even if the clock has been ahead.
+func (s *shares) noteOpening(a *share.Account, which *share.Opening, spell share.Spell) {
+	at := now()
+	a.Released.Time, a.Running.Time = min(a.Released.Time, at-1), min(a.Running.Time, at-1)
+	*which, a.Paused = share.Opening{Spell: spell.Name(), Time: at}, share.At(s.pauses.recent())
+}
+
+// noteRuns takes a device's word on its runs.
+func (s *shares) noteRuns(c *wire.Conn, device circle.DeviceID, m *wire.Runs) *wire.Refusal {
+	begins, kept := m.Current != share.Run{}, false
+	err := s.update(share.HomeOf(m.Circle, device), func(e *vault.Entry, known bool) bool {
+		e.Account.End(m.Ended)
+		if begins {
+			e.Account.Begin(m.Current, now())
+		}
+		kept = known
+		return known
+	})
+	if err != nil {
+		return s.failed(err)
+	} else if begins && !kept {
+		return errNoPiece
+	}
+	c.Write(0, &wire.Done{})
+	return nil
+}
+
 // report notes that a home has locked. It may have been evicted.
 func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
 	locked, err := m.Locked.Open()
@@ -338,6 +367,7 @@ func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
 			return false
 		}
 		e.Account.Locked, e.Account.Heard, e.Account.Seal = m.Locked, now(), e.Account.Seal.Merge(locked.Seal)
+		e.Account.End(locked.Ended)
 		return true
 	})
 	if err != nil {

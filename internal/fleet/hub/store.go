@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/fleet/hub/wal"
@@ -71,7 +72,7 @@ func (s *store) replay(entry []byte, afterDamage bool) error {
 	if afterDamage || call == unverified {
 		merge = r.dossier().Merge
 	}
-	next, news, err := merge(s.root, push.Update)
+	next, news, err := merge(s.root, push.Update.AsOf(time.Now()))
 	next, news = s.orphans.rejoin(s.root, next, news)
 	if errors.Is(err, circle.ErrMissingParent) {
 		s.orphans.add(r.id, push.Update.Records)

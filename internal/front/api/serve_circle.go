@@ -59,6 +59,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		status.notePhraseRequests(now, hub.Requests())
 		status.noteRefusal(now, hub.Status().Err)
 	}
+	status.noteOffboarding(s.device.Latch().OffboardedBy())
 	status.noteIgnoring(s.device.IgnoreReport())
 	return status, nil
 }

@@ -128,6 +128,13 @@ func (s *Status) noteRefusal(known device.Safety, hubErr error) {
 	}
 }
 
+// noteOffboarding says why a device has left, if it did so on an admin's order.
+func (s *Status) noteOffboarding(admin string) {
+	if admin != "" {
+		s.Safe, s.Verdict = false, "The admin "+text.Safe(admin)+" has offboarded this user. "+s.Verdict
+	}
+}
+
 func label(known device.Safety, id circle.DeviceID) string { return text.Safe(known.Log.Label(id)) }
 
 func noOwner(log *circle.Log) []string {

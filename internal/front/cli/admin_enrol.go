@@ -97,7 +97,7 @@ type adminEnrolmentsCmd struct {
 
 type enrolmentsListCmd struct {
 	User         string `arg:"" optional:"" help:"Only this user's."`
-	NeverStarted bool   `help:"Only those of people none of whose devices has reached a hub."`
+	NeverStarted bool   `help:"Only those of people none of whose devices is known to have reached a hub."`
 }
 
 func (c *enrolmentsListCmd) Run(ctx context.Context, e *env) error {
@@ -115,6 +115,8 @@ func (c *enrolmentsListCmd) Run(ctx context.Context, e *env) error {
 				started := "no"
 				if one.Started {
 					started = "yes"
+				} else if one.Unknown {
+					started = "unknown"
 				}
 				rows = append(rows, []string{one.User, one.ID[:16], one.By, date(one.Time, "unknown"), date(one.Expires, "never"), one.State, started})
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
@@ -43,14 +44,28 @@ type hubsListCmd struct{}
 func (hubsListCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		hubs := a.Fleet.Health(ctx)
-		return e.result(hubs, func() { printHubs(e, hubs) })
+		var unready []string
+		for _, h := range hubs {
+			if h.State != "ready" {
+				unready = append(unready, h.Addr)
+			}
+		}
+		err := e.result(hubs, func() { printHubs(e, hubs) })
+		if err == nil && unready != nil {
+			err = waitError(fmt.Errorf("not ready: %s", strings.Join(unready, ", ")))
+		}
+		return err
 	})
 }
 
 func printHubs(e *env, hubs []admin.HubHealth) {
 	var rows [][]string
 	for _, h := range hubs {
-		rows = append(rows, []string{h.Addr, h.State, fmt.Sprint(h.Devices), fmt.Sprint(h.Circles), fmt.Sprint(h.Peers), h.Error})
+		counts := []string{fmt.Sprint(h.Devices), fmt.Sprint(h.Circles), fmt.Sprint(h.Peers)}
+		if h.Error != "" {
+			counts = []string{"?", "?", "?"}
+		}
+		rows = append(rows, slices.Concat([]string{h.Addr, h.State}, counts, []string{h.Error}))
 	}
 	e.table([]string{"HUB", "STATE", "DEVICES", "CIRCLES", "PEERS"}, rows)
 }

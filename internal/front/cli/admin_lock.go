@@ -124,6 +124,9 @@ func (c *adminLocksCmd) Run(ctx context.Context, e *env) error {
 					e.printf("  %s", l.Summary)
 				}
 				e.printf("\n%s", admin.NotCovered)
+				if len(locks) > 0 {
+					e.printf("%s", locks[0].Sources())
+				}
 			})
 		})
 	})

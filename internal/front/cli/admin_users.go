@@ -81,6 +81,8 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 func hubContact(online bool, last time.Time) string {
 	if online {
 		return "online"
+	} else if last.IsZero() {
+		return "none on record" // The hubs may have lost it.
 	}
 	return text.Ago(last, time.Now())
 }

@@ -37,6 +37,7 @@ func Console(a *admin.Admin) http.Handler {
 	s.page("/staff", c.staff)
 	s.page("/fleet", c.fleet)
 	s.download("/audit", c.audit)
+	s.page("/partial", c.partialAudit)
 	return s
 }
 
@@ -80,15 +81,30 @@ func (c console) fleet(r *http.Request) (page, error) {
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) error {
 	report, err := c.admin.Fleet.Audit(r.Context())
-	if _, err = admin.SplitPartial(err); err != nil { // A partial report says so itself.
+	partial, err := admin.SplitPartial(err)
+	if err != nil {
 		return err
 	}
-	name, write := "lockbox-audit.csv", report.WriteCSV
+	name, format, write := "lockbox-audit", "csv", report.WriteCSV
 	if r.URL.Query().Get("format") == "json" {
-		name, write = "lockbox-audit.json", report.WriteJSON
+		format, write = "json", report.WriteJSON
 	}
-	attach(w, name, write)
+	if partial != nil && !r.URL.Query().Has("partial") {
+		w.Header().Set("Location", address("partial", "format", format))
+		w.WriteHeader(http.StatusSeeOther)
+		return nil
+	} else if partial != nil {
+		name += "-partial"
+	}
+	attach(w, name+"."+format, write)
 	return nil
+}
+
+// partialAudit warns of a report that lacks some hubs, before it is downloaded.
+func (c console) partialAudit(r *http.Request) (page, error) {
+	_, err := c.admin.Locking.Policy(r.Context()) // Only who answers matters.
+	partial, err := admin.SplitPartial(err)
+	return page{Template: "partial", Live: true, Problem: partial.Err(), Data: r.URL.Query().Get("format")}, err
 }
 
 // withCommands escapes a sentence, and sets what it has between backquotes as code.

@@ -21,7 +21,8 @@ func (c console) unlocked(r *http.Request) (page, error) {
 	data := struct {
 		admin.Lock
 		Lost, Zone, NotCovered string
-	}{locks[0], query.Get("lost"), time.Now().Format("MST"), admin.NotCovered}
+		Asked                  time.Time
+	}{locks[0], query.Get("lost"), time.Now().Format("MST"), admin.NotCovered, time.Time{}}
 	if data.Lost != "" {
 		lost, err := time.ParseInLocation("2006-01-02T15:04:05", data.Lost, time.Local)
 		if err != nil { // A browser leaves out seconds of zero.
@@ -30,6 +31,7 @@ func (c console) unlocked(r *http.Request) (page, error) {
 		if err != nil {
 			return page{}, err
 		}
+		data.Asked = lost
 		if data.Lock, err = data.Since(lost); err != nil {
 			return page{Template: "unlocked", Data: data, Problem: err}, nil
 		}

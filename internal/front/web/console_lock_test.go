@@ -61,6 +61,8 @@ func TestConsoleSaysWhetherALaptopWasUnlocked(t *testing.T) {
 	lost := nextSecond()
 	ask(lost, "No. It was locked")
 	b.inspect("unlocked")
+	b.eval(`String(document.getElementById("lost").dispatchEvent(new Event("input", {bubbles: true})))`)
+	b.lacks("No. It was locked")
 	ask(lost.Add(time.Hour), "has yet to come")
 	b.lacks("No. It was locked")
 

@@ -86,6 +86,9 @@ func (c console) person(r *http.Request) (page, error) {
 	data.Offboarded = c.admin.Staff.IsOffboarded(data.User)
 	if data.Offboarded && errors.Is(err, admin.ErrNoUser) {
 		return page{Template: "person", Live: true, Data: data}, nil
+	} else if err != nil && query.Has("kept") {
+		return page{}, fmt.Errorf("no hub took the eviction: it is kept in this admin's home, "+
+			"so leave the console running until it is shown as accepted (%w)", err)
 	} else if err != nil {
 		return page{}, err
 	}
@@ -153,7 +156,7 @@ func (c console) evict(r *http.Request) (string, error) {
 	case err != nil:
 		return "", fmt.Errorf("the device was not evicted: %w", err)
 	case e.Hubs == 0:
-		return address("person", "user", e.User, "eviction", e.ID, "done", "kept"), nil
+		return address("person", "user", e.User, "eviction", e.ID, "kept", "yes"), nil
 	}
 	return address("person", "user", e.User, "eviction", e.ID), nil
 }

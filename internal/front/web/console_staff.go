@@ -139,8 +139,10 @@ func (c console) staff(r *http.Request) (page, error) {
 	enrolments, err := c.admin.Staff.Enrolments(r.Context(), "")
 	partial, err := admin.SplitPartial(err)
 	enrolments = slices.DeleteFunc(enrolments, func(e admin.Enrolment) bool { return !e.NeverStarted() })
+	unknown := slices.DeleteFunc(slices.Clone(enrolments), func(e admin.Enrolment) bool { return !e.Unknown })
+	enrolments = slices.DeleteFunc(enrolments, func(e admin.Enrolment) bool { return e.Unknown })
 	return page{Template: "staff", Problem: partial.Err(), Data: struct {
-		Admins       []admin.Colleague
-		NeverStarted window[admin.Enrolment]
-	}{admins, windowOf(r, "from", enrolments)}}, err
+		Admins                []admin.Colleague
+		NeverStarted, Unknown window[admin.Enrolment]
+	}{admins, windowOf(r, "from", enrolments), windowOf(r, "unknown", unknown)}}, err
 }

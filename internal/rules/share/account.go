@@ -3,6 +3,7 @@ package share
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"math"
 	"slices"
 	"time"
 
@@ -66,6 +67,7 @@ type Locked struct {
 	Spell   SpellName
 	Offline Time // the end of the allowance that is on its disk, if one is
 	Seal    Seal
+	Ended   []Run // this run, and earlier ones whose end a keeper may have missed
 }
 
 func (Locked) domain() string     { return "lockbox share locked\x00" }
@@ -87,6 +89,10 @@ type Account struct {
 	Locked   Signed[Locked]
 	Heard    Time // when Locked first arrived
 	Seal     Seal
+	// Open are the runs of which it has heard the start, and not the end.
+	Open []OpenRun
+	// Paused is when the hub stopped, if it noted the last opening just after a pause.
+	Paused Time
 }
 
 func (Account) domain() string     { return "lockbox share account\x00" }
@@ -114,11 +120,22 @@ type Finding struct {
 	Absent  int // hubs that may have an account, and did not answer
 	Seal    Seal
 	Seen    Time // when it was last connected to a hub, and so unlocked
+	// Certain is the latest time that some opening is known not to precede.
+	Certain  Time
+	Unended  Time // when the first run began that has not said that it ended
+	Misdated bool // an account has a time that has yet to come
 }
 
 // Judge weighs accounts whose signatures are good. Each keeper, and each of the
 // listed hubs that an account names, must be among those that answered.
-func Judge(list *org.HubList, id circle.ID, answered func(org.Key) bool, accounts []Account) (f Finding) {
+func Judge(list *org.HubList, id circle.ID, answered func(org.Key) bool, accounts []Account) Finding {
+	return JudgeAt(math.MaxInt64-clockSlack, list, id, answered, accounts)
+}
+
+// JudgeAt is Judge, but believes no time that is later than now.
+func JudgeAt(now Time, list *org.HubList, id circle.ID, answered func(org.Key) bool, accounts []Account) (f Finding) {
+	accounts, f.Misdated = withoutFuture(accounts, now)
+	f.Certain, f.Unended = certain(accounts), unended(accounts)
 	holders, last := map[org.Key]Time{}, Opening{}
 	for _, hub := range keepers.Of(list, id) {
 		holders[hub.Key] = 0
@@ -181,7 +198,7 @@ func (f Finding) WithContact(t Time) Finding {
 // LockedSince returns the time from which the home is known to have stayed
 // locked, or 0.
 func (f Finding) LockedSince() Time {
-	if f.Locked == 0 || f.Covered == 0 || f.Offline != 0 {
+	if f.Locked == 0 || f.Covered == 0 || f.Offline != 0 || f.Unended != 0 || f.Misdated {
 		return 0
 	}
 	return max(f.Locked, f.Opened, f.Covered)
@@ -197,7 +214,7 @@ const (
 // UnlockedSince answers for a time.
 func (f Finding) UnlockedSince(t Time) string {
 	switch since := f.LockedSince(); {
-	case max(f.Opened, f.Seen) >= t:
+	case max(f.Certain, f.Seen) >= t:
 		return Yes
 	case since != 0 && since <= t && f.Seal.Intact():
 		return No

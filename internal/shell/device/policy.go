@@ -49,6 +49,7 @@ type Latch struct {
 	spell    atomic.Pointer[share.Spell]
 	advice   atomic.Pointer[wire.Policy] // the newest
 	advised  chan struct{}
+	runs     *unlock.Runs
 	wanted   chan Reason
 	evicted  sync.Once
 	leaving  sync.Mutex
@@ -62,6 +63,7 @@ type Latch struct {
 
 func newLatch(d *Device) *Latch {
 	l := &Latch{d: d, advised: make(chan struct{}, 1), wanted: make(chan Reason, 1)}
+	l.runs = unlock.BeginRun(d.home.Disk)
 	l.copied = d.home.exporting || d.home.isCopy(d.id) // An export may be of a backup of any kind.
 	if l.spell.Store(new(share.NewSpell())); d.home.Key != nil {
 		l.Continue(d.home.Key)
@@ -140,11 +142,13 @@ func (l *Latch) Unsent() share.Signed[share.Locked] {
 	if word := l.unsent.Load(); word != nil {
 		return *word
 	}
-	keys := l.d.keys.Load()
+	keys, ended := l.d.keys.Load(), l.runs.End()
 	if keys.Ticket == nil || keys.Sign == nil || l.copied || l.renewed() || !l.d.home.sealed() {
 		return nil
 	}
-	return share.Sign(share.Locked{Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil()), Seal: l.seal(keys)}, keys.Sign)
+	return share.Sign(share.Locked{
+		Home: l.Home(), Spell: l.spell.Load().Name(), Offline: share.At(l.OfflineUntil()), Seal: l.seal(keys), Ended: ended,
+	}, keys.Sign)
 }
 
 // renewed reports whether the device has stopped only to start again.
@@ -196,6 +200,26 @@ func (l *Latch) close() {
 	if word != nil && l.d.home.report(ctx, l.Home(), word) == nil {
 		l.unsent.Store(new(share.Signed[share.Locked]))
 	}
+	if keys := l.d.keys.Load(); l.copied && !l.d.home.exporting && keys.Ticket != nil && keys.Sign != nil {
+		if hubs, err := l.d.home.keepers(l.Home()); err == nil {
+			l.runs.Tell(ctx, hubs, keys.Sign) // A copy speaks for its own run alone.
+		}
+	}
+}
+
+// announce tells the keepers of this run, and again after a failure or a poke, until ctx ends.
+func (l *Latch) announce(ctx context.Context, hubs unlock.Hubs, poked <-chan struct{}) {
+	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+		var retry <-chan time.Time
+		if keys := l.d.keys.Load(); keys.Ticket != nil && keys.Sign != nil && !l.runs.Tell(ctx, hubs, keys.Sign) {
+			retry = time.After(pace.Jitter(pause))
+		}
+		select {
+		case <-retry:
+		case <-poked:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // advise takes a hub's word on the policy. It does not block.
@@ -207,6 +231,10 @@ func (l *Latch) advise(m *wire.Policy) {
 // follow acts on each advice, and again after a failure, until ctx ends.
 func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 	hubs := unlock.Hubs{Network: l.d.home.Network, Home: l.Home(), List: hub.Hubs, Learn: hub.Learn}
+	var announcing sync.WaitGroup
+	defer announcing.Wait()
+	obeyed := make(chan struct{}, 1)
+	announcing.Go(func() { l.announce(ctx, hubs, obeyed) })
 	var retry <-chan time.Time
 	for pause := firstRetry; ; {
 		select {
@@ -225,6 +253,8 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 			continue
 		}
 		err := l.obey(ctx, hubs, m)
+		l.runs.Retell(m.Lacking)
+		pace.Poke(obeyed)
 		if hub.Changed(); err == nil {
 			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken})
 		} else if ctx.Err() == nil {

@@ -114,3 +114,16 @@ func (h Hubs) Policy(ctx context.Context, founding *circle.Log, brief bool) (new
 	}
 	return newest, err
 }
+
+// tellRuns gives some hubs word of the device's runs, and returns those that have not taken it.
+// Only keepers are told of the current one.
+func (h Hubs) tellRuns(ctx context.Context, key ed25519.PrivateKey, hubs []org.Hub, m wire.Runs) []org.Hub {
+	kept := keepers.Of(h.List(), h.Home.Circle)
+	failed, _ := h.tell(ctx, key, hubs, func(hub org.Hub) wire.Message {
+		if slices.Contains(kept, hub) {
+			return &m
+		}
+		return &wire.Runs{Circle: m.Circle, Ended: m.Ended}
+	})
+	return failed
+}

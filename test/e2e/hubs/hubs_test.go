@@ -27,7 +27,10 @@ func newOrg(t *testing.T, hubs int) (*proctest.World, *proctest.Org) {
 func awaitHubs(w *proctest.World, o *proctest.Org, holds func(admin.HubHealth) bool) {
 	w.Eventually("the hubs are ready", func() error {
 		var hubs []admin.HubHealth
-		o.Admin.JSON(&hubs, "admin", "hubs")
+		r := o.Admin.Try(nil, "admin", "hubs", "--json")
+		if err := json.Unmarshal([]byte(r.Stdout), &hubs); err != nil || r.Status != 0 {
+			return fmt.Errorf("%+v", r)
+		}
 		if slices.ContainsFunc(hubs, func(h admin.HubHealth) bool { return h.State != "ready" || !holds(h) }) {
 			return fmt.Errorf("they are %+v", hubs)
 		}

@@ -23,6 +23,9 @@ import (
 // A Register is safe for concurrent use, and several processes may share its
 // directory. Reading it never waits for the disk.
 type Register struct {
+	// Entered, if it is set before the first use, is told of each notice that is new to the home.
+	Entered func(*org.Notice)
+
 	root org.Key
 
 	changed chan struct{}
@@ -79,10 +82,14 @@ func (r *Register) enter(notices ...[]byte) (err error) {
 			continue
 		}
 		r.mu.Lock()
-		if r.add(n, time.Now().Unix()) {
+		news := r.add(n, time.Now().Unix())
+		if news {
 			r.unsaved = append(r.unsaved, n.Marshal())
 		}
 		r.mu.Unlock()
+		if news && r.Entered != nil {
+			r.Entered(n)
+		}
 	}
 	return err
 }

@@ -138,6 +138,7 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	if !known || copied {
 		e.Account.Since, e.Doubted = share.At(time.Now()), e.Piece != nil
 		e.Account.Seal.Closed = 0 // The copy may be from before an allowance.
+		e.Account.Open = nil      // The device may have told of their end, and will not again.
 	}
 	if copied && e.Once != 0 {
 		e.Erase()

@@ -105,6 +105,12 @@ document.addEventListener("input", ({ target }) => {
   refresh();
 });
 
+// An answer must not stand under a question that has been changed.
+document.addEventListener("input", ({ target }) => {
+  if (target instanceof Element && target.hasAttribute("data-question"))
+    document.body.classList.add("edited");
+});
+
 // A page can load between the clicks of a double click, and put another row's
 // button under the second. Keys have no count of clicks.
 document.addEventListener("click", (event) => {

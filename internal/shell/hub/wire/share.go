@@ -71,6 +71,14 @@ type Latched struct {
 	Locked share.Signed[share.Locked]
 }
 
+// Runs is a device's hello that says which of its runs have ended, and which is under way. Done answers it.
+type Runs struct {
+	_       struct{} `cbor:",toarray"`
+	Circle  circle.ID
+	Ended   []share.Run
+	Current share.Run // zero for none
+}
+
 // Policy tells a device the organisation's newest policy, and which of its
 // keepers have no sound piece of its share.
 type Policy struct {
