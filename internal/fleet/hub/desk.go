@@ -116,7 +116,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Memory:
 		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
 			return nil, errUnsteady
-		} else if err := d.store.wal.Wait(ctx); err != nil {
+		} else if err := d.durable(ctx); err != nil {
 			return nil, err
 		}
 		return &wire.Done{}, d.memory.ExtendLogs(m.Logs)
@@ -134,7 +134,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)
-		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.store.wal.Wait(ctx))
+		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.durable(ctx))
 	case *wire.FindClosed:
 		return d.findClosed(), nil
 	case *wire.Fetch:
@@ -143,11 +143,11 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
 			return nil, errUnsteady
 		}
-		return &wire.Done{}, d.store.wal.Wait(ctx)
+		return &wire.Done{}, d.durable(ctx)
 	case *wire.Check:
 		missing := slices.DeleteFunc(m.Records, d.store.has)
 		d.ledgers.note(d.peers.follow(), admin.Key, missing)
-		return &wire.Missing{Records: missing}, d.store.wal.Wait(ctx)
+		return &wire.Missing{Records: missing}, d.durable(ctx)
 	case *wire.ListShares:
 		return d.shares.listShares(m, !c.Version1() && !c.Version2())
 	case *wire.ListSeals:
@@ -194,6 +194,11 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 	if err := merges.Wait(); err != nil {
 		return err
 	}
+	return d.durable(ctx)
+}
+
+// durable returns nil once all that has been queued is on the disk.
+func (d *desk) durable(ctx context.Context) error {
 	if err := d.store.wal.Wait(ctx); err != nil {
 		return d.failed(err)
 	}

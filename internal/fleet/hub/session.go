@@ -388,10 +388,13 @@ func (s *server) request(ctx context.Context, d *session, draft []byte) error {
 	return s.store.wal.Wait(ctx)
 }
 
-// answer returns m, or a refusal if there is an error.
+// answer returns m, or a refusal if there is an error. A hub that is failing or stopping denies
+// nothing, since an admin takes a denial to mean that no hub will ever do it.
 func answer(m wire.Message, err error) wire.Message {
-	if errors.Is(err, errDisk) {
-		return errDisk
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+		return refusal
+	} else if errors.Is(err, context.Canceled) {
+		return wire.Refuse(wire.Full, "the hub is stopping")
 	} else if err != nil {
 		return wire.Refuse(wire.Denied, err.Error())
 	}
