@@ -6,3 +6,5 @@
 lock out every circle whose members are all locked, which after such a loss is every sleeping one. So no rule can refuse the thief and serve the owner.
 
 **Two hubs with its pieces have both missed it,** and every hub that had it is gone. Those two hold what they would hold with no eviction, and must unlock a member in that state. An admin's ledger ends it at the next `refill`.
+
+**Since closed,** by [asking for proof](../hubs-ask-for-proof.md), which says what is left.

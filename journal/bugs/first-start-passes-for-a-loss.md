@@ -14,3 +14,5 @@ Exit 0 would call her offboarded with a circle unevicted, so no rule is right in
 - Asking other hubs, as for [added ones](added-hubs-pass-for-a-loss.md). At the first start none is older.
 
 **Script.** `first-start-passes-for-a-loss.py`.
+
+**Since closed,** by [asking for proof](../hubs-ask-for-proof.md), which says what is left.

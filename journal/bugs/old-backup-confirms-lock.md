@@ -14,3 +14,5 @@ A home of 0.2.0 is a copy if its file of keys was made after its last change. `c
 
 **Open.** A copy from 0.2.0 that has new times, as after `cp -r`, has the same bytes as the home that is upgraded, and times as consistent. Calling both copies would stop every upgraded device from confirming.
 Keepers could notice two homes that each claim to be the first, but only once both have run this release and reached them, and the copy may come first. The script now copies with `cp -r`.
+
+**Since closed,** by [asking for proof](../hubs-ask-for-proof.md), which says what is left.

@@ -11,3 +11,5 @@ That was tried, and a milder case of it was [itself reported as a bug](moved-hub
 **Nor can it be made true.** An eviction names a device and the heads of its log, and the admin has neither. A notice on which devices put themselves out would be ignored by 0.2.0, so members would disagree on who they are.
 
 **What holds.** The first run has said so. The hubs refuse that circle when it returns, list it, and the next run evicts it.
+
+**Since closed,** by [asking for proof](../hubs-ask-for-proof.md), which says what is left.

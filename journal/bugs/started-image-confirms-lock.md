@@ -8,3 +8,5 @@
 
 **Rejected.** Keepers could answer `unknown` after any spell that did not end. One crash would then spoil the answer until the device joins again, and most laptops have had one.
 A mark of the machine would not do either. The system's id is in the image, the boot's changes at a power cut too, and only root may read the board's. A virtual machine's clone may have all three.
+
+**Since closed,** by [asking for proof](../hubs-ask-for-proof.md), which says what is left.
