@@ -58,10 +58,13 @@ func (a *archive) provisional(m *folder.Meta) bool {
 }
 
 // restatesFirm reports whether a draft gives a file only bytes that a firm version gave it. That
-// is an echo, or a change of names to a file that only moves keep, which takes their place as an edit.
+// is an echo, a copy in the trash, or a change of names to a file that only moves keep, which takes their place as an edit.
 func (a *archive) restatesFirm(d *folder.Draft) bool {
 	if echoed := d.Echoes(); echoed != (causal.Dot{}) {
 		return !a.firm.Pending().Has(echoed)
+	}
+	if d.CopyOf != (causal.Dot{}) {
+		return !a.firm.Pending().Has(d.CopyOf)
 	}
 	return len(a.keepers(d).Minus(a.firm.Pending())) > 0
 }

@@ -59,3 +59,24 @@ func TestUndoGoesOnWhenTheHolderOfAFileReturns(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOfflineCacheMovesFilesIntoTheTrash(t *testing.T) {
+	w, a, b := pair(t)
+	big := proctest.Random(megabyte)
+	a.Put("f", big)
+	a.Put("d/g", big+"g")
+	a.Run("mkdir", "-p", ".Trash-0/files")
+	cache := cacheOf(w, a, "1kB")
+	cache.Run("sync")
+	a.Stop()
+	b.Stop()
+	locally(cache, "mv", "f", "d", ".Trash-0/files")
+	if listed := cache.Run("ls", "-R"); !strings.Contains(listed, "files/f") || !strings.Contains(listed, "files/d/g") {
+		t.Fatalf("the folder has\n%s", listed)
+	}
+	a.Up("--history-days=0")
+	b.Up("--history-days=0")
+	cache.Run("sync")
+	w.Settle(a, b)
+	wantFiles(t, map[string]string{".Trash-0/files/f": big, ".Trash-0/files/d/g": big + "g"}, a, b)
+}

@@ -1,6 +1,8 @@
 package foldersim
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -49,4 +51,64 @@ func TestUndoThatIsRepeatedOnACacheWritesEachFileOnce(t *testing.T) {
 			t.Errorf("the last undo is called synced, and the folder has %v, %v", entries, err)
 		}
 	})
+}
+
+// Each device is asked in turn, so most of what it restores was written and deleted by others.
+func TestRestoreGivesAStateThatExistedAndDoesWhatItListed(t *testing.T) {
+	for seed := range uint64(8) {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorldOf(t, seed, 3, func(int, *replica.Config) {})
+			s := &marking{schedule: &schedule{world: w, ctx: t.Context()}}
+			defer s.end()
+			s.settle()
+			rng := rand.New(rand.NewPCG(seed, 0))
+			do := func(change func() (files.Result, error)) (res files.Result) {
+				s.check(s.call(func() (err error) {
+					res, err = change()
+					return err
+				}, s.step))
+				s.rest()
+				return res
+			}
+			state := func() (all []string) {
+				entries, err := s.list(w.devices[rng.IntN(3)])
+				s.check(err)
+				for _, e := range entries {
+					all = append(all, fmt.Sprintf("%s %x", e.Path, e.Content.Sum))
+				}
+				return slices.Sorted(slices.Values(all))
+			}
+			var times []time.Time
+			var states [][]string
+			for round := range 6 {
+				d, path := w.devices[rng.IntN(3)], fmt.Sprintf("d/%d/%d", rng.IntN(2), rng.IntN(2))
+				s.put(d, path, fmt.Sprint(round), true)
+				s.put(d, "d/lock", "held", true)
+				do(func() (files.Result, error) { return d.files.Remove(s.ctx, "d/lock", false) })
+				if rng.IntN(2) == 0 {
+					do(func() (files.Result, error) { return d.files.Rename(s.ctx, path, "d/moved", files.RenameOptions{}) })
+				}
+				time.Sleep(time.Second) // of the bubble's clock
+				times, states = append(times, time.Now()), append(states, state())
+				time.Sleep(time.Second)
+			}
+			do(func() (files.Result, error) { return w.devices[0].files.Remove(s.ctx, "d", true) })
+			times[5] = time.Time{} // as it last was
+			for _, i := range append([]int{5}, rng.Perm(5)...) {
+				history := w.devices[i%3].files.History()
+				var listed []folder.Undone
+				res := do(func() (_ files.Result, err error) {
+					if listed, err = history.PlanRestore(s.ctx, "d", "", times[i]); err != nil {
+						return files.Result{}, err
+					} else if times[i].IsZero() {
+						return history.Restore(s.ctx, "d", "")
+					}
+					return history.RestoreAt(s.ctx, "d", times[i])
+				})
+				if got := state(); !slices.Equal(got, states[i]) || !slices.Equal(listed, res.Undone) {
+					t.Fatalf("seed %d, state %d: it listed %v, did %v, and gave %q, want %q", seed, i, listed, res.Undone, got, states[i])
+				}
+			}
+		})
+	}
 }

@@ -171,12 +171,16 @@ func (w *world) undo() {
 
 func (p *process) undo(suspect *device, since int64) {
 	w := p.w
-	var foreign []folder.Entry
-	p.change(lane.Bulk, &save{what: undoes, path: "/"}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+	var foreign, before []folder.Entry
+	var report []folder.Undone
+	made := &save{what: undoes, path: "/"}
+	p.change(lane.Bulk, made, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		if err := p.replica.Doubt(nil); err != nil {
 			return err
 		}
-		plan.Undo(suspect.id(), since, func(folder.Undone) {})
+		before, report = list(t, ""), nil
+		plan.Under(folder.UndoTerms{Self: p.replica.Self()})
+		plan.Undo(suspect.id(), since, func(step folder.Undone) { report = append(report, step) })
 		w.ledger.bringBack(s, plan.Drafts, t)
 		s.mayReplace = replacedBy(plan.Drafts, t)
 		foreign = slices.DeleteFunc(slices.Clone(s.mayReplace), func(e folder.Entry) bool {
@@ -184,6 +188,7 @@ func (p *process) undo(suspect *device, since int64) {
 		})
 		return nil
 	})
+	p.checkReport(made, report, before)
 	for _, e := range foreign {
 		if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
 			continue
@@ -192,6 +197,22 @@ func (p *process) undo(suspect *device, since int64) {
 		} else {
 			w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
 		}
+	}
+}
+
+// checkReport fails unless an undo has done what it listed. One whose versions wait for their content has yet to.
+func (p *process) checkReport(made *save, report []folder.Undone, before []folder.Entry) {
+	var err error
+	report = folder.SortUndone(report)
+	if p.alive() && len(made.versions) > 0 {
+		_ = p.replica.View(func(t *folder.Tree) { // A device that has stopped shows nothing.
+			if len(t.Waiting.Intersect(made.versions)) == 0 {
+				err = folder.CheckReport(report, before, list(t, ""))
+			}
+		})
+	}
+	if err != nil {
+		p.w.fail(Kept, "%v undoes, and %v: it lists %v", p.device, err, report)
 	}
 }
 

@@ -74,6 +74,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 	chunkSecrets, era := d.ChunkSecrets()
 	checkouts := checkout.Open(d.Disk(), d.LastingKey("checkouts"), chunkSecrets, era)
+	checkouts.AlsoUnder(d.TenureKey("checkouts"))
 	circle := &circleServer{d, mount, company{d}}
 	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log}
 	reads := &reader{device: d, files: d.Files(), checkouts: checkouts}

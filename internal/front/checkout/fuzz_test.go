@@ -11,10 +11,11 @@ import (
 func FuzzLedger(f *testing.F) {
 	home, secret := disk.Dir(f.TempDir()), make([]byte, 32)
 	f.Add(make([]byte, noteSize+1))
+	f.Add(append(make([]byte, outlineAt), 2, 1, 2))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		must.Get(0, disk.WriteFile(home, fileName, data))
 		l := Open(home, secret, nil, 0)
-		file := sighting{l.keys("/copy", "f"), state{1}, false}
+		file := sighting{keys: l.keys("/copy", "f"), state: state{1}, outline: l.outlineOf(1, nil)}
 		must.Get(0, l.record([]sighting{file}, true))
 		if n, own, _, err := Open(home, secret, nil, 0).find(file.keys); err != nil || !own || n.state != file.state {
 			t.Fatalf("the note reads %v, %v", n, err)

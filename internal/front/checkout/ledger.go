@@ -8,24 +8,31 @@ package checkout
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
+	"lockbox/internal/base/compact"
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 )
 
 const (
-	fileName = "checkouts"
+	fileName = "checkouts-2"
+	// oldFileName has the notes of formats 1 to 3, which end after noteSize bytes.
+	oldFileName = "checkouts"
 	// maxNotes is how many notes outlast a compaction, newest first. A file has two.
 	maxNotes = 2 << 20
 	// keepLoaded is how long the notes stay in memory after their last use.
 	keepLoaded = 5 * time.Second
 
-	keySize  = 15
-	noteSize = keySize + stateSize + 1
+	keySize   = 15
+	noteSize  = keySize + stateSize + 1
+	outlineAt = noteSize + len(folder.FileID{})
 )
 
 type key [keySize]byte
@@ -33,7 +40,10 @@ type key [keySize]byte
 // A note says what a copy held, and whether it came from the folder.
 type note struct {
 	state
-	got bool
+	// file is the id of the file or directory in the folder, or zero if that is unknown.
+	file    folder.FileID
+	outline outline
+	got     bool
 	// unsynced is set if that was put, and is not known to have reached a second device.
 	unsynced bool
 	// pushed is set on the device's note if that was put from a copy that never came from the folder.
@@ -50,9 +60,30 @@ const (
 	eraShift = iota
 )
 
+// readNote decodes one that split has returned.
 func readNote(b []byte) note {
-	bits := b[stateSize]
-	return note{state(b), bits&gotBit != 0, bits&unsyncedBit != 0, bits&pushedBit != 0, bits >> eraShift}
+	bits := b[noteSize-1]
+	n := note{state: state(b[keySize:]), file: folder.FileID(b[noteSize:]), era: bits >> eraShift}
+	n.got, n.unsynced, n.pushed = bits&gotBit != 0, bits&unsyncedBit != 0, bits&pushedBit != 0
+	_, size := binary.Uvarint(b[outlineAt:])
+	n.outline = outline(b[outlineAt+size:])
+	return n
+}
+
+// split returns the stored notes in data, as far as they are whole, and their length.
+func split(data []byte) (notes [][]byte, length int) {
+	for rest := data; len(rest) > outlineAt; rest = data[length:] {
+		size, n := binary.Uvarint(rest[outlineAt:])
+		if n <= 0 || size > uint64(len(rest)-outlineAt-n) {
+			break
+		}
+		end := outlineAt + n + int(size)
+		if size > 0 && !isOutline(rest[outlineAt+n:end]) {
+			break
+		}
+		notes, length = append(notes, rest[:end]), length+end
+	}
+	return notes, length
 }
 
 func (n note) appendTo(b []byte) []byte {
@@ -62,7 +93,8 @@ func (n note) appendTo(b []byte) []byte {
 			bits |= 1 << i
 		}
 	}
-	return append(append(b, n.state[:]...), bits)
+	b = append(append(b, n.state[:]...), bits)
+	return compact.AppendBytes(append(b, n.file[:]...), string(n.outline))
 }
 
 // A Ledger is a home's notes. On disk they are a run of keyed digests, of which a
@@ -70,14 +102,17 @@ func (n note) appendTo(b []byte) []byte {
 type Ledger struct {
 	disk   disk.FS
 	secret []byte
+	former *Ledger          // only its secret: see AlsoUnder
 	codecs []*content.Codec // by era
 	era    uint8
 
 	mu      sync.Mutex
 	notes   map[key]note // nil if not loaded
-	stored  int          // notes in the file, overridden ones too
+	stored  int          // the length of the notes in the file
 	unsaved []byte
 	unload  *time.Timer
+	// converted says that this run has removed the old file, if there was one.
+	converted bool
 
 	awaited awaited
 }
@@ -119,7 +154,31 @@ func (l *Ledger) keys(local, path string) keys { return keys{l.key(local, path),
 type sighting struct {
 	keys
 	state
+	file     folder.FileID
+	outline  outline
 	unsynced bool
+}
+
+// read returns the stored notes, after converting those of an earlier format.
+func (l *Ledger) read() ([]byte, error) {
+	data, err := disk.ReadFile(l.disk, fileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		var old []byte
+		if old, err = disk.ReadFile(l.disk, oldFileName); errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		for ; len(old) >= noteSize; old = old[noteSize:] {
+			data = append(append(data, old[:noteSize]...), make([]byte, outlineAt+1-noteSize)...)
+		}
+		if err == nil {
+			err = disk.WriteFile(l.disk, fileName, data)
+		}
+	}
+	if err == nil && !l.converted {
+		_ = disk.Remove(l.disk, oldFileName) // It is never read again.
+		l.converted = true
+	}
+	return data, err
 }
 
 func (l *Ledger) load() error {
@@ -127,25 +186,27 @@ func (l *Ledger) load() error {
 	if l.notes != nil {
 		return nil
 	}
-	data, err := disk.ReadFile(l.disk, fileName)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	data, err := l.read()
+	if err != nil {
 		return err
 	}
-	l.stored = len(data) / noteSize
-	data = append(data[:l.stored*noteSize], l.unsaved...)
-	l.notes = make(map[key]note, min(l.stored, maxNotes))
-	live := len(data)
-	for end := len(data); end > 0 && len(l.notes) < maxNotes; end -= noteSize {
-		b := data[end-noteSize : end]
-		if _, overridden := l.notes[key(b)]; !overridden {
-			l.notes[key(b)] = readNote(b[keySize:])
-			live -= noteSize
-			copy(data[live:], b)
+	all, length := split(data)
+	unsaved, _ := split(l.unsaved)
+	l.stored, all = length, append(all, unsaved...)
+	l.notes = make(map[key]note, min(len(all), maxNotes))
+	live := len(all)
+	for _, b := range slices.Backward(all) {
+		if _, overridden := l.notes[key(b)]; !overridden && len(l.notes) < maxNotes {
+			l.notes[key(b)] = readNote(b)
+			live--
+			all[live] = b
 		}
 	}
 	// Compacting only saves space, so its failure can wait for the next load.
-	if l.stored > 2*len(l.notes)+1000 && disk.WriteFile(l.disk, fileName, data[live:]) == nil {
-		l.stored, l.unsaved = len(l.notes), nil
+	if len(all) > 2*len(l.notes)+1000 {
+		if data := slices.Concat(all[live:]...); disk.WriteFile(l.disk, fileName, data) == nil {
+			l.stored, l.unsaved = len(data), nil
+		}
 	}
 	return nil
 }
@@ -175,7 +236,7 @@ func (l *Ledger) record(seen []sighting, got bool) error {
 	for _, file := range seen {
 		for _, k := range file.keys {
 			old := l.notes[k]
-			n := note{state: file.state, got: got || old.got, unsynced: file.unsynced, era: l.era}
+			n := note{state: file.state, file: file.file, outline: file.outline, got: got || old.got, unsynced: file.unsynced, era: l.era}
 			if k == file.keys[1] && (k != file.keys[0] || got) { // It is the device's.
 				n.pushed = !got && !l.notes[file.keys[0]].got || old.state == n.state && old.wasPushed()
 			}
@@ -221,12 +282,12 @@ func (l *Ledger) save() (err error) {
 		return openErr
 	} else {
 		defer f.Close()
-		if _, err = f.WriteAt(l.unsaved, int64(l.stored)*noteSize); err == nil {
+		if _, err = f.WriteAt(l.unsaved, int64(l.stored)); err == nil {
 			err = l.disk.Sync(f)
 		}
 	}
 	if err == nil {
-		l.stored, l.unsaved = l.stored+len(l.unsaved)/noteSize, nil
+		l.stored, l.unsaved = l.stored+len(l.unsaved), nil
 	}
 	return err
 }

@@ -29,6 +29,8 @@ type Put struct {
 	// Skipped counts the untouched files that had changed in the folder, and
 	// Conflicts the edited ones.
 	Skipped, Conflicts int
+	// followed has the paths to which items have been sent after a rename.
+	followed map[string]bool
 
 	wasPacked map[string]packedBefore // by the repository's name
 
@@ -48,6 +50,10 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		p.fail(err)
 		return false
 	}
+	m.findFormer(path.Join(p.Local, name), at)
+	if p.followed[at] { // Another file of the copy has just been saved there.
+		m.base, m.own, m.known = note{}, true, false
+	}
 	if m.lone && m.own && !m.base.got {
 		m.latest, _, _, _ = p.Ledger.find(keys{k[1], k[1]}) // It has just been loaded.
 	}
@@ -57,19 +63,25 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	var now files.Entry
 	if m.own && !p.Replace {
 		now, m.gone, m.doubt = p.lookAt(ctx, at, m.base.got)
+		if now.Kind == folder.Stub && m.doubt == nil {
+			now = m.followRename(name, item)
+			at = clean(item.Path)
+		}
 		if m.base.unsynced && item.Kind != folder.Dir && m.doubt == nil {
 			m.lost, m.doubt = p.lacks(ctx, at, &now, m.base.state)
 		}
 	}
 	var (
 		s      state
+		attrs  outline
 		choice files.Choice
 		wrote  bool // The folder did not have these bytes.
 		refs   = readPacked(name, item)
 	)
 	item.Done = func() {
 		if choice != files.Drop {
-			seen := []sighting{{k, s, !m.own || m.base.unsynced || s.content() != m.base.content() || wrote}}
+			unsynced := !m.own || m.base.unsynced || s.content() != m.base.content() || wrote
+			seen := []sighting{{k, s, p.idAt(at, s), attrs, unsynced}}
 			if refs != nil {
 				refs.seen, seen = seen, nil
 			} else if m.rescue != nil {
@@ -77,7 +89,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			}
 			p.note(choice, seen...)
 		} else if m.base.unsynced && m.doubt == nil && m.base.era == p.Ledger.era { // Its save has been replaced, and history may forget that.
-			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, false})
+			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, m.base.file, m.base.outline, false})
 		} else {
 			p.note(choice)
 		}
@@ -86,6 +98,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		s = p.Ledger.stateOf(&files.Entry{Meta: folder.Meta{
 			Kind: folder.Dir, Mode: *item.Mode, MTime: *item.MTime, Extra: &folder.Extra{Xattrs: item.Xattrs},
 		}})
+		attrs = p.Ledger.outlineOf(*item.Mode, item.Xattrs)
 		return m.admitDir(item, &now, s)
 	}
 	if m.own && !p.Replace && now.Kind == folder.File && p.Ledger.stateOf(&now).content() != m.base.content() {
@@ -118,7 +131,7 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	}
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
-		s = p.Ledger.stateOf(next)
+		s, attrs = p.Ledger.stateOf(next), p.Ledger.outlineOf(next.Mode, next.Xattrs())
 		wrote = now == nil || now.Content.Sum != next.Content.Sum
 		if choice, replaced = m.choose(now, next, s), nil; wrote || p.Replace { // Equal databases may have other logs.
 			replaced = now
@@ -188,13 +201,15 @@ func (p *Put) lacks(ctx context.Context, path string, now *files.Entry, put stat
 // A merge weighs one item against what its copy started from.
 type merge struct {
 	*Put
-	base  note
-	known bool  // base is set
-	own   bool  // it is this checkout's, and not just the device's
-	lone  bool  // the file is the whole checkout
-	gone  bool  // see lookAt
-	lost  bool  // see lacks
-	doubt error // why the device cannot tell those
+	base    note
+	known   bool  // base is set
+	own     bool  // it is this checkout's, and not just the device's
+	lone    bool  // the file is the whole checkout
+	gone    bool  // see lookAt
+	lost    bool  // see lacks
+	renamed bool  // see followRename
+	former  bool  // see findFormer
+	doubt   error // why the device cannot tell those
 
 	refreshed bool // see onlyRefreshed
 	latest    note // the device's, for a lone file that was never got
@@ -204,26 +219,30 @@ type merge struct {
 	journalOf string  // the database's path, if it is a journal with something to roll back
 }
 
-// admitDir leaves in a directory's item only what has changed locally.
+// admitDir has a directory's item change only what has changed locally.
 func (m *merge) admitDir(item *files.Item, now *files.Entry, next state) bool {
-	base := m.base.seenAs(next)
-	if m.Replace || !m.own || next.attrs() != base.attrs() {
+	if m.Replace || !m.own {
 		return true
-	} else if mode, known := m.base.ownMode(); known && mode != *item.Mode {
-		item.Xattrs, item.MTime = nil, nil
-		return true
-	} else if !now.IsDir() {
+	}
+	local := &files.Entry{Meta: folder.Meta{Mode: *item.Mode, Extra: &folder.Extra{Xattrs: item.Xattrs}}}
+	had := m.Ledger.startedWith(&m.base, local, now)
+	if !now.IsDir() {
+		if had != m.Ledger.outlineOf(local.Mode, item.Xattrs) {
+			return true
+		}
 		m.fail(m.doubt)
 		return !m.gone && m.doubt == nil && now.Kind == folder.Stub
 	}
-	if item.Mode, item.Xattrs = nil, nil; next == base || m.base.hasOtherAttrs() {
+	mode, xattrs := m.Ledger.mergeAttrs(had, local, now)
+	if item.Mode, item.Xattrs = &mode, xattrs; next == m.base.state || m.base.hasOtherAttrs() {
 		item.MTime = nil
 	}
 	return true
 }
 
 func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
-	base := m.base.seenAs(next)
+	m.restate(local, now)
+	base := m.base.state
 	edited := !m.known || m.lost || next.content() != base.content() && !m.refreshed
 	switch {
 	case m.isSpent(), m.rescue != nil && !edited:
@@ -238,7 +257,8 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	case now == nil:
 		return files.Replace
 	}
-	theirs := m.Ledger.stateOf(now)
+	theirs, had := m.Ledger.stateOf(now), m.Ledger.startedWith(&m.base, local, now)
+	untouched := next == base.seenAs(next) && (local.Kind == folder.Symlink || had == m.Ledger.outlineOf(local.Mode, local.Xattrs()))
 	switch {
 	case now.Author == m.Self && !now.IsDir() && (!m.own || m.latest.wasPushed() && m.latest.state == theirs):
 		return files.Replace // Local files take turns at this path, and it has no edit that was made in the folder.
@@ -249,21 +269,13 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 			m.fail(m.doubt)
 		}
 		return files.Drop
-	case next == base && theirs != m.base.seenAs(theirs):
+	case untouched && (theirs != base.seenAs(theirs) || m.renamed):
 		return files.Drop
-	case next.attrs() == base.attrs():
-		return files.ReplaceContent
-	case m.attrsOf(now, local) == base.attrs():
-		return files.KeepXattrs
-	case m.attrsOf(local, now) == base.attrs():
-		return files.KeepMode
+	case local.Kind != folder.File || now.Kind != folder.File || !m.known:
+		return files.Replace
 	}
-	return files.Replace
-}
-
-// attrsOf returns the digest of one file's mode with another's extended attributes.
-func (m *merge) attrsOf(mode, xattrs *files.Entry) [6]byte {
-	return m.Ledger.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.File, Mode: mode.Mode, Extra: xattrs.Extra}}).attrs()
+	local.Mode, local.Extra.Xattrs = m.Ledger.mergeAttrs(had, local, now)
+	return files.Merge
 }
 
 // note is called once an item is dealt with.

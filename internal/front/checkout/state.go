@@ -26,27 +26,29 @@ func (s state) content() [12]byte { return [12]byte(s[:]) }
 func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
 
 // otherAttrs starts what stands for the attributes of a copy that did not take the folder's.
-// The copy's own mode follows, or UnknownMode.
-const otherAttrs = "\xff\xff\xff\xff"
+// Before format 4 the copy's own mode followed, or unknownMode.
+const (
+	otherAttrs  = "\xff\xff\xff\xff"
+	unknownMode = 0xffff
+)
 
-// UnknownMode is for WithOtherAttrs.
-const UnknownMode = 0xffff
+// A token is a state, a file's id and a plain outline, in hex. tokenStart is the size of the first two.
+const tokenStart = stateSize + len(folder.FileID{})
 
-// WithOtherAttrs changes a token so that the next put takes none of the copy's attributes for a
-// change, but for a directory's mode if it is no longer the one given.
-func WithOtherAttrs(token string, mode uint16) string {
-	if len(token) != 2*stateSize {
+// WithOtherAttrs changes a token to say that the copy has these attributes, and not the folder's.
+func WithOtherAttrs(token string, mode uint32, xattrs map[string][]byte) string {
+	if len(token) < 2*tokenStart {
 		return token // Got refuses it.
 	}
-	return fmt.Sprintf("%s%x%04x%s", token[:2*12], otherAttrs, mode, token[2*18:])
+	return fmt.Sprintf("%s%x%x%s%x", token[:2*12], otherAttrs, unknownMode, token[2*18:2*tokenStart], plainOutline(mode, xattrs))
 }
 
 func (s state) hasOtherAttrs() bool { return string(s[12:16]) == otherAttrs }
 
-// ownMode returns the mode that WithOtherAttrs was given.
+// ownMode returns the mode that follows otherAttrs.
 func (s state) ownMode() (mode uint32, known bool) {
 	mode = uint32(binary.BigEndian.Uint16(s[16:]))
-	return mode, s.hasOtherAttrs() && mode != UnknownMode
+	return mode, s.hasOtherAttrs() && mode != unknownMode
 }
 
 // seenAs returns s, with another's attributes if its own are unknown.
@@ -87,7 +89,18 @@ func (l *Ledger) stateOfText(text string) state {
 // Token returns what a client hands to Got, once it has written e out.
 func (l *Ledger) Token(e *files.Entry) string {
 	s := l.stateOf(e)
-	return hex.EncodeToString(s[:])
+	id := idOf(e)
+	return hex.EncodeToString(slices.Concat(s[:], id[:], plainOutline(e.Mode, e.Xattrs())))
+}
+
+// idOf returns the id by which e can be found after a rename. A conflict copy has none of its own.
+func idOf(e *files.Entry) folder.FileID {
+	if e.IsDir() {
+		return folder.FileID(e.Dir)
+	} else if e.ConflictOf != "" {
+		return folder.FileID{}
+	}
+	return e.File
 }
 
 // Got notes that a checkout holds what the tokens describe, by their names below
@@ -96,11 +109,14 @@ func (l *Ledger) Got(local, top string, tokens map[string]string) error {
 	seen := make([]sighting, 0, len(tokens))
 	for name, token := range tokens {
 		b, err := hex.DecodeString(token)
-		if err != nil || len(b) != stateSize {
+		if err != nil || len(b) < tokenStart || !isOutline(b[tokenStart:]) {
 			return fmt.Errorf("%w: %.60q is not a token", syscall.EINVAL, token)
 		}
 		at := clean(path.Join(top, name))
-		seen = append(seen, sighting{l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state(b), false})
+		seen = append(seen, sighting{
+			keys: l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state: state(b),
+			file: folder.FileID(b[stateSize:]), outline: l.keyed(b[tokenStart:]),
+		})
 	}
 	return l.record(seen, true)
 }

@@ -55,21 +55,14 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 	states := map[string]string{}
 	x.Wrote = func(it *transfer.Item) {
 		if it.Path == "." && !it.Mode.IsDir() {
-			if isDir(local) {
-				local += "/" + path.Base(from)
-			}
+			local = it.Local
 			if it.Mode.IsRegular() {
 				lone = gotFile{local, it.State}
 			}
 		}
 		if states[it.Path] = it.State; it.OtherAttrs {
-			mode := uint16(checkout.UnknownMode)
-			if it.Path == "." && it.Mode.IsDir() { // It was there already, and keeps its mode.
-				if info, err := os.Stat(local); err == nil {
-					mode = uint16(transfer.SavedMode(info).Perm())
-				}
-			}
-			states[it.Path] = checkout.WithOtherAttrs(it.State, mode)
+			mode, xattrs, _ := transfer.Attrs(it.Local) // What cannot be read cannot be put either.
+			states[it.Path] = checkout.WithOtherAttrs(it.State, uint32(mode), xattrs)
 		}
 	}
 	err := x.Run(client.GetTree(ctx, from), local, path.Base(from))

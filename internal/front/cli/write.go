@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"lockbox/internal/front/place"
 	"lockbox/internal/front/transfer"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/localname"
 )
 
 // waitFlags are the flags of every command that changes the folder.
@@ -155,7 +157,8 @@ var levelInWords = map[string]string{
 
 func (c *putCmd) target() string {
 	if strings.HasSuffix(c.Path, "/") && !isDir(c.Local) {
-		return c.Path + filepath.Base(c.Local)
+		name, _ := localname.Original(filepath.Base(c.Local)) // An alias that is cut short stays as it is.
+		return c.Path + cmp.Or(name, filepath.Base(c.Local))
 	}
 	return c.Path
 }

@@ -106,7 +106,7 @@ type heir struct {
 // heirOf returns the file that n's has been renamed over, or else zero. An open file remembers
 // that, since history may forget it before the next save.
 func (t *table) heirOf(n *node) folder.FileID {
-	file, _ := t.folder.HeirOf(t.ctx, n.stored.base()) // The caller's next step meets any error.
+	file, _ := t.folder.HeirOf(t.ctx, n.fileID) // The caller's next step meets any error.
 	if f := n.file; f != nil && file != (folder.FileID{}) {
 		f.heir = heir{n.stored, file}
 	} else if f != nil && f.heir.of == n.stored {

@@ -267,6 +267,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		nm.disown(target, at)
 	}
 	nm.attach(n, at)
+	nm.followIntoTrash(n, moved)
 	if n.prefer(at); target != nil {
 		n.offerAsModel()
 	}

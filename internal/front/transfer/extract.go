@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/localname"
 	"lockbox/internal/rules/sqlite"
 )
 
@@ -19,17 +20,17 @@ import (
 // Nothing is written outside the target, and no link is followed. An existing
 // file is replaced only if it was there before under exactly the item's name,
 // and only once its replacement is whole. So where a disk folds names, two
-// items never share a file: the later one gets a number.
+// items never share a file: the later one gets an alias, as does a name that the disk forbids.
 type Extraction struct {
 	Progress
 	// Warn is told, possibly concurrently, of what was written differently.
 	Warn func(message string)
 	// Wrote, if set, is told of each item once it is in place and would outlast a power cut.
-	// Its Path is then the one that it has on the disk.
 	Wrote func(*Item)
 
 	root     *os.Root
 	failures Failures
+	disk     *localname.Disk // nil until a name makes that matter
 }
 
 // A directory is one that the extraction has made or checked.
@@ -37,6 +38,8 @@ type directory struct {
 	path   string          // below the root
 	before map[string]bool // the names that it held already
 	item   *Item           // nil if its attributes are not ours to set
+	// hasAliases says that some of those names stand for others.
+	hasAliases bool
 
 	mu     sync.Mutex // held while a name is claimed, too
 	placed []*Item    // for Wrote, once the directory is durable
@@ -46,7 +49,8 @@ type directory struct {
 // A leaf is a file or link, and where it goes.
 type leaf struct {
 	dir  *directory
-	name string
+	name string // on the disk
+	own  string // in the folder
 	item *Item
 }
 
@@ -81,22 +85,24 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			x.failures.Add(err)
 			break
 		}
-		parent, name := dirs[path.Dir(it.Path)], path.Base(it.Path)
-		switch {
-		case parent == nil:
+		parent, own := dirs[path.Dir(it.Path)], path.Base(it.Path)
+		if parent == nil {
 			x.failures.Add(fmt.Errorf("%s: its directory was not written", it.Path))
-		case name == "." || !filepath.IsLocal(name) || filepath.Base(name) != name:
+			continue
+		}
+		switch name := x.localName(parent, own); {
+		case own == "." || own == ".." || !filepath.IsLocal(name) || filepath.Base(name) != name:
 			x.failures.Add(fmt.Errorf("%s: this system does not allow the name", it.Path))
 		case !it.Mode.IsDir():
-			leaves <- leaf{parent, name, it}
+			leaves <- leaf{parent, name, own, it}
 		default:
-			dir, err := x.makeDirectory(leaf{parent, name, it})
+			dir, err := x.makeDirectory(leaf{parent, name, own, it})
 			if err != nil {
 				x.failures.Add(err)
 				continue
 			}
 			dirs[it.Path], made = dir, append(made, dir)
-			x.placed(leaf{parent, filepath.Base(dir.path), it})
+			x.placed(leaf{parent, filepath.Base(dir.path), own, it})
 		}
 	}
 	close(leaves)
@@ -112,8 +118,10 @@ func (x *Extraction) placed(l leaf) {
 	if x.Wrote == nil {
 		return
 	}
-	if l.item.Data, l.item.WriteData, l.item.Newer = nil, nil, nil; l.item.Path != "." {
-		l.item.Path = filepath.ToSlash(filepath.Join(l.dir.path, l.name))
+	l.item.Data, l.item.WriteData, l.item.Newer = nil, nil, nil
+	l.item.Local = filepath.Join(x.root.Name(), l.dir.path)
+	if l.item.Path != "." || !l.item.Mode.IsDir() {
+		l.item.Local = filepath.Join(l.item.Local, l.name)
 	}
 	l.dir.mu.Lock()
 	defer l.dir.mu.Unlock()
@@ -163,25 +171,30 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 		if top.Mode.IsDir() && info.Mode()&0o700 != 0o700 && x.root.Chmod(".", info.Mode()|0o700) == nil {
 			dir.item = &Item{Path: ".", Mode: info.Mode(), MTime: top.MTime}
 		}
-		dir.before, err = x.names(".")
+		err = x.list(dir)
 	case top.Mode.IsDir():
 		dir.item = top
 	}
-	return leaf{dir, name, top}, err
+	if rootPath == target && !top.Mode.IsDir() {
+		return leaf{dir, x.localName(dir, name), name, top}, err
+	}
+	return leaf{dir, name, name, top}, err
 }
 
-func (x *Extraction) names(dir string) (map[string]bool, error) {
-	f, err := x.root.Open(dir)
+// list notes the names that a directory holds already.
+func (x *Extraction) list(dir *directory) error {
+	f, err := x.root.Open(dir.path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.Close()
 	names, err := f.Readdirnames(-1)
-	set := make(map[string]bool, len(names))
+	dir.before = make(map[string]bool, len(names))
 	for _, name := range names {
-		set[name] = true
+		own, _ := localname.Original(name) // One that is cut short is an alias too.
+		dir.before[name], dir.hasAliases = true, dir.hasAliases || own != name
 	}
-	return set, err
+	return err
 }
 
 func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
@@ -197,10 +210,9 @@ func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
 		if err := x.root.Chmod(dir.path, info.Mode()|0o700); err != nil {
 			return nil, err
 		}
-		dir.before, err = x.names(dir.path)
-		return dir, err
+		return dir, x.list(dir)
 	}
-	err := x.claim(l, func(name string) error {
+	_, err := x.claim(l, func(name string) error {
 		dir.path = filepath.Join(l.dir.path, name)
 		return x.root.Mkdir(dir.path, 0o700)
 	})

@@ -35,6 +35,8 @@ type Item struct {
 	State string
 	// OtherAttrs is set by an Extraction if the copy may not have this mode and these attributes.
 	OtherAttrs bool
+	// Local is where an Extraction has written it.
+	Local string
 	// CopyOf is the path of an earlier item, to which this one is a hard link.
 	CopyOf string
 	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.

@@ -8,12 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
-	"unicode/utf8"
 )
 
 // tempName matches the name that a file has until it is whole. One that a killed get leaves is never put.
@@ -48,11 +45,10 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	if err == nil && l.dir.before[l.name] {
 		err = dir.Rename(temp, l.name)
 	} else if err == nil {
-		err = x.claim(l, func(name string) error {
+		l.name, err = x.claim(l, func(name string) error {
 			if _, err := dir.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
 				return cmp.Or(err, fs.ErrExist)
 			}
-			l.name = name
 			return dir.Rename(temp, name)
 		})
 	}
@@ -63,38 +59,6 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	x.Files.Add(1)
 	x.placed(l)
 	return nil
-}
-
-// claim calls create, which must not replace anything, with the leaf's name and
-// then with numbered ones until it finds one that is free.
-func (x *Extraction) claim(l leaf, create func(name string) error) error {
-	l.dir.mu.Lock()
-	defer l.dir.mu.Unlock()
-	err := create(l.name)
-	for n := 2; errors.Is(err, fs.ErrExist); n++ {
-		name := numbered(l.name, n)
-		if err = create(name); err == nil {
-			x.Warn(fmt.Sprintf("this disk takes %s for another name, so it was written as %s",
-				filepath.Join(l.dir.path, l.name), name))
-		}
-	}
-	return err
-}
-
-// numbered returns a name such as "notes (2).txt" that is no longer than disks
-// allow.
-func numbered(name string, n int) string {
-	const maxName, maxExtension = 255, 32
-	extension := path.Ext(name)
-	if len(extension) > maxExtension {
-		extension = ""
-	}
-	stem, tail := strings.TrimSuffix(name, extension), fmt.Sprintf(" (%d)%s", n, extension)
-	for len(stem)+len(tail) > maxName {
-		_, size := utf8.DecodeLastRuneInString(stem)
-		stem = stem[:len(stem)-size]
-	}
-	return stem + tail
 }
 
 func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {

@@ -64,7 +64,12 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 			}
 			dbOf := withLogs(local, children)
 			for _, child := range children {
-				local, name := filepath.Join(local, child.Name()), path.Join(name, child.Name())
+				own, unnamed := ownName(child, children)
+				local, name := filepath.Join(local, child.Name()), path.Join(name, own)
+				if unnamed != nil && err == nil {
+					err = now(&Item{Path: name, Err: fmt.Errorf("%s: %w, so put it by itself", local, unnamed)})
+					continue
+				}
 				switch {
 				case err != nil:
 					return err
@@ -146,6 +151,16 @@ func scanLeaf(local, name string, kind fs.FileMode) *Item {
 	return it
 }
 
+// Attrs returns the mode and extended attributes that a scan gives a local file or directory.
+func Attrs(local string) (fs.FileMode, map[string][]byte, error) {
+	var it Item
+	f, err := it.describe(local)
+	if err != nil {
+		return 0, nil, err
+	}
+	return it.Mode.Perm(), it.Xattrs, f.Close()
+}
+
 // describe opens a file or directory and fills in its attributes.
 func (it *Item) describe(local string) (*os.File, error) {
 	f, err := os.OpenFile(local, os.O_RDONLY|neverBlock, 0)
@@ -154,7 +169,7 @@ func (it *Item) describe(local string) (*os.File, error) {
 	}
 	info, err := f.Stat()
 	if err == nil {
-		it.Mode, it.MTime = SavedMode(info), info.ModTime()
+		it.Mode, it.MTime = portableMode(info.Mode(), runtime.GOOS), info.ModTime()
 		if it.Mode.IsRegular() {
 			it.Size = info.Size()
 		}
@@ -237,9 +252,6 @@ func (c *checkedEnd) Write(p []byte) (int, error) {
 	}
 	return c.Writer.Write(p)
 }
-
-// SavedMode returns the mode that a scan gives a local file.
-func SavedMode(info fs.FileInfo) fs.FileMode { return portableMode(info.Mode(), runtime.GOOS) }
 
 // portableMode returns the mode to save for a local one. Windows has no bits for
 // other users, and reports every file as open to all.

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lockbox/internal/rules/localname"
 )
 
 func must(t *testing.T, err error) {
@@ -150,8 +152,24 @@ func TestNamesThatCollideOverwriteNothing(t *testing.T) {
 	if values := strings.Join(slices.Sorted(maps.Values(got)), ""); values != "123456" || len(warnings) != 3 {
 		t.Errorf("wrote %q and warned %q", got, warnings)
 	}
-	if got["x (2).txt"] == "" {
+	if got[localname.Alias("x.txt")] == "" {
 		t.Errorf("the copy lost its extension: %q", got)
+	}
+}
+
+func TestAliasesAreKeptByTheNextGetAndTurnedBackByAScan(t *testing.T) {
+	target, odd := t.TempDir(), localname.Alias("copied")
+	_, err := extract(target, dir("."), file("x", "X"), file("x", "X"), dir("d"), dir("d"), file(odd, "1"))
+	must(t, errors.Join(err, os.Remove(target+"/x"), os.Remove(target+"/d")))
+	_, err = extract(target, dir("."), file("x", "2"), dir("d"), file("d/f", "3"), file(odd, "4"))
+	must(t, err)
+	got := map[string]string{}
+	for it, err := range Scan(target) {
+		must(t, errors.Join(err, it.Err))
+		got[it.Path] += string(it.Data)
+	}
+	if want := map[string]string{".": "", "x": "2", "d": "", "d/f": "3", odd: "4"}; !maps.Equal(got, want) {
+		t.Errorf("the scan of %q gives %q", contents(t, target), got)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"lockbox/internal/rules/localname"
 )
 
 func TestFileHasNoNameUntilItIsWhole(t *testing.T) {
@@ -66,11 +68,11 @@ func TestFileThatChangesWhileItIsReadNeverEnds(t *testing.T) {
 
 func TestWroteIsToldTheNameThatAFileGot(t *testing.T) {
 	var names []string
-	x := Extraction{Warn: func(string) {}, Wrote: func(it *Item) { names = append(names, it.Path) }}
+	x := Extraction{Warn: func(string) {}, Wrote: func(it *Item) { names = append(names, filepath.Base(it.Local)) }}
 	must(t, x.Run(func(yield func(*Item, error) bool) { // One name twice is what a disk that folds names sees.
 		_ = yield(&Item{Path: ".", Mode: os.ModeDir | 0o700}, nil) && yield(&Item{Path: "x", Mode: 0o600}, nil) && yield(&Item{Path: "x", Mode: 0o600}, nil)
-	}, t.TempDir(), ""))
-	if slices.Sort(names); !slices.Equal(names, []string{".", "x", "x (2)"}) {
+	}, filepath.Join(t.TempDir(), "top"), ""))
+	if slices.Sort(names); !slices.Equal(names, []string{"top", "x", localname.Alias("x")}) {
 		t.Errorf("it was told of %q", names)
 	}
 }

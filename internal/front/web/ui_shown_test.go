@@ -124,3 +124,30 @@ func TestUINamesTheCopyInACopysHistory(t *testing.T) {
 	b.press("History of " + copies[0].Path)
 	b.until(`document.querySelector("li:has(.pill.warn)").innerText`, "saved on "+copies[0].Device)
 }
+
+func TestUIPagesThroughTheListForACorrectedTime(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Circle("laptop", "lost")
+	laptop, lost := devices[0], devices[1]
+	laptop.Run("put", w.MakeTree("tree", 120, 1), "tree")
+	laptop.Put("a", "renamed")
+	w.Settle(devices...)
+	lost.Run("rm", "-r", "tree")
+	lost.Run("mv", "a", "hidden")
+	lost.Put("y", "made")
+	lost.Put("zebra", "made")
+	lost.Stop()
+	laptop.Run("evict", "lost", "--yes")
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Undo changes by lost")
+	b.eval(`document.getElementById("since").value = "2020-01-01T00:00"`)
+	b.press("Show what would change")
+	b.sees("2 deletions", "zebra", "now hidden")
+	b.eval(`document.getElementById("since").value = "2021-01-01T00:00"`)
+	laptop.Run("rm", "y", "--wait", "saved") // So the new time has another list.
+	b.press("Undo them")
+	b.sees(askedAgain, "1 deletion")
+	b.press("Next")
+	b.until(`(location.search.includes("from=") ? document.getElementById("since").value : "")`, "2021-01-01T00:00")
+}

@@ -181,6 +181,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 
 func (t *records) enter(v *Version) {
 	t.Shown.Add(v.Dot)
+	t.noteHeir(v)
 	if v.Kind.hasBody() && v.Role == Edit {
 		t.Files.Add(v.Dot)
 	}

@@ -1,6 +1,9 @@
 package folder
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -17,6 +20,7 @@ func (p *Plan) begin(cause causal.Cause) {
 type pastUndo struct {
 	by circle.DeviceID
 	*causal.Undoing
+	at int64
 }
 
 // noteUndo is called with each strike. Its row outlasts the header, and there is one for each
@@ -34,14 +38,20 @@ func (t *records) noteUndo(v *Version) {
 			span.Since, span.Until = min(span.Since, old.Since), max(span.Until, old.Until)
 		}
 	}
-	t.rows.Put(k, causal.AppendUndoing(nil, &span))
+	t.rows.Put(k, binary.AppendVarint(causal.AppendUndoing(nil, &span), v.Time))
 }
 
 // undosOf returns the last undo of a device's changes that each device has made.
 func (t *records) undosOf(device circle.DeviceID) (undos []pastUndo) {
 	prefix := key(undoRows, device[:])
 	for k, b := range t.rows.Scan(prefix, "") {
-		undos = append(undos, pastUndo{circle.DeviceID([]byte(k[len(prefix):])), causal.ReadUndoing(compact.NewReader(b))})
+		r := compact.NewReader(b)
+		undos = append(undos, pastUndo{circle.DeviceID([]byte(k[len(prefix):])), causal.ReadUndoing(r), r.Varint()})
 	}
 	return undos
+}
+
+// takenBack reports whether an undo has been undone itself.
+func (t *records) takenBack(u pastUndo) bool {
+	return slices.ContainsFunc(t.undosOf(u.by), func(later pastUndo) bool { return later.Since <= u.at && u.at < later.at })
 }

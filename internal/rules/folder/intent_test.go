@@ -184,6 +184,13 @@ func TestThiefsUndoIsOneMoreChange(t *testing.T) {
 	meet(a, thief)
 	a.undoUnder(UndoTerms{Self: a.id}, thief, since)
 	a.want("f=work")
+
+	c := newDevice(t, "C") // Nor does it count when a third device is undone.
+	since = stolen(a, c)
+	c.put("f", "junk")
+	meet(a, c)
+	a.undo(c, since)
+	a.want("f=work")
 }
 
 func TestUndoLeavesANewFileThatAnotherDeviceHasChanged(t *testing.T) {

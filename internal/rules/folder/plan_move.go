@@ -11,6 +11,8 @@ import (
 type RenameOptions struct {
 	// NoReplace refuses a target that exists.
 	NoReplace bool
+	// Local says that no other device has this tree, so a trash is a directory like any other.
+	Local bool
 	// Base is the version of the target that the caller saw, as in Write.
 	Base *Entry
 	// To, if set, is the directory that the target's path starts from.
@@ -44,6 +46,8 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 		return syscall.EEXIST
 	case src.in[0] == dst.in[0] && src.name == dst.name:
 		return nil
+	case !opts.Local && discards(&src, &dst):
+		return p.discard(&src, &dst)
 	case src.sub != nil:
 		return p.renameDir(&src, &dst)
 	case dst.sub != nil:
@@ -105,6 +109,7 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 	}
 	d, m := &p.Drafts[p.Subject], &from.meta
 	d.Kind, d.Content = m.Kind, m.Content
+	d.absorb(m.File)
 	d.editExtra(func(x *Extra) { x.Target = m.Target() })
 	Attrs{Mode: &m.Mode, MTime: &m.MTime, Xattrs: orEmpty(m.Xattrs())}.apply(&d.Meta)
 	d.replace(victims[:min(len(victims), strikeSize)])

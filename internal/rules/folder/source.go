@@ -9,6 +9,9 @@ import (
 // Source returns the dot of a version whose content a draft reuses, or zero if it finds
 // none among those that the draft names and those of its file and name.
 func (t *naming) Source(d *Draft) causal.Dot {
+	if d.CopyOf != (causal.Dot{}) {
+		return d.CopyOf
+	}
 	candidates := slices.Concat(t.headsOf(d.File), t.pastOf(d.object()), t.pastAt(t.dirs[d.Parent].orNone(), d.Name))
 	for _, ref := range d.Replaces {
 		candidates = append(candidates, t.Named(ref))

@@ -189,6 +189,7 @@ func (t *records) makeStub(v *Version) {
 		t.forgetEcho(v)
 	}
 	t.forgetDropped(v)
+	t.forgetHeir(v)
 	if t.hooks.Expired != nil {
 		t.hooks.Expired(v)
 	}

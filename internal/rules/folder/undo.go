@@ -111,13 +111,18 @@ func (u *undo) record() {
 	}
 }
 
+// isOwnUndo keeps a device that undoes itself from finding something to record at each run.
+func (u *undo) isOwnUndo(in causal.Intent) bool {
+	return in.Cause == causal.ByUndo && u.device == u.terms.Self
+}
+
 // wasUndone reports whether an earlier undo was meant for what another device did at a time.
 // That may have left the change alone, for the sake of a later one that is now undone as well.
 func (u *undo) wasUndone(author circle.DeviceID, time int64) bool {
 	undos, known := u.undone[author]
 	if !known && author != u.device {
 		undos = slices.DeleteFunc(u.t.undosOf(author), func(old pastUndo) bool {
-			return u.terms.Evicted != nil && u.terms.Evicted(old.by)
+			return u.terms.Evicted != nil && u.terms.Evicted(old.by) || u.t.takenBack(old)
 		})
 		u.undone[author] = undos
 	}
@@ -142,10 +147,10 @@ func (u *undo) survey() (dirs, files []object) {
 	}
 	met := map[object]bool{}
 	for v := range t.Each(kept) {
-		if u.itWrote(v) && v.Intent.Cause != causal.ByUndo {
+		if u.itWrote(v) && !u.isOwnUndo(v.Intent) {
 			u.until = max(u.until, v.asOrigin().Time)
 		}
-		if u.itRemoved(v) && v.by.intent.Cause != causal.ByUndo {
+		if u.itRemoved(v) && !u.isOwnUndo(v.by.intent) {
 			u.until = max(u.until, v.by.Time)
 		}
 		switch shown, o := t.Shown.Has(v.Dot), v.object(); {
@@ -178,10 +183,10 @@ func (u *undo) original(v *Version) *Version {
 // itWrote reports whether v is one of the device's changes, or repeats one.
 func (u *undo) itWrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) }
 
-// wrote and removed also cover the changes that earlier undos were meant for.
+// wrote and removed also cover the past changes that earlier undos were meant for.
 func (u *undo) wrote(v *Version) bool {
 	o := v.asOrigin()
-	return u.itWrote(v) || u.wasUndone(o.Author, o.Time)
+	return u.itWrote(v) || !u.t.isShown(v) && u.wasUndone(o.Author, o.Time)
 }
 
 func (u *undo) removed(v *Version) bool {

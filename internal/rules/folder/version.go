@@ -278,6 +278,8 @@ type Draft struct {
 	Needs []causal.Dot
 	// Repeats is set by a repair.
 	Repeats *causal.Repeat
+	// CopyOf is the version whose bytes it gives a new file. It takes effect wherever that has.
+	CopyOf causal.Dot
 	// Intent and Undoes are as in the header. A program's change takes that program's Op.
 	Intent causal.Intent
 	Undoes *causal.Undoing

@@ -220,6 +220,9 @@ func (d *Device) LocalKey(use string) []byte { return d.keys.Load().LocalKey(use
 // LastingKey is a LocalKey that outlasts a Renewal, for digests that cannot be made again.
 func (d *Device) LastingKey(use string) []byte { return d.keys.Load().LastingKey(use) }
 
+// TenureKey returns what release 0.2.0 took for the LastingKey. It changes with each join.
+func (d *Device) TenureKey(use string) []byte { return identity.DeriveLocal(d.keys.Load().KEM, use) }
+
 // Disk returns the home's files.
 func (d *Device) Disk() disk.FS { return d.home.Disk }
 

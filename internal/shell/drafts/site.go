@@ -64,12 +64,7 @@ func (d *leftover) locate(ctx context.Context) (site, error) {
 // heirOf returns the name that the draft's file has been renamed over, if that still has the base, and otherwise own.
 func (d *leftover) heirOf(ctx context.Context, own site) site {
 	s := &d.state
-	history, _ := own.dir.History().Of(ctx, own.name) // Any failure leaves the draft its own name, where it replaces nothing.
-	i := slices.IndexFunc(history, func(r folder.Revision) bool { return r.File == s.File && !r.Ignored && hasBytes(&r.Entry, s.Base) })
-	if i < 0 {
-		return own
-	}
-	heir, _ := d.folder.HeirOf(ctx, &history[i].Entry)
+	heir, _ := d.folder.HeirOf(ctx, s.File) // Any failure leaves the draft its own name, where it replaces nothing.
 	if heir == (folder.FileID{}) {
 		return own
 	}

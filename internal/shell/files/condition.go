@@ -27,12 +27,10 @@ type Choice int
 
 // The choices.
 const (
-	Replace        Choice = iota // it replaces what is there
-	ReplaceContent               // likewise, but the mode and extended attributes stay
-	KeepMode                     // likewise, but only the mode stays
-	KeepXattrs                   // likewise, but only the extended attributes stay
-	KeepBoth                     // what is there survives, as a conflict copy
-	Drop                         // nothing is saved
+	Replace  Choice = iota // it replaces what is there
+	Merge                  // likewise, with the mode and extended attributes that the Chooser has given it
+	KeepBoth               // what is there survives, as a conflict copy
+	Drop                   // nothing is saved
 )
 
 // A Chooser is shown what is at a path, nil for nothing, and the kind, content
@@ -54,12 +52,8 @@ func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
 		return false
 	case KeepBoth:
 		w.Base = &Entry{}
-	case ReplaceContent:
-		w.Base, w.Mode, w.Xattrs = now, nil, nil
-	case KeepMode:
-		w.Base, w.Mode = now, nil
-	case KeepXattrs:
-		w.Base, w.Xattrs = now, nil
+	case Merge:
+		w.Base, w.Mode, w.Xattrs = now, &next.Mode, next.Xattrs()
 	case Replace:
 		w.Base = now
 	}

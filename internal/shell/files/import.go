@@ -31,6 +31,8 @@ type Item struct {
 	CopyOf string
 	Choose Chooser  // optional; not for a directory
 	Review Reviewer // optional; for a file with a Body
+	// Alone says that another item may have its path. Each is then weighed against what the earlier has saved.
+	Alone bool
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.
 	Done func()
 	// HadLog says that a file was last imported with a write-ahead log. Other devices then get the new two together.
@@ -143,7 +145,7 @@ type pending struct {
 func (im *importer) add(item Item) error {
 	if err := im.ctx.Err(); err != nil {
 		return err
-	} else if item.CopyOf != "" {
+	} else if item.CopyOf != "" || item.Alone {
 		im.flush() // A plan cannot look up what it writes itself.
 	}
 	if im.open == nil {
@@ -168,7 +170,7 @@ func (im *importer) add(item Item) error {
 		return syscall.EINVAL
 	}
 	b.items = append(b.items, p)
-	if !p.small || len(b.items) == batchItems || b.bodies.Len() >= batchBytes {
+	if !p.small || item.Alone || len(b.items) == batchItems || b.bodies.Len() >= batchBytes {
 		im.flush()
 	}
 	return nil

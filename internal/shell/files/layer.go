@@ -336,16 +336,24 @@ func (l *layer) planRemoval(p *folder.Plan, path string, recursive bool) error {
 }
 
 func (l *layer) rename(from, to string, opts RenameOptions) (Result, error) {
-	return l.apply(lane.Urgent, to, func(p *folder.Plan) error {
+	opts.Local = l.ignoredBy != nil
+	in, long := *cmp.Or(opts.To, &l.dir), false
+	res, err := l.apply(lane.Urgent, to, func(p *folder.Plan) error {
+		if long = !opts.Local && p.DiscardsDir(from, to, in); long {
+			return l.r.DoubtAt(l.dir, from, folder.Subtree) // What has yet to arrive would stay.
+		}
 		if err := p.Rename(from, to, opts); err != nil || len(p.Drafts) == 0 {
 			return err
 		}
-		in := *cmp.Or(opts.To, &l.dir)
 		if e, err := p.At(in).Lookup(to); err == nil && e.IsDir() {
 			return l.r.DoubtAt(in, to, folder.Subtree) // It may only seem empty.
 		}
 		return nil
 	})
+	if err == nil && long {
+		return l.changeInSteps(lane.Urgent, to, func(p *folder.Plan) error { return p.Rename(from, to, opts) })
+	}
+	return res, err
 }
 
 func (l *layer) setAttrs(path string, attrs Attrs) (Result, error) {

@@ -63,10 +63,10 @@ func (f *Folder) NamesOf(ctx context.Context, id folder.FileID) ([]folder.Link, 
 	})
 }
 
-// HeirOf returns the file that a synced one, e, has since been renamed over, or else zero.
-func (f *Folder) HeirOf(ctx context.Context, e *Entry) (folder.FileID, error) {
+// HeirOf returns the file that a synced one has since been renamed over, or else zero.
+func (f *Folder) HeirOf(ctx context.Context, id folder.FileID) (folder.FileID, error) {
 	return reading(ctx, f, "find the names of", "a file", func() (folder.FileID, error) {
-		return inTree(&f.shared, func(t *folder.Tree) (folder.FileID, error) { return t.HeirOf(e.Dot), nil })
+		return inTree(&f.shared, func(t *folder.Tree) (folder.FileID, error) { return t.HeirOf(id), nil })
 	})
 }
 

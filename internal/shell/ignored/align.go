@@ -248,3 +248,18 @@ func (m *mirrors) graft(on Side, dir *Entry) error {
 	}
 	return err
 }
+
+// followCopy is called once a shared directory has been renamed. In a trash it is a copy with
+// another id, which the mirror would not follow by itself.
+func (m *mirrors) followCopy(src *spot, to string) error {
+	now, err := m.sides.find(folder.DirID{}, to)
+	if err != nil || now.shared.Dir == src.shared.Dir {
+		return err
+	}
+	if err := m.makeWay(Private, parentOf(to)); err != nil {
+		return err
+	}
+	mirror := src.private
+	mirror.Path = src.path
+	return m.dissolve(&mirror, to)
+}

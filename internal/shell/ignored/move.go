@@ -122,6 +122,8 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	}
 	switch {
 	case err != nil:
+	case isDir && from == Shared && src.private.IsDir():
+		err = s.mirrors.followCopy(&src, dst.path)
 	case isDir && leaves:
 		return s.selectUnder(folder.DirID{}, dst.path)
 	case !isDir:

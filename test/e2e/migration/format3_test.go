@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,4 +91,46 @@ func TestALivedInCircleOfFormat3OpensWhole(t *testing.T) {
 		wantSame(t, n.Name, contents(n), want)
 	}
 	wantNoOldIndex(t, h.nodes["found"])
+}
+
+func TestLocalCopyOutlastsTheUpgrade(t *testing.T) {
+	for name, getter := range map[string]string{"got under 0.2.1": *format3, "got after going back": os.Getenv("LOCKBOX_020")} {
+		t.Run(name, func(t *testing.T) {
+			if *format3 == "" || getter == "" {
+				t.Skip("only with -format3, and release 0.2.0 in LOCKBOX_020")
+			}
+			t.Parallel()
+			w := proctest.New(t)
+			current := w.Binary
+			w.Binary = *format3
+			devices := w.Circle("desk", "laptop")
+			desk, laptop := devices[0], devices[1]
+			desk.Put("notes/edited", "old")
+			desk.Put("notes/deleted", "old")
+			desk.Run("evict", "laptop", "--yes")
+			laptop.Await("it has heard", func(s api.Status) bool { return s.State == "evicted" })
+			laptop.Stop()
+			laptop.Join(desk)
+			laptop.Up()
+			w.Settle(devices...)
+			laptop.Stop()
+			laptop.Program = getter
+			laptop.Up()
+			laptop.Run("get", "notes", w.Path("notes"))
+			laptop.Stop()
+			desk.Stop()
+
+			desk.Program, laptop.Program = current, current
+			desk.Up()
+			laptop.Up()
+			desk.Put("notes/edited", "new")
+			desk.Run("rm", "notes/deleted")
+			w.Settle(devices...)
+			var change api.Change
+			laptop.JSON(&change, "put", w.Path("notes"), "notes")
+			if listed := desk.Run("ls", "notes"); change.Skipped != 2 || desk.Cat("notes/edited") != "new" || len(strings.Fields(listed)) != 1 {
+				t.Errorf("the put has done %+v, and left %q", change, listed)
+			}
+		})
+	}
 }

@@ -1,0 +1,29 @@
+package mount_test
+
+import "testing"
+
+func TestMoveIntoTheTrashIsADeletion(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir -p .Trash-0/files tax/old; echo /tax/old/key > .lockboxignore
+		printf draft > offer; printf sums > tax/sums; printf form > tax/old/form; printf secret > tax/old/key`)
+	sync(a, b)
+	b.Stop()
+	a.sh(`mv offer tax .Trash-0/files; test ! -e tax; test "$(cat .Trash-0/files/tax/old/*)" = formsecret`)
+	a.Stop()
+	b.up()
+	b.sh(`printf ' more' >> offer; printf ' more' >> tax/sums`)
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	b.expect("offer", "draft more")
+	b.expect("tax/sums", "sums more")
+	b.expect(".Trash-0/files/offer", "draft")
+	b.expectFiles(".Trash-0/files/tax/old", "form")
+	a.expect(".Trash-0/files/tax/old/key", "secret")
+
+	b.sh(`test ! -e tax/old; rm -r .Trash-0/files/*`)
+	b.Run("restore", "tax")
+	if got := b.Cat("tax/old/form"); got != "form" {
+		t.Errorf("the restored file has %q", got)
+	}
+}

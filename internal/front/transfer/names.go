@@ -1,0 +1,72 @@
+package transfer
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"lockbox/internal/rules/localname"
+)
+
+// localName returns what a name of the folder is to be called in a directory, unless the disk
+// folds that into another: see claim.
+func (x *Extraction) localName(dir *directory, name string) string {
+	if dir.hasAliases && !dir.before[name] && dir.before[localname.Alias(name)] {
+		return localname.Alias(name)
+	} else if localname.Strictest.Holds(name) {
+		return localname.Disk{}.Name(name)
+	}
+	if x.disk == nil {
+		x.disk = new(probe(x.root))
+	}
+	return x.disk.Name(name)
+}
+
+// probe asks a disk which names it forbids. The system does not say: FAT is the same everywhere.
+func probe(root *os.Root) localname.Disk {
+	holds := func(end string) bool {
+		stem := ".lockbox-" + rand.Text()
+		if root.WriteFile(stem+end, nil, 0o600) != nil {
+			return false
+		}
+		_, dropped := root.Lstat(stem)
+		return root.Remove(stem+end) == nil && dropped != nil
+	}
+	if runtime.GOOS == "windows" {
+		return localname.Strictest
+	}
+	return localname.Disk{Windows: !holds(".") || !holds(`:?`), Unicode: !holds("\xff")}
+}
+
+// claim calls create, which must not replace anything, with the leaf's name and, if the disk takes that
+// for another, with its alias. It returns the one that was free.
+func (x *Extraction) claim(l leaf, create func(name string) error) (string, error) {
+	l.dir.mu.Lock()
+	defer l.dir.mu.Unlock()
+	name := l.name
+	err := create(name)
+	if errors.Is(err, fs.ErrExist) {
+		name = localname.Alias(l.own)
+		err = create(name)
+	}
+	if err == nil && name != l.own {
+		x.Warn(fmt.Sprintf("this disk cannot hold the name %s, so it is written as %s, which put turns back",
+			filepath.Join(l.dir.path, l.own), name))
+	}
+	return name, err
+}
+
+// ownName returns the name in the folder of one of a local directory's entries.
+func ownName(e fs.DirEntry, all []fs.DirEntry) (string, error) {
+	name, err := localname.Original(e.Name())
+	if name != e.Name() && slices.ContainsFunc(all, func(other fs.DirEntry) bool { return other.Name() == name }) {
+		err = fmt.Errorf("it stands for %s, which is there too", name)
+	}
+	return cmp.Or(name, e.Name()), err
+}

@@ -1,0 +1,139 @@
+// Package localname gives each name in the folder one that a local disk can hold, and turns that back.
+//
+// The folder's names are any bytes. A disk may forbid some, or take two for one. Such a name gets
+// an alias, as "what%3F (lockbox 5e1c07a2).txt" for "what?.txt". The digits are a checksum of the
+// name. They keep aliases apart however a disk folds them, and tell an alias from a name that only
+// looks like one. So the way back needs no table, and no knowledge of the disk.
+package localname
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	maxName      = 255
+	maxExtension = 32
+	marker       = " (lockbox "
+	cutMark      = "cut "
+)
+
+var (
+	aliasForm = regexp.MustCompile(`(?s)^(.*) \(lockbox (cut )?[0-9a-f]{8}\)(\.[^.]*)?$`)
+	reserved  = regexp.MustCompile(`(?i)^(con|prn|aux|nul|conin\$|conout\$|(com|lpt)[0-9¹²³]) *(\.|$)`)
+)
+
+// ErrCut means that an alias has only the start of its name. Disk.Names still tells which that is.
+var ErrCut = errors.New("it stands for a name that is too long to be spelt on this disk")
+
+// A Disk says which names a file system cannot hold. The zero Disk holds all.
+type Disk struct {
+	// Windows forbids some characters, the names of devices, and a dot or space at the end.
+	Windows bool
+	// Unicode forbids what is not UTF-8.
+	Unicode bool
+	// Folds takes names for one that differ only by case, or by Unicode form.
+	Folds bool
+}
+
+// Strictest is a disk that forbids all that any does.
+var Strictest = Disk{true, true, true}
+
+func forbidden(r rune) bool { return r < ' ' || strings.ContainsRune(`"*:<>?\|`, r) }
+
+// Holds reports whether d can hold a name, if nothing else is in its directory.
+func (d Disk) Holds(name string) bool {
+	if d.Windows && (strings.ContainsFunc(name, forbidden) || strings.TrimRight(name, ". ") != name || reserved.MatchString(name)) {
+		return false
+	}
+	return !d.Unicode || utf8.ValidString(name)
+}
+
+// Name returns what a name is called on d, unless that folds it into another. Its Alias is then free.
+func (d Disk) Name(name string) string {
+	if original, _ := Original(name); original != name || !d.Holds(name) {
+		return Alias(name)
+	}
+	return name
+}
+
+// Names is Name for all the names of a directory. Of those that d takes for one, the lowest keeps its own.
+func (d Disk) Names(names []string) []string {
+	local, lowest := make([]string, len(names)), map[string]string{}
+	for i, name := range names {
+		local[i] = d.Name(name)
+		if other, met := lowest[d.Key(name)]; local[i] == name && (!met || name < other) {
+			lowest[d.Key(name)] = name
+		}
+	}
+	for i, name := range names {
+		// One that has the marker could be folded into another's alias.
+		if key := d.Key(name); lowest[key] != name || d.Folds && strings.Contains(key, marker) {
+			local[i] = Alias(name)
+		}
+	}
+	return local
+}
+
+// Key is the same for local names that d may take for one.
+func (d Disk) Key(local string) string {
+	if !d.Folds {
+		return local
+	}
+	return norm.NFD.String(cases.Fold().String(strings.ToUpper(norm.NFD.String(local))))
+}
+
+// Alias returns a name's other name, which every disk can hold.
+func Alias(name string) string {
+	var escaped strings.Builder
+	for i := 0; i < len(name); {
+		r, size := utf8.DecodeRuneInString(name[i:])
+		if r == '%' || forbidden(r) || r == utf8.RuneError && size == 1 ||
+			i == 0 && reserved.MatchString(name) || i == len(name)-1 && (r == '.' || r == ' ') {
+			fmt.Fprintf(&escaped, "%%%02X", name[i])
+		} else {
+			escaped.WriteString(name[i : i+size])
+		}
+		i += size
+	}
+	stem := escaped.String()
+	extension := path.Ext(stem)
+	if len(extension) > maxExtension || extension == stem || strings.Contains(extension, marker) {
+		extension = ""
+	}
+	stem = strings.TrimSuffix(stem, extension)
+	sum := sha256.Sum256([]byte(name))
+	tail := fmt.Sprintf("%x)%s", sum[:4], extension)
+	if len(stem)+len(marker)+len(tail) > maxName {
+		tail = cutMark + tail
+		stem = strings.ToValidUTF8(stem[:maxName-len(marker)-len(tail)], "")
+	}
+	return stem + marker + tail
+}
+
+// Original returns the name that a local one stands for, which is mostly itself.
+func Original(local string) (string, error) {
+	if !strings.Contains(local, marker) {
+		return local, nil
+	}
+	parts := aliasForm.FindStringSubmatch(local)
+	if parts == nil {
+		return local, nil
+	} else if parts[2] == cutMark && len(local) > maxName-utf8.UTFMax {
+		return "", ErrCut
+	}
+	name, err := url.PathUnescape(parts[1] + parts[3])
+	if err == nil && Alias(name) == local && !strings.ContainsAny(name, "/\x00") && name != "" && name != "." && name != ".." {
+		return name, nil
+	}
+	return local, nil
+}

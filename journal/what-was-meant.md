@@ -1,0 +1,67 @@
+# Recording what was meant
+
+## The problem
+
+A deletion was only a list of versions. So `restore DIR` revived all that had ever been deleted there, and then tried to leave out the harmful part by name.
+That knew SQLite and git. It revived Mercurial's journal, after which `hg recover` cut off three of four commits, and LibreOffice's lock. An undo's own changes looked like a user's,
+so undoing a second device deleted a file that was older than both. About 100 lines of `together.go` and most of `leftovers.go` guessed these facts back.
+
+## Where it is written
+
+A strike has no sealed part, so the operation and its cause are in the header. A program's operation is a hash of its process and the run, which needs no state in the writer.
+It costs five bytes on a change through the mount, and none on a lone save through the API. The price is that a disk shows which changes one process made.
+
+We first meant to write the operation's start time, and have the writer end it at a pause. A process id is simpler, and leaves the rule to the reader, who can change it without a new format.
+
+## What "as it last was" means
+
+| Rule | Fails on |
+|---|---|
+| The operation that deleted the directory | `rm *; rmdir`, and `find -exec rm`, give an empty directory. |
+| All deletions in the last minute | A push just before `rm -r` brings back git's lock. |
+| The last deletion, in a directory that exists | `rm -r src; git status; restore .` brings back `index.lock`, and not `src`. |
+| The operation, and before it those that only deleted, back to the last save | Chosen. A program that also saves there is tidying up. |
+
+Two times remain, in `rules/sweep`: a minute's pause ends an operation, since a file manager lives for weeks, and separate operations join within ten seconds.
+Either error gives a state that existed, the command lists it, and a second `restore` goes further back. A deletion from before format 4 has only the times.
+
+The random test found a fault that was older: when a restore's step ended between a file and the directory of which it was a conflict copy, the directory stayed deleted.
+
+`--at` goes by the authors' clocks, which are what `history` shows. Times of arrival would be useless on a device that was off. It works by names, so it changes nothing outside the directory.
+
+## Undoing two devices
+
+A cause on each change is not enough. If L and then D overwrite a file, undoing L rightly leaves it alone, and writes nothing. Undoing D then brings back L's bytes.
+With four edits by turns, neither order worked. So an undo ends with an empty strike that names the device and the dates, and a later undo looks through those changes.
+
+A thief can write such a record too. It counts for nothing if its author is evicted, or is the device being undone, and it touches only files that this device has changed.
+The simulator's seed 5833 showed a further case: an undo that had itself been undone still made a third take a current file. Now a record ends when its author is undone, and never condemns a version that shows.
+The record is a row of the index. After a rebuild it may be gone, and undoing the first device again then finishes the job.
+
+An undo after a dry run deletes only the versions that were listed, and one that goes on by itself deletes nothing. Paths would not do as the key, since the undo changes them as it goes.
+For the same reason it now lists its deletions before it writes. Listed as it went, the dry run and the real one differed, or hid a loss, in 17 of 500 random histories.
+
+## The trash
+
+| Option | Outcome |
+|---|---|
+| A move that loses to an edit made apart | A few lines for a file. But an edit follows its directory by id, so it does nothing for a trashed directory. |
+| A move that lists what it saw, and a chore that moves the rest back | Needs a walk on every device, and history, restore and undo must each learn of it. |
+| Copies in the trash, and a deletion | Chosen. Nothing else need know. Only this one was built. |
+
+It costs a version for each file, and the mount waits meanwhile. No content is copied or fetched. The mount's nodes and the ignored files must be handed to the new ids.
+
+## Local copies
+
+A note has the file's id, and a digest for each attribute, so it grew from 40 bytes to 59. Following every rename would be wrong: a scanner that puts `scan.pdf` each day would
+overwrite yesterday's, wherever it had been filed. So a copy that was never got follows renames only within its own tree.
+
+`x (2)` cannot be turned back. Private-use characters, as Cygwin has, cover forbidden characters but not case. A table beside the copy is lost when a part is copied on.
+An alias with a checksum of its name needs neither.
+
+## What is left
+
+- A program that deletes files and later saves in the same directory is taken to have tidied up. `restore DIR` then needs `--at`.
+- `--at` cannot name a deleted file of which history has dropped everything for want of room.
+- A disk that respells names, as HFS+ does, still gives `put` another name.
+- `put` saves a new file of a renamed directory under the old name.
