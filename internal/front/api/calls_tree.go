@@ -69,14 +69,6 @@ func (e goneError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
 func (c *Client) offerNewer(ctx context.Context, at string, it *transfer.Item) {
 	name := it.Path
 	it.Newer = func() *transfer.Item {
-		current, err := c.openRange(ctx, at, "", 0, "")
-		if err != nil {
-			return nil
-		}
-		defer current.Close()
-		if !transfer.MayTakeNewer(at, current) {
-			return nil
-		}
 		for newer, err := range c.GetTree(ctx, at) {
 			if err != nil || !newer.Mode.IsRegular() {
 				break

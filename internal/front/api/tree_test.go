@@ -12,7 +12,6 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/transfer"
-	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/storage/identity"
 )
@@ -47,8 +46,7 @@ func TestTreeGivesAFileWhoseListedVersionIsGone(t *testing.T) {
 		must.Get(client.Purge(ctx, ""))
 		return data
 	}
-	// A newer database may not fit the log that was listed with it.
-	for name, start := range map[string]string{"plain": "", "database": sqlite.Magic} {
+	for name, start := range map[string]string{"plain": "", "database": "SQLite format 3\x00"} {
 		save(name+"/f", start)
 		var want []byte
 		out := filepath.Join(t.TempDir(), "out")
@@ -60,7 +58,7 @@ func TestTreeGivesAFileWhoseListedVersionIsGone(t *testing.T) {
 				yield(it, err)
 			}
 		}, out, name)
-		if got, _ := os.ReadFile(filepath.Join(out, "f")); (err == nil && bytes.Equal(got, want)) != (name == "plain") {
+		if got, _ := os.ReadFile(filepath.Join(out, "f")); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("get of %s: %d bytes, %v", name, len(got), err)
 		}
 	}

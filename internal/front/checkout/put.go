@@ -7,13 +7,11 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -84,8 +82,6 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			seen := []sighting{{k, s, p.idAt(at, s), attrs, unsynced}}
 			if refs != nil {
 				refs.seen, seen = seen, nil
-			} else if m.rescue != nil {
-				m.rescue.log, seen = seen, nil
 			}
 			p.note(choice, seen...)
 		} else if m.base.unsynced && m.doubt == nil && m.base.era == p.Ledger.era { // Its save has been replaced, and history may forget that.
@@ -107,8 +103,8 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			return false
 		}
 	}
-	p.list(name, item)
-	m.review(ctx, name, item)
+	p.list(name)
+	m.review(ctx, item)
 	var replaced *files.Entry
 	mtime, done := *item.MTime, item.Done
 	item.Done = func() {
@@ -116,53 +112,30 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if choice == files.Drop {
-			if _, isLog := sqlite.DatabaseOf(name); isLog && wrote {
-				delete(p.listed, name) // The folder keeps a log that is not the copy's.
-			}
 			return
 		}
-		if p.watchLogs(name, at, m.own, replaced); refs != nil {
+		if refs != nil {
 			if p.packed = append(p.packed, refs); choice == files.KeepBoth {
 				refs.rival = replaced
 			}
-		} else if m.rescue != nil {
-			p.rescues = append(p.rescues, *m.rescue)
 		}
 	}
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
 		s, attrs = p.Ledger.stateOf(next), p.Ledger.outlineOf(next.Mode, next.Xattrs())
 		wrote = now == nil || now.Content.Sum != next.Content.Sum
-		if choice, replaced = m.choose(now, next, s), nil; wrote || p.Replace { // Equal databases may have other logs.
+		if choice, replaced = m.choose(now, next, s), nil; wrote || p.Replace {
 			replaced = now
 		}
-		p.noteDatabase(at, next.Size(), choice != files.Drop || !wrote)
 		return choice
 	}
 	return true
 }
 
 // review has a file looked at once it is sealed, if it cannot be weighed before.
-func (m *merge) review(ctx context.Context, name string, item *files.Item) {
-	earlier := m.known && m.base.era != m.Ledger.era
-	ends := func(suffix string) bool {
-		return strings.HasSuffix(item.Path, suffix) && strings.HasSuffix(path.Join(m.Local, name), suffix)
-	}
-	wal, journal := ends(sqlite.WAL), ends(sqlite.Journal)
-	if item.Kind != folder.File || item.CopyOf != "" || !earlier && !wal && !journal {
-		return
-	}
-	it := *item
-	item.Review = func(local *files.File) string {
-		if earlier {
-			m.translate(ctx, it.Path, local)
-		}
-		if wal {
-			return m.placeLog(ctx, name, &it, local)
-		} else if journal {
-			m.weighJournal(ctx, name, &it, local)
-		}
-		return it.Path
+func (m *merge) review(ctx context.Context, item *files.Item) {
+	if at := item.Path; item.Kind == folder.File && item.CopyOf == "" && m.known && m.base.era != m.Ledger.era {
+		item.Review = func(local *files.File) { m.translate(ctx, at, local) }
 	}
 }
 
@@ -213,10 +186,6 @@ type merge struct {
 
 	refreshed bool // see onlyRefreshed
 	latest    note // the device's, for a lone file that was never got
-
-	astray    bool    // It is a log, and the folder has another database than the copy.
-	rescue    *rescue // set if it is a write-ahead log, and astray
-	journalOf string  // the database's path, if it is a journal with something to roll back
 }
 
 // admitDir has a directory's item change only what has changed locally.
@@ -245,10 +214,6 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	base := m.base.state
 	edited := !m.known || m.lost || next.content() != base.content() && !m.refreshed
 	switch {
-	case m.isSpent(), m.rescue != nil && !edited:
-		return files.Drop
-	case m.rescue != nil:
-		return files.KeepBoth
 	case m.Replace:
 		return files.Replace
 	case now == nil && !edited && (m.gone || m.doubt != nil):

@@ -39,26 +39,16 @@ func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		return total
 	}
 	return e.extract(ctx, c.Local, size, func(x *transfer.Extraction) error {
-		lone, err := e.getTree(ctx, client, x, c.Path, c.Local)
-		if err != nil || lone.local == "" {
-			return err
-		}
-		return e.getLogs(ctx, client, x, c.Path, lone)
+		return e.getTree(ctx, client, x, c.Path, c.Local)
 	})
 }
 
-// A gotFile is where a file has been written, and its State.
-type gotFile struct{ local, state string }
-
-// getTree writes out what is at a path, and tells the device. It describes that if it is a lone file.
-func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extraction, from, local string) (lone gotFile, _ error) {
+// getTree writes out what is at a path, and tells the device.
+func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extraction, from, local string) error {
 	states := map[string]string{}
 	x.Wrote = func(it *transfer.Item) {
 		if it.Path == "." && !it.Mode.IsDir() {
 			local = it.Local
-			if it.Mode.IsRegular() {
-				lone = gotFile{local, it.State}
-			}
 		}
 		if states[it.Path] = it.State; it.OtherAttrs {
 			mode, xattrs, _ := transfer.Attrs(it.Local) // What cannot be read cannot be put either.
@@ -69,7 +59,7 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 	if len(states) > 0 {
 		e.noteGot(ctx, client, from, checkoutName(local), states)
 	}
-	return lone, err
+	return err
 }
 
 // extract has run write to the local disk, and reports on that.

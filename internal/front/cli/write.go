@@ -104,26 +104,11 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	})
 }
 
-// putLocal saves the file or tree. A database and its logs are no use apart, so naming one saves them all.
-func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progress *transfer.Progress) (total api.Change, waiting error) {
-	wait := c.wait()
-	for _, part := range withDatabase(putPart{c.Local, c.target(), transfer.ScanExcept(c.Local, e.ownDirectory)}) {
-		from := api.Checkout{Local: checkoutName(part.local), Replace: c.Replace}
-		change, err := client.Change(wait).PutTree(ctx, part.target, part.tree, from, progress)
-		total.Files, total.Bytes, total.Ignored = total.Files+change.Files, total.Bytes+change.Bytes, total.Ignored+change.Ignored
-		total.Skipped, total.Conflicts = total.Skipped+change.Skipped, total.Conflicts+change.Conflicts
-		if total.Level = change.Level; part.target == c.target() {
-			total.Version = change.Version
-		}
-		if api.HasCode(err, api.CodeWaiting) {
-			waiting, wait = err, api.Wait{Level: api.Saved}
-		} else if api.OnlySaved(err) {
-			waiting = err
-		} else if err != nil {
-			return total, err
-		}
-	}
-	return total, waiting
+// putLocal saves the file or tree.
+func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progress *transfer.Progress) (api.Change, error) {
+	local, target := orDatabase(c.Local, c.target())
+	from := api.Checkout{Local: checkoutName(local), Replace: c.Replace}
+	return client.Change(c.wait()).PutTree(ctx, target, transfer.ScanExcept(local, e.ownDirectory), from, progress)
 }
 
 // ownDirectory refuses the device's mount and its home, which grow with what is put.

@@ -57,15 +57,7 @@ func (h *handle) endsSave(closer life) bool {
 }
 
 func (o *opener) Release(fh uint64) {
-	f := o.handle(fh).file
-	err := o.release(fh)
-	o.mu.Lock()
-	journal := f.node.unsavedJournal()
-	o.mu.Unlock()
-	if journal != nil { // Unless it is still withheld, its program has died in a transaction.
-		err = o.saver.save(journal)
-	}
-	if err != nil {
+	if err := o.release(fh); err != nil {
 		o.log.Error("a closed file could not be saved", "error", withoutName(err))
 	}
 }
@@ -112,13 +104,10 @@ func (o *opener) Fsync(fh uint64) error {
 
 func (o *opener) sync(h *handle) error {
 	o.saver.saveLogsBefore(h.file)
-	save := o.saver.saveLocked
 	o.mu.Lock()
-	if h.writes && h.file.node.unsavedJournal() != nil { // This is the commit.
-		save = o.saver.saveAsItIs
-	}
+	h.file.synced = true
 	o.mu.Unlock()
-	if err := o.saver.locked(h.file, save); err != nil {
+	if err := o.saver.save(h.file); err != nil {
 		return err
 	}
 	return o.awaitSaved(h.file.node.id)

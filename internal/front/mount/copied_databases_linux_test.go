@@ -27,7 +27,7 @@ func wantLocalValues(d *device, db, want string) {
 	}
 }
 
-func TestPutKeepsTheJournalOfALargeDatabase(t *testing.T) {
+func TestPutRollsBackALargeDatabase(t *testing.T) {
 	a, b, local := copyOfDatabase(t, "delete")
 	a.sh(`sqlite3 "$1" 'update t set pad = hex(randomblob(400))'; `+dieInTransaction, local+"/n.db")
 	a.Run("put", local, "/")
@@ -51,7 +51,7 @@ func TestPutRevivesNoSpentJournal(t *testing.T) {
 	}
 }
 
-func TestGetOfADatabaseAloneBringsItsLog(t *testing.T) {
+func TestGetOfADatabaseHasAllItsCommits(t *testing.T) {
 	for mode, leave := range map[string]string{"wal": leaveInLog, "delete": `sqlite3 "$1" 'update t set v = 1'; ` + dieInTransaction} {
 		t.Run(mode, func(t *testing.T) {
 			a, _, _ := copyOfDatabase(t, mode)
@@ -108,8 +108,7 @@ func TestGetGivesNoLogWithAnotherDatabase(t *testing.T) {
 		a.Run("put", local, "/", "--wait", "saved")
 	})
 	a.Run("get", "/", local)
-	wantLocalValues(a, local+"/n.db", "2")
-	wantLocalValues(a, strings.TrimSpace(a.sh(`ls "$1"/*rescued*.db`, local)), "1")
+	a.on(local).expectDatabases(values, "1", "2")
 }
 
 func TestPutWithAnUntouchedLogSetsTheFoldersAside(t *testing.T) {
@@ -154,7 +153,7 @@ func TestFilesThatOnlyHaveALogsNameAreLeftAlone(t *testing.T) {
 	}
 }
 
-func TestExportOfARemovedHomeHasAnAstrayLogWithItsDatabase(t *testing.T) {
+func TestExportOfARemovedHomeHasBothSidesOfADatabase(t *testing.T) {
 	a, b, local := copyOfDatabase(t, "wal")
 	apart(b, a, func() { b.sh(rewrite, "n.db") }, func() {
 		a.sh(leaveInLog, local+"/n.db")
@@ -169,6 +168,12 @@ func TestExportOfARemovedHomeHasAnAstrayLogWithItsDatabase(t *testing.T) {
 	})
 	a.Stop()
 	a.Run("export", local+"-out")
-	wantLocalValues(b, local+"-out/n.db", "2")
-	wantLocalValues(b, strings.TrimSpace(b.sh(`ls "$1"/*rescued*.db`, local+"-out")), "1")
+	b.on(local+"-out").expectDatabases(values, "1", "2")
+}
+
+// on returns d with a local directory in place of its mount.
+func (d *device) on(local string) *device {
+	other := *d
+	other.dir = local
+	return &other
 }

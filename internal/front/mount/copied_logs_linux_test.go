@@ -20,12 +20,6 @@ func TestLogsThatAreCopiedInFirstEachKeepTheirDatabase(t *testing.T) {
 			a.backUp(local, "1")
 			a.backUp(local, "2")
 			apart(a, b, func() { a.sh(script, local+"/1") }, func() { b.sh(script, local+"/2") })
-			for _, d := range []*device{a, b} { // A log's own device need not wait for its program to end.
-				d.sh(`ls`)
-				sync(a, b)
-				sync(b, a)
-			}
-			b.sh(`rm -f *conflict*.db`)
 			b.expectDatabases(values, "1", "2")
 		})
 	}
@@ -57,15 +51,13 @@ func TestRestoreFindsALogThatWasCopiedInFirst(t *testing.T) {
 	b.expectDatabases(values, "1")
 }
 
-func TestLogThatFollowedItsDatabaseIsNotTiedToTheNext(t *testing.T) {
+func TestLogThatFollowedItsDatabaseIsNotFoldedIntoTheNext(t *testing.T) {
 	a, b, local := copyOfDatabase(t, "wal")
 	a.backUp(local, "1")
 	a.backUp(local, "2")
 	a.sh(`cp "$1/1/n.db" "$1/1/n.db-wal" .`, local)
 	sync(a, b)
-	first := a.version("n.db-wal")
 	a.sh(`cp "$1/2/n.db" .`, local)
-	if sync(a, b); a.version("n.db-wal") != first {
-		t.Error("the log has been saved again")
-	}
+	sync(a, b)
+	b.expectDatabases(values, "-1")
 }

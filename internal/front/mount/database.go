@@ -1,205 +1,363 @@
 package mount
 
 import (
-	"bytes"
-	"encoding/binary"
-	"math/bits"
 	"slices"
 	"strings"
 	"syscall"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
-	"lockbox/internal/shell/files"
 )
 
-// A database keeps logs beside itself, and replays them into whatever file has its name.
-// Its locks tell a live log from one that a crash has left, but they do not reach other
-// devices. So what only means something under those locks stays on this machine:
+// Programs here see a SQLite database and its logs as they have written them. The folder gets one
+// file, with the log folded in: see database_fold.go.
 //
-//   - While SQLite's rollback journal is hot, neither it nor the database is saved or drafted,
-//     until the program syncs the database to commit. The last version is then the state that the
-//     transaction began from, which is just what a rollback would give. If the program dies, both are saved.
-//   - The index of a write-ahead log, and a log that is still empty, wait until the database is closed.
+// A log is an open file that is never saved or drafted. It stays until it is deleted, or its database
+// is replaced from elsewhere, or the mount stops. While it is bound to a database, that stays open too.
+// This file keeps those bonds, under the table's lock. A log's own lock is taken before its database's.
 
-var logSuffixes = [...]string{sqlite.WAL, sqlite.Index, sqlite.Journal, ".wal"}
+// database is what an open file has for being one.
+type database struct {
+	logs []*openFile
+	// unfolded says that its bytes are not those of its version.
+	unfolded bool
+	// synced says that a program has synced it since its last transaction ended.
+	synced bool
+}
 
-// databaseName returns the name of the file whose log would have this one.
-func databaseName(log string) (db, suffix string) {
-	for _, suffix := range logSuffixes {
-		if db, ok := strings.CutSuffix(log, suffix); ok && db != "" {
-			return db, suffix
-		}
+// A dbLog is what an open file has while it is a log, or may be about to become one.
+type dbLog struct {
+	suffix string
+	db     *openFile // nil if it has none
+
+	// own says that the last change to either file was SQLite's, which has both open.
+	// Otherwise one has been copied here, and they may not belong together.
+	own bool
+	// proved says that it is SQLite's, and not a file that only has such a name.
+	proved bool
+	// These say what has happened since the last fold: anything, a change to the database,
+	// and a change that has left nothing of the database.
+	pending, edited, replaced bool
+	// applies says that the database is not whole without it, and misfit that it would be corrupt with it.
+	applies, misfit bool
+	dropped         bool
+
+	last lastFold
+}
+
+// lastFold is what a log has last been folded into. It is forgotten when a copy overwrites the log.
+type lastFold struct {
+	done bool
+	// base is the sum of the database's bytes here, and result that of the version.
+	base, result [16]byte
+	tail         sqlite.Tail // zero if the next fold cannot go on from there
+	// sure says that the log belongs to base, since one process wrote both.
+	sure bool
+	// second says that it had been folded into another database before.
+	second bool
+	// unmatched is the name under which it has been saved, for want of a database that it fits.
+	unmatched string
+}
+
+func (n *node) asLog() *dbLog {
+	if n == nil || n.file == nil {
+		return nil
 	}
-	return "", ""
+	return n.file.log
 }
 
 // database returns the node, if there is one, of the file whose log would be here.
 func (at spot) database() *node {
-	db, _ := databaseName(at.name)
+	db, _ := sqlite.SplitName(at.name)
 	return at.parent.dir.children[db]
 }
 
-// log returns the open file, if there is one, of one of n's logs.
-func (n *node) log(suffix string) *openFile {
-	if log := n.parent.dir.children[n.name+suffix]; log != nil && n.attached() {
-		return log.file
-	}
-	return nil
+// inUse reports whether a program has n open.
+func (n *node) inUse() bool { return n != nil && n.file != nil && n.file.handles > len(n.file.logs) }
+
+// savedByFolding reports whether f is a log, or a database that SQLite is changing with the help of one.
+func (f *openFile) savedByFolding() bool {
+	return f != nil && (f.log != nil || slices.ContainsFunc(f.logs, func(log *openFile) bool {
+		return log.log.own && log.log.suffix != sqlite.Index
+	}))
 }
 
-// mayBeDatabase reports whether n may be what a file with the name of its write-ahead log is for. With
-// locking_mode=EXCLUSIVE, SQLite keeps the log's index in memory.
-func (n *node) mayBeDatabase() bool {
-	return n.log(sqlite.Index) != nil || n.size > 0 && n.size%sqlite.MinPage == 0 && n.log(sqlite.WAL) != nil
+// awaitsFold reports whether f is a log that may have commits for the keeper to save.
+func (f *openFile) awaitsFold() bool {
+	return f.log != nil && f.dirty && f.log.pending && (f.log.own || f.writers == 0)
 }
 
-// unsavedJournal returns n's journal, if that is hot and in no version.
-func (n *node) unsavedJournal() *openFile {
-	if f := n.log(sqlite.Journal); f != nil && f.hot && f.dirty {
-		return f
-	}
-	return nil
+// mayHaveCommits reports whether f is a database whose write-ahead log has changed since it was saved.
+func (f *openFile) mayHaveCommits() bool {
+	return slices.ContainsFunc(f.logs, func(log *openFile) bool { return log.log.suffix == sqlite.WAL && log.log.pending })
 }
 
-// withheld reports whether n's changes are not to be saved or drafted for now.
-func (n *node) withheld() bool {
-	if n.unsavedJournal() != nil || n.unsavedLock() {
-		return true
-	} else if db := n.database(); db == nil || db.file == nil || db.file.writers == 0 || n.file == nil || !n.attached() {
-		return false
+// noteNew is told of a file that has just been made, and opened.
+func (t *table) noteNew(f *openFile) {
+	if db := f.node.database(); db.inUse() && f.mappers > 0 {
+		t.bind(f, db.file)
+		f.log.own = true
 	}
-	_, suffix := databaseName(n.name)
-	return n.file.hot || suffix == sqlite.Index || suffix == sqlite.WAL && n.size == 0 && !n.stored.exists()
 }
 
-const journalHeaderSize = 28
-
-// isJournalHeader goes by SQLite's file format. The magic number is zero until the first sync.
-func isJournalHeader(p []byte) bool {
-	isSize := func(at int) bool { return bits.OnesCount32(binary.BigEndian.Uint32(p[at:])) == 1 } // of a sector, and of a page
-	return len(p) >= journalHeaderSize && (bytes.HasPrefix(p, []byte(sqlite.JournalMagic)) || binary.BigEndian.Uint64(p) == 0) && isSize(20) && isSize(24)
+// bind makes f a log of db.
+func (t *table) bind(f, db *openFile) {
+	if f.log == nil {
+		_, suffix := sqlite.SplitName(f.node.name)
+		f.log = &dbLog{suffix: suffix}
+		t.setDirty(f, true)
+	} else if f.log.db == db {
+		return
+	}
+	t.unbind(f)
+	f.log.db, f.log.own = db, false
+	f.log.pending, f.log.edited, f.log.replaced = true, db.dirty, true
+	db.logs = append(db.logs, f)
+	db.handles++
+	db.node.lookups++
 }
 
-// beforeWrite follows a database's transactions by what is written to its files. It is called with no lock.
-func (sv *saver) beforeWrite(f *openFile, off int64, parts [][]byte) error {
-	if len(parts) == 0 {
-		return nil
+func (t *table) unbind(f *openFile) {
+	db := f.log.db
+	if db == nil {
+		return
 	}
-	p := parts[0]
-	sv.mu.Lock()
-	n, began := f.node, false
-	err := sv.checkCheckpoint(n)
-	switch {
-	case !strings.HasSuffix(n.name, sqlite.Journal):
-	case off == 0 && len(p) >= journalHeaderSize:
-		began, f.hot = !f.hot && isJournalHeader(p), f.hot && isJournalHeader(p)
-	case off > 0 && string(p) == sqlite.JournalMagic:
-		f.hot = false // It names a transaction over several databases, which only their journals can undo.
-	}
-	sv.mu.Unlock()
-	if err != nil {
-		return err
-	} else if !began {
-		return sv.keepCheckpointInOrder(f, off, p)
-	}
-	if err = sv.reclaim(func() *node { return n.unsavedDatabase() }); err == nil { // With synchronous=OFF, nothing else saves a commit.
-		sv.mu.Lock()
-		f.hot = true
-		sv.mu.Unlock()
-	}
-	return err
+	f.log.db, f.log.applies, f.log.last.tail = nil, false, sqlite.Tail{}
+	db.logs = slices.DeleteFunc(slices.Clone(db.logs), func(log *openFile) bool { return log == f })
+	db.handles--
+	t.hold(db) // The keeper closes it.
+	t.tidy(db)
+	t.forget(db.node, 1)
 }
 
-// unsavedDatabase returns the file whose log would be here, if it has changes.
-func (at spot) unsavedDatabase() *node {
-	if db := at.database(); db != nil && db.dirty() && !strings.HasSuffix(at.name, sqlite.Index) {
-		return db
+// makePlain is for a file that has turned out to be no log.
+func (t *table) makePlain(f *openFile) {
+	if f.log != nil {
+		t.unbind(f)
+		f.log = nil
 	}
-	return nil
 }
 
-// checkCheckpoint refuses a write to n while a program has its write-ahead log open, which another device
-// is still writing, and nobody here has. SQLite's last reader folds the log into the database, and that save
-// would race the other device's next commit. If it cannot, it quietly leaves both as they are.
-func (t *table) checkCheckpoint(n *node) error {
-	if !n.mayBeDatabase() {
-		return nil
+// tidy gives a database's name to its version, if it is at rest and has lost the log that made it whole.
+func (t *table) tidy(db *openFile) {
+	n := db.node
+	if n.held() {
+		return
 	}
-	wal := t.openLog(n)
-	if wal == nil || wal.writers == 0 || wal.dirty || !wal.node.foreign {
-		return nil
-	} else if wal.masks || t.isRecent(wal.node) {
-		return syscall.EBUSY
-	}
-	return nil
-}
-
-func (t *table) isRecent(n *node) bool {
-	age := t.now() - n.ctime
-	return max(age, -age) < saveTime
-}
-
-// onlyReads reports whether log is a write-ahead log that another device is still writing, and a program has its
-// database open and has not changed that. SQLite's last reader deletes a log in which it has found nothing
-// to fold in, but commits may have come since. Such a deletion is left undone.
-func (s *seen) onlyReads(by program, log *node) bool {
-	if !strings.HasSuffix(log.name, sqlite.WAL) || !log.foreign || log.dirty() || !s.isRecent(log) {
-		return false
-	} else if slices.ContainsFunc(log.unclosed, func(h *handle) bool { return h.by[0].is(by[0]) }) { // SQLite closes it first.
-		return false
-	}
-	db := log.database()
-	if db == nil || !db.held() || db.file.changedAt != 0 || db.size == 0 || db.size%sqlite.MinPage != 0 {
-		return false
-	}
-	known, _ := s.known(by, db.keys())
-	return by[0] != 0 && known.by[0].is(by[0])
-}
-
-// openLog returns the open file of n's write-ahead log, if there is one. It has lost its name if
-// another device deleted it between a program's lookup and its open.
-func (t *table) openLog(n *node) *openFile {
-	if wal := n.log(sqlite.WAL); wal != nil {
-		return wal
-	}
-	at := spot{n.parent, n.name + sqlite.WAL}
-	for f := range t.held {
-		if f.node.spot == at && !f.node.unlinked && f.writers > 0 {
-			return f
+	for _, log := range db.logs {
+		if log.node.database() != n {
+			t.unbind(log)
 		}
 	}
+	if !db.unfolded || slices.ContainsFunc(db.logs, func(log *openFile) bool { return log.log.applies || log.log.pending }) {
+		return
+	}
+	for _, log := range db.logs {
+		t.unbind(log)
+	}
+	for t.ids.forget(n); n.attached(); {
+		t.supersede(n, n.spot)
+	}
+}
+
+// partDatabase is called when a program here takes n's last name. Its logs stay: mv may be about to copy them too.
+func (t *table) partDatabase(n *node) {
+	if n.file == nil {
+		return
+	} else if n.file.log != nil {
+		t.unbind(n.file)
+	}
+	for _, log := range n.file.logs {
+		t.unbind(log)
+	}
+}
+
+// dropLogs is called when a change from elsewhere has taken a name from n.
+func (t *table) dropLogs(n *node) {
+	if n.file == nil || n.attached() {
+		return
+	} else if n.file.unfolded {
+		t.ids.drop(n)
+	}
+	for _, log := range n.file.logs {
+		if log.log.isSpare() {
+			t.dropLog(log)
+		}
+		t.unbind(log)
+	}
+}
+
+// isSpare reports whether the folder has all that is worth keeping of a log whose database has no unsaved change.
+func (l *dbLog) isSpare() bool { return l.own || l.proved && !l.pending }
+
+func (t *table) dropLog(f *openFile) {
+	f.log.dropped = true
+	t.supersede(f.node, f.node.spot)
+	t.unlink(f.node)
+}
+
+// checkOpen keeps a program that has a database open from opening a log of another.
+func (t *table) checkOpen(n *node) error {
+	if n.file != nil {
+		t.tidy(n.file)
+	}
+	if _, suffix := sqlite.SplitName(n.name); suffix == "" {
+		return nil
+	}
+	switch l, db := n.asLog(), n.database(); {
+	case l != nil && l.dropped:
+	case !n.attached():
+		return nil
+	case l != nil && db.inUse() && (l.db != db.file || l.misfit) && l.proved && !l.pending:
+		t.dropLog(n.file)
+	case l == nil && !n.held() && t.isLoose(n.spot):
+		t.supersede(n, n.spot)
+	default:
+		return nil
+	}
+	return syscall.ESTALE
+}
+
+// isLoose reports whether the folder has a log at a name that must not show: see files.IsLooseLog.
+func (t *table) isLoose(at spot) bool {
+	loose, _ := at.parent.dir.view.IsLooseLog(t.noWait, at.name) // An open fetches what is not here, and asks again.
+	return loose
+}
+
+// overtakenOwner is for other programs' logs, such as DuckDB's db.wal, which sync as plain files. It returns
+// the file whose log would be at a name, if that has kept its own name from another device's version.
+// Such a file is saved ahead of its log, and is not shown the other device's.
+func (t *table) overtakenOwner(at spot) *node {
+	if name, ok := strings.CutSuffix(at.name, ".wal"); ok && t.overtaken(at.parent.dir.children[name]) {
+		return at.parent.dir.children[name]
+	}
 	return nil
 }
 
-// hides reports whether e is a log that belongs to another database than the one that shows beside it.
+// hides reports whether e is a log that does not belong to the database which shows beside it.
 func (t *table) hides(at spot, e *folder.Entry) bool {
-	name, _ := databaseName(at.name)
-	if name == "" || e.Kind != folder.File {
-		return false
-	}
-	foreign := !t.folder.WroteHere(e)
-	if foreign && t.overtaken(at.database()) {
-		return true
-	}
-	view := at.parent.dir.view
-	db, err := view.Stat(t.ctx, name)
-	if err != nil || db.Kind != folder.File {
-		return false
-	}
-	return foreign && db.Ignored || view.IsSpentJournal(t.noWait, at.name, e) // Nothing may wait under the table's lock.
+	return t.isLoose(at) || t.overtakenOwner(at) != nil && e.Kind == folder.File && !t.folder.WroteHere(e)
 }
 
-// readLocal returns the start of a file, or nothing if that is not on this disk.
-func (t *table) readLocal(dir *files.Folder, name string, most int64) string {
-	file, err := dir.Open(t.noWait, name)
+// fileOf opens n, as a program's first open would. It returns nil if n is no longer a file of the folder.
+func (t *table) fileOf(n *node) *openFile {
+	if n.file != nil || n.kind != folder.File {
+		return n.file
+	}
+	source, err := n.parent.dir.view.Open(t.ctx, n.name)
+	if err != nil || !n.is(&source.Entry) {
+		closeSource(source)
+		return nil
+	}
+	n.file = &openFile{node: n, source: source, distant: !source.Local}
+	return n.file
+}
+
+// findDatabase binds f to the file beside it whose log it would be, if there is one.
+func (t *table) findDatabase(f *openFile) {
+	name, _ := sqlite.SplitName(f.node.name)
+	if name == "" || !f.node.attached() {
+		return
+	}
+	n, err := t.child(f.node.parent, name)
 	if err != nil {
-		return ""
+		return
 	}
-	defer closeSource(file)
-	start := make([]byte, min(most, file.Size()))
-	if _, err := file.ReadAt(start, 0); err != nil {
-		return ""
+	defer t.forget(n, 0)
+	if n.held() || sqlite.MayBeDatabase(n.size) {
+		if db := t.fileOf(n); db != nil {
+			t.bind(f, db)
+		}
 	}
-	return string(start)
+}
+
+// findLogs binds to a database that has just come to its name the logs that came ahead of it.
+func (t *table) findLogs(db *node) {
+	for _, suffix := range sqlite.Logs {
+		at := spot{db.parent, db.name + suffix}
+		log := at.occupant()
+		if log.asLog() == nil {
+			log = t.storedLog(at, suffix)
+		} else if log.file.log.db != nil && log.file.log.db.node.held() { // A program is still using it with another.
+			continue
+		}
+		if log == nil {
+			continue
+		}
+		if t.fileOf(db) != nil && t.fileOf(log) != nil {
+			t.bind(log.file, db.file)
+		}
+		t.forget(log, 0)
+	}
+}
+
+// storedLog returns the node of a log that this device has saved as a plain file, or nil.
+func (t *table) storedLog(at spot, suffix string) *node {
+	n, e, err := t.refresh(at.parent, at.name)
+	if err != nil || e.Kind != folder.File || !t.folder.WroteHere(&e) || n != nil && n.dirty() {
+		return nil
+	}
+	if look, _ := at.parent.dir.view.LookAt(t.noWait, at.name, suffix); look == sqlite.Other { // It then stays as it is.
+		return nil
+	} else if n == nil {
+		return t.place(at.parent, at.name, &e)
+	}
+	return n
+}
+
+// noteEdit is told of each change to a file's bytes.
+func (t *table) noteEdit(h *handle) {
+	f := h.file
+	f.node.lastWriter = h.by[0]
+	for _, log := range f.logs {
+		l := log.log
+		l.own = h.mappable && log.mappers > 0
+		l.pending, l.edited = true, true
+		if !l.own {
+			l.replaced = l.replaced || f.node.size == 0
+			l.last.tail = sqlite.Tail{}
+		}
+	}
+	l := f.log
+	if l == nil {
+		return
+	}
+	l.pending = true
+	l.own = h.mappable && (l.own || l.db != nil && l.db.mappers > 0)
+	if !l.own {
+		l.proved, l.last = false, lastFold{second: l.last.second}
+	} else if l.suffix == sqlite.WAL && l.db != nil { // It is a change to the database, which keeps its name meanwhile.
+		t.setDirty(l.db, true)
+		l.db.writer = h
+	}
+}
+
+// moveLog renames a log, which the folder does not have.
+func (t *table) moveLog(n *node, to spot, noReplace bool) error {
+	target, old, err := t.refresh(to.parent, to.name)
+	switch {
+	case err != nil:
+		return err
+	case old.IsDir():
+		return syscall.EISDIR
+	case target != nil && noReplace:
+		return syscall.EEXIST
+	case target != nil && target.stored.exists() && target.is(&old):
+		if _, err := t.made(to.parent.dir.view.Remove(t.ctx, to.name, false)); err != nil {
+			return err
+		}
+	}
+	if target != nil {
+		t.disown(target, to)
+	}
+	f := n.file
+	t.unbind(f)
+	t.detach(n, n.spot)
+	t.attach(n, to)
+	t.touchDir(to.parent)
+	f.log.own = false
+	if _, suffix := sqlite.SplitName(to.name); suffix != f.log.suffix {
+		f.log = nil
+	}
+	return nil
 }

@@ -1,15 +1,12 @@
 package mount_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
 // A session is a SQLite program that stays open.
@@ -161,47 +158,6 @@ func TestIndexNeverOvertakesItsLog(t *testing.T) {
 	b.expect("data", "one\ntwo\n")
 }
 
-// O_PATH stands for the lookup that the kernel makes just before an open.
-func TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened(t *testing.T) {
-	a, b := pair(t, "sqlite3")
-	a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
-	a.sh(leaveInLog, "n.db")
-	sync(a, b)
-	found := b.open("n.db-wal", unix.O_PATH)
-	a.sh(rewrite, "n.db")
-	sync(a, b)
-	b.sh(`test ! -e n.db-wal`)
-	log, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", found.Fd()), os.O_RDWR, 0)
-	must(t, err)
-	defer log.Close()
-	b.open("n.db-shm", os.O_RDWR|os.O_CREATE)
-	db := b.open("n.db", os.O_RDWR)
-	if _, err = db.WriteAt(make([]byte, 4096), 4096); err == nil {
-		err = db.Sync()
-	}
-	if !errors.Is(err, unix.EBUSY) {
-		t.Errorf("the checkpoint gives %v", err)
-	}
-}
-
-func TestLogOfADatabaseThatIsLockedExclusivelyIsTied(t *testing.T) {
-	a, b := pair(t, "sqlite3")
-	a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
-	s := a.session(`pragma locking_mode=exclusive; update t set v = 5; pragma wal_checkpoint`)
-	sync(a, b)
-	s.run(`pragma synchronous=off; update t set v = 1`) // It writes the log again from its start, which only a draft keeps.
-	a.awaitDrafts(1)
-	a.kill()
-	b.sh(rewrite, "n.db")
-	b.Run("sync", "--wait", "saved")
-	a.up()
-	a.world.Settle(a.Node, b.Node)
-	sync(a, b)
-	if got := fmt.Sprint(a.databases(values)); got != "[1 2]" && got != "[2 5]" { // The draft may be from the middle of the update.
-		t.Errorf("the databases give %s", got)
-	}
-}
-
 func TestExclusiveReaderFoldsInNoLogOfAnotherDevice(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "wal")
 	a.sh(leaveInLog+`; rm n.db-shm`, "n.db")
@@ -231,29 +187,193 @@ func TestReaderDeletesNoCommitThatHasComeMeanwhile(t *testing.T) {
 	}
 }
 
-func TestRefusedCheckpointLeavesNoPageInTheCache(t *testing.T) {
-	a, b, _ := copyOfDatabase(t, "wal")
-	a.session(`update t set v = 1`)
-	sync(a, b)
-	b.sh(`sqlite3 n.db "$1"`, values)
-	if b.read("n.db") != b.Cat("n.db") {
-		t.Error("the mount shows bytes that the folder does not have")
+// expectNames checks what the folder has, which is not all that the mount shows.
+func (d *device) expectNames(want ...string) {
+	d.t.Helper()
+	var entries []struct{ Path string }
+	var names []string
+	d.JSON(&entries, "ls")
+	for _, e := range entries {
+		names = append(names, e.Path)
+	}
+	if !slices.Equal(names, want) {
+		d.t.Errorf("%s's folder has %q, not %q", d.Name, names, want)
 	}
 }
 
-func TestProgramDeletesAnotherDevicesLogThatItHasOpen(t *testing.T) {
+// versionsOf returns what a query gives in each version of a database, oldest first.
+func (d *device) versionsOf(name, query string) (all []string) {
+	d.t.Helper()
+	var history []struct{ Version string }
+	d.JSON(&history, "history", name)
+	for _, v := range slices.Backward(history) {
+		local := filepath.Join(d.t.TempDir(), "db")
+		must(d.t, os.WriteFile(local, []byte(d.Run("cat", name, "--version", v.Version)), 0o600))
+		got, sound := strings.CutPrefix(d.sh(`sqlite3 "$1" "pragma integrity_check; $2"`, local, query), "ok\n")
+		if all = append(all, strings.TrimSpace(got)); !sound {
+			d.t.Errorf("a version of %s says %s", name, got)
+		}
+	}
+	return all
+}
+
+func TestEachSyncedCommitIsAVersionAndSurvivesAKill(t *testing.T) {
+	t.Parallel()
+	for _, pragmas := range []string{
+		"journal_mode=delete", "journal_mode=truncate", "journal_mode=persist; pragma synchronous=normal",
+		"locking_mode=exclusive", "journal_mode=wal; pragma wal_autocheckpoint=100",
+		"locking_mode=exclusive; pragma journal_mode=wal; pragma journal_size_limit=0; pragma wal_autocheckpoint=1",
+	} {
+		t.Run(pragmas, func(t *testing.T) {
+			a, b := pair(t, "sqlite3")
+			a.sh(`sqlite3 "$1" "pragma $2; $3"; cp "$1" n.db`, a.world.Path("first"), pragmas, fillTable)
+			s, want := a.session(`pragma cache_size=5; pragma `+pragmas), []string{"0"}
+			for v := 1; v <= 6; v++ {
+				s.run(fmt.Sprint(`update t set v = `, v))
+				want = append(want, fmt.Sprint(v))
+			}
+			s.run(`begin; update t set v = -1`)
+			a.kill()
+			a.up()
+			sync(a, b)
+			b.expectNames("n.db")
+			b.expectDatabases(values, "6")
+			if got := a.versionsOf("n.db", values); !slices.Equal(got, want) {
+				t.Errorf("the versions have %q", got)
+			}
+		})
+	}
+}
+
+func TestUnsyncedCommitsAreSavedWhileTheirProgramRuns(t *testing.T) {
+	a, _, _ := copyOfDatabase(t, "wal")
+	first := a.version("n.db")
+	s := a.session(`pragma synchronous=off; update t set v = 1`)
+	a.world.Eventually("the commit is saved", func() error { return errIf(a.version("n.db") == first, "it is not") })
+	s.run(`update t set v = 2; pragma wal_checkpoint; update t set pad = 0 where id = 2000`)
+	a.Run("put", "/etc/passwd", "later", "--wait", "saved")
+	a.kill()
+	a.up()
+	a.expectDatabases(values, "2")
+}
+
+func TestReaderKeepsItsSnapshotWhileCommitsAreSaved(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "wal")
-	a.sh(`mkdir d; cp n.db d; `+leaveInLog, "d/n.db")
+	reader := a.session(`pragma cache_size=0; begin; select v from t limit 1`)
+	a.sh(`sqlite3 n.db 'update t set v = 1; pragma wal_checkpoint'`)
 	sync(a, b)
-	for _, name := range []string{"d/n.db", "d/n.db-wal"} {
-		f, err := os.OpenFile(b.path(name), os.O_RDWR, 0)
-		must(t, err)
-		defer f.Close()
-		_, err = f.Read(make([]byte, 32))
-		must(t, err)
+	b.expectDatabases(values, "1")
+	forgetAll(a.dir)
+	fmt.Fprintln(reader.in, values+"; select 'done';")
+	if got := reader.await("done"); !slices.Equal(got, []string{"0"}) {
+		t.Errorf("the reader sees %q", got)
 	}
-	must(t, os.Remove(b.path("d/n.db-wal")))
-	if names := b.Run("ls", "d"); strings.Contains(names, "-wal") {
-		t.Errorf("the folder has %s", names)
+}
+
+func TestReadingADatabaseMakesNoVersion(t *testing.T) {
+	for mode, leave := range map[string]string{"wal": leaveInLog, "delete": dieInTransaction} {
+		t.Run(mode, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, mode)
+			a.sh(leave, "n.db")
+			sync(a, b)
+			before := a.version("n.db")
+			for _, d := range []*device{b, a} {
+				d.sh(`ls -l; sqlite3 n.db "$1"; sqlite3 -readonly n.db "$1"; sqlite3 n.db "pragma locking_mode=exclusive; $1"`, values)
+				sync(a, b)
+				if d.expectNames("n.db"); d.version("n.db") != before {
+					t.Errorf("%s has made a version", d.Name)
+				}
+			}
+		})
 	}
+}
+
+// Each script starts with a database whose program has died, and which is whole only with its log.
+func TestDatabaseThatIsLeftWithItsLogIsMovedAndCopiedWhole(t *testing.T) {
+	for mode, leave := range map[string]string{"wal": leaveInLog, "delete": `sqlite3 "$1" 'update t set v = 1'; ` + dieInTransaction} {
+		t.Run(mode, func(t *testing.T) {
+			a, b, local := copyOfDatabase(t, mode)
+			for i, script := range []string{
+				`mv n.db m.db`,
+				`for f in n.db*; do mv $f m${f#n}; done`,
+				`for f in $(ls -r); do mv $f m${f#n}; done`,
+				`for f in n.db*; do cp $f m${f#n}; done; rm n.db*`,
+				`for f in $(ls -r); do cp $f m${f#n}; cmp $f m${f#n}; done; rm n.db*`,
+				`for f in n.db*; do cp $f tmp; mv tmp m${f#n}; done; rm n.db*`,
+				`for f in $(ls -r); do cp $f tmp; mv tmp m${f#n}; done; rm n.db*`,
+				`mkdir "$1"; mv n.db* "$1"; for f in $(ls "$1"); do mv "$1/$f" m${f#n}; done`,
+				`rm n.db-*; cp n.db m.db; rm n.db`,
+			} {
+				dir := fmt.Sprint(i)
+				a.sh(`mkdir $1; cp n.db $1; cd $1; set n.db; `+leave, dir)
+				a.Run("sync")
+				a.sh(`cd $2; `+script, local+dir, dir)
+				sync(a, b)
+				if got := b.Run("ls", dir); strings.Count(got, "\n") != 1 {
+					t.Errorf("after %s the folder has %s", script, got)
+				}
+				wantLocalValues(b, dir+"/m.db", "1")
+				wantLocalValues(a, dir+"/m.db", "1")
+				a.sh(`rm -r $1`, dir)
+			}
+		})
+	}
+}
+
+func TestLogThatIsLeftMeetsNoOtherDatabase(t *testing.T) {
+	for name, replace := range map[string]func(a, b *device, other string){
+		"cp":             func(a, _ *device, other string) { a.sh(`cp "$1" n.db`, other) },
+		"cp and rm":      func(a, _ *device, other string) { a.sh(`cp "$1" n.db; rm n.db-wal`, other) },
+		"mv":             func(a, _ *device, other string) { a.sh(`cp "$1" tmp; mv tmp n.db`, other) },
+		"put":            func(a, _ *device, other string) { a.Run("put", "--replace", other, "n.db") },
+		"another device": func(_, b *device, other string) { b.Run("put", "--replace", other, "n.db") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, local := copyOfDatabase(t, "wal")
+			a.sh(`sqlite3 "$1" 'update t set v = 0.5 where id = 1'`, local+"/n.db")
+			a.sh(leaveAfter, `update t set v = 1 where id = 2000`)
+			sync(a, b)
+			replace(a, b, local+"/n.db")
+			sync(b, a, b)
+			a.expectDatabases(values, "0.5,0")
+			b.expectDatabases(values, "0.5,0")
+			a.Run("restore", "n.db")
+			sync(a, b)
+			b.expectNames("n.db")
+			b.expectDatabases(values, "0,1")
+		})
+	}
+}
+
+func TestLogWithoutItsDatabaseIsKept(t *testing.T) {
+	for how, save := range map[string]func(d *device, from, to string){
+		"cp":  func(d *device, from, to string) { d.sh(`cp "$1" "$2"`, from, to) },
+		"put": func(d *device, from, to string) { d.Run("put", from, to) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			a, b, local := copyOfDatabase(t, "wal")
+			a.backUp(local, "1")
+			a.sh(`mv "$1/1/n.db-wal" "$1/log"`, local)
+			save(a, local+"/log", "n.db-wal")
+			save(a, local+"/log", "m.db-wal")
+			sync(a, b)
+			b.sh(`cmp "$1" m.db-wal; cmp "$1" n.db-wal.unmatched-*`, local+"/log")
+			a.expectDatabases(values, "0")
+
+			b.sh(`cp n.db m.db`) // Another device's log is not for this one.
+			sync(b, a)
+			b.Run("get", "/", local+"-out")
+			wantLocalValues(b, local+"-out/m.db", "0")
+			a.expectDatabases(values, "0", "0")
+			b.expectDatabases(values, "0", "0")
+		})
+	}
+}
+
+func TestFilesThatOnlyHaveALogsNameSync(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`head -c 512 /dev/urandom > travel; exec 3<> travel 4<> travel-journal 5<> travel-wal; echo notes >&4; : > none-shm`)
+	sync(a, b)
+	b.expectNames("none-shm", "travel", "travel-journal", "travel-wal")
+	b.expect("travel-journal", "notes\n")
 }

@@ -9,7 +9,7 @@
 //
 // Writes collect in a content.Editor, and become a version on close and on
 // fsync. Every other change becomes a version before its system call returns.
-// A database's logs have rules of their own, in database.go and wal.go.
+// A database is saved with its log folded in: see database.go.
 // docs/mount.md lists the differences from POSIX.
 //
 // The table holds the inodes. Every other part shares it, and its lock:

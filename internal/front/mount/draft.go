@@ -32,11 +32,9 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	}
 	dr.mu.Lock()
 	n, changedAt := f.node, f.changedAt
-	attrs := folder.Attrs{Xattrs: n.xattrs()}
-	n.tie(&attrs, f.base)
 	state := drafts.State{
 		Dir: n.parent.dir.id, Name: n.name, Path: n.path(), File: n.fileID,
-		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: attrs.Xattrs,
+		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
 		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.stale != nil, Ignored: dr.folder.Ignores(f.lease),
 	}
 	if f.base.Size == 0 && n.parent.dir.view.Awaits(n.name) { // It is only held. After a crash the rules decide.

@@ -45,7 +45,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) error {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	n.size = f.editor.Size()
-	f.hot = f.hot && n.size > 0
+	ch.noteEdit(h)
 	n.touch(ch.now())
 	ch.setDirty(f, !n.unlinked)
 	if f.writer = h; h.earlier != nil {

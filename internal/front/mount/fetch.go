@@ -2,11 +2,8 @@ package mount
 
 import (
 	"context"
-	"strings"
 	"syscall"
 	"time"
-
-	"lockbox/internal/rules/sqlite"
 )
 
 // A change to a file that is not here waits until all of it is. These wait under no
@@ -51,51 +48,27 @@ func (nm *namer) fetchSource(in RenameCall, from, to string) (release func(), _ 
 	return func() { closeSource(source) }, err
 }
 
-// fetchJournal is called before an open. If only a file's bytes can tell whether it is a spent journal,
-// they are here from then until release is called.
-func (o *opener) fetchJournal(in OpenCall) (release func(), _ error) {
-	release = func() {}
-	n, err := o.enter(in.Node)
+// fetchIfLog is called before an open. Only their first bytes can tell whether a file is a loose
+// log of the one beside it: see checkOpen.
+func (o *opener) fetchIfLog(interrupted <-chan struct{}, id uint64) error {
+	n, err := o.enter(id)
 	if err != nil {
-		return release, err
-	} else if !strings.HasSuffix(n.name, sqlite.Journal) || n.held() || !n.attached() || in.Flags&syscall.O_TRUNC != 0 {
-		o.mu.Unlock()
-		return release, nil
+		return err
 	}
-	view, name := n.parent.dir.view, n.name
+	at, suspect := n.spot, n.attached() && !n.held() && n.database().inUse()
 	o.mu.Unlock()
-	journal, err := view.Open(o.ctx, name)
-	if err != nil {
-		return release, nil // The open will say what is wrong.
-	} else if !journal.Local && view.MayBeSpentJournal(o.ctx, name, &journal.Entry) {
-		err = o.interruptibly(in.Interrupted, journal.Keep())
+	if !suspect {
+		return nil
 	}
-	return func() { closeSource(journal) }, err
-}
-
-// fetchForLog is called when an open has lacked something. If that was of a write-ahead
-// log, the bytes that decide where it belongs are here from then until release is called.
-func (o *opener) fetchForLog(in OpenCall) (release func(), _ error) {
-	n, err := o.enter(in.Node)
-	if err != nil {
-		return func() {}, err
-	} else if !n.attached() {
-		o.mu.Unlock()
-		return func() {}, syscall.EAGAIN
-	}
-	view, name := n.parent.dir.view, n.name
-	o.mu.Unlock()
-	needed := view.OpenToPlace(o.ctx, name)
-	for _, file := range needed {
-		if err == nil && !file.Local {
-			err = o.interruptibly(in.Interrupted, file.Keep())
+	return o.interruptibly(interrupted, func(ctx context.Context) error {
+		if loose, _ := at.parent.dir.view.IsLooseLog(ctx, at.name); !loose { // What cannot be read cannot be replayed.
+			return ctx.Err()
 		}
-	}
-	return func() {
-		for _, file := range needed {
-			closeSource(file)
-		}
-	}, err
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.supersede(n, at)
+		return syscall.ESTALE
+	})
 }
 
 // interruptibly runs wait, whose context ends a little after a signal: see interruptGrace.

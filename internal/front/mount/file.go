@@ -27,15 +27,15 @@ type openFile struct {
 	heir                      heir
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
-	hot                       bool    // it is the journal of a transaction: see withheld
 	gitLock                   bool    // it was made as one of git's locks: see git.go
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
-	lastPage                  int64   // where it was last written, if it is a database with a write-ahead log
 	kept                      []*node // references that stand in for the kernel's
 	// writer made the latest change. stale, if set, made one without having seen
 	// the version that it changed.
 	writer, stale *handle
+	log           *dbLog // set while it is a database's log
+	database
 
 	mu     sync.RWMutex
 	source *files.File // keeps the opened version's content; nil for a new file
@@ -190,8 +190,12 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	if err := fi.changer.fetch(in.Interrupted, h.file); err != nil {
 		return 0, err
 	}
-	if err := fi.saver.beforeWrite(h.file, off, parts); err != nil {
-		return 0, err
+	if db := fi.databaseFor(h); db != nil && len(parts) > 0 {
+		if err := fi.changer.fetch(in.Interrupted, db); err != nil {
+			return 0, err
+		} else if err := fi.saver.beforeLogWrite(h.file, off, parts[0]); err != nil {
+			return 0, err
+		}
 	}
 	noRoom := fi.budget.makeRoom()
 	err := fi.changer.edit(h, func(e *content.Editor) (err error) {
@@ -228,6 +232,9 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 // truncate is ftruncate(2), or truncate(2), which makes a version at once.
 func (fi *fileIO) truncate(in AttrCall) error {
 	if in.Handle != 0 {
+		if err := fi.saver.beforeTruncate(fi.opener.handle(in.Handle), *in.Size); err != nil {
+			return err
+		}
 		return fi.changer.resize(in.Interrupted, fi.opener.handle(in.Handle), *in.Size)
 	}
 	var opened Opened

@@ -173,3 +173,17 @@ func (nm *namer) saveLock(in RenameCall, from, to string, f *openFile) (err erro
 	})
 	return err, done
 }
+
+// readLocal returns the start of a file, or nothing if that is not on this disk.
+func (t *table) readLocal(dir *files.Folder, name string, most int64) string {
+	file, err := dir.Open(t.noWait, name)
+	if err != nil {
+		return ""
+	}
+	defer closeSource(file)
+	start := make([]byte, min(most, file.Size()))
+	if _, err := file.ReadAt(start, 0); err != nil {
+		return ""
+	}
+	return string(start)
+}

@@ -17,6 +17,9 @@ import (
 // then leads to it, whatever arrives from other devices.
 func (n *node) held() bool { return n.file != nil && (n.file.dirty || n.file.writers > 0) }
 
+// withheld reports whether n's bytes are not to be saved or drafted as they are.
+func (n *node) withheld() bool { return n.file.savedByFolding() || n.unsavedLock() }
+
 func (t *table) hold(f *openFile) {
 	t.held[f] = struct{}{}
 	if !t.keeping {

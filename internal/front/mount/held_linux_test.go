@@ -88,7 +88,7 @@ func TestDatabaseOpenOnBothDevices(t *testing.T) {
 	sessions[0].finish()
 	sync(a, b)
 	const read = `for db in *.db; do sqlite3 "$db" "pragma integrity_check; select group_concat(x) from t"; done`
-	if got := a.sh(`cp n.db* "$1"; cd "$1"; `+read, t.TempDir()); got != "ok\na1,a2\n" {
+	if got := a.sh(`cp n.db* "$1"; cd "$1"; `+read, t.TempDir()); got != "ok\na1,b1,b2\n" { // B has committed last.
 		t.Errorf("once A has closed it, its database says %q", got)
 	}
 	sessions[1].finish()

@@ -100,10 +100,13 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	}
 	k.mu.Lock()
 	dirty, abandoned, due := f.dirty && !f.node.withheld(), f.writers == 0, time.Since(f.dirtySince) >= age
+	folds := f.awaitsFold()
 	k.mu.Unlock()
 	burst := f.changes.burst
 	f.changes.burst = 0
 	switch {
+	case folds:
+		_ = k.saver.saveLocked(f) // Its database keeps the failure, for status.
 	case !dirty:
 	case abandoned, due && f.changes.onlyAppends():
 		if k.saver.saveLocked(f) != nil { // The file keeps the failure, for status.

@@ -132,11 +132,6 @@ func (b *browser) snapshot(l *listing) error {
 	if err != nil {
 		return err
 	}
-	for i := range entries {
-		if gone, _ := b.setAsideListed(l.dir, &entries[i]); gone { // An open reports any failure.
-			return b.snapshot(l)
-		}
-	}
 	l.asOf, l.entries = asOf, slices.DeleteFunc(entries, func(e folder.Entry) bool {
 		n := l.dir.dir.children[e.Name]
 		return n != nil && n.held()

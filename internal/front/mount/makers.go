@@ -115,8 +115,7 @@ func (fs *fileSystem) Open(in OpenCall, out *Opened) error {
 	if in.Flags&syscall.O_TRUNC != 0 {
 		fs.strangers.taking(in.Call, in.Node, "")
 	}
-	release, err := fs.fetchJournal(in)
-	defer release()
+	err := fs.fetchIfLog(in.Interrupted, in.Node)
 	if err != nil {
 		return err
 	}

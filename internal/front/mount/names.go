@@ -127,10 +127,8 @@ func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
 }
 
 func (nm *namer) Unlink(in Call, name string) error {
-	if db, _ := databaseName(name); db != "" { // Removing its log says that a database is whole.
-		if err := nm.saveFirst(in.Node, func(parent *node) *node { return spot{parent, name}.unsavedDatabase() }); err != nil {
-			return err
-		}
+	if err := nm.saver.beforeUnlink(in.Pid, in.Node, name); err != nil {
+		return err
 	}
 	var unsaved *openFile
 	err := nm.changeIn(in, name, func(parent *node) error {
@@ -164,7 +162,7 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 		return syscall.ENOTEMPTY
 	}
 	// A file that is being written may have no version yet, or hide another's.
-	if by := nm.seen.programs.of(in.Pid); (!n.held() || n.stored.exists() && n.is(&e)) && !nm.seen.onlyReads(by, n) {
+	if by := nm.seen.programs.of(in.Pid); !n.held() || n.stored.exists() && n.is(&e) {
 		known, unseen := nm.seen.behind(by, n)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		spare := unseen && known.by[0].is(by[0]) && n.links == 1
@@ -203,6 +201,7 @@ func (nm *namer) Rename(in RenameCall, from, to string) error {
 	if err != nil {
 		return err
 	}
+	defer nm.saver.afterRename(in.NewDir, to)
 	var unsaved *openFile
 	defer func() { nm.saver.discard(unsaved) }()
 	return nm.changeIn(in.Call, from, func(parent *node) error {
@@ -228,6 +227,8 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		nm.notices.add(notice{parent: newParent.id, name: to})
 	} else if err != nil {
 		return err
+	} else if n.asLog() != nil && !n.stored.exists() {
+		return nm.moveLog(n, spot{newParent, to}, noReplace)
 	}
 	target, old, err := nm.refresh(newParent, to)
 	if err != nil {

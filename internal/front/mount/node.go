@@ -26,9 +26,8 @@ type node struct {
 	fileID   folder.FileID
 	identity uint64 // see identityOf; zero until it is saved
 
-	maker life // the process that created it, if that was in this run
-	// copier is the process that last saved it, if that had it open only to write, and has yet to copy its log or database.
-	copier life
+	maker      life // the process that created it, if that was in this run
+	lastWriter life // the process that last changed its bytes
 	// closer is the lock owner of the last stranger to close it after writing.
 	closer uint64
 	// shedAt is when a change from elsewhere last took a name from it, and left or gave it another.

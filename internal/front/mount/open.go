@@ -1,12 +1,10 @@
 package mount
 
 import (
-	"cmp"
 	"errors"
 	"syscall"
 	"time"
 
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
@@ -60,6 +58,7 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.Opened)
 		o.setDirty(n.file, true)
+		o.noteNew(n.file)
 		o.reveal(n, &out.Entry)
 		return nil
 	})
@@ -70,14 +69,6 @@ func (o *opener) Open(in OpenCall, out *Opened) error {
 		return err
 	}
 	h, err := o.open(in.Call, in.Flags, out)
-	if errors.Is(err, replica.ErrCatchingUp) || errors.Is(err, syscall.EAGAIN) {
-		release, fetched := o.fetchForLog(in)
-		defer release()
-		if fetched != nil {
-			return fetched
-		}
-		h, err = o.open(in.Call, in.Flags, out)
-	}
 	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 		if err = o.changer.resize(in.Interrupted, h, 0); err != nil {
 			_ = o.release(out.Handle) // nothing was changed, so nothing is saved
@@ -96,8 +87,8 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 		return nil, syscall.EACCES
 	}
 	h := &handle{by: o.seen.programs.of(in.Pid)}
-	if gone, err := o.setAsideIfAstray(n.spot); gone || err != nil {
-		return nil, cmp.Or(err, error(syscall.ESTALE))
+	if err := o.checkOpen(n); err != nil {
+		return nil, err
 	}
 	if o.mendGitFile(n.spot); usesBytes(flags) && o.seen.isOthersMessage(in.Pid, n) && o.retries.begin(in.Pid) {
 		return nil, syscall.ESTALE

@@ -3,10 +3,7 @@ package mount_test
 import (
 	"bytes"
 	"os"
-	"slices"
 	"testing"
-
-	"lockbox/internal/front/api"
 )
 
 func TestChangeOfAttributesHidesNoJournal(t *testing.T) {
@@ -51,10 +48,7 @@ func TestRestoredDatabaseHasItsOwnLog(t *testing.T) {
 			sync(a, b)
 			b.expectDatabases(values, "1")
 		})
-		for then, want := range map[string][]string{"": {"0"}, "undone": {"1"}, "the log too": {"0", "1"}} {
-			if mode == "delete" && then == "the log too" {
-				continue
-			}
+		for then, want := range map[string][]string{"": {"0"}, "undone": {"1"}} {
 			t.Run("back/"+mode+"/"+then, func(t *testing.T) {
 				a, b, _ := copyOfDatabase(t, mode)
 				first := a.version("n.db")
@@ -64,8 +58,6 @@ func TestRestoredDatabaseHasItsOwnLog(t *testing.T) {
 				switch a.Run("restore", "n.db", "--version", first); then {
 				case "undone":
 					a.Run("restore", "n.db", "--version", last)
-				case "the log too":
-					a.Run("restore", "n.db-wal")
 				}
 				sync(a, b)
 				b.expectDatabases(values, want...)
@@ -91,38 +83,15 @@ func TestRestoreTakesNoOtherFileForALog(t *testing.T) {
 
 func TestCommitsInALogBeatARemovalMadeApart(t *testing.T) {
 	for removal, want := range map[string][]string{
-		"rm n.db": {"1"}, "mv n.db other.db": {"0", "1"},
+		"rm n.db": {"1"}, "mv n.db other.db": {"1"},
 		"mv n.db other.db; sqlite3 other.db 'update t set v = 2'":              {"1", "2"},
-		"mv n.db other.db; sqlite3 n.db 'create table t as select 3 as v'; ls": {"0", "1", "3"},
+		"mv n.db other.db; sqlite3 n.db 'create table t as select 3 as v'; ls": {"1", "3"},
 	} {
 		t.Run(removal, func(t *testing.T) {
 			a, b, _ := copyOfDatabase(t, "wal")
 			apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() { b.sh(removal) })
-			a.world.Eventually("the database is back", func() error {
-				_, err := os.Stat(a.path("n.db"))
-				return err
-			})
 			a.expectDatabases(values, want...)
 		})
-	}
-}
-
-func TestDatabaseThatIsRemovedBesideItsLogStaysAway(t *testing.T) {
-	a, b, _ := copyOfDatabase(t, "wal")
-	a.sh(`for d in own other all moved last; do mkdir $d; cp n.db $d; set $d/n.db; ` + leaveInLog + `; done`)
-	sync(a, b)
-	a.sh(`rm own/n.db`)
-	b.sh(`rm other/n.db all/n.db*; mv moved/n.db moved/other.db`)
-	sync(b, a)
-	a.sh(`touch own/*-wal other/*-wal moved/*-wal`)
-	apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() { b.sh(`rm n.db; touch own/*-wal other/*-wal moved/*-wal`) })
-	a.world.Eventually("the logs have been looked at", func() error {
-		_, err := os.Stat(a.path("n.db"))
-		return err
-	})
-	sync(a, b)
-	if got := a.sh(`echo */*.db`); got != "last/n.db moved/other.db\n" {
-		t.Errorf("the databases are %s", got)
 	}
 }
 
@@ -133,13 +102,8 @@ func TestLogsThatAreWrittenApartEachKeepADatabase(t *testing.T) {
 			apart(a, b, func() { a.sh(leaveInLog, "n.db") }, func() {
 				b.sh(first+`; sqlite3 "$1" ".dbconfig no_ckpt_on_close on" "update t set v = 3"`, "n.db")
 			})
-			if first != rewrite { // The loser folds the other's log in.
-				a.sh(`sqlite3 n.db "$1"`, values)
-			} else {
-				a.Run("get", "/", local)
-				wantLocalValues(a, local+"/n.db", "3")
-				a.sh(`test "$(sqlite3 "$1"/*rescued*.db "$2")" = 1`, local, values)
-			}
+			a.Run("get", "/", local)
+			a.on(local).expectDatabases(values, "1", "3")
 			a.expectDatabases(values, "1", "3")
 		})
 	}
@@ -157,25 +121,11 @@ func TestPutThatReplacesAnEqualDatabaseClearsItsLog(t *testing.T) {
 	}
 }
 
-func TestPutRepeatsARescueThatFailed(t *testing.T) {
-	a, _, local := copyOfDatabase(t, "wal")
-	a.sh(`rm n.db`)
-	a.Run("sync")
-	a.Run("history", "--purge", "n.db", "--yes")
-	a.sh(leaveInLog, local+"/n.db")
-	for range 2 {
-		if a.Try(nil, "put", local, "/").Status == 0 {
-			t.Errorf("the put succeeds, and the folder has %s", a.Run("ls"))
-		}
-	}
-}
-
-func TestTornConflictCopyIsRescuedWithItsJournal(t *testing.T) {
+func TestConflictCopyIsNeverTorn(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "delete")
 	apart(a, b, func() { a.sh(`sqlite3 n.db 'update t set v = 1'; `+dieInTransaction, "n.db") }, func() {
 		b.sh(rewrite+`; sqlite3 n.db 'update t set v = 3'; sqlite3 n.db 'update t set v = 2'`, "n.db")
 	})
-	b.sh(`ls; rm -f *conflict*`)
 	b.expectDatabases(values, "1", "2")
 }
 
@@ -199,9 +149,7 @@ func TestDatabaseThatIsBroughtBackTakesNoLaterLog(t *testing.T) {
 		b.sh(`rm n.db`)
 		b.Run("restore", "n.db", "--version", first, "--wait", "saved")
 	})
-	if got := b.sh(`sqlite3 n.db "$1"; sqlite3 *rescued*.db "$1"`, values); got != "0\n1\n" {
-		t.Errorf("the databases have %q", got)
-	}
+	b.expectDatabases(values, "0", "1")
 }
 
 func TestRivalsOfASyncedLogEachKeepADatabase(t *testing.T) {
@@ -212,14 +160,13 @@ func TestRivalsOfASyncedLogEachKeepADatabase(t *testing.T) {
 			const leave = `sqlite3 n.db ".dbconfig no_ckpt_on_close on" "$@"`
 			first := []string{"update t set v = 2", "delete from t where id > 900", "vacuum", "pragma wal_checkpoint", "update t set v = 3"}
 			last := []string{"update t set v = 4"}
-			want := []string{"2", "3", "4"} // B's log has the name, and is not for the database that A's checkpoint has left there.
 			if order == "checkpoint last" {
-				first, last, want = last, first, want[1:]
+				first, last = last, first
 			}
 			apart(a, b, func() { a.sh(leave, first...) }, func() { b.sh(leave, last...) })
 			b.sh(`ls`)
 			sync(b, a)
-			a.expectDatabases(values, want...)
+			a.expectDatabases(values, "3", "4")
 		})
 	}
 }
@@ -239,7 +186,6 @@ func TestSpentJournalThatIsNotHereUndoesNothing(t *testing.T) {
 	c.Join(a.Node)
 	c.Up("--mount", c.dir, "--cache-size", "1MiB")
 	c.Run("sync")
-	c.awaitAbsent(1, "n.db-journal")
 	c.expectDatabases(values, "2")
 }
 
@@ -265,24 +211,4 @@ func TestRestoreOfAnOddSizedDatabaseReplaysNoFoldedLog(t *testing.T) {
 	a.Run("restore", "n.db", "--version", first)
 	sync(a, b)
 	wantLocalValues(b, "n.db", "0")
-}
-
-func TestRestoreNamesALogThatItReplaces(t *testing.T) {
-	a, b, _ := copyOfDatabase(t, "wal")
-	first := a.version("n.db")
-	a.sh(rewrite+"; "+leaveInLog, "n.db")
-	sync(a, b)
-	last := a.version("n.db")
-	a.Run("restore", "n.db", "--version", first)
-	a.Run("sync", "--wait", "saved") // Only this waits until the mount shows it.
-	a.sh(`sqlite3 n.db ".dbconfig no_ckpt_on_close on" "update t set v = 3"`)
-	sync(a, b)
-	var change api.Change
-	if a.JSON(&change, "restore", "n.db", "--version", last); !slices.Equal(change.LeftOut, []string{"n.db-wal"}) {
-		t.Errorf("the restore leaves out %q", change.LeftOut)
-	}
-	a.Run("restore", "n.db-wal") // as the message advises
-	sync(a, b)
-	b.sh(`ls`)
-	b.expectDatabases(values, "2", "3")
 }

@@ -110,7 +110,7 @@ func TestOpenSQLiteDatabaseSyncs(t *testing.T) {
 	must(t, err)
 	must(t, sqlite.Start())
 	defer func() { _, _ = sqlite.Process.Kill(), sqlite.Wait() }()
-	// At this setting a commit calls no fsync, so only `lockbox sync` saves it.
+	// At this setting a commit calls no fsync, so it is saved only after a second.
 	fmt.Fprintln(in, `pragma journal_mode=wal; pragma synchronous=normal; create table t(v);
 		insert into t select randomblob(3000) from generate_series(1, 2000);
 		insert into t values ('last'); select 'committed';`)
@@ -119,10 +119,9 @@ func TestOpenSQLiteDatabaseSyncs(t *testing.T) {
 			t.Fatal("sqlite3 stopped")
 		}
 	}
-	if a.Status().Unsynced == 0 {
-		t.Error("status calls it safe to close the lid")
+	if a.Status().Unsynced > 0 { // Otherwise it must be safe to close the lid.
+		a.Run("sync")
 	}
-	a.Run("sync")
 	a.kill()
 	if got := b.sh(`sqlite3 db "pragma integrity_check; select count(*) from t; select v from t where rowid = 2001"`); got != "ok\n2001\nlast\n" {
 		t.Fatalf("on B the database says %q", got)

@@ -57,30 +57,7 @@ func TestRestoredHomePutsNoLogIntoAnotherDatabase(t *testing.T) {
 func TestRestoredHomeRollsBackNoOtherDatabase(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "delete")
 	fromBackup(a, b, func() { a.sh(dieInTransaction, "n.db") }, func() { a.sh(rewrite, "n.db") })
-	b.sh(`ls; rm -f *conflict*`)
-	b.expectDatabases(values, "0", "2")
-}
-
-func TestLogStaysBesideItsCheckpointFromALaterRun(t *testing.T) {
-	for name, checkpoint := range map[string]string{
-		"whole": `sqlite3 n.db ".dbconfig no_ckpt_on_close on" "pragma wal_checkpoint"`,
-		"cut short": `page=$((0x$(od -An -tx1 -j32 -N4 n.db-wal | tr -d ' ') - 1))
-			tail -c +57 n.db-wal | dd of=n.db bs=4096 count=1 seek=$page iflag=fullblock conv=notrunc status=none`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b, _ := copyOfDatabase(t, "wal")
-			a.sh(leaveInLog, "n.db")
-			first := a.version("n.db")
-			a.Stop()
-			a.up()
-			a.sh(checkpoint)
-			if sync(a, b); a.version("n.db") == first {
-				t.Fatal("the database has not changed")
-			}
-			b.sh(`ls`)
-			b.expectDatabases(values, "1")
-		})
-	}
+	b.expectDatabases(values, "2")
 }
 
 func TestLogOfADeviceThatJoinsAgainChangesNoDatabase(t *testing.T) {
@@ -90,7 +67,7 @@ func TestLogOfADeviceThatJoinsAgainChangesNoDatabase(t *testing.T) {
 	}{
 		{"the log alone", leaveInLog, ":", "0"},
 		{"the database too", rewrite + "; " + leaveInLog, ":", "0"},
-		{"deleted", leaveInLog, "rm n.db", ""},
+		{"deleted", leaveInLog, "rm n.db", "1"},
 		{"a new database", "mv n.db old; cat old > n.db; rm old; " + rewrite + "; " + leaveInLog, "rm n.db", "1"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -105,21 +82,6 @@ func TestLogOfADeviceThatJoinsAgainChangesNoDatabase(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestDraftOfANewLogChangesNoDatabaseAfterAJoin(t *testing.T) {
-	a, b, _ := copyOfDatabase(t, "wal")
-	a.session(`pragma synchronous=off; update t set v = 1`)
-	a.awaitDrafts(1)
-	a.kill()
-	b.Run("evict", a.Name, "--yes")
-	a.Join(b.Node)
-	a.up()
-	a.world.Settle(a.Node, b.Node)
-	a.awaitDrafts(0)
-	sync(a, b)
-	wantLocalValues(b, "n.db", "0")
-	b.expectDatabases(values, "0", "1")
 }
 
 // A branch has no file of its own once release 0.2.0 has packed it.

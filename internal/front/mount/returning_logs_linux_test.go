@@ -1,12 +1,6 @@
 package mount_test
 
-import (
-	"path/filepath"
-	"syscall"
-	"testing"
-
-	"lockbox/internal/shell/files"
-)
+import "testing"
 
 const leaveAfter = `sqlite3 n.db ".dbconfig no_ckpt_on_close on" "$@"`
 
@@ -17,25 +11,9 @@ func TestRestoredHomesCheckpointStrandsNoSyncedLog(t *testing.T) {
 	b.expectDatabases(values, "1", "2")
 }
 
-func TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase(t *testing.T) {
-	a, b, _ := copyOfDatabase(t, "wal")
-	fromBackup(a, b, func() {
-		a.sh(leaveInLog, "n.db")
-		a.Run("sync")
-		// 0.2.0 sets no tie. A bare system call may be interrupted.
-		a.world.Eventually("the tie is removed", func() error { return syscall.Removexattr(a.path("n.db-wal"), files.TieAttr) })
-	}, func() { a.sh(rewrite, "n.db") })
-	b.sh(`ls`)
-	b.expectDatabases(values, "1", "2")
-}
-
 func TestLogThatComesBackAtAJoinGetsItsDatabaseUnlisted(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "wal")
 	joinAgain(a, b, func() { a.sh(leaveInLog, "n.db") }, func() {})
-	a.world.Eventually("the pair is saved", func() error {
-		found, _ := filepath.Match("*rescued*.db-wal*", a.Run("ls")) // The pattern is valid.
-		return errIf(!found, "it is not")
-	})
 	a.expectDatabases(values, "0", "1")
 }
 
@@ -47,14 +25,14 @@ func (d *device) forget(version string) {
 	}
 }
 
-func TestCheckpointStandsInForALogsForgottenDatabase(t *testing.T) {
+func TestReadThatARestoredHomeHasLostMakesNoConflict(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "wal")
 	a.sh(leaveInLog, "n.db")
 	first := a.version("n.db")
 	fromBackup(a, b, func() { a.sh(`sqlite3 n.db "$1"`, values) }, func() { a.sh(leaveAfter, "update t set v = 2 where id < 9") })
 	b.forget(first)
 	b.sh(`sqlite3 n.db "$1"`, values)
-	b.expectDatabases(values, "1", "2,1")
+	b.expectDatabases(values, "2,1")
 }
 
 func TestRestoredHomeAwaitsNoForgottenDatabase(t *testing.T) {
@@ -62,8 +40,8 @@ func TestRestoredHomeAwaitsNoForgottenDatabase(t *testing.T) {
 	first := a.version("n.db")
 	fromBackup(a, b, func() { a.sh(rewrite, "n.db") }, func() { a.sh(leaveInLog, "n.db") })
 	a.forget(first)
-	a.sh(`sqlite3 n.db "$1"; test -s *rescued*.db-wal`, values)
-	a.expectDatabases(values, "2")
+	a.sh(`sqlite3 n.db "$1"`, values)
+	a.expectDatabases(values, "1", "2")
 }
 
 func TestCacheOpensADatabaseWhoseLogIsAstray(t *testing.T) {

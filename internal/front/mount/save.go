@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -34,12 +32,12 @@ func (sv *saver) locked(f *openFile, save func(*openFile) error) error {
 
 func (sv *saver) saveLocked(f *openFile) error {
 	sv.mu.Lock()
-	withheld, lock := f.node.withheld(), f.node.unsavedLock()
+	lock := f.node.unsavedLock()
 	sv.mu.Unlock()
 	if lock && !f.closed { // git must hear of a full disk before it moves the branch.
 		_, _, err := f.seal()
 		return cmp.Or(sv.spoiled(f), err)
-	} else if withheld {
+	} else if lock {
 		return nil
 	}
 	return sv.saveAsItIs(f)
@@ -54,37 +52,23 @@ func (sv *saver) saveAsItIs(f *openFile) error {
 	}
 	if f.closed {
 		return replica.ErrRemoved
+	} else if done, err := sv.saveDatabase(f); done {
+		return err
 	} else if err := sv.spoiled(f); err != nil {
 		return err
 	}
-	// A database goes ahead of its log, or other devices would replay the log into
-	// theirs. Its name is the shorter, so the two locks have one order.
-	err := sv.reclaim(func() *node {
-		// An index would bring the database back without its log.
-		if db := f.node.database(); !strings.HasSuffix(f.node.name, sqlite.Index) && sv.overtaken(db) {
-			return db
-		}
-		return nil
-	})
-	var ref content.Ref
-	var key content.Key
-	if err == nil {
-		ref, key, err = f.seal()
-	}
+	ref, key, err := f.seal()
 	sv.mu.Lock()
 	if err == nil && f.dirty { // unless unlinked meanwhile
 		err = sv.commit(f, ref, key)
 	}
 	f.failure = err
-	hot := f.hot
 	sv.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	f.changes, f.base = changes{}, ref
-	if sv.drafter.dropDraft(f); hot { // Its database has been waiting for it.
-		return sv.reclaim(func() *node { return f.node.unsavedDatabase() })
-	}
+	sv.drafter.dropDraft(f)
 	return nil
 }
 
@@ -127,7 +111,6 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		by = cmp.Or(h.writer, h.by)
 	}
 	opts := files.PutOptions{Attrs: sv.attrsToSave(f, at), Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}
-	n.tie(&opts.Attrs, ref)
 	opts.Base.Mode, opts.Base.Extra = n.mode, &folder.Extra{Xattrs: n.xattrs()} // in case it has just been deleted
 	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).CommitSomewhere(sv.ctx, at.name, ref, key, opts))
 	if err != nil {
@@ -145,9 +128,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		sv.attach(n, n.spot)
 	}
 	sv.seen.replaced(n, base)
-	if n.noteMessage(by, e); !moved {
-		sv.followCopy(n, by)
-	}
+	n.noteMessage(by, e)
 	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
 		sv.seen.saw(h.by, n, sv.now())
 	}
@@ -243,6 +224,7 @@ func (sv *saver) discard(f *openFile) {
 // letGo frees as much of f as nothing needs any more. It is called with f's lock.
 func (sv *saver) letGo(f *openFile) {
 	sv.mu.Lock()
+	sv.tidy(f)
 	n, saved, idle := f.node, !f.dirty, !f.dirty && f.handles == 0
 	if _, was := sv.held[f]; was && saved && f.writers == 0 {
 		if delete(sv.held, f); f.masks {

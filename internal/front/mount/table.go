@@ -80,7 +80,10 @@ func (t *table) newNode(e *folder.Entry) *node {
 // adopt gives n e's attributes.
 func (t *table) adopt(n *node, e *folder.Entry) {
 	t.ids.settle(n, e)
-	n.mode, n.size, n.mtime, n.ctime, n.extra = e.Mode, e.Size(), e.MTime, max(n.ctime, e.Time), e.Extra
+	n.mode, n.mtime, n.ctime, n.extra = e.Mode, e.MTime, max(n.ctime, e.Time), e.Extra
+	if n.file == nil || !n.file.unfolded {
+		n.size = e.Size()
+	}
 }
 
 // mergeAttrs gives a file that is being written e's mode and extended attributes, apart
@@ -133,6 +136,7 @@ func (t *table) detach(n *node, at spot) {
 // supersede takes a name from n, and from the kernel.
 func (t *table) supersede(n *node, at spot) {
 	t.detach(n, at)
+	t.dropLogs(n)
 	t.notices.add(notice{parent: at.parent.id, name: at.name})
 	if t.inotify.retire(n); n.attached() {
 		n.shedAt = time.Now()
@@ -149,6 +153,7 @@ func (t *table) unlink(n *node) {
 			n.parent.dir.view.Abandon(n.name)
 		}
 	}
+	t.partDatabase(n)
 	if n.dir != nil && t.dirs[n.dir.id] == n {
 		delete(t.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
 	}

@@ -1,34 +1,36 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
-// SQLite replays a log into whatever file has its database's name. So a database and its logs
-// travel together, and none is left beside another database than its own.
+// A local SQLite database is read with its log folded in. One that is written out takes the
+// place of the logs too, since SQLite would replay those into it.
 
-// IsDatabase reports whether a local file is a SQLite database.
-func IsDatabase(local string) bool {
-	f, err := os.OpenFile(local, os.O_RDONLY|neverBlock, 0)
+func isDatabase(f *os.File) bool {
+	info, err := f.Stat()
 	if err != nil {
 		return false
 	}
-	defer f.Close()
-	return sqlite.Starts(f, sqlite.Magic)
+	is, _ := sqlite.IsDatabase(io.NewSectionReader(f, 0, info.Size())) // Whoever reads it meets the failure.
+	return is
 }
 
-// isLog reports whether a local file is a database's log, by its first bytes.
-func isLog(lstat func(string) (fs.FileInfo, error), open func(string) (*os.File, error), name string) bool {
+// isLog reports whether a local file, whose name ends in a suffix, is SQLite's.
+func isLog(lstat func(string) (fs.FileInfo, error), open func(string) (*os.File, error), name, suffix string) bool {
 	if info, err := lstat(name); err != nil || !info.Mode().IsRegular() {
 		return false
 	}
@@ -37,54 +39,157 @@ func isLog(lstat func(string) (fs.FileInfo, error), open func(string) (*os.File,
 		return true // Its database may need it.
 	}
 	defer f.Close()
-	return !sqlite.IsOther(f)
+	look, err := sqlite.LookAt(suffix, f)
+	return look != sqlite.Other || err != nil
 }
 
-// withLogs returns the databases of a local directory that have logs, and those logs, each with its database's name.
-func withLogs(dir string, children []fs.DirEntry) map[string]string {
-	dbOf := map[string]string{}
-	for _, child := range children {
-		db, named := sqlite.DatabaseOf(child.Name())
-		if _, nested := sqlite.DatabaseOf(db); !named || nested || child.Name() == db+sqlite.Index {
+// HasLog reports whether a local file is a SQLite database, and has the log with a suffix.
+func HasLog(local, suffix string) bool {
+	return isLog(os.Lstat, os.Open, local+suffix, suffix) && isDatabaseAt(local)
+}
+
+func isDatabaseAt(local string) bool {
+	f, err := os.OpenFile(local, os.O_RDONLY|neverBlock, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return isDatabase(f)
+}
+
+// isFoldedIn reports whether a scan leaves out a local file, as the log of a database that it reads. SQLite
+// may have deleted it since it was listed.
+func isFoldedIn(local string) bool {
+	db, suffix := sqlite.SplitName(filepath.ToSlash(local))
+	if db == "" {
+		return false
+	} else if info, err := os.Lstat(db); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	_, err := os.Lstat(local)
+	return errors.Is(err, fs.ErrNotExist) || HasLog(db, suffix)
+}
+
+// A localPair is a local database and the log that makes it whole. The log may grow while it is read.
+type localPair struct {
+	db, log  *os.File
+	asRead   *Item // the database's size and time
+	header   logHeader
+	logged   time.Time
+	unfolded sqlite.File
+	patch    sqlite.Patch
+}
+
+// A logHeader changes before anything after it is overwritten.
+type logHeader [sqlite.LookSize]byte
+
+func headerOf(log *os.File) (h logHeader) {
+	_, _ = log.ReadAt(h[:], 0) // Reading the rest meets any failure.
+	return h
+}
+
+// openPair returns nil if the log has nothing for the database.
+func openPair(local, suffix string, asRead *Item) (_ *localPair, err error) {
+	p := &localPair{asRead: asRead}
+	if p.db, err = os.Open(local); err != nil {
+		return nil, err
+	}
+	var log Item
+	if p.log, err = log.describe(local + suffix); err == nil {
+		p.header, p.logged = headerOf(p.log), log.MTime
+		p.patch, err = sqlite.Read(suffix, io.NewSectionReader(p.log, 0, log.Size))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err != nil || p.patch.Empty() {
+		p.close()
+		return nil, err
+	}
+	p.unfolded = io.NewSectionReader(p.db, 0, asRead.Size)
+	return p, nil
+}
+
+func (p *localPair) close() { _, _ = p.db.Close(), p.log.Close() } // They were only read.
+
+func (p *localPair) unchanged() error {
+	if headerOf(p.log) != p.header {
+		return fmt.Errorf("%s %w", p.db.Name(), errChanged)
+	}
+	return p.asRead.unchanged(p.db)
+}
+
+// timeGrain is how long a file's time may stand still while it is written.
+const timeGrain = 20 * time.Millisecond
+
+// foldLogs is called once a local file has been read, which began at a time. If that is a
+// database, it gives it what is in its log.
+func (it *Item) foldLogs(local string, began time.Time) error {
+	if !it.isDatabase(local) {
+		return nil
+	} else if began.Sub(it.MTime).Abs() < timeGrain || it.MTime.After(began) && it.MTime.Before(time.Now()) {
+		time.Sleep(2 * timeGrain)
+		return fmt.Errorf("%s %w", local, errChanged)
+	}
+	asRead := &Item{Size: it.Size, MTime: it.MTime}
+	for _, suffix := range sqlite.Logs {
+		if !isLog(os.Lstat, os.Open, local+suffix, suffix) {
 			continue
-		} else if local := filepath.Join(dir, db); isRegular(local) && IsDatabase(local) && isLog(os.Lstat, os.Open, filepath.Join(dir, child.Name())) {
-			dbOf[child.Name()], dbOf[db] = db, db
+		}
+		if p, err := openPair(local, suffix, asRead); err != nil {
+			return err
+		} else if p != nil {
+			return it.fold(p, suffix)
 		}
 	}
-	return dbOf
+	return asRead.stillIs(local, func() (fs.FileInfo, error) { return os.Stat(local) }) // A checkpoint may have emptied the log.
 }
 
-func isRegular(local string) bool {
-	info, err := os.Lstat(local)
-	return err == nil && info.Mode().IsRegular()
-}
-
-// ScanDatabase returns a local file, as name, and then those of its logs that exist. They are
-// as they were at one moment, or else each has an Err.
-func ScanDatabase(local, name string) (items []*Item) {
-	for range readTries {
-		db := scanLeaf(local, name, 0)
-		items = []*Item{db}
-		for _, suffix := range sqlite.Changes {
-			if isLog(os.Lstat, os.Open, local+suffix) {
-				items = append(items, scanLeaf(local+suffix, name+suffix, 0))
-			}
-		}
-		if db.Err == nil {
-			db.Err = db.stillIs(local, func() (fs.FileInfo, error) { return os.Stat(local) })
-		}
-		var err error
-		for _, it := range items {
-			err = cmp.Or(err, it.Err)
-		}
-		for _, it := range items {
-			it.Tied, it.Err = true, err
-		}
-		if err == nil {
-			break
-		}
+func (it *Item) isDatabase(local string) bool {
+	if it.WriteData != nil {
+		return sqlite.MayBeDatabase(it.Size) && isDatabaseAt(local)
 	}
-	return items
+	is, _ := sqlite.IsDatabase(bytes.NewReader(it.Data)) // It cannot fail.
+	return is
+}
+
+// fold closes p.
+func (it *Item) fold(p *localPair, suffix string) error {
+	defer p.close()
+	local, folded := p.db.Name(), p.patch.Over(p.unfolded)
+	fits, err := p.patch.Fits(p.unfolded)
+	if err == nil && !fits {
+		err = fmt.Errorf("%s is damaged, or its %s file is another database's: check it with sqlite3, or move that away", local, suffix)
+	}
+	if err != nil {
+		return cmp.Or(p.unchanged(), err)
+	}
+	it.Size, it.Data, it.Extents = folded.Size(), nil, nil
+	if p.logged.After(it.MTime) {
+		it.MTime = p.logged
+	}
+	if it.Size > smallFile {
+		it.WriteData = func(w io.Writer) (int64, error) { return it.copyFolded(w, local, suffix, p.asRead) }
+		return nil
+	}
+	it.Data, it.WriteData = make([]byte, it.Size), nil
+	_, err = folded.ReadAt(it.Data, 0)
+	return cmp.Or(p.unchanged(), err)
+}
+
+// copyFolded is copyFile for a database with a log.
+func (it *Item) copyFolded(w io.Writer, local, suffix string, asRead *Item) (int64, error) {
+	changed := fmt.Errorf("%s %w", local, errChanged)
+	p, err := openPair(local, suffix, asRead)
+	if p == nil {
+		return 0, cmp.Or(err, changed)
+	}
+	defer p.close()
+	folded := p.patch.Over(p.unfolded)
+	if folded.Size() != it.Size {
+		return 0, changed
+	}
+	return copyLarge(&checkedEnd{w, it.Size, p.unchanged}, io.NewSectionReader(folded, 0, it.Size))
 }
 
 // makeWay is called just before a whole file, temp, gets a leaf's name. If that is a database, the
@@ -92,20 +197,20 @@ func ScanDatabase(local, name string) (items []*Item) {
 func makeWay(dir *os.Root, l leaf, temp string) error {
 	l.dir.mu.Lock()
 	defer l.dir.mu.Unlock()
-	if _, named := sqlite.DatabaseOf(l.name); named {
+	if db, _ := sqlite.SplitName(l.name); db != "" {
 		l.dir.logs = append(l.dir.logs, l.name)
 	}
 	for _, suffix := range sqlite.Logs {
 		log := l.name + suffix
-		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() || !isLog(dir.Lstat, dir.Open, log) {
+		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() || !isLog(dir.Lstat, dir.Open, log, suffix) {
 			continue
 		}
 		f, err := dir.Open(temp)
 		if err != nil {
 			return err
 		}
-		isDatabase := sqlite.Starts(f, sqlite.Magic)
-		if err = f.Close(); err == nil && isDatabase {
+		replaces := isDatabase(f)
+		if err = f.Close(); err == nil && replaces {
 			err = dir.Remove(log)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -121,31 +226,21 @@ type given struct {
 	as string
 }
 
-// inPlaceOf returns what a tree gives for a file of the folder. That is the file, unless it is a log that
-// would corrupt the database beside it.
+// inPlaceOf returns what a tree gives for a file of the folder. That is the file, unless it is a
+// loose log, as in a home that has not been upgraded. Such a log is given only beside its own database.
 func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]given, error) {
-	suffix := files.LogSuffix(&e)
-	if suffix == "" {
+	if loose, err := s.Folder.IsLooseLog(ctx, e.Path); !loose {
+		return []given{{e, e.Path}}, err
+	}
+	_, suffix := sqlite.SplitName(e.Path)
+	switch to, err := s.Folder.MatchLog(ctx, e.Path); {
+	case err != nil, to.Path == "":
+		return nil, err
+	case to.Database == nil:
+		return []given{{e, to.Path}}, nil
+	case to.Path+suffix == e.Path:
 		return []given{{e, e.Path}}, nil
+	default:
+		return []given{{*to.Database, to.Path}, {e, to.Path + suffix}}, nil
 	}
-	aside, _, err := s.Folder.SetAsideIfAstray(ctx, e.Path, true)
-	switch {
-	case aside == "" && s.Folder.IsSpentJournal(ctx, e.Path, &e):
-		return nil, nil
-	case err != nil && e.ConflictOf == "": // The folder cannot be changed, as on a removed device.
-		aside, db := s.Folder.AsideFor(ctx, e.Path)
-		if aside == "" {
-			return nil, fmt.Errorf("it is the log of another version of its database, and cannot be set aside with that: %w", err)
-		} else if db == nil {
-			return []given{{e, aside + suffix}}, nil
-		}
-		return []given{{*db, aside}, {e, aside + suffix}}, nil
-	case aside == "":
-		return []given{{e, e.Path}}, nil
-	}
-	log, err := s.Folder.Stat(ctx, aside+suffix)
-	if db, missing := s.Folder.Stat(ctx, aside); missing == nil {
-		return []given{{db, aside}, {log, log.Path}}, err
-	}
-	return []given{{log, log.Path}}, err
 }

@@ -3,41 +3,41 @@
 package transfer
 
 import (
+	"bytes"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
-// The writer keeps the log at least as long as the database, and never more than a byte longer.
-func TestADatabaseAndItsLogAreReadAtOneMoment(t *testing.T) {
-	db := filepath.Join(t.TempDir(), "db")
-	var files []*os.File
-	for _, name := range []string{db + "-wal", db} {
-		f, err := os.Create(name)
-		must(t, err)
-		defer f.Close()
-		files = append(files, f)
+// Each commit leaves one value in all rows.
+func TestDatabaseThatIsBeingWrittenIsReadWholeOrNotAtAll(t *testing.T) {
+	if _, err := exec.LookPath("sqlite3"); err != nil {
+		t.Skip("sqlite3 is not installed")
 	}
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for i := range 100_000 {
-			if _, err := files[i%2].Write([]byte{0}); err != nil {
-				t.Error(err)
+	for _, mode := range []string{"wal", "delete", "persist"} {
+		db, read := filepath.Join(t.TempDir(), "db"), filepath.Join(t.TempDir(), "db")
+		start := "pragma synchronous=off; pragma cache_size=5; pragma wal_autocheckpoint=100; pragma journal_mode=" + mode + ";"
+		must(t, exec.Command("sqlite3", db, start+"create table t as select 0 v, zeroblob(3000) from generate_series(1, 30)").Run())
+		writer := exec.Command("sqlite3", db)
+		writer.Stdin = strings.NewReader(start + strings.Repeat("begin; update t set v = v + 1;\n.system sleep 0.03\ncommit;\n.system sleep 0.03\n", 10))
+		done := make(chan error, 1)
+		go func() { done <- writer.Run() }()
+		for writing := true; writing; {
+			writing = len(done) == 0
+			it := scanLeaf(db, "db", 0)
+			if errors.Is(it.Err, errChanged) && writing {
+				continue
+			}
+			must(t, it.Err)
+			must(t, os.WriteFile(read, it.Data, 0o600))
+			said, err := exec.Command("sqlite3", read, "pragma integrity_check; select count(distinct v) from t").CombinedOutput()
+			if !bytes.Equal(said, []byte("ok\n1\n")) {
+				t.Errorf("with %s SQLite says %q, %v", mode, said, err)
 			}
 		}
-	}()
-	for writing := true; writing; {
-		select {
-		case <-done:
-			writing = false
-		default:
-		}
-		items := ScanDatabase(db, "db")
-		if ahead := items[1].Size - items[0].Size; items[1].Err == nil && ahead != 0 && ahead != 1 {
-			t.Errorf("the log is %d bytes ahead", ahead)
-		} else if items[0].Err != nil && !writing {
-			t.Error(items[0].Err)
-		}
+		must(t, <-done)
 	}
 }

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -9,20 +8,10 @@ import (
 	"path"
 
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/sqlite"
 )
 
 // A tree lists a file's version before it reads it. If the file is saved meanwhile and no
 // history is kept, that version is gone, and the file's current one takes its place.
-
-// MayTakeNewer reports whether that is safe for a file, given its current content. A database and its
-// logs fit only as they were at one moment.
-func MayTakeNewer(name string, current io.Reader) bool {
-	start := make([]byte, len(sqlite.Magic))
-	n, _ := io.ReadFull(current, start) // An error is met again by the read of the whole.
-	_, isLog := sqlite.DatabaseOf(name)
-	return !isLog && !sqlite.Starts(bytes.NewReader(start[:n]), sqlite.Magic)
-}
 
 // Hold returns an item of the tree at top whose content stays readable until release is called.
 func (s Source) Hold(ctx context.Context, top string, it *Item) (held *Item, release func(), err error) {
@@ -35,7 +24,7 @@ func (s Source) Hold(ctx context.Context, top string, it *Item) (held *Item, rel
 	}
 	file, err := s.Folder.History().Open(ctx, at, it.Version)
 	if errors.Is(err, fs.ErrNotExist) {
-		if current, gone := s.Folder.Open(ctx, at); gone == nil && current.Kind == folder.File && MayTakeNewer(at, io.NewSectionReader(current, 0, current.Size())) {
+		if current, gone := s.Folder.Open(ctx, at); gone == nil && current.Kind == folder.File {
 			file, err, it = current, nil, s.describe(current.Entry, it.Path)
 			it.Extents = storedExtents(ctx, file)
 		} else if gone == nil {

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/ignore"
@@ -62,23 +62,17 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 					}
 				}
 			}
-			dbOf := withLogs(local, children)
 			for _, child := range children {
 				own, unnamed := ownName(child, children)
 				local, name := filepath.Join(local, child.Name()), path.Join(name, own)
-				if unnamed != nil && err == nil {
-					err = now(&Item{Path: name, Err: fmt.Errorf("%s: %w, so put it by itself", local, unnamed)})
-					continue
-				}
 				switch {
 				case err != nil:
 					return err
-				case dbOf[child.Name()] == "":
+				case isFoldedIn(local):
+				case unnamed != nil:
+					err = now(&Item{Path: name, Err: fmt.Errorf("%s: %w, so put it by itself", local, unnamed)})
+				default:
 					err = visit(local, name, child.Type())
-				case dbOf[child.Name()] == child.Name():
-					for _, it := range ScanDatabase(local, name) {
-						err = cmp.Or(err, now(it))
-					}
 				}
 			}
 			return err
@@ -136,7 +130,11 @@ func scanLeaf(local, name string, kind fs.FileMode) *Item {
 	switch kind {
 	case 0:
 		for range readTries {
-			if it.Err = it.readFile(local); !errors.Is(it.Err, errChanged) {
+			began := time.Now()
+			if it.Err = it.readFile(local); it.Err == nil {
+				it.Err = it.foldLogs(local, began)
+			}
+			if !errors.Is(it.Err, errChanged) {
 				break
 			}
 		}

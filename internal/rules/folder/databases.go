@@ -1,85 +1,55 @@
 package folder
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"slices"
-
-	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/sqlite"
 )
 
-// A SQLite database's last commits may be in a log beside it, which corrupts any other version of it.
+// Up to format 3 a database's log was synced beside it, and the upgrade folds the two into one
+// version. Devices that upgrade apart each do so, at any time. So that version is a carrier of the
+// log's: theirs are twins, and whoever replaces one replaces them all.
 
-// A Log is a file with a database's name and a suffix. It is there and SQLite would replay it, or
-// else it is Other: it has been deleted, and was not SQLite's.
-type Log struct {
-	Suffix string
-	Other  bool
+// foldedPlace returns the place of the carrier that has a version of a log folded in, and has replaced
+// the database or stands beside it. One run's saves of one log are a line.
+func foldedPlace(log *Version, replaces bool) Cut {
+	line, n := slices.Concat(log.Chain[:], log.File[:]), log.Seq
+	if o := log.carried(); o != nil { // Its dot differs from one device to the next.
+		line, n = o.Place.Line[:], o.Place.N
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "folded %t %x", replaces, line))
+	return Cut{[16]byte(sum[:]), n}
 }
 
-// restoreLogs is called before a file at path gets e's bytes. The logs that went with those come back
-// with them. Of the logs that are there, which the caller names, none stays beside other bytes.
-func (p *Plan) restoreLogs(path string, e *Entry, logs []Log) error {
-	n, err := p.resolve(path, enterEver)
-	if err != nil || n.in == nil || n.sub != nil {
-		return nil //nolint:nilerr // The write meets it too.
+// OutgrownLog returns the cut of what any device folds from a past version of a log. There is one
+// only if the log's own run has replaced it, as no upgrade can have.
+func OutgrownLog(log *Version) (_ Cut, ok bool) {
+	return foldedPlace(log, true), log.carried() == nil && log.by.Dot.Chain == log.Chain
+}
+
+// PutFolded is Put for the upgrade, of a database with a log folded in. It takes the name from
+// no rival, and replaces what a device that is behind makes of an earlier version of that log.
+func (p *Plan) PutFolded(path string, w Write, log *Version) error {
+	old, _ := p.Lookup(path) // Put reports a bad path.
+	if err := p.Put(path, w); err != nil {
+		return err
 	}
-	history := p.t.history(&n)
-	last := slices.IndexFunc(history, func(r Revision) bool { return r.Kind != Deleted })
-	same := last >= 0 && history[last].Content.Sum == e.Content.Sum // Its deletion may have left its logs behind.
-	if same && n.isFile() {
+	place := foldedPlace(log, old.Kind == File)
+	if p.t.isCut(place) { // A carrier would go straight to history.
 		return nil
 	}
-	for _, suffix := range sqlite.Changes {
-		if slices.Contains(logs, Log{Suffix: suffix, Other: true}) {
-			continue
-		}
-		log := p.t.child(n.in, n.name+suffix)
-		stale, own := !same && log.isFile() && slices.Contains(logs, Log{Suffix: suffix}), p.t.logThatWentWith(&log, e)
-		if stale && (own == nil || own.Content.Sum != log.file.parts[0].bodies[0].Content.Sum) {
-			p.leaveOut(log.link())
-		}
-		switch {
-		case own != nil && (stale || !log.found()) && !p.passesOver([]*Version{own}, log.link()):
-			err = p.putBack(path+suffix, new(NewEntry(own, own.Meta, path+suffix)))
-		case stale:
-			err = p.Remove(path+suffix, false)
-		}
-		if err != nil {
-			return err
-		}
+	d := &p.Drafts[p.Subject]
+	id, author, time := log.Byline()
+	d.SetOrigin(&Origin{ID: sha256.Sum256(id[:]), Author: author, Time: time, Place: place})
+	if old.Kind != File {
+		return nil
+	}
+	d.Rank = old.Rank
+	if place.N--; place.N > 0 {
+		p.Cut([]Cut{place})
 	}
 	return nil
-}
-
-// logThatWentWith returns the last version of a log that was deleted as its database lost e's bytes, or nil.
-func (t *naming) logThatWentWith(log *node, e *Entry) *Version {
-	edits := slices.DeleteFunc(t.databaseEdits(log.link()), func(db *Version) bool { return db.Content.Sum != e.Content.Sum })
-	if len(edits) == 0 {
-		return nil
-	}
-	went := slices.DeleteFunc(t.pastAt(log.in, log.name), func(v *Version) bool {
-		_, _, saved := v.Byline()
-		return v.Role != Edit || v.Kind != File || !v.by.Deleted || !slices.ContainsFunc(edits, func(db *Version) bool {
-			return t.inOneRestore(v, db) || saved <= db.by.Time && wentWith(v, db)
-		})
-	})
-	if len(went) == 0 {
-		return nil
-	}
-	return t.newest(went)
-}
-
-// inOneRestore reports whether a log was deleted just before its database got bytes that had been
-// written earlier. A program's next commit is written after.
-func (t *naming) inOneRestore(log, db *Version) bool {
-	first, then := log.by.Dot, db.by.Dot
-	if first.Chain != then.Chain || then.Seq <= first.Seq || then.Seq-first.Seq > uint32(len(sqlite.Changes)) {
-		return false
-	}
-	next := t.Get(then)
-	return next != nil && next.Kind == File && next.MTime < log.by.Time
 }
 
 // EditsWith yields the saves, current and past, whose content has a sum. It pauses for a Job.
@@ -94,36 +64,7 @@ func (w View) EditsWith(sum [16]byte) iter.Seq[*Version] {
 	}
 }
 
-// TakenUnawares returns the database, whose content has a sum, that the log at path was written for, if
-// self has deleted or renamed it before the log's last commit had arrived. Otherwise it returns nil. Only
-// that device can tell this from a wish to be rid of both. It pauses for a Job.
-func (w View) TakenUnawares(path string, sum [16]byte, self circle.DeviceID) *Version {
-	n, err := w.resolve(path, w.t.enterDir)
-	if err != nil || !n.isFile() {
-		return nil
-	}
-	log := n.file.parts[0].bodies[0]
-	name, _ := sqlite.DatabaseOf(n.name)
-	if db := w.t.child(n.in, name); log.Author == self || db.found() {
-		return nil
-	}
-	edits := w.t.databaseEdits(n.link())
-	if edits = slices.DeleteFunc(edits, func(v *Version) bool { return v.Content.Sum != sum }); len(edits) == 0 {
-		edits = slices.Collect(w.EditsWith(sum)) // A name's history forgets a file that has moved on.
-	}
-	for _, db := range edits {
-		all := slices.Concat(w.t.headsOf(db.File), w.t.pastOf(db.object()))
-		var last Removal // its last deletion or change of name
-		for _, v := range all {
-			for _, change := range [...]Removal{v.by, {Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, order: v.Order, Deleted: v.Moves > db.Moves}} {
-				if change.Deleted && change.order > last.order {
-					last = change
-				}
-			}
-		}
-		if byCheckpoint := last.Dot == (causal.Dot{}); !byCheckpoint && slices.Contains(last.Authors, self) && last.order < log.Order {
-			return db
-		}
-	}
-	return nil
+// Cut publishes those of some cuts that say something new.
+func (p *Plan) Cut(cuts []Cut) {
+	p.Drafts = append(p.Drafts, CutDrafts(p.t.Uncut(slices.Clone(cuts)))...)
 }

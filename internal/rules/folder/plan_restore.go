@@ -12,16 +12,14 @@ import (
 // Restore writes an earlier version of path as a new one, which is this device's own save. With
 // no id it takes the version before, or what was deleted last. For a directory it takes back
 // the last sweep, pausing for a Job. A path that ends in a slash means a directory.
-//
-// logs has what is known of the files beside path. See restoreLogs.
-func (p *Plan) Restore(path, id string, logs ...Log) error {
+func (p *Plan) Restore(path, id string) error {
 	p.begin(causal.ByRestore)
 	if id != "" {
 		e, err := p.Version(path, id)
 		if err != nil {
 			return err
 		}
-		return p.restoreFile(path, &e, logs)
+		return p.putBack(path, &e)
 	}
 	n, err := p.resolve(path, enterEver)
 	if err != nil {
@@ -43,16 +41,9 @@ func (p *Plan) Restore(path, id string, logs ...Log) error {
 		return syscall.ENOENT
 	}
 	if earlier := p.earlier(&n, history); len(earlier) > 0 {
-		return p.restoreFile(path, &earlier[0].Entry, logs)
+		return p.putBack(path, &earlier[0].Entry)
 	}
 	return ErrNoEarlier
-}
-
-func (p *Plan) restoreFile(path string, e *Entry, logs []Log) error {
-	if err := p.restoreLogs(path, e, logs); err != nil {
-		return err
-	}
-	return p.putBack(path, e)
 }
 
 func (p *Plan) putBack(path string, e *Entry) error {

@@ -30,7 +30,7 @@ func (t *Tree) UnderGit(id DirID) bool {
 	return t.Repositories(id) != nil
 }
 
-// Extends reports whether a name extends that of a file beside it, as db-wal does db.
+// Extends reports whether a name extends that of a file beside it, as mail.idx does mail.
 func (t *records) Extends(l Link) bool {
 	for stem := range order.Stems(l.Name) {
 		if countFiles(t.claims(key(nameRows, l.Parent[:], stem))) > 0 {

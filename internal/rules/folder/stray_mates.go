@@ -2,21 +2,16 @@ package folder
 
 import (
 	"slices"
-	"strings"
 
 	"lockbox/internal/rules/git"
-	"lockbox/internal/rules/sqlite"
 )
 
-// A stray replaces nothing, and some files would by merely taking a free name. SQLite replays a
-// write-ahead log into its database, and a branch's own file overrides git's packed refs. Such a
-// stray gets its name only if its mate has come back too: the database, or the branch's reflog.
+// A stray replaces nothing, and some files would by merely taking a free name. A
+// branch's own file overrides git's packed refs. Such a
+// stray gets its name only if its mate has come back too: the branch's reflog.
 
 // mateOf returns the mate of a file, which may be missing, if it has the name and place to need one.
 func (t *naming) mateOf(g group, name string) (mate node, needed bool) {
-	if db, isLog := strings.CutSuffix(name, sqlite.WAL); isLog && db != "" {
-		return t.child(g, db), true
-	}
 	var dirs []string
 	for d := g[0]; d.parent != nil && len(dirs) < MaxDepth; d = d.parent {
 		if dirs = append(dirs, d.name); d.name != "heads" || d.parent.name != "refs" || d.parent.parent == nil {
@@ -47,8 +42,7 @@ func (t *naming) bodyOfMate(g group, name string) *Version {
 
 // overrides reports whether a stray under n's name would change what the folder has under another.
 func (t *naming) overrides(s *Stray, n *node) bool {
-	isLog := s.mate != nil && s.mate.Content.Size > 0 && s.mate.Content.Size%sqlite.MinPage == 0 && s.Size() > sqlite.WALHeader
-	if s.Kind != File || strings.HasSuffix(n.name, sqlite.WAL) && !isLog {
+	if s.Kind != File {
 		return false
 	}
 	mate, needed := t.mateOf(n.in, n.name)

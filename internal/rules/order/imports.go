@@ -17,21 +17,11 @@ const (
 	Object
 	// Pointer is a file that names objects, such as a ref.
 	Pointer
-	// Log is the write-ahead log of a database, whose name it has before LogSuffix.
-	Log
-	// Database is a file that has had a Log. RoleOf cannot tell that.
-	Database
 )
-
-// LogSuffix ends the name of a Log.
-const LogSuffix = "-wal"
 
 // RoleOf goes by a path alone, since the rest of a repository may have yet to be read. A file
 // that only looks like a part of one is saved a little later.
 func RoleOf(path string) Role {
-	if strings.HasSuffix(path, LogSuffix) {
-		return Log
-	}
 	role, above, inGit := Plain, "", false
 	for name := range strings.SplitSeq(path, "/") {
 		switch {

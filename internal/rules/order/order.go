@@ -1,10 +1,10 @@
 // Package order says which of a device's earlier changes a new one follows. Changes that
 // belong together take effect elsewhere in the order in which they were made, so that
-// programs such as git and SQLite find only states that once existed. Package firm
+// programs such as git find only states that once existed. Package firm
 // enforces that. This one does no I/O, and reads no clock.
 //
 // Changes belong together if one program made them, if they are in one git repository, or
-// if one's name extends the other's, as db-wal does db. A deletion also belongs with the
+// if one's name extends the other's, as mail.idx does mail. A deletion also belongs with the
 // earlier changes in its directory.
 package order
 

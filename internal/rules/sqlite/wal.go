@@ -2,131 +2,114 @@ package sqlite
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
-	"io"
-	"slices"
+	"maps"
 )
 
 const (
-	// WALHeader is the size of a write-ahead log that has no commit.
-	WALHeader   = 32
+	walHeader   = 32
 	frameHeader = 24
-	maxPage     = 64 << 10
 )
 
-// Folded reports whether a database has every page that a write-ahead log's commits would give it.
-// It says no if either cannot be read.
-func Folded(log io.ReaderAt, size int64, db io.ReaderAt) bool {
-	header, page, ok := readHeader(log)
-	if !ok {
-		return false
+// A Tail is the place in a write-ahead log after some commit. The zero Tail is its start.
+type Tail struct {
+	header [walHeader]byte
+	end    int64
+	sum    [2]uint32
+}
+
+// End is how much of the log lies before the tail. The tail is void once any of that changes.
+func (t Tail) End() int64 { return t.end }
+
+// Next returns what the commits after t do to the database, and the tail after the last of them.
+// The log ends at the first frame that is torn, or is left from an earlier use of the file.
+func (t Tail) Next(log File) (Patch, Tail, error) {
+	if t.end == 0 {
+		whole, err := readFull(log, t.header[:], 0)
+		t.sum = t.checksum([2]uint32{}, t.header[:24])
+		if !whole || !t.isHeaderValid() {
+			return Patch{}, Tail{}, err
+		}
+		t.end = walHeader
 	}
 	var (
-		frame        [frameHeader]byte
-		pages        uint32 // of the database, after the last commit
-		seen         = map[uint32]bool{}
-		want, stored = make([]byte, page), make([]byte, page)
+		patch   Patch
+		page    = int64(uint32At(t.header[:], 8))
+		frame   = make([]byte, frameHeader+page)
+		sum     = t.sum
+		pending = map[uint32]int64{}
 	)
-	for i := (size-WALHeader)/(frameHeader+page) - 1; i >= 0; i-- { // A page's last frame counts.
-		at := WALHeader + i*(frameHeader+page)
-		if _, err := log.ReadAt(frame[:], at); err != nil {
-			return false
-		} else if !bytes.Equal(frame[8:16], header[16:24]) { // Its salt is of an earlier use of the file.
+	for at := t.end; ; at += int64(len(frame)) {
+		if whole, err := readFull(log, frame, at); !whole {
+			return patch, t, err
+		}
+		number, pages := uint32At(frame, 0), uint32At(frame, 4)
+		sum = t.checksum(t.checksum(sum, frame[:8]), frame[frameHeader:])
+		if number == 0 || !bytes.Equal(frame[8:16], t.header[16:24]) || sum != sumAt(frame, 16) {
+			return patch, t, nil
+		}
+		pending[number] = at + frameHeader
+		if pages == 0 { // Only a commit's last frame has the database's size.
 			continue
-		} else if pages == 0 {
-			pages = binary.BigEndian.Uint32(frame[4:])
 		}
-		n := binary.BigEndian.Uint32(frame[:])
-		if n == 0 || n > pages || seen[n] {
-			continue
+		if patch.Empty() {
+			patch = Patch{log: log, page: page, pages: map[uint32]int64{}}
 		}
-		seen[n] = true
-		got, _ := log.ReadAt(want, at+frameHeader) // The end of a file may come with the last byte.
-		has, _ := db.ReadAt(stored, int64(n-1)*page)
-		if int64(got+has) < 2*page || !bytes.Equal(want, stored) {
-			return false
-		}
+		maps.Copy(patch.pages, pending)
+		clear(pending)
+		patch.size = int64(pages) * page
+		t.end, t.sum = at+int64(len(frame)), sum
 	}
-	return true
 }
 
-// FoldedInPart reports whether a database has the size, and every page, that
-// a write-ahead log gives it up to some commit. It says no if either cannot be read.
-func FoldedInPart(log io.ReaderAt, logSize int64, db io.ReaderAt, dbSize int64) bool {
-	header, page, ok := readHeader(log)
-	if !ok {
-		return false
-	}
-	frame, stored, differ := make([]byte, frameHeader+page), make([]byte, page), map[uint32]bool{}
-	for at := int64(WALHeader); at+frameHeader+page <= logSize; at += frameHeader + page {
-		got, _ := log.ReadAt(frame, at) // The end of a file may come with the last byte.
-		n := binary.BigEndian.Uint32(frame)
-		if got < len(frame) || n == 0 || !bytes.Equal(frame[8:16], header[16:24]) {
-			return false
-		}
-		if has, _ := db.ReadAt(stored, int64(n-1)*page); int64(has) == page && bytes.Equal(frame[frameHeader:], stored) {
-			delete(differ, n)
-		} else {
-			differ[n] = true
-		}
-		if pages := binary.BigEndian.Uint32(frame[4:]); len(differ) == 0 && pages > 0 && int64(pages)*page == dbSize {
-			return true
-		}
-	}
-	return false
+func (t *Tail) isHeaderValid() bool {
+	const version = 3007000
+	h := t.header[:]
+	return bytes.HasPrefix(h, []byte(walMagic)) && h[3]&^1 == 0x82 && uint32At(h, 4) == version &&
+		isPageSize(uint32At(h, 8)) && t.sum == sumAt(h, 24)
 }
 
-// SizeAfter returns the size of a database after a write-ahead log's last commit, or zero if it has none.
-func SizeAfter(log io.ReaderAt, size int64) int64 {
-	header, page, ok := readHeader(log)
-	var frame [frameHeader]byte
-	for i := (size-WALHeader)/(frameHeader+page) - 1; ok && i >= 0; i-- {
-		if _, err := log.ReadAt(frame[:], WALHeader+i*(frameHeader+page)); err != nil {
-			break
-		} else if pages := binary.BigEndian.Uint32(frame[4:]); pages > 0 && bytes.Equal(frame[8:16], header[16:24]) {
-			return int64(pages) * page
+func sumAt(p []byte, off int) [2]uint32 { return [2]uint32{uint32At(p, off), uint32At(p, off+4)} }
+
+// checksum goes on from sum over p, in the byte order that the magic number's last bit gives.
+func (t *Tail) checksum(sum [2]uint32, p []byte) [2]uint32 {
+	bigEndian := t.header[3]&1 == 1
+	for ; len(p) >= 8; p = p[8:] {
+		a, b := binary.LittleEndian.Uint32(p), binary.LittleEndian.Uint32(p[4:])
+		if bigEndian {
+			a, b = uint32At(p, 0), uint32At(p, 4)
 		}
+		sum[0] += a + sum[1]
+		sum[1] += b + sum[0]
 	}
-	return 0
+	return sum
 }
 
-// Checkpointed reports whether a database may be what folding some of a write-ahead log into base has
-// made of that: each of its pages is base's, or is in the log. It says no if any cannot be read.
-func Checkpointed(log io.ReaderAt, logSize int64, base, db io.ReaderAt, dbSize int64) bool {
-	_, page, ok := readHeader(log)
-	if !ok || dbSize%page != 0 {
-		return false
+// Checkpointed reports whether db may be what folding some of a write-ahead log into base has made
+// of that: each of its pages is base's, or is in the log, or has yet to be written.
+func Checkpointed(log, base, db File) (bool, error) {
+	patch, tail, err := Tail{}.Next(log)
+	if err != nil || patch.Empty() {
+		return false, err
 	}
-	frames := map[int64][]int64{} // where the log has each page
-	for at := int64(WALHeader); at+frameHeader+page <= logSize; at += frameHeader + page {
-		var n [4]byte
-		if _, err := log.ReadAt(n[:], at); err != nil {
-			return false
+	frame, logged := make([]byte, frameHeader+patch.page), map[[sha256.Size]byte]bool{}
+	for at := int64(walHeader); at < tail.end; at += int64(len(frame)) {
+		if _, err := readFull(log, frame, at); err != nil {
+			return false, err
 		}
-		start := (int64(binary.BigEndian.Uint32(n[:])) - 1) * page
-		frames[start] = append(frames[start], at+frameHeader)
+		logged[sha256.Sum256(frame[frameHeader:])] = true
 	}
-	stored, other := make([]byte, page), make([]byte, page)
-	isIn := func(file io.ReaderAt, at int64) bool {
-		got, _ := file.ReadAt(other, at) // The end of a file may come with the last byte.
-		return int64(got) == page && bytes.Equal(stored, other)
-	}
-	hole := make([]byte, page)
-	for at := int64(0); at < dbSize; at += page {
-		if got, _ := db.ReadAt(stored, at); int64(got) < page {
-			return false
+	has, had := make([]byte, patch.page), make([]byte, patch.page)
+	logged[sha256.Sum256(has)] = true
+	for at := int64(0); at < db.Size(); at += patch.page {
+		if whole, err := readFull(db, has, at); !whole {
+			return false, err
 		}
-		logged := func(frame int64) bool { return isIn(log, frame) }
-		if !isIn(base, at) && !slices.ContainsFunc(frames[at], logged) && !bytes.Equal(stored, hole) {
-			return false
+		whole, err := readFull(base, had, at)
+		if unchanged := whole && bytes.Equal(has, had); err != nil || !unchanged && !logged[sha256.Sum256(has)] {
+			return false, err
 		}
 	}
-	return true
-}
-
-// readHeader returns a write-ahead log's header and the size of its pages.
-func readHeader(log io.ReaderAt) (header [WALHeader]byte, page int64, ok bool) {
-	_, err := log.ReadAt(header[:], 0)
-	page = int64(binary.BigEndian.Uint32(header[8:]))
-	return header, page, err == nil && page >= MinPage && page <= maxPage
+	return db.Size() > 0, nil
 }

@@ -160,6 +160,7 @@ func (d *Device) open(m mode) error {
 	if err != nil {
 		return err
 	}
+	d.foldOldLogs()
 	if m == online && keys.Sign != nil {
 		if err := d.connect(keys); err != nil {
 			return err

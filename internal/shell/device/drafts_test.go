@@ -1,6 +1,7 @@
 package device
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -95,10 +96,11 @@ func TestDamagedDraftOfAnIgnoredFileIsCopiedOnce(t *testing.T) {
 
 func TestDraftsOfADatabaseAndItsLogGoTogether(t *testing.T) {
 	const (
-		old, changed = sqlite.Magic + "old", sqlite.Magic + "Xld"
-		beside       = "app (unfinished 1970-01-01 00.00.00).db"
-		at           = int64(len(sqlite.Magic))
+		magic  = "SQLite format 3\x00"
+		beside = "app (unfinished 1970-01-01 00.00.00).db"
+		at     = int64(len(magic))
 	)
+	old, changed := fmt.Sprintf("%-512s", magic+"old"), fmt.Sprintf("%-512s", magic+"Xld")
 	tests := map[string]struct {
 		leave func(n *node, db, log drafts.State)
 		// These are the database and its log, and then the two beside them.
@@ -119,7 +121,7 @@ func TestDraftsOfADatabaseAndItsLogGoTogether(t *testing.T) {
 			n.writeDraft(log, 0)
 		}, [4]string{old, "log", changed, "Xog"}},
 		"only the log has a draft": {func(n *node, db, log drafts.State) {
-			log.Rewrite, log.Xattrs = true, map[string][]byte{files.TieAttr: files.Tie(log.Base, db.Base)}
+			log.Rewrite, log.Xattrs = true, map[string][]byte{files.TieAttr: append(log.Base.Sum[:], db.Base.Sum[:]...)}
 			n.put("app.db", "another", replica.Saved)
 			n.down().writeDraft(log, 0)
 		}, [4]string{"another", "log", old, "Xog"}},

@@ -2,6 +2,7 @@ package drafts
 
 import (
 	"context"
+	"io"
 	"slices"
 	"strings"
 
@@ -11,15 +12,25 @@ import (
 	"lockbox/internal/shell/files"
 )
 
+// Up to format 3 a database and its log each had a draft. The upgrade saves those, and then folds them.
 // SQLite replays a log into whatever file has its database's name. So if the draft of either goes
 // beside its file, both do, under names that belong together. The folder keeps the pair that it had.
+
+// HaveLogs reports whether a draft that has yet to be saved may be of a database's log.
+func (l *Left) HaveLogs() bool {
+	paths, _ := l.Unsaved()
+	return slices.ContainsFunc(paths, func(path string) bool {
+		db, _ := sqlite.SplitName(path)
+		return db != ""
+	})
+}
 
 // pair finds the mates, and puts databases ahead of their logs.
 func (l *Left) pair() {
 	for _, log := range l.drafts {
 		for _, db := range l.drafts {
 			suffix, ok := strings.CutPrefix(log.state.Name, db.state.Name)
-			if ok && slices.Contains(sqlite.Changes[:], suffix) && db.state.Dir == log.state.Dir && db.mate == nil && log.mate == nil {
+			if ok && (suffix == sqlite.WAL || suffix == sqlite.Journal) && db.state.Dir == log.state.Dir && db.mate == nil && log.mate == nil {
 				db.mate, log.mate = log, db
 			}
 		}
@@ -61,11 +72,13 @@ func (d *leftover) harmsDatabase(ctx context.Context, r *Recovered) bool {
 	db, sum, isLog := d.database(ctx, r)
 	reader := content.NewReader(r.Lease, r.Content)
 	defer reader.Close()
+	look, _ := sqlite.LookAt(sqlite.WAL, reader) // What cannot be read cannot be saved either.
+	isDatabase, _ := sqlite.IsDatabase(io.NewSectionReader(reader, 0, r.Content.Size))
 	if isLog && d.mate == nil && db.now.Kind == folder.File && !d.folder.WroteHere(&db.now) &&
-		(db.now.Content.Sum != sum || d.state.Rewrite && sqlite.Starts(reader, sqlite.WALMagic)) {
+		(db.now.Content.Sum != sum || d.state.Rewrite && look == sqlite.Begun) {
 		return true
 	}
-	if !isLog && !sqlite.Starts(reader, sqlite.Magic) {
+	if !isLog && !isDatabase {
 		return false
 	}
 	unreadable := func(other *leftover) bool { return other.ends == 0 } // It may be the mate.

@@ -65,16 +65,15 @@ func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
 	return true
 }
 
-// A Reviewer is shown a file that is sealed and about to be saved, and returns the path that it is to have.
+// A Reviewer is shown a file that is sealed and about to be saved.
 // It is called once, before the last call of any Chooser, and may use the folder.
-type Reviewer func(*File) (path string)
+type Reviewer func(*File)
 
-// place returns where content that a lease holds is to be saved, in place of path.
-func (review Reviewer) place(path string, lease *replica.Lease, ref content.Ref) string {
+func (review Reviewer) show(lease *replica.Lease, ref content.Ref) {
 	if review == nil {
-		return path
+		return
 	}
 	r := content.NewReader(lease, ref)
 	defer r.Close()
-	return review(&File{Entry: Entry{Meta: folder.Meta{Kind: folder.File, Content: ref}}, Reader: r, Local: true})
+	review(&File{Entry: Entry{Meta: folder.Meta{Kind: folder.File, Content: ref}}, Reader: r, Local: true})
 }

@@ -112,9 +112,11 @@ func (h History) Undo(ctx context.Context, u Undo) (Result, error) {
 		mayRemove = u.Approved.Has
 	}
 	return h.f.writing(ctx, "undo changes in", "/", func() (Result, error) {
-		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
-		res.Undone = folder.SortUndone(report)
-		return res, err
+		return h.f.foldingAfter(ctx, func() (Result, error) {
+			res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
+			res.Undone = folder.SortUndone(report)
+			return res, err
+		})
 	})
 }
 

@@ -35,8 +35,6 @@ type Item struct {
 	Alone bool
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.
 	Done func()
-	// HadLog says that a file was last imported with a write-ahead log. Other devices then get the new two together.
-	HadLog bool
 
 	sealed *sealed // a Spool's, in place of a Body
 	role   order.Role
@@ -61,6 +59,10 @@ var bodyBuffers pool.Pool[bytes.Buffer]
 // already, with the same time and attributes, gets no new version, so repeating
 // an import stores and sends only what is missing.
 func (f *Folder) Import(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
+	return f.foldingAfter(ctx, func() (Result, error) { return f.importAll(ctx, items) })
+}
+
+func (f *Folder) importAll(ctx context.Context, items iter.Seq2[Item, error]) (Result, error) {
 	if err := f.settle(ctx, ""); err != nil {
 		return Result{}, err
 	}
@@ -117,7 +119,6 @@ type importer struct {
 	// objects has the receipts for the objects of git repositories, until follows stands for them.
 	objects []*replica.Receipt
 	follows causal.Set
-	heralds causal.Set // see announceLogs
 }
 
 type batch struct {
@@ -222,7 +223,7 @@ func (im *importer) flush() {
 		<-before
 		for i := 0; i < len(b.items) && err == nil; i++ {
 			p := &b.items[i]
-			p.path = p.review.place(p.path, b.lease, p.write.Content)
+			p.review.show(b.lease, p.write.Content)
 			p.readIndexes(im.l, b.lease)
 		}
 		im.err = cmp.Or(im.err, err)

@@ -1,11 +1,7 @@
 package files
 
 import (
-	"cmp"
-	"fmt"
-	"path"
 	"slices"
-	"strings"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
@@ -26,9 +22,6 @@ type orderedImport struct {
 func (o *orderedImport) add(item Item) error {
 	if item.Kind != folder.Dir {
 		item.role = order.RoleOf(item.Path)
-	}
-	if item.HadLog && item.role == order.Plain {
-		item.role = order.Database
 	}
 	if item.role == order.Plain || item.role == order.Object {
 		return o.importer.add(item)
@@ -55,48 +48,12 @@ func (o *orderedImport) release() (err error) {
 		joined, err = o.l.r.Join(o.objects)
 		o.objects, o.follows = nil, o.follows.Union(joined)
 	}
-	var heralds []string
-	if err == nil && o.err == nil {
-		heralds, err = o.announceLogs()
+	for i := 0; i < len(o.held) && err == nil; i++ {
+		err = pathError("save", o.held[i].Path, o.importer.add(o.held[i]))
 	}
-	for _, databases := range [...]bool{true, false} {
-		for i := 0; i < len(o.held) && err == nil; i++ {
-			if (o.held[i].role == order.Database) == databases {
-				err = pathError("save", o.held[i].Path, o.importer.add(o.held[i]))
-			}
-		}
-		o.drain()
-	}
-	for _, name := range heralds {
-		gone, failure := o.l.apply(lane.Bulk, name, func(p *folder.Plan) error { return p.Remove(name, false) })
-		o.res.Receipts, err = append(o.res.Receipts, gone.Receipts...), cmp.Or(err, failure)
-	}
+	o.drain()
 	o.close()
 	return err
-}
-
-// announceLogs saves a herald for each log that is about to replace another: its content, under a
-// passing name. A log follows its database, which must not show beside the old log meanwhile. So the
-// database follows the herald, and cannot take effect anywhere before the new log's content is there.
-func (o *orderedImport) announceLogs() (heralds []string, err error) {
-	for _, log := range o.held {
-		db := strings.TrimSuffix(log.Path, order.LogSuffix)
-		if log.role != order.Log || log.sealed == nil || log.sealed.lease.Replica() != o.l.r || !o.paths[db] {
-			continue
-		}
-		w := folder.Write{Content: log.sealed.ref, Attrs: log.Attrs}
-		if old, err := o.l.stat(log.Path); err != nil || old.Content.Sum == w.Content.Sum || log.Choose != nil && !log.Choose.adjust(&old, new(w)) {
-			continue
-		}
-		name := path.Join(path.Dir(db), fmt.Sprintf(".lockbox-%x", log.sealed.ref.Sum))
-		res, err := o.l.apply(lane.Bulk, name, func(p *folder.Plan) error { return p.Put(name, w) })
-		if err != nil {
-			return heralds, pathError("save", log.Path, err)
-		} else if o.heralds.Add(res.Entry.Dot); !slices.Contains(heralds, name) {
-			heralds = append(heralds, name)
-		}
-	}
-	return heralds, nil
 }
 
 // close forgets what is held. The importer must be drained.
@@ -117,11 +74,6 @@ func (im *importer) place(plan *folder.Plan, p *pending, drafted int) {
 	if d.Unlisted = p.role == order.Object; d.Unlisted {
 		return
 	}
-	if d.InOrder = true; p.role == order.Pointer {
-		d.Needs = slices.AppendSeq(d.Needs, im.follows.All())
-	} else if p.role == order.Database {
-		d.Needs = slices.AppendSeq(d.Needs, im.heralds.All())
-	} else if db, err := plan.Lookup(strings.TrimSuffix(p.path, order.LogSuffix)); err == nil && db.Version != nil {
-		d.Needs = append(d.Needs, db.Dot)
-	}
+	d.InOrder = true
+	d.Needs = slices.AppendSeq(d.Needs, im.follows.All())
 }

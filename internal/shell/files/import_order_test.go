@@ -48,14 +48,14 @@ func (n *node) unfollowed(path string, others ...string) (left []string) {
 	return left
 }
 
-func TestImportSavesRefsAndLogsAfterWhatTheyRestOn(t *testing.T) {
+func TestImportSavesRefsAfterWhatTheyRestOn(t *testing.T) {
 	n := start(t, nil)
 	check(t, start(t, n).device.Close()) // Nothing is synced.
 	var objects []string
 	for i := range 3000 {
 		objects = append(objects, fmt.Sprintf("r/.git/objects/%02x/%d", i%256, i))
 	}
-	all := slices.Concat([]string{"db-wal", "r/.git/refs/heads/main", "r/.git/HEAD"}, objects, []string{"db"})
+	all := slices.Concat([]string{"r/.git/packed-refs", "r/.git/refs/heads/main", "r/.git/HEAD"}, objects)
 
 	cut := errors.New("cut")
 	if _, err := n.Import(t.Context(), listed(all[:2000], cut)); !errors.Is(err, cut) {
@@ -70,7 +70,7 @@ func TestImportSavesRefsAndLogsAfterWhatTheyRestOn(t *testing.T) {
 	if res := n.must(n.Import(t.Context(), listed(all, nil))); res.Files != len(all) || n.read(all[1]) != all[1] {
 		t.Fatalf("%d of %d files are saved", res.Files, len(all))
 	}
-	if left := slices.Concat(n.unfollowed(all[0], "db"), n.unfollowed(all[1], objects...), n.unfollowed(all[2], objects...)); left != nil {
+	if left := slices.Concat(n.unfollowed(all[0], objects...), n.unfollowed(all[1], objects...), n.unfollowed(all[2], objects...)); left != nil {
 		t.Errorf("%d files are not followed, such as %s", len(left), left[0])
 	}
 	for _, path := range objects { // The first few come along with their directories.

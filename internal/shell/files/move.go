@@ -30,6 +30,9 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 			}
 			return err
 		})
+		if err == nil {
+			err = f.In(m.ToDir).foldAround(ctx, to, &res)
+		}
 		if err != nil || len(uncovered.Dirs) == 0 {
 			return res, err
 		} else if f.shared.forPrograms { // The mount would stand still while the tree is copied.

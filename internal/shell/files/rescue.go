@@ -47,14 +47,18 @@ func MarkedName(name, word string, at time.Time, isIgnored bool) string {
 	if ext == name || len(ext) > 32 || strings.HasSuffix(ext, ")") { // An earlier mark has dots in its time.
 		ext = ""
 	}
-	stem := strings.TrimSuffix(name, ext)
-	if room := folder.MaxName - len(mark) - len(ext); len(stem) > room {
-		stem = strings.ToValidUTF8(stem[:room], "")
-	}
+	stem := clipName(strings.TrimSuffix(name, ext), folder.MaxName-len(mark)-len(ext))
 	if isIgnored {
 		return ignore.AsideName(stem+mark+ext, rand.Text())
 	}
 	return stem + mark + ext
+}
+
+func clipName(name string, room int) string {
+	if len(name) <= room {
+		return name
+	}
+	return strings.ToValidUTF8(name[:room], "")
 }
 
 // OpenBytes opens the version in path's history whose content has a sum.

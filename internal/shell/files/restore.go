@@ -18,14 +18,8 @@ import (
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		logs, aside, err := h.f.logsOf(ctx, path)
-		if err != nil {
-			return Result{}, err
-		}
 		restore := func() (Result, error) {
-			res, err := l.restore(path, id, logs)
-			res.Receipts = append(aside.Receipts, res.Receipts...)
-			return res, err
+			return h.f.foldingAfter(ctx, func() (Result, error) { return l.restore(path, id) })
 		}
 		if id != "" {
 			return restore()
@@ -53,9 +47,11 @@ func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 func (h History) RestoreAt(ctx context.Context, path string, at time.Time) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, "", at))
-		res.Undone = folder.SortUndone(report)
-		return res, err
+		return h.f.foldingAfter(ctx, func() (Result, error) {
+			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, "", at))
+			res.Undone = folder.SortUndone(report)
+			return res, err
+		})
 	})
 }
 
@@ -86,10 +82,10 @@ func (l *layer) restoring(path, id string, at time.Time) func(*folder.Plan, func
 	}
 }
 
-func (l *layer) restore(path, id string, logs []folder.Log) (Result, error) {
+func (l *layer) restore(path, id string) (Result, error) {
 	res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
 		p.Bound(l.r.Reach, report)
-		return p.Restore(path, id, logs...)
+		return p.Restore(path, id)
 	})
 	res.Undone = folder.SortUndone(missed)
 	return res, err

@@ -41,7 +41,6 @@ func (f *Folder) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { f.ignored.Run(ctx) })
-	running.Go(func() { f.reviveDatabases(ctx) })
 	running.Go(func() {
 		for f.ignored.AwaitHolds(ctx) {
 			_ = f.release(ctx, false) // `status` counts what stays, and it is tried again.

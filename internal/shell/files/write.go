@@ -106,10 +106,14 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 		if err != nil {
 			return Result{}, err
 		}
-		to := opts.Review.place(path, lease, ref)
-		return f.commit(ctx, to, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
-			return l.put(p, to, w, &old, opts.Choose)
+		opts.Review.show(lease, ref)
+		res, err := f.commit(ctx, path, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+			return l.put(p, path, w, &old, opts.Choose)
 		})
+		if err == nil {
+			err = f.foldAround(ctx, path, &res)
+		}
+		return res, err
 	})
 }
 
@@ -170,7 +174,6 @@ func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key c
 
 // commit has plan write w, whose content from holds, on the layer that takes it.
 func (f *Folder) commit(ctx context.Context, path string, base *Entry, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
-	f.tieLog(ctx, path, from, &w)
 	to := f.intent(base)
 	to.Begun = ignored.Side(f.Ignores(from))
 	return f.writeAt(path, to, func(l *layer) (Result, error) {

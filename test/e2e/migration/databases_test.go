@@ -1,0 +1,196 @@
+//go:build linux
+
+package migration
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"lockbox/test/proctest"
+)
+
+// sqliteTools are shell functions on the database n.db in a directory.
+const sqliteTools = `set -e
+	make() { mkdir $1; sqlite3 $1/n.db "pragma journal_mode=${2:-wal}; create table t(id integer primary key, v, pad);
+		create index i on t(v); insert into t select value, 0, randomblob(100) from generate_series(1, 2000)"; }
+	log() { sqlite3 $1/n.db ".dbconfig no_ckpt_on_close on" "update t set v = $2" "$3"; }
+	rewrite() { sqlite3 $1/n.db "update t set v = $2; delete from t where id > 900; vacuum"; }
+	die() { sqlite3 $1/n.db 'pragma cache_size=5; begin; update t set v = 9' '.shell kill -9 $PPID' || test -s $1/n.db-journal; }
+`
+
+func mountOf(w *proctest.World, n *node) string { return w.Path(n.Name + "-mount") }
+
+func onMount(t *testing.T, w *proctest.World, n *node, script string) {
+	t.Helper()
+	shell(t, "sh", "-c", sqliteTools+`cd "$0"; `+script, mountOf(w, n))
+	n.Run("sync", "--wait", "saved")
+}
+
+// wantDatabases checks that each file under a local directory is a sound database, and the values in those of each directory.
+func wantDatabases(t *testing.T, top string, want map[string]string) {
+	t.Helper()
+	names, _ := filepath.Glob(top + "/*/*") // The pattern is valid.
+	values := map[string][]string{}
+	for _, name := range names {
+		if _, err := os.Stat(name); err != nil { // It was the log of the one before.
+			continue
+		}
+		said, _ := exec.Command("sqlite3", name, "pragma integrity_check(1); select group_concat(distinct v) from t").CombinedOutput()
+		dir := path.Base(path.Dir(name))
+		values[dir] = append(values[dir], strings.TrimSpace(strings.TrimPrefix(string(said), "ok\n")))
+	}
+	got := map[string]string{}
+	for dir, all := range values {
+		got[dir] = strings.Join(slices.Sorted(slices.Values(all)), " ")
+	}
+	wantSame(t, path.Base(top), got, want)
+}
+
+func wantFolded(t *testing.T, n *node, want map[string]string) {
+	t.Helper()
+	for _, e := range list(n) {
+		if strings.Contains(e.Path, ".db-") {
+			t.Errorf("%s still has %s", n.Name, e.Path)
+		}
+	}
+	out := filepath.Join(t.TempDir(), n.Name)
+	n.Run("get", "/", out)
+	wantDatabases(t, out, want)
+}
+
+func oldCircle(t *testing.T) (w *proctest.World, a, b *node, upgrade func()) {
+	if _, err := exec.LookPath("sqlite3"); *format3 == "" || err != nil {
+		t.Skip("only with -format3 and sqlite3")
+	}
+	t.Parallel()
+	w = proctest.New(t)
+	current := w.Binary
+	w.Binary = *format3
+	all := w.Circle("a", "b")
+	for _, n := range all {
+		n.Stop()
+		n.Up("--mount", mountOf(w, n))
+	}
+	return w, all[0], all[1], func() { all[0].Program, all[1].Program = current, current }
+}
+
+func TestDevicesThatUpgradeApartFoldTheirDatabasesAlike(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `echo 'private/*' > .lockboxignore; echo plans > travel; echo notes > travel-journal
+		for d in logged checkpointed edited removed rivals astray deleted behind closed private; do make $d; done
+		for d in logged edited removed behind closed private; do log $d 1; done
+		log checkpointed 1 'pragma wal_checkpoint'; make hot delete; die hot; make torn delete`)
+	w.Settle(a, b)
+	b.Stop()
+	onMount(t, w, a, `log rivals 1; log astray 1; log deleted 1; log behind 2; rewrite closed 2; rewrite torn 1; die torn`)
+	a.Stop()
+	b.Up("--mount", mountOf(w, b))
+	onMount(t, w, b, `log rivals 2; rewrite astray 2; rm deleted/n.db; for v in 4 3 2; do rewrite torn $v; done`)
+	b.Stop()
+
+	upgrade()
+	a.Up("--mount", mountOf(w, a))
+	onMount(t, w, a, `rewrite edited 2; rm removed/n.db`)
+	a.Kill()
+	shell(t, "fusermount3", "-uz", mountOf(w, a))
+	b.Up()
+	a.Up()
+	w.Settle(a, b)
+	want := map[string]string{
+		"logged": "1", "checkpointed": "1", "hot": "0", "edited": "2", "behind": "2", "closed": "2",
+		"rivals": "1 2", "astray": "1 2", "deleted": "1", "torn": "1 2",
+	}
+	wantFolded(t, b, want)
+	want["private"] = "1"
+	wantFolded(t, a, want)
+	if b.Cat("travel-journal") != "notes\n" {
+		t.Error("a plain file has changed")
+	}
+}
+
+func TestUpgradeFoldsTheSidesOfAConflict(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `for d in rivals astray rescued both; do make $d; done; make torn delete`)
+	w.Settle(a, b)
+	b.Stop()
+	onMount(t, w, a, `for d in rivals astray rescued; do log $d 1; done; rewrite both 3; log both 1; rewrite torn 1; die torn`)
+	a.Stop()
+	b.Up("--mount", mountOf(w, b))
+	onMount(t, w, b, `log rivals 2; rewrite astray 2; rewrite rescued 2; rewrite both 4; log both 2
+		for v in 4 3 2; do rewrite torn $v; done`)
+	a.Up()
+	w.Settle(a, b)
+	onMount(t, w, b, `ls rescued`)
+	w.Settle(a, b)
+	stop(a, b)
+
+	upgrade()
+	want := map[string]string{"rivals": "1 2", "astray": "1 2", "rescued": "1 2", "both": "1 2", "torn": "1 2"}
+	a.Up()
+	wantFolded(t, a, want)
+	a.Stop()
+	b.Up()
+	a.Up()
+	w.Settle(a, b)
+	wantFolded(t, b, want)
+}
+
+func TestUpgradeKeepsCommitsThatAreOnlyInADraft(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `make d`)
+	w.Settle(a, b)
+	program := exec.Command("sqlite3", mountOf(w, a)+"/d/n.db")
+	in, err := program.StdinPipe()
+	must(t, err)
+	must(t, program.Start())
+	defer func() { _, _ = program.Process.Kill(), program.Wait() }()
+	fmt.Fprintf(in, "pragma synchronous=off; update t set v = 1;\n.system touch %s\n", w.Path("committed"))
+	w.Eventually("the commit is in a draft", func() error {
+		if drafts, _ := filepath.Glob(a.Home + "/drafts-1/*[A-Z0-9]"); drafts == nil { // The pattern is valid.
+			return os.ErrNotExist
+		}
+		_, err := os.Stat(w.Path("committed"))
+		return err
+	})
+	a.Kill()
+	shell(t, "fusermount3", "-uz", mountOf(w, a))
+	b.Stop()
+
+	upgrade()
+	a.Run("export", w.Path("exported"))
+	wantDatabases(t, w.Path("exported"), map[string]string{"d": "1"})
+	b.Up()
+	a.Up()
+	w.Settle(a, b)
+	wantFolded(t, b, map[string]string{"d": "1"})
+}
+
+func TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `make same; make changed`)
+	w.Settle(a, b)
+	a.Stop()
+	onMount(t, w, b, `log same 1; log changed 1; make new; log new 1`)
+	b.Stop()
+	a.Up("--mount", mountOf(w, a))
+	onMount(t, w, a, `rewrite changed 2`)
+	a.Run("evict", "b", "--yes")
+	b.Join(a)
+	a.Stop()
+
+	upgrade()
+	a.Up()
+	b.Up()
+	w.Eventually("the logs are folded", func() error {
+		_, err := os.Stat(b.Home + "/databases-folded")
+		return err
+	})
+	w.Settle(a, b)
+	wantFolded(t, a, map[string]string{"same": "0 1", "changed": "1 2", "new": "1"})
+}
