@@ -99,7 +99,9 @@ func (m *moment) livedOn(v *Version) bool {
 
 // beganEarlier reports whether the oldest version that history has of a file may follow one from before the moment.
 func (m *moment) beganEarlier(v *Version) bool {
-	if v.Role != Edit {
+	// Neither a carrier nor a file of a restored directory names what came before it.
+	restored := v.isPutBack() && !v.isEcho() && v.Rank != asideRank && v.stand().Time <= m.at
+	if v.Role != Edit || v.carried() != nil && v.Kind != Dir || restored {
 		return true
 	}
 	for work, steps := []*Version{v}, 0; len(work) > 0; work, steps = work[1:], steps+1 {

@@ -70,11 +70,13 @@ func (s *SomePaths) add(path string) {
 func (u *openUndo) note(report []folder.Undone, now time.Time) {
 	u.Unapproved = SomePaths{}
 	for _, step := range report {
-		if step.Action == folder.Unapproved {
+		switch step.Action {
+		case folder.Unapproved:
 			u.Unapproved.add(step.Path)
-		} else if step.Action == folder.Restored {
+		case folder.Restored:
 			u.Restored.add(step.Path)
 			u.RestoredAt = now
+		default:
 		}
 	}
 }
