@@ -76,6 +76,7 @@ type arrival struct {
 func (a *archive) hooks() folder.Hooks {
 	r := a.r
 	return folder.Hooks{
+		Self: r.self,
 		DeviceName: func(id circle.DeviceID) string {
 			device, _ := r.log.Device(id)
 			return device.Name
@@ -229,7 +230,7 @@ func (in *intake) finish() ([]*folder.Version, error) {
 	a.r.index.touch()
 	a.r.upkeeper.noteGrowth()
 	a.r.reconciler.noteBacklog()
-	if a.tree.HasChores() {
+	if a.tree.HasChores() || a.tree.HasUnsplit() {
 		a.r.alarms[Reconcile].Soon()
 	}
 	return versions, a.r.health.check()

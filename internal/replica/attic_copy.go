@@ -82,7 +82,7 @@ func (c *atticCopy) readable(s folder.Stray) (_ folder.Stray, ok bool) {
 
 func (c *atticCopy) copyStray(s folder.Stray) error {
 	r := c.r
-	named, err := c.nameAgain(s)
+	err := c.nameAgain(s)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (c *atticCopy) copyStray(s folder.Stray) error {
 		if made, err = c.write(s, c.beside); len(made) > 0 {
 			r.wants.damaged.Add(made[len(made)-1].Dot)
 		}
-	case whole && !named && move.Role == folder.Move && move.Kind == folder.File && !c.knows(move):
+	case whole && move.Role == folder.Move && move.Kind == folder.File && !c.knows(move):
 		// A name that the circle has never heard of comes back too, beside the one that it has.
 		s.Body = move
 		_, err = c.write(s, c.beside)
@@ -115,14 +115,14 @@ func (c *atticCopy) copyStray(s folder.Stray) error {
 
 func (c *atticCopy) beside(p *folder.Plan, s folder.Stray) error { return p.Beside(s, c.r.Has) }
 
-// nameAgain brings back a hard link as a link, and a rename too if there is nothing here to copy.
-// It reports whether the circle's file has the stray's name.
-func (c *atticCopy) nameAgain(s folder.Stray) (bool, error) {
-	if !c.sameCircle || s.IsDir() || c.knows(s.Version) || len(s.Names()) == 1 && (s.Version.Role != folder.Move || c.whole(s.Body)) {
-		return false, nil
+// nameAgain brings back a rename of a file whose content is not here.
+func (c *atticCopy) nameAgain(s folder.Stray) error {
+	if !c.sameCircle || s.IsDir() || c.knows(s.Version) || s.Version.Role != folder.Move || c.whole(s.Body) {
+		return nil
 	}
-	made, err := c.write(s, (*folder.Plan).NameAgain)
-	return made != nil || slices.Contains(c.r.archive.tree.NamesOf(s.File), s.Names()[0]), err
+	synced := func(v *folder.Version) bool { return !c.r.archive.firm.Pending().Has(v.Dot) }
+	_, err := c.write(s, func(p *folder.Plan, s folder.Stray) error { return p.NameAgain(s, synced) })
+	return err
 }
 
 // A filler plans what to save of a stray.

@@ -129,7 +129,7 @@ func TestReturningDeviceSaysThatItHasLostAHeader(t *testing.T) {
 	}
 }
 
-func TestLinkThatOnlyAnEvictedDeviceHadComesBackAsALink(t *testing.T) {
+func TestLinkThatOnlyAnEvictedDeviceHadComesBack(t *testing.T) {
 	for _, edited := range []bool{false, true} {
 		w, n := newWorld(t, "b", "a")
 		b, a := n[0], n[1]
@@ -137,17 +137,15 @@ func TestLinkThatOnlyAnEvictedDeviceHadComesBackAsALink(t *testing.T) {
 		w.run(time.Second)
 		w.isolate(a)
 		a.plan(func(p *folder.Plan) error { return p.Link("f", "g", nil) })
-		want := []string{"f1", "f1"}
+		want := []string{"f0", "f1"}
 		if edited {
 			a.write("f2")
-			want = append(want, "f2", "f2")
+			want = append(want, "f2")
 		}
 		b.write("f1")
 		a.evictAndRejoin(b)
 		w.wantEverywhere(n, want...)
-		b.write("g3")
-		w.run(time.Second)
-		a.wantFile("f", []byte("g3"))
+		b.wantFile("g", []byte("f0"))
 	}
 }
 

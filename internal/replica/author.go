@@ -103,6 +103,7 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	}
 	r.mu.LockFor(p.lane())
 	defer r.mu.Unlock()
+	unsplit := a.splitOldLinks() // On a full disk, other files must still be deleted.
 	if err := r.health.writable(); err != nil {
 		return nil, err
 	}
@@ -111,6 +112,8 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 		return nil, stopped
 	} else if err = cmp.Or(err, r.catchUp.removalErr(drafts)); err != nil {
 		return new(Receipt), err
+	} else if r.archive.tree.ChangesUnsplit(drafts) {
+		return new(Receipt), cmp.Or(unsplit, errUnsplit)
 	}
 	backlog := r.archive.tree.Backlog()
 	receipt, err := a.writeAll(p, by, drafts)
@@ -283,7 +286,11 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing, unfollow
 		x := &arrival{meta: d.Meta, own: true, lane: on.lane()}
 		fresh := d.Key != content.Key{}
 		if x.Key = d.Key; !fresh {
-			x.Borrowed = r.lacks(d)
+			if i > 0 && d.Content == drafts[i-1].Content { // as under each name of a linked file
+				x.Borrowed = made[i-1].Borrowed
+			} else {
+				x.Borrowed = r.lacks(d)
+			}
 			x.Firm = x.Borrowed && (d.Firm || r.archive.restatesFirm(d))
 		}
 		// The drafts of a change are in order. Of a bulk one, only those that remove others are.

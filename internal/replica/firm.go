@@ -266,7 +266,7 @@ func (a *archive) show(dots causal.Set) causal.Set {
 		}
 	})
 	r.index.touch()
-	if r.reconciler.noteBacklog(); tree.HasChores() {
+	if r.reconciler.noteBacklog(); tree.HasChores() || tree.HasUnsplit() {
 		r.alarms[Reconcile].Soon()
 	}
 	return dots

@@ -9,7 +9,7 @@ import (
 )
 
 func TestWhatADeviceBringsBackGoesWhenTheOriginalComes(t *testing.T) {
-	for since, want := range map[string][]string{"kept": {"f1", "f1"}, "edited": {"f2", "f2"}, "edited long ago": {"f2", "f2"}, "deleted": nil} {
+	for since, want := range map[string][]string{"kept": {"f1", "f1"}, "edited": {"f1", "f2"}, "edited long ago": {"f1", "f2"}, "deleted": nil} {
 		t.Run(since, func(t *testing.T) {
 			t.Parallel()
 			w, n := newWorld(t, "sponsor", "returning", "away")
@@ -32,13 +32,13 @@ func TestWhatADeviceBringsBackGoesWhenTheOriginalComes(t *testing.T) {
 			}
 			returning.evictAndRejoin(sponsor)
 			w.connect(returning, sponsor)
-			if w.run(10 * lossDelay); len(sponsor.texts()) != 4 {
+			if w.run(10 * lossDelay); len(sponsor.texts()) != 3 {
 				t.Fatalf("without the original, the folder has %q", sponsor.texts())
 			}
 			returning.restart(func() {})
 			if w.wantEverywhere(n, want...); want != nil {
 				sponsor.write("f3")
-				w.wantEverywhere(n, "f3", "f3")
+				w.wantEverywhere(n, "f1", "f3")
 			}
 		})
 	}

@@ -37,7 +37,7 @@ func TestLinkToALostSideOfAConflictListsNothingUnreadable(t *testing.T) {
 	w.run(10 * lossDelay)
 	for _, n := range n {
 		n.wantFile("f", []byte("f1"))
-		n.wantFile("g", []byte("f1"))
+		n.wantNames(1)
 	}
 }
 

@@ -121,7 +121,7 @@ func (s *marking) change(d *device, n int) {
 		case "mv":
 			res, err = f.Rename(s.ctx, e.Path, fresh, files.RenameOptions{})
 		case "ln":
-			res, err = f.Link(s.ctx, e.Path, fresh, nil)
+			res, err = f.Link(s.ctx, e.Path, fresh, files.LinkOptions{})
 		case "rewrite":
 			res, err = s.rewrite(f, &e, noise)
 		default:
@@ -146,7 +146,7 @@ func (s *marking) change(d *device, n int) {
 		s.durable = append(s.durable, mark)
 	}
 	// The file may be out of reach, or have lost that name meanwhile.
-	if !slices.ContainsFunc([]error{replica.ErrNotHere, replica.ErrCatchingUp, syscall.ENOENT, syscall.EPERM}, func(fair error) bool { return errors.Is(err, fair) }) {
+	if !slices.ContainsFunc([]error{replica.ErrNotHere, replica.ErrCatchingUp, syscall.ENOENT}, func(fair error) bool { return errors.Is(err, fair) }) {
 		s.check(err)
 	}
 }

@@ -67,7 +67,7 @@ func refusedUntilTheRulesArrive(t *testing.T, cacheSize int64) {
 			"put":    func() (files.Result, error) { return put("thesis") },
 			"secret": func() (files.Result, error) { return put("key") },
 			"mkdir":  func() (files.Result, error) { return b.files.Mkdir(s.ctx, "d", files.Attrs{}, false) },
-			"link":   func() (files.Result, error) { return b.files.Link(s.ctx, "old", "new", nil) },
+			"link":   func() (files.Result, error) { return b.files.Link(s.ctx, "old", "new", files.LinkOptions{}) },
 			"create": func() (files.Result, error) { return files.Result{}, b.files.ForPrograms().CheckNew("thesis") },
 			"import": func() (files.Result, error) {
 				return b.files.Import(s.ctx, func(yield func(files.Item, error) bool) {

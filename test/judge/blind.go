@@ -3,7 +3,6 @@ package judge
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"lockbox/test/trace"
 )
@@ -82,51 +81,21 @@ func (j *judge) origin(name string) string {
 	return j.origin(cmp.Or(j.Namings[i].Old.Path, j.Namings[i].Linked))
 }
 
-// broughtBack reports whether a link was known only to a device that was removed. If the audit
-// of its round has the name, and no removed device had joined again, the members had taken it.
-func (j *judge) broughtBack(c *trace.Change) bool {
-	then := j.audit(c.Round)
-	taken := slices.ContainsFunc(then.Views[0].Files, func(f trace.File) bool { return f.Path == c.New.Path })
-	rejoined := func(node string) bool {
-		m := j.removal(node, c.Start)
-		return m != nil && j.joined(node, m.Start, then.End)
-	}
-	return j.stranded(c) && (!taken || slices.ContainsFunc(j.nodes, rejoined))
-}
-
-// missedLink reports whether a conflict copy came with a device that joined again, having been
-// removed before a link was made. Such a file comes back only by the names that it knew.
-func (j *judge) missedLink(link *trace.Change, f trace.File) bool {
-	came := slices.IndexFunc(j.Audits, func(a trace.Audit) bool { return present(&a)[f.Item] })
-	return f.Name != f.Path && slices.ContainsFunc(j.Memberships, func(m trace.Membership) bool {
-		before := j.standing(m.Node, link.Start)
-		author := strings.Contains(f.Name, "from "+m.Node+" ") || len(before.Device) > 8 && strings.Contains(f.Name, before.Device[:8])
-		return m.Kind == trace.Join && m.Round == j.Audits[came].Round && m.Start > link.Start && out(before) && author
-	})
-}
-
-// links checks that what is written under one of a file's names shows under all. In a conflict,
-// the names may differ in which side is the copy, and a new name takes no copy from before it.
-// A rename parts the sides of a conflict, so a file that has had one is left out. So is a name
-// that only a removed device had given, which comes back as a file of its own, and one that an
-// audit has deleted.
+// links checks that hard links are local: a device that has linked none of a file's names writes to one alone.
+// A link takes along what was written before it.
 func (j *judge) links(a *trace.Audit) {
-	items := present(a)
-	for _, c := range j.Namings {
-		first := j.origin(c.New.Path)
-		renames := func(d trace.Change) bool { return d.Old.Path != "" && !refused(&d) && j.origin(d.Old.Path) == first }
-		listed := func(f trace.File) bool { return f.Path == c.New.Path }
-		deleted := func(s trace.Salvage) bool {
-			return s.Round <= a.Round && !s.Restored && (s.File.Name == first || s.File.Name == c.New.Path)
-		}
-		if c.Linked == "" || c.Round > a.Round || j.broughtBack(&c) || slices.ContainsFunc(j.Salvages, deleted) || slices.ContainsFunc(j.Namings, renames) || !slices.ContainsFunc(a.Views[0].Files, listed) {
-			continue
-		}
-		then, other := j.audit(c.Round).Views[0].Files, map[string]string{first: c.New.Path, c.New.Path: first}
-		for _, f := range a.Views[0].Files {
-			oldCopy := f.Name != f.Path && slices.ContainsFunc(then, func(old trace.File) bool { return old.Sum == f.Sum })
-			if name, ours := other[f.Path]; ours && !oldCopy && !items[trace.Item{Path: name, Sum: f.Sum}] && (name == first || !j.missedLink(&c, f)) {
-				j.fail(linksDiffer, a.Round, "%q has %s, which %s lacks", f.Name, f.Sum, name)
+	for name, marks := range a.MarksAt {
+		first, origin := j.firstName(name), j.origin(name)
+		for _, mark := range j.Marks {
+			if j.firstName(mark.New.Path) == first || !slices.Contains(marks, mark.New.Sum) {
+				continue
+			}
+			explains := func(link trace.Change) bool {
+				takenAlong := link.New.Path == first && link.End >= mark.Start
+				return link.Linked != "" && j.origin(link.Linked) == origin && (link.Node == mark.Node || takenAlong)
+			}
+			if !slices.ContainsFunc(j.Namings, explains) {
+				j.fail(linkSpread, a.Round, "%q has %s", name, describe(&mark))
 			}
 		}
 	}

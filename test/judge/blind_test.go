@@ -87,20 +87,3 @@ func TestOldNameMayHoldOnlyWhatAReturningDeviceBrought(t *testing.T) {
 		}
 	}
 }
-
-func TestNamesMayPartOnlyIfAnAuditHasDeletedOne(t *testing.T) {
-	for name, c := range map[string]struct {
-		salvage trace.Salvage
-		excuses bool
-	}{
-		"deleted one":             {trace.Salvage{File: trace.File{Name: note.Path}}, true},
-		"restored one":            {trace.Salvage{File: trace.File{Name: note.Path}, Restored: true}, false},
-		"deleted a conflict copy": {trace.Salvage{File: trace.File{Item: note, Name: note.Path + " copy"}}, false},
-		"deletes one only later":  {trace.Salvage{Span: trace.Span{Round: 2}, File: trace.File{Name: note.Path}}, false},
-	} {
-		found := doctored(linksNote, adds(1, aliasOld), func(t *trace.Trace) { t.Salvages = append(t.Salvages, c.salvage) })
-		if breaks(found, linksDiffer) == c.excuses {
-			t.Errorf("the audit %s: got %v", name, found)
-		}
-	}
-}

@@ -54,7 +54,7 @@ var (
 	foldersDiffer = rule(Same, "members show different folders")
 	cameBack      = rule(Same, "what was replaced is back")
 	namingUndone  = rule(Same, "a rename or a link is undone")
-	linksDiffer   = rule(Same, "a file's names show different bytes")
+	linkSpread    = rule(Same, "a write has followed another device's hard link")
 	undoLeft      = rule(Same, "an undo leaves a thief's change")
 	notAsLeft     = rule(Same, "a file is not as its only writer left it")
 

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"slices"
 	"time"
 
 	"lockbox/test/trace"
@@ -63,13 +62,8 @@ var sceneFaults = []fault{
 	{"a file in conflict with no link keeps an old name", namingUndone, keepsOldName},
 	{"so does one with a link", namingUndone, all(keepsOldName, linksNote, adds(1, alias))},
 	{"a linked file has both names of a rename, and a conflict elsewhere", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, aliasOld, moved))},
-	{"a link that the members had taken from an evicted device shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Saved))},
 	{"a call hangs and fails long after a short pause", needlessError, all(reads(2100, "b", failed, note), paused(2090, 2101, "b"), func(t *trace.Trace) { t.Reads[0].End += time.Minute })},
-	{"a device that knew of a link brings a copy to one name", linksDiffer, all(returnsWithCopy, func(t *trace.Trace) { t.Namings[0].Span = span(1400) })},
-	{"another's copy shows under one name as a device returns", linksDiffer, all(returnsWithCopy, copyFrom("a"))},
-	{"a link shows older bytes", linksDiffer, all(linksNote, adds(1, aliasOld))},
-	{"so too with a link that was synced before its maker's eviction", linksDiffer, all(linksNote, adds(1, aliasOld), linkedBy("c", trace.Synced))},
-	{"a later conflict shows under one name", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy))},
+	{"a write follows another device's link", linkSpread, marksBothNames},
 
 	{"a secret is synced", ignoredLeft, all(secretKept, adds(1, trace.Item{Path: "moved/key.env~", Sum: "e0"}))},
 	{"a secret is in another device's history", ignoredLeft, all(secretKept, says(func(r *trace.Answers) { r.Secrets = []string{"key.env"} }))},
@@ -98,11 +92,8 @@ var sceneExcuses = []excuse{
 	{"it answered only before that time", falseUnlock, all(reads(1700, "b", ok, note), hubsSay("b", "no")), func(t *trace.Trace) { t.Unlocks[0].Since = 1710 * second }},
 	{"it waits for its keepers", needlessError, keptWaiting, underPolicy(2)},
 
-	{"the link shows the same bytes", linksDiffer, all(linksNote, adds(1, aliasOld)), all(ends(note, left, right, secret), adds(1, alias))},
-	{"the conflict is as old as the link", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), adds(1, noteCopy)},
-	{"its author was out when the link was made", linksDiffer, all(linksNote, adds(1, alias), adds(2, alias, noteCopy)), returnsWithIt},
-	{"only an evicted device had the link", linksDiffer, all(linksNote, adds(2, aliasOld)), linkedBy("c", trace.Saved)},
-	{"one of the names was renamed", linksDiffer, all(linksNote, adds(1, aliasOld)), renames(note.Path, "moved")},
+	{"the writer had made the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Node = "a" }},
+	{"the write came before the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Span = span(1460) }},
 
 	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},
 	{"a secret went with the whole home", ignoredLost, savesSecret(1300, trace.Saved, "e1"), loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
@@ -168,26 +159,12 @@ func linksNote(t *trace.Trace) {
 	t.Namings = append(t.Namings, trace.Change{Call: call(1400, "b", trace.Saved), New: trace.Item{Path: alias.Path}, Linked: note.Path})
 }
 
-func returnsWithCopy(t *trace.Trace) {
-	all(linksNote, adds(1, alias), adds(2, alias, noteCopy), returnsWithIt)(t)
-}
-
-// returnsWithIt has the link made after c's eviction, and the last audit's newest copy come with c's return.
-func returnsWithIt(t *trace.Trace) {
-	t.Namings[0].Span = span(1600)
-	t.Memberships = append(t.Memberships, trace.Membership{Span: span(2100), Kind: trace.Join, Node: "c", Device: "c2", By: "a"})
-	copyFrom("c")(t)
-}
-
-func copyFrom(node string) doctor {
-	return func(t *trace.Trace) {
-		files := t.Audits[2].Views[0].Files
-		files[slices.IndexFunc(files, func(f trace.File) bool { return f.Item == noteCopy })].Name = "note (conflict from " + node + " 1)"
+func marksBothNames(t *trace.Trace) {
+	all(linksNote, adds(1, alias))(t)
+	t.Marks = append(t.Marks, trace.Change{Call: call(1450, "a", trace.Saved), New: trace.Item{Path: note.Path, Sum: "mark"}})
+	for i := range t.Audits[1:] {
+		t.Audits[1+i].Marks, t.Audits[1+i].MarksAt = []string{"mark"}, map[string][]string{note.Path: {"mark"}, alias.Path: {"mark"}}
 	}
-}
-
-func linkedBy(node string, outcome trace.Outcome) doctor {
-	return func(t *trace.Trace) { t.Namings[0].Node, t.Namings[0].Outcome = node, outcome }
 }
 
 func savesSecret(at time.Duration, outcome trace.Outcome, sum string) doctor {

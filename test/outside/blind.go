@@ -17,7 +17,7 @@ import (
 const (
 	blindDir = canary + "-blind"
 	// Files that stay are also rewritten, and those that roam are also renamed.
-	// Those that spread are rewritten and linked, so that their names never part. Those
+	// Those that spread are rewritten and linked. Those
 	// that stray are renamed and linked.
 	stays, roams, spreads, strays = "stays", "roams", "spreads", "strays"
 	blindFiles                    = 2         // of each kind
@@ -49,7 +49,7 @@ func (c *client) writeBlindly() {
 	fresh := fmt.Sprintf("%s/%s-named-%d", blindDir, kind, n)
 	// In earlier releases an edit does not always follow a rename, and a file in conflict takes no link.
 	mixed := c.r.From != "" && c.r.round <= 1
-	// A conflict shows under every name, so there are few.
+	// Each name is a file, so there are few.
 	kin := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, kind) })
 	mayLink := len(kin) < 3*blindFiles
 	c.start = c.r.now()
@@ -101,11 +101,13 @@ func (c *client) rewrite(path string) {
 
 // auditBlindFiles notes the marks that a member's files have, conflict copies included.
 func (r *run) auditBlindFiles(a *trace.Audit, m *machine) {
+	a.MarksAt = map[string][]string{}
 	for _, f := range a.Views[0].Files {
 		if !strings.HasPrefix(f.Path, blindDir) {
 			continue
 		}
-		a.Marks = append(a.Marks, markPattern.FindAllString(m.Run("cat", f.Name), -1)...)
+		marks := markPattern.FindAllString(m.Run("cat", f.Name), -1)
+		a.Marks, a.MarksAt[f.Path] = append(a.Marks, marks...), append(a.MarksAt[f.Path], marks...)
 	}
 	a.Marks = slices.Compact(slices.Sorted(slices.Values(a.Marks)))
 }

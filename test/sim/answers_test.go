@@ -22,15 +22,14 @@ func TestOnlyADoubtOfItsOwnNamesExcusesAMissingSave(t *testing.T) {
 		named        = func(name string) question { return question{name, folder.OneName} }
 		file         = folder.Meta{Kind: folder.File, Name: "f", File: folder.FileID{1}}
 		dir          = folder.Meta{Kind: folder.Dir, Name: "d", Dir: folder.DirID{1}}
-		linked, deep = file, file
+		deep         = file
 	)
-	linked.Extra, deep.Parent = &folder.Extra{Links: []folder.Link{{Name: "link"}}}, dir.Dir
+	deep.Parent = dir.Dir
 	for name, c := range map[string]struct {
 		waiting []folder.Meta // the save is the first
 		needs   []question
 	}{
 		"a file":                      {[]folder.Meta{file}, []question{named("f"), listing}},
-		"a file with two names":       {[]folder.Meta{linked}, []question{named("f"), named("link"), listing}},
 		"in a directory that waits":   {[]folder.Meta{deep, dir}, []question{named("d"), listing}},
 		"in a directory that is lost": {[]folder.Meta{deep}, []question{all}},
 		"a bare header":               {[]folder.Meta{{Kind: folder.Stub}}, []question{all}},

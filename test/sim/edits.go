@@ -59,7 +59,10 @@ func (w *world) clash() {
 // package files does, it first fetches what is not here.
 func (p *process) edit(base folder.Entry) {
 	w, lease := p.w, p.replica.Lease(lane.Urgent)
-	_ = p.replica.View(func(*folder.Tree) { lease.Keep(&base) }) // Change reports the same error
+	_ = p.replica.View(func(t *folder.Tree) { // Change reports the same error
+		lease.Keep(&base)
+		base.Links = t.LinksOf(&base)
+	})
 	if p.lacks(base.Content) {
 		w.counts["edit of an absent file"]++
 	}
@@ -97,8 +100,21 @@ func (p *process) edit(base folder.Entry) {
 func (p *process) link(e folder.Entry) {
 	to := p.w.newPath()
 	p.change(lane.Urgent, &save{what: "link", path: to}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
-		p.w.ledger.startFrom(s, fileAt(t, e.Path))
+		for _, source := range fileAt(t, e.Path) {
+			s.text = p.w.ledger.textOf(source)
+		}
 		return plan.Link(e.Path, to, nil)
+	})
+}
+
+// stillLinked returns the other files that a write at path goes to. They were linked with its base, and have not been written since.
+func (p *process) stillLinked(t *folder.Tree, path string, base *folder.Entry) []folder.Entry {
+	if base.Links == nil {
+		return nil
+	}
+	p.w.counts["write to linked names"]++
+	return slices.DeleteFunc(files(list(t, "")), func(e folder.Entry) bool {
+		return e.Path == path || e.ConflictOf != "" || !base.Links.Has(e.File) || e.Content.Sum != base.Content.Sum || t.InodeOf(&e) != base.Links.Inode
 	})
 }
 
@@ -274,9 +290,8 @@ func (e *ending) whyUndone(suspect *device, taken folder.Entry, moves ...*folder
 			slices.ContainsFunc(moves, func(v *folder.Version) bool { return v.File == r.old.File })
 		return r.by.by == suspect || r.old.File != taken.File && !setApart || r.old.Dot == taken.Dot || !e.tookEffect(r)
 	})
-	replaced := slices.ContainsFunc(apart, func(r removal) bool { return !r.unlinks() || len(apart) >= len(r.old.Names()) })
 	putBack := slices.ContainsFunc(e.saves, func(s *save) bool { return s.what == undoes && s.versions.Has(taken.Dot) })
-	if replaced && slices.ContainsFunc(e.saves, func(s *save) bool {
+	if len(apart) > 0 && slices.ContainsFunc(e.saves, func(s *save) bool {
 		return s.by == suspect && (s.versions.Has(taken.Dot) || putBack && slices.ContainsFunc(moves, func(v *folder.Version) bool { return s.versions.Has(v.Dot) }))
 	}) {
 		return keptBySuspect
@@ -289,7 +304,7 @@ func (p *process) known() *ending {
 	return &ending{ledger: &p.w.ledger, headers: p.w.watch.twin.within(replica.Frontier(p.replica))}
 }
 
-// movesUnder returns the moves and links that an entry has replaced, and that carried its bytes.
+// movesUnder returns the moves that an entry has replaced, and that carried its bytes.
 func (p *process) movesUnder(e folder.Entry) (moves []*folder.Version) {
 	_ = p.replica.View(func(t *folder.Tree) { // With an error there is none, and so no excuse.
 		for _, ref := range e.Version.Replaces {

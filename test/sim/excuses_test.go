@@ -104,10 +104,11 @@ var doctorings = []doctoring{
 		}
 		return r.verdict()
 	}},
-	{"holds", "only one of two names was deleted", func(r *record, explained bool) excuse {
-		r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
-		if r.add("remove", "report", nil, r.report); explained {
-			r.add("remove", "other", nil, r.report)
+	{"holds", "only a name from before the link was deleted", func(r *record, explained bool) excuse {
+		r.add("remove", "report", nil, r.report)
+		link, other := r.add("link", "other", r.saved.text)
+		if r.owed = append(r.owed, link); explained {
+			r.add("remove", "other", nil, other)
 		}
 		r.final = nil
 		return r.verdict()
@@ -131,9 +132,6 @@ var doctorings = []doctoring{
 		}
 		return "fails"
 	}},
-	{"holds", "the link is of the deleted file", linkedBesideADeletedCopy(func(r *record, link *folder.Entry) { link.File = r.report.File })},
-	{"holds", "the link has the deleted bytes", linkedBesideADeletedCopy(func(r *record, link *folder.Entry) { link.Content = r.report.Content })},
-	{"holds", "the link has the deleted name", linkedBesideADeletedCopy(func(r *record, link *folder.Entry) { link.Path = r.report.Path })},
 	{"holds", "the stale twin is not marked as a conflict", func(r *record, explained bool) excuse {
 		_, moved := r.rename(r.report, "moved")
 		_, edited := r.put("report", r.report)
@@ -173,26 +171,7 @@ var doctorings = []doctoring{
 		}
 		return r.verdict()
 	}},
-	{renamedTwice, "the rival had seen the rename", func(r *record, explained bool) excuse {
-		s, linked := r.rename(r.report, "moved")
-		if linked.Extra = (&folder.Extra{Links: []folder.Link{{Name: "other"}}}); explained {
-			linked.Name = "report"
-		}
-		rival, _ := r.add("remove", "other", nil, linked)
-		rival.by = r.b
-		return r.whyNotVacated(s)
-	}},
 	{renamedTwice, "the rename's author had seen the file renamed back", namedBack(renames, 1)},
-	{renamedTwice, "the rename's author had seen the file linked back", namedBack("link", 0)},
-	{renamedTwice, "the deletion left one of the file's names", func(r *record, explained bool) excuse {
-		r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
-		s, moved := r.rename(r.report, "moved")
-		moved.Extra = r.report.Extra
-		if gone, _ := r.add("remove", "dir", nil, moved); explained {
-			gone.replaces = append(gone.replaces, moved)
-		}
-		return r.whyNotVacated(s)
-	}},
 	{renamedSideSetApart, "it was written again as the same file", renamedAndSetApart(func(r *record, again folder.Entry) {
 		again.Version.File = r.report.File
 		r.headers.enter(r.a, again.Version)
@@ -207,7 +186,7 @@ var doctorings = []doctoring{
 		_, apart := r.put("report")
 		s, moved := r.rename(r.report, "moved")
 		r.headers.enter(r.a, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: moved.Dot}}, Strike: true}})
-		_, again := r.add("link", "other", r.saved.text)
+		_, again := r.add("chmod", "other", r.saved.text)
 		if again.Version.File[0]++; explained {
 			apart = r.report
 		}
@@ -371,11 +350,10 @@ func (r *record) whyNotVacated(s *save) excuse {
 	return r.used[0]
 }
 
-// namedBack has a rival, which has moved the linked report once, give it its name again in a change
+// namedBack has a rival, which has moved the report once, give it its name again in a change
 // that counts so many moves. The report is then renamed.
 func namedBack(what string, moves uint32) func(*record, bool) excuse {
 	return func(r *record, explained bool) excuse {
-		r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
 		away := r.report
 		away.Name, away.Moves = "away", 1
 		r.saves = append(r.saves, &save{what: what, path: "report", text: r.saved.text, source: &away, by: r.b, at: r.tick()})
@@ -404,7 +382,7 @@ func deletedUnderAnEdit(spoil func(r *record, strike causal.Dot) causal.Set) fun
 func renamedAndSetApart(spoil func(r *record, again folder.Entry)) func(*record, bool) excuse {
 	return func(r *record, explained bool) excuse {
 		s, moved := r.rename(r.report, "moved")
-		_, again := r.add("link", "other", r.saved.text)
+		_, again := r.add("chmod", "other", r.saved.text)
 		again.Version.File[0]++
 		again.Version.Replaces = []causal.Ref{{Dot: moved.Dot}}
 		if r.headers.enter(r.a, again.Version); !explained {
@@ -542,23 +520,6 @@ func followsAStuckSave(spoil func(*text)) func(*record, bool) excuse {
 			spoil(lost.text)
 		}
 		return r.headers.whyShown(next.versions, func(h twinHeader) bool { return !r.texts[h.content.Sum].lost }, r.texts)
-	}
-}
-
-// linkedBesideADeletedCopy has a returning device give another file one of the report's names. The report is then deleted.
-func linkedBesideADeletedCopy(spoil func(r *record, link *folder.Entry)) func(*record, bool) excuse {
-	return func(r *record, explained bool) excuse {
-		_, link := r.put("other")
-		link.File[0]++
-		link.Dot.Seq, link.Version.Role, link.Version.Extra = 99, folder.Move, &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}
-		s, _ := r.add("remove", "report", nil, r.report)
-		if !explained {
-			spoil(r, &link)
-		}
-		if r.final = []folder.Entry{link}; r.checkGone(s, r.report) != nil {
-			return "fails"
-		}
-		return "holds"
 	}
 }
 

@@ -26,7 +26,7 @@ func (e *ending) checkFollowed(s *save) *problem {
 }
 
 // checkVacated requires that a file does not have the name from which it was renamed, whatever
-// was done to its bytes or its other names meanwhile.
+// was done to its bytes meanwhile.
 func (e *ending) checkVacated(s *save) *problem {
 	old := s.source
 	if s.what != renames || old == nil || old.ConflictOf != "" || len(s.replaces) != 1 || !slices.ContainsFunc(e.final, func(f folder.Entry) bool {
@@ -37,19 +37,13 @@ func (e *ending) checkVacated(s *save) *problem {
 	givenAgain := slices.ContainsFunc(e.saves, func(other *save) bool {
 		edits := other.source == nil && other.brings == nil && len(other.replaces) > 0
 		rival := other.by != s.by && other.source != nil && other.source.File == old.File
-		// Had the rename's author heard of a link, the file would have had further or lost names, or as many moves.
-		unheard := rival && other.what == "link" && (old.Extra == nil || len(old.Extra.Links)+len(old.Extra.Unlinked) == 0 || old.Moves < other.source.Moves)
-		// Had it heard of a rename to that name, the file would have had more moves.
+		// Had the rename's author heard of a rename to that name, the file would have had more moves.
 		chosen := rival && other.what == renames && old.Moves <= other.source.Moves
-		return other != s && (other.mayReturn(old.File) && (other.at > s.at || other.by != s.by) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || unheard || chosen))
+		return other != s && (other.mayReturn(old.File) && (other.at > s.at || other.by != s.by) || path.Base(other.path) == old.Name && other.text != nil && !edits && (other.at > s.at || chosen))
 	})
 	overruled := slices.ContainsFunc(e.saves, func(other *save) bool {
 		return other != s && slices.ContainsFunc(other.replaces, func(gone folder.Entry) bool {
 			takesName := gone.File == old.File && (other.text == nil || other.source != nil)
-			if len(gone.Names()) > max(1, other.deletesNames(gone.File)) { // Of a file's only name, a rename can lose to a change of its other names that was made apart.
-				apart := other.by != s.by && slices.Contains(gone.Names(), old.Names()[0])
-				return takesName && len(old.Names()) == 1 && apart
-			}
 			// An edit survives a deletion that was made apart, under the name that it was made at.
 			return takesName && other.at > s.at && (other.text == nil || len(other.replaces) > 1)
 		})
@@ -81,12 +75,4 @@ func (e *ending) setApart(s *save) bool {
 		}
 	}
 	return replaced.Includes(side) && len(side.Union(renamed).Intersect(movedOut)) > 0
-}
-
-// deletesNames counts the names of a file that s has deleted.
-func (s *save) deletesNames(file folder.FileID) int {
-	if s.text != nil {
-		return 0
-	}
-	return len(slices.DeleteFunc(slices.Clone(s.replaces), func(e folder.Entry) bool { return e.File != file || e.ConflictOf != "" }))
 }

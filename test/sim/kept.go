@@ -63,15 +63,10 @@ func (e *ending) accounted() map[*text]bool {
 // removed reports whether saves made since some time have deleted t, or replaced it
 // with a text that is accounted for.
 func (e *ending) removed(t *text, since int, accounted map[*text]bool) bool {
-	unlinked := 0
 	for _, r := range t.removals {
 		by := r.by.text
 		switch {
 		case r.by.at < since:
-		case r.unlinks():
-			if unlinked++; unlinked > 1 && e.tookEffect(r) {
-				return true
-			}
 		case e.tookEffect(r) && (by == nil || accounted[by] || by.lost && by.maySeemSynced()):
 			return true
 		}
@@ -89,20 +84,17 @@ func (e *ending) tookEffect(r removal) bool {
 		}) {
 			return true
 		}
-		if own && r.unlinks() {
-			return true // It takes one name of several, and so need replace nothing.
-		}
 	}
 	return false
 }
 
 // checkText requires what a save left to be there still, unless other saves took it. What
-// it brought back, only later ones can have.
+// it linked or brought back, only later ones can have.
 func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 	for _, t := range append([]*text{s.text}, s.brings...) {
 		there := slices.ContainsFunc(e.final, func(f folder.Entry) bool { return e.textOf(f) == t })
 		switch {
-		case t == nil, there, accounted[t] && (s.brings == nil || e.removed(t, s.at, accounted)):
+		case t == nil, there, accounted[t] && (s.brings == nil && s.what != "link" || e.removed(t, s.at, accounted)):
 		case slices.Contains(s.borrowed, t) && !e.held(t) && (s.holders == nil || s.source != nil && t.lost):
 			e.excused(namedAbsent)
 		case slices.Contains(s.borrowed, t) && t.boasted && !slices.ContainsFunc(s.holders, func(id circle.DeviceID) bool { return !slices.Contains(e.thieves, id) }):
@@ -123,7 +115,7 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 		case s.keeps(old) && f.Dot == old.Dot && f.Path == old.Path && old.Path != s.path && !e.namedAgain(s, old) && !e.deletedUnseen(s, old):
 			return problemf(Same, "%v is undone, and the file is back as %s", s, old.Path)
 		case s.keeps(old):
-		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || onlyNames(f, s, old) || e.broughtBack(f) || s.holders == nil):
+		case f.Dot != old.Dot && (!repeats(f.Version, old.ID) || e.broughtBack(f) || s.holders == nil):
 		case old.Version.Role != folder.Edit && f.Dot == old.Dot && slices.ContainsFunc(e.saves, func(later *save) bool {
 			// A rename of a conflict copy over its file writes the bytes again, and survives a deletion made apart.
 			apart := later.by != s.by && later.what == renames && later.text == e.textOf(f) && e.stands(later.edit) && later.edit != old.Dot
@@ -171,13 +163,6 @@ func (s *save) movesALostFile() bool {
 // device that joins again brings back whatever the members in reach have never had.
 func repeats(v *folder.Version, id folder.VersionID) bool {
 	return v.Extra != nil && v.Extra.Origin != nil && v.Extra.Origin.ID == id && v.Extra.Origin.Place.N == 0
-}
-
-// onlyNames reports whether f repeats old for its names alone, as the link of a device that
-// joins again does, while s took away only old's bytes, or changed or deleted a separate copy of them.
-func onlyNames(f folder.Entry, s *save, old folder.Entry) bool {
-	otherBytes, otherFile := f.Content.Sum != old.Content.Sum, f.File != old.File
-	return s.source == nil && f.Version.Role == folder.Move && (s.text != nil && (otherBytes || otherFile) || otherBytes && otherFile && f.Path != old.Path)
 }
 
 // broughtBack reports whether a user has asked for a file's text again, or has made a change

@@ -68,11 +68,6 @@ type removal struct {
 	old folder.Entry
 }
 
-// unlinks reports whether it took only one of the file's several names.
-func (r removal) unlinks() bool {
-	return len(r.old.Names()) > 1 && (r.by.text == nil && r.by.what != undoes || r.by.source != nil)
-}
-
 // A save is one operation on one device.
 type save struct {
 	what, path string
@@ -80,7 +75,7 @@ type save struct {
 	// replaces are the files that it visibly took away. mayReplace is a base
 	// that it named, which may have been gone already.
 	replaces, mayReplace []folder.Entry
-	// source is the file that it renamed, linked or touched, whose version may go on standing.
+	// source is the file that it renamed or touched, whose version may go on standing.
 	source *folder.Entry
 	// returned are the files of which it has saved an earlier state again, if only a name.
 	returned []folder.FileID
@@ -114,7 +109,7 @@ func (s *save) mayReturn(file folder.FileID) bool { return slices.Contains(s.ret
 
 // keeps reports whether the save may leave an entry's version standing, under another name.
 func (s *save) keeps(old folder.Entry) bool {
-	return s.source != nil && s.source.Dot == old.Dot || removal{s, old}.unlinks() || len(old.Names()) > 1 && old.ConflictOf != ""
+	return s.source != nil && s.source.Dot == old.Dot
 }
 
 // enter records a save. It has no receipt if its device crashed meanwhile.

@@ -8,11 +8,8 @@ import (
 )
 
 func TestUndoMayTakeOnlyWhatAMoveAloneKept(t *testing.T) {
-	for _, deleted := range []string{"apart", "not at all", "by the suspect", "under one of two names"} {
+	for _, deleted := range []string{"apart", "not at all", "by the suspect"} {
 		r := newRecord()
-		if deleted == "under one of two names" {
-			r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
-		}
 		move, moved := r.rename(r.report, "moved")
 		if move.by = r.b; deleted != "not at all" {
 			if s, _ := r.add("remove", "report", nil, r.report); deleted == "by the suspect" {
@@ -21,20 +18,6 @@ func TestUndoMayTakeOnlyWhatAMoveAloneKept(t *testing.T) {
 		}
 		if got := r.whyUndone(r.b, moved) == keptBySuspect; got != (deleted == "apart") || r.whyUndone(r.b, r.report) != "" {
 			t.Errorf("deleted %s: %v", deleted, got)
-		}
-	}
-}
-
-func TestOldNameMayStayOnlyByALinkThatTheRenameHadNotHeardOf(t *testing.T) {
-	for _, heard := range []bool{false, true} {
-		r := newRecord()
-		link, _ := r.add("link", "report", r.saved.text)
-		if link.by, link.source = r.b, &r.report; heard {
-			r.report.Extra = &folder.Extra{Links: []folder.Link{{Name: "other"}}}
-		}
-		s, _ := r.rename(r.report, "moved")
-		if problem := r.checkVacated(s); (problem != nil) != heard {
-			t.Errorf("heard %v: %v", heard, problem)
 		}
 	}
 }
@@ -79,35 +62,8 @@ func TestOldNameMayStayOnlyByAChoiceThatTheRenameHadNotHeardOf(t *testing.T) {
 	}
 }
 
-func TestEditedVersionMayBeRepeatedOnlyForItsNames(t *testing.T) {
-	for _, back := range []string{"as a link", "in another file", "with its bytes", "as an edit", "after a deletion", "after a rename over it"} {
-		r := newRecord()
-		r.report.ID = folder.VersionID{1}
-		s, link := r.put("report", r.report)
-		link.Dot.Seq += 100
-		link.Version.Role, link.Version.Extra = folder.Move, &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}
-		switch back {
-		case "in another file":
-			link.Content, link.File = r.report.Content, folder.FileID{2}
-		case "with its bytes":
-			link.Content = r.report.Content
-		case "as an edit":
-			link.Version.Role = folder.Edit
-		case "after a deletion":
-			s, _ = r.add("remove", "report", nil, r.report)
-		case "after a rename over it":
-			_, other := r.put("other")
-			s.source = &other
-		}
-		r.final = []folder.Entry{link}
-		if problem := r.checkGone(s, r.report); (problem == nil) != (back == "as a link" || back == "in another file") {
-			t.Errorf("back %s: %v", back, problem)
-		}
-	}
-}
-
 func TestRenameMayBeUndoneOnlyByAChangeOfNamesThatItHadNotSeen(t *testing.T) {
-	for other, excused := range map[string]bool{"another's link": true, "another's elsewhere link": false, "another's chmod": false, "its own earlier link": false} {
+	for other, excused := range map[string]bool{"another's rename": true, "another's elsewhere rename": false, "another's chmod": false, "its own earlier rename": false} {
 		r := newRecord()
 		rival, _ := r.add(other[strings.LastIndexByte(other, ' ')+1:], "report", r.saved.text)
 		if strings.Contains(other, "elsewhere") {

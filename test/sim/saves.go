@@ -158,8 +158,9 @@ func (p *process) save(l lane.Lane, what, path string, write folder.Write) {
 		if s.replaces = fileAt(t, path); write.Base != nil {
 			s.replaces = slices.DeleteFunc(s.replaces, func(e folder.Entry) bool { return e.ID != write.Base.ID })
 			s.mayReplace = []folder.Entry{*write.Base}
+			s.replaces = append(s.replaces, p.stillLinked(t, path, write.Base)...)
 		}
-		return plan.Put(path, write)
+		return plan.PutThrough(path, write)
 	})
 }
 

@@ -79,6 +79,8 @@ type Audit struct {
 	Span
 	// Marks are those that are in any file.
 	Marks []string `json:",omitempty"`
+	// MarksAt has them by path, with those of its conflict copies.
+	MarksAt map[string][]string `json:",omitempty"`
 	// Agreed is how long the members then took to agree, and Listed how much longer
 	// the hubs took to list them, if the run waited for that.
 	Agreed, Listed time.Duration

@@ -93,7 +93,9 @@ func (a *adapter) putAttr(out *fuse.Attr, attr *mount.Attr) {
 }
 
 func (a *adapter) answerAttr(out *fuse.AttrOut, attr *mount.Attr, err error) fuse.Status {
-	out.SetTimeout(cacheTime)
+	if attr.Cache {
+		out.SetTimeout(cacheTime)
+	}
 	a.putAttr(&out.Attr, attr)
 	return a.status(err)
 }
@@ -103,7 +105,7 @@ func (a *adapter) answerEntry(out *fuse.EntryOut, e *mount.Entry, err error) fus
 	if e.CacheName {
 		out.SetEntryTimeout(cacheTime)
 	}
-	if e.CacheAttr {
+	if e.Cache {
 		out.SetAttrTimeout(cacheTime)
 	}
 	a.putAttr(&out.Attr, &e.Attr)

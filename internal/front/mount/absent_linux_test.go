@@ -49,8 +49,9 @@ func TestFilesThatAreNotHereWorkLikeOthers(t *testing.T) {
 		d.expect("appended", "appended"+content+"more")
 		d.expect("patched", "Patched"+content)
 		d.expect("cut", ("cut" + content)[:2000000])
-		d.expectLinked("moved"+content, "there", "linked")
 	}
+	c.expectLinked("moved"+content, "there", "linked")
+	b.expectApart("moved"+content, "there", "linked")
 	old := make([]byte, len(content))
 	if _, err := open.ReadAt(old, int64(len("kept open"))); err != nil || string(old) != content {
 		t.Errorf("the open file no longer has its bytes: %v", err)
@@ -148,49 +149,6 @@ func TestEditOfAFileThatWasNotHereIsWholeOnItsAuthor(t *testing.T) {
 	c.expect("log", "log"+content+"a line")
 }
 
-// Only its new names keep the file, so taking one away makes an edit of bytes that the cache lacks.
-func TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion(t *testing.T) {
-	for name, remove := range map[string]func(*device){
-		"rm":         func(c *device) { c.sh(`rm d/link`) },
-		"mv over it": func(c *device) { c.sh(`mv small d/link; rm d/link`) },
-		"rm -r":      func(c *device) { c.Run("rm", "-r", "d", "--wait", "saved") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b, c, content := withoutContent(t, "f")
-			start := func() { c.Up("--mount", c.dir, "--cache-size", "1MiB") }
-			c.sh(`mkdir d; echo small > small`)
-			sync(a, b, c)
-			c.Stop()
-			a.sh(`rm f`)
-			a.Stop()
-			b.Stop()
-			start()
-			c.sh(`ln f d/link; ln f kept`)
-			meet := func() {
-				a.up()
-				b.up()
-				a.world.Settle(a.Node, b.Node, c.Node)
-				sync(a, b, c)
-			}
-			meet()
-			a.Stop()
-			b.Stop()
-			remove(c)
-			for range 2 {
-				c.Run("sync", "--wait", "saved")
-				c.sh(`test ! -e d/link`)
-				c.kill()
-				start()
-			}
-			meet()
-			for _, d := range []*device{a, b, c} {
-				d.expect("kept", "f"+content)
-				d.sh(`test ! -e d/link`)
-			}
-		})
-	}
-}
-
 func TestFileIsTheSameToStatAndOpenWhenItsEarlierVersionStandsIn(t *testing.T) {
 	a, b := pair(t)
 	c := newDevice(t, a.world, "slow")
@@ -217,7 +175,7 @@ func TestFileIsTheSameToStatAndOpenWhenItsEarlierVersionStandsIn(t *testing.T) {
 }
 
 func TestOfflineCacheRenamesAFileThatOutlivedItsDeletion(t *testing.T) {
-	for name, change := range map[string]string{"mv": `mv g h`, "ln": `ln g h; rm g`, "chmod": `chmod 600 g; mv g h`} {
+	for name, change := range map[string]string{"mv": `mv g h`, "ln": `if ln g h; then exit 1; fi; mv g h`, "chmod": `chmod 600 g; mv g h`} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c, content := withoutContent(t, "f", "other")
 			start := func() { c.Up("--mount", c.dir, "--cache-size", "1MiB") }
@@ -271,15 +229,15 @@ func TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError(t *testing
 	a.Run("mkdir", "later", "--wait", "saved")
 	a.Stop()
 	b.up()
-	b.sh(`ln f one; ln f two`)
+	b.sh(`if ln f one; then exit 1; fi; mv f one`)
 	slowly()
 	awaitName("later")
 	a.Stop()
-	b.sh(`if rm one; then test ! -e one; fi`)
+	b.sh(`if mv one two; then test ! -e one; fi`)
 	b.Run("sync", "--wait", "saved")
 	a.up()
 	a.world.Settle(a.Node, b.Node)
-	b.sh(`rm -f one; test ! -e one`)
+	b.sh(`test ! -e one || mv one two`)
 	sync(a, b)
 	for _, d := range []*device{a, b} {
 		d.expect("two", content)

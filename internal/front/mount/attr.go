@@ -26,6 +26,8 @@ func (t *table) describe(n *node, out *Attr) {
 		Ino: n.ino, Mode: n.fileType() | n.mode, Links: uint32(n.links),
 		Size: n.size, MTime: n.mtime, CTime: n.ctime,
 	}
+	// No notice comes when a name that the kernel does not know parts from the rest.
+	out.Cache = n.linked == nil && !n.onLoan()
 	if n.unlinked && !n.marker {
 		out.Links = 0
 	}
@@ -59,7 +61,16 @@ func (a *attributes) Access(in Call, access uint32) error {
 }
 
 func (a *attributes) GetAttr(in Call, out *Attr) error {
-	return a.answerAttr(in.Node, out, func(*node) error { return nil })
+	var ino uint64
+	err := a.answerAttr(in.Node, out, func(n *node) error {
+		if n.linked != nil && n.attached() {
+			a.recheck(n.spot)
+		}
+		ino = n.numberFor(in.Pid)
+		return nil
+	})
+	out.Ino, out.Cache = ino, out.Cache && out.Ino == ino
+	return err
 }
 
 func (a *attributes) answerAttr(id uint64, out *Attr, change func(*node) error) error {

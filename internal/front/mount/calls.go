@@ -111,6 +111,9 @@ type ListCall struct {
 
 // Attr is what stat(2) says of a node.
 type Attr struct {
+	// Cache says that these may be kept until the Conn is told to drop them.
+	Cache bool
+
 	Ino          uint64
 	Mode         uint32 // with the type
 	Links        uint32
@@ -122,8 +125,8 @@ type Attr struct {
 type Entry struct {
 	Node uint64
 	Attr
-	// These say what may be cached until the Conn is told to drop it.
-	CacheName, CacheAttr bool
+	// CacheName is Cache for the name.
+	CacheName bool
 }
 
 // A DirEntry is one line of a listing.

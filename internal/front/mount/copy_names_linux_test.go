@@ -45,14 +45,14 @@ func TestWriteToALinkedFileLeavesItsCopyACopy(t *testing.T) {
 	for _, d := range []*device{a, b} {
 		d.expectConflicts("e")
 		d.expect("f", "12")
-		d.expect(d.copyOf("e"), "12")
+		d.expect(d.copyOf("e"), "1")
 	}
 }
 
 func TestWriteToOneOfTwoLinkedCopiesKeepsThatName(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`printf 0 > f; ln f g`)
-	apart(a, b, func() { a.sh(`printf A > f`) }, func() { b.sh(`printf B > f`) })
+	apart(a, b, func() { a.sh(`printf A > f`) }, func() { b.sh(`printf B | tee f > g`) })
 	forgetAll(a.dir)
 	lost, written := a.read(a.copyOf("f")), a.copyOf("g")
 	a.sh(`printf 2 >> "$1"`, written)

@@ -20,9 +20,7 @@ func TestHeldFilesKeepHardLinksWhole(t *testing.T) {
 			a.unpacking("held")
 			a.sh(c.script + "; " + c.check)
 			sync(a, b)
-			for _, d := range []*device{a, b} {
-				d.sh(c.check + `; test "$(ls | wc -l)" = 2`)
-			}
+			a.sh(c.check+`; test "$(ls | wc -l)" = 2; diff -r . "$1"`, b.dir)
 		})
 	}
 }

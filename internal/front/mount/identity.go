@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -15,14 +16,13 @@ type identities struct {
 	nodes map[uint64]*node
 	// numbers has the inode number for each identity that has no node, where the two
 	// differ. So a file that was changed here keeps its number while it is mounted.
-	numbers map[uint64]uint64
+	numbers  map[uint64]uint64
+	numbered map[uint64]*node
 }
 
 // identityOf stands for a directory, or for a file with certain bytes. It is the
 // inode number too, which so follows a file over renames and restarts.
-//
-// The kernel does not say by which of a node's names it was opened. That matters only for a
-// conflict copy, whose name a save makes real, so each of those has a node of its own.
+// A conflict copy has its original's id, so its name counts too.
 func identityOf(e *folder.Entry) uint64 {
 	b := append(append(append(make([]byte, 0, 64), e.Dir[:]...), e.File[:]...), e.Content.Sum[:]...)
 	if b = append(b, e.Target()...); e.ConflictOf != "" {
@@ -34,22 +34,53 @@ func identityOf(e *folder.Entry) uint64 {
 
 func inodeNumber(random uint64) uint64 { return random>>1 | 2 }
 
+// identitiesOf returns those of e and of the files that are linked with it, in an order that they share.
+func identitiesOf(e *folder.Entry) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		if e.Links == nil {
+			yield(identityOf(e))
+			return
+		}
+		other := *e
+		for _, name := range e.Links.Names {
+			other.File = name.File
+			if !yield(identityOf(&other)) {
+				return
+			}
+		}
+	}
+}
+
 func (ids *identities) find(e *folder.Entry) *node {
-	if n := ids.nodes[identityOf(e)]; n != nil && n.fileID == e.File && n.is(e) {
-		return n
+	for identity := range identitiesOf(e) {
+		if n := ids.nodes[identity]; n != nil && n.mayBeLinked(e) && n.is(e) {
+			return n
+		}
 	}
 	return nil
 }
 
-// number gives a new node its inode number.
-func (ids *identities) number(n *node) {
-	n.ino = cmp.Or(ids.numbers[n.identity], n.identity, inodeNumber(rand.Uint64()))
-	delete(ids.numbers, n.identity)
+// number gives a new node, which stands for e, its inode number. Linked names have the same one whichever
+// is found first, and a name that has parted from them has another.
+func (ids *identities) number(n *node, e *folder.Entry) {
+	var kept, first uint64
+	if n.identity != 0 {
+		for identity := range identitiesOf(e) {
+			kept, first = cmp.Or(kept, ids.numbers[identity]), cmp.Or(first, identity)
+			delete(ids.numbers, identity)
+		}
+	}
+	n.ino = cmp.Or(kept, first)
+	if other := ids.numbered[n.ino]; n.ino == 0 || other != nil && other.attached() && other.fileID != n.fileID {
+		n.ino = inodeNumber(rand.Uint64())
+	}
+	ids.numbered[n.ino] = n
 }
 
 // settle records that n holds e's bytes.
 func (ids *identities) settle(n *node, e *folder.Entry) {
 	n.stored, n.fileID, n.links, n.private = versionOf(e), e.File, linksOf(e), e.Ignored
+	n.linked = e.Links
 	if !n.stored.exists() && !e.IsDir() {
 		return
 	}
@@ -74,6 +105,9 @@ func (ids *identities) drop(n *node) bool {
 }
 
 func (ids *identities) forget(n *node) {
+	if ids.numbered[n.ino] == n {
+		delete(ids.numbered, n.ino)
+	}
 	if ids.drop(n) && n.ino != n.identity {
 		ids.numbers[n.identity] = n.ino
 	}
@@ -168,20 +202,15 @@ func (t *table) among(n *node, names []folder.Link) bool {
 // disown records that a program here has taken a name from n. If the file has
 // others, what is still written to it goes there.
 func (t *table) disown(n *node, at spot) {
-	if t.detach(n, at); n.links > 1 && !n.attached() {
-		names, _ := t.folder.NamesOf(t.ctx, n.fileID)
-		for _, l := range names {
-			if other := (spot{t.dirNode(l.Parent), l.Name}); other.parent != nil && other != at && other.occupant() == nil {
-				t.attach(n, other)
-				break
-			}
-		}
+	if t.detach(n, at); n.linked != nil && !n.attached() {
+		t.findOtherName(n, at)
 	}
 	if !n.attached() {
 		t.unlink(n)
 		return
 	}
-	n.links, n.ctime = max(1, n.links-1), t.now()
+	n.ctime = t.now()
+	t.chooseName(n)
 	t.recheck(n.spot)
 }
 

@@ -39,7 +39,9 @@ func (fs *inotifyFS) answer(in Call, out *Entry, find func(*node, *scene) (*node
 	}
 	n.lookups++
 	out.Node = n.id
-	if fs.describe(n, &out.Attr); n.attached() && (s.op != EventMove && s.op != EventSync || n != s.target) && (n.dir == nil || n.dir.shown) {
+	fs.describe(n, &out.Attr)
+	out.Cache = false
+	if n.attached() && (s.op != EventMove && s.op != EventSync || n != s.target) && (n.dir == nil || n.dir.shown) {
 		fs.reveal(n, out)
 		n.lookups--
 	} else if n == s.target && n.dir != nil && s.op == EventRetire {

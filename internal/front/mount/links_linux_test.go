@@ -28,7 +28,17 @@ func (d *device) expectLinked(content string, names ...string) {
 	}
 }
 
-func TestHardLinksAreOneFileOnEveryDevice(t *testing.T) {
+// expectApart checks that each of these is a file of its own.
+func (d *device) expectApart(content string, names ...string) {
+	d.t.Helper()
+	for i, name := range names {
+		if d.expectLinked(content, name); i > 0 && d.inode(name) == d.inode(names[0]) {
+			d.t.Fatalf("on %s, %s and %s share a number", d.Name, name, names[0])
+		}
+	}
+}
+
+func TestHardLinksAreOneFileOnlyWhereTheyWereMade(t *testing.T) {
 	a, b := pair(t)
 	for _, step := range []struct {
 		on              *device
@@ -36,29 +46,67 @@ func TestHardLinksAreOneFileOnEveryDevice(t *testing.T) {
 		names           []string
 	}{
 		{a, `mkdir d e; printf 1 > f; ln f d/g`, "1", []string{"f", "d/g"}},
-		{b, `printf 2 >> d/g; ln f e/h`, "12", []string{"f", "d/g", "e/h"}},
-		{a, `mv f d/f; chmod 600 e/h; printf 3 > d/f`, "3", []string{"d/f", "d/g", "e/h"}},
-		{b, `printf other > new; mv new d/g`, "3", []string{"d/f", "e/h"}},
-		{a, "", "4", []string{"d/f", "e/h"}},
-		{b, `rm -r d`, "4", []string{"e/h"}},
+		{a, `printf 2 >> d/g; ln f e/h; ln f i; touch j; ln -f f j`, "12", []string{"f", "d/g", "e/h", "i", "j"}},
+		{a, `mv f d/f; chmod 600 e/h; printf 3 > d/f`, "3", []string{"d/f", "d/g", "e/h", "i", "j"}},
+		{b, `mv e/h e/moved; test $(stat -c %a i) = 600`, "3", []string{"d/f", "d/g", "e/moved", "i", "j"}},
+		{b, `printf other >> d/g`, "3", []string{"d/f", "e/moved", "i", "j"}},
+		{b, `chmod 700 d/f`, "3", []string{"e/moved", "i", "j"}},
+		{a, `! test d/f -ef i; printf 4 > i; test $(cat d/f d/g) = 33other`, "4", []string{"e/moved", "i", "j"}},
+		{a, `printf new > new; mv new i`, "4", []string{"e/moved", "j"}},
+		{b, `rm -r e`, "4", []string{"j"}},
 	} {
-		if step.script == "" {
-			step.on.Put("d/f", step.content)
-		} else {
-			step.on.sh(step.script)
-		}
+		step.on.sh(step.script)
 		sync(a, b)
 		a.expectLinked(step.content, step.names...)
-		b.expectLinked(step.content, step.names...)
+		b.expectApart(step.content, step.names...)
+	}
+}
+
+func TestHardLinksOutlastAKill(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`printf 1 > f; ln f g; ln g h; rm f; sync .`)
+	a.Kill()
+	a.up()
+	a.expectLinked("1", "h", "g")
+	number := a.inode("g")
+	a.Stop()
+	a.up()
+	a.sh(`printf 2 >> g`)
+	if a.expectLinked("12", "g", "h"); a.inode("h") != number {
+		t.Error("the number has changed")
+	}
+	sync(a, b)
+	b.expectApart("12", "g", "h")
+}
+
+func TestWritesGoToTheNameThatWasOpened(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir one two; printf 0 | tee one/f > two/f; ln one/f one/g; ln two/f two/g`)
+	sync(a, b)
+	one, two := a.open("one/g", os.O_WRONLY|os.O_APPEND), a.open("two/g", os.O_WRONLY|os.O_APPEND)
+	b.sh(`printf B | tee one/f > two/g`)
+	sync(b, a)
+	a.expect("one/f", "B")
+	for _, f := range []*os.File{one, two} {
+		_, err := f.WriteString("A")
+		must(t, errors.Join(err, f.Close()))
+	}
+	sync(a, b)
+	for _, d := range []*device{a, b} {
+		d.expect("one/g", "0A")
+		d.expectFiles("one", "0A", "B")
+		d.expect("two/g", "0A")
+		d.expectFiles("two", "0A", "0A", "B")
 	}
 }
 
 func TestWritesReachANameThatNobodyHasLookedAt(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`mkdir -p far/away; printf 1 > f; ln f far/away/g`)
-	sync(a, b)
-	f := b.open("f", os.O_WRONLY|os.O_APPEND)
-	must(t, os.Remove(b.path("f")))
+	a.Stop()
+	a.up()
+	f := a.open("f", os.O_WRONLY|os.O_APPEND)
+	must(t, os.Remove(a.path("f")))
 	_, err := f.WriteString("2")
 	must(t, errors.Join(err, f.Close()))
 	sync(b, a)
@@ -73,37 +121,19 @@ func TestProgramsThatLink(t *testing.T) {
 	a.sh(`git init -q repo; cd repo; seq 100 > f; git add f; git commit -qm first; cd ..
 		git clone -q --local repo clone; test -z "$(find clone/.git/objects -type f -links 1)"
 		mkdir tree; printf x > tree/f; ln tree/f tree/g; ln -s f tree/s; ln -P tree/s tree/t
-		cp -a tree cp; rsync -aH tree/ rsync; mkdir tar; tar -C tree -c . | tar -C tar -x; cp -al tar snapshot`)
+		cp -a tree cp; rsync -aH tree/ rsync; mkdir tar; tar -C tree -c . | tar -C tar -x; cp -al tar snapshot
+		test $(stat -c %h cp/t) = 2`)
 	sync(a, b)
-	b.sh(`git -C clone fsck; rm -rf repo; git -C clone gc -q; git -C clone fsck; test $(stat -c %h cp/t) = 2`)
-	b.expectLinked("x", "cp/f", "cp/g")
-	b.expectLinked("x", "rsync/f", "rsync/g")
-	b.expectLinked("x", "tar/f", "tar/g", "snapshot/f", "snapshot/g")
-}
-
-func TestLinksMadeAndEditedApart(t *testing.T) {
-	a, b := pair(t)
-	a.sh(`mkdir one two; printf 0 > one/f; printf 0 > two/f; ln two/f two/g`)
-	apart(a, b,
-		func() { a.sh(`ln one/f one/a; printf A > one/f; printf A > two/f`) },
-		func() { b.sh(`ln one/f one/b; printf B > two/g`) })
-	for _, d := range []*device{a, b} {
-		d.expectLinked("A", "one/f", "one/a", "one/b")
-		d.expectFiles("two", "A", "A", "B", "B")
-	}
-	// Taking one name from a file in conflict changes nothing under the other.
-	first := a.read("two/g")
-	a.sh(`ln two/g two/h; rm two/f two/h`)
-	sync(a, b)
-	b.expect("two/g", first)
-	other := map[string]string{"A": "B", "B": "A"}[first]
-	b.expectFiles("two", first, other, other) // The copy of f stays, as it does when any file in conflict is deleted.
+	b.sh(`git -C clone fsck; rm -rf repo; git -C clone gc -q; git -C clone fsck`)
+	a.expectLinked("x", "cp/f", "cp/g")
+	a.expectLinked("x", "rsync/f", "rsync/g")
+	a.expectLinked("x", "tar/f", "tar/g", "snapshot/f", "snapshot/g")
 }
 
 func TestStaleBufferOfALinkedFile(t *testing.T) {
 	a, b := pair(t)
-	b.sh(`mkdir d; printf original > f; ln f d/g`)
-	sync(b, a)
+	a.sh(`mkdir d; printf original > f; ln f d/g`)
+	sync(a, b)
 	a.expect("f", "original")
 	b.write("f", "from B")
 	sync(b, a)
@@ -185,11 +215,22 @@ func TestLinksAmongIgnoredFiles(t *testing.T) {
 	forgetAll(a.dir)
 	a.sh(`exec 3>> f.o; rm f.o; printf 2 >&3`)
 	a.expectLinked("12", "d/g.o")
-	if err := os.Link(a.path("d/g.o"), a.path("d/synced")); !errors.Is(err, unix.EXDEV) {
-		t.Errorf("a link to a name that syncs gave %v", err)
-	}
 	sync(a, b)
 	b.expectFiles("d")
+}
+
+func TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`printf '*.o\nbuild/\n' > .lockboxignore; mkdir d; cd d; printf 1 > in; ln in in.o; printf 2 > out.o; ln out.o out
+		printf SECRET | tee -a in.o out.o > secret.o; touch over.o; ln -f secret.o over.o; cd ..
+		git init -q repo; cd repo; seq 100 > f; git add f; git commit -qm first; cd ..; git clone -q --local repo build`)
+	sync(a, b)
+	a.expectApart("1SECRET", "d/in.o")
+	a.expectApart("2", "d/out")
+	a.expect("d/over.o", "SECRET")
+	b.expectFiles("d", "1", "2")
+	b.Try(nil, "restore", "d") // It would bring back a temporary name.
+	b.expectFiles("d", "1", "2")
 }
 
 func TestLinkToAFileThatHasJustBeenEditedElsewhere(t *testing.T) {
@@ -207,6 +248,6 @@ func TestLinkToAFileThatHasJustBeenEditedElsewhere(t *testing.T) {
 	}
 	must(t, errors.Join(err, found.Close()))
 	sync(b, a)
-	a.expectLinked("12", "f", "g")
+	a.expectApart("12", "f", "g")
 	b.expectLinked("12", "f", "g")
 }

@@ -55,7 +55,7 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 		b.retries[thread] = retry{since: r.since, missed: spot{parent, name}}
 		return err
 	}
-	r.missed = spot{}
+	r.missed, r.at = spot{}, spot{parent, name}
 	b.retries[thread] = r
 	if n.kind == folder.File && !n.held() {
 		closeSource(r.found)

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"lockbox/internal/rules/content"
@@ -68,52 +69,6 @@ func (nm *namer) saveFirst(id uint64, find func(*node) *node) error {
 	})
 }
 
-func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
-	if err := nm.saveFirst(in.Source, func(n *node) *node { return n }); err != nil {
-		return err
-	}
-	return nm.changeIn(in.Call, name, func(parent *node) error {
-		n := nm.nodes[in.Source]
-		if n.unlinked {
-			return syscall.EPERM // a marker, or the kernel would have refused
-		}
-		if nm.recheck(n.spots()...); !n.attached() {
-			// As in remove, the call is for what has the name now.
-			if nm.nodes[n.parent.id] != n.parent {
-				return syscall.ESTALE
-			}
-			now, err := nm.child(n.parent, n.name)
-			if err != nil {
-				return syscall.ESTALE
-			}
-			defer nm.forget(now, 0)
-			if now.kind != n.kind {
-				return syscall.ESTALE
-			}
-			n = now
-		}
-		defer nm.own(n.spot)()
-		by := nm.seen.programs.of(in.Pid)
-		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
-			return err
-		}
-		from, _ := nm.elsewhere(n)
-		e, err := nm.made(nm.folder.In(from.dir).By(by.writer()).Link(nm.ctx, from.name, name, &parent.dir.id))
-		if err != nil {
-			return err
-		}
-		if n.ctime = nm.now(); n.stored.sameBytes(e) { // or else new bytes have just slipped in
-			nm.ids.settle(n, e)
-		}
-		nm.attach(n, spot{parent, name})
-		for _, key := range (spot{parent, name}).keys() {
-			nm.seen.opened.replace(key, nil)
-		}
-		nm.reveal(n, out)
-		return nil
-	})
-}
-
 // named returns the node that the kernel means by a name that it has looked up.
 // Here and elsewhere, ESTALE makes it look again and repeat the request.
 func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
@@ -122,6 +77,9 @@ func (nm *namer) named(parent *node, name string) (*node, folder.Entry, error) {
 		err = syscall.ESTALE
 	} else if n != nil {
 		n.prefer(spot{parent, name})
+		if n.linked != nil && n.is(&e) {
+			nm.ids.settle(n, &e)
+		}
 	}
 	return n, e, err
 }
@@ -269,6 +227,9 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	}
 	nm.attach(n, at)
 	nm.followIntoTrash(n, moved)
+	if i := slices.Index(n.opened, spot{parent, from}); i >= 0 {
+		n.opened[i] = at
+	}
 	if n.prefer(at); target != nil {
 		n.offerAsModel()
 	}

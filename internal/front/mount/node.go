@@ -23,6 +23,11 @@ type node struct {
 	spot
 	aliases []spot // the further names that the kernel has found it by
 
+	// linked is set if it has hard links, and opened then has the names that it was last opened by for writing.
+	linked *folder.Links
+	opened []spot
+	loan   *loan
+
 	fileID   folder.FileID
 	identity uint64 // see identityOf; zero until it is saved
 
@@ -111,7 +116,7 @@ func (n *node) is(e *folder.Entry) bool {
 		return false
 	case n.kind == folder.Dir:
 		return n.dir.id == e.Dir
-	case n.fileID != e.File && (!n.private || e.Ignored) && (n.links > 1 || len(n.aliases) > 0 || linksOf(e) > 1):
+	case !n.mayBeLinked(e) && n.private == e.Ignored && (n.links > 1 || len(n.aliases) > 0 || linksOf(e) > 1):
 		return false
 	case n.kind == folder.Symlink:
 		return n.extra.Target == e.Target()
@@ -128,12 +133,7 @@ func (n *node) hasAttrs(e *folder.Entry) bool {
 	return n.mode == e.Mode && maps.EqualFunc(n.xattrs(), e.Xattrs(), bytes.Equal)
 }
 
-func linksOf(e *folder.Entry) uint16 {
-	if e.Extra == nil {
-		return 1
-	}
-	return uint16(1 + len(e.Extra.Links))
-}
+func linksOf(e *folder.Entry) uint16 { return uint16(e.Links.Count()) }
 
 // spots returns its name, or the last that it had, and its aliases.
 func (n *node) spots() []spot { return append([]spot{n.spot}, n.aliases...) }

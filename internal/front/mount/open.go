@@ -93,6 +93,12 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	if o.mendGitFile(n.spot); usesBytes(flags) && o.seen.isOthersMessage(in.Pid, n) && o.retries.begin(in.Pid) {
 		return nil, syscall.ESTALE
 	}
+	if n.linked != nil && accessFor(flags)&mayWrite != 0 {
+		if o.retries.begin(in.Pid) { // Only a second lookup tells which name is meant.
+			return nil, syscall.ESTALE
+		}
+		o.opensAs(n, o.retries[in.Pid].at)
+	}
 	if err := o.openNode(in, n); err != nil {
 		return nil, err
 	}

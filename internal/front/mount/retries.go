@@ -14,6 +14,7 @@ type retries map[uint32]retry
 type retry struct {
 	since time.Time
 	found *files.File
+	at    spot // the name that it has found
 	// missed is the name, if its last lookup found nothing. That may have ended the
 	// call, or the kernel may look once more before it creates the file.
 	missed spot

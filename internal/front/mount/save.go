@@ -100,6 +100,9 @@ func (f *openFile) seal() (content.Ref, content.Key, error) {
 // commit is called with both locks.
 func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	n := f.node
+	if n.linked != nil {
+		sv.chooseName(n)
+	}
 	base := n.stored
 	if f.stale != nil && f.stale.earlier != nil && f.changes.covers(f.inherited) {
 		base = *f.stale.earlier // nothing of the unseen version is left in this one
@@ -111,6 +114,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		by = cmp.Or(h.writer, h.by)
 	}
 	opts := files.PutOptions{Attrs: sv.attrsToSave(f, at), Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}
+	opts.Base.Links = n.linked
 	opts.Base.Mode, opts.Base.Extra = n.mode, &folder.Extra{Xattrs: n.xattrs()} // in case it has just been deleted
 	e, err := sv.made(sv.folder.In(at.dir).By(by.writer()).CommitSomewhere(sv.ctx, at.name, ref, key, opts))
 	if err != nil {

@@ -44,7 +44,7 @@ func TestCopiedProjectSendsNothingThatItsRulesCover(t *testing.T) {
 	sync(a, b)
 	for way := range ways {
 		b.expectNoTrace(way+"/.env", way+"/.env.swp", way+"/.cache", way+"/src/a.key")
-		b.sh(`cd "$1"; test -d empty; test src/a.c -ef b.c; test "$(cat c.c)" = code`, way)
+		b.sh(`cd "$1"; test -d empty; cmp src/a.c b.c; test "$(cat c.c)" = code`, way)
 		a.expect(way+"/.cache/key", "secret\n")
 	}
 	// They are ignored for good, and no longer held.

@@ -123,9 +123,8 @@ func (s *seen) behindInMoving(by program, n *node, e *folder.Entry, target *node
 // knew what was there may save over n, as they could on a local disk.
 func (s *seen) replaced(n *node, old version) {
 	keys := n.keys()
-	if int(n.links) > 1+len(n.aliases) {
-		names, _ := s.folder.NamesOf(s.ctx, n.fileID) // Missing one risks only a conflict copy.
-		for _, l := range names {
+	if n.linked != nil {
+		for _, l := range n.linked.Names {
 			keys = append(keys, slot{l.Parent, l.Name})
 		}
 	}

@@ -39,7 +39,7 @@ func newTable(env *env) *table {
 	t := &table{
 		env: env, notices: &notices{wake: make(chan struct{}, 1), clock: &env.lastID}, wakeKeeper: make(chan struct{}, 1),
 		nodes: map[uint64]*node{}, dirs: map[folder.DirID]*node{}, held: map[*openFile]struct{}{},
-		ids: identities{map[uint64]*node{}, map[uint64]uint64{}}, retries: retries{}, touched: map[folder.DirID]int64{},
+		ids: identities{map[uint64]*node{}, map[uint64]uint64{}, map[uint64]*node{}}, retries: retries{}, touched: map[folder.DirID]int64{},
 	}
 	t.inotify = newInotifier(t)
 	root := t.newNode(&folder.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: 0o700, MTime: t.now()}})
@@ -62,7 +62,7 @@ func (t *table) enter(id uint64) (*node, error) {
 func (t *table) newNode(e *folder.Entry) *node {
 	n := &node{id: t.newID(), kind: e.Kind}
 	t.adopt(n, e)
-	t.ids.number(n)
+	t.ids.number(n, e)
 	t.nodes[n.id] = n
 	switch {
 	case e.IsDir():
@@ -179,7 +179,13 @@ func (t *table) refresh(parent *node, name string) (*node, folder.Entry, error) 
 // refreshTo is refresh, given the folder's present answer about the name.
 func (t *table) refreshTo(parent *node, name string, e folder.Entry, err error) (*node, folder.Entry, error) {
 	n := parent.dir.children[name]
-	switch {
+	if n != nil && n.held() && (n.linked != nil || e.Links != nil) {
+		t.chooseName(n)
+	}
+	switch at := (spot{parent, name}); {
+	case n != nil && n.spot != at && (err == nil || errors.Is(err, syscall.ENOENT)) && t.hasParted(n, &e):
+		t.supersede(n, at)
+		n = nil
 	case n != nil && n.held() && (n.dirty() || !n.is(&e)):
 		if n.file.masks = n.file.masks || n.stored.place != e.Dot; n.stored.exists() && n.is(&e) {
 			t.mergeAttrs(n, &e)
@@ -187,7 +193,7 @@ func (t *table) refreshTo(parent *node, name string, e folder.Entry, err error) 
 		return n, e, nil
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return nil, e, err
-	case n != nil && !t.reconcile(n, spot{parent, name}, &e):
+	case n != nil && !t.reconcile(n, at, &e):
 		n = nil
 	}
 	return n, e, nil
@@ -195,9 +201,15 @@ func (t *table) refreshTo(parent *node, name string, e folder.Entry, err error) 
 
 // reconcile reports whether the clean n is still e, which stands at one of its names.
 func (t *table) reconcile(n *node, at spot, e *folder.Entry) bool {
-	if !n.is(e) {
+	if !n.is(e) || linksOf(e) > n.links && at == n.spot && !n.held() && t.hasTwin(n, e) {
 		t.supersede(n, at)
+		if n.attached() {
+			t.recheck(n.spot)
+		}
 		return false
+	} else if at != n.spot {
+		t.recheck(n.spot)
+		return at.occupant() == n
 	}
 	if !n.shows(e) {
 		t.adopt(n, e)
@@ -253,10 +265,13 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 	}
 	if n == nil {
 		n = t.newNode(e)
-	} else if !n.shows(e) && !n.dirty() {
+	} else if !n.shows(e) && !n.dirty() && (e.Links == nil || !n.attached()) {
 		t.adopt(n, e)
 	}
 	t.attach(n, spot{parent, name})
+	if n.held() {
+		t.chooseName(n)
+	}
 	return n
 }
 
@@ -270,7 +285,6 @@ func (t *table) reveal(n *node, out *Entry) {
 	if n.kind != folder.File || n.private || n.size == 0 || !t.folder.Replica().Wavers(n.fileID, n.stored.place) {
 		out.CacheName = true
 	}
-	out.CacheAttr = true
 	t.describe(n, &out.Attr)
 }
 

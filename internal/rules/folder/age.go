@@ -101,16 +101,16 @@ func (t *records) newest(versions []*Version) *Version { return t.byAge(versions
 func arrivalOrder(a, b *Version) int {
 	_, _, aTime := a.Byline()
 	_, _, bTime := b.Byline()
-	if a.carried() != nil && b.carried() != nil {
+	if a.era()+b.era() == 0 {
 		// Of two carriers of one version, the last knows what became of it.
 		return cmp.Or(cmp.Compare(aTime, bTime), cmp.Compare(a.carried().Went, b.carried().Went), cmp.Compare(a.Order, b.Order))
 	}
 	return cmp.Or(cmp.Compare(a.era(), b.era()), cmp.Compare(a.Order, b.Order))
 }
 
-// era is lower for a carrier, which is older than all else whenever it came.
+// era is lower for a carrier, which is older than all else whenever it came, unless it splits a file.
 func (v *Version) era() int {
-	if v.carried() != nil {
+	if v.carried() != nil && (!v.isSplit() || v.recalled()) {
 		return 0
 	}
 	return 1

@@ -19,9 +19,9 @@ type noted struct{ duplicates []Duplicate }
 
 // noteChores is called with a file's or a directory's new heads.
 func (t *Tree) noteChores(h heads) {
-	bodies, surplus := h.bodies(), len(h) > 1 && len(h) < t.crowd && len(h.surplusNames()) > 0
+	bodies := h.bodies()
 	for _, v := range h {
-		if surplus || v.Role == Touch && bodies == nil || rescues(v, bodies) || len(h) > 1 && v.carried() != nil {
+		if v.Role == Touch && bodies == nil || rescues(v, bodies) || len(h) > 1 && v.carried() != nil {
 			t.chores.Add(v.Dot)
 		}
 	}
@@ -157,8 +157,8 @@ func (t *Tree) Chores() (drafts []Draft) {
 			continue
 		} else if again := t.followRename(v); again != nil {
 			drafts = append(drafts, again...)
-		} else if split := t.splitSurplus(v, headsOf(v)); split != nil {
-			drafts = append(drafts, split...)
+		} else if later := t.splitLater(v, headsOf(v)); later != nil {
+			drafts = append(drafts, later...)
 		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
 		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) {
@@ -217,7 +217,7 @@ func (n *noted) KeepDuplicates(later []Duplicate) { n.duplicates = append(n.dupl
 // that its bytes are keep's.
 func (t *naming) Redundant(keep, drop *Version) bool {
 	plain := func(v *Version) bool {
-		return t.Shown.Has(v.Dot) && !v.Superseded && len(v.Names()) == 1 &&
+		return t.Shown.Has(v.Dot) && !v.Superseded && !hasOldNames(v) &&
 			!slices.ContainsFunc(t.headsOf(v.File), func(h *Version) bool { return h.Role != Edit || h.Moves != v.Moves })
 	}
 	return plain(keep) && plain(drop) && keep.Name == drop.Name && keep.Rank >= drop.Rank &&

@@ -54,6 +54,7 @@ func (t *records) slot(g group, name string) (s slot) {
 
 func (s *slot) addParts(parts []part, h heads, at Link) []part {
 	merged, first := h.merge(), len(parts)
+	merged.name = at
 	index := map[body]int{}
 	for _, v := range h.bodies() {
 		if !v.Kind.hasBody() {

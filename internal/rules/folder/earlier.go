@@ -25,10 +25,6 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 			history[i].Meta = all[0].meta // It has the mode and attributes that the file last had.
 		}
 	}
-	var unlinked causal.Set
-	for _, v := range t.pastOfDropped(n.in, n.name) {
-		unlinked.Add(v.Dot)
-	}
 	stayed := map[FileID]bool{subject: true}
 	history = slices.DeleteFunc(history, func(r Revision) bool {
 		if !r.Kind.hasBody() || r.Current || n.isFile() && r.body() == n.file.parts[0].meta.body() {
@@ -36,7 +32,7 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 		} else if _, known := stayed[r.File]; !known {
 			stayed[r.File] = t.lastUnder(r.File, n.is)
 		}
-		return !stayed[r.File] && !unlinked.Has(r.Dot) && (!r.Version.by.Deleted || !n.is(r.Version.at))
+		return !stayed[r.File] && (!r.Version.by.Deleted || !n.is(r.Version.at))
 	})
 	// A save that was replaced before it was sent may be nowhere, so those that are held come first.
 	unheld := func(r Revision) int {
@@ -76,7 +72,7 @@ func (t *records) lastUnder(id FileID, wanted func(Link) bool) bool {
 	if len(past) == 0 {
 		return false
 	}
-	had := func(v *Version) bool { return wanted(v.at) || v.everLinked() && slices.ContainsFunc(v.Names(), wanted) }
+	had := func(v *Version) bool { return wanted(v.at) }
 	return had(t.lastGone(past)) || slices.ContainsFunc(past, func(v *Version) bool { return v.by.Deleted && had(v) })
 }
 

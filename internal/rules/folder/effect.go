@@ -64,6 +64,7 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 // takeEffect replaces what v replaces, and what the waiting ones among those do
 // in turn. v enters the view, unless it is a strike or has been replaced by gone.
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
+	t.noteOldNames(v)
 	var victims []removed
 	taken := map[causal.Dot]bool{}
 	take := func(old, by *Version) {
@@ -87,6 +88,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			case t.Waiting.Remove(ref.Dot):
 				t.retire(old, old.link(), removal, by)
 				t.notePassing(old)
+				t.noteOldNames(old)
 				work = append(work, old)
 			case t.Shown.Has(ref.Dot) && gone != nil && t.doomed(ref.Dot):
 				// v puts nothing in its place, so it stays until the checkpoint's versions show.
@@ -188,7 +190,6 @@ func (t *records) enter(v *Version) {
 	if o := v.carried(); o != nil {
 		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
 	}
-	t.noteDropped(v)
 	t.Update(v)
 }
 
@@ -229,6 +230,10 @@ func (t *Tree) changeFile(id FileID, old []claim, before heads, from []Link, ent
 		}
 	}
 	t.putClaims(key(fileRows, id[:]), claims)
+	t.noteInodes(id, before, after)
+	if after.unsplit() {
+		t.unsplit[id] = true
+	}
 	for _, l := range to {
 		t.reclaim(l, id, old, claims)
 	}
@@ -303,7 +308,9 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 func (t *lineage) file(v *Version, at Link, by Removal, next *Version) Keepsake {
 	v.at, v.by = at, by
 	k := describe(v, next)
-	t.noteDropped(v)
+	if t.leavesLink(v) {
+		k.Cost, k.Guessed = 0, false
+	}
 	t.Update(v)
 	t.rows.Put(historyKey(v), k.encode())
 	return k

@@ -46,14 +46,14 @@ func (t *Tree) followRename(v *Version) []Draft {
 	alone := func(l Link) bool { return len(t.slot(t.group(t.dir(l.Parent)), l.Name).files) == 1 }
 	for _, past := range t.firstUnder(v.object().pastPrefix(), maxTrail) {
 		moved := v.Meta
-		moved.setNames(past.Names())
+		moved.setName(past.link())
 		if !past.recalled() || past.link() == v.link() || !alike(&moved, &past.Meta) {
 			continue
 		} else if h := t.editedApart(past); h != nil && alone(past.link()) && alone(v.link()) && len(h)+len(renamed) <= strikeSize {
 			now := h.merge()
 			m, _ := now.describe(h.bodies()[0])
 			m.Role, m.Rank, m.Moves = Move, v.Rank, m.Moves+oneMove
-			m.setNames(v.Names())
+			m.setName(v.link())
 			m.SetOrigin(&Origin{ID: v.ID, Author: v.Author, Time: v.Time}) // Whoever signed the carrier answers for it.
 			d := Draft{Meta: m, Needs: []causal.Dot{h.bodies()[0].Dot}}
 			d.replace(slices.Concat(renamed, now.tweaks))

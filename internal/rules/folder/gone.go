@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -26,13 +25,6 @@ func (w View) EachGone(path string, emit func(Entry)) error {
 	for name := range w.namesIn(g, historyRows) {
 		if sides := sides(w.t.lastDeleted(g, name)); sides != nil && empty(name) {
 			deleted(NewEntry(sides[0].Version, sides[0].meta, joinPath(n.path(), name)), sides[0].Version)
-		}
-	}
-	for name := range w.namesIn(g, droppedRows) {
-		if all := w.t.droppedAt(g, name); all != nil && empty(name) && sides(w.t.lastDeleted(g, name)) == nil {
-			if last := slices.MaxFunc(all, func(a, b lastNamed) int { return cmp.Compare(a.by.order, b.by.order) }); !last.renamed {
-				deleted(NewEntry(last.Version, last.Meta, joinPath(n.path(), name)), last.Version)
-			}
 		}
 	}
 	for name := range w.subdirs(g, true) {
@@ -87,7 +79,7 @@ func (t *records) lastDeleted(g group, name string) []*Version {
 		return nil
 	}
 	last := t.lastGone(past)
-	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) || t.linkedSince(g, name, last.by.order) {
+	if !last.by.Deleted && last.by.Authors != nil && !t.Stubs.Has(last.by.Dot) {
 		return nil
 	}
 	return t.deletedWith(last, past)

@@ -1,18 +1,12 @@
 package folder
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // heads are the shown versions of one file or directory.
 type heads []*Version
-
-func compareLinks(a, b Link) int {
-	return cmp.Or(bytes.Compare(a.Parent[:], b.Parent[:]), strings.Compare(a.Name, b.Name))
-}
 
 // bodies returns the versions that keep the file alive: its edits, or if it has
 // none its moves.
@@ -40,37 +34,11 @@ const oneMove = 2
 func moves(v *Version) uint32   { return v.Moves }
 func touches(v *Version) uint32 { return v.Touches }
 
-// names returns the names under which the file is shown. Of moves made apart one
-// wins, but no further name is lost unless someone has removed it.
-func (h heads) names() []Link {
-	all := h.allNames()
-	return all[:min(len(all), MaxLinks)]
-}
-
-func (h heads) allNames() []Link {
-	if h.bodies() == nil {
-		return nil
-	}
-	best, lost := h.most(moves), h.unlinked()
-	names := best.keptNames(best.Names(), lost)
-	for _, v := range h {
-		if v != best {
-			names = append(names, v.keptNames(v.links(), lost)...)
-		}
-	}
-	if len(names) == 0 { // Each device has removed another of its names, and none the file.
-		return []Link{best.link()}
-	}
-	first, rest := names[0], names[1:]
-	slices.SortFunc(rest, compareLinks)
-	rest = slices.DeleteFunc(slices.Compact(rest), func(l Link) bool { return l == first })
-	return names[:1+len(rest)]
-}
-
 // merged is what a file's heads agree on, whichever of its edits is meant.
 type merged struct {
-	names        []Link
-	unlinked     []Unlinked
+	name Link
+	// several says that the file has other names too, and has yet to be split.
+	several      bool
 	moved, attrs *Version
 	// moves is moved's count, and one more if it won only by its time, so that the
 	// next version settles the matter.
@@ -79,7 +47,10 @@ type merged struct {
 }
 
 func (h heads) merge() merged {
-	m := merged{names: h.names(), unlinked: listUnlinked(h.unlinked()), moved: h.most(moves), attrs: h.most(touches)}
+	m := merged{moved: h.most(moves), attrs: h.most(touches)}
+	if names := h.names(); names != nil {
+		m.name, m.several = names[0], len(names) > 1
+	}
 	if m.moves = m.moved.Moves; slices.ContainsFunc(h, func(v *Version) bool { return v.Moves == m.moves && v.link() != m.moved.link() }) {
 		m.moves++
 	}
@@ -102,14 +73,18 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 	if body.Touches == attrs.Touches {
 		attrs = body
 	}
-	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.Rank, face.MTime, m.moves, attrs.Touches
-	if meta.Parent, meta.Name = m.names[0].Parent, m.names[0].Name; attrs.Kind == body.Kind {
+	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.oldRank(m.name), face.MTime, m.moves, attrs.Touches
+	meta.setName(m.name)
+	meta.SetField(inodeTag, "")
+	meta.SetField(forebearsTag, "")
+	if m.several {
+		meta.File = splitID(meta.File, m.name)
+	}
+	if attrs.Kind == body.Kind {
 		meta.Mode = attrs.Mode
 	}
-	if body.Extra != nil || attrs.Extra != nil || len(m.names) > 1 || m.unlinked != nil || face.Extra != nil {
-		meta.editExtra(func(x *Extra) {
-			x.Xattrs, x.Links, x.Unlinked, x.Ranks, x.Origin = attrs.Xattrs(), m.names[1:], m.unlinked, face.extra().Ranks, nil
-		})
+	if body.Extra != nil || attrs.Extra != nil {
+		meta.editExtra(func(x *Extra) { x.Xattrs, x.Origin = attrs.Xattrs(), nil })
 	}
 	return meta, face
 }

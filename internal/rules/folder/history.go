@@ -81,7 +81,7 @@ func (t *naming) history(n *node) (out []Revision) {
 			past = append(past, slices.DeleteFunc(t.carriers(v.carried().Place), func(c *Version) bool { return c.recalled() || !t.Past.Has(c.Dot) })...)
 		}
 	}
-	for _, v := range slices.Backward(t.byAge(append(past, t.pastOfDropped(n.in, name)...))) {
+	for _, v := range slices.Backward(t.byAge(past)) {
 		e := NewEntry(v, v.Meta, n.path())
 		if seen[e.ID] && v.carried() != nil {
 			continue
@@ -138,6 +138,11 @@ func (t *records) pastAt(g group, name string) (past []*Version) {
 
 // pastOf returns the past versions of a file or directory.
 func (t *records) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
+
+// versionsOf returns a file's heads and its past.
+func (t *records) versionsOf(id FileID) []*Version {
+	return slices.Concat(t.headsOf(id), t.pastOf(object{id: id}))
+}
 
 // Version returns the file or link in path's history whose id, in hex, starts
 // with id.

@@ -1,9 +1,7 @@
 package folder
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 )
@@ -18,12 +16,12 @@ func TestChangesMadeApartMerge(t *testing.T) {
 		want          []string
 		mode          uint32
 	}{
-		"an edit follows a rename":       {edit, move, []string{"g=edit"}, 0o644},
-		"a mode joins an edit":           {edit, chmod, []string{"f=edit"}, 0o700},
-		"a mode follows a rename":        {move, chmod, []string{"g=old"}, 0o700},
-		"a mode keeps nothing alive":     {remove, chmod, nil, 0},
-		"a rename outlives a deletion":   {remove, move, []string{"g=old"}, 0o644},
-		"an edit reaches a further name": {edit, func(d *device) { d.link("f", "g") }, []string{"f=edit", "g=edit"}, 0o644},
+		"an edit follows a rename":     {edit, move, []string{"g=edit"}, 0o644},
+		"a mode joins an edit":         {edit, chmod, []string{"f=edit"}, 0o700},
+		"a mode follows a rename":      {move, chmod, []string{"g=old"}, 0o700},
+		"a mode keeps nothing alive":   {remove, chmod, nil, 0},
+		"a rename outlives a deletion": {remove, move, []string{"g=old"}, 0o644},
+		"an edit stays off a link":     {edit, func(d *device) { d.link("f", "g") }, []string{"f=edit", "g=old"}, 0o644},
 		"two further names": {
 			func(d *device) { d.link("f", "h") }, func(d *device) { d.link("f", "g") }, []string{"f=old", "g=old", "h=old"}, 0o644,
 		},
@@ -54,15 +52,15 @@ func TestFileWithAConflictCopyKeepsItsIdentity(t *testing.T) {
 		first, second func(d *device, copyPath string)
 		want          []string
 	}{
-		"an edit follows a rename":       {move, edit, []string{"g=edit", "f~A=a"}},
-		"a mode joins an edit":           {chmod, edit, []string{"f=edit", "f~A=a"}},
-		"a mode follows a rename":        {chmod, move, []string{"g=b", "f~A=a"}},
-		"both rename it":                 {move, move, []string{"g=b", "f~A=a"}},
-		"a mode keeps nothing alive":     {chmod, func(d *device, _ string) { d.remove("f") }, []string{"f~A=a"}},
-		"an edit reaches a further name": {func(d *device, _ string) { d.link("f", "g") }, edit, []string{"f=edit", "g=edit", "f~A=a"}},
-		"the copy stays deleted":         {move, (*device).remove, []string{"g=b"}},
-		"the copy is moved away":         {move, func(d *device, c string) { d.move(c, "h") }, []string{"g=b", "h=a"}},
-		"the copy is moved over it":      {move, func(d *device, c string) { d.move(c, "f") }, []string{"g=a"}},
+		"an edit follows a rename":   {move, edit, []string{"g=edit", "f~A=a"}},
+		"a mode joins an edit":       {chmod, edit, []string{"f=edit", "f~A=a"}},
+		"a mode follows a rename":    {chmod, move, []string{"g=b", "f~A=a"}},
+		"both rename it":             {move, move, []string{"g=b", "f~A=a"}},
+		"a mode keeps nothing alive": {chmod, func(d *device, _ string) { d.remove("f") }, []string{"f~A=a"}},
+		"an edit stays off a link":   {func(d *device, _ string) { d.link("f", "g") }, edit, []string{"f=edit", "g=b", "f~A=a"}},
+		"the copy stays deleted":     {move, (*device).remove, []string{"g=b"}},
+		"the copy is moved away":     {move, func(d *device, c string) { d.move(c, "h") }, []string{"g=b", "h=a"}},
+		"the copy is moved over it":  {move, func(d *device, c string) { d.move(c, "f") }, []string{"g=a"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for turn := range 4 {
@@ -83,22 +81,6 @@ func TestFileWithAConflictCopyKeepsItsIdentity(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestLinkedFileIsTheOriginalUnderOneNameAndACopyUnderAnother(t *testing.T) {
-	a, b, c := newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")
-	a.put("f", "oldest")
-	b.wait(time.Second)
-	b.put("f", "linked")
-	b.link("f", "g")
-	c.wait(time.Minute)
-	c.put("g", "newest")
-	meet(a, b, c)
-	b.want("f=linked", "f~A=oldest", "g=newest", "g~B=linked")
-	b.put("f", "edited")
-	b.chmod("f", 0o700)
-	meet(a, b, c)
-	a.want("f=edited", "f~A=oldest", "g=newest", "g~B=edited")
 }
 
 func TestSaveOfAnOpenFileFollowsARenameThatHasJustArrived(t *testing.T) {
@@ -133,19 +115,6 @@ func TestEditAmidTheVersionsOfARenameLetsNoCopyTakeTheName(t *testing.T) {
 	}
 }
 
-func TestOneSideOfAConflictLeadsUnderAllTheFilesNames(t *testing.T) {
-	a, b := pair(t, "f")
-	a.link("f", "g")
-	meet(a, b)
-	a.put("f", "a")
-	opened := a.stat("f")
-	b.wait(time.Second)
-	b.put("f", "b")
-	meet(a, b)
-	a.putOver("f", "a2", opened)
-	a.want("f=a2", "f~B=b", "g=a2", "g~B=b")
-}
-
 func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {
 	a, laptop := pair(t, "work/f", "work/g", "work/gone/h", "mine")
 	laptop.put("work/f", "f2")
@@ -164,60 +133,7 @@ func TestStraysFollowWhatHasBeenRenamed(t *testing.T) {
 		}
 	}
 	a.put("j", "i2")
-	a.want("done/", "done/f=old", "done/f~B=f2", "g=old", "g~B=g2", "done/gone/", "done/gone/h=h2", "done/new/", "done/new/i=i2", "j=i2", "mine=old", "moved=mine2")
-}
-
-func TestNamesMadeApartAllSurvive(t *testing.T) {
-	// Each script's steps are "ln from to", "mv from to", "rm name" and "put name".
-	run := func(d *device, script string) {
-		for step := range strings.SplitSeq(script, ", ") {
-			switch w := strings.Fields(step); w[0] {
-			case "ln":
-				d.link(w[1], w[2])
-			case "mv":
-				d.move(w[1], w[2])
-			case "rm":
-				d.remove(w[1])
-			default:
-				d.put(w[1], "old")
-			}
-		}
-	}
-	for _, c := range [][4]string{
-		{"put f", "ln f g, put f", "ln f h, ln f i", "f g h i"},
-		{"put f", "ln f g, put f", "mv f h, mv h i", "g i"},
-		{"put f", "ln f g, rm f", "ln f h, rm f", "g h"},
-		{"put f", "ln f g, rm f, put g", "ln f h, rm f, mv h i", "g i"},
-		{"put f", "mv f g", "ln f h", "g h"},
-		{"ln f g", "rm g", "ln f h", "f h"},
-		{"ln f g", "rm g", "put f", "f"},
-		{"ln f g", "mv g h", "rm f", "h"},
-		{"ln f g", "mv g h", "mv f i", "h i"},
-		{"ln f g", "rm g", "mv f h, mv h i, put i", "i"},
-		{"ln f g", "rm g, ln f g", "mv f h", "g h"},
-		{"ln f g, rm g, ln f g", "rm g", "mv f h, mv h i", "i"},
-		{"ln f g, rm g, put f, ln f g", strings.Repeat("mv f h, mv h i, mv i f, ", recentUnlinked) + "mv f h", "ln g j", "g h j"},
-		{"ln f g", "mv g h", "put g", "f h"},
-		{"ln f g", "rm f", "ln g h, put h", "g h"},
-		{"ln f g, rm g", "ln f g", "mv f h", "g h"},
-		{"ln f g, put f", "mv f x", "mv g 0" + renamedOn(2*recentUnlinked), fmt.Sprint(2*recentUnlinked, " x")},
-		{"ln f g, put f", "rm g" + strings.Repeat(", mv f h, mv h f", 2*recentUnlinked), "put f", "f"},
-	} {
-		for _, lead := range []time.Duration{-time.Hour, time.Hour} {
-			t.Run(fmt.Sprint(c, lead), func(t *testing.T) {
-				a, b := pair(t, "f")
-				run(a, c[0])
-				meet(a, b)
-				a.skew = int64(lead)
-				run(a, c[1])
-				run(b, c[2])
-				meet(a, b)
-				want := strings.Fields(strings.ReplaceAll(c[3]+" ", " ", "=old "))
-				a.want(want...)
-				a.fromCheckpoint("C").want(want...)
-			})
-		}
-	}
+	a.want("done/", "done/f=old", "done/f~B=f2", "g=old", "g~B=g2", "done/gone/", "done/gone/h=h2", "done/new/", "done/new/i=i", "j=i2", "mine=old", "moved=mine2")
 }
 
 func TestEditDoesNotFollowAnEditorsBackup(t *testing.T) {
@@ -244,27 +160,6 @@ func TestSettlingAConflictMovesNoOtherSide(t *testing.T) {
 	if b.want("g=b"); b.stat("g").Mode != 0o700 {
 		t.Error("the mode went with the copy")
 	}
-}
-
-func TestRemovingOneNameOfAConflictKeepsTheOthers(t *testing.T) {
-	a, b := pair(t, "f")
-	a.link("f", "g")
-	meet(a, b)
-	a.put("f", "a")
-	b.wait(time.Second)
-	b.put("g", "b")
-	meet(a, b)
-	b.remove("f")
-	b.want("f~A=a", "g=b", "g~A=a")
-}
-
-func TestOnePlanWritesTwoNamesOfAFile(t *testing.T) {
-	a, _ := pair(t, "f")
-	a.link("f", "g")
-	a.do(func(p *Plan) error {
-		return errors.Join(p.Put("g", Write{Content: ref("1")}), p.Put("f", Write{Content: ref("2")}))
-	})
-	a.want("f=2", "g=2")
 }
 
 func TestCopiesOfARunningMachineChooseDifferentIDs(t *testing.T) {

@@ -30,6 +30,8 @@ type records struct {
 	// change. miscounted is set once one has lost the Meta by which it was counted.
 	lingering  map[causal.Dot]bool
 	miscounted bool
+	// hasInodes spares a folder that has never had a hard link the search for them.
+	hasInodes bool
 }
 
 // lineage knows what has replaced a version, by name or by a cut, and what keeping
@@ -71,6 +73,7 @@ type Tree struct {
 	chores  causal.Set
 	unnamed causal.Set // see noteUnnamed
 	returns returns
+	unsplit map[FileID]bool
 	vacated map[Link]vacancy
 	ids     idSource
 }

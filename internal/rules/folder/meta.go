@@ -21,9 +21,7 @@ const (
 	MaxTarget = 4095
 	MaxXattrs = 64 << 10 // names and values together, plus xattrCost each
 	xattrCost = 4
-	// MaxLinks counts a file's names.
-	MaxLinks = 400
-	maxCuts  = 2000
+	maxCuts   = 2000
 )
 
 const (
@@ -67,8 +65,8 @@ func (m *Meta) Validate() error {
 		m.Mode&^modeBits != 0,
 		(m.Kind == Dir) == (m.Dir == DirID{}),
 		m.Kind != File && m.Content != content.Ref{},
-		!m.Kind.hasBody() && len(x.Links)+len(x.Unlinked)+len(x.Ranks) > 0,
-		len(x.Unlinked) > maxUnlinked || len(x.Ranks) > MaxLinks,
+		!m.Kind.hasBody() && !x.Old.empty(),
+		len(x.Old.Lost) > maxLost || len(x.Old.Ranks) > MaxLinks,
 		!fieldsFit(x.Fields),
 		m.Content.Size < 0:
 		return fmt.Errorf("fields do not fit the kind of version: %w", syscall.EINVAL)
@@ -76,7 +74,7 @@ func (m *Meta) Validate() error {
 		return fmt.Errorf("unusable link target: %w", syscall.EINVAL)
 	case len(x.Target) > MaxTarget:
 		return fmt.Errorf("unusable link target: %w", syscall.ENAMETOOLONG)
-	case len(x.Links) >= MaxLinks:
+	case len(x.Old.Further) >= MaxLinks:
 		return fmt.Errorf("a file has %d names at most: %w", MaxLinks, syscall.EMLINK)
 	}
 	size := 0
@@ -111,18 +109,18 @@ func AppendMeta(b []byte, m *Meta) []byte {
 		b = compact.AppendBytes(b, x.Target)
 	default:
 	}
-	b = compact.AppendFlags(b, len(x.Links) > 0, x.Origin != nil, len(x.Unlinked) > 0, len(x.Ranks) > 0, len(x.Fields) > 0)
-	if len(x.Links) > 0 {
-		b = compact.AppendList(b, x.Links, appendLink)
+	b = compact.AppendFlags(b, len(x.Old.Further) > 0, x.Origin != nil, len(x.Old.Lost) > 0, len(x.Old.Ranks) > 0, len(x.Fields) > 0)
+	if len(x.Old.Further) > 0 {
+		b = compact.AppendList(b, x.Old.Further, appendLink)
 	}
 	if x.Origin != nil {
 		b = appendOrigin(b, x.Origin)
 	}
-	if len(x.Unlinked) > 0 {
-		b = compact.AppendList(b, x.Unlinked, appendUnlinked)
+	if len(x.Old.Lost) > 0 {
+		b = compact.AppendList(b, x.Old.Lost, appendLostName)
 	}
-	if len(x.Ranks) > 0 {
-		b = compact.AppendList(b, x.Ranks, appendNameRank)
+	if len(x.Old.Ranks) > 0 {
+		b = compact.AppendList(b, x.Old.Ranks, appendNameRank)
 	}
 	if len(x.Fields) > 0 {
 		b = appendFields(b, x.Fields)
@@ -140,7 +138,7 @@ func (x *Extra) format() byte {
 	if len(x.Fields) > 0 {
 		return taggedFormat
 	}
-	if len(x.Ranks) > 0 || x.Origin != nil && x.Origin.Stand != nil {
+	if len(x.Old.Ranks) > 0 || x.Origin != nil && x.Origin.Stand != nil {
 		return rankedFormat
 	}
 	return metaFormat
@@ -205,7 +203,7 @@ func readMeta(r *compact.Reader) (m Meta) {
 	}
 	var linked, copied, unlinked, ranked, tagged bool
 	if r.Flags(&linked, &copied, &unlinked, &ranked, &tagged); linked {
-		if x.Links = compact.ReadList(r, readLink); x.Links == nil {
+		if x.Old.Further = compact.ReadList(r, readLink); x.Old.Further == nil {
 			r.Fail()
 		}
 	}
@@ -213,12 +211,12 @@ func readMeta(r *compact.Reader) (m Meta) {
 		x.Origin = readOrigin(r)
 	}
 	if unlinked {
-		if x.Unlinked = compact.ReadList(r, readUnlinked); x.Unlinked == nil {
+		if x.Old.Lost = compact.ReadList(r, readLostName); x.Old.Lost == nil {
 			r.Fail()
 		}
 	}
 	if ranked {
-		if x.Ranks = compact.ReadList(r, readNameRank); x.Ranks == nil {
+		if x.Old.Ranks = compact.ReadList(r, readNameRank); x.Old.Ranks == nil {
 			r.Fail()
 		}
 	}

@@ -114,17 +114,6 @@ func TestDirectoryIsRestoredBesideACopyOfItsName(t *testing.T) {
 	a.want("x/", "x/work=A", "x~B=B")
 }
 
-func TestDeletedLinkIsFoundBehindAnEarlierFileOfItsName(t *testing.T) {
-	a, _ := pair(t, "data", "latest")
-	a.remove("latest")
-	a.link("data", "latest")
-	a.wait(time.Hour)
-	a.remove("latest")
-	if names, err := a.At(DirID{}).DroppedNames("latest"); err != nil || len(names) != 1 {
-		t.Errorf("the dropped names are %v, %v", names, err)
-	}
-}
-
 func TestNewFileLeavesAloneOneThatHasMovedOnFromItsBackupName(t *testing.T) {
 	a, b := pair(t, "notes")
 	a.move("notes", "notes~")

@@ -36,7 +36,7 @@ type Plan struct {
 	made    map[Link]*dir        // directories that the drafts make
 	written map[Link]int         // the draft that writes a file
 	revived map[FileID][]Link    // the names of the deleted files that the drafts bring back
-	parted  []part               // sides of conflicts that the drafts take from their files
+	parted  []FileID             // files in conflict from which the drafts take a side
 	reach   func(*Version) Reach // see Bound
 	report  func(Undone)
 	terms   UndoTerms
@@ -117,6 +117,8 @@ type Write struct {
 	// Follow is the file that the writer has open. If that has just left the name, the write
 	// goes where it has gone.
 	Follow FileID
+	// Inode links the file with the others that have it.
+	Inode Inode
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
 	// UnlessSame makes no version if that content and modification time, and
@@ -173,13 +175,9 @@ func (p *Plan) Put(path string, w Write) error {
 	d.Content, d.Key, d.MTime = w.Content, w.Key, p.now
 	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, nil })
 	w.apply(&d.Meta)
+	d.SetField(inodeTag, string(w.Inode))
 	if p.written == nil {
 		p.written = map[Link]int{}
-	}
-	if d.extra().Links != nil { // Its other names must not be written apart.
-		for _, l := range d.Names() {
-			p.written[Link{p.t.group(p.t.dir(l.Parent))[0].id, l.Name}] = p.Subject
-		}
 	}
 	p.written[at] = p.Subject
 	defer p.keepRest()
@@ -192,14 +190,13 @@ func (p *Plan) Put(path string, w Write) error {
 func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 	var m Meta
 	var victims []*Version
-	parts := false
 	switch {
 	case old.isSetApartFrom(n.file): // The writer still means the file, and not what is now its copy.
 		side := &old.parts[0]
 		m, victims, p.Replaced = n.file.parts[0].meta, slices.Concat(side.bodies, side.tweaks), append(p.Replaced, side.id())
 	case old.parts != nil:
-		m, victims, parts = p.takeOver(old, n)
-	case n.isFile(): // a conflict, which shows under all of the file's names
+		m, victims = p.takeOver(old, n)
+	case n.isFile(): // a conflict
 		m = n.file.parts[0].meta
 		if n.file.copy {
 			m = Meta{Kind: m.Kind, Mode: m.Mode}
@@ -219,21 +216,14 @@ func (p *Plan) draftEdit(n *node, old file, base *Entry) (err error) {
 	if withHolds := n.claim(&m, victims); fresh || n.file.copy {
 		victims = withHolds
 	}
-	if m.extra().Links != nil {
-		p.keepPlaces(&m, victims, append(p.ledBy(&m, !parts && !n.file.copy), n.link())...)
-	}
-	if parts {
-		m.File, err = p.newID()
-	}
 	p.Subject = p.draft(&m, victims)
 	p.alsoReplace(base)
 	return err
 }
 
 // takeOver returns what a new version of old at n starts from, and the versions
-// that it replaces. If it must become a file of its own it has no id, unless it takes
-// further names along. Then parts is set, and the caller gives it one.
-func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version, parts bool) {
+// that it replaces. If it must become a file of its own it has no id.
+func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version) {
 	first := &old.parts[0]
 	if first.bodies[0].Role == Move && first.at.Name == n.name && p.leads(first) {
 		p.separate(first) // Sides that only moves keep would vanish beside an edit.
@@ -241,33 +231,17 @@ func (p *Plan) takeOver(old file, n *node) (m Meta, victims []*Version, parts bo
 	m, victims = first.meta, slices.Clone(first.bodies)
 	p.Replaced = append(p.Replaced, first.id())
 	if to := n.link(); first.at.Name == to.Name || first.whole {
-		if victims = append(victims, p.ownTweaks(first)...); first.at.Name != to.Name {
-			first.rename(&m, to)
+		if victims = append(victims, first.tweaks...); first.at.Name != to.Name {
+			m.rename(to)
 		}
 	} else {
-		side := *first
-		side.meta.setNames([]Link{first.at})
-		if p.parted, parts = append(p.parted, side), len(first.otherNames()) > 0; parts {
-			first.rename(&m, to)
-		} else {
-			m.File = FileID{}
-		}
+		p.parted = append(p.parted, m.File)
+		m.File = FileID{}
 	}
 	for i := range old.parts[1:] {
 		victims = append(victims, p.unlink(&old.parts[1+i])...)
 	}
-	return m, victims, parts
-}
-
-// ownTweaks leaves out the moves and touches that give another side of a linked file its ranks.
-func (p *Plan) ownTweaks(f *part) []*Version {
-	if f.whole || f.meta.extra().Links == nil {
-		return f.tweaks
-	}
-	sides := p.sidesOf(f)
-	return slices.DeleteFunc(slices.Clone(f.tweaks), func(v *Version) bool {
-		return v.body() != f.meta.body() && slices.ContainsFunc(sides, func(side part) bool { return side.face.Dot == v.Dot })
-	})
+	return m, victims
 }
 
 func (p *part) id() VersionID {
@@ -275,11 +249,9 @@ func (p *part) id() VersionID {
 	return id
 }
 
-// rename gives m, which describes p, another name for the one that p was found by.
-func (p *part) rename(m *Meta, to Link) {
-	names := m.Names()
-	names[slices.Index(names, p.at)] = to
-	p.relink(m, names)
+func (m *Meta) rename(to Link) {
+	m.setName(to)
+	m.Moves += oneMove
 }
 
 // link is where a new name at n goes.
@@ -354,7 +326,7 @@ func (p *Plan) strike(victims []*Version) {
 
 // tweak drafts a move or a touch, which replaces the earlier ones and leaves the
 // bodies standing.
-func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version, claimed ...Link) int {
+func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version) int {
 	overflowed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Moves > m.Moves || v.Touches > m.Touches })
 	if m.Role = role; bodies[0].Role == Move || overflowed { // There is no edit to build on.
 		m.Role, victims, bodies = Edit, slices.Concat(victims, bodies), nil
@@ -362,7 +334,7 @@ func (p *Plan) tweak(m Meta, role Role, bodies, victims []*Version, claimed ...L
 		m.Role = Move
 	}
 	if m.Kind != Dir {
-		p.keepPlaces(&m, slices.Concat(victims, bodies), claimed...)
+		p.keepPlace(&m, slices.Concat(victims, bodies), role == Move)
 	}
 	i := p.draft(&m, victims)
 	for _, v := range bodies[:min(len(bodies), strikeSize)] {

@@ -3,7 +3,6 @@ package folder
 import (
 	"crypto/sha256"
 
-	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
@@ -19,7 +18,14 @@ func ownPlace(id VersionID) Cut {
 func carrier(v *Version, m Meta) Meta {
 	o := Origin{}
 	o.ID, o.Author, o.Time = v.Byline()
-	o.Place = ownPlace(o.ID)
+	switch {
+	case v.isSplit():
+		o.Place = v.carried().Place
+	case m.File != v.File: // It is one name of a file that has yet to be split.
+		o.Place = splitPlace(o.ID, m.link())
+	default:
+		o.Place = ownPlace(o.ID)
+	}
 	m.Role = Edit
 	m.SetOrigin(&o)
 	return m
@@ -32,12 +38,12 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 	add := func(v *Version, m Meta) {
 		if m = carrier(v, m); t.Past.Has(v.Dot) {
 			o := m.Extra.Origin
-			m.setNames([]Link{v.at})
+			m.setName(v.at)
 			o.Went, o.By = v.went, Removal{Authors: v.by.Authors, Time: v.by.Time, Deleted: v.by.Deleted}
 			if v.by.Deleted {
 				o.Grave = v.deletion("").ID
 			}
-		} else if old := v.carried(); old != nil {
+		} else if old := v.carried(); old != nil && m.File == v.File {
 			m.Extra.Origin.Place = old.Place
 		}
 		drafts = append(drafts, Draft{Meta: m})
@@ -47,6 +53,9 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 	// after its edit, which therefore stays.
 	addFile := func(p *part, isCopy bool) {
 		body := p.bodies[0]
+		if !isCopy {
+			t.keepLinks(&p.meta, &p.meta)
+		}
 		if old := standIn(body); old != nil && !revived.Has(old.Dot) {
 			m := p.meta
 			m.Content, m.MTime = old.Content, old.MTime
@@ -59,13 +68,12 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 		}
 		add(p.face, p.meta)
 		m := carrier(body, body.Meta)
-		m.setNames([]Link{body.link()})
+		m.setName(body.link())
 		_, author, when := p.face.Byline()
 		m.Extra.Origin.Went, m.Extra.Origin.By = when, Removal{Authors: []circle.DeviceID{author}, Time: when}
 		drafts = append(drafts, Draft{Meta: m})
 	}
 	var walk func(group)
-	done := map[causal.Dot]bool{}
 	walk = func(g group) {
 		for _, d := range g {
 			if _, face := d.own(); face != nil {
@@ -80,10 +88,7 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 				add(v, v.Meta)
 			}
 			for _, f := range s.files {
-				if p := &f.parts[0]; !done[p.bodies[0].Dot] {
-					done[p.bodies[0].Dot] = true
-					addFile(p, f.copy)
-				}
+				addFile(&f.parts[0], f.copy)
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -94,29 +99,6 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 	for v := range t.Each(t.Past.Minus(revived)) {
 		if v.Kind != Deleted {
 			add(v, v.Meta)
-		}
-	}
-	return append(drafts, t.droppedCarriers()...)
-}
-
-// droppedCarriers returns a deleted file for each name that has been taken from a linked one.
-// History finds those names by way of headers, which no carrier has.
-func (t *naming) droppedCarriers() (drafts []Draft) {
-	done := map[Link]bool{}
-	for _, b := range t.rows.Scan(string(dropperRows), "") {
-		for _, l := range compact.ReadList(compact.NewReader(b), readLink) {
-			if d := t.dirs[l.Parent]; d != nil && !done[l] {
-				done[l] = true
-				for _, last := range t.droppedAt(group{d}, l.Name) {
-					m := carrier(last.Version, last.Meta)
-					o := m.Extra.Origin
-					id := sha256.Sum256(appendLink(o.ID[:], l))
-					m.File, o.Grave = FileID(id[:]), last.deletion("").ID
-					o.Went, o.By = max(last.by.Time, 1), Removal{Authors: last.by.Authors, Time: last.by.Time, Deleted: true}
-					m.setNames([]Link{l})
-					drafts = append(drafts, Draft{Meta: m})
-				}
-			}
 		}
 	}
 	return drafts

@@ -113,10 +113,8 @@ func (t *naming) Needs(d *Draft) (dots []causal.Dot) {
 	if d.IsStrike() || d.Kind == Cuts {
 		return nil
 	}
-	for _, l := range d.Names() {
-		if parent := t.dirs[l.Parent]; parent != nil && parent.exists() {
-			dots = append(dots, parent.heads.bodies()[0].Dot)
-		}
+	if parent := t.dirs[d.Parent]; parent != nil && parent.exists() {
+		dots = append(dots, parent.heads.bodies()[0].Dot)
 	}
 	return dots
 }

@@ -61,10 +61,8 @@ func (p *Plan) noteVacancy(from *part, to Link, moves uint32) {
 // replaces.
 func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err error) {
 	at := n.link()
-	if m.Moves, m.Touches = 0, 0; m.Extra != nil {
-		m.editExtra(func(x *Extra) { x.Links, x.Unlinked = nil, nil })
-	}
-	m.Parent, m.Name = at.Parent, at.Name
+	m.Moves, m.Touches = 0, 0
+	m.setName(at)
 	if m.File, err = p.newID(); err != nil {
 		return nil, err
 	}
@@ -79,6 +77,7 @@ func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err
 		source, backup.Content, backup.MTime, left = shown.Version, shown.Content, shown.MTime, nil
 	}
 	m.Moves, m.Touches = backup.Moves+oneMove, backup.Touches+1
+	p.t.keepLinks(&backup, &backup)
 	m.File, backup.File = backup.File, m.File
 	i := p.draft(&backup, nil)
 	p.Drafts[i].Needs = []causal.Dot{source.Dot} // It is no safer than its source.
@@ -102,7 +101,7 @@ func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
 	})
 	d := v.bodies[0].Dot
 	stillHeld := p.t.Shown.Has(d) || p.t.Past.Has(d) && !slices.Contains(p.t.Get(d).by.Authors, m.moved.Author)
-	return v.bodies, m, len(m.names) == 1 && m.names[0] == v.to && m.moved.Moves == v.moves && m.moved.Role == Move && !editedHere && stillHeld
+	return v.bodies, m, m.name == v.to && m.moved.Moves == v.moves && m.moved.Role == Move && !editedHere && stillHeld
 }
 
 // The sides of a conflict share an id, so a move or a touch would speak for them all. The
@@ -126,7 +125,7 @@ func (p *Plan) separate(f *part) {
 		return
 	}
 	for _, side := range p.sidesOf(f)[1:] {
-		side.meta.setRank(asideRank)
+		side.meta.Rank = asideRank
 		p.setApart(&side)
 		// Or else a device that has only this side would have nothing left of the file.
 		p.Drafts[len(p.Drafts)-1].Needs = []causal.Dot{f.bodies[0].Dot}
@@ -145,13 +144,6 @@ func (p *Plan) setApart(side *part) {
 	}
 	d.Meta = side.meta
 	d.File = sideID(body.File, original)
-	d.rankNames(func(l Link) int16 {
-		files := p.t.slot(p.t.group(p.t.dir(l.Parent)), l.Name).files
-		if files != nil && (files[0].copy || !files[0].is(&Entry{Meta: side.meta})) {
-			return asideRank
-		}
-		return side.meta.rankAt(l)
-	})
 	d.SetOrigin(&origin)
 	d.replace(side.bodies[1:min(len(side.bodies), strikeSize)])
 	p.Drafts = append(p.Drafts, d)

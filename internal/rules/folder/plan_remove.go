@@ -22,13 +22,13 @@ func (p *Plan) Remove(path string, recursive bool) error {
 	}
 	p.begin(causal.ByUser)
 	p.keepParent(&n)
-	if p.spares(n.file) {
+	if p.unseen(n.file) {
 		return p.holdName(&n, nil)
 	}
 	var victims, going []*Version
 	for i := range n.file.parts {
-		if f := &n.file.parts[i]; p.leads(f) && (!n.file.copy || len(f.otherNames()) > 0) {
-			p.separate(f) // It may live on under another name, here or elsewhere, and keeps its id.
+		if f := &n.file.parts[i]; p.leads(f) && !n.file.copy {
+			p.separate(f) // It may live on under another name elsewhere, and keeps its id.
 		}
 		victims, going = append(victims, p.unlink(&n.file.parts[i])...), append(going, n.file.parts[i].bodies...)
 	}
@@ -42,31 +42,12 @@ func (p *Plan) Remove(path string, recursive bool) error {
 
 // keepRest is called after drafting the removal of some sides of conflicts.
 func (p *Plan) keepRest() {
-	var files []FileID
-	for len(p.parted) > 0 {
-		f, names := p.parted[0], p.parted[0].meta.Names()
-		p.parted = slices.DeleteFunc(p.parted, func(same part) bool {
-			if same.bodies[0].Dot != f.bodies[0].Dot {
-				return false
-			}
-			names = slices.DeleteFunc(names, func(l Link) bool { return l == same.at })
-			return true
-		})
-		if len(names) > 0 { // Under its other names it stays, as a file of its own.
-			side := f
-			side.meta.setNames(names)
-			p.keepPlaces(&side.meta, f.bodies)
-			p.setApart(&side)
-		} else if len(f.otherNames()) > 0 {
-			p.strike(f.bodies)
-		}
-		if !slices.Contains(files, f.meta.File) {
-			files = append(files, f.meta.File)
+	for i, id := range p.parted {
+		if !slices.Contains(p.parted[:i], id) {
+			p.keepOtherSides(id)
 		}
 	}
-	for _, id := range files { // Only now is it known which of its sides are left.
-		p.keepOtherSides(id)
-	}
+	p.parted = nil
 }
 
 // keepOtherSides has what the drafts leave of a file keep the names and attributes
@@ -114,16 +95,8 @@ func (p *Plan) takeAlong(touches, h heads) {
 	}
 }
 
-// linkedFile is a file with several names, of which some are being deleted.
-type linkedFile struct {
-	seen  heads
-	names []Link
-}
-
 // deleteDir deletes all that is under g, children first.
 func (p *Plan) deleteDir(g group) (err error) {
-	linked := map[FileID]*linkedFile{}
-	var met []*linkedFile
 	var walk func(group)
 	var dirs []*Version
 	walked := map[*dir]bool{}
@@ -137,20 +110,12 @@ func (p *Plan) deleteDir(g group) (err error) {
 			s := p.t.slot(g, name)
 			p.strike(s.holds)
 			for _, f := range s.files {
-				if p.spares(f) {
+				if p.unseen(f) {
 					err = cmp.Or(err, p.holdName(&node{in: g, name: name, slot: s}, nil))
 					continue
 				}
 				for _, part := range f.parts {
-					id := part.meta.File
-					if len(part.meta.extra().Links) == 0 {
-						p.strike(slices.Concat(part.bodies, part.tweaks))
-						continue
-					} else if linked[id] == nil { // What becomes of it is decided from all its names.
-						linked[id] = &linkedFile{seen: p.t.headsOf(id)}
-						met = append(met, linked[id])
-					}
-					linked[id].names = append(linked[id].names, part.at)
+					p.strike(slices.Concat(part.bodies, part.tweaks))
 				}
 			}
 		}
@@ -162,35 +127,9 @@ func (p *Plan) deleteDir(g group) (err error) {
 		}
 	}
 	walk(g)
-	for _, f := range met {
-		p.pause()
-		err = cmp.Or(err, p.unlinkAll(f))
-	}
 	for _, v := range dirs {
 		p.pause()
 		p.strike(heads{v})
-	}
-	return err
-}
-
-func (p *Plan) unlinkAll(f *linkedFile) (err error) {
-	h := p.t.headsOf(f.seen[0].File)
-	if bodies := h.bodies(); bodies == nil || !bodies[0].Kind.hasBody() {
-		return nil
-	}
-	parts := new(slot).addParts(nil, h, f.names[0])
-	now := &parts[0]
-	m := now.meta
-	switch left := slices.DeleteFunc(m.Names(), func(l Link) bool { return slices.Contains(f.names, l) }); {
-	case len(left) > 0:
-		now.relink(&m, left)
-		p.tweak(m, Move, now.bodies, now.tweaks)
-	case slices.ContainsFunc(parts, func(side part) bool { return p.unseen(file{parts: []part{side}}) }):
-		for _, l := range m.Names() {
-			err = cmp.Or(err, p.holdName(new(p.t.child(p.t.group(p.t.dir(l.Parent)), l.Name)), nil))
-		}
-	default:
-		p.strike(f.seen)
 	}
 	return err
 }

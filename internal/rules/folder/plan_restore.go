@@ -53,8 +53,8 @@ func (p *Plan) putBack(path string, e *Entry) error {
 	return p.Put(path, Write{Content: e.Content, Target: e.Target(), Attrs: attrs})
 }
 
-// undeleteName brings back versions that were deleted from n together, with their other names under top.
-func (p *Plan) undeleteName(n *node, top group, past []*Version) bool {
+// undeleteName brings back versions that were deleted from n together.
+func (p *Plan) undeleteName(n *node, past []*Version) bool {
 	all := sides(past)
 	if len(all) == 0 {
 		return false
@@ -63,7 +63,7 @@ func (p *Plan) undeleteName(n *node, top group, past []*Version) bool {
 	}
 	p.tell(Undone{Path: p.t.linkPath(n.link()), Action: Restored})
 	asItWas := n.slot.files == nil && n.slot.holds == nil && !slices.ContainsFunc(all, func(s side) bool {
-		return p.livesElsewhere(s.File, n) || !slices.Contains(s.meta.Names(), s.at) || len(p.freeNames(&s.meta, top)) < len(s.meta.Names())
+		return p.livesElsewhere(s.File, n) || s.meta.link() != s.at
 	})
 	if asItWas {
 		for _, s := range all {
@@ -77,6 +77,7 @@ func (p *Plan) undeleteName(n *node, top group, past []*Version) bool {
 		for i := first; i < len(p.Drafts); i++ {
 			p.Drafts[i].Replaces, p.Drafts[i].Cuts, p.Drafts[i].gists = nil, nil, nil
 			p.Drafts[i].adopt()
+			p.Drafts[i].setName(p.Drafts[i].link()) // Any further names have histories of their own.
 		}
 		return true
 	}
@@ -86,11 +87,11 @@ func (p *Plan) undeleteName(n *node, top group, past []*Version) bool {
 		if p.livesElsewhere(m.File, n) {
 			m.File = FileID(s.ID[:])
 		}
-		if m.setNames(append([]Link{n.link()}, slices.DeleteFunc(p.freeNames(&m, top), func(l Link) bool { return l == s.at })...)); i == 0 {
+		if m.setName(n.link()); i == 0 {
 			victims = n.claim(&m, nil)
 			rank = m.Rank
 		} else {
-			m.setRank(rank - 1)
+			m.Rank = rank - 1
 		}
 		m.SetOrigin(s.inPlace())
 		m.adopt()
@@ -112,13 +113,6 @@ func (p *Plan) noteRevived(m *Meta) {
 		p.revived = map[FileID][]Link{}
 	}
 	p.revived[m.File] = append(p.revived[m.File], m.Names()...)
-}
-
-// freeNames returns those of m's names that are under top, and that nothing has.
-func (p *Plan) freeNames(m *Meta, top group) []Link {
-	return slices.DeleteFunc(m.Names(), func(l Link) bool {
-		return !p.t.isUnder(l, top) || p.t.reserves(p.t.group(p.t.dirs[l.Parent]), l.Name)
-	})
 }
 
 // bringBack writes past versions of one file or directory again, in place of victims. Each

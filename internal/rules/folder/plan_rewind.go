@@ -85,7 +85,7 @@ func distinct(all []side) (out []side) {
 	var held int16
 	for _, s := range all {
 		if held > 0 && held > s.meta.Rank {
-			s.meta.setRank(asideRank)
+			s.meta.Rank = asideRank
 		}
 		if s.Kind == Deleted {
 			held = max(held, s.Rank)
@@ -170,7 +170,7 @@ func (s slot) versions() []*Version {
 func (r *rewinding) removeFiles(path string, g group, name string) bool {
 	files := r.t.named(g, name)
 	for _, f := range files {
-		if _, unknown := r.then.unknown[f.parts[0].meta.File]; unknown || r.spares(f) {
+		if _, unknown := r.then.unknown[f.parts[0].meta.File]; unknown || r.unseen(f) {
 			return false
 		}
 	}
@@ -200,13 +200,13 @@ func (r *rewinding) putFile(path string, now slot, at Link, was []side) {
 	}
 	for i, s := range slices.Backward(was) {
 		m, victims := s.meta, []*Version(nil)
-		m.setNames([]Link{at})
+		m.setName(at)
 		if i > 0 || m.Rank == asideRank {
-			m.setRank(asideRank)
+			m.Rank = asideRank
 			m.SetOrigin(s.inPlace())
 			m.adopt()
 		} else {
-			m.setRank(0)
+			m.Rank = 0
 		}
 		if i == 0 {
 			victims = now.versions()

@@ -15,9 +15,8 @@ import (
 func (p *Plan) StandBy(old *Entry, step time.Duration, by circle.DeviceID, tag string) {
 	d := &p.Drafts[p.Subject]
 	at, id := old.Version.standsAt()
-	if d.SetOrigin(&Origin{ID: id, Stand: &Stand{tag, by, at + int64(step)}}); d.extra().Links == nil {
-		d.Rank = old.Rank
-	}
+	d.SetOrigin(&Origin{ID: id, Stand: &Stand{tag, by, at + int64(step)}})
+	d.Rank = old.Rank
 }
 
 // StandAbove puts the subject ahead of what stands by old, even if this device's clock is slow.

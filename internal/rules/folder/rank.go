@@ -19,43 +19,6 @@ import (
 // it, since a device that knew of no conflict may move the file away and leave no deletion.
 const asideRank = math.MinInt16
 
-// A NameRank is a file's rank under one of several names. The file may have to be the
-// original under one name, and a conflict copy under another.
-type NameRank struct {
-	Name [8]byte // a hash
-	Rank int16
-}
-
-func appendNameRank(b []byte, n NameRank) []byte {
-	return binary.AppendVarint(append(b, n.Name[:]...), int64(n.Rank))
-}
-
-func readNameRank(r *compact.Reader) NameRank {
-	return NameRank{[8]byte(r.Fixed(8)), int16(r.Signed(math.MaxUint16))}
-}
-
-func (m *Meta) rankAt(l Link) int16 {
-	if ranks := m.extra().Ranks; ranks != nil {
-		name := l.hash()
-		if i := slices.IndexFunc(ranks, func(n NameRank) bool { return n.Name == name }); i >= 0 {
-			return ranks[i].Rank
-		}
-	}
-	return m.Rank
-}
-
-// isAside reports whether m has asideRank under any name.
-func (m *Meta) isAside() bool {
-	return m.Rank == asideRank || slices.ContainsFunc(m.extra().Ranks, func(n NameRank) bool { return n.Rank == asideRank })
-}
-
-// setRank gives m one rank under all its names.
-func (m *Meta) setRank(rank int16) {
-	if m.Rank = rank; m.extra().Ranks != nil {
-		m.editExtra(func(x *Extra) { x.Ranks = nil })
-	}
-}
-
 // A Stand is what orders a version among those of its rank, and names it as a conflict
 // copy. A version that is written again keeps the one that it had.
 type Stand struct {
@@ -102,9 +65,9 @@ func timeOrder(a, b *Version) int {
 // two surviving versions looks like the original.
 func nameOrder(a, b *Version) int { return cmp.Or(cmp.Compare(b.Rank, a.Rank), timeOrder(a, b)) }
 
-func (p *part) rank() int16 { return p.meta.rankAt(p.at) }
+func (p *part) rank() int16 { return p.meta.Rank }
 
-// partOrder is nameOrder under the name by which two parts were found.
+// partOrder is nameOrder for parts.
 func partOrder(a, b part) int {
 	return cmp.Or(cmp.Compare(b.rank(), a.rank()), timeOrder(a.face, b.face))
 }
@@ -119,89 +82,42 @@ func (n *node) claim(m *Meta, victims []*Version) []*Version {
 	if rank, ok := n.slot.outrank(victims); ok {
 		highest = max(highest, rank)
 	}
-	m.setRank(highest)
+	m.Rank = highest
 	return append(victims, n.slot.holds...)
 }
 
-// keepPlaces ranks m, the next version of a file, so that under each of its names it
-// stays the original or stays a copy. It takes claimed, and any name that is new to it.
-// going has its present versions.
-func (p *Plan) keepPlaces(m *Meta, going []*Version, claimed ...Link) {
-	// It has one rank wherever it leads, so that edits made apart have one order under all names.
-	behind, top := map[Link]int16{}, int16(asideRank)
-	for _, l := range m.Names() {
-		rank, leads := m.Rank, true
-		if d := p.t.dirs[l.Parent]; d != nil {
-			rank, leads = p.t.slot(p.t.group(d), l.Name).keep(m, going, slices.Contains(claimed, l))
-		}
-		if leads {
-			top = max(top, rank)
-		} else {
-			behind[l] = rank
-		}
+// keepPlace ranks m, the next version of a file, so that it stays the original or stays a copy. It
+// takes the name if take is set, or if that is new to it. going has its present versions.
+func (p *Plan) keepPlace(m *Meta, going []*Version, take bool) {
+	if d := p.t.dirs[m.Parent]; d != nil {
+		m.Rank = p.t.slot(p.t.group(d), m.Name).keep(m, going, take)
 	}
-	m.rankNames(func(l Link) int16 {
-		if rank, ok := behind[l]; ok {
-			return rank
-		}
-		return top
-	})
-}
-
-// rankNames gives m a rank under each of its names. The highest also holds for any that
-// it gets elsewhere meanwhile.
-func (m *Meta) rankNames(rankAt func(Link) int16) {
-	var ranks []NameRank
-	m.Rank = asideRank
-	for _, l := range m.Names() {
-		ranks = append(ranks, NameRank{l.hash(), rankAt(l)})
-		m.Rank = max(m.Rank, ranks[len(ranks)-1].Rank)
-	}
-	if ranks = slices.DeleteFunc(ranks, func(n NameRank) bool { return n.Rank == m.Rank }); len(ranks) == 0 {
-		ranks = nil
-	}
-	if ranks != nil || m.Extra != nil {
-		m.editExtra(func(x *Extra) { x.Ranks = ranks })
-	}
-}
-
-// ledBy returns, if m is to lead its file, those of its names that some side of the file has.
-// The sides keep one order under all names, or a write to each would reach another side.
-func (p *Plan) ledBy(m *Meta, leads bool) []Link {
-	return slices.DeleteFunc(m.Names(), func(l Link) bool {
-		d := p.t.dirs[l.Parent]
-		if d == nil || !leads {
-			return true
-		}
-		files := p.t.slot(p.t.group(d), l.Name).files
-		return files == nil || files[0].copy || files[0].parts[0].meta.File != m.File
-	})
 }
 
 // keep returns the rank nearest to m's that keeps its file's place in s, or takes the name.
-func (s slot) keep(m *Meta, going []*Version, take bool) (rank int16, leads bool) {
+func (s slot) keep(m *Meta, going []*Version, take bool) int16 {
 	own := func(p part) bool {
 		return slices.ContainsFunc(going, func(v *Version) bool { return v.File == m.File && v.Dot == p.bodies[0].Dot })
 	}
 	i := slices.IndexFunc(s.files, func(f file) bool { return slices.ContainsFunc(f.parts, own) })
 	rank, held := m.Rank, s.held()
-	if rank == asideRank { // That is its rank under another name.
+	if rank == asideRank { // That was its rank under another name.
 		rank = 0
 	}
 	switch take = take || i < 0; {
 	case !take && s.files[i].parts[slices.IndexFunc(s.files[i].parts, own)].rank() == asideRank:
-		return asideRank, false
+		return asideRank
 	case !take && !own(s.files[0].parts[0]):
-		return s.underrank(going, rank), false
+		return s.underrank(going, rank)
 	case !take && s.files[0].copy:
-		return s.files[0].parts[0].rank(), false
+		return s.files[0].parts[0].rank()
 	case held > 0:
 		rank = max(rank, held)
 	}
 	if above, rivals := s.outrank(going); rivals {
 		rank = max(rank, above)
 	}
-	return rank, true
+	return rank
 }
 
 // held returns the highest rank of the deletions that keep the name empty, or zero.
@@ -225,7 +141,7 @@ func (s slot) rivals(victims []*Version) (ranks []int16) {
 		if i := slices.IndexFunc(f.parts, func(p part) bool { return !going[p.bodies[0].Dot] }); i >= 0 {
 			p := &f.parts[i]
 			if ranks = append(ranks, p.rank()); going[p.face.Dot] { // It falls back to the rank of its edit.
-				ranks = append(ranks, p.bodies[0].rankAt(p.at))
+				ranks = append(ranks, p.bodies[0].Rank)
 			}
 		}
 	}

@@ -20,8 +20,8 @@ const (
 	pastRows      = 'p' // file id, dot: nothing
 	pastDirRows   = 'q' // directory id, dot: nothing
 	tweakRows     = 't' // file id, dot: nothing, for a past move or touch
-	droppedRows   = 'u' // directory id, name, 0, dot: nothing, if that version ends a name of a linked file
-	dropperRows   = 'U' // dot: those names
+	inodeRows     = 'l' // device id, inode: the ids of the files whose edits name it
+	unsplitRow    = 'L' // nothing: a zero, and the ids of the files that are to be split
 	cutRows       = 'c' // line: its cutMarks
 	carrierRows   = 'o' // line, number, dot: nothing
 	echoRows      = 'e' // the original's dot and check, dot: nothing
@@ -106,7 +106,7 @@ func claimsOf(h heads) (claims []claim) {
 	filed := slices.ContainsFunc(bodies, func(v *Version) bool { return v.Kind.hasBody() })
 	for _, v := range h {
 		c := claim{dot: v.Dot, hold: !filed}
-		if filed && v.isAside() {
+		if filed && (v.Rank == asideRank || v.extra().Old.Ranks != nil) {
 			c.rank = asideRank
 		} else if bodies != nil && v.Role == bodies[0].Role {
 			c.rank = v.Rank
@@ -138,6 +138,7 @@ func (t *Tree) Save(b []byte) []byte {
 			t.rows.Put(key(dirRows, d.id[:]), d.encode())
 		}
 	}
+	t.saveUnsplit()
 	pack(t.unsaved)
 	t.unsaved = nil
 	for _, s := range t.sets() {
@@ -163,6 +164,8 @@ func (t *Tree) Load(r *compact.Reader) {
 	t.tally.paused = true
 	t.loadDirs()
 	t.loadReturns()
+	t.loadUnsplit()
+	t.hasInodes = t.hasRows(string(inodeRows))
 	t.order = r.Uvarint()
 	t.tally = tally{counts: counts{int(r.Uvarint()), int(r.Uvarint())}}
 	t.tally.stale = len(compact.ReadList(r, readLink)) > 0 || stale

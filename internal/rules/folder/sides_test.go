@@ -5,25 +5,6 @@ import (
 	"time"
 )
 
-// Both sides of the conflict lose a name in one change, and the link must not outlive them.
-func TestRenamingALinkedCopyOverItsFilesOtherNameLeavesNoGhost(t *testing.T) {
-	a, b := pair(t, "f")
-	a.put("f", "older")
-	a.link("f", "g")
-	b.wait(time.Minute)
-	b.chmod("f", 0o600)
-	b.put("f", "newer")
-	meet(a, b)
-	a.move(a.At(DirID{}).CopiesOf("g")[0].Path, "f")
-	meet(a, b)
-	for _, d := range []*device{a, b} {
-		d.wantText("f", "older")
-		if d.wantText("g", "newer"); d.At(DirID{}).CopiesOf("g") != nil {
-			t.Errorf("the copy that was renamed is still there: %q", d.listing())
-		}
-	}
-}
-
 func TestEditKeepsACopyThatOnlyARenameHasKept(t *testing.T) {
 	a, b := pair(t, "f")
 	c := newDevice(t, "C")

@@ -16,6 +16,9 @@ func (t *naming) Source(d *Draft) causal.Dot {
 	for _, ref := range d.Replaces {
 		candidates = append(candidates, t.Named(ref))
 	}
+	if said := d.Field(inodeTag); len(said) == inodeSize {
+		candidates = append(candidates, t.linkedEdit(&d.Meta, t.hooks.Self, Inode(said)))
+	}
 	for _, v := range slices.Backward(candidates) {
 		if v != nil && v.Role == Edit && v.Content == d.Content {
 			return v.Dot

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
 
@@ -16,9 +15,6 @@ type Stray struct {
 	Body *Version
 	// in is the directory that had it.
 	in *strayDir
-	// first is the path of the first of its names, and whole has them in their order.
-	first string
-	whole *Meta
 	// mate is the version that gave its mate's bytes, if it had one: see mateOf.
 	mate *Version
 }
@@ -38,7 +34,7 @@ func (t *naming) Strays() (strays []Stray) {
 		for _, name := range t.fileNames(g) {
 			for _, f := range t.slot(g, name).files {
 				f.copy = false
-				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.linkPath(f.parts[0].meta.link()), &f.parts[0].meta, t.bodyOfMate(g, name)})
+				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.bodyOfMate(g, name)})
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -90,7 +86,7 @@ func (p *Plan) Recall(s Stray, next *Version, now int64) error {
 		return nil
 	}
 	m.File = next.File
-	m.setNames([]Link{next.link()})
+	m.setName(next.link())
 	p.Drafts = append(p.Drafts, Draft{Meta: m, Firm: true})
 	return m.Validate()
 }
@@ -99,8 +95,8 @@ func (p *Plan) Recall(s Stray, next *Version, now int64) error {
 // or of the nearest directory above it, if those have been moved here.
 func (p *Plan) whereabouts(s *Stray) (View, string) {
 	if h := p.t.headsOf(s.File); !s.IsDir() && h.bodies() != nil {
-		if now := h.merge(); now.moves > s.Moves && !slices.Contains(now.names, s.link()) {
-			return p.t.At(now.names[0].Parent), now.names[0].Name
+		if now := h.merge(); now.moves > s.Moves && now.name != s.link() {
+			return p.t.At(now.name.Parent), now.name.Name
 		}
 	}
 	return p.ownPlace(s)
@@ -127,16 +123,25 @@ func (p *Plan) enterOrMake(g group, name string) (group, error) {
 	return p.makeDir(g, name, Attrs{}, nil)
 }
 
-// NameAgain gives a stray's name to its file in this folder, if that name is free and would have
-// outlasted all that has been done to the file here. The file keeps its other names and its bytes.
-func (p *Plan) NameAgain(s Stray) error {
+// NameAgain is for a stray that was renamed, and whose content is not here. It copies the stray's file in
+// this folder to the new name, if that is free and would have outlasted all that has been done to the file.
+// synced says whether an edit's content is safe elsewhere.
+func (p *Plan) NameAgain(s Stray, synced func(*Version) bool) error {
 	h := p.t.headsOf(s.File)
 	if !s.Kind.hasBody() || h.bodies() == nil || !h.bodies()[0].Kind.hasBody() {
 		return nil
 	}
-	move, names := *s.Version, h.names()
-	move.Meta, move.Role = *s.whole, Move
-	if slices.Contains(names, s.link()) || !slices.Contains(append(slices.Clip(h), &move).names(), s.link()) {
+	move, now := *s.Version, h.merge().name
+	move.Meta = s.Meta
+	if now == s.link() || append(slices.Clip(h), &move).most(moves) != &move {
+		return nil
+	}
+	leader := slices.MinFunc(new(slot).addParts(nil, h, now), partOrder)
+	m := leader.meta
+	m.File, m.Rank = splitID(s.File, s.link()), 0
+	m.setName(s.link())
+	m = carrier(s.Version, m)
+	if p.t.Knows(m.Extra.Origin) {
 		return nil
 	}
 	view, path := p.ownPlace(&s)
@@ -144,12 +149,9 @@ func (p *Plan) NameAgain(s Stray) error {
 	if err != nil || n.sub != nil || n.slot.files != nil || n.slot.holds != nil || n.isFile() {
 		return err
 	}
-	leader := slices.MinFunc(new(slot).addParts(nil, h, names[0]), partOrder)
-	if err := p.addName(&leader, &n); err != nil {
-		return err
-	}
-	p.Drafts[p.Subject].SetOrigin(s.Version.asOrigin())
-	return nil
+	m.setName(n.link())
+	p.Drafts = append(p.Drafts, Draft{Meta: m, Firm: synced(leader.bodies[0])})
+	return m.Validate()
 }
 
 // Beside puts a stray where its file or directory now is, making parents, and replacing
@@ -157,7 +159,7 @@ func (p *Plan) NameAgain(s Stray) error {
 // there in a version that is held, or if the folder has had the stray before.
 func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 	m := carrier(s.Body, s.Meta)
-	if o := s.Body.carried(); o != nil && p.t.Knows(o) || p.t.Knows(m.Extra.Origin) && len(s.Names()) == 1 || s.IsDir() && p.t.Lists(s.Dir) {
+	if o := s.Body.carried(); o != nil && p.t.Knows(o) || p.t.Knows(m.Extra.Origin) || s.IsDir() && p.t.Lists(s.Dir) {
 		return nil
 	}
 	view, path := p.whereabouts(&s)
@@ -175,22 +177,10 @@ func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 	if !n.isFile() && p.t.overrides(&s, &n) {
 		rank = asideRank
 	}
-	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.first)))
-	if h := p.t.headsOf(FileID(id[:])); len(h.bodies()) == 1 { // It has come back under another of its names.
-		merged := h.merge()
-		if _, lost := h.unlinked()[at.hash()]; lost || slices.Contains(merged.names, at) { // And under this one too.
-			return nil
-		}
-		m, _ = merged.describe(h.bodies()[0])
-		m.Role = Move
-		m.setNames(append(m.Names(), at))
-		m.editExtra(func(x *Extra) { x.Ranks = append(slices.Clip(x.Ranks), NameRank{at.hash(), rank}) })
-		p.Drafts[p.draft(&m, merged.tweaks)].Needs = []causal.Dot{h.bodies()[0].Dot}
-		return m.Validate()
-	}
+	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.Path)))
 	m.File = FileID(id[:])
-	m.setNames([]Link{at})
-	m.setRank(rank)
+	m.setName(at)
+	m.Rank = rank
 	p.draft(&m, nil)
 	return m.Validate()
 }

@@ -124,10 +124,10 @@ func TestRestoreGivesBackTheCopyOfAFileThatWasLinkedApart(t *testing.T) {
 	b.put("d/a", "B")
 	meet(a, b)
 	entries, before := walk(t, a.Tree, "d"), summary(walk(t, a.Tree, ""), shortPath)
-	for _, i := range []int{1, 0, 3, 2} { // Each copy goes before its file.
+	for _, i := range []int{1, 0, 2} { // The copy goes before its file.
 		a.remove(entries[i].Path)
 	}
 	a.remove("d")
-	a.restoreWithLinks("d")
+	a.restore("d", "")
 	a.want(before...)
 }

@@ -12,6 +12,8 @@ import (
 
 // Hooks tie a Tree to its owner. None may change the Tree, and any may be nil.
 type Hooks struct {
+	// Self is the device whose hard links count.
+	Self circle.DeviceID
 	// DeviceName names conflict copies.
 	DeviceName func(circle.DeviceID) string
 	// Forgotten reports whether a checkpoint says that a version is replaced.
@@ -35,6 +37,7 @@ func NewTree(rows *table.Table, hooks Hooks) *Tree {
 	t := new(Tree)
 	t.rows, t.hooks, t.now, t.root = rows, hooks, 1, t.newDir(DirID{})
 	t.crowd, t.lingering, t.returns = MaxCrowd, map[causal.Dot]bool{}, returns{}
+	t.unsplit = map[FileID]bool{}
 	t.dirs = map[DirID]*dir{{}: t.root}
 	return t
 }
@@ -188,7 +191,6 @@ func (t *records) makeStub(v *Version) {
 	if v.isEcho() {
 		t.forgetEcho(v)
 	}
-	t.forgetDropped(v)
 	t.forgetHeir(v)
 	if t.hooks.Expired != nil {
 		t.hooks.Expired(v)

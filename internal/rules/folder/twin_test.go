@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -173,7 +172,7 @@ func wildVersions(data []byte) (all []Version) {
 			v.Strike, v.Meta = true, Meta{}
 		case File:
 			if v.Content = ref(fmt.Sprint(b[7] % 3)); b[6] > 200 {
-				v.Extra = &Extra{Links: []Link{{DirID{15: b[6] % 6}, "c"}}}
+				v.Extra = &Extra{Old: OldNames{Further: []Link{{DirID{15: b[6] % 6}, "c"}}}}
 			}
 			fallthrough
 		default:
@@ -234,134 +233,48 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 	from, to, op := pick(), pick(), rng.IntN(11)
 	source, _ := d.Lookup(from)
 	target, _ := d.Lookup(to)
-	var allow allowances
+	merge := func() { // A copy shows as one with a file that takes its bytes to the name.
+		for _, e := range before {
+			if e.ConflictOf == to && e.Content == source.Content {
+				delete(want, e.Path)
+			}
+		}
+	}
 	err := d.try(func(p *Plan) error {
 		switch {
 		case op < 3:
-			for _, e := range before { // Each name of the file gets the new bytes.
-				if len(target.Names()) > 1 && e.File == target.File && e.Content == target.Content {
-					if want[e.Path] = text; e.Path != to {
-						allow.parting(d, &e, textOf(&e.Meta))
-					}
-				} else if e.Content == target.Content && slices.Contains(d.filesAt(e.Path), target.File) {
-					allow.parting(d, &e, text)
-				}
-			}
 			want[to] = text
-			allow.retagging(d, before, to)
-			return p.Put(to, Write{Content: ref(text)})
+			if target.Links = d.LinksOf(&target); target.Links == nil {
+				return p.Put(to, Write{Content: ref(text)})
+			}
+			for _, name := range target.Links.Names {
+				want[d.linkPath(name.Link)] = text
+			}
+			return p.PutThrough(to, Write{Content: ref(text), Base: &target})
 		case op < 5:
 			want[to] = ""
 			return p.Mkdir(to, Attrs{}, false)
 		case op < 7 && from != to:
-			// Two names of one file are left alone.
-			if source.Kind != File || source.File != target.File || source.ConflictOf != "" || target.ConflictOf != "" {
-				carry(from, to)
-			}
-			allow.merging(before, &source, to)
-			allow.retagging(d, before, from, to)
+			carry(from, to)
+			merge()
 			return p.Rename(from, to, RenameOptions{})
 		case op == 8:
 			want[to] = want[from]
-			allow.merging(before, &source, to)
+			merge()
 			return p.Link(from, to, nil)
 		case op > 8:
-			allow.retagging(d, before, to)
-			return p.SetAttrs(to, Attrs{Mode: new(rng.Uint32N(8))})
+			return p.SetAttrsThrough(to, Attrs{Mode: new(rng.Uint32N(8))})
 		}
 		carry(from, "")
-		for _, e := range before { // A file that only a move keeps becomes an edit when it loses a name.
-			if e.Path == from || strings.HasPrefix(e.Path, from+"/") && e.Kind == File && d.headsOf(e.File).bodies()[0].Role == Move {
-				allow.retagging(d, before, e.Path)
-			}
-		}
 		return p.Remove(from, true)
 	})
 	got := map[string]string{}
 	for _, e := range walk(d, d.Tree, "") {
 		got[e.Path] = textOf(&e.Meta)
 	}
-	if err == nil && !allow.explain(maps.Clone(got), maps.Clone(want)) {
+	if err == nil && !maps.Equal(got, want) {
 		d.Fatalf("operation %d from %q to %q left\n%q, want\n%q, after\n%s", op, from, to, got, want, d.story())
 	}
-}
-
-// allowances are the ways in which one change may differ from what it would do to a disk. Each
-// is for a path that it names beforehand.
-type allowances struct{ merged, retagged, parted []string }
-
-// merging allows the copy of a name to go whose bytes a file takes there, since the two show as one.
-func (a *allowances) merging(before []Entry, source *Entry, to string) {
-	for _, e := range before {
-		if e.ConflictOf == to && e.Content == source.Content {
-			a.merged = append(a.merged, e.Path)
-		}
-	}
-}
-
-// retagging allows a new tag to the linked copies that a change at some paths writes again, by
-// another of their names. A copy is named after its version.
-func (a *allowances) retagging(d *device, before []Entry, paths ...string) {
-	for _, changed := range before {
-		if changed.IsDir() || !slices.Contains(paths, changed.Path) {
-			continue
-		}
-		for _, e := range before {
-			if e.ConflictOf != "" && e.Content == changed.Content && slices.ContainsFunc(d.filesAt(e.Path), func(id FileID) bool {
-				return slices.Contains(d.filesAt(changed.Path), id)
-			}) {
-				a.retagged = append(a.retagged, e.Path)
-			}
-		}
-	}
-}
-
-// parting allows one more copy beside a name of an edited file, if another file showed as one with it there.
-func (a *allowances) parting(d *device, e *Entry, text string) {
-	if len(d.filesAt(e.Path)) > 1 {
-		a.parted = append(a.parted, cmp.Or(e.ConflictOf, e.Path)+"="+text)
-	}
-}
-
-// filesAt returns the files that show as one at a path.
-func (d *device) filesAt(path string) (ids []FileID) {
-	n, _ := d.At(DirID{}).existing(path)
-	for _, p := range n.file.parts {
-		ids = append(ids, p.meta.File)
-	}
-	return ids
-}
-
-var copyTag = regexp.MustCompile(` \(conflict from \w+ \w{8}( \d)?\)$`)
-
-// explain reports whether the allowances cover every difference. It uses up both maps.
-func (a *allowances) explain(got, want map[string]string) bool {
-	for path, text := range want {
-		if same, ok := got[path]; ok && same == text {
-			delete(got, path)
-			delete(want, path)
-		}
-	}
-	// takeCopy accounts for a copy that was not wanted, by its file's path and its text.
-	takeCopy := func(of string) bool {
-		for path, text := range got {
-			if copyTag.MatchString(path) && copyTag.ReplaceAllString(path, "")+"="+text == of {
-				delete(got, path)
-				return true
-			}
-		}
-		return false
-	}
-	for path, text := range want {
-		retagged := slices.Contains(a.retagged, path) && takeCopy(copyTag.ReplaceAllString(path, "")+"="+text)
-		if !retagged && !slices.Contains(a.merged, path) {
-			return false
-		}
-	}
-	for _, of := range a.parted {
-		takeCopy(of)
-	}
-	return len(got) == 0
 }
 
 func TestUndoOfRandomChanges(t *testing.T) {
@@ -430,27 +343,5 @@ func TestHonestDevicesInAnyOrder(t *testing.T) {
 			meet(devices...)
 			checkOrders(t, rng, devices[0].log)
 		})
-	}
-}
-
-func TestAllowancesCoverOnlyWhatTheyName(t *testing.T) {
-	const old, retagged = "f (conflict from A 00000000)", "f (conflict from A 11111111)"
-	for _, c := range []struct {
-		allow     allowances
-		got, want map[string]string
-		explained bool
-	}{
-		{allowances{retagged: []string{old}}, map[string]string{retagged: "x"}, map[string]string{old: "x"}, true},
-		{allowances{retagged: []string{old}}, map[string]string{retagged: "y"}, map[string]string{old: "x"}, false},
-		{allowances{retagged: []string{old}}, map[string]string{"f": "x"}, map[string]string{old: "x"}, false},
-		{allowances{retagged: []string{"g"}}, map[string]string{retagged: "x"}, map[string]string{old: "x"}, false},
-		{allowances{merged: []string{old}}, nil, map[string]string{old: "x"}, true},
-		{allowances{merged: []string{old}}, nil, map[string]string{retagged: "x"}, false},
-		{allowances{parted: []string{"f=x"}}, map[string]string{old: "x"}, nil, true},
-		{allowances{parted: []string{"f=x"}}, map[string]string{old: "x", retagged: "x"}, nil, false},
-	} {
-		if c.allow.explain(maps.Clone(c.got), maps.Clone(c.want)) != c.explained {
-			t.Errorf("%+v", c)
-		}
 	}
 }

@@ -176,7 +176,7 @@ func (u *undeletion) revive(g group) {
 			continue
 		}
 		past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() || !u.swept(v) })
-		if len(past) > 0 && u.undeleteName(&n, u.top, t.deletedWith(t.lastGone(past), past)) {
+		if len(past) > 0 && u.undeleteName(&n, t.deletedWith(t.lastGone(past), past)) {
 			u.found = true
 		} else if sides(t.lastDeleted(g, name)) != nil {
 			u.tell(Undone{Path: t.linkPath(n.link()), Action: LeftOut})

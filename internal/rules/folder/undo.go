@@ -435,11 +435,7 @@ func (u *undo) restore(lost, bad, good heads) {
 			return
 		}
 	} else {
-		u.bringBack(lost, bad, false, func(m *Meta) {
-			if rank := newcomers.underrank(bad, max(m.rankAt(at), above)); rank != m.rankAt(at) {
-				m.setRank(rank)
-			}
-		})
+		u.bringBack(lost, bad, false, func(m *Meta) { m.Rank = newcomers.underrank(bad, max(m.Rank, above)) })
 	}
 	u.holdAgain(&shown[0].meta, shown[0].by.order)
 	u.noteReturn(&shown[0].meta, slices.Concat(bad, good))

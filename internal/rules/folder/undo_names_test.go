@@ -42,13 +42,3 @@ func TestSecondUndoTellsATouchFromItsEdit(t *testing.T) {
 	a.undo(thief, since)
 	a.wantText("g", "kept")
 }
-
-func TestRenameTakesANameThatALinkMadeApartHasGivenToo(t *testing.T) {
-	a, b := pair(t, "f")
-	a.move("f", "g")
-	b.link("f", "g")
-	b.put("f", "edited")
-	meet(a, b)
-	a.move("g", "h")
-	a.want("h=edited")
-}

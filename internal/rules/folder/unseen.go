@@ -28,9 +28,6 @@ func (p *Plan) unseen(f file) bool {
 	return earlier
 }
 
-// spares reports whether f must stay, because taking its name would drop bytes that are unseen.
-func (p *Plan) spares(f file) bool { return p.unseen(f) && len(f.parts[0].otherNames()) == 0 }
-
 // Writer returns the device that gave a file its bytes, where e's Author may only have renamed or
 // touched it, or have moved a conflict copy over it. It is zero for another copy of this device.
 func (w View) Writer(e *Entry) circle.DeviceID {

@@ -36,30 +36,21 @@ func TestNoChangeDropsAVersionForWhichAnEarlierStandsIn(t *testing.T) {
 	mv := func(from, to string) step { return func(p *Plan) error { return p.Rename(from, to, RenameOptions{}) } }
 	const kept = "d/f~B=unseen"
 	for name, c := range map[string]struct {
-		link  string
 		steps []step
 		want  []string
 	}{
-		"rm":                {"", []step{rm("d/f")}, []string{kept}},
-		"rm -r":             {"", []step{rm("d")}, []string{kept}},
-		"put":               {"", []step{put("d/f")}, []string{"d/f=mine", kept}},
-		"rm and put":        {"", []step{rm("d/f"), put("d/f")}, []string{"d/f=mine", kept}},
-		"mv over":           {"", []step{put("new"), mv("new", "d/f")}, []string{"d/f=mine", kept}},
-		"mv away":           {"", []step{mv("d/f", "d/g")}, []string{"d/g=unseen"}},
-		"vim":               {"", []step{mv("d/f", "d/f~"), put("d/f"), rm("d/f~")}, []string{"d/f=mine", kept}},
-		"emacs":             {"", []step{mv("d/f", "d/f~"), put("d/f")}, []string{"d/f=mine", "d/f~=old", kept}},
-		"restore":           {"", []step{func(p *Plan) error { return p.Restore("d/f", "") }}, []string{"d/f=old", kept}},
-		"rm of one name":    {"g", []step{rm("d/f")}, []string{"g=unseen"}},
-		"mv over one name":  {"g", []step{put("new"), mv("new", "d/f")}, []string{"d/f=mine", "g=unseen"}},
-		"rm of each name":   {"g", []step{rm("g"), rm("d/f")}, []string{kept}},
-		"rm -r of each one": {"d/g", []step{rm("d")}, []string{kept, "d/g~B=unseen"}},
+		"rm":         {[]step{rm("d/f")}, []string{kept}},
+		"rm -r":      {[]step{rm("d")}, []string{kept}},
+		"put":        {[]step{put("d/f")}, []string{"d/f=mine", kept}},
+		"rm and put": {[]step{rm("d/f"), put("d/f")}, []string{"d/f=mine", kept}},
+		"mv over":    {[]step{put("new"), mv("new", "d/f")}, []string{"d/f=mine", kept}},
+		"mv away":    {[]step{mv("d/f", "d/g")}, []string{"d/g=unseen"}},
+		"vim":        {[]step{mv("d/f", "d/f~"), put("d/f"), rm("d/f~")}, []string{"d/f=mine", kept}},
+		"emacs":      {[]step{mv("d/f", "d/f~"), put("d/f")}, []string{"d/f=mine", "d/f~=old", kept}},
+		"restore":    {[]step{func(p *Plan) error { return p.Restore("d/f", "") }}, []string{"d/f=old", kept}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a, b, do := behind(t, func(a *device) {
-				if c.link != "" {
-					a.link("d/f", c.link)
-				}
-			}, "d/f")
+			a, b, do := behind(t, func(*device) {}, "d/f")
 			for _, s := range c.steps {
 				do(s)
 			}

@@ -72,8 +72,7 @@ type Meta struct {
 	Name   string
 	Dir    DirID  // a directory's own id
 	File   FileID // that of any other kind
-	// Moves and Touches count the changes of name and of attributes so far. A further
-	// name changes none.
+	// Moves and Touches count the changes of name and of attributes so far.
 	Moves, Touches uint32
 	// Content is a File's bytes.
 	Content content.Ref
@@ -83,14 +82,12 @@ type Meta struct {
 
 // Extra is the part of Meta that few versions have.
 type Extra struct {
-	Target   string // a Symlink's
-	Xattrs   map[string][]byte
-	Links    []Link // a file's further names
-	Unlinked []Unlinked
-	Ranks    []NameRank // for the names under which Meta.Rank does not hold
-	Origin   *Origin
-	Cuts     []Cut
-	Fields   map[Tag]string
+	Target string // a Symlink's
+	Xattrs map[string][]byte
+	Old    OldNames
+	Origin *Origin
+	Cuts   []Cut
+	Fields map[Tag]string
 }
 
 var noExtra Extra
@@ -108,7 +105,7 @@ func (m *Meta) editExtra(edit func(*Extra)) {
 	if edit(&x); len(x.Xattrs) == 0 {
 		x.Xattrs = nil
 	}
-	if m.Extra = nil; x.Target != "" || x.Origin != nil || len(x.Xattrs)+len(x.Links)+len(x.Unlinked)+len(x.Ranks)+len(x.Cuts)+len(x.Fields) > 0 {
+	if m.Extra = nil; x.Target != "" || x.Origin != nil || !x.Old.empty() || len(x.Xattrs)+len(x.Cuts)+len(x.Fields) > 0 {
 		m.Extra = new(x)
 	}
 }
@@ -119,21 +116,14 @@ func (m *Meta) Target() string { return m.extra().Target }
 // Xattrs returns the extended attributes, which the caller must not change.
 func (m *Meta) Xattrs() map[string][]byte { return m.extra().Xattrs }
 
-// Names returns all the names of a file, of which Parent and Name are the first.
-func (m *Meta) Names() []Link { return append([]Link{m.link()}, m.extra().Links...) }
-
 func (m *Meta) link() Link { return Link{m.Parent, m.Name} }
 
-// setNames leaves out any name that is given twice.
-func (m *Meta) setNames(names []Link) {
-	var further []Link
-	for i, l := range names {
-		if i > 0 && !slices.Contains(names[:i], l) {
-			further = append(further, l)
-		}
+// setName makes l the only name of m.
+func (m *Meta) setName(l Link) {
+	m.Parent, m.Name = l.Parent, l.Name
+	if !m.extra().Old.empty() {
+		m.editExtra(func(x *Extra) { x.Old = OldNames{} })
 	}
-	m.Parent, m.Name = names[0].Parent, names[0].Name
-	m.editExtra(func(x *Extra) { x.Links = further })
 }
 
 // An object is a file or a directory. One of each may have the same id.

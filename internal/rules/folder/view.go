@@ -27,6 +27,8 @@ type Entry struct {
 	Version *Version
 	// Ignored says that it stays on this device. A Tree never sets it.
 	Ignored bool
+	// Links is set if it has hard links on this device. A Tree leaves that to LinksOf.
+	Links *Links
 }
 
 // IsDir reports whether e is a directory.
@@ -42,13 +44,9 @@ func NewEntry(v *Version, m Meta, path string) Entry {
 	return e
 }
 
-// entry has the name by which the file was found first among its Names.
 func (f file) entry(dirPath string) Entry {
 	p := &f.parts[0]
 	e := NewEntry(p.face, p.meta, joinPath(dirPath, f.name))
-	if e.link() != p.at {
-		e.setNames(append([]Link{p.at}, p.otherNames()...))
-	}
 	if f.copy {
 		e.Name, e.ConflictOf = f.name, joinPath(dirPath, p.at.Name)
 		if o := p.face.extra().Origin; o != nil && o.Stand != nil {
@@ -56,10 +54,6 @@ func (f file) entry(dirPath string) Entry {
 		}
 	}
 	return e
-}
-
-func (p *part) otherNames() []Link {
-	return slices.DeleteFunc(p.meta.Names(), func(l Link) bool { return l == p.at })
 }
 
 func (g group) entry(path string) Entry {
@@ -212,7 +206,7 @@ func (t *naming) Path(v *Version) string {
 			return t.linkPath(at) // Naming the copies for each of a crowd would take too long.
 		}
 		for _, f := range t.named(g, at.Name) {
-			if slices.ContainsFunc(f.parts, func(p part) bool { return p.meta.File == v.File && p.meta.body() == v.body() }) {
+			if slices.ContainsFunc(f.parts, func(p part) bool { return p.bodies[0].File == v.File && p.meta.body() == v.body() }) {
 				at.Name = f.name
 			}
 		}

@@ -86,3 +86,9 @@ func (t *naming) LastPathOf(o Object) (string, bool) {
 	}
 	return "", false
 }
+
+// isUnder reports whether a name is in one of top's directories, or below.
+func (t *naming) isUnder(l Link, top group) bool {
+	d := t.dirs[l.Parent]
+	return d != nil && slices.ContainsFunc(top, func(up *dir) bool { return d.depth() >= up.depth() && d.ancestor(up.depth()) == up })
+}

@@ -36,11 +36,13 @@ func nameOf(id circle.DeviceID) string { return strings.TrimRight(string(id[:]),
 func newTree() *Tree { return NewTree(table.New(table.Config{}), Hooks{DeviceName: nameOf}) }
 
 func newDevice(tb testing.TB, name string) *device {
-	return &device{
+	d := &device{
 		TB: tb, id: newID(name), Tree: newTree(), rand: rand.NewChaCha8(sha256.Sum256([]byte(name))),
 		clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
 		has:   map[VersionID]bool{},
 	}
+	d.hooks.Self = d.id
+	return d
 }
 
 func newID(name string) (id circle.DeviceID) {
@@ -70,6 +72,7 @@ func textOf(m *Meta) string { return strings.TrimRight(string(m.Content.Key[:]),
 func (d *device) wait(span time.Duration) { d.clock += int64(span) }
 
 func (d *device) try(fn func(*Plan) error) error {
+	d.split()
 	p := d.At(DirID{}).Plan(d.rand, d.clock)
 	if err := fn(p); err != nil {
 		return err
@@ -117,6 +120,7 @@ func (d *device) sign(draft Draft) Version {
 // tidy does the chores, and reports whether that wrote anything.
 func (d *device) tidy() bool {
 	before := len(d.log)
+	d.split()
 	for rounds := 0; d.HasChores(); rounds++ {
 		if d.commit(d.Chores()); rounds > 100 {
 			d.Fatal("the chores never end")
@@ -187,7 +191,7 @@ func details(tb testing.TB, t *Tree) []string {
 	tb.Helper()
 	var out []string
 	for _, e := range walk(tb, t, "") {
-		out = append(out, fmt.Sprintf("%s=%s %o %d %v %d %.4s", e.Path, textOf(&e.Meta), e.Mode, e.MTime%1e6, e.Xattrs(), len(e.Names()), e.ID))
+		out = append(out, fmt.Sprintf("%s=%s %o %d %v %.4s", e.Path, textOf(&e.Meta), e.Mode, e.MTime%1e6, e.Xattrs(), e.ID))
 	}
 	return out
 }
@@ -289,7 +293,7 @@ func walk(tb testing.TB, t *Tree, path string) (all []Entry) {
 		if got, err := t.Lookup(e.Path); err != nil || !reflect.DeepEqual(got, e) {
 			tb.Fatalf("%q is listed as %+v, but looks up as %+v, %v", e.Path, e, got, err)
 		}
-		if e.Version != nil && len(t.headsOf(e.File).names()) < 2 && t.Path(e.Version) != e.Path {
+		if e.Version != nil && len(t.headsOf(e.Version.File).names()) < 2 && t.Path(e.Version) != e.Path {
 			tb.Fatalf("%q has the path %q", e.Path, t.Path(e.Version))
 		}
 		if all = append(all, e); e.IsDir() {

@@ -264,7 +264,7 @@ func (d *leftover) recover(ctx context.Context) ([]*Recovered, error) {
 		all = []*Recovered{db, r}
 	}
 	if err == nil && !r.beside && !r.isNew {
-		err = d.inherit(ctx, r)
+		d.inherit(ctx, r)
 	}
 	if err != nil {
 		closeAll(all)
@@ -283,21 +283,20 @@ func closeAll(all []*Recovered) {
 }
 
 // inherit gives r the attributes and the other names of the file that it replaces.
-func (d *leftover) inherit(ctx context.Context, r *Recovered) error {
+func (d *leftover) inherit(ctx context.Context, r *Recovered) {
 	if !d.state.ModeSet {
 		r.Attrs.Mode = &r.at.now.Mode
 	}
 	if !d.state.XattrsSet {
 		r.Attrs.Xattrs = r.at.now.Xattrs()
 	}
-	names, err := d.folder.NamesOf(ctx, r.at.now.File)
-	own := r.at.path(ctx)
-	for _, l := range names {
-		if other := (&site{dir: d.folder.In(l.Parent), name: l.Name}).path(ctx); len(names) > 1 && other != own {
-			r.Links = append(r.Links, other)
+	if links := r.at.now.Links; links != nil {
+		for _, l := range links.Names {
+			if l.File != r.at.now.File {
+				r.Links = append(r.Links, (&site{dir: d.folder.In(l.Parent), name: l.Name}).path(ctx))
+			}
 		}
 	}
-	return err
 }
 
 // setBack reports whether another device has saved the base's bytes again since the draft's last

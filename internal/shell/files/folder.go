@@ -40,6 +40,7 @@ type Folder struct {
 	shared   layer
 	ignored  *ignored.Store
 	outbox   *outbox
+	linksOut *linksOut
 	listings *listings
 	// apart is set by ForManyPrograms.
 	apart bool
@@ -57,7 +58,8 @@ func Of(store *ignored.Store, codec *content.Codec) *Folder {
 	own.forPrograms = true
 	out := &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}
 	store.OnRelease(out.add)
-	return &Folder{shared: shared, ignored: store, outbox: out, listings: new(listings)}
+	links := &linksOut{wake: make(chan struct{}, 1)}
+	return &Folder{shared: shared, ignored: store, outbox: out, linksOut: links, listings: new(listings)}
 }
 
 func (f *Folder) at(place ignored.Place) *layer { return f.shared.on(f.ignored, place) }

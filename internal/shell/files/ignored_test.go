@@ -233,19 +233,6 @@ func TestDirectoryThatWasSetAsideIsNotOverwrittenInItsOldPlace(t *testing.T) {
 	}
 }
 
-func TestLinksStayOnOneSide(t *testing.T) {
-	a, _ := pair(t, "*.o\n")
-	a.put("a.o", "1")
-	a.put("a.c", "2")
-	a.must(a.Link(t.Context(), "a.o", "b.o", nil))
-	for _, names := range [][2]string{{"a.o", "b.c"}, {"a.c", "c.o"}} {
-		if _, err := a.Link(t.Context(), names[0], names[1], nil); !errors.Is(err, syscall.EXDEV) {
-			t.Errorf("linking %q gave %v", names, err)
-		}
-	}
-	a.shows("a.c=2", "!a.o=1", "!b.o=1")
-}
-
 func TestImportObeysTheRulesThatItBrings(t *testing.T) {
 	a := start(t, nil)
 	b := start(t, a)

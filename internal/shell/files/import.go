@@ -266,17 +266,13 @@ func (b *batch) seal(l *layer) error {
 	})
 }
 
-// commit saves items as far as one with hard links, and returns the rest. They may have
-// its other names, which must be weighed against its new bytes.
+// commit saves items. If one does not fit its place it saves none, and returns the rest.
 func (im *importer) commit(items []pending) (rest []pending, err error) {
 	misfit := -1
 	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
 		for i := range items {
 			p, drafted := &items[i], len(plan.Drafts)
-			if plan.WroteLinked() {
-				rest = items[i:]
-				break
-			} else if p.dir {
+			if p.dir {
 				err = plan.MergeDir(p.path, p.write.Attrs)
 			} else if err = p.takeCopy(plan); err == nil {
 				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
@@ -296,7 +292,7 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 		err = im.misfits.add(items[misfit].path, err)
 		return slices.Concat(items[:misfit], items[misfit+1:]), err
 	}
-	for i := range len(items) - len(rest) {
+	for i := range items {
 		if err == nil && items[i].done != nil {
 			items[i].done()
 		}
@@ -306,7 +302,7 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 			im.objects = append(im.objects, r.Receipt)
 		}
 	}
-	return rest, err
+	return nil, err
 }
 
 func (p *pending) takeCopy(plan *folder.Plan) error {

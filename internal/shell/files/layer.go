@@ -57,6 +57,7 @@ func (l *layer) view(fn func(*folder.Tree) error) (err error) {
 func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (Result, error) {
 	var plan *folder.Plan
 	var res Result
+	var linked bool
 	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
 		if l.forPrograms {
 			return l.r.ChangeInOrder(l.program, plan)
@@ -81,6 +82,7 @@ func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (R
 		if len(plan.Drafts) == 0 {
 			res.Entry, _ = plan.Lookup(path)
 		}
+		linked = plan.MayBeLinked()
 		return plan.Drafts, nil
 	})
 	if err != nil {
@@ -97,6 +99,9 @@ func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (R
 		path, _ = folder.CleanPath(path)
 		res.Entry = folder.NewEntry(receipt.Versions[i], plan.Drafts[i].Meta, path)
 		res.Entry.Role = folder.Edit
+		if linked {
+			res.Entry.Links, _ = inTree(l, func(t *folder.Tree) (*folder.Links, error) { return t.LinksOf(&res.Entry), nil })
+		}
 	}
 	if l.present(&res.Entry); l.ignoredBy != nil {
 		res.Ignored = res.Files
@@ -146,6 +151,7 @@ func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
 	if l.present(&e); e.Version != nil {
 		err = l.r.Doubt(e.Version)
 		l.standIn(&e)
+		e.Links = t.LinksOf(&e)
 	}
 	return e, err
 }
@@ -298,6 +304,9 @@ func (l *layer) list(path string) ([]Entry, error) {
 		}
 		return p.EachEntry(path, func(e Entry) {
 			l.standIn(&e)
+			if l.forPrograms {
+				e.Links = p.LinksOf(&e)
+			}
 			emit(e)
 		})
 	})
@@ -357,5 +366,5 @@ func (l *layer) rename(from, to string, opts RenameOptions) (Result, error) {
 }
 
 func (l *layer) setAttrs(path string, attrs Attrs) (Result, error) {
-	return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.SetAttrs(path, attrs) })
+	return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.SetAttrsThrough(path, attrs) })
 }

@@ -45,18 +45,6 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 	})
 }
 
-// Link gives the file or link at from another name, by the rules of link(2). to starts
-// from the directory in, unless that is nil.
-func (f *Folder) Link(ctx context.Context, from, to string, in *folder.DirID) (Result, error) {
-	return f.writing(ctx, "link "+from+" as", to, func() (res Result, err error) {
-		err = f.ignored.Link(f.move(from, to, in), func(src, dst ignored.Place) (err error) {
-			res, err = f.at(src).apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Link(from, to, &dst.Dir) })
-			return err
-		})
-		return res, err
-	})
-}
-
 func (f *Folder) move(from, to string, in *folder.DirID) ignored.Move {
 	return ignored.Move{FromDir: f.shared.dir, ToDir: *cmp.Or(in, &f.shared.dir), From: from, To: to, ByProgram: f.shared.forPrograms}
 }
@@ -79,9 +67,6 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	w := folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(&e), Base: m.Base, Exclusive: m.NoReplace}
 	release, err := target.takeIn(lease, &w)
 	defer release()
-	if err == nil {
-		err = target.unlinkForRename(m.To, &w)
-	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -100,19 +85,6 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	gone, err := source.apply(lane.Urgent, m.From, func(p *folder.Plan) error { return removeIfStill(p, m.From, &e) })
 	res.Receipts = append(res.Receipts, gone.Receipts...)
 	return res, err
-}
-
-// unlinkForRename takes path from a file that has other names, since w would change it under them all.
-func (l *layer) unlinkForRename(path string, w *folder.Write) error {
-	linked, err := inTree(l, func(t *folder.Tree) (bool, error) {
-		e, _ := t.At(l.dir).Lookup(path) // The write reports a bad path.
-		return ignored.IsLinked(&e), nil
-	})
-	if err == nil && linked && !w.Exclusive {
-		w.Base = nil
-		_, err = l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.Remove(path, false) })
-	}
-	return err
 }
 
 // removeIfStill removes the file at path if it still has e's bytes.

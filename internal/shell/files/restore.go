@@ -2,9 +2,7 @@ package files
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"syscall"
 	"time"
 
@@ -18,28 +16,7 @@ import (
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		restore := func() (Result, error) {
-			return h.f.foldingAfter(ctx, func() (Result, error) { return l.restore(path, id) })
-		}
-		if id != "" {
-			return restore()
-		}
-		dropped, err := l.droppedNames(path)
-		if err != nil {
-			return Result{}, err
-		}
-		if clean, _ := folder.CleanPath(path); len(dropped) > 0 && dropped[0].Path == clean {
-			return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.GiveBack(dropped[0]) })
-		}
-		res, err := restore()
-		if err != nil && !errors.Is(err, folder.ErrNoEarlier) {
-			return res, err
-		}
-		given, failed := l.giveBack(ctx, dropped, &res)
-		if given || failed != nil {
-			err = failed
-		}
-		return res, err
+		return h.f.foldingAfter(ctx, func() (Result, error) { return l.restore(path, id) })
 	})
 }
 
@@ -89,42 +66,4 @@ func (l *layer) restore(path, id string) (Result, error) {
 	})
 	res.Undone = folder.SortUndone(missed)
 	return res, err
-}
-
-// droppedNames fails on a device that lacks some history, as any choice from it must.
-func (l *layer) droppedNames(path string) ([]folder.DroppedName, error) {
-	found, err := readInSteps(l, func(p *folder.Plan, emit func([]folder.DroppedName)) error {
-		if err := l.r.DoubtHistory(); err != nil {
-			return err
-		}
-		names, err := p.DroppedNames(path)
-		emit(names)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return found[0], nil
-}
-
-// giveBack passes over the names that are taken, and adds the rest to res.
-func (l *layer) giveBack(ctx context.Context, dropped []folder.DroppedName, res *Result) (given bool, err error) {
-	free := *l
-	free.condition = nil // It was about the directory as it was.
-	for _, name := range dropped {
-		more, err := free.fetchingFirst(ctx, func() (Result, error) {
-			return free.apply(lane.Bulk, name.Path, func(p *folder.Plan) error { return p.GiveBack(name) })
-		})
-		switch {
-		case err == nil:
-			res.add(&more)
-			given = true
-		case errors.Is(err, fs.ErrExist), errors.Is(err, syscall.ENOTDIR):
-		case errors.Is(err, folder.ErrNoEarlier):
-			res.Undone = append(res.Undone, folder.Undone{Path: name.Path, Action: folder.Beyond})
-		default:
-			return given, pathError("link", name.Path, err)
-		}
-	}
-	return given, nil
 }

@@ -83,7 +83,7 @@ func TestEditorsKeepAFileIgnored(t *testing.T) {
 		"delete":  func(p *node) { p.rm(".env"); p.put(".env", "2") },
 		"swap in": func(p *node) { p.put("t", "2"); p.mv(".env", ".env.old"); p.mv("t", ".env") },
 		"link": func(p *node) {
-			p.must(p.Link(p.tb.Context(), ".env", ".env.bak", nil))
+			p.must(p.Link(p.tb.Context(), ".env", ".env.bak", files.LinkOptions{}))
 			p.put("t", "2")
 			p.mv("t", ".env")
 		},

@@ -33,13 +33,14 @@ func (f *Folder) SendMoved(ctx context.Context) error {
 	if err := f.ignored.AwaitHeld(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(f.outbox.flush(ctx), f.release(ctx, true))
+	return cmp.Or(f.outbox.flush(ctx), f.sendLinksOut(ctx, true), f.release(ctx, true))
 }
 
 // Run does the folder's background work until ctx ends.
 func (f *Folder) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { f.runLinksOut(ctx) })
 	running.Go(func() { f.ignored.Run(ctx) })
 	running.Go(func() {
 		for f.ignored.AwaitHolds(ctx) {
@@ -100,13 +101,12 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 			res.Receipts = append(res.Receipts, Receipt{Receipt: receipt})
 		}
 	}
-	linked := map[folder.FileID]Entry{}
 	for picks := range sel.Parcels(batchItems, parcelBytes) {
 		if ctx.Err() != nil {
 			return res, ctx.Err()
 		}
 		private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
-		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}, linked: linked}
+		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}}
 		failed = cmp.Or(failed, b.send(ctx, o.store, picks, &res))
 	}
 	return res, failed
@@ -120,8 +120,6 @@ type parcel struct {
 	source, target *replica.Lease
 	sealed         map[parcelKey]*folder.Write // nil for one that could not be
 	failed         error
-	// linked has what was sent of the files with several names, in this parcel and those before it.
-	linked map[folder.FileID]Entry
 }
 
 type parcelKey struct {
@@ -159,34 +157,14 @@ func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored
 	return cmp.Or(b.failed, err)
 }
 
-// share makes files on the shared side. A further name of one becomes a link to it.
+// share makes files on the shared side. Those that are linked stay so.
 func (b *parcel) share(files []Entry) (Result, error) {
-	var further []*Entry
-	made, err := b.to.apply(lane.Urgent, "", func(plan *folder.Plan) (err error) {
+	return b.to.apply(lane.Urgent, "", func(plan *folder.Plan) (err error) {
 		for i := 0; i < len(files) && err == nil; i++ {
-			e := &files[i]
-			if _, sent := b.linked[e.File]; sent {
-				further = append(further, e)
-				continue
-			} else if len(e.Names()) > 1 {
-				b.linked[e.File] = *e
-			}
-			err = plan.Put(e.Path, *b.seal(e))
+			err = plan.Put(files[i].Path, *b.seal(&files[i]))
 		}
 		return err
 	})
-	for i := 0; i < len(further) && err == nil; i++ {
-		var more Result
-		more, err = b.to.apply(lane.Urgent, "", func(plan *folder.Plan) error {
-			e, first := further[i], b.linked[further[i].File].Path
-			if now, err := plan.Lookup(first); err == nil && now.Kind == e.Kind && now.Content.Sum == e.Content.Sum && now.Target() == e.Target() && now.ConflictOf == "" {
-				return plan.Link(first, e.Path, nil)
-			}
-			return plan.Put(e.Path, *b.seal(e))
-		})
-		made.add(&more)
-	}
-	return made, err
 }
 
 // seal returns the write that makes e on the shared side, or nil if there can be none.
@@ -196,14 +174,16 @@ func (b *parcel) seal(e *Entry) *folder.Write {
 		return w
 	}
 	var now Entry
+	var inode folder.Inode
 	err := b.from.view(func(t *folder.Tree) error {
 		now, _ = b.from.pinExisting(t, b.source, e.Path)
+		inode = t.InodeOf(&now)
 		return nil
 	})
 	if err == nil && now.ID != e.ID {
 		return nil // It is sealed when the folder is held.
 	}
-	w := &folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(e), Base: &Entry{}}
+	w := &folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(e), Base: &Entry{}, Inode: inode}
 	if err == nil && e.Content.Stored() {
 		w.Content, w.Key, err = b.to.reseal(b.source, b.target, e.Content)
 	}

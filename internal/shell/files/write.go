@@ -162,12 +162,12 @@ func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Edit
 }
 
 // Commit saves content that was written through a lease, which the caller must
-// hold until Commit returns. A nil opts.Base replaces whatever is there.
+// hold until Commit returns. A nil opts.Base replaces whatever is there. Its Links get the content too.
 func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
 	return f.writing(ctx, "save", path, func() (Result, error) {
 		from := cmp.Or(opts.From, f.shared.lease())
 		return f.commit(ctx, path, opts.Base, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
-			return p.Put(path, w)
+			return p.PutThrough(path, w)
 		})
 	})
 }

@@ -26,6 +26,9 @@ func (s *Store) ends(m *Move) (src, dst spot, err error) {
 			err = syscall.ENOENT
 		} else if err == nil {
 			dst, err = t.find(m.ToDir, m.To)
+			if src.shared.Links = t.shared.LinksOf(&src.shared); t.private != nil {
+				src.private.Links = t.private.LinksOf(&src.private)
+			}
 		}
 		if err == nil {
 			var parent spot
@@ -42,7 +45,7 @@ func (s *Store) ends(m *Move) (src, dst spot, err error) {
 }
 
 // IsLinked reports whether e is a file with several names.
-func IsLinked(e *Entry) bool { return e.Extra != nil && len(e.Extra.Links) > 0 }
+func IsLinked(e *Entry) bool { return e.Links != nil }
 
 // SendFirst returns the names of a held file that has several, if a rename is about to send it.
 // It would otherwise part from those that stay behind.
@@ -58,7 +61,9 @@ func (s *Store) SendFirst(m Move) (names Selection) {
 	}
 	if leave(); on == Shared {
 		var file Selection
-		file.add(&src.private)
+		for _, name := range src.private.Links.Names {
+			file.Files = append(file.Files, Pick{file: name.File, at: name.Link})
+		}
 		for _, e := range s.stillHeld(file) {
 			if !s.staysIgnored(&e) && s.canJudge(&e) == nil {
 				names.add(&e)
@@ -105,13 +110,6 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	default:
 		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) && !s.covered(dst.path, false) {
 			to, held, isGuest = Shared, false, true
-		} else if to == Private && !held && isHeld(src.shown()) && IsLinked(&src.private) {
-			// Its other names would be ignored with this one. The end of the hold parts them.
-			if held = s.covered(dst.path, false); held {
-				err = s.keepIgnoredAt(src.path, dst.path)
-			} else {
-				err = syscall.EXDEV
-			}
 		}
 	}
 	if err == nil {
@@ -226,15 +224,14 @@ func (s *Store) clearTarget(src, dst *spot) error {
 	return err
 }
 
-// Link is Rename for a hard link, whose ends must be on one side. Programs meet EXDEV
-// between any two disks, and copy the file.
-func (s *Store) Link(m Move, link func(from, to Place) error) error {
+// Link is Rename for a hard link. sendLater says that the new name is ignored only for the time being.
+func (s *Store) Link(m Move, link func(from, to Place, sendLater bool) error) error {
 	if s.idle() {
-		return link(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir})
+		return link(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir}, false)
 	}
 	defer s.enter()()
 	src, dst, err := s.ends(&m)
-	on, isGuest := src.holder(), false
+	on, isGuest, sendLater, staysHeld := src.holder(), false, false, false
 	switch {
 	case err != nil:
 		return err
@@ -243,22 +240,25 @@ func (s *Store) Link(m Move, link func(from, to Place) error) error {
 	case src.shown().IsDir():
 		return syscall.EPERM
 	case isHeld(src.shown()):
-		if last, ok := s.vacated(dst.path); ok && last.on == Private && !last.held { // cp deletes a name to link it again.
-			if err := s.keepIgnoredAt(src.path, dst.path); err != nil {
-				return err
-			}
-		}
+		last, ok := s.vacated(dst.path) // cp deletes a name to link it again.
+		staysHeld = !ok || last.on != Private || last.held
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
 		to, held, err := s.sideFor(&dst, Intent{}, false)
-		if isGuest = to != on && held && !s.covered(dst.path, false); err != nil || to != on && !isGuest {
-			return cmp.Or(err, error(syscall.EXDEV))
+		if err != nil {
+			return err
+		}
+		isGuest, sendLater = to != on && held && !s.covered(dst.path, false), on == Private && (to == Shared || held)
+		if to == Private && !isGuest {
+			on = Private
 		}
 	}
 	if err := s.makeWay(on, parentOf(dst.path)); err != nil {
 		return err
 	}
-	if err = link(s.place(on, m.FromDir, &src), s.place(on, m.ToDir, &dst)); err == nil && isGuest {
+	if err = link(s.place(src.holder(), m.FromDir, &src), s.place(on, m.ToDir, &dst), sendLater); err == nil && isGuest {
 		s.host(folder.DirID{}, dst.path)
+	} else if err == nil && isHeld(src.shown()) {
+		err = s.moved(&src, dst.path, staysHeld)
 	}
 	return err
 }

@@ -1,0 +1,181 @@
+package mount
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// Each name of a hard link is a file of its own in the folder. One node serves them all. It stands for
+// the file at its own name, and keeps an alias for as long as the file there is linked with that.
+
+func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
+	if err := nm.saveFirst(in.Source, func(n *node) *node { return n }); err != nil {
+		return err
+	}
+	release, err := nm.fetchToLink(in)
+	defer release()
+	if err != nil {
+		return err
+	}
+	return nm.changeIn(in.Call, name, func(parent *node) error {
+		n, err := nm.linkSource(nm.nodes[in.Source], in.Pid)
+		if err != nil {
+			return err
+		}
+		defer nm.forget(n, 0)
+		by := nm.seen.programs.of(in.Pid)
+		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+			return err
+		}
+		from, _ := nm.elsewhere(n)
+		opts := files.LinkOptions{To: &parent.dir.id, Ended: by.exited}
+		e, err := nm.made(nm.folder.In(from.dir).By(by.writer()).Link(nm.ctx, from.name, name, opts))
+		if err != nil {
+			return err
+		}
+		made := nm.place(parent, name, e)
+		made.ctime = nm.now()
+		if made != n {
+			made.loan = &loan{n.ino, in.Pid, time.Now()}
+		}
+		for _, key := range (spot{parent, name}).keys() {
+			nm.seen.opened.replace(key, nil)
+		}
+		nm.reveal(made, out)
+		return nil
+	})
+}
+
+// fetchToLink has a file's bytes here until release is called, since its new name is a save.
+func (nm *namer) fetchToLink(in LinkCall) (release func(), _ error) {
+	n, err := nm.enter(in.Source)
+	if err != nil {
+		return func() {}, err
+	}
+	view, name := n.parent.dir.view, n.name
+	nm.mu.Unlock()
+	source, _ := view.Open(nm.ctx, name) // It has no bytes, or the link will say what is wrong.
+	if source != nil && !source.Local {
+		err = nm.interruptibly(in.Interrupted, source.Keep())
+	}
+	return func() { closeSource(source) }, err
+}
+
+// linkSource returns n, or what has taken its name. As in remove, the call is for that.
+func (nm *namer) linkSource(n *node, thread uint32) (*node, error) {
+	if n.marker {
+		return nil, syscall.EPERM
+	}
+	nm.recheck(n.spots()...)
+	if time.Since(n.shedAt) < retryTime && nm.retries.begin(thread) { // It may have been found by a name that it has lost.
+		return nil, syscall.ESTALE
+	}
+	nm.retries.end(thread)
+	if n.attached() {
+		return n, nil
+	} else if n.unlinked || nm.nodes[n.parent.id] != n.parent {
+		return nil, syscall.ESTALE
+	}
+	now, err := nm.child(n.parent, n.name)
+	if err != nil {
+		return nil, syscall.ESTALE
+	} else if now.kind != n.kind {
+		nm.forget(now, 0)
+		return nil, syscall.ESTALE
+	}
+	return now, nil
+}
+
+// A loan is the inode number of the file that a link has had to copy. The thread that made the link is shown
+// that number once, because git checks it.
+type loan struct {
+	ino    uint64
+	thread uint32
+	since  time.Time
+}
+
+func (n *node) onLoan() bool { return n.loan != nil && time.Since(n.loan.since) < retryTime }
+
+// numberFor returns the inode number that a thread is to see.
+func (n *node) numberFor(thread uint32) uint64 {
+	if !n.onLoan() || n.loan.thread != thread {
+		return n.ino
+	}
+	ino := n.loan.ino
+	n.loan = nil
+	return ino
+}
+
+// mayBeLinked reports whether e is n's file, or is or has just been linked with it.
+func (n *node) mayBeLinked(e *folder.Entry) bool {
+	return n.fileID == e.File || n.linked.Has(e.File) || e.Links.Has(n.fileID) ||
+		n.linked != nil && e.Links != nil && n.linked.Inode == e.Links.Inode
+}
+
+// hasParted reports whether e, which is at one of n's aliases, is no longer linked with n's file.
+func (t *table) hasParted(n *node, e *folder.Entry) bool {
+	own, err := n.parent.dir.view.Stat(t.ctx, n.name)
+	if err == nil && n.is(&own) {
+		return own.Ignored != e.Ignored || own.File != e.File && !own.Links.Has(e.File)
+	}
+	return n.linked != nil && (!n.is(e) || n.private != e.Ignored)
+}
+
+// hasTwin reports whether another node than n serves one of the names that are linked with e. Names that
+// change sides one by one are apart for a moment.
+func (t *table) hasTwin(n *node, e *folder.Entry) bool {
+	for identity := range identitiesOf(e) {
+		if other := t.ids.nodes[identity]; other != nil && other != n && other.attached() && other.is(e) {
+			return true
+		}
+	}
+	return false
+}
+
+// opensAs records the name by which a program opens n for writing.
+func (t *table) opensAs(n *node, at spot) {
+	if !n.held() {
+		n.opened = nil
+	}
+	if at.parent != nil && !slices.Contains(n.opened, at) {
+		n.opened = append(n.opened, at)
+	}
+	t.chooseName(n)
+}
+
+// chooseName has n stand for the first of the names that it is being written by. If its names part, that is
+// where the writes go. One that has come to be ignored goes ahead, since they may be secret.
+func (t *table) chooseName(n *node) {
+	opened := slices.DeleteFunc(slices.Clone(n.opened), func(at spot) bool { return at.occupant() != n })
+	ignored := slices.IndexFunc(opened, func(at spot) bool {
+		e, _ := at.parent.dir.view.Stat(t.ctx, at.name) // The caller's next step meets any error.
+		return e.Ignored && n.is(&e)
+	})
+	if len(opened) > 0 {
+		n.prefer(opened[max(ignored, 0)])
+	}
+	if e, err := n.parent.dir.view.Stat(t.ctx, n.name); err == nil && n.attached() && n.is(&e) {
+		t.ids.settle(n, &e)
+	}
+}
+
+// findOtherName gives n, which has lost the last name that the kernel knows, one that was linked with that.
+func (t *table) findOtherName(n *node, lost spot) {
+	for _, was := range n.linked.Names {
+		names, _ := t.folder.NamesOf(t.ctx, was.File) // With none, the file is taken for deleted.
+		for _, l := range names {
+			e, err := t.folder.In(l.Parent).Stat(t.ctx, l.Name)
+			if err != nil || !n.is(&e) {
+				continue
+			}
+			if other := (spot{t.dirNode(l.Parent), l.Name}); other.parent != nil && other != lost && (other.occupant() == nil || !other.occupant().held()) {
+				t.attach(n, other)
+				return
+			}
+		}
+	}
+}
