@@ -113,7 +113,18 @@ func (c *atticCopy) copyStray(s folder.Stray) error {
 	return err
 }
 
-func (c *atticCopy) beside(p *folder.Plan, s folder.Stray) error { return p.Beside(s, c.r.Has) }
+func (c *atticCopy) beside(p *folder.Plan, s folder.Stray) error {
+	// One that comes back though it is forgotten already has been judged by more than a later look could.
+	s.MayBeGivenUp = c.mayBeGivenUp(s.Body) || c.r.archive.log.Covered().Has(s.Body.Dot)
+	return p.Beside(s, c.r.Has)
+}
+
+// mayBeGivenUp reports whether members of format 2 may have given v up for want of its content. Their
+// checkpoints forgot such a save just as they did a deleted one.
+func (c *atticCopy) mayBeGivenUp(v *folder.Version) bool {
+	outOfReach := c.old.Unsynced.Has(v.Dot) || v.Author != c.old.Self && !c.r.log.Live(v.Author)
+	return outOfReach && c.old.Format2.Has(v.Dot) && v.Content.Size > fetch.Small
+}
 
 // nameAgain brings back a rename of a file whose content is not here.
 func (c *atticCopy) nameAgain(s folder.Stray) error {
@@ -176,8 +187,8 @@ func (c *atticCopy) knows(v *folder.Version) bool {
 	heads := a.tree.Siblings(&v.Meta)
 	if !a.log.Dead().Has(v.Dot) { // A checkpoint lists it, and it never came.
 		return len(heads) > 0 && a.tree.Expects(v.Ref())
-	} else if c.old.Unsynced.Has(v.Dot) && v.Content.Size > fetch.Small {
-		return false // A checkpoint of format 2 also forgot the saves that were given up, for want of their content.
+	} else if c.mayBeGivenUp(v) && (v.Author == c.old.Self || len(heads) == 0) {
+		return false
 	} else if len(heads) == 0 {
 		return !c.gap
 	}

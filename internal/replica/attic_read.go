@@ -73,8 +73,12 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 	}
 	old := segments.Folder(needless)
 	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}
-	if old.Unsynced = a.own(a.firm.Pending()); segments.Record.Sorted {
-		old.Unsynced = old.Unsynced.Intersect(segments.Record.Inherited)
+	old.Self, old.Unsynced = segments.Self, a.own(a.firm.Pending())
+	if store.WasFormat2(r.cfg.Disk) {
+		old.Format2 = a.bodies()
+	}
+	if segments.Record.Sorted {
+		old.Format2 = old.Format2.Intersect(segments.Record.Inherited)
 	}
 	for v := range a.tree.Each(segments.Borrowed) {
 		if v.Role == folder.Edit && v.Kind == folder.File {

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/root"
+	"lockbox/internal/storage/store"
 )
 
 // carrierOf stores some bytes, and describes them as the nth version of a file of format 1.
@@ -119,6 +120,7 @@ func TestSaveThatACheckpointForgotWithoutItsContentComesBack(t *testing.T) {
 			if desktop.checkpointNow(); !desktop.archive.log.Dead().Has(save.Versions[0].Dot) {
 				t.Fatal("no checkpoint has forgotten the save")
 			}
+			must.Get(0, store.Touch(laptop.cfg.Disk, "store/format-2"))
 			// Format 2 did not say what it had inherited either. A start does.
 			remove := func() { laptop.editRecord(func(r *root.Record) { r.Inherited, r.Sorted = nil, false }) }
 			if c.started {
@@ -152,4 +154,48 @@ func TestDeletedSaveStaysAwayThoughItsAuthorNeverHeardThatItWasSynced(t *testing
 	}
 	laptop.joinAgain(desktop)
 	w.wantEverywhere(n)
+}
+
+func TestForgottenFileComesBackOnlyIfFormat2MayHaveGivenItUp(t *testing.T) {
+	for name, c := range map[string]struct{ format2, authorOut, authorReturns, back bool }{
+		"received from a device that is out": {true, true, false, true},
+		"received from a member":             {true, false, false, false},
+		"received in format 3":               {false, true, false, false},
+		"written in format 3":                {false, true, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "desktop", "author", "receiver")
+			desktop, author, returning, video := n[0], n[1], n[2], random(tooLarge)
+			if c.authorReturns {
+				returning = author
+				w.isolate(author)
+			}
+			w.isolate(desktop)
+			save := author.put("video", video)
+			w.run(5 * time.Second)
+			desktop.hearOf(save, author)
+			w.isolate(returning)
+			desktop.evict(n[2])
+			if c.authorOut {
+				desktop.evict(author)
+			} else {
+				w.connect(desktop, author)
+			}
+			desktop.mu.Do(func() { must.Get(0, desktop.reconciler.write(folder.Strikes([]causal.Ref{save.Versions[0].Ref()}))) })
+			w.run(5 * time.Second)
+			w.ageHistory()
+			desktop.checkpointNow()
+			if w.run(5 * time.Second); desktop.archive.tree.Get(save.Versions[0].Dot) != nil {
+				t.Fatal("no checkpoint has forgotten the save")
+			}
+			if c.format2 {
+				must.Get(0, store.Touch(returning.cfg.Disk, "store/format-2"))
+			}
+			returning.editRecord(func(r *root.Record) { r.Inherited, r.Sorted = nil, false })
+			returning.joinAgain(desktop)
+			w.connect(returning, desktop)
+			w.run(10 * lossDelay)
+			desktop.wantNames(btoi(c.back))
+		})
+	}
 }

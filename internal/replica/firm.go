@@ -37,7 +37,7 @@ func (a *archive) facts(v *folder.Version) *firm.Version {
 	if f.Needs = v.Needs; v.Kind == folder.Cuts { // It must not outlive the loss of what it was made for.
 		f.Needs, f.Bases = nil, a.tree.MadeFor(v, a.firm.Pending())
 	}
-	f.Listable = isNewFile(v) && !v.Ordered
+	f.Listable = isNewFile(v) && !v.Ordered && !a.tree.FollowsCarrier(v)
 	return f
 }
 

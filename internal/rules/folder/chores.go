@@ -159,6 +159,8 @@ func (t *Tree) Chores() (drafts []Draft) {
 			drafts = append(drafts, again...)
 		} else if later := t.splitLater(v, headsOf(v)); later != nil {
 			drafts = append(drafts, later...)
+		} else if outdated := t.strikeOutdated(v, headsOf(v)); outdated != nil {
+			drafts = append(drafts, outdated...)
 		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
 		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) {

@@ -149,6 +149,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 	if v != nil {
 		t.enter(v)
 		t.noteReturn(v)
+		t.noteSuccessor(v)
 		order, leaving[v.object()] = append(order, v.object()), nil
 	}
 	for _, old := range victims {

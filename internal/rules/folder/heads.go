@@ -75,8 +75,9 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 	}
 	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.oldRank(m.name), face.MTime, m.moves, attrs.Touches
 	meta.setName(m.name)
-	meta.SetField(inodeTag, "")
-	meta.SetField(forebearsTag, "")
+	for _, own := range [...]Tag{inodeTag, forebearsTag, originalTag} { // No later version inherits these.
+		meta.SetField(own, "")
+	}
 	if m.several {
 		meta.File = splitID(meta.File, m.name)
 	}

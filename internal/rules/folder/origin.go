@@ -150,14 +150,16 @@ func (v *Version) Restate() Draft {
 // recalled reports whether m carries a version that had been replaced already.
 func (m *Meta) recalled() bool { return m.carried() != nil && m.carried().Went != 0 }
 
-// A gist is a hash of what a carrier says. When its device saw the origin replaced is no
-// part of that.
+// A gist is a hash of what a carrier says. When its device saw the origin replaced, and what
+// else it knew of the origin, are no part of that.
 type gist [16]byte
 
 func (m *Meta) gist() gist {
 	said, o := *m, *m.carried()
 	o.Went = min(max(o.Went, -o.Went), 1)
 	said.SetOrigin(&o)
+	said.SetField(originalTag, "")
+	said.SetField(forebearsTag, "")
 	sum := sha256.Sum256(AppendMeta(nil, &said))
 	return gist(sum[:])
 }

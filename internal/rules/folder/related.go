@@ -3,6 +3,7 @@ package folder
 import (
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"lockbox/internal/rules/causal"
@@ -64,6 +65,17 @@ func standsAlone(name string) bool {
 
 // Carries reports whether m is a carrier: see Origin.
 func (m *Meta) Carries() bool { return m.carried() != nil }
+
+// FollowsCarrier reports whether v is a carrier whose name or line shows another, which it may be about to replace.
+func (t *lineage) FollowsCarrier(v *Version) bool {
+	o := v.carried()
+	if o == nil {
+		return false
+	}
+	earlier := func(c *Version) bool { return c.carried() != nil && c.carried().Time < o.Time }
+	return len(t.shownUpTo(Cut{o.Place.Line, o.Place.N - 1})) > 0 ||
+		!t.isCrowded(key(nameRows, v.Parent[:], v.Name)) && slices.ContainsFunc(t.claimed(t.claims(key(nameRows, v.Parent[:], v.Name))), earlier)
+}
 
 // Uncutting returns the shown carriers that come after a draft's cuts on their lines.
 func (t *lineage) Uncutting(d *Draft) (dots causal.Set) {

@@ -66,6 +66,61 @@ func (t *Tree) noteReturn(v *Version) {
 	}
 }
 
+// A checkpoint may have forgotten the original, so a carrier says which that is: its file, and then its dot.
+const originalTag Tag = 27
+
+func originalField(v *Version) string { return string(v.File[:]) + dotKey(v.Dot) }
+
+func (m *Meta) broughtBackFor() (file FileID, dot causal.Dot, ok bool) {
+	said := m.Field(originalTag)
+	if len(said) != len(file)+dotKeySize || m.carried() == nil {
+		return file, dot, false
+	}
+	return FileID([]byte(said)), lastDot(said), true
+}
+
+// noteSuccessor is called with each version that is shown. An edit may have outdated its file's carriers.
+func (t *Tree) noteSuccessor(v *Version) {
+	if len(t.returns) == 0 || v.Role != Edit {
+		return
+	}
+	file, _, carries := v.broughtBackFor()
+	if !carries {
+		file = v.File
+	}
+	k := key(broughtRows, file[:])
+	before := t.claims(k)
+	after := slices.DeleteFunc(slices.Clone(before), func(c claim) bool { return !t.Shown.Has(c.dot) })
+	if carries && len(after) < maxCarriers {
+		after = append(after, claim{dot: v.Dot})
+	}
+	if !slices.Equal(before, after) {
+		t.putClaims(k, after)
+	}
+	for _, c := range after {
+		t.chores.Add(c.dot)
+	}
+}
+
+// strikeOutdated returns the strike of c, if that is an untouched carrier of a version which a checkpoint has
+// forgotten, and a later edit of that one's file can be read. If the file has gone, c may be all that is left.
+func (t *Tree) strikeOutdated(c *Version, h heads) []Draft {
+	file, original, ok := c.broughtBackFor()
+	if !ok || !t.forgotten(original) || t.Shown.Has(original) || len(h) > 1 || c.Superseded {
+		return nil
+	}
+	for _, later := range t.headsOf(file) {
+		edited := later.Role == Edit && later.Replaces != nil && later.extra().Origin == nil && later.Time > c.carried().Time
+		asMoved := later.Moves > c.Moves || later.link() == c.link()
+		if edited && asMoved && !t.forgotten(later.Dot) && (t.hooks.Held == nil || t.hooks.Held(later.Dot)) {
+			d := Draft{Needs: []causal.Dot{later.Dot}} // A device that heard of the strike first would have neither.
+			d.replace(h)
+			return []Draft{d}
+		}
+	}
+	return nil
+}
+
 // strikeCarriers returns the strikes of the files that only repeat v, which has taken effect. One
 // stays if it has been changed since, or has a name that v's file has not had after as many renames.
 func (t *Tree) strikeCarriers(v *Version) (drafts []Draft) {

@@ -45,3 +45,35 @@ func TestCarrierStaysWhileOnlyHistoryHasReplacedItsOriginal(t *testing.T) {
 	d.tidy()
 	d.want("f=0")
 }
+
+func TestCarrierGoesWhenOnlyItsOriginalsSuccessorComes(t *testing.T) {
+	for name, c := range map[string]struct {
+		onAway, here string
+		givenUp      bool
+		want         []string
+	}{
+		"edited":              {"a put f 1", "b split", false, []string{"f=1"}},
+		"edited and renamed":  {"a put f 1, a mv f g", "b split", false, []string{"g=1"}},
+		"deleted":             {"a rm f", "b split", false, []string{"f=0"}},
+		"made anew":           {"a rm f, a put f 1, a put f 2", "b split", false, []string{"f=2", "f~A=0"}},
+		"renamed here":        {"a put f 1", "b mv f g", false, []string{"f=1", "g=0"}},
+		"perhaps given up on": {"a put f 1", "b split", true, []string{"f=1", "f~A=0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			away, d := pair(t)
+			away.put("f", "0")
+			s := away.Strays()[0]
+			s.MayBeGivenUp = c.givenUp
+			d.do(func(p *Plan) error { return p.Beside(s, func(*Version) bool { return true }) })
+			play(away, d, c.onAway+", "+c.here)
+			d.hooks.Forgotten = away.Past.Union(away.Stubs).Has
+			for _, v := range away.log {
+				if !d.forgotten(v.Dot) {
+					d.receive(v)
+				}
+			}
+			d.tidy()
+			d.want(c.want...)
+		})
+	}
+}

@@ -26,6 +26,7 @@ const (
 	carrierRows   = 'o' // line, number, dot: nothing
 	echoRows      = 'e' // the original's dot and check, dot: nothing
 	returnRows    = 'r' // device id: the latest time of its versions that have been brought back
+	broughtRows   = 'R' // file id: the carriers by which its versions have been brought back
 	endedRows     = 'E' // the original's dot and check: what has replaced it, while it has echoes
 	heirRows      = 'H' // file id: the dot of a version that has absorbed it
 	undoRows      = 'z' // dot: the author of an undo, and its causal.Undoing

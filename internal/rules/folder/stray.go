@@ -13,6 +13,8 @@ type Stray struct {
 	Entry
 	// Body is the version that gave its bytes.
 	Body *Version
+	// MayBeGivenUp says that a checkpoint may forget Body though nothing has replaced it, as in format 2.
+	MayBeGivenUp bool
 	// in is the directory that had it.
 	in *strayDir
 	// mate is the version that gave its mate's bytes, if it had one: see mateOf.
@@ -34,7 +36,7 @@ func (t *naming) Strays() (strays []Stray) {
 		for _, name := range t.fileNames(g) {
 			for _, f := range t.slot(g, name).files {
 				f.copy = false
-				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], in, t.bodyOfMate(g, name)})
+				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], false, in, t.bodyOfMate(g, name)})
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -181,6 +183,9 @@ func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 	m.File = FileID(id[:])
 	m.setName(at)
 	m.Rank = rank
+	if s.Body.Role == Edit && s.Body.carried() == nil && !s.MayBeGivenUp {
+		m.SetField(originalTag, originalField(s.Body))
+	}
 	p.draft(&m, nil)
 	return m.Validate()
 }

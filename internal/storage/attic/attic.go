@@ -37,8 +37,11 @@ type Folder struct {
 	Tree   *folder.Tree
 	// Marks has the versions that were once durable here, and Whole some whose content still is.
 	Marks, Whole causal.Set
-	// Of the versions that the device wrote itself, Unsynced has those that may be of format 2
-	// and that it did not know to be synced, and Unshown those that had no effect.
+	// Self is the device's id in that tenure, and Format2 has the versions that may be of that format.
+	Self    circle.DeviceID
+	Format2 causal.Set
+	// Of the versions that the device wrote itself, Unsynced has those that it did not know to be
+	// synced, and Unshown those that had no effect.
 	Unsynced, Unshown causal.Set
 	// lost has the versions that were durable, and of which no header is left.
 	lost       causal.Set
