@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/folder"
 )
@@ -209,7 +210,7 @@ func (t *table) disown(n *node, at spot) {
 		t.unlink(n)
 		return
 	}
-	n.ctime = t.now()
+	n.ctime, n.unlinkedAt = t.now(), time.Now()
 	t.chooseName(n)
 	t.recheck(n.spot)
 }

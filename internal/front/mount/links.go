@@ -22,7 +22,8 @@ func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
 		return err
 	}
 	return nm.changeIn(in.Call, name, func(parent *node) error {
-		n, err := nm.linkSource(nm.nodes[in.Source], in.Pid)
+		nm.linkedAt = time.Now()
+		n, err := nm.linkSource(nm.nodes[in.Source])
 		if err != nil {
 			return err
 		}
@@ -66,21 +67,17 @@ func (nm *namer) fetchToLink(in LinkCall) (release func(), _ error) {
 }
 
 // linkSource returns n, or what has taken its name. As in remove, the call is for that.
-func (nm *namer) linkSource(n *node, thread uint32) (*node, error) {
+func (nm *namer) linkSource(n *node) (*node, error) {
 	if n.marker {
 		return nil, syscall.EPERM
 	}
 	nm.recheck(n.spots()...)
-	if time.Since(n.shedAt) < retryTime && nm.retries.begin(thread) { // It may have been found by a name that it has lost.
-		return nil, syscall.ESTALE
-	}
-	nm.retries.end(thread)
 	if n.attached() {
 		return n, nil
-	} else if n.unlinked || nm.nodes[n.parent.id] != n.parent {
+	} else if n.lost.parent == nil || nm.nodes[n.lost.parent.id] != n.lost.parent {
 		return nil, syscall.ESTALE
 	}
-	now, err := nm.child(n.parent, n.name)
+	now, err := nm.child(n.lost.parent, n.lost.name)
 	if err != nil {
 		return nil, syscall.ESTALE
 	} else if now.kind != n.kind {
@@ -88,6 +85,35 @@ func (nm *namer) linkSource(n *node, thread uint32) (*node, error) {
 		return nil, syscall.ESTALE
 	}
 	return now, nil
+}
+
+// The kernel refuses to link an inode whose count has fallen to zero since it found that by a name. So while
+// programs are making links, a name that another device's change takes goes on counting for linkGrace.
+const linkGrace = time.Second
+
+func (t *table) linking() bool { return time.Since(t.linkedAt) < linkGrace }
+
+// countLostName adds to the count in an answer that no program sees: a stat then asks again.
+func (t *table) countLostName(n *node, out *Attr) {
+	lost := n.lost.parent != nil || len(n.aliases) >= int(n.links)
+	unlinking := time.Since(n.unlinkedAt) < linkGrace // The kernel may have yet to subtract that name itself.
+	if (lost || unlinking) && n.dir == nil && t.linking() {
+		out.Links++
+		out.Cache = false
+	}
+}
+
+// retire tells those who watch n that it is gone, which takes its count to zero.
+func (t *table) retire(n *node) {
+	if n.dir != nil || !t.linking() {
+		t.inotify.retire(n)
+		return
+	}
+	time.AfterFunc(linkGrace, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.inotify.retire(n)
+	})
 }
 
 // A loan is the inode number of the file that a link has had to copy. The thread that made the link is shown

@@ -27,6 +27,8 @@ type node struct {
 	linked *folder.Links
 	opened []spot
 	loan   *loan
+	// unlinkedAt is when a program here last took one of its several names.
+	unlinkedAt time.Time
 
 	fileID   folder.FileID
 	identity uint64 // see identityOf; zero until it is saved
@@ -37,6 +39,7 @@ type node struct {
 	closer uint64
 	// shedAt is when a change from elsewhere last took a name from it, and left or gave it another.
 	shedAt time.Time
+	lost   spot // the last name that such a change took
 
 	kind     folder.Kind
 	unlinked bool

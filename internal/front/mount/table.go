@@ -29,6 +29,8 @@ type table struct {
 	keeping bool // the keeper is awake
 	retries retries
 	root    rootRecord
+	// linkedAt is when a program last made a hard link.
+	linkedAt time.Time
 	// touched is when each directory's entries last changed, if later than its version.
 	touched map[folder.DirID]int64
 	// latest is the last change to a shared name and to an ignored one, which an fsync must cover too.
@@ -138,7 +140,8 @@ func (t *table) supersede(n *node, at spot) {
 	t.detach(n, at)
 	t.dropLogs(n)
 	t.notices.add(notice{parent: at.parent.id, name: at.name})
-	if t.inotify.retire(n); n.attached() {
+	n.lost = at
+	if t.retire(n); n.attached() {
 		n.shedAt = time.Now()
 		t.notices.add(notice{inode: n.id})
 	}
@@ -286,6 +289,7 @@ func (t *table) reveal(n *node, out *Entry) {
 		out.CacheName = true
 	}
 	t.describe(n, &out.Attr)
+	t.countLostName(n, &out.Attr)
 }
 
 // forget drops references to n. A directory stays for as long as it has a child,
