@@ -1,0 +1,74 @@
+# Hard links are local
+
+## The problem
+
+In formats 2 and 3 a version listed all of its file's names. Devices merged those lists, so a version also had to list the names that it had lost, and a rank under each name.
+Every planner then had a second case. Thirteen of 0.2.1's known issues were about links, four of them losses or leaks, and so were the simulator's last failing seeds.
+The random test of `rules/folder` needed three kinds of allowance to explain what a change did to its own device's view.
+
+A prototype ran 14 real uses, from `git clone` to a maildir. Refusing links broke five. A plain copy broke a local `git clone`, which compares inode numbers.
+A copy with the same number broke none, but would silently stop sharing writes. So links must be real on the device that made them, and need be nowhere else.
+
+## Where the device remembers them
+
+| Option | Why not, or why |
+|---|---|
+| A sealed file beside the store, listing sets of file ids | A link is then two writes, which a kill can part, and each link costs an fsync or a log with its own recovery. It needs rekeying, and a backup can set it back alone. Not built. |
+| A field on every linked version, added to the source by a touch | `git clone` would change the repository that it reads. Another device's move replaces the touch, so the field would have to be a list that devices merge: the old problem again. Not built. |
+| **A field on the new name's edit, which names the source's edit** | The link is one version, sealed and durable as any is. The source is not written. Only the author's index heeds the field. |
+
+Membership is computed, and never updated: files are linked while their edits name one inode and they look alike. Another device's edit has no such field, and its `chmod` makes the file look different, so both part a name
+with no code for that. A move leaves the edit standing, so it parts nothing. A write goes to all names in one change.
+
+`put` replaces one name, as a rename does. The mount already gives such bytes a new inode.
+
+## Links and ignore rules
+
+The kernel does not say by which name an inode is written. So one inode cannot have an ignored name and a synced one, and such a link is a copy.
+It used to fail with `EXDEV`, which `tar` and `cp -a` do not recover from.
+
+- **A wrong guess:** that a link from an ignored file to an uncovered name could be synced at once, like `cp`. `ln -f a.env b.env` and `rsync -H` link to a temporary name first, which no rule covers, so that would send the secret.
+  The copy therefore stays ignored until its program ends, and is judged by the name that it has then. After a crash it stays ignored, and `status` says so.
+- git refuses a link whose inode number differs. The thread that made the copy is shown the source's number once. Showing it for good would make `diff` call two different files the same.
+- Names can still part while they are open. An open for writing is answered once with `ESTALE`, so that the kernel's second lookup tells the name.
+
+## `ln` during remote edits
+
+About 1 link in 100 failed with `ENOENT` while another device saved the source 25 times a second. The kernel refuses an inode whose count has fallen to zero since it looked the name up.
+ext4 does the same against a local rename, in 9,192 of 136,636 tries. There were three ways to zero:
+
+| Cause | Change | Failures left, of about 9,000 |
+|---|---|---|
+| Telling watchers that the old inode is deleted, or unlinking its last other name | For a second after any link, that event waits, and a lost name still counts in answers that no program sees | 13 |
+| A lookup is answered between an unlink and the kernel's own subtraction | That name still counts too | 0 |
+
+## Old versions
+
+A file with several names is split into carriers, one for each name and side, before any change is planned. No planner ever meets one, and until then the folder shows all the names, so an export or a full disk loses none.
+
+| Option | Why not |
+|---|---|
+| Split only the file that a change touches | Plans cannot be run twice, and each would need to know of files with no version of their own. |
+| Echoes | An edit of one echo ends all echoes of that version, so editing one name would delete the rest. They are also forgotten with history, after which a late device's split would bring deleted names back. |
+
+Carriers already had the needed rules: devices that split apart write twins, and a cut outlasts history. A carrier lists its origin's forebears, so that an edit from a device that upgrades later replaces the earlier split and makes no conflict.
+Reasoning found one loss before any test did: splitting a carrier again put the new one at the place that was being cut.
+
+## What it costs
+
+- A write saves a version for each name, and finding a file's links reads each of them. The limit of 400 names stays.
+- git and mail programs rename by a link and an unlink, which is now a new file and a deletion. History lists the temporary name, but counts no room for it.
+- A device with a cache fetches a file before it links it, since the new name is a save.
+- Joining again parts links, because the device has a new id.
+- A name that an old device deletes or renames after another has split the file stays, as a spare.
+
+## Returns and upgrades
+
+Four faults in what a returning or upgraded device brings along were closed with these tools.
+
+| Fault | Fix | Left |
+|---|---|---|
+| A file that came back stayed as a conflict copy of its own descendant, once history had lost the original. | The carrier names its original's file and dot in a field. It is struck when a checkpoint has forgotten that dot and a later edit of that file can be read. | If the file was deleted the copy stays, since it may be the last. |
+| A desktop showed a conflict while an edit from format 1 was on its way. | A carrier replaces nothing by name, so it passed for a new file and was listed early. One that follows another carrier now waits for its content, as any edit does. | |
+| A device of 0.2.0 brought back a deleted large file. | Only format 2 forgot saves that it had given up, and no upgrade removes that format's marker. A store without it has no such saves. | A store that once had format 2 still brings such a file back. |
+| A file that only two evicted devices of 0.1.1 had did not come back with the one that had received it. | In such a store, a large forgotten file also comes back if its author is no member. | So does one that was deleted. Nothing tells the two apart, and a spare file is the safe error. |
