@@ -232,6 +232,7 @@ func (t *Tree) changeFile(id FileID, old []claim, before heads, from []Link, ent
 	}
 	t.putClaims(key(fileRows, id[:]), claims)
 	t.noteInodes(id, before, after)
+	t.lastLinked = foundLinks{}
 	if after.unsplit() {
 		t.unsplit[id] = true
 	}

@@ -50,6 +50,8 @@ type naming struct {
 	root  *dir
 	twins int // names that two directories have in one parent
 
+	lastLinked foundLinks
+
 	tally    tally
 	watchers []*func(DirID, string)
 	noted

@@ -153,12 +153,21 @@ func (t *naming) withInode(ids []FileID, i Inode) (parts []part) {
 	return parts
 }
 
+// foundLinks keeps an answer until the folder changes, since a file's names are often looked up in turn.
+type foundLinks struct {
+	links *Links
+	like  Meta
+}
+
 // linksOf returns the Links of the file that m describes, or nil if it has one name.
 func (t *naming) linksOf(m *Meta) *Links {
 	if !t.hasInodes || !m.Kind.hasBody() {
 		return nil
 	}
 	looks := Attrs{&m.Mode, &m.MTime, orEmpty(m.Xattrs())}
+	if last := &t.lastLinked; last.links.Has(m.File) && last.like.body() == m.body() && looks.Describe(&last.like) {
+		return last.links
+	}
 	for _, v := range t.headsOf(m.File).bodies() {
 		links := Links{Inode: v.inodeOn(t.hooks.Self)}
 		ids := t.filesOf(t.hooks.Self, links.Inode)
@@ -171,6 +180,7 @@ func (t *naming) linksOf(m *Meta) *Links {
 			}
 		}
 		if len(links.Names) > 1 && links.Has(m.File) {
+			t.lastLinked = foundLinks{&links, *m}
 			return &links
 		}
 	}

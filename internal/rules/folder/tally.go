@@ -191,6 +191,7 @@ const maxMerged = 64
 // changingDir runs change, which lists or unlists d. If d has a twin, their
 // contents merge or part, and are counted afresh.
 func (t *naming) changingDir(d *dir, change func()) {
+	t.lastLinked = foundLinks{}
 	if t.tally.paused {
 		change()
 		return
