@@ -28,7 +28,7 @@ func TestUIResolvesTheNameOfALinkedFileThatWasPressed(t *testing.T) {
 	laptop.Up("--mount", w.Path("mount"))
 	check(t, os.Link(w.Path("mount/f"), w.Path("mount/g")))
 	w.Settle(devices...)
-	apart(w, laptop, devices[1], "f")
+	apart(w, laptop, devices[1], "g")
 	want := map[string]string{"laptop": "desktop", "desktop": "laptop"}[laptop.Cat("g")]
 
 	b := browse(t, w, serve(t, laptop, "ui"))
@@ -36,6 +36,7 @@ func TestUIResolvesTheNameOfALinkedFileThatWasPressed(t *testing.T) {
 	b.press("Use the copy of g")
 	b.sees("Resolved")
 	wantContent(t, laptop, "g", want)
+	wantContent(t, laptop, "f", "first")
 }
 
 func TestUITellsTheTruthOfIgnoredFiles(t *testing.T) {

@@ -62,7 +62,7 @@ func (t *Tree) saveUnsplit() {
 	for _, id := range t.Unsplit() {
 		row = append(row, id[:]...)
 	}
-	if !bytes.Equal(row, t.rows.Get(string(unsplitRow))) {
+	if t.order > 0 && !bytes.Equal(row, t.rows.Get(string(unsplitRow))) {
 		t.rows.Put(string(unsplitRow), row)
 	}
 }
