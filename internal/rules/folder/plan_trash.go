@@ -89,8 +89,9 @@ func (p *Plan) discard(src, dst *node) error {
 
 func (d *discarding) copyFile(f *part, to Link, rank int16) (err error) {
 	m := f.meta
-	m.setNames([]Link{to})
-	m.setRank(rank)
+	d.t.keepLinks(&m, &f.meta)
+	m.setName(to)
+	m.Rank = rank
 	m.Moves, m.Touches = 0, 0
 	if rank == asideRank {
 		m.SetOrigin(f.face.inPlace())
