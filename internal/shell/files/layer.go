@@ -148,11 +148,12 @@ func (l *layer) lookup(t *folder.Tree, path string) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	if l.present(&e); e.Version != nil {
+	if e.Version != nil {
 		err = l.r.Doubt(e.Version)
 		l.standIn(&e)
 		e.Links = t.LinksOf(&e)
 	}
+	l.present(&e)
 	return e, err
 }
 
