@@ -1,0 +1,125 @@
+package stale
+
+import (
+	"crypto/md5"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// shelf has the bytes that are at hand.
+type shelf map[Content][]byte
+
+func (s shelf) add(lines ...string) Content {
+	data := []byte(strings.Join(lines, "\n"))
+	c := Content{md5.Sum(data), int64(len(data))}
+	s[c] = data
+	return c
+}
+
+func (s shelf) read(c Content) ([]byte, bool) {
+	data, ok := s[c]
+	return data, ok
+}
+
+// edit adds, removes or rewrites a line. No two lines are ever alike.
+func edit(r *rand.Rand, text []string) (next []string, added, removed string) {
+	next = slices.Clone(text)
+	at, kind := r.IntN(len(text)+1), r.IntN(3)
+	if kind > 0 && at < len(text) {
+		removed = text[at]
+		next = slices.Delete(next, at, at+1)
+	}
+	if kind < 2 || removed == "" {
+		added = fmt.Sprint(r.Uint64())
+		next = slices.Insert(next, at, added)
+	}
+	return next, added, removed
+}
+
+// Another device edits a file a few times. Some versions are read here, and a save is made from one of those.
+func TestASaveThatReplacesUndoesNoEdit(t *testing.T) {
+	replaced, kept := 0, 0
+	for seed := range uint64(20_000) {
+		r, s := rand.New(rand.NewPCG(seed, 0)), shelf{}
+		text := []string{"a", "b", "c", "d", "e", "f"}
+		var sightings []Sighting
+		var known [][]string
+		for i := range 2 + r.IntN(4) {
+			if i > 0 {
+				text, _, _ = edit(r, text)
+			}
+			if i == 0 || r.IntN(2) == 0 {
+				sightings, known = append(sightings, Sighting{Content: s.add(text...), Behind: true}), append(known, text)
+			}
+		}
+		from := r.IntN(len(known))
+		sightings[from].Own = r.IntN(2) == 0
+		save, added, removed := edit(r, known[from])
+		if !Replaces(sightings, s.add(text...), s.add(save...), s.read) {
+			if kept++; sightings[from].Own && slices.Equal(known[from], text) {
+				t.Fatalf("seed %d: a process that had read the version made a copy", seed)
+			}
+			continue
+		}
+		replaced++
+		for _, line := range slices.Concat(text, save) {
+			if line != added && line != removed && slices.Contains(text, line) != slices.Contains(save, line) {
+				t.Fatalf("seed %d: %q, made from %q, replaced %q", seed, save, known[from], text)
+			}
+		}
+	}
+	if replaced < 2000 || kept < 2000 {
+		t.Errorf("%d saves replaced, and %d did not", replaced, kept)
+	}
+}
+
+func TestReplaces(t *testing.T) {
+	s := shelf{}
+	base, theirs := s.add("a", "b"), s.add("a", "b", "theirs")
+	behind := []Sighting{{Content: base, Behind: true}}
+	for name, c := range map[string]struct {
+		sightings     []Sighting
+		current, save Content
+		want          bool
+	}{
+		"nothing earlier was known": {nil, theirs, s.add("x"), true},
+		"only this device changed":  {[]Sighting{{Content: base}}, theirs, s.add("x"), true},
+		"it has the change":         {behind, theirs, s.add("mine", "b", "theirs"), true},
+		"it lacks the change":       {behind, theirs, s.add("a", "b", "mine"), false},
+		"another process has read":  {append(behind, Sighting{Content: theirs}), theirs, s.add("x"), false},
+		"the change is of order":    {behind, s.add("b", "a"), s.add("a", "b", "mine"), false},
+		"the base is gone":          {[]Sighting{{Content: Content{Size: 1}, Behind: true}}, theirs, s.add("theirs"), false},
+	} {
+		if got := Replaces(c.sightings, c.current, c.save, s.read); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestReading(t *testing.T) {
+	for name, c := range map[string]struct {
+		size  int64
+		again bool
+		reads [][2]int64
+		want  bool
+	}{
+		"its start":          {9000, false, [][2]int64{{0, 4096}}, false},
+		"both ends":          {9000, false, [][2]int64{{0, 4096}, {8192, 4096}}, false},
+		"in any order":       {9000, true, [][2]int64{{8192, 4096}, {0, 4096}, {4096, 4096}}, true},
+		"one block":          {10, false, [][2]int64{{0, 4096}}, true},
+		"one block again":    {10, true, [][2]int64{{0, 4096}}, false},
+		"to the end again":   {10, true, [][2]int64{{0, 4096}, {10, 4096}}, true},
+		"by its size, again": {10, true, [][2]int64{{0, 10}}, true},
+	} {
+		r, got := NewReading(c.size, c.again), false
+		for _, read := range c.reads {
+			got = r.Add(read[0], read[1])
+		}
+		if got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
