@@ -68,6 +68,7 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 			_, err := s.files.Wait(ctx, result.Result, level, idle)
 			return err
 		})
+		s.showOnMount(r.Context())
 		if result.waited != nil {
 			result.waited(err == nil && wait.Level != Saved)
 		}
@@ -84,6 +85,14 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 		}
 		return err
 	}).taking(append(takes, "wait", "timeout")...)
+}
+
+// showOnMount waits until programs see what a request has changed. The kernel can be held up by
+// a program that waits for another device, and the request must not wait for that.
+func (s *writer) showOnMount(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_ = s.mount.Settle(ctx) // The change is made either way.
 }
 
 // staysHere reports whether a change concerns only what is ignored.

@@ -64,6 +64,8 @@ type upCmd struct {
 	upFlags
 	// socket holds calls while the device restarts with new keys.
 	socket net.Listener
+	// suspended is the mount, while the device restarts.
+	suspended *mount.Mount
 }
 
 // maxRebuilds ends a run whose disk keeps damaging the index.
@@ -84,6 +86,11 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)
 	}
 	return serveLockable(ctx, cfg, func(ctx context.Context, cfg device.Config, ready func(*device.Device)) error {
+		defer func() {
+			if c.suspended != nil {
+				_ = c.suspended.Close() // One that stays only gives errors.
+			}
+		}()
 		for rebuilds := 0; ; {
 			err := c.serve(ctx, cfg, &log, ready)
 			if renewal, ok := errors.AsType[*device.Renewal](err); ok {
@@ -93,9 +100,6 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 			} else if rebuilds++; errors.Is(err, replica.ErrRebuild) && rebuilds <= maxRebuilds {
 				cfg.Logger.Warn("the index is damaged, and is being rebuilt")
 			} else {
-				if c.Mount != "" && rebuilds > 1 { // A mount that stopped for a rebuild may not have been replaced.
-					_ = fusefs.Driver{}.ClearDead(c.Mount) // One that stays only gives errors.
-				}
 				return err
 			}
 		}
@@ -122,13 +126,13 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	var mounted api.Mount
 	if c.Mount != "" {
 		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
-			Home: cfg.Home, Key: d.LocalKey(drafts.KeyUse), Logger: cfg.Logger,
+			Home: cfg.Home, Key: d.LocalKey(drafts.KeyUse), Logger: cfg.Logger, After: c.suspended,
 			Driver: fusefs.Driver{Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true},
 		})
-		if startErr != nil {
+		if c.suspended = nil; startErr != nil {
 			return errors.Join(startErr, l.Close())
 		}
-		defer func() { err = errors.Join(err, m.Close()) }()
+		defer func() { err = errors.Join(err, c.stopMount(m, err)) }()
 		mounted = m
 	}
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
@@ -147,6 +151,15 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 		stop()
 		return errors.Join(d.Err(), <-served)
 	}
+}
+
+// stopMount leaves the directory covered if the device is to start again.
+func (c *upCmd) stopMount(m *mount.Mount, why error) error {
+	if _, renews := errors.AsType[*device.Renewal](why); renews || errors.Is(why, replica.ErrRebuild) {
+		c.suspended = m
+		return m.Suspend()
+	}
+	return m.Close()
 }
 
 func resealMount(home disk.FS, from, to func(use string) []byte) error {

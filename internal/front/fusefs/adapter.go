@@ -35,11 +35,15 @@ type adapter struct {
 	log                *slog.Logger
 	helper             []string
 	owner              fuse.Owner
+	allowsOthers       bool // the kernel lets any user ask
 }
 
 func newAdapter(core *mount.FS, helper []string) *adapter {
 	owner := fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}
-	return &adapter{fuse.NewDefaultRawFileSystem(), core, core.Logger(), helper, owner}
+	return &adapter{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		core:          core, log: core.Logger(), helper: helper, owner: owner,
+	}
 }
 
 func (a *adapter) String() string { return "lockbox" }

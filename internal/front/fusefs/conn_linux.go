@@ -41,6 +41,7 @@ const (
 // One goroutine at a time is the reader. It answers each request itself, and
 // starts the next reader only for an fsync, or for a request that turns out slow.
 type conn struct {
+	fs       *adapter
 	log      *slog.Logger
 	protocol *fuse.ProtocolServer
 	device   *os.File
@@ -62,7 +63,7 @@ var buffers = sync.Pool{New: func() any { return new(messageBuffers) }}
 // newConn serves fs on the descriptor of a new mount, which it takes over.
 func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 	c := &conn{
-		log: fs.log, protocol: fuse.NewProtocolServer(fs, fs.options()),
+		fs: fs, log: fs.log, protocol: fuse.NewProtocolServer(fs, fs.options()),
 		// While it still blocks, which keeps it out of the runtime's poller.
 		device: os.NewFile(uintptr(fd), "/dev/fuse"), done: make(chan struct{}),
 	}
@@ -92,7 +93,9 @@ func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 	// Since 7.39, a direct write drops the cached pages that it covers.
 	host.CoherentDirectIO = binary.NativeEndian.Uint32(hello[inHeaderSize+4:]) >= 39
 	host.AnswerEarly = func(request uint64) { _ = c.send(make([]byte, outHeaderSize), 0, request) } // as in answer
+	host.Resumable = true
 	if fs.helper != nil {
+		host.SyncImages = func() error { return syncImages(fs.helper, host.MountPoint()) }
 		host.StartHelper = func() (mount.Helper, error) {
 			h, err := startHelper(fs.helper)
 			if err != nil {
@@ -172,6 +175,12 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 
 func (c *conn) answer(request, buf []byte) {
 	id := binary.NativeEndian.Uint64(request[8:])
+	if c.fs.allowsOthers && isFromAnotherUser(request, c.fs.owner.Uid) {
+		_ = c.send(buf[:outHeaderSize], -int32(fuse.EACCES), id) // fails if its program has gone
+		return
+	}
+	c.fs.core.Admit()
+	defer c.fs.core.Dismiss()
 	c.pauser.admit(id, binary.NativeEndian.Uint32(request[threadOffset:]))
 	defer c.pauser.answered(id)
 	if c.greeted.Load() {

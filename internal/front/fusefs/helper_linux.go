@@ -22,6 +22,8 @@ type step struct {
 	mount.Step
 	// Greet, if set, is the whole step: see greet.
 	Greet bool
+	// SyncFS, if set, is the whole step: a directory whose file system is to be written out.
+	SyncFS string
 	// Paused, if set, is the whole step: a process that the helper is to continue if its input ends.
 	Paused uint32
 	// Notice, if set, is the whole step: a message for the kernel.
@@ -97,6 +99,8 @@ func RunHelper(in io.Reader, out io.Writer) error {
 		case s.Notice != nil:
 			outlast()
 			notice.begin(s.Notice, func() { _ = answers.Encode(true) }) // If that fails, the input ends too.
+		case s.SyncFS != "":
+			err = answers.Encode(syncFS(s.SyncFS) == nil)
 		case s.Greet:
 			greet(s.Root)
 			err = answers.Encode(true)
@@ -186,7 +190,10 @@ func using(dir int, name string, flags uint64, use func(fd int) error) error {
 func (s *step) create(dir int) error {
 	switch s.Kind {
 	case folder.Dir:
-		return unix.Mkdirat(dir, s.Name, 0o700)
+		if err := unix.Mkdirat(dir, s.Name, 0o700); !errors.Is(err, unix.EEXIST) {
+			return err
+		}
+		return s.touch(dir, unix.UTIME_NOW) // A program is inside already.
 	case folder.Symlink:
 		return unix.Symlinkat("unused", dir, s.Name)
 	default:

@@ -33,7 +33,11 @@ func serve(fs *adapter, dir string, host mount.Host) (*conn, error) {
 	}
 	defer unix.Close(pair[0])
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
-	cmd := exec.Command("fusermount3", "-o", mountOptions, "--", dir)
+	options := mountOptions
+	if fs.allowsOthers = mayAllowOthers(dir); fs.allowsOthers {
+		options += ",allow_other"
+	}
+	cmd := exec.Command("fusermount3", "-o", options, "--", dir)
 	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := errors.Join(runHelper(cmd), theirs.Close()); err != nil {
 		return nil, err

@@ -57,6 +57,9 @@ func (a *attributes) Access(in Call, access uint32) error {
 	if !n.permits(in, access) {
 		return syscall.EACCES
 	}
+	for ; access == mayRun && n != nil && n.dir != nil && !n.dir.entered; n = n.parent { // as chdir(2) asks
+		n.dir.entered = true
+	}
 	return nil
 }
 

@@ -2,15 +2,25 @@ package mount
 
 import (
 	"crypto/cipher"
+	"slices"
+	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/drafts"
+	"lockbox/internal/shell/files"
 )
 
 // A program that adds more than bulkBurst to a file between two ticks is copying. Its
 // draft waits for a pause, or every byte would be written to the disk twice.
 const bulkBurst = 64 << 20
+
+// throughBurst is how much may be added between two ticks, with each write drafted at once.
+const throughBurst = 4 << 20
+
+// A file that is saved within briefDraft of its first write was not being kept open. Its save does not wait for the disk.
+const briefDraft = 20 * time.Millisecond
 
 // A drafter keeps the drafts of the files that cannot be shown to other devices yet.
 type drafter struct {
@@ -18,20 +28,12 @@ type drafter struct {
 	sealer cipher.AEAD // nil if nothing outlasts the mount
 }
 
-// writeDraft brings f's draft up to date. It is called with f's lock.
-func (dr *drafter) writeDraft(f *openFile) error {
+// stateOf describes f, and returns its changedAt.
+func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 	c := &f.changes
-	if dr.sealer == nil || f.editor == nil {
-		return nil
-	}
-	if err := f.applyBacklog(); err != nil {
-		return err
-	}
-	if f.draft == nil {
-		f.draft = drafts.New(disk.Dir(dr.home), dr.sealer)
-	}
 	dr.mu.Lock()
-	n, changedAt := f.node, f.changedAt
+	defer dr.mu.Unlock()
+	n := f.node
 	state := drafts.State{
 		Dir: n.parent.dir.id, Name: n.name, Path: n.path(), File: n.fileID,
 		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
@@ -40,18 +42,75 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	if f.base.Size == 0 && n.parent.dir.view.Awaits(n.name) { // It is only held. After a crash the rules decide.
 		state.Ignored = false
 	}
-	dr.mu.Unlock()
-	if f.draft.Whole() && c.draftedAt == changedAt {
-		return nil
-	} else if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
+	if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
 		state.File = folder.FileID{}
 	}
-	c.written, c.fresh = mergeSpans(c.written), mergeSpans(c.fresh)
-	err := f.draft.Write(&state, f.editor, drafts.Changes{Clears: c.clears, Written: c.written}, drafts.Changes{Clears: c.clears[c.draftedClears:], Written: c.fresh})
+	return &state, f.changedAt
+}
+
+func (dr *drafter) begin(f *openFile) {
+	if f.draft == nil {
+		f.draft, f.draftSince = drafts.New(disk.Dir(dr.home), dr.sealer), time.Now()
+	}
+}
+
+// writeDraft brings f's draft up to date, on the disk. It is called with f's lock.
+func (dr *drafter) writeDraft(f *openFile) error {
+	c := &f.changes
+	if dr.sealer == nil || f.editor == nil {
+		return nil
+	}
+	if err := f.applyBacklog(); err != nil {
+		return err
+	}
+	dr.begin(f)
+	state, changedAt := dr.stateOf(f)
+	if f.draft.Whole() && c.draftedAt == changedAt {
+		return nil
+	}
+	c.written = mergeSpans(c.written)
+	err := f.draft.Write(state, f.editor, drafts.Changes{Clears: c.clears, Written: c.written}, c.undrafted())
 	if err == nil {
 		c.fresh, c.draftedClears, c.draftedAt = nil, len(c.clears), changedAt
 	}
 	return err
+}
+
+func (c *changes) undrafted() drafts.Changes {
+	c.fresh = mergeSpans(c.fresh)
+	return drafts.Changes{Clears: c.clears[c.draftedClears:], Written: c.fresh}
+}
+
+// writeThrough adds a write to f's draft before its program has the answer. The kernel never tells
+// the mount of sync(2), but it then writes out the draft. It is called with no lock.
+func (dr *drafter) writeThrough(f *openFile) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c := &f.changes
+	if dr.sealer == nil || f.editor == nil || c.rewrite || c.burst > throughBurst || len(f.backlog) > 0 {
+		return
+	}
+	if !dr.mayWriteThrough(f) {
+		return
+	}
+	dr.begin(f)
+	state, _ := dr.stateOf(f)
+	if f.draft.Append(state, f.editor, c.undrafted()) == nil { // Otherwise the keeper meets the failure.
+		c.fresh, c.draftedClears = nil, len(c.clears)
+	}
+}
+
+// mayWriteThrough leaves out a new file, of which a kill would leave a part, and a write that
+// would then outlast an earlier change. So a rapid run of saves pays nothing.
+func (dr *drafter) mayWriteThrough(f *openFile) bool {
+	dr.mu.Lock()
+	may, latest := f.dirty && f.node.stored.exists() && !f.node.withheld(), slices.Clone(dr.latest)
+	dr.mu.Unlock()
+	if !may {
+		return false
+	}
+	_, err := dr.folder.Wait(dr.noWait, files.Result{Receipts: latest}, replica.Saved, 0)
+	return err == nil
 }
 
 // dropDraft removes f's draft, once the version that outdates it is on the disk.
@@ -62,7 +121,7 @@ func (dr *drafter) dropDraft(f *openFile) {
 	dr.mu.Lock()
 	receipts := f.node.receipts
 	dr.mu.Unlock()
-	if dr.awaitDisk(receipts) == nil {
+	if brief := !f.draft.Durable() && time.Since(f.draftSince) < briefDraft; brief || dr.awaitDisk(receipts) == nil {
 		f.draft.Remove()
 	}
 	f.draft = nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 
 	"lockbox/internal/rules/folder"
 )
@@ -39,7 +40,11 @@ type Conn interface {
 
 // FS answers a Driver's requests. Its methods are safe for concurrent use, and Errno
 // says what a program is to be told of their errors.
-type FS struct{ *inotifyFS }
+type FS struct {
+	*inotifyFS
+	host Host
+	gate sync.RWMutex // see resume
+}
 
 // Host is what a system does for an FS. Only MountPoint is required.
 type Host struct {
@@ -50,11 +55,16 @@ type Host struct {
 	// AnswerEarly tells the kernel that a request has succeeded. It ignores the answer that follows.
 	AnswerEarly func(unique uint64)
 	StartHelper func() (Helper, error)
+	// SyncImages writes out the file systems that are mounted from disk images on the mount.
+	SyncImages func() error
+	// Resumable says that the Driver calls Admit, so that the mount can be suspended.
+	Resumable bool
 }
 
 // Attach must be called once, before the first request.
 func (fs *FS) Attach(host Host) {
 	fs.mountPoint, fs.coherentDirectIO, fs.inotify.start = host.MountPoint, host.CoherentDirectIO, host.StartHelper
+	fs.host, fs.syncImages = host, host.SyncImages
 	if host.AnswerEarly != nil {
 		fs.answerEarly = host.AnswerEarly
 	}

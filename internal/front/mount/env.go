@@ -32,6 +32,7 @@ type env struct {
 	answerEarly func(request uint64)
 	// mountPoint says where the mount is now. It is set before the first request.
 	mountPoint  func() string
+	syncImages  func() error // or nil
 	budget      budget
 	closing     atomic.Bool
 	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders

@@ -47,9 +47,10 @@ type openFile struct {
 	whole  bool            // source has been fetched, or is no longer built on
 	closed bool
 	// inherited is how many of the opened bytes have not been cut off.
-	inherited int64
-	changes   changes
-	draft     *drafts.Draft
+	inherited  int64
+	changes    changes
+	draft      *drafts.Draft
+	draftSince time.Time
 	// backlog holds, by offset, pages of a mapping that the editor had no room for.
 	// The kernel offers each only once, and has nobody to tell of a failure.
 	backlog map[int64][]byte
@@ -220,6 +221,9 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	})
 	if done > 0 {
 		err = nil // a short write; the next one meets the error
+		if !in.Mapped {
+			fi.saver.drafter.writeThrough(h.file)
+		}
 	}
 	if err == nil && h.direct && in.Sync { // For other handles the kernel sends an fsync.
 		if err = fi.opener.sync(h); err != nil {

@@ -29,9 +29,10 @@ func (d *device) eventually(name, want string) {
 	})
 }
 
+// drafts returns those that are durable.
 func (d *device) drafts() []string {
 	all, _ := filepath.Glob(filepath.Join(d.Home, "drafts-1", "*"))
-	return slices.DeleteFunc(all, func(name string) bool { return strings.Contains(filepath.Base(name), ".") })
+	return slices.DeleteFunc(all, func(name string) bool { return strings.ContainsAny(filepath.Base(name), ".-") })
 }
 
 func TestOpenDatabaseStaysSound(t *testing.T) {

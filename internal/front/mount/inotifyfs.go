@@ -68,6 +68,8 @@ func (fs *inotifyFS) Lookup(in Call, name string, out *Entry) error {
 		switch {
 		case parent.id == RootID && name == fs.atticNode.name:
 			return fs.atticNode, nil
+		case about && s.op == EventCreate && isEntered(spot{parent, name}.occupant()):
+			// Making it again would cut it from its name for a moment, and getcwd(2) would fail inside.
 		case about && s.op == EventCreate && !s.found, s.op == EventMove && s.to == spot{parent, name}:
 			return nil, syscall.ENOENT
 		case parent == fs.atticNode:
@@ -84,6 +86,8 @@ func (fs *inotifyFS) Lookup(in Call, name string, out *Entry) error {
 		return fs.formerly(s, parent, name)
 	})
 }
+
+func isEntered(n *node) bool { return n != nil && n.dir != nil && n.dir.entered }
 
 // formerly returns what the helper must find under a name that is now empty.
 func (fs *inotifyFS) formerly(s *scene, parent *node, name string) (*node, error) {
@@ -186,7 +190,13 @@ func (fs *inotifyFS) Open(in OpenCall, out *Opened) error {
 		*out = Opened{KeepCache: true, NoFlush: true}
 		return nil
 	}
+	fs.beforeOpen(in.Call)
 	return fs.fileSystem.Open(in, out)
+}
+
+func (fs *inotifyFS) OpenDir(in Call, out *Opened) error {
+	fs.beforeOpen(in)
+	return fs.fileSystem.OpenDir(in, out)
 }
 
 func (fs *inotifyFS) Flush(in CloseCall) error {

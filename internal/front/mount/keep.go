@@ -57,8 +57,12 @@ func (k *keeper) mappable() []*openFile {
 
 var errMapped = errors.New("cannot get from the kernel what programs have written through mappings: close them, and try again")
 
-// collectMapped returns once the kernel has handed over all that was written through mappings.
+// collectMapped returns once the kernel has handed over all that was written through mappings,
+// or into a mounted disk image.
 func (k *keeper) collectMapped() (err error) {
+	if k.syncImages != nil && len(k.mappable()) > 0 {
+		err = k.syncImages()
+	}
 	for _, f := range k.mappable() {
 		if !k.inotify.awaitWriteBack(f.node) && slices.Contains(k.mappable(), f) {
 			err = errMapped
@@ -121,4 +125,21 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	}
 	k.saver.letGo(f)
 	k.budget.count(f) // Writing a draft reads the file.
+}
+
+// beforeOpen makes every write durable if the caller is sync(1). With -f that opens a name, and then
+// calls syncfs(2), which the kernel neither passes on nor applies to the disk that has the drafts.
+func (fs *fileSystem) beforeOpen(in Call) {
+	fs.mu.Lock()
+	syncs := in.Pid != 0 && fs.seen.programs.process(in.Pid).name == "sync"
+	fs.mu.Unlock()
+	if !syncs {
+		return
+	}
+	_ = fs.keeper.collectMapped() // Each file keeps its failure, for status.
+	fs.keeper.keepAll(0)
+	fs.mu.Lock()
+	latest := slices.Clone(fs.latest)
+	fs.mu.Unlock()
+	_ = fs.awaitDisk(latest) // A disk that fails stops the device.
 }

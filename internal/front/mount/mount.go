@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +29,9 @@ type Mount struct {
 	cancel  context.CancelFunc
 	stopped chan struct{}
 	err     error // from stopping
+	// suspended says that the stop is to leave the kernel's connection in kept.
+	suspended atomic.Bool
+	kept      Conn
 }
 
 // Start mounts f on dir, which is made if need be. A mount that a killed daemon
@@ -39,6 +41,11 @@ type Mount struct {
 func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	m := &Mount{fs: newFileSystem(f, opts), opts: opts, cancel: func() {}, stopped: make(chan struct{})}
+	before := opts.After
+	m.opts.After = nil
+	if before != nil {
+		defer func() { _ = before.Close() }() // Unless its connection is taken below. One that stays only gives errors.
+	}
 	if !isMember(f) {
 		// Not an error: the device must still run, to say what happened to it.
 		opts.Logger.Warn("not mounting, because this device is no longer a member")
@@ -47,7 +54,10 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		return m, nil
 	}
 	var err error
-	if m.dir, err = opts.Driver.Prepare(dir, opts.Home); err != nil {
+	resumes := before != nil && before.kept != nil
+	if resumes {
+		m.dir = before.dir
+	} else if m.dir, err = opts.Driver.Prepare(dir, opts.Home); err != nil {
 		return nil, err
 	}
 	fs := m.fs
@@ -57,8 +67,14 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafter.sealer, fs.now()))
 		fs.root.load(opts.Home, fs.nodes[RootID])
 	}
-	m.front = &FS{newInotifyFS(fs)}
-	server, err := m.mount()
+	var server Conn
+	if resumes {
+		m.front, server, before.kept = before.front, before.kept, nil
+		m.front.resume(fs)
+	} else {
+		m.front = &FS{inotifyFS: newInotifyFS(fs)}
+		server, err = m.mount()
+	}
 	if err != nil && !errors.Is(err, ErrNotEmpty) {
 		fs.seen.opened.close()
 		return nil, err
@@ -111,7 +127,11 @@ func isMember(f *files.Folder) bool {
 func (m *Mount) run(ctx context.Context, server Conn) error {
 	fs := m.fs
 	defer fs.unwatch()
-	defer server.Close()
+	defer func() {
+		if m.kept == nil {
+			server.Close()
+		}
+	}()
 	var notifier, workers sync.WaitGroup
 	notifier.Go(func() { fs.notifier.notify(server) })
 	defer notifier.Wait()
@@ -143,8 +163,8 @@ func (m *Mount) run(ctx context.Context, server Conn) error {
 		fs.log.Warn("the folder was unmounted from outside; restart to mount it again", "dir", m.dir)
 		m.absent.Store(new(errors.New("it was unmounted from outside: restart the device to mount it again")))
 	default:
-		if m.returning() {
-			break
+		if m.suspended.Load() && m.front.host.Resumable && !removed {
+			m.kept = server
 		} else if failed := server.Detach(); failed != nil {
 			err = errors.Join(err, fmt.Errorf("unmount %s: %w", m.dir, failed))
 		}
@@ -155,12 +175,6 @@ func (m *Mount) run(ctx context.Context, server Conn) error {
 	fs.keeper.draftAll()
 	fs.stop(server)
 	return err
-}
-
-// returning reports whether the folder is to be mounted here again once the index has been rebuilt.
-// Only Linux cuts programs off without an unmount.
-func (m *Mount) returning() bool {
-	return runtime.GOOS == "linux" && errors.Is(m.fs.folder.Replica().Err(), replica.ErrRebuild) && m.fs.mountPoint() == m.dir
 }
 
 // awaitEnd reports whether the mount ends because the device was removed.
@@ -227,11 +241,23 @@ func (m *Mount) Err() error {
 	return nil
 }
 
-// Close saves the open files and unmounts. Call it before closing the device. If that has stopped with
-// replica.ErrRebuild, it may leave a dead mount for the next Start or for ClearDead, since programs
-// would take the bare directory for an empty folder.
+// Suspend is Close, but may leave the directory mounted, with every request failing. The
+// Mount must then be closed, or given to Start as Options.After.
+func (m *Mount) Suspend() error {
+	m.suspended.Store(true)
+	m.cancel()
+	<-m.stopped
+	return m.err
+}
+
+// Close saves the open files and unmounts. Call it before closing the device.
 func (m *Mount) Close() error {
 	m.cancel()
 	<-m.stopped
+	if server := m.kept; server != nil {
+		m.kept = nil
+		defer server.Close()
+		return server.Detach()
+	}
 	return m.err
 }

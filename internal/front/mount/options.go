@@ -11,5 +11,7 @@ type Options struct {
 	Key []byte
 	// Driver connects the mount to the system.
 	Driver Driver
+	// After is a mount on the same directory that has been suspended, or nil. Start takes it over.
+	After  *Mount
 	Logger *slog.Logger
 }

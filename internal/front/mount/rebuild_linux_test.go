@@ -17,6 +17,7 @@ func TestMountGivesErrorsWhileTheIndexIsRebuilt(t *testing.T) {
 		a.world.WriteFile(fmt.Sprint("docs/", i), "text")
 	}
 	a.Run("put", a.world.Path("docs"), "docs")
+	a.Put("work/f", "text")
 	a.Stop()
 	a.up()
 	dirs, _ := filepath.Glob(filepath.Join(a.Home, "store", "index-*"))
@@ -28,6 +29,11 @@ func TestMountGivesErrorsWhileTheIndexIsRebuilt(t *testing.T) {
 	defer lease.Close()
 	_, err = unix.FcntlInt(lease.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	must(t, err)
+
+	inside := a.start(`cd work; exec sh -e`)
+	inside.do(`exec 3< f`)
+	var mount, mountAfter unix.Statx_t
+	must(t, unix.Statx(0, a.dir, 0, unix.STATX_MNT_ID_UNIQUE, &mount))
 
 	a.Pause() // or it might merge the runs meanwhile
 	runs, _ := filepath.Glob(filepath.Join(dirs[0], "table-*.run"))
@@ -58,6 +64,12 @@ func TestMountGivesErrorsWhileTheIndexIsRebuilt(t *testing.T) {
 		}
 		return err
 	})
+	must(t, unix.Statx(0, a.dir, 0, unix.STATX_MNT_ID_UNIQUE, &mountAfter))
+	if mount.Mnt_id != mountAfter.Mnt_id {
+		t.Error("the folder was unmounted meanwhile")
+	}
+	inside.do(`if cat <&3; then exit 1; fi; exec 3<&-; cp f g`)
+	a.expect("work/g", "text")
 	if a.Stop(); a.mounted() {
 		t.Error("a mount is left")
 	}

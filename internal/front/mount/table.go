@@ -58,6 +58,9 @@ func (t *table) enter(id uint64) (*node, error) {
 		return n, nil
 	}
 	t.mu.Unlock()
+	if !t.closing.Load() {
+		return nil, syscall.ESTALE // see inheritDirs
+	}
 	return nil, errStopped
 }
 
@@ -82,7 +85,7 @@ func (t *table) newNode(e *folder.Entry) *node {
 // adopt gives n e's attributes.
 func (t *table) adopt(n *node, e *folder.Entry) {
 	t.ids.settle(n, e)
-	n.mode, n.mtime, n.ctime, n.extra = e.Mode, e.MTime, max(n.ctime, e.Time), e.Extra
+	n.mode, n.mtime, n.ctime, n.extra = e.Mode, e.MTime, max(n.ctime, e.Arrived()), e.Extra
 	if n.file == nil || !n.file.unfolded {
 		n.size = e.Size()
 	}

@@ -51,7 +51,11 @@ func Find(home disk.FS, f *files.Folder, keys [][]byte, log *slog.Logger) (*Left
 	}
 	for _, name := range names {
 		d := &leftover{Left: l, name: name}
-		_ = d.load() // The attempt to save it says what is wrong.
+		_ = d.load()                                            // The attempt to save it says what is wrong.
+		if d.blank && strings.HasSuffix(name, unsyncedSuffix) { // The crash came before its first state.
+			_ = home.Remove(path.Join(dirName, name)) // or else the next start does
+			continue
+		}
 		l.drafts = append(l.drafts, d)
 	}
 	l.pair()

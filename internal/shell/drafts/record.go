@@ -24,6 +24,9 @@ const (
 	// KeyUse names the local key that seals the drafts, and the mount's other files.
 	KeyUse = "opened"
 
+	// unsyncedSuffix ends the name of a draft that has never been synced. A crash may leave any part of one.
+	unsyncedSuffix = "-unsynced"
+
 	maxWrite  = 1 << 20
 	maxRecord = maxWrite + 1024
 )
@@ -43,7 +46,13 @@ type record struct {
 const (
 	kindClear = 1 + iota // with an empty range, its tail is details
 	kindWrite
-	kindEnd // the records so far make a state that the file was in, with size To; From is 1 if it is ignored
+	kindEnd // the records so far make a state that the file was in, with size To; From has its flags
+)
+
+// The flags of an end.
+const (
+	endIgnored  = 1 << iota
+	endUnsynced // what follows it was written without waiting for the disk
 )
 
 // A State is all that a draft says of its file, besides the changes to its bytes.
@@ -85,7 +94,7 @@ type details struct {
 }
 
 // records gives add the two that end a state.
-func (s *State) records(add func(record, []byte) error) error {
+func (s *State) records(flags int64, add func(record, []byte) error) error {
 	more := details{Path: []byte(s.Path), File: s.File, Base: content.AppendRef(nil, s.Base), ModeSet: s.ModeSet, XattrsSet: s.XattrsSet}
 	for name, value := range s.Xattrs {
 		more.Xattrs = append(more.Xattrs, [2][]byte{[]byte(name), value})
@@ -93,12 +102,19 @@ func (s *State) records(add func(record, []byte) error) error {
 	if err := add(record{Kind: kindClear}, must.Get(cbor.Marshal(more))); err != nil {
 		return err
 	}
-	end := record{Kind: kindEnd, To: s.Size}
+	end := record{Kind: kindEnd, From: flags, To: s.Size}
 	if s.Ignored {
-		end.From = 1
+		end.From |= endIgnored
 	}
 	tail := must.Get(binary.Append(nil, binary.BigEndian, summary{s.Dir, s.Base.Sum, s.Base.Size, s.MTime, s.Mode, s.Rewrite}))
 	return add(end, append(tail, s.Name...))
+}
+
+// endsSyncedState reports whether all up to a record was on the disk before the next was written.
+func endsSyncedState(plain []byte) bool {
+	var r record
+	_, err := binary.Decode(plain, binary.BigEndian, &r)
+	return err == nil && r.Kind == kindEnd && r.From&endUnsynced == 0
 }
 
 // markRewrite sets Rewrite in a record, if that ends a state of a file that is not ignored.
@@ -107,7 +123,7 @@ func markRewrite(plain []byte) {
 		Record  record
 		Summary summary
 	}
-	if _, err := binary.Decode(plain, binary.BigEndian, &end); err == nil && end.Record.Kind == kindEnd && end.Record.From == 0 {
+	if _, err := binary.Decode(plain, binary.BigEndian, &end); err == nil && end.Record.Kind == kindEnd && end.Record.From&endIgnored == 0 {
 		end.Summary.Rewrite = true
 		must.Get(binary.Encode(plain, binary.BigEndian, end))
 	}
@@ -119,7 +135,7 @@ func parseState(end record, tail, detailed []byte) (State, error) {
 	n, err := binary.Decode(tail, binary.BigEndian, &sum)
 	s := State{
 		Dir: sum.Dir, Name: string(tail[n:]), Size: end.To, MTime: sum.MTime, Mode: sum.Mode,
-		ModeSet: true, Rewrite: sum.Rewrite, Ignored: end.From == 1,
+		ModeSet: true, Rewrite: sum.Rewrite, Ignored: end.From&endIgnored != 0,
 	}
 	if err == nil && detailed != nil {
 		var more details

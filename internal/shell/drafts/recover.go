@@ -30,6 +30,7 @@ type leftover struct {
 	sealer  cipher.AEAD
 	state   State // the last that is whole
 	ends    int   // how many states lead to that one
+	blank   bool  // it can be read, and has no whole state
 	cleared bool  // nothing of the base is left
 	// pin keeps the base from being collected, since history may not.
 	pin *replica.Lease
@@ -73,7 +74,7 @@ func (d *leftover) load() error {
 			d.state.Rewrite = true
 		}
 	}
-	if d.ends == 0 {
+	if d.blank = d.ends == 0; d.blank {
 		return fmt.Errorf("%s in the home is damaged, or was sealed with a key that is gone: delete it to give those writes up", path.Join(dirName, d.name))
 	}
 	if d.pin == nil && d.state.Base.Stored() {

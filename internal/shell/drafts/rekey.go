@@ -11,14 +11,15 @@ import (
 	"lockbox/internal/base/disk"
 )
 
-// list returns the names of a home's drafts, and removes those that were never finished.
+// list returns the names of a home's drafts, and removes those that were never finished, or have been outdated.
 func list(home disk.FS) ([]string, error) {
 	names, err := home.List(dirName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil // There is no directory until the first.
 	}
-	return slices.DeleteFunc(names, func(name string) bool {
-		unfinished := strings.HasSuffix(name, disk.TempSuffix)
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		synced, isUnsynced := strings.CutSuffix(name, unsyncedSuffix)
+		unfinished := strings.HasSuffix(name, disk.TempSuffix) || isUnsynced && slices.Contains(names, synced)
 		if unfinished {
 			_ = home.Remove(path.Join(dirName, name)) // or else the next start does
 		}

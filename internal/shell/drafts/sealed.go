@@ -156,7 +156,7 @@ func (r *reader) trailer() (opened, bool, error) {
 }
 
 // damaged reports whether durable writes lie beyond the first record that does not open. A power
-// cut harms only the records of the last state, since each is synced before the next is begun.
+// cut harms only the records that follow the last synced state.
 func (r *reader) damaged() (bool, error) {
 	var sound int64
 	beyond, ended, proven := false, false, false
@@ -164,7 +164,7 @@ func (r *reader) damaged() (bool, error) {
 		if beyond = beyond || o.at != sound; !beyond {
 			sound = o.end()
 		}
-		proven, ended = proven || ended, beyond && o.plain[0] == kindEnd
+		proven, ended = proven || ended, beyond && endsSyncedState(o.plain)
 		return nil
 	})
 	if err != nil {

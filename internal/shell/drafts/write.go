@@ -2,12 +2,14 @@ package drafts
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"io"
 	"path"
+	"strings"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
@@ -34,8 +36,29 @@ type Draft struct {
 }
 
 // New returns a draft that has no file yet.
-func New(home disk.FS, sealer cipher.AEAD) *Draft {
-	return &Draft{home: home, sealer: sealer, name: rand.Text()}
+func New(home disk.FS, sealer cipher.AEAD) *Draft { return &Draft{home: home, sealer: sealer} }
+
+// Durable reports whether any of its states has been synced.
+func (d *Draft) Durable() bool { return d.name != "" && !strings.HasSuffix(d.name, unsyncedSuffix) }
+
+// Append is Write without the wait for the disk. The state outlasts this process, and is durable
+// once the system writes it out.
+func (d *Draft) Append(s *State, file io.ReaderAt, fresh Changes) error {
+	next, open := *d, d.home.Open
+	if d.damaged {
+		return errors.New("the draft must be written anew")
+	} else if d.size == 0 {
+		if err := d.home.Mkdir(dirName); err != nil {
+			return err
+		}
+		d.name = rand.Text() + unsyncedSuffix
+		next.name, open = d.name, d.home.Create
+	}
+	err := next.append(open, path.Join(dirName, d.name), s, file, fresh, endUnsynced)
+	if d.damaged = err != nil; err == nil {
+		*d = next
+	}
+	return err
 }
 
 // Whole reports whether the last Write succeeded.
@@ -48,11 +71,19 @@ func (d *Draft) Write(s *State, file io.ReaderAt, all, fresh Changes) (err error
 		needed += w.To - w.From
 	}
 	next := *d
-	if d.Whole() && d.size < 2*needed+spare {
-		err = next.append(d.home.Open, path.Join(dirName, d.name), s, file, fresh)
+	if d.Whole() && d.Durable() && d.size < 2*needed+spare {
+		err = next.append(d.home.Open, path.Join(dirName, d.name), s, file, fresh, 0)
 	} else {
 		next.size, next.records, next.damaged = 0, 0, false
-		err = replace(d.home, d.name, func(temp string) error { return next.append(d.home.Create, temp, s, file, all) })
+		if !d.Durable() {
+			next.name = cmp.Or(strings.TrimSuffix(d.name, unsyncedSuffix), rand.Text())
+		}
+		err = replace(d.home, next.name, func(temp string) error {
+			return next.append(d.home.Create, temp, s, file, all, 0)
+		})
+		if err == nil && !d.Durable() {
+			d.Remove()
+		}
 	}
 	if d.damaged = err != nil; err == nil {
 		*d = next
@@ -85,7 +116,7 @@ var buffers pool.Pool[struct {
 }]
 
 // append writes the clears, and then the bytes that the written ranges have now.
-func (d *Draft) append(open func(string) (disk.File, error), name string, s *State, from io.ReaderAt, c Changes) error {
+func (d *Draft) append(open func(string) (disk.File, error), name string, s *State, from io.ReaderAt, c Changes, flags int64) error {
 	file, err := open(name)
 	if err != nil {
 		return err
@@ -116,7 +147,7 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 			}
 		}
 	}
-	if err := errors.Join(s.records(add), out.Flush()); err != nil {
+	if err := errors.Join(s.records(flags, add), out.Flush()); err != nil || flags&endUnsynced != 0 {
 		return err
 	}
 	if err := d.home.Sync(file); err != nil {
@@ -128,5 +159,11 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 
 // Remove is for a draft whose changes are in a version on the disk, or whose file is deleted.
 func (d *Draft) Remove() {
+	if !d.Durable() {
+		if d.name != "" {
+			_ = d.home.Remove(path.Join(dirName, d.name)) // as below
+		}
+		return
+	}
 	_ = disk.Remove(d.home, path.Join(dirName, d.name)) // A disk that refuses this stops the device anyway.
 }

@@ -1,6 +1,8 @@
 package drafts
 
 import (
+	"errors"
+	"path"
 	"strings"
 	"testing"
 
@@ -28,5 +30,33 @@ func TestRemovalIsDurable(t *testing.T) {
 	}
 	if d.Remove(); len(home.durable) > 0 {
 		t.Errorf("a power cut would bring back %q", home.durable)
+	}
+}
+
+func TestATornUnsyncedTailIsNoDamage(t *testing.T) {
+	home, sealer := disk.Dir(t.TempDir()), NewSealer(make([]byte, 32))
+	d, state, file := New(home, sealer), &State{Name: "f", Size: 4}, strings.NewReader("text")
+	all := Changes{Written: []Span{{0, 4}}}
+	err := errors.Join(d.Append(state, file, all), d.Write(state, file, all, Changes{}))
+	synced := d.size
+	for range 3 {
+		err = errors.Join(err, d.Append(state, file, all))
+	}
+	if names, _ := list(home); err != nil || len(names) != 1 {
+		t.Fatalf("the drafts are %q: %v", names, err)
+	}
+	for _, at := range []int64{synced + 9, 9} {
+		f, err := home.Open(path.Join(dirName, d.name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = f.WriteAt(make([]byte, 16), at)
+		if err = errors.Join(err, f.Close()); err != nil {
+			t.Fatal(err)
+		}
+		loss := (&leftover{Left: &Left{home: home}, name: d.name, sealer: sealer}).loss()
+		if (loss != nil) != (at < synced) {
+			t.Errorf("with zeros at %d, of %d synced bytes: %v", at, synced, loss)
+		}
 	}
 }

@@ -1,0 +1,115 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lockbox/internal/front/api"
+)
+
+func TestAKillKeepsWritesToOpenFiles(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ open, sync, file, want string }{
+		"update":   {`3<> f`, `true`, "f", "new old"},
+		"append":   {`3>> f`, `true`, "f", "old oldnew"},
+		"new file": {`3> g`, `sync -f .`, "g", "new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, _ := pair(t, "python3")
+			a.Put("f", "old old")
+			const write = `import os, sys; os.write(3, b"new"); print("done", flush=True); sys.stdin.read()`
+			a.start(`exec python3 -c "$1" `+c.open, write).await("done")
+			a.sh(c.sync)
+			a.kill()
+			a.up()
+			a.eventually(c.file, c.want)
+			a.awaitDrafts(0)
+		})
+	}
+}
+
+func TestStopAndLockKeepWhatAMountedImageHolds(t *testing.T) {
+	t.Parallel()
+	if err := unix.Access("/dev/loop-control", unix.W_OK); err != nil || os.Geteuid() != 0 {
+		t.Skip("it needs root and loop devices")
+	}
+	for name, restart := range map[string]func(*device){
+		"stop": func(d *device) { d.Stop(); d.up() },
+		"lock": func(d *device) { d.Run("lock"); d.Run("unlock") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, _ := pair(t, "mkfs.ext4", "debugfs")
+			inside := a.world.Path("inside")
+			t.Cleanup(func() { _ = unix.Unmount(inside, unix.MNT_DETACH) })
+			a.sh(`truncate -s 8M img; mkfs.ext4 -q img; mkdir "$1"; mount -o loop img "$1"; echo saved > "$1/f"`, inside)
+			restart(a)
+			a.sh(`cp img "$1"; e2fsck -fy "$1" || true; debugfs -R 'cat f' "$1" | grep saved`, a.world.Path("copy"))
+		})
+	}
+}
+
+func TestACommandShowsOnceItHasAnswered(t *testing.T) {
+	a, _ := pair(t)
+	for size := range 300 {
+		text := strings.NewReader(strings.Repeat("x", size))
+		_, err := a.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), "f", text)
+		must(t, err)
+		if info, err := os.Stat(a.path("f")); err != nil || info.Size() != int64(size) {
+			t.Fatalf("after a save of %d bytes, stat gives %v, %v", size, info, err)
+		}
+	}
+}
+
+func TestTheChangeTimeIsThatOfArrival(t *testing.T) {
+	a, b := pair(t)
+	b.Stop()
+	a.write("f", "written on the train")
+	a.Stop()
+	b.up()
+	backup := time.Now()
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	var first, again unix.Stat_t
+	must(t, unix.Stat(b.path("f"), &first))
+	b.Stop()
+	b.up()
+	must(t, unix.Stat(b.path("f"), &again))
+	if first.Ctim.Nano() < backup.UnixNano() || again.Ctim != first.Ctim {
+		t.Errorf("it came after %d, and has the change time %v, and then %v", backup.UnixNano(), first.Ctim, again.Ctim)
+	}
+}
+
+func TestADirectoryThatHasJustAppearedKeepsItsPath(t *testing.T) {
+	a, _ := pair(t, "python3")
+	p := a.start(`exec python3 -uc '
+import os, sys, time
+for line in sys.stdin:
+    os.chdir(line.split(";")[0])
+    end = time.time() + 0.2
+    while time.time() < end: os.getcwd()
+    print("done")'`)
+	for i := range 10 {
+		a.Save(fmt.Sprint(i, "/sub/f"), "text")
+		p.do(a.path(fmt.Sprint(i, "/sub")))
+	}
+}
+
+func TestOnlyTheUsersOwnProgramsGetInWithAnotherGroup(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("changing ids needs root")
+	}
+	a, _ := pair(t, "setpriv")
+	a.Stop()
+	must(t, os.Chmod(filepath.Dir(a.dir), 0o700))
+	a.up()
+	a.sh(`chmod 777 .; setpriv --egid 8 --keep-groups touch mine`)
+	a.sh(`for use in 'cat mine' 'touch theirs' ls; do if setpriv --reuid 65534 $use; then exit 1; fi; done`)
+	a.expectFiles(".", "")
+}
