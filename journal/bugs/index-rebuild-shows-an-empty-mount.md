@@ -14,3 +14,5 @@ however large the folder is. With 30,000 files on a busy machine, that went from
 - Mounting over the dead mount. `fusermount3` must examine the mount point first, and a dead one gives errors.
 - Handing the kernel's connection to the new device. The kernel keeps node numbers and open files of the old one, and each would have to be refused or mapped, or a program could reach the wrong file.
 - Making the bare directory unreadable. `fusermount3` must be able to enter it, so names would still be "not found", and root would still list it.
+
+**Later.** See [one core for every mount](../mount-core.md).

@@ -11,3 +11,5 @@ for file systems on a block device, and not for an ordinary FUSE mount. The help
 `fsync`, `O_SYNC` and `lockbox sync` do reach the mount, and the update is drafted within five seconds.
 
 **Test.** The script, which still fails.
+
+**Later.** See [one core for every mount](../mount-core.md).

@@ -192,6 +192,7 @@ func TestOfflineCacheRenamesAFileThatOutlivedItsDeletion(t *testing.T) {
 			start()
 			c.sh(`mv f g`)
 			meet()
+			c.awaitAbsent(2, "other")
 			a.Stop()
 			b.Stop()
 			c.sh(`if mv g other; then exit 1; fi`) // That would retire a file for bytes that are not here.

@@ -1,0 +1,39 @@
+# One core for every mount
+
+## The split
+
+`front/mount` named go-fuse's types in most of its files, so no other interface could use its nodes, open files and saving. It now takes plain arguments and returns errors.
+`front/fusefs` translates, and has all that is about `/dev/fuse`, the helper process and sleep. A `Driver` is given to `mount.Start`, so the order of starting and stopping exists once.
+The scenes that are played for inotify stayed in the core, since they are made of nodes. The process that acts them is behind an interface.
+
+## Outliving a restart of the device
+
+To rebuild its index or take new keys, a device starts again in the same process. Between unmounting and mounting, the folder listed as empty.
+
+| Option | Outcome |
+|---|---|
+| Give the running core another folder | Every part holds leases, receipts and views of the old one, and each would have to be found. |
+| A new core on the same connection, which refuses all old nodes | Safe, but a shell inside loses its directory. |
+| The same, inheriting the directories' nodes | Chosen. Ids are never reused, so an old file's node gets `ESTALE`, and the kernel looks its name up again. |
+
+Requests fail during the gap. Making them wait would leave programs that cannot be killed if the start hung.
+
+## Writes to open files, and `sync`
+
+The kernel passes `syncfs` only to virtiofs and `fuseblk`. A dirty page as a tripwire would not do either, since the call [does not wait for it](bugs/sync-misses-mapped-writes.md).
+So a write is appended to its file's draft before it is answered, without waiting for the disk. Three kinds are left out on purpose:
+
+- A new or rewritten file. Every plain save would pay, and every kill would leave half a file.
+- A write while an earlier change is not yet durable. After a kill it would have overtaken that change. This also spares rapid runs of saves.
+- More than 4 MiB of appends in a second.
+
+`sync -f` opens a name first, so the mount takes that open by a process named `sync` as the call. A wrong guess only saves early. For those three kinds, a bare `sync` and a program's own `syncfs` still do nothing.
+
+## Smaller ones
+
+- **A mounted disk image** keeps closed files in its own cache. Before a flush or a stop, a helper syncs each file system that rests on a loop device backed by the mount. A virtual machine's or a FUSE driver's cache is out of reach.
+- **A command** now waits until the kernel has dropped what it changed, for five seconds at most.
+- **The change time** is the local time at which the version took effect, which the index had already. The author's time hid a late edit from `tar --listed-incremental`.
+- **`getcwd` failed in a new directory,** because the helper makes it again for inotify, which unhashes the name for a moment. `chdir` sends an access check, so a directory that has been entered is now only touched. A watcher then gets `ATTRIB`.
+- **`allow_other`** lets set-gid programs in, but the kernel then answers anyone's `stat` from its caches. `default_permissions` would cost a request after each change to a directory, and rest on the root's mode.
+  So the option is used only below a directory that shuts others out, and the adapter refuses other users as well.
