@@ -25,7 +25,10 @@ So a write is appended to its file's draft before it is answered, without waitin
 
 - A new or rewritten file. Every plain save would pay, and every kill would leave half a file.
 - A write while an earlier change is not yet durable. After a kill it would have overtaken that change. This also spares rapid runs of saves.
-- More than 4 MiB of appends in a second.
+- More than 4 MiB, or 1,000 writes, in a second.
+
+The last bound came from measuring. Without it a random write of 4 KiB went from 24 to 76 µs. An append and close went from 500 to 750 µs, until writes within 2 ms of another change were left out
+without asking whether that was durable. New files, rewrites, reads and `put` did not move.
 
 `sync -f` opens a name first, so the mount takes that open by a process named `sync` as the call. A wrong guess only saves early. For those three kinds, a bare `sync` and a program's own `syncfs` still do nothing.
 

@@ -23,6 +23,7 @@ type changes struct {
 	fresh         []span
 	draftedAt     uint64 // the file's changedAt
 	burst         int64  // bytes added to its end since the last look
+	through       int    // written since then, as maxThrough counts it
 }
 
 type span = drafts.Span

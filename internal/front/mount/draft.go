@@ -16,11 +16,14 @@ import (
 // draft waits for a pause, or every byte would be written to the disk twice.
 const bulkBurst = 64 << 20
 
-// throughBurst is how much may be added between two ticks, with each write drafted at once.
-const throughBurst = 4 << 20
+// maxThrough bounds what is drafted at once between two ticks. Each write counts as a page at least.
+const maxThrough = 4 << 20
 
 // A file that is saved within briefDraft of its first write was not being kept open. Its save does not wait for the disk.
 const briefDraft = 20 * time.Millisecond
+
+// Changes within runGap of each other are a run. Even asking whether one is durable would hurry the disk.
+const runGap = 2 * time.Millisecond
 
 // A drafter keeps the drafts of the files that cannot be shown to other devices yet.
 type drafter struct {
@@ -83,11 +86,12 @@ func (c *changes) undrafted() drafts.Changes {
 
 // writeThrough adds a write to f's draft before its program has the answer. The kernel never tells
 // the mount of sync(2), but it then writes out the draft. It is called with no lock.
-func (dr *drafter) writeThrough(f *openFile) {
+func (dr *drafter) writeThrough(f *openFile, size int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c := &f.changes
-	if dr.sealer == nil || f.editor == nil || c.rewrite || c.burst > throughBurst || len(f.backlog) > 0 {
+	c.through += max(size, 4096)
+	if dr.sealer == nil || f.editor == nil || c.rewrite || c.through > maxThrough || len(f.backlog) > 0 {
 		return
 	}
 	if !dr.mayWriteThrough(f) {
@@ -104,7 +108,8 @@ func (dr *drafter) writeThrough(f *openFile) {
 // would then outlast an earlier change. So a rapid run of saves pays nothing.
 func (dr *drafter) mayWriteThrough(f *openFile) bool {
 	dr.mu.Lock()
-	may, latest := f.dirty && f.node.stored.exists() && !f.node.withheld(), slices.Clone(dr.latest)
+	may := f.dirty && f.node.stored.exists() && !f.node.withheld() && time.Since(dr.latestAt) > runGap
+	latest := slices.Clone(dr.latest)
 	dr.mu.Unlock()
 	if !may {
 		return false

@@ -222,7 +222,7 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	if done > 0 {
 		err = nil // a short write; the next one meets the error
 		if !in.Mapped {
-			fi.saver.drafter.writeThrough(h.file)
+			fi.saver.drafter.writeThrough(h.file, done)
 		}
 	}
 	if err == nil && h.direct && in.Sync { // For other handles the kernel sends an fsync.

@@ -107,7 +107,7 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	folds := f.awaitsFold()
 	k.mu.Unlock()
 	burst := f.changes.burst
-	f.changes.burst = 0
+	f.changes.burst, f.changes.through = 0, 0
 	switch {
 	case folds:
 		_ = k.saver.saveLocked(f) // Its database keeps the failure, for status.

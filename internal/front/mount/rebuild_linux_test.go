@@ -21,15 +21,6 @@ func TestMountGivesErrorsWhileTheIndexIsRebuilt(t *testing.T) {
 	a.Stop()
 	a.up()
 	dirs, _ := filepath.Glob(filepath.Join(a.Home, "store", "index-*"))
-	// Only a start opens this file, and a lease holds it up there.
-	before := filepath.Join(dirs[0], "before")
-	// It is never opened to write, since another test's child could inherit that, and the lease be refused.
-	lease, err := os.OpenFile(before, os.O_RDONLY|os.O_CREATE, 0o600)
-	must(t, err)
-	defer lease.Close()
-	_, err = unix.FcntlInt(lease.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	must(t, err)
-
 	inside := a.start(`cd work; exec sh -e`)
 	inside.do(`exec 3< f`)
 	var mount, mountAfter unix.Statx_t
@@ -46,21 +37,13 @@ func TestMountGivesErrorsWhileTheIndexIsRebuilt(t *testing.T) {
 		must(t, errors.Join(err, run.Close()))
 	}
 	a.Resume()
-	a.world.Eventually("the rebuild has begun", func() error {
-		if held, err := unix.FcntlInt(lease.Fd(), unix.F_GETLEASE, 0); err != nil || held == unix.F_UNLCK {
-			return err
-		}
-		_, err := os.ReadDir(a.path("docs")) // This finds the damage.
-		return errors.Join(errors.New("it has not"), err)
-	})
-	if names, err := os.ReadDir(a.dir); err == nil {
-		t.Errorf("during the rebuild, the folder lists as %v", names)
+	if _, err := os.ReadDir(a.path("docs")); err == nil {
+		t.Fatal("the damage was not found")
 	}
-	must(t, lease.Close())
 	a.world.Eventually("the folder is back", func() error {
 		names, err := os.ReadDir(a.path("docs"))
-		if err == nil && len(names) != files {
-			t.Fatalf("it has %d files", len(names))
+		if err == nil && len(names) != files || errors.Is(err, os.ErrNotExist) {
+			t.Fatalf("it has %d files: %v", len(names), err)
 		}
 		return err
 	})

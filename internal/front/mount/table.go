@@ -34,7 +34,8 @@ type table struct {
 	// touched is when each directory's entries last changed, if later than its version.
 	touched map[folder.DirID]int64
 	// latest is the last change to a shared name and to an ignored one, which an fsync must cover too.
-	latest []files.Receipt
+	latest   []files.Receipt
+	latestAt time.Time
 }
 
 func newTable(env *env) *table {
@@ -337,7 +338,7 @@ func (t *table) touchDir(n *node) {
 // made notes a change that succeeded, and passes its outcome on.
 func (t *table) made(r files.Result, err error) (*folder.Entry, error) {
 	if err == nil && len(r.Receipts) > 0 {
-		t.latest = files.Latest(t.latest, r.Receipts)
+		t.latest, t.latestAt = files.Latest(t.latest, r.Receipts), time.Now()
 	}
 	return &r.Entry, err
 }
