@@ -17,3 +17,6 @@ Each script or test below was replaced by one that is as strict about the user's
 | `half-sent-link-blocks-rm-r`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a save, which needs its content. | That test, and `TestFileThatCannotBeSplitYetTakesNoChange` | no |
 | `j4-hard-links`, `restored-link-is-a-copy`, `TestHardLinksAreOneFileOnEveryDevice`, `TestLinksMadeAndEditedApart`, the mount's tests of `put` and `restore` on links, the judge's rule that names show the same bytes | Links held on other devices, and `put` and `restore` kept them. | `TestHardLinksAreOneFileOnlyWhereTheyWereMade`, `TestWritesGoToTheNameThatWasOpened`, `TestRestoreGivesBackEachNameOfALinkedFile`, the judge's rule that no write follows another device's link | no |
 | `TestLinksStayOnOneSide` | A link between an ignored name and a synced one failed. | `TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy` | no |
+| `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | no |
+| `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | no |
+| `TestLinkThatLeavesACopyStaysSynced` | That a synced file's link stays synced when it is moved over a file of a running copy, and then to a covered name. The link is now that young file's next version, which the rules may take. | `TestLinkThatLeavesACopyIsJudgedByItsNewName`, which wants the bytes kept on their device | no |

@@ -115,6 +115,7 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	} else if r.archive.tree.ChangesUnsplit(drafts) {
 		return new(Receipt), cmp.Or(unsplit, errUnsplit)
 	}
+	markNew(drafts)
 	backlog := r.archive.tree.Backlog()
 	receipt, err := a.writeAll(p, by, drafts)
 	for _, v := range receipt.Versions {
@@ -232,11 +233,18 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 	if err != nil {
 		return err
 	}
+	waits := r.chooseBatch(by, drafts, placings, receipt.unfollowed)
+	if waits.batch != 0 {
+		defer a.usePens(waits.batch)()
+	}
 	before := a.open
 	made, err := a.seal(p, drafts, placings, &receipt.unfollowed)
 	in := intake{archive: &r.archive}
 	for _, x := range made {
 		in.admit(x)
+	}
+	if waits.batch != 0 {
+		r.withheld.Add(waits.batch, by, in.dots, waits.past)
 	}
 	var versions []*folder.Version
 	if err == nil {
@@ -244,6 +252,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 	}
 	if err != nil {
 		a.open = before
+		r.withheld.Remove(in.dots)
 		return err
 	}
 	r.archive.tree.Wrote(drafts, versions)
@@ -304,6 +313,7 @@ func (a *author) seal(p pen, drafts []folder.Draft, placings []placing, unfollow
 		h.Author, h.Time, h.Replaces, h.Strike, h.Ordered = r.self, a.time, d.Replaces, d.IsStrike(), at.partOfMore(r.archive.tree, d)
 		h.Repeats, h.GivesUp, h.Provisional = d.Repeats, d.GivesUp, !d.Firm && r.archive.provisional(&d.Meta)
 		h.Intent, h.Undoes = d.Intent, d.Undoes
+		h.Withheld, h.Young = at.withheld, at.withheld && at.young && !x.Borrowed
 		if h.Needs = slices.Concat(d.Needs, r.archive.tree.Needs(d), slices.Collect(at.follows.All())); !h.Strike {
 			if err := d.Validate(); err != nil {
 				return nil, err
@@ -366,6 +376,7 @@ func (a *author) endChains() {
 	for i := range a.open {
 		a.open[i].ended = true
 	}
+	a.r.withheld.endChains()
 }
 
 // outrun reports whether someone has more of a chain than this run, which is

@@ -153,7 +153,7 @@ func (s *Session) patience() time.Duration {
 // knows that something is still to come.
 func (c *catchUp) summary() []byte {
 	r, a := c.r, &c.r.archive
-	if !c.Filled || c.Partial || len(a.missing)+len(a.skipped)+len(a.tree.Waiting) > 0 {
+	if !c.Filled || c.Partial || len(r.withheld.Dots())+len(a.missing)+len(a.skipped)+len(a.tree.Waiting) > 0 {
 		return nil
 	}
 	b := causal.AppendFrontier(nil, r.book.Frontier)
@@ -173,6 +173,7 @@ func (c *catchUp) levelWith(s *Session) bool {
 // review moves on, if it is time.
 func (c *catchUp) review() {
 	r, a := c.r, &c.r.archive
+	r.reviewMeetings()
 	scene := catchup.Scene{Member: r.health.usable() == nil, Pulling: r.puller.from != nil, Waits: c}
 	if c.Listening(r.holdings()) {
 		scene.Sources, scene.Online = c.sources(), r.peers.onlineIDs()

@@ -69,7 +69,7 @@ func (c *checkpoints) propose() time.Time {
 		return time.Time{}
 	} else if now.Before(c.Next()) {
 		return c.Next()
-	} else if len(r.book.Peers) > 0 && !r.peers.anyFlow() {
+	} else if len(r.book.Peers) > 0 && !r.peers.anyFlow() || len(r.withheld.Dots()) > 0 {
 		return time.Time{}
 	}
 	c.Tried(now)

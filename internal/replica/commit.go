@@ -105,6 +105,9 @@ func (c *committer) retract(t causal.Tip) {
 
 func (c *committer) tell(tips []causal.Tip, dots causal.Set) {
 	c.r.index.touch()
+	if withheld := c.r.withheld.Dots(); len(withheld) > 0 {
+		dots = dots.Minus(withheld)
+	}
 	for f := range c.r.peers.flows() {
 		f.untold.Note(tips, dots)
 		f.wake(lane.Urgent)

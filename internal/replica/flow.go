@@ -29,6 +29,7 @@ type flow struct {
 	report *copies.Report
 
 	exchange // report.go
+	meeting  meeting
 	lookups  lookup.Peer
 	pulling  pull.Peer
 	// noted is set once the device has been told that the peer has news.
@@ -75,6 +76,7 @@ func newFlow(s *Session) *flow {
 	r := s.r
 	f := &flow{r: r, session: s, epoch: r.log.Epoch(), report: r.book.Peer(s.peer)}
 	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
+	f.beginMeeting()
 	f.outbox = outbox{r: r, flow: f}
 	f.vouching.Report = f.report
 	f.source = &fetch.Source{
@@ -112,6 +114,7 @@ func (f *flow) end() {
 	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
 	f.r.sender.queue.Leave(&f.peer)
+	f.r.reviewMeetings()
 	f.r.clock.WakeAt(f.r.cfg.Now())
 	f.r.alarms[Reconcile].Nudge()
 }
@@ -127,7 +130,7 @@ func (f *flow) silent() bool { return f.r.clock.Passed(f.session.heard.Add(silen
 
 // owes reports whether the peer has yet to send its report, or the rest of its answer to a pull.
 // Those are waited for as long as the connection lives: on a slow link one frame takes many seconds.
-func (f *flow) owes() bool { return !f.reported() || f.pulling.Outstanding() }
+func (f *flow) owes() bool { return !f.reported() || f.pulling.Outstanding() || f.meeting.theirs }
 
 // silenceTime is how long a device waits on a peer that says nothing.
 const silenceTime = 2 * time.Second

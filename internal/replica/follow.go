@@ -16,6 +16,8 @@ const maxFollows = causal.MaxRefs / 2
 type placing struct {
 	order.Change
 	follows causal.Set
+	// withheld and young are as in its header.
+	withheld, young bool
 }
 
 // placings says which earlier changes each draft follows. It may write headers that do
@@ -24,7 +26,7 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 	archive, all := &a.r.archive, make([]placing, len(drafts))
 	for i := range drafts {
 		d, at := &drafts[i], &all[i]
-		if d.GivesUp || d.IsStrike() && len(d.Replaces) == 0 {
+		if d.GivesUp || d.Unordered || d.IsStrike() && len(d.Replaces) == 0 {
 			continue
 		}
 		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen && !d.InOrder)
@@ -32,7 +34,7 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 			at.follows, d.Needs = at.follows.Union(causal.SetOf(d.Needs...)), nil
 		}
 		at.Program = by
-		at.follows.AddAll(a.order.Follows(&at.Change, archive.firm.Pending()))
+		at.follows.AddAll(a.r.overtake(by, d, &at.Change, a.order.Follows(&at.Change, archive.firm.Pending())))
 		for at.follows = archive.log.Frontier.Within(at.follows); at.follows.Len() > maxFollows; {
 			var made Receipt
 			if err := a.write(p, 0, joinsOf(at.follows), &made); err != nil {

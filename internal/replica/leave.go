@@ -120,9 +120,9 @@ func (r *Replica) AskToTakeOver() (end func()) {
 func (r *Replica) told() *copies.Book {
 	withheld := r.catchUp.Lone.Withheld
 	if r.peers.departures == 0 && len(withheld) == 0 {
-		return &r.book
+		return r.openBook()
 	}
-	book := r.book
+	book := *r.openBook()
 	if book.Firm = book.Firm.Minus(withheld); r.peers.departures > 0 {
 		book.Content = nil
 	}

@@ -38,7 +38,10 @@ type outbox struct {
 
 func (b *outbox) source() feed.Source {
 	a := &b.r.archive
-	return feed.Source{Log: &a.log, Tree: a.tree, Missing: a.missing, Reported: b.flow.report.Headers, Sent: &b.sent}
+	return feed.Source{
+		Log: &a.log, Tree: a.tree, Missing: a.missing, Withheld: b.r.withheld.Dots(),
+		Reported: b.flow.report.Headers, Sent: &b.sent,
+	}
 }
 
 func (b *outbox) position(c causal.ChainID) uint32 { return b.source().Position(c) }
@@ -217,7 +220,7 @@ func (b *outbox) acknowledge() {
 		return !a.log.Frontier.Has(d) || !a.live(d) && f.report.Headers.Has(d)
 	}, b.r.cfg.Now())
 	// It may have pulled what it lacked from another member.
-	if len(b.blocked) > 0 && f.reported() && a.log.Frontier.Dots().Minus(f.report.Headers).Len() <= maxGuess {
+	if len(b.blocked) > 0 && f.reported() && a.log.Frontier.Dots().Minus(f.report.Headers).Minus(b.r.withheld.Dots()).Len() <= maxGuess {
 		b.r.sender.resume(f)
 	}
 }

@@ -26,7 +26,10 @@ func (f *flow) unasked() causal.Set {
 func (f *flow) hasCheckpoint() bool { return f.pulling.HasCheckpoint(f.r.checkpoints.ids) }
 
 // caughtUp reports whether this device has all that the peer had as they met.
-func (f *flow) caughtUp() bool {
+func (f *flow) caughtUp() bool { return f.pulled() && !f.meeting.theirs }
+
+// pulled is caughtUp for what the peer has reported so far.
+func (f *flow) pulled() bool {
 	return f.reported() && len(f.pulling.Goal) == 0 && !f.pulling.Outstanding() && !f.hasCheckpoint() && len(f.unasked()) == 0
 }
 

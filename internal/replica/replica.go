@@ -125,6 +125,7 @@ type Replica struct {
 	author      author
 	burst       tempo.Burst
 	sender      sender
+	withheld    withheld
 	committer   committer
 	wants       wants
 	cache       cacher

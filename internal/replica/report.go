@@ -50,7 +50,7 @@ func (f *flow) appendReport(frame []byte) []byte {
 		frame, f.askDue = protocol.AppendAsk(frame, *f.askDue), nil
 	}
 	ids, claim := r.checkpoints.ids, r.catchUp.Claim
-	if !f.untold.Empty() || f.answering || !slices.Equal(ids, f.toldCheckpoints) {
+	if !f.untold.Empty() || f.answering || f.meeting.more != f.meeting.toldMore || !slices.Equal(ids, f.toldCheckpoints) {
 		n := protocol.News{News: r.told().Tell(&f.untold)}
 		if !slices.Equal(ids, f.toldCheckpoints) {
 			n.Checkpoints, f.toldCheckpoints = ids, ids
@@ -60,6 +60,8 @@ func (f *flow) appendReport(frame []byte) []byte {
 		} else {
 			f.wake(lane.Urgent)
 		}
+		n.More = f.meeting.more || f.meeting.toldMore && !f.untold.Empty()
+		f.meeting.toldMore = n.More
 		frame = protocol.AppendNews(frame, &n)
 	}
 	if !f.untold.Empty() && !claim.Equal(f.toldClaim) {
@@ -87,7 +89,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		}
 		f.remembered, f.compared = slices.Clone(f.report.Headers), true
 		held := slices.Clone(f.report.Content)
-		ask := r.book.Compare(f.report, d.Digests)
+		ask := r.openBook().Compare(f.report, d.Digests)
 		r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), held.Minus(f.report.Content)))
 		if f.askDue = &ask; ask == (copies.Ask{}) {
 			f.completeReport()
@@ -97,7 +99,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		f.wake(lane.Urgent)
 	}
 	if d.Ask != nil && *d.Ask != (copies.Ask{}) {
-		r.book.Answer(&f.untold, *d.Ask)
+		r.openBook().Answer(&f.untold, *d.Ask)
 		f.answering = true
 		f.wake(lane.Urgent)
 	}
@@ -109,7 +111,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 	if d.Claim != nil {
 		f.takeClaim(*d.Claim)
 	}
-	if err := f.lookups.Take(d, r.archive.tree, r.catchUp.Filled); err != nil {
+	if err := f.lookups.Take(d, r.archive.tree, r.catchUp.Filled, r.withheld.Dots()); err != nil {
 		return err
 	} else if len(d.Lookups) > 0 {
 		f.wake(lane.Urgent)
@@ -119,6 +121,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 	}
 	if d.Ping > 0 {
 		f.pinged, f.pingedAfter = d.Ping, r.committer.started+1
+		f.meeting.pingedAt = r.cfg.Now()
 		r.cfg.Wake(CommitBulk)
 	}
 	if d.Pong > f.pong {
@@ -148,6 +151,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	} else if gone := held.Minus(f.report.Content).Union(n.Lost); len(gone) > 0 {
 		r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), gone))
 	}
+	r.letOut(f.report.Headers) // A home that is put back from a backup does not know what has left since.
 	a.distrust(f.report, n.Gained.Union(n.Firm))
 	if n.Checkpoints != nil {
 		f.pulling.Checkpoints = n.Checkpoints
@@ -162,6 +166,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	} else { // A save that left as the flow began need not wait for the rest of the report.
 		a.noteCopies(n.Gained.Intersect(r.author.written))
 	}
+	f.takeMore(n.More)
 	if len(n.Lost) > 0 && len(a.firm.Pending()) > 0 {
 		r.alarms[Reconcile].Later()
 	}
@@ -224,7 +229,7 @@ func (f *flow) noteGain(dots causal.Set) {
 // answerPing is called whenever this device's report may have become complete.
 func (f *flow) answerPing() {
 	r := f.r
-	if f.pinged == 0 || r.committer.finished < f.pingedAfter {
+	if f.pinged == 0 || r.committer.finished < f.pingedAfter || f.putsOffPong() {
 		return
 	} else if r.wants.checking() {
 		f.checked = false

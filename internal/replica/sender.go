@@ -67,6 +67,9 @@ func (s *sender) saveOf(v *folder.Version, fresh bool) uplink.Save {
 // push queues a new version, without waiting for the local commit.
 func (s *sender) push(v *folder.Version, l lane.Lane) {
 	r := s.r
+	if r.Withholds(v.Dot) {
+		return
+	}
 	if l == lane.Urgent && v.Content.Stored() && v.Content.Size <= uplink.Small {
 		r.stride.NoteSave(r.cfg.Now())
 	}
@@ -116,6 +119,7 @@ func (s *sender) resume(f *flow) {
 	for _, p := range r.book.Peers {
 		lone = lone.Minus(p.Headers)
 	}
+	lone = lone.Minus(r.withheld.Dots())
 	for other := range r.peers.flows() {
 		lone = lone.Minus(other.outbox.sent)
 	}

@@ -63,7 +63,9 @@ func (s *stream) Put(id content.ChunkID, sealed []byte) error {
 	r := s.r
 	r.mu.LockFor(on)
 	defer r.mu.Unlock()
-	if !s.begun {
+	if !s.begun && r.withheld.minder != nil && !r.knowsRules() { // Its version will be withheld.
+		s.begun = true
+	} else if !s.begun {
 		r.sender.refresh()
 		if s.job, s.begun = r.sender.queue.Begin(s.lane == lane.Urgent), true; s.job != nil {
 			s.streams = append(s.streams, s.job)

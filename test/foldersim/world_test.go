@@ -1,6 +1,7 @@
 package foldersim
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"errors"
@@ -45,6 +46,7 @@ type device struct {
 	shared, private *member
 	hasPrivate      bool
 	store           *ignored.Store
+	stopJudge       func()
 }
 
 // A member is a replica, and the shell that does its jobs.
@@ -183,10 +185,17 @@ func (w *world) start(d *device) {
 		store.ExpectRules()
 	}
 	d.store, d.files = store, files.Of(store, content.NewCodec([32]byte{1}, d.entropy))
+	if d.stopJudge != nil {
+		d.stopJudge()
+	}
+	ctx, stop := context.WithCancel(w.t.Context())
+	d.stopJudge = stop
+	go d.files.RunJudge(ctx)
+	synctest.Wait()
 }
 
 func (d *device) members() []*member {
-	if d.hasPrivate {
+	if d.hasPrivate && d.private.Replica != nil { // The disk may have failed as it was opened.
 		return []*member{d.shared, d.private}
 	}
 	return []*member{d.shared}
@@ -196,6 +205,7 @@ func (d *device) members() []*member {
 func (w *world) cutPower(d *device) {
 	w.note("%s loses power", d.name)
 	w.isolate(d)
+	synctest.Wait()
 	d.disk.CutPower()
 	for _, m := range d.members() {
 		_ = m.Close() // Its disk has gone.
@@ -236,6 +246,7 @@ func (w *world) connectAll() {
 func (w *world) doJob(d *device) bool { return w.doJobOf(d.members()...) }
 
 func (w *world) doJobOf(members ...*member) bool {
+	synctest.Wait() // for the judges
 	for _, i := range w.Perm(len(members) * int(replica.JobCount)) {
 		m, job := members[i%len(members)], replica.Job(i/len(members))
 		m.mu.Lock()
@@ -251,6 +262,7 @@ func (w *world) doJobOf(members ...*member) bool {
 
 // moveFrame delivers one frame, if any is ready.
 func (w *world) moveFrame() bool {
+	synctest.Wait() // for the judges
 	for _, i := range w.Perm(len(w.pipes) * 4) {
 		p, from, on := w.pipes[i/4], i%2, lane.Lane(i/2%2)
 		if p.reset {

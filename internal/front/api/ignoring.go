@@ -24,6 +24,13 @@ type Ignoring struct {
 // of its rules may be anyone's work, so the device is then not called safe.
 func (s *Status) noteIgnoring(r ignored.Report) {
 	s.IgnoredUncovered, s.SyncedCovered = r.Uncovered, r.Covered
+	if r.Stopped != nil {
+		sentence := "The store of ignored files has failed, and this device is stopping: " + text.Safe(r.Stopped.Error()) + "."
+		s.Safe, s.Verdict, s.Problems = false, "Not safe: "+sentence, append(s.Problems, sentence)
+	}
+	if r.Returning {
+		s.Problems = append(s.Problems, "Some ignored files do not show until there is room to give them new keys: free some space.")
+	}
 	for _, f := range r.Faults {
 		sentence := "In " + text.Safe(f.Path) + ", " + text.Safe(f.Why) + "."
 		if f.Unread {

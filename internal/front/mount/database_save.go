@@ -98,10 +98,7 @@ func (sv *saver) saveLog(f *openFile, why occasion) (isLog bool, err error) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	n := f.node
-	if f.log == nil || f.log.pending || !n.attached() {
-		return true, nil
-	} else if !n.stored.exists() {
-		n.parent.dir.view.Abandon(n.name)
+	if f.log == nil || f.log.pending || !n.attached() || !n.stored.exists() {
 		return true, nil
 	}
 	defer sv.own(n.spot)()

@@ -42,9 +42,6 @@ func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
 		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.stale != nil, Ignored: dr.folder.Ignores(f.lease),
 	}
-	if f.base.Size == 0 && n.parent.dir.view.Awaits(n.name) { // It is only held. After a crash the rules decide.
-		state.Ignored = false
-	}
 	if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
 		state.File = folder.FileID{}
 	}

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"sync/atomic"
-
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
@@ -25,8 +23,6 @@ type fileSystem struct {
 	notifier  *notifier
 	dirTimes  *dirTimes
 	unwatch   func()
-	// copiesSettled is how many of the folder's releases of held files the kernel has heard of.
-	copiesSettled atomic.Uint64
 }
 
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {

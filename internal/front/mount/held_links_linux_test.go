@@ -135,7 +135,7 @@ func TestHeldLinkAtADeletedIgnoredNameStaysIgnoredWhenItsRuleGoes(t *testing.T) 
 	}
 }
 
-func TestLinkThatLeavesACopyStaysSynced(t *testing.T) {
+func TestLinkThatLeavesACopyIsJudgedByItsNewName(t *testing.T) {
 	a, b := pair(t, "tar")
 	a.write(".lockboxignore", "*.log")
 	a.write("synced", "synced")
@@ -143,7 +143,8 @@ func TestLinkThatLeavesACopyStaysSynced(t *testing.T) {
 	a.sh(`ln synced link; mv link p/held; rm synced; mv p/held notes.log`)
 	tar.finish()
 	sync(a, b)
-	b.expect("notes.log", "synced")
+	a.expect("notes.log", "synced")
+	b.expectNoTrace("notes.log")
 }
 
 func TestWriterOfASyncedNameMayReadTheOneThatIsParted(t *testing.T) {

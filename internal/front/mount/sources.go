@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"io"
 	"os"
 	"path"
@@ -16,7 +17,7 @@ import (
 // sources finds the rules of a tree that is being copied onto the mount, where it is copied
 // from. They may come last, or never if the copy is cut short.
 //
-// A program is taken to copy a file if it has made the directory, and has another file of the same name open.
+// A program is taken to copy a file if it has another file of the same name open.
 type sources struct {
 	*table
 	seen *seen
@@ -40,10 +41,11 @@ type sourceRules struct {
 	rules    ignore.Rules
 }
 
-// habitsIn returns what the rules at its source say of a program that makes a file.
-func (s *sources) habitsIn(in Call, name string) ignored.Habit {
+// original returns what the rules at its source say of a file that a thread makes. In a directory
+// that the program has not made, only a file that it makes anew is worth the look.
+func (s *sources) original(in Call, name string, anew bool) ignored.Original {
 	by, to, made := s.copier(in)
-	if made == 0 {
+	if by == 0 || made == 0 && !anew {
 		return 0
 	}
 	open := pathsOpenIn(by.id())
@@ -55,7 +57,7 @@ func (s *sources) habitsIn(in Call, name string) ignored.Habit {
 	last := s.last
 	s.mu.Unlock()
 	if from := path.Dir(open[i]); last.by != by || last.from != from || last.to != to {
-		last = sourceRules{by, from, to, s.rulesInTime(from, to, made)}
+		last = sourceRules{by, from, to, s.rulesInTime(from, to, cmp.Or(made, folder.MaxDepth))}
 	}
 	s.mu.Lock()
 	s.last, s.missed.times = last, 0
@@ -65,11 +67,11 @@ func (s *sources) habitsIn(in Call, name string) ignored.Habit {
 	case last.rules.Empty():
 		return 0
 	case !covers(file) && !slices.ContainsFunc(last.rules.Originals(file), covers):
-		return ignored.GoesOn
-	case copiesAll(by):
-		return ignored.CopiesIgnored
+		return ignored.Ruled
+	case made > 0 && copiesAll(by):
+		return ignored.Ignored
 	}
-	return ignored.CopiesTrees | ignored.PicksIgnored // A script may have picked this file, and then never brings the rules.
+	return ignored.Covered
 }
 
 // copiesAll reports whether a program makes a directory only to copy all that is in its source.
@@ -86,7 +88,7 @@ func picksFiles(option string) bool {
 }
 
 // copier returns who makes a file, in which directory, and how many of that and those above it
-// the program has made. That is zero for one that is not worth asking about.
+// the program has made. by is zero for one that is not worth asking about.
 func (s *sources) copier(in Call) (by life, dir string, made int) {
 	parent, err := s.enter(in.Node)
 	if err != nil {
@@ -127,10 +129,10 @@ func (s *sources) rules(from, to string, depth int) ignore.Rules {
 			copied, _ := s.folder.Stat(s.ctx, path.Join(to, ignore.FileName)) // Any failure leaves it empty.
 			levels, awaited = append(levels, ignore.Level{Dir: to, Texts: [][]byte{text}}), awaited || copied.Size() == 0
 		}
-		if path.Base(from) != path.Base(to) {
+		if to == "" || path.Base(from) != path.Base(to) {
 			break
 		}
-		from, to = path.Dir(from), path.Dir(to)
+		from, to = path.Dir(from), path.Dir("/" + to)[1:]
 	}
 	if slices.Reverse(levels); !awaited {
 		return ignore.Rules{}
@@ -197,13 +199,10 @@ func (s *sources) targetOf(name string) (string, error) {
 
 // pathOfInode returns the path of the root, or of a directory of the mount that is bound elsewhere.
 func (s *sources) pathOfInode(ino uint64) (string, error) {
-	if ino == RootID {
-		return "", nil
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, n := range s.dirs {
-		if n.ino == ino && n.attached() {
+		if n.ino == ino && (ino == RootID || n.attached()) {
 			return n.path(), nil
 		}
 	}

@@ -156,11 +156,10 @@ func (t *table) unlink(n *node) {
 	t.ids.drop(n)
 	n.unlinked, n.ctime = true, t.now()
 	if n.file != nil {
-		if t.setDirty(n.file, false); !n.stored.exists() {
-			n.parent.dir.view.Abandon(n.name)
-		}
+		t.setDirty(n.file, false)
 	}
 	t.partDatabase(n)
+	n.parent.dir.view.Unmade(n.name, n.dir != nil)
 	if n.dir != nil && t.dirs[n.dir.id] == n {
 		delete(t.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
 	}

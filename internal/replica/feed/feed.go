@@ -18,8 +18,8 @@ const step = 128
 type Source struct {
 	Log  *causal.Log
 	Tree *folder.Tree
-	// Missing has the versions whose envelopes are not here.
-	Missing causal.Set
+	// Missing has the versions whose envelopes are not here, and Withheld those that may not leave yet.
+	Missing, Withheld causal.Set
 	// Reported has the headers that the peer has, and Sent those that it soon will.
 	Reported causal.Set
 	Sent     *causal.Set
@@ -27,7 +27,10 @@ type Source struct {
 
 // Sendable reports whether v's envelope, or its header at least, can be passed on.
 func (s Source) Sendable(v *folder.Version) bool {
-	return s.Log.Frontier.Has(v.Dot) && (!s.Missing.Has(v.Dot) || v.Kind == folder.Stub && !v.Strike && s.Tree.Waiting.Has(v.Dot))
+	if !s.Log.Frontier.Has(v.Dot) || s.Withheld.Has(v.Dot) {
+		return false
+	}
+	return !s.Missing.Has(v.Dot) || v.Kind == folder.Stub && !v.Strike && s.Tree.Waiting.Has(v.Dot)
 }
 
 // Position returns how much of a chain the peer has, or soon will.
@@ -96,6 +99,7 @@ func (e *Feed) Plan(s Source) (queued bool) {
 		}
 	}
 	frontier, kept := s.Log.Frontier.Dots(), s.Tree.Shown.Union(s.Tree.Waiting).Union(s.Tree.Past).Union(s.Tree.Stubs)
+	frontier = frontier.Minus(s.Withheld)
 	e.unloaded = frontier.Minus(s.Reported).Minus(*s.Sent).Union(e.pull.Want.Intersect(frontier)).Intersect(kept)
 	s.Sent.AddAll(s.Log.Covered())
 	e.planned, e.stubbed, e.pull.Want = true, false, e.pull.Want.Intersect(e.unloaded)

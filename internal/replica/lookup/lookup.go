@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
@@ -136,15 +137,19 @@ func (p *Peer) Append(frame []byte) []byte {
 }
 
 // Take takes a frame's answers, and queues one for each of its questions. A tree that is not
-// filled has no answer.
-func (p *Peer) Take(d *protocol.Data, tree *folder.Tree, filled bool) error {
+// filled has no answer, and a withheld entry is not there.
+func (p *Peer) Take(d *protocol.Data, tree *folder.Tree, filled bool, withheld causal.Set) error {
 	if len(p.answers)+len(d.Lookups) > maxUnanswered {
 		return errors.New("the peer looks up too much at once")
 	}
 	for _, lookup := range d.Lookups {
 		found := protocol.Found{Number: lookup.Number}
 		if filled {
-			found.Digest, _ = Describe(tree, Place{lookup.Dir, lookup.Path})
+			var e folder.Entry
+			found.Digest, e = Describe(tree, Place{lookup.Dir, lookup.Path})
+			if e.Version != nil && withheld.Has(e.Dot) {
+				found.Digest = sha256.Sum256(nil)
+			}
 		}
 		p.answers = append(p.answers, found)
 	}

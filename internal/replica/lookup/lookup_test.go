@@ -41,8 +41,8 @@ func TestAPeerConfirmsOnlyWhatItHasToo(t *testing.T) {
 		if !a.Ask(at) || a.Ask(at) {
 			t.Fatalf("%s: it is to ask once", name)
 		}
-		must.Get(0, b.Take(sent(&a), c.theirs, c.filled))
-		must.Get(0, a.Take(sent(&b), ours, true))
+		must.Get(0, b.Take(sent(&a), c.theirs, c.filled, nil))
+		must.Get(0, a.Take(sent(&b), ours, true, nil))
 		if digest, _ := Describe(ours, at); (a.Found(at) == digest) != c.want {
 			t.Errorf("%s: confirmed is %t", name, !c.want)
 		}
@@ -54,7 +54,7 @@ func TestUnansweredQuestionsAreBoundedAtBothEnds(t *testing.T) {
 	for i := range 2 * maxUnanswered {
 		a.Ask(Place{Path: fmt.Sprint(i)})
 	}
-	if d := sent(&a); len(d.Lookups) != maxUnanswered || b.Take(d, nil, false) != nil || b.Take(d, nil, false) == nil {
+	if d := sent(&a); len(d.Lookups) != maxUnanswered || b.Take(d, nil, false, nil) != nil || b.Take(d, nil, false, nil) == nil {
 		t.Errorf("it asks %d questions, or is allowed more", len(d.Lookups))
 	}
 }

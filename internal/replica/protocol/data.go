@@ -104,6 +104,8 @@ type News struct {
 	Checkpoints []causal.ID
 	// Complete says that the report now answers the receiver's Ask in full.
 	Complete bool
+	// More says that the sender has new files, which it will report once it has the receiver's ignore rules.
+	More bool
 }
 
 // Parcel is a version in transit.
@@ -276,7 +278,7 @@ func AppendAsk(b []byte, a copies.Ask) []byte { return message(b, typeAsk, a.App
 // AppendNews appends News.
 func AppendNews(b []byte, n *News) []byte {
 	return message(b, typeNews, func(b []byte) []byte {
-		return compact.AppendList(compact.AppendFlags(n.Append(b), n.Complete), n.Checkpoints, appendID)
+		return compact.AppendList(compact.AppendFlags(n.Append(b), n.Complete, n.More), n.Checkpoints, appendID)
 	})
 }
 
@@ -374,7 +376,7 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Ask = new(copies.ReadAsk(r))
 	case typeNews:
 		d.News = &News{News: copies.ReadNews(r)}
-		r.Flags(&d.News.Complete)
+		r.Flags(&d.News.Complete, &d.News.More)
 		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
 	case typeClaim:
 		d.Claim = new(catchup.ReadClaim(r))

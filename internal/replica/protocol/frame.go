@@ -76,6 +76,8 @@ type Hello struct {
 	Leaving bool `cbor:"15,keyasint,omitempty"`
 	// Summary, in a first hello, is a digest of the sender's frontier and checkpoints, if it lacks nothing.
 	Summary []byte `cbor:"20,keyasint,omitempty"`
+	// Rules is a digest of the versions of the sender's ignore rules, if it knows them.
+	Rules []byte `cbor:"30,keyasint,omitempty"`
 	// Outdated is set by Parse if the sender speaks an earlier protocol, and First if that is protocol 1.
 	Outdated, First bool `cbor:"-"`
 }

@@ -59,6 +59,9 @@ type Header struct {
 	Intent Intent
 	// Undoes is set on the strike with which an undo ends.
 	Undoes *Undoing
+	// Withheld says that its author kept it back at first, and Young that ignore rules could take its
+	// entry meanwhile. Only the author heeds them, after a restart.
+	Withheld, Young bool
 }
 
 // MaxRepeaters bounds the Authors of a Repeat.
@@ -134,7 +137,8 @@ const Format = 2
 // appendShared encodes what the signed and the indexed forms have in common.
 func (h *Header) appendShared(b []byte) []byte {
 	meant, undoes := h.Intent != Intent{}, h.Undoes != nil
-	b = compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp, h.Provisional, meant, undoes)
+	b = compact.AppendFlags(b, h.Strike, h.Ordered, h.Repeats != nil, h.GivesUp, h.Provisional, meant, undoes,
+		h.Withheld, h.Young)
 	b = append(b, h.Author[:]...)
 	b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(h.Time)), uint64(len(h.Replaces)))
 	for _, ref := range h.Replaces {
@@ -159,7 +163,7 @@ func (h *Header) appendShared(b []byte) []byte {
 
 func (h *Header) readShared(r *compact.Reader) {
 	var repeats, meant, undoes bool
-	r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp, &h.Provisional, &meant, &undoes)
+	r.Flags(&h.Strike, &h.Ordered, &repeats, &h.GivesUp, &h.Provisional, &meant, &undoes, &h.Withheld, &h.Young)
 	if (h.GivesUp || undoes) && !h.Strike || h.Provisional && h.Strike {
 		r.Fail()
 	}

@@ -289,6 +289,10 @@ type Draft struct {
 	InOrder bool
 	// Unlisted is set on a file of a bulk change that must not be listed before it can be read.
 	Unlisted bool
+	// Unordered is set on a strike that has no place in the order of changes.
+	Unordered bool
+	// New is for the replica, which sets it on a user's new file, link or directory.
+	New bool
 }
 
 // IsStrike reports whether d does nothing but replace.

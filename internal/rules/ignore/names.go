@@ -26,12 +26,6 @@ func AsideName(name, random string) string {
 	return strings.ToValidUTF8(stem[:min(len(stem)-len(ext), folder.MaxName-len(tail))], "") + tail
 }
 
-// Reinstated returns the path that an entry had before AsideName was given to it or to a
-// directory above it, and one beside that which only rules cover.
-func Reinstated(name string) (had, next string, wasAside bool) {
-	return asideTag.ReplaceAllString(name, ""), strings.ReplaceAll(name, asideMark, ".copied-here-"), isAside(name)
-}
-
 var (
 	asideTag     = regexp.MustCompile(regexp.QuoteMeta(asideMark) + `[a-z0-9]{6}`)
 	backupPrefix = regexp.MustCompile(`^[.#~_]*$`)

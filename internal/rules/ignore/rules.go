@@ -91,6 +91,9 @@ func (r Rules) Empty() bool { return r.matchers == nil }
 // Awaited reports whether some rules have yet to arrive, so that Cover may soon answer otherwise.
 func (r Rules) Awaited() bool { return r.awaited }
 
+// Unread reports whether some rules cannot be read, so that Cover is true of every name.
+func (r Rules) Unread() bool { return r.unread }
+
 // ComeFrom reports whether a file holds rules, or a link to them.
 func (r Rules) ComeFrom(name string) bool {
 	return path.Base(name) == FileName || slices.Contains(r.via, name)

@@ -140,10 +140,9 @@ func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identi
 
 // condition is what the device's admins are told of it.
 func (d *Device) condition() dossier.Condition {
-	held, _ := d.ignored.Held()
 	return dossier.Condition{
 		Version: cmp.Or(d.home.Version, "unknown"), System: runtime.GOOS + "/" + runtime.GOARCH,
-		Unsynced: uint32(d.replica.Status().Unsynced + held + drafts.Count(d.home.Disk)), Ignored: uint32(d.ignored.Count()),
+		Unsynced: uint32(d.replica.Status().Unsynced + drafts.Count(d.home.Disk)), Ignored: uint32(d.ignored.Count()),
 	}
 }
 

@@ -30,10 +30,8 @@ type Status struct {
 // Status returns how the device stands. It counts the files that are not
 // synced, so it is not for polling while writes are under way.
 func (d *Device) Status() Status {
-	held, heldDirs := d.ignored.Held()
 	s := Status{Device: d.id, Name: d.name, Ignored: d.ignored.Count()}
 	s.Log, s.Status = d.replicaStatus()
-	s.Unsynced, s.UnsyncedChanges = s.Unsynced+held, s.UnsyncedChanges+held+heldDirs
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()
 		s.PeersOnline = len(d.Online())

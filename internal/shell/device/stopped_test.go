@@ -20,6 +20,9 @@ func TestStoppedStoreOfIgnoredFilesDeniesNone(t *testing.T) {
 	n.check(n.Replica().Ready(n.ctx()))
 	n.check(n.ignored.Private().Close())
 
+	if n.IgnoreReport().Stopped == nil {
+		t.Error("the status is not told")
+	}
 	_, statErr := n.Files().Stat(n.ctx(), "keys.env")
 	_, listErr := n.Files().List(n.ctx(), "/")
 	_, removeErr := n.Files().Remove(n.ctx(), "keys.env", false)

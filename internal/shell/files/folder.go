@@ -57,6 +57,7 @@ func Of(store *ignored.Store, codec *content.Codec) *Folder {
 	own := shared
 	own.forPrograms = true
 	out := &outbox{store: store, shared: &own, wake: make(chan struct{}, 1)}
+	out.judge = ignored.NewJudge(store, out.takeBack)
 	store.OnRelease(out.add)
 	links := &linksOut{wake: make(chan struct{}, 1)}
 	return &Folder{shared: shared, ignored: store, outbox: out, linksOut: links, listings: new(listings)}
@@ -144,9 +145,6 @@ func readingAt[T any](ctx context.Context, f *Folder, op, path string, fn func(*
 
 func readingAtAfter[T any](ctx context.Context, f *Folder, ready readiness, op, path string, fn func(*layer) (T, error)) (T, error) {
 	return readingAfter(ctx, f, ready, op, path, func() (T, error) {
-		if !f.shared.forPrograms {
-			f.FinishCopies(ctx, path)
-		}
 		unsure := f.ignored.Returning()
 		l, done := f.holder(path)
 		defer done()
@@ -187,7 +185,6 @@ func (f *Folder) settle(ctx context.Context, path string) error {
 	if f.shared.forPrograms {
 		return nil
 	}
-	f.FinishCopies(ctx, path)
 	ready := f.readyAt(path, folder.OneName)
 	err := ready(ended) // Setting a timer wakes a thread, which a save would wait for.
 	if errors.Is(err, context.Canceled) && f.ignored.AwaitsRules() {

@@ -32,13 +32,12 @@ type layer struct {
 	noStandIns bool
 	// ignoredBy is the shared replica, if r is the private one.
 	ignoredBy *replica.Replica
-	place     ignored.Place
 }
 
 // on returns the like of a shared layer at a place.
 func (l *layer) on(store *ignored.Store, place ignored.Place) *layer {
 	like := *l
-	if like.dir, like.place = place.Dir, place; place.Side == ignored.Private {
+	if like.dir = place.Dir; place.Side == ignored.Private {
 		like.r, like.ignoredBy = store.Private(), l.r
 	}
 	return &like

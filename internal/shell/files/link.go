@@ -49,7 +49,7 @@ func (l *layer) copyFrom(source *layer, from, to string) (Result, error) {
 	if err != nil || e.IsDir() || e.Kind == folder.Stub {
 		return Result{}, cmp.Or(err, error(syscall.ENOENT))
 	}
-	w := folder.Write{Content: e.Content, Target: e.Target(), Attrs: l.place.Keep(ignored.AttrsOf(&e)), Exclusive: true}
+	w := folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(&e), Exclusive: true}
 	release, err := l.takeIn(lease, &w)
 	defer release()
 	if err != nil {

@@ -16,12 +16,6 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 	return f.writing(ctx, "move "+from+" to", to, func() (res Result, err error) {
 		m := f.move(from, to, opts.To)
 		m.NoReplace, m.Base = opts.NoReplace, opts.Base
-		if first := f.ignored.SendFirst(m); first.Files != nil {
-			_, err := f.outbox.send(ctx, first)
-			if f.ignored.SentFirst(first); err != nil {
-				return res, err
-			}
-		}
 		uncovered, err := f.ignored.Rename(m, func(src, dst ignored.Place) (err error) {
 			if opts.To = &dst.Dir; src.Side == dst.Side {
 				res, err = f.at(src).rename(from, to, opts)

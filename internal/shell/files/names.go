@@ -18,24 +18,21 @@ func (f *Folder) Symlink(ctx context.Context, path, target string, opts PutOptio
 	w := opts.write(content.Ref{}, content.Key{})
 	w.Target = target
 	return f.writing(ctx, "link", path, func() (Result, error) {
-		return f.create(path, f.intent(opts.Base), opts.Attrs, func(p *folder.Plan, attrs Attrs) error {
-			w.Attrs = attrs
-			return p.Put(path, w)
-		})
+		return f.create(path, f.intent(opts.Base), func(p *folder.Plan) error { return p.Put(path, w) })
 	})
 }
 
 // Mkdir makes a directory. With parents it behaves as mkdir -p.
 func (f *Folder) Mkdir(ctx context.Context, path string, attrs Attrs, parents bool) (Result, error) {
 	return f.writing(ctx, "make directory", path, func() (Result, error) {
-		return f.create(path, ignored.Intent{Dir: true}, attrs, func(p *folder.Plan, attrs Attrs) error { return p.Mkdir(path, attrs, parents) })
+		return f.create(path, ignored.Intent{Dir: true}, func(p *folder.Plan) error { return p.Mkdir(path, attrs, parents) })
 	})
 }
 
 // create makes one entry that has no content.
-func (f *Folder) create(path string, to ignored.Intent, attrs Attrs, plan func(*folder.Plan, Attrs) error) (Result, error) {
+func (f *Folder) create(path string, to ignored.Intent, plan func(*folder.Plan) error) (Result, error) {
 	return f.writeAt(path, to, func(l *layer) (Result, error) {
-		return l.apply(lane.Urgent, path, func(p *folder.Plan) error { return plan(p, l.place.Keep(attrs)) })
+		return l.apply(lane.Urgent, path, plan)
 	})
 }
 
@@ -80,6 +77,6 @@ func (f *Folder) SetAttrs(ctx context.Context, path string, attrs Attrs) (Result
 	return f.writing(ctx, "set attributes of", path, func() (Result, error) {
 		l, done := f.holder(path)
 		defer done()
-		return l.setAttrs(path, l.place.Keep(attrs))
+		return l.setAttrs(path, attrs)
 	})
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 
@@ -28,12 +29,14 @@ func (f *Folder) Unignore(ctx context.Context, path string) (res Result, covered
 
 // SendMoved returns once the ignored directories that programs have moved out of the rules'
 // cover are shared, and the files that were held while their rules were missing. What cannot
-// be sent stays ignored. It also ends the holds of the programs that are copying.
+// be sent stays ignored. It also lets out what waits for a copy to end.
 func (f *Folder) SendMoved(ctx context.Context) error {
 	if err := f.ignored.AwaitHeld(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(f.outbox.flush(ctx), f.sendLinksOut(ctx, true), f.release(ctx, true))
+	// A release may uncover ignored files, and those may go into a directory that is withheld.
+	judge := f.outbox.judge
+	return cmp.Or(judge.Release(ctx, true), f.outbox.flush(ctx), f.sendLinksOut(ctx, true), judge.Release(ctx, true))
 }
 
 // Run does the folder's background work until ctx ends.
@@ -42,11 +45,7 @@ func (f *Folder) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { f.runLinksOut(ctx) })
 	running.Go(func() { f.ignored.Run(ctx) })
-	running.Go(func() {
-		for f.ignored.AwaitHolds(ctx) {
-			_ = f.release(ctx, false) // `status` counts what stays, and it is tried again.
-		}
-	})
+	running.Go(func() { f.RunJudge(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -57,9 +56,10 @@ func (f *Folder) Run(ctx context.Context) {
 	}
 }
 
-// An outbox moves ignored files to the shared side, at their user's wish.
+// An outbox moves ignored files to the shared side, at their user's wish, and withheld ones back, at the judge's.
 type outbox struct {
 	store  *ignored.Store
+	judge  *ignored.Judge
 	shared *layer
 	wake   chan struct{}
 
@@ -101,12 +101,12 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 			res.Receipts = append(res.Receipts, Receipt{Receipt: receipt})
 		}
 	}
-	for picks := range sel.Parcels(batchItems, parcelBytes) {
+	for picks := range parcels(sel.Files, func(p ignored.Pick) int64 { return p.Size }) {
 		if ctx.Err() != nil {
 			return res, ctx.Err()
 		}
 		private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
-		b := parcel{from: private, to: o.shared, source: private.lease(), target: o.shared.lease(), sealed: map[parcelKey]*folder.Write{}}
+		b := newParcel(private, o.shared)
 		failed = cmp.Or(failed, b.send(ctx, o.store, picks, &res))
 	}
 	return res, failed
@@ -114,12 +114,33 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 
 const parcelBytes = 16 << 20
 
-// A parcel is some files on their way to the shared side.
+// parcels yields files in groups that are bounded in number and, but for a single file, in
+// size. A group is on the disk twice while it changes sides.
+func parcels[T any](files []T, sizeOf func(T) int64) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for rest := files; len(rest) > 0; {
+			n, size := 1, sizeOf(rest[0])
+			for ; n < min(batchItems, len(rest)) && size+sizeOf(rest[n]) <= parcelBytes; n++ {
+				size += sizeOf(rest[n])
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// A parcel is some files on their way to the other side.
 type parcel struct {
 	from, to       *layer
 	source, target *replica.Lease
 	sealed         map[parcelKey]*folder.Write // nil for one that could not be
 	failed         error
+}
+
+func newParcel(from, to *layer) *parcel {
+	return &parcel{from: from, to: to, source: from.lease(), target: to.lease(), sealed: map[parcelKey]*folder.Write{}}
 }
 
 type parcelKey struct {

@@ -177,7 +177,6 @@ func (f *Folder) commit(ctx context.Context, path string, base *Entry, from *rep
 	to := f.intent(base)
 	to.Begun = ignored.Side(f.Ignores(from))
 	return f.writeAt(path, to, func(l *layer) (Result, error) {
-		w.Attrs = l.place.Keep(w.Attrs)
 		release, err := l.takeIn(from, &w)
 		defer release()
 		if err != nil {

@@ -151,12 +151,11 @@ func (m *mirrors) makeRoom(s *spot) (err error) {
 	return err
 }
 
-// wasHandedOver reports whether a crash came between sharing a file and removing it from the
-// private side, or another device has shared the same bytes as a held one.
+// wasHandedOver reports whether a crash came between saving a file on one side and removing it from the other.
 func (m *mirrors) wasHandedOver(s *spot) (same bool) {
 	if ours, theirs, r := &s.private, &s.shared, m.sides.shared; !ours.IsDir() && theirs.Kind == ours.Kind && theirs.Content.Sum == ours.Content.Sum && theirs.Target() == ours.Target() {
 		_ = r.View(func(*folder.Tree) {
-			same = (theirs.Author == r.Self() || isHeld(ours)) && len(r.Holders(theirs.Version)) > 0
+			same = theirs.Author == r.Self() && len(r.Holders(theirs.Version)) > 0
 		})
 	}
 	return same

@@ -59,7 +59,10 @@ func (s *Store) overdue(p *gap) bool {
 }
 
 // AwaitHeld waits for the gaps that hold files, and are not overdue.
-func (s *Store) AwaitHeld(ctx context.Context) error { return s.awaitGaps(ctx, s.rules.gaps.holds) }
+func (s *Store) AwaitHeld(ctx context.Context) error {
+	s.upgrade()
+	return s.awaitGaps(ctx, s.rules.gaps.holds)
+}
 
 func (s *Store) awaitGaps(ctx context.Context, matters func(*gap) bool) error {
 	g, pending := s.rules.gaps, func(p *gap) bool { return matters(p) && !s.overdue(p) }

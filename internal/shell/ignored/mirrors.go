@@ -108,6 +108,13 @@ func (m *mirrors) note(at slot) {
 	m.pending.Store(true)
 }
 
+// noteOrphans is called when the shared side has forgotten some directories, which can then never come back.
+func (m *mirrors) noteOrphans() {
+	if m.hasOrphans.Load() {
+		m.note(slot{})
+	}
+}
+
 func (m *mirrors) sharedChanged(dir folder.DirID, name string) {
 	if mirror, ok := m.other(dir, Shared); ok {
 		m.note(slot{mirror, name})

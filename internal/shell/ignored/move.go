@@ -3,6 +3,7 @@ package ignored
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"syscall"
 
 	"lockbox/internal/rules/folder"
@@ -44,35 +45,6 @@ func (s *Store) ends(m *Move) (src, dst spot, err error) {
 	return src, dst, err
 }
 
-// IsLinked reports whether e is a file with several names.
-func IsLinked(e *Entry) bool { return e.Links != nil }
-
-// SendFirst returns the names of a held file that has several, if a rename is about to send it.
-// It would otherwise part from those that stay behind.
-func (s *Store) SendFirst(m Move) (names Selection) {
-	if files, _ := s.Held(); files == 0 {
-		return names
-	}
-	leave := s.enter()
-	src, dst, err := s.ends(&m) // The rename reports any failure.
-	on := Private
-	if e := src.shown(); err == nil && isHeld(e) && IsLinked(e) && !dst.shown().IsDir() && (!m.NoReplace || !exists(dst.shown())) {
-		on, _ = s.sideAfter(&m, &src, &dst, false)
-	}
-	if leave(); on == Shared {
-		var file Selection
-		for _, name := range src.private.Links.Names {
-			file.Files = append(file.Files, Pick{file: name.File, at: name.Link})
-		}
-		for _, e := range s.stillHeld(file) {
-			if !s.staysIgnored(&e) && s.canJudge(&e) == nil {
-				names.add(&e)
-			}
-		}
-	}
-	return names
-}
-
 // Rename calls rename with the places of a move's two ends. They are on different sides
 // only for a file or link. If an ignored directory has left the rules' cover, it returns
 // what the caller is then to send.
@@ -89,7 +61,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		return send, err
 	}
 	from, isDir := src.holder(), src.shown().IsDir()
-	to, leaves, held, isGuest := from, false, isHeld(src.shown()), false
+	to, leaves := from, false
 	if from == Private {
 		if leaves, err = s.leavesCover(&m, &src, &dst); err != nil {
 			return send, err
@@ -108,9 +80,10 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case old.IsDir():
 		err = syscall.EISDIR
 	default:
-		if to, held = s.sideAfter(&m, &src, &dst, leaves); held && from == Shared && IsLinked(&src.shared) && !s.covered(dst.path, false) {
-			to, held, isGuest = Shared, false, true
-		}
+		to = s.sideAfter(&m, &src, &dst, leaves)
+	}
+	if from == Shared && to == Private {
+		s.minder.note(slot{src.shared.Parent, src.shared.Name}, suspect)
 	}
 	if err == nil {
 		err = s.makeWay(to, parentOf(dst.path))
@@ -126,39 +99,27 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		return s.selectUnder(folder.DirID{}, dst.path)
 	case !isDir:
 		if m.ByProgram && from == to && (from == Private || ignore.IsBackup(src.path, dst.path)) {
-			s.vacate(src.path, vacancy{on: from, held: isHeld(src.shown()), to: dst.path})
+			s.vacancies.vacate(src.path, from)
 		}
-		if to == Shared && isHeld(&dst.private) && !dst.private.IsDir() {
-			_, err = s.sides.change(Private, func(p *folder.Plan) error { return p.Remove(dst.path, false) })
-		}
-		if s.refilled(dst.path); isGuest {
-			s.host(folder.DirID{}, dst.path)
-		}
-		if to == Private && (held || isHeld(src.shown())) {
-			err = s.moved(&src, dst.path, held)
-		}
+		s.vacancies.refilled(dst.path)
 	}
 	return send, err
 }
 
-// moved has a file be held or ignored under its new name, where it may have got a new id.
-func (s *Store) moved(src *spot, to string, held bool) error {
-	err := s.mark(to, held)
-	if now, _ := s.sides.find(folder.DirID{}, to); now.private.File != src.private.File || !isHeld(&src.private) {
-		s.holds.saved(slot{src.private.Parent, src.private.Name}, &now.private, s.sides.shared.Now())
-	}
-	return err
-}
-
 // leavesCover reports whether a move is its user's way to send an ignored entry.
 func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
-	if m.ByProgram && ignore.SetsAside(src.path, dst.path) || isHeld(&src.private) {
+	if m.ByProgram && ignore.SetsAside(src.path, dst.path) {
 		return false, nil
 	}
 	isDir := src.private.IsDir()
+	said, _ := s.minder.about(slot{m.FromDir, m.From})
 	if rules, err := s.rules.arrived(parentOf(dst.path)); err != nil || rules.Cover(dst.path, isDir) || m.ByProgram && s.covers(rules, dst.path, isDir) {
 		return false, err
-	} else if rules, err = s.rules.arrived(parentOf(src.path)); err != nil || !s.covers(ruling{Rules: rules.Rules}, src.path, isDir) {
+	}
+	// Two names can have one temporary name, as env and .env do.
+	mistaken := said == standIn && slices.Contains(ignore.Staged(src.path), dst.path)
+	rules, err := s.rules.arrived(parentOf(src.path))
+	if err != nil || !mistaken && !s.covers(ruling{Rules: rules.Rules}, src.path, isDir) {
 		return false, err
 	}
 	orphaned, _ := s.orphaned(parentOf(dst.path))
@@ -167,20 +128,21 @@ func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
 
 // sideAfter returns the side that a file is on after a rename. One that takes the place of
 // another is that file's next version, as editors save.
-func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) (on Side, held bool) {
+func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) Side {
 	if exists(dst.shown()) {
 		if dst.holder() == Private || src.holder() == Shared || m.Base == nil || s.sides.knows(m.Base) {
-			return dst.holder(), isHeld(dst.shown())
+			return dst.holder()
 		}
-	} else if s.sides.knows(m.Base) {
-		return Shared, false
-	} else if last, ok := s.vacated(dst.path); ok {
-		return last.on, last.held
+	} else if on, vacated := s.vacancies.at(dst.path); s.sides.knows(m.Base) || vacated && on == Shared {
+		s.minder.note(slot{m.ToDir, m.To}, staysSynced)
+		return Shared
+	} else if vacated {
+		return Private
 	}
 	if leavesCover {
-		return Shared, false
+		return Shared
 	}
-	return src.holder(), isHeld(src.shown())
+	return src.holder()
 }
 
 // revive brings back the deleted directory of a mirror that is about to move. Otherwise the
@@ -231,7 +193,7 @@ func (s *Store) Link(m Move, link func(from, to Place, sendLater bool) error) er
 	}
 	defer s.enter()()
 	src, dst, err := s.ends(&m)
-	on, isGuest, sendLater, staysHeld := src.holder(), false, false, false
+	on, sendLater := src.holder(), false
 	switch {
 	case err != nil:
 		return err
@@ -239,26 +201,18 @@ func (s *Store) Link(m Move, link func(from, to Place, sendLater bool) error) er
 		return syscall.EEXIST
 	case src.shown().IsDir():
 		return syscall.EPERM
-	case isHeld(src.shown()):
-		last, ok := s.vacated(dst.path) // cp deletes a name to link it again.
-		staysHeld = !ok || last.on != Private || last.held
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
-		to, held, err := s.sideFor(&dst, Intent{}, false)
+		to, err := s.sideFor(slot{m.ToDir, m.To}, &dst, Intent{})
 		if err != nil {
 			return err
 		}
-		isGuest, sendLater = to != on && held && !s.covered(dst.path, false), on == Private && (to == Shared || held)
-		if to == Private && !isGuest {
+		sendLater = on == Private && to == Shared
+		if to == Private {
 			on = Private
 		}
 	}
 	if err := s.makeWay(on, parentOf(dst.path)); err != nil {
 		return err
 	}
-	if err = link(s.place(src.holder(), m.FromDir, &src), s.place(on, m.ToDir, &dst), sendLater); err == nil && isGuest {
-		s.host(folder.DirID{}, dst.path)
-	} else if err == nil && isHeld(src.shown()) {
-		err = s.moved(&src, dst.path, staysHeld)
-	}
-	return err
+	return link(s.place(src.holder(), m.FromDir, &src), s.place(on, m.ToDir, &dst), sendLater)
 }

@@ -34,22 +34,21 @@ func (s *Store) originals(name string) []string {
 
 // sideOfAny returns the side for a working copy of one of some files: the side that the file
 // is on or has just left, or else the one that the rules would put it on. An ignored one counts first.
-func (s *Store) sideOfAny(originals []string, rules ruling) (of vacancy, known bool) {
+func (s *Store) sideOfAny(originals []string, rules ruling) (_ Side, known bool) {
 	for _, name := range originals {
 		at, _ := s.sides.find(folder.DirID{}, name) // A bad path has no file.
-		last, ok := vacancy{on: at.holder(), held: isHeld(at.shown())}, exists(at.shown())
+		on, ok := at.holder(), exists(at.shown())
 		if at.shown().IsDir() {
 			continue
 		} else if !ok {
-			last, ok = s.vacated(name)
+			on, ok = s.vacancies.at(name)
 		}
-		if !ok && rules.Rules.Cover(name, false) || last.on == Private && !last.held {
-			return vacancy{on: Private}, true
-		} else if ok && !of.held {
-			of, known = last, true
+		if !ok && rules.Rules.Cover(name, false) || on == Private {
+			return Private, true
 		}
+		known = known || ok
 	}
-	return of, known
+	return Shared, known
 }
 
 // covers reports whether rules cover an entry, or the file that it is a working copy of.
@@ -82,7 +81,7 @@ func (t trees) isStrayLog(name string, e *Entry) bool {
 	}
 	ours, _ := t.private.Lookup(database)
 	theirs, _ := t.shared.Lookup(database)
-	return ours.Kind == folder.File && !isHeld(&ours) && !exists(&theirs)
+	return ours.Kind == folder.File && !exists(&theirs)
 }
 
 // Hides reports whether a shared entry of a directory is to be left out of its listing.

@@ -1,8 +1,6 @@
 package ignored
 
 import (
-	"cmp"
-
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
 )
@@ -12,16 +10,12 @@ import (
 type Place struct {
 	Side Side
 	Dir  folder.DirID
-	// held says that the entry there is held, and vacant that there is none yet.
-	held, vacant bool
-	mark         mark
 }
 
 // place returns the Place on one side of a spot that was found from dir.
 func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
-	held := on == Private && isHeld(&at.private)
 	if s.Private() == nil || dir == (folder.DirID{}) {
-		return Place{Side: on, Dir: dir, held: held, mark: markOf(&at.private)}
+		return Place{Side: on, Dir: dir}
 	}
 	_ = s.Replica(on).View(func(t *folder.Tree) { // The call that follows reports a failure.
 		if base, shown, _ := t.DirPath(dir); !shown || on == Private && base != at.base {
@@ -30,7 +24,7 @@ func (s *Store) place(on Side, dir folder.DirID, at *spot) Place {
 			}
 		}
 	})
-	return Place{Side: on, Dir: dir, held: held, mark: markOf(&at.private)}
+	return Place{Side: on, Dir: dir}
 }
 
 // hasStopped reports whether the private side has failed. What it has is then unknown, so a
@@ -73,45 +67,49 @@ type Intent struct {
 	Begun Side
 }
 
-// sideFor returns the side that takes a write. A new version of a file goes where the file
-// is or was, and only a new file is left to the rules. announced says that a Maker has begun it.
-func (s *Store) sideFor(at *spot, to Intent, announced bool) (on Side, held bool, err error) {
+// sideFor returns the side that takes a write at a name. A new version of a file goes where the file
+// is or was, and only a new file is left to the rules.
+func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 	knownBase := s.sides.knows(to.Base)
 	switch {
 	case exists(&at.shared):
 		if to.Base == nil || at.shared.IsDir() || knownBase {
-			return Shared, false, nil
+			return Shared, nil
 		}
 		// This writer did not mean to share, unless its user has sent the file meanwhile.
 		if sent := to.Base.Dot.Seq != 0 && at.shared.Author == s.sides.shared.Self(); to.Begun == Private && !sent {
-			return Private, announced, nil
+			return Private, nil
 		}
 	case exists(&at.private):
-		return Private, isHeld(&at.private), nil
+		return Private, nil
 	case knownBase:
-		return Shared, false, nil
+		s.minder.note(name, staysSynced)
+		return Shared, nil
 	default:
-		if last, ok := s.vacated(at.path); ok && !to.Dir && (last.on == Private || to.Begun == Shared) {
-			return last.on, last.held, nil
+		if on, ok := s.vacancies.at(at.path); ok && !to.Dir && on == Private {
+			return Private, nil
+		} else if ok && !to.Dir && to.Begun == Shared {
+			s.minder.note(name, staysSynced)
+			return Shared, nil
 		} else if _, stranded := s.orphaned(parentOf(at.path)); stranded {
-			return Private, false, nil
+			return Private, nil
 		}
 	}
 	rules, err := s.rules.arrived(parentOf(at.path))
 	if !exists(&at.shared) {
-		var of vacancy
+		said, waits := s.minder.about(name)
+		of := Shared
 		if !to.Dir {
 			of, _ = s.sideOfAny(s.originals(at.path), rules)
 		}
-		held = (announced || of.held) && !rules.Match(at.path, to.Dir) && (of.on == Shared || of.held)
-		if of.on == Private || to.Begun == Private {
-			return Private, held, nil
-		} else if held {
-			return Private, true, err
+		if to.Begun == Private || said == standIn || of == Private {
+			return Private, nil
+		} else if waits && rules.Unread() && !rules.Match(at.path, to.Dir) { // The copy may yet bring a link's target.
+			return Shared, err
 		}
 	}
 	s.rules.gaps.dispute(rules, at.path, to.Dir)
-	return Side(rules.Cover(at.path, to.Dir)), false, err
+	return Side(rules.Cover(at.path, to.Dir)), err
 }
 
 // orphaned reports whether dir is or lies in a directory that another device has deleted, whose
@@ -122,7 +120,7 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 		_ = s.sides.view(func(t trees) error { // The write reports a failure.
 			for _, dir := range lineage(dir) {
 				at, _ := t.find(folder.DirID{}, dir)
-				stranded = stranded || orphaned && at.private.IsDir() && !IsMirror(&at.private) && !isHeld(&at.private)
+				stranded = stranded || orphaned && at.private.IsDir() && !IsMirror(&at.private)
 				orphaned = orphaned || IsMirror(&at.private) && !exists(&at.shared)
 			}
 			return nil
@@ -141,7 +139,7 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 	if err != nil {
 		return Place{Side: Shared, Dir: dir}, nil //nolint:nilerr // The write reports a bad path.
 	}
-	on, _, err := s.sideFor(&at, to, s.holds.awaiting(slot{dir, name}) != "")
+	on, err := s.sideFor(slot{dir, name}, &at, to)
 	if err == nil {
 		err = s.makeWay(on, "")
 	}
@@ -158,35 +156,32 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	if err != nil {
 		return err
 	}
-	announced := s.holds.awaiting(slot{dir, name})
-	on, held, err := s.sideFor(&at, to, announced != "")
+	on, err := s.sideFor(slot{dir, name}, &at, to)
 	if err != nil {
 		return err
 	} else if err := s.makeWayTo(on, &at); err != nil {
 		return err
-	}
-	place := s.place(on, dir, &at)
-	place.held, place.vacant, place.mark = held, !exists(&at.private), cmp.Or(place.mark, announced)
-	if err := write(place); err != nil {
+	} else if err := write(s.place(on, dir, &at)); err != nil {
 		return err
 	}
-	if announced == plainMark && on == Private && place.vacant && !held && s.isOnlyCovered(at.path, to.Dir) {
-		s.holds.noteCovered(slot{dir, name}, at.path)
+	if on == Private && !exists(&at.private) {
+		s.noteIgnored(slot{dir, name}, at.path)
 	}
-	s.refilled(at.path)
-	var made spot
-	if on == Private && place.vacant && (held || s.rules.gaps.all() != nil) {
-		made, _ = s.sides.find(dir, name) // If it is not held, it stays ignored.
-		s.rules.gaps.made(&made.private)
-	}
-	s.holds.saved(slot{dir, name}, &made.private, s.sides.shared.Now())
+	s.vacancies.refilled(at.path)
 	return nil
 }
 
-// isOnlyCovered reports whether a new entry is ignored for a rule, and not in another's place.
-func (s *Store) isOnlyCovered(name string, isDir bool) bool {
-	_, replaces := s.vacated(name)
-	return !replaces && s.rules.in(parentOf(name)).Match(name, isDir)
+// noteIgnored is called with a new entry of the private side.
+func (s *Store) noteIgnored(name slot, path string) {
+	if s.rules.gaps.all() != nil {
+		made, _ := s.sides.find(name.dir, name.name) // If it is not held, it stays ignored.
+		s.rules.gaps.made(&made.private)
+	}
+	_, replaces := s.vacancies.at(path)
+	if _, inShared := s.mirrors.other(name.dir, Shared); replaces || !inShared {
+		path = ""
+	}
+	s.minder.ignored(name, path)
 }
 
 // makeWay opens one side, and gives it the directories down to dir that only the other has.
@@ -247,7 +242,7 @@ func (s *Store) Remove(r Removal, remove func(Place) error) error {
 		}
 	}
 	if r.ByProgram && at.holder() == Private && !at.private.IsDir() { // git and tar save by deleting a file and making it again.
-		s.vacate(at.path, vacancy{on: Private, held: isHeld(&at.private)})
+		s.vacancies.vacate(at.path, Private)
 	}
 	for _, place := range places {
 		if err := remove(place); err != nil {

@@ -23,6 +23,10 @@ type Report struct {
 	Uncovered, Covered []string
 	// Partial says that the folder has not all been looked at yet.
 	Partial bool
+	// Stopped says why the private side has, if it has.
+	Stopped error
+	// Returning says that some ignored files do not show, since there is no room to give them new keys.
+	Returning bool
 }
 
 // A Fault is what is wrong with a rules file.
@@ -42,6 +46,11 @@ const reportTime = 500 * time.Millisecond
 // the changes since the last, unless the rules are among them. It needs Run. It is empty
 // on a device that cannot tell what the rules are.
 func (s *Store) Report() Report {
+	if r := s.Private(); r != nil && r.Err() != nil {
+		return Report{Stopped: r.Err()}
+	} else if s.Returning() {
+		return Report{Returning: true}
+	}
 	if s.idle() || s.sides.doubt("") != nil {
 		return Report{}
 	}

@@ -3,6 +3,8 @@ package ignored
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
 	"io"
 	"maps"
@@ -47,10 +49,12 @@ type rulebook struct {
 	gaps  *gaps
 	// changes counts the changes to rules, and followed those that run has looked at.
 	changes, followed atomic.Uint64
+	onChange          func()
 
 	mu       sync.Mutex
 	compiled map[string]ignore.Rules   // by the keys of their levels
 	dirs     map[folder.DirID]struct{} // the shared directories that have had a rules file
+	digest   [sha256.Size]byte         // of the versions that keep last found
 	linked   map[string]bool           // the names that their links lead through
 }
 
@@ -217,6 +221,7 @@ func (b *rulebook) changed(dir folder.DirID, name string) {
 	}
 	if name == ignore.FileName || b.linked[name] {
 		b.changes.Add(1)
+		b.onChange()
 		pace.Poke(b.wake)
 	}
 }
@@ -242,13 +247,25 @@ func (b *rulebook) expect() {
 }
 
 // none reports whether the device has looked for rules, and knows of none.
-func (b *rulebook) none() bool {
+func (b *rulebook) none() bool { return b.hasSearched() && !b.ruled.Load() }
+
+func (b *rulebook) hasSearched() bool {
 	select {
 	case <-b.searched:
-		return !b.ruled.Load()
+		return true
 	default:
 		return false
 	}
+}
+
+// currentDigest sums up the versions of all the rules, or returns nil while they have yet to be looked at.
+func (b *rulebook) currentDigest() []byte {
+	if !b.hasSearched() || b.followed.Load() != b.changes.Load() {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.digest[:16])
 }
 
 // run finds the rules files, and then follows them, and has the replica keep their content, until ctx ends.
@@ -315,7 +332,10 @@ func (b *rulebook) all() map[folder.DirID]level {
 func (b *rulebook) keep() {
 	var files []folder.FileID
 	linked := map[string]bool{}
+	var digest [sha256.Size]byte
 	for _, l := range b.all() {
+		sum := sha256.Sum256(l.appendKey(nil)[len(l.dir):]) // Its directory may move unnoticed.
+		subtle.XORBytes(digest[:], digest[:], sum[:])
 		for _, name := range l.via {
 			linked[path.Base(name)] = true
 		}
@@ -328,6 +348,7 @@ func (b *rulebook) keep() {
 	b.sides.shared.Pins().Keep(files)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.digest = digest
 	if !maps.Equal(linked, b.linked) {
 		b.linked = linked
 		pace.Poke(b.wake) // One of the new names may have changed unnoticed.

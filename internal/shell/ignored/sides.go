@@ -115,3 +115,13 @@ func AttrsOf(e *Entry) folder.Attrs {
 	delete(attrs.Xattrs, heldAttr)
 	return attrs
 }
+
+// Unmark takes from an entry of the private side what is not its user's.
+func Unmark(e *Entry) {
+	if IsMirror(e) {
+		e.Extra = nil
+	} else if isHeld(e) {
+		extra := *e.Extra
+		extra.Xattrs, e.Extra = AttrsOf(e).Xattrs, &extra
+	}
+}

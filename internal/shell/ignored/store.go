@@ -6,9 +6,9 @@
 // their files at the paths that users see.
 //
 // A file is ignored if it is on the private side. The rules choose the side once, when the
-// file is made, and no change to them moves it. Only its user does. For a file that is made
-// while they are being replaced, the choice waits for the new ones: see gap. For one that
-// is part of a copy, it waits for the end of that: see hold.
+// file is made, and no change to them moves one that has left the device. Only its user does. For a file
+// that is made while they are being replaced, the choice waits for the new ones: see gap. One that may be
+// part of a copy is withheld by the shared side, and judged again before it leaves: see Judge.
 package ignored
 
 import (
@@ -30,15 +30,17 @@ type Store struct {
 	release func(Selection)
 
 	// mu is read-locked from choosing a side until that has answered. It is locked to
-	// move mirrors, and to hand files over to the shared side.
+	// move mirrors, and to move files between the sides.
 	mu        sync.RWMutex
 	mirrors   *mirrors
 	rules     *rulebook
 	review    *review
 	vacancies vacancies
 	// removals has who has lately deleted which name, by its directory.
-	removals vacancies
-	holds    holds
+	removals vacancyTable
+	minder   *minder
+	// upgrade deals with the entries that format 3 was holding, once.
+	upgrade func()
 
 	opening  sync.Mutex
 	watching sync.Mutex
@@ -52,7 +54,12 @@ type watcher = func(dir folder.DirID, name string)
 func New(shared, private *replica.Replica, start func() (*replica.Replica, error)) *Store {
 	s := &Store{sides: &sides{shared: shared}, start: start, watchers: map[*watcher]struct{}{}}
 	s.mirrors, s.rules = newMirrors(s.sides), newRulebook(s.sides, func(held Selection) { s.release(held) })
-	s.holds.wake, s.holds.releasing = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.vacancies.sides, s.vacancies.rules = s.sides, s.rules
+	s.minder = newMinder(s.rules)
+	s.rules.onChange = s.minder.Wake
+	if start != nil {
+		shared.SetMinder(s.minder)
+	}
 	s.review = newReview(s.sides, s.rules)
 	shared.Watch(func(dir folder.DirID, name string) {
 		s.rules.changed(dir, name)
@@ -61,11 +68,16 @@ func New(shared, private *replica.Replica, start func() (*replica.Replica, error
 			s.mirrors.sharedChanged(dir, name)
 		}
 	})
+	var held []Entry
+	var ignores bool
 	if private != nil {
-		if s.adopt(private); s.findHeld(folder.DirID{}) {
-			s.rules.expect()
-		}
+		s.adopt(private)
+		held, ignores = findHeld(s.sides, folder.DirID{}, "")
 	}
+	if ignores {
+		s.rules.expect()
+	}
+	s.upgrade = sync.OnceFunc(func() { settleHeld(s, held) })
 	return s
 }
 
@@ -84,8 +96,7 @@ func (s *Store) Count() (n int) {
 	if r := s.Private(); r != nil {
 		_ = r.View(func(t *folder.Tree) { n, _ = t.Count() }) // A replica that has stopped stops the device.
 	}
-	held, _ := s.Held()
-	return max(0, n-held)
+	return n
 }
 
 // OpenPrivate returns the private side, which it makes if need be.
@@ -147,6 +158,7 @@ func (s *Store) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { s.rules.run(ctx) })
 	running.Go(func() { s.review.run(ctx) })
+	running.Go(s.upgrade)
 	for s.mirrors.await(ctx) {
 		s.catchUp()
 	}
@@ -172,11 +184,10 @@ func (s *Store) enter() (leave func()) {
 // idle reports whether a change can go straight to the shared side. Choosing a side
 // takes its lock several times, and a save may wait behind an import for each.
 func (s *Store) idle() bool {
-	_, _, holding := s.holds.count()
-	return !holding && (s.start == nil || s.rules.none()) && s.hasNothingPrivate()
+	return (s.start == nil || s.rules.none()) && !s.minder.ignores.Load() && s.hasNothingPrivate()
 }
 
-// hasNothingPrivate reports whether the private side is missing or empty, as it is once it has only held files.
+// hasNothingPrivate reports whether the private side is missing or empty.
 func (s *Store) hasNothingPrivate() (empty bool) {
 	r := s.Private()
 	return r == nil || r.View(func(t *folder.Tree) {

@@ -120,7 +120,7 @@ func (s *survey) judge(at slot) {
 	case !ok || !exists(&e) || e.ConflictOf != "":
 	case e.IsDir() && (s.on == Shared || s.atOdds(rules, name, true)):
 		s.pages = append(s.pages, slot{dir: e.Dir})
-	case !e.IsDir() && !isHeld(&e) && s.atOdds(rules, name, false):
+	case !e.IsDir() && s.atOdds(rules, name, false):
 		s.found[at] = name
 	}
 }

@@ -13,48 +13,60 @@ const (
 	// vacancyTime bounds the gap between a program's taking a file away and making the
 	// next version, which belongs on the same side whatever the rules say.
 	vacancyTime = 10 * time.Second
-	// keptVacancies is how many keys are remembered at least. A file has up to four.
-	keptVacancies = 4 * 4096
+	// keptNames is how many keys a recent has room for, at least. A vacancy has up to four.
+	keptNames = 4 * 4096
 )
+
+// vacancies has the paths that programs have last taken files from.
+type vacancies struct {
+	sides *sides
+	rules *rulebook
+	names vacancyTable
+}
 
 // vacate notes that a program has taken a file from a path. Another device may move the
 // directory before the next version is made, or delete it and make another. So an ignored
 // file's name is remembered under its directory's ids as well as its path.
-func (s *Store) vacate(name string, last vacancy) {
+func (v *vacancies) vacate(name string, on Side) {
 	keys := []vacancyKey{{name: name}}
-	if last.on == Private {
-		keys = append(append(keys, anywhere(name)), s.inParents(name)...)
+	if on == Private {
+		keys = append(append(keys, anywhere(name)), v.inParents(name)...)
 	}
-	last.at, last.rules = s.sides.shared.Now(), s.rules.changes.Load()
-	s.vacancies.add(keys, last)
+	v.names.add(keys, vacancy{on: on, at: v.sides.shared.Now(), rules: v.rules.changes.Load()})
 }
 
-// vacated says which side has just had a file at a path, if one has. Whoever has written rules
+// at says which side has just had a file at a path, if one has. Whoever has written rules
 // since a synced one left means them for the next.
-func (s *Store) vacated(name string) (last vacancy, ok bool) {
-	now := s.sides.shared.Now()
-	if last, ok = s.vacancies.find(now, vacancyKey{name: name}); ok {
-		return last, last.on == Private || last.rules == s.rules.changes.Load()
-	} else if _, ok = s.vacancies.find(now, anywhere(name)); ok {
-		return s.vacancies.find(now, s.inParents(name)...)
+func (v *vacancies) at(name string) (Side, bool) {
+	now := v.sides.shared.Now()
+	last, ok := v.names.find(now, vacancyKey{name: name})
+	if ok {
+		return last.on, last.on == Private || last.rules == v.rules.changes.Load()
+	} else if _, ok = v.names.find(now, anywhere(name)); ok {
+		last, ok = v.names.find(now, v.inParents(name)...)
 	}
-	return vacancy{}, false
+	return last.on, ok
 }
 
 // refilled is called once a file has been made at a path, or moved there.
-func (s *Store) refilled(name string) {
-	now := s.sides.shared.Now()
-	if last, ok := s.vacancies.find(now, vacancyKey{name: name}); ok && last.on == Shared {
-		s.forgetVacancy(name)
-	} else if last.held && last.to != "" { // The one that was set aside has left its id to this.
-		aside, _ := s.sides.find(folder.DirID{}, last.to) // A bad path has no file.
-		s.holds.saved(slot{}, &aside.private, now)
+func (v *vacancies) refilled(name string) {
+	if last, ok := v.names.find(v.sides.shared.Now(), vacancyKey{name: name}); ok && last.on == Shared {
+		v.forget(name)
 	}
 }
 
+// forget is for a name whose next file is left to the rules.
+func (v *vacancies) forget(name string) {
+	keys := []vacancyKey{{name: name}}
+	if _, ok := v.names.find(v.sides.shared.Now(), anywhere(name)); ok {
+		keys = append(keys, v.inParents(name)...)
+	}
+	v.names.add(keys, vacancy{}) // which is too long ago to count
+}
+
 // inParents returns the keys of a path by its directory on each side.
-func (s *Store) inParents(name string) (keys []vacancyKey) {
-	parent, _ := s.sides.find(folder.DirID{}, parentOf(name)) // A bad path has no directory.
+func (v *vacancies) inParents(name string) (keys []vacancyKey) {
+	parent, _ := v.sides.find(folder.DirID{}, parentOf(name)) // A bad path has no directory.
 	for _, dir := range [...]*Entry{&parent.shared, &parent.private} {
 		if dir.IsDir() {
 			keys = append(keys, vacancyKey{dir.Dir, path.Base(name)})
@@ -72,54 +84,51 @@ type vacancyKey struct {
 	name string
 }
 
-// vacancies has the names that programs have last taken files from.
-type vacancies struct {
-	mu           sync.Mutex
-	newer, older map[vacancyKey]vacancy
-}
-
 type vacancy struct {
-	on   Side
-	held bool
-	// to is where the file has gone, if it was moved.
-	to string
+	on Side
 	at time.Time
 	// rules is the count of changes to rules at the time.
 	rules uint64
 	by    order.Program
 }
 
-func (v *vacancies) add(keys []vacancyKey, last vacancy) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.newer == nil || len(v.newer) >= keptVacancies {
-		v.newer, v.older = map[vacancyKey]vacancy{}, v.newer
-	}
+type vacancyTable struct {
+	mu   sync.Mutex
+	last recent[vacancyKey, vacancy]
+}
+
+func (t *vacancyTable) add(keys []vacancyKey, last vacancy) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, key := range keys {
-		v.newer[key] = last
+		t.last.put(key, last)
 	}
 }
 
-func (v *vacancies) find(now time.Time, keys ...vacancyKey) (vacancy, bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+func (t *vacancyTable) find(now time.Time, keys ...vacancyKey) (vacancy, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for _, key := range keys {
-		last, ok := v.newer[key]
-		if !ok {
-			last, ok = v.older[key]
-		}
-		if ok && now.Sub(last.at) < vacancyTime {
+		if last := t.last.get(key); now.Sub(last.at) < vacancyTime {
 			return last, true
 		}
 	}
 	return vacancy{}, false
 }
 
-// forgetVacancy is for a name whose next file is left to the rules.
-func (s *Store) forgetVacancy(name string) {
-	keys := []vacancyKey{{name: name}}
-	if _, ok := s.vacancies.find(s.sides.shared.Now(), anywhere(name)); ok {
-		keys = append(keys, s.inParents(name)...)
+// A recent is a map that forgets its oldest keys.
+type recent[K comparable, V any] struct{ newer, older map[K]V }
+
+func (r *recent[K, V]) put(key K, value V) {
+	if r.newer == nil || len(r.newer) >= keptNames {
+		r.newer, r.older = map[K]V{}, r.newer
 	}
-	s.vacancies.add(keys, vacancy{}) // which is too long ago to count
+	r.newer[key] = value
+}
+
+func (r *recent[K, V]) get(key K) V {
+	if value, ok := r.newer[key]; ok {
+		return value
+	}
+	return r.older[key]
 }

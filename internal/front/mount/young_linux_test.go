@@ -1,32 +1,16 @@
 package mount_test
 
 import (
-	"archive/tar"
 	"bytes"
+	"fmt"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
-)
 
-func TestLargeCopyIsHeldNoFurther(t *testing.T) {
-	a, b := pair(t, "tar")
-	stream := tar.NewWriter(a.start(`exec tar -x`).in)
-	add := func(name string, size int) {
-		must(t, stream.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(size)}))
-		_, err := stream.Write(bytes.Repeat([]byte{1}, size))
-		must(t, err)
-	}
-	add("large", 33<<20)
-	n := 0
-	b.world.Eventually("the file arrives", func() error {
-		n++
-		add(strconv.Itoa(n), 20<<10) // tar never rests, so only the bound can end its hold.
-		return errIf(b.Try(nil, "ls", "large").Status != 0, "it has not")
-	})
-}
+	"lockbox/internal/front/api"
+)
 
 func TestCopyAfterAnExecIsHeld(t *testing.T) {
 	a, b := pair(t, "tar")
@@ -160,15 +144,14 @@ func TestCopiedRulesUncoverWhatCameBeforeThem(t *testing.T) {
 	b.expectNoTrace("p/other.log", "p/out/b.log", "p/old.log")
 }
 
-func TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles(t *testing.T) {
+func TestDeletionsOfRsyncDoNotOvertakeItsNewFiles(t *testing.T) {
 	a, b := pair(t, "rsync")
-	a.write("old", "old")
+	a.sh(`mkdir z; echo old > z/old`)
 	sync(a, b)
-	// A parent with rsync's name keeps the hold open after the run.
-	a.start(`cd "$1"; mkdir src; echo new > src/new; cp "$(command -v bash)" rsync
-		exec ./rsync -c 'command rsync -r --delete-after src/ "$0"; read' "$2"`, t.TempDir(), a.dir)
-	b.world.Eventually("the deletion arrives", func() error { return errIf(b.Try(nil, "ls", "old").Status == 0, "it has not") })
-	if b.Try(nil, "ls", "new").Status != 0 {
+	a.start(`cd "$1"; mkdir a z; echo new > a/new; head -c 300000 /dev/urandom > z/slow
+		exec rsync -r --bwlimit=150 --delete ./ "$2"`, t.TempDir(), a.dir)
+	b.world.Eventually("the deletion arrives", func() error { return errIf(b.Try(nil, "ls", "z/old").Status == 0, "it has not") })
+	if b.Try(nil, "ls", "a/new").Status != 0 {
 		t.Error("the deletion came before the file that was made first")
 	}
 }
@@ -338,4 +321,60 @@ with open(sys.argv[1] + "/.lockboxignore"), open("p/.lockboxignore", "w"):
 	os.remove("p/.lockboxignore")
 print("cancelled"); sys.stdin.read()' "$1"`, t.TempDir()).await("cancelled")
 	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "p/.env").Status != 0, "it has not") })
+}
+
+func TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover(t *testing.T) {
+	const each = `for f in .env notes big rules .lockboxignore; do `
+	a, b := pair(t, "python3", "tar")
+	source := t.TempDir()
+	a.sh(`cd "$1"; echo secret > .env; echo text > notes; echo .env > rules
+		ln -s rules .lockboxignore; head -c 34000000 /dev/urandom > big; cp "$(command -v tar)" unknown`, source)
+	ways := map[string]string{
+		"shell":    `mkdir shell; ` + each + `cat "$1/$f" > shell/$f; done`,
+		"archiver": `mkdir archiver; tar -cC "$1" .lockboxignore .env notes big rules | "$1/unknown" -xmC archiver`,
+		"python": `python3 -c 'import os, shutil, sys; os.mkdir("python")
+for f in ".env notes big .lockboxignore".split(): shutil.copy(sys.argv[1] + "/" + f, "python")' "$1"`,
+	}
+	for _, script := range ways {
+		a.sh(script, source)
+	}
+	sync(a, b)
+	for way := range ways {
+		a.expect(way+"/.env", "secret\n")
+		b.expect(way+"/notes", "text\n")
+		b.expectNoTrace(way + "/.env")
+	}
+}
+
+func TestPlainCopyIntoAnOldDirectorySendsNothingThatItsRulesCover(t *testing.T) {
+	a, b := pair(t, "rsync", "tar")
+	ways := map[string]string{
+		"cp": `cp "$1/.env" "$1/.lockboxignore" cp`, "rsync": `rsync -r "$1/" rsync`,
+		"tar": `tar --mtime=yesterday -cC "$1" .env .lockboxignore | tar -xC tar`,
+	}
+	a.sh(`for way in cp rsync tar; do mkdir $way; echo 1 > $way/old; done`)
+	a.Await("has sent those by itself", func(s api.Status) bool { return s.Safe })
+	for way, script := range ways {
+		a.sh(ruledProject+script, t.TempDir())
+		sync(a, b)
+		b.expectNoTrace(way + "/.env")
+	}
+}
+
+func TestFileThatIsOpenAsItsRulesTakeItKeepsItsWrites(t *testing.T) {
+	a, b := pair(t, "tar")
+	_, add := a.unpacking("p/out/log")
+	f := a.open("p/out/log", os.O_RDWR)
+	inside := a.start(`cd p/out; echo ready; read line; echo 3 > new`)
+	inside.await("ready")
+	fmt.Fprint(f, "1")
+	add("p/.lockboxignore", "out/")
+	sync(a, b)
+	fmt.Fprint(f, "2")
+	must(t, f.Close())
+	fmt.Fprintln(inside.in)
+	inside.finish()
+	sync(a, b)
+	a.expectFiles("p/out", "12out/log", "3\n")
+	b.expectNoTrace("p/out", "p/out/log", "p/out/new")
 }

@@ -3,7 +3,6 @@ package ignored
 import (
 	"cmp"
 	"context"
-	"iter"
 	"path"
 	"slices"
 	"syscall"
@@ -35,24 +34,7 @@ func (sel *Selection) empty() bool { return len(sel.Dirs)+len(sel.Files) == 0 }
 type Pick struct {
 	file folder.FileID
 	at   folder.Link
-	size int64
-}
-
-// Parcels yields the files in groups that are bounded in number and, but for a single file, in
-// size. A group is on the disk twice while it changes sides.
-func (sel *Selection) Parcels(files int, bytes int64) iter.Seq[[]Pick] {
-	return func(yield func([]Pick) bool) {
-		for rest := sel.Files; len(rest) > 0; {
-			n, size := 1, rest[0].size
-			for ; n < min(files, len(rest)) && size+rest[n].size <= bytes; n++ {
-				size += rest[n].size
-			}
-			if !yield(rest[:n]) {
-				return
-			}
-			rest = rest[n:]
-		}
-	}
+	Size int64
 }
 
 // Select returns the ignored entries, at and under a path, that no rule covers.
@@ -129,7 +111,7 @@ func (s *Store) HandOver(picks []Pick, move func(files []Entry) error) error {
 	s.mirrors.catchUp()
 	files, err := s.Locate(picks)
 	for i := 0; i < len(files) && err == nil; i++ {
-		s.forgetVacancy(files[i].Path)
+		s.vacancies.forget(files[i].Path)
 		err = s.makeWay(Shared, parentOf(files[i].Path))
 	}
 	if err != nil {

@@ -1,0 +1,132 @@
+package ignored
+
+import (
+	"path"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/young"
+)
+
+// emptyDirs bounds the directories of a tree that counts as empty.
+const emptyDirs = 64
+
+// A Making is what a file system knows of an entry that a program is about to make.
+type Making struct {
+	Name  string
+	IsDir bool
+	By    order.Program
+	// State says how the program and the entry stand. It is called later, with no lock.
+	State func() young.State
+
+	// Anew says that the program refuses a name that is taken, as mkstemp does.
+	Anew bool
+	// Remakes says that it saves a file by deleting it and making another.
+	Remakes bool
+	// ReadsIgnored says that it has an ignored file of the directory open.
+	ReadsIgnored bool
+	// For has the names, of which it will give this file one.
+	For []string
+	// From is what is known of the file's original.
+	From Original
+}
+
+// An Original is the file of which a new one is a copy.
+type Original uint8
+
+// What may be known of one.
+const (
+	// Ruled says that rules apply to it, which have yet to be copied, and do not cover it.
+	Ruled Original = 1 + iota
+	// Covered says that they do. The program may have picked it, and then never brings them.
+	Covered
+	// Ignored says that the copy is to be ignored, whatever rules come.
+	Ignored
+)
+
+// Announce is called before a program makes an entry in a directory.
+func (s *Store) Announce(dir folder.DirID, m Making) {
+	if s.start == nil {
+		return
+	}
+	b := begun{state: m.State, Entry: young.Entry{Place: order.Place{Dir: dir, Name: m.Name}, By: m.By, IsDir: m.IsDir}}
+	filled, copying := s.minder.fills(dir, m.By)
+	if !filled {
+		_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
+			at, _, _ := t.DirPath(dir)
+			if _, inside := ignore.GitDir(at + "/"); inside { // No rules come there, and others' changes rest on it.
+				b.state = nil
+			}
+			b.InEmpty = dir != folder.DirID{} && isEmpty(t, dir)
+		})
+	}
+	if _, isLog := ignore.DatabaseOf(m.Name); isLog && !m.IsDir { // It is part of another file.
+		b.state = nil
+	}
+	if m.Remakes {
+		s.noteRemade(slot{dir, m.Name}, m.By)
+	}
+	var n note
+	b.Copied = m.From == Covered || m.From != 0 && copying
+	if staged := ignore.Staged(m.Name); m.Anew && staged != nil {
+		_, known := s.sideBeside(dir, staged)
+		b.Copied = b.Copied || !known
+	}
+	if on, _ := s.sideBeside(dir, m.For); on == Private || m.From == Ignored {
+		n = standIn
+	} else if m.ReadsIgnored || m.From == Covered {
+		n, b.Suspect = suspect, true
+	}
+	s.minder.begin(b, n)
+}
+
+// Unmade is called when a program has failed to make an entry, or has taken its last name.
+func (s *Store) Unmade(dir folder.DirID, name string, isDir bool) {
+	s.minder.gone(slot{dir, name}, isDir)
+}
+
+// isEmpty reports whether there is no file in or below a directory.
+func isEmpty(t *folder.Tree, top folder.DirID) bool {
+	dirs := []folder.DirID{top}
+	for i := 0; i < len(dirs); i++ {
+		dir := t.At(dirs[i])
+		if len(dir.FileNames("", 1)) > 0 {
+			return false
+		}
+		names := dir.DirNames()
+		if len(dirs)+len(names) > emptyDirs {
+			return false
+		}
+		for _, name := range names {
+			if e, err := dir.Lookup(name); err == nil && e.IsDir() {
+				dirs = append(dirs, e.Dir)
+			}
+		}
+	}
+	return true
+}
+
+// noteRemade keeps a file synced if a program makes it again just after deleting it.
+func (s *Store) noteRemade(name slot, by order.Program) {
+	if gone, ok := s.removals.find(s.sides.shared.Now(), vacancyKey(name)); !ok || gone.by != by {
+		return
+	}
+	at, err := s.sides.find(name.dir, name.name) // The write reports a failure.
+	if _, wasIgnored := s.vacancies.at(at.path); err == nil && !wasIgnored {
+		s.vacancies.vacate(at.path, Shared)
+	}
+}
+
+// sideBeside is sideOfAny for some names in a directory.
+func (s *Store) sideBeside(dir folder.DirID, names []string) (on Side, known bool) {
+	if names == nil {
+		return Shared, false
+	}
+	in, _ := s.sides.find(dir, "") // The write reports a failure.
+	paths := make([]string, len(names))
+	for i, name := range names {
+		paths[i] = path.Join(in.path, name)
+	}
+	return s.sideOfAny(paths, s.rules.in(in.path))
+}

@@ -1,0 +1,248 @@
+package ignored
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/withhold"
+	"lockbox/internal/rules/young"
+)
+
+// clockSlack is how much older than its making a file's time must be to have been set by its program.
+const clockSlack = 10 * time.Millisecond
+
+// A minder is the shared replica's Minder. It tells package young what programs do. No other lock is
+// taken while its own is held.
+type minder struct {
+	rules *rulebook
+	now   func() time.Time
+	wake  chan struct{}
+
+	// ignores is set once a file has been begun that is to be ignored with no rule.
+	ignores atomic.Bool
+
+	mu     sync.Mutex
+	copies young.Tracker
+	states map[order.Program]func() young.State
+	// begun has the entries that programs have begun, and not saved.
+	begun map[slot]begun
+	notes recent[slot, note]
+	// covered has what each copy has made that the rules covered at the time. Those that
+	// it brings may ask for some.
+	covered map[withhold.Batch]*covered
+}
+
+type covered struct {
+	// before has the paths by their programs. They move to ruled if rules come while that is running.
+	before map[order.Program][]string
+	ruled  []string
+}
+
+type begun struct {
+	young.Entry
+	at    time.Time
+	state func() young.State // nil for an entry that never waits
+	batch withhold.Batch
+}
+
+// A note is what is known of the file at a name, besides what the rules say.
+type note uint8
+
+const (
+	// staysSynced is the next version of a synced file, though it has been made anew.
+	staysSynced note = 1 + iota
+	// suspect may hold an ignored file's bytes. If it is deleted before it has left, it never does.
+	suspect
+	// standIn is written under a temporary name, to become an ignored file.
+	standIn
+)
+
+func newMinder(rules *rulebook) *minder {
+	return &minder{
+		rules: rules, now: rules.sides.shared.Now, wake: make(chan struct{}, 1),
+		states: map[order.Program]func() young.State{},
+		begun:  map[slot]begun{}, covered: map[withhold.Batch]*covered{},
+	}
+}
+
+func (m *minder) begin(b begun, n note) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if b.at = m.now(); b.state != nil {
+		m.track(&b)
+	}
+	if len(m.begun) >= keptNames { // A save that has replaced another device's file leaves its entry here.
+		maps.DeleteFunc(m.begun, func(_ slot, old begun) bool { return !m.copies.Goes(old.batch) })
+	}
+	at := slot{b.Dir, b.Name}
+	m.begun[at] = b
+	if n == standIn {
+		m.ignores.Store(true)
+	}
+	if n != m.notes.get(at) {
+		m.notes.put(at, n)
+	}
+}
+
+// track needs the lock.
+func (m *minder) track(b *begun) {
+	idle := m.copies.Idle()
+	b.batch = m.copies.Begin(b.Entry, m.now())
+	if b.batch == 0 {
+		return
+	}
+	m.states[b.By] = b.state
+	if idle {
+		m.Wake()
+	}
+}
+
+// Sort implements replica.Minder.
+func (m *minder) Sort(by order.Program, made *folder.Meta) (withhold.Batch, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	at := slot{made.Parent, made.Name}
+	b := m.begun[at]
+	delete(m.begun, at)
+	switch {
+	case m.notes.get(at) == staysSynced:
+		return 0, true
+	case by == 0:
+		return 0, false
+	case b.state == nil:
+		return m.copies.BatchIn(made.Parent), false
+	}
+	if made.Kind == folder.File && made.MTime < b.at.Add(-clockSlack).UnixNano() { // It has its original's time.
+		b.Copied = true
+		m.copies.Confirm(b.batch)
+	}
+	if !m.copies.Goes(b.batch) {
+		b.InEmpty = b.batch != 0 // It has been open for longer than a rest.
+		m.track(&b)
+	}
+	if made.Kind == folder.Dir {
+		m.copies.MadeDir(b.batch, made.Dir)
+	}
+	if c := m.covered[b.batch]; c != nil && made.Name == ignore.FileName {
+		for maker, paths := range c.before {
+			if m.copies.Follows(maker) {
+				c.ruled = append(c.ruled, paths...)
+			}
+		}
+		clear(c.before)
+	}
+	return b.batch, false
+}
+
+// Brief implements replica.Minder.
+func (m *minder) Brief(batch withhold.Batch) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.copies.Brief(batch)
+}
+
+// Rules implements replica.Minder.
+func (m *minder) Rules() []byte { return m.rules.currentDigest() }
+
+// Wake implements replica.Minder.
+func (m *minder) Wake() { pace.Poke(m.wake) }
+
+// fills reports whether a copy is filling a directory, and whether a program has a part in any.
+func (m *minder) fills(dir folder.DirID, by order.Program) (filled, copying bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.copies.BatchIn(dir) != 0, m.copies.Follows(by)
+}
+
+// about returns a name's note, and whether the entry that has been begun there is to be withheld.
+func (m *minder) about(at slot) (n note, waits bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.notes.get(at), m.begun[at].batch != 0
+}
+
+func (m *minder) note(at slot, n note) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.notes.put(at, n)
+}
+
+// ignored is called when an entry has been saved on the private side. path is empty unless a rule alone has put it there.
+func (m *minder) ignored(at slot, path string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if b := m.begun[at]; b.batch != 0 && path != "" {
+		if m.covered[b.batch] == nil {
+			m.covered[b.batch] = &covered{before: map[order.Program][]string{}}
+		}
+		c := m.covered[b.batch]
+		c.before[b.By] = append(c.before[b.By], path)
+	}
+	delete(m.begun, at)
+}
+
+func (m *minder) gone(at slot, isDir bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.begun, at)
+	if _, isLog := ignore.DatabaseOf(at.name); !isLog || isDir {
+		m.copies.Removed(at.dir, isDir)
+	}
+	if m.notes.get(at) == standIn {
+		m.notes.put(at, 0)
+	}
+}
+
+// look asks how the programs stand, and ends the copies that are over.
+func (m *minder) look() {
+	m.mu.Lock()
+	maps.DeleteFunc(m.states, func(by order.Program, _ func() young.State) bool { return !m.copies.Asks(by) })
+	ask := maps.Clone(m.states)
+	m.mu.Unlock()
+	states := map[order.Program]young.State{}
+	for by, state := range ask {
+		states[by] = state()
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for by, state := range states {
+		m.copies.See(by, state, m.now())
+	}
+	m.copies.Review(m.now())
+}
+
+// busy reports whether a batch must go on waiting.
+func (m *minder) busy(batch withhold.Batch) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.copies.Busy(batch)
+}
+
+func (m *minder) idle() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.copies.Idle()
+}
+
+// takeCovered returns the covered paths of the batches that are not busy.
+func (m *minder) takeCovered(all bool) (paths []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for batch, c := range m.covered {
+		if all || !m.copies.Busy(batch) {
+			paths, c.ruled = append(paths, c.ruled...), nil
+		}
+		if !m.copies.Goes(batch) {
+			delete(m.covered, batch)
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}

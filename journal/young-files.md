@@ -1,0 +1,58 @@
+# Young files wait at the gate out
+
+## The problem
+
+A copy gives the mount one file at a time, and its `.lockboxignore` may come last. 0.2.1 saved the files of about 40 programs, known by name, in the private replica,
+and saved them again in the shared one when the program ended or had copied 32 MiB. Ten scripts showed the corners: secrets behind the bound, in a directory that
+existed, or made offline; deletions that overtook held files; a copy whose linked rules made all of it ignored. Hard links across the two replicas needed "guests", which had bugs of their own.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Hold every new directory in the private replica, with no bound (a prototype of 14 lines) | The scripts of late rules pass, but every byte is saved twice, and guests stay. |
+| Purge peers when a rule comes late | Not built: a thief could erase history that way. |
+| Keep young versions unsigned, and sign them at release | Not built: history, receipts, the index and replay all name a version by its dot. |
+| Write the survivors again on a fresh chain when a rule takes a file | Not built: one `.env` would cost a second header for each file. |
+| **Sign and store as usual, on chains of their own, and leave those out of the report.** Strike a taken file, and send its versions as stubs. | Chosen. Peers already take stubs, from devices with history off. |
+
+## How it works, and why
+
+- **Whatever rests on a withheld version is withheld**, since headers are admitted in causal order. A deletion, or any save in a repository's work tree, follows other programs' changes, and would
+  wait for a stranger's copy. So such a change follows what the batch followed, and not the batch. That is not done inside `.git`, nor for a batch that is about to leave.
+- **A program's own later changes do wait.** Order, no wait and no leak cannot all hold when `rsync` adds a directory and then deletes or edits. Releasing at its first edit, as 0.2.1 did, leaks for any copier that also writes a log.
+- **A restart needs no write before the save.** The header says that it was withheld, and the file `released` is written before anything leaves. Withholding all that no peer is *known* to have needs no
+  flag, but a late rule could then take a synced file after a kill.
+- **Batches reuse chains,** or each `mkdir` would add one to the frontier for good.
+- **A device that meets a peer says that more is to come.** Otherwise the peer would call a file missing that waits only for the peer's own rules. Rules themselves never wait for a peer, or two devices would each release without the other's.
+- **The top of the folder never counts as an empty tree,** so that a new user's first saves go at once.
+- **In an old directory a file waits only on a sign of a copy:** an earlier time at its first save, a name like `.NAME.XXXXXX` for a file that is not there, or rules at its source. With no such signs, `tar x` and `rsync`
+  into a used directory would send what 0.2.1 kept. Programs' names remain only to tell a temporary or remade file from a new one.
+
+## Wrong guesses
+
+- *Learning the rules costs nothing much.* A save after a gap went from at most 3.7 round trips to 4.3. The hello now has a digest of the rules, and equal digests need no round trip.
+- *The first version's flag says that a file is young.* With history off that version is gone, and nearly every such schedule leaked. The flag is now inherited.
+- *An expired version stays a stub.* A replay after a power cut brought its body back, in 1 of 400 schedules. `released` now lists those too.
+- *A mirror keeps an empty directory.* A power cut while one was taken lost it, in 6 of 400. It is made a plain directory first.
+- *A copy can linger a moment after any program,* for scripts that start one for each file. A rule that the next command wrote then took files or not, by timing. It lingers only while the parent of its first program runs.
+
+## Numbers
+
+`cp -r` of random bytes onto the mount and then `lockbox sync`, with one peer on the same 32-core machine. Seconds, in three alternate runs of each.
+
+| Tree | `cp` before | `cp` after | Synced before | Synced after |
+|---|---|---|---|---|
+| 5,000 files of 4 kB | 2.99, 3.14, 3.30 | 2.69, 2.82, 2.93 | 4.75, 5.36, 5.45 | 3.62, 3.80, 3.87 |
+| 30 of 1 MB | 0.13, 0.13, 0.15 | 0.16, 0.12, 0.14 | 0.32, 0.31, 0.32 | 0.26, 0.22, 0.26 |
+| 500 of 1 MB | 4.82, 2.65, 2.48 | 1.78, 2.03, 1.92 | 4.87, 2.68, 2.50 | 2.55, 2.82, 2.67 |
+
+The whole run took 19.7 s of CPU, against 27.3 s (medians). The later build also had local hard links.
+
+## What it costs, and what is left
+
+- A large copy is no longer sent while it is made.
+- A program that stays running, and makes two files in a new directory, has them synced ten seconds later. One that never rests waits for five minutes of pauses.
+- Files that the rules take are saved twice. Peers learn how many versions there were, and when.
+- A copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`. So does one with no sign, such as `unzip`, for the files that it puts straight into a used directory.
+- A device that is removed while it withholds files, and joins again, brings them back unjudged.
