@@ -7,6 +7,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"lockbox/test/proctest"
 )
 
 // A session is a SQLite program that stays open.
@@ -251,7 +255,7 @@ func TestUnsyncedCommitsAreSavedWhileTheirProgramRuns(t *testing.T) {
 	s := a.session(`pragma synchronous=off; update t set v = 1`)
 	a.world.Eventually("the commit is saved", func() error { return errIf(a.version("n.db") == first, "it is not") })
 	s.run(`update t set v = 2; pragma wal_checkpoint; update t set pad = 0 where id = 2000`)
-	a.Run("put", "/etc/passwd", "later", "--wait", "saved")
+	a.Save("later", "so that what the mount has saved is on the disk")
 	a.kill()
 	a.up()
 	a.expectDatabases(values, "2")
@@ -376,4 +380,65 @@ func TestFilesThatOnlyHaveALogsNameSync(t *testing.T) {
 	sync(a, b)
 	b.expectNames("none-shm", "travel", "travel-journal", "travel-wal")
 	b.expect("travel-journal", "notes\n")
+}
+
+func TestCommitToALargeDatabaseSendsLittle(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	s := a.session(`update t set pad = randomblob(10000)`) // 20 MB
+	sync(a, b)
+	before := a.Status().BytesSent
+	for i := range 5 {
+		s.run(fmt.Sprint(`pragma wal_checkpoint; update t set v = 1 where id = `, 400*i+2))
+		sync(a, b)
+	}
+	if sent := a.Status().BytesSent - before; sent > 5<<20 { // Far above the usual, since the cuts are random.
+		t.Errorf("five commits sent %d bytes", sent)
+	}
+	b.expectDatabases(values, "0,1")
+}
+
+func TestUndoBringsBackCommitsThatWereInALog(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	a.sh(leaveInLog+`; echo notes > travel-journal`, "n.db")
+	sync(a, b)
+	b.Put("n.db", proctest.Random(8192))
+	b.Put("travel-journal", "junk")
+	sync(b, a)
+	a.sh(`ls -l; head -c 512 /dev/urandom > travel`)
+	a.Run("restore", "--device", b.Name, "--since", "1h")
+	sync(a, b)
+	b.expectDatabases(values, "1")
+	b.expect("travel-journal", "notes\n")
+}
+
+func TestCommitsInALogOutlastAFullDisk(t *testing.T) {
+	t.Parallel()
+	need(t, "sqlite3")
+	disk := t.TempDir()
+	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=200m,mode=700"); err != nil {
+		t.Skipf("making a small disk: %v", err)
+	}
+	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	a := newDevice(t, proctest.New(t), "laptop")
+	must(t, os.Symlink(disk, a.Home))
+	a.Init()
+	a.up()
+	a.sh(`sqlite3 n.db "pragma journal_mode=wal; $1"`, fillTable)
+	s := a.session(`update t set v = 1; pragma synchronous=off; update t set v = 2`)
+	var space unix.Statfs_t
+	a.world.Eventually("the disk is full", func() error {
+		must(t, unix.Statfs(disk, &space))
+		return unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_blocks=", space.Blocks-space.Bfree))
+	})
+	fmt.Fprintln(s.in, ".dbconfig no_ckpt_on_close on\nupdate t set v = 3, pad = randomblob(20000);\n.quit")
+	if s.Wait() == nil {
+		t.Fatal("a commit of 40 MB has found room")
+	}
+	must(t, unix.Mount("", disk, "", unix.MS_REMOUNT, "size=200m"))
+	a.world.Eventually("the commits are saved", func() error {
+		return errIf(a.Try(nil, "sync", "--wait", "saved").Status != 0, "they are not")
+	})
+	a.kill()
+	a.up()
+	a.expectDatabases(values, "2")
 }

@@ -77,6 +77,9 @@ func (sv *saver) saveAsItIs(f *openFile) error {
 func (sv *saver) spoiled(f *openFile) error {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
+	if f.log != nil && f.log.own { // SQLite has checksums for that, and its earlier commits stand.
+		return nil
+	}
 	if c := &f.changes; c.refused != nil && (c.rewrite || !f.node.stored.exists()) {
 		f.failure = c.refused
 		return c.refused
