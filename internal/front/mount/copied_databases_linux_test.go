@@ -89,7 +89,7 @@ func TestGetLeavesNoOutdatedLog(t *testing.T) {
 }
 
 func TestCommitsInALogOutliveTheirDatabasesRemoval(t *testing.T) {
-	for removal, want := range map[string][]string{"rm n.db": {"1"}, "mv n.db other.db": {"0", "1"}} {
+	for removal, want := range map[string][]string{"rm n.db": {"1"}, "mv n.db other.db": {"1"}} {
 		t.Run(removal, func(t *testing.T) {
 			a, b, local := copyOfDatabase(t, "wal")
 			b.sh(removal)

@@ -192,7 +192,9 @@ func (l *dbLog) isSpare() bool { return l.own || l.proved && !l.pending }
 
 func (t *table) dropLog(f *openFile) {
 	f.log.dropped = true
-	t.supersede(f.node, f.node.spot)
+	for f.node.attached() {
+		t.supersede(f.node, f.node.spot)
+	}
 	t.unlink(f.node)
 }
 
@@ -335,9 +337,12 @@ func (t *table) noteEdit(h *handle) {
 // moveLog renames a log, which the folder does not have.
 func (t *table) moveLog(n *node, to spot, noReplace bool) error {
 	target, old, err := t.refresh(to.parent, to.name)
+	_, suffix := sqlite.SplitName(to.name)
 	switch {
 	case err != nil:
 		return err
+	case len(n.aliases) > 0 && suffix != n.file.log.suffix:
+		return syscall.EPERM
 	case old.IsDir():
 		return syscall.EISDIR
 	case target != nil && noReplace:
@@ -356,8 +361,19 @@ func (t *table) moveLog(n *node, to spot, noReplace bool) error {
 	t.attach(n, to)
 	t.touchDir(to.parent)
 	f.log.own = false
-	if _, suffix := sqlite.SplitName(to.name); suffix != f.log.suffix {
+	if suffix != f.log.suffix {
 		f.log = nil
 	}
+	return nil
+}
+
+// linkLog gives a log another name, as cp -al does. Only a log's name will do, since it is not saved.
+func (t *table) linkLog(n *node, to spot, out *Entry) error {
+	if _, suffix := sqlite.SplitName(to.name); suffix != n.file.log.suffix || !n.attached() {
+		return syscall.EPERM
+	}
+	t.attach(n, to)
+	n.links++
+	t.reveal(n, out)
 	return nil
 }

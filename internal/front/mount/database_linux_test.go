@@ -306,6 +306,7 @@ func TestDatabaseThatIsLeftWithItsLogIsMovedAndCopiedWhole(t *testing.T) {
 				`for f in n.db*; do cp $f tmp; mv tmp m${f#n}; done; rm n.db*`,
 				`for f in $(ls -r); do cp $f tmp; mv tmp m${f#n}; done; rm n.db*`,
 				`mkdir "$1"; mv n.db* "$1"; for f in $(ls "$1"); do mv "$1/$f" m${f#n}; done`,
+				`for f in n.db*; do ln $f m${f#n}; done; rm n.db*`,
 				`rm n.db-*; cp n.db m.db; rm n.db`,
 			} {
 				dir := fmt.Sprint(i)
@@ -372,6 +373,19 @@ func TestLogWithoutItsDatabaseIsKept(t *testing.T) {
 			b.expectDatabases(values, "0", "0")
 		})
 	}
+}
+
+func TestLogThatWasCopiedSlowlyDoesNotComeBackAfterAKill(t *testing.T) {
+	a, _, local := copyOfDatabase(t, "wal")
+	a.sh(leaveInLog, local+"/n.db")
+	copier := a.start(`exec perl -e 'open F, ">n.db-wal"; truncate F, 8; local $/; open L, shift; syswrite F, <L>; <STDIN>' "$1"`, local+"/n.db-wal")
+	a.awaitDrafts(1)
+	copier.finish()
+	a.Run("sync")
+	a.kill()
+	a.up()
+	a.expectNames("n.db")
+	a.expectDatabases(values, "1")
 }
 
 func TestFilesThatOnlyHaveALogsNameSync(t *testing.T) {

@@ -95,22 +95,36 @@ func (sv *saver) saveLog(f *openFile, why occasion) (isLog bool, err error) {
 	} else if err := sv.fold(f, look, why); err != nil {
 		return true, err
 	}
-	sv.mu.Lock()
-	defer sv.mu.Unlock()
-	n := f.node
-	if f.log == nil || f.log.pending || !n.attached() || !n.stored.exists() {
-		return true, nil
-	}
-	defer sv.own(n.spot)()
-	view := n.parent.dir.view.By(program{n.lastWriter}.writer())
-	if e, _ := view.Stat(sv.ctx, n.name); n.is(&e) { // It came ahead of its database, as a plain file.
-		_, err = sv.made(view.Remove(sv.ctx, n.name, false))
-	}
-	if err == nil {
-		sv.ids.drop(n)
-		n.stored, n.fileID = version{}, folder.FileID{}
+	folded, err := sv.takeOut(f)
+	if folded && err == nil {
+		sv.drafter.dropDraft(f) // A slow copy has one, from before it was known to be a log.
 	}
 	return true, err
+}
+
+// takeOut reports whether a log has been folded in. It then removes it from the folder, if it came
+// ahead of its database and was saved as a plain file.
+func (t *table) takeOut(f *openFile) (folded bool, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := f.node
+	if f.log == nil || f.log.pending || !n.attached() {
+		return false, nil
+	}
+	n.receipts = t.latest
+	view := n.parent.dir.view.By(program{n.lastWriter}.writer())
+	if !n.stored.exists() {
+		return true, nil
+	}
+	defer t.own(n.spot)()
+	if e, _ := view.Stat(t.ctx, n.name); n.is(&e) { // Otherwise it has gone already.
+		if _, err := t.made(view.Remove(t.ctx, n.name, false)); err != nil {
+			return true, err
+		}
+	}
+	t.ids.drop(n)
+	n.stored, n.fileID = version{}, folder.FileID{}
+	return true, nil
 }
 
 // recognize decides whether a file with a log's name is one.

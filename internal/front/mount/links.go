@@ -22,6 +22,9 @@ func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
 		return err
 	}
 	return nm.changeIn(in.Call, name, func(parent *node) error {
+		if log := nm.nodes[in.Source]; log.asLog() != nil {
+			return nm.linkLog(log, spot{parent, name}, out)
+		}
 		nm.linkedAt = time.Now()
 		n, err := nm.linkSource(nm.nodes[in.Source])
 		if err != nil {

@@ -194,3 +194,39 @@ func TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain(t *testing.T) {
 	w.Settle(a, b)
 	wantFolded(t, a, map[string]string{"same": "0 1", "changed": "1 2", "new": "1"})
 }
+
+func TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `for d in whole named; do make $d; log $d 1; done`)
+	a.Run("rm", "-r", "whole", "named/n.db", "named/n.db-wal", "named/n.db-shm")
+	stop(a, b)
+
+	upgrade()
+	a.Up()
+	b.Up()
+	for _, path := range []string{"whole", "named/n.db", "named/n.db-wal"} {
+		a.Run("restore", path)
+	}
+	w.Settle(a, b)
+	wantFolded(t, b, map[string]string{"whole": "1", "named": "1"})
+}
+
+func TestCacheThatUpgradesFirstGetsTheFoldedDatabase(t *testing.T) {
+	w, a, cache, upgrade := oldCircle(t)
+	cache.Stop()
+	cache.Up("--cache-size", "1")
+	onMount(t, w, a, `make d; sqlite3 d/n.db 'update t set pad = randomblob(2000)'; log d 1`)
+	w.Eventually("the cache lists the log", func() error {
+		if !strings.Contains(cache.Run("ls", "-R"), "n.db-wal") {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	stop(a, cache)
+
+	upgrade()
+	cache.Up("--cache-size", "1")
+	a.Up()
+	w.Settle(a, cache)
+	wantFolded(t, cache, map[string]string{"d": "1"})
+}
