@@ -20,3 +20,9 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | no |
 | `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | no |
 | `TestLinkThatLeavesACopyStaysSynced` | That a synced file's link stays synced when it is moved over a file of a running copy, and then to a covered name. The link is now that young file's next version, which the rules may take. | `TestLinkThatLeavesACopyIsJudgedByItsNewName`, which wants the bytes kept on their device | no |
+| `TestLogIsSavedBeforeItsCheckpoint`, `TestKillAfterAnUnsyncedCheckpointLeavesASoundDatabase`, `TestLogOfADatabaseThatIsLockedExclusivelyIsTied`, `TestLogStaysBesideItsCheckpointFromALaterRun`, `TestDraftOfANewLogChangesNoDatabaseAfterAJoin` | A log in the folder or in a draft, across a restart. It is in neither now. The second also wanted a commit that was never synced to outlast a kill just after a checkpoint. | `TestEachSyncedCommitIsAVersionAndSurvivesAKill`, `TestUnsyncedCommitsAreSavedWhileTheirProgramRuns`, `TestUpgradeKeepsCommitsThatAreOnlyInADraft`, `TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain` | no |
+| `TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened`, `TestRefusedCheckpointLeavesNoPageInTheCache`, `TestProgramDeletesAnotherDevicesLogThatItHasOpen`, `TestDatabaseThatIsRemovedBesideItsLogStaysAway` | Another device's log on the mount | `TestReadingADatabaseMakesNoVersion`, `TestLogWithoutItsDatabaseIsKept` | no |
+| `TestLogKeepsItsDatabaseWhenItsRivalIsRescued`, `TestLogThatWasCopiedInFirstKeepsItsDatabaseAgainstARival`, `TestUntiedLogIsNotReplayedIntoANewerDatabase`, `TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase`, `TestPutRepeatsARescueThatFailed` | Ties and rescued pairs | `TestRivalsOfASyncedLogEachKeepADatabase`, `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, `TestUpgradeFoldsTheSidesOfAConflict`, `TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase` | no |
+| `TestRestoreNamesALogThatItReplaces`, the case "the log too" of `TestRestoredDatabaseHasItsOwnLog`, `TestImportedDatabaseWaitsForTheContentOfItsLog`, `TestADatabaseAndItsLogAreReadAtOneMoment` | That a restore or a `put` saves a log | `TestLogThatIsLeftMeetsNoOtherDatabase`, `TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored`, `TestDatabaseThatIsBeingWrittenIsReadWholeOrNotAtAll` | no |
+| Expected copies in the mount's other tests of databases | A `rescued` pair, or a spare copy of a state that a later commit on the same device had replaced | The same tests, which want one whole database for each side | no |
+| `TestOpenSQLiteDatabaseSyncs`, in part | That `status` shows a commit as unsynced until `sync`. It is now saved within a second. | The same test, which runs `sync` only if `status` asks for it, and then kills the device | no |

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/sqlite"
 )
 
 // asideMark is in the name of an ignored file that has made way for a synced one.
@@ -58,12 +59,11 @@ func SetsAside(from, to string) bool {
 
 // DatabaseOf returns the SQLite database whose journal, log or index a name would be.
 func DatabaseOf(name string) (string, bool) {
-	for _, end := range [...]string{"-journal", "-wal", "-shm"} {
-		if database, ok := strings.CutSuffix(name, end); ok && path.Base(name) != end {
-			return database, true
-		}
+	if i := strings.LastIndex(name, sqlite.Unmatched); i > strings.LastIndex(name, "/") {
+		name = name[:i]
 	}
-	return "", false
+	database, _ := sqlite.SplitName(name)
+	return database, database != ""
 }
 
 // Originals returns the paths of the files for which a program would keep a working copy at name.

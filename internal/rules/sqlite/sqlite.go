@@ -22,7 +22,10 @@ const (
 	Index = "-shm"
 )
 
-// Logs are all of those, in the order in which SQLite looks at them.
+// Unmatched is added to the name of a log that does not fit its database, so that SQLite passes it by.
+const Unmatched = ".unmatched-"
+
+// Logs are the three suffixes, in the order in which SQLite looks at them.
 var Logs = [...]string{Journal, WAL, Index}
 
 // The first bytes of each kind of file. An index starts with its version, in the writer's byte order.

@@ -67,7 +67,7 @@ func (f *Folder) LookAt(ctx context.Context, at, suffix string) (sqlite.Look, er
 
 // UnmatchedName returns the name under which a log is kept that does not fit its database.
 func UnmatchedName(name string, log content.Ref, isIgnored bool) string {
-	tail := fmt.Sprintf(".unmatched-%x", log.Sum[:4])
+	tail := fmt.Sprintf("%s%x", sqlite.Unmatched, log.Sum[:4])
 	name = clipName(name, folder.MaxName-len(tail)) + tail
 	if isIgnored {
 		return ignore.AsideName(name, fmt.Sprintf("%x", log.Sum))

@@ -210,7 +210,7 @@ func (f *Folder) suspects(ctx context.Context, log *storedLog, now *Entry, old b
 	history, _ := f.History().Of(ctx, log.database) // With none, the log is kept as it is.
 	for i := range history {
 		switch e := &history[i].Entry; {
-		case e.Kind != folder.File || e.Ignored != log.Ignored:
+		case e.Kind != folder.File || e.Ignored && !log.Ignored:
 		case history[i].Current && e.Dot.Chain == log.Dot.Chain:
 			all = append(all, e)
 		case e.Time <= log.Time:

@@ -10,7 +10,7 @@ func TestLogGoesWhereItsDatabaseIs(t *testing.T) {
 	a, b := pair(t, "")
 	a.put("synced.db", "1")
 	a.put(ignore.FileName, "*.db\n")
-	for _, name := range []string{"own.db-journal", "own.db", "own.db-wal", "synced.db-wal"} {
+	for _, name := range []string{"own.db-journal", "own.db", "own.db-wal", "own.db-wal.unmatched-1a2b3c4d", "synced.db-wal"} {
 		a.put(name, "1")
 	}
 	a.unignore("")

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lockbox/test/proctest"
@@ -229,4 +230,33 @@ func TestCacheThatUpgradesFirstGetsTheFoldedDatabase(t *testing.T) {
 	a.Up()
 	w.Settle(a, cache)
 	wantFolded(t, cache, map[string]string{"d": "1"})
+}
+
+// Release 0.2.0 sets no tie. Here the log's author has also written a later database, which it had forgotten.
+func TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `make d`)
+	w.Settle(a, b)
+	a.Stop()
+	shell(t, "cp", "-a", a.Home, w.Path("backup"))
+	a.Up("--mount", mountOf(w, a))
+	onMount(t, w, a, `rewrite d 2`)
+	w.Settle(a, b)
+	stop(a, b)
+	must(t, os.RemoveAll(a.Home))
+	must(t, os.Rename(w.Path("backup"), a.Home))
+	a.Up("--mount", mountOf(w, a))
+	onMount(t, w, a, `log d 1`)
+	w.Eventually("the tie is removed", func() error { // A bare system call may be interrupted.
+		return syscall.Removexattr(mountOf(w, a)+"/d/n.db-wal", "user.lockbox.database")
+	})
+	b.Up()
+	w.Settle(a, b)
+	stop(a, b)
+
+	upgrade()
+	b.Up()
+	a.Up()
+	w.Settle(a, b)
+	wantFolded(t, b, map[string]string{"d": "1 2"})
 }

@@ -1,0 +1,75 @@
+# A database is one file
+
+## The problem
+
+Up to 0.2.1 a SQLite database and its `-wal`, `-shm` and `-journal` synced as separate files. SQLite replays a log into whatever has its database's name, and
+each file's winner was chosen alone. So a conflict, a restore, an undo, a join or a restored disk could each put a log beside the wrong database.
+Some 50 fixes added ties, rescued copies and revivals, in 48 files. Ten known issues were left, eight of which lost or corrupted data. Listing a directory could make versions.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules for pairs | Each needed history, which may be off, and bytes, which a cache may lack. |
+| The pair as one unit | In a prototype that stopped SQLite at 1,800 random instants, merely reading changed 1,557 of the pairs. Every reader would make a conflict. |
+| One folded file | All 1,132 folded files of that prototype were sound and had every commit, and reading changed none. The rest had a hot journal. Chosen. |
+
+Within that, these were reasoned about and not built:
+
+- **Fold into the bytes that local programs see.** A reader with an older snapshot reads from the database what the log does not yet have, so it would see later commits.
+  The mount keeps two images: the local one, and the last version.
+- **Keep the logs on the disk, in drafts or as ignored files.** That is a second pair to keep together through kills and joins. Here the folded version is the only durable
+  form. An fsync of the log makes it, and after a restart there is no log.
+- **Drop the log when its program ends.** `mv app.db* /elsewhere` copies the unfolded database, deletes it, and only then reads the log. Dropping or emptying the log
+  at either moment loses commits. It stays until it is deleted, its database is replaced from elsewhere, or the mount stops.
+
+## How it works
+
+A version is the local bytes plus the log's commits. After the first fold, a commit adds only its own frames to the last version, and a checkpoint adds nothing.
+A rollback journal withholds its database until SQLite zeroes, empties or deletes it. That call makes the version, and waits for the disk if the database was synced.
+0.2.1 saved at the database's fsync, which is before the commit.
+
+**A copied log is the hard case,** since nothing in it names its database, and `cp -r` brings the two in either order over an older pair. The first plan was to publish what
+SQLite would see on a plain disk. That is right at the end, and corrupt in between. So a copied log is folded only if the result passes a structural check (`sqlite.Fits`),
+and is otherwise kept as `unmatched`. The check's first version passed a log of a larger database, whose pages all lay beyond the end that the header gave.
+
+**The upgrade** writes each folded database as a carrier of its log's version. Equal bytes alone would merge, but only until one device edits or deletes the file: the other's
+later upgrade would bring the old state back. A device also cuts the logs that its database has outgrown, for a device that is behind. The first version of that lost data:
+a second pass took the logs that the first had deleted for outgrown, and cut what it had just recovered. A test on homes made by 0.2.1 found it. Now only a log that its own run
+replaced counts, and a recovered copy has a line of its own.
+
+## What it costs
+
+One-row updates at random, with two devices on loopback. These are the ranges of three runs of each version, taken in turn on a machine that was far overloaded, so processor
+time and bytes say more than waits would. Each figure is for one commit.
+
+| Database | Mode | Processor, 0.2.1 | Now | Sent, 0.2.1 | Now |
+|---|---|---|---|---|---|
+| 200 MB | rollback journal | 7.1–8.0 ms | 8.3–9.5 ms | 4.6–4.8 kB | 4.8–5.0 kB |
+| 200 MB | WAL, `synchronous=FULL` | 5.1–5.4 ms | 6.4–9.3 ms | 17–49 kB | 4.4–4.6 kB |
+| 200 MB | WAL, `NORMAL` | 1.4 ms | 2.4–2.5 ms | 3.0–3.1 kB | 0.9 kB |
+| 1 MB | rollback journal | 6.0–7.0 ms | 6.0–7.6 ms | 55–91 kB | 7–23 kB |
+| 1 MB | WAL, `FULL` | 4.0–4.3 ms | 4.8–6.1 ms | 76–84 kB | 155–458 kB |
+| 1 MB | WAL, `NORMAL` | 0.17–0.18 ms | 0.15–0.16 ms | 2.5 kB | 0.4 kB |
+
+A scattered page costs more to store than an append did. The small database sends most, and in one mode more than before. The likely cause, which was read and not tried,
+is `flow.bases`: a file of up to 1 MiB goes whole unless the peer has reported the version before it.
+
+The product's code grew by about 650 lines. The guesses went, but the structural check, the reading of journals and the upgrade came.
+
+## Checks
+
+- `rules/sqlite` folds 400 moments of seeded work by a real SQLite, over page sizes, journal modes and vacuum modes. Each result equals SQLite's own recovery, byte for byte. The parsers ran 1.1 million fuzzed inputs.
+- One or two writers in six modes were killed 36 times, their device with them in 12, while another device read. All of 2,023 reads and sampled versions were sound, and no synced commit was missing.
+  A second run, of 1,334, had the race detector on.
+- `test/foldersim` cuts the power during upgrades that are made apart. The simulators have no mount, so they do not see a live database.
+
+## What is left
+
+- A commit that SQLite does not sync is saved by the next tick, within about a second. `sync(2)` does not hurry that, since the kernel does not pass it on.
+- With `journal_mode=MEMORY` or `OFF` nothing shows a transaction, and the database is saved as any file is.
+- A database that is copied in ahead of its log is a version by itself until the log follows. If it was torn, that version is.
+- The structural check cannot tell two databases of one shape apart. A log that SQLite wrote here, or that one process copied with its database, is never folded into another.
+  Any other that fits is, as on a plain disk, and history has the database without it.
+- Versions in history from before the upgrade are not folded. Restoring the log after the database folds it.
+- An encrypted database cannot be checked, so a pair that is copied in stays two plain files. One that SQLCipher writes on the mount is folded.
