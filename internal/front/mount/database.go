@@ -75,11 +75,13 @@ func (at spot) database() *node {
 // inUse reports whether a program has n open.
 func (n *node) inUse() bool { return n != nil && n.file != nil && n.file.handles > len(n.file.logs) }
 
+func (f *openFile) hasLog(is func(*dbLog) bool) bool {
+	return slices.ContainsFunc(f.logs, func(log *openFile) bool { return is(log.log) })
+}
+
 // savedByFolding reports whether f is a log, or a database that SQLite is changing with the help of one.
 func (f *openFile) savedByFolding() bool {
-	return f != nil && (f.log != nil || slices.ContainsFunc(f.logs, func(log *openFile) bool {
-		return log.log.own && log.log.suffix != sqlite.Index
-	}))
+	return f != nil && (f.log != nil || f.hasLog(func(l *dbLog) bool { return l.own && l.suffix != sqlite.Index }))
 }
 
 // awaitsFold reports whether f is a log that may have commits for the keeper to save.
@@ -89,7 +91,7 @@ func (f *openFile) awaitsFold() bool {
 
 // mayHaveCommits reports whether f is a database whose write-ahead log has changed since it was saved.
 func (f *openFile) mayHaveCommits() bool {
-	return slices.ContainsFunc(f.logs, func(log *openFile) bool { return log.log.suffix == sqlite.WAL && log.log.pending })
+	return f.hasLog(func(l *dbLog) bool { return l.suffix == sqlite.WAL && l.pending })
 }
 
 // noteNew is told of a file that has just been made, and opened.
@@ -149,7 +151,7 @@ func (t *table) tidy(db *openFile) {
 			t.unbind(log)
 		}
 	}
-	if !db.unfolded || slices.ContainsFunc(db.logs, func(log *openFile) bool { return log.log.applies || log.log.pending }) {
+	if !db.unfolded || db.hasLog(func(l *dbLog) bool { return l.applies || l.pending }) {
 		return
 	}
 	for _, log := range db.logs {
@@ -299,7 +301,8 @@ func (t *table) storedLog(at spot, suffix string) *node {
 	if err != nil || e.Kind != folder.File || !t.folder.WroteHere(&e) || n != nil && n.dirty() {
 		return nil
 	}
-	if look, _ := at.parent.dir.view.LookAt(t.noWait, at.name, suffix); look == sqlite.Other { // It then stays as it is.
+	look, _ := at.parent.dir.view.LookAt(t.noWait, at.name, suffix) // What cannot be read stays as it is.
+	if look == sqlite.Other {
 		return nil
 	} else if n == nil {
 		return t.place(at.parent, at.name, &e)

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"slices"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
@@ -61,7 +60,7 @@ func (sv *saver) beginFold(log, db *openFile, look sqlite.Look, why occasion) *f
 	if l == nil || l.db != db {
 		return nil
 	}
-	if look == sqlite.Blank && slices.ContainsFunc(db.logs, func(f *openFile) bool { return f != log && f.log.applies }) {
+	if look == sqlite.Blank && db.hasLog(func(other *dbLog) bool { return other != l && other.applies }) {
 		l.pending = !l.proved
 		return nil
 	}
@@ -280,8 +279,10 @@ func (fo *folding) keepUnmatched() error {
 	defer fo.mu.Unlock()
 	from := cmp.Or(fo.log.lease, fo.log.source.Lease())
 	last.unmatched = files.UnmatchedName(n.name, ref, fo.isPrivate() || fo.folder.Ignores(from))
-	opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime}, Base: &folder.Entry{}, UnlessSame: true, From: from}
-	_, err = fo.made(n.parent.dir.view.By(program{n.lastWriter}.writer()).Commit(fo.ctx, last.unmatched, ref, key, opts))
+	attrs := folder.Attrs{Mode: &n.mode, MTime: &n.mtime}
+	opts := files.PutOptions{Attrs: attrs, Base: &folder.Entry{}, UnlessSame: true, From: from}
+	view := n.parent.dir.view.By(program{n.lastWriter}.writer())
+	_, err = fo.made(view.Commit(fo.ctx, last.unmatched, ref, key, opts))
 	return err
 }
 
@@ -293,7 +294,8 @@ func (fo *folding) removeUnmatched() error {
 	}
 	fo.mu.Lock()
 	defer fo.mu.Unlock()
-	_, err := fo.made(n.parent.dir.view.By(program{fo.db.node.lastWriter}.writer()).Remove(fo.ctx, last.unmatched, false))
+	view := n.parent.dir.view.By(program{fo.db.node.lastWriter}.writer())
+	_, err := fo.made(view.Remove(fo.ctx, last.unmatched, false))
 	if last.unmatched = ""; files.HasNoPlace(err) {
 		return nil
 	}

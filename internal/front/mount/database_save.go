@@ -154,7 +154,8 @@ func (sv *saver) recognize(f *openFile) (look sqlite.Look, isLog bool, err error
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	if l := f.log; look != sqlite.Other && l != nil {
-		l.proved = l.proved || isDatabase || l.own && look == sqlite.Begun // Its database may be encrypted, or still empty.
+		// Its database may be encrypted, or still empty.
+		l.proved = l.proved || isDatabase || l.own && look == sqlite.Begun
 		mayBegin := l.own && l.db != nil && l.db.mappers > 0 && (f.node.size == 0 || suffix == sqlite.Index)
 		isLog = l.proved || mayBegin
 	}

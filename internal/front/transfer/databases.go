@@ -142,7 +142,8 @@ func (it *Item) foldLogs(local string, began time.Time) error {
 			return it.fold(p, suffix)
 		}
 	}
-	return asRead.stillIs(local, func() (fs.FileInfo, error) { return os.Stat(local) }) // A checkpoint may have emptied the log.
+	// A checkpoint may have emptied the log.
+	return asRead.stillIs(local, func() (fs.FileInfo, error) { return os.Stat(local) })
 }
 
 func (it *Item) isDatabase(local string) bool {
@@ -159,7 +160,8 @@ func (it *Item) fold(p *localPair, suffix string) error {
 	local, folded := p.db.Name(), p.patch.Over(p.unfolded)
 	fits, err := p.patch.Fits(p.unfolded)
 	if err == nil && !fits {
-		err = fmt.Errorf("%s is damaged, or its %s file is another database's: check it with sqlite3, or move that away", local, suffix)
+		const advice = "check it with sqlite3, or move that away"
+		err = fmt.Errorf("%s is damaged, or its %s file is another database's: %s", local, suffix, advice)
 	}
 	if err != nil {
 		return cmp.Or(p.unchanged(), err)
@@ -202,7 +204,8 @@ func makeWay(dir *os.Root, l leaf, temp string) error {
 	}
 	for _, suffix := range sqlite.Logs {
 		log := l.name + suffix
-		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() || !isLog(dir.Lstat, dir.Open, log, suffix) {
+		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() ||
+			!isLog(dir.Lstat, dir.Open, log, suffix) {
 			continue
 		}
 		f, err := dir.Open(temp)

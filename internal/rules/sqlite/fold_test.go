@@ -194,7 +194,8 @@ func TestLogOfAnotherDatabaseDoesNotFit(t *testing.T) {
 }
 
 func FuzzFold(f *testing.F) {
-	const work = `pragma page_size=512; pragma journal_mode=%s; pragma cache_size=1; create table t(x); create index i on t(x);
+	const work = `pragma page_size=512; pragma journal_mode=%s; pragma cache_size=1;
+		create table t(x); create index i on t(x);
 		insert into t values(zeroblob(3000)), (1); pragma wal_checkpoint(truncate); delete from t where x = 1;
 		begin; update t set x = zeroblob(9000);` + "\n.system mkdir at && cp db* at\n"
 	for mode, suffix := range map[string]string{"wal": sqlite.WAL, "delete": sqlite.Journal} {

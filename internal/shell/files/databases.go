@@ -207,7 +207,8 @@ var errChanged = errors.New("it has changed meanwhile")
 func (f *Folder) saveFolded(ctx context.Context, log *storedLog, to Match, upgrade bool) (Result, error) {
 	there, _ := f.Stat(ctx, to.Path) // With none, nothing is replaced.
 	if to.Database == nil {
-		opts := PutOptions{Attrs: Attrs{Mode: &log.Mode, MTime: &log.MTime}, Base: &Entry{}, UnlessSame: true, From: log.lease}
+		attrs := Attrs{Mode: &log.Mode, MTime: &log.MTime}
+		opts := PutOptions{Attrs: attrs, Base: &Entry{}, UnlessSame: true, From: log.lease}
 		return f.Commit(ctx, to.Path, log.Content, content.Key{}, opts)
 	}
 	db, err := f.OpenEntry(ctx, to.Database)

@@ -148,7 +148,8 @@ func (f *Folder) match(ctx context.Context, log *storedLog, old bool) (Match, er
 	if inPlace || err != nil {
 		return Match{Database: db, Path: log.database, replaces: now}, err
 	}
-	name := MarkedName(path.Base(log.database), fmt.Sprintf("recovered %x", log.Content.Sum[:2]), time.Unix(0, log.MTime), false)
+	mark := fmt.Sprintf("recovered %x", log.Content.Sum[:2])
+	name := MarkedName(path.Base(log.database), mark, time.Unix(0, log.MTime), false)
 	if private {
 		name = ignore.AsideName(name, fmt.Sprintf("%x", log.Content.Sum))
 	}
@@ -182,7 +183,8 @@ func (f *Folder) tieOf(ctx context.Context, log *storedLog) (db [16]byte, ok boo
 	return db, ok
 }
 
-// versionWith returns a version of any file whose content has a sum, or nil. Unless that is likely, it reads the whole index.
+// versionWith returns a version of any file whose content has a sum, or nil.
+// Unless that is likely, it reads the whole index.
 func (f *Folder) versionWith(likely *Entry, sum [16]byte) (*Entry, error) {
 	if likely.Kind == folder.File && likely.Content.Sum == sum {
 		return likely, nil
