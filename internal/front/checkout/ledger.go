@@ -236,7 +236,8 @@ func (l *Ledger) record(seen []sighting, got bool) error {
 	for _, file := range seen {
 		for _, k := range file.keys {
 			old := l.notes[k]
-			n := note{state: file.state, file: file.file, outline: file.outline, got: got || old.got, unsynced: file.unsynced, era: l.era}
+			n := note{state: file.state, file: file.file, outline: file.outline, era: l.era}
+			n.got, n.unsynced = got || old.got, file.unsynced
 			if k == file.keys[1] && (k != file.keys[0] || got) { // It is the device's.
 				n.pushed = !got && !l.notes[file.keys[0]].got || old.state == n.state && old.wasPushed()
 			}

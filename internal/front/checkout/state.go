@@ -40,7 +40,8 @@ func WithOtherAttrs(token string, mode uint32, xattrs map[string][]byte) string 
 	if len(token) < 2*tokenStart {
 		return token // Got refuses it.
 	}
-	return fmt.Sprintf("%s%x%x%s%x", token[:2*12], otherAttrs, unknownMode, token[2*18:2*tokenStart], plainOutline(mode, xattrs))
+	content, timeAndID := token[:2*12], token[2*18:2*tokenStart]
+	return fmt.Sprintf("%s%x%x%s%x", content, otherAttrs, unknownMode, timeAndID, plainOutline(mode, xattrs))
 }
 
 func (s state) hasOtherAttrs() bool { return string(s[12:16]) == otherAttrs }

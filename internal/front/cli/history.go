@@ -127,7 +127,8 @@ func (c *restoreCmd) restore(ctx context.Context, e *env, client *api.Client) (e
 			e.printf("Restored %s: %s.", c.Path, levelInWords[change.Level])
 		}
 		if n := len(change.LeftOut); n > 0 {
-			e.printf("Not among them: %s deleted at other times. `restore` again goes back one more deletion, and `--at TIME` to a time.",
+			e.printf("Not among them: %s deleted at other times. "+
+				"`restore` again goes back one more deletion, and `--at TIME` to a time.",
 				text.Count(n, "file"))
 		}
 	})

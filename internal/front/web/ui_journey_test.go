@@ -125,11 +125,11 @@ func TestUIBringsBackTheRestOfADirectory(t *testing.T) {
 	}
 	b := browse(t, w, serve(t, laptop, "ui"))
 	for _, way := range []func(){
-		func() { b.press("Bring back all of them") },
+		func() { b.press("Bring back what was deleted last") },
 		func() {
 			b.eval(`location.href = location.href.replace("/deleted?", "/history?")`)
 			b.sees("History of d")
-			b.press("Bring back the rest")
+			b.press("Bring back what was deleted last")
 		},
 	} {
 		laptop.Run("rm", "-r", "d", "--wait", "saved")

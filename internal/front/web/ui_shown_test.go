@@ -43,13 +43,13 @@ func TestUIBringsBackOnlyWhatItListed(t *testing.T) {
 	b := browse(t, w, serve(t, laptop, "ui"))
 	b.press("Deleted")
 	b.press("notes/")
-	b.press("Bring back all of them")
+	b.press("Bring back what was deleted last")
 	b.sees("rename that file first")
 	wantContent(t, laptop, "notes", "newest")
 	rm("notes")
 	b.press("Deleted")
 	b.press("notes/")
-	b.press("Bring back all of them")
+	b.press("Bring back what was deleted last")
 	wantContent(t, laptop, "notes/in", "inside")
 
 	b.press("Deleted")
@@ -61,7 +61,7 @@ func TestUIBringsBackOnlyWhatItListed(t *testing.T) {
 	b.press("notes/")
 	b.press("What was deleted from here")
 	rm("notes/more")
-	b.press("Bring back all of them")
+	b.press("Bring back what was deleted last")
 	b.sees(askedAgain, "2 deleted items")
 }
 

@@ -53,5 +53,7 @@ func (t *records) undosOf(device circle.DeviceID) (undos []pastUndo) {
 
 // takenBack reports whether an undo has been undone itself.
 func (t *records) takenBack(u pastUndo) bool {
-	return slices.ContainsFunc(t.undosOf(u.by), func(later pastUndo) bool { return later.Since <= u.at && u.at < later.at })
+	return slices.ContainsFunc(t.undosOf(u.by), func(later pastUndo) bool {
+		return later.Since <= u.at && u.at < later.at
+	})
 }

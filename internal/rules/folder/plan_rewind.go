@@ -43,7 +43,8 @@ func (p *Plan) RestoreAt(path string, at int64) error {
 	} else if n.isFile() {
 		return syscall.ENOTDIR
 	}
-	r := rewinding{Plan: p, then: then, used: map[object]bool{}, entered: map[DirID]bool{}, unknownAt: map[DirID][]string{}}
+	r := rewinding{Plan: p, then: then, used: map[object]bool{}, entered: map[DirID]bool{}}
+	r.unknownAt = map[DirID][]string{}
 	for _, l := range then.unknown {
 		r.unknownAt[l.Parent] = append(r.unknownAt[l.Parent], l.Name)
 	}

@@ -15,7 +15,9 @@ func (t *records) deletedWith(last *Version, past []*Version) []*Version {
 		return v.by.Deleted && v.by.order > last.Order && slices.Equal(v.by.Authors, last.by.Authors) &&
 			v.by.intent.Cause == last.by.intent.Cause && time.Duration(v.by.Time-last.by.Time).Abs() < scratchTime
 	}
-	return slices.DeleteFunc(past, func(v *Version) bool { return !atOnce(v) && (!near(v) || t.dirWentBetween(v, last)) })
+	return slices.DeleteFunc(past, func(v *Version) bool {
+		return !atOnce(v) && (!near(v) || t.dirWentBetween(v, last))
+	})
 }
 
 // dirWentBetween reports whether v went with a directory that was deleted before last was.

@@ -113,7 +113,8 @@ func (o *outlook) returns(m *Meta, now heads) Undone {
 func (o *outlook) stays(w View, d *dir) bool {
 	for name := range w.subdirs(d.self[:], false) {
 		for _, sub := range d.subs[name] {
-			if to, moves := o.will[sub.id]; !o.gone[sub.id] && (!moves || to.Parent == d.id) && (sub.exists() || o.stays(w, sub)) {
+			to, moves := o.will[sub.id]
+			if !o.gone[sub.id] && (!moves || to.Parent == d.id) && (sub.exists() || o.stays(w, sub)) {
 				return true
 			}
 		}

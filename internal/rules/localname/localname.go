@@ -52,7 +52,8 @@ func forbidden(r rune) bool { return r < ' ' || strings.ContainsRune(`"*:<>?\|`,
 
 // Holds reports whether d can hold a name, if nothing else is in its directory.
 func (d Disk) Holds(name string) bool {
-	if d.Windows && (strings.ContainsFunc(name, forbidden) || strings.TrimRight(name, ". ") != name || reserved.MatchString(name)) {
+	badEnd := strings.TrimRight(name, ". ") != name
+	if d.Windows && (strings.ContainsFunc(name, forbidden) || badEnd || reserved.MatchString(name)) {
 		return false
 	}
 	return !d.Unicode || utf8.ValidString(name)
@@ -132,7 +133,8 @@ func Original(local string) (string, error) {
 		return "", ErrCut
 	}
 	name, err := url.PathUnescape(parts[1] + parts[3])
-	if err == nil && Alias(name) == local && !strings.ContainsAny(name, "/\x00") && name != "" && name != "." && name != ".." {
+	isName := !strings.ContainsAny(name, "/\x00") && name != "" && name != "." && name != ".."
+	if err == nil && isName && Alias(name) == local {
 		return name, nil
 	}
 	return local, nil

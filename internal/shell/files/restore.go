@@ -14,18 +14,19 @@ import (
 // the newest that differs from what is there, and for a directory it brings
 // back what was last deleted there. The Result's Undone says what came back, and what did not.
 func (h History) Restore(ctx context.Context, path, id string) (Result, error) {
-	l := &h.f.shared
-	return h.f.writing(ctx, "restore", path, func() (Result, error) {
-		return h.f.foldingAfter(ctx, func() (Result, error) { return l.restore(path, id) })
-	})
+	return h.restore(ctx, path, id, time.Time{})
 }
 
 // RestoreAt makes a file or directory what it was at a time.
 func (h History) RestoreAt(ctx context.Context, path string, at time.Time) (Result, error) {
+	return h.restore(ctx, path, "", at)
+}
+
+func (h History) restore(ctx context.Context, path, id string, at time.Time) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
 		return h.f.foldingAfter(ctx, func() (Result, error) {
-			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, "", at))
+			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, id, at))
 			res.Undone = folder.SortUndone(report)
 			return res, err
 		})
@@ -57,13 +58,4 @@ func (l *layer) restoring(path, id string, at time.Time) func(*folder.Plan, func
 		}
 		return p.RestoreAt(path, unixNano(at))
 	}
-}
-
-func (l *layer) restore(path, id string) (Result, error) {
-	res, missed, err := applyInSteps(l, lane.Urgent, path, func(p *folder.Plan, report func(folder.Undone)) error {
-		p.Bound(l.r.Reach, report)
-		return p.Restore(path, id)
-	})
-	res.Undone = folder.SortUndone(missed)
-	return res, err
 }
