@@ -262,6 +262,9 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		r.cache.worked(v)
 		a.record(&placings[i], v)
 		receipt.add(v.Dot, made[i].Borrowed || !v.Content.Stored())
+		if v.Young {
+			receipt.young.Add(v.Dot)
+		}
 		r.sender.push(v, made[i].lane)
 	}
 	if !r.burst.Muted() {

@@ -41,6 +41,8 @@ type Receipt struct {
 	barrier *barrier
 	// unfollowed is for the author, while it writes the versions.
 	unfollowed causal.Set
+	// young has those that ignore rules could take as they were made.
+	young causal.Set
 	// lost is set while one of them is known to be lost.
 	lost bool
 }
@@ -115,6 +117,8 @@ func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (hold
 	err = r.clock.Await(ctx, func() (ok bool, err error) {
 		if holders, ok = receipt.reached(r, level); !ok {
 			err = cmp.Or(r.health.usable(), receipt.Err())
+		} else if level >= Synced && len(receipt.young.Intersect(r.withheld.taken)) > 0 {
+			err = ErrTaken
 		}
 		return ok, err
 	})

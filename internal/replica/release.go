@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"lockbox/internal/base/lane"
@@ -11,6 +12,9 @@ import (
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
 )
+
+// ErrTaken ends the wait for a change of which ignore rules have taken some file. The rest has reached its level.
+var ErrTaken = errors.New("an ignore rule has arrived that covers a file of this change, which stays on this device")
 
 // Due is some withheld versions that are to be judged by the rules.
 type Due struct {
@@ -81,6 +85,7 @@ func (r *Replica) Retract(dots causal.Set) error {
 		_, err := r.author.change(promptPen, 0, func(t *folder.Tree) ([]folder.Draft, error) {
 			strike := folder.Draft{Unordered: true}
 			for v := range t.Each(some.Intersect(r.withheld.Dots())) {
+				r.withheld.taken.Add(v.Dot)
 				if r.archive.live(v.Dot) {
 					strike.Replaces = append(strike.Replaces, v.Ref())
 				}

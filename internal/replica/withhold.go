@@ -39,6 +39,8 @@ type withheld struct {
 	// pens has each batch's chains. The next batch goes on with spare ones, which keeps the frontier small.
 	pens  map[withhold.Batch]*[penCount]chain
 	spare []*[penCount]chain
+	// taken has the versions that this run has retracted.
+	taken causal.Set
 	// informed says that the device has learnt the rules of the peers in reach, and that there is one.
 	informed bool
 

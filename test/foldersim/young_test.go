@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
@@ -357,4 +358,48 @@ func TestFilesThatFormat3WasHoldingAreJudgedAfterAKillAtAnyStep(t *testing.T) {
 			s.wantSent(a, "!p/a.key")
 		})
 	}
+}
+
+func TestSaveThatARuleTakesIsNotCalledSynced(t *testing.T) {
+	scene(t, func(s *schedule, a, b *device) {
+		s.isolate(b)
+		s.put(a, ignore.FileName, "*.key", true)
+		var res files.Result
+		s.do(func() (_ files.Result, err error) {
+			res, err = b.files.Put(s.ctx, "id.key", strings.NewReader("secret"), files.PutOptions{})
+			return res, err
+		})
+		s.connectAll()
+		err := s.call(func() error { _, err := b.files.Wait(s.ctx, res, replica.Synced, 0); return err }, s.step)
+		if !errors.Is(err, replica.ErrTaken) {
+			s.fail("the wait gives %v", err)
+		}
+	})
+}
+
+func TestCopyWaitsForRoomToKeepWhatItsRulesCover(t *testing.T) {
+	scene(t, func(s *schedule, a, b *device) {
+		secret := make([]byte, 8<<20)
+		must.Get(a.entropy.Read(secret))
+		before := b.disk.Used()
+		p := &program{schedule: s, on: a, id: 1}
+		p.makeAll("p/", "p/a.c")
+		p.make("p/a.key", string(secret))
+		p.make("p/"+ignore.FileName, "*.key")
+		a.disk.Full = a.disk.Used() + 1<<20
+		p.ended.Store(true)
+		s.idle(time.Minute)
+		s.wantListed(b, "!p/a.key")
+		var report ignored.Report
+		s.check(s.call(func() error { report = a.store.Report(); return nil }, s.step))
+		if report.Stuck == nil {
+			s.fail("the status is not told")
+		}
+		a.disk.Full = 0
+		s.idle(time.Minute)
+		s.wantSent(a, "!p/a.key", "p/a.c")
+		if got := b.disk.Used() - before; got > 1<<20 {
+			s.fail("%s has been sent %d bytes", b.name, got)
+		}
+	})
 }

@@ -28,6 +28,10 @@ func (s *Status) noteIgnoring(r ignored.Report) {
 		sentence := "The store of ignored files has failed, and this device is stopping: " + text.Safe(r.Stopped.Error()) + "."
 		s.Safe, s.Verdict, s.Problems = false, "Not safe: "+sentence, append(s.Problems, sentence)
 	}
+	if r.Stuck != nil {
+		s.Problems = append(s.Problems, "New files wait, since one that a rule covers cannot be made an ignored one: "+
+			text.Safe(r.Stuck.Error())+". Free some space, or delete that file.")
+	}
 	if r.Returning {
 		s.Problems = append(s.Problems, "Some ignored files do not show until there is room to give them new keys: free some space.")
 	}

@@ -77,6 +77,7 @@ var causes = []struct {
 	{io.ErrUnexpectedEOF, http.StatusBadRequest, CodeBadRequest, "the request was cut short"},
 	{syscall.ELOOP, http.StatusConflict, "is-link", "it is a link, and `lockbox ls -l` shows where to"},
 	{syscall.EXDEV, http.StatusConflict, CodeIgnored, "another device has deleted that directory, so move the ignored files in it one by one"},
+	{replica.ErrTaken, http.StatusConflict, CodeIgnored, ""},
 	{syscall.EBUSY, http.StatusBadRequest, CodeBadRequest, "the top of the folder cannot be moved or deleted"},
 	{context.Canceled, http.StatusServiceUnavailable, "stopped", "the device stopped"},
 	{net.ErrClosed, http.StatusServiceUnavailable, "stopped", "the device stopped"},

@@ -24,6 +24,7 @@ func (f *Folder) Wait(ctx context.Context, res Result, level replica.Level, idle
 
 func waitForAll(ctx context.Context, r *replica.Replica, res Result, level replica.Level, idle time.Duration) (holders []circle.DeviceID, err error) {
 	first := true
+	var taken error
 	for _, receipt := range res.Receipts {
 		if receipt.Ignored() {
 			if _, err := receipt.private.Wait(ctx, receipt.Receipt, replica.Saved); err != nil {
@@ -32,6 +33,10 @@ func waitForAll(ctx context.Context, r *replica.Replica, res Result, level repli
 			continue
 		}
 		these, err := waitFor(ctx, r, receipt.Receipt, level, idle)
+		if errors.Is(err, replica.ErrTaken) {
+			taken = err
+			continue
+		}
 		if errors.Is(err, ErrStalled) {
 			if _, err := waitForAll(ctx, r, res, replica.Saved, 0); err != nil {
 				return nil, err
@@ -45,7 +50,7 @@ func waitForAll(ctx context.Context, r *replica.Replica, res Result, level repli
 		}
 		holders = slices.DeleteFunc(holders, func(id circle.DeviceID) bool { return !slices.Contains(these, id) })
 	}
-	return holders, nil
+	return holders, taken
 }
 
 // Sync is Wait for the whole folder. It also fetches whatever online members

@@ -52,15 +52,18 @@ func (j *Judge) Run(ctx context.Context) {
 	m := j.store.minder
 	for {
 		var again <-chan time.Time
+		var stuck *error
 		began := time.Now()
 		switch err := j.release(ctx, false); {
 		case errors.Is(err, replica.ErrCatchingUp):
 			again = time.After(rulesRetry + time.Since(began))
-		case err != nil: // `status` counts what stays, and `sync` says why.
+		case err != nil:
+			stuck = &err
 			again = time.After(judgeRetry + retryFactor*time.Since(began))
 		case !m.idle():
 			again = time.After(copyPoll)
 		}
+		m.stuck.Store(stuck)
 		select {
 		case <-ctx.Done():
 			return

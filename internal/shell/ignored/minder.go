@@ -27,6 +27,8 @@ type minder struct {
 
 	// ignores is set once a file has been begun that is to be ignored with no rule.
 	ignores atomic.Bool
+	// stuck is why the last release has failed, if it has.
+	stuck atomic.Pointer[error]
 
 	mu     sync.Mutex
 	copies young.Tracker

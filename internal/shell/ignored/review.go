@@ -25,6 +25,8 @@ type Report struct {
 	Partial bool
 	// Stopped says why the private side has, if it has.
 	Stopped error
+	// Stuck says why the rules cannot take a withheld file, which keeps others from leaving.
+	Stuck error
 	// Returning says that some ignored files do not show, since there is no room to give them new keys.
 	Returning bool
 }
@@ -57,7 +59,11 @@ func (s *Store) Report() Report {
 	if s.catchUp(); s.mirrors.aligning.Load() { // Another call has begun that work.
 		s.enter()()
 	}
-	return s.review.report()
+	report := s.review.report()
+	if err := s.minder.stuck.Load(); err != nil {
+		report.Stuck = *err
+	}
+	return report
 }
 
 // A review keeps what the next Report needs of the last.

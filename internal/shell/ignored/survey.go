@@ -115,7 +115,12 @@ func (s *survey) atOdds(rules ignore.Rules, name string, isDir bool) bool {
 
 func (s *survey) judge(at slot) {
 	var e Entry
-	dir, rules, ok := s.look(at.dir, func(w folder.View) { e, _ = w.Lookup(at.name) })
+	dir, rules, ok := s.look(at.dir, func(w folder.View) {
+		e, _ = w.Lookup(at.name)
+		if s.on == Shared && e.Version != nil && !e.IsDir() && e.Version.Young && s.sides.shared.Withholds(e.Dot) {
+			e = Entry{} // The rules will yet take it.
+		}
+	})
 	switch name := path.Join(dir, at.name); {
 	case !ok || !exists(&e) || e.ConflictOf != "":
 	case e.IsDir() && (s.on == Shared || s.atOdds(rules, name, true)):
