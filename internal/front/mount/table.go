@@ -161,6 +161,7 @@ func (t *table) unlink(n *node) {
 	t.partDatabase(n)
 	n.parent.dir.view.Unmade(n.name, n.dir != nil)
 	if n.dir != nil && t.dirs[n.dir.id] == n {
+		n.dir.view.RemovedDir()
 		delete(t.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
 	}
 }

@@ -180,6 +180,15 @@ func (t *Tracker) Removed(dir order.Dir, isDir bool) {
 	}
 }
 
+// RemovedDir ends the copy whose last directory has been deleted. It was a save by way of a temporary one.
+func (t *Tracker) RemovedDir(id order.Dir) {
+	t.copies = slices.DeleteFunc(t.copies, func(c *copying) bool {
+		had := c.dirs[id]
+		delete(c.dirs, id)
+		return had && len(c.dirs) == 0 && !c.certain
+	})
+}
+
 // Follows reports whether a program has a part in any copy.
 func (t *Tracker) Follows(by order.Program) bool { return t.of(by) != nil }
 

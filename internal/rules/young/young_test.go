@@ -64,6 +64,10 @@ func TestHowLongFilesWait(t *testing.T) {
 			s.save(1)
 			s.Removed(made, false)
 		}},
+		"a save by way of a temporary directory": {0, func(s *scene) {
+			s.at(0, s.save)
+			s.RemovedDir(made)
+		}},
 		"a recorder": {IdleTime + 61*tick, func(s *scene) {
 			s.at(0, s.save)
 			s.at(s.tick/100*100, s.save)

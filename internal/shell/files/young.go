@@ -17,6 +17,9 @@ func (f *Folder) Announce(m ignored.Making) { f.ignored.Announce(f.shared.dir, m
 // Unmade is ignored.Store.Unmade.
 func (f *Folder) Unmade(name string, isDir bool) { f.ignored.Unmade(f.shared.dir, name, isDir) }
 
+// RemovedDir says that a program has deleted the folder's directory.
+func (f *Folder) RemovedDir() { f.ignored.RemovedDir(f.shared.dir) }
+
 // Visits is ignored.Store.Visits.
 func (f *Folder) Visits(by order.Program) { f.ignored.Visits(by) }
 

@@ -86,6 +86,13 @@ func (s *Store) Unmade(dir folder.DirID, name string, isDir bool) {
 	s.minder.gone(slot{dir, name}, isDir)
 }
 
+// RemovedDir is called when a program has deleted a directory.
+func (s *Store) RemovedDir(id folder.DirID) {
+	s.minder.mu.Lock()
+	defer s.minder.mu.Unlock()
+	s.minder.copies.RemovedDir(id)
+}
+
 // isEmpty reports whether there is no file in or below a directory.
 func isEmpty(t *folder.Tree, top folder.DirID) bool {
 	dirs := []folder.DirID{top}
