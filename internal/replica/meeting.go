@@ -36,10 +36,11 @@ func (f *flow) beginMeeting() {
 	}
 }
 
-// releasesSoon reports whether files are about to be let out, which a peer that has waited since some time should wait for.
+// releasesSoon reports whether files are about to be let out, for a peer that has waited since some time.
 func (r *Replica) releasesSoon(since time.Time) bool {
 	w := &r.withheld
-	return len(w.Dots()) > 0 && slices.ContainsFunc(w.Batches(), w.minder.Brief) && !r.clock.Passed(since.Add(briefTime))
+	return len(w.Dots()) > 0 && slices.ContainsFunc(w.Batches(), w.minder.Brief) &&
+		!r.clock.Passed(since.Add(briefTime))
 }
 
 // knowsRules reports whether a new file can be judged now.
@@ -64,8 +65,10 @@ func (f *flow) hasLearnt() bool {
 		return true
 	case !f.reported():
 		return false
+	case r.space.Full():
+		return true
 	}
-	return r.space.Full() || r.puller.from == nil && !f.pulling.Outstanding() && r.clock.Passed(f.reportedAt.Add(learnTime))
+	return r.puller.from == nil && !f.pulling.Outstanding() && r.clock.Passed(f.reportedAt.Add(learnTime))
 }
 
 // reviewMeetings is called when a flow may have caught up, or has ended.

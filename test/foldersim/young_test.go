@@ -208,7 +208,8 @@ func watchForSecrets(t *testing.T, seed uint64) func(int, *replica.Config) {
 		tap, own := cfg.Tap, string(rune('A'+i))
 		cfg.Tap = func(e replica.Event) {
 			tap(e)
-			if e.Kind == replica.HeaderEntered && strings.Contains(e.Version.Name, "secret") && !strings.HasSuffix(e.Version.Name, own) {
+			if e.Kind == replica.HeaderEntered && strings.Contains(e.Version.Name, "secret") &&
+				!strings.HasSuffix(e.Version.Name, own) {
 				t.Errorf("%s is sent %s", own, e.Version.Name)
 			}
 		}
@@ -263,6 +264,7 @@ func (s *schedule) copyAmongFaults(p *program, made map[string]*device) {
 
 // cutPowerAtWrite restarts a device after it has made so many changes to its disk, or has rested.
 func (s *schedule) cutPowerAtWrite(d *device, changes int) {
+	synctest.Wait()
 	d.disk.Before = func(simdisk.Op, string) error {
 		if changes--; changes < 0 {
 			d.disk.Kill()

@@ -28,7 +28,6 @@ func AsideName(name, random string) string {
 }
 
 var (
-	asideTag     = regexp.MustCompile(regexp.QuoteMeta(asideMark) + `[a-z0-9]{6}`)
 	backupPrefix = regexp.MustCompile(`^[.#~_]*$`)
 	backupSuffix = regexp.MustCompile(`^($|[.#~_-])`)
 	// workingCopy has the backups, swap files, autosaves, undo files and locks of vim, Emacs, nano,

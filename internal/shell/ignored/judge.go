@@ -335,7 +335,9 @@ func (j *Judge) takeSomeDirs(dirs []*Newcomer) (taken int, err error) {
 		err = s.makeWay(Private, dirs[i].Path)
 	}
 	for i := 0; i < len(dirs) && err == nil; i++ { // A mirror would go with its directory.
-		_, err = s.sides.change(Private, func(p *folder.Plan) error { return p.SetAttrs(dirs[i].Path, AttrsOf(&dirs[i].Entry)) })
+		_, err = s.sides.change(Private, func(p *folder.Plan) error {
+			return p.SetAttrs(dirs[i].Path, AttrsOf(&dirs[i].Entry))
+		})
 	}
 	if err != nil || len(dirs) == 0 {
 		return 0, err

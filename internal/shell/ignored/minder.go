@@ -176,7 +176,8 @@ func (m *minder) note(at slot, n note) {
 	m.notes.put(at, n)
 }
 
-// ignored is called when an entry has been saved on the private side. path is empty unless a rule alone has put it there.
+// ignored is called when an entry has been saved on the private side. path is empty unless a rule
+// alone has put it there.
 func (m *minder) ignored(at slot, path string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -71,4 +71,3 @@ func (s *sides) coversOriginal(rules ignore.Rules, originals []string) bool {
 	}
 	return false
 }
-
