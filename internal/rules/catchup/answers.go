@@ -44,7 +44,7 @@ func (m *Machine) noteAnswers(h *Holdings) {
 	if !m.Asking(h) && len(m.Erased)+len(m.Unsure)+len(h.unarrived()) == 0 {
 		a.Spent, a.Vouched = nil, nil
 	} else {
-		sought := m.erased.Union(m.wanted(h))
+		sought := m.erased.Union(m.wanted(h)).Minus(h.Copies.Content)
 		a.Spent = slices.DeleteFunc(a.Spent, m.Asked)
 		for _, p := range h.Copies.Peers {
 			if m.Asked(p.ID) && len(sought.Intersect(p.Content))+len(h.Firm.Pending().Intersect(p.Firm)) == 0 {
