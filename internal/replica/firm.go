@@ -101,7 +101,9 @@ func (a *archive) mayStand(ref causal.Ref) bool {
 func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	r, d := a.r, v.Dot
 	staged := a.staging() && !a.log.Dead().Has(d) && !r.checkpoints.Unstaged.Has(d) && (x.Covered || !a.log.Covered().Has(d))
-	if !a.firm.Pending().Has(d) && (!staged || !x.Covered) && (a.tree.Waiting.Has(d) || a.log.Covered().Has(d) && !a.log.Pending().Has(d)) {
+	// What follows a bare header must not show ahead of what replaced it, though a checkpoint vouches for it.
+	bare := r.catchUp.Partial && v.Kind == folder.Stub && !v.Strike && !a.log.Dead().Has(d)
+	if !bare && !a.firm.Pending().Has(d) && (!staged || !x.Covered) && (a.tree.Waiting.Has(d) || a.log.Covered().Has(d) && !a.log.Pending().Has(d)) {
 		a.tree.Add(v, true)
 		return
 	}

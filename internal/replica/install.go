@@ -59,10 +59,11 @@ func (c *checkpoints) obey() {
 // install ends the staging. It lets go of the lock meanwhile.
 func (c *checkpoints) install() {
 	r, a := c.r, &c.r.archive
-	if !a.staging() {
-		return
+	if a.staging() {
+		a.firm.Withdraw(gate)
+	} else if a.log.Pending().Includes(a.firm.Pending().Intersect(a.log.Covered()).Minus(a.log.Dead())) {
+		return // Nothing that they vouch for has been held back.
 	}
-	a.firm.Withdraw(gate)
 	for c.obey(); a.firm.Busy() && r.health.check() == nil; r.mu.Pace() {
 		a.advance()
 	}
