@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"errors"
 	"fmt"
 	"testing"
@@ -155,7 +156,9 @@ func TestCheckpointShowsNoConflictWhileItIsInstalled(t *testing.T) {
 }
 
 func TestLoneDevicesMarkRetiresNothingElsewhere(t *testing.T) {
-	for _, arrives := range []bool{false, true} {
+	for _, how := range []string{"arrives", "lost", "saved by a rename"} {
+		t.Log(how)
+		arrives := how == "arrives"
 		w, n := newWorld(t, "a")
 		a := n[0]
 		a.write("first")
@@ -164,7 +167,14 @@ func TestLoneDevicesMarkRetiresNothingElsewhere(t *testing.T) {
 		w.meet(a, b)
 		restore()
 		data := random(3 << 20)
-		save := a.put("f", data).Versions[0]
+		if how == "saved by a rename" {
+			a.put("temp", data)
+			w.run(time.Second)
+			a.move("temp", "f")
+		} else {
+			a.put("f", data)
+		}
+		save := must.Get(a.archive.tree.Lookup("f")).Version
 		w.run(time.Second)
 		a.restart(func() {})
 		for range 2 {
@@ -188,6 +198,34 @@ func TestLoneDevicesMarkRetiresNothingElsewhere(t *testing.T) {
 		b.wantFile("f", data)
 		if a.catchUp.Lone.Withheld.Has(save.Dot) && arrives {
 			t.Error("the mark of a synced save is still withheld")
+		}
+	}
+}
+
+func TestLoneDevicesCheckpointTakesNoSyncedFile(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	a.write("first")
+	restore := a.backUp()
+	b := w.admit(a, "b")
+	w.meet(a, b)
+	restore()
+	save := a.put("f", random(8<<20)).Versions[0]
+	w.run(time.Second)
+	a.expireAll()
+	w.checkpoint(a)
+	w.connect(a, b)
+	w.stepUntil(func() bool { return b.archive.tree.Get(save.Dot) != nil })
+	a.erase("store")
+	w.meet(a, b)
+	w.run(time.Minute)
+	for _, x := range w.nodes {
+		kept := slices.ContainsFunc(must.Get(x.archive.tree.List("")), func(e folder.Entry) bool {
+			data, _ := x.read(e.Path) // The lost save may be listed beside it.
+			return string(data) == "first"
+		})
+		if !kept {
+			t.Error("the synced version is gone:", Describe(x.Replica))
 		}
 	}
 }

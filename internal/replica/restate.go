@@ -21,6 +21,8 @@ func (rc *reconciler) restate() error {
 			a.recede(causal.SetOf(v.Dot).Intersect(a.tree.Shown))
 			a.firm.Withdraw(v.Dot)
 			a.tree.Withdraw(v)
+		} else if rc.r.checkpoints.Disputed.Has(v.Dot) && rc.r.earlier.Retains(v.Dot) {
+			again.Rescue(v)
 		} else {
 			again.Add(v, a.tree.Shown.Has(v.Dot), a.firm.Pending().Has(v.Dot))
 		}

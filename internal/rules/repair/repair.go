@@ -28,6 +28,15 @@ func (s *Restatement) Add(v *folder.Version, shown, pending bool) {
 	}
 }
 
+// Rescue is Add for a file's last whole version, which has been replaced only on the word of a checkpoint
+// that is not believed, as a lone device's. Its successor may never come. An echo would end with the
+// original, so it is saved anew, at the risk of a needless conflict copy.
+func (s *Restatement) Rescue(v *folder.Version) {
+	d := v.Restate()
+	d.Firm = true
+	s.echoes = append(s.echoes, d)
+}
+
 // Drafts returns them. dead is what checkpoints have removed, of which every device hears from those.
 func (s *Restatement) Drafts(dead causal.Set) []folder.Draft {
 	drafts := s.echoes
