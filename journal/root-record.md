@@ -33,16 +33,28 @@ A peer now sends the set that it still awaits, and vouches for the rest. What ha
 
 An answer is recorded only if that member has nothing left to give, since a kill loses its report. Answers are dropped when the question changes: a new loss, checkpoint or epoch, a rebuilt index, or a restored home.
 
+That was not enough. In a run on real processes a courier went between devices that never met each other, so one that had lost a save could never ask them all, and its `sync` failed for good. The simulator's new scene had
+hidden this, by letting such a device meet everyone. Now members carry each other's questions. With the scene made strict:
+
+| Rule | Schedules that never caught up |
+|---|---|
+| A member answers only if it lacks all that is sought | 5 of 800. One holder of a single version never answered for the rest, and an old report of a member that was never met went on counting. |
+| It always answers, and says what it has. The answer corrects its old report. | 0 of 1,200 |
+
 Three things still need all members in reach at once: forgetting a listed envelope, letting damaged history go, and saying that every copy of a synced file is lost. A copy could pass to a member that had already denied it, and the first two cannot be taken back. None holds up a sync of other files.
 
 ## A checkpoint showed conflicts
 
 Its versions were shown in steps, and those that it removes went in later steps. Each now goes in the step that shows its successor, found by file or by name. Making readers wait for the whole install would have stopped the mount for as long as the folder is large.
 
+The new scene also found an older fault, in 1 of 1,200 schedules. A checkpoint vouched for a version that had since expired, and what followed it showed ahead of its replacement. Such a bare header is now pending until the checkpoint's versions have come.
+
 ## A lone device's marks
 
 "Never passed on" has a counter-example: the first join. Without marks every edited file is pending on the new device, and so is not listed until its content has come. On a small disk that is never.
 So marks are withheld when a device *learns* of members, and when it was put back from a backup. One that admits its second member itself has really been alone.
+
+A checkpoint that the device signed alone vouches for its save just as the mark would. A member did not believe it, but its echo of the synced version ended with the original. It now saves that version anew, if it has no later one whole.
 
 Left: a disk that is rolled back whole, and that invites a new device before it meets the old ones, passes its marks through that device. And a deletion needs no mark, so one that a lone device made after a save does not wait for that save elsewhere.
 

@@ -174,7 +174,10 @@ func (c *catchUp) levelWith(s *Session) bool {
 func (c *catchUp) review() {
 	r, a := c.r, &c.r.archive
 	r.reviewMeetings()
-	scene := catchup.Scene{Member: r.health.usable() == nil, Pulling: r.puller.from != nil, Waits: c}
+	c.hearQuestions()
+	scene := catchup.Scene{
+		Member: r.health.usable() == nil, Pulling: r.puller.from != nil, Checking: r.wants.checking(), Waits: c,
+	}
 	if c.Listening(r.holdings()) {
 		scene.Sources, scene.Online = c.sources(), r.peers.onlineIDs()
 	}
@@ -217,6 +220,25 @@ func (c *catchUp) Expects(dots causal.Set) bool {
 // partial they wait for a member that may be out of reach for long.
 func (c *catchUp) ExpectsRemovals() bool {
 	return !c.Partial && c.r.peers.anyFlow() && len(c.r.archive.doomed()) > 0
+}
+
+// hearQuestions gives the machine those that the peers carry.
+func (c *catchUp) hearQuestions() {
+	r := c.r
+	for f := range r.peers.flows() {
+		if f.carried == nil || !f.caughtUp() || !r.holdings().LevelWith(f.report) {
+			continue
+		}
+		denials, due := c.HearQuestions(r.holdings(), f.carried)
+		for _, d := range denials {
+			if !slices.Contains(r.peers.inReach(), d.By) {
+				r.book.Peer(d.By).Content.RemoveAll(d.Versions)
+				due |= c.CopiesGone(r.holdings(), d.Versions) | catchup.SaveIndex
+			}
+		}
+		f.carried = nil
+		c.do(due)
+	}
 }
 
 // sources returns the peers that have no more headers for this device, and notes those that have news.

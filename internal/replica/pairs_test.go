@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"slices"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +77,26 @@ func TestLostSaveFailsEverySyncUntilMembersHaveAnsweredByTurns(t *testing.T) {
 		a.wantFile("f", synced)
 		a.wantSync(nil)
 	}
+}
+
+func TestCourierCarriesAQuestionToAMemberThatIsNeverMet(t *testing.T) {
+	w, n := newWorld(t, "a", "courier", "far")
+	a, courier, far := n[0], n[1], n[2]
+	a.write("first")
+	w.run(time.Second)
+	w.isolate(a)
+	a.put("f", random(90<<10))
+	a.erase("store/chunks")
+	for _, visited := range []*node{a, a, far, a} {
+		a.wantDoubt("f")
+		for _, x := range n {
+			x.kill()
+			x.open()
+		}
+		w.meet(courier, visited)
+	}
+	a.wantSync(ErrLost)
+	a.wantFile("f", []byte("first"))
 }
 
 func TestAnswerOfAMemberWithMoreToGiveIsNotKept(t *testing.T) {

@@ -30,6 +30,9 @@ type exchange struct {
 	reportedAt time.Time
 	// claim says what the peer knows itself to lack.
 	claim catchup.Claim
+	// carried has the questions that it carries, until they are taken. toldRevision is that of this device's.
+	carried      []catchup.Question
+	toldRevision int
 
 	pingDue bool
 	pong    uint64 // the last that the peer has answered
@@ -70,6 +73,9 @@ func (f *flow) appendReport(frame []byte) []byte {
 	if !claim.Equal(f.toldClaim) {
 		frame, f.toldClaim = protocol.AppendClaim(frame, claim), claim
 	}
+	if c := &r.catchUp; f.toldRevision != c.Revision && f.untold.Empty() && c.MayTellQuestions() {
+		frame, f.toldRevision = protocol.AppendCarried(frame, c.Carried.Questions), c.Revision
+	}
 	frame = f.lookups.Append(frame)
 	if f.pongDue > 0 && f.untold.Empty() {
 		frame, f.pongDue = protocol.AppendPong(frame, f.pongDue), 0
@@ -107,6 +113,9 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		if err := f.takeNews(n); err != nil {
 			return err
 		}
+	}
+	if d.Carried != nil {
+		f.carried = d.Carried
 	}
 	if d.Claim != nil {
 		f.takeClaim(*d.Claim)

@@ -220,6 +220,9 @@ func describe(f protocol.Frame) string {
 		add(true, "news(tips %v lost %v gained %v checkpoints=%d complete=%t)", n.Tips.Dots(), n.Lost, n.Gained, len(n.Checkpoints), n.Complete)
 	}
 	add(d.Claim != nil, "claim%+v", d.Claim)
+	for _, q := range d.Carried {
+		add(true, "carried(by %.6s open=%t %v answered=%d)", q.By, q.Open, q.Versions, len(q.Answered))
+	}
 	add(len(d.Chunks) > 0, "chunks=%d", len(d.Chunks))
 	for _, p := range d.Parcels {
 		var it shelf.Item

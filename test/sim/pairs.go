@@ -112,20 +112,12 @@ func (r relay) work(pair [2]*device) {
 	w.writers = nil
 }
 
-// catchUp goes round the route until all have the same folder. A device that has lost a disk may have to
-// ask every member itself, so it meets them all.
+// catchUp goes round the route until all have the same folder.
 func (r relay) catchUp() {
-	w, route := r.w, slices.Clone(r.route)
-	for i, a := range w.devices {
-		for _, b := range w.devices[:i] {
-			if a.lostAt+b.lostAt > 0 {
-				route = append(route, [2]*device{a, b})
-			}
-		}
-	}
+	w := r.w
 	var last *problem
 	for range maxRounds {
-		for _, pair := range route {
+		for _, pair := range r.route {
 			r.part()
 			r.join(pair)
 			w.run(meetingTime)

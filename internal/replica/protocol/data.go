@@ -27,6 +27,8 @@ type Data struct {
 	News    *News
 	// Claim, if not nil, replaces what the sender has said that it lacks.
 	Claim *catchup.Claim
+	// Carried, if not nil, has all the members' questions that the sender carries.
+	Carried []catchup.Question
 
 	// Checkpoint is the next part of one. A frame that has it has no Parcels.
 	Checkpoint *CheckpointPart
@@ -171,6 +173,7 @@ const (
 	typeSum
 	typeStranded
 	typeClaim
+	typeCarried
 )
 
 // The messages that steer the uplink. No result depends on them.
@@ -285,6 +288,11 @@ func AppendNews(b []byte, n *News) []byte {
 // AppendClaim appends a Claim.
 func AppendClaim(b []byte, c catchup.Claim) []byte { return message(b, typeClaim, c.Append) }
 
+// AppendCarried appends Carried.
+func AppendCarried(b []byte, list []catchup.Question) []byte {
+	return message(b, typeCarried, func(b []byte) []byte { return catchup.AppendQuestions(b, list) })
+}
+
 // AppendPull appends a Pull.
 func AppendPull(b []byte, p *Pull) []byte {
 	return message(b, typePull, func(b []byte) []byte {
@@ -380,6 +388,8 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
 	case typeClaim:
 		d.Claim = new(catchup.ReadClaim(r))
+	case typeCarried:
+		d.Carried = catchup.ReadQuestions(r)
 	case typePull:
 		d.Pull = &Pull{Have: causal.ReadSet(r), Want: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
 		r.Flags(&d.Pull.Bare, &d.Pull.Again)

@@ -45,6 +45,9 @@ func encode(d *Data) []byte {
 	if d.Claim != nil {
 		b = AppendClaim(b, *d.Claim)
 	}
+	if d.Carried != nil {
+		b = AppendCarried(b, d.Carried)
+	}
 	if d.Pull != nil {
 		b = AppendPull(b, d.Pull)
 	}
@@ -64,6 +67,7 @@ var (
 			Checkpoints: []causal.ID{{3}},
 		},
 		Claim:      &catchup.Claim{Sound: true, Awaits: dots},
+		Carried:    []catchup.Question{{Serial: 9, Open: true, Versions: dots, Held: dots, Answered: []circle.DeviceID{{8}}}},
 		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
 		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
 		Pull:       &Pull{Have: tips.Dots(), Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},

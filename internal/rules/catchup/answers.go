@@ -23,8 +23,9 @@ func (m *Machine) Asked(id circle.DeviceID) bool { return slices.Contains(m.aske
 
 // Unasked returns the members that have yet to answer. One that is online must do so afresh.
 func (m *Machine) Unasked(h *Holdings, online []circle.DeviceID) (ids []circle.DeviceID) {
+	answered := slices.Concat(m.Answers.Spent, m.answeredAfar(h))
 	for _, p := range h.Copies.Peers {
-		if !m.Asked(p.ID) && (!slices.Contains(m.Answers.Spent, p.ID) || slices.Contains(online, p.ID)) {
+		if !m.Asked(p.ID) && (!slices.Contains(answered, p.ID) || slices.Contains(online, p.ID)) {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -33,15 +34,21 @@ func (m *Machine) Unasked(h *Holdings, online []circle.DeviceID) (ids []circle.D
 
 // MembersChanged is called in each new epoch. admitted says that this device has just let the new member in.
 func (m *Machine) MembersChanged(h *Holdings, admitted bool) Due {
-	m.Answers = Answers{} // A device that is gone may have handed its copies to one that had answered.
+	// A device that is gone may have handed its copies to one that had answered.
+	m.Answers, m.Carried = Answers{}, Carried{}
 	return m.Lone.review(h, admitted)
+}
+
+// mayAskAgain reports whether the next start would reopen a question that has ended.
+func (m *Machine) mayAskAgain(h *Holdings) bool {
+	return len(m.Erased)+len(m.Unsure)+len(h.unarrived()) > 0
 }
 
 // noteAnswers keeps the answers that the next run can trust without the members' reports, which a kill
 // would lose: those of members that have nothing left to give.
 func (m *Machine) noteAnswers(h *Holdings) {
 	a := &m.Answers
-	if !m.Asking(h) && len(m.Erased)+len(m.Unsure)+len(h.unarrived()) == 0 {
+	if !m.Asking(h) && !m.mayAskAgain(h) {
 		a.Spent, a.Vouched = nil, nil
 	} else {
 		sought := m.erased.Union(m.wanted(h)).Minus(h.Copies.Content)
@@ -57,7 +64,7 @@ func (m *Machine) noteAnswers(h *Holdings) {
 		*denied = h.unheld(denied.Intersect(h.Firm.Pending().Minus(h.Firm.Waived()).Union(h.Headless)))
 	}
 	a.Denials = slices.DeleteFunc(a.Denials, func(d Denial) bool { return len(d.Versions) == 0 })
-	if len(a.Spent)+len(a.Vouched)+len(a.Denials) == 0 {
+	if len(a.Spent)+len(a.Vouched)+len(a.Denials) == 0 && a.Serial == 0 {
 		*a = Answers{}
 	} else {
 		a.Epoch, a.Covered = h.Members.Epoch(), h.Log.Covered().Len()
@@ -73,11 +80,14 @@ func (a *Answers) deny(by circle.DeviceID, dots causal.Set) {
 }
 
 // deniedBy returns those of some versions that a member has denied.
-func (a *Answers) deniedBy(by circle.DeviceID, among causal.Set) causal.Set {
-	for _, d := range a.Denials {
+func (m *Machine) deniedBy(h *Holdings, by circle.DeviceID, among causal.Set) (denied causal.Set) {
+	if q := m.ownQuestion(h); slices.Contains(q.Answered, by) {
+		denied = among.Intersect(q.Versions).Minus(q.Held)
+	}
+	for _, d := range m.Answers.Denials {
 		if d.By == by {
-			return among.Intersect(d.Versions)
+			denied = denied.Union(among.Intersect(d.Versions))
 		}
 	}
-	return nil
+	return denied
 }

@@ -31,6 +31,10 @@ func (m *Machine) Weigh(h *Holdings, found Findings) {
 	if fresh || found.Copy || found.Rebuilt || m.Overcount || !m.Answers.about(h) {
 		m.Answers = Answers{}
 	}
+	if fresh || m.emptied || found.Copy || m.Carried.Epoch != h.Members.Epoch() {
+		m.Carried = Carried{} // It may have lost what came with the answers.
+	}
+	m.Revision = len(m.Carried.Questions)
 	m.Gone = gone
 	if m.LacksShared(h) && !found.Salvage {
 		m.Before = m.Before.Union(m.Shared)
@@ -60,7 +64,7 @@ func (m *Machine) RolledBack() Due {
 	if !m.Filled {
 		return 0
 	}
-	m.Filled = false
+	m.Filled, m.Carried = false, Carried{}
 	m.askAgain()
 	return Wake | Record
 }

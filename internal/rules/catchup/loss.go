@@ -45,10 +45,10 @@ func (m *Machine) Inquire(h *Holdings, inReach []circle.DeviceID) Inquiry {
 	}
 	byAll, byThese := far, far
 	for _, p := range h.Copies.Peers {
-		byAll = m.Answers.deniedBy(p.ID, byAll)
+		byAll = m.deniedBy(h, p.ID, byAll)
 	}
 	for _, id := range inReach {
-		byThese = m.Answers.deniedBy(id, byThese)
+		byThese = m.deniedBy(h, id, byThese)
 	}
 	q.near = own.Minus(h.Written.Minus(h.Damaged).Minus(orphaned)).Union(byAll)
 	q.far = far.Minus(byThese).Minus(q.near)
@@ -68,7 +68,7 @@ func (m *Machine) Denied(h *Holdings, q Inquiry) (lost, suspects causal.Set, due
 		m.Answers.deny(id, far)
 	}
 	for _, p := range h.Copies.Peers {
-		far = m.Answers.deniedBy(p.ID, far)
+		far = m.deniedBy(h, p.ID, far)
 	}
 	return lost.Union(far), m.suspects, Record
 }

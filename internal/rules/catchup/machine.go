@@ -18,13 +18,19 @@ type Machine struct {
 	Starved bool
 	// Claim is what the device tells its peers.
 	Claim Claim
+	// Revision rises with each change to the questions that it carries, which it tells them too.
+	Revision int
 
 	// loaded is set once the store has been weighed. emptied says that it had no header, though it has had some.
 	loaded, emptied bool
 	// asked has the members that have supplied all their headers in this run.
 	asked []circle.DeviceID
+	// askedAfar says that this run has put a Question.
+	askedAfar bool
 	// owed has the headers that the device's report must have before it can claim anything.
 	owed causal.Set
+	// unreported has those that it must have before the questions are told.
+	unreported causal.Set
 	// awaited has the edits that came during the start and wait for their content,
 	// and small those of them that a reader waits for too.
 	awaited, small causal.Set
@@ -51,7 +57,7 @@ const (
 	Wake Due = 1 << iota
 	// Record the Memory at once.
 	Record
-	// Tell the peers the Claim.
+	// Tell the peers the Claim, and the questions.
 	Tell
 	// Install the checkpoints: the members have sent what they can of all that those list.
 	Install

@@ -46,6 +46,7 @@ type Memory struct {
 	Overcount bool
 
 	Answers Answers
+	Carried Carried
 	Lone    Lone
 }
 
@@ -59,6 +60,8 @@ type Answers struct {
 	// Vouched has the missing versions that some member has all there is of.
 	Vouched causal.Set
 	Denials []Denial
+	// Serial, unless zero, is that of the Question which puts them to the members that are not met.
+	Serial uint64
 }
 
 // A Denial has the versions whose content a member has said twice that it lacks.
@@ -88,9 +91,10 @@ func (m *Memory) Append(b []byte) []byte {
 	for _, set := range m.sets() {
 		b = causal.AppendSet(b, *set)
 	}
+	b = AppendQuestions(append(b, m.Carried.Epoch[:]...), m.Carried.Questions)
 	a := &m.Answers
 	b = binary.AppendUvarint(append(b, a.Epoch[:]...), uint64(a.Covered))
-	b = compact.AppendList(b, a.Spent, appendID)
+	b = compact.AppendList(binary.AppendUvarint(b, a.Serial), a.Spent, appendID)
 	return compact.AppendList(b, a.Denials, func(b []byte, d Denial) []byte {
 		return causal.AppendSet(appendID(b, d.By), d.Versions)
 	})
@@ -102,9 +106,11 @@ func ReadMemory(r *compact.Reader) (m Memory) {
 	for _, set := range m.sets() {
 		*set = causal.ReadSet(r)
 	}
+	m.Carried = Carried{circle.Epoch(r.Fixed(len(circle.Epoch{}))), ReadQuestions(r)}
 	a := &m.Answers
 	a.Epoch = circle.Epoch(r.Fixed(len(a.Epoch)))
 	a.Covered = int(r.UpTo(math.MaxInt))
+	a.Serial = r.Uvarint()
 	a.Spent = compact.ReadList(r, readID)
 	a.Denials = compact.ReadList(r, func(r *compact.Reader) Denial { return Denial{readID(r), causal.ReadSet(r)} })
 	return m
@@ -127,5 +133,5 @@ func (m *Memory) Overtaken(later Memory) {
 	m.Unreported = true
 	m.Overcount = m.Overcount || later.Overcount
 	m.Lone.Restored = m.Lone.Restored || later.Lone.Restored
-	m.Answers = Answers{}
+	m.Answers, m.Carried = Answers{}, Carried{}
 }

@@ -17,6 +17,8 @@ type Scene struct {
 	Member bool
 	// Pulling says that a request for headers is under way.
 	Pulling bool
+	// Checking says that some content may be here that the report lacks.
+	Checking bool
 	// Full says that the disk has no room for what comes.
 	Full bool
 	Waits
@@ -41,7 +43,9 @@ type Source struct {
 }
 
 // Listening reports whether Review needs the sources.
-func (m *Machine) Listening(h *Holdings) bool { return m.Starting || !m.Met || m.Asking(h) }
+func (m *Machine) Listening(h *Holdings) bool {
+	return m.Starting || !m.Met || m.Asking(h) || len(m.Answers.Denials) > 0
+}
 
 // Adopted says that the device has taken on a checkpoint over headers that it lacks.
 func (m *Machine) Adopted() {
@@ -75,6 +79,9 @@ func (m *Machine) Review(holdings Holdings, s *Scene) (skipped causal.Set, due D
 	}
 	due |= m.endStart(h, s)
 	due |= m.endDoubts(h, s, everyone)
+	if s.Member {
+		due |= m.reviewQuestions(h, s)
+	}
 	if m.reviewClaim(h, s) {
 		due |= Tell
 	}
