@@ -9,7 +9,6 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestRestore`, `TestRestoringADirectoryKeepsBothSidesOfAConflict`, `TestRestoringADirectoryRedoesNoMoveThatWasUndone` | That one restore also revives files that were deleted before the directory was | The same tests, which want the last state, and `TestRestoreGoesBackOneDeletionAtATimeAndRevivesNoLock` | no |
 | `TestUndoGoesOnWhenAFrozenDeviceWakes`, `TestUndoGoesOnWhenAnAbsentDeviceBringsMore`, `TestUndoGoesOnWhenTheHolderOfAFileReturns` | That an undo later deletes by itself, and ends in silence | The same tests, which want the status to tell, then approve, and end with the same files | no |
 | `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | no |
-| `cut-segment-goes-unnoticed` | Its set-up needs `sync` to pass after three saves are lost. That now fails once, and says so. | `TestLostEndOfTheStoreIsToldUnlessMembersGiveItBack` | no |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | no |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | no |
 | `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | no |

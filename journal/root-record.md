@@ -23,6 +23,8 @@ Wrong guesses, each caught by a test that was there:
 - **"A write in place needs no room."** A test's full disk refuses those too, as btrfs may. Three facts that the next start must not miss now fall back to empty files.
 - **"A doubt can move from the index to the record."** The unsure are judged by members' reports, which only the index has. After a kill the doubt was there and the reports were not, so it ended at once.
   The record now says so, and the doubt then waits for every member. In the other direction, a doubt that has ended stays recorded until the index has what ended it.
+- **"`sync` should fail once for any lost save."** Replacing `store/` is the manual's own remedy, and the `sync` after it then failed with nothing to name or to do. It now says how many changes are gone, and passes.
+  Only damage inside a store fails `verify` and `export`.
 
 ## Two checkpoints
 

@@ -152,17 +152,13 @@ func (b *barrier) whole(r *Replica, owed causal.Set) bool {
 	c.noteWaived()
 	lost, _ := r.book.Count(owed.Intersect(a.firm.Waived()).Intersect(a.firm.Waiting()))
 	h := r.holdings()
-	if len(forsaken)+len(lost)+len(c.Lost(h))+len(c.Nameless(h)) == 0 {
+	if len(forsaken)+len(lost)+len(c.Lost(h)) == 0 {
 		return len(c.Imperilled(h)) == 0
 	} else if c.AboutToWaive(h, r.peers.inReach(), forsaken) || len(forsaken) > 0 && !b.confirmed(r) {
 		return false
 	}
 	c.giveUp(forsaken.Minus(a.tree.Files)) // No waiver is coming, and no user can delete what is not listed.
-	untold, nameless := c.tell()
-	b.fail(naming(ErrLost, a.tree, lost.Union(untold)))
-	if len(nameless) > 0 {
-		b.fail(fmt.Errorf("%w (%s, whose names went with part of this device's store)", ErrLost, text.Count(nameless.Len(), "change")))
-	}
+	b.fail(naming(ErrLost, a.tree, lost.Union(c.tell())))
 	b.fail(naming(ErrUnheld, a.tree, forsaken.Intersect(a.tree.Files)))
 	return false
 }
@@ -186,6 +182,17 @@ func (b *barrier) findForsaken(r *Replica) causal.Set {
 		return r.holdings().Forsaken()
 	}
 	return r.holdings().Forsaken().Intersect(b.forsaken)
+}
+
+// TellNameless counts this device's changes that are lost along with their names. No barrier fails for them,
+// since nobody can say what to save again. Those that damage took count until Verify has failed for them.
+func (r *Replica) TellNameless() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c, h := &r.catchUp, r.holdings()
+	nameless, forgone := c.Nameless(h), c.Forgone(h)
+	c.do(c.Mend(forgone))
+	return nameless.Len() + forgone.Len()
 }
 
 // Imperilled names the saves that hold up a barrier, since they may be lost.

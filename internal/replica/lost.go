@@ -98,12 +98,11 @@ func (c *catchUp) giveUp(lost causal.Set) {
 // lost returns the saves that have been given up, of which the user has yet to be told.
 func (c *catchUp) lost() causal.Set { return c.Lost(c.r.holdings()) }
 
-// tell returns those, and the changes of which not even the names are left, and forgets both.
-func (c *catchUp) tell() (lost, nameless causal.Set) {
-	h := c.r.holdings()
-	lost, nameless = c.Lost(h), c.Nameless(h)
-	c.do(c.Told(h))
-	return lost, nameless
+// tell returns those, and forgets them.
+func (c *catchUp) tell() causal.Set {
+	lost := c.lost()
+	c.do(c.Told())
+	return lost
 }
 
 // isLost reports whether a version has been waived, and has not turned up since.

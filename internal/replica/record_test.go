@@ -161,7 +161,7 @@ func TestLostEndOfTheStoreIsToldUnlessMembersGiveItBack(t *testing.T) {
 					t.Errorf("once it has caught up, it is incomplete: %t, and has lost %d", a.Incomplete(), a.Status().Lost)
 				}
 				if w.connectAll(); !synced {
-					a.wantSync(ErrLost)
+					a.wantVerifyToFail()
 				}
 				a.restart(func() {})
 				w.connectAll()
@@ -169,6 +169,20 @@ func TestLostEndOfTheStoreIsToldUnlessMembersGiveItBack(t *testing.T) {
 				a.wantVerifyToPass()
 			})
 		}
+	}
+}
+
+func TestSaveThatWentWithAWholeStoreIsToldOnce(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	w.isolate(a)
+	a.write("f0")
+	a.erase("store")
+	w.meet(a, n[1])
+	a.restart(func() {})
+	a.wantVerifyToPass()
+	if first, second := a.TellNameless(), a.TellNameless(); first != 1 || second != 0 {
+		t.Errorf("it tells of %d, and then of %d", first, second)
 	}
 }
 

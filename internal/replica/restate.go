@@ -32,7 +32,7 @@ func (rc *reconciler) restate() error {
 		a.stranded.RemoveAll(stranded)
 		a.cutShort.RemoveAll(stranded)
 		rc.r.wants.damaged.RemoveAll(stranded)
-		rc.r.catchUp.do(rc.r.catchUp.Restated(stranded))
+		rc.r.catchUp.do(rc.r.catchUp.Mend(stranded))
 		rc.r.checkpoints.forgetDue = true
 	}
 	return err

@@ -35,6 +35,8 @@ type Status struct {
 	// Lost counts the saves that were lost here before they were synced, until a sync or Verify
 	// has said so. Held counts the changes by others that wait for content which is not coming.
 	Lost, Held int
+	// Forgone counts the unsynced changes that went with an earlier store, until a sync has said so.
+	Forgone int
 	// CacheSize is the Config's, and Stored the bytes of content on this disk.
 	CacheSize, Stored int64
 	StaleEnvelopes    int
@@ -139,7 +141,7 @@ func (r *Replica) Status() Status {
 		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()
 	}
 	c, h := &r.catchUp, r.holdings()
-	s.Lost = c.Lost(h).Len() + c.Nameless(h).Len()
+	s.Lost, s.Forgone = c.Lost(h).Len()+c.Nameless(h).Len(), c.Forgone(h).Len()
 	s.Held = folder.WrittenBy(a.tree, a.tree.Waiting.Minus(a.firm.Waived()).Minus(a.firm.Empty()).Minus(incoming), func(id circle.DeviceID) bool {
 		return id != r.self && r.log.Live(id)
 	}).Len()

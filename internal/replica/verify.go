@@ -77,7 +77,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 			report.addNameless(1, behindNotice)
 		}
 		if report.Asked = r.peers.inReach(); err == nil && !r.cfg.Salvage {
-			r.catchUp.tell()
+			r.catchUp.do(r.catchUp.Told() | r.catchUp.Mend(nameless))
 			if len(r.attic.dirs) == 0 { // An attic may yet add more.
 				r.catchUp.do(r.catchUp.ToldForfeits())
 			}

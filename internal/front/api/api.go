@@ -207,6 +207,8 @@ type Revision struct {
 
 // Change is what a write did.
 type Change struct {
+	// Lost counts the changes of this device that a sync knows to be lost, and cannot name.
+	Lost int `json:"lost,omitempty"`
 	// Poll is set by a sync that waits for other members.
 	*Poll
 	Files int   `json:"files"`

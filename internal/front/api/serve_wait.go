@@ -157,6 +157,7 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 	})
 	if err == nil && wait.Level != Saved {
 		done.Poll = pollOf(s.device.Log(), s.device.Replica().Self(), asked)
+		done.Lost = s.device.Replica().TellNameless()
 	} else if HasCode(err, CodeWaiting) {
 		err = cmp.Or(s.imperilled(), err)
 	}

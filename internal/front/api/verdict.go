@@ -51,6 +51,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Notes = append(s.Notes, "Not shown yet: "+text.Count(known.HeldBack, "save")+" by other devices. "+
 			"A save shows once it is here or on two devices, and after the saves that it follows.")
 	}
+	if known.Forgone > 0 {
+		s.Notes = append(s.Notes, "Lost with this device's earlier store: "+text.Count(known.Forgone, "unsynced change")+".")
+	}
 	if len(known.Unasked) > 0 {
 		s.Notes = append(s.Notes, "This device may lack some changes, and has yet to ask "+labels(known.Log, known.Unasked)+
 			". They need not be on at the same time.")

@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
 )
 
@@ -14,7 +15,10 @@ func syncVerdict(change api.Change, reservation func() string) string {
 		return "Everything is " + level + "."
 	}
 	sentences := []string{"This device's changes are " + level + "."}
-	if amiss := reservation(); amiss != "" {
+	if change.Lost > 0 {
+		sentences[0] = "Lost from this device's store, names and all: " + text.Count(change.Lost, "unsynced change") +
+			". Its other changes are " + level + "."
+	} else if amiss := reservation(); amiss != "" {
 		sentences = append(sentences, amiss)
 	} else if len(poll.NotAsked) == 0 && len(poll.Asked) > 0 {
 		sentences[0] = "Everything is " + level + "."

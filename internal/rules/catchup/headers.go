@@ -40,7 +40,7 @@ func (m *Machine) Weigh(h *Holdings, found Findings) {
 		m.Before = m.Before.Union(m.Shared)
 	}
 	if h.Alone() {
-		m.Saved = m.Saved.Union(gone)
+		m.Saved, m.Replaced = m.Saved.Union(gone), false // Nobody can refill it, so this is damage.
 	} else if fresh || m.emptied {
 		m.Filled = false
 	}
@@ -69,16 +69,27 @@ func (m *Machine) RolledBack() Due {
 	return Wake | Record
 }
 
-// Restated says that some versions have been said again, so that their own envelopes are not needed.
-func (m *Machine) Restated(dots causal.Set) Due {
+// Mend says that some versions are not to be missed: they have been said again, or their loss has been told.
+func (m *Machine) Mend(dots causal.Set) Due {
+	if len(dots) == 0 {
+		return 0
+	}
 	m.Mended = m.Mended.Union(dots)
 	return Record
 }
 
-// Nameless returns the changes that were saved here, of which not even a header is left, and that the
+// Nameless returns the changes that were saved here, of which damage has left not even a header, and that the
 // refill has not brought back.
 func (m *Machine) Nameless(h *Holdings) causal.Set {
-	if !m.Filled {
+	if !m.Filled || m.Replaced {
+		return nil
+	}
+	return m.goneSaves(h)
+}
+
+// Forgone is Nameless for those that went with a whole store. The one in its place is sound.
+func (m *Machine) Forgone(h *Holdings) causal.Set {
+	if !m.Filled || !m.Replaced {
 		return nil
 	}
 	return m.goneSaves(h)
@@ -137,6 +148,7 @@ func (m *Machine) noteHeaders(h *Holdings, online bool) {
 	}
 	if m.Filled {
 		m.Gone = m.goneSaves(h)
+		m.Replaced = m.Replaced && len(m.Gone) > 0
 		m.Shared = m.Shared.Intersect(admitted)
 		m.Received = m.Received.Intersect(admitted)
 		m.Saved = m.Saved.Intersect(admitted).Union(m.Gone)

@@ -18,6 +18,8 @@ type Memory struct {
 	Joined bool
 	// Complete says that the Memory is as old as the store, so that it knows of every commit.
 	Complete bool
+	// Replaced says that what is Gone went with a whole store, which was erased or put back from a backup.
+	Replaced bool
 
 	// These name the headers that have been durable here. Shared has those that were on another
 	// member too, or here in a circle of one. Saved has the device's own that no checkpoint
@@ -71,7 +73,9 @@ type Denial struct {
 }
 
 func (m *Memory) flags() []*bool {
-	return []*bool{&m.Filled, &m.Joined, &m.Complete, &m.Unreported, &m.Overcount, &m.Lone.Alone, &m.Lone.Restored}
+	return []*bool{
+		&m.Filled, &m.Joined, &m.Complete, &m.Replaced, &m.Unreported, &m.Overcount, &m.Lone.Alone, &m.Lone.Restored,
+	}
 }
 
 func (m *Memory) sets() []*causal.Set {
@@ -130,7 +134,7 @@ func (m *Memory) Overtaken(later Memory) {
 	}
 	m.Filled = m.Filled && later.Filled
 	m.Joined = m.Joined && later.Joined
-	m.Unreported = true
+	m.Replaced, m.Unreported = true, true
 	m.Overcount = m.Overcount || later.Overcount
 	m.Lone.Restored = m.Lone.Restored || later.Lone.Restored
 	m.Answers, m.Carried = Answers{}, Carried{}

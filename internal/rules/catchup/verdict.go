@@ -43,14 +43,12 @@ func (m *Machine) GiveUp(dots causal.Set) Due {
 // Lost returns those that have not turned up since.
 func (m *Machine) Lost(h *Holdings) causal.Set { return m.Untold.Intersect(h.Firm.Waiting()) }
 
-// Told says that the user has heard of the Lost and the Nameless.
-func (m *Machine) Told(h *Holdings) Due {
-	nameless := m.Nameless(h)
-	if len(m.Untold)+len(nameless) == 0 {
+// Told says that the user has heard of the Lost.
+func (m *Machine) Told() Due {
+	if len(m.Untold) == 0 {
 		return 0
 	}
 	m.Untold = nil
-	m.Mended = m.Mended.Union(nameless)
 	return Record | SaveIndex
 }
 
