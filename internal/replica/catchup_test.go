@@ -238,6 +238,7 @@ func TestStaleWitnessCannotDenyWhatTheIndexNames(t *testing.T) {
 func TestMembersCanBeAskedOneAtATime(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "c")
 	w.isolate(n[0])
+	w.isolate(n[2]) // or it would answer by way of the other
 	n[0].put("never synced", []byte("text"))
 	n[0].erase("store/chunks")
 	for _, peer := range n[1:] {
