@@ -16,7 +16,7 @@ The plan was LevelDB's manifest: the segments and their durable lengths. It was 
 | Lengths | Sees any lost byte. | It cannot say whether lost bytes were saves or marks, nor whether a member has given them back. So it gives either the false alarm of caught-up-home-fails-export, or the silence of later-save-hides-lost-newest-segment. Each rewrite, reseal and failed fsync must lower a length first. |
 | Headers (chosen) | One subtraction finds a cut segment, a lost one and an old `store/`. The same one says when the loss is over, and how many saves are gone. | It misses a lost end that has only marks, which members repeat. It misses history under a checkpoint that goes along with the index. |
 
-A record that is a second old misses the saves just before a kill. So each commit writes its tips to the file's first page, with no fsync.
+A record that is a second old misses the saves just before a kill. So each commit writes its tips to the file's first page, with no fsync. A small save (`BenchmarkPut`, three runs each, by turns) took 229, 241 and 290 µs before, and 204, 256 and 294 µs after.
 
 Wrong guesses, each caught by a test that was there:
 
