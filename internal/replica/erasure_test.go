@@ -71,7 +71,7 @@ func TestErasedNewFileIsNotCalledLostWhileAMemberIsAway(t *testing.T) {
 	a.put("older", random(4<<10))
 	w.run(time.Second)
 	w.isolate(a)
-	w.isolate(n[2]) // or it would answer by way of the other
+	w.isolate(n[2])           // or it would answer by way of the other
 	a.put("f", random(4<<10)) // Its marks never become durable, so it may have been synced.
 	a.killAndErase()
 	w.connect(a, n[1])

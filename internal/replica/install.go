@@ -78,7 +78,9 @@ func (c *checkpoints) outgoing(v *folder.Version) (found []*folder.Version) {
 	}
 	a := &c.r.archive
 	stays := func(old *folder.Version) bool { return !c.going.Has(old.Dot) || a.stranded.Has(old.Dot) }
-	found = slices.DeleteFunc(a.tree.Siblings(&v.Meta), func(old *folder.Version) bool { return stays(old) || old.Role != v.Role })
+	found = slices.DeleteFunc(a.tree.Siblings(&v.Meta), func(old *folder.Version) bool {
+		return stays(old) || old.Role != v.Role
+	})
 	if e, err := a.tree.At(v.Parent).Lookup(v.Name); err == nil && !e.IsDir() && e.File != v.File {
 		if other := a.tree.Siblings(&e.Meta); !slices.ContainsFunc(other, stays) {
 			found = append(found, other...)

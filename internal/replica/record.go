@@ -139,5 +139,6 @@ func (r *Replica) mayBeRestored() bool {
 	}
 	dirs, _ := store.IndexDirs(r.cfg.Disk) // Open has just listed them.
 	earlier := func(dir string) bool { return dir != store.IndexDir(tenure) && dir != store.OldIndexDir(tenure) }
-	return origin.Copy || r.index.position > 0 || len(r.store.Index.Segments()) > 0 || slices.ContainsFunc(dirs, earlier)
+	used := r.index.position > 0 || len(r.store.Index.Segments()) > 0
+	return origin.Copy || used || slices.ContainsFunc(dirs, earlier)
 }

@@ -54,7 +54,7 @@ func (s *slot) append(b []byte) []byte {
 	}
 	b = compact.AppendFlags(b, s.Freeing, s.Sorted)
 	b = causal.AppendSet(causal.AppendSet(b, s.Skipped), s.Inherited)
-	return s.Memory.Append(b)
+	return s.Append(b)
 }
 
 // parseSlot ignores what follows the fields that it knows.
