@@ -26,7 +26,9 @@ func (m *mirrors) align(at slot) error {
 		}
 		s.path = path.Join(dir, at.name)
 		s.private.Path = s.path
-		s.shared, _ = t.shared.Lookup(s.path)
+		if s.shared, _ = t.shared.Lookup(s.path); t.isStrayLog(s.path, &s.shared) {
+			s.shared = Entry{}
+		}
 		if id, ok := mirrored(&s.private); ok {
 			m.link(id, s.private.Dir)
 		}
