@@ -1,0 +1,65 @@
+package unit
+
+import "slices"
+
+// A Line names a state of a unit by the changes that have led to it. States are never merged, so
+// each has one line, on which the changes are numbered from 1. The empty Line is the state in which
+// the directory became a unit.
+//
+// It has the last change of each run, oldest first.
+type Line []Run
+
+// A Run is some changes that one process has made to one directory.
+type Run struct {
+	// Device is the start of the author's id. Tag is random, so a restored disk repeats none.
+	// To keep a Line short its older runs lose their tags, and then their devices. Zero stands for any.
+	Device [4]byte
+	Tag    [6]byte
+	Last   uint64
+}
+
+const (
+	// tagsKept is how many of a device's runs a Line tells apart.
+	tagsKept = 2
+	maxRuns  = 48
+)
+
+// End returns the run of the latest change, which is zero if there is none.
+func (l Line) End() Run {
+	if len(l) == 0 {
+		return Run{}
+	}
+	return l[len(l)-1]
+}
+
+// Includes reports whether l is the state earlier, or has come from it.
+func (l Line) Includes(earlier Line) bool {
+	end := earlier.End()
+	return len(earlier) == 0 || slices.ContainsFunc(l, func(r Run) bool {
+		return r.Last >= end.Last &&
+			(r.Device == end.Device || r.Device == [4]byte{}) &&
+			(r.Tag == end.Tag || r.Tag == [6]byte{})
+	})
+}
+
+// Next returns the state after one more change.
+func (l Line) Next(device [4]byte, tag [6]byte) Line {
+	next, own := Line{{device, tag, l.End().Last + 1}}, 1
+	for _, r := range slices.Backward(l) {
+		if r.Device == device {
+			if r.Tag == tag || own > tagsKept {
+				continue
+			}
+			if own++; own > tagsKept {
+				r.Tag = [6]byte{}
+			}
+		}
+		if len(next) == maxRuns-1 {
+			next = append(next, Run{Last: r.Last})
+			break
+		}
+		next = append(next, r)
+	}
+	slices.Reverse(next)
+	return next
+}
