@@ -26,3 +26,10 @@ Each script or test below was replaced by one that is as strict about the user's
 | Expected copies in the mount's other tests of databases | A `rescued` pair, or a spare copy of a state that a later commit on the same device had replaced | The same tests, which want one whole database for each side | no |
 | `TestOpenSQLiteDatabaseSyncs`, in part | That `status` shows a commit as unsynced until `sync`. It is now saved within a second. | The same test, which runs `sync` only if `status` asks for it, and then kills the device | no |
 | `TestErasedNewFileIsNotCalledLostWhileAMemberIsAway`, `TestMembersCanBeAskedOneAtATime` | A member counted as away though it was connected to the one in reach. It now answers through that one. | The same tests, with that member cut off from both | no |
+| `packed-branch-drops-a-commit`, `TestGitGoesOnAfterCommitsMadeApart`, `TestPackingHidesNoCommitMadeApart`, `TestRefsPackedAndDeletedApartAreMerged`, `TestStashesAndTagsMadeApartAllStay`, `TestThirdDevicesStashesAndTagsAreMergedToo`, `mount/put_refs_linux_test.go` | That one repository has both sides' commits, tags and stashes. Each side is now a whole repository. | `TestEachSideOfWorkApartInARepositoryStaysWhole`, which compares every file; `TestUnits` for more devices | no |
+| The three `TestIndexGoesWith…` and the two `TestOldCopyOfTheIndex…` | That the index is mended to fit the winning `HEAD`, among its conflict copies | The same, which also compares what is staged | no |
+| `TestRefreshOfAnOutdatedIndexIsRefused`, `TestAnotherDevicesLockNeverBecomesTheIndex`, `TestLockOfARefReplacesNoCommitThatCameAfterItWasWritten` | That another device's change or lock arrives under a lock. Changes now wait, and locks never leave. | `TestChangesToAUnitWaitForItsProgram`, `TestLockOfARefStaysOnItsMachine` | no |
+| `TestNextCommitKeepsWhatWasCommittedApart`, its cases `add` and `abort` | That what the later side has staged is dropped. That side now has the name. | `TestEachSideOfWorkApartInARepositoryStaysWhole` | no |
+| `TestDeviceThatJoinsAgainMovesNoPackedBranch` | That the commit comes back as a conflict branch | `TestDeviceThatJoinsAgainMovesNoBranch` | no |
+| `files/import_order_test.go` | That an import saves refs after objects. A unit now shows only whole. | `TestGitFindsAWholeRepositoryAfterItsImporterIsLost`, which now waits for the working tree alone; `TestUnits` | no |
+| Two steps in the tests of a commit's message | That another device's `COMMIT_EDITMSG` arrives | The same tests, with history purged and a hook that touches the message | no |

@@ -38,10 +38,12 @@ func (c *atticCopy) copy() error {
 			err = noteBroken(r)
 		}
 	} else {
-		for _, s := range c.old.Tree.Strays() {
-			if err = c.copyStray(s); err != nil {
-				break
-			}
+		units, strays := c.old.Tree.StrayUnits(c.old.Tree.Strays())
+		for i := 0; i < len(strays) && err == nil; i++ {
+			err = c.copyStray(strays[i])
+		}
+		for i := 0; i < len(units) && err == nil; i++ {
+			err = c.copyUnit(units[i])
 		}
 	}
 	if err != nil {
@@ -111,6 +113,19 @@ func (c *atticCopy) copyStray(s folder.Stray) error {
 		_, err = c.write(last, c.beside)
 	}
 	return err
+}
+
+// copyUnit brings back a unit whole, unless the circle has had that state.
+func (c *atticCopy) copyUnit(u folder.StrayUnit) error {
+	tree := c.r.archive.tree
+	if !slices.ContainsFunc(u.Changes, func(v *folder.Version) bool { return !c.knows(v) || tree.Waiting.Has(v.Dot) }) {
+		return nil
+	}
+	plan := tree.At(folder.DirID{}).Plan(c.r.cfg.Rand, c.r.cfg.Now().UnixNano())
+	if err := plan.UnitBeside(u); err != nil {
+		return err
+	}
+	return c.r.reconciler.write(plan.Drafts)
 }
 
 func (c *atticCopy) beside(p *folder.Plan, s folder.Stray) error {
@@ -207,7 +222,8 @@ type risk struct {
 func (c *atticCopy) risks() (risks []risk, awaited causal.Set) {
 	r, tree := c.r, c.r.archive.tree
 	waits := false
-	for _, s := range c.old.Tree.Strays() {
+	_, strays := c.old.Tree.StrayUnits(c.old.Tree.Strays())
+	for _, s := range strays {
 		s, ok := c.readable(s)
 		if r.mu.Pace(); !ok || s.IsDir() {
 			continue

@@ -117,7 +117,7 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	}
 	markNew(drafts)
 	backlog := r.archive.tree.Backlog()
-	receipt, err := a.writeAll(p, by, drafts)
+	receipt, err := a.writeStamped(p, by, drafts)
 	for _, v := range receipt.Versions {
 		if v.Role == folder.Edit && !v.Carries() && v.Repeats == nil {
 			a.edits.Add(v.Dot)
@@ -207,7 +207,7 @@ func (a *author) writeAll(p pen, by order.Program, drafts []folder.Draft) (*Rece
 
 // removes reports whether a draft takes versions away, and puts nothing in their place.
 func removes(d *folder.Draft) bool {
-	return d.IsStrike() && len(d.Replaces) > 0 && !d.GivesUp || d.Kind == folder.Cuts
+	return d.IsStrike() && len(d.Replaces) > 0 && !d.GivesUp || d.Kind == folder.Cuts || d.IsNote()
 }
 
 // joinUnfollowed puts one header in the place of the many that a later removal must follow.

@@ -43,6 +43,8 @@ type barrier struct {
 	returning bool
 	// headers is set if the caller wants no content.
 	headers bool
+	// tended is the reconciler's count when the receipt last took in what the device owes.
+	tended  int
 	failure error
 }
 
@@ -52,7 +54,7 @@ type barrier struct {
 func (r *Replica) Barrier(level Level) *Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0}}
+	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0, tended: r.reconciler.tended}}
 	if level >= Synced {
 		receipt.barrier.ping = r.peers.ping()
 	}
@@ -96,7 +98,7 @@ func (t *Receipt) crossed(r *Replica) bool {
 		b.returning = false
 		t.addOwed(r)
 	}
-	return b.failure == nil && b.fetched(r) && (b.headers || b.whole(r, t.left[Synced]))
+	return b.failure == nil && b.fetched(r) && (b.headers || t.hasUnits(r) && b.whole(r, t.left[Synced]))
 }
 
 // fetched reports whether the peers have nothing left to supply.

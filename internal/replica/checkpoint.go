@@ -275,6 +275,7 @@ func (c *checkpoints) removeDoomed() {
 	r, a := c.r, &c.r.archive
 	due := a.doomed() // Another may be taken on meanwhile, and what that dooms has to wait.
 	c.going = due
+	defer a.tree.Leap()()
 	c.install()
 	c.going = nil
 	for v := range r.each(due.Intersect(a.doomed())) {

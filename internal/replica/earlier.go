@@ -28,7 +28,7 @@ func (a *archive) noteRetired(v *folder.Version) {
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,
 // since only members that are out of reach have its content. It leaves alone a file that
-// goes with another, as a database does with its log, and one in a git repository, where the
+// goes with another, as a database does with its log, and one in a repository, where the
 // next commit would take it for an edit. Call it inside View.
 func (r *Replica) Earlier(e *folder.Entry) {
 	old := r.lastWhole(e)
@@ -39,7 +39,7 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
 	// A restart forgets who holds what, so any member that is away may have it. So may an author that has been removed.
 	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || !r.log.Live(e.Version.Author)
-	if elsewhere && !inReach && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.UnderGit(e.Parent) {
+	if elsewhere && !inReach && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.InRepository(e.Parent) {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
 		e.ID, e.Author, e.Time = old.Byline()
 	}

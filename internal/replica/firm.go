@@ -340,14 +340,14 @@ func (a *archive) recede(dots causal.Set) {
 }
 
 // retained returns the past versions whose content counts as current: those that are firm
-// and hidden only by pending ones, and the last whole ones.
+// and hidden only by pending ones, the last whole ones, and those that a unit still shows.
 func (a *archive) retained() causal.Set {
-	return a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.Dots())
+	return a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.Dots()).Union(a.tree.Kept)
 }
 
 // retains is retained for one version.
 func (a *archive) retains(d causal.Dot) bool {
-	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.Retains(d)
+	return a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier.Retains(d) || a.tree.Kept.Has(d)
 }
 
 // history returns the past versions that nothing rests on.

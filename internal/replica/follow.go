@@ -29,11 +29,9 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 		if d.GivesUp || d.Unordered || d.IsStrike() && len(d.Replaces) == 0 {
 			continue
 		}
-		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen && !d.InOrder)
-		if d.InOrder { // A fork may since have taken some from the log.
-			at.follows, d.Needs = at.follows.Union(causal.SetOf(d.Needs...)), nil
-		}
+		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen)
 		at.Program = by
+		at.follows.AddAll(causal.SetOf(d.Follows...))
 		at.follows.AddAll(a.r.overtake(by, d, &at.Change, a.order.Follows(&at.Change, archive.firm.Pending())))
 		for at.follows = archive.log.Frontier.Within(at.follows); at.follows.Len() > maxFollows; {
 			var made Receipt
@@ -53,31 +51,6 @@ func joinsOf(dots causal.Set) (joins []folder.Draft) {
 		joins = append(joins, folder.Draft{Needs: part})
 	}
 	return joins
-}
-
-// Join returns a few changes for a draft to follow, in place of the many that some receipts stand
-// for. Nobody may have waited for those receipts yet.
-func (r *Replica) Join(receipts []*Receipt) (left causal.Set, err error) {
-	const few, perHold = 4, 2 * maxFollows
-	for _, receipt := range receipts {
-		left.AddAll(receipt.left[Synced])
-	}
-	for left.Len() > few {
-		var next causal.Set
-		for len(left) > 0 {
-			some := causal.SetOf(left.Take(perHold)...)
-			made, err := r.author.change(bulkPen, 0, func(*folder.Tree) ([]folder.Draft, error) {
-				return joinsOf(r.archive.log.Frontier.Within(some.Intersect(r.archive.firm.Pending()))), nil
-			})
-			if err != nil {
-				return nil, err
-			}
-			left.RemoveAll(some)
-			next.AddAll(made.left[Synced])
-		}
-		left = next
-	}
-	return left, nil
 }
 
 // describeChange also returns the versions that are to stay in place of what d removes: a member that
@@ -133,8 +106,8 @@ func describeChange(tree *folder.Tree, d *folder.Draft, bulk bool) (c order.Chan
 func (at *placing) partOfMore(tree *folder.Tree, d *folder.Draft) bool {
 	if len(d.Replaces) > 0 || !d.Content.Stored() {
 		return false
-	} else if at.Bulk {
-		return d.Unlisted
+	} else if at.Bulk || d.InUnit() {
+		return d.InUnit()
 	}
 	return at.Repos != nil || tree.Extends(folder.Link{Parent: d.Parent, Name: d.Name})
 }

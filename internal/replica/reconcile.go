@@ -15,6 +15,9 @@ type reconciler struct {
 	r *Replica
 	// restUntil is when the tree may next be settled: see settle.go.
 	restUntil time.Time
+	// tending is set while the chores of units are being done. tended counts those that have written.
+	tending bool
+	tended  int
 }
 
 // calm reports whether the device has what the peers in reach can give it.
@@ -61,7 +64,7 @@ func (rc *reconciler) work() time.Time {
 		}
 		a.tree.KeepChores([]folder.Draft{later})
 		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.checkpoints.forgetSkipped(), r.attic.bringBack()); !r.catchUp.Partial {
-			err = cmp.Or(err, r.author.splitOldLinks(), rc.dropDuplicates())
+			err = cmp.Or(err, r.author.splitOldLinks(), rc.tendUnits(), rc.dropDuplicates())
 		}
 		r.alarms[Reconcile].By(r.checkpoints.propose())
 	}

@@ -252,6 +252,10 @@ func Open(cfg Config) (*Replica, error) {
 	r.measureHolds()
 	r.committer.begin()
 	r.catchUp.begin()
+	if err := r.adoptUnits(); err != nil {
+		r.snapshots.close()
+		return nil, err
+	}
 	for job := range JobCount {
 		cfg.Wake(job)
 	}

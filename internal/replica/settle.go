@@ -7,6 +7,7 @@ import "time"
 const settleRest = 200 * time.Microsecond
 
 func (rc *reconciler) noteBacklog() {
+	rc.r.noteUnitChores()
 	if r := rc.r; !r.archive.tree.Settled() {
 		rc.r.alarms[Reconcile].Within(max(rc.restUntil.Sub(r.cfg.Now()), 0))
 	}

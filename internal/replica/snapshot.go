@@ -245,6 +245,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 		}
 	}
 	a.replaying = true
+	defer a.tree.Replay(s.r.self)()
 	defer func() { a.replaying, s.rebuilding = false, false }()
 	if held := slices.Clone(r.book.Content); !intact {
 		r.index.soon()

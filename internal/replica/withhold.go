@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/rules/withhold"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/internal/storage/store"
@@ -93,7 +94,7 @@ func (r *Replica) overtake(by order.Program, d *folder.Draft, at *order.Change, 
 	}
 	inStore := func(p order.Place) bool { // Several programs keep one state there.
 		dir, _, _ := r.archive.tree.DirPath(p.Dir)
-		_, inside := ignore.GitDir(dir + "/")
+		_, inside := unit.Enclosing(dir + "/")
 		return inside
 	}
 	return w.Overtake(by, follows, r.archive.firm.Pending(), func(batch withhold.Batch) bool {

@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"lockbox/internal/front/transfer"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
 )
 
@@ -47,10 +48,13 @@ func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
 			}
 			return body, err
 		}
+		var units []string // A newer file would not fit the rest of one of these.
 		for it, err := range transfer.FromTar(bufio.NewReaderSize(resp.Body, streamBuffer), fetch) {
 			if errors.Is(err, io.ErrUnexpectedEOF) {
 				err = errors.New("the device stopped sending before the end: see `lockbox status`, and try again")
-			} else if err == nil && it.WriteData != nil {
+			} else if err == nil && it.Unit != unit.None {
+				units = append(units, it.Path)
+			} else if err == nil && it.WriteData != nil && !transfer.IsUnder(it.Path, units) {
 				c.offerNewer(ctx, path.Join(top, it.Path), it)
 			}
 			if !yield(it, err) {
@@ -101,7 +105,7 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 	send := func(first *transfer.Item, items <-chan *transfer.Item) {
 		ctx, cut := context.WithCancelCause(ctx)
 		defer cut(nil)
-		body := &tarBody{first: first, rest: items, progress: progress, fail: cancel}
+		body := &tarBody{first: first, rest: items, progress: progress, fail: cancel, failed: ctx.Err}
 		if items == large { // Nothing rests on these, so the others can go on.
 			body.fail = func(err error) { cut(unreadError{err}) }
 		}
@@ -147,7 +151,10 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		if ctx.Err() != nil {
 			break
 		}
-		if it.Err != nil {
+		if it.Err != nil && it.InUnit { // The rest of the unit would pass for all of it.
+			cancel(it.Err)
+			break
+		} else if it.Err != nil {
 			skipped.Add(it.Err)
 			continue
 		}
@@ -159,7 +166,7 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			continue
 		}
 		queue := small
-		if it.WriteData != nil && !it.Tied {
+		if it.WriteData != nil && !it.InUnit {
 			queue = large
 		}
 		select {
@@ -200,6 +207,7 @@ type tarBody struct {
 	rest     <-chan *transfer.Item
 	progress *transfer.Progress
 	fail     func(error)
+	failed   func() error
 }
 
 func (*tarBody) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
@@ -208,11 +216,21 @@ func (b *tarBody) WriteTo(w io.Writer) (int64, error) {
 	out := &countingWriter{Writer: w}
 	buffered := bufio.NewWriterSize(out, streamBuffer)
 	archive := transfer.NewTarWriter(buffered)
+	var checks []func() error
 	for it, ok := b.first, true; ok; it, ok = <-b.rest {
 		if err := archive.WriteItem(it, b.progress); err != nil {
 			if out.err == nil {
 				b.fail(err) // The fault is local, so the device cannot explain it.
 			}
+			return out.n, err
+		}
+		if it.Verify != nil {
+			checks = append(checks, it.Verify)
+		}
+	}
+	for _, verify := range checks {
+		if err := cmp.Or(b.failed(), verify()); err != nil {
+			b.fail(err)
 			return out.n, err
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"lockbox/internal/front/checkout"
@@ -23,6 +25,9 @@ type Checkout struct {
 	Replace bool
 }
 
+// longestLine bounds an entry in a list of files.
+const longestLine = 64 << 10
+
 // Got tells the device that items of GetTree are now at a local path. states has
 // each one's State, by its Path.
 func (c *Client) Got(ctx context.Context, top, local string, states map[string]string) error {
@@ -35,8 +40,8 @@ func (c *Client) Got(ctx context.Context, top, local string, states map[string]s
 }
 
 func (s *writer) got(r *http.Request) (struct{}, error) {
-	const batch, longest = 1 << 16, 64 << 10
-	lines, tokens := bufio.NewReaderSize(r.Body, longest), map[string]string{}
+	const batch = 1 << 16
+	lines, tokens := bufio.NewReaderSize(r.Body, longestLine), map[string]string{}
 	for {
 		line, err := lines.ReadSlice(0)
 		ended := err == io.EOF && len(line) == 0
@@ -54,6 +59,45 @@ func (s *writer) got(r *http.Request) (struct{}, error) {
 	}
 }
 
+// Untouched reports whether some files under a local path are all as they were last got or put.
+func (c *Client) Untouched(ctx context.Context, top, local string, entries []transfer.LocalEntry) (bool, error) {
+	var body strings.Builder
+	for _, e := range entries {
+		if e.Mode().IsRegular() {
+			body.WriteString(strconv.FormatInt(e.ModTime().UnixNano(), 10))
+		}
+		body.WriteString(" " + e.Path + "\x00")
+	}
+	query := url.Values{"local": {local}}
+	reply, err := call[untouched](c, request(ctx, http.MethodPost, at("untouched", top), query, strings.NewReader(body.String())))
+	return reply.Untouched, err
+}
+
+type untouched struct {
+	Untouched bool `json:"untouched"`
+}
+
+func (s *writer) untouched(r *http.Request) (untouched, error) {
+	lines, all := bufio.NewReaderSize(r.Body, longestLine), true
+	for {
+		line, err := lines.ReadSlice(0)
+		if errors.Is(err, io.EOF) && len(line) == 0 {
+			return untouched{all}, nil
+		} else if err != nil {
+			return untouched{}, badRequest("the list of files cannot be read: %v", err)
+		}
+		text, name, _ := strings.Cut(string(line[:len(line)-1]), " ")
+		mtime, err := strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
+		if err != nil {
+			return untouched{}, badRequest("%.40q is not a time", text)
+		}
+		same, err := s.checkouts.Untouched(r.URL.Query().Get("local"), r.PathValue("path"), name, text == "", mtime)
+		if all = all && same; err != nil {
+			return untouched{}, err
+		}
+	}
+}
+
 func (s *writer) putTree(r *http.Request) (written, error) {
 	ctx, top, body := r.Context(), r.PathValue("path"), bufio.NewReaderSize(r.Body, streamBuffer)
 	put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Self: s.device.ID(), Local: r.URL.Query().Get("local"), Replace: flag(r, "replace")}
@@ -65,9 +109,6 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	s.checkouts.NoteSynced()
 	sink.Admit = func(name string, item *files.Item) bool { return put.Admit(ctx, name, item) }
 	result, err := sink.Save(ctx, top, body)
-	if err == nil || strings.HasSuffix(err.Error(), files.RestIsSaved) {
-		err = cmp.Or(put.Finish(ctx, &result), err)
-	}
 	// What was saved before a failure is noted too, or the next put would take it for another's edit.
 	_, unsaved := s.files.Wait(context.WithoutCancel(ctx), result, replica.Saved, 0)
 	note := func(synced bool) {

@@ -108,6 +108,8 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/unpin/{path...}":  answer(writes.unpin).taking(),
 		"POST /v1/verify":           answer(reads.verify).taking(),
 
+		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local"),
+
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
 		"DELETE /v1/files/{path...}": writes.write(writes.conditional(remove), conditions, "recursive", "force"),
 		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),

@@ -30,17 +30,19 @@ type Put struct {
 	// followed has the paths to which items have been sent after a rename.
 	followed map[string]bool
 
-	wasPacked map[string]packedBefore // by the repository's name
+	units map[string]bool // by their paths in the folder
 
 	mu   sync.Mutex // for all that changes, since items are saved on other goroutines than Admit's
 	done []sighting
 	err  error
-	overriders
 }
 
 // Admit prepares an item, whose name is relative to the top, and reports whether
 // it is to be saved.
 func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
+	if p.admitToUnit(ctx, name, item) {
+		return true
+	}
 	at, m := clean(item.Path), merge{Put: p, lone: name == "."}
 	k := p.Ledger.keys(path.Join(p.Local, name), at)
 	var err error
@@ -54,9 +56,6 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	}
 	if m.lone && m.own && !m.base.got {
 		m.latest, _, _, _ = p.Ledger.find(keys{k[1], k[1]}) // It has just been loaded.
-	}
-	if item.Kind == folder.File {
-		m.startFromPacked(ctx, name, at)
 	}
 	var now files.Entry
 	if m.own && !p.Replace {
@@ -74,15 +73,11 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		attrs  outline
 		choice files.Choice
 		wrote  bool // The folder did not have these bytes.
-		refs   = readPacked(name, item)
 	)
 	item.Done = func() {
 		if choice != files.Drop {
 			unsynced := !m.own || m.base.unsynced || s.content() != m.base.content() || wrote
 			seen := []sighting{{k, s, p.idAt(at, s), attrs, unsynced}}
-			if refs != nil {
-				refs.seen, seen = seen, nil
-			}
 			p.note(choice, seen...)
 		} else if m.base.unsynced && m.doubt == nil && m.base.era == p.Ledger.era { // Its save has been replaced, and history may forget that.
 			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, m.base.file, m.base.outline, false})
@@ -97,36 +92,13 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		attrs = p.Ledger.outlineOf(*item.Mode, item.Xattrs)
 		return m.admitDir(item, &now, s)
 	}
-	if m.own && !p.Replace && now.Kind == folder.File && p.Ledger.stateOf(&now).content() != m.base.content() {
-		if m.refreshed, err = p.onlyRefreshed(ctx, item, m.base); err != nil {
-			p.fail(err)
-			return false
-		}
-	}
-	p.list(name)
 	m.review(ctx, item)
-	var replaced *files.Entry
-	mtime, done := *item.MTime, item.Done
-	item.Done = func() {
-		done()
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if choice == files.Drop {
-			return
-		}
-		if refs != nil {
-			if p.packed = append(p.packed, refs); choice == files.KeepBoth {
-				refs.rival = replaced
-			}
-		}
-	}
+	mtime := *item.MTime
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
 		s, attrs = p.Ledger.stateOf(next), p.Ledger.outlineOf(next.Mode, next.Xattrs())
 		wrote = now == nil || now.Content.Sum != next.Content.Sum
-		if choice, replaced = m.choose(now, next, s), nil; wrote || p.Replace {
-			replaced = now
-		}
+		choice = m.choose(now, next, s)
 		return choice
 	}
 	return true
@@ -184,8 +156,7 @@ type merge struct {
 	former  bool  // see findFormer
 	doubt   error // why the device cannot tell those
 
-	refreshed bool // see onlyRefreshed
-	latest    note // the device's, for a lone file that was never got
+	latest note // the device's, for a lone file that was never got
 }
 
 // admitDir has a directory's item change only what has changed locally.
@@ -212,7 +183,7 @@ func (m *merge) admitDir(item *files.Item, now *files.Entry, next state) bool {
 func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	m.restate(local, now)
 	base := m.base.state
-	edited := !m.known || m.lost || next.content() != base.content() && !m.refreshed
+	edited := !m.known || m.lost || next.content() != base.content()
 	switch {
 	case m.Replace:
 		return files.Replace

@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"lockbox/internal/base/compact"
-	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
@@ -24,6 +23,7 @@ type state [stateSize]byte
 
 func (s state) content() [12]byte { return [12]byte(s[:]) }
 func (s state) attrs() [6]byte    { return [6]byte(s[12:]) }
+func (s state) time() [6]byte     { return [6]byte(s[18:]) }
 
 // otherAttrs starts what stands for the attributes of a copy that did not take the folder's.
 // Before format 4 the copy's own mode followed, or unknownMode.
@@ -76,14 +76,6 @@ func (l *Ledger) stateOf(e *files.Entry) (s state) {
 	}
 	l.digest(s[12:18], b)
 	l.digest(s[18:], binary.BigEndian.AppendUint64(append(b[:0], 't'), uint64(e.MTime)))
-	return s
-}
-
-// stateOfText returns the state of a small file whose attributes are unknown.
-func (l *Ledger) stateOfText(text string) state {
-	ref := must.Get(l.codecs[l.era].Measure(strings.NewReader(text)))
-	s := l.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.File, Content: ref}})
-	copy(s[12:], otherAttrs+"\xff\xff")
 	return s
 }
 

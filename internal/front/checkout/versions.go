@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"context"
-	"io"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
@@ -56,25 +55,6 @@ func (p *Put) versionOf(ctx context.Context, at string, n note) *files.Entry {
 		if e := &history[i].Entry; e.Kind == folder.File && p.holds(ctx, e, n) {
 			return e
 		}
-	}
-	return nil
-}
-
-// readVersion returns the bytes of that version, or nil if they are too many or not here.
-func (p *Put) readVersion(ctx context.Context, at string, n note, most int64) []byte {
-	e := p.versionOf(ctx, at, n)
-	if e == nil || e.Size() > most {
-		return nil
-	}
-	file, err := p.Folder.OpenEntry(ctx, e)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	if !file.Local {
-		return nil
-	} else if data, err := io.ReadAll(file.Body()); err == nil {
-		return data
 	}
 	return nil
 }

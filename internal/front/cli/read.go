@@ -55,6 +55,11 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 			states[it.Path] = checkout.WithOtherAttrs(it.State, uint32(mode), xattrs)
 		}
 	}
+	x.Removed = func(name string) { states[name] = checkout.GoneToken }
+	x.Untouched = func(entries []transfer.LocalEntry) bool {
+		same, err := client.Untouched(ctx, from, checkoutName(local), entries)
+		return same && err == nil
+	}
 	err := x.Run(client.GetTree(ctx, from), local, path.Base(from))
 	if len(states) > 0 {
 		e.noteGot(ctx, client, from, checkoutName(local), states)

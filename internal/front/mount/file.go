@@ -27,10 +27,10 @@ type openFile struct {
 	heir                      heir
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
-	gitLock                   bool    // it was made as one of git's locks: see git.go
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's
+	letUnitGo                 func()  // set while it holds a unit
 	// writer made the latest change. stale, if set, made one without having seen
 	// the version that it changed.
 	writer, stale *handle

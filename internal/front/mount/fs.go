@@ -55,7 +55,9 @@ func (fs *fileSystem) stop(server Conn) {
 	}
 	for f := range fs.held {
 		open[f.node.id] = f
+		f.releaseUnit()
 	}
+	fs.dropLocks(func(unitLock) bool { return true })
 	clear(fs.held)
 	for thread := range fs.retries {
 		fs.retries.end(thread)

@@ -18,10 +18,15 @@ import (
 func (n *node) held() bool { return n.file != nil && (n.file.dirty || n.file.writers > 0) }
 
 // withheld reports whether n's bytes are not to be saved or drafted as they are.
-func (n *node) withheld() bool { return n.file.savedByFolding() || n.unsavedLock() }
+func (n *node) withheld() bool { return n.file.savedByFolding() }
 
 func (t *table) hold(f *openFile) {
 	t.held[f] = struct{}{}
+	f.holdUnit()
+	t.wake()
+}
+
+func (t *table) wake() {
 	if !t.keeping {
 		t.keeping = true
 		pace.Poke(t.wakeKeeper)

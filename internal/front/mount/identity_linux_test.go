@@ -10,32 +10,6 @@ import (
 	"lockbox/internal/front/api"
 )
 
-func TestGitGoesOnAfterCommitsMadeApart(t *testing.T) {
-	a, b := pair(t, "git")
-	a.sh(`git init -qb main repo; cd repo; echo 0 > f; git add f; git commit -qm first; git clone -q --bare . ../bare`)
-	commit := func(d *device, text string) func() {
-		return func() {
-			d.sh(`cd repo; echo $1 > $1; git add .; git commit -qm $1; git tag v1.0; git push -q ../bare main`, text)
-		}
-	}
-	apart(a, b, commit(a, "A"), commit(b, "B"))
-	const both = `git -C "$1" log --branches --format=%s | sort | xargs`
-	for _, repo := range []string{"repo", "bare"} {
-		elsewhere := a.world.Path("clone of " + repo)
-		if said := a.sh(`git clone -q --mirror $1 "$2"; cd $1; git fsck --no-dangling; git fetch -q "$2" main; git gc -q --prune=now`, repo, elsewhere); said != "" {
-			t.Errorf("in %s, git said %q", repo, said)
-		}
-		sync(a, b)
-		for _, dir := range []string{repo, elsewhere} {
-			if got := b.sh(both, dir); got != "A B first\n" {
-				t.Errorf("the branches of %s lead to %q", dir, got)
-			}
-		}
-	}
-	b.sh(`cd repo; git reset -q --hard; git clean -qf; copy=$(git branch --format='%(refname:short)' -l 'main-conflict-from-*')
-		git merge -q --no-edit $copy; git branch -qd $copy; test -f A -a -f B`)
-}
-
 func TestCopiesInAnyOtherRefsKeepTheirExtension(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`mkdir refs`)

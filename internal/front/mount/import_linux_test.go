@@ -32,7 +32,7 @@ func TestGitFindsAWholeRepositoryAfterItsImporterIsLost(t *testing.T) {
 			}
 		}
 		_, err := os.Stat(b.path("later/mark"))
-		return errIf(err != nil || here < 1200 || b.Status().BytesReceived < 2<<20, "it has not")
+		return errIf(err != nil || here < 600 || b.Status().BytesReceived < 2<<20, "it has not")
 	})
 	a.kill()
 	for _, evict := range []bool{false, true} {

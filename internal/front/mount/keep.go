@@ -27,7 +27,8 @@ type keeper struct {
 func (k *keeper) keep(ctx context.Context) {
 	for tick := 0; ; tick++ {
 		k.mu.Lock()
-		k.keeping = len(k.held) > 0
+		k.dropStaleLocks()
+		k.keeping = len(k.held)+len(k.locks) > 0
 		idle := !k.keeping
 		k.mu.Unlock()
 		if idle {

@@ -59,16 +59,10 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 	b.retries[thread] = r
 	if n.kind == folder.File && !n.held() {
 		closeSource(r.found)
-		own := b.seen.ownMessage(thread, spot{parent, name})
-		if r.found = own; own == nil {
-			r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.
-		}
+		r.found, _ = parent.dir.view.Open(b.ctx, name) // The open reports any failure.
 		if b.retries[thread] = r; r.found != nil && !b.reconcile(n, spot{parent, name}, &r.found.Entry) {
-			shown := n.ino
 			b.forget(n, 0)
-			if n = b.place(parent, name, &r.found.Entry); own != nil {
-				n.ino = shown // cp refuses a file whose number is not the one that stat gave.
-			}
+			n = b.place(parent, name, &r.found.Entry)
 		}
 	}
 	b.reveal(n, out)

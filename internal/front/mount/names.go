@@ -28,6 +28,7 @@ func (nm *namer) create(in Call, name string, out *Entry, add func(*files.Folder
 		if err == nil {
 			n := nm.place(parent, name, e)
 			n.maker = by[0]
+			nm.noteLock(by[0], n.spot)
 			nm.reveal(n, out)
 		}
 		return err
@@ -92,9 +93,6 @@ func (nm *namer) Unlink(in Call, name string) error {
 	err := nm.changeIn(in, name, func(parent *node) error {
 		if n := parent.dir.children[name]; n != nil && n.dirty() {
 			unsaved = n.file
-		} else if n != nil && nm.isPackedBranch(spot{parent, name}) {
-			nm.disown(n, spot{parent, name}) // The kernel takes the inode for dead, and will look the name up again.
-			return nil
 		}
 		return nm.remove(in, parent, name, false)
 	})
@@ -142,15 +140,11 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 		}
 	}
 	nm.disown(n, spot{parent, name})
+	nm.noteUnlock(spot{parent, name})
 	return nil
 }
 
 func (nm *namer) Rename(in RenameCall, from, to string) error {
-	if lock := nm.lockToSave(in, from, to); lock != nil {
-		if err, done := nm.saveLock(in, from, to, lock); done {
-			return err
-		}
-	}
 	if err := nm.saveFirst(in.Node, func(parent *node) *node { return parent.dir.children[from] }); err != nil {
 		return err
 	}
@@ -171,11 +165,11 @@ func (nm *namer) Rename(in RenameCall, from, to string) error {
 			return syscall.EACCES
 		}
 		defer nm.own(spot{newParent, to})()
-		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.NoReplace, nm.move)
+		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.NoReplace)
 	})
 }
 
-func (nm *namer) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool, move mover) error {
+func (nm *namer) rename(by program, parent *node, from string, newParent *node, to string, noReplace bool) error {
 	n, e, err := nm.named(parent, from)
 	if errors.Is(err, syscall.ESTALE) && (e.Kind == folder.File || e.Kind == folder.Symlink) {
 		// As in remove. The kernel will move the older inode, and must then drop it.
@@ -216,7 +210,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
 	}
-	moved, err := nm.made(move(nm.folder.In(source.dir).By(by.writer()), source.name, to, opts))
+	moved, err := nm.made(nm.folder.In(source.dir).By(by.writer()).Rename(nm.ctx, source.name, to, opts))
 	if err != nil {
 		return err
 	}
@@ -245,5 +239,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		}
 	}
 	nm.touchDir(newParent)
+	nm.noteLock(by[0], at)
+	nm.noteUnlock(spot{parent, from})
 	return nil
 }

@@ -83,11 +83,6 @@ type directory struct {
 	// entered says that a program may have it, or one below it, as its working directory.
 	entered bool
 	model   string // the name of a large file that a new one may be a copy of
-	// composer is the last git to have written a message in it.
-	composer life
-	// amended is what the last save of the message named amendedAs has made. History misses one that went to a conflict copy.
-	amended   *folder.Entry
-	amendedAs string
 }
 
 // A version is as much of an Entry as says what a save replaces.

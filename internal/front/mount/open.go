@@ -54,11 +54,12 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 		}
 		now := o.now()
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
-		n.file, n.maker = &openFile{node: n, gitLock: o.isGitLock(n.spot)}, by[0]
+		n.file, n.maker = &openFile{node: n}, by[0]
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.Opened)
 		o.setDirty(n.file, true)
 		o.noteNew(n.file)
+		o.noteLock(by[0], n.spot)
 		o.reveal(n, &out.Entry)
 		return nil
 	})
@@ -89,9 +90,6 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	h := &handle{by: o.seen.programs.of(in.Pid)}
 	if err := o.checkOpen(n); err != nil {
 		return nil, err
-	}
-	if o.mendGitFile(n.spot); usesBytes(flags) && o.seen.isOthersMessage(in.Pid, n) && o.retries.begin(in.Pid) {
-		return nil, syscall.ESTALE
 	}
 	if n.linked != nil && accessFor(flags)&mayWrite != 0 {
 		if o.retries.begin(in.Pid) { // Only a second lookup tells which name is meant.

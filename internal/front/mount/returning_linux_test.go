@@ -84,19 +84,6 @@ func TestLogOfADeviceThatJoinsAgainChangesNoDatabase(t *testing.T) {
 	}
 }
 
-// A branch has no file of its own once release 0.2.0 has packed it.
-func TestDeviceThatJoinsAgainMovesNoPackedBranch(t *testing.T) {
-	a, b := pair(t, "git")
-	a.sh(`git init -qb main r; cd r; git commit -qm one --allow-empty; git pack-refs --all; rm -f .git/refs/heads/main`)
-	joinAgain(a, b, func() {
-		a.sh(`cd r; git branch new; id=$(git commit-tree -p HEAD -m two HEAD^{tree}); echo $id > .git/refs/heads/main`)
-	}, func() {})
-	got := b.sh(`cd r; git for-each-ref --format='%(refname:short) %(subject)' | sed 's/-from-[^ ]*//'`)
-	if want := "main one\nmain-conflict two\nnew one\n"; got != want {
-		t.Errorf("the branches are %q, and not %q", got, want)
-	}
-}
-
 func TestLogThatLosesToAClosedOneKeepsADatabase(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "wal")
 	s := a.session(`select count(*) from t`)

@@ -32,19 +32,6 @@ func (sv *saver) locked(f *openFile, save func(*openFile) error) error {
 
 func (sv *saver) saveLocked(f *openFile) error {
 	sv.mu.Lock()
-	lock := f.node.unsavedLock()
-	sv.mu.Unlock()
-	if lock && !f.closed { // git must hear of a full disk before it moves the branch.
-		_, _, err := f.seal()
-		return cmp.Or(sv.spoiled(f), err)
-	} else if lock {
-		return nil
-	}
-	return sv.saveAsItIs(f)
-}
-
-func (sv *saver) saveAsItIs(f *openFile) error {
-	sv.mu.Lock()
 	dirty := f.dirty
 	sv.mu.Unlock()
 	if !dirty {
@@ -135,7 +122,6 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		sv.attach(n, n.spot)
 	}
 	sv.seen.replaced(n, base)
-	n.noteMessage(by, e)
 	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
 		sv.seen.saw(h.by, n, sv.now())
 	}
@@ -190,7 +176,7 @@ func (sv *saver) reclaim(find func() *node) error {
 	f := n.file
 	sv.setDirty(f, true)
 	sv.mu.Unlock()
-	return sv.locked(f, sv.saveAsItIs)
+	return sv.locked(f, sv.saveLocked)
 }
 
 // saveLogsBefore saves what f's writer has appended to other files before its last write to f,
@@ -234,6 +220,7 @@ func (sv *saver) letGo(f *openFile) {
 	sv.tidy(f)
 	n, saved, idle := f.node, !f.dirty, !f.dirty && f.handles == 0
 	if _, was := sv.held[f]; was && saved && f.writers == 0 {
+		f.releaseUnit()
 		if delete(sv.held, f); f.masks {
 			f.masks = false
 			for _, at := range n.spots() {

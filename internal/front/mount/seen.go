@@ -102,11 +102,6 @@ func (s *seen) known(by program, keys []slot) (sighting, bool) {
 // saved before the program saw a version are not made from that, whatever it has read since.
 func (s *seen) behindInMoving(by program, n *node, e *folder.Entry, target *node) (version, bool) {
 	earlier, stale := s.behind(by, target)
-	if target != nil && !stale && n.locksRef(target) && n.size > 0 { // git makes a lock before it reads, and may write nothing.
-		if known, _ := s.known(by, target.keys()); n.mtime < known.since {
-			return known.before, true
-		}
-	}
 	switch {
 	case target == nil || e.Version == nil:
 	case e.ConflictOf != "" && e.Parent == target.parent.dir.id && path.Base(e.ConflictOf) == target.name: // Its user chooses a side, and need not read the other.
@@ -150,7 +145,7 @@ func (s *seen) behind(by program, n *node) (sighting, bool) {
 			known := by.knows(sightings)
 			isName := key.name != "" && key.name[0] != '/'
 			if !known.same(n.stored) && (n.foreign || !s.madeHereFrom(n, known.version, isName && !known.left)) {
-				return known, true
+				return known, !n.owned()
 			}
 		}
 	}

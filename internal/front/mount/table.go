@@ -26,6 +26,7 @@ type table struct {
 	dirs    map[folder.DirID]*node
 	ids     identities
 	held    map[*openFile]struct{}
+	locks   []unitLock
 	keeping bool // the keeper is awake
 	retries retries
 	root    rootRecord

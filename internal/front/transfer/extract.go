@@ -27,7 +27,12 @@ type Extraction struct {
 	Warn func(message string)
 	// Wrote, if set, is told of each item once it is in place and would outlast a power cut.
 	Wrote func(*Item)
+	// Untouched, if set, reports whether the folder has had all the files of a local unit as they are.
+	// Removed, if set, is told of each entry that is then taken from such a unit.
+	Untouched func([]LocalEntry) bool
+	Removed   func(path string)
 
+	stale    []LocalEntry // see makeWayForUnit
 	root     *os.Root
 	failures Failures
 	disk     *localname.Disk // nil until a name makes that matter
@@ -57,10 +62,11 @@ type leaf struct {
 // Run writes the tree out as target. A file goes inside a target that is a
 // directory, under fallbackName. What can be written is, whatever else fails.
 func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
-	x.root, x.failures = nil, Failures{}
+	x.root, x.stale, x.failures = nil, nil, Failures{}
 	var (
 		dirs    = map[string]*directory{}
 		made    []*directory
+		listed  = map[string]bool{} // since the first stale entry was found
 		leaves  = make(chan leaf, 64)
 		writers sync.WaitGroup
 	)
@@ -71,6 +77,9 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 		if err == nil && x.root == nil {
 			var top leaf
 			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Mode.IsDir() {
+				err = x.makeWayForUnit(top.dir, it.Unit)
+			}
+			if err == nil && it.Mode.IsDir() {
 				dirs["."], made = top.dir, append(made, top.dir)
 				it.OtherAttrs = top.dir.item != it
 				x.placed(top)
@@ -90,13 +99,20 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			x.failures.Add(fmt.Errorf("%s: its directory was not written", it.Path))
 			continue
 		}
-		switch name := x.localName(parent, own); {
+		name := x.localName(parent, own)
+		if x.stale != nil {
+			listed[path.Join(filepath.ToSlash(parent.path), name)] = true
+		}
+		switch {
 		case own == "." || own == ".." || !filepath.IsLocal(name) || filepath.Base(name) != name:
 			x.failures.Add(fmt.Errorf("%s: this system does not allow the name", it.Path))
 		case !it.Mode.IsDir():
 			leaves <- leaf{parent, name, own, it}
 		default:
 			dir, err := x.makeDirectory(leaf{parent, name, own, it})
+			if err == nil {
+				err = x.makeWayForUnit(dir, it.Unit)
+			}
 			if err != nil {
 				x.failures.Add(err)
 				continue
@@ -107,6 +123,9 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 	}
 	close(leaves)
 	writers.Wait()
+	if x.failures.Err() == nil {
+		x.removeStale(listed)
+	}
 	if x.root != nil {
 		x.finishDirectories(made)
 		_ = x.root.Close() // It was only a handle.

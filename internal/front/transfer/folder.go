@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
 )
 
@@ -95,7 +96,7 @@ func (s Source) describe(e files.Entry, name string) *Item {
 	case folder.Symlink:
 		it.Mode, it.Target = it.Mode|fs.ModeSymlink, e.Target()
 	default:
-		it.Mode |= fs.ModeDir
+		it.Mode, it.Unit = it.Mode|fs.ModeDir, s.Folder.KindOf(&e)
 	}
 	if s.State != nil {
 		it.State = s.State(&e)
@@ -215,6 +216,9 @@ func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Res
 }
 
 func (s Sink) admits(top string, item *files.Item) bool {
+	if item.Unit != nil && !s.Folder.TakesWhole(item.Path) {
+		item.Unit = nil
+	}
 	name := item.Path
 	if top != "." {
 		name = strings.TrimPrefix(name[len(top):], "/")
@@ -269,7 +273,9 @@ func (it *Item) forImport(top string, body io.Reader) files.Item {
 	}
 	switch {
 	case it.Mode.IsDir():
-		item.Kind = folder.Dir
+		if item.Kind = folder.Dir; it.Unit != unit.None {
+			item.Unit = &files.WholeUnit{Kind: it.Unit}
+		}
 	case it.Mode.Type() == fs.ModeSymlink:
 		item.Kind = folder.Symlink
 	case it.CopyOf != "":

@@ -14,6 +14,8 @@ import (
 	"iter"
 	"sync"
 	"time"
+
+	"lockbox/internal/rules/unit"
 )
 
 // smallFile is the size up to which a file is read ahead into memory.
@@ -41,8 +43,11 @@ type Item struct {
 	CopyOf string
 	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.
 	Rules bool
-	// Tied is set on a large file that rests on others, or they on it. One import must have them all.
-	Tied bool
+	// Unit is set on a directory that is a unit, and InUnit on all that is in one. The tree has all of that.
+	Unit   unit.Kind
+	InUnit bool
+	// Verify, if set on a unit, is to be called once all its items have been read. It fails if they may not fit together.
+	Verify func() error
 
 	// A file's content is in Data, unless WriteData is set. That writes the bytes
 	// of the Extents one after the other, or the whole file if they are nil.

@@ -23,7 +23,7 @@ func (s Source) Hold(ctx context.Context, top string, it *Item) (held *Item, rel
 		at = path.Join(top, it.Path)
 	}
 	file, err := s.Folder.History().Open(ctx, at, it.Version)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, inUnit := s.Folder.Use(at); errors.Is(err, fs.ErrNotExist) && !inUnit {
 		if current, gone := s.Folder.Open(ctx, at); gone == nil && current.Kind == folder.File {
 			file, err, it = current, nil, s.describe(current.Entry, it.Path)
 			it.Extents = storedExtents(ctx, file)

@@ -10,11 +10,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/ignore"
-	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/unit"
 )
 
 var errUnsupported = errors.New("only files, directories and symbolic links can be saved")
@@ -40,21 +41,36 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 			return err
 		}
 		early := map[string]bool{} // the items that have gone ahead, as rules
+		var whole *Item            // the unit that is being visited
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			if early[name] || !kind.IsDir() && tempName.MatchString(path.Base(name)) {
+			inUnit := whole != nil
+			if inUnit && whole.Unit.Use(strings.TrimPrefix(name, whole.Path+"/")).Scratch {
+				return nil
+			} else if early[name] && !inUnit || !kind.IsDir() && tempName.MatchString(path.Base(name)) {
 				return nil
 			} else if !kind.IsDir() {
-				return later(func() *Item { return scanLeaf(local, name, kind) })
+				return later(func() *Item {
+					it := scanLeaf(local, name, kind)
+					it.InUnit = inUnit && !errors.Is(it.Err, errUnsupported)
+					return it
+				})
 			} else if why := refuse(local); why != nil && name != "." {
 				return now(&Item{Path: name, Err: fmt.Errorf("%s is left out: %w", local, why)})
 			}
 			it, children := scanDir(local, name)
+			if it.InUnit = inUnit; !inUnit {
+				it.Unit = kindOf(local, children)
+			}
+			if it.Unit != unit.None {
+				whole, it.Verify = it, watchUnit(local, it.Unit)
+				defer func() { whole = nil }()
+			}
 			err := now(it)
 			// The rules go first, and nothing that they may match overtakes them.
 			if slices.ContainsFunc(children, isRules) {
 				for _, rules := range scanRules(top, path.Join(name, ignore.FileName), 0) {
-					if rules.Err != nil {
+					if rules.InUnit = whole != nil; rules.Err != nil {
 						children, rules.Err = nil, fmt.Errorf("%w, so the rest of that directory is left out", rules.Err)
 					}
 					if err == nil && (!early[rules.Path] || rules.Err != nil) {
@@ -70,7 +86,7 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 					return err
 				case isFoldedIn(local):
 				case unnamed != nil:
-					err = now(&Item{Path: name, Err: fmt.Errorf("%s: %w, so put it by itself", local, unnamed)})
+					err = now(&Item{Path: name, InUnit: whole != nil, Err: fmt.Errorf("%s: %w, so put it by itself", local, unnamed)})
 				default:
 					err = visit(local, name, child.Type())
 				}
@@ -137,9 +153,6 @@ func scanLeaf(local, name string, kind fs.FileMode) *Item {
 			if !errors.Is(it.Err, errChanged) {
 				break
 			}
-		}
-		if it.WriteData != nil {
-			it.Tied = order.RoleOf(name) != order.Plain
 		}
 	case fs.ModeSymlink:
 		it.Err = it.readLink(local)

@@ -25,6 +25,8 @@ const (
 	extentsRecord = "LOCKBOX.extents"
 	// stateRecord holds Item.State.
 	stateRecord = "LOCKBOX.state"
+	// unitRecord holds Item.Unit, as a number.
+	unitRecord = "LOCKBOX.unit"
 )
 
 const tarBlock = 512
@@ -55,6 +57,9 @@ func (it *Item) header() *tar.Header {
 	h.PAXRecords = map[string]string{}
 	if !utf8.ValidString(it.Path) || !utf8.ValidString(it.Target) {
 		h.PAXRecords["hdrcharset"] = "BINARY"
+	}
+	if it.Unit != 0 {
+		h.PAXRecords[unitRecord] = strconv.Itoa(int(it.Unit))
 	}
 	if it.State != "" {
 		h.PAXRecords[stateRecord] = it.State

@@ -16,6 +16,8 @@ import (
 	"syscall"
 
 	"lockbox/internal/rules/content"
+
+	"lockbox/internal/rules/unit"
 )
 
 // ErrBadStream reports input that is not a whole tar stream of a tree.
@@ -99,6 +101,9 @@ func inTree(name string) (string, error) {
 
 func (r *TarReader) describe(h *tar.Header) (it *Item, err error) {
 	it = &Item{Mode: fs.FileMode(h.Mode).Perm(), MTime: h.ModTime, State: h.PAXRecords[stateRecord]}
+	if kind, err := strconv.ParseUint(h.PAXRecords[unitRecord], 10, 8); err == nil {
+		it.Unit = unit.Kind(kind)
+	}
 	if it.Path, err = inTree(h.Name); err != nil {
 		return nil, err
 	}

@@ -39,7 +39,9 @@ func Check(t *Tree) error {
 	t.tally.spoil()
 	View{t: t}.settle()
 	switch {
-	case !slices.Equal(placed, t.Shown):
+	case !t.Past.Includes(t.Kept):
+		return errors.New("a unit keeps a version that is not past")
+	case !slices.Equal(placed.Minus(t.Kept).Union(t.Parked()), t.Shown):
 		return errors.New("the heads of files and directories are not the shown versions")
 	case counted != t.tally.counts || slices.ContainsFunc(t.contestedNames(), func(path string) bool { return !slices.Contains(contested, path) }):
 		return fmt.Errorf("the tally is %v of %q, and should be %v of %q", counted, contested, t.tally.counts, t.contestedNames())

@@ -103,6 +103,9 @@ func (t *placing) needsRevival(d *dir) bool {
 	if d.exists() || d.ghost == nil {
 		return false
 	}
+	if u, _ := t.locate(d.id, ""); u != nil && u.ended { // It would come back in another device's state.
+		return false
+	}
 	b := t.brokenChild(d)
 	return b != nil && b.visible() || d.visible()
 }
@@ -153,7 +156,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 		if v != nil && !t.Waiting.Has(dot) {
 			drafts = append(drafts, t.strikeCarriers(v)...)
 		}
-		if v == nil || !t.Shown.Has(dot) {
+		if v == nil || !t.Shown.Has(dot) || v.IsNote() {
 			continue
 		} else if again := t.followRename(v); again != nil {
 			drafts = append(drafts, again...)
@@ -283,6 +286,7 @@ func (t *placing) Prune(pause func()) {
 	}
 	unused := func(d *dir) bool {
 		return d != nil && d != t.root && t.dirs[d.id] == d && len(d.heads)+len(d.subs)+len(d.gone) == 0 && t.brokenChild(d) == nil &&
+			(d.unit == nil || len(d.unit.parked) == 0) &&
 			!t.hasRows(key(historyRows, d.id[:])) && !t.hasRows(key(nameRows, d.id[:])) && !t.hasRows(key(pastDirRows, d.id[:]))
 	}
 	for _, d := range t.dirs {
@@ -290,6 +294,7 @@ func (t *placing) Prune(pause func()) {
 			parent := d.parent
 			t.detach(d)
 			delete(t.dirs, d.id)
+			t.dropUnit(d)
 			t.rows.Delete(key(dirRows, d.id[:]))
 			d = parent
 		}

@@ -40,7 +40,7 @@ func (t *records) slot(g group, name string) (s slot) {
 			versions = versions[n:]
 		}
 	}
-	if len(parts) == 1 {
+	if parts = dropLooks(parts); len(parts) == 1 {
 		s.files = []file{{parts: parts, name: name}}
 	} else {
 		s.files = gather(parts, name)
@@ -102,10 +102,11 @@ func (t *naming) named(g group, name string) []file {
 		if taken == nil {
 			taken, tried = map[string]bool{}, map[string]int{}
 		}
-		first := t.copyName(g, f.parts[0].bodies[0], name, 1)
+		stand, plain := f.parts[0].bodies[0].stand(), t.needsPlainNames(g)
+		first := t.copyName(stand, name, 1, plain)
 		for f.name = first; f.name == name || taken[f.name] || t.reserves(g, f.name); {
 			tried[first]++
-			f.name = t.copyName(g, f.parts[0].bodies[0], name, 1+tried[first])
+			f.name = t.copyName(stand, name, 1+tried[first], plain)
 		}
 		taken[f.name] = true
 	}

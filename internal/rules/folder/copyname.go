@@ -14,43 +14,33 @@ import (
 
 const (
 	copyMarker = " (conflict from "
-	// refMarker takes its place among git's refs. git stops at a ref whose name has
-	// a space, and takes one without for a branch or tag, whose commits it keeps.
-	refMarker   = "-conflict-from-"
+	// plainMarker takes its place where a unit's program reads every name, and may stop at a space.
+	plainMarker = "-conflict-from-"
 	maxCopyExt  = 32
 	maxCopyFrom = 40
 )
 
 // LooksLikeCopy reports whether a conflict copy could have a name.
 func LooksLikeCopy(name string) bool {
-	return strings.Contains(name, copyMarker) || strings.Contains(name, refMarker)
+	return strings.Contains(name, copyMarker) || strings.Contains(name, plainMarker)
 }
 
-// holdsRefs reports whether g is, or is under, a directory where git takes each file
-// for a ref.
-func (t *naming) holdsRefs(g group) bool {
-	for d := g[0]; d.parent != nil; d = d.parent {
-		if d.name != "refs" && d.name != "logs" && d.name != "worktrees" {
-			continue
-		}
-		if repo := t.group(d.parent); repo.sub("objects") != nil && repo.sub("refs") != nil {
-			return true
-		}
-	}
-	return false
+// needsPlainNames reports whether a unit's program owns all that is in g.
+func (t *naming) needsPlainNames(g group) bool {
+	_, use := t.locate(g[0].id, plainMarker)
+	return use.Owned
 }
 
 // copyName gives "notes (conflict from laptop 3fa2c1d0).txt". The tag does not
 // depend on which other copies exist.
-func (t *naming) copyName(g group, v *Version, name string, attempt int) string {
-	stand := v.stand()
+func (t *naming) copyName(stand Stand, name string, attempt int, plain bool) string {
 	sum := sha256.Sum256([]byte(stand.Tag + name))
 	label := fmt.Sprintf("%s %x", t.label(stand.Author), sum[:4])
 	if attempt > 1 {
 		label += fmt.Sprint(" ", attempt)
 	}
-	if t.holdsRefs(g) {
-		label = refMarker + strings.Map(refRune, label)
+	if plain {
+		label = plainMarker + strings.Map(plainRune, label)
 		return clip(name, MaxName-len(label)) + label
 	}
 	stem, ext := name, ""
@@ -61,7 +51,7 @@ func (t *naming) copyName(g group, v *Version, name string, attempt int) string 
 	return clip(stem, MaxName-len(label)-len(ext)) + label + ext
 }
 
-func refRune(r rune) rune {
+func plainRune(r rune) rune {
 	if unicode.IsLetter(r) || unicode.IsDigit(r) {
 		return r
 	}
@@ -99,15 +89,15 @@ func (t *naming) originals(g group, name string) (out []string) {
 		return nil
 	}
 	marker := copyMarker
-	if t.holdsRefs(g) {
-		marker = refMarker
+	if t.needsPlainNames(g) {
+		marker = plainMarker
 	}
 	for at := 0; ; at++ {
 		i := strings.Index(name[at:], marker)
 		if i < 0 {
 			break
 		}
-		if at += i; marker == refMarker {
+		if at += i; marker == plainMarker {
 			out = append(out, name[:at])
 		} else if _, ext, ok := strings.Cut(name[at:], ")"); ok {
 			out = append(out, name[:at]+ext)

@@ -113,7 +113,7 @@ func (t *Tree) Settle() (work int) { return t.clearBacklog() + t.stepRecount() }
 
 func (t *Tree) clearBacklog() (work int) {
 	for _, late := range t.backlog.objects {
-		entering := slices.DeleteFunc(late.entering, func(v *Version) bool { return !t.Shown.Has(v.Dot) })
+		entering := slices.DeleteFunc(late.entering, func(v *Version) bool { return !t.inView(v.Dot) })
 		if work += len(entering); late.dir {
 			work += len(t.dir(late.id).heads)
 			t.changeDir(t.dir(late.id), entering)
@@ -136,5 +136,6 @@ func (t *Tree) clearBacklog() (work int) {
 		t.tally.spoil()
 	}
 	t.backlog, t.lingering, t.miscounted = backlog{}, map[causal.Dot]bool{}, false
+	t.settleUnits()
 	return work
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/hex"
 	"slices"
+
+	"lockbox/internal/rules/unit"
 )
 
 // A dir is everything that names one DirID. Following parent from any dir
@@ -17,6 +19,7 @@ type dir struct {
 	ghost   *Meta
 	names   int // that lead to files or links
 	unsaved bool
+	unit    *unitDir // nil for most
 
 	parent *dir // nil for the root and for a hidden orphan
 	name   string
@@ -90,6 +93,9 @@ func (t *Tree) changeDir(d *dir, entering heads) Link {
 	}
 	t.touch(d)
 	t.reseat(d)
+	if d.unit != nil || len(entering) > 0 && unit.Named(entering[0].Name) != unit.None {
+		t.units.changed = append(t.units.changed, d)
+	}
 	return was.link()
 }
 
@@ -113,6 +119,9 @@ func (t *placing) haunt(v *Version) {
 // wanted returns where d's versions put it.
 func (t *placing) wanted(d *dir) (parent *dir, name string) {
 	switch m, _ := d.own(); {
+	case d.unit != nil && d.unit.hidden:
+	case d.unit != nil && d.unit.alias != "":
+		return t.dir(m.Parent), d.unit.alias
 	case m.Name != "":
 		return t.dir(m.Parent), m.Name
 	case t.orphans:
@@ -195,6 +204,9 @@ func (t *placing) relist(d *dir) {
 		t.unshelve(d)
 		t.shelve(d)
 	}
+	if d.unit != nil && d.unit.hidden && !d.unit.unfinished && !d.visible() {
+		t.units.unarranged = true
+	}
 }
 
 func (t *placing) shelve(d *dir) {
@@ -207,8 +219,10 @@ func (t *placing) shelve(d *dir) {
 		d.listed = true
 		if addDir(&d.parent.subs, d) == 2 {
 			t.twins++
+			t.units.unarranged = true
 		}
 	})
+	t.noteSubdir(d)
 }
 
 func (t *placing) unshelve(d *dir) {
@@ -222,6 +236,7 @@ func (t *placing) unshelve(d *dir) {
 			t.twins--
 		}
 	})
+	t.noteSubdir(d)
 }
 
 // addDir and removeDir return how many directories have d's name afterwards.

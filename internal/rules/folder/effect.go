@@ -66,6 +66,7 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	t.noteOldNames(v)
 	var victims []removed
+	e := effect{cause: v}
 	taken := map[causal.Dot]bool{}
 	take := func(old, by *Version) {
 		if !taken[old.Dot] {
@@ -74,6 +75,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	}
 	for work := []*Version{v}; len(work) > 0 && !v.GivesUp; work = work[1:] {
 		by := work[0]
+		t.skipped(by, &e.skipped)
 		if by.isEcho() {
 			t.noteEcho(by)
 		}
@@ -81,6 +83,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			old := t.victim(ref, by)
 			if old != nil {
 				t.unnamed.Remove(ref.Dot)
+			}
+			if old != nil && t.Kept.Has(ref.Dot) {
+				e.kept = append(e.kept, old)
 			}
 			t.noteReplaced(ref, old, by)
 			switch removal := by.removal(ref, old); {
@@ -127,7 +132,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 		}
 		v = nil
 	}
-	t.exchange(v, victims)
+	t.pass(e, v, victims)
 }
 
 // maxReplacers bounds what a version remembers of those that have replaced it.
@@ -168,7 +173,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 		}
 		at, made := t.change(o, entering)
 		for _, old := range leaving[o] {
-			if !made {
+			if !made || at == (Link{}) && old.InUnit() && old.Role == Edit { // It may have been parked.
 				at = old.link()
 			}
 			if t.Backlog() > 0 {
@@ -213,7 +218,10 @@ func (t *Tree) change(o object, entering []*Version) (was Link, made bool) {
 
 // standing returns the heads that are still shown, and those that are entering.
 func (t *Tree) standing(before, entering heads) heads {
-	after := append(slices.DeleteFunc(slices.Clone(before), func(h *Version) bool { return !t.Shown.Has(h.Dot) }), entering...)
+	after := slices.DeleteFunc(slices.Clone(before), func(h *Version) bool {
+		return !t.inView(h.Dot) || len(entering) == 1 && entering[0].Dot == h.Dot // One that was parked may have come again.
+	})
+	after = append(after, entering...)
 	t.noteChores(after)
 	return after
 }
@@ -257,6 +265,7 @@ func (t *Tree) changeName(l Link, without, with []claim) (after []claim) {
 	t.changing(d, l.Name, func() { t.putClaims(k, after) })
 	if delta := min(countFiles(after), 1) - min(countFiles(before), 1); delta != 0 {
 		d.names += delta
+		t.noteEntry(d, l.Name, false)
 		t.touch(d)
 		t.relist(d)
 	}
@@ -287,7 +296,7 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	} else if o != nil && by.Deleted {
 		by.Deleted = !t.succeeded(v, at)
 	}
-	if v.Kind == Stub || v.Kind == Cuts || at == (Link{}) || o != nil && t.leaveToTwin(v) {
+	if v.Kind == Stub || v.Kind == Cuts || at == (Link{}) || o != nil && !t.Kept.Has(v.Dot) && t.leaveToTwin(v) {
 		t.makeStub(v)
 		return
 	}
@@ -334,7 +343,8 @@ func (t *records) Outdated(v *Version) bool {
 }
 
 // Drop removes a version that has been replaced, to make way for another at its dot.
-func (t *records) Drop(v *Version) {
+func (t *Tree) Drop(v *Version) {
+	t.releaseAny(v)
 	t.Expire(v)
 	t.Stubs.Remove(v.Dot)
 	t.Strikes.Remove(v.Dot)

@@ -19,6 +19,9 @@ type records struct {
 	// of a file that has none.
 	Files causal.Set
 
+	// Kept has the past versions that a unit's view still has. They must not expire.
+	Kept causal.Set
+
 	// Waivers has the strikes that are waivers, until the owner removes them.
 	Waivers causal.Set
 
@@ -49,6 +52,7 @@ type naming struct {
 	dirs  map[DirID]*dir
 	root  *dir
 	twins int // names that two directories have in one parent
+	units units
 
 	lastLinked foundLinks
 

@@ -61,6 +61,7 @@ func samePath(a, b *Entry) bool { return a.Path == b.Path }
 func (w View) EachConflictCopy(emit func(Entry)) {
 	t := w.t
 	w.settle()
+	t.eachUnitCopy(emit)
 	for k := range t.rows.Scan(string(contestedRows), "") {
 		w.pause()
 		d, name := t.dirs[DirID([]byte(k[1:]))], k[1+len(DirID{}):]

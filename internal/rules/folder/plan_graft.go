@@ -9,7 +9,7 @@ import (
 // DirPath returns where a directory is or last was, and whether it is in the view.
 // known is false if the Tree has no place for it.
 func (t *naming) DirPath(id DirID) (path string, shown, known bool) {
-	d := t.dirs[id]
+	d := t.dirs[t.forwarded(id)]
 	if d == nil {
 		return "", false, false
 	}

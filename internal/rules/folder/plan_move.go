@@ -15,8 +15,6 @@ type RenameOptions struct {
 	Base *Entry
 	// To, if set, is the directory that the target's path starts from.
 	To *DirID
-	// Rank, if set, is called once a file has been drafted at the target. It may refuse: see StandBy.
-	Rank func(*Plan) error
 }
 
 // Rename moves a file, link or directory, by the rules of rename(2).
@@ -52,10 +50,7 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 		return syscall.EISDIR
 	}
 	defer p.keepRest()
-	if err := p.renameFile(&src, &dst, opts.Base); err != nil || opts.Rank == nil || p.Subject < 0 {
-		return err
-	}
-	return opts.Rank(p)
+	return p.renameFile(&src, &dst, opts.Base)
 }
 
 func (p *Plan) renameFile(src, dst *node, base *Entry) error {

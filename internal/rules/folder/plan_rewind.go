@@ -112,7 +112,7 @@ type rewinding struct {
 // rewind gives the directory at path the entries of some past ones. now is nil if the drafts make
 // it, and new entries go into home. It reports whether anything stays that was not there.
 func (r *rewinding) rewind(path string, now group, home DirID, was []Meta) (stays bool) {
-	was = slices.DeleteFunc(was, func(m Meta) bool { return r.entered[m.Dir] })
+	was = slices.DeleteFunc(r.t.oneUnit(was), func(m Meta) bool { return r.entered[m.Dir] })
 	unknown := map[string]bool{}
 	for _, m := range was {
 		r.entered[m.Dir] = true
@@ -227,7 +227,7 @@ func (r *rewinding) putFile(path string, now slot, at Link, was []side) {
 func (r *rewinding) putDir(path string, g group, at Link, was Meta) DirID {
 	attrs := Attrs{Mode: &was.Mode, Xattrs: orEmpty(was.Xattrs())}
 	m, victims := Meta{Kind: Dir, MTime: was.MTime, Parent: at.Parent, Name: at.Name}, []*Version(nil)
-	if ever := g.everSub(at.Name); ever != nil {
+	if ever := g.everSub(at.Name).lastUnmerged(); ever != nil {
 		d := ever.home()
 		if m, victims = d.meta(), d.heads; d.exists() && attrs.Describe(&m) {
 			return d.id

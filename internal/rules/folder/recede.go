@@ -9,6 +9,8 @@ import (
 // Recede makes a shown version, or one that is hidden and not dead, wait again. If that
 // leaves its file no edit, the file's moves and touches go with it, and it returns those.
 func (t *Tree) Recede(v *Version) (tweaks []causal.Dot) {
+	defer t.settleUnits()
+	t.releaseAny(v)
 	switch {
 	case t.Shown.Has(v.Dot):
 		going := []*Version{v}

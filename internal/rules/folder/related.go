@@ -8,24 +8,27 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/unit"
 )
 
-// Repositories returns the tops of all the git repositories that a directory is in or is. One may be
-// moved into another or out of it, and its changes must keep their order across that.
+// Repositories returns all the units that a directory is in or is, and the tops of the working trees that
+// such units describe. One may be moved into another or out of it, and its changes must keep their order.
 func (t *naming) Repositories(id DirID) (tops []DirID) {
-	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
-		if d.subs[".git"] != nil || d.subs["objects"] != nil && d.subs["refs"] != nil {
+	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth && t.HasUnits(); d, depth = d.parent, depth+1 {
+		if d.unit.active() || slices.ContainsFunc(unit.Trackers(), func(name string) bool { return d.subs[name] != nil }) {
 			tops = append(tops, d.id)
 		}
 	}
 	return tops
 }
 
-// UnderGit reports whether a directory is in a git repository or in a linked worktree, whose .git is a file.
-func (t *Tree) UnderGit(id DirID) bool {
+// InRepository reports whether a directory has Repositories, or is in a working tree whose unit is elsewhere.
+func (t *Tree) InRepository(id DirID) bool {
 	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
-		if countFiles(t.claims(key(nameRows, d.id[:], ".git"))) > 0 {
-			return true
+		for _, name := range unit.Trackers() {
+			if countFiles(t.claims(key(nameRows, d.id[:], name))) > 0 {
+				return true
+			}
 		}
 	}
 	return t.Repositories(id) != nil

@@ -16,6 +16,7 @@ const (
 	nameRows      = 'n' // directory id, name: the shown versions of the files there
 	contestedRows = 'k' // directory id, name: nothing, if the name has conflict copies, and seldom otherwise
 	dirRows       = 'd' // directory id: see dir.encode
+	unitRows      = 'S' // directory id: see unitDir.encode
 	historyRows   = 'h' // directory id, name, 0, dot: the Keepsake of a past version
 	pastRows      = 'p' // file id, dot: nothing
 	pastDirRows   = 'q' // directory id, dot: nothing
@@ -137,6 +138,9 @@ func (t *Tree) Save(b []byte) []byte {
 	for _, d := range t.unsaved {
 		if d.unsaved = false; t.dirs[d.id] == d {
 			t.rows.Put(key(dirRows, d.id[:]), d.encode())
+			if d.unit != nil {
+				t.rows.Put(key(unitRows, d.id[:]), d.unit.encode(t.Kept))
+			}
 		}
 	}
 	t.saveUnsplit()
@@ -164,6 +168,7 @@ func (t *Tree) Load(r *compact.Reader) {
 	r.Flags(&t.orphans, &stale)
 	t.tally.paused = true
 	t.loadDirs()
+	t.loadUnits()
 	t.loadReturns()
 	t.loadUnsplit()
 	t.hasInodes = t.hasRows(string(inodeRows))

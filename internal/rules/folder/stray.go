@@ -17,8 +17,6 @@ type Stray struct {
 	MayBeGivenUp bool
 	// in is the directory that had it.
 	in *strayDir
-	// mate is the version that gave its mate's bytes, if it had one: see mateOf.
-	mate *Version
 }
 
 // A strayDir is a directory of another tenure's folder. The root's is nil.
@@ -36,7 +34,7 @@ func (t *naming) Strays() (strays []Stray) {
 		for _, name := range t.fileNames(g) {
 			for _, f := range t.slot(g, name).files {
 				f.copy = false
-				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], false, in, t.bodyOfMate(g, name)})
+				strays = append(strays, Stray{f.entry(path), f.parts[0].bodies[0], false, in})
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -176,9 +174,6 @@ func (p *Plan) Beside(s Stray, held func(*Version) bool) error {
 		return err
 	}
 	at, rank := Link{n.in.home().id, n.name}, n.slot.underrank(nil, 0)
-	if !n.isFile() && p.t.overrides(&s, &n) {
-		rank = asideRank
-	}
 	id := sha256.Sum256(slices.Concat(m.Extra.Origin.ID[:], []byte(s.Path)))
 	m.File = FileID(id[:])
 	m.setName(at)

@@ -38,9 +38,9 @@ type openName struct {
 // crowded is the size of a row of claims from which a batch puts off counting it.
 const crowded = 128
 
-// Batch runs changes that do not read the view. Counting a name costs in step with
+// countOnce runs changes that do not read the view. Counting a name costs in step with
 // the versions that claim it, so one that has many is counted once, at the end.
-func (t *naming) Batch(changes func()) {
+func (t *naming) countOnce(changes func()) {
 	outer := t.tally.batching
 	t.tally.batching = true
 	changes()
@@ -58,7 +58,9 @@ func (t *naming) countOpen() {
 
 // Count returns the number of files and links, and how many are conflict copies.
 // They may be out until the Tree is Settled.
-func (t *naming) Count() (files, copies int) { return max(t.tally.files, 0), max(t.tally.copies, 0) }
+func (t *naming) Count() (files, copies int) {
+	return max(t.tally.files, 0), max(t.tally.copies, 0) + t.units.copies
+}
 
 func (t *naming) countTree(g group, sign int) {
 	for name, some := range t.byName(g) {

@@ -145,7 +145,7 @@ func (t *Tree) Remove(v *Version, by Removal) {
 		if named, ok := t.takeExpected(v.Ref()); ok {
 			by = named
 		}
-		t.exchange(nil, []removed{{v, by}})
+		t.pass(effect{}, nil, []removed{{v, by}})
 	}
 }
 
@@ -166,7 +166,7 @@ func (t *Tree) Withdraw(v *Version) {
 // Expire leaves only the header of a past version. The moves and touches of an edit go
 // with it, or they would keep its content at no cost.
 func (t *records) Expire(v *Version) {
-	if !t.Past.Remove(v.Dot) {
+	if t.Kept.Has(v.Dot) || !t.Past.Remove(v.Dot) {
 		return
 	}
 	t.rows.Delete(historyKey(v))

@@ -22,6 +22,9 @@ type undeletion struct {
 
 // undelete reports whether anything at or under top was there to bring back. It pauses for a Job.
 func (p *Plan) undelete(top group) bool {
+	if top = top.lastUnmerged(); top == nil {
+		return false
+	}
 	u := undeletion{Plan: p, top: slices.Clone(top), whole: top[0].parent != nil && !top.home().exists()}
 	u.gather(u.top)
 	var known bool
@@ -116,7 +119,7 @@ func (u *undeletion) gather(g group) {
 		}
 	}
 	for name := range u.subdirs(g, true) {
-		if sub := g.everSub(name); sub != nil && !u.blocked(g, name) {
+		for _, sub := range u.subdirsAt(g, name) {
 			u.gather(sub)
 		}
 	}
@@ -126,6 +129,13 @@ func (u *undeletion) gather(g group) {
 func (u *undeletion) isOpen(g group, v *Version) bool {
 	d, n := u.t.dirs[v.Dir], u.t.child(g, v.at.Name)
 	return d != nil && !d.exists() && d.name == v.at.Name && slices.Contains(g, d.parent) && !n.found()
+}
+
+func (u *undeletion) subdirsAt(g group, name string) []group {
+	if u.blocked(g, name) {
+		return nil
+	}
+	return g.everSub(name).unmerged()
 }
 
 // blocked reports whether a file has taken the name of a deleted directory. One that has just
@@ -183,7 +193,7 @@ func (u *undeletion) revive(g group) {
 		}
 	}
 	for name := range u.subdirs(g, true) {
-		if sub := g.everSub(name); sub != nil && !u.blocked(g, name) {
+		for _, sub := range u.subdirsAt(g, name) {
 			if !sub.home().exists() {
 				u.reviveDirs(sub)
 			}

@@ -153,7 +153,7 @@ func (u *undo) survey() (dirs, files []object) {
 			u.until = max(u.until, v.by.Time)
 		}
 		switch shown, o := t.Shown.Has(v.Dot), v.object(); {
-		case v.Kind == Cuts || v.Kind == Stub:
+		case v.Kind == Cuts || v.Kind == Stub || u.sparesUnit(v):
 		case !met[o] && (shown && u.itWrote(v) || !shown && u.itRemoved(v)):
 			if met[o] = true; o.dir {
 				dirs = append(dirs, o)
@@ -184,6 +184,9 @@ func (u *undo) itWrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect
 
 // wrote and removed also cover the past changes that earlier undos were meant for.
 func (u *undo) wrote(v *Version) bool {
+	if v.foundsCopy() {
+		return false
+	}
 	o := v.asOrigin()
 	return u.itWrote(v) || !u.t.isShown(v) && u.wasUndone(o.Author, o.Time)
 }

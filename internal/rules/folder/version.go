@@ -187,7 +187,7 @@ func (v *Version) removal(ref causal.Ref, old *Version) Removal {
 	}
 	by := Removal{
 		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order, intent: v.Intent,
-		Deleted: v.Strike || v.Kind == Deleted || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
+		Deleted: v.Strike || v.Kind == Deleted && !v.endsUnit() || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
 	}
 	if v.Repeats != nil && !by.echo {
 		all := v.Repeated()
@@ -284,11 +284,12 @@ type Draft struct {
 	GivesUp bool
 	// Firm says that it repeats a firm version, and so takes effect even without its content.
 	Firm bool
-	// InOrder is set on a draft of a bulk change that has its place in the order of changes, as
-	// a program's save does. Its Needs may have been chosen before it was planned.
-	InOrder bool
-	// Unlisted is set on a file of a bulk change that must not be listed before it can be read.
-	Unlisted bool
+	// Follows lists the changes to a unit that must take effect before it, whoever has made them.
+	Follows []causal.Dot
+	// Added is set by Stamp on a draft that it was not given.
+	Added bool
+	// stamped is set on the drafts that make a whole unit, which Stamp leaves alone.
+	stamped bool
 	// Unordered is set on a strike that has no place in the order of changes.
 	Unordered bool
 	// New is for the replica, which sets it on a user's new file, link or directory.

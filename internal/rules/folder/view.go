@@ -64,6 +64,10 @@ func (g group) entry(path string) Entry {
 	}
 	e.Meta = d.meta()
 	e.Dir = g[0].id
+	if d.unit != nil && d.unit.alias != "" {
+		own, _ := d.own()
+		e.ConflictOf = strings.TrimSuffix(path, d.name) + own.Name
+	}
 	return e
 }
 
@@ -86,7 +90,7 @@ type View struct {
 
 // At returns the view from a directory, wherever that has moved, and even if it
 // has been deleted.
-func (t *Tree) At(dir DirID) View { return View{t: t, dir: dir} }
+func (t *Tree) At(dir DirID) View { return View{t: t, dir: t.forwarded(dir)} }
 
 // At returns the view of the same tree from another directory.
 func (w View) At(dir DirID) View { return w.t.At(dir) }

@@ -95,12 +95,3 @@ func beside(name string, others ...string) (paths []string) {
 	}
 	return paths
 }
-
-// GitDir returns the outermost .git directory that a path is inside.
-func GitDir(name string) (string, bool) {
-	i := strings.Index("/"+name, "/.git/")
-	if i < 0 {
-		return "", false
-	}
-	return name[:i+len(".git")], true
-}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/git-pkgs/gitignore"
 	"golang.org/x/text/unicode/norm"
+	"lockbox/internal/rules/unit"
 )
 
 // FileName is the name of a file that says what to ignore in and below its directory.
@@ -47,7 +48,7 @@ func Compile(levels []Level) (r Rules) {
 	forGit := slices.Clone(levels)
 	for i, l := range levels {
 		r.unread, r.awaited, r.via = r.unread || l.Unread, r.awaited || l.Awaited, append(r.via, l.Via...)
-		if _, inside := GitDir(l.Dir + "/"); !inside {
+		if _, inside := unit.Enclosing(l.Dir + "/"); !inside {
 			forGit[i].Texts = nil
 			for _, text := range l.Texts {
 				forGit[i].Texts = append(forGit[i].Texts, bytes.Join(gitPattern.FindAll(text, -1), []byte("\n")))
@@ -108,7 +109,7 @@ func (r Rules) Match(name string, isDir bool) bool {
 		}
 	}
 	name = norm.NFC.String(name) // An accent may be typed one way, and be in a name the other.
-	if dir, inside := GitDir(name); inside {
+	if dir, inside := unit.Enclosing(name); inside {
 		return matches(r.matchers, dir, true) || matches(r.inGit, name, isDir)
 	}
 	return matches(r.matchers, name, isDir)

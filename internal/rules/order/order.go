@@ -3,7 +3,7 @@
 // programs such as git find only states that once existed. Package firm
 // enforces that. This one does no I/O, and reads no clock.
 //
-// Changes belong together if one program made them, if they are in one git repository, or
+// Changes belong together if one program made them, if they are in one repository, or
 // if one's name extends the other's, as mail.idx does mail. A deletion also belongs with the
 // earlier changes in its directory.
 package order
@@ -38,15 +38,15 @@ type Place struct {
 // Change is what a version does, as far as order goes.
 type Change struct {
 	Program Program
-	// Repos has the tops of the git repositories that it is in.
+	// Repos has the tops of the repositories that it is in.
 	Repos []Dir
 	// Places has the names that it gives, changes or takes away.
 	Places []Place
 	// After has the directories whose earlier changes it follows: those that it deletes from,
 	// deletes or dates.
 	After []Dir
-	// Bulk marks a part of one large change, such as an import, that rests on no other part:
-	// see RoleOf. Only deletions are then ordered, against its directories.
+	// Bulk marks a part of one large change, such as an import, that rests on no other part.
+	// Only deletions are then ordered, against its directories.
 	Bulk bool
 }
 

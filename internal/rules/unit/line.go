@@ -1,6 +1,9 @@
 package unit
 
-import "slices"
+import (
+	"crypto/sha256"
+	"slices"
+)
 
 // A Line names a state of a unit by the changes that have led to it. States are never merged, so
 // each has one line, on which the changes are numbered from 1. The empty Line is the state in which
@@ -11,18 +14,24 @@ type Line []Run
 
 // A Run is some changes that one process has made to one directory.
 type Run struct {
-	// Device is the start of the author's id. Tag is random, so a restored disk repeats none.
-	// To keep a Line short its older runs lose their tags, and then their devices. Zero stands for any.
-	Device [4]byte
+	// Writer stands for the device and the directory. Tag is random, so a restored disk repeats none.
+	// To keep a Line short its older runs lose their tags, and then their writers. Zero stands for any.
+	Writer [4]byte
 	Tag    [6]byte
 	Last   uint64
 }
 
 const (
-	// tagsKept is how many of a device's runs a Line tells apart.
+	// tagsKept is how many of a writer's runs a Line tells apart.
 	tagsKept = 2
-	maxRuns  = 48
+	maxRuns  = 24
 )
+
+// Writer returns what stands for a device in one directory. It may work on another line in a conflict copy.
+func Writer(device [32]byte, dir [16]byte) [4]byte {
+	sum := sha256.Sum256(append(device[:], dir[:]...))
+	return [4]byte(sum[:])
+}
 
 // End returns the run of the latest change, which is zero if there is none.
 func (l Line) End() Run {
@@ -32,21 +41,30 @@ func (l Line) End() Run {
 	return l[len(l)-1]
 }
 
-// Includes reports whether l is the state earlier, or has come from it.
+// Includes reports whether l is the state earlier of the same directory, or has come from it.
 func (l Line) Includes(earlier Line) bool {
 	end := earlier.End()
 	return len(earlier) == 0 || slices.ContainsFunc(l, func(r Run) bool {
 		return r.Last >= end.Last &&
-			(r.Device == end.Device || r.Device == [4]byte{}) &&
+			(r.Writer == end.Writer || r.Writer == [4]byte{}) &&
 			(r.Tag == end.Tag || r.Tag == [6]byte{})
 	})
 }
 
+// Proves is Includes for a state of any directory. It takes nothing for granted about runs that have
+// lost their writers.
+func (l Line) Proves(earlier Line) bool {
+	if len(l) > 0 && l[0].Writer == [4]byte{} {
+		l = l[1:]
+	}
+	return l.Includes(earlier)
+}
+
 // Next returns the state after one more change.
-func (l Line) Next(device [4]byte, tag [6]byte) Line {
-	next, own := Line{{device, tag, l.End().Last + 1}}, 1
+func (l Line) Next(writer [4]byte, tag [6]byte) Line {
+	next, own := Line{{writer, tag, l.End().Last + 1}}, 1
 	for _, r := range slices.Backward(l) {
-		if r.Device == device {
+		if r.Writer == writer {
 			if r.Tag == tag || own > tagsKept {
 				continue
 			}

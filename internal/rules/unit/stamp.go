@@ -34,13 +34,15 @@ const (
 	Look
 	// End deletes some of a directory whose state lives on in a copy.
 	End
+	// Spare deletes some of a directory that, in that state, has the same files as another of its name.
+	Spare
 )
 
 // Encode returns the bytes that docs/formats/meta.md describes.
 func (s *Stamp) Encode() string {
 	b := append(append(make([]byte, 0, 64), s.Unit[:]...), byte(s.Role))
 	b = compact.AppendList(b, s.Line, func(b []byte, r Run) []byte {
-		return binary.AppendUvarint(append(append(b, r.Device[:]...), r.Tag[:]...), r.Last)
+		return binary.AppendUvarint(append(append(b, r.Writer[:]...), r.Tag[:]...), r.Last)
 	})
 	if s.Family != [8]byte{} {
 		b = binary.AppendUvarint(binary.AppendUvarint(append(b, s.Family[:]...), s.Copies), s.Size)
@@ -55,7 +57,7 @@ func ParseStamp(text string) (s Stamp, ok bool) {
 	}
 	r := compact.NewReader([]byte(text))
 	s.Unit = [16]byte(r.Fixed(16))
-	s.Role = Role(r.UpTo(uint64(End)))
+	s.Role = Role(r.UpTo(uint64(Spare)))
 	s.Line = compact.ReadList(r, func(r *compact.Reader) Run {
 		return Run{[4]byte(r.Fixed(4)), [6]byte(r.Fixed(6)), r.UpTo(math.MaxInt64)}
 	})
@@ -88,11 +90,15 @@ const (
 // program is at work in the unit, and that the version is not that program's.
 func Judge(s *Stamp, shown Line, held bool) Verdict {
 	switch {
-	case shown.Includes(s.Line) && (s.Role != Look || !held):
+	case s.Role == Spare && !s.Line.Includes(shown):
+		return Fork
+	case s.Role == Spare && held:
+		return Wait
+	case s.Role == Spare, shown.Includes(s.Line) && (s.Role != Look || !held):
 		return Show
 	case !shown.Includes(s.Line) && !s.Line.Includes(shown):
 		return Fork
-	case held || s.Role != Change:
+	case held || s.Role == Part:
 		return Wait
 	}
 	return Show

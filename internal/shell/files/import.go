@@ -13,10 +13,8 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/pool"
 	"lockbox/internal/replica"
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/order"
 )
 
 // An Item is one file, link or directory of an import.
@@ -35,9 +33,11 @@ type Item struct {
 	Alone bool
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.
 	Done func()
+	// Unit may be set on a directory, if the folder TakesWhole its path.
+	Unit *WholeUnit
 
 	sealed *sealed // a Spool's, in place of a Body
-	role   order.Role
+	unit   *unitImport
 }
 
 // An import holds at most importDepth batches, each under batchBytes+smallFile.
@@ -52,8 +52,8 @@ const (
 // each seldom fills its depth.
 var bodyBuffers pool.Pool[bytes.Buffer]
 
-// Import saves items in order, making parents, and merging with directories that exist. Those
-// that rest on others go last: see order.RoleOf. Rules apply only to the items after them: see
+// Import saves items in order, making parents, and merging with directories that exist. Units
+// go last: see WholeUnit. Rules apply only to the items after them: see
 // Spool. Small files are sealed in parallel and committed in batches. An item that does not fit its
 // place stops no others, and is named in the error. After an error, the Result tells of what was saved before it. A file that is there
 // already, with the same time and attributes, gets no new version, so repeating
@@ -82,11 +82,10 @@ func (f *Folder) importAll(ctx context.Context, items iter.Seq2[Item, error]) (R
 			break
 		}
 	}
-	if readErr == nil {
-		readErr = split.shares.release()
+	if im.drain(); readErr == nil && im.err == nil {
+		readErr = im.saveUnits(f)
 	}
-	im.drain()
-	split.shares.close()
+	im.units.close()
 	ignoredErr := split.finish(&im.res)
 	return im.res, cmp.Or(im.err, ignoredErr, readErr, misfits.err())
 }
@@ -114,11 +113,9 @@ type importer struct {
 	misfits *misfits
 
 	// These belong to the batch whose turn it is.
-	res Result
-	err error
-	// objects has the receipts for the objects of git repositories, until follows stands for them.
-	objects []*replica.Receipt
-	follows causal.Set
+	res   Result
+	err   error
+	units unitImports
 }
 
 type batch struct {
@@ -131,7 +128,6 @@ type pending struct {
 	path     string
 	dir      bool
 	copyOf   string
-	role     order.Role
 	choose   Chooser
 	review   Reviewer
 	done     func()
@@ -140,7 +136,7 @@ type pending struct {
 	small    bool
 	from, to int // in bodies
 
-	index, oldIndex *index // set if it is git's
+	unit, original *unitImport // those that it and copyOf are in
 }
 
 func (im *importer) add(item Item) error {
@@ -155,7 +151,8 @@ func (im *importer) add(item Item) error {
 	}
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
-	p.copyOf, p.choose, p.review, p.done, p.role = item.CopyOf, item.Choose, item.Review, item.Done, item.role
+	p.copyOf, p.choose, p.review, p.done = item.CopyOf, item.Choose, item.Review, item.Done
+	p.unit, p.original = item.unit, im.units.find(item.CopyOf)
 	switch {
 	case item.sealed != nil:
 		if err := im.adopt(&p.write, item.sealed); err != nil {
@@ -224,9 +221,9 @@ func (im *importer) flush() {
 		for i := 0; i < len(b.items) && err == nil; i++ {
 			p := &b.items[i]
 			p.review.show(b.lease, p.write.Content)
-			p.readIndexes(im.l, b.lease)
 		}
-		im.err = cmp.Or(im.err, err)
+		gathered, failure := im.gather(b)
+		im.err = cmp.Or(im.err, err, failure)
 		for items := range slices.Chunk(b.items, b.lease.Stride()) {
 			for len(items) > 0 && im.err == nil {
 				items, im.err = im.commit(items)
@@ -235,7 +232,11 @@ func (im *importer) flush() {
 		if im.err != nil {
 			im.cancel()
 		}
-		b.lease.Release()
+		if gathered {
+			im.units.leases = append(im.units.leases, b.lease)
+		} else {
+			b.lease.Release()
+		}
 		b.bodies.Reset()
 		bodyBuffers.Put(b.bodies)
 		<-im.slots
@@ -271,20 +272,16 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 	misfit := -1
 	res, err := im.l.apply(lane.Bulk, "", func(plan *folder.Plan) (err error) {
 		for i := range items {
-			p, drafted := &items[i], len(plan.Drafts)
+			p := &items[i]
 			if p.dir {
 				err = plan.MergeDir(p.path, p.write.Attrs)
 			} else if err = p.takeCopy(plan); err == nil {
 				err = im.l.put(plan, p.path, p.write, &p.old, p.choose)
 			}
-			if err == nil && p.index != nil && plan.Subject >= drafted && plan.Drafts[plan.Subject].Replaces != nil {
-				err = im.l.rankIndex(plan, p.path, p.index, p.oldIndex, digest{})
-			}
 			if err != nil {
 				misfit = i
 				return pathError("save", p.path, err)
 			}
-			im.place(plan, p, drafted)
 		}
 		return nil
 	})
@@ -297,11 +294,7 @@ func (im *importer) commit(items []pending) (rest []pending, err error) {
 			items[i].done()
 		}
 	}
-	if im.res.add(&res); slices.ContainsFunc(items, func(p pending) bool { return p.role == order.Object }) {
-		for _, r := range res.Receipts {
-			im.objects = append(im.objects, r.Receipt)
-		}
-	}
+	im.res.add(&res)
 	return nil, err
 }
 

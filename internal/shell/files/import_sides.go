@@ -14,27 +14,26 @@ type splitImport struct {
 	ctx     context.Context
 	f       *Folder
 	sorter  *ignored.Sorter
-	shares  orderedImport
+	shares  *importer
 	ignores *importer // nil until it is needed
 	current bool      // The device has been found to have caught up.
 }
 
 func newSplitImport(ctx context.Context, f *Folder, shares *importer) *splitImport {
-	s := &splitImport{ctx: ctx, f: f, shares: orderedImport{importer: shares}}
+	s := &splitImport{ctx: ctx, f: f, shares: shares}
 	s.sorter = f.ignored.NewSorter(s.drain)
 	return s
 }
 
 func (s *splitImport) add(item Item) error {
-	if s.sorter.AwaitsRules() || s.shares.paths[item.CopyOf] {
-		if err := s.shares.release(); err != nil {
-			return err
-		}
-	}
 	if s.current = s.current || !errors.Is(s.f.shared.r.Ready(ended), context.Canceled); !s.current {
 		if err := s.f.CompareRules(s.ctx, item.Path); err != nil {
 			return err
 		}
+	}
+	units := &s.shares.units
+	if u := units.find(item.Path); u != nil && u.Kind.Use(u.within(item.Path)).Scratch {
+		return nil
 	}
 	on, err := s.sorter.Sort(s.ctx, item.Path, item.Kind == folder.Dir)
 	if err != nil {
@@ -51,6 +50,7 @@ func (s *splitImport) add(item Item) error {
 		defer done()
 	}
 	if on == ignored.Shared {
+		item.unit = units.claim(&item)
 		return s.shares.add(item)
 	} else if s.ignores == nil {
 		s.ignores = newImporter(s.ctx, s.f.at(ignored.Place{Side: ignored.Private}), s.shares.misfits)

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"lockbox/internal/rules/ignore"
-	"lockbox/internal/rules/order"
 )
 
 // RestIsSaved ends the error of an import that has saved all but the items that it names.
@@ -22,12 +21,10 @@ type misfits struct {
 	count int
 }
 
-// add returns why if the import must stop even so: items that are held back rest on this one, or it
+// add returns why if the import must stop even so: the item
 // has the rules for those that follow. Rules whose directory has no place cover nothing that has one.
 func (m *misfits) add(name string, why error) error {
-	if order.RoleOf(name) == order.Object {
-		return why
-	} else if path.Base(name) == ignore.FileName && !errors.Is(why, syscall.ENOTDIR) {
+	if path.Base(name) == ignore.FileName && !errors.Is(why, syscall.ENOTDIR) {
 		return fmt.Errorf("%w (without those rules, the rest is not saved)", why)
 	}
 	m.mu.Lock()

@@ -20,7 +20,7 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 			if opts.To = &dst.Dir; src.Side == dst.Side {
 				res, err = f.at(src).rename(from, to, opts)
 			} else {
-				res, err = f.cross(ctx, f.at(src), f.at(dst), &m, opts.Rank)
+				res, err = f.cross(ctx, f.at(src), f.at(dst), &m)
 			}
 			return err
 		})
@@ -43,8 +43,8 @@ func (f *Folder) move(from, to string, in *folder.DirID) ignored.Move {
 	return ignored.Move{FromDir: f.shared.dir, ToDir: *cmp.Or(in, &f.shared.dir), From: from, To: to, ByProgram: f.shared.forPrograms}
 }
 
-// cross moves a file to the other side. It goes from its own only once it is on the disk there.
-func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Move, rank func(*folder.Plan) error) (Result, error) {
+// cross moves a file to the other side. Unless it is scratch, it goes from its own only once it is on the disk there.
+func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Move) (Result, error) {
 	var e Entry
 	lease := source.lease()
 	defer lease.Release()
@@ -64,13 +64,8 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	if err != nil {
 		return Result{}, err
 	}
-	res, err := target.apply(lane.Urgent, m.To, func(p *folder.Plan) error {
-		if err := p.Put(m.To, w); err != nil || rank == nil || target.ignoredBy != nil {
-			return err
-		}
-		return rank(p)
-	})
-	if err == nil {
+	res, err := target.apply(lane.Urgent, m.To, func(p *folder.Plan) error { return p.Put(m.To, w) })
+	if use, _ := f.Use(m.From); err == nil && !use.Scratch {
 		_, err = f.Wait(ctx, res, replica.Saved, 0)
 	}
 	if err != nil {

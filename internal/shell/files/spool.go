@@ -21,6 +21,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/unit"
 )
 
 // A Spool holds back the items of an import that come in no known order, so that the
@@ -35,6 +36,13 @@ type Spool struct {
 	size    int64
 	head    bytes.Buffer
 	rules   []spooledRules
+	markers map[string][]marker // by their directories
+}
+
+// A marker is an entry by which a unit may be known.
+type marker struct {
+	name  string
+	isDir bool
 }
 
 // A record is a spooled item. A small body is in Data, and a large one under Ref.
@@ -75,6 +83,7 @@ const (
 // NewSpool returns a spool for an import into f. It must be closed after that.
 func NewSpool(ctx context.Context, f *Folder) *Spool {
 	s := &Spool{ctx: ctx, l: &f.shared, lease: f.shared.r.Lease(lane.Bulk).Until(ctx)}
+	s.markers = map[string][]marker{}
 	s.records = s.l.codec.NewEditor(s.lease, content.Ref{})
 	s.out = bufio.NewWriterSize(io.NewOffsetWriter(s.records, 0), spoolBuffer)
 	return s
@@ -94,6 +103,9 @@ func (s *Spool) Add(item Item) error {
 	}
 	if rec.Kind != folder.Dir && path.Base(rec.Path) == ignore.FileName {
 		s.rules = append(s.rules, rec.asRules(strings.Count(path.Join("/", rec.Path), "/"), s.size))
+	}
+	if m := (marker{path.Base(rec.Path), rec.Kind == folder.Dir}); unit.IsMarker(m.name, m.isDir) {
+		s.markers[path.Dir(rec.Path)] = append(s.markers[path.Dir(rec.Path)], m)
 	}
 	n, err := s.out.Write(must.Get(cbor.Marshal(&rec)))
 	s.size += int64(n)
@@ -228,6 +240,15 @@ func (s *Spool) readRules(at int64, originals map[string]int64) (rules *record, 
 
 func (s *Spool) item(rec *record) (item Item, err error) {
 	item = Item{Path: rec.Path, Kind: rec.Kind, Attrs: rec.Attrs, Target: rec.Target, CopyOf: rec.CopyOf}
+	if markers := s.markers[rec.Path]; markers != nil && rec.Kind == folder.Dir {
+		// Its name does not count, since an archive may have only some of a unit's files.
+		kind := unit.KindOf("", func(wanted unit.Marker) bool {
+			return slices.ContainsFunc(markers, func(m marker) bool { return wanted.Matches(m.name, m.isDir) })
+		})
+		if kind != unit.None {
+			item.Unit = &WholeUnit{Kind: kind}
+		}
+	}
 	if rec.Ref != nil {
 		item.sealed = &sealed{lease: s.lease, key: rec.Key}
 		item.sealed.ref, err = content.ReadRef(compact.NewReader(rec.Ref))

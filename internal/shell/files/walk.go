@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
-	"strings"
 	"sync"
 
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/git"
+	"lockbox/internal/rules/unit"
 )
 
 // Walk calls fn with what is under path, parents first, or with path itself if that is no
@@ -20,7 +18,7 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 	return (&walker{ctx: ctx, f: f, recursive: recursive, fn: fn}).walk(path)
 }
 
-// WalkToCopy is a recursive Walk that gives no git repository a ref without its objects, though git is at work in it.
+// WalkToCopy is a recursive Walk that gives each unit in one of its states, though a program is at work in it.
 func (f *Folder) WalkToCopy(ctx context.Context, path string, fn func(Entry, Presence) error) error {
 	return (&walker{ctx: ctx, f: f, recursive: true, toCopy: true, fn: fn}).walk(path)
 }
@@ -42,6 +40,7 @@ type walker struct {
 	f         *Folder
 	recursive bool
 	toCopy    bool
+	bare      bool // fn needs no Presence
 	fn        func(Entry, Presence) error
 	awaiting  func() map[folder.DirID]bool
 	held      int // the room that it has of f.listings, whose lock guards this
@@ -65,6 +64,13 @@ func (w *walker) list(dir *Entry) (entries []Entry, room int, err error) {
 }
 
 func (w *walker) enter(dir *Entry) error {
+	if w.toCopy && w.f.KindOf(dir) != unit.None {
+		entries, _, err := w.f.listUnit(w.ctx, dir)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = w.fn(entries[i], Presence{})
+		}
+		return err
+	}
 	entries, room, err := w.list(dir)
 	defer w.f.listings.give(w, room)
 	if err != nil {
@@ -76,35 +82,7 @@ func (w *walker) enter(dir *Entry) error {
 			e.ConflictOf = dir.Path + "/" + e.ConflictOf
 		}
 	}
-	if !w.toCopy || !isRepository(entries) {
-		return w.visit(entries)
-	}
-	err = w.visit(slices.DeleteFunc(entries, func(e Entry) bool { return slices.Contains(lastOfRepository[:], e.Name) }))
-	for _, name := range lastOfRepository {
-		if err != nil {
-			break
-		}
-		switch e, failure := w.f.In(dir.Dir).Stat(w.ctx, name); {
-		case failure == nil:
-			e.Path = strings.TrimPrefix(dir.Path+"/"+name, "/")
-			err = w.visit([]Entry{e})
-		case !errors.Is(failure, fs.ErrNotExist):
-			err = pathError("list", dir.Path, errors.Unwrap(failure))
-		}
-	}
-	return err
-}
-
-// lastOfRepository has what git writes first, and so is read last and afresh. It packs a ref before
-// it deletes the ref's file, and stores an object before it names that. The packs come after the loose
-// objects by their name.
-var lastOfRepository = [...]string{git.PackedRefs, git.IndexName, "objects"}
-
-func isRepository(entries []Entry) bool {
-	has := func(name string) bool {
-		return slices.ContainsFunc(entries, func(e Entry) bool { return e.Name == name })
-	}
-	return has(git.Head) && has("objects") && has("refs")
+	return w.visit(entries)
 }
 
 func (w *walker) visit(entries []Entry) error {
@@ -112,7 +90,7 @@ func (w *walker) visit(entries []Entry) error {
 	for part := range slices.Chunk(entries, perLock) {
 		where := make([]Presence, len(part))
 		err := w.f.shared.r.View(func(*folder.Tree) {
-			for i := range part {
+			for i := 0; i < len(part) && !w.bare; i++ {
 				where[i] = w.f.shared.presence(&part[i])
 			}
 		})

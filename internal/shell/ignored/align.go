@@ -51,7 +51,7 @@ func (m *mirrors) align(at slot) error {
 	// has a shared one's id if it has been made where a mirror once was.
 	id, mirror := mirrored(&s.private)
 	if mirror || s.private.IsDir() && s.private.Version == nil {
-		if err := m.sides.drop(s.path); !errors.Is(err, syscall.ENOTEMPTY) {
+		if err := cmp.Or(m.dropScratch(s.path, &s.private), m.sides.drop(s.path)); !errors.Is(err, syscall.ENOTEMPTY) {
 			return err
 		}
 	} else if !wasShared {

@@ -6,6 +6,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/rules/young"
 )
 
@@ -55,7 +56,7 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	if !filled {
 		_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
 			at, _, _ := t.DirPath(dir)
-			if _, inside := ignore.GitDir(at + "/"); inside { // No rules come there, and others' changes rest on it.
+			if _, inside := unit.Enclosing(at + "/"); inside { // No rules come there, and others' changes rest on it.
 				b.state = nil
 			}
 			b.InEmpty = dir != folder.DirID{} && isEmpty(t, dir)

@@ -52,7 +52,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	if m.ByProgram {
 		s.rules.programTakes(m.From, 0)
 	}
-	if s.idle() {
+	if s.idle() && !s.isScratch(m.ToDir, m.To) {
 		return send, rename(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir})
 	}
 	defer s.enter()()
@@ -129,6 +129,9 @@ func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
 // sideAfter returns the side that a file is on after a rename. One that takes the place of
 // another is that file's next version, as editors save.
 func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) Side {
+	if on, decided := s.scratchSide(src, dst); decided {
+		return on
+	}
 	if exists(dst.shown()) {
 		if dst.holder() == Private || src.holder() == Shared || m.Base == nil || s.sides.knows(m.Base) {
 			return dst.holder()

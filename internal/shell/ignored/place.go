@@ -72,6 +72,8 @@ type Intent struct {
 func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 	knownBase := s.sides.knows(to.Base)
 	switch {
+	case !exists(&at.shared) && s.isScratch(folder.DirID{}, at.path):
+		return Private, nil
 	case exists(&at.shared):
 		if to.Base == nil || at.shared.IsDir() || knownBase {
 			return Shared, nil
@@ -131,7 +133,7 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 
 // Guess returns the place that would take a write now.
 func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
-	if s.idle() {
+	if s.idle() && !s.isScratch(dir, name) {
 		return Place{Side: Shared, Dir: dir}, nil
 	}
 	defer s.enter()()
@@ -148,7 +150,7 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 
 // Write calls write with the place that is to take a change, once that has the parents.
 func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place) error) error {
-	if s.idle() {
+	if s.idle() && !s.isScratch(dir, name) {
 		return write(Place{Side: Shared, Dir: dir})
 	}
 	defer s.enter()()

@@ -33,9 +33,6 @@ type sortedDir struct {
 // NewSorter returns a Sorter. drain must return once the items so far are in the folder.
 func (s *Store) NewSorter(drain func()) *Sorter { return &Sorter{store: s, drain: drain} }
 
-// AwaitsRules reports whether the last item holds rules, which the next Sort will read.
-func (s *Sorter) AwaitsRules() bool { return s.stale }
-
 // Sort returns the side that takes the next item, once that side has its parents.
 func (s *Sorter) Sort(ctx context.Context, name string, isDir bool) (Side, error) {
 	if s.stale {

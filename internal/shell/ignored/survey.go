@@ -108,7 +108,8 @@ func (s *survey) look(id folder.DirID, fn func(folder.View)) (dir string, rules 
 
 func (s *survey) atOdds(rules ignore.Rules, name string, isDir bool) bool {
 	if s.on == Private {
-		return !rules.Cover(name, isDir) && (isDir || !s.sides.coversOriginal(rules, rules.Originals(name)))
+		return !rules.Cover(name, isDir) && (isDir || !s.sides.coversOriginal(rules, rules.Originals(name))) &&
+			!s.sides.isScratch(folder.DirID{}, name)
 	}
 	return rules.Match(name, isDir)
 }

@@ -1,0 +1,124 @@
+package checkout
+
+import (
+	"context"
+	"path"
+	"strings"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// A unitMerge weighs a unit of the copy as a whole. The notes on its entries say what it was when it
+// last matched the folder. A zero state stands for an entry that has since gone from both.
+type unitMerge struct {
+	*Put
+	name, top string
+	unit      *files.WholeUnit
+	choice    files.Choice
+	seen      []sighting
+}
+
+// admitToUnit reports whether an item is a unit or is in one, and has that weighed once it is complete.
+func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bool {
+	at := clean(item.Path)
+	for dir := at; len(p.units) > 0 && dir != "."; dir = path.Dir(dir) {
+		if p.units[dir] {
+			return true
+		}
+	}
+	if item.Unit == nil {
+		return false
+	} else if p.units == nil {
+		p.units = map[string]bool{}
+	}
+	m := &unitMerge{Put: p, name: name, top: at, unit: item.Unit}
+	p.units[at] = true
+	item.Unit.Done = func() { p.note(m.choice, m.seen...) }
+	item.Unit.Choose = func(now, next map[string]*files.Entry) files.Choice {
+		if m.choice = m.choose(ctx, now, next); m.choice == files.Drop {
+			m.seen = nil
+		}
+		return m.choice
+	}
+	return true
+}
+
+func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entry) files.Choice {
+	var edited, overtaken, differ, got bool
+	m.seen = nil
+	weigh := func(at string) {
+		within := strings.TrimPrefix(at, m.top+"/")
+		k := m.Ledger.keys(path.Join(m.Local, m.name, within), at)
+		base, _, _, err := m.Ledger.find(keys{k[0], k[0]})
+		m.fail(err)
+		ours, theirs := m.stateOrZero(next[at]), m.stateOrZero(now[at])
+		m.seen = append(m.seen, sighting{keys: k, state: ours, unsynced: base.unsynced || ours.content() != theirs.content()})
+		if m.unit.Kind.Use(within).Look && next[at] != nil && now[at] != nil {
+			if next[at].Size() != now[at].Size() {
+				differ = true
+				edited = edited || m.resized(ctx, next[at], base)
+				overtaken = overtaken || m.resized(ctx, now[at], base)
+			}
+			return
+		}
+		if base.unsynced && !edited && ours != (state{}) && theirs.content() != base.content() {
+			edited, err = m.lacks(ctx, at, new(files.Entry), base.state)
+			m.fail(err)
+		}
+		edited = edited || ours.content() != base.content()
+		overtaken = overtaken || theirs.content() != base.content()
+		differ, got = differ || ours.content() != theirs.content(), got || base.got
+	}
+	for at := range next {
+		weigh(at)
+	}
+	for at := range now {
+		if next[at] == nil {
+			weigh(at)
+		}
+	}
+	switch {
+	case m.Replace, !overtaken, !differ:
+		return files.Replace
+	case now == nil && !edited:
+		_, gone, err := m.lookAt(ctx, m.top, got)
+		if m.fail(err); gone || err != nil {
+			return files.Drop
+		}
+		return files.Replace
+	case now == nil:
+		return files.Replace
+	case edited:
+		return files.KeepBoth
+	}
+	return files.Drop
+}
+
+// resized reports whether more than a look may have changed a file.
+func (m *unitMerge) resized(ctx context.Context, e *files.Entry, base note) bool {
+	if m.Ledger.stateOf(e).content() == base.content() {
+		return false
+	}
+	was := m.versionOf(ctx, e.Path, base)
+	return was == nil || was.Size() != e.Size()
+}
+
+func (m *unitMerge) stateOrZero(e *files.Entry) state {
+	if e == nil {
+		return state{}
+	}
+	return m.Ledger.stateOf(e)
+}
+
+// GoneToken is for Got, and says that an entry is no longer in the checkout.
+var GoneToken = strings.Repeat("0", 2*stateSize)
+
+// Untouched reports whether a file or link of a checkout has been got or put, and was then last
+// modified at the given time.
+func (l *Ledger) Untouched(local, top, name string, isLink bool, mtime int64) (bool, error) {
+	k := l.keys(path.Join(local, name), clean(path.Join(top, name)))
+	n, _, _, err := l.find(keys{k[0], k[0]})
+	now := l.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.File, MTime: mtime}})
+	return n.state != state{} && (isLink || n.time() == now.time()), err
+}

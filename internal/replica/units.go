@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/order"
+	"lockbox/internal/storage/store"
+)
+
+// This file writes what package folder decides about units.
+
+// writeStamped is writeAll for a user's change. The receipt has a version for each of the drafts given.
+func (a *author) writeStamped(p pen, by order.Program, drafts []folder.Draft) (*Receipt, error) {
+	r := a.r
+	author := folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: p == bulkPen, Program: p == orderedPen}
+	drafts, err := r.archive.tree.Stamp(drafts, author)
+	if err != nil {
+		return new(Receipt), err
+	}
+	receipt, err := a.writeAll(p, by, drafts)
+	asked := receipt.Versions[:0]
+	for i, v := range receipt.Versions {
+		if !drafts[i].Added {
+			asked = append(asked, v)
+		}
+	}
+	receipt.Versions = asked
+	return receipt, err
+}
+
+// HoldUnit has other devices' changes to the unit that a directory is in wait, until letGo is called.
+// That is nil if the directory is in none.
+func (r *Replica) HoldUnit(dir folder.DirID) (letGo func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	hold := r.archive.tree.Hold(dir)
+	if hold == nil {
+		return nil
+	}
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.health.err == nil {
+			r.archive.tree.SetNow(r.cfg.Now().UnixNano())
+			r.archive.tree.LetGo(hold)
+			r.reconciler.noteBacklog()
+		}
+	}
+}
+
+// noteUnitChores sets the alarm for any, and reports whether they are about to be done.
+func (r *Replica) noteUnitChores() bool {
+	if !r.archive.tree.HasUnitChores() || r.cfg.Salvage {
+		return false
+	}
+	if !r.reconciler.calm() || r.catchUp.Partial {
+		r.alarms[Reconcile].Hopeful = true
+		return false
+	}
+	r.alarms[Reconcile].Soon()
+	return true
+}
+
+func (r *Replica) caretaker() folder.Caretaker {
+	return folder.Caretaker{
+		Rand:    r.cfg.Rand,
+		Pause:   func() { r.mu.Pace() },
+		Writing: func(d causal.Dot) bool { return r.author.written.Has(d) },
+		Presence: func(id circle.DeviceID) folder.Presence {
+			switch {
+			case id == r.self || !r.log.Live(id) || r.cfg.Salvage:
+				return folder.Gone
+			case slices.Contains(r.peers.onlineIDs(), id):
+				return folder.Present
+			}
+			return folder.Away
+		},
+	}
+}
+
+// tendUnits does the chores of units. It lets go of the lock meanwhile.
+func (rc *reconciler) tendUnits() error {
+	r, tree := rc.r, rc.r.archive.tree
+	rc.tending = true
+	defer func() { rc.tending = false }()
+	for again := true; again && r.health.writable() == nil; {
+		again = false
+		for _, id := range tree.UnitsToReview() {
+			drafts, later, err := tree.UnitChore(id, r.caretaker())
+			if later {
+				r.alarms[Reconcile].Later()
+			}
+			if err == nil && len(drafts) > 0 {
+				again, rc.tended = true, rc.tended+1
+				err = rc.write(drafts)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hasUnits reports whether a barrier covers the copies of units that what has come calls for. If this
+// device has made some, so may its peers have, and they are asked again.
+func (t *Receipt) hasUnits(r *Replica) bool {
+	rc, b := &r.reconciler, t.barrier
+	if rc.tending || r.noteUnitChores() {
+		return false
+	}
+	if b.tended == rc.tended {
+		return true
+	}
+	b.tended, b.ping, b.answered = rc.tended, r.peers.ping(), false
+	t.addOwed(r)
+	return b.fetched(r)
+}
+
+// An empty file says that an index has no units from before format 4.
+func adoptedName(tenure [8]byte) string { return path.Join(store.IndexDir(tenure), "units") }
+
+// adoptUnits upgrades the units of an older home, before the device meets anyone. A full disk
+// puts off their copies, and other devices' changes to them wait meanwhile.
+func (r *Replica) adoptUnits() error {
+	name := adoptedName(r.cfg.Tenure)
+	if r.cfg.Salvage {
+		return nil
+	} else if _, err := disk.ReadFile(r.cfg.Disk, name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_ = r.author.splitOldLinks() // What stops this stops the copies too.
+	r.archive.tree.AdoptUnits()
+	r.index.touch()
+	if r.health.writable() != nil {
+		return nil
+	}
+	err := r.reconciler.tendUnits()
+	if err == nil && r.reconciler.tended > 0 {
+		err = r.store.Commit(lane.Bulk)
+	}
+	if err == nil {
+		err = store.Touch(r.cfg.Disk, name)
+	}
+	if store.IsFull(err) {
+		return nil
+	}
+	return err
+}

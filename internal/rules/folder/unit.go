@@ -1,0 +1,340 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
+)
+
+// The files of a unit are ordinary versions. Each has a stamp, which names the state that it leads to.
+//
+//	unit_stamp.go    An author stamps its drafts.
+//	unit_gate.go     A version enters the view only if it continues the state that shows. Others are parked.
+//	unit_copy.go     A device that has parked a state made apart copies its own to a new directory, and ends the old one.
+//	unit_arrange.go  Units with one name do not merge. A state that a copy has, or has gone on from, is hidden.
+//
+// So a device only has to keep the state that it shows, and needs no history for that.
+
+const stampTag Tag = 1
+
+func (m *Meta) stamp() (unit.Stamp, bool) { return unit.ParseStamp(m.Field(stampTag)) }
+
+// InUnit reports whether m has been stamped as a part of a unit.
+func (m *Meta) InUnit() bool { return m.Field(stampTag) != "" }
+
+// noteName is that of a unit's note: a deletion in its top directory, which shows nothing. It carries
+// the stamp for a strike, which has no room for one, and completes a change that has many parts.
+const noteName = ".lockbox-state"
+
+// IsNote reports whether m is the note of a unit.
+func (m *Meta) IsNote() bool { return m.Kind == Deleted && m.Name == noteName }
+
+// endsUnit reports whether m deletes versions whose files live on in another directory.
+func (m *Meta) endsUnit() bool {
+	s, _ := m.stamp()
+	return s.Role >= unit.End
+}
+
+// units is what a Tree knows of all its units.
+type units struct {
+	all []*unitDir
+	// changed has the directories whose kind may have changed.
+	changed []*dir
+	// unarranged says that some unit may have to change its name, and unreviewed that one may have chores.
+	unarranged, unreviewed bool
+	copies                 int // how many are shown as conflict copies
+	// gaps has the units that are in one. leaps counts the calls of Leap that are under way.
+	gaps  []*unitDir
+	leaps int
+	// replaying is the device itself, during Replay.
+	replaying *circle.DeviceID
+	// forward leads from the directories of hidden units to those that have taken their place.
+	forward map[DirID]DirID
+}
+
+// A unitDir is a directory that is or has been a unit.
+type unitDir struct {
+	top  *dir
+	kind unit.Kind
+	was  unit.Kind // the last that it had, other than None
+	// tip is the state that shows. last is the version that led to it.
+	tip  unit.Stamp
+	last causal.Dot
+	by   byline
+	// looks has the looks that have been made in that state.
+	looks []causal.Dot
+	// unfinished is set while a new directory is being filled, and ended once one is being deleted for
+	// another's sake. older is set on one from before format 4, which has to be copied.
+	unfinished, ended, older bool
+	// inGap and hasBroken are as in unit_gap.go.
+	inGap, hasBroken bool
+	// parked has what is kept out of the view, by its encoded stamp.
+	parked map[string]*parcel
+
+	// The rest is not saved.
+	tag     [6]byte  // of this run
+	writing string   // the stamp of this run's latest change
+	filling unit.Run // the change that makes it, while it is unfinished
+	holds   map[*UnitHold]bool
+	// replayed has the stamps of this device's own changes, during Replay.
+	replayed map[string]bool
+	// heir has its state, or a later one. rivals have its name, and other states.
+	heir      *unitDir
+	rivals    []*unitDir
+	related   bool // it has rivals, or others of its family live
+	hidden    bool
+	alias     string // its name as a conflict copy
+	forwarded []DirID
+	tried     map[string]bool // the comparisons that need not be made again
+}
+
+type byline struct {
+	author circle.DeviceID
+	time   int64
+}
+
+func (t *placing) unitIn(d *dir) *unitDir {
+	if d.unit == nil {
+		d.unit = &unitDir{top: d, tip: unit.Stamp{Unit: d.id}}
+		t.units.all = append(t.units.all, d.unit)
+	}
+	return d.unit
+}
+
+func (u *unitDir) stamped() bool { return len(u.tip.Line) > 0 }
+
+// active reports whether changes to u get stamps.
+func (u *unitDir) active() bool {
+	return u != nil && (u.kind != unit.None || len(u.parked) > 0 || u.related || u.ended)
+}
+
+func familyOf(id DirID, purpose string) [8]byte {
+	sum := sha256.Sum256(append(id[:], purpose...))
+	return [8]byte(sum[:])
+}
+
+func (u *unitDir) family() [8]byte {
+	if u.tip.Family != [8]byte{} {
+		return u.tip.Family
+	}
+	return familyOf(u.top.id, "family")
+}
+
+// nextFamily is what an ended unit has if it is used again, as by a restore. It no longer goes on
+// from the state that was copied.
+func (u *unitDir) nextFamily() [8]byte {
+	family := u.family()
+	return familyOf(u.top.id, string(family[:]))
+}
+
+// noteEntry is called when a name in d has come or gone.
+func (t *naming) noteEntry(d *dir, name string, isDir bool) {
+	if unit.IsMarker(name, isDir) && !t.tally.paused {
+		t.units.changed = append(t.units.changed, d)
+	}
+}
+
+// noteSubdir is called when d has been listed or unlisted.
+func (t *naming) noteSubdir(d *dir) {
+	t.noteEntry(d.parent, d.name, true)
+	if d.unit != nil && (d.unit.related || t.twins > 0) || t.units.copies > 0 && len(d.subs) > 0 {
+		t.units.unarranged = true
+	}
+}
+
+// recognize brings a directory's kind up to date.
+func (t *placing) recognize(d *dir) {
+	if d == t.root || t.dirs[d.id] != d {
+		return
+	}
+	if d.unit != nil && d.unit.related { // It may have been renamed.
+		t.units.unarranged = true
+	}
+	own, _ := d.own()
+	kind := t.kindOf(d.self[:], own.Name)
+	if g := t.handy(d); kind == unit.None && len(g) > 1 && (g.unit() == nil || g.unit() == d.unit) {
+		kind = t.kindOf(g, own.Name)
+	}
+	if kind == unit.None && d.unit == nil {
+		return
+	}
+	if u := t.unitIn(d); u.kind != kind {
+		u.kind, u.was = kind, cmp.Or(kind, u.was)
+		t.touch(d)
+	}
+}
+
+func (t *records) kindOf(g group, name string) unit.Kind {
+	return unit.KindOf(name, func(m unit.Marker) bool {
+		return slices.ContainsFunc(g, func(d *dir) bool {
+			switch k := key(nameRows, d.id[:], m.Name); {
+			case m.Dir:
+				return d.subs[m.Name] != nil
+			case d.names == 0:
+				return false
+			case m.Prefix:
+				return t.hasRows(k)
+			default:
+				return countFiles(t.claims(k)) > 0
+			}
+		})
+	})
+}
+
+// unit returns the unit that g is, or nil. Of its members at most one has been stamped.
+func (g group) unit() (u *unitDir) {
+	for _, d := range g {
+		if d.unit.active() && (u == nil || d.unit.stamped() && !u.stamped()) {
+			u = d.unit
+		}
+	}
+	return u
+}
+
+// locate returns the outermost unit that a directory is or is in, which is the one that conflicts.
+// The innermost says how a path from the directory is used.
+func (t *naming) locate(id DirID, path string) (outer *unitDir, use unit.Use) {
+	if len(t.units.all) == 0 {
+		return nil, use
+	}
+	line := make([]*dir, 0, 16)
+	for d := t.dirs[id]; d != nil && len(line) <= MaxDepth; d = d.parent {
+		line = append(line, d)
+	}
+	var g group
+	kind, below := unit.None, 0
+	for i, d := range slices.Backward(line) {
+		if t.twins > 0 && g != nil && d.listed && t.narrow(g, d.name) {
+			g = g.sub(d.name)
+		} else {
+			g = d.self[:]
+		}
+		u := g.unit()
+		if outer == nil {
+			outer = u
+		}
+		if u != nil && u.kind != unit.None {
+			kind, below = u.kind, i
+		}
+	}
+	if kind == unit.None || path == "" {
+		return outer, use
+	}
+	for _, d := range line[:below] {
+		path = d.name + "/" + path
+	}
+	return outer, kind.Use(path)
+}
+
+// unitOf returns the outermost unit that v is in, or that it is the top of.
+func (t *naming) unitOf(v *Version) *unitDir {
+	at := v.Parent
+	if v.Kind == Dir {
+		at = v.Dir
+	} else if !t.isCrowded(key(fileRows, v.File[:])) {
+		if h := t.headsOf(v.File); len(h) > 1 {
+			at = h.most(moves).Parent
+		}
+	}
+	u, _ := t.locate(at, "")
+	return u
+}
+
+// HasUnits reports whether any directory is or has been a unit.
+func (t *naming) HasUnits() bool { return len(t.units.all) > 0 }
+
+// Use says how a unit's program uses the entry at path, which need not exist, and whether that is in a unit.
+func (w View) Use(path string) (use unit.Use, inUnit bool) {
+	d := w.t.dirs[w.dir]
+	if len(w.t.units.all) == 0 || d == nil {
+		return use, false
+	}
+	path, _ = CleanPath(path) // A bad one is refused elsewhere.
+	for strings.Contains(path, "/") {
+		name, rest, _ := strings.Cut(path, "/")
+		sub := w.t.handy(d).sub(name)
+		if sub == nil {
+			break
+		}
+		d, path = sub[0], rest
+	}
+	u, use := w.t.locate(d.id, path)
+	return use, u != nil
+}
+
+// WasScratch reports whether a name was that of scratch before its directory was deleted.
+func (t *naming) WasScratch(in DirID, name string) bool {
+	for d := t.dirs[in]; d != nil && len(name) < MaxPath; d = d.parent {
+		if d.unit != nil && d.unit.was != unit.None {
+			return d.unit.was.Use(name).Scratch
+		}
+		name = d.name + "/" + name
+	}
+	return false
+}
+
+// UnitState returns the state and the kind of the unit at path, which are zero if there is none.
+func (w View) UnitState(path string) (state unit.Stamp, kind unit.Kind) {
+	if len(w.t.units.all) == 0 {
+		return state, kind
+	}
+	n, err := w.existing(path)
+	if u := n.sub.unit(); err == nil && u != nil {
+		return u.tip, u.kind
+	}
+	return state, kind
+}
+
+func appendByline(b []byte, by byline) []byte {
+	return binary.AppendVarint(append(b, by.author[:]...), by.time)
+}
+
+func readByline(r *compact.Reader) byline { return byline{readDevice(r), r.Varint()} }
+
+func (u *unitDir) encode(kept causal.Set) []byte {
+	b := compact.AppendFlags([]byte{byte(u.kind), byte(u.was)}, u.unfinished, u.ended, u.older, u.inGap, u.hasBroken)
+	b = appendByline(causal.AppendDot(compact.AppendBytes(b, u.tip.Encode()), u.last), u.by)
+	b = compact.AppendList(b, u.looks, causal.AppendDot)
+	return compact.AppendList(b, slices.Sorted(maps.Keys(u.parked)), func(b []byte, stamp string) []byte {
+		p := u.parked[stamp]
+		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken)
+		return causal.AppendSet(causal.AppendSet(causal.AppendSet(b, p.entering), p.leaving.Intersect(kept)), p.awaits)
+	})
+}
+
+func (t *Tree) loadUnits() {
+	for k, value := range t.rows.Scan(string(unitRows), "") {
+		u, r := t.unitIn(t.dir(DirID([]byte(k[1:])))), compact.NewReader(value)
+		u.kind, u.was = unit.Kind(r.Byte()), unit.Kind(r.Byte())
+		r.Flags(&u.unfinished, &u.ended, &u.older, &u.inGap, &u.hasBroken)
+		if u.inGap {
+			t.units.gaps = append(t.units.gaps, u)
+		}
+		u.tip, _ = unit.ParseStamp(string(r.Bytes()))
+		u.last, u.by, u.looks = causal.ReadDot(r), readByline(r), compact.ReadList(r, causal.ReadDot)
+		for n := r.Uvarint(); n > 0 && r.OK(); n-- {
+			p := u.parcel(string(r.Bytes()))
+			p.by = readByline(r)
+			r.Flags(&p.inGap, &p.broken)
+			p.entering, p.leaving, p.awaits = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
+			t.Kept.AddAll(p.leaving)
+		}
+	}
+	t.arrange()
+}
+
+// dropUnit is called when a directory is pruned.
+func (t *placing) dropUnit(d *dir) {
+	if d.unit != nil {
+		t.units.all = slices.DeleteFunc(t.units.all, func(u *unitDir) bool { return u == d.unit })
+		t.rows.Delete(key(unitRows, d.id[:]))
+	}
+}

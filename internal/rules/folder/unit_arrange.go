@@ -1,0 +1,293 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"lockbox/internal/rules/unit"
+)
+
+// A UnitHold says that a program is at work in a unit. Other devices' changes wait meanwhile, and
+// the unit keeps its name.
+type UnitHold struct{ on *unitDir }
+
+// Hold holds the unit that a directory is or is in. It returns nil if there is none.
+func (t *Tree) Hold(dir DirID) *UnitHold {
+	u, _ := t.locate(t.forwarded(dir), "")
+	if u == nil {
+		return nil
+	}
+	h := new(UnitHold)
+	u.take(h)
+	return h
+}
+
+func (u *unitDir) take(h *UnitHold) {
+	if u.holds == nil {
+		u.holds = map[*UnitHold]bool{}
+	}
+	h.on, u.holds[h] = u, true
+}
+
+// LetGo ends a hold.
+func (t *Tree) LetGo(h *UnitHold) {
+	u := h.on
+	if delete(u.holds, h); len(u.holds) == 0 {
+		t.units.unarranged = t.units.unarranged || u.related
+		t.thaw(u)
+		t.settleUnits()
+	}
+}
+
+// forwarded returns the directory that has taken the place of one in a hidden unit, or else that one.
+// Programs may still be using its id.
+func (t *naming) forwarded(id DirID) DirID {
+	for range len(t.units.forward) {
+		next, ok := t.units.forward[id]
+		if !ok {
+			break
+		}
+		id = next
+	}
+	return id
+}
+
+// settleUnits is called after each change to the view.
+func (t *Tree) settleUnits() {
+	t.closeGaps()
+	for len(t.units.changed) > 0 || t.units.unarranged {
+		for _, d := range t.units.changed {
+			t.recognize(d)
+		}
+		if t.units.changed = nil; t.units.unarranged {
+			t.arrange()
+		}
+	}
+}
+
+// arrange hides the units whose states others have, and gives those that share a name each its own.
+func (t *Tree) arrange() {
+	t.findHeirs()
+	var hidden []*unitDir
+	var places []Link
+	rivals := map[Link][]*unitDir{}
+	for _, u := range t.units.all {
+		switch at := t.placeOf(u); {
+		case u.unfinished || u.top.visible() && (u.ended || u.yields()):
+			hidden = append(hidden, u)
+		case !u.top.visible() || !u.stamped() || at.Name == "":
+			t.show(u, false, "")
+		default:
+			if rivals[at] = append(rivals[at], u); len(rivals[at]) == 1 {
+				places = append(places, at)
+			}
+		}
+	}
+	for _, u := range t.units.all {
+		next := u.heir
+		if namesakes := rivals[t.placeOf(u)]; next == nil && namesakes != nil {
+			next = namesakes[0]
+		}
+		if u.ended || u.yields() {
+			t.handOver(u, next)
+		} else {
+			t.stopForwarding(u)
+		}
+	}
+	for _, u := range hidden {
+		t.show(u, true, "")
+	}
+	t.units.copies = 0
+	for _, at := range places {
+		t.nameRivals(at, rivals[at])
+	}
+	t.units.unarranged, t.units.unreviewed = false, len(t.units.all) > 0
+	for _, u := range hidden {
+		if !t.tally.paused {
+			t.thaw(u)
+		}
+	}
+}
+
+// placeOf returns the name that u's versions give it, in the directory that stands for its parent.
+func (t *naming) placeOf(u *unitDir) Link {
+	own, _ := u.top.own()
+	if g := t.handy(t.dirs[own.Parent]); g != nil {
+		own.Parent = g[0].id
+	}
+	return own.link()
+}
+
+func (t *Tree) findHeirs() {
+	families := map[[8]byte][]*unitDir{}
+	for _, u := range t.units.all {
+		if !u.ended && !u.unfinished && u.stamped() {
+			families[u.family()] = append(families[u.family()], u)
+		}
+	}
+	for _, u := range t.units.all {
+		u.heir, u.rivals, u.related = nil, nil, false
+		for _, other := range families[u.family()] {
+			if u.related = u.related || other != u; other != u && other.succeeds(cmp.Or(u.heir, u)) {
+				u.heir = other
+			}
+		}
+	}
+}
+
+// succeeds reports whether u makes another of its family needless. Of two with one state the larger
+// does, since a device that was catching up may have copied only a part.
+func (u *unitDir) succeeds(other *unitDir) bool {
+	switch {
+	case !u.tip.Line.Proves(other.tip.Line):
+		return false
+	case other.ended || !other.tip.Line.Proves(u.tip.Line):
+		return true
+	}
+	return cmp.Or(cmp.Compare(u.size(), other.size()), cmp.Compare(u.tip.Copies, other.tip.Copies), byID(other.top, u.top)) > 0
+}
+
+func (u *unitDir) size() uint64 {
+	if u.tip.Size > 0 {
+		return u.tip.Size
+	}
+	return u.top.entries()
+}
+
+// entries counts d and all that is in it.
+func (d *dir) entries() (n uint64) {
+	for work := []*dir{d}; len(work) > 0; work = work[1:] {
+		n += 1 + uint64(work[0].names)
+		for _, subs := range work[0].subs {
+			work = append(work, subs...)
+		}
+	}
+	return n
+}
+
+// yields reports whether u's heir can take its place. Under a program, that takes the very same state.
+func (u *unitDir) yields() bool {
+	return u.heir != nil && (len(u.holds) == 0 || u.tip.Line.Proves(u.heir.tip.Line))
+}
+
+// handOver has the programs that use u go on in next, if that is not nil.
+func (t *Tree) handOver(u, next *unitDir) {
+	if next == nil || u.forwarded != nil {
+		return
+	}
+	if len(u.holds) > 0 && len(next.holds) == 0 {
+		t.show(next, true, u.alias)
+	}
+	for h := range u.holds {
+		next.take(h)
+	}
+	u.holds = nil
+	var pair func(from *dir, to group)
+	pair = func(from *dir, to group) {
+		if t.units.forward == nil {
+			t.units.forward = map[DirID]DirID{}
+		}
+		t.units.forward[from.id], u.forwarded = to[0].id, append(u.forwarded, from.id)
+		for _, name := range to.dirNames(subsOf) {
+			for _, sub := range group(from.self[:]).everSub(name) {
+				pair(sub, to.sub(name))
+			}
+		}
+	}
+	t.stopForwarding(next)
+	pair(u.top, next.top.self[:])
+}
+
+func (t *Tree) stopForwarding(u *unitDir) {
+	for _, id := range u.forwarded {
+		delete(t.units.forward, id)
+	}
+	u.forwarded = nil
+}
+
+// nameRivals gives a name to the latest of the units that want it, and has the others be conflict copies.
+func (t *Tree) nameRivals(at Link, all []*unitDir) {
+	claim := func(u *unitDir) int { // No program is to find another state under the name that it is using.
+		return btoi(len(u.holds) > 0) * (2*btoi(u.alias == "") - 1)
+	}
+	slices.SortFunc(all, func(a, b *unitDir) int {
+		return cmp.Or(claim(b)-claim(a), cmp.Compare(b.stand().Time, a.stand().Time), byID(a.top, b.top))
+	})
+	var given []string
+	for i, u := range slices.Backward(all) {
+		alias := ""
+		if i > 0 || claim(u) < 0 {
+			alias = t.aliasFor(u, at, given)
+			given = append(given, alias)
+			t.units.copies++
+			u.related = true
+		}
+		if len(all) > 1 {
+			u.rivals, u.related = slices.Delete(slices.Clone(all), i, i+1), true
+		}
+		t.show(u, false, alias)
+	}
+}
+
+// aliasFor returns a name for u that hides nothing, and that is not among those given to its rivals.
+func (t *Tree) aliasFor(u *unitDir, at Link, given []string) string {
+	if len(u.holds) > 0 && u.alias != "" {
+		return u.alias
+	}
+	g := t.group(t.dir(at.Parent))
+	for attempt := 1; ; attempt++ {
+		name := t.copyName(u.stand(), at.Name, attempt, false)
+		other := g.sub(name).unit()
+		free := !t.reserves(g, name) || other != nil && other.alias == name && len(other.holds) == 0
+		if free && !slices.Contains(given, name) {
+			return name
+		}
+	}
+}
+
+// stand orders u among its rivals. It stays as it is when u is changed, since a program may do that
+// merely to read a conflict copy. Of the sides of a fork, the one that was changed last comes first.
+func (u *unitDir) stand() (s Stand) {
+	if bodies := u.top.heads.bodies(); bodies != nil {
+		s = slices.MinFunc(bodies, timeOrder).stand()
+	}
+	if u.alias == "" && u.tip.Size == 0 && u.forked() {
+		s.Time = max(s.Time, u.by.time)
+	}
+	return s
+}
+
+func standOf(state string, by byline) Stand {
+	sum := sha256.Sum256([]byte(state))
+	return Stand{string(sum[:8]), by.author, by.time}
+}
+
+// forked reports whether u has to be copied, since its directory has another state too.
+func (u *unitDir) forked() bool {
+	for text, p := range u.parked {
+		if u.judge(text, &p.stamp) == unit.Fork {
+			return true
+		}
+	}
+	return u.older
+}
+
+func (t *Tree) show(u *unitDir, hidden bool, alias string) {
+	if u.hidden != hidden || u.alias != alias {
+		u.hidden, u.alias = hidden, alias
+		t.reseat(u.top)
+	}
+}
+
+// eachUnitCopy emits the units that are conflict copies.
+func (t *Tree) eachUnitCopy(emit func(Entry)) {
+	for _, u := range t.units.all {
+		if u.alias == "" {
+			continue
+		}
+		if path, rooted := t.dirPath(u.top); rooted {
+			emit(t.group(u.top).entry(path))
+		}
+	}
+}

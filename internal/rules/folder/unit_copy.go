@@ -1,0 +1,340 @@
+package folder
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
+)
+
+// Presence says whether a device can be left to look after what it has written.
+type Presence uint8
+
+// The presences.
+const (
+	// Present is that of a member in reach.
+	Present Presence = iota
+	// Away is that of any other member.
+	Away
+	// Gone is that of a device that is no member, and of this device itself.
+	Gone
+)
+
+// A Caretaker is the device that does the chores of units. Any number may do them at once: of
+// two copies of one state, all keep the same.
+type Caretaker struct {
+	Rand     io.Reader
+	Presence func(circle.DeviceID) Presence
+	// Writing reports whether this run has written a version, and so may be about to write more.
+	Writing func(causal.Dot) bool
+	// Pause, which may change the Tree, is called every so often.
+	Pause func()
+}
+
+// maxHeldCopy is the size of the largest unit that is copied while a program holds it. With a larger
+// one, each copy would be out of date before it was made.
+const maxHeldCopy = 120
+
+// HasUnitChores reports whether UnitsToReview should be called.
+func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
+
+// UnitsToReview returns the units for which UnitChore may have something to do.
+func (t *Tree) UnitsToReview() (ids []DirID) {
+	t.units.unreviewed = false
+	for _, u := range t.units.all {
+		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil {
+			ids = append(ids, u.top.id)
+		}
+	}
+	return ids
+}
+
+// UnitChore returns the next drafts to write for a unit, in bulk. With none, later says that there
+// will be some if a device goes away.
+func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err error) {
+	if t.dirs[id] == nil {
+		return nil, false, nil
+	}
+	u, p := t.dirs[id].unit, View{t: t, pacer: c.Pause}.Plan(c.Rand, 0)
+	t.tidy(u)
+	switch {
+	case u.unfinished:
+		if h := u.top.heads; len(h) > 0 && c.abandoned(h[0].Author, h[0].Dot) {
+			p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
+		}
+	case u.hidden:
+		if versions := p.versionsIn(u.top.self[:]); u.hidden {
+			p.end(u, unit.End, versions, u.heir)
+		}
+	case !u.top.visible():
+		later, err = p.clearParked(u, c)
+	case u.heir != nil: // A program holds it.
+	case u.forked() || c.hasAbandoned(u):
+		err = p.copyShown(u)
+	default:
+		p.dropIfSpare(u)
+	}
+	return p.Drafts, later, err
+}
+
+func (c *Caretaker) abandoned(author circle.DeviceID, d causal.Dot) bool {
+	return c.Presence(author) == Gone && !c.Writing(d)
+}
+
+// hasAbandoned reports whether a unit has parts of a change that will never be completed.
+func (c *Caretaker) hasAbandoned(u *unitDir) bool {
+	for _, p := range u.parked {
+		if (p.stamp.Role == unit.Part || len(p.awaits) > 0) && len(p.entering) > 0 && c.abandoned(p.by.author, p.entering.First()) {
+			return len(u.holds) == 0
+		}
+	}
+	return false
+}
+
+// tidy lets go of what is parked for no reason.
+func (t *Tree) tidy(u *unitDir) {
+	unreviewed := t.units.unreviewed
+	t.thaw(u) // A restart ends all holds.
+	t.units.unreviewed = unreviewed
+	for _, text := range u.parkedStamps() {
+		p := u.parked[text]
+		if u.top.visible() {
+			break
+		}
+		for _, old := range slices.Collect(t.Each(p.leaving)) {
+			t.release(u, old)
+		}
+		for _, v := range slices.Collect(t.Each(p.entering.Intersect(t.Shown).Minus(p.inside))) {
+			if p.inside.Add(v.Dot); p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) { // Its directory has come since.
+				p.entering.Remove(v.Dot)
+				t.change(v.object(), []*Version{v})
+			}
+		}
+		if p.entering = p.entering.Intersect(t.Shown); len(p.entering) == 0 {
+			delete(u.parked, text)
+			t.touch(u.top)
+		}
+	}
+	t.settleUnits()
+}
+
+// copyShown drafts a copy of the state that shows.
+func (p *Plan) copyShown(u *unitDir) error {
+	if len(u.holds) > 0 && u.size() > maxHeldCopy {
+		return nil
+	}
+	stamp := unit.Stamp{Line: u.tip.Line, Family: u.family(), Copies: u.tip.Copies + 1, Size: u.size()}
+	s := p.shownState(u)
+	if u.hidden || !stamp.Line.Includes(u.tip.Line) {
+		return nil // The change has it looked at again.
+	}
+	if !u.stamped() {
+		p.t.adopt(u, s)
+		stamp.Line = u.tip.Line
+	}
+	stand := u.stand()
+	if u.tip.Size == 0 {
+		stand = standOf(fmt.Sprint(stamp.Line.End()), byline{u.by.author, stand.Time})
+	}
+	return p.copyState(s, stamp, stand)
+}
+
+// end drafts the notes that delete some versions of a unit, for the sake of another unless that is nil.
+func (p *Plan) end(u *unitDir, role unit.Role, versions []*Version, other *unitDir) {
+	stamp := u.tip
+	stamp.Role = role
+	for some := range slices.Chunk(versions, strikeSize/4) {
+		d := Draft{Meta: noteOf(u.top.id)}
+		d.SetField(stampTag, stamp.Encode())
+		if d.replace(some); other != nil {
+			d.Follows = []causal.Dot{other.last}
+		}
+		p.Drafts = append(p.Drafts, d)
+	}
+}
+
+// tries reports whether this is the first call with a key since u's state changed.
+func (u *unitDir) tries(key ...any) bool {
+	text := fmt.Sprint(key...)
+	if u.tried[text] {
+		return false
+	} else if u.tried == nil || len(u.tried) > MaxCrowd {
+		u.tried = map[string]bool{}
+	}
+	u.tried[text] = true
+	return true
+}
+
+// dropIfSpare deletes a unit that has the same files as one of its rivals.
+func (p *Plan) dropIfSpare(u *unitDir) {
+	for _, rival := range u.rivals {
+		ours, theirs := u.last, rival.last
+		if byID(rival.top, u.top) > 0 || len(u.holds)+len(u.parked)+len(rival.parked) > 0 ||
+			!u.tries(theirs) || !u.top.resembles(rival.top) || !p.t.mayBeAlike(u, rival) {
+			continue
+		}
+		same := p.shownState(u).digest() == p.shownState(rival).digest()
+		if !same {
+			continue
+		}
+		if versions := p.versionsIn(u.top.self[:]); u.last == ours && rival.last == theirs && len(u.holds) == 0 && !rival.hidden {
+			p.end(u, unit.Spare, versions, rival)
+		}
+		return
+	}
+}
+
+// resembles reports whether two directories have about as many entries. One may have old scratch.
+func (d *dir) resembles(other *dir) bool {
+	const scratch = 4
+	a, b := d.entries(), other.entries()
+	return max(a, b)-min(a, b) <= scratch
+}
+
+// mayBeAlike is a quick test: each has the file that last changed in the other.
+func (t *Tree) mayBeAlike(a, b *unitDir) bool {
+	has := func(u, other *unitDir) bool {
+		v := t.Get(other.last)
+		if v == nil || !v.Kind.hasBody() {
+			return true
+		}
+		path := v.Name
+		for d := t.dirs[v.Parent]; d != nil && d != other.top && len(path) < MaxPath; d = d.parent {
+			path = d.name + "/" + path
+		}
+		e, _ := View{t: t, dir: u.top.id}.Lookup(path) // What is missing has no bytes.
+		return e.body() == v.body() || u.kind.Use(path).Look
+	}
+	return has(a, b) && has(b, a)
+}
+
+// clearParked deals with what is parked in a unit that has been deleted. Its author will copy it. If that
+// is away, it is copied here as far as history allows.
+func (p *Plan) clearParked(u *unitDir, c Caretaker) (later bool, err error) {
+	var spent causal.Set
+	var keeper *unitDir
+	for _, text := range slices.Backward(u.parkedStamps()) {
+		parcel := u.parked[text]
+		if parcel == nil || text == "" || len(parcel.entering) == 0 || u.judge(text, &parcel.stamp) != unit.Fork {
+			continue
+		}
+		line, presence := parcel.stamp.Line, c.Presence(parcel.by.author)
+		switch by := p.t.keeperOf(u, line); {
+		case by != nil:
+			if keeper == nil || keeper == by {
+				keeper, spent = by, spent.Union(parcel.entering)
+			}
+		case parcel.stamp.Role != unit.Change || u.isTorn(line):
+			if c.abandoned(parcel.by.author, parcel.entering.First()) && !u.awaitsCopy(line) {
+				spent.AddAll(parcel.entering)
+			}
+		case u.isOvertaken(line):
+		case presence == Present:
+			later = true
+		case u.tries(text, presence):
+			if err := p.copyParked(u, parcel, presence); err != nil || p.Drafts != nil {
+				clear(u.tried) // The drafts may fail to be written.
+				return false, err
+			}
+		}
+	}
+	for _, note := range p.t.headsOf(FileID(u.top.id)) { // Others may have ended all the rest.
+		if s, _ := note.stamp(); u.ended && s.Role < unit.End {
+			spent.Add(note.Dot)
+		}
+	}
+	p.end(u, unit.End, slices.Collect(p.t.Each(causal.SetOf(spent.Intersect(p.t.Shown).Take(StepRows)...))), keeper)
+	return later, nil
+}
+
+// keeperOf returns a unit of u's family that has a state or has gone on from it, or nil.
+func (t *Tree) keeperOf(u *unitDir, line unit.Line) *unitDir {
+	for _, other := range t.units.all {
+		if !other.ended && other.stamped() && other.tip.Line.Proves(line) && other.family() == u.family() {
+			return other
+		}
+	}
+	return nil
+}
+
+// awaitsCopy reports whether a parked change leads to a state, or beyond.
+func (u *unitDir) awaitsCopy(line unit.Line) bool {
+	for _, p := range u.parked {
+		if p.stamp.Role == unit.Change && !u.isTorn(p.stamp.Line) && len(p.stamp.Line) > 0 && p.stamp.Line.Includes(line) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOvertaken reports whether a parked change leads beyond a state.
+func (u *unitDir) isOvertaken(line unit.Line) bool {
+	for _, p := range u.parked {
+		if p.stamp.Role == unit.Change && !u.isTorn(p.stamp.Line) && p.stamp.Line.Includes(line) && !line.Includes(p.stamp.Line) {
+			return true
+		}
+	}
+	return false
+}
+
+// copyParked drafts a copy of the state that a parcel leads to. If some of that is lost, and nobody will
+// bring it, the rest becomes a conflict copy that stands for no state.
+func (p *Plan) copyParked(u *unitDir, last *parcel, presence Presence) error {
+	line := last.stamp.Line
+	s, whole := p.rebuild(u, line)
+	stand := standOf(fmt.Sprint(line.End()), last.by)
+	if whole && !u.lacksFiles(line) && len(s.members) > 0 {
+		return p.copyState(s, unit.Stamp{Line: line, Family: u.family(), Copies: u.tip.Copies + 1, Size: 1}, stand)
+	} else if presence != Gone {
+		return nil
+	}
+	if stand.Time = 0; len(s.members) > 0 {
+		if err := p.copyState(s, unit.Stamp{Line: line}, stand); err != nil {
+			return err
+		}
+	}
+	var copied causal.Set
+	for text, parcel := range u.parked {
+		if text != "" && line.Includes(parcel.stamp.Line) {
+			copied.AddAll(parcel.entering)
+		}
+	}
+	p.end(u, unit.End, slices.Collect(p.t.Each(copied)), nil)
+	return nil
+}
+
+// lineOf names a state that no stamps have led to, by its files. So devices that have it agree.
+func lineOf(s *state) unit.Line {
+	sum := s.digest()
+	return unit.Line{{Writer: [4]byte(sum[:]), Tag: [6]byte(sum[4:]), Last: 1}}
+}
+
+func (t *Tree) adopt(u *unitDir, s *state) {
+	u.tip.Line, u.by, u.older = lineOf(s), s.latest(), true
+	t.touch(u.top)
+	t.units.unarranged = true
+}
+
+// recognizeAll is for an index that may be from before format 4.
+func (t *Tree) recognizeAll() {
+	for _, d := range slices.SortedFunc(maps.Values(t.dirs), byID) {
+		t.recognize(d)
+	}
+	t.arrange()
+}
+
+// AdoptUnits finds the units of a folder from before format 4, and has them copied as chores. Another
+// device may have changed them with no stamps, and those changes must not meet this one's.
+func (t *Tree) AdoptUnits() {
+	t.recognizeAll()
+	for _, u := range t.units.all {
+		if outer, _ := t.locate(u.top.id, ""); outer == u && !u.stamped() && !u.hidden && !u.top.empty() {
+			t.adopt(u, View{t: t}.shownState(u))
+		}
+	}
+	t.settleUnits()
+}

@@ -1,0 +1,316 @@
+package folder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/unit"
+)
+
+// A parked version has taken effect like any other: it is shown, counts as a copy, and what it
+// replaces is past. Only the view has yet to change. It leaves the version out, and keeps those in.
+
+// A parcel is the parked versions that have one stamp, or none.
+type parcel struct {
+	stamp             unit.Stamp
+	by                byline
+	entering, leaving causal.Set
+	// inGap, broken and awaits are as in unit_gap.go.
+	inGap, broken bool
+	awaits        causal.Set
+	// inside has those that tidy has looked at. It is not saved.
+	inside causal.Set
+}
+
+func (u *unitDir) parcel(stamp string) *parcel {
+	p := u.parked[stamp]
+	if p == nil {
+		p = new(parcel)
+		p.stamp, _ = unit.ParseStamp(stamp)
+		if u.parked == nil {
+			u.parked = map[string]*parcel{}
+		}
+		u.parked[stamp] = p
+	}
+	return p
+}
+
+// parkedStamps returns them from the earliest state on.
+func (u *unitDir) parkedStamps() []string {
+	return slices.SortedFunc(maps.Keys(u.parked), func(a, b string) int {
+		return cmp.Or(cmp.Compare(u.parked[a].stamp.Line.End().Last, u.parked[b].stamp.Line.End().Last), cmp.Compare(a, b))
+	})
+}
+
+// judge decides on the versions with a stamp, which is given both encoded and not.
+func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
+	ends := s.Role == unit.End || s.Role == unit.Spare
+	switch {
+	case text == "":
+		if u.ended || u.older || len(u.parked) > btoi(u.parked[""] != nil) && u.top.visible() {
+			return unit.Wait
+		}
+		return unit.Show
+	case ends && (u.hidden || u.ended || !u.top.visible()):
+		return unit.Show
+	case s.Role == unit.End && u.heir != nil: // A program still holds it.
+		return unit.Wait
+	case s.Role == unit.End, u.ended && s.Family != u.nextFamily(), u.lacksFiles(s.Line):
+		return unit.Fork
+	case u.inGap && text != u.writing && !u.tip.Line.Includes(s.Line):
+		return max(unit.Wait, unit.Judge(s, u.tip.Line, true))
+	case u.ended && s.Role == unit.Change: // Each device may have ended it in another state.
+		return unit.Show
+	}
+	return unit.Judge(s, u.tip.Line, len(u.holds) > 0 && text != u.writing || u.replayed != nil && !u.replayed[text])
+}
+
+// An effect is what units need to know of a change, besides what enters and leaves.
+type effect struct {
+	cause   *Version   // nil for a checkpoint
+	kept    []*Version // those of the Kept that it replaces
+	skipped causal.Set
+}
+
+// pass is exchange, unless the change has to be parked.
+func (t *Tree) pass(e effect, v *Version, victims []removed) {
+	defer t.settleUnits()
+	cause, kept := e.cause, e.kept
+	if cause == nil || cause.Kind == Stub || cause.Kind == Cuts {
+		t.exchange(v, t.parkRemovals(victims))
+		return
+	}
+	var u *unitDir
+	var text string
+	s, ok := cause.stamp()
+	if ok && s.Unit != (DirID{}) {
+		u, text = t.unitIn(t.dir(s.Unit)), cause.Field(stampTag)
+	} else if u, _ = t.locate(cause.Parent, ""); u == nil {
+		t.exchange(v, victims)
+		return
+	}
+	if v != nil && v.Dir == u.top.id && s.Role == unit.Part && !u.stamped() && !u.ended && !u.unfinished && !u.top.visible() {
+		u.unfinished, u.filling = true, s.Line.End()
+		t.touch(u.top)
+		t.show(u, true, "")
+	}
+	if s.Role == unit.End && !u.stamped() && !u.hidden && u.top.visible() { // It may not have been known as a unit.
+		t.arrange()
+	}
+	if self := t.units.replaying; self != nil && text != "" {
+		t.noteReplayed(u, text, cause.Author == *self)
+	}
+	skipped := e.skipped.Intersect(t.Waiting)
+	if text != "" && text != u.writing && (len(skipped) > 0 || t.units.leaps > 0) {
+		t.openGap(u)
+	}
+	if !t.fills(u, &s, cause) && u.judge(text, &s) != unit.Show {
+		p := t.park(u, text, v, victims)
+		p.by, p.inGap = byline{cause.Author, cause.Time}, u.inGap
+		if cause.IsNote() {
+			p.awaits.AddAll(t.missingParts(&s, skipped))
+		}
+		for _, old := range kept {
+			p.leaving.Add(old.Dot)
+		}
+		return
+	}
+	t.exchange(v, victims)
+	for _, old := range kept {
+		t.release(u, old)
+	}
+	if v != nil && text != "" && t.advance(u, &s, v) {
+		t.thaw(u)
+	}
+}
+
+// fills reports whether v is a part of a new unit, and can enter its directory unseen.
+func (t *Tree) fills(u *unitDir, s *unit.Stamp, v *Version) bool {
+	parent := t.dirs[v.Parent]
+	return u.unfinished && s.Role == unit.Part && len(v.Replaces) == 0 && s.Line.End() == u.filling &&
+		(v.Dir == u.top.id || parent != nil && parent.ancestor(0) == u.top)
+}
+
+// parkRemovals takes the victims of something that has no stamp. It parks those in a unit that has
+// something parked, since the removal may be a part of that, and returns the rest.
+func (t *Tree) parkRemovals(victims []removed) []removed {
+	if len(t.units.all) == 0 {
+		return victims
+	}
+	return slices.DeleteFunc(victims, func(old removed) bool {
+		u := t.unitOf(old.Version)
+		if u == nil || u.ended || u.judge("", &unit.Stamp{}) == unit.Show {
+			return false
+		}
+		t.park(u, "", nil, []removed{old})
+		return true
+	})
+}
+
+func (t *Tree) park(u *unitDir, stamp string, v *Version, victims []removed) *parcel {
+	p := u.parcel(stamp)
+	t.touch(u.top)
+	t.units.unreviewed = true
+	t.units.unarranged = t.units.unarranged || u.related
+	for _, old := range victims {
+		t.Shown.Remove(old.Dot)
+		t.Files.Remove(old.Dot)
+		t.Kept.Add(old.Dot)
+		p.leaving.Add(old.Dot)
+		t.retire(old.Version, old.link(), old.by, v)
+	}
+	if v == nil {
+		return p
+	}
+	if p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) {
+		t.exchange(v, nil)
+		return p
+	}
+	t.enter(v)
+	p.entering.Add(v.Dot)
+	if t.dir(v.Parent); v.Kind == Dir {
+		t.dir(v.Dir)
+	}
+	if t.hooks.Shown != nil {
+		t.hooks.Shown(v)
+	}
+	return p
+}
+
+// isOutside reports whether v has moved something out of a unit.
+func (t *naming) isOutside(top DirID, v *Version) bool {
+	d := t.dirs[v.Parent]
+	for depth := 0; d != nil && d.id != top && d.exists() && depth < MaxDepth; depth++ {
+		d = d.parent
+	}
+	in, _ := t.locate(v.Parent, "")
+	return d == t.root && in == nil && v.Dir != top
+}
+
+// release takes one of the Kept out of the view. u is the unit that has kept it.
+func (t *Tree) release(u *unitDir, old *Version) {
+	if !t.Kept.Remove(old.Dot) {
+		return
+	}
+	t.touch(u.top)
+	t.change(old.object(), nil)
+}
+
+// releaseAny is release for a version that may not be kept at all.
+func (t *Tree) releaseAny(old *Version) {
+	for i := 0; i < len(t.units.all) && t.Kept.Has(old.Dot); i++ {
+		for _, p := range t.units.all[i].parked {
+			if p.leaving.Has(old.Dot) {
+				p.leaving.Remove(old.Dot)
+				t.release(t.units.all[i], old)
+			}
+		}
+	}
+}
+
+// maxLooks bounds the looks that a unit remembers.
+const maxLooks = 32
+
+// advance is called when v has entered the view. It reports whether the unit's state has changed.
+func (t *Tree) advance(u *unitDir, s *unit.Stamp, v *Version) bool {
+	t.touch(u.top)
+	if s.Role == unit.Look && !u.tip.Line.Includes(s.Line) { // It has replaced the version that led to its state.
+		s = new(*s)
+		s.Role = unit.Change
+	}
+	switch s.Role {
+	case unit.End, unit.Spare:
+		if !u.stamped() {
+			u.tip = *s
+		}
+		if !u.ended {
+			u.ended, u.unfinished, t.units.unarranged = true, false, true
+		}
+	case unit.Look:
+		u.looks = slices.DeleteFunc(u.looks, func(d causal.Dot) bool { return !t.Shown.Has(d) })
+		if v.Role == Edit && len(u.looks) < maxLooks {
+			u.looks = append(u.looks, v.Dot)
+		}
+	case unit.Change:
+		if !u.ended && u.tip.Line.Includes(s.Line) {
+			if s.Line.Includes(u.tip.Line) {
+				u.last = v.Dot
+			}
+			return false
+		}
+		if u.related || u.hidden || u.ended || s.Family != u.tip.Family || !u.stamped() && t.twins > 0 {
+			t.units.unarranged = true
+		}
+		u.tip, u.last, u.by, u.looks = *s, v.Dot, byline{v.Author, v.Time}, nil
+		u.unfinished, u.ended, u.tried = false, false, nil
+		return true
+	default:
+	}
+	return false
+}
+
+// thaw lets into the view whatever need be parked no longer.
+func (t *Tree) thaw(u *unitDir) {
+	for again := len(u.parked) > 0; again; {
+		again = false
+		for _, text := range u.parkedStamps() {
+			if p := u.parked[text]; u.judge(text, &p.stamp) == unit.Show {
+				delete(u.parked, text)
+				t.unpack(u, p, text != "")
+				again, t.units.unreviewed = true, true
+			}
+		}
+	}
+	t.units.unreviewed = t.units.unreviewed || len(u.parked) > 0
+}
+
+func (t *Tree) unpack(u *unitDir, p *parcel, stamped bool) {
+	t.touch(u.top)
+	for _, v := range slices.SortedFunc(t.Each(p.entering), arrivalOrder) {
+		if t.inView(v.Dot) {
+			if t.change(v.object(), []*Version{v}); stamped {
+				t.advance(u, &p.stamp, v)
+			}
+		}
+	}
+	for _, old := range slices.Collect(t.Each(p.leaving)) {
+		t.release(u, old)
+	}
+}
+
+// inView reports whether a version that has entered the view stays there.
+func (t *records) inView(d causal.Dot) bool { return t.Shown.Has(d) || t.Kept.Has(d) }
+
+// Parked returns the shown versions that are kept out of the view.
+func (t *naming) Parked() (dots causal.Set) {
+	for _, u := range t.units.all {
+		for _, p := range u.parked {
+			dots.AddAll(p.entering)
+		}
+	}
+	return dots.Intersect(t.Shown)
+}
+
+// dropLooks leaves out of the parts of a name those that are only looks, unless one is the best of all.
+// That is the one from the latest state, and best of all by the device that made the state.
+func dropLooks(parts []part) []part {
+	isLook := func(p part) bool {
+		s, _ := p.bodies[0].stamp()
+		return s.Role == unit.Look
+	}
+	if len(parts) < 2 || !slices.ContainsFunc(parts, isLook) {
+		return parts
+	}
+	weight := func(p part) (most uint64) {
+		for _, v := range p.bodies {
+			s, _ := v.stamp()
+			end := s.Line.End()
+			most = max(most, 2*end.Last+uint64(btoi(end.Writer == unit.Writer(v.Author, s.Unit))))
+		}
+		return most
+	}
+	best := slices.MinFunc(parts, func(a, b part) int { return cmp.Or(cmp.Compare(weight(b), weight(a)), partOrder(a, b)) })
+	return slices.DeleteFunc(parts, func(p part) bool { return isLook(p) && p.face != best.face })
+}

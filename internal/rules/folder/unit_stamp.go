@@ -1,0 +1,289 @@
+package folder
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
+)
+
+// An Author is who makes a change, and how.
+type Author struct {
+	Device circle.DeviceID
+	Rand   io.Reader
+	// Bulk says that the drafts may reach other devices in any order. Program says that they come from a mount.
+	Bulk, Program bool
+}
+
+// A stamping is the work of one call of Stamp.
+type stamping struct {
+	t *Tree
+	Author
+	drafts   []Draft
+	changes  []*unitChange
+	dirs     map[DirID]Link // where the drafts put directories
+	replaced causal.Set
+}
+
+// A unitChange is what the drafts do to one unit.
+type unitChange struct {
+	*unitDir
+	drafts []int
+	// real is set unless they are all looks.
+	real bool
+}
+
+// Stamp returns the drafts of a change, ready to be written if some are in units. It keeps their
+// order, and marks as Added those that it adds.
+func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
+	if len(t.units.all) == 0 {
+		return drafts, nil
+	}
+	s := &stamping{t: t, Author: by, drafts: make([]Draft, 0, len(drafts))}
+	for i := range drafts {
+		for _, ref := range drafts[i].Replaces {
+			s.replaced.Add(ref.Dot)
+		}
+	}
+	for _, d := range drafts {
+		s.keepCopyNames(&d)
+		switch {
+		case d.stamped, d.Kind == Cuts, d.Carries(), d.GivesUp, d.Unordered, d.IsStrike() && len(d.Replaces) == 0:
+			s.add(d, nil, false)
+		case d.IsStrike():
+			s.addStrike(d)
+		default:
+			s.addVersion(d)
+		}
+	}
+	for _, c := range s.changes {
+		if err := s.finish(c); err != nil {
+			return nil, fmt.Errorf("choosing a tag: %w", err)
+		}
+	}
+	for i := range s.drafts {
+		if s.drafts[i].Added {
+			s.drafts[i].Intent = drafts[0].Intent
+		}
+	}
+	return s.drafts, nil
+}
+
+// add appends a draft, which is in u unless that is nil.
+func (s *stamping) add(d Draft, u *unitDir, changes bool) {
+	if s.drafts = append(s.drafts, d); u == nil {
+		return
+	}
+	i := slices.IndexFunc(s.changes, func(c *unitChange) bool { return c.unitDir == u })
+	if i < 0 {
+		i, s.changes = len(s.changes), append(s.changes, &unitChange{unitDir: u})
+	}
+	c := s.changes[i]
+	c.drafts, c.real = append(c.drafts, len(s.drafts)-1), c.real || changes
+}
+
+func (s *stamping) addVersion(d Draft) {
+	t := s.t
+	d.SetField(stampTag, "")
+	at := d.link()
+	for depth := 0; s.dirs[at.Parent].Name != "" && depth < MaxDepth; depth++ {
+		above := s.dirs[at.Parent]
+		if known := t.dirs[at.Parent]; known != nil && known.unit.active() {
+			break
+		}
+		at = Link{above.Parent, above.Name + "/" + at.Name}
+	}
+	u, use := t.locate(at.Parent, at.Name)
+	if d.Kind == Dir {
+		if s.dirs == nil {
+			s.dirs = map[DirID]Link{}
+		}
+		s.dirs[d.Dir] = d.link()
+	}
+	if u == nil {
+		s.add(d, s.source(&d), true)
+		return
+	}
+	look := s.isLook(&d, use)
+	if d.Kind.hasBody() && d.Role != Touch && (use.Look || use.Owned && s.Program) {
+		s.replaceRivals(&d)
+	}
+	s.add(d, u, !look)
+}
+
+// source returns the unit out of which a draft moves something, or nil.
+func (s *stamping) source(d *Draft) *unitDir {
+	var before []*Version
+	if d.Role == Move {
+		before = s.t.headsOf(d.File)
+	}
+	for _, ref := range d.Replaces {
+		before = append(before, s.t.Named(ref))
+	}
+	for _, old := range before {
+		if old == nil || old.Parent == d.Parent || !s.t.inView(old.Dot) {
+			continue
+		}
+		if u := s.t.unitOf(old); u != nil && u.top.id != old.Dir {
+			return u
+		}
+	}
+	return nil
+}
+
+// isLook reports whether a draft says nothing new: it sets only a time, or is what a look leaves.
+func (s *stamping) isLook(d *Draft, use unit.Use) bool {
+	if d.Role == Touch {
+		h := s.t.headsOf(d.File)
+		if d.Kind == Dir {
+			h = s.t.dir(d.Dir).heads
+		}
+		return len(h) > 0 && h.most(touches).Touches == d.Touches
+	}
+	if !use.Look || d.Kind != File || d.Role != Edit {
+		return false
+	}
+	files := s.t.slot(s.t.group(s.t.dir(d.Parent)), d.Name).files
+	return files != nil && files[0].parts[0].meta.Content.Size == d.Content.Size &&
+		!slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
+			old := s.t.Named(ref)
+			return old != nil && old.Kind != Stub && old.File != d.File && old.Name != d.Name
+		})
+}
+
+// replaceRivals has a draft replace all else that claims its name.
+func (s *stamping) replaceRivals(d *Draft) {
+	for _, dir := range s.t.group(s.t.dir(d.Parent)) {
+		for _, v := range s.t.claimed(s.t.claims(key(nameRows, dir.id[:], d.Name))) {
+			if !s.replaced.Has(v.Dot) && (d.Role == Edit || v.File != d.File) && len(d.Replaces) < 2*strikeSize {
+				s.replaced.Add(v.Dot)
+				d.Replaces = slices.Clip(d.Replaces)
+				d.replace(heads{v})
+			}
+		}
+	}
+}
+
+// addStrike gives to a note what a strike replaces in each unit.
+func (s *stamping) addStrike(d Draft) {
+	var order []*unitDir
+	victims := map[*unitDir][]*Version{}
+	rest := d
+	rest.Replaces, rest.Cuts, rest.gists = nil, nil, nil
+	for _, ref := range d.Replaces {
+		old := s.t.Named(ref)
+		if old == nil || !s.t.inView(ref.Dot) {
+			rest.Replaces = append(rest.Replaces, ref)
+		} else if u := s.t.unitOf(old); u == nil {
+			rest.replace(heads{old})
+		} else if victims[u] = append(victims[u], old); len(victims[u]) == 1 {
+			order = append(order, u)
+		}
+	}
+	if order == nil {
+		s.add(d, nil, false)
+		return
+	}
+	for i, u := range order {
+		note := d
+		note.Meta, note.Replaces, note.Cuts, note.gists, note.Added = noteOf(u.top.id), nil, nil, nil, i > 0
+		note.replace(victims[u])
+		s.replaceRivals(&note)
+		s.add(note, u, true)
+	}
+	if rest.Added = true; rest.Replaces != nil {
+		s.add(rest, nil, false)
+	}
+}
+
+func noteOf(top DirID) Meta {
+	return Meta{Kind: Deleted, Parent: top, Name: noteName, File: FileID(top)}
+}
+
+// keepCopyNames makes real the names of a unit's conflict copies, if a draft moves or deletes it.
+// Otherwise one would slip into its place.
+func (s *stamping) keepCopyNames(d *Draft) {
+	for i := 0; i < len(d.Replaces) && s.t.units.copies > 0 && d.Role == Edit; i++ {
+		old := s.t.Named(d.Replaces[i])
+		if old == nil || old.Kind != Dir || old.Role != Edit {
+			continue
+		}
+		u := s.t.dir(old.Dir).unit
+		if u == nil || u.alias != "" {
+			continue
+		}
+		for _, rival := range u.rivals {
+			if h := rival.top.heads; len(h) > 0 && !s.replaced.Has(h[0].Dot) {
+				named := Draft{Meta: rival.top.meta(), Added: true}
+				named.SetField(stampTag, "")
+				named.replace(h)
+				s.replaced.Add(h[0].Dot)
+				s.add(named, nil, false)
+			}
+		}
+	}
+}
+
+// finish stamps the drafts of one unit.
+func (s *stamping) finish(c *unitChange) error {
+	stamp := c.tip
+	stamp.Role, stamp.Size = unit.Look, 0
+	if c.real {
+		tag, err := s.tagFor(c.unitDir)
+		if err != nil {
+			return err
+		}
+		stamp.Role, stamp.Line = unit.Change, stamp.Line.Next(unit.Writer(s.Device, stamp.Unit), tag)
+		if c.ended {
+			stamp.Family, stamp.Copies = c.nextFamily(), 0
+		}
+		s.restateLooks(c)
+	}
+	c.writing = stamp.Encode()
+	part, first := c.writing, c.drafts[0]
+	if c.real && s.Bulk {
+		note := Draft{Meta: noteOf(c.top.id), Added: true}
+		s.replaceRivals(&note)
+		note.SetField(stampTag, c.writing)
+		first, s.drafts = len(s.drafts), append(s.drafts, note)
+		stamp.Role = unit.Part
+		part = stamp.Encode()
+	}
+	for _, i := range c.drafts {
+		s.drafts[i].SetField(stampTag, part)
+	}
+	if c.last != (causal.Dot{}) && !s.t.Waiting.Has(c.last) {
+		s.drafts[first].Follows = []causal.Dot{c.last}
+	}
+	return nil
+}
+
+// tagFor returns the tag of this run. A bulk change has its own, since it may never be completed.
+func (s *stamping) tagFor(u *unitDir) (tag [6]byte, err error) {
+	if !s.Bulk && u.tag != tag {
+		return u.tag, nil
+	}
+	if _, err = io.ReadFull(s.Rand, tag[:]); err == nil && !s.Bulk {
+		u.tag = tag
+	}
+	return tag, err
+}
+
+// restateLooks makes this device's looks a part of the next state. A program may write such a file
+// first, and only then the one that shows that it means a change.
+func (s *stamping) restateLooks(c *unitChange) {
+	for _, dot := range c.looks {
+		if v := s.t.Get(dot); v != nil && v.Author == s.Device && s.t.inView(dot) && !s.replaced.Has(dot) {
+			if len(s.t.headsOf(v.File).bodies()) == 1 || s.t.slot(s.t.group(s.t.dir(v.Parent)), v.Name).has(v) {
+				s.add(Draft{Meta: v.Meta, Replaces: []causal.Ref{v.Ref()}, Added: true}, c.unitDir, true)
+			}
+		}
+	}
+}
+
+func (s slot) has(v *Version) bool {
+	return s.files != nil && s.files[0].parts[0].meta.body() == v.body()
+}

@@ -1,0 +1,255 @@
+package folder
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/unit"
+)
+
+// A state is all that a unit has had at one time, apart from scratch. Parents come first.
+type state struct {
+	top     Meta
+	members []member
+}
+
+// A member is an entry of a state, or one side of it.
+type member struct {
+	path string
+	meta Meta
+	from *Version // nil for a directory that only its children keep
+	look bool
+	key  content.Key // of content that has just been sealed
+}
+
+// versionsIn returns the versions that the view has in and under g, children first. It pauses for a Job.
+func (w View) versionsIn(g group) (versions []*Version) {
+	dirs := slices.Clone(g)
+	for i := 0; i < len(dirs); i++ {
+		d := dirs[i]
+		versions = append(versions, d.heads...)
+		for name := range w.namesIn(d.self[:], nameRows) {
+			versions = append(versions, w.t.claimed(w.t.claims(key(nameRows, d.id[:], name)))...)
+		}
+		for name := range w.subdirs(d.self[:], false) {
+			dirs = append(dirs, d.subs[name]...)
+		}
+	}
+	var met causal.Set
+	slices.Reverse(versions)
+	return slices.DeleteFunc(versions, func(v *Version) bool {
+		defer met.Add(v.Dot)
+		return met.Has(v.Dot)
+	})
+}
+
+// shownState returns the state that a unit shows. It pauses for a Job.
+func (w View) shownState(u *unitDir) *state {
+	g := slices.Clone(w.t.group(u.top))
+	return w.t.stateOf(u, g, w.versionsIn(g))
+}
+
+// stateOf returns what some versions put under g.
+func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
+	var order []object
+	objects := map[object]heads{}
+	for _, v := range versions {
+		if objects[v.object()] = append(objects[v.object()], v); len(objects[v.object()]) == 1 {
+			order = append(order, v.object())
+		}
+	}
+	children := map[DirID][]member{}
+	for i := 0; i < len(order); i++ {
+		for _, m := range t.membersOf(order[i], objects[order[i]]) {
+			children[m.meta.Parent] = append(children[m.meta.Parent], m)
+			if _, known := objects[object{m.meta.Parent, true}]; !known {
+				objects[object{m.meta.Parent, true}], order = nil, append(order, object{m.meta.Parent, true})
+			}
+		}
+	}
+	s := new(state)
+	s.top, _ = u.top.own()
+	kind := unit.KindOf(s.top.Name, func(marker unit.Marker) bool {
+		return slices.ContainsFunc(children[u.top.id], func(m member) bool { return marker.Matches(m.meta.Name, m.meta.Kind == Dir) })
+	})
+	add := func(dir DirID, path string) {
+		for _, m := range children[dir] {
+			m.path = joinPath(path, m.meta.Name)
+			if use := kind.Use(m.path); !use.Scratch && !m.meta.IsNote() {
+				m.look = use.Look
+				s.members = append(s.members, m)
+			}
+		}
+		delete(children, dir)
+	}
+	for _, d := range g {
+		add(d.id, "")
+	}
+	for i := 0; i < len(s.members); i++ {
+		if m := s.members[i]; m.meta.Kind == Dir {
+			add(m.meta.Dir, m.path)
+		}
+	}
+	slices.SortStableFunc(s.members, func(a, b member) int { return strings.Compare(a.path, b.path) })
+	return s
+}
+
+// membersOf returns what an object is, given its heads.
+func (t *naming) membersOf(o object, h heads) (members []member) {
+	bodies := h.bodies()
+	switch {
+	case o.dir && bodies != nil:
+		m, face := h.merge().describe(slices.MinFunc(bodies, timeOrder))
+		return []member{{meta: m, from: face}}
+	case o.dir && t.dirs[o.id] != nil && o.id != DirID{}:
+		m, _ := t.dirs[o.id].own()
+		return []member{{meta: m}}
+	case bodies == nil:
+		return nil
+	}
+	var s slot
+	for _, p := range dropLooks(s.addParts(nil, h, h.most(moves).link())) {
+		p.meta.SetField(inodeTag, "") // A write to one side of a conflict must not reach the other.
+		members = append(members, member{meta: p.meta, from: p.bodies[0]})
+	}
+	for _, v := range s.holds {
+		members = append(members, member{meta: v.Meta, from: v})
+	}
+	return members
+}
+
+// digest is equal for states that have the same files, whatever looks have done.
+func (s *state) digest() [32]byte {
+	var lines []string
+	for i := range s.members {
+		m := &s.members[i]
+		body := m.meta.body()
+		if m.look {
+			body.sum = [16]byte{}
+		}
+		if m.meta.Kind != Deleted {
+			lines = append(lines, fmt.Sprintf("%q %v %o\n", m.path, body, m.meta.Mode&0o100))
+		}
+	}
+	slices.Sort(lines)
+	return sha256.Sum256([]byte(strings.Join(slices.Compact(lines), "")))
+}
+
+// latest returns who last changed a state, and when.
+func (s *state) latest() (by byline) {
+	for i := range s.members {
+		if m := &s.members[i]; m.from != nil && !m.look {
+			if _, author, time := m.from.Byline(); time > by.time {
+				by = byline{author, time}
+			}
+		}
+	}
+	return by
+}
+
+// rebuild returns a state that has never shown here, from what is parked and from history, and whether
+// that had all of it. It pauses for a Job.
+func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
+	t := w.t
+	work := w.versionsIn(u.top.self[:])
+	for _, text := range u.parkedStamps() {
+		if text != "" {
+			work = slices.AppendSeq(work, t.Each(u.parked[text].entering))
+		}
+	}
+	// Whatever is not on the way to the state gives way to what it has replaced.
+	var found, met, unknown causal.Set
+	var stubs []*Version
+	forkedAt := uint64(math.MaxUint64)
+	unwind := func(v *Version) {
+		for _, ref := range v.Replaces {
+			if old := t.Named(ref); old == nil {
+				unknown.Add(ref.Dot)
+			} else if !met.Has(ref.Dot) {
+				met.Add(ref.Dot)
+				work = append(work, old)
+			}
+		}
+	}
+	for len(work) > 0 {
+		for ; len(work) > 0; work = work[1:] {
+			w.pause()
+			switch s, _ := work[0].stamp(); {
+			case work[0].Kind == Stub:
+				stubs = append(stubs, work[0])
+			case s.Unit == u.top.id && (s.Role >= unit.End || !line.Includes(s.Line)):
+				forkedAt = min(forkedAt, work[0].Order)
+				unwind(work[0])
+			default:
+				found.Add(work[0].Dot)
+			}
+		}
+		stubs = slices.DeleteFunc(stubs, func(v *Version) bool {
+			if v.Order > forkedAt {
+				unwind(v)
+			}
+			return v.Order > forkedAt
+		})
+	}
+	for _, v := range stubs {
+		unknown.Add(v.Dot)
+	}
+	dead := t.Ancestors(found)
+	return t.stateOf(u, u.top.self[:], slices.Collect(t.Each(found.Minus(dead)))), dead.Includes(unknown)
+}
+
+// copyState drafts a new directory with a state in it. It shows only once it is complete.
+func (p *Plan) copyState(s *state, stamp unit.Stamp, stand Stand) (err error) {
+	if stamp.Unit == (DirID{}) {
+		if stamp.Unit, err = p.newID(); err != nil {
+			return err
+		}
+	}
+	stamp.Role = unit.Part
+	part := stamp.Encode()
+	add := func(m Meta, origin *Origin, key content.Key) {
+		m.SetOrigin(origin)
+		m.SetField(stampTag, part)
+		p.Drafts = append(p.Drafts, Draft{Meta: m, Key: key, Firm: origin != nil, stamped: true})
+	}
+	top := s.top
+	top.Dir = stamp.Unit
+	add(top, &Origin{Author: stand.Author, Time: stand.Time, Stand: &stand}, content.Key{})
+	type place struct {
+		path string
+		file FileID
+	}
+	dirs, files := map[string]DirID{"": top.Dir}, map[place]FileID{}
+	for _, member := range s.members {
+		m := member.meta
+		id, err := p.newID()
+		if err != nil {
+			return err
+		}
+		m.Parent = dirs[member.path[:max(0, len(member.path)-len(m.Name)-1)]]
+		if at := (place{member.path, m.File}); m.Kind != Dir {
+			m.File = cmp.Or(files[at], id)
+			files[at] = m.File
+		} else if _, merged := dirs[member.path]; merged {
+			continue
+		} else {
+			m.Dir, dirs[member.path] = id, id
+		}
+		var origin *Origin
+		if member.from != nil {
+			origin = member.from.inPlace()
+		}
+		add(m, origin, member.key)
+	}
+	note := noteOf(top.Dir)
+	stamp.Role = unit.Change
+	note.SetField(stampTag, stamp.Encode())
+	p.Drafts = append(p.Drafts, Draft{Meta: note, stamped: true})
+	return nil
+}

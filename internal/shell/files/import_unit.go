@@ -1,0 +1,247 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/unit"
+)
+
+// A WholeUnit says that a directory of an import is a unit, and that the items under it are all that
+// it has. They are saved together once the import has ended well, in place of all that is there.
+type WholeUnit struct {
+	Kind unit.Kind
+	// Choose, if set, is shown what is under the directory and what is to be, by their paths in the folder.
+	// now is nil if there is no such directory. It returns Replace, KeepBoth or Drop, and may be asked again.
+	Choose func(now, next map[string]*Entry) Choice
+	// Done, if set, is called once the last choice has been followed.
+	Done func()
+}
+
+// TakesWhole reports whether a unit can be imported whole at path. That is not so inside another
+// unit, or where there is anything but a unit.
+func (f *Folder) TakesWhole(path string) bool {
+	e, err := f.shared.stat(path)
+	_, inside := f.Use(path)
+	return !inside && (err != nil || f.KindOf(&e) != unit.None)
+}
+
+// unitImports has the units of an import, by their paths. The batch whose turn it is fills them.
+type unitImports struct {
+	tops   map[string]*unitImport
+	leases []*replica.Lease // of the batches that have sealed their files
+}
+
+type unitImport struct {
+	WholeUnit
+	top     string
+	entries map[string]folder.UnitEntry
+}
+
+// find returns the unit that a path is in, or nil.
+func (us *unitImports) find(at string) *unitImport {
+	for end := len(at); len(us.tops) > 0 && end > 0; end = strings.LastIndexByte(at[:end], '/') {
+		if u := us.tops[at[:end]]; u != nil {
+			return u
+		}
+	}
+	return nil
+}
+
+// claim returns the unit that an item is in or begins, or nil.
+func (us *unitImports) claim(item *Item) *unitImport {
+	u := us.find(item.Path)
+	if u == nil && item.Unit != nil {
+		u = &unitImport{*item.Unit, item.Path, map[string]folder.UnitEntry{}}
+		if us.tops == nil {
+			us.tops = map[string]*unitImport{}
+		}
+		us.tops[u.top] = u
+	}
+	return u
+}
+
+func (u *unitImport) within(at string) string { return strings.TrimPrefix(at[len(u.top):], "/") }
+
+// gather takes the items of units out of a sealed batch, and reports whether there were any. It gives
+// each copy of such an item its content.
+func (im *importer) gather(b *batch) (some bool, err error) {
+	b.items = slices.DeleteFunc(b.items, func(p pending) bool {
+		if p.unit == nil {
+			return false
+		}
+		if im.units.fillCopy(&p); p.copyOf != "" && err == nil {
+			err = im.l.view(func(t *folder.Tree) error { return p.takeCopy(t.At(im.l.dir).Plan(nil, 0)) })
+		}
+		name := p.unit.within(p.path)
+		some, p.unit.entries[name] = true, folder.UnitEntry{Path: name, IsDir: p.dir, Write: p.write}
+		return true
+	})
+	for i := range b.items {
+		im.units.fillCopy(&b.items[i])
+	}
+	return some, err
+}
+
+func (us *unitImports) fillCopy(p *pending) {
+	if p.original == nil {
+		return
+	}
+	if e, ok := p.original.entries[p.original.within(p.copyOf)]; ok && !e.IsDir {
+		p.copyOf, p.write.Content, p.write.Target = "", e.Content, e.Target
+	}
+}
+
+// saveUnits is called once the importer has been drained.
+func (im *importer) saveUnits(f *Folder) error {
+	for _, top := range slices.Sorted(maps.Keys(im.units.tops)) {
+		u, err := im.units.tops[top], errUnitBusy
+		for try := 0; try < unitTries && errors.Is(err, errUnitBusy); try++ {
+			var res Result
+			res, err = u.save(im.ctx, f)
+			im.res.add(&res)
+		}
+		if err == nil && u.Done != nil {
+			u.Done()
+		} else if err != nil {
+			if err = im.misfits.add(top, pathError("save", top, err)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (us *unitImports) close() {
+	for _, lease := range us.leases {
+		lease.Release()
+	}
+}
+
+// sorted returns the entries, with any directories that the import has left out.
+func (u *unitImport) sorted() (entries []folder.UnitEntry) {
+	for _, name := range slices.Collect(maps.Keys(u.entries)) {
+		for dir := path.Dir(name); dir != "." && !u.entries[dir].IsDir; dir = path.Dir(dir) {
+			u.entries[dir] = folder.UnitEntry{Path: dir, IsDir: true}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(u.entries)) {
+		entries = append(entries, u.entries[name])
+	}
+	return entries
+}
+
+// present returns what the folder has under the top, apart from ignored files, and its state.
+func (u *unitImport) present(ctx context.Context, f *Folder) (now map[string]*Entry, state unit.Stamp, err error) {
+	top, err := f.shared.stat(u.top)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrCatchingUp) || err == nil && !top.IsDir() {
+		return nil, state, nil
+	} else if err != nil {
+		return nil, state, err
+	}
+	entries, state, err := f.listUnit(ctx, &top)
+	now = make(map[string]*Entry, len(entries))
+	for i := range entries {
+		if !entries[i].Ignored {
+			now[entries[i].Path] = &entries[i]
+		}
+	}
+	return now, state, err
+}
+
+func (u *unitImport) choose(now map[string]*Entry, entries []folder.UnitEntry) Choice {
+	if u.Choose == nil {
+		return Replace
+	}
+	next := make(map[string]*Entry, len(entries))
+	for i := range entries[1:] {
+		e := &entries[1+i]
+		at := u.top + "/" + e.Path
+		next[at] = &Entry{Meta: e.Meta(0), Path: at}
+	}
+	return u.Choose(now, next)
+}
+
+// maxInPlace is the most entries that one change to a unit's directory may have. They enter the folder in
+// one step, where a new directory does so bit by bit.
+const maxInPlace = 256
+
+func (u *unitImport) save(ctx context.Context, f *Folder) (Result, error) {
+	entries := u.sorted()
+	now, state, err := u.present(ctx, f)
+	if err != nil {
+		return Result{}, err
+	}
+	choice := u.choose(now, entries)
+	if choice == Drop {
+		return Result{}, nil
+	}
+	d := u.compare(now, entries)
+	inPlace := now != nil && choice == Replace && !d.clash && len(d.written)+len(d.removed) <= max(maxInPlace, len(entries)/8)
+	res, err := f.shared.apply(lane.Bulk, "", func(p *folder.Plan) error {
+		if current, _ := p.UnitState(u.top); now != nil && !sameState(current, state) {
+			return errUnitBusy
+		} else if !inPlace {
+			return p.PutUnit(u.top, entries, f.shared.r.Self(), now != nil && choice == Replace)
+		}
+		return d.plan(p, u.top)
+	})
+	res.Entry = Entry{}
+	return res, err
+}
+
+// A difference is what turns one state of a unit into another.
+type difference struct {
+	written []folder.UnitEntry
+	removed []string
+	kept    []*folder.Version
+	clash   bool // A directory takes the place of a file, or the reverse.
+}
+
+func (u *unitImport) compare(now map[string]*Entry, entries []folder.UnitEntry) (d difference) {
+	for i := range entries[1:] {
+		e := &entries[1+i]
+		old := now[u.top+"/"+e.Path]
+		if old == nil || old.Content != e.Content || old.Target() != e.Target || !e.Describe(&old.Meta) {
+			d.written = append(d.written, *e)
+		} else if old.Version != nil {
+			d.kept = append(d.kept, old.Version)
+		}
+		d.clash = d.clash || old != nil && old.IsDir() != e.IsDir
+	}
+	stays := func(at string) bool {
+		_, ok := u.entries[u.within(at)]
+		return ok || path.Base(at) == ignore.FileName // Rules are saved ahead of the rest.
+	}
+	for _, at := range slices.Sorted(maps.Keys(now)) {
+		if !stays(at) && stays(path.Dir(at)) {
+			d.removed = append(d.removed, at)
+		}
+	}
+	d.written = append(d.written, entries[0])
+	return d
+}
+
+func (d *difference) plan(p *folder.Plan, top string) (err error) {
+	for i := 0; i < len(d.written) && err == nil; i++ {
+		if e := &d.written[i]; e.IsDir {
+			err = p.MergeDir(path.Join(top, e.Path), e.Attrs)
+		} else {
+			err = p.Put(path.Join(top, e.Path), e.Write)
+		}
+	}
+	for i := 0; i < len(d.removed) && err == nil; i++ {
+		err = p.RemoveToo(d.removed[i])
+	}
+	p.Kept = append(p.Kept, d.kept...)
+	return err
+}

@@ -1,0 +1,62 @@
+package files
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
+)
+
+// unitTries is how often a unit is read before it counts as one that keeps changing.
+const unitTries = 100
+
+var errUnitBusy = fmt.Errorf("it keeps changing, so try again once its program has finished: %w", syscall.EBUSY)
+
+// Use says how a unit's program uses the entry at path, which need not exist, and whether that is in a unit.
+func (f *Folder) Use(path string) (use unit.Use, inUnit bool) {
+	_ = f.shared.r.View(func(t *folder.Tree) { use, inUnit = t.At(f.shared.dir).Use(path) }) // The next call reports a failure.
+	return use, inUnit
+}
+
+// HoldUnit has other devices' changes to the unit that the folder is seen from wait, until letGo is
+// called. That is nil if there is none.
+func (f *Folder) HoldUnit() (letGo func()) { return f.shared.r.HoldUnit(f.shared.dir) }
+
+// KindOf returns the kind of unit that a directory is.
+func (f *Folder) KindOf(dir *Entry) unit.Kind {
+	_, kind := f.unitState(dir)
+	return kind
+}
+
+func (f *Folder) unitState(dir *Entry) (state unit.Stamp, kind unit.Kind) {
+	if dir.IsDir() && !dir.Ignored {
+		_ = f.shared.r.View(func(t *folder.Tree) { state, kind = t.At(dir.Dir).UnitState("") }) // as above
+	}
+	return state, kind
+}
+
+func sameState(a, b unit.Stamp) bool { return a.Unit == b.Unit && a.Line.End() == b.Line.End() }
+
+// listUnit returns all that is under a unit's top in one of its states, parents first.
+func (f *Folder) listUnit(ctx context.Context, top *Entry) (entries []Entry, state unit.Stamp, err error) {
+	if letGo := f.In(top.Dir).HoldUnit(); letGo != nil {
+		defer letGo()
+	}
+	for range unitTries {
+		var kind unit.Kind
+		state, kind = f.unitState(top)
+		entries = entries[:0]
+		w := &walker{ctx: ctx, f: f, recursive: true, bare: true, fn: func(e Entry, _ Presence) error {
+			entries = append(entries, e)
+			return nil
+		}}
+		err = w.enter(top)
+		if after, _ := f.unitState(top); sameState(state, after) {
+			return slices.DeleteFunc(entries, func(e Entry) bool { return kind.Use(e.Path[len(top.Path)+1:]).Scratch }), state, err
+		}
+	}
+	return nil, state, pathError("read", top.Path, errUnitBusy)
+}

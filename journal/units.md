@@ -1,0 +1,74 @@
+# A store made of many files is one unit
+
+## The problem
+
+Each file's winner was chosen alone, so after work apart the names led to a state that no device had. Six scripts showed it with real programs: LevelDB dropped
+synced writes when a second device only opened it, `hg verify` failed, borg listed archives that it could not extract, and git called a branch merged that was not.
+For git, 32 files mended what they could guess at. A model of 200 random histories still left 22 mixed states.
+
+## How to store it
+
+| Option | For | Against |
+|---|---|---|
+| One version whose content is a manifest | Conflicts, history and checkpoints see one file. | Fetching, caches and collection must follow references inside content. Every front end needs directories that are not in the tree, read under a lock that allows no I/O. |
+| A unit version that lists its files' dots | The front ends see ordinary files. | Checkpoints, expiry and fetching must keep dead versions alive, and fetch them again. The conflict copy is a second, virtual tree, and LevelDB writes to whatever it opens. |
+| **Stamp ordinary versions, and copy on conflict** | Nothing below the view changes. The copy is a real directory. | A conflict costs a version for each file, and copies are writes, which could breed. |
+
+The first two were weighed, and not built. What decided was history off: the winner's saves retire files that the loser needs, so under any storage only a device
+that shows a state is sure to have it. So let that device keep it.
+
+1. Each version names the state that it leads to. States are never merged, so a name is a short line of runs.
+2. A version that does not continue the state that shows is parked in the *view*. Making it wait in package `firm` would have blocked its author's `sync` for as long as a program here ran.
+3. A device with a fork copies its state to a new directory, and deletes the old one. Copies cannot breed, since one whose state another includes is hidden and deleted.
+
+## What the simulation found
+
+`TestUnits` has two to four devices change a unit and its copies among partitions, power cuts, checkpoints, caches and holds, half of the time with no history.
+After every frame and job, each directory must be in a state that a call has left. The six scripts passed at the first try, while 25 of its first 32 schedules failed.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A device works on one line, so its old runs need no tags. | It also works in conflict copies. One line seemed to include another, and a whole side was deleted. | A writer is a device *in a directory*. |
+| A parked version whose directory is not in the unit has been moved out. | Its directory was parked too, and showed as `lost-…`. With real git this put one side's object in the other's state, in 107 of 200 histories. | Every directory above it must exist. |
+| A change is whole if its last version is there. | A power cut tore a `put`, and left its note. | The note waits for its parts. |
+| A held unit with a fork can always be copied. | If a later copy existed, the new one was deleted at once, for ever. | It waits. |
+| A replay parks what the run had parked. | It showed the other side, and parked the device's own. | Others' changes wait until the replay ends. |
+| A deleted directory that still has files is written again, as anywhere. | In a unit that was being ended, it came back in another device's state. | Not there. |
+
+`restore` and undo go by names, and revived the old directory in part. They now keep units apart.
+
+## A narrower unit for git
+
+Over the same 200 histories on two mounts, 174 end in a conflict copy. With objects, and refs that neither side has checked out, merged by union, the count would
+also be 174: `HEAD` is shared, so nearly all real work on both sides meets in the checkout. (That figure is computed from the two sides' files, and not from a build.)
+Pushes to different branches of a bare repository would gain, but a union is unsafe beside `gc`, and it needs git's rules outside the table. It was not built.
+
+## Looks
+
+`git status` rewrites the index, at the same size. Such a save is a *look*: it makes no new state, and of rival looks the one from the latest state wins.
+`git checkout` writes the index first and `HEAD` after, so a device writes its looks again with its next real change. A new size is a real change, as after `git rm --cached`.
+
+## Cost
+
+One run each, on two mounts of a machine with a load above 50, so only the processor time and the bytes mean much.
+
+| | 0.2.1 | Now |
+|---|---|---|
+| A commit, in a repository of 3 objects | 36 ms of processor, 17.5 kB sent | 49 ms, 15.0 kB |
+| A commit, in one of 10,000 | 35 ms, 15.9 kB | 49 ms, 13.3 kB |
+| A plain save, before and after there are repositories | 0.64 and 0.93 ms | 0.67 and 0.84 ms |
+| The first `put` of the large one | 1.4 s, 7.7 MB | 2.1 s, 8.2 MB |
+| A conflict in the large one | 0.02 s, 1 kB | 6.4 s, 10.6 MB |
+
+A commit's locks now pass through the private replica, which is the likely cause of its extra time.
+
+## What is left
+
+- The conflict copy of `.git` is in the working tree, so `git add .` commits it and `git clean` deletes it. A `.gitignore` inside it would stop most of that, but it would then not be a state that a device had.
+- An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
+- A unit of over 120 entries is not copied while a program holds it. After a conflict, other devices show its later changes only once the program lets go, or the device is out of reach.
+- If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
+- A `git mv` between names of one length, with nothing else, passes for a look. It can lose to a look made apart, and is then only in history.
+- Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file. If the unit has forked meanwhile, they end in history.
+- A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
+- A large change enters the view in one hold of the lock, as does all that has waited for a program.
