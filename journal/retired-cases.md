@@ -13,8 +13,8 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | no |
 | `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | no |
 | `old-name-back-after-many-renames`, `two-names-deleted-apart`, `simulated-schedules-fail`; in `rules/folder`, the tests of names that merge apart, of ranks by name and of relinking | An edit on any device showed under every name, and a file kept a name that two devices had deleted between them. Each name is now a file. | `TestLinksAreLocal`, `TestOldLinksBecomeSeparateFiles`, and the random histories, now with no allowances | no |
-| `half-sent-link-blocks-rm-r`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a save, which needs its content. | That test, and `TestFileThatCannotBeSplitYetTakesNoChange` | no |
-| `j4-hard-links`, `restored-link-is-a-copy`, `TestHardLinksAreOneFileOnEveryDevice`, `TestLinksMadeAndEditedApart`, the mount's tests of `put` and `restore` on links, the judge's rule that names show the same bytes | Links held on other devices, and `put` and `restore` kept them. | `TestHardLinksAreOneFileOnlyWhereTheyWereMade`, `TestWritesGoToTheNameThatWasOpened`, `TestRestoreGivesBackEachNameOfALinkedFile`, the judge's rule that no write follows another device's link | no |
+| `half-sent-link-blocks-rm-r`, the `ln` of `saved-rename-vanishes-after-power-cut`, `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a save, which needs its content. | That test, `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, `TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError` and `TestFileThatCannotBeSplitYetTakesNoChange` | no |
+| `restored-link-is-a-copy`, `TestHardLinksAreOneFileOnEveryDevice`, `TestLinksMadeAndEditedApart`, the mount's tests of `put` and `restore` on links, the judge's rule that names show the same bytes | Links held on other devices, and `put` and `restore` kept them. | `TestHardLinksAreOneFileOnlyWhereTheyWereMade`, `TestWritesGoToTheNameThatWasOpened`, `TestRestoreGivesBackEachNameOfALinkedFile`, the judge's rule that no write follows another device's link | no |
 | `TestLinksStayOnOneSide` | A link between an ignored name and a synced one failed. | `TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy` | no |
 | `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | no |
 | `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | no |

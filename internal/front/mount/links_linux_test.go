@@ -65,7 +65,7 @@ func TestHardLinksAreOneFileOnlyWhereTheyWereMade(t *testing.T) {
 func TestHardLinksOutlastAKill(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`printf 1 > f; ln f g; ln g h; rm f; sync .`)
-	a.Kill()
+	a.kill()
 	a.up()
 	a.expectLinked("1", "h", "g")
 	number := a.inode("g")
@@ -77,6 +77,22 @@ func TestHardLinksOutlastAKill(t *testing.T) {
 	}
 	sync(a, b)
 	b.expectApart("12", "g", "h")
+}
+
+func TestWritesToAnOpenLinkReachEveryNameAfterAKill(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`printf old > f; ln f g; sync .`)
+	_, err := a.open("g", os.O_WRONLY).WriteString("O")
+	must(t, err)
+	a.world.Eventually("the write is in a draft", func() error {
+		drafts, err := os.ReadDir(a.Home + "/drafts-1")
+		return errIf(err != nil || len(drafts) == 0, "there is none")
+	})
+	a.kill()
+	a.up()
+	sync(a, b)
+	a.expectLinked("Old", "f", "g")
+	b.expectApart("Old", "f", "g")
 }
 
 func TestWritesGoToTheNameThatWasOpened(t *testing.T) {

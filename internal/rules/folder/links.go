@@ -241,7 +241,11 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 		joined = links.Inode
 	}
 	w := CopyOf(&f.meta)
-	w.Exclusive, w.Inode = true, joined
+	w.Inode = joined
+	if shown, earlier := p.shownFor(src.file); earlier { // Only that can be read here.
+		w = CopyOf(&shown.Meta)
+	}
+	w.Exclusive = true
 	return p.from(target.dir, func() error { return p.Put(to, w) })
 }
 

@@ -44,6 +44,7 @@ func TestNoChangeDropsAVersionForWhichAnEarlierStandsIn(t *testing.T) {
 		"put":        {[]step{put("d/f")}, []string{"d/f=mine", kept}},
 		"rm and put": {[]step{rm("d/f"), put("d/f")}, []string{"d/f=mine", kept}},
 		"mv over":    {[]step{put("new"), mv("new", "d/f")}, []string{"d/f=mine", kept}},
+		"ln":         {[]step{func(p *Plan) error { return p.Link("d/f", "g", nil) }}, []string{"d/f=unseen", "g=old"}},
 		"mv away":    {[]step{mv("d/f", "d/g")}, []string{"d/g=unseen"}},
 		"vim":        {[]step{mv("d/f", "d/f~"), put("d/f"), rm("d/f~")}, []string{"d/f=mine", kept}},
 		"emacs":      {[]step{mv("d/f", "d/f~"), put("d/f")}, []string{"d/f=mine", "d/f~=old", kept}},
