@@ -1,4 +1,6 @@
-# A fresh `cp -a` leaves out ignored links (open)
+# A fresh `cp -a` leaves out ignored links
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Found by** the tester of the last two fixes. It came with a7c96c6e. With 0.2.0 the copy fails for all of these names.
 
@@ -10,4 +12,4 @@
 
 **Near it.** In one run each, before and after a7c96c6e, a second `cp -a` failed at once with only three such names, and two were gone or wrong. The cause is not known.
 
-**Test.** [The script](../../test/known/testdata/fresh-copy-loses-ignored-links.py) shows it.
+**Test.** The script shows it.

@@ -1,4 +1,6 @@
-# A link to a half-sent file blocks `rm -r` (open)
+# A link to a half-sent file blocks `rm -r`
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Found by** the tester of the fixes to `verify`. It is a cost of [the fix for removing such a link](removed-link-of-half-sent-file-stays.md), and 0.2.0 does not have it.
 

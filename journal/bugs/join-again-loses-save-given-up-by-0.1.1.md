@@ -1,5 +1,7 @@
 # A save that 0.1.1 had given up did not come back
 
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
 **Found by** the tester of upgrades.
 
 **Symptom.** A laptop on 0.1.1 was lost while it sent a file. The desktop gave the save up, made a checkpoint and was upgraded. The laptop joined again, and the file was dropped.

@@ -1,4 +1,6 @@
-# A link made apart undoes a rename (open)
+# A link made apart undoes a rename
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Symptom.** Found by the tester who played the journal's admitted limits. One device renames `old` to `new`. Another links it,
 and renames the link. The file ends as `old` and `extra`.

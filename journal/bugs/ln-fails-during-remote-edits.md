@@ -1,6 +1,8 @@
 # `ln` can fail with "No such file" while another device saves the file (not fixed)
 
-**Found by** the tester of known limits. [Its script](../../test/known/testdata/ln-fails-during-remote-edits.py) shows it, in about 5 calls of 1,000 on a busy machine.
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
+**Found by** the tester of known limits. Its script shows it, in about 5 calls of 1,000 on a busy machine.
 
 **Cause.** The mount never gives that answer: it gave none in 10,000 calls. The kernel does, for an inode whose count of links it has at zero. It lowers that count by itself after each `unlink`, so a lookup that
 is answered in between makes it count one removal twice. Changes from elsewhere bring such lookups. A link that crosses new bytes is also answered with a count that is one too low.

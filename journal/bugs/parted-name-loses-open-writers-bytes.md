@@ -1,4 +1,6 @@
-# An open writer follows the synced name of a parted link (open)
+# An open writer follows the synced name of a parted link
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Found by** the tester of the fixes to the mount. 0.2.0 sends the bytes too. That they miss the ignored name came with 51ad2607.
 

@@ -1,5 +1,7 @@
 # A file that came back stays beside its own descendant
 
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
 **Fixed while history has the original, and open otherwise.**
 
 **Found by** the tester of known limits.

@@ -1,4 +1,6 @@
-# A writer follows the synced name of a parted link that was edited elsewhere (open)
+# A writer follows the synced name of a parted link that was edited elsewhere
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Found by** the tester of the fixes for copies and ignore rules. 0.2.0 has it too.
 

@@ -1,5 +1,7 @@
 # A restore confuses a linked file with its rival
 
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
 **Open.** Reduced from a random history by the tester of the fixes for restore. 0.2.0 has it too.
 
 **Symptom.** Apart, A and B each make `a`, and A links its file as `e`. The names are deleted one by one, and the directory is restored, with exit 0.

@@ -1,5 +1,7 @@
 # A return brought back a file that had been deleted
 
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
 **Found by** the tester of the fixes to joining again.
 
 **Symptom.** A laptop was killed within seconds of a synced save of over 1 MiB. The file was deleted, purged and forgotten by a checkpoint. The laptop joined again, and the file was back.
@@ -12,4 +14,4 @@
 
 **Not taken.** Checkpoints of both formats look alike, and a later one takes the place of an earlier. Segments look alike too.
 
-**Left.** A device that last ran 0.2.0 has no such file, and still brings the save back. [A script](../../test/known/testdata/old-device-returns-with-deleted-file.py) shows it. A file that must be deleted twice is the lesser fault.
+**Left.** A device that last ran 0.2.0 has no such file, and still brings the save back. A script shows it. A file that must be deleted twice is the lesser fault.

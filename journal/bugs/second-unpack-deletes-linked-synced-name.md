@@ -1,5 +1,7 @@
 # Unpacking twice deletes a hard link to an ignored file
 
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
 **Found by** the tester of the undone fixes for copies. 0.2.0 has it too.
 
 **Symptom.** An archive has the ignored `z.log`, and `a` as a hard link to it. A second `tar x` unlinks `a`, gets `EXDEV` for the link, and fails. The other devices delete `a`. A second `cp -a` did so too with four names.

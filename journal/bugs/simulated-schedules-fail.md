@@ -1,5 +1,7 @@
 # Schedules of the simulator that fail
 
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+
 **Partly open. Found by** sweeps of fresh seeds. Replay one with `lockbox-lab sim --trace --seed=N`. A change to the product can shift a schedule, so each names a commit on which it failed.
 Each fix was tried on that commit too, since a pass on a later one proves nothing.
 

@@ -201,7 +201,8 @@ func (t *table) findOtherName(n *node, lost spot) {
 			if err != nil || !n.is(&e) {
 				continue
 			}
-			if other := (spot{t.dirNode(l.Parent), l.Name}); other.parent != nil && other != lost && (other.occupant() == nil || !other.occupant().held()) {
+			other := spot{t.dirNode(l.Parent), l.Name}
+			if other.parent != nil && other != lost && (other.occupant() == nil || !other.occupant().held()) {
 				t.attach(n, other)
 				return
 			}

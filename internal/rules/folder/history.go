@@ -139,11 +139,6 @@ func (t *records) pastAt(g group, name string) (past []*Version) {
 // pastOf returns the past versions of a file or directory.
 func (t *records) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
 
-// versionsOf returns a file's heads and its past.
-func (t *records) versionsOf(id FileID) []*Version {
-	return slices.Concat(t.headsOf(id), t.pastOf(object{id: id}))
-}
-
 // Version returns the file or link in path's history whose id, in hex, starts
 // with id.
 func (w View) Version(path, id string) (Entry, error) {

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
@@ -232,12 +231,4 @@ func TestUndoSeesThroughAnEcho(t *testing.T) {
 		meet(a, b)
 		a.want("deleted=old", "edited=old")
 	}
-}
-
-// renamedOn returns the steps that rename 0 to 1, and so on up to last.
-func renamedOn(last int) (steps string) {
-	for i := range last {
-		steps += fmt.Sprint(", mv ", i, " ", i+1)
-	}
-	return steps
 }

@@ -76,8 +76,9 @@ func (t *lineage) FollowsCarrier(v *Version) bool {
 		return false
 	}
 	earlier := func(c *Version) bool { return c.carried() != nil && c.carried().Time < o.Time }
+	name := key(nameRows, v.Parent[:], v.Name)
 	return len(t.shownUpTo(Cut{o.Place.Line, o.Place.N - 1})) > 0 ||
-		!t.isCrowded(key(nameRows, v.Parent[:], v.Name)) && slices.ContainsFunc(t.claimed(t.claims(key(nameRows, v.Parent[:], v.Name))), earlier)
+		!t.isCrowded(name) && slices.ContainsFunc(t.claimed(t.claims(name)), earlier)
 }
 
 // Uncutting returns the shown carriers that come after a draft's cuts on their lines.
