@@ -31,6 +31,9 @@ It used to fail with `EXDEV`, which `tar` and `cp -a` do not recover from.
   The copy therefore stays ignored until its program ends, and is judged by the name that it has then. After a crash it stays ignored, and `status` says so.
 - git refuses a link whose inode number differs. The thread that made the copy is shown the source's number once. Showing it for good would make `diff` call two different files the same.
 - Names can still part while they are open. An open for writing is answered once with `ESTALE`, so that the kernel's second lookup tells the name.
+- A copy's rules may come to cover a linked name that has yet to leave. It is parted before the next write to any of the names, and not only when the copy ends.
+  Two writers of one inode cannot be told apart afterwards, so a second one parts a name that has replaced a file of a running copy, even before the rules have come.
+  Parting at the move itself passed the same scripts, but would silently break `ln -f` over any file in a new directory.
 
 ## `ln` during remote edits
 

@@ -1,4 +1,6 @@
-# A parted name leads to the synced file while that is open (open)
+# A parted name leads to the synced file while that is open
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Found by** the tester of the fixes for copies and ignore rules. 0.2.0 parts nothing, and sends the bytes too.
 

@@ -1,4 +1,6 @@
-# A hard link that is renamed again before a copy's rules come stays synced (open)
+# A hard link that is renamed again before a copy's rules come stays synced
+
+This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Found by** the tester of the fixes to the mount.
 

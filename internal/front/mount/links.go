@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 	"time"
@@ -165,15 +166,34 @@ func (t *table) hasTwin(n *node, e *folder.Entry) bool {
 	return false
 }
 
-// opensAs records the name by which a program opens n for writing.
-func (t *table) opensAs(n *node, at spot) {
+// hasHadOtherNames reports whether the kernel may find n by more than one name.
+func (n *node) hasHadOtherNames() bool {
+	return n.linked != nil || len(n.aliases) > 0 || time.Since(n.shedAt) < retryTime
+}
+
+// openLinked is called as a thread opens n for writing. Only a second lookup tells which name it means.
+func (t *table) openLinked(n *node, thread uint32) error {
+	if t.retries.begin(thread) {
+		return cmp.Or(t.folder.PartYoung(n.linked, n.held()), error(syscall.ESTALE))
+	}
 	if !n.held() {
 		n.opened = nil
 	}
-	if at.parent != nil && !slices.Contains(n.opened, at) {
+	if at := t.retries[thread].at; at.parent != nil && !slices.Contains(n.opened, at) {
 		n.opened = append(n.opened, at)
 	}
 	t.chooseName(n)
+	return nil
+}
+
+// settleLinks is called before n is saved, to decide which names that goes to.
+func (t *table) settleLinks(n *node) error {
+	if n.linked == nil {
+		return nil
+	}
+	t.chooseName(n)
+	defer t.chooseName(n)
+	return t.folder.PartYoung(n.linked, false)
 }
 
 // chooseName has n stand for the first of the names that it is being written by. If its names part, that is

@@ -267,3 +267,38 @@ func TestLinkToAFileThatHasJustBeenEditedElsewhere(t *testing.T) {
 	a.expectApart("12", "f", "g")
 	b.expectLinked("12", "f", "g")
 }
+
+func TestWritersOfTwoNamesAreKeptApartIfACopysRulesMayTakeOne(t *testing.T) {
+	for _, opened := range []string{"both before the rules", "one after the rules", "one alone"} {
+		t.Run(opened, func(t *testing.T) {
+			a, b := pair(t, "tar")
+			a.sh(`printf 0 > sample; ln sample other`)
+			sync(a, b)
+			tar, add := a.unpacking("p/.env")
+			a.sh(`mv sample p/.env`)
+			open := map[string]*os.File{}
+			if opened != "one alone" {
+				open[" public"] = a.open("other", os.O_WRONLY|os.O_APPEND)
+			}
+			if opened != "one after the rules" {
+				open[" secret"] = a.open("p/.env", os.O_WRONLY|os.O_APPEND)
+			}
+			add("p/.lockboxignore", ".env")
+			if opened == "one after the rules" {
+				a.sh(`printf ' secret' >> p/.env`)
+			}
+			for text, f := range open {
+				_, err := f.WriteString(text)
+				must(t, errors.Join(err, f.Close()))
+			}
+			if tar.finish(); opened == "one alone" {
+				a.sh(`printf ' public' >> other`)
+			}
+			sync(a, b)
+			a.expect("other", "0 public")
+			a.expect("p/.env", "0 secret")
+			b.expect("other", "0 public")
+			b.expectFiles("p", ".env")
+		})
+	}
+}

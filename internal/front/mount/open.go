@@ -91,11 +91,10 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	if err := o.checkOpen(n); err != nil {
 		return nil, err
 	}
-	if n.linked != nil && accessFor(flags)&mayWrite != 0 {
-		if o.retries.begin(in.Pid) { // Only a second lookup tells which name is meant.
-			return nil, syscall.ESTALE
+	if n.hasHadOtherNames() && accessFor(flags)&mayWrite != 0 {
+		if err := o.openLinked(n, in.Pid); err != nil {
+			return nil, err
 		}
-		o.opensAs(n, o.retries[in.Pid].at)
 	}
 	if err := o.openNode(in, n); err != nil {
 		return nil, err

@@ -90,8 +90,8 @@ func (f *openFile) seal() (content.Ref, content.Key, error) {
 // commit is called with both locks.
 func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	n := f.node
-	if n.linked != nil {
-		sv.chooseName(n)
+	if err := sv.settleLinks(n); err != nil {
+		return err
 	}
 	base := n.stored
 	if f.stale != nil && f.stale.earlier != nil && f.changes.covers(f.inherited) {

@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"syscall"
@@ -252,6 +253,17 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 // CopyOf returns the write that gives a file m's bytes and attributes.
 func CopyOf(m *Meta) Write {
 	return Write{Content: m.Content, Target: m.Target(), Attrs: Attrs{new(m.Mode), new(m.MTime), orEmpty(m.Xattrs())}}
+}
+
+// Part takes the file at path from its Links. Those that are taken from the same ones stay linked with each other.
+func (p *Plan) Part(path string, from *Links) error {
+	e, err := p.Lookup(path)
+	if err != nil || !from.Has(e.File) {
+		return err
+	}
+	w, inode := CopyOf(&e.Meta), sha256.Sum256([]byte(from.Inode))
+	w.Inode = Inode(inode[:inodeSize])
+	return p.Put(path, w)
 }
 
 // from runs plan with paths that start from a directory.

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"syscall"
@@ -56,6 +57,40 @@ func (l *layer) copyFrom(source *layer, from, to string) (Result, error) {
 		return Result{}, err
 	}
 	return l.apply(lane.Urgent, to, func(p *folder.Plan) error { return p.Put(to, w) })
+}
+
+// PartYoung is called before a write to linked names, some of which the rules may be about to take. It parts
+// from the rest those that the rules already cover. contested says that the file has a writer already, whose bytes
+// could not be told from the next one's later. It then also parts a name that has replaced a file of a copy.
+func (f *Folder) PartYoung(links *folder.Links, contested bool) error {
+	if links == nil {
+		return nil
+	}
+	var young []Entry
+	err := f.shared.view(func(t *folder.Tree) error {
+		for _, name := range links.Names {
+			e, _ := t.At(name.Parent).Lookup(name.Name) // An ignored name is not there.
+			if e.File == name.File && f.shared.r.Withholds(e.Dot) {
+				young = append(young, e)
+			}
+		}
+		return nil
+	})
+	contested = contested && len(young) < links.Count()
+	young = slices.DeleteFunc(young, func(e Entry) bool {
+		return (!contested || e.Version.Replaces == nil) && !f.ignored.Covers(folder.Link{Parent: e.Parent, Name: e.Name})
+	})
+	if len(young) == links.Count() {
+		return err
+	}
+	for i := 0; i < len(young) && err == nil; i++ {
+		name := young[i].Name
+		_, err = f.In(young[i].Parent).shared.apply(lane.Urgent, name, func(p *folder.Plan) error { return p.Part(name, links) })
+		if errors.Is(err, syscall.ENOENT) { // The rules have just taken it.
+			err = nil
+		}
+	}
+	return err
 }
 
 // ln -f and rsync link a file under a temporary name, and then rename that. So a link from an ignored file to

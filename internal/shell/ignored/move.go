@@ -219,3 +219,13 @@ func (s *Store) Link(m Move, link func(from, to Place, sendLater bool) error) er
 	}
 	return link(s.place(src.holder(), m.FromDir, &src), s.place(on, m.ToDir, &dst), sendLater)
 }
+
+// Covers reports whether the rules now cover a file.
+func (s *Store) Covers(at folder.Link) bool {
+	if s.idle() {
+		return false
+	}
+	defer s.enter()()
+	found, err := s.sides.find(at.Parent, at.Name)
+	return err == nil && s.covered(found.path, false)
+}
