@@ -82,12 +82,13 @@ func (j *judge) origin(name string) string {
 }
 
 // links checks that hard links are local: a device that has linked none of a file's names writes to one alone.
-// A link takes along what was written before it.
+// A link takes along what was written before it. A name that no link has led to, such as a recovered draft's, is not judged.
 func (j *judge) links(a *trace.Audit) {
 	for name, marks := range a.MarksAt {
 		first, origin := j.firstName(name), j.origin(name)
 		for _, mark := range j.Marks {
-			if j.firstName(mark.New.Path) == first || !slices.Contains(marks, mark.New.Sum) {
+			at := mark.New.Path
+			if !slices.Contains(marks, mark.New.Sum) || j.firstName(at) == first || j.origin(at) != origin {
 				continue
 			}
 			explains := func(link trace.Change) bool {
