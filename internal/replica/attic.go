@@ -20,7 +20,7 @@ import (
 // only the attic has are saved anew, replacing nothing. Chunks are shared, so no content
 // is copied. The attic goes last, once each file that it had whole can be read without it.
 //
-// attic_read.go says what an attic showed, and attic_copy.go what of that to save.
+// attic_read.go says what an attic showed, and package rejoin what of that to save.
 type attics struct {
 	r    *Replica
 	dirs []*atticDir
@@ -171,15 +171,15 @@ func (t *attics) take(d *atticDir) error {
 	if c == nil || err != nil {
 		return err
 	} else if !d.returned {
-		if err := c.copy(); err != nil {
+		if err := t.copy(c); err != nil {
 			return err
 		}
 	}
-	risks, awaited := c.risks()
+	risks, awaited := c.Risks()
 	if len(d.awaited) > 0 || !t.expects(awaited) {
-		awaited, err = nil, c.secure(risks)
+		awaited, err = nil, c.Secure(risks)
 	}
-	if err = cmp.Or(err, c.unread); err == nil {
+	if err = cmp.Or(err, c.Unread()); err == nil {
 		err = lock.Without(&r.mu, func() error {
 			if err := errors.Join(r.store.Commit(lane.Bulk), r.saveRecord()); err != nil || len(awaited) == 0 {
 				return err
@@ -201,11 +201,11 @@ func (r *Replica) ShowEarlierTenures() error {
 	for t := &r.attic; len(t.dirs) > 0; t.dirs = t.dirs[1:] {
 		c, err := t.read(t.dirs[0].name, true)
 		if c != nil && err == nil && !t.dirs[0].returned {
-			err = c.copy()
+			err = t.copy(c)
 		}
 		if c != nil && err == nil {
-			risks, _ := c.risks()
-			err = c.secure(risks)
+			risks, _ := c.Risks()
+			err = c.Secure(risks)
 		}
 		if err != nil {
 			return err

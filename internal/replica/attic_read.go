@@ -5,6 +5,7 @@ import (
 
 	"lockbox/internal/base/lock"
 	"lockbox/internal/base/table"
+	"lockbox/internal/replica/rejoin"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
@@ -16,26 +17,26 @@ import (
 )
 
 // read returns nil if an attic has nothing left to bring back. It lets go of the lock meanwhile.
-func (t *attics) read(dir string, alone bool) (*atticCopy, error) {
+func (t *attics) read(dir string, alone bool) (*rejoin.Copy, error) {
 	r, home := t.r, t.home(alone)
-	c, founder := &atticCopy{r: r}, r.log.Len() > 0 && r.log.Records()[0].Subject == r.self
+	c := &rejoin.Copy{Device: returner{r}, Tree: r.archive.tree, Log: &r.archive.log, Rand: r.cfg.Rand, Now: r.cfg.Now}
+	founder := t.founder()
 	err := lock.Without(&r.mu, func() error {
 		// What is left of it may lack the versions that replaced the rest.
 		partly, err := store.PartlyRemoved(r.cfg.Disk, dir)
 		switch {
 		case partly || err != nil:
 		case store.IsOldIndex(dir):
-			c.old, err = home.ReadFormat1(dir)
+			c.Old, err = home.ReadFormat1(dir)
 		default:
-			c.old, err = replayAttic(r, home, dir, founder)
+			c.Old, err = replayAttic(r, home, dir, founder)
 		}
 		return err
 	})
-	if c.old == nil || err != nil {
+	if c.Old == nil || err != nil {
 		return nil, err
 	}
-	c.sameCircle = c.old.Circle == r.cfg.Circle
-	c.founding = founder && !c.sameCircle
+	c.SameCircle = c.Old.Circle == r.cfg.Circle
 	return c, nil
 }
 

@@ -71,7 +71,7 @@
 //	reconcile.go   the versions that no user asks for; restate.go repeats what is stranded
 //	lost.go        stop waiting for what nobody has
 //	attic.go       bring back the files of an earlier tenure; migrate.go those of format 1
-//	attic_read.go  replay that tenure; attic_copy.go chooses what to save
+//	attic_read.go  replay that tenure; attic_copy.go has package rejoin choose what to save
 //
 // One mutex guards the state. Once Open has returned it is never held over an
 // fsync, nor while the bodies of files are hashed or copied, nor for more than

@@ -75,3 +75,34 @@ func TestOldHardLinksBecomeSeparateFiles(t *testing.T) {
 		})
 	}
 }
+
+func TestOldLocalCloneKeepsItsObjects(t *testing.T) {
+	if *format3 == "" {
+		t.Skip("only with -format3")
+	}
+	t.Parallel()
+	w := proctest.New(t)
+	program := w.Binary
+	w.Binary = *format3
+	all := w.Circle("one", "two")
+	on := func(n *node, script string) {
+		const git = `git() { command git -c user.name=u -c user.email=u@example.com "$@"; }; `
+		shell(t, "bash", "-ec", git+`cd "$0"; `+script, w.Path(n.Name+"-mount"))
+	}
+	all[0].Stop()
+	all[0].Up("--mount", w.Path("one-mount"))
+	on(all[0], `git init -q r; cd r; seq 9 > f; git add f; git commit -qm 1; cd ..; git clone -q r clone`)
+	w.Settle(all...)
+	stop(all...)
+	for _, n := range all {
+		n.Program = program
+		n.Up("--mount", w.Path(n.Name+"-mount"))
+	}
+	w.Settle(all...)
+	on(all[1], `git -C r fsck; rm -rf r; cd clone; echo 10 >> f; git commit -qam 2`)
+	all[1].Run("sync")
+	w.Settle(all...)
+	for _, n := range all {
+		on(n, `test "$(ls)" = clone; test -z "$(find . -name '*conflict*')"; git -C clone fsck; git -C clone diff --quiet HEAD`)
+	}
+}
