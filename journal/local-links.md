@@ -57,6 +57,15 @@ A file with several names is split into carriers, one for each name and side, be
 Carriers already had the needed rules: devices that split apart write twins, and a cut outlasts history. A carrier lists its origin's forebears, so that an edit from a device that upgrades later replaces the earlier split and makes no conflict.
 Reasoning found one loss before any test did: splitting a carrier again put the new one at the place that was being cut.
 
+## The checks
+
+The simulator's excuses for links and the random test's allowances are gone, and the simulator's edits now go through links. Seed 7410039742 passes, though its schedule has shifted.
+Of 2,500 seeds around it one failed, in a scene that makes no links. All 14 real uses work.
+
+`test/outside` used to find a rename undone in about one run of 100. It found none in 77. That alone proves little, but the cause that was suspected, a link's move outvoting a rename, no longer exists.
+Its judge now requires that no write follows another device's link. The first form of that rule failed 2 runs of 41, because it also judged names that no link had led to.
+Both times the file's last mark was a write that had failed, so it was probably a recovered draft. Those runs kept no record.
+
 ## What it costs
 
 - A write saves a version for each name, and finding a file's links reads each of them. The limit of 400 names stays.

@@ -1,4 +1,6 @@
-# A rename was undone in the round of a return (open)
+# A rename was undone in the round of a return
+
+This page is as of 0.2.1. [Local links](../local-links.md#the-checks) removed its likeliest cause.
 
 **Found by** one run of `TestPromisesHoldFromOutside`, at ca78bca. In round 3, the device that had just joined again renamed a file of the kind that is both renamed and linked. The audit found the rename undone. The test keeps no record.
 
