@@ -17,6 +17,7 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -295,23 +296,32 @@ func (s *server) found(d *session, records [][]byte, verdict verdict) *wire.Refu
 	if d.room.dossier().Log.Len() > 0 {
 		return nil
 	}
-	first, _, err := dossier.New(d.room.id).Merge(s.store.root, dossier.Update{Records: records[:min(len(records), 1)]})
-	switch {
-	case errors.Is(err, dossier.ErrForeign):
-		return wire.Refuse(wire.Denied, err.Error())
-	case first.Log.Len() == 0:
-		return errNotMember
-	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
-		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
-		return wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
-	}
-	if refusal := s.checkEnrolment(d, first.Log, verdict); refusal != nil {
+	first, refusal := s.checkFounding(d, records, verdict)
+	if refusal != nil {
 		return refusal
 	}
 	if log, _ := first.Log.Hear(d.device, records); log.Live(d.device) { // The offer is heard again, errors and all.
 		d.room.found(d.device, log)
 	}
 	return nil
+}
+
+// checkFounding returns a dossier with the first record of a new circle, if that may have a room.
+func (s *server) checkFounding(d *session, records [][]byte, verdict verdict) (*dossier.Dossier, *wire.Refusal) {
+	first, _, err := dossier.New(d.room.id).Merge(s.store.root, dossier.Update{Records: records[:min(len(records), 1)]})
+	switch {
+	case errors.Is(err, dossier.ErrForeign):
+		return nil, wire.Refuse(wire.Denied, err.Error())
+	case first.Log.Len() == 0:
+		return nil, errNotMember
+	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
+		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
+		return nil, wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
+	}
+	if e, _ := s.shares.get(share.HomeOf(d.room.id, d.device)); s.shares.unclaimed(e) {
+		return first, nil // The enrolment was good when the piece came, and the home's files now depend on it.
+	}
+	return first, s.checkEnrolment(d, first.Log, verdict)
 }
 
 func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Message) *wire.Refusal {

@@ -23,6 +23,8 @@ const pleaEvery = 10 * time.Second
 
 var errNoPiece = wire.Refuse(wire.Unreachable, "it has no piece of this home's share")
 
+var errNotKeeper = wire.Refuse(wire.Refilling, "it is not one of the circle's keepers")
+
 // shares keeps pieces of devices' unlock shares, and gives them back.
 type shares struct {
 	*server
@@ -30,6 +32,8 @@ type shares struct {
 	marks *vault.Marks
 	// wanted has the share.Generation that each home of version 2 has just pleaded for.
 	wanted sync.Map
+	// reserving has a *rate.Limiter for each user's folded name.
+	reserving sync.Map
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -306,7 +310,7 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 	r := s.store.open(t.Home.Circle)
 	defer s.store.release(r)
 	if s.unlisted() != nil || !r.placement().keeps(nil) {
-		return home, wire.Refuse(wire.Refilling, "it is not one of the circle's keepers")
+		return home, errNotKeeper
 	}
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
 	err = s.update(t.Home, func(e *vault.Entry, _ bool) bool {

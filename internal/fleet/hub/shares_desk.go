@@ -28,7 +28,7 @@ func (s *shares) listShares(m *wire.ListShares, displaced bool) (page *wire.Shar
 		switch {
 		case err != nil:
 			return nil, err
-		case e == nil:
+		case e == nil || s.unclaimed(e):
 		case !m.Tickets:
 			e.Account.Hub = org.KeyOf(s.key)
 			page.Held = append(page.Held, wire.Held{Account: share.Sign(e.Account, s.key)})

@@ -192,6 +192,11 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 	if !kept && s.unlisted() == nil { // It is not told of this circle's evictions.
 		s.peers.consult(ctx, r)
 	}
+	if e.Reserved != 0 {
+		if err := s.tendReservation(e); err != nil {
+			return err
+		}
+	}
 	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil || !kept && s.othersHold(ctx, home) {
 		return s.erase(home)
 	}

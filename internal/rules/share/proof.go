@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 )
@@ -56,3 +57,13 @@ type Consent struct {
 
 func (Consent) domain() string     { return "lockbox share consent\x00" }
 func (c Consent) signer() [32]byte { return c.Owner }
+
+// A Pass is a member's word that it is about to admit a device, so that keepers take its pieces.
+type Pass struct {
+	_       struct{} `cbor:",toarray"`
+	Sponsor circle.DeviceID
+	Home    Home
+}
+
+func (Pass) domain() string     { return "lockbox share pass\x00" }
+func (p Pass) signer() [32]byte { return p.Sponsor }

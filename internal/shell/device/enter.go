@@ -105,17 +105,24 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	if err == nil {
 		err = h.checkDeparture(old, oldLog, e)
 	}
+	if err == nil {
+		err = h.prepare(keys, old, &e)
+	}
+	if err == nil {
+		err = e.reserve(ctx, log.Since(nil), nil)
+	}
 	if err != nil {
 		return m, "", err
 	}
 	leave, err := h.depart(ctx, old, oldLog)
 	if err == nil {
-		err = h.prepare(ctx, keys, old, e, log)
+		err = e.deposit(ctx, log)
 	}
 	if err != nil {
 		return m, "", err
 	}
 	if m, err = h.enter(keys, old, hubs, nil, func() error { return replica.Create(h.Disk, keys.Tenure, log) }); err == nil {
+		e.claim(ctx, log)
 		leave()
 	}
 	return m, phrase, err
@@ -194,8 +201,8 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 			}
 			if err != nil || e.policy.NeedsHub() && keepKey {
 				return err
-			} else if e.policy.NeedsHub() { // The keepers take no share until the join is signed.
-				return h.saveRetraction(join, keys)
+			} else if e.policy.NeedsHub() {
+				return h.keepGuarded(ctx, join, keys, old, e, terms.Pass)
 			}
 			return keys.Save(h.Disk, identity.JoiningFile, h.Secret)
 		},
@@ -229,10 +236,16 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 			return Membership{}, err
 		}
 	}
-	if err := h.prepare(ctx, keys, old, *e, log); err != nil {
+	if e.reserved == nil {
+		err = h.prepare(keys, old, e)
+	}
+	if err == nil {
+		err = e.deposit(ctx, log)
+	}
+	if err != nil {
 		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so join again in this home with a new invite, or evict that on a member", err, text.ShortID(keys.ID.String()))
 	}
-	return h.enter(keys, old, hubs, welcome.Addrs, func() error {
+	m, err := h.enter(keys, old, hubs, welcome.Addrs, func() error {
 		if welcome.Ruled {
 			if err := store.Touch(h.Disk, ruledFile); err != nil {
 				return err
@@ -243,6 +256,23 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		}
 		return replica.Join(h.Disk, keys.Tenure, log)
 	})
+	if err == nil {
+		e.claim(ctx, log)
+	}
+	return m, err
+}
+
+// keepGuarded is what a newcomer does under the hub policy before it signs its join.
+func (h *home) keepGuarded(ctx context.Context, join *circle.Draft, keys, old *identity.Keys, e *entrance, pass []byte) error {
+	if err := h.prepare(keys, old, e); err != nil {
+		return err
+	} else if err := e.reserve(ctx, nil, pass); err != nil {
+		return err
+	} else if err := h.saveRetraction(join, keys); err != nil || e.reserved == nil || old != nil {
+		return err
+	}
+	// A new home has no list to lose. With these, the same code can finish a join whose welcome is lost.
+	return errors.Join(h.saveHubs(e.hubs.List()), keys.Save(h.Disk, identity.JoiningFile, h.Secret))
 }
 
 // extendKnown adds a sponsor's log to the one that the home knows, which may have evictions
@@ -294,7 +324,7 @@ func (h *home) joiningKeys(code invite.Code, old *identity.Keys, keepKey bool) (
 }
 
 // prepare has keys take over every key that can open the store, and follow the policy.
-func (h *home) prepare(ctx context.Context, keys, old *identity.Keys, e entrance, log *circle.Log) error {
+func (h *home) prepare(keys, old *identity.Keys, e *entrance) error {
 	switch {
 	case old != nil && old.ID == keys.ID && !e.policy.NeedsHub():
 		keys.OldKEM = old.OldKEM
@@ -307,7 +337,7 @@ func (h *home) prepare(ctx context.Context, keys, old *identity.Keys, e entrance
 	if keys.Ticket = nil; !e.policy.NeedsHub() {
 		return nil
 	}
-	return e.guard(ctx, h, keys, log)
+	return e.guard(h, keys)
 }
 
 // enter makes keys the home's own. They replace the old ones last, in one step, so a

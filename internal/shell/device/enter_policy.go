@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -25,8 +26,12 @@ var ErrNeedsRelease = errors.New("this home is under its organisation's hub poli
 // An entrance is the way into one circle, as far as the unlock policy goes. Under the hub
 // policy, new keys reach the disk only once they are guarded and the keepers have the share.
 type entrance struct {
+	now    func() time.Time
 	hubs   unlock.Hubs
 	policy *org.Notice // nil if none is known
+
+	depositor unlock.Depositor
+	reserved  []org.Key // the keepers that took their pieces early, if enough did
 }
 
 // approach asks a circle's keepers for the policy. list is nil outside an organisation.
@@ -36,7 +41,7 @@ func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, 
 	if list == nil {
 		return entrance{}, nil
 	}
-	e := entrance{hubs: hubsAt(h.Network, who, list, func([]byte) {})}
+	e := entrance{now: h.Now, hubs: hubsAt(h.Network, who, list, func([]byte) {})}
 	var err error
 	switch e.policy, err = e.hubs.Policy(ctx, founding, brief && !knownOn); {
 	case wire.Refused(err, wire.Denied):
@@ -61,9 +66,9 @@ func (h *home) checkDeparture(old *identity.Keys, oldLog *circle.Log, e entrance
 	return nil
 }
 
-// guard gives keys a key for the disk, and leaves its share with the keepers.
-func (e entrance) guard(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log) error {
-	generation, spell := share.First, share.NewSpell()
+// guard gives keys a key for the disk.
+func (e *entrance) guard(h *home, keys *identity.Keys) error {
+	generation := share.First
 	if keys.OldKEM != nil {
 		generation = keys.Generation.Next(h.Now())
 	}
@@ -71,16 +76,55 @@ func (e entrance) guard(ctx context.Context, h *home, keys *identity.Keys, log *
 		return err
 	}
 	keys.Ticket = committed(keys, e.hubs.List())
-	d := unlock.Depositor{Key: keys.Sign, Spell: spell, Share: keys.Share(), Ticket: keys.Ticket, Records: log.Since(nil)}
+	e.depositor = unlock.Depositor{Key: keys.Sign, Spell: share.NewSpell(), Share: keys.Share(), Ticket: keys.Ticket}
 	if generation == share.First { // Otherwise its first start has yet to put the store under the new key.
-		d.Seal.Closed = generation
+		e.depositor.Seal.Closed = generation
 	}
-	for deadline := time.Now().Add(depositPatience); ; {
-		enough, err := e.hubs.Deposit(ctx, d, unlock.Everyone)
+	return nil
+}
+
+// passFor signs a sponsor's word that lets a newcomer reserve.
+func passFor(newcomer circle.DeviceID, sponsor *identity.Keys) []byte {
+	return share.Sign(share.Pass{Sponsor: sponsor.ID, Home: share.HomeOf(sponsor.Circle, newcomer)}, sponsor.Sign)
+}
+
+// reserve leaves the share with the keepers while the device is in no log, so that a network
+// which fails leaves either no member or a whole home. It needs a new circle's records, or a pass.
+func (e *entrance) reserve(ctx context.Context, founding [][]byte, pass []byte) error {
+	if !e.policy.NeedsHub() || founding == nil && pass == nil {
+		return nil
+	}
+	e.depositor.Records = founding
+	return e.untilDeposited(ctx, func() (enough bool, err error) {
+		e.reserved, err = e.hubs.Reserve(ctx, e.depositor, pass)
+		return err == nil || errors.Is(err, unlock.ErrUnreserved), err
+	})
+}
+
+// deposit leaves a share that could not be reserved, as with a hub or a sponsor of an earlier release.
+func (e *entrance) deposit(ctx context.Context, log *circle.Log) error {
+	if !e.policy.NeedsHub() || e.reserved != nil {
+		return nil
+	}
+	e.depositor.Records = log.Since(nil)
+	return e.untilDeposited(ctx, func() (bool, error) { return e.hubs.Deposit(ctx, e.depositor, unlock.Everyone) })
+}
+
+// claim shows the keepers that a reserved share is now a member's. If it fails, the first unlock does.
+func (e *entrance) claim(ctx context.Context, log *circle.Log) {
+	if e.reserved != nil {
+		e.depositor.Records = log.Since(nil)
+		_, _ = e.hubs.Deposit(ctx, e.depositor, func(hub org.Key) bool { return slices.Contains(e.reserved, hub) })
+	}
+}
+
+func (e *entrance) untilDeposited(ctx context.Context, try func() (enough bool, err error)) error {
+	for deadline := e.now().Add(depositPatience); ; {
+		enough, err := try()
 		if enough {
 			return nil
 		}
-		if time.Now().After(deadline) || !pace.Sleep(ctx, firstRetry) {
+		if e.now().After(deadline) || !pace.Sleep(ctx, firstRetry) {
 			return fmt.Errorf("too few hubs took this device's unlock share: %w", err)
 		}
 	}

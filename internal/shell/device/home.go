@@ -120,7 +120,8 @@ func (h *home) past() (*identity.Keys, *circle.Log, error) {
 	}
 	// A store is only ever made after keys are. New keys could not open it.
 	stored, _ := h.Disk.List(storeDir)
-	if unfinished, _ := h.keys(identity.JoiningFile); len(stored) > 0 && unfinished == nil {
+	unfinished, _ := identity.Load(h.Disk, identity.JoiningFile, h.Secret)
+	if len(stored) > 0 && unfinished == nil && h.guardedKeys(identity.JoiningFile) == nil {
 		return nil, nil, fmt.Errorf("%s has a store but no %s: restore that file, or choose another --home", h.Home, identity.KeysFile)
 	}
 	return nil, nil, nil

@@ -53,8 +53,8 @@ func (d *Device) connect(keys *identity.Keys) error {
 		return w
 	}}
 	if hubs != nil {
-		n.desk.Terms = func() invite.Terms {
-			return invite.Terms{Hubs: n.hub.Hubs().Marshal(), Guarded: d.latch.NeedsHub()}
+		n.desk.Terms = func(newcomer circle.DeviceID) invite.Terms {
+			return invite.Terms{Hubs: n.hub.Hubs().Marshal(), Guarded: d.latch.NeedsHub(), Pass: passFor(newcomer, keys)}
 		}
 	}
 	watch := clearance.New(d.id, r)

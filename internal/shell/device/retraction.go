@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/storage/identity"
 )
 
-// A retraction is a newcomer's leave, signed before its join. Under the hub policy its keys cannot
-// reach the disk until it is a member, so a join that is cut short loses them. The next one then
+// A retraction is a newcomer's leave, signed before its join. Under the hub policy its keys need
+// the hubs, so a join that is cut short may lose them. The next one then
 // has only this with which to remove the member that never ran.
 const retractionPrefix = "retraction-"
 

@@ -36,7 +36,7 @@ type Desk struct {
 	// Admitted, if set, is called once for each join, and not when a newcomer comes back for its welcome.
 	Admitted func(circle.DeviceID)
 	// Terms, if set, returns what a newcomer to an organisation is told before it signs.
-	Terms func() Terms
+	Terms func(newcomer circle.DeviceID) Terms
 
 	mu      sync.Mutex
 	invites []*invite
@@ -116,7 +116,8 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 	o := offer{Refusal: refusalOf(err), Ruled: err == nil && d.Welcome().Ruled}
 	if draft != nil {
 		if o.Draft = draft.Marshal(); d.Terms != nil {
-			o.Terms = d.Terms()
+			o.Terms = d.Terms(peer)
+			o.Pass = o.Terms.Pass
 		}
 	}
 	if err = errors.Join(err, send(c, o)); err != nil {

@@ -106,6 +106,7 @@ func (n Newcomer) sign(o offer, code Code) (consent, error) {
 			return consent{}, errors.New("this home knows that the inviting device was evicted, and that makes its invite void: ask for one on another member; if there is none and you trust that device, `lockbox export` this home, join with another --home, and put the files there")
 		}
 	}
+	o.Terms.Pass = o.Pass
 	if err := errors.Join(n.Keep(d, o.Terms), d.Sign(n.Key)); err != nil {
 		return consent{}, err
 	}

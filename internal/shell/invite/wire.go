@@ -47,6 +47,7 @@ type offer struct {
 	Draft []byte
 	Terms Terms
 	Ruled bool
+	Pass  []byte
 }
 
 func (o offer) MarshalCBOR() ([]byte, error)     { return tuple.Marshal(&o, 2) }
@@ -59,6 +60,8 @@ type Terms struct {
 	Hubs []byte
 	// Guarded says that the sponsor is under the hub policy.
 	Guarded bool
+	// Pass is a signed share.Pass. It goes at the end of the offer, where an earlier release ignores it.
+	Pass []byte `cbor:"-"`
 }
 
 type consent struct {

@@ -44,6 +44,34 @@ func (h Hubs) Deposit(ctx context.Context, d Depositor, want func(org.Key) bool)
 	return len(kept)-len(failed) >= share.Needed(list), err
 }
 
+// ErrUnreserved means that enough keepers answer, but some take a share only from a member.
+var ErrUnreserved = errors.New("the keepers take no share before its device is a member")
+
+// Reserve gives the keepers their pieces before the device is a member. It has a sponsor's pass, or else
+// its records found a circle. Reserve returns the keepers that took theirs, and fails unless they are enough.
+func (h Hubs) Reserve(ctx context.Context, d Depositor, pass share.Signed[share.Pass]) (took []org.Key, err error) {
+	list, denied := h.List(), 0
+	kept := keepers.Of(list, h.Home.Circle)
+	errs := h.tellEach(ctx, d.Key, kept, func(hub org.Hub) wire.Message {
+		deposit := d.Share.Deposit(list, d.Ticket, h.Home, hub.Key)
+		return &wire.Reserve{Hubs: list.Marshal(), Spell: d.Spell, Deposit: deposit, Seal: d.Seal, Founding: d.Records, Pass: pass}
+	})
+	for i, err := range errs {
+		if err == nil {
+			took = append(took, kept[i].Key)
+		} else if wire.Refused(err, wire.Denied) {
+			denied++
+		}
+	}
+	switch needed := share.Needed(list); {
+	case len(took) >= needed:
+		return took, nil
+	case len(took)+denied >= needed:
+		return nil, ErrUnreserved
+	}
+	return nil, errors.Join(errs...)
+}
+
 // Withdraw has the keepers erase their pieces.
 func (h Hubs) Withdraw(ctx context.Context, d Depositor) error {
 	list := h.List()

@@ -250,6 +250,17 @@ func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer 
 
 // tell sends each of some hubs a hello, and returns those that did not answer Done.
 func (h Hubs) tell(ctx context.Context, key ed25519.PrivateKey, hubs []org.Hub, hello func(org.Hub) wire.Message) (failed []org.Hub, err error) {
+	errs := h.tellEach(ctx, key, hubs, hello)
+	for i, hub := range hubs {
+		if errs[i] != nil {
+			failed = append(failed, hub)
+		}
+	}
+	return failed, errors.Join(errs...)
+}
+
+// tellEach is tell, with each hub's error.
+func (h Hubs) tellEach(ctx context.Context, key ed25519.PrivateKey, hubs []org.Hub, hello func(org.Hub) wire.Message) []error {
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
 	errs := make([]error, len(hubs))
@@ -263,10 +274,5 @@ func (h Hubs) tell(ctx context.Context, key ed25519.PrivateKey, hubs []org.Hub, 
 		})
 	}
 	calls.Wait()
-	for i, hub := range hubs {
-		if errs[i] != nil {
-			failed = append(failed, hub)
-		}
-	}
-	return failed, errors.Join(errs...)
+	return errs
 }

@@ -50,6 +50,8 @@ type Entry struct {
 	Unproven bool
 	// Unchecked says that the piece was made from parts, and no commitment covered it.
 	Unchecked bool
+	// Reserved is when the piece came, if its device was then in no log.
+	Reserved share.Time
 }
 
 // MarshalCBOR leaves out an empty list of displaced pieces.
@@ -63,7 +65,7 @@ func (e *Entry) Erase() { e.Ticket = nil; e.DropPiece() }
 
 // DropPiece forgets the piece and those that it displaced, but not the ticket.
 func (e *Entry) DropPiece() {
-	e.Piece, e.Once, e.Displaced = nil, 0, nil
+	e.Piece, e.Once, e.Displaced, e.Reserved = nil, 0, nil, 0
 	e.Doubted, e.Unproven, e.Unchecked = false, false, false
 }
 
@@ -157,6 +159,17 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 		return fmt.Errorf("write a share: %w", err)
 	}
 	return nil
+}
+
+// Unreserve deletes a home's entry, if that is still a reservation.
+func (v *Vault) Unreserve(h share.Home) error {
+	lock := &v.locks[h.Circle[0]]
+	lock.Lock()
+	defer lock.Unlock()
+	if e, _, err := v.read(h, v.era()); e == nil || e.Reserved == 0 {
+		return err
+	}
+	return disk.Remove(v.fsys, fileName(h))
 }
 
 // seal returns the content of a file.

@@ -136,7 +136,10 @@ func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateK
 	}
 	c, err := connect(ctx, network, key, hub, reached, learn, hints...)
 	var answer *T
-	if err == nil {
+	if _, reserve := hello.(*Reserve); reserve && err == nil && c.Before4() {
+		c.Close()
+		err = Refuse(Denied, "it runs an older Lockbox")
+	} else if err == nil {
 		answer, err = Greet[T](ctx, c, hello, learn)
 	}
 	if err != nil {

@@ -48,7 +48,7 @@ var kinds = []Message{
 	&CompareNotices{}, &NoticeIDs{}, &FetchNotices{}, &Notices{}, &Report{}, &Requests{},
 	&Unlock{}, &Release{}, &Plea{}, &Entrust{}, &Latched{}, &Policy{}, &Guarded{}, &Witness{}, &Testimony{}, &ListShares{}, &Shares{}, &Restore{}, &Restored{},
 	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{}, &Mend{}, &AskPart{}, &Part{},
-	&Lease{}, &Watch{}, &FindClosed{}, &Runs{},
+	&Lease{}, &Watch{}, &FindClosed{}, &Runs{}, &Reserve{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

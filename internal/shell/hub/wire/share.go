@@ -55,6 +55,19 @@ func (m Entrust) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 4) }
 // UnmarshalCBOR reverses MarshalCBOR.
 func (m *Entrust) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 4) }
 
+// Reserve is Entrust for a device that is about to found or join a circle. It makes no member.
+// A denial, which a hub before version 4 counts as giving, means that the device must enter first.
+type Reserve struct {
+	_       struct{} `cbor:",toarray"`
+	Hubs    []byte
+	Spell   share.Spell
+	Deposit share.Deposit
+	Seal    share.Seal
+	// One of these shows that the device is expected. The hub keeps neither.
+	Founding [][]byte
+	Pass     share.Signed[share.Pass]
+}
+
 // AskPolicy is the hello of a home that is about to enter a circle. Policy answers it.
 type AskPolicy struct {
 	_      struct{} `cbor:",toarray"`

@@ -1,0 +1,60 @@
+package hub_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/hub/vault"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/unlock"
+	"lockbox/test/hubtest"
+)
+
+func TestOnlyAnExpectedDeviceReservesAndNotForEver(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desktop", "stolen", "laptop")
+		o.Evict("ann", "stolen")
+		g, newcomer := guard(t, o, d...), org.NewKey()
+		homeOf := func(key ed25519.PrivateKey) share.Home { return share.HomeOf(g.Log().ID(), circle.IDOf(key)) }
+		reserve := func(key, sponsor, named ed25519.PrivateKey) error {
+			hubs := g.hubs
+			hubs.Home = homeOf(key)
+			pass := share.Sign(share.Pass{Sponsor: circle.IDOf(sponsor), Home: homeOf(named)}, sponsor)
+			ticket := share.Sign(share.Ticket{Home: hubs.Home}, key)
+			_, err := hubs.Reserve(t.Context(), unlock.Depositor{Key: key, Share: share.Derive(key), Ticket: ticket}, pass)
+			return err
+		}
+		for who, err := range map[string]error{
+			"an evicted device's guest": reserve(newcomer, d[1].Key, newcomer),
+			"one with another's pass":   reserve(newcomer, d[0].Key, org.NewKey()),
+			"its own sponsor":           reserve(newcomer, newcomer, newcomer),
+			"an evicted device":         reserve(d[1].Key, d[0].Key, d[1].Key),
+			"a member":                  reserve(g.Key, d[0].Key, g.Key),
+		} {
+			if !errors.Is(err, unlock.ErrUnreserved) {
+				t.Errorf("%s gets %v", who, err)
+			}
+		}
+		g.expectOpens(true)
+		o.Check(reserve(newcomer, d[0].Key, newcomer))
+		for i, age := range []time.Duration{89 * 24 * time.Hour, 91 * 24 * time.Hour} {
+			h := o.Hubs[i]
+			h.Stop()
+			pieces := vault.New(h.Disk, func() int64 { return 0 })
+			o.Check(pieces.Update(homeOf(newcomer), func(e *vault.Entry, _ bool) bool {
+				e.Reserved = share.At(e.Reserved.Time().Add(-age))
+				return true
+			}))
+			h.Start()
+			o.Pass(10 * time.Second)
+			if kept := must.Get(pieces.Get(homeOf(newcomer))) != nil; kept != (i == 0) {
+				t.Errorf("after %v it is kept: %v", age, kept)
+			}
+		}
+	})
+}

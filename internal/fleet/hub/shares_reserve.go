@@ -1,0 +1,104 @@
+package hub
+
+// A home that is about to enter a circle leaves its pieces first, while it is in no log. If it then
+// fails, nobody sees a member. A reserved piece is released like any other, once a log has its device.
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/fleet/hub/vault"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// These bound the files that one user's failed tries can leave.
+const (
+	reservationLasts = 90 * 24 * time.Hour
+	reservationEvery = 10 * time.Minute
+	reservationBurst = 256
+)
+
+var errStranger = wire.Refuse(wire.Denied, "nobody whom the hub knows has let this device in")
+
+// reserve takes the piece of a device that has yet to become a member.
+func (s *shares) reserve(ctx context.Context, c *wire.Conn, device circle.DeviceID, m *wire.Reserve) *wire.Refusal {
+	t, err := openTicket(m.Deposit.Ticket)
+	if err != nil || t.Home.Device != device || len(m.Deposit.Keepers) > keepers.Count {
+		return wire.Refuse(wire.Denied, "the deposit is malformed")
+	}
+	d := &session{device: device, room: s.store.open(t.Home.Circle)}
+	defer s.store.release(d.room)
+	if s.unlisted() != nil || !d.room.placement().keeps(nil) {
+		return errNotKeeper
+	}
+	user, refusal := s.expected(d, m, s.peers.consult(ctx, d.room))
+	if refusal != nil {
+		return refusal
+	}
+	turns, _ := s.reserving.LoadOrStore(dossier.Fold(user), rate.NewLimiter(rate.Every(reservationEvery), reservationBurst))
+	err = s.update(t.Home, func(e *vault.Entry, known bool) bool {
+		if known && e.Reserved == 0 || s.inLog(t.Home) || !known && !turns.(*rate.Limiter).Allow() {
+			refusal = wire.Refuse(wire.Denied, "it can reserve no place for this device")
+			return false
+		}
+		e.Keep(m.Deposit)
+		e.Reserved, e.Account.Seal = now(), m.Seal
+		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), m.Deposit.Keepers
+		s.noteOpening(&e.Account, &e.Account.Running, m.Spell)
+		return true
+	})
+	if err != nil {
+		return s.failed(err)
+	} else if refusal == nil {
+		c.Write(0, &wire.Done{})
+	}
+	return refusal
+}
+
+// expected returns the user of a device that may found its circle, or that a member has invited.
+func (s *shares) expected(d *session, m *wire.Reserve, v verdict) (user string, _ *wire.Refusal) {
+	if known := d.room.dossier(); known.Log.Len() > 0 {
+		pass, err := m.Pass.Open()
+		if err != nil || pass.Home != share.HomeOf(d.room.id, d.device) || !known.Log.Live(pass.Sponsor) {
+			return "", errStranger
+		}
+		return known.User(), s.barred(&session{device: pass.Sponsor, room: d.room})
+	}
+	first, refusal := s.checkFounding(d, m.Founding, v)
+	if refusal != nil {
+		return "", refusal
+	} else if !first.Log.Live(d.device) {
+		return "", errStranger
+	}
+	return first.User(), nil
+}
+
+func (s *shares) inLog(home share.Home) bool {
+	_, known := s.store.dossier(home.Circle).Log.Device(home.Device)
+	return known
+}
+
+// unclaimed reports whether an entry, which may be nil, is of a device that has not become a member.
+func (s *shares) unclaimed(e *vault.Entry) bool {
+	return e != nil && e.Reserved != 0 && !s.inLog(e.Account.Home)
+}
+
+// tendReservation ends one that has been claimed, and deletes one that has waited too long.
+func (s *shares) tendReservation(e *vault.Entry) error {
+	if home := e.Account.Home; !s.unclaimed(e) {
+		return s.update(home, func(e *vault.Entry, known bool) bool {
+			e.Reserved = 0
+			return known
+		})
+	} else if time.Since(e.Reserved.Time()) > reservationLasts {
+		return s.vault.Unreserve(home)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/link"
+)
+
+var errUnplugged = errors.New("unplugged")
+
+// unplugging is a network that fails for good once so many writes have gone out. No answer to the last comes back.
+type unplugging struct {
+	link.Network
+	left atomic.Int64
+}
+
+func (u *unplugging) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := u.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return unpluggingConn{c, u}, nil
+}
+
+type unpluggingConn struct {
+	net.Conn
+	of *unplugging
+}
+
+func (c unpluggingConn) Write(b []byte) (int, error) {
+	if c.of.left.Add(-1) < 0 {
+		return 0, errors.Join(errUnplugged, c.Close())
+	}
+	return c.Conn.Write(b)
+}
+
+func (c unpluggingConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if c.of.left.Load() <= 0 {
+		return 0, errUnplugged
+	}
+	return n, err
+}
+
+// unplugged returns a configuration with such a network, on which time flies once it has failed.
+func unplugged(cfg Config, writes int) (_ Config, failed func() bool) {
+	network, skipped := &unplugging{Network: cfg.Network}, new(atomic.Int64)
+	network.left.Store(int64(writes))
+	failed = func() bool { return network.left.Load() <= 0 }
+	cfg.Network, cfg.Now = network, func() time.Time {
+		if !failed() {
+			return time.Now()
+		}
+		return time.Now().Add(time.Duration(skipped.Add(int64(depositPatience))))
+	}
+	return cfg, failed
+}
+
+func TestANetworkThatFailsInInitLeavesAWholeHomeOrNoMember(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	for writes, cut := 1, true; cut; writes++ {
+		n, user := newNode(t), fmt.Sprint("user", writes)
+		n.cfg.Network = a.cfg.Network
+		cfg, failed := unplugged(n.cfg, writes)
+		_, _, err := Init(cfg, "n", must.Get(helpdesk.Staff.Enrol(user)))
+		if cut = failed(); err == nil {
+			_, err = Unlock(n.ctx(), n.cfg, nil)
+			n.check(err)
+		} else if listed, _ := helpdesk.Fleet.Devices(n.ctx(), user); len(listed) > 0 || !cut {
+			t.Errorf("after %d writes init gives %v, and %d devices are listed", writes, err, len(listed))
+		}
+	}
+}
+
+func TestCrashesInInitUnderThePolicyLeaveOneMember(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	n, enrolment := newNode(t), must.Get(helpdesk.Staff.Enrol("other"))
+	n.cfg.Network = a.cfg.Network
+	n.untilItSurvives(func(cfg Config) error {
+		_, _, err := Init(cfg, "n", enrolment)
+		return err
+	})
+	if listed := must.Get(helpdesk.Fleet.Devices(n.ctx(), "other")); len(listed) != 1 || listed[0].Seal != admin.Sealed {
+		t.Errorf("the hubs list %d devices", len(listed))
+	}
+}
+
+func TestTheSameCodeFinishesAJoinWhoseNetworkFailed(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	for writes, cut := 1, true; cut; writes++ {
+		n, code, before := newNode(t), a.invite(), a.Log().Members()
+		n.cfg.Network = link.TCP{}
+		cfg, failed := unplugged(n.cfg, writes)
+		_, err := Join(n.ctx(), cfg, code, "n", false)
+		if cut = failed(); err != nil {
+			_, err = Join(n.ctx(), n.cfg, code, "n", false)
+		}
+		if added := len(a.Log().Members()) - len(before); err != nil || added != 1 {
+			t.Fatalf("after %d writes join gives %v, and adds %d members", writes, err, added)
+		}
+		_, err = Unlock(n.ctx(), n.cfg, nil)
+		n.check(err)
+	}
+}
