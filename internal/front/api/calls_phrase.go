@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"errors"
+	"net/http"
 
 	"lockbox/internal/shell/signer"
 )
@@ -9,7 +11,10 @@ import (
 // sealPhrase seals a phrase to a new signer of the device's, so that the device itself never has it.
 func (c *Client) sealPhrase(ctx context.Context, phrase string) (string, func(string) (string, error), error) {
 	key, err := post[[]byte](ctx, c, "signer", struct{}{})
-	if err != nil {
+	if failure, ok := errors.AsType[*Error](err); ok && failure.status == http.StatusNotFound {
+		// An upgrade leaves the earlier release running, which has no signer and must still evict.
+		return phrase, func(answer string) (string, error) { return answer, nil }, nil
+	} else if err != nil {
 		return "", nil, err
 	}
 	return signer.Seal(phrase, key)
