@@ -1,7 +1,9 @@
 package hub_test
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"lockbox/internal/shell/link"
 	"lockbox/test/hubtest"
 )
+
+var faultSeeds = flag.Int("fault-seeds", 40, "how many sets of faults to draw")
 
 // Every way to cut the links between three keepers, with the eviction given to any one of them.
 func TestAnEvictionIsSeenWhereverAKeeperHasIt(t *testing.T) {
@@ -123,4 +127,73 @@ func TestALapsedLeaseSendsAnOlderDeviceOn(t *testing.T) {
 			t.Errorf("it is sent on %d times, and dropped: %v", gaps.Load(), caller.Ended())
 		}
 	})
+}
+
+// A keeper that has just started sends devices on for a while, if the others accept connections and say nothing.
+func TestARestartedKeeperTellsOfAnEvictionWhileTheOthersAreFrozen(t *testing.T) {
+	for after := time.Duration(0); after < 40*time.Second; after += 4 * time.Second {
+		t.Run(after.String(), func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				d := o.Circle("ann", "desktop", "stolen")
+				hubs := o.Ranked(d[0])
+				d[0].Stop()
+				o.Evict("ann", "stolen")
+				hubs[0].Stop()
+				o.Freeze(hubs[1].Host)
+				o.Freeze(hubs[2].Host)
+				hubs[0].Start()
+				o.Pass(after)
+				d[0].Start(t.Context(), o.Host("desktop"))
+				if o.Pass(10 * time.Second); d[0].Log().Live(d[1].ID) {
+					t.Error("the desktop has not heard, 10 s after it woke")
+				}
+			})
+		})
+	}
+}
+
+// The device can reach one keeper that has the eviction. Each other hub, and each link, has a fault drawn for it.
+func TestAnEvictionIsSeenAmongRandomFaults(t *testing.T) {
+	for seed := range uint64(*faultSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			draw := rand.New(rand.NewPCG(seed, 0))
+			hubtest.Run(t, 3+2*draw.IntN(2), func(t *testing.T, o *hubtest.Org) {
+				d := o.Circle("ann", "desktop", "phone", "stolen")
+				hubs := o.Ranked(d[0])
+				told, faults := hubs[draw.IntN(3)], ""
+				d[2].Stop()
+				for _, h := range hubs {
+					if h != told {
+						o.Cut("phone", h.Host)
+					}
+				}
+				o.Pass(20*time.Second + time.Duration(draw.IntN(2000))*time.Millisecond)
+				for i, h := range hubs {
+					for j, other := range hubs[:i] {
+						if draw.IntN(2) == 0 {
+							o.Cut(h.Host, other.Host)
+							faults += fmt.Sprintf(" %d-%d", j, i)
+						}
+					}
+					switch fault := draw.IntN(5); {
+					case h == told:
+						faults += fmt.Sprintf(" %d told", i)
+					case fault == 0:
+						h.Stop()
+						faults += fmt.Sprintf(" %d dead", i)
+					case fault == 1:
+						o.Cut("desktop", h.Host)
+						faults += fmt.Sprintf(" %d out of reach", i)
+					case fault < 4:
+						o.Freeze(h.Host)
+						faults += fmt.Sprintf(" %d frozen", i)
+					}
+				}
+				o.Check(d[1].Evict(d[2]))
+				if o.Pass(10 * time.Second); d[0].Log().Live(d[2].ID) {
+					t.Errorf("the desktop has not heard, 10 s after%s", faults)
+				}
+			})
+		})
+	}
 }

@@ -158,6 +158,7 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	}
 	verdict := s.peers.consult(ctx, d.room)
 	if verdict == tooSoon {
+		_ = s.turnAway(ctx, d) // The other keepers may be frozen, and not busy.
 		return errRefilling
 	}
 	if refusal := s.admit(ctx, d, verdict); refusal != nil {
