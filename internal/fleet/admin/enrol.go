@@ -65,10 +65,11 @@ func (st *Staff) EnrolEach(users []string, lifetime time.Duration) (files [][]by
 			return nil, err
 		}
 		e.Expires, e.Guarded = time.Unix(notice.Expires, 0), st.self.register.Policy().NeedsHub()
-		files, notice.Users = append(files, e.Marshal()), append(notice.Users, org.Enrollee{Name: user, Key: e.Cert.Key})
 		for _, ending := range st.self.register.Endings(user) { // Another admin's clock may be ahead.
 			notice.Time = max(notice.Time, ending.Time)
+			e.After = time.Unix(max(e.After.Unix(), ending.Time), 0)
 		}
+		files, notice.Users = append(files, e.Marshal()), append(notice.Users, org.Enrollee{Name: user, Key: e.Cert.Key})
 	}
 	return files, st.self.register.Take(notice.SignAsAdmin(st.self.cert, st.self.key))
 }

@@ -14,6 +14,7 @@ import (
 const (
 	enrolmentLabel = "LOCKBOX ENROLMENT"
 	expiresHeader  = "Expires"
+	afterHeader    = "After"
 	unlockHeader   = "Unlock"
 )
 
@@ -30,6 +31,9 @@ type Enrolment struct {
 	// Guarded says that the hub policy was on, so that a home which reaches no hub is not
 	// made without a share. It is not signed either.
 	Guarded bool
+	// After is when the user's earlier enrolments were ended, or zero. A founding is dated no earlier,
+	// whatever the clocks say, or a hub that has lost this enrolment would take it for one of those.
+	After time.Time
 }
 
 // Enrol makes an enrolment on the authority of an admin's certificate and key.
@@ -57,6 +61,9 @@ func (e *Enrolment) Marshal() []byte {
 	if !e.Expires.IsZero() {
 		block.Headers[expiresHeader] = e.Expires.UTC().Format(time.RFC3339)
 	}
+	if !e.After.IsZero() {
+		block.Headers[afterHeader] = e.After.UTC().Format(time.RFC3339)
+	}
 	if e.Guarded {
 		block.Headers[unlockHeader] = UnlockHub
 	}
@@ -72,6 +79,9 @@ func ParseEnrolment(data []byte) (*Enrolment, error) {
 	e, err := decodeEnrolment(block.Bytes)
 	if expires, dated := block.Headers[expiresHeader]; dated && err == nil {
 		e.Expires, err = time.Parse(time.RFC3339, expires)
+	}
+	if after, dated := block.Headers[afterHeader]; dated && err == nil {
+		e.After, err = time.Parse(time.RFC3339, after)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("enrolment: %w", err)

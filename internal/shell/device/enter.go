@@ -57,6 +57,7 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	}
 	var enrolment *org.Enrolment
 	var hubs *org.HubList
+	var earliest int64
 	if enrolmentFile != nil {
 		if enrolment, err = org.ParseEnrolment(enrolmentFile); err != nil {
 			return m, "", fmt.Errorf("read the enrolment: %w", err)
@@ -64,7 +65,7 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 		if end := enrolment.Expires; !end.IsZero() && cfg.withDefaults().Now().After(end) {
 			return m, "", fmt.Errorf("that enrolment expired on %s: ask an admin for a new one", end.Local().Format("2 Jan 2006 15:04 MST"))
 		}
-		hubs = enrolment.Hubs
+		hubs, earliest = enrolment.Hubs, enrolment.After.Unix()
 	}
 	h, err := makeHome(cfg)
 	if err != nil {
@@ -95,7 +96,7 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 		return m, "", err
 	}
 	defer clear(owner)
-	log, err := circle.NewAt(h.Now().Unix(), keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
+	log, err := circle.NewAt(max(h.Now().Unix(), earliest), keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
 	if err != nil {
 		return m, "", err
 	}
