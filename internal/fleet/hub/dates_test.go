@@ -20,7 +20,7 @@ func TestALockCountsOnlyIfEveryRunHasEnded(t *testing.T) {
 			o.Pass(time.Second)
 			g.request.Spell = share.NewSpell()
 			g.expectOpens(true)
-			runs := unlock.BeginRun(home)
+			runs := unlock.BeginRun(home, "")
 			runs.Tell(t.Context(), g.hubs, g.Key)
 			return runs
 		}

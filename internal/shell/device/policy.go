@@ -63,7 +63,7 @@ type Latch struct {
 
 func newLatch(d *Device) *Latch {
 	l := &Latch{d: d, advised: make(chan struct{}, 1), wanted: make(chan Reason, 1)}
-	l.runs = unlock.BeginRun(d.home.Disk)
+	l.runs = unlock.BeginRun(d.home.Disk, d.home.place())
 	l.copied = d.home.exporting || d.home.isCopy(d.id) // An export may be of a backup of any kind.
 	if l.spell.Store(new(share.NewSpell())); d.home.Key != nil {
 		l.Continue(d.home.Key)

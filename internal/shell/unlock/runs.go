@@ -3,6 +3,7 @@ package unlock
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -28,13 +29,25 @@ type run struct {
 	_    struct{} `cbor:",toarray"`
 	Name share.Run
 	Hubs []org.Key
+	// Unended is set only on the disk. Name is then the seed from which nameAt gives the name.
+	Unended bool
+}
+
+// nameAt gives a run's name only in the place where it began. Anywhere else it gives one that ends nothing.
+func nameAt(place string, seed share.Run) share.Run {
+	if place == "" {
+		return share.NewRun()
+	}
+	sum := sha256.Sum256(append(seed[:], place...))
+	return share.Run(sum[:])
 }
 
 // Runs tells the keepers when a device starts and ends. The end of a run stays on the disk until
-// each has heard of it. A run that is under way is never on the disk, so no image can end it.
+// each has heard of it. The name of one that is under way is never on the disk, so no image can end it.
 // It is safe for concurrent use.
 type Runs struct {
 	home disk.FS
+	seed share.Run
 
 	mu      sync.Mutex
 	ended   []run // the oldest first
@@ -42,13 +55,27 @@ type Runs struct {
 	told    []org.Key
 }
 
-// BeginRun reads the ends that are owed. Without them, admins are told "unknown".
-func BeginRun(home disk.FS) *Runs {
-	r := &Runs{home: home, current: run{Name: share.NewRun()}}
+// BeginRun reads the ends that are owed. Without them, admins are told "unknown". A run that
+// was killed in the same place is over too. No two runs at once may have one place, unless it is empty.
+func BeginRun(home disk.FS, place string) *Runs {
+	seed := share.NewRun()
+	r := &Runs{home: home, seed: seed, current: run{Name: nameAt(place, seed)}}
 	if data, err := disk.ReadFile(home, runsFile); err != nil || cbor.Unmarshal(data, &r.ended) != nil {
 		r.ended = nil
 	}
+	for i, old := range r.ended {
+		if old.Unended {
+			r.ended[i] = run{Name: nameAt(place, old.Name), Hubs: old.Hubs}
+		}
+	}
 	return r
+}
+
+// save writes the ends that are owed and one more run, and returns them.
+func (r *Runs) save(last run) []run {
+	runs := append(slices.Clone(r.ended[max(0, len(r.ended)+1-maxEnded):]), last)
+	_ = disk.WriteFile(r.home, runsFile, must.Get(cbor.Marshal(runs))) // The word of the lock has the ends too.
+	return runs
 }
 
 // Tell reports whether every hub now knows what it should.
@@ -69,7 +96,7 @@ func (r *Runs) Tell(ctx context.Context, h Hubs, key ed25519.PrivateKey) bool {
 func (r *Runs) owed(list *org.HubList, home share.Home) (hubs []org.Hub, m wire.Runs) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	kept := keepers.Of(list, home.Circle)
+	kept, before := keepers.Of(list, home.Circle), len(r.current.Hubs)
 	for _, hub := range list.Hubs {
 		begins := r.current.Name != share.Run{} && slices.Contains(kept, hub) && !slices.Contains(r.told, hub.Key)
 		if begins && !slices.Contains(r.current.Hubs, hub.Key) {
@@ -80,6 +107,9 @@ func (r *Runs) owed(list *org.HubList, home share.Home) (hubs []org.Hub, m wire.
 		}
 	}
 	r.ended = slices.DeleteFunc(r.ended, func(old run) bool { return !slices.ContainsFunc(old.Hubs, list.IsHub) })
+	if len(r.current.Hubs) > before {
+		r.save(run{Name: r.seed, Hubs: r.current.Hubs, Unended: true})
+	}
 	return hubs, wire.Runs{Circle: home.Circle, Ended: names(r.ended), Current: r.current.Name}
 }
 
@@ -107,8 +137,7 @@ func (r *Runs) End() []share.Run {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.current.Hubs != nil {
-		r.ended = append(r.ended[max(0, len(r.ended)+1-maxEnded):], r.current)
-		_ = disk.WriteFile(r.home, runsFile, must.Get(cbor.Marshal(r.ended))) // The word of the lock has it too.
+		r.ended = r.save(r.current)
 	}
 	r.current = run{}
 	return names(r.ended[max(0, len(r.ended)-maxInLock):])
