@@ -134,6 +134,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		if offline > 0 || release.Once { // The home keeps either on its disk.
 			e.Account.Seal = e.Account.Seal.Break(ticket.Generation)
 		}
+		if offline > 0 && m.Noted {
+			e.Noted = e.Account.Seal.Broken
+		}
 		return true
 	})
 	if err != nil {

@@ -31,7 +31,7 @@ func testimony(e *vault.Entry) wire.Testimony {
 	return wire.Testimony{
 		Sound: e.Sound(), Whole: e.Piece.Whole, Generation: ticket.Generation,
 		Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken,
-		Unchecked: e.Unchecked, Unproven: e.Unproven,
+		Unchecked: e.Unchecked, Unproven: e.Unproven, Noted: e.Noted,
 	}
 }
 
@@ -111,6 +111,7 @@ func (s *shares) advise(ctx context.Context, d *session) {
 		for _, answer := range answers {
 			if answer.Sound {
 				generations[answer.Generation], m.Broken = true, max(m.Broken, answer.Broken)
+				m.Noted = max(m.Noted, answer.Noted)
 			}
 		}
 		for hub, answer := range answers {

@@ -132,11 +132,18 @@ func TestACopyOfAHomeOf020ConfirmsNoLock(t *testing.T) {
 	}
 }
 
-func TestAStartedCopyHidesNoAllowance(t *testing.T) {
+func TestAStartedCopyHidesNoAllowance(t *testing.T) { hidesNoAllowance(t, false) }
+
+func TestAStartedImageHidesNoAllowance(t *testing.T) { hidesNoAllowance(t, true) }
+
+func hidesNoAllowance(t *testing.T, image bool) {
 	helpdesk, a, _ := newOrg(t)
 	setPolicy(helpdesk, a, org.UnlockHub)
 	a.awaitSealed()
 	backup := a.down().backUpAsCopy()
+	if image { // It takes itself for the original.
+		a.check(os.Remove(filepath.Join(backup.cfg.Home, birthFile)))
+	}
 	must.Get(Unlock(a.ctx(), a.cfg, new(time.Hour)))
 	backup.up()
 	keys, hub := backup.keys.Load(), backup.net.Load().hub

@@ -256,7 +256,7 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		l.runs.Retell(m.Lacking)
 		pace.Poke(obeyed)
 		if hub.Changed(); err == nil {
-			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken})
+			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken, Noted: m.Noted})
 		} else if ctx.Err() == nil {
 			if pause == firstRetry {
 				l.d.home.Logger.Warn("cannot leave the unlock share with every keeper yet", "error", err)
@@ -278,7 +278,8 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 	policy, err := org.ParsePolicy(m.Notice, hubs.List().Root)
 	current := err == nil && policy.Time >= held.Policy
 	// The disk that the share has reached may be another home's, for which a copy's new keys would vouch.
-	broken := !l.Sealed() || m.Broken >= keys.Generation && !l.copied
+	anothers := l.copied || m.Noted >= m.Broken && !unlock.Asked(h.Disk)
+	broken := !l.Sealed() || m.Broken >= keys.Generation && !anothers
 	switch news := current && policy.Time > held.Policy; {
 	case current && policy.NeedsHub() && broken && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
 		if err = l.renew(ctx, hubs, policy); err != nil {

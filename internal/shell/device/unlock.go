@@ -101,6 +101,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	}
 	if offline != nil {
 		r.Offline = *offline
+		r.Noted = *offline > 0 && !(&home{Config: c}).isCopy(g.Home().Device) && unlock.NoteAsking(c.Disk)
 	} else if allowance != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, allowanceWait)

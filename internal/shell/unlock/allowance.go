@@ -14,7 +14,9 @@ import (
 const (
 	allowanceFile = "identity/offline"
 	// exposedFile is empty. It says that the share has been on the disk, and so may be in a free block.
-	exposedFile      = "identity/exposed"
+	exposedFile = "identity/exposed"
+	// askedFile is empty too. It says that this very home has asked the keepers for an allowance.
+	askedFile        = "identity/asked"
 	allowanceVersion = 1
 	allowanceHeader  = 10
 )
@@ -68,12 +70,21 @@ func Exposed(home disk.FS) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// NoteAsking precedes a request for an allowance, and reports whether Asked will remember it.
+func NoteAsking(home disk.FS) bool { return disk.WriteFile(home, askedFile, nil) == nil }
+
+// Asked reports whether the home may have asked for an allowance since it took up its share.
+func Asked(home disk.FS) bool {
+	_, err := disk.ReadFile(home, askedFile)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // Forget is Disallow for a home that has taken up a new share.
 func Forget(home disk.FS) error {
 	if err := Disallow(home); err != nil {
 		return err
 	}
-	return disk.Remove(home, exposedFile)
+	return errors.Join(disk.Remove(home, exposedFile), disk.Discard(home, askedFile))
 }
 
 // Share opens the allowance.

@@ -47,6 +47,7 @@ type Request struct {
 	Asker   ed25519.PrivateKey
 	Spell   share.Spell
 	Offline time.Duration
+	Noted   bool // as in wire.Unlock
 	Plea    wire.Plea
 	Fits    func(share.Share) bool
 	// Owner, if set, gives the owner key. It is called only if a restored share needs that.
@@ -222,6 +223,7 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 
 func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub) (*wire.Conn, *wire.Release, error) {
 	hello := &wire.Unlock{Hubs: wire.ListDigest(list), Home: f.Home, Spell: f.Spell, Offline: uint32((f.Offline + time.Second - 1) / time.Second)}
+	hello.Noted = f.Noted
 	if slices.Contains(f.consentTo, hub.Key) {
 		hello.Consent = f.consent
 	}

@@ -52,6 +52,8 @@ type Entry struct {
 	Unchecked bool
 	// Reserved is when the piece came, if its device was then in no log.
 	Reserved share.Time
+	// Noted is the latest generation broken by a home that will remember having asked for the allowance.
+	Noted share.Generation
 }
 
 // MarshalCBOR leaves out an empty list of displaced pieces.

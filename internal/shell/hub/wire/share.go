@@ -14,6 +14,7 @@ type Unlock struct {
 	Spell   share.Spell
 	Offline uint32                      // seconds for which the home means to keep the share on its disk
 	Consent share.Signed[share.Consent] // only for a hub that has asked for it
+	Noted   bool                        // the home is no copy, and has it on its disk that it asks for this allowance
 }
 
 // MarshalCBOR leaves out an empty consent.
@@ -101,6 +102,8 @@ type Policy struct {
 	Broken share.Generation
 	// Held is the generation of the keepers' pieces, if they agree.
 	Held share.Generation
+	// Noted is Broken, but only for the allowances that a home has noted.
+	Noted share.Generation
 }
 
 // MarshalCBOR leaves out a generation of zero.
@@ -130,6 +133,7 @@ type Testimony struct {
 	Broken     share.Generation // as in its seal
 	Unchecked  bool             // the piece was made from other hubs' parts, and may be wrong
 	Unproven   bool             // it would be sound, but awaits the owner's consent
+	Noted      share.Generation // as in Policy
 }
 
 // MarshalCBOR leaves out a generation of zero.
