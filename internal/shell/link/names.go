@@ -5,62 +5,72 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"lockbox/internal/base/pace"
 )
 
-// The system's resolver gives a silent name server five seconds before it asks the next, which is
-// longer than anyone waits for a hub. So after resolverLead a second resolver starts beside it,
-// which gives each server only serverWait. It reads the same settings, and only its successes count.
+// The system's resolver gives a silent name server five seconds before it asks the next, which is longer
+// than anyone waits for a hub. So after resolverLead more resolvers start beside it, serverLead apart.
+// They read the same settings, but each asks only one of the servers, and only its success counts.
 const (
 	resolverLead = 150 * time.Millisecond
-	serverWait   = 400 * time.Millisecond
+	serverLead   = 400 * time.Millisecond
+	maxServers   = 3 // as in resolv.conf
 )
 
-var hastyResolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, server)
-	if err == nil {
-		time.AfterFunc(serverWait, func() { _ = conn.Close() }) // It fails only if the answer has come.
+var (
+	errOvertaken   = errors.New("another resolver answered first")
+	errOtherServer = errors.New("another resolver asks that server")
+)
+
+// loneResolver returns one that keeps to the first server which no other has taken.
+func loneResolver(taken *sync.Map) *net.Resolver {
+	var mu sync.Mutex
+	var own string
+	owns := func(server string) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if own == "" {
+			if _, lost := taken.LoadOrStore(server, true); !lost {
+				own = server
+			}
+		}
+		return own == server
 	}
-	return conn, err
-}}
+	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
+		if !owns(server) {
+			return nil, errOtherServer
+		}
+		return new(net.Dialer).DialContext(ctx, network, server)
+	}}
+}
 
-var errOvertaken = errors.New("another resolver answered first")
-
-// withResolvers runs attempt with the system's resolver and, if that is slow, with the hasty one. An attempt calls
+// withResolvers runs attempt with the system's resolver and, if that is slow, with the others. An attempt calls
 // claim once it has its addresses, and must give up if that is false. The result is that of the first to claim.
 func withResolvers[T any](ctx context.Context, attempt func(_ context.Context, r *net.Resolver, claim func() bool) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var winner atomic.Pointer[net.Resolver]
-	claim := func(r *net.Resolver, endOther func()) func() bool {
-		return func() bool {
-			if winner.CompareAndSwap(nil, r) {
-				endOther()
+	var taken sync.Map
+	result := make(chan func() (T, error), 1)
+	run := func(r *net.Resolver) {
+		claim := func() bool { return winner.CompareAndSwap(nil, r) || winner.Load() == r }
+		if value, err := attempt(ctx, r, claim); winner.Load() == r || r == net.DefaultResolver && claim() {
+			result <- func() (T, error) { return value, err }
+		}
+	}
+	go run(net.DefaultResolver)
+	for nth := range maxServers {
+		start := time.AfterFunc(resolverLead+time.Duration(nth)*serverLead, func() {
+			if winner.Load() == nil {
+				run(loneResolver(&taken))
 			}
-			return winner.Load() == r
-		}
+		})
+		defer start.Stop()
 	}
-	usual, endUsual := context.WithCancel(ctx)
-	defer endUsual()
-	hasty, endHasty := context.WithCancel(ctx)
-	defer endHasty()
-	var second T
-	var secondErr error
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if pace.Sleep(hasty, resolverLead) {
-			second, secondErr = attempt(hasty, hastyResolver, claim(hastyResolver, endUsual))
-		}
-	}()
-	claimUsual := claim(net.DefaultResolver, endHasty)
-	if first, err := attempt(usual, net.DefaultResolver, claimUsual); claimUsual() {
-		return first, err
-	}
-	<-done
-	return second, secondErr
+	return (<-result)()
 }
 
 // Lookup returns a host's addresses.

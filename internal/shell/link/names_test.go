@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
 	"lockbox/test/bubble"
 )
@@ -18,28 +22,51 @@ func TestTheFirstResolverToAnswerWins(t *testing.T) {
 		after time.Duration
 		err   error
 	}
+	silent, slow := answer{10 * time.Second, unknown}, answer{2 * serverLead, nil}
 	for name, c := range map[string]struct {
-		usual, hasty answer
-		winner       *net.Resolver
-		want         answer
+		answers []answer // the system's, and then each server's
+		want    answer
 	}{
-		"all is well":         {answer{time.Millisecond, nil}, answer{}, net.DefaultResolver, answer{time.Millisecond, nil}},
-		"a server is silent":  {answer{5 * time.Second, nil}, answer{serverWait, nil}, hastyResolver, answer{resolverLead + serverWait, nil}},
-		"all are slow":        {answer{2 * time.Second, nil}, answer{serverWait, unknown}, net.DefaultResolver, answer{2 * time.Second, nil}},
-		"the name is unknown": {answer{time.Millisecond, unknown}, answer{}, net.DefaultResolver, answer{time.Millisecond, unknown}},
+		"all is well":           {[]answer{{time.Millisecond, nil}}, answer{time.Millisecond, nil}},
+		"the name is unknown":   {[]answer{{time.Millisecond, unknown}}, answer{time.Millisecond, unknown}},
+		"a server is silent":    {[]answer{silent, silent, {}}, answer{resolverLead + serverLead, nil}},
+		"and the next is slow":  {[]answer{silent, silent, slow, silent}, answer{resolverLead + serverLead + slow.after, nil}},
+		"two are silent":        {[]answer{silent, silent, silent, {}}, answer{resolverLead + 2*serverLead, nil}},
+		"only the system knows": {[]answer{{2 * time.Second, nil}, {0, unknown}, {0, unknown}, {0, unknown}}, answer{2 * time.Second, nil}},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			began, answers := time.Now(), map[*net.Resolver]answer{net.DefaultResolver: c.usual, hastyResolver: c.hasty}
-			winner, err := withResolvers(t.Context(), func(ctx context.Context, r *net.Resolver, claim func() bool) (*net.Resolver, error) {
-				if a := answers[r]; !pace.Sleep(ctx, a.after) || a.err == nil && !claim() {
-					return nil, errOvertaken
+			var started atomic.Int32
+			began := time.Now()
+			_, err := withResolvers(t.Context(), func(ctx context.Context, _ *net.Resolver, claim func() bool) (bool, error) {
+				a := c.answers[started.Add(1)-1]
+				if !pace.Sleep(ctx, a.after) || a.err == nil && !claim() {
+					return false, errOvertaken
 				}
-				return r, answers[r].err
+				return true, a.err
 			})
-			if got := (answer{time.Since(began), err}); winner != c.winner || got != c.want {
-				t.Errorf("%s: got %v, and hasty is %v", name, got, winner == hastyResolver)
+			if got := (answer{time.Since(began), err}); got != c.want {
+				t.Errorf("%s: got %v", name, got)
 			}
 		})
+	}
+}
+
+func TestEachResolverKeepsToItsOwnServer(t *testing.T) {
+	var servers []string
+	for range 2 {
+		server := must.Get(net.ListenPacket("udp", "127.0.0.1:0"))
+		defer server.Close()
+		servers = append(servers, server.LocalAddr().String())
+	}
+	var taken sync.Map
+	for own := range maxServers {
+		r := loneResolver(&taken)
+		for i, server := range slices.Concat(servers, servers) {
+			conn, err := r.Dial(t.Context(), "udp", server)
+			if asked := err == nil && conn.Close() == nil; asked != (i%len(servers) == own) {
+				t.Errorf("resolver %d, dial %d: %v", own, i, err)
+			}
+		}
 	}
 }
 
