@@ -275,3 +275,18 @@ func TestEachHomeHasAServiceThatOutlastsAnUpgrade(t *testing.T) {
 		wantFailure(t, n.Try(nil, "service", "uninstall"), 1, "no service")
 	}
 }
+
+func TestUninstallingForTheDefaultHomeLeavesAnothersService(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, work := newDesktop(t, w), w.Node("work")
+	work.Env = slices.Concat(work.Env, session.env)
+	work.Init()
+	work.Run("service", "install")
+	session.env = append(session.env, "LOCKBOX_UNLOCK_FILE="+w.Path("unlock"))
+	must(t, session.command(w.Binary, "init", "--name", "private").Run())
+	if out, err := session.command(w.Binary, "service", "uninstall").CombinedOutput(); err == nil {
+		t.Errorf("uninstall says: %s", out)
+	}
+	work.Run("service", "uninstall")
+}

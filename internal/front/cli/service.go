@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
@@ -124,7 +125,8 @@ func (serviceUninstallCmd) Run(ctx context.Context, e *env) error {
 		return err
 	}
 	homes := []string{own}
-	if served := service.Homes(); e.homeFlag == "" && len(served) == 1 && served[0] != own {
+	_, unused := os.Stat(filepath.Join(own, identity.KeysFile)) // If the default home has a device, that is the one meant.
+	if served := service.Homes(); e.homeFlag == "" && unused != nil && len(served) == 1 && served[0] != own {
 		homes = []string{served[0], own}
 	}
 	file, err := service.Uninstall(homes[0])
