@@ -70,9 +70,16 @@ A piece that no hash covers is still made, and marked. The device and `restore-s
 An image of a disk can sign a lock while the laptop runs on. The plan was `unknown` after any *spell* that never ended. But `init`, `join`, `export` and each failed unlock begin a spell that nothing ends, so no device would ever have got a `no`.
 A running device now names its **run** to the keepers. It writes that name to disk only as it ends, and repeats it until each hub that was told has heard. So a shutdown with no network, a keeper that is down, and a change of hubs cost nothing.
 
-**Cost.** One crash or flat battery gives `unknown` until the device joins again. The answer names that run and the last lock, so that an admin can judge.
+**Cost.** A crash of the machine, or a flat battery, gives `unknown` until the device joins again. The answer names that run and the last lock, so that an admin can judge.
 
-**Left.** An image can still renew its keys and call itself sealed, while the laptop has an allowance. That is read from the code.
+| To end a run that never ended | Result |
+|---|---|
+| A later renewal of the share | Unsound. An image can renew, and the real laptop keeps its old keys in memory. |
+| **The next start holds the same lock file in the same boot** | Chosen, for kills. The run's name is a hash of a seed on the disk with the boot and that inode, so an image derives a name that ends nothing. |
+| The same with a network card's address, for power cuts | Not built. It needs real machines to try, and a virtual one's clone may have it too. |
+
+An image from before an allowance also renewed its keys on the keepers' word, and called the laptop sealed. Never renewing on their word would leave a laptop unsealed for good once a backup of it took an allowance.
+So a home notes on its disk that it asks, and tells the keepers so. Only such a home renews for that allowance. An image that was taken with the allowance on it is the laptop, byte for byte, and stays in the threat model.
 
 ## Dates
 
@@ -80,3 +87,25 @@ A hub dated each message when it read it. The session allowed for a pause, but a
 
 Contacts merge by maximum, so a wrong clock stayed for a year. A date that is five minutes ahead now counts as none. Rewriting such dates in a hub's accounts as it reads them was rejected: a hub whose clock is *behind* would move true unlocks into the past.
 A clock that was only hours ahead is believed again once those hours have passed, if its entry is still in the hub's log at a restart.
+
+## A share is reserved before its device is a member
+
+**Problem.** The deposit carried the log, so it made the member. A network that failed after one keeper had it, or a kill before the keys were written, left a member that never ran.
+
+| Option | Result |
+|---|---|
+| Sign a leave after the failure, or at the next try | Not built. The network is down just then, and there may be no next try in that home. |
+| Write the keys first | Not built. A home that brings files would have them under a share that nobody holds. |
+| **Keepers take the pieces while the device is in no log** | Chosen. After that, nothing is needed from the hubs: the first unlock's plea brings the log. |
+
+A stranger must not fill a hub's disk, so a founder shows its first record and a newcomer its sponsor's pass. Each user has a rate, and an unclaimed piece goes after 90 days.
+The cost is one more round to the keepers. With an older hub or sponsor, or `--keep-key`, the old order stays.
+
+## What a second reading found
+
+- A keeper that restarted beside two frozen ones refused devices for up to 30 s, without a word of an eviction that it had. It now exchanges logs first, as a full hub does.
+- An order goes by a circle's date. With a slow clock, and hubs restored from between two enrolments, someone who was back would have had their new devices leave. That was read from the code. Their enrolment now gives the earliest date.
+- After a package's upgrade the old device runs on, and the new `evict`, `invite`, `phrase` and `rm -f` failed on calls that it lacks.
+
+What held: 28 random sets of dead, frozen and one-way faults on real processes, with 3 and 5 hubs and three circles each, where the slowest eviction took 6.9 s; 400 more sets in memory;
+17 admin commands beside a frozen hub, in 11 s at most; and enrolling again, then restoring every hub from before that, where `refill`, `restore-shares` and the phrase brought both devices back.

@@ -11,6 +11,9 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | no |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | no |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | no |
+| `cut-segment-goes-unnoticed` | Its set-up needs `sync` to pass after three saves are lost. That now fails once, and says so. | `TestLostEndOfTheStoreIsToldUnlessMembersGiveItBack` | no |
+| `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | yes |
+| `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | yes |
 | `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | no |
 | `old-name-back-after-many-renames`, `two-names-deleted-apart`, `simulated-schedules-fail`; in `rules/folder`, the tests of names that merge apart, of ranks by name and of relinking | An edit on any device showed under every name, and a file kept a name that two devices had deleted between them. Each name is now a file. | `TestLinksAreLocal`, `TestOldLinksBecomeSeparateFiles`, and the random histories, now with no allowances | no |
 | `half-sent-link-blocks-rm-r`, the `ln` of `saved-rename-vanishes-after-power-cut`, `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a save, which needs its content. | That test, `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, `TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError` and `TestFileThatCannotBeSplitYetTakesNoChange` | no |
