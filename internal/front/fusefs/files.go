@@ -47,7 +47,7 @@ func (a *adapter) Fallocate(c cancel, in *fuse.FallocateIn) fuse.Status {
 }
 
 func (a *adapter) Flush(c cancel, in *fuse.FlushIn) fuse.Status {
-	return a.status(a.core.Flush(mount.CloseCall{Call: call(c, &in.InHeader), Handle: in.Fh, LockOwner: in.LockOwner}))
+	return a.status(a.core.Flush(mount.CloseCall{Call: call(c, &in.InHeader), Handle: in.Fh}))
 }
 
 func (a *adapter) Fsync(_ cancel, in *fuse.FsyncIn) fuse.Status {

@@ -20,9 +20,9 @@ const (
 	// thumbnailed, by fixed lists of types. sshfs is the only FUSE type on all of them.
 	mountOptions = "fsname=lockbox,subtype=sshfs"
 
-	// With these, O_TRUNC arrives with the open that it belongs to, and the
-	// kernel stops asking about security attributes before every write.
-	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2
+	// With these, O_TRUNC arrives with the open that it belongs to, the kernel stops asking about
+	// security attributes before every write, and a file that bypasses the cache can still be mapped.
+	capabilities = fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP
 )
 
 // serve mounts fs on dir.

@@ -112,12 +112,7 @@ func (fs *fileSystem) Unlink(in Call, name string) error {
 			fs.folder.Visits(order.Program(p.id))
 		}
 	}
-	fs.strangers.taking(in, in.Node, name)
-	err := fs.namer.Unlink(in, name)
-	if err == nil && in.Pid == 0 {
-		fs.strangers.left(in.Node, name)
-	}
-	return err
+	return fs.namer.Unlink(in, name)
 }
 
 func leavesCommit(command string) bool {
@@ -130,18 +125,11 @@ func (fs *fileSystem) Open(in OpenCall, out *Opened) error {
 			return err
 		}
 	}
-	if in.Flags&syscall.O_TRUNC != 0 {
-		fs.strangers.taking(in.Call, in.Node, "")
-	}
 	err := fs.fetchIfLog(in.Interrupted, in.Node)
 	if err != nil {
 		return err
 	}
-	err = fs.opener.Open(in, out)
-	if in.Pid == 0 { // Only its close says who it is.
-		out.NoFlush = false
-	}
-	return err
+	return fs.opener.Open(in, out)
 }
 
 // partLinks lets the rules take some of a file's names before it is written.

@@ -98,8 +98,6 @@ type AllocateCall struct {
 type CloseCall struct {
 	Call
 	Handle uint64
-	// LockOwner tells apart the callers that have no Pid.
-	LockOwner uint64
 }
 
 // A ListCall reads an open directory.

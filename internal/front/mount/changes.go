@@ -51,6 +51,12 @@ func (c *changes) covers(size int64) bool {
 	return size == 0 || len(c.written) > 0 && c.written[0].From == 0 && c.written[0].To >= size
 }
 
+// overwrites reports whether the writes so far could be the start of a whole new file.
+func (c *changes) overwrites() bool {
+	c.written = mergeSpans(c.written)
+	return len(c.written) == 1 && c.written[0].From == 0
+}
+
 func (c *changes) cleared(s span) {
 	c.inPlace = true
 	if last := len(c.clears) - 1; last < c.draftedClears || c.clears[last] != s {

@@ -11,6 +11,9 @@ import (
 // been made or emptied waits for Release: other devices must not see that state.
 func (o *opener) Flush(in CloseCall) error {
 	h := o.handle(in.Handle)
+	if !h.writes {
+		return nil
+	}
 	if closer := o.seen.closerOf(in.Pid); closer == 0 || closer.is(h.by[0]) { // A child closes only its copy.
 		o.mu.Lock()
 		h.noteClose()

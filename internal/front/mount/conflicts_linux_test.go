@@ -91,7 +91,14 @@ func testStaleBuffer(t *testing.T, meanwhile func(*device)) {
 		{"touch first", `touch f; chmod 600 f; printf A > f`, []string{"A", "from B"}},
 		{"save twice", `printf A > f; printf AA > f`, []string{"AA", "from B"}},
 		{"watched", `exec 3> f; cat f; printf A >&3`, []string{"A", "from B"}},
-		{"reload first", `cat f; printf A > new; mv new f`, []string{"A"}},
+		{"reload first", `read -r all < f || true; printf A > new; mv new f`, []string{"A"}},
+		{"another process reloads", `cat f; printf A > new; mv new f`, []string{"A", "from B"}},
+		{"filter", `tr B A < f > new; mv new f`, []string{"from A"}},
+		{"filter of the backup", `mv f f~; sed s/B/A/ f~ > f; rm f~`, []string{"from A"}},
+		{"copy with the change", `{ cat f; printf '\nA'; } > new; cp new f; rm new`, []string{"from B\nA"}},
+		{"new file with the change", `{ cat f; printf '\nA'; } > new; rm f; cp new f; rm new`, []string{"from B\nA"}},
+		{"copy without the change", `printf A > new; grep -c B f; cp new f; rm new`, []string{"A", "from B"}},
+		{"open first", `: < f; printf A > f`, []string{"A", "from B"}},
 		{"append", `printf A >> f`, []string{"from BA"}},
 		{"patch", `printf A 1<> f`, []string{"Arom B"}},
 		{"remove", `rm f`, nil},
@@ -374,4 +381,23 @@ func TestDirectoryArrivesWhileAFileIsMade(t *testing.T) {
 		d.expectFiles(".", "A")
 		d.expect("x/y", "B")
 	}
+}
+
+func TestAnEmptyFileMadeApartDoesNotTakeTheName(t *testing.T) {
+	a, b := pair(t)
+	apart(a, b, func() { a.write("today", "minutes") }, func() { b.write("today", "") })
+	a.expect("today", "minutes")
+	b.expect("today", "minutes")
+}
+
+func TestRenameOfABackupLeavesTheNewFile(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`printf old | tee log f`)
+	sync(a, b)
+	a.sh(`mv log log.1; mv f f.bak`)
+	apart(a, b, func() { a.sh(`printf new | tee log f`) }, func() { b.sh(`mv log.1 archive; mv f.bak kept`) })
+	for name, want := range map[string]string{"log": "new", "archive": "old", "f": "new"} {
+		b.expect(name, want)
+	}
+	b.expectFiles(".", "new", "new", "old", "old")
 }

@@ -20,8 +20,7 @@
 //	opener      opens, syncs and closes files
 //	fileIO      reads, and writes through the changer
 //	saver       makes a version of an open file
-//	seen        which version each program knows
-//	strangers   the same, for programs that the device cannot see
+//	seen        which version each process has read
 //	sources     the rules of a tree that is being copied in
 //	keeper      saves what stays open, or puts it in drafts
 //	drafter     writes those, which the device's next start saves

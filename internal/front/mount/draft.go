@@ -40,7 +40,8 @@ func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 	state := drafts.State{
 		Dir: n.parent.dir.id, Name: n.name, Path: n.path(), File: n.fileID,
 		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
-		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.stale != nil, Ignored: dr.folder.Ignores(f.lease),
+		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.blind && c.overwrites(),
+		Ignored: dr.folder.Ignores(f.lease),
 	}
 	if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
 		state.File = folder.FileID{}
@@ -72,6 +73,7 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	err := f.draft.Write(state, f.editor, drafts.Changes{Clears: c.clears, Written: c.written}, c.undrafted())
 	if err == nil {
 		c.fresh, c.draftedClears, c.draftedAt = nil, len(c.clears), changedAt
+		dr.recorded(f, changedAt)
 	}
 	return err
 }
@@ -95,9 +97,10 @@ func (dr *drafter) writeThrough(f *openFile, size int) {
 		return
 	}
 	dr.begin(f)
-	state, _ := dr.stateOf(f)
+	state, changedAt := dr.stateOf(f)
 	if f.draft.Append(state, f.editor, c.undrafted()) == nil { // Otherwise the keeper meets the failure.
 		c.fresh, c.draftedClears = nil, len(c.clears)
+		dr.recorded(f, changedAt)
 	}
 }
 
@@ -106,6 +109,7 @@ func (dr *drafter) writeThrough(f *openFile, size int) {
 func (dr *drafter) mayWriteThrough(f *openFile) bool {
 	dr.mu.Lock()
 	may := f.dirty && f.node.stored.exists() && !f.node.withheld() && time.Since(dr.latestAt) > runGap
+	may = may && !dr.overtakes(f)
 	latest := slices.Clone(dr.latest)
 	dr.mu.Unlock()
 	if !may {
@@ -113,6 +117,23 @@ func (dr *drafter) mayWriteThrough(f *openFile) bool {
 	}
 	_, err := dr.folder.Wait(dr.noWait, files.Result{Receipts: latest}, replica.Saved, 0)
 	return err == nil
+}
+
+// overtakes reports whether f's writer has an earlier write to another open file, which is in no draft.
+func (dr *drafter) overtakes(f *openFile) bool {
+	for other := range dr.held {
+		unrecorded := other != f && other.dirty && other.recordedAt != other.changedAt && !other.node.withheld()
+		if unrecorded && other.node.lastWriter == f.node.lastWriter {
+			return true
+		}
+	}
+	return false
+}
+
+func (dr *drafter) recorded(f *openFile, changedAt uint64) {
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	f.recordedAt = changedAt
 }
 
 // dropDraft removes f's draft, once the version that outdates it is on the disk.

@@ -50,7 +50,8 @@ type FS struct {
 type Host struct {
 	// MountPoint says where the mount is now.
 	MountPoint func() string
-	// CoherentDirectIO says that the kernel drops the cached pages under a direct write.
+	// CoherentDirectIO says that the kernel drops the cached pages under a direct write,
+	// and can map a file that was opened for direct reads.
 	CoherentDirectIO bool
 	// AnswerEarly tells the kernel that a request has succeeded. It ignores the answer that follows.
 	AnswerEarly func(unique uint64)

@@ -48,9 +48,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) error {
 	ch.noteEdit(h)
 	n.touch(ch.now())
 	ch.setDirty(f, !n.unlinked)
-	if f.writer = h; h.earlier != nil {
-		f.stale = h
-	}
+	f.writer, f.blind = h, f.blind || h.unread || h.reading != nil
 	ch.findModel(f)
 	if n.mode&setID != 0 && !ch.superuser {
 		n.mode, f.modeSet = n.mode&^setID, true

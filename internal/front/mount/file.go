@@ -24,6 +24,7 @@ type openFile struct {
 	dirty                     bool
 	dirtySince                time.Time
 	changedAt                 uint64 // orders the saves of a flush
+	recordedAt                uint64 // the changedAt that its draft has
 	heir                      heir
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
@@ -31,10 +32,13 @@ type openFile struct {
 	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's
 	letUnitGo                 func()  // set while it holds a unit
-	// writer made the latest change. stale, if set, made one without having seen
-	// the version that it changed.
-	writer, stale *handle
-	log           *dbLog // set while it is a database's log
+	// writer made the latest change. blind says that one was made by a process that had missed the version under it.
+	writer *handle
+	blind  bool
+	// owed is what a new file's name has just been taken from, if nobody had read that.
+	owed           *vacancy
+	isFirstVersion bool
+	log            *dbLog // set while it is a database's log
 	database
 
 	mu     sync.RWMutex
@@ -89,10 +93,7 @@ func (fi *fileIO) Read(in Call, fh uint64, buf []byte, off int64) (int, error) {
 	fi.mu.Lock()
 	h := fi.opener.handles[fh]
 	f, distant := h.file, h.file.distant
-	if h.earlier != nil && !f.dirty {
-		h.earlier = nil
-		fi.seen.saw(h.by, f.node, fi.now())
-	}
+	fi.seen.reads(in.Pid, h, off, len(buf))
 	fi.mu.Unlock()
 	if !distant {
 		return fi.read(f, buf, off)

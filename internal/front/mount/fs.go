@@ -14,15 +14,14 @@ type fileSystem struct {
 	*opener
 	*fileIO
 
-	seen      *seen
-	sources   *sources
-	strangers *strangers
-	saver     *saver
-	drafter   *drafter
-	keeper    *keeper
-	notifier  *notifier
-	dirTimes  *dirTimes
-	unwatch   func()
+	seen     *seen
+	sources  *sources
+	saver    *saver
+	drafter  *drafter
+	keeper   *keeper
+	notifier *notifier
+	dirTimes *dirTimes
+	unwatch  func()
 }
 
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {
@@ -35,8 +34,7 @@ func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 		table: t, browser: &browser{t, seen, map[uint64]*listing{}}, namer: &namer{t, seen, saver},
 		attributes: &attributes{t, fileIO}, opener: opener, fileIO: fileIO,
 		seen: seen, sources: &sources{table: t, seen: seen}, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
-		strangers: &strangers{t, seen, map[nameHash][]glimpse{}, map[nameHash]*crowd{}, map[slot]*takenVersion{}},
-		notifier:  &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
+		notifier: &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }
 

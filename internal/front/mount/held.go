@@ -85,7 +85,7 @@ func (n *node) checkLimits(name string) error {
 
 func (t *table) setDirty(f *openFile, dirty bool) {
 	if !dirty {
-		f.dirty, f.failure, f.stale, f.modeSet, f.xattrsSet = false, nil, nil, false, false
+		f.dirty, f.failure, f.blind, f.modeSet, f.xattrsSet = false, nil, false, false, false
 		return
 	}
 	if f.changedAt = t.newID(); !f.dirty {

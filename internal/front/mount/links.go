@@ -33,7 +33,7 @@ func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
 		}
 		defer nm.forget(n, 0)
 		by := nm.seen.programs.of(in.Pid)
-		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+		if err := nm.seen.claim(by[0], spot{parent, name}, n.asSave()); err != nil {
 			return err
 		}
 		from, _ := nm.elsewhere(n)

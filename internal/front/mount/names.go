@@ -21,7 +21,7 @@ type namer struct {
 func (nm *namer) create(in Call, name string, out *Entry, add func(*files.Folder) (files.Result, error)) error {
 	return nm.changeIn(in, name, func(parent *node) error {
 		by := nm.seen.programs.of(in.Pid)
-		if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+		if err := nm.seen.claim(by[0], spot{parent, name}, nil); err != nil {
 			return err
 		}
 		e, err := nm.made(add(parent.dir.view.By(by.writer())))
@@ -119,9 +119,10 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if by := nm.seen.programs.of(in.Pid); !n.held() || n.stored.exists() && n.is(&e) {
-		known, unseen := nm.seen.behind(by, n)
+		vacated := nm.seen.vacate(by[0], n, &e)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
-		spare := unseen && known.by[0].is(by[0]) && n.links == 1
+		hasRead := slices.ContainsFunc(vacated.known, func(k sighting) bool { return k.isBy(by[0]) && k.exists() })
+		spare := hasRead && n.links == 1
 		sure := func() {
 			if !spare && !n.held() { // rm then wakes and sends its next name while this deletion is signed.
 				nm.answerEarly(in.Unique)
@@ -130,11 +131,11 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 		if _, err := nm.made(parent.dir.view.By(by.writer()).Unlink(nm.ctx, name, sure)); err != nil {
 			return err
 		}
-		if nm.seen.leave(by, n, &e, unseen); n.links == 1 && !folder.LooksLikeCopy(name) {
-			nm.seen.outlive(keyOf(n.fileID), by, n)
+		if nm.seen.leave(n, vacated); n.links == 1 && !folder.LooksLikeCopy(name) {
+			nm.seen.outlive(keyOf(n.fileID), by[0], n)
 		}
 		if spare {
-			if err := nm.seen.rescue(by, spot{parent, name}); err != nil {
+			if err := nm.seen.claim(by[0], spot{parent, name}, nil); err != nil {
 				nm.log.Warn("a program has deleted a version that it had not seen, which is now only in history", "error", withoutName(err))
 			}
 		}
@@ -191,21 +192,21 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		defer nm.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
-	switch earlier, stale := nm.seen.behindInMoving(by, n, &e, target); {
+	switch {
 	case nm.holdsIn(target):
 		return syscall.ENOTEMPTY
 	case target == nil && old.Kind != folder.Stub:
 		return syscall.ESTALE // the kernel does not know what it would replace
 	case target == nil:
-		if err := nm.seen.rescue(by, spot{newParent, to}); err != nil {
+		if err := nm.seen.claim(by[0], spot{newParent, to}, n.asSave()); err != nil {
 			return err
 		}
-	case stale:
-		opts.Base = earlier.base()
+	case nm.seen.sparesInMoving(n, &e, target):
+		opts.Base = nothing.base()
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
-	_, unseen := nm.seen.behind(by, n)
+	vacated := nm.seen.vacate(by[0], n, &e)
 	source := n.slot()
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
@@ -214,7 +215,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if err != nil {
 		return err
 	}
-	nm.seen.leave(by, n, &e, unseen)
+	nm.seen.leave(n, vacated)
 	at := spot{newParent, to}
 	if nm.detach(n, spot{parent, from}); target != nil && target != n {
 		nm.disown(target, at)
@@ -228,14 +229,14 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		n.offerAsModel()
 	}
 	if n.kind == folder.File && moved.File != n.fileID { // It has become the target's next version.
-		nm.seen.outlive(keyOf(n.fileID), by, n)
+		nm.seen.outlive(keyOf(n.fileID), by[0], n)
 	}
 	if n.ctime = nm.now(); n.is(moved) {
 		nm.ids.settle(n, moved)
 	}
 	if n.kind == folder.File {
-		if nm.seen.replaced(n, versionOf(opts.Base)); !unseen {
-			nm.seen.saw(by, n, nm.now())
+		if nm.seen.replaced(n, versionOf(opts.Base)); n.writtenAt != 0 {
+			nm.seen.saw(n.writer, n)
 		}
 	}
 	nm.touchDir(newParent)

@@ -35,8 +35,10 @@ type node struct {
 
 	maker      life // the process that created it, if that was in this run
 	lastWriter life // the process that last changed its bytes
-	// closer is the lock owner of the last stranger to close it after writing.
-	closer uint64
+	// writer is the process that made its last save, if that was in this run and it knew all those bytes.
+	// writtenAt is the file's changedAt then.
+	writer    life
+	writtenAt uint64
 	// shedAt is when a change from elsewhere last took a name from it, and left or gave it another.
 	shedAt time.Time
 	lost   spot // the last name that such a change took

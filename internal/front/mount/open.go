@@ -6,8 +6,12 @@ import (
 	"time"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/stale"
 	"lockbox/internal/shell/files"
 )
+
+// maxReadAhead is more than the kernel reads by itself when a program reads the start of a file.
+const maxReadAhead = 512 << 10
 
 // A handle is one open(2) of a file.
 type handle struct {
@@ -18,9 +22,10 @@ type handle struct {
 	direct   bool
 	appends  bool
 
-	// earlier, under the table's lock, is what the program last saw, while
-	// the version that it opened for writing is one that it has not.
-	earlier *version
+	// reading, under the table's lock, follows its reads while it matters whether its process has read the file.
+	reading *stale.Reading
+	// unread says that it was opened to write a version that its process had missed.
+	unread bool
 
 	// These are under the file's lock.
 	written bool    // since it was last closed
@@ -49,12 +54,10 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 			return err
 		}
 		by := o.seen.programs.of(in.Pid)
-		if err := o.seen.rescue(by, spot{parent, name}); err != nil {
-			return err
-		}
 		now := o.now()
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
 		n.file, n.maker = &openFile{node: n}, by[0]
+		n.file.owed = o.seen.owed(by[0], n.spot)
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now)
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.Opened)
 		o.setDirty(n.file, true)
@@ -101,13 +104,11 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	}
 	if accessFor(flags)&mayWrite == 0 {
 		n.offerAsModel()
-		if n.file.stale == nil { // or else what shows is the unsaved writes, and not the version under them
-			o.seen.saw(h.by, n, o.now())
-		}
-	} else if earlier, stale := o.seen.behind(h.by, n); stale {
-		h.earlier = &earlier.version
+	}
+	if flags&accessMode != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
+		h.reading = o.seen.opens(h.by[0], n, flags&accessMode == syscall.O_RDWR)
 	} else {
-		o.seen.saw(h.by, n, o.now())
+		h.unread = o.seen.hasMissed(h.by[0], o.seen.sightingsOf(n), n.stored)
 	}
 	return o.addHandle(n.file, h, flags, out), nil
 }
@@ -160,6 +161,7 @@ func (o *opener) openNode(in Call, n *node) error {
 	o.retries.end(in.Pid)
 	if n.file == nil {
 		n.file = &openFile{node: n, source: source, distant: !source.Local}
+		n.file.isFirstVersion = source.Version != nil && source.Version.Role == folder.Edit && len(source.Version.Replaces) == 0
 	} else {
 		closeSource(source)
 	}
@@ -179,7 +181,10 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *Opened) *h
 	h.direct = o.coherentDirectIO && flags&accessMode == syscall.O_WRONLY && f.handles == 0 &&
 		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)
 	*out = Opened{Handle: o.newID(), Direct: h.direct}
-	if (h.earlier == nil || !h.mappable) && !f.node.refused { // A read from the cache would go unnoticed.
+	if h.reading != nil && !h.writes && f.writers == 0 && f.node.size <= maxReadAhead {
+		out.Direct = o.coherentDirectIO
+	}
+	if h.reading == nil && !f.node.refused { // A read from the cache would go unnoticed.
 		out.KeepCache = true
 	}
 	if f.handles++; h.writes {

@@ -22,13 +22,13 @@ const (
 	// A restart forgets what a program that has exited opened more than openedDays ago.
 	openedDays = 30
 
-	sightingSize = 64 + 4*len(program{})
+	sightingSize = 88
 	recordSize   = sealing + sightingSize
 	sealing      = 12 + 16
 	// The file is rewritten once it has spareRecords more than twice what it needs.
 	spareRecords = 4096
-	// Past maxSightings of a name, those by programs that have exited are dropped.
-	maxSightings = 8
+	// maxOrphans bounds the sightings of a name that no running process has.
+	maxOrphans = 3
 )
 
 // opened remembers the version that each program last saw under each name, in
@@ -55,13 +55,16 @@ type nameHash [16]byte
 type sighting struct {
 	version        // zero once the name is forgotten
 	day     uint32 // since 1970
-	by      program
+	by      life   // zero if the process is not known, or has gone on to another version
 	// left says that a program here has since taken that version from the name.
 	left bool
-	// since is when the program came to know another device's version in place of before. Only memory has these.
-	since  int64
-	before version
+	// behind says that another device has since changed the file.
+	behind bool
+	// at orders it among the ids of nodes. Only memory has it.
+	at uint64
 }
+
+func (s sighting) isBy(process life) bool { return process != 0 && s.by.is(process) }
 
 func (at slot) hash() nameHash {
 	sum := sha256.Sum256(append(append(make([]byte, 0, len(at.dir)+folder.MaxName), at.dir[:]...), at.name...))
@@ -119,26 +122,36 @@ func (o *opened) put(name nameHash, sightings []sighting) {
 	}
 }
 
-// add makes s the latest, and drops the sightings that nothing could now pick.
+// add makes s the latest. What a process knew before, or knew when it exited, may live on in a
+// copy. So each of the last few versions keeps one such sighting.
 func (o *opened) add(name nameHash, s sighting) {
-	excess := len(o.last[name]) - maxSightings
-	o.put(name, append(slices.DeleteFunc(o.last[name], func(old sighting) bool {
-		if old.by[0].is(s.by[0]) || (old.by[1].is(s.by[1]) || excess >= 0) && old.by.exited() {
-			excess--
-			return true
+	kept, orphans := []sighting{s}, 0
+	for _, old := range slices.Backward(o.last[name]) {
+		if old.isBy(s.by) || old.by.exited() {
+			if orphans == maxOrphans || slices.ContainsFunc(kept, func(k sighting) bool { return k.same(old.version) }) {
+				continue
+			}
+			old.by = 0
+			orphans++
 		}
-		return false
-	}), s))
+		kept = append(kept, old)
+	}
+	slices.Reverse(kept)
+	o.put(name, kept)
 }
 
 func (o *opened) set(s sighting, keys ...slot) {
 	before := len(o.pending)
 	for _, at := range keys {
-		name := at.hash()
-		if old := o.last[name]; len(old) == 0 || old[len(old)-1] != s {
-			o.add(name, s)
-			o.record(name, s)
+		name, next := at.hash(), s
+		known := o.last[name]
+		if i := slices.IndexFunc(known, func(k sighting) bool { return k.by == s.by && k.same(s.version) }); i >= 0 {
+			if next.at = known[i].at; next == known[i] {
+				continue
+			}
 		}
+		o.add(name, next)
+		o.record(name, next)
 	}
 	if len(o.pending) > before {
 		o.flush()
@@ -168,14 +181,15 @@ func (o *opened) record(name nameHash, s sighting) {
 	}
 	b := append(append(make([]byte, 0, sightingSize), name[:]...), s.place.Chain[:]...)
 	b = append(b, 0, 0, 0, 0) // as long as a line of format 1, whose records still give their sums
+	if s.behind {
+		b[len(b)-1] = 1
+	}
 	b = append(binary.BigEndian.AppendUint32(b, s.place.Seq), s.sum[:]...)
 	if s.left {
 		s.size = ^s.size
 	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, uint64(s.size)), s.day)
-	for _, id := range s.by {
-		b = binary.BigEndian.AppendUint32(b, uint32(id))
-	}
+	b = binary.BigEndian.AppendUint32(b, uint32(s.by))[:sightingSize]
 	o.pending = o.aead.Seal(slices.Grow(o.pending, recordSize), nil, b, nil) // Seal alone would copy them all
 }
 
@@ -186,9 +200,7 @@ func parseSighting(b []byte) (nameHash, sighting) {
 	if s.left = s.size < 0; s.left {
 		s.size = ^s.size
 	}
-	for i := range s.by {
-		s.by[i] = life(binary.BigEndian.Uint32(b[64+4*i:]))
-	}
+	s.by, s.behind = life(binary.BigEndian.Uint32(b[64:])), b[31] == 1
 	return nameHash(b), s
 }
 

@@ -82,7 +82,7 @@ func TestOpenedStaysSmallAndSealed(t *testing.T) {
 
 func TestOpenedKeepsWhatARunningProgramSaw(t *testing.T) {
 	home, at := t.TempDir(), slot{name: "f"}
-	loadOpened(t, home, 1, testNow).set(sighting{version: numbered(1), day: dayOf(testNow), by: program{life(os.Getpid())}}, at)
+	loadOpened(t, home, 1, testNow).set(sighting{version: numbered(1), day: dayOf(testNow), by: life(os.Getpid())}, at)
 	if _, ok := loadOpened(t, home, 1, testNow+int64(365*24*time.Hour)).get(at); !ok {
 		t.Error("it was forgotten after a year")
 	}
@@ -140,10 +140,7 @@ func TestAProgramInheritsNothingFromOneThatHadItsID(t *testing.T) {
 	if self[0].id() != uint32(os.Getpid()) || self[0]>>idBits == 0 || self != new(programs).of(uint32(os.Getpid())) {
 		t.Fatalf("this process is %x", self)
 	}
-	shell, other := lifeOf(7, 1), lifeOf(8, 1)
-	mv, earlier := program{lifeOf(100, 2), shell}, program{lifeOf(100, 1), other}
-	read := []sighting{{version: numbered(1), by: program{lifeOf(99, 1), shell}}, {version: numbered(2), by: earlier}}
-	if got := mv.knows(read).version; got != numbered(1) {
-		t.Errorf("mv saves from %v, which its shell never read", got)
+	if read := (sighting{by: lifeOf(100, 1)}); read.isBy(lifeOf(100, 2)) || !read.isBy(lifeOf(100, 1)) {
+		t.Error("a sighting must belong to the process that made it, and to no other")
 	}
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"lockbox/internal/base/proc"
@@ -99,27 +98,6 @@ func (ps *programs) exited(p program) bool {
 	return true
 }
 
-func (p program) exited() bool {
-	return p[0] == 0 || hasExited(p[0].id())
-}
+func (p program) exited() bool { return p[0].exited() }
 
-// knows picks, from a name's sightings, the one that p's save would be made from.
-// That is its own. A program that has read nothing, such as mv, saves for the
-// one that started it, which knows what it has read or else what its other
-// children last did. Failing all those it is the last by anyone.
-func (p program) knows(sightings []sighting) sighting {
-	for _, id := range p {
-		if id == 0 {
-			break
-		}
-		if i := slices.IndexFunc(sightings, func(s sighting) bool { return s.by[0].is(id) }); i >= 0 {
-			return sightings[i]
-		}
-		for _, s := range slices.Backward(sightings) {
-			if slices.ContainsFunc(s.by[:], id.is) {
-				return s
-			}
-		}
-	}
-	return sightings[len(sightings)-1]
-}
+func (l life) exited() bool { return l == 0 || hasExited(l.id()) }

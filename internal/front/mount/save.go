@@ -93,15 +93,15 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if err := sv.settleLinks(n); err != nil {
 		return err
 	}
-	base := n.stored
-	if f.stale != nil && f.stale.earlier != nil && f.changes.covers(f.inherited) {
-		base = *f.stale.earlier // nothing of the unseen version is left in this one
-	}
 	defer sv.own(n.spot)()
 	at, moved := sv.destination(n)
 	var by program
 	if h := f.writer; h != nil {
 		by = cmp.Or(h.writer, h.by)
+	}
+	base, err := sv.baseOf(f, by[0], ref)
+	if err != nil {
+		return err
 	}
 	opts := files.PutOptions{Attrs: sv.attrsToSave(f, at), Base: base.base(), Follow: n.fileID, From: cmp.Or(f.lease, f.source.Lease())}
 	opts.Base.Links = n.linked
@@ -111,21 +111,47 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		return err
 	}
 	moved = moved || !sv.among(n, e.Names()) // It may have gone since it was looked for.
-	if base != n.stored {
-		f.stale.earlier = nil
-	}
 	sv.ids.settle(n, e)
 	n.receipts, n.foreign, f.saved = sv.latest, false, f.editor != nil
+	blind := f.blind
 	sv.setDirty(f, false)
 	sv.mergeAttrs(n, e)
 	if f.masks = f.masks || moved; !moved {
 		sv.attach(n, n.spot)
 	}
 	sv.seen.replaced(n, base)
-	if h := f.writer; h != nil && h.earlier == nil { // One that appended to unseen bytes has still not seen them.
-		sv.seen.saw(h.by, n, sv.now())
+	n.writer, n.writtenAt = 0, 0
+	if !blind || f.isAllNew() { // One that appended to bytes that it had missed has still not read them.
+		n.writer, n.writtenAt = by[0], f.changedAt
+		sv.seen.saw(n.writer, n)
 	}
 	return nil
+}
+
+// baseOf returns the version that a save of f replaces. One that keeps some of the opened bytes is made from those.
+func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, error) {
+	n := f.node
+	next := &save{version: version{sum: ref.Sum, size: ref.Size}, writer: writer, at: f.changedAt}
+	if f.editor != nil {
+		next.unsaved = f.editor
+	}
+	if err := sv.seen.rescue(f.owed, n.spot, next); err != nil {
+		return version{}, err
+	}
+	f.owed = nil
+	if f.isAllNew() && sv.seen.spares(next, n) {
+		return nothing, nil
+	}
+	return n.stored, nil
+}
+
+// isAllNew reports whether the unsaved changes have left nothing of f's last version.
+func (f *openFile) isAllNew() bool {
+	if f.savedByFolding() && !f.changes.rewrite { // SQLite may write pages that it has no need to read.
+		return false
+	}
+	appended := f.changes.onlyAppends() && (f.node.stored.size > 0 || f.writer == nil || f.writer.appends)
+	return f.editor != nil && !appended && f.changes.covers(f.inherited)
 }
 
 // attrsToSave leaves out what no program here has set, if the file is there to keep its own.

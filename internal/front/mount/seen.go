@@ -1,22 +1,16 @@
 package mount
 
 import (
-	"errors"
-	"maps"
+	"io"
 	"path"
 	"slices"
-	"syscall"
-	"time"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/stale"
+	"lockbox/internal/shell/files"
 )
 
-// saveTime bounds the gap between an editor moving the old file aside and
-// making the new one.
-const saveTime = int64(time.Minute)
-
-// seen catches the editor with a stale buffer: it read a file and closed it,
-// another device's version arrived, and now it saves without looking again.
+// seen follows which version of a file each process has read, for package stale to judge its saves.
 //
 // A sighting is filed under the file's name, its path and its id. So it is found
 // after the file has moved, and after another has taken its place or its directory's.
@@ -27,6 +21,7 @@ type seen struct {
 	// vacated has the names that files have lately left, in case another is about to come.
 	vacated map[nameHash]vacancy
 	pruneAt int
+	misses  misses
 }
 
 type slot struct {
@@ -34,17 +29,8 @@ type slot struct {
 	name string
 }
 
-type vacancy struct {
-	at int64
-	// unseen is set if the program that took the file away had not seen it.
-	unseen *folder.Entry
-	by     life
-}
-
-// owes reports whether a program that takes the name now would be saving over an unseen version.
-func (v vacancy) owes(by program, now int64) bool {
-	return v.unseen != nil && (now-v.at <= saveTime || v.by.is(by[0]))
-}
+// nothing is the base of a save that replaces no version, since no file has that sum.
+var nothing = version{sum: [16]byte{1}}
 
 func newSeen(t *table) *seen {
 	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}}
@@ -71,85 +57,89 @@ func (n *node) keys() (keys []slot) {
 	return keys
 }
 
-// saw records that a program knows n's bytes. Another version may have taken
+// saw records that a process knows n's bytes. Another version may have taken
 // the name by now, which is just when the record matters.
-func (s *seen) saw(by program, n *node, now int64) {
-	if n.unlinked || !n.stored.exists() {
-		return
-	}
-	next, keys := sighting{version: n.stored, day: dayOf(now), by: by}, n.keys()
-	if n.foreign {
-		if earlier, stale := s.behind(by, n); stale {
-			next.since, next.before = now, earlier.version
-		} else if known, ok := s.known(by, keys); ok {
-			next.since, next.before = known.since, known.before
-		}
-	}
-	s.opened.set(next, keys...)
-}
-
-// known returns what a program knows under the first of some keys that has any sighting.
-func (s *seen) known(by program, keys []slot) (sighting, bool) {
-	for _, key := range keys {
-		if sightings := s.opened.all(key); len(sightings) > 0 {
-			return by.knows(sightings), true
-		}
-	}
-	return sighting{}, false
-}
-
-// behindInMoving is behind for a program that moves n, which is e, over target. Bytes that were
-// saved before the program saw a version are not made from that, whatever it has read since.
-func (s *seen) behindInMoving(by program, n *node, e *folder.Entry, target *node) (version, bool) {
-	earlier, stale := s.behind(by, target)
-	switch {
-	case target == nil || e.Version == nil:
-	case e.ConflictOf != "" && e.Parent == target.parent.dir.id && path.Base(e.ConflictOf) == target.name: // Its user chooses a side, and need not read the other.
-		stale = stale && !earlier.sameBytes(e)
-	case !stale && e.ConflictOf == "" && s.folder.WroteHere(e):
-		if known, _ := s.known(by, target.keys()); e.Time < known.since {
-			return known.before, true
-		}
-	}
-	return earlier.version, stale
-}
-
-// replaced records that a program here has saved n over old, or at an empty name. Those that
-// knew what was there may save over n, as they could on a local disk.
-func (s *seen) replaced(n *node, old version) {
-	keys := n.keys()
-	if n.linked != nil {
-		for _, l := range n.linked.Names {
-			keys = append(keys, slot{l.Parent, l.Name})
-		}
-	}
-	for _, key := range keys {
-		sightings := slices.Clone(s.opened.all(key))
-		for i := range sightings {
-			if was := &sightings[i]; was.same(old) || was.left && !old.exists() {
-				was.version, was.left = n.stored, false
-			}
-		}
-		s.opened.replace(key, sightings)
+func (s *seen) saw(by life, n *node) {
+	if !n.unlinked && n.stored.exists() {
+		s.opened.set(sighting{version: n.stored, day: dayOf(s.now()), by: by, at: s.newID()}, n.keys()...)
 	}
 }
 
-// behind returns the sighting of an earlier version that a program knows, if n holds
-// or is made from another device's bytes that it has not seen.
-func (s *seen) behind(by program, n *node) (sighting, bool) {
+// opens is told of an open for reading. If a save could hang on whether the process reads the
+// file, it returns the means to tell. Otherwise the open counts, and the kernel may answer the reads.
+func (s *seen) opens(by life, n *node, writes bool) *stale.Reading {
+	known := s.sightingsFor(by, n)
+	if s.hasMissed(by, known, n.stored) {
+		return stale.NewReading(n.stored.size, !writes && anyBy(by, known)) // Nothing opens a file for writing to sniff it.
+	}
+	s.saw(by, n)
+	return nil
+}
+
+// reads is told of each read that reaches the mount.
+func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
+	if h.reading != nil && !h.file.dirty && h.reading.Add(off, int64(size)) {
+		h.reading = nil
+		s.saw(s.programs.of(thread)[0], h.file.node)
+	}
+}
+
+func anyBy(by life, known []sighting) bool {
+	return slices.ContainsFunc(known, func(k sighting) bool { return k.isBy(by) })
+}
+
+// sightingsOf returns all that bear on a save over n, and marks those that another device has outdated.
+func (s *seen) sightingsOf(n *node) (known []sighting) {
 	if n == nil || n.kind != folder.File || !n.stored.exists() {
-		return sighting{}, false
+		return nil
 	}
 	for _, key := range n.keys() {
-		if sightings := s.opened.all(key); len(sightings) > 0 {
-			known := by.knows(sightings)
-			isName := key.name != "" && key.name[0] != '/'
-			if !known.same(n.stored) && (n.foreign || !s.madeHereFrom(n, known.version, isName && !known.left)) {
-				return known, !n.owned()
-			}
+		first := len(known)
+		known = append(known, s.opened.all(key)...)
+		if s.update(known[first:], key, n) && n.attached() {
+			s.opened.replace(key, slices.Clone(known[first:]))
 		}
 	}
-	return sighting{}, false
+	if len(known) == 0 && n.foreign && !folder.LooksLikeCopy(n.name) {
+		if earlier, ok := s.lastWrittenHere(n); ok { // by a command, or so long ago that the sighting has gone
+			known = append(known, sighting{version: earlier, day: dayOf(s.now()), behind: true})
+			s.opened.set(known[0], n.keys()...)
+		}
+	}
+	return known
+}
+
+// update accounts for the changes between some sightings and n, and reports whether there were any.
+// Those who knew a version that only this device has changed may save over n, as on a local disk.
+func (s *seen) update(known []sighting, key slot, n *node) (changed bool) {
+	isName := key.name != "" && key.name[0] != '/'
+	for i := range known {
+		k := &known[i]
+		if k.behind || k.same(n.stored) {
+			continue
+		}
+		changed = true
+		if n.foreign || !s.madeHereFrom(n, k.version, isName && !k.left) {
+			k.behind = true
+		} else {
+			k.version, k.left = n.stored, false
+		}
+	}
+	return changed
+}
+
+func (s *seen) lastWrittenHere(n *node) (version, bool) {
+	if f := n.file; f != nil && f.isFirstVersion {
+		return version{}, false
+	}
+	history, _ := n.parent.dir.view.History().Of(s.ctx, n.name) // With none, nothing says so.
+	for i := range history {
+		e := &history[i].Entry
+		if e.Kind == folder.File && !n.stored.sameBytes(e) && s.folder.WroteHere(e) {
+			return versionOf(e), true
+		}
+	}
+	return version{}, false
 }
 
 // madeHereFrom reports whether only this device has changed the file between v and n. If v
@@ -170,62 +160,139 @@ func (s *seen) madeHereFrom(n *node, v version, mustFind bool) bool {
 	return !mustFind
 }
 
-// leave records that a program takes n, which is e, from its name.
-func (s *seen) leave(by program, n *node, e *folder.Entry, unseen bool) {
-	if n.kind != folder.File {
-		return
-	}
-	v := vacancy{at: s.now(), by: by[0]}
-	if unseen && e.Version != nil {
-		v.unseen = new(*e)
-	}
-	if len(s.vacated) >= s.pruneAt {
-		maps.DeleteFunc(s.vacated, func(_ nameHash, old vacancy) bool {
-			return v.at-old.at > saveTime && (old.unseen == nil || program{old.by}.exited())
-		})
-		s.pruneAt = 2*len(s.vacated) + 64
-	}
-	s.vacated[n.slot().hash()] = v
-	for _, key := range n.spot.keys() {
-		s.outlive(key, by, n)
-	}
+// A save is new bytes for a name.
+type save struct {
+	version
+	// writer is the process that wrote them, or zero. at is when, among the ids of nodes.
+	writer life
+	at     uint64
+	// unsaved has them, if no version does.
+	unsaved io.ReaderAt
 }
 
-// outlive keeps, of the sightings under a key that n leaves, those that a save may yet be made from.
-// Most names are left by temporary files, whose sightings must not pile up.
-func (s *seen) outlive(key slot, by program, n *node) {
-	var kept []sighting
-	for _, other := range s.opened.all(key) {
-		running := !s.programs.exited(other.by) && (!other.by[0].is(by[0]) || !n.maker.is(by[0]))
-		// A shell has what its child read.
-		if running || !slices.ContainsFunc(by[:], other.by[1].is) && !(program{other.by[1]}).exited() {
-			other.left = other.left || other.same(n.stored)
-			kept = append(kept, other)
+// asSave describes n as what a rename or a link puts at another name.
+func (n *node) asSave() *save { return &save{version: n.stored, writer: n.writer, at: n.writtenAt} }
+
+func (v version) content() stale.Content { return stale.Content{Sum: v.sum, Size: v.size} }
+
+// keepsOwnRecord has the programs that remember, from one run to the next, which version of each
+// file they have read, and check that before they replace it. Any read here may have been theirs.
+var keepsOwnRecord = map[string]bool{"git": true, "hg": true, "svn": true}
+
+// asKnownTo describes sightings as a process had them at some moment.
+func (s *seen) asKnownTo(by life, at uint64, known []sighting, current version) []stale.Sighting {
+	remembers := by != 0 && keepsOwnRecord[s.programs.process(by.id()).name]
+	all := make([]stale.Sighting, len(known))
+	for i, k := range known {
+		own := k.isBy(by) || remembers && k.same(current)
+		all[i] = stale.Sighting{Content: k.content(), Own: own && k.at < at, Behind: k.behind}
+	}
+	return all
+}
+
+func anyBehind(known []sighting) bool {
+	return slices.ContainsFunc(known, func(k sighting) bool { return k.behind })
+}
+
+// hasMissed reports whether what a process now writes may be made from an earlier version than current.
+func (s *seen) hasMissed(by life, known []sighting, current version) bool {
+	return anyBehind(known) && stale.Bases(s.asKnownTo(by, s.newID(), known, current), current.content()) != nil
+}
+
+// spares reports whether n's version must stay, as a conflict copy, when next takes its name.
+func (s *seen) spares(next *save, n *node) bool {
+	known := s.sightingsFor(next.writer, n)
+	return anyBehind(known) && !s.replaces(next, n.spot, n.stored, known)
+}
+
+func (s *seen) replaces(next *save, at spot, current version, known []sighting) bool {
+	versions := []version{current, next.version}
+	for _, k := range known {
+		versions = append(versions, k.version)
+	}
+	read := func(c stale.Content) ([]byte, bool) {
+		if c.Size == 0 {
+			return nil, true
+		} else if c == next.content() && next.unsaved != nil {
+			return readAll(next.unsaved, c.Size)
+		}
+		v := versions[slices.IndexFunc(versions, func(v version) bool { return v.content() == c })]
+		return s.bytesOf(v, at)
+	}
+	return stale.Replaces(s.asKnownTo(next.writer, next.at, known, current), current.content(), next.content(), read)
+}
+
+// bytesOf returns those of a version that a name has had, if they are on this disk.
+func (s *seen) bytesOf(v version, at spot) ([]byte, bool) {
+	var e files.Entry
+	_ = s.folder.Replica().View(func(t *folder.Tree) { // The open reports any failure.
+		if found := t.Get(v.place); found != nil {
+			e = files.Entry{Meta: found.Meta, Dot: found.Dot, Version: found}
+		}
+	})
+	var file *files.File
+	var err error
+	if v.sameBytes(&e) {
+		file, err = s.folder.OpenEntry(s.ctx, &e)
+	} else {
+		file, err = at.parent.dir.view.OpenBytes(s.ctx, at.name, v.sum)
+	}
+	if err != nil {
+		return nil, false
+	}
+	defer closeSource(file)
+	if !file.Local { // Nothing may wait under the table's lock.
+		return nil, false
+	}
+	return readAll(file, v.size)
+}
+
+func readAll(r io.ReaderAt, size int64) ([]byte, bool) {
+	data := make([]byte, size)
+	n, _ := r.ReadAt(data, 0)
+	return data, n == len(data)
+}
+
+// replaced records that a program here has saved n over old, or at an empty name. Those that knew
+// what was there may save over n, as they could on a local disk. If that stays as a copy, anyone may.
+func (s *seen) replaced(n *node, old version) {
+	keys := n.keys()
+	if n.linked != nil {
+		for _, l := range n.linked.Names {
+			keys = append(keys, slot{l.Parent, l.Name})
 		}
 	}
-	s.opened.replace(key, kept)
+	follows := func(key slot, k *sighting) bool {
+		if old == nothing || k.same(old) {
+			return true
+		}
+		if old.exists() || n.foreign {
+			return false
+		}
+		// A name that has long been empty begins anew, for all but the editors that are still running.
+		return k.left || key.name != "" && !s.justVacated(n.slot(), s.now()) && k.by.exited()
+	}
+	for _, key := range keys {
+		known := slices.Clone(s.opened.all(key))
+		for i := range known {
+			if k := &known[i]; follows(key, k) {
+				k.version, k.left, k.behind = n.stored, false, false
+			}
+		}
+		s.opened.replace(key, known)
+	}
 }
 
-// justVacated reports whether a new file at a name is likely the second half of a save.
-func (s *seen) justVacated(at slot, now int64) bool {
-	v, ok := s.vacated[at.hash()]
-	return ok && now-v.at <= saveTime
-}
-
-// rescue runs before anything takes an empty name. If an unseen version has just
-// left that name, this is the second half of a save over it, as vim's and
-// Emacs's are. It is put back, as a conflict copy.
-func (s *seen) rescue(by program, at spot) error {
-	name := at.slot().hash()
-	v := s.vacated[name]
-	if !v.owes(by, s.now()) {
-		return nil
+// sparesInMoving is spares for a rename of n, which is e, over target.
+func (s *seen) sparesInMoving(n *node, e *folder.Entry, target *node) bool {
+	if target == nil {
+		return false
 	}
-	_, err := s.made(at.parent.dir.view.PutBehind(s.ctx, at.name, v.unseen))
-	if err != nil && !errors.Is(err, syscall.ENOENT) { // It may have been collected, which takes a full disk.
-		return err
+	if e.ConflictOf == "" || e.Parent != target.parent.dir.id || path.Base(e.ConflictOf) != target.name {
+		return s.spares(n.asSave(), target)
 	}
-	s.opened.replace(keyOf(v.unseen.File), nil) // What is left of that file is a backup.
-	s.vacated[name] = vacancy{at: v.at}
-	return nil
+	// Its user chooses a side of a conflict, and need only have had one of the two here.
+	known := s.sightingsOf(target)
+	isSide := func(k sighting) bool { return k.sameBytes(e) || k.same(target.stored) }
+	return anyBehind(known) && !slices.ContainsFunc(known, isSide)
 }

@@ -2,8 +2,10 @@ package mount_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -29,7 +31,7 @@ func TestAnotherProgramsReadExcusesNoSave(t *testing.T) {
 		{"a copy that is merged", `cat f > new`, `true`, `cat f >> new; mv new f`, []string{"original\nB\n"}},
 		{"many readers", read, `for i in $(seq 30); do sh -c 'cat f; true'; done`, `echo A > f`, []string{"A\n", "B\n"}},
 		{"the other edits", read, `sed -i s/B/BC/ f`, `echo A > f`, []string{"A\n", "BC\n"}},
-		{"the other moves it aside", read, `c=$(cat f); mv f f~; echo ${c}C > f; rm f~`, `echo A > f`, []string{"A\n", "BC\n"}},
+		{"the other moves it aside", read, `read -r c < f; mv f f~; echo ${c}C > f; rm f~`, `echo A > f`, []string{"A\n", "BC\n"}},
 		{"after an append", read, `true`, `echo C >> f; echo A > f`, []string{"A\n", "B\nC\n"}},
 		{"reloaded", read, `cat f`, read + `; echo A > f`, []string{"A\n"}},
 		{"reloaded for update", read, `cat f`, `exec 3<> f; read -r buffer <&3; echo A > f; exec 3>&-`, []string{"A\n"}},
@@ -118,4 +120,79 @@ func TestMovingOwnConflictCopyOverTheFileEndsTheConflict(t *testing.T) {
 	must(t, syscall.Rename(copies[0], loser.path("f")))
 	sync(a, b)
 	a.expectFiles(".", want)
+}
+
+func TestSniffingIsNotReading(t *testing.T) {
+	a, b := pair(t)
+	for _, lines := range []int{1, 2_000, 400_000} {
+		for _, block := range []int{4, 4096} {
+			dir, text := fmt.Sprint(lines, "-", block), strings.Repeat("a line\n", lines)
+			b.sh(`mkdir "$1"`, dir)
+			b.write(dir+"/f", text)
+			sync(b, a)
+			a.expect(dir+"/f", text)
+			b.sh(`echo B >> "$1/f"`, dir)
+			sync(b, a)
+			f := a.open(dir+"/f", os.O_RDONLY)
+			_, err := f.Read(make([]byte, block))
+			must(t, errors.Join(err, f.Close()))
+			a.write(dir+"/f", text+"A\n")
+			a.expectFiles(dir, text+"A\n", text+"B\n")
+		}
+	}
+}
+
+func TestAFileWhoseReadsAreFollowedCanBeMappedAndRun(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`cp /bin/false f`)
+	sync(a, b)
+	b.sh(`cp /bin/true f`)
+	sync(b, a)
+	a.sh(`./f; python3 -c '
+import mmap
+with open("f") as f, mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ) as m: assert m[:] == open("/bin/true", "rb").read()
+with open("f", "w") as f: f.write("A")'`)
+	a.expectFiles(".", "A")
+}
+
+func TestASaveNeverReplacesAConflictCopy(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir redirect move; echo first | tee redirect/f move/f`)
+	edit := func(d *device, text string) func() {
+		return func() { d.sh(`echo "$1" | tee redirect/f move/f`, text) }
+	}
+	apart(a, b, edit(a, "A"), edit(b, "B"))
+	a.sh(`echo new > redirect/f; echo new > new; mv new move/f`)
+	a.expectFiles("redirect", "new\n", "A\n", "B\n")
+	a.expectFiles("move", "new\n", "A\n", "B\n")
+}
+
+func TestALocalCopyThatWasPutIsStaleToo(t *testing.T) {
+	a, b := pair(t)
+	a.Put("f", "original")
+	sync(a, b)
+	b.write("f", "B")
+	sync(b, a)
+	a.sh(`cat f; printf A > f`)
+	a.expectFiles(".", "A", "B")
+}
+
+func TestGitReplacesWhatAnEarlierGitHasRead(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -q r; cd r; echo 1 > f; git add f; git commit -qm 1; git branch old`)
+	sync(a, b)
+	b.sh(`cd r; echo 2 > f; git commit -qam 2`)
+	sync(b, a)
+	a.sh(`cd r; git status; touch -d '1 hour' .git/index; git checkout -q old`)
+	a.expectFiles("r", "1\n")
+}
+
+func TestAnEditorOnANewNameSparesAFileThatArrivesThere(t *testing.T) {
+	a, b := pair(t)
+	editor := a.start(`exec sh -e`)
+	editor.do(`test ! -e f`)
+	b.write("f", "B")
+	sync(b, a)
+	editor.do(`printf A > f`)
+	a.expectFiles(".", "A", "B")
 }

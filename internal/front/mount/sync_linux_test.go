@@ -113,3 +113,18 @@ func TestOnlyTheUsersOwnProgramsGetInWithAnotherGroup(t *testing.T) {
 	a.sh(`for use in 'cat mine' 'touch theirs' ls; do if setpriv --reuid 65534 $use; then exit 1; fi; done`)
 	a.expectFiles(".", "")
 }
+
+func TestAKillKeepsNoUpdateWithoutItsJournal(t *testing.T) {
+	a, _ := pair(t, "python3")
+	a.Put("f", "old")
+	a.start(`exec python3 -uc '
+import os, sys
+os.write(os.open("undo", os.O_WRONLY | os.O_CREAT), b"old")
+os.write(os.open("f", os.O_WRONLY), b"new")
+print("done")
+sys.stdin.read()'`).await("done")
+	a.kill()
+	a.up()
+	a.Run("sync")
+	a.sh(`grep -q old f || grep -q old undo`)
+}

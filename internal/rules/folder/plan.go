@@ -27,6 +27,8 @@ type Plan struct {
 	Replaced []VersionID
 	// Kept lists the versions that made a write needless.
 	Kept []*Version
+	// Process is the one that asks for the change, if the caller knows.
+	Process uint64
 
 	View
 	rand    io.Reader

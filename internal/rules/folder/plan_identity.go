@@ -20,6 +20,8 @@ import (
 const (
 	vacancyTime  = time.Minute
 	maxVacancies = 256
+	// backupLead keeps another device's renames of the backup from taking the new file along.
+	backupLead = 8 * oneMove
 )
 
 // A vacancy is what was moved away from a name.
@@ -29,6 +31,7 @@ type vacancy struct {
 	// to is the backup's name, and moves the file's count once it had that.
 	to    Link
 	moves uint32
+	by    uint64 // see Plan.Process
 }
 
 // IsBackupOf reports whether a file that is moved to name is being set aside by an
@@ -54,7 +57,7 @@ func (p *Plan) noteVacancy(from *part, to Link, moves uint32) {
 	if t.vacated == nil || len(t.vacated) >= 4*maxVacancies {
 		t.vacated = map[Link]vacancy{}
 	}
-	t.vacated[from.at] = vacancy{from.bodies, p.now, to, moves}
+	t.vacated[from.at] = vacancy{from.bodies, p.now, to, moves, p.Process}
 }
 
 // identify gives m an id, and n as its only name. It adds to victims what m then
@@ -76,7 +79,7 @@ func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err
 		// The editor has set aside the version that stands in, and the unseen one stays.
 		source, backup.Content, backup.MTime, left = shown.Version, shown.Content, shown.MTime, nil
 	}
-	m.Moves, m.Touches = backup.Moves+oneMove, backup.Touches+1
+	m.Moves, m.Touches = backup.Moves+backupLead, backup.Touches+1
 	p.t.keepLinks(&backup, &backup)
 	m.File, backup.File = backup.File, m.File
 	i := p.draft(&backup, nil)
@@ -89,6 +92,9 @@ func (p *Plan) identify(n *node, m *Meta, victims []*Version) (_ []*Version, err
 func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
 	v, ok := p.t.vacated[at]
 	if !ok || time.Duration(p.now-v.at).Abs() > vacancyTime {
+		return nil, m, false
+	}
+	if v.by != p.Process && !isBackupName(v.to.Name) { // A name such as log.1 is meant to last.
 		return nil, m, false
 	}
 	h := p.t.headsOf(v.bodies[0].File)

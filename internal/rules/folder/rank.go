@@ -63,13 +63,24 @@ func timeOrder(a, b *Version) int {
 
 // nameOrder ranks the claims on a name, best first. Time only picks which of
 // two surviving versions looks like the original.
-func nameOrder(a, b *Version) int { return cmp.Or(cmp.Compare(b.Rank, a.Rank), timeOrder(a, b)) }
+func nameOrder(a, b *Version) int {
+	return cmp.Or(cmp.Compare(b.Rank, a.Rank), cmp.Compare(a.emptiness(), b.emptiness()), timeOrder(a, b))
+}
 
 func (p *part) rank() int16 { return p.meta.Rank }
 
 // partOrder is nameOrder for parts.
 func partOrder(a, b part) int {
-	return cmp.Or(cmp.Compare(b.rank(), a.rank()), timeOrder(a.face, b.face))
+	return cmp.Or(cmp.Compare(b.rank(), a.rank()), cmp.Compare(a.meta.emptiness(), b.meta.emptiness()),
+		timeOrder(a.face, b.face))
+}
+
+// emptiness puts an empty file behind one that was made apart and has something in it.
+func (m *Meta) emptiness() int {
+	if m.Kind == File && m.Content.Size == 0 {
+		return 1
+	}
+	return 0
 }
 
 // claim ranks m above the files at n that are not among the victims. It returns

@@ -40,5 +40,5 @@ func (r *Reading) Add(off, asked int64) bool {
 	}
 	r.calls++
 	sniff := r.calls == 1 && asked > r.size+1 && asked <= maxSniff
-	return len(r.unread) == 0 && !(r.again && sniff)
+	return len(r.unread) == 0 && (!r.again || !sniff)
 }

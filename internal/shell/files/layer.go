@@ -65,6 +65,7 @@ func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (R
 	}
 	receipt, err := change(func(t *folder.Tree) ([]folder.Draft, error) {
 		plan = t.At(l.dir).Plan(l.r.Rand(), l.r.Now().UnixNano())
+		plan.Process = uint64(l.program)
 		plan.Showing(l.r.Earlier)
 		if err := fn(plan); err != nil {
 			return nil, l.doubt(err)

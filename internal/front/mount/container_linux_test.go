@@ -20,13 +20,15 @@ func TestStaleSavesFromOutsideTheDevicesContainer(t *testing.T) {
 
 	const editor = `exec python3 -uc '
 import os, subprocess, sys
-def load(): open("f").close()
+def load():
+    global text
+    with open("f") as f: text = f.read()
 def crowd():
     readers = [subprocess.Popen(["sh", "-c", "read x < f; echo; read x"], stdin=-1, stdout=-1) for _ in range(40)]
     for r in readers: r.stdout.readline()
     for r in readers: r.communicate()
 def write(name, mode="w"):
-    with open(name, mode) as f: f.truncate(0); f.write("A"); f.flush(); os.fsync(f.fileno())
+    with open(name, mode) as f: f.truncate(0); f.write(text + "\nA"); f.flush(); os.fsync(f.fileno())
 for line in sys.stdin: exec(line.removesuffix("; echo done\n")); print("done")'`
 	saves := []string{
 		`write("f")`, `write("f", "r+")`, `write("new"); os.rename("new", "f")`,
@@ -45,7 +47,7 @@ for line in sys.stdin: exec(line.removesuffix("; echo done\n")); print("done")'`
 			p.do(round.save)
 			sync(a, b)
 		}
-		b.expect(dir+"/f", "A")
-		b.expectFiles(dir, "A", "unseen")
+		b.expect(dir+"/f", "seen\nA")
+		b.expectFiles(dir, "seen\nA", "unseen")
 	}
 }

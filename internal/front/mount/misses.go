@@ -1,0 +1,39 @@
+package mount
+
+import "lockbox/internal/rules/folder"
+
+// An editor that is started on a new name finds nothing there. If another device then makes that
+// file, the editor's first save is a stale one, made from no bytes.
+
+// keptMisses is how many of the latest misses are surely remembered.
+const keptMisses = 16 << 10
+
+// A miss is a name that a process has looked up in vain.
+type miss struct {
+	at      slot
+	process uint32
+}
+
+type misses struct{ recent, older map[miss]bool }
+
+func (s *seen) findsNothing(thread uint32, at spot) {
+	m := &s.misses
+	if m.recent == nil || len(m.recent) >= keptMisses {
+		m.recent, m.older = map[miss]bool{}, m.recent
+	}
+	if thread != 0 {
+		m.recent[miss{at.slot(), s.programs.process(thread).id}] = true
+	}
+}
+
+// sightingsFor is sightingsOf, with one more if all that a process knows of n is that it was not there.
+func (s *seen) sightingsFor(by life, n *node) []sighting {
+	known, missed := s.sightingsOf(n), miss{n.slot(), by.id()}
+	if n.foreign && n.kind == folder.File && (s.misses.recent[missed] || s.misses.older[missed]) && !anyBy(by, known) {
+		known = append(known, sighting{by: by, behind: true})
+	}
+	if anyBehind(known) && n.owned() {
+		return nil
+	}
+	return known
+}

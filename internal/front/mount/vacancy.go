@@ -1,0 +1,117 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"lockbox/internal/rules/folder"
+)
+
+// saveTime bounds the gap between one program's taking the old file away and
+// another's making the new one.
+const saveTime = int64(time.Minute)
+
+// A vacancy is a name that a file has left. Many programs save in two halves: they move the
+// old file aside or delete it, and then make the new one.
+type vacancy struct {
+	at int64
+	by life
+	// unseen is set if the process that took the file away had not read it. known has its sightings.
+	unseen *folder.Entry
+	known  []sighting
+}
+
+// owes reports whether a process that takes the name now would be saving over an unseen version.
+func (v vacancy) owes(by life, now int64) bool {
+	return v.unseen != nil && (now-v.at <= saveTime || v.by.is(by))
+}
+
+// vacate is called before a process takes n, which is e, from its name. The result is for leave.
+func (s *seen) vacate(by life, n *node, e *folder.Entry) vacancy {
+	v := vacancy{at: s.now(), by: by}
+	if known := s.sightingsFor(by, n); e.Version != nil && s.hasMissed(by, known, n.stored) {
+		v.unseen, v.known = new(*e), known
+	}
+	return v
+}
+
+// leave records that n has been taken from its name.
+func (s *seen) leave(n *node, v vacancy) {
+	if n.kind != folder.File {
+		return
+	}
+	if len(s.vacated) >= s.pruneAt {
+		maps.DeleteFunc(s.vacated, func(_ nameHash, old vacancy) bool {
+			return v.at-old.at > saveTime && (old.unseen == nil || old.by.exited())
+		})
+		s.pruneAt = 2*len(s.vacated) + 64
+	}
+	s.vacated[n.slot().hash()] = v
+	for _, key := range n.spot.keys() {
+		s.outlive(key, v.by, n)
+	}
+}
+
+// outlive keeps, of the sightings under a key that n leaves, those that a save may yet be made from.
+// Most names are left by temporary files, whose sightings must not pile up. History knows that those were written here.
+func (s *seen) outlive(key slot, by life, n *node) {
+	var kept []sighting
+	for _, k := range s.opened.all(key) {
+		current := k.same(n.stored)
+		done := k.by.is(by) && n.maker.is(by) || s.programs.exited(program{k.by})
+		if !done || !current || n.maker == 0 && key.name != "" {
+			k.left = k.left || current
+			kept = append(kept, k)
+		}
+	}
+	s.opened.replace(key, kept)
+}
+
+// justVacated reports whether a new file at a name is likely the second half of a save.
+func (s *seen) justVacated(at slot, now int64) bool {
+	v, ok := s.vacated[at.hash()]
+	return ok && now-v.at <= saveTime
+}
+
+// owed returns the vacancy at a name that a process is about to take, if an unseen version has left it.
+func (s *seen) owed(by life, at spot) *vacancy {
+	if v := s.vacated[at.slot().hash()]; v.owes(by, s.now()) {
+		return new(v)
+	}
+	return nil
+}
+
+// claim runs before anything takes an empty name: next, or if that is nil, something that is no file.
+func (s *seen) claim(by life, at spot, next *save) error { return s.rescue(s.owed(by, at), at, next) }
+
+// rescue puts back the version that is owed at a name, as a conflict copy, unless next replaces it.
+func (s *seen) rescue(v *vacancy, at spot, next *save) error {
+	if v == nil {
+		return nil
+	}
+	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
+	if next == nil || !s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
+		_, err := s.made(at.parent.dir.view.PutBehind(s.ctx, at.name, v.unseen))
+		if err != nil && !errors.Is(err, syscall.ENOENT) { // It may have been collected, which takes a full disk.
+			return err
+		}
+		s.opened.replace(backup, nil)
+		s.excuse(at)
+	}
+	s.vacated[at.slot().hash()] = vacancy{at: v.at}
+	return nil
+}
+
+// excuse lets all who have known an empty name save over the next file that is made there.
+func (s *seen) excuse(at spot) {
+	for _, key := range at.keys() {
+		known := slices.Clone(s.opened.all(key))
+		for i := range known {
+			known[i].left = true
+		}
+		s.opened.replace(key, known)
+	}
+}

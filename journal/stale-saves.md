@@ -1,0 +1,49 @@
+# A save replaces only what its process has read
+
+## The problem
+
+A stale save is made from an old version of a file, and lands on another device's newer one. The mount guessed which version a save was made from: by the program's last open,
+or its parent's, or a sibling's, with exceptions by time, and by lock owners for callers that have no process id. Four scripts lost an edit to those guesses:
+
+- `grep f; cp stale f`: the sibling's read excused `cp`.
+- The same with `mv`, from outside the device's container.
+- A file dialog sniffed the type, and that open counted as a reload.
+- The guess landed on a version that had become a conflict copy, and the save replaced the copy.
+
+## The rule
+
+Package `rules/stale` decides. A save replaces the version if the process that *wrote* its bytes had read all of that version before, or if it contains the change
+from every earlier version that this device is known to have had. Otherwise it replaces nothing at all, and so can never hit a copy.
+
+| Option | Outcome |
+|---|---|
+| The bytes alone | On this project's history a prototype caught 1,367 of 1,367 stale saves, and made a needless copy for 22% of fresh ones. |
+| The process alone | A copy for every `cp` of an edited copy, and for every save from outside a container. |
+| Both, for every version of another device | Not built. `echo x > f` would make a copy of a file of which this device never had another version, though nothing can be stale then. |
+| Both, once an earlier version was read or written here | Chosen. |
+
+Going by the writer, and not by who renames, is what lets `sed f > new; mv new f` pass without any rule about parents.
+
+## What it took
+
+- **Seeing reads.** The page cache hides them, and read-ahead turns a sniff into a whole read. Only while a process has missed a version does its open bypass the cache (up to 512 KiB) or drop it.
+  All other opens count at once, and cost what they did.
+- **Small files.** A sniff of 4 KiB takes in all of one. So one block, with no second read to find the end, does not count for a process that holds an earlier version.
+- **Two halves.** `rm f; cp x f`, which is also `mv` from another disk, was judged when the new file was made. It is now judged at that file's first save, when there are bytes.
+- **Version control.** `git status` reads a file, and a later `git checkout` replaces it by its index. Three programs are named for that. It is the one guess left.
+- **Lock owners** could say which caller in a container has read a file. They were dropped: a new process may get a dead one's, and that would now excuse a save.
+
+## Two bugs of names
+
+A new file took the id of one that had been set aside in the last minute, so that edits made apart stay at the name. Another device's rename of `log.1` then took the new `log` along.
+Now that takes the same process, or a throwaway name such as `f~`, and the new file's count of moves outranks such a rename. For a throwaway name the rename is then undone, and nothing is lost.
+
+Among versions of equal rank, one that has bytes now comes before an empty one, whatever their times.
+
+## What it costs, and what is left
+
+- `cat f; echo new > f` after another device's edit makes one spare copy. So does a build that regenerates a file which the other device regenerated last.
+- Outside the device's process ids, an edit of the very lines that the other device changed makes one too.
+- A file that was read here and then edited elsewhere is not served from the page cache to a new process.
+- A process that has found a name empty counts as knowing an empty version. Only memory has that. One that never looked replaces a file that another device has made there, which is then in history.
+- `test/foldersim` drives package `files`, where a caller names its base. It has no processes or reads, so the rule has a property test of its own.
