@@ -24,11 +24,11 @@ The kernel passes `syncfs` only to virtiofs and `fuseblk`. A dirty page as a tri
 So a write is appended to its file's draft before it is answered, without waiting for the disk. Three kinds are left out on purpose:
 
 - A new or rewritten file. Every plain save would pay, and every kill would leave half a file.
-- A write while an earlier change is not yet durable. After a kill it would have overtaken that change. This also spares rapid runs of saves.
+- A write while an earlier change is not yet durable, or its program has one to another file in no draft. After a kill it would have overtaken that change. This also spares rapid runs of saves.
 - More than 4 MiB, or 1,000 writes, in a second.
 
 The last bound came from measuring. Without it a random write of 4 KiB went from 24 to 76 µs. An append and close went from 500 to 750 µs, until writes within 2 ms of another change were left out
-without asking whether that was durable. New files, rewrites, reads and `put` did not move.
+without asking whether that was durable. New files, rewrites, reads and `put` did not move. With both bounds, the write took 26 to 31 µs against 24 to 28, and the append 530 to 650 against 590 to 620.
 
 `sync -f` opens a name first, so the mount takes that open by a process named `sync` as the call. A wrong guess only saves early. For those three kinds, a bare `sync` and a program's own `syncfs` still do nothing.
 
