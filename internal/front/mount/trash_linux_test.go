@@ -27,3 +27,18 @@ func TestMoveIntoTheTrashIsADeletion(t *testing.T) {
 		t.Errorf("the restored file has %q", got)
 	}
 }
+
+func TestRestoredRepositoryHasJustTheFilesThatItHad(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`git init -q --bare -b main d/bare; git init -q -b main d/work; cd d/work
+		git -c user.name=a -c user.email=a@b commit -q --allow-empty -m1; git push -q ../bare main`)
+	sync(a, b)
+	const list = `find d -type f | sort`
+	before := b.sh(list)
+	a.Run("rm", "-r", "d")
+	sync(a, b)
+	b.Run("restore", "d")
+	if after := b.sh(list); after != before {
+		t.Errorf("it had\n%s\nand has\n%s", before, after)
+	}
+}

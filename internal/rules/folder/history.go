@@ -136,6 +136,17 @@ func (t *records) pastAt(g group, name string) (past []*Version) {
 	return slices.DeleteFunc(past, func(v *Version) bool { return v.Kind == Deleted })
 }
 
+// nameInView returns the name that v's file has now, under which history is to keep v. Under the
+// name that v was saved with, a restore would bring the file back twice.
+func (t *records) nameInView(v *Version) Link {
+	if v.Kind != Dir && !t.isCrowded(key(fileRows, v.File[:])) {
+		if names := t.headsOf(v.File).names(); names != nil {
+			return names[0]
+		}
+	}
+	return v.link()
+}
+
 // pastOf returns the past versions of a file or directory.
 func (t *records) pastOf(o object) []*Version { return t.versionsUnder(o.pastPrefix()) }
 

@@ -159,7 +159,7 @@ func (t *Tree) park(u *unitDir, stamp string, v *Version, victims []removed) *pa
 		t.Files.Remove(old.Dot)
 		t.Kept.Add(old.Dot)
 		p.leaving.Add(old.Dot)
-		t.retire(old.Version, old.link(), old.by, v)
+		t.retire(old.Version, t.nameInView(old.Version), old.by, v)
 	}
 	if v == nil {
 		return p
