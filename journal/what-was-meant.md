@@ -27,6 +27,9 @@ Either error gives a state that existed, the command lists it, and a second `res
 
 The random test found a fault that was older: when a restore's step ended between a file and the directory of which it was a conflict copy, the directory stayed deleted.
 
+Git's lock came back once more, by another way. A version that is deleted while it is parked or waiting was filed under the name that it was saved with, such as `HEAD.lock`,
+and its rename under `HEAD`. Both were part of the deletion. A restore now goes by the file's last name.
+
 `--at` goes by the authors' clocks, which are what `history` shows. Times of arrival would be useless on a device that was off. It works by names, so it changes nothing outside the directory.
 
 ## Undoing two devices

@@ -75,7 +75,7 @@ func sides(versions []*Version) (out []side) {
 // conflict. It returns nil if the name's last file went in another way, or is filed under another name.
 func (t *records) lastDeleted(g group, name string) []*Version {
 	past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() })
-	if len(past) == 0 {
+	if past = t.asWholeFiles(past); len(past) == 0 {
 		return nil
 	}
 	last := t.lastGone(past)

@@ -344,3 +344,18 @@ func TestUndoDoesWhatItListed(t *testing.T) {
 		}
 	}
 }
+
+func TestDeviceThatNeverShowedAFileRestoresItOnlyUnderItsLastName(t *testing.T) {
+	a, away := pair(t, "d/a")
+	a.put("d/f.lock", "new")
+	a.move("d/f.lock", "d/f")
+	a.remove("d")
+	for _, v := range a.log {
+		if !away.has[v.ID] {
+			away.has[v.ID] = true
+			away.Add(&v, v.Strike) // The content has not come.
+		}
+	}
+	away.restore("d", "")
+	away.want("d/", "d/a=old", "d/f=new")
+}

@@ -186,6 +186,7 @@ func (u *undeletion) revive(g group) {
 			continue
 		}
 		past := slices.DeleteFunc(t.pastAt(g, name), func(v *Version) bool { return !v.Kind.hasBody() || !u.swept(v) })
+		past = t.asWholeFiles(past)
 		if len(past) > 0 && u.undeleteName(&n, t.deletedWith(t.lastGone(past), past)) {
 			u.found = true
 		} else if sides(t.lastDeleted(g, name)) != nil {
