@@ -1,6 +1,10 @@
 package locking
 
 import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -24,5 +28,27 @@ func TestNoProcessKeepsThePhraseAfterItsUse(t *testing.T) {
 	a.Run("evict", "invited", "--yes")
 	if found := inMemory(t, a.PID(), needles); !slices.Equal(found, []string{"the home's path"}) {
 		t.Errorf("the memory has %q", found)
+	}
+}
+
+func TestTheSignerKeepsItsMemoryOutOfSwapAsADeviceDoes(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	signer := exec.CommandContext(t.Context(), o.Binary, "signer")
+	requests, err := signer.StdinPipe()
+	must(t, err)
+	replies, err := signer.StdoutPipe()
+	must(t, err)
+	must(t, signer.Start())
+	defer func() { _, _ = requests.Close(), signer.Wait() }()
+	_, err = replies.Read(make([]byte, 1))
+	must(t, err)
+	locked := func(pid int) bool {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		must(t, err)
+		return regexp.MustCompile(`VmLck:\s+[1-9]`).Match(status)
+	}
+	if locked(o.laptop.PID()) && !locked(signer.Process.Pid) {
+		t.Error("only the device's memory is locked")
 	}
 }
