@@ -37,6 +37,9 @@ After every frame and job, each directory must be in a state that a call has lef
 
 `restore` and undo go by names, and revived the old directory in part. They now keep units apart.
 
+Ten commits at once on each of two connected mounts left 16 conflict copies, and several commits failed: the name went to the other side between two of git's files.
+So a unit now keeps its name for a second after its last write, or until `sync`.
+
 ## A narrower unit for git
 
 Over the same 200 histories on two mounts, 174 end in a conflict copy. With objects, and refs that neither side has checked out, merged by union, the count would
@@ -68,7 +71,7 @@ A commit's locks now pass through the private replica, which is the likely cause
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
 - A unit of over 120 entries is not copied while a program holds it. After a conflict, other devices show its later changes only once the program lets go, or the device is out of reach.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
-- A `git mv` between names of one length, with nothing else, passes for a look. It can lose to a look made apart, and is then only in history.
+- A change to the index alone that leaves it its size passes for a look. It can lose to a look made apart, and is then only in history. A `git mv` between names of one length was tried, and was kept.
 - Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file. If the unit has forked meanwhile, they end in history.
 - A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.

@@ -36,23 +36,36 @@ func (a *author) writeStamped(p pen, by order.Program, drafts []folder.Draft) (*
 	return receipt, err
 }
 
-// HoldUnit has other devices' changes to the unit that a directory is in wait, until letGo is called.
-// That is nil if the directory is in none.
-func (r *Replica) HoldUnit(dir folder.DirID) (letGo func()) {
+// A UnitHold is a folder.UnitHold that is safe for concurrent use.
+type UnitHold struct {
+	r    *Replica
+	hold *folder.UnitHold
+}
+
+// HoldUnit has other devices' changes to the unit that a directory is in wait. It returns nil if there is none.
+func (r *Replica) HoldUnit(dir folder.DirID) *UnitHold {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	hold := r.archive.tree.Hold(dir)
-	if hold == nil {
-		return nil
+	if hold := r.archive.tree.Hold(dir); hold != nil {
+		return &UnitHold{r, hold}
 	}
-	return func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.health.err == nil {
-			r.archive.tree.SetNow(r.cfg.Now().UnixNano())
-			r.archive.tree.LetGo(hold)
-			r.reconciler.noteBacklog()
-		}
+	return nil
+}
+
+// Loosen lets those changes in. The unit still keeps its name.
+func (h *UnitHold) Loosen() { h.change((*folder.Tree).Loosen) }
+
+// LetGo ends the hold.
+func (h *UnitHold) LetGo() { h.change((*folder.Tree).LetGo) }
+
+func (h *UnitHold) change(change func(*folder.Tree, *folder.UnitHold)) {
+	r := h.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.health.err == nil {
+		r.archive.tree.SetNow(r.cfg.Now().UnixNano())
+		change(r.archive.tree, h.hold)
+		r.reconciler.noteBacklog()
 	}
 }
 

@@ -219,7 +219,7 @@ func (s *unitSchedule) holdOrLetGo(d *device) {
 	s.note("%s holds %s", d.name, name)
 	var top folder.Entry
 	s.check(d.shared.View(func(t *folder.Tree) { top, _ = t.Lookup(name) }))
-	s.holds[d] = &heldUnit{name, state, d.files.In(top.Dir).HoldUnit()}
+	s.holds[d] = &heldUnit{name, state, d.files.In(top.Dir).HoldUnit().LetGo}
 }
 
 var unitFiles = []string{"a", "b", "c", "d/e", "d/f", "g/h"}
@@ -318,5 +318,36 @@ func TestTheUnitOfALostDeviceIsCopied(t *testing.T) {
 		s.isolate(b)
 		s.rest(time.Minute)
 		s.judge(a)
+	})
+}
+
+// The world fails any long hold of a lock.
+func TestALargeUnitIsSavedAndCopiedInSteps(t *testing.T) {
+	const size = 2500
+	bubble.Test(t, func(t *testing.T) {
+		s := &schedule{world: newWorldOf(t, 1, 2, func(int, *replica.Config) {}), ctx: t.Context()}
+		defer s.end()
+		a, b := s.devices[0], s.devices[1]
+		s.settle()
+		items := func(yield func(files.Item, error) bool) {
+			more := yield(files.Item{Path: unitName, Kind: folder.Dir, Unit: &files.WholeUnit{Kind: unit.Named(unitName)}}, nil)
+			for i := 0; i < size && more; i++ {
+				more = yield(files.Item{Path: fmt.Sprintf("%s/%d/%d", unitName, i%50, i), Kind: folder.File}, nil)
+			}
+		}
+		s.check(s.call(func() error {
+			_, err := a.files.Import(s.ctx, items)
+			return err
+		}, s.step))
+		s.settle()
+		s.isolate(a)
+		s.put(a, unitName+"/a", "a", true)
+		s.put(b, unitName+"/b", "b", true)
+		s.settle()
+		s.check(b.shared.View(func(tree *folder.Tree) {
+			if n, copies := tree.Count(); n != 2*(size+1) || copies != 1 {
+				t.Errorf("there are %d files and %d conflict copies", n, copies)
+			}
+		}))
 	})
 }

@@ -31,7 +31,8 @@ type openFile struct {
 	masks                     bool    // the folder has had something else under its name
 	distant                   bool    // some of its bytes were on another device when it was opened
 	kept                      []*node // references that stand in for the kernel's
-	letUnitGo                 func()  // set while it holds a unit
+	// unitHold is set while it holds a unit.
+	unitHold *replica.UnitHold
 	// writer made the latest change. blind says that one was made by a process that had missed the version under it.
 	writer *handle
 	blind  bool

@@ -53,9 +53,10 @@ func (fs *fileSystem) stop(server Conn) {
 	}
 	for f := range fs.held {
 		open[f.node.id] = f
-		f.releaseUnit()
+		fs.releaseUnit(f)
 	}
 	fs.dropLocks(func(unitLock) bool { return true })
+	fs.endRests(0)
 	clear(fs.held)
 	for thread := range fs.retries {
 		fs.retries.end(thread)

@@ -28,7 +28,8 @@ func (k *keeper) keep(ctx context.Context) {
 	for tick := 0; ; tick++ {
 		k.mu.Lock()
 		k.dropStaleLocks()
-		k.keeping = len(k.held)+len(k.locks) > 0
+		k.endRests(unitRest)
+		k.keeping = len(k.held)+len(k.locks)+len(k.resting) > 0
 		idle := !k.keeping
 		k.mu.Unlock()
 		if idle {

@@ -199,6 +199,7 @@ func (m *Mount) Flush(ctx context.Context) error {
 	if m.fs.closing.Load() {
 		return nil
 	}
+	defer m.fs.settleUnits()
 	return errors.Join(m.fs.keeper.collectMapped(), m.fs.saver.saveAll(ctx))
 }
 

@@ -246,7 +246,7 @@ func (sv *saver) letGo(f *openFile) {
 	sv.tidy(f)
 	n, saved, idle := f.node, !f.dirty, !f.dirty && f.handles == 0
 	if _, was := sv.held[f]; was && saved && f.writers == 0 {
-		f.releaseUnit()
+		sv.releaseUnit(f)
 		if delete(sv.held, f); f.masks {
 			f.masks = false
 			for _, at := range n.spots() {

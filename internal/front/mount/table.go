@@ -27,6 +27,7 @@ type table struct {
 	ids     identities
 	held    map[*openFile]struct{}
 	locks   []unitLock
+	resting []restingUnit
 	keeping bool // the keeper is awake
 	retries retries
 	root    rootRecord

@@ -1,30 +1,68 @@
 package mount
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/replica"
+)
 
 // While a program here is at work in a unit, other devices' changes to that wait. It is at work while
 // it has a file there open for writing, or has made one of the unit's locks and not yet removed it.
+// For a moment longer the unit keeps its name, even from a later side of a conflict: the program may
+// be between two files, or a script between two commands.
 
-// A unitLock is a lock that a program has made, and what ends its hold.
+// unitRest is that moment.
+const unitRest = time.Second
+
+// A unitLock is a lock that a program has made, and its hold.
 type unitLock struct {
-	path  string
-	by    life
-	letGo func()
+	path string
+	by   life
+	hold *replica.UnitHold
+}
+
+// A restingUnit is a hold that has been loosened.
+type restingUnit struct {
+	hold  *replica.UnitHold
+	since time.Time
 }
 
 // holdUnit is called when f comes to be held.
 func (f *openFile) holdUnit() {
-	if f.letUnitGo == nil {
-		f.letUnitGo = f.node.parent.dir.view.HoldUnit()
+	if f.unitHold == nil {
+		f.unitHold = f.node.parent.dir.view.HoldUnit()
 	}
 }
 
 // releaseUnit is called when f is no longer held.
-func (f *openFile) releaseUnit() {
-	if f.letUnitGo != nil {
-		f.letUnitGo()
-		f.letUnitGo = nil
+func (t *table) releaseUnit(f *openFile) {
+	if f.unitHold != nil {
+		t.loosen(f.unitHold)
+		f.unitHold = nil
 	}
+}
+
+func (t *table) loosen(hold *replica.UnitHold) {
+	hold.Loosen()
+	t.resting = append(t.resting, restingUnit{hold, time.Now()})
+	t.wake()
+}
+
+// endRests lets go of the units that have rested for so long.
+func (t *table) endRests(long time.Duration) {
+	for len(t.resting) > 0 && time.Since(t.resting[0].since) >= long {
+		t.resting[0].hold.LetGo()
+		t.resting = t.resting[1:]
+	}
+}
+
+// settleUnits ends the holds that no program needs. It takes the lock.
+func (t *table) settleUnits() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropStaleLocks()
+	t.endRests(0)
 }
 
 // noteLock is called when a program has given something a name.
@@ -33,8 +71,8 @@ func (t *table) noteLock(by life, at spot) {
 	if use, _ := view.Use(at.name); !use.Lock {
 		return
 	}
-	if letGo := view.HoldUnit(); letGo != nil {
-		t.locks = append(t.locks, unitLock{at.parent.path() + "/" + at.name, by, letGo})
+	if hold := view.HoldUnit(); hold != nil {
+		t.locks = append(t.locks, unitLock{at.parent.path() + "/" + at.name, by, hold})
 		t.wake()
 	}
 }
@@ -60,7 +98,7 @@ func (t *table) dropLocks(gone func(unitLock) bool) {
 		if !gone(l) {
 			return false
 		}
-		l.letGo()
+		t.loosen(l.hold)
 		return true
 	})
 }

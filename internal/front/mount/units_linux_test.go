@@ -233,3 +233,22 @@ func TestRestoreAndUndoMixNoUnits(t *testing.T) {
 	sync(a, b)
 	b.expectSides("r/.git", describeRepository, sides...)
 }
+
+func TestCommitsOnTwoDevicesAtOnceAreAllKept(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(newRepository, "r")
+	sync(a, b)
+	// A commit may fail if the other device's comes first. It then says so.
+	const commits = commitFile + `cd r; for i in 1 2 3 4 5 6; do if c $1$i $1 > /dev/null 2>&1; then echo $1$i; fi; done > "$2"`
+	other := b.start(commits, "b", a.world.Path("made-b"))
+	a.sh(commits, "a", a.world.Path("made-a"))
+	other.finish()
+	sync(a, b)
+	sync(a, b)
+	kept := strings.Fields(a.sh(`for r in r/.git*; do git --git-dir="$r" fsck --no-dangling; git --git-dir="$r" log --format=%s; done`))
+	for _, made := range strings.Fields(a.sh(`cat "$1"-[ab]`, a.world.Path("made"))) {
+		if !slices.Contains(kept, made) {
+			t.Errorf("%s is not among %q", made, kept)
+		}
+	}
+}

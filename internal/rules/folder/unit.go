@@ -92,6 +92,7 @@ type unitDir struct {
 	related   bool // it has rivals, or others of its family live
 	hidden    bool
 	alias     string // its name as a conflict copy
+	aliasOf   Link   // the name that it wanted then
 	forwarded []DirID
 	tried     map[string]bool // the comparisons that need not be made again
 }

@@ -3,24 +3,38 @@ package folder
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/unit"
 )
 
-// A UnitHold says that a program is at work in a unit. Other devices' changes wait meanwhile, and
-// the unit keeps its name.
-type UnitHold struct{ on *unitDir }
+// A UnitHold says that programs are at work in a unit, which keeps its name meanwhile.
+type UnitHold struct {
+	on *unitDir
+	// firm says that other devices' changes wait too.
+	firm bool
+}
 
-// Hold holds the unit that a directory is or is in. It returns nil if there is none.
+// Hold firmly holds the unit that a directory is or is in. It returns nil if there is none.
 func (t *Tree) Hold(dir DirID) *UnitHold {
 	u, _ := t.locate(t.forwarded(dir), "")
 	if u == nil {
 		return nil
 	}
-	h := new(UnitHold)
+	h := &UnitHold{firm: true}
 	u.take(h)
 	return h
+}
+
+// busy reports whether u is firmly held.
+func (u *unitDir) busy() bool {
+	for h := range u.holds {
+		if h.firm {
+			return true
+		}
+	}
+	return false
 }
 
 func (u *unitDir) take(h *UnitHold) {
@@ -30,14 +44,27 @@ func (u *unitDir) take(h *UnitHold) {
 	h.on, u.holds[h] = u, true
 }
 
+// Loosen lets other devices' changes in again. The hold takes the place of the unit's other loose ones.
+func (t *Tree) Loosen(h *UnitHold) {
+	u := h.on
+	maps.DeleteFunc(u.holds, func(other *UnitHold, _ bool) bool { return !other.firm })
+	if h.firm = false; !u.busy() {
+		t.afterHold(u)
+	}
+}
+
 // LetGo ends a hold.
 func (t *Tree) LetGo(h *UnitHold) {
-	u := h.on
-	if delete(u.holds, h); len(u.holds) == 0 {
-		t.units.unarranged = t.units.unarranged || u.related
-		t.thaw(u)
-		t.settleUnits()
+	if u := h.on; u.holds[h] {
+		delete(u.holds, h)
+		t.afterHold(u)
 	}
+}
+
+func (t *Tree) afterHold(u *unitDir) {
+	t.units.unarranged = t.units.unarranged || u.related
+	t.thaw(u)
+	t.settleUnits()
 }
 
 // forwarded returns the directory that has taken the place of one in a hidden unit, or else that one.
@@ -168,7 +195,7 @@ func (d *dir) entries() (n uint64) {
 
 // yields reports whether u's heir can take its place. Under a program, that takes the very same state.
 func (u *unitDir) yields() bool {
-	return u.heir != nil && (len(u.holds) == 0 || u.tip.Line.Proves(u.heir.tip.Line))
+	return u.heir != nil && (!u.busy() || u.tip.Line.Proves(u.heir.tip.Line))
 }
 
 // handOver has the programs that use u go on in next, if that is not nil.
@@ -177,6 +204,7 @@ func (t *Tree) handOver(u, next *unitDir) {
 		return
 	}
 	if len(u.holds) > 0 && len(next.holds) == 0 {
+		next.aliasOf = u.aliasOf
 		t.show(next, true, u.alias)
 	}
 	for h := range u.holds {
@@ -208,6 +236,12 @@ func (t *Tree) stopForwarding(u *unitDir) {
 
 // nameRivals gives a name to the latest of the units that want it, and has the others be conflict copies.
 func (t *Tree) nameRivals(at Link, all []*unitDir) {
+	for _, u := range all {
+		if u.aliasOf != at && u.alias != "" { // Its user has renamed it.
+			t.show(u, true, "")
+		}
+		u.aliasOf = at
+	}
 	claim := func(u *unitDir) int { // No program is to find another state under the name that it is using.
 		return btoi(len(u.holds) > 0) * (2*btoi(u.alias == "") - 1)
 	}

@@ -124,7 +124,7 @@ func (t *Tree) tidy(u *unitDir) {
 
 // copyShown drafts a copy of the state that shows.
 func (p *Plan) copyShown(u *unitDir) error {
-	if len(u.holds) > 0 && u.size() > maxHeldCopy {
+	if u.busy() && u.size() > maxHeldCopy {
 		return nil
 	}
 	stamp := unit.Stamp{Line: u.tip.Line, Family: u.family(), Copies: u.tip.Copies + 1, Size: u.size()}

@@ -64,7 +64,7 @@ func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 	case u.ended && s.Role == unit.Change: // Each device may have ended it in another state.
 		return unit.Show
 	}
-	return unit.Judge(s, u.tip.Line, len(u.holds) > 0 && text != u.writing || u.replayed != nil && !u.replayed[text])
+	return unit.Judge(s, u.tip.Line, u.busy() && text != u.writing || u.replayed != nil && !u.replayed[text])
 }
 
 // An effect is what units need to know of a change, besides what enters and leaves.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/unit"
 )
@@ -21,9 +22,8 @@ func (f *Folder) Use(path string) (use unit.Use, inUnit bool) {
 	return use, inUnit
 }
 
-// HoldUnit has other devices' changes to the unit that the folder is seen from wait, until letGo is
-// called. That is nil if there is none.
-func (f *Folder) HoldUnit() (letGo func()) { return f.shared.r.HoldUnit(f.shared.dir) }
+// HoldUnit holds the unit that the folder is seen from. It returns nil if there is none.
+func (f *Folder) HoldUnit() *replica.UnitHold { return f.shared.r.HoldUnit(f.shared.dir) }
 
 // KindOf returns the kind of unit that a directory is.
 func (f *Folder) KindOf(dir *Entry) unit.Kind {
@@ -42,8 +42,8 @@ func sameState(a, b unit.Stamp) bool { return a.Unit == b.Unit && a.Line.End() =
 
 // listUnit returns all that is under a unit's top in one of its states, parents first.
 func (f *Folder) listUnit(ctx context.Context, top *Entry) (entries []Entry, state unit.Stamp, err error) {
-	if letGo := f.In(top.Dir).HoldUnit(); letGo != nil {
-		defer letGo()
+	if hold := f.In(top.Dir).HoldUnit(); hold != nil {
+		defer hold.LetGo()
 	}
 	for range unitTries {
 		var kind unit.Kind
