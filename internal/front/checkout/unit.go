@@ -53,7 +53,8 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		base, _, _, err := m.Ledger.find(keys{k[0], k[0]})
 		m.fail(err)
 		ours, theirs := m.stateOrZero(next[at]), m.stateOrZero(now[at])
-		m.seen = append(m.seen, sighting{keys: k, state: ours, unsynced: base.unsynced || ours.content() != theirs.content()})
+		unsynced := base.unsynced || ours.content() != theirs.content()
+		m.seen = append(m.seen, sighting{keys: k, state: ours, unsynced: unsynced})
 		if m.unit.Kind.Use(within).Look && next[at] != nil && now[at] != nil {
 			if next[at].Size() != now[at].Size() {
 				differ = true

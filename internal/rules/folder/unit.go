@@ -18,7 +18,7 @@ import (
 //
 //	unit_stamp.go    An author stamps its drafts.
 //	unit_gate.go     A version enters the view only if it continues the state that shows. Others are parked.
-//	unit_copy.go     A device that has parked a state made apart copies its own to a new directory, and ends the old one.
+//	unit_copy.go     After a fork, a device copies its state to a new directory, and ends the old one.
 //	unit_arrange.go  Units with one name do not merge. A state that a copy has, or has gone on from, is hidden.
 //
 // So a device only has to keep the state that it shows, and needs no history for that.

@@ -172,7 +172,8 @@ func (u *unitDir) succeeds(other *unitDir) bool {
 	case other.ended || !other.tip.Line.Proves(u.tip.Line):
 		return true
 	}
-	return cmp.Or(cmp.Compare(u.size(), other.size()), cmp.Compare(u.tip.Copies, other.tip.Copies), byID(other.top, u.top)) > 0
+	larger := cmp.Compare(u.size(), other.size())
+	return cmp.Or(larger, cmp.Compare(u.tip.Copies, other.tip.Copies), byID(other.top, u.top)) > 0
 }
 
 func (u *unitDir) size() uint64 {

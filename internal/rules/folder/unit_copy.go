@@ -88,7 +88,8 @@ func (c *Caretaker) abandoned(author circle.DeviceID, d causal.Dot) bool {
 // hasAbandoned reports whether a unit has parts of a change that will never be completed.
 func (c *Caretaker) hasAbandoned(u *unitDir) bool {
 	for _, p := range u.parked {
-		if (p.stamp.Role == unit.Part || len(p.awaits) > 0) && len(p.entering) > 0 && c.abandoned(p.by.author, p.entering.First()) {
+		partial := p.stamp.Role == unit.Part || len(p.awaits) > 0
+		if partial && len(p.entering) > 0 && c.abandoned(p.by.author, p.entering.First()) {
 			return len(u.holds) == 0
 		}
 	}
@@ -109,7 +110,8 @@ func (t *Tree) tidy(u *unitDir) {
 			t.release(u, old)
 		}
 		for _, v := range slices.Collect(t.Each(p.entering.Intersect(t.Shown).Minus(p.inside))) {
-			if p.inside.Add(v.Dot); p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) { // Its directory has come since.
+			p.inside.Add(v.Dot)
+			if p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) { // Its directory has come since.
 				p.entering.Remove(v.Dot)
 				t.change(v.object(), []*Version{v})
 			}
@@ -181,7 +183,8 @@ func (p *Plan) dropIfSpare(u *unitDir) {
 		if !same {
 			continue
 		}
-		if versions := p.versionsIn(u.top.self[:]); u.last == ours && rival.last == theirs && len(u.holds) == 0 && !rival.hidden {
+		versions := p.versionsIn(u.top.self[:])
+		if u.last == ours && rival.last == theirs && len(u.holds) == 0 && !rival.hidden {
 			p.end(u, unit.Spare, versions, rival)
 		}
 		return
@@ -261,10 +264,14 @@ func (t *Tree) keeperOf(u *unitDir, line unit.Line) *unitDir {
 	return nil
 }
 
+func (u *unitDir) leadsToState(p *parcel) bool {
+	return p.stamp.Role == unit.Change && len(p.stamp.Line) > 0 && !u.isTorn(p.stamp.Line)
+}
+
 // awaitsCopy reports whether a parked change leads to a state, or beyond.
 func (u *unitDir) awaitsCopy(line unit.Line) bool {
 	for _, p := range u.parked {
-		if p.stamp.Role == unit.Change && !u.isTorn(p.stamp.Line) && len(p.stamp.Line) > 0 && p.stamp.Line.Includes(line) {
+		if u.leadsToState(p) && p.stamp.Line.Includes(line) {
 			return true
 		}
 	}
@@ -274,7 +281,7 @@ func (u *unitDir) awaitsCopy(line unit.Line) bool {
 // isOvertaken reports whether a parked change leads beyond a state.
 func (u *unitDir) isOvertaken(line unit.Line) bool {
 	for _, p := range u.parked {
-		if p.stamp.Role == unit.Change && !u.isTorn(p.stamp.Line) && p.stamp.Line.Includes(line) && !line.Includes(p.stamp.Line) {
+		if u.leadsToState(p) && p.stamp.Line.Includes(line) && !line.Includes(p.stamp.Line) {
 			return true
 		}
 	}

@@ -40,7 +40,8 @@ func (u *unitDir) parcel(stamp string) *parcel {
 // parkedStamps returns them from the earliest state on.
 func (u *unitDir) parkedStamps() []string {
 	return slices.SortedFunc(maps.Keys(u.parked), func(a, b string) int {
-		return cmp.Or(cmp.Compare(u.parked[a].stamp.Line.End().Last, u.parked[b].stamp.Line.End().Last), cmp.Compare(a, b))
+		first, second := u.parked[a].stamp.Line.End(), u.parked[b].stamp.Line.End()
+		return cmp.Or(cmp.Compare(first.Last, second.Last), cmp.Compare(a, b))
 	})
 }
 
@@ -91,7 +92,8 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		t.exchange(v, victims)
 		return
 	}
-	if v != nil && v.Dir == u.top.id && s.Role == unit.Part && !u.stamped() && !u.ended && !u.unfinished && !u.top.visible() {
+	begins := v != nil && v.Dir == u.top.id && s.Role == unit.Part
+	if begins && !u.stamped() && !u.ended && !u.unfinished && !u.top.visible() {
 		u.unfinished, u.filling = true, s.Line.End()
 		t.touch(u.top)
 		t.show(u, true, "")
@@ -311,6 +313,8 @@ func dropLooks(parts []part) []part {
 		}
 		return most
 	}
-	best := slices.MinFunc(parts, func(a, b part) int { return cmp.Or(cmp.Compare(weight(b), weight(a)), partOrder(a, b)) })
+	best := slices.MinFunc(parts, func(a, b part) int {
+		return cmp.Or(cmp.Compare(weight(b), weight(a)), partOrder(a, b))
+	})
 	return slices.DeleteFunc(parts, func(p part) bool { return isLook(p) && p.face != best.face })
 }

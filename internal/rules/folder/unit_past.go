@@ -56,7 +56,7 @@ func (t *naming) oneUnit(dirs []Meta) []Meta {
 		if d == nil || d.unit == nil || !d.unit.stamped() {
 			continue
 		}
-		if u := d.unit; best == nil || cmp.Or(btoi(u.alias == "")-btoi(best.alias == ""), cmp.Compare(u.by.time, best.by.time)) > 0 {
+		if u := d.unit; best == nil || u.leads(best) {
 			best = u
 		}
 	}
@@ -64,6 +64,11 @@ func (t *naming) oneUnit(dirs []Meta) []Meta {
 		d := t.dirs[m.Dir]
 		return d != nil && d.unit != nil && d.unit.stamped() && d.unit != best
 	})
+}
+
+// leads reports whether u has the name and another has not, or else has been changed later.
+func (u *unitDir) leads(other *unitDir) bool {
+	return cmp.Or(btoi(u.alias == "")-btoi(other.alias == ""), cmp.Compare(u.by.time, other.by.time)) > 0
 }
 
 // foundsCopy reports whether m is among the first versions of a directory that has taken a unit's place.

@@ -76,7 +76,9 @@ func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
 	s := new(state)
 	s.top, _ = u.top.own()
 	kind := unit.KindOf(s.top.Name, func(marker unit.Marker) bool {
-		return slices.ContainsFunc(children[u.top.id], func(m member) bool { return marker.Matches(m.meta.Name, m.meta.Kind == Dir) })
+		return slices.ContainsFunc(children[u.top.id], func(m member) bool {
+			return marker.Matches(m.meta.Name, m.meta.Kind == Dir)
+		})
 	})
 	add := func(dir DirID, path string) {
 		for _, m := range children[dir] {

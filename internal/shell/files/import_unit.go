@@ -171,8 +171,8 @@ func (u *unitImport) choose(now map[string]*Entry, entries []folder.UnitEntry) C
 	return u.Choose(now, next)
 }
 
-// maxInPlace is the most entries that one change to a unit's directory may have. They enter the folder in
-// one step, where a new directory does so bit by bit.
+// maxInPlace is the most entries that one change to a unit's directory may have, or an eighth of a large
+// one. They enter the folder in one step, where a new directory does so bit by bit.
 const maxInPlace = 256
 
 func (u *unitImport) save(ctx context.Context, f *Folder) (Result, error) {
@@ -186,7 +186,8 @@ func (u *unitImport) save(ctx context.Context, f *Folder) (Result, error) {
 		return Result{}, nil
 	}
 	d := u.compare(now, entries)
-	inPlace := now != nil && choice == Replace && !d.clash && len(d.written)+len(d.removed) <= max(maxInPlace, len(entries)/8)
+	small := len(d.written)+len(d.removed) <= max(maxInPlace, len(entries)/8)
+	inPlace := now != nil && choice == Replace && !d.clash && small
 	res, err := f.shared.apply(lane.Bulk, "", func(p *folder.Plan) error {
 		if current, _ := p.UnitState(u.top); now != nil && !sameState(current, state) {
 			return errUnitBusy

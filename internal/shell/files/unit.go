@@ -18,7 +18,8 @@ var errUnitBusy = fmt.Errorf("it keeps changing, so try again once its program h
 
 // Use says how a unit's program uses the entry at path, which need not exist, and whether that is in a unit.
 func (f *Folder) Use(path string) (use unit.Use, inUnit bool) {
-	_ = f.shared.r.View(func(t *folder.Tree) { use, inUnit = t.At(f.shared.dir).Use(path) }) // The next call reports a failure.
+	// The next call reports a failure.
+	_ = f.shared.r.View(func(t *folder.Tree) { use, inUnit = t.At(f.shared.dir).Use(path) })
 	return use, inUnit
 }
 
@@ -55,7 +56,8 @@ func (f *Folder) listUnit(ctx context.Context, top *Entry) (entries []Entry, sta
 		}}
 		err = w.enter(top)
 		if after, _ := f.unitState(top); sameState(state, after) {
-			return slices.DeleteFunc(entries, func(e Entry) bool { return kind.Use(e.Path[len(top.Path)+1:]).Scratch }), state, err
+			isScratch := func(e Entry) bool { return kind.Use(e.Path[len(top.Path)+1:]).Scratch }
+			return slices.DeleteFunc(entries, isScratch), state, err
 		}
 	}
 	return nil, state, pathError("read", top.Path, errUnitBusy)
