@@ -43,7 +43,10 @@ ext4 does the same against a local rename, in 9,192 of 136,636 tries. There were
 | Cause | Change | Failures left, of about 9,000 |
 |---|---|---|
 | Telling watchers that the old inode is deleted, or unlinking its last other name | For a second after any link, that event waits, and a lost name still counts in answers that no program sees | 13 |
-| A lookup is answered between an unlink and the kernel's own subtraction | That name still counts too | 0 |
+| A lookup is answered between an unlink and the kernel's own subtraction | That name still counts too | 0 in one run, then 2 and 6 |
+| So is the touch by which watchers hear of the new file | Likewise | 0 in two runs, of four rounds each |
+
+A program that stalls for over a second inside `link` can still meet it. No test in CI covers this, since a busy machine does just that.
 
 ## Old versions
 

@@ -179,9 +179,23 @@ func (fs *inotifyFS) Rename(in RenameCall, from, to string) error {
 
 func (fs *inotifyFS) SetAttr(in AttrCall, out *Attr) error {
 	if fs.fromHelper(in.Call) {
-		return fs.answerAttr(in.Node, out, func(*node) error { return nil })
+		return fs.GetAttr(in.Call, out)
 	}
 	return fs.fileSystem.SetAttr(in, out)
+}
+
+func (fs *inotifyFS) GetAttr(in Call, out *Attr) error {
+	if !fs.fromHelper(in) {
+		return fs.fileSystem.GetAttr(in, out)
+	}
+	n, err := fs.enter(in.Node)
+	if err != nil {
+		return err
+	}
+	defer fs.mu.Unlock()
+	fs.describe(n, out)
+	fs.countLostName(n, out)
+	return nil
 }
 
 // Open gives the helper handle 0, which nobody else gets.
