@@ -73,3 +73,9 @@ Members could be asked about one name. Format 4 lets them be asked for a directo
 ## A failed fsync passed for damage
 
 The store cut the file back, and only its caller stopped the device, later. The failure is now noted before the cut, and every read checks it.
+
+## What is left
+
+- A device that has lost a synced file, and meets no holder, times out in `sync` without naming that file.
+- In one run of pairwise meetings on real processes, three files lost every copy. Their author's packs were erased, and their other holder was evicted in spite of a warning that named them. The checker had not seen them become synced.
+  That holder had met one more member, in a meeting that was cut short. Whether there was time to fetch them was not established.
