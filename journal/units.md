@@ -37,6 +37,9 @@ After every frame and job, each directory must be in a state that a call has lef
 
 `restore` and undo go by names, and revived the old directory in part. They now keep units apart.
 
+Of schedules 1 to 400, one then hung: a rename waited for content while the test moved no frames. Such a call now times out.
+In 200 random git histories on two mounts, every repository and conflict copy had just one side's files, and passed git's checks.
+
 Ten commits at once on each of two connected mounts left 16 conflict copies, and several commits failed: the name went to the other side between two of git's files.
 So a unit now keeps its name for a second after its last write, or until `sync`.
 

@@ -1,6 +1,7 @@
 package foldersim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -242,7 +243,9 @@ func (s *unitSchedule) work(d *device) {
 		case 1:
 			return f.Remove(s.ctx, name+"/d", true)
 		case 2:
-			return f.Rename(s.ctx, one, other, files.RenameOptions{})
+			ctx, cancel := context.WithTimeout(s.ctx, time.Minute) // It may need content, and no frame moves during a call.
+			defer cancel()
+			return f.Rename(ctx, one, other, files.RenameOptions{})
 		case 3:
 			return s.putWhole(d, name)
 		}
