@@ -45,3 +45,4 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestStaleBuffer`'s "reload first", and "the other moves it aside" in `TestAnotherProgramsReadExcusesNoSave` | That a `cat` excuses its shell's save. That inference lost edits. | The same rows with the shell's own `read`, and "another process reloads", which wants both versions | no |
 | `TestStaleSavesFromOutsideTheDevicesContainer` | That merely opening a file excuses a save of other bytes | The same test, whose editor reads the text and adds to it | no |
 | The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | no |
+| `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | no |

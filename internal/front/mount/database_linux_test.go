@@ -456,3 +456,28 @@ func TestCommitsInALogOutlastAFullDisk(t *testing.T) {
 	a.up()
 	a.expectDatabases(values, "2")
 }
+
+func TestLogThatIsLeftInAUnitHoldsNoChangeBack(t *testing.T) {
+	a, b, _ := copyOfDatabase(t, "wal")
+	a.sh(`mkdir u; touch u/.lockboxunit; cp n.db u; `+leaveInLog, "u/n.db")
+	sync(a, b)
+	b.sh(rewrite+`; echo later > u/note`, "u/n.db")
+	a.eventually("u/note", "later\n")
+	wantLocalValues(a, "u/n.db", "2")
+}
+
+func TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase(t *testing.T) {
+	a, b, local := copyOfDatabase(t, "wal")
+	a.Put(".lockboxignore", "own.db\n")
+	sync(a, b)
+	b.sh(`cp n.db own.db`)
+	a.sh(leaveInLog+`; cp "$1-wal" log`, local+"/n.db")
+	sync(a, b)
+	a.Run("mv", "log", "own.db-wal")
+	sync(a, b)
+	b.Run("get", "/", local+"-out")
+	wantLocalValues(b, local+"-out/own.db", "0")
+	wantLocalValues(b, "own.db", "0")
+	sync(b, a)
+	a.sh(`cmp "$1" own.db-wal`, local+"/n.db-wal")
+}

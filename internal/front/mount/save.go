@@ -244,6 +244,9 @@ func (sv *saver) discard(f *openFile) {
 func (sv *saver) letGo(f *openFile) {
 	sv.mu.Lock()
 	sv.tidy(f)
+	if f.log != nil && f.writers == 0 { // It stays held, though no program is at work.
+		sv.releaseUnit(f)
+	}
 	n, saved, idle := f.node, !f.dirty, !f.dirty && f.handles == 0
 	if _, was := sv.held[f]; was && saved && f.writers == 0 {
 		sv.releaseUnit(f)

@@ -40,7 +40,6 @@ func (f *Folder) List(ctx context.Context, path string) ([]Entry, error) {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		entries = slices.DeleteFunc(entries, func(e Entry) bool { return f.ignored.Hides(e.Parent, e.Name) })
 		entries = append(entries, more...)
 		slices.SortStableFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 		return slices.CompactFunc(entries, func(a, b Entry) bool { return a.Name == b.Name }), nil

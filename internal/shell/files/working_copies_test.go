@@ -19,24 +19,6 @@ func TestLogGoesWhereItsDatabaseIs(t *testing.T) {
 	a.reports("", "synced.db")
 }
 
-// As a device of an earlier release sends it.
-func TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase(t *testing.T) {
-	a, b := pair(t, "*.db\n")
-	b.put("dev.db", "own")
-	a.put("log", "theirs")
-	a.mv("log", "dev.db-wal")
-	agree(a, b)
-	if _, err := b.Stat(t.Context(), "dev.db-wal"); err == nil {
-		t.Error("the log shows")
-	}
-	b.shows("!dev.db=own")
-	b.program().put("dev.db-wal", "own")
-	b.shows("!dev.db=own", "!dev.db-wal=own")
-	b.rm("dev.db-wal")
-	agree(a, b)
-	a.shows("dev.db-wal=theirs")
-}
-
 func TestNewFileAtANameThatASyncedOneHasLeftFollowsTheRules(t *testing.T) {
 	a, b := pair(t, "")
 	p := a.program()

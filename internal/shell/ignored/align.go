@@ -26,9 +26,7 @@ func (m *mirrors) align(at slot) error {
 		}
 		s.path = path.Join(dir, at.name)
 		s.private.Path = s.path
-		if s.shared, _ = t.shared.Lookup(s.path); t.isStrayLog(s.path, &s.shared) {
-			s.shared = Entry{}
-		}
+		s.shared, _ = t.shared.Lookup(s.path)
 		if id, ok := mirrored(&s.private); ok {
 			m.link(id, s.private.Dir)
 		}

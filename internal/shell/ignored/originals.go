@@ -71,24 +71,3 @@ func (s *sides) coversOriginal(rules ignore.Rules, originals []string) bool {
 	}
 	return false
 }
-
-// isStrayLog reports whether a shared entry is another device's log for a database that is
-// ignored here. It is hidden, since SQLite would replay it into that one.
-func (t trees) isStrayLog(name string, e *Entry) bool {
-	database, ok := ignore.DatabaseOf(name)
-	if !ok || t.private == nil || e.Kind != folder.File || e.Author == t.self {
-		return false
-	}
-	ours, _ := t.private.Lookup(database)
-	theirs, _ := t.shared.Lookup(database)
-	return ours.Kind == folder.File && !exists(&theirs)
-}
-
-// Hides reports whether a shared entry of a directory is to be left out of its listing.
-func (s *Store) Hides(dir folder.DirID, name string) bool {
-	if _, ok := ignore.DatabaseOf(name); !ok {
-		return false
-	}
-	at, _ := s.sides.find(dir, name) // A bad path has nothing.
-	return at.stray
-}

@@ -43,8 +43,6 @@ func (s *Store) Holder(dir folder.DirID, name string) (_ Place, done func()) {
 		return Place{Side: Private, Dir: dir}, done
 	} else if IsMirror(&at.private) && s.sides.doubt(at.path) != nil {
 		return s.place(Shared, dir, &at), done // The shared directory may have yet to arrive.
-	} else if at.stray {
-		return s.place(Private, dir, &at), done
 	}
 	return s.place(at.holder(), dir, &at), done
 }

@@ -46,7 +46,7 @@ func (s *sides) view(fn func(trees) error) error {
 		if s.private.Load() == nil {
 			return fn(trees{shared: shared})
 		}
-		return s.viewOf(Private, func(private *folder.Tree) error { return fn(trees{shared, private, s.shared.Self()}) })
+		return s.viewOf(Private, func(private *folder.Tree) error { return fn(trees{shared, private}) })
 	})
 }
 

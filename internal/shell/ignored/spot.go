@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -18,8 +17,6 @@ type spot struct {
 	shared, private Entry
 	// walled says that the directory is deleted, and that a file or link now stands on its path.
 	walled bool
-	// stray says that the shared side has something there that does not show: see isStrayLog.
-	stray bool
 }
 
 func exists(e *Entry) bool { return e.Kind != folder.Stub }
@@ -39,7 +36,6 @@ func (s *spot) shown() *Entry { return s.entry(s.holder()) }
 // trees are the two sides under their locks. private may be nil.
 type trees struct {
 	shared, private *folder.Tree
-	self            circle.DeviceID
 }
 
 // dirPath returns where a directory of either side shows, or last did.
@@ -64,9 +60,6 @@ func (t trees) find(dir folder.DirID, name string) (s spot, err error) {
 	}
 	s.path = path.Join(s.base, name)
 	s.shared, err = t.shared.Lookup(s.path)
-	if s.stray = t.isStrayLog(s.path, &s.shared); s.stray {
-		s.shared = Entry{}
-	}
 	if t.private != nil {
 		var other error
 		if s.private, other = t.private.Lookup(s.path); other == nil || errors.Is(err, syscall.ENOENT) {
