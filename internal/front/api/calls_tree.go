@@ -42,7 +42,7 @@ func (c *Client) GetTree(ctx context.Context, top string) transfer.Tree {
 			if end := part.Offset + part.Size; end < it.Size {
 				last = strconv.FormatInt(end-1, 10)
 			}
-			body, err := c.openRange(ctx, path.Join(top, it.Path), it.Version, part.Offset, last)
+			body, err := c.openRange(ctx, cmp.Or(it.From, path.Join(top, it.Path)), it.Version, part.Offset, last)
 			if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeNotFound {
 				err = goneError{err}
 			}

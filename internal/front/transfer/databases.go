@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/rules/sqlite"
@@ -229,6 +230,23 @@ type given struct {
 	as string
 }
 
+func (s Source) loadGiven(ctx context.Context, e given, name string) *Item {
+	if e.as == e.Path {
+		return s.load(ctx, e.Entry, name)
+	}
+	it := s.describe(e.Entry, name)
+	it.From = e.Path
+	it.WriteData = func(w io.Writer) (int64, error) {
+		file, err := s.Folder.OpenEntry(ctx, &e.Entry)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		return s.write(w, it, file)
+	}
+	return it
+}
+
 // inPlaceOf returns what a tree gives for a file of the folder. That is the file, unless it is a
 // loose log, as in a home that has not been upgraded. Such a log is given only beside its own database.
 func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]given, error) {
@@ -244,6 +262,7 @@ func (s Source) inPlaceOf(ctx context.Context, e files.Entry) ([]given, error) {
 	case to.Path+suffix == e.Path:
 		return []given{{e, e.Path}}, nil
 	default:
+		to.Database.Path = strings.TrimSuffix(e.Path, suffix)
 		return []given{{*to.Database, to.Path}, {e, to.Path + suffix}}, nil
 	}
 }

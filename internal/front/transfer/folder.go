@@ -79,7 +79,7 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 				return now(it)
 			}
 			for _, e := range leaves {
-				if err := later(func() *Item { return s.load(ctx, e.Entry, name(e.as)) }); err != nil {
+				if err := later(func() *Item { return s.loadGiven(ctx, e, name(e.as)) }); err != nil {
 					return err
 				}
 			}

@@ -32,6 +32,8 @@ type Item struct {
 	Size   int64  // a file's
 	// Version is the id of a file that comes from the folder.
 	Version string
+	// From is the path in the folder that has that version, if the tree gives it under another.
+	From string
 
 	// State is the folder's token for what the item held when it was read.
 	State string

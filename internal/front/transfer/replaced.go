@@ -15,7 +15,7 @@ import (
 
 // Hold returns an item of the tree at top whose content stays readable until release is called.
 func (s Source) Hold(ctx context.Context, top string, it *Item) (held *Item, release func(), err error) {
-	if it.WriteData == nil {
+	if it.WriteData == nil || it.From != "" {
 		return it, func() {}, nil
 	}
 	at := top

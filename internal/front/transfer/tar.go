@@ -21,6 +21,7 @@ const (
 	sparseRecord   = "GNU.sparse."
 	// A stub is an empty file with these, which say what to fetch in its place.
 	versionRecord = "LOCKBOX.version"
+	fromRecord    = "LOCKBOX.from"
 	sizeRecord    = "LOCKBOX.size"
 	extentsRecord = "LOCKBOX.extents"
 	// stateRecord holds Item.State.
@@ -149,6 +150,9 @@ func (w *TarWriter) WriteStub(it *Item) error {
 	h := it.header()
 	h.Size = 0
 	h.PAXRecords[versionRecord] = it.Version
+	if it.From != "" {
+		h.PAXRecords[fromRecord] = it.From
+	}
 	h.PAXRecords[sizeRecord] = strconv.FormatInt(it.Size, 10)
 	if it.Extents != nil {
 		h.PAXRecords[extentsRecord] = formatExtents(it.Extents, ",")

@@ -146,6 +146,7 @@ func (r *TarReader) describeFile(h *tar.Header, it *Item) (err error) {
 	if it.Version = h.PAXRecords[versionRecord]; it.Version == "" {
 		return nil
 	}
+	it.From = h.PAXRecords[fromRecord]
 	if it.Size, err = strconv.ParseInt(h.PAXRecords[sizeRecord], 10, 64); err == nil && h.PAXRecords[extentsRecord] != "" {
 		it.Extents, err = parseExtents(strings.Split(h.PAXRecords[extentsRecord], ","), 10, it.Size)
 	}

@@ -255,6 +255,8 @@ func TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase(t *testing.T) {
 	stop(a, b)
 
 	upgrade()
+	b.Run("export", w.Path("exported"))
+	wantDatabases(t, w.Path("exported"), map[string]string{"d": "1 2"})
 	b.Up()
 	a.Up()
 	w.Settle(a, b)
