@@ -35,6 +35,7 @@ existed, or made offline; deletions that overtook held files; a copy whose linke
 - *The first version's flag says that a file is young.* With history off that version is gone, and nearly every such schedule leaked. The flag is now inherited.
 - *An expired version stays a stub.* A replay after a power cut brought its body back, in 1 of 400 schedules. `released` now lists those too.
 - *A mirror keeps an empty directory.* A power cut while one was taken lost it, in 6 of 400. It is made a plain directory first.
+- *A wait needs no change.* It counted the strike as the file's successor, and called a taken file synced. It now fails.
 - *A copy can linger a moment after any program,* for scripts that start one for each file. A rule that the next command wrote then took files or not, by timing. It lingers only while the parent of its first program runs.
 
 ## Numbers
@@ -55,4 +56,4 @@ The whole run took 19.7 s of CPU, against 27.3 s (medians). The later build also
 - A program that stays running, and makes two files in a new directory, has them synced ten seconds later. One that never rests waits for five minutes of pauses.
 - Files that the rules take are saved twice. Peers learn how many versions there were, and when.
 - A copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`. So does one with no sign, such as `unzip`, for the files that it puts straight into a used directory.
-- A device that is removed while it withholds files, and joins again, brings them back unjudged.
+- A device that founds a new circle while it withholds files takes them along as synced ones. One that joins again has them judged.

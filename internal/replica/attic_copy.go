@@ -16,6 +16,7 @@ import (
 // copy saves the files that only an attic has, and notes what it has lost. It may let go of the lock.
 func (t *attics) copy(c *rejoin.Copy) (err error) {
 	r, a := t.r, &t.r.archive
+	defer r.awaitReturningRules()()
 	if c.SameCircle || !t.founder() {
 		unseen := a.log.Covered().Minus(a.log.Dead()).Minus(a.log.Pending()).Minus(a.kept())
 		err = c.Missing(len(unseen.Minus(a.tree.Expected(unseen)))+len(a.missing.Intersect(a.tree.Waiting)) > 0)

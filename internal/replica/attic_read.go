@@ -74,6 +74,7 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 	}
 	old := segments.Folder(needless)
 	old.Tree, old.Whole, old.Borrowed = a.tree, g.book.Content.Union(g.committer.undurable()), map[content.Ref]bool{}
+	old.Released = sidecar.ReadReleased(r.cfg.Disk, dir).Dots.Union(a.returned)
 	old.Self, old.Unsynced = segments.Self, a.own(a.firm.Pending())
 	if store.WasFormat2(r.cfg.Disk) {
 		old.Format2 = a.bodies()

@@ -44,7 +44,21 @@ func (r *Replica) releasesSoon(since time.Time) bool {
 }
 
 // knowsRules reports whether a new file can be judged now.
-func (r *Replica) knowsRules() bool { return r.withheld.informed || len(r.book.Peers) == 0 }
+func (r *Replica) knowsRules() bool {
+	return !r.withheld.returning && (r.withheld.informed || len(r.book.Peers) == 0)
+}
+
+// awaitReturningRules has new files wait until done is called, since their rules may come back after them.
+func (r *Replica) awaitReturningRules() (done func()) {
+	w := &r.withheld
+	w.returning = true
+	return func() {
+		w.returning = false
+		if w.minder != nil {
+			w.minder.Wake()
+		}
+	}
+}
 
 func (r *Replica) rulesDigest() []byte {
 	if r.withheld.minder == nil {

@@ -44,6 +44,8 @@ type withheld struct {
 	taken causal.Set
 	// informed says that the device has learnt the rules of the peers in reach, and that there is one.
 	informed bool
+	// returning is set while the files of an earlier tenure are brought back.
+	returning bool
 
 	// saving is held to change file and to write it. It comes before the replica's lock.
 	saving sync.Mutex

@@ -186,7 +186,11 @@ func (c *Copy) write(s folder.Stray, fill filler) ([]*folder.Version, error) {
 	if c.unread != nil {
 		return nil, c.unread
 	}
-	return c.Device.Write(c.drafts(s, fill))
+	drafts := c.drafts(s, fill)
+	if v := s.Body; v.Young && v.Author == c.Old.Self && !c.Old.Released.Has(v.Dot) && len(drafts) > 0 {
+		drafts[len(drafts)-1].New = true // The rules have yet to judge it.
+	}
+	return c.Device.Write(drafts)
 }
 
 // ours returns the circle's record of one of the attic's versions, or of the one that it echoes, or nil.

@@ -171,3 +171,24 @@ func TestFullDiskDeniesNoIgnoredFileThatIsBeingRekeyed(t *testing.T) {
 	_, err = n.Files().Stat(n.ctx(), "old.log")
 	wantErr(t, err, replica.ErrCatchingUp)
 }
+
+func TestFileThatHadNotLeftIsJudgedAfterJoiningAgain(t *testing.T) {
+	c := newCircle(t, "a", "b")
+	a, b := c[0], c[1]
+	b.put("p/old.key", "synced", replica.Synced)
+	a.down()
+	b.down().up()
+	b.put("p/.env.key", "secret", replica.Saved)
+	b.put("p/notes", "text", replica.Saved)
+	b.put("p/"+ignore.FileName, "*.key", replica.Saved)
+	b.down()
+	a.up().evict(b)
+	_, err := Join(b.ctx(), b.cfg, a.invite(), "b", false)
+	b.check(err)
+	settle(a, b.up())
+	a.reads("p/notes", "text")
+	a.reads("p/old.key", "synced")
+	b.reads("p/.env.key", "secret")
+	_, err = a.Files().Stat(a.ctx(), "p/.env.key")
+	wantErr(t, err, syscall.ENOENT)
+}

@@ -43,6 +43,8 @@ type Folder struct {
 	// Of the versions that the device wrote itself, Unsynced has those that it did not know to be
 	// synced, and Unshown those that had no effect.
 	Unsynced, Unshown causal.Set
+	// Released has those that it withheld at first, and that may have left it.
+	Released causal.Set
 	// lost has the versions that were durable, and of which no header is left.
 	lost       causal.Set
 	lostPlaces []folder.Cut // in format 1
