@@ -243,7 +243,10 @@ func (w *world) connectAll() {
 }
 
 // doJob does one of a device's jobs, if any is due.
-func (w *world) doJob(d *device) bool { return w.doJobOf(d.members()...) }
+func (w *world) doJob(d *device) bool {
+	synctest.Wait() // Its judge may be opening the private replica.
+	return w.doJobOf(d.members()...)
+}
 
 func (w *world) doJobOf(members ...*member) bool {
 	synctest.Wait() // for the judges
@@ -281,6 +284,7 @@ func (w *world) moveFrame() bool {
 
 // step moves a frame or does a job. If there is neither, time passes.
 func (w *world) step() {
+	defer synctest.Wait()
 	if w.IntN(2) == 0 && w.moveFrame() {
 		return
 	}
