@@ -36,6 +36,7 @@ existed, or made offline; deletions that overtook held files; a copy whose linke
 - *An expired version stays a stub.* A replay after a power cut brought its body back, in 1 of 400 schedules. `released` now lists those too.
 - *A mirror keeps an empty directory.* A power cut while one was taken lost it, in 6 of 400. It is made a plain directory first.
 - *A wait needs no change.* It counted the strike as the file's successor, and called a taken file synced. It now fails.
+- *Any other program may pass a copy.* `mv s/* .; rmdir s` inside one lost its order, and the peer brought `s` back in 10 of 24 runs. A change that waits with the copy anyway keeps its place.
 - *A copy can linger a moment after any program,* for scripts that start one for each file. A rule that the next command wrote then took files or not, by timing. It lingers only while the parent of its first program runs.
 
 ## Numbers

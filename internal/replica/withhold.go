@@ -89,6 +89,7 @@ func markNew(drafts []folder.Draft) {
 }
 
 // overtake takes from the changes that a draft would follow those that wait for another program's copy.
+// One that must wait with that copy anyway keeps its place.
 func (r *Replica) overtake(by order.Program, d *folder.Draft, at *order.Change, follows causal.Set) causal.Set {
 	w := &r.withheld
 	if len(w.Dots()) == 0 {
@@ -103,8 +104,18 @@ func (r *Replica) overtake(by order.Program, d *folder.Draft, at *order.Change, 
 		if batch == withhold.Apart { // The peer's new files wait for these rules.
 			return d.Name == ignore.FileName
 		}
-		return !w.minder.Brief(batch) && !slices.ContainsFunc(at.Places, inStore)
+		waitsAnyway := len(r.basesOf(d).Intersect(w.Of(batch))) > 0
+		return !waitsAnyway && !w.minder.Brief(batch) && !slices.ContainsFunc(at.Places, inStore)
 	})
+}
+
+// basesOf returns the versions that a draft replaces or builds on.
+func (r *Replica) basesOf(d *folder.Draft) causal.Set {
+	bases := causal.SetOf(slices.Concat(d.Needs, r.archive.tree.Needs(d))...)
+	for _, ref := range d.Replaces {
+		bases.Add(ref.Dot)
+	}
+	return bases
 }
 
 // A waiting is the part of one change in withholding.
@@ -133,12 +144,8 @@ func (r *Replica) chooseBatch(by order.Program, drafts []folder.Draft, at []plac
 	}
 	c.past = slices.Clone(earlier)
 	for i := range drafts {
-		d := &drafts[i]
 		c.past.AddAll(at[i].follows)
-		c.past.AddAll(causal.SetOf(slices.Concat(d.Needs, r.archive.tree.Needs(d))...))
-		for _, ref := range d.Replaces {
-			c.past.Add(ref.Dot)
-		}
+		c.past.AddAll(r.basesOf(&drafts[i]))
 	}
 	if c.batch <= withhold.Apart {
 		c.batch = max(c.batch, w.BatchFor(c.past))

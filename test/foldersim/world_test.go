@@ -245,7 +245,9 @@ func (w *world) connectAll() {
 // doJob does one of a device's jobs, if any is due.
 func (w *world) doJob(d *device) bool {
 	synctest.Wait() // Its judge may be opening the private replica.
-	return w.doJobOf(d.members()...)
+	members := d.members()
+	_ = d.shared.Err() // Taking the lock orders what the test has done before what a timer has the judge do.
+	return w.doJobOf(members...)
 }
 
 func (w *world) doJobOf(members ...*member) bool {

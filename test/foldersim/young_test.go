@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -397,11 +398,26 @@ func TestCopyWaitsForRoomToKeepWhatItsRulesCover(t *testing.T) {
 		if report.Stuck == nil {
 			s.fail("the status is not told")
 		}
+		synctest.Wait()
 		a.disk.Full = 0
 		s.idle(time.Minute)
 		s.wantSent(a, "!p/a.key", "p/a.c")
 		if got := b.disk.Used() - before; got > 1<<20 {
 			s.fail("%s has been sent %d bytes", b.name, got)
+		}
+	})
+}
+
+func TestChangesInsideACopyKeepTheirOrder(t *testing.T) {
+	scene(t, func(s *schedule, a, _ *device) {
+		(&program{schedule: s, on: a, id: 1}).makeAll("p/", "p/1", "p/s/", "p/s/2")
+		f := a.files.ForPrograms()
+		moved, err := f.By(2).Rename(s.ctx, "p/s/2", "p/2", files.RenameOptions{})
+		s.check(err)
+		removed, err := f.By(3).Remove(s.ctx, "p/s", false)
+		s.check(err)
+		if strike := removed.Receipts[0].Versions[0]; !slices.Contains(strike.Needs, moved.Entry.Dot) {
+			s.fail("the directory's deletion follows %v, and not the move %v", strike.Needs, moved.Entry.Dot)
 		}
 	})
 }

@@ -64,6 +64,8 @@ type copying struct {
 	due bool
 	// workedAt is when it last gained an entry or workBytes, and aliveAt when a program was last running.
 	workedAt, aliveAt time.Time
+	// filledAt is when a program that makes files was last running.
+	filledAt time.Time
 	// moved says that it has gained anything at all since lookedAt.
 	moved    bool
 	lookedAt time.Time
@@ -72,7 +74,9 @@ type copying struct {
 
 type progress struct {
 	State
-	counted int64 // the size that last counted as work
+	// makesFiles says that it has made more than directories.
+	makesFiles bool
+	counted    int64 // the size that last counted as work
 }
 
 // A Tracker follows the copies that are under way. The zero Tracker knows of none. It is not safe
@@ -120,7 +124,8 @@ func (t *Tracker) Begin(e Entry, now time.Time) withhold.Batch {
 		c = t.begin(now)
 		c.first = e.By
 	}
-	c.programs[e.By] = &progress{State: State{Open: !e.IsDir}}
+	last := c.programs[e.By]
+	c.programs[e.By] = &progress{State: State{Open: !e.IsDir}, makesFiles: !e.IsDir || last != nil && last.makesFiles}
 	c.aliveAt, c.due = now, false
 	c.certain = c.certain || e.Copied || e.Suspect
 	if e.InEmpty {
@@ -130,7 +135,7 @@ func (t *Tracker) Begin(e Entry, now time.Time) withhold.Batch {
 		c.add(e.IsDir, now)
 	}
 	if host != nil && host != c { // The rules for its files may come from this program.
-		host.programs[e.By] = &progress{}
+		host.programs[e.By] = &progress{makesFiles: true}
 		host.add(e.IsDir, now)
 	}
 	return c.batch
@@ -261,7 +266,13 @@ func (t *Tracker) Review(now time.Time) {
 		c.moved, c.lookedAt = false, now
 		rest := now.Sub(c.workedAt)
 		ended := len(c.programs) == 0 && (len(c.dirs) == 0 || !c.scripted || now.Sub(c.aliveAt) >= LingerTime)
-		c.due = c.lone() && rest >= LoneTime
+		for _, p := range c.programs {
+			if p.makesFiles {
+				c.filledAt = now
+			}
+		}
+		// A program that has only made a directory for others to fill is not waited for.
+		c.due = rest >= LoneTime && (c.lone() || now.Sub(c.filledAt) >= LoneTime)
 		// If a lone file has only stalled, the next ones must still wait.
 		return ended || rest >= RestTime || c.idle >= IdleTime || c.due && !c.writing()
 	})

@@ -68,6 +68,13 @@ func TestHowLongFilesWait(t *testing.T) {
 			s.at(0, s.save)
 			s.RemovedDir(made)
 		}},
+		"a copy into a directory whose maker stays": {LoneTime, func(s *scene) {
+			if s.tick == 0 {
+				s.save(2)
+				s.save(2)
+			}
+			s.See(2, State{Ended: true}, s.now)
+		}},
 		"a recorder": {IdleTime + 61*tick, func(s *scene) {
 			s.at(0, s.save)
 			s.at(s.tick/100*100, s.save)
