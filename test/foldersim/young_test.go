@@ -382,7 +382,7 @@ func TestSaveThatARuleTakesIsNotCalledSynced(t *testing.T) {
 
 func TestCopyWaitsForRoomToKeepWhatItsRulesCover(t *testing.T) {
 	scene(t, func(s *schedule, a, b *device) {
-		secret := make([]byte, 8<<20)
+		secret := make([]byte, 3<<20)
 		must.Get(a.entropy.Read(secret))
 		before := b.disk.Used()
 		p := &program{schedule: s, on: a, id: 1}

@@ -378,3 +378,12 @@ func TestFileThatIsOpenAsItsRulesTakeItKeepsItsWrites(t *testing.T) {
 	a.expectFiles("p/out", "12out/log", "3\n")
 	b.expectNoTrace("p/out", "p/out/log", "p/out/new")
 }
+
+func TestHardLinkThatComesBeforeTheTargetOfLinkedRulesSyncs(t *testing.T) {
+	a, b := pair(t, "tar")
+	_, add := a.unpacking("p/a.c")
+	a.sh(`ln -s rules p/.lockboxignore; ln p/a.c p/b.c`)
+	add("p/rules", ".env")
+	sync(a, b)
+	b.expect("p/b.c", "p/a.c")
+}

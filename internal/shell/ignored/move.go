@@ -205,7 +205,8 @@ func (s *Store) Link(m Move, link func(from, to Place, sendLater bool) error) er
 	case src.shown().IsDir():
 		return syscall.EPERM
 	case on == Shared || !ignore.SetsAside(src.path, dst.path):
-		to, err := s.sideFor(slot{m.ToDir, m.To}, &dst, Intent{})
+		filled, _ := s.minder.fills(m.ToDir, 0)
+		to, err := s.sideFor(slot{m.ToDir, m.To}, &dst, Intent{inCopy: filled && m.ByProgram})
 		if err != nil {
 			return err
 		}

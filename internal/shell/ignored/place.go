@@ -63,6 +63,8 @@ type Intent struct {
 	Base *Entry
 	// Begun is the side that the writer's content was first given to.
 	Begun Side
+	// inCopy says that it will be withheld, though it has not been announced.
+	inCopy bool
 }
 
 // sideFor returns the side that takes a write at a name. A new version of a file goes where the file
@@ -104,8 +106,8 @@ func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 		}
 		if to.Begun == Private || said == standIn || of == Private {
 			return Private, nil
-		} else if waits && rules.Unread() && !rules.Match(at.path, to.Dir) { // The copy may yet bring a link's target.
-			return Shared, err
+		} else if (waits || to.inCopy) && rules.Unread() && !rules.Match(at.path, to.Dir) {
+			return Shared, err // The copy may yet bring a link's target.
 		}
 	}
 	s.rules.gaps.dispute(rules, at.path, to.Dir)
