@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/git-pkgs/gitignore"
 	"golang.org/x/text/unicode/norm"
@@ -36,11 +37,11 @@ type Level struct {
 type Rules struct {
 	// matchers has one for the files themselves, and one for each conflict copy in its file's place.
 	matchers []*gitignore.Matcher
-	// inGit is the same, with only the patterns that are meant for the inside of a .git directory.
-	inGit   []*gitignore.Matcher
-	unread  bool
-	awaited bool
-	via     []string
+	// inRepository is the same, with only the patterns that are meant for the inside of a repository's directory.
+	inRepository []*gitignore.Matcher
+	unread       bool
+	awaited      bool
+	via          []string
 }
 
 // Compile joins the levels from the root down to a directory.
@@ -51,17 +52,17 @@ func Compile(levels []Level) (r Rules) {
 		if _, inside := unit.Enclosing(l.Dir + "/"); !inside {
 			forGit[i].Texts = nil
 			for _, text := range l.Texts {
-				forGit[i].Texts = append(forGit[i].Texts, bytes.Join(gitPattern.FindAll(text, -1), []byte("\n")))
+				forGit[i].Texts = append(forGit[i].Texts, bytes.Join(repositoryPattern.FindAll(text, -1), []byte("\n")))
 			}
 		}
 	}
-	r.matchers, r.inGit = matchersOf(levels), matchersOf(forGit)
+	r.matchers, r.inRepository = matchersOf(levels), matchersOf(forGit)
 	return r
 }
 
-// gitPattern finds the lines that name a .git directory. git itself applies no pattern
+// repositoryPattern finds the lines that name a repository's directory. git itself applies no pattern
 // there, and db/ or release/ would take objects and branches out of a repository.
-var gitPattern = regexp.MustCompile(`(?m)^(?:!|.*/)?\.git/.*$`)
+var repositoryPattern = regexp.MustCompile(`(?m)^(?:!|.*/)?(?:\Q` + strings.Join(unit.Trackers(), `\E|\Q`) + `\E)/.*$`)
 
 func matchersOf(levels []Level) (all []*gitignore.Matcher) {
 	with := func(level int, text []byte) *gitignore.Matcher {
@@ -110,7 +111,7 @@ func (r Rules) Match(name string, isDir bool) bool {
 	}
 	name = norm.NFC.String(name) // An accent may be typed one way, and be in a name the other.
 	if dir, inside := unit.Enclosing(name); inside {
-		return matches(r.matchers, dir, true) || matches(r.inGit, name, isDir)
+		return matches(r.matchers, dir, true) || matches(r.inRepository, name, isDir)
 	}
 	return matches(r.matchers, name, isDir)
 }
