@@ -38,5 +38,16 @@ without asking whether that was durable. New files, rewrites, reads and `put` di
 - **A command** now waits until the kernel has dropped what it changed, for five seconds at most.
 - **The change time** is the local time at which the version took effect, which the index had already. The author's time hid a late edit from `tar --listed-incremental`.
 - **`getcwd` failed in a new directory,** because the helper makes it again for inotify, which unhashes the name for a moment. `chdir` sends an access check, so a directory that has been entered is now only touched. A watcher then gets `ATTRIB`.
-- **`allow_other`** lets set-gid programs in, but the kernel then answers anyone's `stat` from its caches. `default_permissions` would cost a request after each change to a directory, and rest on the root's mode.
-  So the option is used only below a directory that shuts others out, and the adapter refuses other users as well.
+
+## `allow_other` was tried, and taken out
+
+It lets the user's set-gid programs in, such as mutt's locker. It was turned on below a directory of mode 700, and the adapter refused other users' requests.
+But the kernel makes no request for a cached `stat` or `readlink`, nor for an inotify watch. User 65534 got a file's size, a link's target and the name of each new file in two ways:
+after a `chmod 755` of that directory, and when started inside the mount, as `sudo -u` does. It could not read content.
+
+| Option | Why not |
+|---|---|
+| Watch the directory above, and mount again when it opens | It cuts off running programs, comes a moment late, and does nothing about a process that is inside. |
+| Cache nothing | Every path costs requests, and inotify still tells the names. |
+| `default_permissions` | A request after each change to a directory, and none for `chdir`, which the fix to `getcwd` needs. A process inside a directory of mode 755 still watches it. |
+| Leave the option out | Chosen. Names are secret, and mutt has a way round. |

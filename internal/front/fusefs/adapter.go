@@ -35,7 +35,6 @@ type adapter struct {
 	log                *slog.Logger
 	helper             []string
 	owner              fuse.Owner
-	allowsOthers       bool // the kernel lets any user ask
 }
 
 func newAdapter(core *mount.FS, helper []string) *adapter {

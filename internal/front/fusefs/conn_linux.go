@@ -175,10 +175,6 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 
 func (c *conn) answer(request, buf []byte) {
 	id := binary.NativeEndian.Uint64(request[8:])
-	if c.fs.allowsOthers && isFromAnotherUser(request, c.fs.owner.Uid) {
-		_ = c.send(buf[:outHeaderSize], -int32(fuse.EACCES), id) // fails if its program has gone
-		return
-	}
 	c.fs.core.Admit()
 	defer c.fs.core.Dismiss()
 	c.pauser.admit(id, binary.NativeEndian.Uint32(request[threadOffset:]))

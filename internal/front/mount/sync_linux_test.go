@@ -101,17 +101,26 @@ for line in sys.stdin:
 	}
 }
 
-func TestOnlyTheUsersOwnProgramsGetInWithAnotherGroup(t *testing.T) {
+// The kernel answers some of these by itself, so the mount's own refusals would not do.
+func TestAnotherUserLearnsNothingFromTheMount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("changing ids needs root")
 	}
-	a, _ := pair(t, "setpriv")
+	a, _ := pair(t, "setpriv", "inotifywait")
 	a.Stop()
 	must(t, os.Chmod(filepath.Dir(a.dir), 0o700))
 	a.up()
-	a.sh(`chmod 777 .; setpriv --egid 8 --keep-groups touch mine`)
-	a.sh(`for use in 'cat mine' 'touch theirs' ls; do if setpriv --reuid 65534 $use; then exit 1; fi; done`)
-	a.expectFiles(".", "")
+	a.sh(`chmod 777 . ..; echo text > f; ln -s f l`)
+	for _, top := range []string{".", a.dir} {
+		for _, use := range []string{
+			`stat "$1/f"`, `readlink -v "$1/l"`, `inotifywait -t 1 "$1"`, `cat "$1/f"`, `touch "$1/g"`, `ls "$1"`,
+		} {
+			out := a.sh(`ls -l > /dev/null; LC_ALL=C setpriv --reuid 65534 `+use+` || true`, top)
+			if !strings.Contains(out, "Permission denied") {
+				t.Errorf("in %s, %s gives %q", top, use, out)
+			}
+		}
+	}
 }
 
 func TestAKillKeepsNoUpdateWithoutItsJournal(t *testing.T) {
