@@ -123,3 +123,50 @@ func TestReading(t *testing.T) {
 		}
 	}
 }
+
+// letters makes a line of each.
+func letters(text string) lines { return linesOf([]byte(strings.Join(strings.Split(text, ""), "\n"))) }
+
+func TestAChangeCountsOnlyInItsPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		base, theirs, save string
+		want               bool
+	}{
+		"each ticks another item":         {"aObO", "aXbO", "aObX", false},
+		"each adds a like line elsewhere": {"abc", "aXbc", "abXc", false},
+		"each removes another like line":  {"aXbX", "abX", "aXb", false},
+		"a move, and a blank line each":   {"abc", "c_ab", "abc_d", false},
+		"one item after the other":        {"aObO", "aXbO", "aXbX", true},
+		"a move that is kept":             {"abc", "cab", "cabd", true},
+	} {
+		if got := letters(c.save).contains(letters(c.base), letters(c.theirs)); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestDistanceAgreesWithATable(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	text := func() (s string) {
+		for range r.IntN(12) {
+			s += fmt.Sprint(r.IntN(5))
+		}
+		return s
+	}
+	for range 20_000 {
+		a, b := text(), text()
+		var common [13][13]int
+		for i := range a {
+			for j := range b {
+				common[i+1][j+1] = max(common[i][j+1], common[i+1][j])
+				if a[i] == b[j] {
+					common[i+1][j+1] = common[i][j] + 1
+				}
+			}
+		}
+		want := len(a) + len(b) - 2*common[len(a)][len(b)]
+		if got, ok := distance(letters(a), letters(b)); !ok || got != want {
+			t.Fatalf("from %q to %q: %d, %v; want %d", a, b, got, ok, want)
+		}
+	}
+}
