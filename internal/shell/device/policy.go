@@ -56,7 +56,7 @@ type Latch struct {
 	stalled  atomic.Pointer[error] // why the last renewal failed
 	cautions sync.Map
 	next     *identity.Keys // of a renewal that awaits the keepers; only follow uses it
-	unlodged bool           // some keeper lacks the newest ticket; likewise
+	unlodged atomic.Bool    // some keeper lacks the newest ticket
 	// unsent is the signed word of the lock, until Close has delivered it.
 	unsent atomic.Pointer[share.Signed[share.Locked]]
 }
@@ -317,14 +317,18 @@ func (l *Latch) replenish(ctx context.Context, hubs unlock.Hubs, m *wire.Policy)
 	keys := l.d.keys.Load()
 	if ticket := committed(keys, hubs.List()); !bytes.Equal(ticket, keys.Ticket) {
 		// If it cannot be saved, the old ticket serves.
-		err := l.save(func(keys *identity.Keys) error { keys.Ticket = ticket; return nil })
-		keys, l.unlodged = l.d.keys.Load(), l.unlodged || err == nil
+		if l.save(func(keys *identity.Keys) error { keys.Ticket = ticket; return nil }) == nil {
+			l.unlodged.Store(true)
+		}
+		keys = l.d.keys.Load()
 	}
 	displaced := m.Held != 0 && m.Held != keys.Generation // by a copy of this home
 	_, err := hubs.Deposit(ctx, l.depositor(keys), func(hub org.Key) bool {
-		return l.unlodged || displaced || slices.Contains(m.Lacking, hub)
+		return l.unlodged.Load() || displaced || slices.Contains(m.Lacking, hub)
 	})
-	l.unlodged = l.unlodged && err != nil
+	if err == nil {
+		l.unlodged.Store(false)
+	}
 	return err
 }
 
