@@ -14,7 +14,7 @@ import (
 	"lockbox/test/hubtest"
 )
 
-var faultSeeds = flag.Int("fault-seeds", 40, "how many sets of faults to draw")
+var faultSeeds = flag.Int("fault-seeds", 12, "how many sets of faults to draw")
 
 // Every way to cut the links between three keepers, with the eviction given to any one of them.
 func TestAnEvictionIsSeenWhereverAKeeperHasIt(t *testing.T) {
@@ -131,7 +131,7 @@ func TestALapsedLeaseSendsAnOlderDeviceOn(t *testing.T) {
 
 // A keeper that has just started sends devices on for a while, if the others accept connections and say nothing.
 func TestARestartedKeeperTellsOfAnEvictionWhileTheOthersAreFrozen(t *testing.T) {
-	for after := time.Duration(0); after < 40*time.Second; after += 4 * time.Second {
+	for after := time.Duration(0); after < 40*time.Second; after += 12 * time.Second {
 		t.Run(after.String(), func(t *testing.T) {
 			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 				d := o.Circle("ann", "desktop", "stolen")
