@@ -12,6 +12,8 @@ type changes struct {
 	rewrite bool // what it held was thrown away, so it is not whole until its program says so
 	inPlace bool // something other than an append
 	mapped  bool
+	cutOff  bool   // the mount was stopping, and refused a write
+	unless  string // see drafts.State
 	// refused is the error that a write at refusedAt gave its program, until that has made it good.
 	refused   error
 	refusedAt int64
@@ -22,6 +24,7 @@ type changes struct {
 	draftedClears int
 	fresh         []span
 	draftedAt     uint64 // the file's changedAt
+	draftedTorn   bool   // see mayBeTorn
 	burst         int64  // bytes added to its end since the last look
 	through       int    // written since then, as maxThrough counts it
 }

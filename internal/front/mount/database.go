@@ -23,6 +23,8 @@ type database struct {
 	unfolded bool
 	// synced says that a program has synced it since its last transaction ended.
 	synced bool
+	// keepsLock, under the file's lock, says that it has been saved while locked, and not for an fsync.
+	keepsLock bool
 }
 
 // A dbLog is what an open file has while it is a log, or may be about to become one.

@@ -26,8 +26,8 @@ type folding struct {
 	// state is a copy of the log's, which takes its place if all goes well.
 	state dbLog
 	// These are as they were at the start.
-	dirty, idle, oneWriter bool
-	stored                 version
+	dirty, synced, idle, oneWriter bool
+	stored                         version
 }
 
 // fold makes a version of a log's database, if that would differ from its last. It is called with the log's lock.
@@ -72,7 +72,7 @@ func (sv *saver) beginFold(log, db *openFile, look sqlite.Look, why occasion) *f
 		return nil
 	}
 	return &folding{
-		saver: sv, log: log, db: db, state: *l, stored: db.node.stored, dirty: db.dirty,
+		saver: sv, log: log, db: db, state: *l, stored: db.node.stored, dirty: db.dirty, synced: db.synced,
 		idle:      db.writers == 0 || log.writers == 0 && l.suffix == sqlite.WAL,
 		oneWriter: log.node.lastWriter != 0 && log.node.lastWriter.is(db.node.lastWriter),
 	}
@@ -89,7 +89,7 @@ func (fo *folding) run(look sqlite.Look, why occasion) error {
 	case !l.own:
 		return fo.foldCopy()
 	case l.suffix == sqlite.Journal && look == sqlite.Begun && why != forEnd:
-		return fo.withhold()
+		return fo.awaitCommit()
 	case l.suffix == sqlite.Journal:
 		return fo.foldAll(sqlite.Patch{})
 	case l.edited && (why == forEnd || fo.idle): // A checkpoint may have made the database whole.

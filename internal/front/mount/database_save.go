@@ -28,11 +28,14 @@ func (sv *saver) saveDatabase(f *openFile) (done bool, err error) {
 	n := f.node
 	_, suffix := sqlite.SplitName(n.name)
 	arrives := sqlite.MayBeDatabase(n.size) && (!n.stored.exists() || f.changes.rewrite)
-	hasLogs, owner := f.logs != nil, sv.overtakenOwner(n.spot)
+	hasLogs, synced, owner := f.logs != nil, f.synced, sv.overtakenOwner(n.spot)
 	sv.mu.Unlock()
 	if owner != nil {
 		err = sv.reclaim(func() *node { return sv.overtakenOwner(n.spot) })
 		return err != nil, err
+	}
+	if err := sv.checkBare(f, synced); err != nil {
+		return true, err
 	}
 	if suffix != "" {
 		if done, err = sv.saveLog(f, forLog); done || err != nil {
@@ -204,6 +207,28 @@ func (sv *saver) beforeLogWrite(f *openFile, off int64, p []byte) error {
 		}
 		return sv.startAgain(f)
 	})
+}
+
+// beforeCheckpoint is called with no lock, before each write. If that begins a checkpoint,
+// the log's commits go to the disk first, though SQLite may have synced none.
+func (sv *saver) beforeCheckpoint(h *handle) error {
+	if !h.mappable {
+		return nil
+	}
+	db := h.file
+	sv.mu.Lock()
+	logs := db.logs
+	begins := db.hasLog(func(l *dbLog) bool { return l.suffix == sqlite.WAL && l.own && l.pending && !l.edited })
+	sv.mu.Unlock()
+	if !begins {
+		return nil
+	} else if err := sv.saveLogs(logs, forLog); err != nil {
+		return err
+	}
+	sv.mu.Lock()
+	receipts := db.node.receipts
+	sv.mu.Unlock()
+	return sv.awaitDisk(receipts)
 }
 
 // startAgain frees the chunks of a log's earlier use, which SQLite reads no more.

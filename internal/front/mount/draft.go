@@ -41,7 +41,7 @@ func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 		Dir: n.parent.dir.id, Name: n.name, Path: n.path(), File: n.fileID,
 		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
 		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.blind && c.overwrites(),
-		Ignored: dr.folder.Ignores(f.lease),
+		Ignored: dr.folder.Ignores(f.lease), Unless: c.unless,
 	}
 	if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
 		state.File = folder.FileID{}
@@ -66,13 +66,16 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	}
 	dr.begin(f)
 	state, changedAt := dr.stateOf(f)
-	if f.draft.Whole() && c.draftedAt == changedAt {
+	torn := dr.mayBeTorn(f)
+	if f.draft.Whole() && c.draftedAt == changedAt && c.draftedTorn == torn {
 		return nil
 	}
+	state.Rewrite = state.Rewrite || torn
 	c.written = mergeSpans(c.written)
 	err := f.draft.Write(state, f.editor, drafts.Changes{Clears: c.clears, Written: c.written}, c.undrafted())
 	if err == nil {
 		c.fresh, c.draftedClears, c.draftedAt = nil, len(c.clears), changedAt
+		c.draftedTorn = torn
 		dr.recorded(f, changedAt)
 	}
 	return err
@@ -93,7 +96,7 @@ func (dr *drafter) writeThrough(f *openFile, size int) {
 	if dr.sealer == nil || f.editor == nil || c.rewrite || c.through > maxThrough || len(f.backlog) > 0 {
 		return
 	}
-	if !dr.mayWriteThrough(f) {
+	if !dr.mayWriteThrough(f) || dr.isBare(f) {
 		return
 	}
 	dr.begin(f)

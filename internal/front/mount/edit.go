@@ -18,6 +18,7 @@ func (ch *changer) edit(h *handle, change func(*content.Editor) error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed || ch.closing.Load() {
+		f.changes.cutOff = true
 		return errStopped
 	}
 	if f.saved {

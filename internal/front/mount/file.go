@@ -199,6 +199,8 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		} else if err := fi.saver.beforeLogWrite(h.file, off, parts[0]); err != nil {
 			return 0, err
 		}
+	} else if err := fi.saver.beforeCheckpoint(h); err != nil {
+		return 0, err
 	}
 	noRoom := fi.budget.makeRoom()
 	err := fi.changer.edit(h, func(e *content.Editor) (err error) {

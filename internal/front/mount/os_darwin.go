@@ -28,3 +28,6 @@ func cachedInode(string) (device, ino uint64) { return 0, 0 }
 
 // mapsForWriting cannot tell, as pathsOpenIn cannot.
 func mapsForWriting(uint32, uint64) bool { return false }
+
+// isLockedForWriting cannot tell either.
+func isLockedForWriting(uint64, int64) bool { return false }

@@ -51,6 +51,18 @@ func mapsForWriting(id uint32, ino uint64) bool {
 	return false
 }
 
+// isLockedForWriting reports whether a process has a POSIX write lock on an inode, which starts at an offset.
+func isLockedForWriting(ino uint64, from int64) bool {
+	locks, _ := os.ReadFile("/proc/locks") // Without it, none is known.
+	inode, start := ":"+strconv.FormatUint(ino, 10), strconv.FormatInt(from, 10)
+	for line := range strings.Lines(string(locks)) {
+		if f := strings.Fields(line); len(f) == 8 && f[3] == "WRITE" && strings.HasSuffix(f[5], inode) && f[6] == start {
+			return true
+		}
+	}
+	return false
+}
+
 func findLife(id uint32) life {
 	const startField = 19 // after the name
 	stat := readUnlessInExec(id, "stat")

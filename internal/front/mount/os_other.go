@@ -11,3 +11,4 @@ func pathsOpenIn(uint32) []string             { return nil }
 func cachedInode(string) (device, ino uint64) { return 0, 0 }
 func mapsForWriting(uint32, uint64) bool      { return false }
 func isFull(string) bool                      { return false }
+func isLockedForWriting(uint64, int64) bool   { return false }

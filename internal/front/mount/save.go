@@ -183,7 +183,7 @@ func (sv *saver) saveAll(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := sv.save(f); err != nil {
+		if err := sv.saveBetweenTransactions(f); err != nil {
 			failed = errors.Join(failed, fmt.Errorf("save a file that was written on the mount: %w", withoutName(err)))
 		}
 	}

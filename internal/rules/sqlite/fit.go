@@ -120,7 +120,7 @@ func (c *checker) reserve() {
 			c.used[number] = true
 		}
 	}
-	locks := lockOffset/c.page + 1
+	locks := LockOffset/c.page + 1
 	mark(locks)
 	for number := 2; c.hasPointerMaps && number < len(c.used); number += c.usable/5 + 1 {
 		mark(number)

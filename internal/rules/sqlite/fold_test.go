@@ -208,6 +208,8 @@ func FuzzFold(f *testing.F) {
 		f.Add(db, log)
 	}
 	f.Fuzz(func(t *testing.T, db, log []byte) {
+		_, err := sqlite.SuperJournal(bytes.NewReader(log))
+		check(t, err)
 		for _, suffix := range sqlite.Logs {
 			look, err := sqlite.LookAt(suffix, bytes.NewReader(log))
 			check(t, err)

@@ -37,7 +37,7 @@ func readJournal(journal File) (Patch, error) {
 				return patch, err
 			}
 			switch number := uint32At(record, 0); {
-			case number == 0, int64(number) == lockOffset/page+1: // The second starts the name of a super-journal.
+			case number == 0, int64(number) == LockOffset/page+1: // The second starts the name of a super-journal.
 				return patch, nil
 			case number > pages:
 			case recordSum(uint32At(header, 12), record[4:4+page]) != uint32At(record, int(4+page)):
@@ -57,4 +57,34 @@ func recordSum(nonce uint32, page []byte) uint32 {
 		nonce += uint32(page[i])
 	}
 	return nonce
+}
+
+// SuperJournal returns the path that ends the journal of a transaction over several databases, or "".
+// Such a transaction commits, in all of them at once, when the file at that path is deleted.
+func SuperJournal(journal File) (string, error) {
+	const maxPath = 4096
+	var end [8 + len(journalMagic)]byte // the path's length, its checksum, and the magic number
+	at := journal.Size() - int64(len(end))
+	if at < 0 {
+		return "", nil
+	} else if whole, err := readFull(journal, end[:], at); !whole || string(end[8:]) != journalMagic {
+		return "", err
+	}
+	length := int64(uint32At(end[:], 0))
+	if length > min(at, maxPath) {
+		return "", nil
+	}
+	path := make([]byte, length)
+	if whole, err := readFull(journal, path, at-length); !whole {
+		return "", err
+	}
+	var signed, unsigned uint32 // It is a sum of C's chars.
+	for _, b := range path {
+		signed += uint32(int8(b))
+		unsigned += uint32(b)
+	}
+	if sum := uint32At(end[:], 4); sum != signed && sum != unsigned {
+		return "", nil
+	}
+	return string(path), nil
 }

@@ -40,8 +40,8 @@ const (
 const (
 	minPage = 512
 	maxPage = 64 << 10
-	// lockOffset is in the one page that SQLite never uses.
-	lockOffset = 1 << 30
+	// LockOffset is where the lock of a writer starts, in the one page that SQLite never uses.
+	LockOffset = 1 << 30
 )
 
 // A File is a database or a log.

@@ -2,7 +2,10 @@ package drafts
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -11,6 +14,23 @@ import (
 	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
+
+// isVoid reports whether the draft is of a transaction that never committed: see State.Unless.
+func (d *leftover) isVoid(ctx context.Context) (bool, error) {
+	err := d.load()
+	if err != nil || d.state.Unless == "" {
+		return false, err
+	}
+	if filepath.IsAbs(d.state.Unless) {
+		_, err = os.Lstat(d.state.Unless)
+	} else {
+		_, err = d.folder.Stat(ctx, d.state.Unless)
+	}
+	if errors.Is(err, os.ErrNotExist) || files.HasNoPlace(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
 
 // Up to format 3 a database and its log each had a draft. The upgrade saves those, and then folds them.
 // SQLite replays a log into whatever file has its database's name. So if the draft of either goes

@@ -71,6 +71,9 @@ type State struct {
 	ModeSet, XattrsSet bool
 	// Rewrite says that the changes must not take the file's name.
 	Rewrite, Ignored bool
+	// Unless, if set, names a file whose deletion commits the changes: they are void while it exists.
+	// The path is from the folder's root, or else is absolute and leads outside the folder.
+	Unless string
 }
 
 // summary starts the tail of an end, which the name follows.
@@ -83,7 +86,7 @@ type summary struct {
 	Rewrite  bool
 }
 
-// details is the rest of a State.
+// details is the rest of a State, but for Unless, which follows it.
 type details struct {
 	_                  struct{} `cbor:",toarray"`
 	Path               []byte
@@ -99,7 +102,7 @@ func (s *State) records(flags int64, add func(record, []byte) error) error {
 	for name, value := range s.Xattrs {
 		more.Xattrs = append(more.Xattrs, [2][]byte{[]byte(name), value})
 	}
-	if err := add(record{Kind: kindClear}, must.Get(cbor.Marshal(more))); err != nil {
+	if err := add(record{Kind: kindClear}, append(must.Get(cbor.Marshal(more)), s.Unless...)); err != nil {
 		return err
 	}
 	end := record{Kind: kindEnd, From: flags, To: s.Size}
@@ -139,7 +142,9 @@ func parseState(end record, tail, detailed []byte) (State, error) {
 	}
 	if err == nil && detailed != nil {
 		var more details
-		if err = cbor.Unmarshal(detailed, &more); err == nil {
+		var rest []byte
+		if rest, err = cbor.UnmarshalFirst(detailed, &more); err == nil {
+			s.Unless = string(rest)
 			s.Base, err = content.ReadRef(compact.NewReader(more.Base))
 		}
 		s.Path, s.File, s.ModeSet, s.XattrsSet = string(more.Path), more.File, more.ModeSet, more.XattrsSet

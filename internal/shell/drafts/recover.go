@@ -255,6 +255,9 @@ func (d *leftover) besideName(r *Recovered, name string) string {
 
 // recover returns the draft's file, after the copy of a database that it needs, if any.
 func (d *leftover) recover(ctx context.Context) ([]*Recovered, error) {
+	if void, err := d.isVoid(ctx); void || err != nil {
+		return nil, err
+	}
 	r, err := d.build(ctx)
 	if err != nil {
 		return nil, err
