@@ -68,11 +68,27 @@ One run each, on two mounts of a machine with a load above 50, so only the proce
 
 A commit's locks now pass through the private replica, which is the likely cause of its extra time.
 
+## What a second tester found
+
+All of it was on real processes. The simulation has one unit and nothing outside it, so it could not see most of these.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Of ten moves into, out of or between units, against work apart, five took files from the other side's state, and three left two devices different for good. | One id was in two states, and only one unit can park a version. | Such a move copies and deletes, as into a trash. `EXDEV` would have done for `mv`, but not for a program that calls `rename`. |
+| Two stores that were copied to one name apart merged file by file. | A directory had no state until the change *after* its last marker. In order of names, LevelDB's `MANIFEST` comes last. | The change that makes a unit has a stamp. |
+| `restore DIR` put Mercurial's journal backups and borg's old index into a living repository. | With no other deletion to take back, it took the program's. | It leaves what the program deleted at work, or has worked without. |
+| A reader opened a LevelDB store of 154 files. The writer's later keys passed `sync`, yet showed nowhere else. With the writer lost and history off, no store had them with the earlier keys. | A large unit was never copied under its program. | It is tried at once, and again after pauses of 1 to 64 s. |
+| `git clean` deleted the other side. | To git the copy was untracked files. | The mount has an unlisted link `.git` in the copy, which leads to the copy. A `.gitignore` would not stop `clean -x`. |
+
+These held: thirteen steps of git by turns on three devices, one a cache, with worktrees, submodules, clones and `gc`; deleting, renaming or making anew a repository
+against a commit; a disk restored before and after a conflict; a device that sleeps through a conflict and its settling; undo, `restore` and `restore --at` of git, Mercurial, LevelDB and borg;
+an open database and ignored files in a unit that forks; three homes of 0.2.1 upgraded apart; and the manual's recipe.
+
 ## What is left
 
-- The conflict copy of `.git` is in the working tree, so `git add .` commits it and `git clean` deletes it. A `.gitignore` inside it would stop most of that, but it would then not be a state that a device had.
+- `hg purge` deletes the conflict copy of `.hg`, since Mercurial knows a nested repository only by a listed directory. `git add .` records the copy of `.git` as an embedded repository, with a warning.
+- Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
-- A unit of over 120 entries is not copied while a program holds it. After a conflict, other devices show its later changes only once the program lets go, or the device is out of reach.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
 - A change to the index alone that leaves it its size passes for a look. It can lose to a look made apart, and is then only in history. A `git mv` between names of one length was tried, and was kept.
 - Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file. If the unit has forked meanwhile, they end in history.

@@ -85,6 +85,7 @@ func (r *Replica) noteUnitChores() bool {
 func (r *Replica) caretaker() folder.Caretaker {
 	return folder.Caretaker{
 		Rand:    r.cfg.Rand,
+		Now:     r.cfg.Now().UnixNano(),
 		Pause:   func() { r.mu.Pace() },
 		Writing: func(d causal.Dot) bool { return r.author.written.Has(d) },
 		Presence: func(id circle.DeviceID) folder.Presence {

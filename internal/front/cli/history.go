@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -77,6 +78,9 @@ func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		e.table([]string{"FILE", "CONFLICT COPY", "WRITTEN ON", "MODIFIED"}, rows)
 		e.printf("\nTo keep a copy, `lockbox mv` it over the file. To drop it, `lockbox rm` it.")
+		if slices.ContainsFunc(copies, func(c api.Entry) bool { return c.Type == "dir" }) {
+			e.printf("For a directory, `lockbox rm -r` the side that you do not want, and only then rename the other.")
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 	"time"
@@ -35,7 +36,7 @@ func (b *browser) Lookup(in Call, name string, out *Entry) error {
 	n, err := b.child(parent, name)
 	if errors.Is(err, syscall.ENOENT) {
 		b.seen.findsNothing(in.Pid, spot{parent, name})
-		if n = b.marker(parent, name); n != nil {
+		if n = cmp.Or(b.marker(parent, name), b.selfLink(parent, name)); n != nil {
 			b.reveal(n, out)
 			out.CacheName = false // A real file may arrive.
 			return nil

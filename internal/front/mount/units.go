@@ -2,9 +2,12 @@ package mount
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
 )
 
 // While a program here is at work in a unit, other devices' changes to that wait. It is at work while
@@ -101,6 +104,19 @@ func (t *table) dropLocks(gone func(unitLock) bool) {
 		t.loosen(l.hold)
 		return true
 	})
+}
+
+// selfLink returns the link by which the conflict copy of a repository leads to itself, under the name of that.
+// The copy then passes for a working tree of its own, so its program can open it, and does not clean it away
+// as untracked files. Like a marker, the link is neither listed nor synced.
+func (b *browser) selfLink(parent *node, name string) *node {
+	if !slices.Contains(unit.Trackers(), name) || !strings.HasPrefix(parent.name, name+" (") ||
+		!folder.LooksLikeCopy(parent.name) {
+		return nil
+	}
+	n := b.phantom(parent, name, false)
+	n.kind, n.mode, n.size, n.extra, n.marker = folder.Symlink, 0o777, 1, &folder.Extra{Target: "."}, true
+	return n
 }
 
 // owned reports whether a unit's program owns a name, and so means to replace whatever has it.

@@ -44,10 +44,12 @@ func (p *Plan) Rename(from, to string, opts RenameOptions) error {
 		return nil
 	case !opts.Local && discards(&src, &dst):
 		return p.discard(&src, &dst)
+	case src.sub == nil && dst.sub != nil:
+		return syscall.EISDIR
+	case !opts.Local && p.t.crosses(&src, &dst):
+		return p.cross(&src, &dst, opts.Base)
 	case src.sub != nil:
 		return p.renameDir(&src, &dst)
-	case dst.sub != nil:
-		return syscall.EISDIR
 	}
 	defer p.keepRest()
 	return p.renameFile(&src, &dst, opts.Base)
@@ -82,6 +84,15 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 		delete(p.t.vacated, dst.link())
 	}
 	victims = append(victims, p.unlink(from)...)
+	if err := p.saveAs(from, dst, old, base); err != nil {
+		return err
+	}
+	p.Drafts[p.Subject].replace(victims[:min(len(victims), strikeSize)])
+	return nil
+}
+
+// saveAs drafts a version of old, at dst, that has another file's bytes and attributes.
+func (p *Plan) saveAs(from *part, dst *node, old file, base *Entry) error {
 	if err := p.draftEdit(dst, old, base); err != nil {
 		return err
 	}
@@ -91,7 +102,6 @@ func (p *Plan) renameFile(src, dst *node, base *Entry) error {
 	d.editExtra(func(x *Extra) { x.Target = m.Target() })
 	Attrs{Mode: &m.Mode, MTime: &m.MTime, Xattrs: orEmpty(m.Xattrs())}.apply(&d.Meta)
 	p.t.keepLinks(&d.Meta, m)
-	d.replace(victims[:min(len(victims), strikeSize)])
 	return nil
 }
 
@@ -114,7 +124,8 @@ func (p *Plan) unlink(f *part) []*Version {
 	return slices.Concat(f.bodies, f.tweaks)
 }
 
-func (p *Plan) renameDir(src, dst *node) error {
+// refusesDir returns the reason why a directory cannot be renamed, if there is one.
+func refusesDir(src, dst *node) error {
 	for _, d := range dst.in {
 		for ; d != nil; d = d.parent {
 			if slices.Contains(src.sub, d) {
@@ -127,6 +138,13 @@ func (p *Plan) renameDir(src, dst *node) error {
 		return syscall.ENOTDIR
 	case !dst.sub.empty():
 		return syscall.ENOTEMPTY
+	}
+	return nil
+}
+
+func (p *Plan) renameDir(src, dst *node) error {
+	if err := refusesDir(src, dst); err != nil {
+		return err
 	}
 	p.keepParent(src)
 	if err := p.holdName(src, nil); err != nil {

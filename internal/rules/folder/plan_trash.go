@@ -38,14 +38,15 @@ func discards(src, dst *node) bool {
 		(src.sub == nil || dst.in[0].ancestor(1) != src.sub[0].ancestor(1))
 }
 
-// DiscardsDir reports whether a rename would move a directory into a trash, and so pause for a Job.
+// DiscardsDir reports whether a rename would move a directory into a trash, or across the edge of a unit,
+// and so pause for a Job.
 func (p *Plan) DiscardsDir(from, to string, in DirID) bool {
 	dst, err := p.At(in).resolve(to, p.t.enterDir)
-	if err != nil || dst.in == nil || trashAt(dst.in[0]) == 0 {
+	if err != nil || dst.in == nil || trashAt(dst.in[0]) == 0 && !p.t.HasUnits() {
 		return false
 	}
 	src, err := p.existing(from)
-	return err == nil && src.in != nil && src.sub != nil && discards(&src, &dst)
+	return err == nil && src.in != nil && src.sub != nil && (discards(&src, &dst) || p.t.crosses(&src, &dst))
 }
 
 // A discarding is a move into a trash.

@@ -18,6 +18,7 @@ type undeletion struct {
 	// whole says that top itself has been deleted.
 	whole bool
 	found bool
+	units unitSweeps
 }
 
 // undelete reports whether anything at or under top was there to bring back. It pauses for a Job.
@@ -27,6 +28,7 @@ func (p *Plan) undelete(top group) bool {
 	}
 	u := undeletion{Plan: p, top: slices.Clone(top), whole: top[0].parent != nil && !top.home().exists()}
 	u.gather(u.top)
+	u.judgeUnits()
 	var known bool
 	if last := p.t.lastOfDirs(u.top); u.whole && last != nil {
 		u.end, known = p.t.endsOf(last)[0], true
@@ -90,15 +92,15 @@ func (t *records) lastOfDirs(g group) *Version {
 // gather tells the log of all the saves and deletions under g.
 func (u *undeletion) gather(g group) {
 	t := u.t
-	saved := func(v *Version) {
+	saved := func(name string, v *Version) {
 		if v.Role == Edit && v.Kind.hasBody() && !v.isEcho() {
 			_, author, at := v.Byline()
-			u.log.Saved(sweep.Change{Author: author, Intent: v.Intent, Time: at, Seen: min(v.came, at)})
+			u.logSave(g, name, v, sweep.Change{Author: author, Intent: v.Intent, Time: at, Seen: min(v.came, at)})
 		}
 	}
 	for name := range u.namesIn(g, nameRows) {
 		for _, f := range t.slot(g, name).files {
-			saved(f.parts[0].bodies[0])
+			saved(name, f.parts[0].bodies[0])
 		}
 	}
 	for name := range u.namesIn(g, historyRows) {
@@ -111,10 +113,11 @@ func (u *undeletion) gather(g group) {
 			}
 		}
 		for _, v := range t.pastAt(g, name) {
-			saved(v)
+			saved(name, v)
 			for _, end := range t.endsOf(v) {
 				isDir := v.Kind == Dir
-				u.log.Deleted(sweep.Deletion{Change: end, Dir: isDir, Open: open.Has(v.Dot) || isDir && u.isOpen(g, v)})
+				d := sweep.Deletion{Change: end, Dir: isDir, Open: open.Has(v.Dot) || isDir && u.isOpen(g, v)}
+				u.logDeletion(g, name, v, d)
 			}
 		}
 	}
@@ -149,7 +152,9 @@ func (u *undeletion) blocked(g group, name string) bool {
 // swept reports whether a past version went in the sweep. Where nothing tells how it went, it is
 // safer to bring it back: a checkpoint removes at once what many operations have deleted.
 func (u *undeletion) swept(v *Version) bool {
-	if slices.ContainsFunc(u.t.endsOf(v), u.sweep.Has) {
+	if u.units.spent.Has(v.Dot) {
+		return false
+	} else if slices.ContainsFunc(u.t.endsOf(v), u.sweep.Has) {
 		return true
 	} else if v.by.Dot != (causal.Dot{}) || v.alsoBy != nil || v.carried() != nil {
 		return false

@@ -94,6 +94,7 @@ type unitDir struct {
 	alias     string // its name as a conflict copy
 	aliasOf   Link   // the name that it wanted then
 	forwarded []DirID
+	heldTries int             // how often it has been copied under a program
 	tried     map[string]bool // the comparisons that need not be made again
 }
 
@@ -174,19 +175,21 @@ func (t *placing) recognize(d *dir) {
 }
 
 func (t *records) kindOf(g group, name string) unit.Kind {
-	return unit.KindOf(name, func(m unit.Marker) bool {
-		return slices.ContainsFunc(g, func(d *dir) bool {
-			switch k := key(nameRows, d.id[:], m.Name); {
-			case m.Dir:
-				return d.subs[m.Name] != nil
-			case d.names == 0:
-				return false
-			case m.Prefix:
-				return t.hasRows(k)
-			default:
-				return countFiles(t.claims(k)) > 0
-			}
-		})
+	return unit.KindOf(name, func(m unit.Marker) bool { return t.hasMarker(g, m) })
+}
+
+func (t *records) hasMarker(g group, m unit.Marker) bool {
+	return slices.ContainsFunc(g, func(d *dir) bool {
+		switch k := key(nameRows, d.id[:], m.Name); {
+		case m.Dir:
+			return d.subs[m.Name] != nil
+		case d.names == 0:
+			return false
+		case m.Prefix:
+			return t.hasRows(k)
+		default:
+			return countFiles(t.claims(k)) > 0
+		}
 	})
 }
 

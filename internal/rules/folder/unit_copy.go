@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -28,6 +29,7 @@ const (
 // two copies of one state, all keep the same.
 type Caretaker struct {
 	Rand     io.Reader
+	Now      int64
 	Presence func(circle.DeviceID) Presence
 	// Writing reports whether this run has written a version, and so may be about to write more.
 	Writing func(causal.Dot) bool
@@ -35,9 +37,18 @@ type Caretaker struct {
 	Pause func()
 }
 
-// maxHeldCopy is the size of the largest unit that is copied while a program holds it. With a larger
-// one, each copy would be out of date before it was made.
-const maxHeldCopy = 120
+// A copy of a unit that a program holds may be out of date before it is made. If that has happened to a unit
+// of more than smallUnit entries, the next waits until the program has paused, for twice as long each time.
+const (
+	smallUnit    = 120
+	firstPause   = time.Second
+	maxDoublings = 6
+)
+
+func (u *unitDir) awaitsPause(now int64) bool {
+	return u.busy() && u.heldTries > 0 && u.size() > smallUnit &&
+		time.Duration(now-u.by.time).Abs() < firstPause<<min(u.heldTries-1, maxDoublings)
+}
 
 // HasUnitChores reports whether UnitsToReview should be called.
 func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
@@ -54,7 +65,7 @@ func (t *Tree) UnitsToReview() (ids []DirID) {
 }
 
 // UnitChore returns the next drafts to write for a unit, in bulk. With none, later says that there
-// will be some if a device goes away.
+// will be some if a device goes away, or a program pauses.
 func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err error) {
 	if t.dirs[id] == nil {
 		return nil, false, nil
@@ -74,7 +85,9 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		later, err = p.clearParked(u, c)
 	case u.heir != nil: // A program holds it.
 	case u.forked() || c.hasAbandoned(u):
-		err = p.copyShown(u)
+		if later = u.awaitsPause(c.Now); !later {
+			err = p.copyShown(u)
+		}
 	default:
 		p.dropIfSpare(u)
 	}
@@ -126,9 +139,7 @@ func (t *Tree) tidy(u *unitDir) {
 
 // copyShown drafts a copy of the state that shows.
 func (p *Plan) copyShown(u *unitDir) error {
-	if u.busy() && u.size() > maxHeldCopy {
-		return nil
-	}
+	u.heldTries += btoi(u.busy())
 	stamp := unit.Stamp{Line: u.tip.Line, Family: u.family(), Copies: u.tip.Copies + 1, Size: u.size()}
 	s := p.shownState(u)
 	if u.hidden || !stamp.Line.Includes(u.tip.Line) {

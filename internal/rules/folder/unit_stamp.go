@@ -39,7 +39,7 @@ type unitChange struct {
 // Stamp returns the drafts of a change, ready to be written if some are in units. It keeps their
 // order, and marks as Added those that it adds.
 func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
-	if len(t.units.all) == 0 {
+	if len(t.units.all) == 0 && !slices.ContainsFunc(drafts, func(d Draft) bool { return t.foundedBy(&d) != nil }) {
 		return drafts, nil
 	}
 	s := &stamping{t: t, Author: by, drafts: make([]Draft, 0, len(drafts))}
@@ -104,7 +104,7 @@ func (s *stamping) addVersion(d Draft) {
 		s.dirs[d.Dir] = d.link()
 	}
 	if u == nil {
-		s.add(d, s.source(&d), true)
+		s.addOutside(d)
 		return
 	}
 	look := s.isLook(&d, use)
@@ -112,6 +112,43 @@ func (s *stamping) addVersion(d Draft) {
 		s.replaceRivals(&d)
 	}
 	s.add(d, u, !look)
+}
+
+// addOutside adds a draft that is in no unit. If it makes one, that gets its first state. Otherwise it would
+// merge with another of its name until its next change.
+func (s *stamping) addOutside(d Draft) {
+	switch top := s.t.foundedBy(&d); {
+	case top == nil:
+		s.add(d, s.source(&d), true)
+	case top.id == d.Parent:
+		s.add(d, s.t.unitIn(top), true)
+	default:
+		s.add(d, nil, false)
+		note := Draft{Meta: noteOf(top.id), Added: true}
+		s.replaceRivals(&note)
+		s.add(note, s.t.unitIn(top), true)
+	}
+}
+
+// foundedBy returns the directory that a draft makes a unit, by its last marker or by a new name, or else nil.
+func (t *naming) foundedBy(d *Draft) *dir {
+	isDir := d.Kind == Dir
+	if d.Role == Touch || !isDir && !d.Kind.hasBody() {
+		return nil
+	}
+	var top *dir
+	if isDir && unit.Named(d.Name) != unit.None {
+		top = t.dirs[d.Dir]
+	} else if in := t.dirs[d.Parent]; in != nil && unit.IsMarker(d.Name, isDir) {
+		has := func(m unit.Marker) bool { return m.Matches(d.Name, isDir) || t.hasMarker(in.self[:], m) }
+		if unit.KindOf("", has) != unit.None {
+			top = in
+		}
+	}
+	if top == nil || top == t.root || !top.exists() || top.unit.active() {
+		return nil
+	}
+	return top
 }
 
 // source returns the unit out of which a draft moves something, or nil.

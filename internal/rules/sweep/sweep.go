@@ -105,6 +105,9 @@ func (l *Log) Deleted(d Deletion) {
 	}
 }
 
+// Outdates reports whether a deletion's operation has also saved, or a user has saved since.
+func (l *Log) Outdates(c Change) bool { return l.savers[c.operation()] || l.lastSave.after(&c) }
+
 // LastOpen returns the end of the last sweep that has yet to be taken back.
 //
 // A program that saves here also deletes its own locks and journals, and an undo deletes what is not

@@ -1,0 +1,112 @@
+package mount_test
+
+import (
+	"strings"
+	"testing"
+)
+
+// describeFiles prints each line of each file under "$1".
+const describeFiles = `cd "$1"; grep -r '' . | LC_ALL=C sort`
+
+func TestAMoveAcrossTheEdgeOfAUnitTakesNothingFromTheOtherSide(t *testing.T) {
+	moves := map[string]string{
+		"file-out": `mv u/a x`, "dir-out": `mv u/d x`, "file-in": `mv o/p u`, "dir-in": `mv o u`, "over": `mv u/a v/w`,
+		"file-across": `mv u/a v`, "dir-across": `mv u/d v`, "unit-in": `mv v u`,
+	}
+	a, b := pair(t)
+	for name := range moves {
+		a.sh(`mkdir $1; cd $1; mkdir u u/d v o; touch u/.lockboxunit v/.lockboxunit
+			for f in u/a u/d/e v/w o/p; do echo $f > $f; done`, name)
+	}
+	sides := map[string][]string{}
+	apart(a, b, func() {
+		for name, move := range moves {
+			a.sh(`cd $1; `+move, name)
+			sides[name] = append(sides[name], a.sh(describeFiles, name+"/u"))
+		}
+	}, func() {
+		for name := range moves {
+			b.sh(`cd $1; for f in u/d/e u/d/new v/w o/p o/new; do echo b >> $f; done`, name)
+			sides[name] = append(sides[name], b.sh(describeFiles, name+"/u"))
+		}
+	})
+	sync(a, b)
+	for name := range moves {
+		for _, d := range []*device{a, b} {
+			d.expectSides(name+"/u", describeFiles, sides[name]...)
+			d.expect(name+"/o/p", "o/p\nb\n")
+		}
+	}
+}
+
+func TestOpenFilesFollowAMoveIntoAUnit(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir u o; touch u/.lockboxunit; echo 0 > o/f; echo 0 > p
+		exec 3>> o/f 4>> p; cd o; (cd ..; mv o p u); echo 1 >&3; echo 1 >&4; echo 1 > g`)
+	sync(a, b)
+	b.expectSides("u", describeFiles, "./o/f:0\n./o/f:1\n./o/g:1\n./p:0\n./p:1\n")
+}
+
+func TestDirectoriesThatBecomeUnitsByTheirLastChangeDoNotMerge(t *testing.T) {
+	a, b := pair(t)
+	work := func(d *device, name string) func() {
+		return func() {
+			d.sh(`mkdir db $1; for f in db/$1.log db/CURRENT db/MANIFEST-$1 $1/$1; do echo $1 > $f; done; mv $1 doc.pages`, name)
+		}
+	}
+	apart(a, b, work(a, "a"), work(b, "b"))
+	sync(a, b)
+	for _, d := range []*device{a, b} {
+		d.expectSides("db", describeFiles,
+			"./CURRENT:a\n./MANIFEST-a:a\n./a.log:a\n", "./CURRENT:b\n./MANIFEST-b:b\n./b.log:b\n")
+		d.expectSides("doc", describeFiles, "./a:a\n", "./b:b\n")
+	}
+}
+
+func TestGitCleansNoConflictCopyAway(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(newRepository, "r")
+	apart(a, b, func() { a.sh(commitFile + `cd r; c a a`) }, func() { b.sh(commitFile + `cd r; c b b`) })
+	sync(a, b)
+	got := b.sh(`cd r; git stash -qu 2> /dev/null; git clean -qfdx; for r in . .git\ *; do git -C "$r" log -1 --format=%s; done`)
+	if got != "b\na\n" {
+		t.Errorf("the repositories have %q", got)
+	}
+}
+
+func TestALargeUnitIsCopiedWhileItsProgramRuns(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir u; cd u; touch .lockboxunit log $(seq 200)`)
+	sync(a, b)
+	shell := a.start(`exec sh`)
+	shell.do(`exec 3>> u/log`)
+	b.sh(`echo b > u/f`)
+	sync(b, a)
+	for _, line := range []string{"1", "2"} {
+		shell.do(`echo ` + line + ` >&3`)
+		sync(a, b)
+	}
+	a.world.Eventually("both sides show", func() error {
+		r := b.Try(nil, "conflicts")
+		return errIf(!strings.Contains(r.Stdout, "(conflict from"), "they do not")
+	})
+	sync(a, b)
+	b.expectSides("u", describeFiles, "./f:b\n", "./log:1\n./log:2\n")
+}
+
+func TestRestoreRevivesNothingThatAUnitsProgramHasDeleted(t *testing.T) {
+	a, _ := pair(t, "git")
+	a.sh(newRepository, "r")
+	a.sh(commitFile + `cd r; echo x > x; rm x; git merge topic > /dev/null || git merge --quit
+		c merged f; git merge topic > /dev/null || git merge --abort`)
+	want := a.sh(describeRepository, "r/.git")
+	for range 3 {
+		a.Try(nil, "restore", "r")
+	}
+	a.expect("r/x", "x\n")
+	a.expectSides("r/.git", describeRepository, want)
+
+	a.sh(`rm -rf r/.git/objects r/.git/refs`)
+	a.Run("restore", "r")
+	a.expectSides("r/.git", describeRepository, want)
+}

@@ -1,0 +1,79 @@
+package folder
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/sweep"
+	"lockbox/internal/rules/unit"
+)
+
+// unitSweeps keeps an undeletion from making a state that a unit never had. In a unit that is there, one
+// of its program's files stays deleted if the program deleted it at work, or has worked without it since.
+// A user who names a path inside the unit gets it all the same.
+type unitSweeps struct {
+	saves     map[*dir]*sweep.Log
+	deletions []unitDeletion
+	spent     causal.Set
+}
+
+type unitDeletion struct {
+	sweep.Deletion
+	of    causal.Dot
+	saves *sweep.Log
+}
+
+// savesAround returns the saves in the unit, at or under the top, whose program owns a name in g. It may be nil.
+func (u *undeletion) savesAround(g group, name string) *sweep.Log {
+	for d := g.home(); d != nil && u.t.HasUnits() && len(name) < MaxPath; d = d.parent {
+		if d.unit != nil && d.unit.kind != unit.None {
+			if !d.exists() || !d.unit.kind.Use(name).Owned {
+				return nil
+			} else if u.units.saves == nil {
+				u.units.saves = map[*dir]*sweep.Log{}
+			}
+			if u.units.saves[d] == nil {
+				u.units.saves[d] = new(sweep.Log)
+			}
+			return u.units.saves[d]
+		} else if slices.Contains(u.top, d) {
+			break
+		}
+		name = d.name + "/" + name
+	}
+	return nil
+}
+
+// logSave notes a save of v under a name in g.
+func (u *undeletion) logSave(g group, name string, v *Version, c sweep.Change) {
+	u.log.Saved(c)
+	if saves := u.savesAround(g, name); saves != nil {
+		if s, _ := v.stamp(); s.Role != unit.Look {
+			saves.Saved(c)
+		}
+	}
+}
+
+// logDeletion notes a deletion of v from a name in g. In a unit, that waits for judgeUnits.
+func (u *undeletion) logDeletion(g group, name string, v *Version, d sweep.Deletion) {
+	if d.Dir {
+		name += "/*" // Such as that of a rebase, which means something even if it is empty.
+	}
+	if saves := u.savesAround(g, name); saves != nil {
+		u.units.deletions = append(u.units.deletions, unitDeletion{d, v.Dot, saves})
+	} else {
+		u.log.Deleted(d)
+	}
+}
+
+// judgeUnits is called once all saves are known. It pauses for a Job.
+func (u *undeletion) judgeUnits() {
+	for _, d := range u.units.deletions {
+		u.pause()
+		if d.saves.Outdates(d.Change) {
+			u.units.spent.Add(d.of)
+			d.Open = false
+		}
+		u.log.Deleted(d.Deletion)
+	}
+}
