@@ -133,7 +133,10 @@ func TestProgramsSendNoWorkingCopyOfAnIgnoredFile(t *testing.T) {
 
 func TestSyncedFileThatARuleMatchesStaysSyncedThroughASave(t *testing.T) {
 	a, b := pair(t, "git", "rsync")
-	a.sh(`git init -q; for v in one two; do echo $v > a.conf; git add a.conf; git commit -qm $v; done; echo '*.conf' > .lockboxignore`)
+	a.sh(`git init -q; for v in one two; do echo $v > a.conf; git add a.conf; git commit -qm $v; done`)
+	sync(a, b) // Until it has left, a rule may take it.
+	b.expect("a.conf", "two\n")
+	a.sh(`echo '*.conf' > .lockboxignore`)
 	for _, step := range [][2]string{
 		{`git checkout -q HEAD~`, "one\n"},
 		{`echo three > "$1/a.conf"; rsync -a "$1/" .`, "three\n"},
