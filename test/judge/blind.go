@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 
 	"lockbox/test/trace"
@@ -72,8 +73,12 @@ func (j *judge) firstName(name string) string {
 	return j.firstName(j.Namings[i].Old.Path)
 }
 
-// origin follows both renames and links back to a file's first name.
+// recoveredMark is in the name of what a file held as its device was killed.
+var recoveredMark = regexp.MustCompile(` \((unfinished|fragments|damaged) [^)]*\)`)
+
+// origin follows renames, links and recoveries back to a file's first name.
 func (j *judge) origin(name string) string {
+	name = recoveredMark.ReplaceAllString(name, "")
 	i := slices.IndexFunc(j.Namings, func(c trace.Change) bool { return c.New.Path == name })
 	if i < 0 || j.Namings[i].Old.Path+j.Namings[i].Linked == "" {
 		return name
@@ -82,20 +87,20 @@ func (j *judge) origin(name string) string {
 }
 
 // links checks that hard links are local: a device that has linked none of a file's names writes to one alone.
-// A link takes along what was written before it. A name that no link has led to, such as a recovered draft's, is not judged.
+// A link takes along what was written before it, and a recovered file has the writes of its original.
 func (j *judge) links(a *trace.Audit) {
 	for name, marks := range a.MarksAt {
 		first, origin := j.firstName(name), j.origin(name)
 		for _, mark := range j.Marks {
 			at := mark.New.Path
-			if !slices.Contains(marks, mark.New.Sum) || j.firstName(at) == first || j.origin(at) != origin {
+			if !slices.Contains(marks, mark.New.Sum) || j.firstName(at) == first {
 				continue
 			}
 			explains := func(link trace.Change) bool {
 				takenAlong := link.New.Path == first && link.End >= mark.Start
 				return link.Linked != "" && j.origin(link.Linked) == origin && (link.Node == mark.Node || takenAlong)
 			}
-			if !slices.ContainsFunc(j.Namings, explains) {
+			if j.origin(at) != origin || !recoveredMark.MatchString(first) && !slices.ContainsFunc(j.Namings, explains) {
 				j.fail(linkSpread, a.Round, "%q has %s", name, describe(&mark))
 			}
 		}

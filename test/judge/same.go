@@ -74,6 +74,16 @@ func (j *judge) contested(c *trace.Change) bool {
 	})
 }
 
+// spared reports whether an item may stay in spite of a change that replaces it. A save through the mount
+// names no base, and so leaves a version that another device's has made a conflict copy. It must stay a copy.
+func (j *judge) spared(c *trace.Change, item trace.Item, a *trace.Audit) bool {
+	for c.Old != item {
+		c = j.made[c.Old]
+	}
+	hasName := func(f trace.File) bool { return f.Item == item && f.Name == f.Path }
+	return c.Via == "mount" && c.New.Path == item.Path && j.contested(c) && !slices.ContainsFunc(a.Views[0].Files, hasName)
+}
+
 // returns checks that the folder has nothing that was never written there, or
 // that was replaced or deleted.
 func (j *judge) returns(a *trace.Audit) {
@@ -84,7 +94,7 @@ func (j *judge) returns(a *trace.Audit) {
 			j.fail(invented, a.Round, "the folder has %v", item)
 		}
 		for _, c := range j.atPath[item.Path] {
-			if c.Round <= a.Round && j.replaces(c, item) && (items[c.New] || j.binding(c)) {
+			if c.Round <= a.Round && j.replaces(c, item) && (items[c.New] || j.binding(c)) && !j.spared(c, item, a) {
 				j.fail(cameBack, a.Round, "%v is there in spite of %s", item, describe(c))
 				break
 			}

@@ -64,6 +64,10 @@ var sceneFaults = []fault{
 	{"a linked file has both names of a rename, and a conflict elsewhere", namingUndone, all(linksNote, renames(note.Path, moved.Path), adds(1, aliasOld, moved))},
 	{"a call hangs and fails long after a short pause", needlessError, all(reads(2100, "b", failed, note), paused(2090, 2101, "b"), func(t *trace.Trace) { t.Reads[0].End += time.Minute })},
 	{"a write follows another device's link", linkSpread, marksBothNames},
+	{"a write shows in a file that no link has led to", linkSpread, marksAlso("other")},
+	{"so too if that was recovered", linkSpread, marksAlso("other (unfinished 2027-01-05 14.30.00)")},
+	{"a save through the mount leaves a copy, with no rival", cameBack, all(leavesBase, byMount, savedBy(right, "a"))},
+	{"what it replaced keeps the name", cameBack, all(ends(note, base, left, right, secret), byMount)},
 
 	{"a secret is synced", ignoredLeft, all(secretKept, adds(1, trace.Item{Path: "moved/key.env~", Sum: "e0"}))},
 	{"a secret is in another device's history", ignoredLeft, all(secretKept, says(func(r *trace.Answers) { r.Secrets = []string{"key.env"} }))},
@@ -92,6 +96,8 @@ var sceneExcuses = []excuse{
 	{"it answered only before that time", falseUnlock, all(reads(1700, "b", ok, note), hubsSay("b", "no")), func(t *trace.Trace) { t.Unlocks[0].Since = 1710 * second }},
 	{"it waits for its keepers", needlessError, keptWaiting, underPolicy(2)},
 
+	{"the other file was recovered from it", linkSpread, marksAlso("other"), marksAlso(note.Path + " (unfinished 1)")},
+	{"a save through the mount spares a conflict copy", cameBack, leavesBase, byMount},
 	{"the writer had made the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Node = "a" }},
 	{"the write came before the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Span = span(1460) }},
 
@@ -164,6 +170,27 @@ func marksBothNames(t *trace.Trace) {
 	t.Marks = append(t.Marks, trace.Change{Call: call(1450, "a", trace.Saved), New: trace.Item{Path: note.Path, Sum: "mark"}})
 	for i := range t.Audits[1:] {
 		t.Audits[1+i].Marks, t.Audits[1+i].MarksAt = []string{"mark"}, map[string][]string{note.Path: {"mark"}, alias.Path: {"mark"}}
+	}
+}
+
+func marksAlso(name string) doctor {
+	return func(t *trace.Trace) {
+		marksBothNames(t)
+		for i := range t.Audits[1:] {
+			t.Audits[1+i].MarksAt = map[string][]string{note.Path: {"mark"}, name: {"mark"}}
+		}
+	}
+}
+
+func leavesBase(t *trace.Trace) { ends(note, left, right, secret, base)(t) }
+
+func savedBy(item trace.Item, node string) doctor {
+	return alters(item, func(c *trace.Change) { c.Node = node })
+}
+
+func byMount(t *trace.Trace) {
+	for i := range t.Changes {
+		t.Changes[i].Via = "mount"
 	}
 }
 

@@ -31,8 +31,7 @@ func sharedPath(i int) string { return fmt.Sprintf("%s/ledger%d.txt", sharedDir,
 
 func sum(content []byte) string { return fmt.Sprintf("%.8x", sha256.Sum256(content)) }
 
-// draft is one more shared file. Only a slow editor opens it through the mount, since
-// any other program's read there would count as that editor's reloading it.
+// draft is one more shared file. Only a slow editor opens it through the mount.
 const draft = sharedDir + "/draft.txt"
 
 // A load is the clients of one round.
