@@ -28,6 +28,23 @@ func TestMoveIntoTheTrashIsADeletion(t *testing.T) {
 	}
 }
 
+func TestTrashingSendsNoIgnoredFile(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir -p .Trash-0/files app; printf '*.env\nkeys/\n' > app/.lockboxignore; printf plain > b.env`)
+	sync(a, b)
+	a.sh(`mkdir app/keys; printf secret | tee app/a.env app/b.env > app/keys/id
+		mv b.env .Trash-0/files; rm .Trash-0/files/b.env
+		mv app/a.env app/b.env app/keys .Trash-0/files; printf plain > .Trash-0/files/other`)
+	sync(a, b)
+	b.sh(`test "$(ls -A .Trash-0/files)" = other`)
+	a.sh(`cd .Trash-0/files; mv a.env b.env keys ../../app`)
+	sync(a, b)
+	b.sh(`test "$(ls -A app)" = .lockboxignore`)
+	for _, name := range []string{"a.env", "b.env", "keys/id"} {
+		a.expect("app/"+name, "secret")
+	}
+}
+
 func TestRestoredRepositoryHasJustTheFilesThatItHad(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`git init -q --bare -b main d/bare; git init -q -b main d/work; cd d/work

@@ -15,6 +15,14 @@ import (
 // trashes are the directories, from the folder's root, into which desktops move what a user deletes.
 var trashes = []string{".Trash-*/files", ".Trash/*/files", ".Trashes/*", "$RECYCLE.BIN/*", "$Recycle.Bin/*"}
 
+// IsTrash reports whether a directory's path from the root is one of those.
+func IsTrash(dir string) bool {
+	return slices.ContainsFunc(trashes, func(pattern string) bool {
+		matches, _ := path.Match(pattern, dir) // The patterns are sound.
+		return matches
+	})
+}
+
 // trashAt returns the depth of the trash that d is, or is in, and otherwise zero.
 func trashAt(d *dir) int {
 	if d.parent == nil || !strings.ContainsAny(d.ancestor(1).name[:1], ".$") {
@@ -23,10 +31,8 @@ func trashAt(d *dir) int {
 	at := ""
 	for depth := 1; depth <= min(d.depth(), 3); depth++ {
 		at = joinPath(at, d.ancestor(depth).name)
-		for _, pattern := range trashes {
-			if matches, _ := path.Match(pattern, at); matches { // The patterns are sound.
-				return depth
-			}
+		if IsTrash(at) {
+			return depth
 		}
 	}
 	return 0

@@ -106,9 +106,9 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	return send, err
 }
 
-// leavesCover reports whether a move is its user's way to send an ignored entry.
+// leavesCover reports whether a move is its user's way to send an ignored entry. One into the trash is a deletion.
 func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
-	if m.ByProgram && ignore.SetsAside(src.path, dst.path) {
+	if m.ByProgram && ignore.SetsAside(src.path, dst.path) || folder.IsTrash(parentOf(dst.path)) {
 		return false, nil
 	}
 	isDir := src.private.IsDir()
