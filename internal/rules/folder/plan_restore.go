@@ -33,10 +33,7 @@ func (p *Plan) Restore(path, id string) error {
 	last := slices.IndexFunc(history, func(r Revision) bool { return !r.Current })
 	switch top := n.ever(); {
 	case n.sub != nil || !n.isFile() && top != nil && (dirOnly || last < 0 || history[last].IsDir()):
-		if !p.undelete(top) {
-			return ErrNoEarlier
-		}
-		return nil
+		return p.undelete(top)
 	case dirOnly || len(history) == 0:
 		return syscall.ENOENT
 	}

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,15 +17,18 @@ type undeletion struct {
 	end   sweep.Change
 	sweep sweep.Sweep
 	// whole says that top itself has been deleted.
-	whole bool
-	found bool
-	units unitSweeps
+	whole          bool
+	found, leftOut bool
+	units          unitSweeps
 }
 
-// undelete reports whether anything at or under top was there to bring back. It pauses for a Job.
-func (p *Plan) undelete(top group) bool {
+var errOnlyTidied = fmt.Errorf("%w, but for what programs deleted as they saved, or an undo did: "+
+	"give a file's name, or --at TIME", ErrNoEarlier)
+
+// undelete fails if nothing at or under top was there to bring back. It pauses for a Job.
+func (p *Plan) undelete(top group) error {
 	if top = top.lastUnmerged(); top == nil {
-		return false
+		return ErrNoEarlier
 	}
 	u := undeletion{Plan: p, top: slices.Clone(top), whole: top[0].parent != nil && !top.home().exists()}
 	u.gather(u.top)
@@ -33,18 +37,25 @@ func (p *Plan) undelete(top group) bool {
 	if last := p.t.lastOfDirs(u.top); u.whole && last != nil {
 		u.end, known = p.t.endsOf(last)[0], true
 	}
-	if !known {
-		u.end, _ = u.log.LastOpen()
-	}
-	u.sweep = u.log.EndingAt(u.end, known, func() {
+	pace := func() {
 		p.t.rows.Charge(1)
 		p.pause()
-	})
+	}
+	if !known {
+		u.end, _ = u.log.LastOpen(pace)
+	}
+	u.sweep = u.log.EndingAt(u.end, known, pace)
 	if u.whole && !u.reviveDirs(u.top) && u.top.home().ghost != nil {
 		u.reviveDir(u.top.home())
 	}
 	u.revive(u.top)
-	return u.found
+	switch {
+	case u.found:
+		return nil
+	case u.leftOut:
+		return errOnlyTidied
+	}
+	return ErrNoEarlier
 }
 
 // endsOf returns the deletions of a past version, of which devices that were apart may have made several.
@@ -115,8 +126,9 @@ func (u *undeletion) gather(g group) {
 		for _, v := range t.pastAt(g, name) {
 			saved(name, v)
 			for _, end := range t.endsOf(v) {
-				isDir := v.Kind == Dir
-				d := sweep.Deletion{Change: end, Dir: isDir, Open: open.Has(v.Dot) || isDir && u.isOpen(g, v)}
+				d := sweep.Deletion{Change: end, Dir: v.Kind == Dir}
+				d.Open = open.Has(v.Dot) || d.Dir && u.isOpen(g, v)
+				d.Own = end.Op != 0 && end.Intent == v.Intent && end.Author == v.Author
 				u.logDeletion(g, name, v, d)
 			}
 		}
@@ -196,6 +208,7 @@ func (u *undeletion) revive(g group) {
 			u.found = true
 		} else if sides(t.lastDeleted(g, name)) != nil {
 			u.tell(Undone{Path: t.linkPath(n.link()), Action: LeftOut})
+			u.leftOut = true
 		}
 	}
 	for name := range u.subdirs(g, true) {

@@ -40,6 +40,8 @@ type Deletion struct {
 	Dir bool
 	// Open says that it could come back: nothing has its name.
 	Open bool
+	// Own says that the same operation had saved it, as a program does with its lock.
+	Own bool
 }
 
 type operation struct {
@@ -65,16 +67,17 @@ type event struct {
 
 // A Log gathers what history has of a directory and all below it, in any order. The zero Log is empty.
 type Log struct {
-	events   map[moment][]event
-	savers   map[operation]bool
-	lastOpen map[operation]Deletion
+	events map[moment][]event
+	// saves has the times of each operation's saves. They are in order if sorted is set.
+	saves  map[operation][]int64
+	sorted bool
 	// lastSave is a user's last, and lastDeletion anyone's.
 	lastSave, lastDeletion Change
 }
 
 func (l *Log) add(e event) {
 	if l.events == nil {
-		l.events, l.savers, l.lastOpen = map[moment][]event{}, map[operation]bool{}, map[operation]Deletion{}
+		l.events, l.saves = map[moment][]event{}, map[operation][]int64{}
 	}
 	at := moment{e.Author, e.Time / second}
 	l.events[at] = append(l.events[at], e)
@@ -87,7 +90,8 @@ func (l *Log) Saved(c Change) {
 		return
 	}
 	if c.Op != 0 {
-		l.savers[c.operation()] = true
+		l.saves[c.operation()] = append(l.saves[c.operation()], c.Time)
+		l.sorted = false
 	}
 	if c.after(&l.lastSave) {
 		l.lastSave = c
@@ -97,31 +101,56 @@ func (l *Log) Saved(c Change) {
 // Deleted notes a deletion.
 func (l *Log) Deleted(d Deletion) {
 	l.add(event{Deletion: d})
-	if last, ok := l.lastOpen[d.operation()]; d.Open && (!ok || d.after(&last.Change)) {
-		l.lastOpen[d.operation()] = d
-	}
 	if d.after(&l.lastDeletion) {
 		l.lastDeletion = d.Change
 	}
 }
 
 // Outdates reports whether a deletion's operation has also saved, or a user has saved since.
-func (l *Log) Outdates(c Change) bool { return l.savers[c.operation()] || l.lastSave.after(&c) }
+func (l *Log) Outdates(c Change) bool { return l.saves[c.operation()] != nil || l.lastSave.after(&c) }
 
-// LastOpen returns the end of the last sweep that has yet to be taken back.
+// tidies reports whether a deletion is a program's clearing up: of a file that it had saved itself, or just
+// after a save, which may have made a journal needless. A deletion before any save is a user's like any other.
+func (l *Log) tidies(d *Deletion) bool {
+	if !l.sorted {
+		for _, times := range l.saves {
+			slices.Sort(times)
+		}
+		l.sorted = true
+	}
+	times := l.saves[d.operation()]
+	i, _ := slices.BinarySearch(times, d.Time-maxPause)
+	return d.Own || i < len(times) && times[i] <= d.Time
+}
+
+// LastOpen returns the end of the last sweep that has yet to be taken back. pace is called at each event.
 //
-// A program that saves here also deletes its own locks and journals, and an undo deletes what is not
-// wanted. Their deletions count only if there is no other, and nothing has happened since.
-func (l *Log) LastOpen() (end Change, ok bool) {
-	for op, d := range l.lastOpen {
-		if !l.savers[op] && d.Cause == causal.ByUser && (!ok || d.after(&end)) {
-			end, ok = d.Change, true
+// A program tidies away its locks and journals, and an undo deletes what is not wanted. Their deletions count
+// only if there is no other, and nothing has happened since.
+func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
+	var meant, latest *Change
+	for _, events := range l.events {
+		for i := range events {
+			pace()
+			d := &events[i].Deletion
+			if !d.Open {
+				continue
+			}
+			if d.Cause == causal.ByUser && (meant == nil || d.after(meant)) && !l.tidies(d) {
+				meant = &d.Change
+			}
+			if d.operation() == l.lastDeletion.operation() && (latest == nil || d.after(latest)) {
+				latest = &d.Change
+			}
 		}
 	}
-	if last, open := l.lastOpen[l.lastDeletion.operation()]; !ok && open && !l.lastSave.after(&last.Change) {
-		return last.Change, true
+	switch {
+	case meant != nil:
+		return *meant, true
+	case latest != nil && !l.lastSave.after(latest):
+		return *latest, true
 	}
-	return end, ok
+	return end, false
 }
 
 // A Sweep is some deletions by one device.
@@ -153,7 +182,7 @@ func (l *Log) EndingAt(end Change, whole bool, pace func()) Sweep {
 				return s
 			case e.save:
 				closed = true
-			case member, !closed && gap <= maxGap && !l.savers[op] && e.Cause == end.Cause:
+			case member, !closed && gap <= maxGap && !l.tidies(&e.Deletion) && e.Cause == end.Cause:
 				s.ops[op], s.from = true, e.Time
 				closed = closed || whole && !e.Dir && e.Op != 0 && e.Op == end.Op
 			}
