@@ -77,6 +77,20 @@ func (r *Replica) WaitingFrom(author circle.DeviceID) causal.Set {
 	return folder.WrittenBy(a.tree, a.tree.Waiting, func(id circle.DeviceID) bool { return id == author })
 }
 
+// UndoRounds yields once, and again whenever some of a device's versions that were waiting at first
+// have taken effect meanwhile.
+func (r *Replica) UndoRounds(author circle.DeviceID) func(yield func() bool) {
+	return func(yield func() bool) {
+		for waiting := r.WaitingFrom(author); yield(); {
+			still := waiting.Intersect(r.WaitingFrom(author))
+			if still.Len() == waiting.Len() {
+				return
+			}
+			waiting = still
+		}
+	}
+}
+
 // owed returns the current versions and the deletions that this device answers for:
 // those that it has written, or whose content it has or had. Its own changes that have yet to
 // take effect are among them, unless they are lost, or may have been torn by a crash.

@@ -1,6 +1,7 @@
 package foldersim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -111,4 +112,48 @@ func TestRestoreGivesAStateThatExistedAndDoesWhatItListed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Ransomware writes a new file, and then deletes the old one. That deletion waits while the new one is half sent.
+func TestUndoCoversADeletionThatItLetsTakeEffect(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorldOf(t, 1, 2, func(int, *replica.Config) {})
+		s := &marking{schedule: &schedule{world: w, ctx: t.Context()}}
+		defer s.end()
+		owner, thief := w.devices[0], w.devices[1]
+		s.settle()
+		s.put(owner, "film", "mine", true)
+		s.rest()
+		undo := files.Undo{Device: thief.shared.Self(), Since: time.Now()}
+		w.isolate(thief)
+		program, locked := thief.files.ForPrograms().By(1), bytes.NewReader(s.noise(8<<20))
+		s.do(func() (files.Result, error) { return program.Put(s.ctx, "locked", locked, files.PutOptions{}) })
+		s.do(func() (files.Result, error) { return program.Remove(s.ctx, "film", false) })
+		s.pass(time.Minute)
+		w.connectAll()
+		for steps := 0; len(owner.shared.WaitingFrom(undo.Device)) == 0 || !lists(owner, "locked"); steps++ {
+			if s.step(); steps > 10000 {
+				t.Fatal("the deletion never waits behind a listed file")
+			}
+		}
+
+		var res files.Result
+		s.check(s.call(func() (err error) {
+			res, err = owner.files.History().Undo(s.ctx, undo)
+			return err
+		}, func() { s.doJob(owner) }))
+		s.rest()
+		want := []folder.Undone{{Path: "film", Action: folder.Restored}, {Path: "locked", Action: folder.Removed}}
+		if !slices.Equal(res.Undone, want) || !lists(owner, "film") || lists(owner, "locked") {
+			t.Errorf("it lists %v, and the file is back: %v", res.Undone, lists(owner, "film"))
+		}
+	})
+}
+
+func lists(d *device, path string) (found bool) {
+	_ = d.shared.View(func(t *folder.Tree) { // One that has stopped lists nothing.
+		_, err := t.Lookup(path)
+		found = err == nil
+	})
+	return found
 }

@@ -185,11 +185,28 @@ func (w *world) undo() {
 	})
 }
 
+// undo goes in rounds, as package files does.
 func (p *process) undo(suspect *device, since int64) {
-	w := p.w
-	var foreign, before []folder.Entry
+	if !p.alive() {
+		return
+	}
+	var before [][]folder.Entry
 	var report []folder.Undone
-	made := &save{what: undoes, path: "/"}
+	var made causal.Set
+	for range p.replica.UndoRounds(suspect.id()) {
+		round, steps, found := p.undoOnce(suspect, since)
+		if !p.alive() {
+			return
+		}
+		made, report, before = made.Union(round.versions), append(report, steps...), append(before, found)
+	}
+	p.checkReport(made, report, before[0])
+}
+
+func (p *process) undoOnce(suspect *device, since int64) (made *save, report []folder.Undone, before []folder.Entry) {
+	w := p.w
+	var foreign []folder.Entry
+	made = &save{what: undoes, path: "/"}
 	p.change(lane.Bulk, made, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		if err := p.replica.Doubt(nil); err != nil {
 			return err
@@ -204,7 +221,6 @@ func (p *process) undo(suspect *device, since int64) {
 		})
 		return nil
 	})
-	p.checkReport(made, report, before)
 	for _, e := range foreign {
 		if !p.alive() || slices.ContainsFunc(p.files(), func(left folder.Entry) bool { return left.Content == e.Content }) {
 			continue
@@ -214,15 +230,16 @@ func (p *process) undo(suspect *device, since int64) {
 			w.fail(Kept, "%v undoes %v, and takes %s (%.6s), which is none of its doing", p.device, suspect, e.Path, e.Version.ID)
 		}
 	}
+	return made, report, before
 }
 
 // checkReport fails unless an undo has done what it listed. One whose versions wait for their content has yet to.
-func (p *process) checkReport(made *save, report []folder.Undone, before []folder.Entry) {
+func (p *process) checkReport(made causal.Set, report []folder.Undone, before []folder.Entry) {
 	var err error
 	report = folder.SortUndone(report)
-	if p.alive() && len(made.versions) > 0 {
+	if p.alive() && len(made) > 0 {
 		_ = p.replica.View(func(t *folder.Tree) { // A device that has stopped shows nothing.
-			if len(t.Waiting.Intersect(made.versions)) == 0 {
+			if len(t.Waiting.Intersect(made)) == 0 {
 				err = folder.CheckReport(report, before, list(t, ""))
 			}
 		})

@@ -69,6 +69,22 @@ func TestRestoredDirectoryIsAsItLastWas(t *testing.T) {
 			func(d *device) { d.run("-d/a", "+d/z", "-d/z", "-d/b", "-d/s/c", "-d/s", "-d") },
 			[]string{"d/", "d/z=new", "d/b=old", "d/s/", "d/s/c=old"},
 		},
+		"a script emptied it, and then saved there": {
+			func(d *device) { d.run("-d/a", "-d/s/c", "-d/s", "-d/b", "+d/z", "+d/lock", "-d/lock") },
+			append(slices.Clone(all), "d/z=new"),
+		},
+		"a file manager saved there yesterday": {func(d *device) {
+			d.do(func(p *Plan) error { p.intent.Op = 1000; return p.Put("d/z", Write{Content: ref("first")}) })
+			d.wait(day)
+			d.do(func(p *Plan) error { p.intent.Op = 1000; return p.Remove("d/a", false) })
+			d.run("+d/z")
+		}, append(slices.Clone(all), "d/z=new")},
+		"an editor gave up yesterday's lock afterwards": {func(d *device) {
+			d.do(func(p *Plan) error { p.intent.Op = 1000; return p.Put("d/lock", Write{Content: ref("held")}) })
+			d.wait(day)
+			d.run("-d/a")
+			d.do(func(p *Plan) error { p.intent.Op = 1000; return p.Remove("d/lock", false) })
+		}, all},
 		"it was made again": {func(d *device) { d.run(removeAll...); d.mkdir("d") }, all},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -163,6 +179,21 @@ func TestSecondUndoOnADeviceThatIsUndone(t *testing.T) {
 	l.want("f=old")
 }
 
+func TestUndoTakesNoSideThatAnEarlierUndoHadToLeave(t *testing.T) {
+	a, b := pair(t, "f")
+	since, old := a.clock+1, a.stat("f").Dot
+	a.put("f", "A")
+	b.put("f", "B")
+	b.Expire(b.Get(old))
+	b.undoUnder(UndoTerms{Self: b.id}, b, since)
+	b.want("f=B")
+	meet(a, b)
+	a.undoUnder(UndoTerms{Self: a.id}, a, since)
+	if all := a.listing(); !slices.ContainsFunc(all, func(f string) bool { return strings.HasSuffix(f, "=B") }) {
+		t.Errorf("it leaves %q", all)
+	}
+}
+
 func TestSecondUndoAfterOneThatLeftNoRecord(t *testing.T) {
 	l, d := pair(t, "f")
 	s, since := newDevice(t, "S"), l.clock+1
@@ -205,6 +236,20 @@ func TestUndoLeavesANewFileThatAnotherDeviceHasChanged(t *testing.T) {
 		t.Errorf("it lists %v", report)
 	}
 	a.want("d/", "d/mode=new", "renamed=new")
+}
+
+func TestUndoListsAFileWhereAnotherDeviceHasMovedIt(t *testing.T) {
+	a, thief := pair(t, "f")
+	since := stolen(a, thief)
+	thief.mkdir("d")
+	meet(a, thief)
+	thief.put("f", "junk")
+	a.move("f", "d/f")
+	meet(a, thief)
+	if report := a.undo(thief, since); !slices.Equal(report, []Undone{{"d/f", Restored, ""}}) {
+		t.Errorf("it lists %v", report)
+	}
+	a.want("d/", "d/f=old")
 }
 
 func TestUndoDeletesNothingWithoutApproval(t *testing.T) {

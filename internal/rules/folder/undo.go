@@ -323,7 +323,11 @@ func (u *undo) restore(lost, bad, good heads) {
 		u.bringBack(lost, bad, false, func(m *Meta) { m.Rank = newcomers.underrank(bad, max(m.Rank, above)) })
 	}
 	u.holdAgain(&shown[0].meta, shown[0].by.order)
-	u.noteReturn(&shown[0].meta, slices.Concat(bad, good))
+	back := shown[0].meta
+	if len(good) > 0 && good.most(moves).Moves > back.Moves { // Another device's rename stands.
+		back.setName(good.most(moves).link())
+	}
+	u.noteReturn(&back, slices.Concat(bad, good))
 	if slices.ContainsFunc(shown, func(s side) bool { return u.unsure(s.Version) }) {
 		u.note(u.names.after(at), Unsure)
 	}

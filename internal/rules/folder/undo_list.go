@@ -39,7 +39,8 @@ type Undone struct {
 // file and gets another back is only restored.
 func SortUndone(report []Undone) []Undone {
 	slices.SortStableFunc(report, func(a, b Undone) int {
-		return cmp.Or(cmp.Compare(a.Path, b.Path), btoi(b.Action == Restored)-btoi(a.Action == Restored))
+		restoredFirst := btoi(b.Action == Restored) - btoi(a.Action == Restored)
+		return cmp.Or(cmp.Compare(a.Path, b.Path), restoredFirst, cmp.Compare(a.Action, b.Action))
 	})
 	restored := "/"
 	return slices.Compact(slices.DeleteFunc(report, func(step Undone) bool {

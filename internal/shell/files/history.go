@@ -112,12 +112,22 @@ func (h History) Undo(ctx context.Context, u Undo) (Result, error) {
 		mayRemove = u.Approved.Has
 	}
 	return h.f.writing(ctx, "undo changes in", "/", func() (Result, error) {
-		return h.f.foldingAfter(ctx, func() (Result, error) {
-			res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
-			res.Undone = folder.SortUndone(report)
-			return res, err
-		})
+		return h.f.foldingAfter(ctx, func() (Result, error) { return h.undoInRounds(u, mayRemove) })
 	})
+}
+
+// undoInRounds goes on while the device's waiting changes take effect. The undo itself lets them, when it
+// deletes a half-sent file that they follow.
+func (h History) undoInRounds(u Undo, mayRemove func(causal.Dot) bool) (all Result, _ error) {
+	for range h.f.shared.r.UndoRounds(u.Device) {
+		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
+		if err != nil {
+			return Result{}, err
+		}
+		all.add(&res)
+		all.Undone = folder.SortUndone(append(all.Undone, report...))
+	}
+	return all, nil
 }
 
 // PlanUndo reports what Undo would do, and the versions that it would delete.
