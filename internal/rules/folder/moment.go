@@ -147,17 +147,42 @@ func (m *moment) findFiles(tops []Meta) {
 		}
 	}
 	met := map[FileID]bool{}
+	isInside := func(l Link) bool { return inside[l.Parent] }
+	var split []FileID
 	for v := range t.Each(slices.Clone(t.Shown.Union(t.Past))) {
-		if (v.Kind.hasBody() || v.Kind == Deleted) && inside[v.Parent] && !met[v.File] {
+		within := inside[v.Parent] || slices.ContainsFunc(v.extra().Old.Further, isInside)
+		if (v.Kind.hasBody() || v.Kind == Deleted) && within && !met[v.File] {
 			met[v.File] = true
 			live, nearest := m.standing(slices.Concat(t.headsOf(v.File), t.pastOf(v.object())))
 			if nearest != nil && nearest.Kind.hasBody() && inside[nearest.Parent] {
 				m.unknown[v.File] = nearest.link()
+				if nearest.isSplit() {
+					split = append(split, v.File)
+				}
 			}
-			for _, s := range sides(live) {
-				addAt(m.files, s.meta.link(), s)
-			}
+			m.addFile(live)
 		}
 		m.pause()
+	}
+	for _, id := range split { // Its past is that of the file that it was split from.
+		if l := m.unknown[id]; m.files[l.Parent][l.Name] != nil {
+			delete(m.unknown, id)
+		}
+	}
+}
+
+// addFile notes the file that had some heads. Before format 4 it could have several names.
+func (m *moment) addFile(live heads) {
+	for _, s := range sides(live) {
+		if !slices.ContainsFunc(live, hasOldNames) {
+			addAt(m.files, s.meta.link(), s)
+			continue
+		}
+		for _, name := range live.names() {
+			named := s
+			named.meta.Rank = s.meta.oldRank(name)
+			named.meta.setName(name)
+			addAt(m.files, name, named)
+		}
 	}
 }

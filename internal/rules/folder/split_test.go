@@ -112,3 +112,25 @@ func TestFileThatCannotBeSplitYetTakesNoChange(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeBeforeTheUpgradeHasEveryOldName(t *testing.T) {
+	for _, script := range []string{"b oldwrite f junk", "b oldrm f g", "b oldrm g", "b oldrm f, b oldwrite g junk"} {
+		for _, how := range []string{"restore", "undo"} {
+			t.Run(how+" "+script, func(t *testing.T) {
+				a, b := pair(t, "f")
+				play(a, b, "a oldln f g")
+				b.pull(a)
+				then := max(a.clock, b.clock)
+				b.clock = then + 1
+				play(a, b, script+", meet")
+				if how == "restore" {
+					a.do(func(p *Plan) error { return p.RestoreAt("/", then) })
+				} else if report := a.undo(b, then+1); !slices.Contains(report, Undone{"g", Restored, ""}) {
+					t.Errorf("it lists %v", report)
+				}
+				play(a, b, "meet")
+				a.want("f=old", "g=old")
+			})
+		}
+	}
+}

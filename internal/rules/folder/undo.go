@@ -328,6 +328,11 @@ func (u *undo) restore(lost, bad, good heads) {
 		back.setName(good.most(moves).link())
 	}
 	u.noteReturn(&back, slices.Concat(bad, good))
+	if lost.unsplit() { // Versions from before format 4 bring back each name that they had.
+		for _, name := range lost.names() {
+			u.noteReturn(&Meta{Parent: name.Parent, Name: name.Name}, nil)
+		}
+	}
 	if slices.ContainsFunc(shown, func(s side) bool { return u.unsure(s.Version) }) {
 		u.note(u.names.after(at), Unsure)
 	}
