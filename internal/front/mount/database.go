@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/sqlite"
 )
@@ -25,6 +26,9 @@ type database struct {
 	synced bool
 	// keepsLock, under the file's lock, says that it has been saved while locked, and not for an fsync.
 	keepsLock bool
+	// Under that lock too are the content of its last save, and how much of its log is in its draft.
+	lastSaved content.Ref
+	drafted   sqlite.Tail
 }
 
 // A dbLog is what an open file has while it is a log, or may be about to become one.

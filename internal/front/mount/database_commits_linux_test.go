@@ -103,3 +103,34 @@ func TestSyncSavesADatabaseWithNoLogThatStaysLocked(t *testing.T) {
 		b.expectDatabases(values, fmt.Sprint(2+v))
 	}
 }
+
+func TestUnsyncedCommitsOutlastAKillOrAnEviction(t *testing.T) {
+	t.Parallel()
+	for _, before := range []string{"select 1", "update t set pad = 1", "update t set pad = 1; pragma wal_checkpoint"} {
+		for _, end := range []string{"kill", "eviction"} {
+			t.Run(before+"/"+end, func(t *testing.T) {
+				a, b, local := copyOfDatabase(t, "wal")
+				s := a.session(`pragma synchronous=normal; ` + before)
+				sync(a, b)
+				s.run(`update t set v = 1, pad = randomblob(9000) where id <= 10`)
+				if end == "kill" {
+					a.kill()
+					a.up()
+					a.world.Settle(a.Node, b.Node)
+					sync(a, b)
+					b.expectDatabases(values, "1,0")
+					return
+				}
+				s.run(`update t set v = 2, pad = randomblob(3000) where id > 10`) // too much to be drafted at once
+				b.Run("evict", a.Name, "--yes")
+				a.world.Eventually("the mount ends", func() error {
+					_, err := os.Stat(a.path("n.db"))
+					return errIf(err == nil, "it has not")
+				})
+				a.Stop()
+				a.Run("export", local+"-out")
+				wantLocalValues(b, local+"-out/n.db", "1,2")
+			})
+		}
+	}
+}

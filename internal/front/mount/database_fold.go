@@ -48,7 +48,11 @@ func (sv *saver) fold(log *openFile, look sqlite.Look, why occasion) error {
 		if fo == nil {
 			return nil
 		}
-		return fo.end(fo.run(look, why), why)
+		err := fo.end(fo.run(look, why), why)
+		if err == nil && fo.state.suffix == sqlite.WAL {
+			sv.drafter.dropDraft(db)
+		}
+		return err
 	})
 }
 

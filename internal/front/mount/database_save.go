@@ -218,7 +218,7 @@ func (sv *saver) beforeCheckpoint(h *handle) error {
 	db := h.file
 	sv.mu.Lock()
 	logs := db.logs
-	begins := db.hasLog(func(l *dbLog) bool { return l.suffix == sqlite.WAL && l.own && l.pending && !l.edited })
+	begins := db.hasLog(func(l *dbLog) bool { return l.suffix == sqlite.WAL && l.own && !l.edited })
 	sv.mu.Unlock()
 	if !begins {
 		return nil

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"slices"
 	"time"
@@ -39,9 +40,9 @@ func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 	n := f.node
 	state := drafts.State{
 		Dir: n.parent.dir.id, Name: n.name, Path: n.path(), File: n.fileID,
-		Base: f.base, Size: f.editor.Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
+		Base: f.base, Size: f.contents().Size(), MTime: n.mtime, Mode: n.mode, Xattrs: n.xattrs(),
 		ModeSet: f.modeSet, XattrsSet: f.xattrsSet, Rewrite: c.rewrite || f.blind && c.overwrites(),
-		Ignored: dr.folder.Ignores(f.lease), Unless: c.unless,
+		Ignored: dr.folder.Ignores(cmp.Or(f.lease, f.source.Lease())), Unless: c.unless,
 	}
 	if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
 		state.File = folder.FileID{}
@@ -96,7 +97,10 @@ func (dr *drafter) writeThrough(f *openFile, size int) {
 	if dr.sealer == nil || f.editor == nil || c.rewrite || c.through > maxThrough || len(f.backlog) > 0 {
 		return
 	}
-	if !dr.mayWriteThrough(f) || dr.isBare(f) {
+	dr.mu.Lock()
+	withheld := f.node.withheld()
+	dr.mu.Unlock()
+	if withheld || !dr.mayWriteThrough(f) || dr.isBare(f) {
 		return
 	}
 	dr.begin(f)
@@ -111,7 +115,7 @@ func (dr *drafter) writeThrough(f *openFile, size int) {
 // would then outlast an earlier change. So a rapid run of saves pays nothing.
 func (dr *drafter) mayWriteThrough(f *openFile) bool {
 	dr.mu.Lock()
-	may := f.dirty && f.node.stored.exists() && !f.node.withheld() && time.Since(dr.latestAt) > runGap
+	may := f.dirty && f.node.stored.exists() && time.Since(dr.latestAt) > runGap
 	may = may && !dr.overtakes(f)
 	latest := slices.Clone(dr.latest)
 	dr.mu.Unlock()

@@ -193,7 +193,8 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	if err := fi.changer.fetch(in.Interrupted, h.file); err != nil {
 		return 0, err
 	}
-	if db := fi.databaseFor(h); db != nil && len(parts) > 0 {
+	db := fi.databaseFor(h)
+	if db != nil && len(parts) > 0 {
 		if err := fi.changer.fetch(in.Interrupted, db); err != nil {
 			return 0, err
 		} else if err := fi.saver.beforeLogWrite(h.file, off, parts[0]); err != nil {
@@ -227,6 +228,9 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		err = nil // a short write; the next one meets the error
 		if !in.Mapped {
 			fi.saver.drafter.writeThrough(h.file, done)
+		}
+		if db != nil {
+			fi.saver.drafter.commitThrough(h.file, off+int64(done))
 		}
 	}
 	if err == nil && h.direct && in.Sync { // For other handles the kernel sends an fsync.

@@ -87,15 +87,25 @@ func (k *keeper) keepAll(age time.Duration) {
 // draftAll is for the changes that the end of the mount has left unsaved.
 func (k *keeper) draftAll() {
 	k.mu.Lock()
-	unsaved := slices.DeleteFunc(k.heldFiles(), func(f *openFile) bool { return !f.dirty || f.node.withheld() })
+	unsaved := slices.DeleteFunc(k.heldFiles(), func(f *openFile) bool { return !f.dirty })
 	k.mu.Unlock()
 	for _, f := range unsaved {
-		f.mu.Lock()
-		if err := k.drafter.writeDraft(f); err != nil {
+		if err := k.draftFile(f); err != nil {
 			k.log.Error("the last writes to an open file are lost", "error", withoutName(err))
 		}
-		f.mu.Unlock()
 	}
+}
+
+func (k *keeper) draftFile(f *openFile) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	k.mu.Lock()
+	withheld := f.node.withheld()
+	k.mu.Unlock()
+	if withheld {
+		return k.drafter.draftCommits(f, true)
+	}
+	return k.drafter.writeDraft(f)
 }
 
 func (k *keeper) keepFile(f *openFile, age time.Duration) {

@@ -113,6 +113,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	moved = moved || !sv.among(n, e.Names()) // It may have gone since it was looked for.
 	sv.ids.settle(n, e)
 	n.receipts, n.foreign, f.saved = sv.latest, false, f.editor != nil
+	f.lastSaved = ref
 	blind := f.blind
 	sv.setDirty(f, false)
 	sv.mergeAttrs(n, e)

@@ -210,6 +210,8 @@ func FuzzFold(f *testing.F) {
 	f.Fuzz(func(t *testing.T, db, log []byte) {
 		_, err := sqlite.SuperJournal(bytes.NewReader(log))
 		check(t, err)
+		_, err = sqlite.MayEndCommit(bytes.NewReader(log), int64(len(log)))
+		check(t, err)
 		for _, suffix := range sqlite.Logs {
 			look, err := sqlite.LookAt(suffix, bytes.NewReader(log))
 			check(t, err)

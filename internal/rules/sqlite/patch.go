@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -32,6 +33,17 @@ func Read(suffix string, log File) (Patch, error) {
 
 // Empty reports whether the log has no commit, or nothing to roll back.
 func (p Patch) Empty() bool { return p.page == 0 }
+
+// Pages gives the start and the end, in the database, of each page that the patch has.
+func (p Patch) Pages() iter.Seq2[int64, int64] {
+	return func(yield func(from, to int64) bool) {
+		for _, number := range slices.Sorted(maps.Keys(p.pages)) {
+			if !yield(int64(number-1)*p.page, int64(number)*p.page) {
+				return
+			}
+		}
+	}
+}
 
 // An Editor is a database that can be changed.
 type Editor interface {

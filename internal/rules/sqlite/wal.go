@@ -12,6 +12,22 @@ const (
 	frameHeader = 24
 )
 
+// MayEndCommit reports whether a write to a write-ahead log, up to an offset, has finished a commit's
+// last frame, or that frame's header. SQLite writes the header again if an earlier frame has changed.
+func MayEndCommit(log File, end int64) (bool, error) {
+	var header [frameHeader]byte
+	if whole, err := readFull(log, header[:], 0); !whole || end <= walHeader {
+		return false, err
+	}
+	frame := frameHeader + int64(uint32At(header[:], 8))
+	within := (end-walHeader-1)%frame + 1
+	if within != frame && within != frameHeader {
+		return false, nil
+	}
+	whole, err := readFull(log, header[:], end-within)
+	return whole && uint32At(header[:], 4) != 0, err
+}
+
 // A Tail is the place in a write-ahead log after some commit. The zero Tail is its start.
 type Tail struct {
 	header [walHeader]byte
