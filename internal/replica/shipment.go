@@ -111,11 +111,19 @@ func (p *shipment) addChunk(id content.ChunkID, size int) {
 	p.parcels, p.bytes = append(p.parcels, parcel{content: content.Ref{ID: id}}), p.bytes+size
 }
 
+// maxResent is the size up to which a file goes whole if the peer may lack the version before it.
+// Of a larger one only the change goes, and the peer asks for anything else that it lacks.
+const maxResent = 128 << 10
+
 // bases returns the contents that v may share chunks with, and that the peer should have.
 func (f *flow) bases(v *folder.Version) (bases []content.Ref) {
 	for _, ref := range v.Replaces[:min(len(v.Replaces), 4)] {
+		old := f.r.archive.tree.Named(ref)
+		if old == nil || !old.Content.Stored() {
+			continue
+		}
 		// A base that was skipped may never reach the peer.
-		if old := f.r.archive.tree.Named(ref); old != nil && old.Content.Stored() && (f.report.Content.Has(ref.Dot) || old.Content == v.Content || old.Content.Size > fetch.Small) {
+		if f.report.Content.Has(ref.Dot) || old.Content == v.Content || old.Content.Size > maxResent {
 			bases = append(bases, old.Content)
 		}
 	}
