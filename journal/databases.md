@@ -52,8 +52,7 @@ time and bytes say more than waits would. Each figure is for one commit.
 | 1 MB | WAL, `FULL` | 4.0–4.3 ms | 4.8–6.1 ms | 76–84 kB | 155–458 kB |
 | 1 MB | WAL, `NORMAL` | 0.17–0.18 ms | 0.15–0.16 ms | 2.5 kB | 0.4 kB |
 
-A scattered page costs more to store than an append did. The small database sends most, and in one mode more than before. The likely cause, which was read and not tried,
-is `flow.bases`: a file of up to 1 MiB goes whole unless the peer has reported the version before it.
+A scattered page costs more to store than an append did. The small database sends most, and in one mode more than before. That has since been fixed: see below.
 
 The product's code grew by about 650 lines. The guesses went, but the structural check, the reading of journals and the upgrade came.
 
@@ -64,12 +63,32 @@ The product's code grew by about 650 lines. The guesses went, but the structural
   A second run, of 1,334, had the race detector on.
 - `test/foldersim` cuts the power during upgrades that are made apart. The simulators have no mount, so they do not see a live database.
 
+## What a second tester found
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| A transaction over attached databases commits when its super-journal is deleted. SQLite ignores failures after that, and the mount saved only later. | Two of about a dozen kills lost a confirmed commit, once from only one of the databases. | Each database gets a draft at its fsync, which counts only if the super-journal has gone. None of 16 kills and stops then lost one. Saving both at that deletion was not built: a kill could still come between the two. |
+| With `journal_mode=MEMORY` or `OFF`, a draft, a stop or `sync` gave a half-written database its name. | Three of five kills and stops left it corrupt on every device. | Such writes are not drafted one by one. While `/proc/locks` shows the writer's lock, a draft goes beside the file, and `sync` waits half a second and then fails. None of eight did then. The header's counter alone would not do: with exclusive locking it stands still. |
+| Unsynced commits were only in memory for up to a second. | An eviction lost them, and so did a kill after a checkpoint. The retired test of the latter was right. | Each commit's pages are appended to a draft over the last version, and a checkpoint first waits for a fold. A `NORMAL` commit costs 0.19 ms of processor, against 0.15, in each of three runs. Synced ones cost the same. Knowing a commit by its 24-byte write failed: the kernel seems to split writes. |
+| `restore` of a database that was deleted or overwritten before the upgrade left out its log, which 0.2.1 brought along. | By reading | The last log in history is folded in, unless the next version is its checkpoint. |
+| A file of up to 1 MiB went whole until the peer had reported the version before it. | Synced commits to a WAL database of 928 kB sent 608–759 kB each, against about 290 in 0.2.1. | The bound is 128 KiB, and they send 3 kB. A peer that lacks the base needs a round trip more. |
+
+These held, on real processes:
+
+- 27 acts on a database that was open or whose program had died, in two modes: renames, links, copies, backups, attributes, new rules, and another device's changes and deletions.
+- A writer that changed journal mode, locking, page size, mapping and vacuum mode at random, until its device was killed or stopped.
+- A cache with no history, ignored databases, read-only readers, and writers on two devices at once.
+- Upgrades from formats 1, 2 and 3, with and without history, with 15 databases, five of them open at a kill, and 60 kills at growing delays on each of two devices. No synced commit was lost.
+
 ## What is left
 
-- A commit that SQLite does not sync is saved by the next tick, within about a second. `sync(2)` does not hurry that, since the kernel does not pass it on.
-- With `journal_mode=MEMORY` or `OFF` nothing shows a transaction, and the database is saved as any file is.
+- Beyond 1,000 writes a second, an unsynced commit waits in memory for the next tick.
+- With `journal_mode=MEMORY` or `OFF`, a program that dies in a transaction leaves a torn version, as on a plain disk. So may `sync` or a stop, if unsynced commits come before
+  a long transaction, or the device cannot see locks, as on macOS.
+- A kill may leave a super-journal in the folder.
+- An upgrade from format 1 or 2 may leave a device's older state as a spare conflict copy. From format 2 with history off it also left `fragments` beside the whole database.
 - A database that is copied in ahead of its log is a version by itself until the log follows. If it was torn, that version is.
 - The structural check cannot tell two databases of one shape apart. A log that SQLite wrote here, or that one process copied with its database, is never folded into another.
   Any other that fits is, as on a plain disk, and history has the database without it.
-- Versions in history from before the upgrade are not folded. Restoring the log after the database folds it.
+- Versions in history from before the upgrade are not folded, but for the last write-ahead log of a database that is restored by name. Restoring any other log after its database folds it.
 - An encrypted database cannot be checked, so a pair that is copied in stays two plain files. One that SQLCipher writes on the mount is folded.

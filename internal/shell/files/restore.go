@@ -28,6 +28,9 @@ func (h History) restore(ctx context.Context, path, id string, at time.Time) (Re
 		return h.f.foldingAfter(ctx, func() (Result, error) {
 			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, id, at))
 			res.Undone = folder.SortUndone(report)
+			if err == nil {
+				err = h.f.folding().foldLastLog(ctx, path, at, &res)
+			}
 			return res, err
 		})
 	})

@@ -66,13 +66,17 @@ func wantFolded(t *testing.T, n *node, want map[string]string) {
 }
 
 func oldCircle(t *testing.T) (w *proctest.World, a, b *node, upgrade func()) {
-	if _, err := exec.LookPath("sqlite3"); *format3 == "" || err != nil {
-		t.Skip("only with -format3 and sqlite3")
+	return mountedCircleOf(t, *format3)
+}
+
+func mountedCircleOf(t *testing.T, release string) (w *proctest.World, a, b *node, upgrade func()) {
+	if _, err := exec.LookPath("sqlite3"); release == "" || err != nil {
+		t.Skip("only with that format's program, and sqlite3")
 	}
 	t.Parallel()
 	w = proctest.New(t)
 	current := w.Binary
-	w.Binary = *format3
+	w.Binary = release
 	all := w.Circle("a", "b")
 	for _, n := range all {
 		n.Stop()
@@ -198,7 +202,8 @@ func TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain(t *testing.T) {
 
 func TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored(t *testing.T) {
 	w, a, b, upgrade := oldCircle(t)
-	onMount(t, w, a, `for d in whole named; do make $d; log $d 1; done`)
+	onMount(t, w, a, `for d in whole named alone replaced spent upgraded; do make $d; log $d 1; done
+		rm alone/*; echo junk > replaced/n.db; rm replaced/n.db-*; sqlite3 spent/n.db 'select count(*) from t'`)
 	a.Run("rm", "-r", "whole", "named/n.db", "named/n.db-wal", "named/n.db-shm")
 	stop(a, b)
 
@@ -208,8 +213,13 @@ func TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored(t *testing.T) {
 	for _, path := range []string{"whole", "named/n.db", "named/n.db-wal"} {
 		a.Run("restore", path)
 	}
+	for _, dir := range []string{"alone", "replaced", "spent", "upgraded"} {
+		a.Run("restore", dir+"/n.db")
+	}
 	w.Settle(a, b)
-	wantFolded(t, b, map[string]string{"whole": "1", "named": "1"})
+	wantFolded(t, b, map[string]string{
+		"whole": "1", "named": "1", "alone": "1", "replaced": "1", "spent": "0", "upgraded": "0",
+	})
 }
 
 func TestCacheThatUpgradesFirstGetsTheFoldedDatabase(t *testing.T) {
@@ -261,4 +271,30 @@ func TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase(t *testing.T) {
 	a.Up()
 	w.Settle(a, b)
 	wantFolded(t, b, map[string]string{"d": "1 2"})
+}
+
+func TestDatabasesOfTheFirstFormatsAreFolded(t *testing.T) {
+	for name, release := range map[string]string{"1": *format1, "2": *format2} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, upgrade := mountedCircleOf(t, release)
+			onMount(t, w, a, `for d in logged rivals deleted; do make $d; done; log logged 1; log deleted 1
+				make hot delete; die hot`)
+			onMount(t, w, a, `rm deleted/*`)
+			w.Settle(a, b)
+			b.Stop()
+			onMount(t, w, a, `log rivals 1`)
+			a.Stop()
+			b.Up("--mount", mountOf(w, b))
+			onMount(t, w, b, `log rivals 2`)
+			b.Stop()
+
+			upgrade()
+			a.Up()
+			b.Up()
+			w.Settle(a, b)
+			a.Run("restore", "deleted/n.db")
+			w.Settle(a, b)
+			wantFolded(t, b, map[string]string{"logged": "1", "rivals": "1 2", "deleted": "1", "hot": "0"})
+		})
+	}
 }
