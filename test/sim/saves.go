@@ -246,7 +246,7 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 			} else if d := &plan.Drafts[plan.Subject]; d.Kind == folder.File && d.Role == folder.Edit && p.lacks(d.Content) && !p.fuse.blown && !p.rotten {
 				if why := s.whyUnfetched(&d.Meta, victimsOf([]folder.Draft{*d}, t)); why != "" {
 					p.w.excuse(why)
-				} else {
+				} else if s.what != "link" || !s.text.maySeemSynced() { // A link, like a rename, saves no new bytes.
 					p.w.fail(Kept, "%v saves %s without having all of it", p.device, s.path)
 				}
 			}

@@ -38,6 +38,28 @@ func (c *device) awaitAbsent(files int, purged string) {
 	c.Await("has freed them", func(s api.Status) bool { return s.Stored < 1<<20 })
 }
 
+func TestOfflineCacheLinksAFileThatIsNotHere(t *testing.T) {
+	a, b, c, content := withoutContent(t, "f")
+	c.Stop()
+	a.sh(`rm f`)
+	a.Stop()
+	b.Stop()
+	c.Up("--mount", c.dir, "--cache-size", "1MiB")
+	c.sh(`ln f g; ln f gone; rm gone; test f -ef g`)
+	c.Run("sync", "--wait", "saved")
+	c.kill()
+	c.Up("--mount", c.dir, "--cache-size", "1MiB")
+	c.sh(`test f -ef g`)
+	a.up()
+	b.up()
+	a.world.Settle(a.Node, b.Node, c.Node)
+	sync(a, b, c)
+	for _, d := range []*device{a, b, c} {
+		d.expect("g", "f"+content)
+		d.sh(`test "$(ls)" = g`)
+	}
+}
+
 func TestFilesThatAreNotHereWorkLikeOthers(t *testing.T) {
 	a, b, c, content := withoutContent(t, "read", "appended", "patched", "cut", "moved", "kept open")
 	open := c.open("kept open", os.O_RDONLY)
@@ -175,7 +197,7 @@ func TestFileIsTheSameToStatAndOpenWhenItsEarlierVersionStandsIn(t *testing.T) {
 }
 
 func TestOfflineCacheRenamesAFileThatOutlivedItsDeletion(t *testing.T) {
-	for name, change := range map[string]string{"mv": `mv g h`, "ln": `if ln g h; then exit 1; fi; mv g h`, "chmod": `chmod 600 g; mv g h`} {
+	for name, change := range map[string]string{"mv": `mv g h`, "ln": `ln g h; rm g`, "chmod": `chmod 600 g; mv g h`} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c, content := withoutContent(t, "f", "other")
 			start := func() { c.Up("--mount", c.dir, "--cache-size", "1MiB") }

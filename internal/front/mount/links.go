@@ -2,10 +2,12 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 )
@@ -19,7 +21,7 @@ func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
 	}
 	release, err := nm.fetchToLink(in)
 	defer release()
-	if err != nil {
+	if err != nil && !errors.Is(err, replica.ErrNotHere) { // A synced file can be linked without its bytes.
 		return err
 	}
 	return nm.changeIn(in.Call, name, func(parent *node) error {

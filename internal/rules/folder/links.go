@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
 
@@ -241,13 +242,17 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	} else if links != nil {
 		joined = links.Inode
 	}
-	w := CopyOf(&f.meta)
+	w, source := CopyOf(&f.meta), f.bodies[0].Dot
 	w.Inode = joined
 	if shown, earlier := p.shownFor(src.file); earlier { // Only that can be read here.
-		w = CopyOf(&shown.Meta)
+		w, source = CopyOf(&shown.Meta), causal.Dot{}
 	}
 	w.Exclusive = true
-	return p.from(target.dir, func() error { return p.Put(to, w) })
+	if err := p.from(target.dir, func() error { return p.Put(to, w) }); err != nil {
+		return err
+	}
+	p.Drafts[p.Subject].CopyOf = source // As with a rename, synced bytes need not be here.
+	return nil
 }
 
 // CopyOf returns the write that gives a file m's bytes and attributes.
