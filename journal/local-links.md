@@ -68,12 +68,18 @@ Of 2,500 seeds around it one failed, in a scene that makes no links. All 14 real
 `test/outside` used to find a rename undone in about one run of 100. It found none in 77. That alone proves little, but the cause that was suspected, a link's move outvoting a rename, no longer exists.
 Its judge now requires that no write follows another device's link. The first form of that rule failed 2 runs of 41, because it also judged names that no link had led to.
 Both times the file's last mark was a write that had failed, so it was probably a recovered draft. Those runs kept no record.
+Of 45 later records one had such a name. The judge now traces a recovered draft to its file, and judges every name.
+
+Homes of 0.2.1 with 180 linked names upgraded whole on an offline cache, on a full disk, and through 25 kills. Linked SQLite databases kept every commit in both modes, also through a kill,
+and a local clone's repository forked soundly.
 
 ## What it costs
 
 - A write saves a version for each name, and finding a file's links reads each of them. The limit of 400 names stays.
 - git and mail programs rename by a link and an unlink, which is now a new file and a deletion. History lists the temporary name, but counts no room for it.
-- A device with a cache fetches a file before it links it, since the new name is a save.
+- A device with a cache fetches a file before it links it, since the new name is a save. With no holder in reach, the name rests on the synced version, as a copy in the trash does.
+  A half-sent file has none, so `ln` fails there, where 0.2.1 succeeded.
+- A further name that was made or renamed before the upgrade can stay, as a spare, through an undo or `restore --at`.
 - Joining again parts links, because the device has a new id.
 - A name that an old device deletes or renames after another has split the file stays, as a spare.
 

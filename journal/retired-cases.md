@@ -5,20 +5,20 @@ Each script or test below was replaced by one that is as strict about the user's
 
 | Retired | What it expected, and why that is now wrong | Replaced by | Read |
 |---|---|---|---|
-| `folder/leftovers_test.go` | That `restore DIR` leaves out journals and locks by name. It now leaves out whatever was deleted earlier. | `TestRestoredDirectoryIsAsItLastWas`, `TestRestoreGivesAStateThatExisted` | no |
-| `TestRestore`, `TestRestoringADirectoryKeepsBothSidesOfAConflict`, `TestRestoringADirectoryRedoesNoMoveThatWasUndone` | That one restore also revives files that were deleted before the directory was | The same tests, which want the last state, and `TestRestoreGoesBackOneDeletionAtATimeAndRevivesNoLock` | no |
-| `TestUndoGoesOnWhenAFrozenDeviceWakes`, `TestUndoGoesOnWhenAnAbsentDeviceBringsMore`, `TestUndoGoesOnWhenTheHolderOfAFileReturns` | That an undo later deletes by itself, and ends in silence | The same tests, which want the status to tell, then approve, and end with the same files | no |
-| `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | no |
+| `folder/leftovers_test.go` | That `restore DIR` leaves out journals and locks by name. It now leaves out whatever was deleted earlier. | `TestRestoredDirectoryIsAsItLastWas`, `TestRestoreGivesAStateThatExisted` | yes |
+| `TestRestore`, `TestRestoringADirectoryKeepsBothSidesOfAConflict`, `TestRestoringADirectoryRedoesNoMoveThatWasUndone` | That one restore also revives files that were deleted before the directory was | The same tests, which want the last state, and `TestRestoreGoesBackOneDeletionAtATimeAndRevivesNoLock` | yes |
+| `TestUndoGoesOnWhenAFrozenDeviceWakes`, `TestUndoGoesOnWhenAnAbsentDeviceBringsMore`, `TestUndoGoesOnWhenTheHolderOfAFileReturns` | That an undo later deletes by itself, and ends in silence | The same tests, which want the status to tell, then approve, and end with the same files | yes |
+| `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | yes |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | no |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | no |
 | `cut-segment-goes-unnoticed` | Its set-up needs `sync` to pass after three saves are lost. That now fails once, and says so. | `TestLostEndOfTheStoreIsToldUnlessMembersGiveItBack` | no |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | yes |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | yes |
-| `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | no |
-| `old-name-back-after-many-renames`, `two-names-deleted-apart`, `simulated-schedules-fail`; in `rules/folder`, the tests of names that merge apart, of ranks by name and of relinking | An edit on any device showed under every name, and a file kept a name that two devices had deleted between them. Each name is now a file. | `TestLinksAreLocal`, `TestOldLinksBecomeSeparateFiles`, and the random histories, now with no allowances | no |
-| `half-sent-link-blocks-rm-r`, the `ln` of `saved-rename-vanishes-after-power-cut`, `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a save, which needs its content. | That test, `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, `TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError` and `TestFileThatCannotBeSplitYetTakesNoChange` | no |
-| `restored-link-is-a-copy`, `TestHardLinksAreOneFileOnEveryDevice`, `TestLinksMadeAndEditedApart`, the mount's tests of `put` and `restore` on links, the judge's rule that names show the same bytes | Links held on other devices, and `put` and `restore` kept them. | `TestHardLinksAreOneFileOnlyWhereTheyWereMade`, `TestWritesGoToTheNameThatWasOpened`, `TestRestoreGivesBackEachNameOfALinkedFile`, the judge's rule that no write follows another device's link | no |
-| `TestLinksStayOnOneSide` | A link between an ignored name and a synced one failed. | `TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy` | no |
+| `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | yes |
+| `old-name-back-after-many-renames`, `two-names-deleted-apart`, `simulated-schedules-fail`; in `rules/folder`, the tests of names that merge apart, of ranks by name and of relinking | An edit on any device showed under every name, and a file kept a name that two devices had deleted between them. Each name is now a file. | `TestLinksAreLocal`, `TestOldLinksBecomeSeparateFiles`, and the random histories, now with no allowances | yes |
+| `half-sent-link-blocks-rm-r`, the `ln` of `saved-rename-vanishes-after-power-cut`, `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a file of its own, whose content must be here or synced. | That test, `TestOfflineCacheLinksAFileThatIsNotHere`, `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, `TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError` and `TestFileThatCannotBeSplitYetTakesNoChange` | yes |
+| `restored-link-is-a-copy`, `TestHardLinksAreOneFileOnEveryDevice`, `TestLinksMadeAndEditedApart`, the mount's tests of `put` and `restore` on links, the judge's rule that names show the same bytes | Links held on other devices, and `put` and `restore` kept them. | `TestHardLinksAreOneFileOnlyWhereTheyWereMade`, `TestWritesGoToTheNameThatWasOpened`, `TestRestoreGivesBackEachNameOfALinkedFile`, the judge's rule that no write follows another device's link | yes |
+| `TestLinksStayOnOneSide` | A link between an ignored name and a synced one failed. | `TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy` | yes |
 | `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | no |
 | `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | no |
 | `TestLinkThatLeavesACopyStaysSynced` | That a synced file's link stays synced when it is moved over a file of a running copy, and then to a covered name. The link is now that young file's next version, which the rules may take. | `TestLinkThatLeavesACopyIsJudgedByItsNewName`, which wants the bytes kept on their device | no |
@@ -40,3 +40,4 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestStaleSavesFromOutsideTheDevicesContainer` | That merely opening a file excuses a save of other bytes | The same test, whose editor reads the text and adds to it | no |
 | The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | no |
 | `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | yes |
+| The judge's rule that what was replaced is not back, for saves through the mount | That such a save also replaces a version which has become a conflict copy | The same rule. The old version may stay only as a copy, and only if another device had changed the file. | no |

@@ -62,9 +62,23 @@ overwrite yesterday's, wherever it had been filed. So a copy that was never got 
 `x (2)` cannot be turned back. Private-use characters, as Cygwin has, cover forbidden characters but not case. A table beside the copy is lost when a part is copied on.
 An alias with a checksum of its name needs neither.
 
+## What a second reader found
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| Trashing an ignored file sent it, since that is a move from under its rule. | `gio trash a.env`, with the rule in a subdirectory | A move into the trash changes no side. |
+| An undo made its suspect's deletion happen, and listed nothing. The deletion was waiting behind a half-sent file, which the undo deleted. Ransomware works in that order. | 3 of about 3,300 schedules, by the check that an undo does what it lists. It looked like a fault of that check. | The undo goes on for as long as the suspect's waiting changes take effect. |
+| One save by a process, at any time, made all its deletions pass for tidying. `restore DIR` then said that history had nothing, where 0.2.1 restored. | `rmtree`, `mkdir` and a log file, in one script | A deletion is tidying only if it is of the process's own file, or follows its save within a minute. The error names the way round. |
+| An undo listed a file under its old name, and a directory as removed, though another device's move kept both. | 1 of 2,500 schedules | The list goes by the move. |
+| For a time before the upgrade, `--at` left out a hard link's further names, and an undo listed one as removed while it brought it back. | Homes of 0.2.1 | Both go through all of an old version's names. |
+
+These held on real processes: trashing open, ignored and withheld files, a repository, an open database and linked files, also on an offline cache; `--at` back and forth over swapped names and kinds,
+on a device that had been off, and on a cache with and without its holders; and three undos, each of the one before. Skewed clocks were not tried outside the simulator.
+
 ## What is left
 
-- A program that deletes files and later saves in the same directory is taken to have tidied up. `restore DIR` then needs `--at`.
+- A program that deletes files within a minute after it has saved in the same directory is taken to have tidied up. `restore DIR` then needs `--at`.
+- Taking a file out of the trash again makes a spare conflict copy if another device has edited it meanwhile.
 - `--at` cannot name a deleted file of which history has dropped everything for want of room.
 - A disk that respells names, as HFS+ does, still gives `put` another name.
 - `put` saves a new file of a renamed directory under the old name.
