@@ -79,18 +79,23 @@ All of it was on real processes. The simulation has one unit and nothing outside
 | `restore DIR` put Mercurial's journal backups and borg's old index into a living repository. | With no other deletion to take back, it took the program's. | It leaves what the program deleted at work, or has worked without. |
 | A reader opened a LevelDB store of 154 files. The writer's later keys passed `sync`, yet showed nowhere else. With the writer lost and history off, no store had them with the earlier keys. | A large unit was never copied under its program. | It is tried at once, and again after pauses of 1 to 64 s. |
 | `git clean` deleted the other side. | To git the copy was untracked files. | The mount has an unlisted link `.git` in the copy, which leads to the copy. A `.gitignore` would not stop `clean -x`. |
+| `put` and `get` by turns made a conflict at every turn, of plain files too. | `get` reported a file that had gone from a unit with a token of an older length. The device refused all its notes. | The token has the present form. |
+| An edit was left only in history if, while its device was away, the directory became a unit and had a conflict. | It has no stamp, so the device's state seemed to be one that a copy had gone on from. | What the copier has left in the old directory becomes a conflict copy. |
+| A copy with no marker changed its name at each arranging. | It took its own name for another directory's. | It knows its own. |
 
 These held: thirteen steps of git by turns on three devices, one a cache, with worktrees, submodules, clones and `gc`; deleting, renaming or making anew a repository
 against a commit; a disk restored before and after a conflict; a device that sleeps through a conflict and its settling; undo, `restore` and `restore --at` of git, Mercurial, LevelDB and borg;
-an open database and ignored files in a unit that forks; three homes of 0.2.1 upgraded apart; and the manual's recipe.
+an open database and ignored files in a unit that forks; homes of each older format upgraded apart; a writer lost during a large commit, backup or `put`;
+`git status` and `hg status` in a loop while another device commits; and the manual's recipe.
 
 ## What is left
 
 - `hg purge` deletes the conflict copy of `.hg`, since Mercurial knows a nested repository only by a listed directory. `git add .` records the copy of `.git` as an embedded repository, with a warning.
 - Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
+- With `core.untrackedCache`, `git status` changes the index's size, and so counts as work. `borg list` during another device's backup made a conflict too. Both sides are kept.
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
 - A change to the index alone that leaves it its size passes for a look. It can lose to a look made apart, and is then only in history. A `git mv` between names of one length was tried, and was kept.
-- Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file. If the unit has forked meanwhile, they end in history.
-- A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
+- Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file, even in a repository inside it. If the unit has forked meanwhile, they get a conflict copy of their own, unless the device ends the old directory before it hears that another has: they are then only in history.
+- A device that is merely behind when it is upgraded gets a spare conflict copy, or brings back a repository that was deleted. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.

@@ -354,3 +354,46 @@ func TestALargeUnitIsSavedAndCopiedInSteps(t *testing.T) {
 		}))
 	})
 }
+
+func TestAnEditMadeBeforeADirectoryWasAUnitOutlivesItsConflict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := &schedule{world: newWorldOf(t, 1, 3, func(int, *replica.Config) {}), ctx: t.Context()}
+		defer s.end()
+		a, b, c := s.devices[0], s.devices[1], s.devices[2]
+		s.settle()
+		s.put(a, "m/f", "old", true)
+		s.settle()
+		s.isolate(b)
+		s.put(b, "m/f", "edited", true)
+		withoutB := func() {
+			s.connectAll()
+			s.isolate(b)
+			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); {
+				s.step()
+			}
+		}
+		s.put(a, "m/"+unit.MarkerName, "", true)
+		withoutB()
+		s.isolate(a)
+		s.put(a, "m/a", "a", true)
+		s.put(c, "m/c", "c", true)
+		withoutB()
+		sides := (&unitSchedule{schedule: s}).states(a)
+		for side := range sides {
+			s.put(a, side+"/later", "later", true)
+		}
+		s.settle()
+		(&unitSchedule{schedule: s}).judge(s.devices...)
+		for _, d := range s.devices {
+			s.check(d.shared.View(func(tree *folder.Tree) {
+				tops, _ := tree.List("")
+				if len(sides) != 2 || len(tops) != 3 || !slices.ContainsFunc(tops, func(top folder.Entry) bool {
+					e, _ := tree.Lookup(top.Name + "/f")
+					return e.Size() == int64(len("edited")) && !strings.HasSuffix(top.Name, " 2)")
+				}) {
+					t.Errorf("%s has %d directories, and not two sides and the edit", d.name, len(tops))
+				}
+			}))
+		}
+	})
+}

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"context"
+	"encoding/hex"
 	"path"
 	"strings"
 
@@ -113,7 +114,7 @@ func (m *unitMerge) stateOrZero(e *files.Entry) state {
 }
 
 // GoneToken is for Got, and says that an entry is no longer in the checkout.
-var GoneToken = strings.Repeat("0", 2*stateSize)
+var GoneToken = hex.EncodeToString(append(make([]byte, tokenStart), plainOutline(0, nil)...))
 
 // Untouched reports whether a file or link of a checkout has been got or put, and was then last
 // modified at the given time.

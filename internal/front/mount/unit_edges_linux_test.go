@@ -110,3 +110,45 @@ func TestRestoreRevivesNothingThatAUnitsProgramHasDeleted(t *testing.T) {
 	a.Run("restore", "r")
 	a.expectSides("r/.git", describeRepository, want)
 }
+
+func TestAChangeUnderALockAndOneThatWaitedAreBothKept(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(newRepository, "r")
+	sync(a, b)
+	shell := a.start(`cd r; exec sh`)
+	shell.do(`git rev-parse old > .git/refs/heads/main.lock`)
+	b.sh(commitFile + `cd r; c b b`)
+	sync(b, a)
+	shell.do(`mv .git/refs/heads/main.lock .git/refs/heads/main`)
+	sync(a, b)
+	sync(a, b)
+	for _, d := range []*device{a, b} {
+		d.expectSides("r/.git", `git --git-dir="$1" log -1 --format=%s`, "0\n", "b\n")
+	}
+}
+
+func TestPutCopiesFilesThatAreLinkedBetweenUnits(t *testing.T) {
+	a, b := pair(t, "git")
+	local := a.world.Path("local")
+	a.sh(newRepository+`; cd ..; git clone -q r s; ln r/.git/HEAD a; ln r/.git/config z`, local+"/r")
+	a.Run("put", local, "p")
+	sync(a, b)
+	for _, name := range []string{"/r/.git", "/s/.git"} {
+		b.expectSides("p"+name, describeRepository, a.sh(describeRepository, local+name))
+	}
+	b.sh(`cd p; cmp a r/.git/HEAD; cmp z r/.git/config`)
+}
+
+func TestPutAndGetByTurnsMakeNoConflictInAUnit(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir -p p/u; cd p; touch f u/.lockboxunit u/log`)
+	for i, d := range []*device{a, b, a, b} {
+		sync(a, b)
+		local := d.world.Path(d.Name + "-local")
+		d.Run("get", "p", local)
+		d.sh(`cd "$1"; rm u/log*; echo $2 | tee -a f > u/log$2`, local, string(rune('1'+i)))
+		d.Run("put", local, "p")
+	}
+	sync(b, a)
+	a.expectSides("p", describeFiles, "./f:1\n./f:2\n./f:3\n./f:4\n./u/log4:4\n")
+}

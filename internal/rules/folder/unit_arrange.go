@@ -273,8 +273,9 @@ func (t *Tree) aliasFor(u *unitDir, at Link, given []string) string {
 	g := t.group(t.dir(at.Parent))
 	for attempt := 1; ; attempt++ {
 		name := t.copyName(u.stand(), at.Name, attempt, false)
-		other := g.sub(name).unit()
-		free := !t.reserves(g, name) || other != nil && other.alias == name && len(other.holds) == 0
+		free := !t.reserves(g, name) || slices.ContainsFunc(g.sub(name), func(d *dir) bool {
+			return d.unit != nil && d.unit.alias == name && len(d.unit.holds) == 0 // It may have lost its markers.
+		})
 		if free && !slices.Contains(given, name) {
 			return name
 		}

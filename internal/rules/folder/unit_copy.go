@@ -79,7 +79,9 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		}
 	case u.hidden:
 		if versions := p.versionsIn(u.top.self[:]); u.hidden {
-			p.end(u, unit.End, versions, u.heir)
+			if err = p.copyMissed(u, versions); err == nil {
+				p.end(u, unit.End, versions, u.heir)
+			}
 		}
 	case !u.top.visible():
 		later, err = p.clearParked(u, c)
@@ -154,6 +156,33 @@ func (p *Plan) copyShown(u *unitDir) error {
 		stand = standOf(fmt.Sprint(stamp.Line.End()), byline{u.by.author, stand.Time})
 	}
 	return p.copyState(s, stamp, stand)
+}
+
+// copyMissed drafts a conflict copy of the files that were saved in a unit before their author knew it
+// for one, and that the device which has copied and ended it never had. That copy stands for no state.
+func (p *Plan) copyMissed(u *unitDir, left []*Version) error {
+	unstamped := func(v *Version) bool {
+		s, _ := v.stamp()
+		return v.Kind.hasBody() && s.Unit != u.top.id
+	}
+	if !u.ended || u.older || !slices.ContainsFunc(left, unstamped) {
+		return nil
+	}
+	s := p.t.stateOf(u, u.top.self[:], left)
+	missed := func(m member) bool {
+		if p.pause(); m.from == nil || !unstamped(m.from) || m.look || u.was.Use(m.path).Scratch {
+			return false
+		} else if u.heir == nil {
+			return true
+		}
+		e, _ := View{t: p.t, dir: u.heir.top.id}.Lookup(m.path) // What is missing has no bytes.
+		return e.body() != m.meta.body()
+	}
+	if !slices.ContainsFunc(s.members, missed) {
+		return nil
+	}
+	line := lineOf(s)
+	return p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: s.latest().author}))
 }
 
 // end drafts the notes that delete some versions of a unit, for the sake of another unless that is nil.
