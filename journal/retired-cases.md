@@ -36,6 +36,19 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestDeviceThatJoinsAgainMovesNoPackedBranch` | That the commit comes back as a conflict branch | `TestDeviceThatJoinsAgainMovesNoBranch` | no |
 | `files/import_order_test.go` | That an import saves refs after objects. A unit now shows only whole. | `TestGitFindsAWholeRepositoryAfterItsImporterIsLost`, which now waits for the working tree alone; `TestUnits` | no |
 | Two steps in the tests of a commit's message | That another device's `COMMIT_EDITMSG` arrives | The same tests, with history purged and a hook that touches the message | no |
+| `packed-branch-drops-a-commit`, `TestGitGoesOnAfterCommitsMadeApart`, `TestPackingHidesNoCommitMadeApart`, `TestRefsPackedAndDeletedApartAreMerged`, `TestStashesAndTagsMadeApartAllStay`, `TestThirdDevicesStashesAndTagsAreMergedToo`, `mount/put_refs_linux_test.go` | That one repository has both sides' commits, tags and stashes. Each side is now a whole repository. | `TestEachSideOfWorkApartInARepositoryStaysWhole`, which compares every file; `TestUnits` for more devices | yes |
+| The three `TestIndexGoesWith…` and the two `TestOldCopyOfTheIndex…` | That the index is mended to fit the winning `HEAD`, among its conflict copies | The same, which also compares what is staged | yes |
+| `TestRefreshOfAnOutdatedIndexIsRefused`, `TestAnotherDevicesLockNeverBecomesTheIndex`, `TestLockOfARefReplacesNoCommitThatCameAfterItWasWritten` | That another device's change or lock arrives under a lock. Changes now wait, and locks never leave. | `TestChangesToAUnitWaitForItsProgram`, `TestLockOfARefStaysOnItsMachine`, `TestAChangeUnderALockAndOneThatWaitedAreBothKept` | yes |
+| `TestNextCommitKeepsWhatWasCommittedApart`, its cases `add` and `abort` | That what the later side has staged is dropped. That side now has the name. | `TestEachSideOfWorkApartInARepositoryStaysWhole` | yes |
+| `TestDeviceThatJoinsAgainMovesNoPackedBranch` | That the commit comes back as a conflict branch | `TestDeviceThatJoinsAgainMovesNoBranch` | yes |
+| `files/import_order_test.go` | That an import saves refs after objects. A unit now shows only whole. | `TestGitFindsAWholeRepositoryAfterItsImporterIsLost`, which now waits for the working tree alone; `TestUnits`; `TestPutCopiesFilesThatAreLinkedBetweenUnits` | yes |
+| Two steps in the tests of a commit's message | That another device's `COMMIT_EDITMSG` arrives | The same tests, with history purged and a hook that touches the message | yes |
+| `TestLogIsSavedBeforeItsCheckpoint`, `TestKillAfterAnUnsyncedCheckpointLeavesASoundDatabase`, `TestLogOfADatabaseThatIsLockedExclusivelyIsTied`, `TestLogStaysBesideItsCheckpointFromALaterRun`, `TestDraftOfANewLogChangesNoDatabaseAfterAJoin` | A log in the folder or in a draft, across a restart. It is in neither now. The second also wanted a commit that was never synced to outlast a kill just after a checkpoint. | `TestEachSyncedCommitIsAVersionAndSurvivesAKill`, `TestUnsyncedCommitsAreSavedWhileTheirProgramRuns`, `TestUpgradeKeepsCommitsThatAreOnlyInADraft`, `TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain` | no |
+| `TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened`, `TestRefusedCheckpointLeavesNoPageInTheCache`, `TestProgramDeletesAnotherDevicesLogThatItHasOpen`, `TestDatabaseThatIsRemovedBesideItsLogStaysAway` | Another device's log on the mount | `TestReadingADatabaseMakesNoVersion`, `TestLogWithoutItsDatabaseIsKept` | no |
+| `TestLogKeepsItsDatabaseWhenItsRivalIsRescued`, `TestLogThatWasCopiedInFirstKeepsItsDatabaseAgainstARival`, `TestUntiedLogIsNotReplayedIntoANewerDatabase`, `TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase`, `TestPutRepeatsARescueThatFailed` | Ties and rescued pairs | `TestRivalsOfASyncedLogEachKeepADatabase`, `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, `TestUpgradeFoldsTheSidesOfAConflict`, `TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase` | no |
+| `TestRestoreNamesALogThatItReplaces`, the case "the log too" of `TestRestoredDatabaseHasItsOwnLog`, `TestImportedDatabaseWaitsForTheContentOfItsLog`, `TestADatabaseAndItsLogAreReadAtOneMoment` | That a restore or a `put` saves a log | `TestLogThatIsLeftMeetsNoOtherDatabase`, `TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored`, `TestDatabaseThatIsBeingWrittenIsReadWholeOrNotAtAll` | no |
+| Expected copies in the mount's other tests of databases | A `rescued` pair, or a spare copy of a state that a later commit on the same device had replaced | The same tests, which want one whole database for each side | no |
+| `TestOpenSQLiteDatabaseSyncs`, in part | That `status` shows a commit as unsynced until `sync`. It is now saved within a second. | The same test, which runs `sync` only if `status` asks for it, and then kills the device | no |
 | `TestStaleBuffer`'s "reload first", and "the other moves it aside" in `TestAnotherProgramsReadExcusesNoSave` | That a `cat` excuses its shell's save. That inference lost edits. | The same rows with the shell's own `read`, and "another process reloads", which wants both versions | no |
 | `TestStaleSavesFromOutsideTheDevicesContainer` | That merely opening a file excuses a save of other bytes | The same test, whose editor reads the text and adds to it | no |
 | The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | no |
