@@ -5,6 +5,7 @@ package reseal
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/sha256"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
@@ -53,17 +55,40 @@ func (k Keys) Index(fsys disk.FS, dir string, reserve *store.Reserve, done *atom
 	return k.segments(fsys, dir, reserve, done)
 }
 
+// unreadSuffix ends the name of an empty file beside a segment of which the last try could not read all.
+const unreadSuffix = ".unread"
+
+// segments gives up the blocks that it cannot read only if an earlier call could not either. An error
+// may pass, and the segment may have the only copy of a save.
 func (k Keys) segments(fsys disk.FS, dir string, reserve *store.Reserve, done *atomic.Uint64) error {
-	return store.EachSegment(fsys, dir, func(name string, data []byte) error {
+	names, err := fsys.List(dir)
+	if err != nil {
+		return err
+	}
+	var putOff error
+	err = store.SalvageSegments(fsys, dir, func(name string, data []byte, unread int) error {
+		note := name + unreadSuffix
+		failedBefore := slices.Contains(names, path.Base(note))
 		resealed, err := k.segment(data, store.IsOldIndex(dir))
-		if errors.Is(err, envelope.ErrNotRecipient) {
+		switch {
+		case errors.Is(err, envelope.ErrNotRecipient):
 			return nil // These are not its keys, and the right ones may yet be put back.
-		} else if err != nil || bytes.Equal(resealed, data) {
-			return err
+		case err != nil || bytes.Equal(resealed, data):
+		case unread > 0 && !failedBefore:
+			putOff = fmt.Errorf("part of %s cannot be read, and the next try goes on without it: check the disk: %w",
+				name, syscall.EIO)
+			return reserve.ForEviction(func() error { return store.Touch(fsys, note) })
+		default:
+			done.Add(1)
+			successor := store.SuccessorName(dir)
+			err = reserve.ForEviction(func() error { return disk.WriteFileVia(fsys, successor, name, resealed) })
 		}
-		done.Add(1)
-		return reserve.ForEviction(func() error { return disk.WriteFileVia(fsys, store.SuccessorName(dir), name, resealed) })
+		if err == nil && failedBefore {
+			err = disk.Remove(fsys, note)
+		}
+		return err
 	})
+	return cmp.Or(err, putOff)
 }
 
 // Store leaves nothing in a home's store that an earlier key opens, if the store has a key of

@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/rand"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"lockbox/internal/base/disk"
@@ -94,5 +96,50 @@ func TestOnlyTheNewKeyOpensARekeyedStore(t *testing.T) {
 		t.Errorf("the old key opens %d envelopes, and the new one %d", byOld, byNew)
 	} else if k.TableKey(tenure) == before {
 		t.Error("the table keeps its key")
+	}
+}
+
+// badStart is a disk that cannot give the first block of a segment.
+type badStart struct{ disk.FS }
+
+type badFile struct{ disk.File }
+
+func (d badStart) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	if err == nil && strings.HasSuffix(name, ".seg") {
+		f = badFile{f}
+	}
+	return f, err
+}
+
+func (f badFile) ReadAt(b []byte, off int64) (int, error) {
+	if off < disk.BlockSize {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, off)
+}
+
+func TestABlockIsGivenUpOnlyAtTheSecondTry(t *testing.T) {
+	for _, passes := range []bool{true, false} {
+		k := newKeys()
+		home := newHome(t, k)
+		must.Get(0, store.EachSegment(home, dir, func(name string, data []byte) error {
+			return disk.WriteFile(home, name, append(data, make([]byte, 2*disk.BlockSize)...))
+		}))
+		var done atomic.Uint64
+		reserve := must.Get(store.OpenReserve(home))
+		var second disk.FS = badStart{home}
+		if err := k.Index(second, dir, reserve, &done); err == nil {
+			t.Error("the first try tells of no error")
+		}
+		if passes {
+			second = home
+		}
+		if err := k.Index(second, dir, reserve, &done); err != nil || done.Load() != 1 {
+			t.Errorf("after %d rewrites: %v", done.Load(), err)
+		}
+		if c := opened(home, k.KEM[0]); passes && len(c.Items) != 1 {
+			t.Error("an error that passed has cost the save")
+		}
 	}
 }

@@ -222,6 +222,11 @@ func (x *Index) Remove(nums ...uint32) error {
 // EachSegment reads the segments in an index directory, oldest first, and
 // changes nothing.
 func EachSegment(fsys disk.FS, dir string, visit func(name string, data []byte) error) error {
+	return SalvageSegments(fsys, dir, func(name string, data []byte, _ int) error { return visit(name, data) })
+}
+
+// SalvageSegments is EachSegment, and also counts the bytes of each that could not be read.
+func SalvageSegments(fsys disk.FS, dir string, visit func(name string, data []byte, unread int) error) error {
 	names, err := fsys.List(dir)
 	if err != nil {
 		return err
@@ -233,7 +238,7 @@ func EachSegment(fsys disk.FS, dir string, visit func(name string, data []byte) 
 		name = path.Join(dir, name)
 		data, unread, err := disk.SalvageCounting(fsys, name)
 		if err = cmp.Or(err, outage(fsys, fsys, name, len(data), unread)); err == nil {
-			err = visit(name, data)
+			err = visit(name, data, unread)
 		}
 		if err != nil {
 			return err
