@@ -89,10 +89,12 @@ func (f *flow) endTransit() {
 type reading struct {
 	given uint64
 	taken [lane.Count]uint64
+	// stamped counts the urgent frames that had been built by then, and gone those that had left this device.
+	stamped, gone uint32
 }
 
 func readMeter(link meteredLink) reading {
-	return reading{link.Given(), [lane.Count]uint64{link.Taken(lane.Urgent), link.Taken(lane.Bulk)}}
+	return reading{given: link.Given(), taken: [lane.Count]uint64{link.Taken(lane.Urgent), link.Taken(lane.Bulk)}}
 }
 
 // movedSince reports whether part of a frame has passed that a wait for ahead may be behind.
@@ -103,5 +105,14 @@ func (f *flow) movedSince(last *reading, now reading, ahead causal.Set) bool {
 	if last.taken = now.taken; left {
 		last.given = now.given
 	}
-	return came && f.r.wants.fetcher.Accepts() || left && slices.ContainsFunc(f.travelling(), func(x travelling) bool { return x.concerns(ahead) })
+	left = left && slices.ContainsFunc(f.travelling(), func(x travelling) bool {
+		return x.concerns(ahead) && (x.lane == lane.Bulk || x.seq > last.gone)
+	})
+	// A paused peer confirms nothing, while its kernel goes on taking later frames. The newest frame
+	// may have yet to reach the link, so this goes by the count of the reading before.
+	if link, ok := f.session.link.(interface{ Drained() bool }); ok && link.Drained() {
+		last.gone = last.stamped
+	}
+	last.stamped = f.session.sent[lane.Urgent]
+	return left || came && f.r.wants.fetcher.Accepts()
 }

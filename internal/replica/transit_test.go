@@ -12,9 +12,11 @@ import (
 type meters struct {
 	*pipe
 	given, taken uint64
+	drained      bool
 }
 
 func (m *meters) Given() uint64          { return m.given }
+func (m *meters) Drained() bool          { return m.drained }
 func (m *meters) Taken(lane.Lane) uint64 { return m.taken }
 
 func (w *world) connectMetered(a, b *node) *meters {
@@ -55,6 +57,9 @@ func TestAGaugeMovesWhileALongFrameLeaves(t *testing.T) {
 		t.Error("it took a heartbeat for progress")
 	} else if moves(earlier, 5000) {
 		t.Error("it took a later save for progress")
+	}
+	if m.drained = true; moves(g, 5000) {
+		t.Error("it took the bytes that follow a frame for its progress")
 	}
 }
 

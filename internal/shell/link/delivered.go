@@ -27,6 +27,14 @@ func (c *Conn) Given() uint64 {
 	return c.leaving.acked(c.carrier.(*stream)) + c.Delivered()
 }
 
+// Drained reports whether Given has seen the last long frame leave a TCP socket.
+func (c *Conn) Drained() bool {
+	_, tcp := c.carrier.(*stream)
+	c.leaving.mu.Lock()
+	defer c.leaving.mu.Unlock()
+	return tcp && !c.leaving.pending
+}
+
 // leaving follows long frames until the peer's kernel has them. That goes on taking short ones
 // for a process that is paused, which is no progress.
 type leaving struct {
