@@ -52,6 +52,7 @@ type flow struct {
 	promises  causal.Set
 	requested requested
 	passage   passage
+	afar      afar
 	// declined has the large versions that the peer has no room to be sent unasked, and
 	// declineDue those that it is to be told this device has none for.
 	declined, declineDue causal.Set
@@ -96,6 +97,7 @@ func newFlow(s *Session) *flow {
 		f.source.Arriving = func() uint64 { return link.Taken(lane.Urgent) + link.Taken(lane.Bulk) }
 	}
 	f.beginTransit()
+	r.peers.forgetAfar(s.peer)
 	r.wants.fetcher.AddSource(f.source)
 	r.wants.flows++
 	r.wants.recount()

@@ -92,7 +92,7 @@ func (r *Replica) unpassed(doubted func(circle.DeviceID) bool) causal.Set {
 			near = near.Union(has)
 		}
 	}
-	return lacked.Intersect(elsewhere).Minus(near)
+	return lacked.Intersect(elsewhere.Union(r.heldAfar(held))).Minus(near)
 }
 
 // Unpassed counts the versions that a member in reach must take before this device can leave,

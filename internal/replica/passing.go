@@ -86,6 +86,7 @@ func (w *wants) reviewStranded() {
 	for f := range r.peers.flows() {
 		if f.session.caches() {
 			f.tellStranded(stranded, lacking)
+			f.askAfar()
 		}
 		f.choosePassing()
 	}

@@ -240,6 +240,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 	}
 	for bare := t.bare.Has(d); ; {
 		settled, holders := level == Saved || !r.archive.firm.Pending().Has(d), informed(r.book.Holders(d))
+		holders = r.withHoldersAfar(holders, d)
 		if len(holders) == 0 && bare && r.archive.isTweak(d) {
 			holders = informed(r.book.Knowers(d)) // The bytes that it names are lost, and it stands without them.
 		}

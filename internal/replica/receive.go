@@ -286,6 +286,8 @@ func (f *flow) take(l lane.Lane, d *protocol.Data, versions []*arrival, refused 
 	}
 	f.declined.AddAll(d.Declined)
 	f.takeStranded(d.Stranded)
+	f.takeQuery(d.Query)
+	f.takeStatement(d.Statement)
 	if err := f.requested.add(d); err != nil {
 		return err
 	} else if len(d.Demands) > 0 {

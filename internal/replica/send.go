@@ -190,6 +190,7 @@ func (f *flow) appendAsks(frame []byte) []byte {
 		frame, f.declineDue = protocol.AppendDeclined(frame, f.declineDue), nil
 	}
 	frame = f.passage.append(frame)
+	frame = f.appendAfar(frame)
 	now, waited := r.cfg.Now(), f.source.Waiting()
 	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, lane.Urgent, now), true)
 	requests, pressing := fetcher.Demands(f.source, lane.Bulk, now), protocol.ForReader

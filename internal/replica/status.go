@@ -94,6 +94,7 @@ func (r *Replica) Status() Status {
 	defer r.mu.Unlock()
 	a := &r.archive
 	thin, incoming := a.unsynced(a.owed()), r.wants.coming()
+	thin = thin.Minus(r.heldAfar(thin))
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
 	thin = thin.Minus(gone) // They are not on this device either, and count as absent.
 	for f := range r.peers.flows() {

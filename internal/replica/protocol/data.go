@@ -56,6 +56,9 @@ type Data struct {
 	Declined causal.Set
 	// Stranded, if not nil, has all the content that the sender wants and nobody in its reach offers.
 	Stranded *causal.Set
+	// Query and Statement, if not nil, are the sender's own, to be passed on, or ones that it passes on.
+	Query     *copies.Query
+	Statement *copies.Statement
 
 	// A Ping is answered by an equal Pong, once all that the sender had by then is
 	// durable and in its report.
@@ -174,6 +177,8 @@ const (
 	typeStranded
 	typeClaim
 	typeCarried
+	typeQuery
+	typeStatement
 )
 
 // The messages that steer the uplink. No result depends on them.
@@ -293,6 +298,12 @@ func AppendCarried(b []byte, list []catchup.Question) []byte {
 	return message(b, typeCarried, func(b []byte) []byte { return catchup.AppendQuestions(b, list) })
 }
 
+// AppendQuery appends a Query.
+func AppendQuery(b []byte, q copies.Query) []byte { return message(b, typeQuery, q.Append) }
+
+// AppendStatement appends a Statement.
+func AppendStatement(b []byte, s copies.Statement) []byte { return message(b, typeStatement, s.Append) }
+
 // AppendPull appends a Pull.
 func AppendPull(b []byte, p *Pull) []byte {
 	return message(b, typePull, func(b []byte) []byte {
@@ -388,6 +399,10 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
 	case typeClaim:
 		d.Claim = new(catchup.ReadClaim(r))
+	case typeQuery:
+		d.Query = new(copies.ReadQuery(r))
+	case typeStatement:
+		d.Statement = new(copies.ReadStatement(r))
 	case typeCarried:
 		d.Carried = catchup.ReadQuestions(r)
 	case typePull:

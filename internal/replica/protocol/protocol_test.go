@@ -48,6 +48,12 @@ func encode(d *Data) []byte {
 	if d.Carried != nil {
 		b = AppendCarried(b, d.Carried)
 	}
+	if d.Query != nil {
+		b = AppendQuery(b, *d.Query)
+	}
+	if d.Statement != nil {
+		b = AppendStatement(b, *d.Statement)
+	}
 	if d.Pull != nil {
 		b = AppendPull(b, d.Pull)
 	}
@@ -68,6 +74,8 @@ var (
 		},
 		Claim:      &catchup.Claim{Sound: true, Awaits: dots},
 		Carried:    []catchup.Question{{Serial: 9, Open: true, Versions: dots, Held: dots, Answered: []circle.DeviceID{{8}}}},
+		Query:      &copies.Query{Nonce: copies.Nonce{1}, Versions: dots},
+		Statement:  &copies.Statement{Held: copies.Query{Versions: dots}, Signer: circle.DeviceID{2}},
 		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
 		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
 		Pull:       &Pull{Have: tips.Dots(), Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},
