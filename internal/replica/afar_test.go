@@ -7,7 +7,7 @@ import (
 
 func TestCopiesBehindACacheEndASyncAndAllowNoLeave(t *testing.T) {
 	w, cache, laptop, _ := behindACache(t)
-	w.connect(cache, laptop)
+	link := w.connect(cache, laptop)
 	w.run(40 * time.Second)
 	laptop.put("own", random(2<<20))
 	w.run(20 * time.Second)
@@ -24,6 +24,7 @@ func TestCopiesBehindACacheEndASyncAndAllowNoLeave(t *testing.T) {
 		t.Error("the laptop may leave on the word of members that it has not met")
 	}
 
+	link.urgentOnly = true // The cache would fetch a second copy.
 	for _, holder := range w.nodes[:2] {
 		w.isolate(holder)
 		holder.erase("store/chunks")
