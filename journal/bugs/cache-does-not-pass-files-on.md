@@ -14,9 +14,10 @@ would have it download whatever a new member is still fetching from elsewhere.
 
 **Cost.** A new message, which 0.2.0 skips, so both ends need this release. A file comes some 4 s later than through a full member, and a read fails until it has.
 
-**What is left.** Reports are not passed on. Once the cache has dropped a file, the laptop knows of no second copy, so `status` says that the file is only there, and `sync` does not end
-([script](../../test/known/testdata/sync-behind-a-cache-never-ends.py)). That errs on the safe side. To end it, a receipt would have to count hearsay, or the cache to keep everything.
-The firm mark will not do as hearsay: it says that a version once had two copies, and stays when they are lost.
-Nor is a file passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
+**Word of the copies.** Once the cache had dropped a file, the laptop knew of no second copy, and its `sync` did not end. Now the cache carries its query, and the holders' signed statements, which quote its nonce.
+They count for waits and `status`, and never for a drop or a leave. They end with the flow, so `status` errs on the safe side again while the cache is away.
+The firm mark would not do: it stays when the copies are lost. Nor would the carried questions, whose answers are unsigned and do not say who holds what.
+
+**What is left.** No file is passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
 
 **Tests.** `TestACachePassesOnWhatItDoesNotKeep` and `TestACacheFetchesNothingForAMemberThatReachesAHolder`.

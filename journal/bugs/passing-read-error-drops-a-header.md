@@ -14,6 +14,9 @@ given is read again. If none comes, the disk is away: the read fails and the dev
 
 **Not taken.** A pause between the passes. Any pause is shorter than some outage, and each read of a sector that is really bad would pay it.
 
+**Resealing.** One block can fail for a while as the others work, and an earlier tenure's segment may have the only copy of a save. So `reseal` leaves such a segment, notes it in a file beside it, and fails.
+It gives the block up at the next try. Never giving up would leave wraps for an evicted device, so a sector that is really bad stops the device once.
+
 **Cost.** A sector that is really bad is tried at least three times, and a disk may take seconds over each.
 
 **Tests.** `TestSalvageGivesUpOnlyBlocksThatKeepFailing` and `TestSalvageTakesNoOutageForDamage`.

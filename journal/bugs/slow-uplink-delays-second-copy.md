@@ -1,4 +1,4 @@
-# A slow uplink can take much longer to make a second copy (open)
+# A slow uplink can take much longer to make a second copy
 
 **Found by** the last run of earlier cases, in which `q5-edit-outlives-its-base` ran out of time. It had passed the run before.
 
@@ -13,8 +13,11 @@ In other runs it had sent 45 MB after 490 s, and still had the only copy. The ca
 
 So it probably came with a fix between the first two.
 
-**Cause.** Not known. The bytes sent would fit a device that gives the same chunks to both members. No slow run was followed to its end.
+**Cause.** A trace of the frames showed it. One member asked as a reader, and the other for a second copy. Only the second kind of answer kept a peer's place until it asked again.
+So whenever the reader had nothing waiting, the other was sent a frame too: 3.5 to 4.2 MB of a file of 6.
 
-**Wrong guess.** That it took an overloaded machine.
+**Wrong guesses.** That it took an overloaded machine. That two peers of one class were taking turns.
 
-**Not fixed.** No fix was tried. It has no script, since a slow run takes ten minutes.
+**Fix.** A reader keeps its place too, and under a limit frames for others add to its time. In four runs each at 100 kB/s, 6 MB took 96 to 103 s before, and 62 to 68 s after. The two parts were not timed apart.
+
+**Test.** `TestAPeerThatAsksForAnAwaitedSaveKeepsItsPlaceToo`.

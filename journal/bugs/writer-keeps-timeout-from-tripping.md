@@ -10,6 +10,7 @@
 
 **Not chosen.** Comparing the kernel's count with the bytes of frames. TLS and a relay add to it, so it drifts, and a slow transfer would time out.
 
-**Left.** Later saves of 16 KiB or more count until the peer's socket buffer is full. Over TCP, saves of 20 kB made 3 s into 18. Over QUIC they did not. [A script](../../test/known/testdata/large-saves-delay-timeout.py) shows it.
+**Longer saves.** Those of 16 KiB or more still counted until the peer's socket buffer was full, and made 3 s into 18. Now an urgent frame is no reason to count bytes once the socket has been seen empty after it: 4.2 s.
+Saves on the bulk lane still count for every wait.
 
 **Test.** `TestShortFramesAreNoProgressOfALongOneThatHasLeft`.

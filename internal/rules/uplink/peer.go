@@ -58,8 +58,10 @@ type Peer struct {
 	// first copies began to wait.
 	last      Work
 	heldSince time.Time
-	// servedUntil is how long its last answer of class Needed keeps it the one that is served.
+	// servedUntil is how long its last answer keeps it the one that is served. served is
+	// that answer's class, which is Needed or more pressing.
 	servedUntil time.Time
+	served      Class
 
 	lag time.Duration // its usual time to acknowledge an empty save
 	// wait and place are its expectedWait and standing, as of the last ranking.
@@ -185,6 +187,14 @@ func (p *Peer) transfer(bytes int64) time.Duration {
 func (p *Peer) limit() int {
 	if c, ok := p.Link.(Capped); ok {
 		return c.Cap()
+	}
+	return 0
+}
+
+// underLimit is how long some bytes use up the limit that all links share, or 0 if there is none.
+func (p *Peer) underLimit(bytes int) time.Duration {
+	if limit := p.limit(); limit > 0 {
+		return time.Duration(bytes) * time.Second / time.Duration(limit)
 	}
 	return 0
 }

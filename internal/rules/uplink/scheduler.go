@@ -142,7 +142,8 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 	case Relay:
 		t.Route = p.relay[0].route
 	case Answer:
-		if p.servedUntil = (time.Time{}); p.Asked == Needed && !trickle {
+		if p.servedUntil = (time.Time{}); p.Asked <= Needed && !trickle {
+			p.served = p.Asked
 			p.servedUntil = now.Add(stuckTime) // Sent soon says better.
 		}
 	case Nothing, Copy:
@@ -157,8 +158,13 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 
 // Sent says how large a bulk frame has come out, and reports whether that calls for a Review. On a
 // slow link one answer can hold all that the peer had asked for, so the peer keeps its place until
-// it has had time to ask again.
+// it has had time to ask again. Under a limit, frames for others slow that answer, and add to the time.
 func (s *Scheduler) Sent(p *Peer, bytes int, now time.Time) bool {
+	for _, q := range s.peers {
+		if q != p && now.Before(q.servedUntil) {
+			q.servedUntil = q.servedUntil.Add(p.underLimit(bytes))
+		}
+	}
 	if p.last != Answer || p.servedUntil.IsZero() {
 		return false
 	}
@@ -243,7 +249,13 @@ func (s *Scheduler) outranked(p *Peer, class Class, next *Job, now time.Time) bo
 	for _, q := range s.peers {
 		if q == p {
 			ahead = false
-		} else if (q.Asked < class || ahead && class == Needed && (q.Asked == Needed || now.Before(q.servedUntil))) && q.holdsBack(p, lane.Bulk, now) {
+			continue
+		}
+		asked := q.Asked
+		if class == Needed && now.Before(q.servedUntil) {
+			asked = min(asked, q.served)
+		}
+		if (asked < class || ahead && class == Needed && asked == Needed) && q.holdsBack(p, lane.Bulk, now) {
 			return true
 		}
 	}

@@ -256,6 +256,21 @@ func TestAPeerKeepsItsPlaceWhileItsAnswerIsLeaving(t *testing.T) {
 	b.want(1, "b:answer")
 }
 
+func TestAPeerThatAsksForAnAwaitedSaveKeepsItsPlaceToo(t *testing.T) {
+	for i, frames := range [][2]string{{"a:answer", "b:answer"}, {"b:answer", "a:answer"}} {
+		b := newBench(t, &line{limit: 100_000}, &line{limit: 100_000})
+		first, other := b.all[i], b.all[1-i]
+		first.Asked, other.Asked = Awaited, Needed
+		b.want(1, frames[0])
+		b.Sent(first, 50_000, b.now)
+		b.Sent(other, 100_000, b.now) // a trickle
+		first.Asked, b.now = Idle, b.now.Add(1500*time.Millisecond)
+		b.want(1, "")
+		b.now = b.now.Add(500 * time.Millisecond)
+		b.want(1, frames[1])
+	}
+}
+
 func TestASilentPeerIsReplacedAndGoesLast(t *testing.T) {
 	b := three(t, 100)
 	b.save(2, true)
