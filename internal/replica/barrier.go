@@ -20,6 +20,8 @@ var ErrUnheld = errors.New("every copy of a file is lost: restore an earlier ver
 
 var errImperilled = errors.New("this device has lost the content of a save, and no member that it has asked has a copy")
 
+var errOutOfReach = errors.New("this device has lost its copy of a file, and waits for a member that has one")
+
 var errUnfitting = fmt.Errorf("this device lacks files that its disk has no room for: free some space, unpin them, or give it a --cache-size: %w", syscall.ENOSPC)
 
 // unheldTime is how long the members have to find content that has come with another version,
@@ -202,6 +204,13 @@ func (r *Replica) Imperilled() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return naming(errImperilled, r.archive.tree, r.catchUp.Imperilled(r.holdings()))
+}
+
+// OutOfReach names the files that hold up a barrier until a member that is away gives them back.
+func (r *Replica) OutOfReach() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return naming(errOutOfReach, r.archive.tree, r.catchUp.OutOfReach(r.holdings()))
 }
 
 // Asked returns the members that have answered a barrier, once it has been waited for.

@@ -30,6 +30,20 @@ func TestSaveAloneSyncsAfterARestart(t *testing.T) {
 	wantFiles(t, map[string]string{"f": "1"}, b)
 }
 
+func TestSyncNamesAFileThatOnlyAnAbsentMemberCanGiveBack(t *testing.T) {
+	w, a, b, c := trio(t)
+	c.Stop()
+	a.Put("report", proctest.Random(100_000))
+	b.Stop()
+	a.Stop()
+	must(t, os.RemoveAll(a.Home+"/store/chunks"))
+	a.Up()
+	c.Up()
+	wantFailure(t, a.Try(nil, "sync", "--timeout=300ms"), 3, "waits for a member that has one (report)")
+	b.Up()
+	w.Settle(a, b, c)
+}
+
 func TestFrozenPeerTimesTheWaitOut(t *testing.T) {
 	w, a, b := pair(t)
 	b.Pause()

@@ -170,10 +170,13 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 	return done, err
 }
 
-// imperilled fails a sync that has waited in vain for a save whose content is gone. That is not saved here.
+// imperilled words a sync that has waited in vain for content that is gone. That is not saved here.
 func (s *writer) imperilled() error {
 	r := s.device.Replica()
-	err := r.Imperilled()
+	code, err := CodeIncomplete, r.Imperilled()
+	if err == nil {
+		code, err = CodeWaiting, r.OutOfReach()
+	}
 	if err == nil {
 		return nil
 	}
@@ -181,5 +184,5 @@ func (s *writer) imperilled() error {
 	if unasked := r.Status().Unasked; len(unasked) > 0 {
 		message += ": it has yet to ask " + labels(r.Log(), unasked)
 	}
-	return &Error{Code: CodeIncomplete, Saved: &Change{}, Message: message}
+	return &Error{Code: code, Saved: &Change{}, Message: message}
 }

@@ -31,6 +31,14 @@ func (m *Machine) Imperilled(h *Holdings) causal.Set {
 	return h.own(h.unheld(dots.Minus(h.Undurable())))
 }
 
+// OutOfReach returns the current files that have lost their content here, and that no member in reach can give back.
+func (m *Machine) OutOfReach(h *Holdings) causal.Set {
+	current := h.Tree.Files.Union(h.Tree.Waiting.Minus(h.Firm.Waived()).Minus(h.Firm.Spared()))
+	dots := m.erased.Union(h.Damaged).Intersect(current).Minus(h.Firm.Empty())
+	dots = dots.Minus(h.Copies.Content).Minus(h.Undurable())
+	return dots.Minus(h.Offered(dots))
+}
+
 // GiveUp takes saves that were lost before they were synced. They count until the user has been told.
 func (m *Machine) GiveUp(dots causal.Set) Due {
 	if m.Untold.Includes(dots) {
