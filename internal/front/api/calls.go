@@ -86,6 +86,11 @@ func (c *Client) List(ctx context.Context, path string, recursive bool) ([]Entry
 		return nil, err
 	}
 	defer listing.Close()
+	return ReadEntries(listing)
+}
+
+// ReadEntries decodes a listing.
+func ReadEntries(listing io.Reader) (_ []Entry, err error) {
 	entries, array := []Entry{}, json.NewDecoder(listing)
 	for _, err = array.Token(); err == nil && array.More(); err = array.Decode(&entries[len(entries)-1]) {
 		entries = append(entries, Entry{})
@@ -101,7 +106,16 @@ func (c *Client) List(ctx context.Context, path string, recursive bool) ([]Entry
 
 // ListJSON is List, as the device sends it.
 func (c *Client) ListJSON(ctx context.Context, path string, recursive bool) (io.ReadCloser, error) {
-	resp, err := c.send(request(ctx, http.MethodGet, at("list", path), url.Values{"recursive": {strconv.FormatBool(recursive)}}, nil))
+	return c.list(ctx, path, url.Values{"recursive": {strconv.FormatBool(recursive)}})
+}
+
+// ListOutdated is ListJSON, also of the directories that a full disk keeps out of date.
+func (c *Client) ListOutdated(ctx context.Context, path string, recursive bool) (io.ReadCloser, error) {
+	return c.list(ctx, path, url.Values{"recursive": {strconv.FormatBool(recursive)}, "outdated": {"true"}})
+}
+
+func (c *Client) list(ctx context.Context, path string, query url.Values) (io.ReadCloser, error) {
+	resp, err := c.send(request(ctx, http.MethodGet, at("list", path), query, nil))
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ const (
 	CodeIgnored = "ignored"
 	// CodeIncomplete says that an undo, or the restore of a tree, did what it could, and that this is not all.
 	CodeIncomplete  = "incomplete"
+	CodeCatchingUp  = "catching-up"
 	CodeBadRequest  = "bad-request"
 	CodeWrongPhrase = "wrong-phrase"
 	CodeNotFound    = "not-found"

@@ -53,7 +53,7 @@ var causes = []struct {
 	code   string
 	advice string
 }{
-	{replica.ErrCatchingUp, http.StatusServiceUnavailable, "catching-up", ""},
+	{replica.ErrCatchingUp, http.StatusServiceUnavailable, CodeCatchingUp, ""},
 	{replica.ErrRemoved, http.StatusForbidden, "removed", ""},
 	{replica.ErrNotHere, http.StatusServiceUnavailable, "not-here", ""},
 	{replica.ErrLost, http.StatusInternalServerError, "damaged", ""},

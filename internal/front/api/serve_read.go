@@ -58,7 +58,11 @@ func (s *reader) list(w http.ResponseWriter, r *http.Request) error {
 	buffered := bufio.NewWriterSize(out, 32<<10)
 	entries, separator := json.NewEncoder(buffered), ""
 	_ = buffered.WriteByte('[') // The writer keeps its first error for Flush.
-	err := s.files.Walk(r.Context(), r.PathValue("path"), flag(r, "recursive"), func(e files.Entry, where files.Presence) error {
+	walk := s.files.Walk
+	if flag(r, "outdated") {
+		walk = s.files.WalkAsHeld
+	}
+	err := walk(r.Context(), r.PathValue("path"), flag(r, "recursive"), func(e files.Entry, where files.Presence) error {
 		_, _ = buffered.WriteString(separator)
 		separator = ","
 		return entries.Encode(describe(e, where, log))

@@ -95,7 +95,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 
 		"GET /v1/files/{path...}":   handler(reads.getFile).taking("version"),
 		"GET /v1/tree/{path...}":    handler(reads.getTree).taking("stubs"),
-		"GET /v1/list/{path...}":    handler(reads.list).taking("recursive"),
+		"GET /v1/list/{path...}":    handler(reads.list).taking("recursive", "outdated"),
 		"GET /v1/history/{path...}": answer(reads.history).taking(),
 		"GET /v1/inspect/{path...}": answer(reads.inspect).taking(),
 		"GET /v1/search":            answer(reads.search).taking("q", "from"),

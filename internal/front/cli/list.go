@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strconv"
@@ -17,16 +18,23 @@ type lsCmd struct {
 }
 
 func (c *lsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	if e.json {
-		listing, err := client.ListJSON(ctx, c.Path, c.Recursive)
-		if err != nil {
-			return err
-		}
-		defer listing.Close()
-		_, err = io.Copy(e.stdout, listing)
+	listing, err := client.ListJSON(ctx, c.Path, c.Recursive)
+	if api.HasCode(err, api.CodeCatchingUp) && !e.json { // On a full disk the user must see what there is to delete.
+		listing, _ = client.ListOutdated(ctx, c.Path, c.Recursive) // The first error stands.
+	}
+	if listing == nil {
 		return err
 	}
-	entries, err := client.List(ctx, c.Path, c.Recursive)
+	defer listing.Close()
+	return cmp.Or(c.show(e, listing), err)
+}
+
+func (c *lsCmd) show(e *env, listing io.Reader) error {
+	if e.json {
+		_, err := io.Copy(e.stdout, listing)
+		return err
+	}
+	entries, err := api.ReadEntries(listing)
 	if err != nil {
 		return err
 	}

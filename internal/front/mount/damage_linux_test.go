@@ -166,7 +166,7 @@ func TestGetOnAFullDiskGivesNoOutdatedFile(t *testing.T) {
 	b := newDevice(t, a.world, "desktop")
 	b.Join(a.Node)
 	b.up()
-	a.sh(`mkdir d other; echo old > d/changed; echo same > other/same`)
+	a.sh(`mkdir d other; echo old > d/changed; echo same > other/same; echo same > d/same`)
 	sync(a, b)
 	a.Stop()
 	filler := filepath.Join(a.Home, "filler")
@@ -188,4 +188,16 @@ func TestGetOnAFullDiskGivesNoOutdatedFile(t *testing.T) {
 		t.Errorf("get exits %d with the old file", status)
 	}
 	a.Run("get", "other", a.world.Path("other"))
+
+	// The rest can be found and deleted, though nothing passes it off as all that there is.
+	if ls := a.Try(nil, "ls", "d"); ls.Stdout != "d/changed\nd/same\n" || ls.Status == 0 {
+		t.Errorf("ls exits %d with %q", ls.Status, ls.Stdout)
+	}
+	if names, err := os.ReadDir(a.path("d")); len(names) != 2 || !errors.Is(err, unix.EAGAIN) {
+		t.Errorf("the mount lists %v, and says %v", names, err)
+	}
+	if got, _ := os.ReadFile(a.path("d/changed")); string(got) == "old\n" {
+		t.Error("after a listing the mount gives the old file")
+	}
+	a.sh(`rm -r d || true; ! test -e d/same`)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 )
 
@@ -18,6 +19,8 @@ type listing struct {
 	// second lookup of each, for as long as the folder's count of changes is asOf.
 	entries []folder.Entry
 	asOf    uint64
+	// outdated follows the last name, if a member may have had others.
+	outdated error
 }
 
 func (b *browser) OpenDir(in Call, out *Opened) error {
@@ -56,10 +59,13 @@ func (b *browser) ReadDirPlus(in ListCall, add func(DirEntry) *Entry) error {
 	})
 }
 
-// list offers entries until add refuses one. The node is nil for "." and "..".
+// list offers entries until add refuses one. The node is nil for "." and "..", and for a name that the
+// kernel must look up. A directory that a full disk keeps out of date gives what it has, and then fails, so
+// that the user can find something to delete.
 func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
-	if err := b.awaitReadyToList(in.Interrupted, in.Node); err != nil {
-		return err
+	outdated := b.awaitReadyToList(in.Interrupted, in.Node)
+	if outdated != nil && !errors.Is(outdated, replica.ErrStarved) {
+		return outdated
 	}
 	dir, err := b.enter(in.Node)
 	if err != nil {
@@ -71,6 +77,7 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 		if err := b.snapshot(l); err != nil {
 			return err
 		}
+		l.outdated = outdated
 	}
 	for i := in.Offset; i < uint64(len(l.names)); i++ {
 		e := DirEntry{Name: l.names[i], Next: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}
@@ -93,13 +100,18 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 			return err
 		}
 		e.Mode, e.Ino = n.fileType(), n.ino
-		added := add(n, e)
+		vouched := n
+		if outdated != nil {
+			vouched = nil
+		}
+		added := add(vouched, e)
 		if b.forget(n, 0); !added {
 			break
 		}
 	}
 	if in.Offset >= uint64(len(l.names)) {
 		l.entries = nil
+		return l.outdated
 	}
 	return nil
 }

@@ -27,7 +27,11 @@ func (f *Folder) Stat(ctx context.Context, path string) (Entry, error) {
 
 // List describes what is in a directory, sorted by name.
 func (f *Folder) List(ctx context.Context, path string) ([]Entry, error) {
-	return readingAtAfter(ctx, f, f.readyAt(path, folder.Entries), "list", path, func(l *layer) ([]Entry, error) {
+	return f.listAfter(ctx, f.readyAt(path, folder.Entries), path)
+}
+
+func (f *Folder) listAfter(ctx context.Context, ready readiness, path string) ([]Entry, error) {
+	return readingAtAfter(ctx, f, ready, "list", path, func(l *layer) ([]Entry, error) {
 		entries, err := l.list(path)
 		if err != nil || l.ignoredBy != nil {
 			return entries, err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/unit"
 )
@@ -21,6 +22,11 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 // WalkToCopy is a recursive Walk that gives each unit in one of its states, though a program is at work in it.
 func (f *Folder) WalkToCopy(ctx context.Context, path string, fn func(Entry, Presence) error) error {
 	return (&walker{ctx: ctx, f: f, recursive: true, toCopy: true, fn: fn}).walk(path)
+}
+
+// WalkAsHeld is Walk, but takes a directory that a full disk keeps out of date as it is here.
+func (f *Folder) WalkAsHeld(ctx context.Context, path string, recursive bool, fn func(Entry, Presence) error) error {
+	return (&walker{ctx: ctx, f: f, recursive: recursive, asHeld: true, fn: fn}).walk(path)
 }
 
 func (w *walker) walk(path string) error {
@@ -40,6 +46,7 @@ type walker struct {
 	f         *Folder
 	recursive bool
 	toCopy    bool
+	asHeld    bool // it passes over replica.ErrStarved
 	bare      bool // fn needs no Presence
 	fn        func(Entry, Presence) error
 	awaiting  func() map[folder.DirID]bool
@@ -50,7 +57,11 @@ type walker struct {
 // while it waits for that.
 func (w *walker) list(dir *Entry) (entries []Entry, room int, err error) {
 	list := func() ([]Entry, error) {
-		entries, err := w.f.In(dir.Dir).List(w.ctx, "") // by id, so that a rename meanwhile does no harm
+		in := w.f.In(dir.Dir) // by id, so that a rename meanwhile does no harm
+		entries, err := in.List(w.ctx, "")
+		if w.asHeld && errors.Is(err, replica.ErrStarved) {
+			entries, err = in.listAfter(w.ctx, in.readyAt("", folder.OneName), "")
+		}
 		return entries, cmp.Or(errors.Unwrap(err), err)
 	}
 	entries, err = list()
