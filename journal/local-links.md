@@ -69,6 +69,8 @@ Of 2,500 seeds around it one failed, in a scene that makes no links. All 14 real
 Its judge now requires that no write follows another device's link. The first form of that rule failed 2 runs of 41, because it also judged names that no link had led to.
 Both times the file's last mark was a write that had failed, so it was probably a recovered draft. Those runs kept no record.
 Of 45 later records one had such a name. The judge now traces a recovered draft to its file, and judges every name.
+One run of 21 since then failed another rule, with no link in it. A device listed a file whose content had yet to come, was cut off, evicted its author, and so stopped listing it.
+The file had been synced with a third device meanwhile, and was not lost. Both that behaviour and the rule are as in 0.2.1, and neither has been changed.
 
 Homes of 0.2.1 with 180 linked names upgraded whole on an offline cache, on a full disk, and through 25 kills. Linked SQLite databases kept every commit in both modes, also through a kill,
 and a local clone's repository forked soundly.
