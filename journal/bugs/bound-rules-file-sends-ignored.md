@@ -6,4 +6,4 @@
 
 **Cause.** `pathOfInode`, from [the fix for bound directories](copy-from-bound-directory-sends-ignored.md), knows only directories.
 
-**Open.** No fix has been tried. [The script](../../test/known/testdata/bound-rules-file-sends-ignored.py) shows it.
+**Open.** No fix has been tried. The script shows it.

@@ -9,6 +9,6 @@ starting point.
 
 **Test.** `TestChmodOfADirectoryThatGetFoundIsPut`.
 
-**Left.** An extended attribute that is set on that directory before the first `put` is still not saved. [A script](../../test/known/testdata/put-misses-attribute-of-got-directory.py) shows it.
+**Left.** An extended attribute that is set on that directory before the first `put` is still not saved. A script shows it.
 
 **Weighed for that.** Saving each attribute that the folder lacks would bring back one that another device has removed, after a second `get` into the same directory. The note has no room for the directory's own attributes.

@@ -16,4 +16,4 @@ and the second lookup keeps that version for it. Nothing is saved, so other prog
 **Not taken.** Ignoring the file would give 0.2.0 another folder. Withholding it while git runs would leave a message that is being edited unsaved.
 Sharing `index.lock` again would let any `git status` fail a commit elsewhere. Saving the own message again would start the same race on the other device.
 
-**Left.** The version comes from history, so a device that keeps none still has the race. [A script](../../test/known/testdata/commit-without-history-takes-other-message.py) shows it, after a purge. A git that the device cannot see has the race too.
+**Left.** The version comes from history, so a device that keeps none still has the race. A script shows it, after a purge. A git that the device cannot see has the race too.

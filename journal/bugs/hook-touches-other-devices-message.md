@@ -8,4 +8,4 @@
 
 **Tried.** Giving every open the program's own version mends `truncate`. But `touch` then fails with `ESTALE` as it sets the times of a version that has been replaced, and so does the commit.
 
-**Script.** [hook-touches-other-devices-message.py](../../test/known/testdata/hook-touches-other-devices-message.py).
+**Script.** hook-touches-other-devices-message.py.

@@ -9,4 +9,4 @@
 **Not taken.** Both were weighed by reading, and not built. A larger limit only moves the line, and fills a cache. Holding the small files to the end and sending the large ones at once breaks the order of one program's changes:
 a large database would arrive long before its small log. Neither helps a copy that is cut short.
 
-**Test.** [Its script](../../test/known/testdata/late-rules-send-earlier-files.py).
+**Test.** Its script.

@@ -1,6 +1,6 @@
 # Commits in a log lost to a deletion or rename made apart
 
-It stays open where [0.2.0 deletes the database](../../test/known/testdata/old-deleter-revives-no-database.py), since the deleting device does the mending.
+It stays open where 0.2.0 deletes the database, since the deleting device does the mending.
 
 **Found by** the tester of the clients.
 

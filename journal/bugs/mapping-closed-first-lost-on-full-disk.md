@@ -13,6 +13,6 @@
 **Cost.** With under 1 MiB free, the close also fails for a program that maps a file for writing and only reads it. A later tester of the mount found that. The check stays, since a
 needless error on a full disk loses nothing, and a missing one loses writes.
 
-**Still open** if 1 MiB or more is free at the close and the writes need more than is free. So it is if the disk fills after the close, as [the script](../../test/known/testdata/mapping-closed-first-lost-on-full-disk.py) now has it. A local disk gives `SIGBUS` when a page is first written. FUSE tells
+**Still open** if 1 MiB or more is free at the close and the writes need more than is free. So it is if the disk fills after the close, as the script now has it. A local disk gives `SIGBUS` when a page is first written. FUSE tells
 its server of neither `mmap` nor that write, and drops the answer to a write-back. So the only other way is to reserve a file's whole size at each open for reading and writing, which would refuse
 to open a database or disk image that is larger than the free space. `msync` and `lockbox sync` do fail, and `status` names the file.

@@ -4,7 +4,7 @@
 
 **Symptom.** One process on A copies a closed database onto the mount, and later a newer log and then that log's database. Apart, B commits and closes.
 The rescued pair is malformed, and the log's commits are in no sound database. The right database is beside it as a conflict copy, with no log.
-[The script](../../test/known/testdata/one-copier-gives-log-earlier-database.py) shows this.
+The script shows this.
 
 **Cause.** `followCopy` takes the log for the second half of the first copy, so it is not [tied anew](log-copied-first-gets-wrong-database.md) when its own database follows.
 

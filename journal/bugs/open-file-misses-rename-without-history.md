@@ -10,5 +10,5 @@
 
 **Tests.** `TestOpenFileFollowsARenameThatHistoryHasForgotten`, `TestDraftFollowsARenameOverAnotherFile`.
 
-**Still open.** Both at once: a kill, on a device whose history has forgotten the file. [The script](../../test/known/testdata/open-file-misses-rename-without-history.py) shows it. A draft has no field for the answer,
+**Still open.** Both at once: a kill, on a device whose history has forgotten the file. The script shows it. A draft has no field for the answer,
 and a file with the same bytes may be an unrelated copy. With no history, an open file likewise follows only the first of two such renames.

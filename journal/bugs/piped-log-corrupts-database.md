@@ -10,7 +10,7 @@
 
 **Test.** `TestLogFromAnywhereStaysWithTheDatabaseThatItWasSavedBeside`. `TestUntiedLogIsNotReplayedIntoANewerDatabase` now removes the tie, to keep testing a log from 0.2.0.
 
-**Still open.** If the other device's database has arrived before the log is saved, the log is tied to that, as it would be paired with it on a local disk. [The script](../../test/known/testdata/piped-log-corrupts-database.py) shows this.
+**Still open.** If the other device's database has arrived before the log is saved, the log is tied to that, as it would be paired with it on a local disk. The script shows this.
 A log's bytes do not say which database it is for, and a pipe has no local copy to ask. Setting aside every piped log would break the ordinary case, in which the database is its own.
 A log that is renamed into place, or comes in a tar stream that is sent straight to the API, still gets no tie.
 

@@ -9,6 +9,6 @@ attribute.
 
 **Test.** `TestPutMergesAModeWithAnAttribute`.
 
-**Left.** If both sides change attributes, the local ones win. [A script](../../test/known/testdata/put-drops-other-devices-attribute.py) shows it.
+**Left.** If both sides change attributes, the local ones win. A script shows it.
 
 **Weighed for that.** A merge needs the attributes that the copy started from, and the note has only their digest. History has them for the first merge, but not for the next, since no version then has just the copy's.

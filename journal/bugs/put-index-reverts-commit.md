@@ -10,4 +10,4 @@ from before it, so the next commit undoes that one.
 **Why the mount's mend does not reach it.** That swaps in a version of the index which has the commit's tree. Here no device ever saved one, nor the commit's working files, since the `put` came after the branch was left.
 Both would have to be built from git's objects and packs, which is a checkout over the user's files. That was judged less safe than the bug, and was not built. The commit itself stays in the repository.
 
-**Test.** [Its script](../../test/known/testdata/put-index-reverts-commit.py).
+**Test.** Its script.

@@ -9,4 +9,4 @@
 **Test.** `TestPutOfAnUntouchedCopyChangesNothing`.
 
 **Left.** A copy that was only ever put still needs a deletion in history. Skipping those too was rejected: `put tree t; mv t old;
-put tree t` would save nothing. [A script](../../test/known/testdata/put-again-revives-renamed-file.py) shows it.
+put tree t` would save nothing. A script shows it.

@@ -8,6 +8,6 @@
 
 **Test.** `TestRepeatedMkdirWaitsForItsSecondCopy`.
 
-**Left.** A repeated `rm -f` or undo still exits 0, having no version to name. [A script](../../test/known/testdata/repeated-rm-passes-for-synced.py) shows it.
+**Left.** A repeated `rm -f` or undo still exits 0, having no version to name. A script shows it.
 
 **Weighed for that.** Ending with a `sync` would make `rm -f` of a missing path wait for unrelated files. To wait for the deletion alone, the API would have to be told of `-f`, and history would have to keep that deletion.

@@ -3,7 +3,7 @@
 **Found by** the fixer of logs and their databases.
 
 **Symptom.** After `cp other.db n.db; rm n.db-wal`, `restore n.db` gives the old database without the commits in its log, and says nothing. They are in history, and `restore n.db-wal` brings them back.
-[The script](../../test/known/testdata/restore-leaves-out-log-of-overwritten-database.py) shows this.
+The script shows this.
 
 **Cause.** A log comes back only if it was deleted along with its database, or by a restore. In history, an overwrite looks just like SQLite folding the log in and deleting it.
 

@@ -6,4 +6,4 @@
 
 **Cause.** Since the device [stopped calling its own mount](kill-during-linked-copy-wedges-device.md), `sources.locate` asks only the folder about a path in the mount. The folder knows nothing of what is mounted there.
 
-**Open.** No fix has been tried. A path to that file system leads through the device's own mount, and following one could wedge it. [The script](../../test/known/testdata/rules-on-disk-inside-folder-send-ignored.py) shows it.
+**Open.** No fix has been tried. A path to that file system leads through the device's own mount, and following one could wedge it. The script shows it.

@@ -6,5 +6,5 @@
 
 **Fixed for a name,** which is now refused: see [restored-hub-evicts-the-earlier-laptop](restored-hub-evicts-the-earlier-laptop.md), and its test. By id the preview warns of this, and goes on.
 
-**Open for an id.** [The script](../../test/known/testdata/stale-hub-evict-drops-members.py) shows it. Nothing that the admin can reach knows of those joins, and a thief's have the same form. Devices of 0.2.0
+**Open for an id.** The script shows it. Nothing that the admin can reach knows of those joins, and a thief's have the same form. Devices of 0.2.0
 compute the same rule. Refusing or delaying the eviction would leave a stolen laptop a member for as long as the owner's other devices are off, and for good if there are none. A held device keeps its files.

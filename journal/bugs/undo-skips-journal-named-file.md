@@ -11,6 +11,6 @@ Reading the file's first bytes would be surer, but a plan has no content, and it
 
 **Test.** `TestUndoBringsBackALogThatFitsAndAFileThatIsNone`, and `TestUndoPutsNoLogBesideANewerDatabase` for the report.
 
-**Left.** One plain file in 512 has such a size. Its namesake is then named and left alone, and the undo exits 0. [A script](../../test/known/testdata/undo-skips-namesake-of-plain-file.py) shows it.
+**Left.** One plain file in 512 has such a size. Its namesake is then named and left alone, and the undo exits 0. A script shows it.
 
 **Weighed for that.** Asking that the shorter name had a database's size when the log was lost would spare the script's file. But a wrong guess would then corrupt a database, where now it leaves out a file and names it.

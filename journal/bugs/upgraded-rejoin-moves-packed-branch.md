@@ -8,6 +8,6 @@
 
 **Fix.** It comes back as a conflict branch if the circle has packed refs and its own reflog of that branch. git deletes a reflog with its branch, so no content has to be read, which may not be here yet.
 
-**Left.** A branch with no reflog, as in a bare repository, still moves. A bare one has no index to disagree with it. To tell it from a new branch takes the content of `packed-refs`, which the naming of files does not have. [A script](../../test/known/testdata/rejoin-moves-branch-without-reflog.py) shows it.
+**Left.** A branch with no reflog, as in a bare repository, still moves. A bare one has no index to disagree with it. To tell it from a new branch takes the content of `packed-refs`, which the naming of files does not have. A script shows it.
 
 **Test.** `TestDeviceThatJoinsAgainMovesNoPackedBranch`.
