@@ -11,7 +11,6 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | yes |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | no |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | no |
-| `cut-segment-goes-unnoticed` | Its set-up needs `sync` to pass after three saves are lost. That now fails once, and says so. | `TestLostEndOfTheStoreIsToldUnlessMembersGiveItBack` | no |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | yes |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | yes |
 | `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | yes |

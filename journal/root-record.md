@@ -68,14 +68,36 @@ The table still names the device, so the rewrite stays due.
 
 ## A full disk listed the old folder
 
-Members could be asked about one name. Format 4 lets them be asked for a directory's digest. One of over 512 entries is refused, to bound the hold of the lock. The price is that a changed directory cannot be listed until there is room.
+Members could be asked about one name. Format 4 lets them be asked for a directory's digest. One of over 512 entries is refused, to bound the hold of the lock.
+
+Refusing outright was a step back from 0.2.1. With one new name at the top, `ls` showed nothing, and `rm -r` of 700 files deleted none, just when the user needed room.
+Now the mount and `ls` give the entries that are here, and fail after the last. The mount gives the kernel only the names, so that each is still looked up, and a changed one refused. `get` still refuses, since its stream ends at the first error.
 
 ## A failed fsync passed for damage
 
 The store cut the file back, and only its caller stopped the device, later. The failure is now noted before the cut, and every read checks it.
 
+## A second reader's tests
+
+All on real processes.
+
+| Tried | Result |
+|---|---|
+| Three files that lost every copy in a run of pairwise meetings | No fault was found. Their author's packs were erased, and their other holder was evicted in spite of a warning that named them. Its one meeting in between was cut a quarter of a second after the logs agreed, with one of the three partly fetched. Staged again and not cut, the fetch took 22 ms. |
+| A lost synced file whose holder is away | `sync` timed out with "saved on this device". It now names the files, and the members that it has yet to ask. |
+| A cache as the only courier, and an eviction while a question is carried | The device caught up, and never gave the old file. After a kill, `sync` tells of a lost save a second time. |
+| An upgrade from formats 1 to 3, killed after each fsync, rename and unlink | No file was wrong in 151 runs. Killed while it removes a store of format 1, a home fails `export` until it has run again, though every file is written. |
+| A kill during an eviction, on a disk that another program keeps full | Every file was whole on tmpfs and btrfs. |
+
+Two simulated schedules failed by a fault of the check, which has been left as it is:
+
+- 8200040405 at 299dbda8 wants a version to show that follows a bare header. It counts bytes that their author held before it joined again. The file came back as a new version.
+- 8200151036 at 8563efcb wants back a file that another device deleted between this one's two returns. It allows only for the device's own deletions.
+
+A third, 8200191355 at 165a39e0, takes the write to a linked name for the edit of the renamed file, which its author had deleted. No bytes were lost.
+
 ## What is left
 
-- A device that has lost a synced file, and meets no holder, times out in `sync` without naming that file.
-- In one run of pairwise meetings on real processes, three files lost every copy. Their author's packs were erased, and their other holder was evicted in spite of a warning that named them. The checker had not seen them become synced.
-  That holder had met one more member, in a meeting that was cut short. Whether there was time to fetch them was not established.
+- Carried answers are not signed. From the code, an altered member can answer for all, and so end the doubts of a device that has lost a disk. That may then deny a synced file until it meets a holder.
+- On a btrfs that another program has filled, no deletion fits, as in 0.2.1. Cutting the reserve probably frees nothing, since it is one extent. With an extent for each block over a hundred deletions fitted, but they used up the reserve and freed no pack, so that was dropped.
+- While another program keeps a btrfs full, some wraps stay: 1 of 10 that were sampled. A write in place needs room there. It went once there was some.
