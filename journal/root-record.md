@@ -95,6 +95,7 @@ Two simulated schedules failed by a fault of the check, which has been left as i
 - 8200151036 at 8563efcb wants back a file that another device deleted between this one's two returns. It allows only for the device's own deletions.
 
 A third, 8200191355 at 165a39e0, takes the write to a linked name for the edit of the renamed file, which its author had deleted. No bytes were lost.
+In 8200270671 at 10c77092 a directory came as a bare header, since an evicted device had deleted it, and that deletion never came. The check accepts this only if the author itself deleted it.
 
 ## What is left
 
