@@ -22,7 +22,9 @@ func (d *device) update(name, old string) string {
 
 func (d *device) awaitDrafts(n int) {
 	d.t.Helper()
-	d.world.Eventually("the open files have drafts", func() error { return errIf(len(d.drafts()) != n, "they have not") })
+	d.world.Eventually("the open files have drafts", func() error {
+		return errIf(len(d.drafts()) != n || len(d.allDrafts()) != n, "they have not")
+	})
 }
 
 // killedWithDraft returns the bytes that d/f has in a's draft.
@@ -189,8 +191,8 @@ func TestExportHasTheDrafts(t *testing.T) {
 	a.Run("export", out.dir)
 	out.expect("d/f", want)
 	out.expectFiles("d", want, "whole\n", "half")
-	if len(a.drafts()) != 2 {
-		t.Errorf("the home has the drafts %q", a.drafts())
+	if len(a.allDrafts()) != 2 {
+		t.Errorf("the home has the drafts %q", a.allDrafts())
 	}
 }
 

@@ -31,8 +31,13 @@ func (d *device) eventually(name, want string) {
 
 // drafts returns those that are durable.
 func (d *device) drafts() []string {
+	return slices.DeleteFunc(d.allDrafts(), func(name string) bool { return strings.HasSuffix(name, "-unsynced") })
+}
+
+// allDrafts has those too that were never synced, which a kill also leaves.
+func (d *device) allDrafts() []string {
 	all, _ := filepath.Glob(filepath.Join(d.Home, "drafts-1", "*"))
-	return slices.DeleteFunc(all, func(name string) bool { return strings.ContainsAny(filepath.Base(name), ".-") })
+	return slices.DeleteFunc(all, func(name string) bool { return strings.Contains(filepath.Base(name), ".") })
 }
 
 func TestOpenDatabaseStaysSound(t *testing.T) {
@@ -151,8 +156,8 @@ func TestWritesToOpenFilesSurviveAKill(t *testing.T) {
 	b.expect("shrunk", "01half")
 	b.expect("rewritten.txt", "whole")
 	b.expectFiles(".", "oldhalf", "half", "whole", "half", updated, "01half", "half")
-	if beside, _ := filepath.Glob(b.path("rewritten (unfinished *).txt")); len(beside) != 1 || len(a.drafts()) > 0 {
-		t.Errorf("B has %q, and A still has the drafts %q", beside, a.drafts())
+	if beside, _ := filepath.Glob(b.path("rewritten (unfinished *).txt")); len(beside) != 1 || len(a.allDrafts()) > 0 {
+		t.Errorf("B has %q, and A still has the drafts %q", beside, a.allDrafts())
 	}
 }
 

@@ -26,6 +26,12 @@ func (s *seen) findsNothing(thread uint32, at spot) {
 	}
 }
 
+// fills records that a process has itself moved a file to a name, and so no longer takes that for empty.
+func (s *seen) fills(by life, at spot) {
+	delete(s.misses.recent, miss{at.slot(), by.id()})
+	delete(s.misses.older, miss{at.slot(), by.id()})
+}
+
 // sightingsFor is sightingsOf, with one more if all that a process knows of n is that it was not there.
 func (s *seen) sightingsFor(by life, n *node) []sighting {
 	known, missed := s.sightingsOf(n), miss{n.slot(), by.id()}

@@ -206,7 +206,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
-	vacated := nm.seen.vacate(by[0], n, &e)
+	vacated, known := nm.seen.vacate(by[0], n, &e), nm.seen.knows(by[0], n)
 	source := n.slot()
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
@@ -237,6 +237,9 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if n.kind == folder.File {
 		if nm.seen.replaced(n, versionOf(opts.Base)); n.writtenAt != 0 {
 			nm.seen.saw(n.writer, n)
+		}
+		if nm.seen.fills(by[0], at); known {
+			nm.seen.saw(by[0], n)
 		}
 	}
 	nm.touchDir(newParent)

@@ -84,6 +84,12 @@ func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
 	}
 }
 
+// knows reports whether a process has read another device's n under its present name.
+func (s *seen) knows(by life, n *node) bool {
+	isOfN := func(k sighting) bool { return k.isBy(by) && k.same(n.stored) }
+	return n.foreign && slices.ContainsFunc(s.opened.all(n.slot()), isOfN)
+}
+
 func anyBy(by life, known []sighting) bool {
 	return slices.ContainsFunc(known, func(k sighting) bool { return k.isBy(by) })
 }
@@ -219,7 +225,24 @@ func (s *seen) replaces(next *save, at spot, current version, known []sighting) 
 		v := versions[slices.IndexFunc(versions, func(v version) bool { return v.content() == c })]
 		return s.bytesOf(v, at)
 	}
-	return stale.Replaces(s.asKnownTo(next.writer, next.at, known, current), current.content(), next.content(), read)
+	sightings := s.asKnownTo(next.writer, next.at, known, current)
+	return stale.Replaces(sightings, current.content(), next.content(), read) ||
+		stale.IsLaterBackup(s.versionsOfOriginal(at), current.content(), next.content())
+}
+
+// versionsOfOriginal returns those of the file that a name is for backups of, newest first.
+func (s *seen) versionsOfOriginal(backup spot) (versions []stale.Content) {
+	name, ok := stale.OriginalOf(backup.name)
+	if !ok {
+		return nil
+	}
+	history, _ := backup.parent.dir.view.History().Of(s.ctx, name) // With none, a copy is kept.
+	for i := range history {
+		if e := &history[i].Entry; e.Kind == folder.File {
+			versions = append(versions, versionOf(e).content())
+		}
+	}
+	return versions
 }
 
 // bytesOf returns those of a version that a name has had, if they are on this disk.

@@ -196,3 +196,43 @@ func TestAnEditorOnANewNameSparesAFileThatArrivesThere(t *testing.T) {
 	editor.do(`printf A > f`)
 	a.expectFiles(".", "A", "B")
 }
+
+func TestEditingByTurnsMakesNoCopies(t *testing.T) {
+	a, b := pair(t, "vim")
+	const vim = `vim -u NONE -N -es -c "set backupskip= $2" -c 's/$/x/' -c w -c 's/x$/y/' -c wq "$1"`
+	edits := map[string][2]string{
+		"vim": {vim, ""}, "moved": {vim, "backup"}, "copied": {vim, "backup backupcopy=yes"},
+		"sed": {`sed -i.bak 's/$/y/' "$1"`},
+	}
+	for name := range edits {
+		a.write(name, name+"\n")
+	}
+	for _, d := range []*device{b, a, b, a} {
+		sync(a, b)
+		for name, edit := range edits {
+			d.sh(edit[0], name, edit[1])
+		}
+	}
+	sync(a, b)
+	b.expectFiles(".", "vimyyyy\n", "movedyyyy\n", "movedyyyx\n", "copiedyyyy\n", "copiedyyyx\n", "sedyyyy\n", "sedyyy\n")
+}
+
+func TestABackupThatWasEditedIsSpared(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`echo 1 > f; sed -i.bak s/1/2/ f`)
+	sync(a, b)
+	b.sh(`echo B >> f.bak`)
+	sync(b, a)
+	a.sh(`sed -i.bak s/2/3/ f`)
+	a.expectFiles(".", "3\n", "2\n", "1\nB\n")
+}
+
+func TestEmptyingAFileFirstExcusesNoStaleSave(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", "1\n2\n")
+	sync(a, b)
+	b.sh(`sed -i 2d f`)
+	sync(b, a)
+	a.sh(`truncate -s 0 f; sync f; seq 3 >> f`)
+	a.expectFiles(".", "1\n2\n3\n", "1\n")
+}

@@ -146,7 +146,7 @@ func TestDeletedOpenFileStaysDeleted(t *testing.T) {
 	a.update("f", "0123456789abcdef")
 	a.awaitDrafts(1)
 	must(t, os.Remove(a.path("f")))
-	if left := a.drafts(); len(left) > 0 {
+	if left := a.allDrafts(); len(left) > 0 {
 		t.Errorf("a crash would now bring it back from %q", left)
 	}
 }

@@ -50,6 +50,9 @@ func Replaces(sightings []Sighting, current, save Content, read func(Content) ([
 	if len(bases) == 0 || save == current {
 		return true
 	}
+	if save.Size == 0 { // It lacks every removed line, but may be only the first step of a save.
+		return false
+	}
 	var texts []lines
 	for _, c := range append([]Content{current, save}, bases...) {
 		if c.Size > MaxCompared {
