@@ -51,3 +51,11 @@ after a `chmod 755` of that directory, and when started inside the mount, as `su
 | Cache nothing | Every path costs requests, and inotify still tells the names. |
 | `default_permissions` | A request after each change to a directory, and none for `chdir`, which the fix to `getcwd` needs. A process inside a directory of mode 755 still watches it. |
 | Leave the option out | Chosen. Names are secret, and mutt has a way round. |
+
+## What held, and `syncfs` again
+
+Each of 14 kills during appends and updates left a state that the file had been in. Below 1,000 writes a second it had every answered write.
+Through a renewal of keys, programs kept their directories and watches, and a stale editor still made a copy.
+
+`syncfs` stays open. Drafting new files at once would survive a kill but no power cut, and would leave half files. FUSE 7.47 is to pass the call to privileged servers.
+The kernel at hand has 7.46, so that was not built. Without the guess by the name `sync`, more would be lost.

@@ -53,3 +53,8 @@ Each script or test below was replaced by one that is as strict about the user's
 | The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | no |
 | `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | yes |
 | The judge's rule that what was replaced is not back, for saves through the mount | That such a save also replaces a version which has become a conflict copy | The same rule. The old version may stay only as a copy, and only if another device had changed the file. | no |
+| `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | no |
+| `TestMountGivesErrorsWhileTheIndexIsRebuilt`, in part | It held the rebuild by a lease on a file that no start opens now, and listed the folder once meanwhile. | The same test. It lists throughout, and wants the same mount id afterwards, so the bare directory never showed. | yes |
+| `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, its set-up | That a cache lacks a file just after a meeting. It may have fetched it; that race was not confirmed. | The same test, which waits until the bytes are absent. No check changed. | yes |
+| `drafts()` in the mount's tests | That every draft is durable. Leaving the unsynced ones out also weakened the checks that none is left. | `drafts()` to wait for a durable one, and `allDrafts()` for those checks | yes |
+| `mutt-cannot-write-mbox`, `TestOnlyTheUsersOwnProgramsGetInWithAnotherGroup` | That set-gid programs get in. That let other users watch names, so it is a limit. | `TestAnotherUserLearnsNothingFromTheMount` | no |

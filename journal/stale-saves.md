@@ -47,3 +47,20 @@ Among versions of equal rank, one that has bytes now comes before an empty one, 
 - A file that was read here and then edited elsewhere is not served from the page cache to a new process.
 - A process that has found a name empty counts as knowing an empty version. Only memory has that. One that never looked replaces a file that another device has made there, which is then in history.
 - `test/foldersim` drives package `files`, where a caller names its base. It has no processes or reads, so the rule has a property test of its own.
+
+## What a second reader found
+
+Two devices took five turns with each of 22 ways to edit, and a stale copy was put back in 28 ways, with history on and off.
+
+| Finding | Outcome |
+|---|---|
+| Each device ticked another item of a list. Both had added and removed the same lines, so the stale save replaced the edit. 0.2.1 kept it. | The version must now also lie on a shortest way of edits from the base to the save. |
+| An emptied file "contained" a deletion. | An empty save contains nothing. |
+| A second `:w` in vim left a conflict copy of `f~`, a name that vim had once found empty. | A process that moves a file takes along what it knew of it. |
+| Backups that are kept, as by `sed -i.bak`, got a copy at each turn. | A later version of a file replaces an earlier one under its backup's name. |
+| After `rm f`, a kill while the new `f` was in a draft left the edit only in history. | The keeper judges such a file before it drafts it. |
+| With history off, the deleted version is gone before the second half comes. 0.2.1 does the same. | Open. Keeping it open, if it has left history just after the deletion, saved three of five ways. `install` and `mv` still lost it. |
+| An overwrite in synced pieces counts as many updates. A read by `lockbox cat` leaves no sighting. 0.2.1 does both. | Open. |
+| Builds by turns copy each output, as in 0.2.1. | Left. An exception for compiled formats would also excuse a patched stale copy. Ignore the outputs. |
+
+`rsync` in five modes, `cmp` before `cp`, and a move away and back kept the edit. 0.2.1 lost it in each.

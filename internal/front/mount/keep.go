@@ -120,6 +120,9 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	k.mu.Unlock()
 	burst := f.changes.burst
 	f.changes.burst, f.changes.through = 0, 0
+	if dirty && due {
+		k.saver.judgeUnfinished(f)
+	}
 	switch {
 	case folds:
 		_ = k.saver.saveLocked(f) // Its database keeps the failure, for status.

@@ -146,6 +146,20 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 	return n.stored, nil
 }
 
+// judgeUnfinished settles what a new file owes before it gets a draft, since a kill would forget the debt.
+// Its bytes are not whole yet, so only what its writer has read counts. It is called with f's lock.
+func (sv *saver) judgeUnfinished(f *openFile) {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	if f.owed == nil {
+		return
+	}
+	next := &save{version: nothing, writer: cmp.Or(f.writer.writer, f.writer.by)[0], at: sv.newID()}
+	if sv.seen.rescue(f.owed, f.node.spot, next) == nil { // Otherwise its save meets the failure.
+		f.owed = nil
+	}
+}
+
 // isAllNew reports whether the unsaved changes have left nothing of f's last version.
 func (f *openFile) isAllNew() bool {
 	if f.savedByFolding() && !f.changes.rewrite { // SQLite may write pages that it has no need to read.

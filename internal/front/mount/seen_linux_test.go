@@ -236,3 +236,17 @@ func TestEmptyingAFileFirstExcusesNoStaleSave(t *testing.T) {
 	a.sh(`truncate -s 0 f; sync f; seq 3 >> f`)
 	a.expectFiles(".", "1\n2\n3\n", "1\n")
 }
+
+func TestAKillInTheSecondHalfOfAStaleSaveSparesTheEdit(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.write("f", "original")
+	sync(a, b)
+	b.write("f", "B")
+	sync(b, a)
+	fmt.Fprint(a.start(`rm f; exec dd bs=1 of=f`).in, "A")
+	a.awaitDrafts(1)
+	a.kill()
+	a.up()
+	a.awaitDrafts(0)
+	a.expectFiles(".", "A", "B")
+}
