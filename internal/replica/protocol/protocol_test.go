@@ -54,6 +54,12 @@ func encode(d *Data) []byte {
 	if d.Statement != nil {
 		b = AppendStatement(b, *d.Statement)
 	}
+	for _, l := range d.Lookups {
+		b = AppendLookup(b, l)
+	}
+	for _, f := range d.Found {
+		b = AppendFound(b, f)
+	}
 	if d.Pull != nil {
 		b = AppendPull(b, d.Pull)
 	}
