@@ -93,7 +93,7 @@ func (c *Config) inbox() hpke.PrivateKey {
 }
 
 func (c *Config) keys() reseal.Keys {
-	return reseal.Keys{Sign: c.Sign, KEM: c.KEM, Former: c.Former, Inbox: c.Inbox, Rand: c.Rand}
+	return reseal.Keys{Sign: c.Sign, KEM: c.KEM, Former: c.Former, Inbox: c.Inbox, Rand: c.Rand, Salvage: c.Salvage}
 }
 
 // Replica is safe for concurrent use.

@@ -33,6 +33,8 @@ type Keys struct {
 	Former []circle.DeviceID
 	Inbox  hpke.PrivateKey
 	Rand   io.Reader
+	// Salvage says that the disk keeps nothing that is written, so no block is lost by going on without it.
+	Salvage bool
 }
 
 // TableKey returns the key of a tenure's table, which has every name and content key.
@@ -74,7 +76,7 @@ func (k Keys) segments(fsys disk.FS, dir string, reserve *store.Reserve, done *a
 		case errors.Is(err, envelope.ErrNotRecipient):
 			return nil // These are not its keys, and the right ones may yet be put back.
 		case err != nil || bytes.Equal(resealed, data):
-		case unread > 0 && !failedBefore:
+		case unread > 0 && !failedBefore && !k.Salvage:
 			putOff = fmt.Errorf("part of %s cannot be read, and the next try goes on without it: check the disk: %w",
 				name, syscall.EIO)
 			return reserve.ForEviction(func() error { return store.Touch(fsys, note) })

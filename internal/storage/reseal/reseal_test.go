@@ -119,13 +119,28 @@ func (f badFile) ReadAt(b []byte, off int64) (int, error) {
 	return f.File.ReadAt(b, off)
 }
 
+// newLongHome is newHome with segments of several blocks.
+func newLongHome(t *testing.T, k Keys) disk.FS {
+	home := newHome(t, k)
+	must.Get(0, store.EachSegment(home, dir, func(name string, data []byte) error {
+		return disk.WriteFile(home, name, append(data, make([]byte, 2*disk.BlockSize)...))
+	}))
+	return home
+}
+
+func TestSalvageGoesOnWithoutABlockAtOnce(t *testing.T) {
+	k := newKeys()
+	home := newLongHome(t, k)
+	k.Salvage = true
+	if err := k.Index(badStart{home}, dir, must.Get(store.OpenReserve(home)), new(atomic.Uint64)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestABlockIsGivenUpOnlyAtTheSecondTry(t *testing.T) {
 	for _, passes := range []bool{true, false} {
 		k := newKeys()
-		home := newHome(t, k)
-		must.Get(0, store.EachSegment(home, dir, func(name string, data []byte) error {
-			return disk.WriteFile(home, name, append(data, make([]byte, 2*disk.BlockSize)...))
-		}))
+		home := newLongHome(t, k)
 		var done atomic.Uint64
 		reserve := must.Get(store.OpenReserve(home))
 		var second disk.FS = badStart{home}
