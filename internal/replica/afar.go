@@ -28,9 +28,21 @@ type afar struct {
 	answered bool
 	askedAt  time.Time
 	gap      time.Duration
+	// theirs is the peer's own latest query, if it has made one.
+	theirs *copies.Query
 	// These are due to the peer, at most one by each member.
 	queries    []copies.Query
 	statements []copies.Statement
+}
+
+// beginAfar puts the others' queries to the peer, which may have come back with less than it had.
+func (f *flow) beginAfar() {
+	f.r.peers.forgetAfar(f.session.peer)
+	for other := range f.r.peers.flows() {
+		if q := other.afar.theirs; q != nil && q.Asker != f.session.peer {
+			f.afar.queries = append(f.afar.queries, *q)
+		}
+	}
 }
 
 // appendAfar appends one of each, since they can be large.
@@ -94,9 +106,10 @@ func (f *flow) takeQuery(q *copies.Query) {
 	case q.Asker != f.session.peer:
 		f.sendStatement(r.told().State(*q, f.epoch, r.cfg.Sign))
 	default:
+		f.afar.theirs = new(copies.NewQuery(q.Asker, q.Nonce, q.Versions))
 		for other := range r.peers.flows() {
 			if other != f {
-				other.sendQuery(copies.NewQuery(q.Asker, q.Nonce, q.Versions))
+				other.sendQuery(*f.afar.theirs)
 			}
 		}
 	}
@@ -115,6 +128,9 @@ func (f *flow) takeStatement(s *copies.Statement) {
 			}
 		}
 	case !slices.Contains(r.peers.inReach(), s.Signer) && s.Answers(a.query, f.epoch):
+		if !s.Held.Versions.Includes(a.held[s.Signer]) {
+			a.gap = minQueryGap // It will be fetching them again.
+		}
 		r.peers.forgetAfar(s.Signer)
 		if a.held == nil {
 			a.held = map[circle.DeviceID]causal.Set{}

@@ -32,8 +32,11 @@ func TestCopiesBehindACacheEndASyncAndAllowNoLeave(t *testing.T) {
 	for _, holder := range w.nodes[:2] {
 		w.connect(cache, holder).urgentOnly = true
 	}
-	w.run(2 * maxQueryGap)
+	w.run(time.Second)
 	if laptop.Status().Unsynced == 0 {
 		t.Error("copies that are lost still count")
+	}
+	if w.run(2 * maxQueryGap); laptop.Status().Unsynced == 0 {
+		t.Error("copies that are lost count again")
 	}
 }

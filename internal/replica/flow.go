@@ -97,7 +97,7 @@ func newFlow(s *Session) *flow {
 		f.source.Arriving = func() uint64 { return link.Taken(lane.Urgent) + link.Taken(lane.Bulk) }
 	}
 	f.beginTransit()
-	r.peers.forgetAfar(s.peer)
+	f.beginAfar()
 	r.wants.fetcher.AddSource(f.source)
 	r.wants.flows++
 	r.wants.recount()
