@@ -23,6 +23,9 @@ const (
 	reconnectTime = 2 * time.Second
 	// maxTries bounds how often a chunk is fetched and gone again before it is read.
 	maxTries = 4
+	// passingTime is how long a read that has begun waits for a cache to get the next chunk. It
+	// asks again after each passingGap, since a cache reports only whole files.
+	passingTime, passingGap = 3 * time.Second, 100 * time.Millisecond
 )
 
 // Until has the lease's waits for peers end with ctx, or at Interrupt. Call it before
@@ -42,13 +45,14 @@ func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
 	var first error
 	for range maxTries {
 		if buf, err = (local{l}).Get(id, buf); !errors.Is(err, ErrNotHere) && !errors.Is(err, ErrDamaged) {
+			l.begun.Store(true)
 			if l.horizon.Load() > 0 {
 				l.r.leases.NoteRead(&l.holder, id)
 			}
 			return buf, err
 		}
 		first = cmp.Or(first, err)
-		if again, err := l.await(id); err != nil {
+		if again, err := l.awaitPassing(id); err != nil {
 			return buf, err
 		} else if !again {
 			break
@@ -58,6 +62,39 @@ func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
 		err = l.explain(first)
 	}
 	return buf, err
+}
+
+// awaitPassing is await, but does not break off a read that may only have overtaken the cache
+// which is passing the file on.
+func (l *Lease) awaitPassing(id content.ChunkID) (again bool, err error) {
+	r := l.r
+	for waited := time.Duration(0); ; waited += passingGap {
+		if again, err = l.await(id); again || err != nil || waited >= passingTime || !l.followsCache() {
+			return again, err
+		}
+		next := r.cfg.Now().Add(passingGap)
+		err = r.clock.Await(l.ctx, func() (bool, error) {
+			due := !r.cfg.Now().Before(next) || r.health.usable() != nil
+			if !due {
+				r.clock.SignalAt(next)
+			}
+			return due, nil
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+// followsCache reports whether the lease has read part of a file that a cache may be getting from
+// a member out of reach.
+func (l *Lease) followsCache() bool {
+	r, d := l.r, l.r.leases.File(&l.holder).Dot
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	caches := func(s *Session) bool { return s.flow != nil && s.caches() }
+	return l.begun.Load() && r.health.usable() == nil && slices.ContainsFunc(r.peers.sessions, caches) &&
+		len(r.peers.inReach()) < len(r.book.Peers) && r.wants.lacking().Has(d)
 }
 
 // await demands a chunk, and reports whether it has come, or may on another try.

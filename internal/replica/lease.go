@@ -33,6 +33,7 @@ type Lease struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	horizon atomic.Int64
+	begun   atomic.Bool // set once Get has returned a chunk
 }
 
 // Lease returns a lease that writes on lane l, until it has written more than
