@@ -18,6 +18,14 @@ would have it download whatever a new member is still fetching from elsewhere.
 They count for waits and `status`, and never for a drop or a leave. They end with the flow, so `status` errs on the safe side again while the cache is away.
 The firm mark would not do: it stays when the copies are lost. Nor would the carried questions, whose answers are unsigned and do not say who holds what.
 
-**What is left.** No file is passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
+**A holder that comes back with less.** Its statement stood until the next query, up to a minute later. On real processes `status` said "safe" while the laptop had the only copy.
+So the cache keeps each peer's latest query, and puts it to a member as soon as that connects.
 
-**Tests.** `TestACachePassesOnWhatItDoesNotKeep` and `TestACacheFetchesNothingForAMemberThatReachesAHolder`.
+**A read that overtakes the cache.** A cache serves the chunks that it has while it fetches the rest. A reader that caught up with it was refused, and broke off midway: at 0.2.1, in 4 of 6 runs that read five times a second.
+Now a read that has begun asks again for up to 3 s a chunk, and none broke off in 6 runs. A read that has got nothing still fails at once.
+Having the cache hold the request back was not taken: answers go in order, so it would hold up all others.
+
+**What is left.** `leave` is refused behind a cache that reaches the holders: the cache sees no need to take the files, and statements do not count. With the holders gone it takes them, and the device leaves.
+No file is passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
+
+**Tests.** `TestACachePassesOnWhatItDoesNotKeep`, `TestAReadThatOvertakesACacheWaitsAWhile`, `TestCopiesBehindACacheEndASyncAndAllowNoLeave` and `TestACacheFetchesNothingForAMemberThatReachesAHolder`.

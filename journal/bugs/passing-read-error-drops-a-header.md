@@ -16,6 +16,8 @@ given is read again. If none comes, the disk is away: the read fails and the dev
 
 **Resealing.** One block can fail for a while as the others work, and an earlier tenure's segment may have the only copy of a save. So `reseal` leaves such a segment, notes it in a file beside it, and fails.
 It gives the block up at the next try. Never giving up would leave wraps for an evicted device, so a sector that is really bad stops the device once.
+On btrfs with a rotten block, a device that had joined again stopped once, and then had all of its 20 unsynced files.
+An export goes on at the first try: it writes nothing to the disk, so it loses nothing and could leave no note.
 
 **Cost.** A sector that is really bad is tried at least three times, and a disk may take seconds over each.
 
