@@ -12,7 +12,6 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
-	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -188,23 +187,6 @@ func (w *wants) reconnecting() bool {
 		}
 	}
 	return false
-}
-
-// CutOffFrom reports whether the links to all the holders in reach of some entries have stalled. A link
-// judges that by its own round trip, so one that is only slow has not.
-func (r *Replica) CutOffFrom(entries []folder.Entry) (cut bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for f := range r.peers.flows() {
-		if !slices.ContainsFunc(entries, func(e folder.Entry) bool { return f.report.Content.Has(e.Dot) }) {
-			continue
-		}
-		link, ok := f.session.link.(interface{ Stalled() bool })
-		if cut = ok && link.Stalled(); !cut {
-			return false
-		}
-	}
-	return cut
 }
 
 // explain says why some content is not here.

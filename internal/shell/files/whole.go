@@ -3,9 +3,6 @@ package files
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
-	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
@@ -16,45 +13,6 @@ import (
 // other content that is not here.
 const maxFetchRounds = 4
 
-var errFetchStalled = fmt.Errorf("nothing was changed, since the file's holders have stopped answering: %w",
-	replica.ErrNotHere)
-
-type patienceKey struct{}
-
-// WithPatience returns a context for a change that gives up, with replica.ErrNotHere, if the holders
-// of what it must fetch first are cut off for so long. A second is the least.
-func WithPatience(ctx context.Context, idle time.Duration) context.Context {
-	return context.WithValue(ctx, patienceKey{}, max(idle, time.Second))
-}
-
-// whileHeard returns a context that ends with ctx's patience, if that has any. The caller calls stop.
-func (l *layer) whileHeard(ctx context.Context, wanted []folder.Entry) (_ context.Context, stop func()) {
-	const checks = 8
-	idle, ok := ctx.Value(patienceKey{}).(time.Duration)
-	if !ok {
-		return ctx, func() {}
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
-		for still := 0; still < checks; still++ {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(idle / checks):
-			}
-			if !l.r.CutOffFrom(wanted) {
-				still = -1
-			}
-		}
-		cancel(errFetchStalled)
-	})
-	return ctx, func() {
-		cancel(nil)
-		watcher.Wait()
-	}
-}
-
 // fetchingFirst runs a change, after fetching whatever it turns out to reuse.
 func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)) (Result, error) {
 	res, err := change()
@@ -62,8 +20,6 @@ func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)
 	if !ok {
 		return res, err
 	}
-	ctx, stop := l.whileHeard(ctx, absent.Entries)
-	defer stop()
 	lease := l.lease().Until(ctx)
 	defer lease.Release()
 	for round := 0; ok && round < maxFetchRounds; round++ {
