@@ -44,9 +44,6 @@ func (fs *fileSystem) stop(server Conn) {
 	fs.cancel()
 	fs.mu.Lock()
 	fs.seen.opened.close()
-	for e := range fs.seen.removed {
-		fs.seen.closeRemoved(e)
-	}
 	if root := fs.nodes[RootID]; root != nil {
 		_ = fs.root.save(root.mode, root.mtime) // Only an implicit time can be new, and a full disk may refuse it.
 	}

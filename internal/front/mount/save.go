@@ -140,7 +140,7 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 		return version{}, err
 	}
 	f.owed = nil
-	if (f.isAllNew() || f.mayBecomeAllNew()) && sv.seen.spares(next, n) {
+	if f.isAllNew() && sv.seen.spares(next, n) {
 		return nothing, nil
 	}
 	return n.stored, nil
@@ -158,12 +158,6 @@ func (sv *saver) judgeUnfinished(f *openFile) {
 	if sv.seen.rescue(f.owed, f.node.spot, next) == nil { // Otherwise its save meets the failure.
 		f.owed = nil
 	}
-}
-
-// mayBecomeAllNew reports whether f is being saved in the middle of an overwrite from its start, as with O_SYNC.
-func (f *openFile) mayBecomeAllNew() bool {
-	midway := len(f.node.unclosed) > 0 && f.changes.inPlace && f.changes.overwrites()
-	return midway && f.blind && !f.savedByFolding() && !f.writer.mappable
 }
 
 // isAllNew reports whether the unsaved changes have left nothing of f's last version.

@@ -21,7 +21,6 @@ type seen struct {
 	// vacated has the names that files have lately left, in case another is about to come.
 	vacated map[nameHash]vacancy
 	pruneAt int
-	removed map[*folder.Entry]removedFile
 	misses  misses
 }
 
@@ -34,10 +33,7 @@ type slot struct {
 var nothing = version{sum: [16]byte{1}}
 
 func newSeen(t *table) *seen {
-	return &seen{
-		table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log},
-		vacated: map[nameHash]vacancy{}, removed: map[*folder.Entry]removedFile{},
-	}
+	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}}
 }
 
 // keys returns what the sightings at a name are filed under. No name starts with a slash.

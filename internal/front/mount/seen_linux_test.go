@@ -250,36 +250,3 @@ func TestAKillInTheSecondHalfOfAStaleSaveSparesTheEdit(t *testing.T) {
 	a.awaitDrafts(0)
 	a.expectFiles(".", "A", "B")
 }
-
-func TestStaleSavesSpareTheEditWithHistoryOff(t *testing.T) {
-	a, b := pair(t, "dd")
-	restart := func() {
-		for _, d := range []*device{a, b} {
-			d.Stop()
-			d.Up("--mount", d.dir, "--history-days", "0")
-		}
-		a.world.Settle(a.Node, b.Node)
-	}
-	restart()
-	const mine = "a stale copy of the first version"
-	stale, edits := a.world.WriteFile("stale", mine), map[string]string{}
-	for dir, save := range map[string]string{
-		"install": `install "$2" f`,
-		"renamed": `cp "$2" new; rm f; mv new f`,
-		"later":   `rm f; sync .; "$3" history --purge / --yes; cp "$2" f`,
-		"synced":  `head -c 400000 /dev/zero | dd bs=64k oflag=sync conv=notrunc of=f; cp "$2" f`,
-	} {
-		a.sh(`mkdir "$1"; echo original > "$1/f"`, dir)
-		sync(a, b)
-		edits[dir] = dir + proctest.Random(300_000)
-		b.write(dir+"/f", edits[dir])
-		sync(b, a)
-		a.sh(`cd "$1"; export LOCKBOX_HOME="$4"; `+save, dir, stale, a.world.Binary, a.Home)
-	}
-	restart()
-	sync(a, b)
-	for dir, edit := range edits {
-		b.expectFiles(dir, mine, edit)
-	}
-	a.Run("verify")
-}

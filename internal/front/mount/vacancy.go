@@ -94,7 +94,7 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 	}
 	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
 	if next == nil || !s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
-		_, err := s.made(s.putBehind(at, v.unseen))
+		_, err := s.made(at.parent.dir.view.PutBehind(s.ctx, at.name, v.unseen))
 		if err != nil && !errors.Is(err, syscall.ENOENT) { // It may have been collected, which takes a full disk.
 			return err
 		}
@@ -102,7 +102,6 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 		s.excuse(at)
 	}
 	s.vacated[at.slot().hash()] = vacancy{at: v.at}
-	s.closeRemoved(v.unseen)
 	return nil
 }
 

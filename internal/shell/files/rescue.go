@@ -88,11 +88,6 @@ func (f *Folder) PutBehind(ctx context.Context, path string, e *Entry) (Result, 
 		return Result{}, err
 	}
 	defer old.Close()
-	return f.PutOpenBehind(path, old)
-}
-
-// PutOpenBehind is PutBehind for a file that is still open, and so need not be in history.
-func (f *Folder) PutOpenBehind(path string, old *File) (Result, error) {
-	res, err := f.shared.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.PutBehind(path, &old.Entry) })
+	res, err := f.shared.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.PutBehind(path, e) })
 	return res, pathError("keep a copy of", path, err)
 }
