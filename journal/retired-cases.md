@@ -9,8 +9,6 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestRestore`, `TestRestoringADirectoryKeepsBothSidesOfAConflict`, `TestRestoringADirectoryRedoesNoMoveThatWasUndone` | That one restore also revives files that were deleted before the directory was | The same tests, which want the last state, and `TestRestoreGoesBackOneDeletionAtATimeAndRevivesNoLock` | yes |
 | `TestUndoGoesOnWhenAFrozenDeviceWakes`, `TestUndoGoesOnWhenAnAbsentDeviceBringsMore`, `TestUndoGoesOnWhenTheHolderOfAFileReturns` | That an undo later deletes by itself, and ends in silence | The same tests, which want the status to tell, then approve, and end with the same files | yes |
 | `TestRestoreGivesBackANameThatWentJustAfterALink`, `TestRestoreGivesBackAFileThatALinkKeptFromAnUndo` | That a restore gives back a shared file's several names. A shared file has one. | `TestRestoreGivesAStateThatExisted` | yes |
-| `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | no |
-| `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | no |
 | `evicted-laptop-unlocks-after-keepers-are-lost` | Its thief's laptop has `LOCKBOX_PHRASE_FILE` set, and whoever has the phrase is the owner. The script passes once that is unset. | `TestARestoredShareNeedsThePhraseOnce` | yes |
 | `TestOneCircleDoesNotAccountForItsEnrolment`, `TestOffboardingReachesACircleThatTheHubsHadLost` | That `offboard` exits 3 after a loss, and a second run evicts. One run now closes the circle. | `TestOneOffboardingClosesACircleThatTheHubsHadLost`. Three tests of the hubs' memory now ask `enrolments end`. | yes |
 | `going-back-forgets-local-copies` | That 0.2.0 reads a newer home's record of local copies. It now refuses the home. | `TestNotesOfAnEarlierFormatAreConvertedOnce`, `TestLocalCopyOutlastsTheUpgrade` | yes |
@@ -28,13 +26,6 @@ Each script or test below was replaced by one that is as strict about the user's
 | Expected copies in the mount's other tests of databases | A `rescued` pair, or a spare copy of a state that a later commit on the same device had replaced | The same tests, which want one whole database for each side | yes |
 | `TestOpenSQLiteDatabaseSyncs`, in part | That `status` shows a commit as unsynced until `sync`. It is now saved within a second. | The same test, which runs `sync` only if `status` asks for it, and then kills the device | yes |
 | `TestErasedNewFileIsNotCalledLostWhileAMemberIsAway`, `TestMembersCanBeAskedOneAtATime` | A member counted as away though it was connected to the one in reach. It now answers through that one. | The same tests, with that member cut off from both | no |
-| `packed-branch-drops-a-commit`, `TestGitGoesOnAfterCommitsMadeApart`, `TestPackingHidesNoCommitMadeApart`, `TestRefsPackedAndDeletedApartAreMerged`, `TestStashesAndTagsMadeApartAllStay`, `TestThirdDevicesStashesAndTagsAreMergedToo`, `mount/put_refs_linux_test.go` | That one repository has both sides' commits, tags and stashes. Each side is now a whole repository. | `TestEachSideOfWorkApartInARepositoryStaysWhole`, which compares every file; `TestUnits` for more devices | no |
-| The three `TestIndexGoesWith…` and the two `TestOldCopyOfTheIndex…` | That the index is mended to fit the winning `HEAD`, among its conflict copies | The same, which also compares what is staged | no |
-| `TestRefreshOfAnOutdatedIndexIsRefused`, `TestAnotherDevicesLockNeverBecomesTheIndex`, `TestLockOfARefReplacesNoCommitThatCameAfterItWasWritten` | That another device's change or lock arrives under a lock. Changes now wait, and locks never leave. | `TestChangesToAUnitWaitForItsProgram`, `TestLockOfARefStaysOnItsMachine` | no |
-| `TestNextCommitKeepsWhatWasCommittedApart`, its cases `add` and `abort` | That what the later side has staged is dropped. That side now has the name. | `TestEachSideOfWorkApartInARepositoryStaysWhole` | no |
-| `TestDeviceThatJoinsAgainMovesNoPackedBranch` | That the commit comes back as a conflict branch | `TestDeviceThatJoinsAgainMovesNoBranch` | no |
-| `files/import_order_test.go` | That an import saves refs after objects. A unit now shows only whole. | `TestGitFindsAWholeRepositoryAfterItsImporterIsLost`, which now waits for the working tree alone; `TestUnits` | no |
-| Two steps in the tests of a commit's message | That another device's `COMMIT_EDITMSG` arrives | The same tests, with history purged and a hook that touches the message | no |
 | `packed-branch-drops-a-commit`, `TestGitGoesOnAfterCommitsMadeApart`, `TestPackingHidesNoCommitMadeApart`, `TestRefsPackedAndDeletedApartAreMerged`, `TestStashesAndTagsMadeApartAllStay`, `TestThirdDevicesStashesAndTagsAreMergedToo`, `mount/put_refs_linux_test.go` | That one repository has both sides' commits, tags and stashes. Each side is now a whole repository. | `TestEachSideOfWorkApartInARepositoryStaysWhole`, which compares every file; `TestUnits` for more devices | yes |
 | The three `TestIndexGoesWith…` and the two `TestOldCopyOfTheIndex…` | That the index is mended to fit the winning `HEAD`, among its conflict copies | The same, which also compares what is staged | yes |
 | `TestRefreshOfAnOutdatedIndexIsRefused`, `TestAnotherDevicesLockNeverBecomesTheIndex`, `TestLockOfARefReplacesNoCommitThatCameAfterItWasWritten` | That another device's change or lock arrives under a lock. Changes now wait, and locks never leave. | `TestChangesToAUnitWaitForItsProgram`, `TestLockOfARefStaysOnItsMachine`, `TestAChangeUnderALockAndOneThatWaitedAreBothKept` | yes |
@@ -42,18 +33,11 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestDeviceThatJoinsAgainMovesNoPackedBranch` | That the commit comes back as a conflict branch | `TestDeviceThatJoinsAgainMovesNoBranch` | yes |
 | `files/import_order_test.go` | That an import saves refs after objects. A unit now shows only whole. | `TestGitFindsAWholeRepositoryAfterItsImporterIsLost`, which now waits for the working tree alone; `TestUnits`; `TestPutCopiesFilesThatAreLinkedBetweenUnits` | yes |
 | Two steps in the tests of a commit's message | That another device's `COMMIT_EDITMSG` arrives | The same tests, with history purged and a hook that touches the message | yes |
-| `TestLogIsSavedBeforeItsCheckpoint`, `TestKillAfterAnUnsyncedCheckpointLeavesASoundDatabase`, `TestLogOfADatabaseThatIsLockedExclusivelyIsTied`, `TestLogStaysBesideItsCheckpointFromALaterRun`, `TestDraftOfANewLogChangesNoDatabaseAfterAJoin` | A log in the folder or in a draft, across a restart. It is in neither now. The second also wanted a commit that was never synced to outlast a kill just after a checkpoint. | `TestEachSyncedCommitIsAVersionAndSurvivesAKill`, `TestUnsyncedCommitsAreSavedWhileTheirProgramRuns`, `TestUpgradeKeepsCommitsThatAreOnlyInADraft`, `TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain` | no |
-| `TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened`, `TestRefusedCheckpointLeavesNoPageInTheCache`, `TestProgramDeletesAnotherDevicesLogThatItHasOpen`, `TestDatabaseThatIsRemovedBesideItsLogStaysAway` | Another device's log on the mount | `TestReadingADatabaseMakesNoVersion`, `TestLogWithoutItsDatabaseIsKept` | no |
-| `TestLogKeepsItsDatabaseWhenItsRivalIsRescued`, `TestLogThatWasCopiedInFirstKeepsItsDatabaseAgainstARival`, `TestUntiedLogIsNotReplayedIntoANewerDatabase`, `TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase`, `TestPutRepeatsARescueThatFailed` | Ties and rescued pairs | `TestRivalsOfASyncedLogEachKeepADatabase`, `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, `TestUpgradeFoldsTheSidesOfAConflict`, `TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase` | no |
-| `TestRestoreNamesALogThatItReplaces`, the case "the log too" of `TestRestoredDatabaseHasItsOwnLog`, `TestImportedDatabaseWaitsForTheContentOfItsLog`, `TestADatabaseAndItsLogAreReadAtOneMoment` | That a restore or a `put` saves a log | `TestLogThatIsLeftMeetsNoOtherDatabase`, `TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored`, `TestDatabaseThatIsBeingWrittenIsReadWholeOrNotAtAll` | no |
-| Expected copies in the mount's other tests of databases | A `rescued` pair, or a spare copy of a state that a later commit on the same device had replaced | The same tests, which want one whole database for each side | no |
-| `TestOpenSQLiteDatabaseSyncs`, in part | That `status` shows a commit as unsynced until `sync`. It is now saved within a second. | The same test, which runs `sync` only if `status` asks for it, and then kills the device | no |
 | `TestStaleBuffer`'s "reload first", and "the other moves it aside" in `TestAnotherProgramsReadExcusesNoSave` | That a `cat` excuses its shell's save. That inference lost edits. | The same rows with the shell's own `read`, and "another process reloads", which wants both versions | no |
 | `TestStaleSavesFromOutsideTheDevicesContainer` | That merely opening a file excuses a save of other bytes | The same test, whose editor reads the text and adds to it | no |
 | The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | no |
 | `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | yes |
-| The judge's rule that what was replaced is not back, for saves through the mount | That such a save also replaces a version which has become a conflict copy | The same rule. The old version may stay only as a copy, and only if another device had changed the file. | no |
-| `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | no |
+| The judge's rule that what was replaced is not back, for saves through the mount | That such a save also replaces a version which has become a conflict copy | The same rule. The old version may stay only as a copy, and only if another device had changed the file. | yes |
 | `TestMountGivesErrorsWhileTheIndexIsRebuilt`, in part | It held the rebuild by a lease on a file that no start opens now, and listed the folder once meanwhile. | The same test. It lists throughout, and wants the same mount id afterwards, so the bare directory never showed. | yes |
 | `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, its set-up | That a cache lacks a file just after a meeting. It may have fetched it; that race was not confirmed. | The same test, which waits until the bytes are absent. No check changed. | yes |
 | `drafts()` in the mount's tests | That every draft is durable. Leaving the unsynced ones out also weakened the checks that none is left. | `drafts()` to wait for a durable one, and `allDrafts()` for those checks | yes |
