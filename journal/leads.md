@@ -24,6 +24,7 @@ Losses:
 
 Leaks:
 
+- A second `unzip` over a withheld copy sends its covered files ([script](../test/known/testdata/second-unzip-sends-ignored.py)). 0.2.1 does not. By reading, `noteRemade` keeps a remade file synced without asking whether the deleted one had been judged.
 - [Young files](young-files.md#what-it-costs-and-what-is-left): a copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`.
 - [Young files](young-files.md#what-it-costs-and-what-is-left): a copy with no sign, such as `unzip`, sends the files that it puts straight into a used directory ahead of its rules.
 - [Young files](young-files.md#what-it-costs-and-what-is-left): a device that founds a new circle takes its withheld files along as synced ones.
