@@ -97,7 +97,7 @@ func TestAFormerKeeperAndAStaleOneOpenNoEvictedHome(t *testing.T) {
 		g := guard(t, o, o.Circle("ann", "desk", "laptop")...)
 		g.addKeepers(1)
 		hubs := o.Ranked(g.Device)
-		i := slices.IndexFunc(hubs, func(h *hubtest.Hub) bool { return h.Host != "new0" })
+		i := slices.IndexFunc(hubs, func(h *hubtest.Hub) bool { return h != o.Hubs[3] }) // Not the new one.
 		stale, former := hubs[i], hubs[3]
 		stale.Stop()
 		former.Stop()

@@ -95,23 +95,21 @@ func colleague(t *testing.T, o *hubtest.Org, name string) *admin.Admin {
 
 // addKeepers adds some hubs that become keepers of a device's circle, and gives them their pieces.
 func (g *guarded) addKeepers(n int) {
-	for port := 7400; ; port++ {
-		list, addrs := *g.o.Admin.Hubs(), []string{}
-		for i := range n {
-			addrs = append(addrs, fmt.Sprintf("new%d:%d", i, port))
-			list.Hubs = append(slices.Clip(list.Hubs), org.Hub{Addr: addrs[i]})
+	var addrs []string
+	for i := 0; len(addrs) < n; i++ {
+		list, addr := *g.o.Admin.Hubs(), fmt.Sprintf("new%d:7400", i)
+		list.Hubs = append(slices.Clip(list.Hubs), org.Hub{Addr: addr})
+		place := slices.IndexFunc(keepers.Rank(&list, g.Log().ID()), func(h org.Hub) bool { return h.Addr == addr })
+		if place <= keepers.Count-n { // It stays a keeper even if the other new ones come before it.
+			addrs = append(addrs, addr)
 		}
-		if len(slices.DeleteFunc(keepers.Of(&list, g.Log().ID()), func(h org.Hub) bool { return !slices.Contains(addrs, h.Addr) })) < n {
-			continue
-		}
-		g.o.Check(g.o.Admin.Operator.ChangeHubs(g.t.Context(), nil, addrs))
-		for _, addr := range addrs {
-			g.o.AddHub(addr)
-		}
-		g.o.Pass(5 * time.Second)
-		g.restoreShares()
-		return
 	}
+	g.o.Check(g.o.Admin.Operator.ChangeHubs(g.t.Context(), nil, addrs))
+	for _, addr := range addrs {
+		g.o.AddHub(addr)
+	}
+	g.o.Pass(5 * time.Second)
+	g.restoreShares()
 }
 
 func TestAMemberThatJoinedAfterTheLedgersLogUnlocks(t *testing.T) {
