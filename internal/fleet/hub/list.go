@@ -127,7 +127,7 @@ func (f *listFile) adopt(list *org.HubList) {
 	if !list.Replaces(f.list) || !f.register.Allows(list) {
 		return
 	}
-	f.log.Info("new hub list", "serial", list.Serial, "hubs", len(list.Hubs), "revoked_admins", len(list.Revoked))
+	f.log.Info("new hub list", "serial", list.Serial, "hubs", len(list.Hubs), "revoked_admins", len(list.RevokedAdmins()))
 	close(f.changed)
 	f.list, f.changed = list, make(chan struct{})
 }

@@ -62,7 +62,7 @@ func (s *server) logNotice(n *org.Notice) {
 	case org.Released:
 		log.Info("the root key released a removed device", "user", n.User, "device", n.Keys[0].String())
 	case org.Listed, org.Relisted:
-		log.Info("the root key signed a hub list", "serial", n.List.Serial, "revoked_admins", fmt.Sprint(n.List.Revoked))
+		log.Info("the root key signed a hub list", "serial", n.List.Serial, "revoked_admins", fmt.Sprint(n.List.RevokedAdmins()))
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 type Hub struct {
 	Addr string `cbor:"1,keyasint"`
 	Key  Key    `cbor:"2,keyasint"`
+	// Site is shared by hubs that may be lost together. It may be empty, and may change: compare hubs with Is.
+	Site string `cbor:"-"`
 }
 
 // A HubList is the root key's current word on who serves the organisation.
@@ -31,15 +33,18 @@ type HubList struct {
 	Org     string // the organisation's name
 	Serial  uint64
 	Hubs    []Hub
-	Revoked []Key // admins from whom hubs take nothing new
+	Revoked []Key // admins from whom hubs take nothing new, and the labels that carry the hubs' sites
 
 	raw []byte
 }
 
 // Sign returns a signed copy of l, with Root set.
 func (l HubList) Sign(root ed25519.PrivateKey) (*HubList, error) {
+	if err := l.labelSites(); err != nil {
+		return nil, err
+	}
 	if len(l.Hubs) > MaxHubs || len(l.Revoked) > MaxRevoked {
-		return nil, fmt.Errorf("a hub list holds at most %d hubs and %d revoked admins", MaxHubs, MaxRevoked)
+		return nil, fmt.Errorf("a hub list holds at most %d hubs, and %d revoked admins and hubs with a site", MaxHubs, MaxRevoked)
 	}
 	if err := CheckName(l.Org); err != nil {
 		return nil, fmt.Errorf("organisation: %w", err)
@@ -100,10 +105,11 @@ func (l *HubList) decode(s cryptobyte.String) error {
 	if !s.ReadUint16(&revoked) || revoked > MaxRevoked || len(s) != int(revoked)*len(Key{})+ed25519.SignatureSize {
 		return errMalformed
 	}
-	l.Revoked = make([]Key, revoked)
-	for i := range l.Revoked {
-		s.CopyBytes(l.Revoked[i][:])
+	keys := make([]Key, revoked)
+	for i := range keys {
+		s.CopyBytes(keys[i][:])
 	}
+	l.SetRevoked(keys)
 	return nil
 }
 

@@ -18,7 +18,7 @@ var (
 	root, adminKey, hubKey, stranger = key(1), key(2), key(3), key(4)
 
 	admin     = must.Get(CertifyAdmin(root, "helpdesk", KeyOf(adminKey)))
-	hubs      = must.Get(HubList{Org: "Example", Serial: 1, Hubs: []Hub{{"hub.example:7000", KeyOf(hubKey)}}}.Sign(root))
+	hubs      = must.Get(HubList{Org: "Example", Serial: 1, Hubs: []Hub{{Addr: "hub.example:7000", Key: KeyOf(hubKey)}}}.Sign(root))
 	enrolment = must.Get(Enrol(rand.Reader, admin, adminKey, "zoë", hubs))
 )
 

@@ -52,7 +52,7 @@ func (l *lists) isRetired(h org.Hub) bool {
 		return true
 	}
 	missed := l.missed()
-	return missed != nil && !missed.IsHub(h.Key) && !slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return slices.Contains(n.Added, h) })
+	return missed != nil && !missed.IsHub(h.Key) && !slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return slices.ContainsFunc(n.Added, h.Is) })
 }
 
 // missed returns the newest list of 0.1.0's, if the changes began from an earlier one. Their
@@ -139,6 +139,6 @@ func (r *Register) Amend(list *org.HubList) (next org.HubList, differs bool) {
 	if len(next.Hubs) == 0 { // Two homes have removed them all between them.
 		next.Hubs = slices.Clone(list.Hubs)
 	}
-	next.Revoked = slices.SortedFunc(maps.Keys(r.lists.revoked), func(a, b org.Key) int { return bytes.Compare(a[:], b[:]) })
+	next.SetRevoked(slices.SortedFunc(maps.Keys(r.lists.revoked), func(a, b org.Key) int { return bytes.Compare(a[:], b[:]) }))
 	return next, !slices.Equal(next.Hubs, list.Hubs) || len(next.Revoked) > len(list.Revoked)
 }
