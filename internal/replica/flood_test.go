@@ -88,12 +88,12 @@ var floods = map[string]func(i, n int) folder.Meta{
 func (n *node) flood(to *node, count int, nth func(i, n int) folder.Meta) (send func(between func())) {
 	var frames []func([]byte) []byte
 	var last causal.Signed
-	for from := 0; from < count; from += maxParcels {
-		versions := make([]forgery, min(maxParcels, count-from))
+	for from := 0; from < count; from += maxItems {
+		versions := make([]forgery, min(maxItems, count-from))
 		for i := range versions {
 			versions[i].Meta, versions[i].Time = nth(from+i, count), n.w.now.UnixNano()
 		}
-		frames = append(frames, n.parcelsAfter(&last, protocol.Notes{}, versions...))
+		frames = append(frames, n.forgedAfter(&last, protocol.Notes{}, versions...))
 	}
 	return func(between func()) {
 		for _, fill := range frames {

@@ -135,7 +135,7 @@ func TestWrapsMustMatchTheMembers(t *testing.T) {
 		it := stored
 		must.Get(0, n[1].archive.wrap(c.wrapper, &it, EnvelopeSent, n[0].self))
 		c.spoil(&it.Envelope)
-		frame := protocol.AppendParcel(protocol.AppendTable(protocol.BeginData(nil, n[0].Log().Epoch()), c.wrapper.Signed), it.Envelope, protocol.Notes{})
+		frame := protocol.AppendEnvelope(protocol.AppendTable(protocol.BeginData(nil, n[0].Log().Epoch()), c.wrapper.Signed), it.Envelope, protocol.Notes{})
 		s := n[0].Connect(n[1].self, new(pipe))
 		n[0].HubAnswered(true)
 		protocol.Counts{Seq: 1}.Stamp(frame)
@@ -160,7 +160,7 @@ func TestAFrameStagedAheadMustOpenUnderTheTableOfItsTurn(t *testing.T) {
 	}
 	must.Get(0, stage(1, protocol.AppendTable(begin(), first.Signed))())
 	change := stage(2, protocol.AppendTable(begin(), second.Signed))
-	push := stage(3, protocol.AppendParcel(begin(), it.Envelope, protocol.Notes{}))
+	push := stage(3, protocol.AppendEnvelope(begin(), it.Envelope, protocol.Notes{}))
 	must.Get(0, change())
 	if err := push(); !errors.Is(err, envelope.ErrNotRecipient) || n[0].Status().Files != 0 {
 		t.Errorf("the push was taken, with error %v", err)

@@ -51,7 +51,7 @@ func (n *node) forge(to *node, chunks [][]byte, versions ...forgery) (err error)
 		if e[0].Wraps = must.Get(wrapper.Wrap(v.ID, content.Key{1}, rand.Reader)); v.Kind == folder.Stub {
 			e[0] = e[0].Stub()
 		}
-		send(func(b []byte) []byte { return protocol.AppendParcel(b, e[0], protocol.Notes{Loose: true}) })
+		send(func(b []byte) []byte { return protocol.AppendEnvelope(b, e[0], protocol.Notes{Loose: true}) })
 	}
 	return err
 }

@@ -84,7 +84,7 @@ func TestChunksThatComeWithAKnownHeaderAreNoticed(t *testing.T) {
 	a, b := n[0], n[1]
 	w.isolate(a)
 	v := a.put("f", random(200)).Versions[0]
-	header := a.parcels(protocol.Notes{Pushed: true}, forgery{Meta: v.Meta})
+	header := a.forged(protocol.Notes{Pushed: true}, forgery{Meta: v.Meta})
 	must.Get(0, a.say(b, header))
 	w.run(time.Second)
 	must.Get(0, a.say(b, func(frame []byte) []byte {

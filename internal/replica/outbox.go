@@ -17,7 +17,7 @@ import (
 // more than maxGuess of them are not of this run.
 const maxPast, maxGuess = 4096, 64
 
-// outbox turns what the scheduler has chosen for a peer into parcels.
+// outbox turns what the scheduler has chosen for a peer into shipments.
 type outbox struct {
 	r    *Replica
 	flow *flow

@@ -96,13 +96,13 @@ func TestCheckpointTakesEffectWholeOrNotAtAll(t *testing.T) {
 			w.isolate(away)
 			a.write("d1", "d2")
 			a.remove("w")
-			for i := range 4 * maxParcels {
+			for i := range 4 * maxItems {
 				a.put(fmt.Sprint("later", i), nil)
 			}
 			w.ageHistory()
 			w.checkpoint(a)
 			w.connect(a, away)
-			w.stepUntil(func() bool { return away.archive.kept().Len() > maxParcels/2 })
+			w.stepUntil(func() bool { return away.archive.kept().Len() > maxItems/2 })
 			w.isolate(away)
 			switch how {
 			case "restart":
@@ -117,7 +117,7 @@ func TestCheckpointTakesEffectWholeOrNotAtAll(t *testing.T) {
 			if w.run(time.Minute); fmt.Sprint(away.texts()) != "[d0 n0 w0]" {
 				t.Fatalf("halfway, it has %.10q", away.texts())
 			}
-			w.wantEverywhere(n, append(make([]string, 4*maxParcels), "d2", "n0")...)
+			w.wantEverywhere(n, append(make([]string, 4*maxItems), "d2", "n0")...)
 		})
 	}
 }

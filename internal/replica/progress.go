@@ -105,12 +105,12 @@ type cargo struct {
 	forAll bool
 }
 
-func cargoOf(l lane.Lane, parcels []parcel) (c cargo) {
-	for i := range parcels {
-		if l == lane.Bulk || parcels[i].version == nil {
+func cargoOf(l lane.Lane, items []shipped) (c cargo) {
+	for i := range items {
+		if l == lane.Bulk || items[i].version == nil {
 			return cargo{forAll: true}
 		}
-		c.dots.Add(parcels[i].version.Dot)
+		c.dots.Add(items[i].version.Dot)
 	}
 	return c
 }

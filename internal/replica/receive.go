@@ -35,7 +35,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	refused := false
 	var ahead checked
 	var stored []uplink.Item
-	if d := parsed.Data; d != nil && (len(d.Chunks) > 0 || l == lane.Bulk && len(d.Parcels) > 0) {
+	if d := parsed.Data; d != nil && (len(d.Chunks) > 0 || l == lane.Bulk && len(d.Envelopes) > 0) {
 		r.mu.LockFor(l)
 		f := s.flowIn(d.Epoch)
 		open := f != nil
@@ -51,7 +51,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		}
 		if open {
 			d.Chunks = nil
-			ahead = checkAhead(r.cfg.Circle, d.Parcels, f.inbound[l].opener.Load())
+			ahead = checkAhead(r.cfg.Circle, d.Envelopes, f.inbound[l].opener.Load())
 		}
 	}
 	return func() error {
@@ -138,7 +138,7 @@ func (s *Session) count(l lane.Lane, c protocol.Counts) (bool, error) {
 // under the same hold of the lock as the last call of this.
 func (s *Session) admit(d *protocol.Data) *flow {
 	f := s.flowIn(d.Epoch)
-	if f == nil && !s.closed && len(d.Parcels)+len(d.Chunks) > 0 {
+	if f == nil && !s.closed && len(d.Envelopes)+len(d.Chunks) > 0 {
 		s.refuse = true
 		s.sayHello()
 		s.r.peers.refused++
@@ -167,7 +167,7 @@ func (f *flow) open(l lane.Lane, d *protocol.Data, ahead checked, log *circle.Lo
 		in.table = table
 	}
 	if versions == nil {
-		if versions, err = verifyParcels(log.ID(), d.Parcels); err != nil {
+		if versions, err = verifyEnvelopes(log.ID(), d.Envelopes); err != nil {
 			return nil, err
 		}
 	}
@@ -195,8 +195,8 @@ type checked struct {
 }
 
 // checkAhead reports no error, since flow.open repeats whatever has failed.
-func checkAhead(id circle.ID, parcels []protocol.Parcel, opener *envelope.Opener) checked {
-	versions, err := verifyParcels(id, parcels)
+func checkAhead(id circle.ID, envelopes []protocol.Noted, opener *envelope.Opener) checked {
+	versions, err := verifyEnvelopes(id, envelopes)
 	if err != nil || openBodies(versions, opener) != nil {
 		opener = nil
 	}
@@ -216,11 +216,11 @@ func openBodies(versions []*arrival, opener *envelope.Opener) error {
 	return nil
 }
 
-// verifyParcels reads headers, and checks that their authors have signed them.
-func verifyParcels(id circle.ID, parcels []protocol.Parcel) ([]*arrival, error) {
+// verifyEnvelopes reads headers, and checks that their authors have signed them.
+func verifyEnvelopes(id circle.ID, envelopes []protocol.Noted) ([]*arrival, error) {
 	var verifier envelope.Verifier
-	versions := make([]*arrival, len(parcels))
-	for i, p := range parcels {
+	versions := make([]*arrival, len(envelopes))
+	for i, p := range envelopes {
 		x := &arrival{notes: p.Notes}
 		x.Firm, versions[i] = p.Synced, x
 		err := x.Read(id, p.Envelope)

@@ -9,7 +9,7 @@ import (
 )
 
 // maxShipped bounds the versions of a frame's Shipped that are heeded.
-const maxShipped = 8 * maxParcels
+const maxShipped = 8 * maxItems
 
 // passOn queues a frame's chunks for the next member on its route, and notes the route
 // in its versions. They all leave through the gate out, like any others.

@@ -72,13 +72,13 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 		r.sender.load(ship.open)
 	}
 	var carried cargo
-	if len(ship.parcels) > 0 {
+	if len(ship.items) > 0 {
 		frame = lock.Without(&r.mu, func() []byte {
-			readEnvelopes(ship.parcels)
-			return appendChunks(r, frame, ship.parcels, MaxFrame-tableRoom-ship.envelopes)
+			readEnvelopes(ship.items)
+			return appendChunks(r, frame, ship.items, MaxFrame-tableRoom-ship.envelopes)
 		})
 		if !s.wasFull || len(frame) >= retryFrame {
-			carried = cargoOf(l, ship.parcels)
+			carried = cargoOf(l, ship.items)
 			r.gauges.noteSent(carried)
 		}
 	}
@@ -88,12 +88,12 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	// The gate out. The flow ends with its epoch, so if it still stands, the
 	// peer is a member and the wraps made now are for exactly today's circle.
 	wraps := false
-	for i := range ship.parcels {
-		if p := &ship.parcels[i]; p.version != nil && f.live() {
+	for i := range ship.items {
+		if p := &ship.items[i]; p.version != nil && f.live() {
 			frame, wraps = f.appendEnvelope(frame, l, p), true
 		}
 	}
-	if len(ship.parcels)+len(ship.shipped) > 0 {
+	if len(ship.items)+len(ship.shipped) > 0 {
 		frame = protocol.AppendRoute(frame, ship.route, ship.coming, ship.shipped)
 	}
 	if ship.served > 0 {
@@ -214,12 +214,12 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	return frame
 }
 
-// appendChunks reads the parcels' chunks into a frame, without the lock. One
+// appendChunks reads the items' chunks into a frame, without the lock. One
 // that is missing, or would take the frame past limit, is left out, and the peer
 // asks for it. A file's size is only its author's claim.
-func appendChunks(r *Replica, frame []byte, parcels []parcel, limit int) []byte {
-	for i := range parcels {
-		p := &parcels[i]
+func appendChunks(r *Replica, frame []byte, items []shipped, limit int) []byte {
+	for i := range items {
+		p := &items[i]
 		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
 		add := func(ref content.Ref) bool {
 			if len(frame) < end {
@@ -249,9 +249,9 @@ func smallChange(stock *fetch.Stock, ref content.Ref, bases []content.Ref) (chun
 		if chunks = append(chunks, r); r.Level == 0 {
 			size += r.Size
 		}
-		return size <= fetch.Small && len(chunks) <= 16*maxParcels
+		return size <= fetch.Small && len(chunks) <= 16*maxItems
 	})
-	if size > fetch.Small || len(chunks) > 16*maxParcels {
+	if size > fetch.Small || len(chunks) > 16*maxItems {
 		chunks = slices.DeleteFunc(chunks, func(r content.Ref) bool { return r.Level == 0 })
 		return chunks[:min(len(chunks), 8)]
 	}
@@ -259,16 +259,16 @@ func smallChange(stock *fetch.Stock, ref content.Ref, bases []content.Ref) (chun
 }
 
 // readEnvelopes is called without the lock. It leaves any trouble for appendEnvelope to find.
-func readEnvelopes(parcels []parcel) {
-	for i := range parcels {
-		if p := &parcels[i]; p.version != nil {
+func readEnvelopes(items []shipped) {
+	for i := range items {
+		if p := &items[i]; p.version != nil {
 			p.stored, _, _ = p.place.Read(p.version.Dot)
 		}
 	}
 }
 
 // appendEnvelope wraps a version afresh, whatever epoch it is stored under.
-func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *parcel) []byte {
+func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *shipped) []byte {
 	r, a, v := f.r, &f.r.archive, p.version
 	it, err := p.stored, error(nil)
 	if it.Header.ID != v.ID || it.Envelope.IsStub() && !v.Strike {
@@ -297,5 +297,5 @@ func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *parcel) []byte {
 		frame, f.tableSent[l] = protocol.AppendTable(frame, w.Signed), true
 	}
 	r.health.tap(Event{Kind: VersionSent, Peer: f.session.peer, ID: v.ID, Version: v})
-	return protocol.AppendParcel(frame, it.Envelope, p.notes)
+	return protocol.AppendEnvelope(frame, it.Envelope, p.notes)
 }

@@ -164,7 +164,7 @@ func (s *sender) open(f *flow, v *folder.Version, job *uplink.Job, l lane.Lane) 
 func (s *sender) load(o *opening) {
 	most := uplink.MaxChunks
 	if o.small {
-		most = 16 * maxParcels
+		most = 16 * maxItems
 	}
 	var lists, chunks []uplink.Chunk
 	var size int64

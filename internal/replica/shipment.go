@@ -12,12 +12,12 @@ import (
 	"lockbox/internal/storage/shelf"
 )
 
-// maxParcels bounds the time that one frame holds the lock.
-const maxParcels = 64
+// maxItems bounds the time that one frame holds the lock.
+const maxItems = 64
 
 // shipment is what a frame will carry besides its short messages.
 type shipment struct {
-	parcels       []parcel
+	items         []shipped
 	bytes, target int
 	// envelopes is the part of bytes that cannot be left out.
 	envelopes        int
@@ -42,8 +42,8 @@ func (p *shipment) get(r *Replica, d causal.Dot) *folder.Version {
 	return p.last
 }
 
-// parcel is a version to send, or a chunk that goes by itself.
-type parcel struct {
+// shipped is a version to send, or a chunk that goes by itself.
+type shipped struct {
 	version *folder.Version
 	notes   protocol.Notes
 	// content goes along, but for what it shares with bases.
@@ -55,7 +55,7 @@ type parcel struct {
 }
 
 func (p *shipment) full() bool {
-	return p.closed || p.bytes >= p.target || len(p.parcels) >= maxParcels || p.replaced >= 4*maxParcels
+	return p.closed || p.bytes >= p.target || len(p.items) >= maxItems || p.replaced >= 4*maxItems
 }
 
 // envelopeSize is about that of a usual envelope.
@@ -64,7 +64,7 @@ func (r *Replica) envelopeSize() int { return 512 + 64*len(r.book.Peers) }
 // addHeader adds a version without its content.
 func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
 	r := f.r
-	next := parcel{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
+	next := shipped{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
 		Synced: r.book.Firm.Has(v.Dot) && !r.catchUp.Lone.Withheld.Has(v.Dot),
 		Held:   r.holds(v),
 		Pushed: pushed,
@@ -81,25 +81,25 @@ func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
 	if v.Extra != nil {
 		size += len(folder.AppendMeta(nil, &v.Meta))
 	}
-	if p.replaced += len(v.Replaces); len(p.parcels) == 2 {
-		p.parcels = slices.Grow(p.parcels, maxParcels-2)
+	if p.replaced += len(v.Replaces); len(p.items) == 2 {
+		p.items = slices.Grow(p.items, maxItems-2)
 	}
-	p.parcels, p.bytes, p.envelopes = append(p.parcels, next), p.bytes+size, p.envelopes+size
+	p.items, p.bytes, p.envelopes = append(p.items, next), p.bytes+size, p.envelopes+size
 }
 
 // addWhole adds a version, with its content if that is small or a small change.
 func (p *shipment) addWhole(f *flow, v *folder.Version, pushed bool) {
 	p.addHeader(f, v, false, pushed)
-	p.load(f, v, &p.parcels[len(p.parcels)-1])
+	p.load(f, v, &p.items[len(p.items)-1])
 }
 
 // addContent is addWhole without the version.
 func (p *shipment) addContent(f *flow, v *folder.Version) {
-	p.parcels = append(p.parcels, parcel{})
-	p.load(f, v, &p.parcels[len(p.parcels)-1])
+	p.items = append(p.items, shipped{})
+	p.load(f, v, &p.items[len(p.items)-1])
 }
 
-func (p *shipment) load(f *flow, v *folder.Version, into *parcel) {
+func (p *shipment) load(f *flow, v *folder.Version, into *shipped) {
 	if !f.r.brings(v) || f.careful() && v.Content.Size > carefulTarget { // The peer asks for it.
 		return
 	} else if bases := f.bases(v); v.Content.Size <= fetch.Small || bases != nil {
@@ -108,7 +108,7 @@ func (p *shipment) load(f *flow, v *folder.Version, into *parcel) {
 }
 
 func (p *shipment) addChunk(id content.ChunkID, size int) {
-	p.parcels, p.bytes = append(p.parcels, parcel{content: content.Ref{ID: id}}), p.bytes+size
+	p.items, p.bytes = append(p.items, shipped{content: content.Ref{ID: id}}), p.bytes+size
 }
 
 // maxResent is the size up to which a file goes whole if the peer may lack the version before it.

@@ -30,13 +30,13 @@ func (n *node) say(to *node, fill func([]byte) []byte) error {
 	return s.Receive(lane.Urgent, frame)
 }
 
-// parcels fills a frame with versions that n signs, each on a chain of its own.
-func (n *node) parcels(notes protocol.Notes, versions ...forgery) func([]byte) []byte {
-	return n.parcelsAfter(nil, notes, versions...)
+// forged fills a frame with versions that n signs, each on a chain of its own.
+func (n *node) forged(notes protocol.Notes, versions ...forgery) func([]byte) []byte {
+	return n.forgedAfter(nil, notes, versions...)
 }
 
-// parcelsAfter is parcels, but unless last is nil they follow that header, and it follows them.
-func (n *node) parcelsAfter(last *causal.Signed, notes protocol.Notes, versions ...forgery) func([]byte) []byte {
+// forgedAfter is forged, but unless last is nil they follow that header, and it follows them.
+func (n *node) forgedAfter(last *causal.Signed, notes protocol.Notes, versions ...forgery) func([]byte) []byte {
 	wrapper := must.Get(envelope.NewWrapper(n.Log(), n.cfg.Sign))
 	ids, envelopes := make([]folder.VersionID, len(versions)), make([]envelope.Envelope, len(versions))
 	for i, v := range versions {
@@ -56,7 +56,7 @@ func (n *node) parcelsAfter(last *causal.Signed, notes protocol.Notes, versions 
 			if e.Wraps = must.Get(wrapper.Wrap(ids[i], content.Key{1}, rand.Reader)); versions[i].Kind == folder.Stub {
 				e = e.Stub()
 			}
-			b = protocol.AppendParcel(b, e, notes)
+			b = protocol.AppendEnvelope(b, e, notes)
 		}
 		return b
 	}
@@ -145,7 +145,7 @@ func TestBareHeaderCalledSyncedDoesNotStopCheckpoints(t *testing.T) {
 	w, a, b, thief, _ := robbed(t, "f0")
 	var v forgery
 	v.Replaces = []causal.Ref{must.Get(a.archive.tree.Lookup("f")).Version.Ref()}
-	bare := thief.parcels(protocol.Notes{Synced: true}, v)
+	bare := thief.forged(protocol.Notes{Synced: true}, v)
 	must.Get(0, errors.Join(thief.say(a, bare), thief.say(b, bare)))
 	a.evict(thief)
 	w.run(10 * lossDelay)
@@ -225,7 +225,7 @@ func TestEvictionDoesNotWaitForTheEndOfAFrame(t *testing.T) {
 			time.Sleep(time.Millisecond) // until the eviction wants the lock
 		}
 	})()
-	_ = thief.say(a, thief.parcels(protocol.Notes{}, crowd(sent)...)) // The eviction may end the session.
+	_ = thief.say(a, thief.forged(protocol.Notes{}, crowd(sent)...)) // The eviction may end the session.
 	<-evicted
 	if files := a.Status().Files; files > sent {
 		t.Errorf("all %d versions were entered before the eviction", sent)

@@ -130,7 +130,7 @@ func TestHalfTakenCheckpointAndAStalePeerDoNotBlockCommands(t *testing.T) {
 
 func TestCheckpointTakesEffectThoughItsSenderIsLostBeforeTheEndOfThePull(t *testing.T) {
 	w, a, away, _ := staleCircle(t)
-	for i := range 4 * maxParcels {
+	for i := range 4 * maxItems {
 		a.put(fmt.Sprint("later", i), nil)
 	}
 	w.run(time.Second)

@@ -224,7 +224,7 @@ func describe(f protocol.Frame) string {
 		add(true, "carried(by %.6s open=%t %v answered=%d)", q.By, q.Open, q.Versions, len(q.Answered))
 	}
 	add(len(d.Chunks) > 0, "chunks=%d", len(d.Chunks))
-	for _, p := range d.Parcels {
+	for _, p := range d.Envelopes {
 		var it shelf.Item
 		err := it.Read(circle.ID{}, p.Envelope)
 		add(err == nil, "version(%v stub=%t %+v)", it.Header.Dot, it.Envelope.IsStub(), p.Notes)

@@ -176,7 +176,7 @@ func (e *end) checkLeaving(f frame) {
 		e.w.fail(Opaque, "%v sent plaintext", e.device)
 	}
 	d := f.parsed.Data
-	if d == nil || len(d.Parcels)+len(d.Chunks) == 0 {
+	if d == nil || len(d.Envelopes)+len(d.Chunks) == 0 {
 		return
 	}
 	if !e.seen.Live(e.peer) {

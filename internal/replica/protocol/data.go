@@ -30,9 +30,9 @@ type Data struct {
 	// Carried, if not nil, has all the members' questions that the sender carries.
 	Carried []catchup.Question
 
-	// Checkpoint is the next part of one. A frame that has it has no Parcels.
+	// Checkpoint is the next part of one. A frame that has it has no Envelopes.
 	Checkpoint *CheckpointPart
-	Parcels    []Parcel
+	Envelopes  []Noted
 	// Pulled says that the receiver's Pull has been answered in full.
 	Pulled bool
 	Pull   *Pull
@@ -46,10 +46,10 @@ type Data struct {
 	// Pressing says why the Requests are made.
 	Pressing Pressing
 
-	// Route has the members to which the Chunks, the Parcels and Shipped are to be
+	// Route has the members to which the Chunks, the Envelopes and Shipped are to be
 	// passed on, each by the one before.
 	Route []circle.DeviceID
-	// Coming has those of the Parcels whose content will come unasked. Shipped has
+	// Coming has those of the Envelopes whose content will come unasked. Shipped has
 	// versions of which no more will.
 	Coming, Shipped causal.Set
 	// Declined has versions whose content the sender has no room to be sent unasked.
@@ -113,8 +113,8 @@ type News struct {
 	More bool
 }
 
-// Parcel is a version in transit.
-type Parcel struct {
+// Noted is an envelope in transit.
+type Noted struct {
 	Envelope []byte
 	Notes
 }
@@ -158,7 +158,7 @@ type CheckpointPart struct {
 const (
 	typeTable = 1 + iota
 	typeChunk
-	typeParcel
+	typeEnvelope
 	typeServed
 	typeRequests
 	typeDemands
@@ -226,9 +226,9 @@ func AppendChunk(b []byte, fill func([]byte) ([]byte, error)) (_ []byte, err err
 	return b, nil
 }
 
-// AppendParcel appends an envelope that is wrapped under the lane's table.
-func AppendParcel(b []byte, e envelope.Envelope, n Notes) []byte {
-	return message(b, typeParcel, func(b []byte) []byte {
+// AppendEnvelope appends an envelope that is wrapped under the lane's table.
+func AppendEnvelope(b []byte, e envelope.Envelope, n Notes) []byte {
+	return message(b, typeEnvelope, func(b []byte) []byte {
 		return e.Append(compact.AppendFlags(b, n.Synced, n.Held, n.Pushed, n.Loose))
 	})
 }
@@ -359,7 +359,7 @@ func parseData(frame *compact.Reader) (*Data, error) {
 }
 
 func (d *Data) read(kind byte, r *compact.Reader) {
-	if kind == typeChunk && r.Len() > content.MaxChunk || kind == typeParcel && r.Len() > maxEnvelope {
+	if kind == typeChunk && r.Len() > content.MaxChunk || kind == typeEnvelope && r.Len() > maxEnvelope {
 		r.Fail()
 	}
 	switch kind {
@@ -367,10 +367,10 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Table = r.Rest()
 	case typeChunk:
 		d.Chunks = append(d.Chunks, r.Rest())
-	case typeParcel:
+	case typeEnvelope:
 		var n Notes
 		r.Flags(&n.Synced, &n.Held, &n.Pushed, &n.Loose)
-		d.Parcels = append(d.Parcels, Parcel{r.Rest(), n})
+		d.Envelopes = append(d.Envelopes, Noted{r.Rest(), n})
 	case typeServed:
 		d.Served += r.UpTo(math.MaxUint32)
 	case typeRequests:

@@ -34,8 +34,8 @@ func encode(d *Data) []byte {
 	if d.Checkpoint != nil {
 		b = AppendCheckpoint(b, *d.Checkpoint)
 	}
-	for _, p := range d.Parcels {
-		b = message(b, typeParcel, func(b []byte) []byte {
+	for _, p := range d.Envelopes {
+		b = message(b, typeEnvelope, func(b []byte) []byte {
 			return append(compact.AppendFlags(b, p.Synced, p.Held, p.Pushed, p.Loose), p.Envelope...)
 		})
 	}
@@ -83,7 +83,7 @@ var (
 		Query:      &copies.Query{Nonce: copies.Nonce{1}, Versions: dots},
 		Statement:  &copies.Statement{Held: copies.Query{Versions: dots}, Signer: circle.DeviceID{2}},
 		Checkpoint: &CheckpointPart{Bytes: []byte("part"), Last: true},
-		Parcels:    []Parcel{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
+		Envelopes:  []Noted{{envelope.Envelope{Header: []byte("header")}.Append(nil), Notes{Synced: true, Pushed: true}}},
 		Pull:       &Pull{Have: tips.Dots(), Want: dots, Checkpoints: []causal.ID{{4}}, Again: true},
 		Requests:   []content.ChunkID{{5}}, Demands: []content.ChunkID{{6}, {7}},
 		Pulled: true, Served: 3, Ping: 4, Pong: 5,
@@ -127,8 +127,8 @@ func TestOnlyTheHelloOfProtocol1MeansAnything(t *testing.T) {
 
 func TestUnknownMessagesAreSkipped(t *testing.T) {
 	e, notes := envelope.Envelope{Header: []byte("header")}, Notes{Held: true, Loose: true}
-	frame, err := Parse(AppendParcel(number(BeginData(nil, circle.Epoch{}), 200, 1), e, notes))
-	if want := (&Data{Parcels: []Parcel{{e.Append(nil), notes}}}); err != nil || !reflect.DeepEqual(frame.Data, want) {
+	frame, err := Parse(AppendEnvelope(number(BeginData(nil, circle.Epoch{}), 200, 1), e, notes))
+	if want := (&Data{Envelopes: []Noted{{e.Append(nil), notes}}}); err != nil || !reflect.DeepEqual(frame.Data, want) {
 		t.Errorf("got %+v and %v", frame.Data, err)
 	}
 }
