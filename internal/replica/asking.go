@@ -90,13 +90,23 @@ func (s *Session) endIfSilenced() {
 // awaitsClearance is false of an outsider's session, which carries only logs, so that no hold cuts it.
 func (s *Session) awaitsClearance() bool { return s.member && !s.cleared }
 
+// HasPersonalHub says whether a circle that is in no organisation has adopted a hub.
+func (r *Replica) HasPersonalHub(has bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.contact.Adopted, r.peers.present = has, nil
+}
+
+// hasHubs reports whether a hub may know what no member in reach does.
+func (r *Replica) hasHubs() bool { return r.contact.Adopted || r.log.Enrolment() != nil }
+
 // clearSessions lets new sessions carry file data, if they may.
 func (r *Replica) clearSessions() {
 	p, now := &r.peers, r.cfg.Now()
 	if !slices.ContainsFunc(p.sessions, (*Session).awaitsClearance) {
 		return
 	}
-	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.onlineIDs()), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && r.log.Enrolment() == nil}
+	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.onlineIDs()), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && !r.hasHubs()}
 	for _, s := range p.sessions {
 		reach.Told += btoi(s.member && s.holdTheirs())
 	}

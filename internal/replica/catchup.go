@@ -112,7 +112,7 @@ func (c *catchUp) Probing() bool {
 func (c *catchUp) dialsUntil() time.Time {
 	r, met := c.r, c.r.peers.onlineIDs()
 	reach := catchup.Reach{
-		Online: len(met), Listed: r.peers.present, HasLog: r.log.Len() > 0, Enrolled: r.log.Enrolment() != nil, Settled: !r.contact.SettledAt.IsZero(),
+		Online: len(met), Listed: r.peers.present, HasLog: r.log.Len() > 0, Enrolled: r.hasHubs(), Settled: !r.contact.SettledAt.IsZero(),
 	}
 	for _, p := range r.book.Peers {
 		if !slices.Contains(met, p.ID) {

@@ -33,3 +33,11 @@ func (n *Node) RunHub(config string) {
 	n.world.t.Helper()
 	n.world.check(n.Machine.RunHub(config))
 }
+
+// RunPersonalHub starts a node as a personal hub, and returns the code that it prints.
+func (n *Node) RunPersonalHub() string {
+	n.world.t.Helper()
+	code, err := n.Machine.RunPersonalHub()
+	n.world.check(err)
+	return code
+}

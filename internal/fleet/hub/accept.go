@@ -88,7 +88,14 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wi
 
 // serve runs one connection to its end, and returns its last word, if any.
 func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) *wire.Refusal {
+	if s.personal != nil && !s.personal.allows(hello) {
+		return errPersonal
+	}
 	switch hello := hello.(type) {
+	case *wire.Claim:
+		return s.claim(c, hello)
+	case *wire.Adopted:
+		return s.swapAdoptions(c, circle.DeviceID(key), hello)
 	case *wire.Attach:
 		s.exchangeLists(c, hello.Hubs)
 		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)

@@ -46,6 +46,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Limits  Limits
 	Ready   func() // if not nil, called once the hub has refilled
+
+	Personal *Personal // if not nil, it takes the place of File
 }
 
 // Limits bounds what others can ask of a hub. A zero field has its default.
@@ -76,6 +78,7 @@ type server struct {
 	log     *slog.Logger
 	limits  Limits
 
+	personal *Personal // nil in an organisation
 	register *register.Register
 	list     *listFile
 	store    *store
@@ -95,12 +98,12 @@ type server struct {
 
 // Run serves until ctx ends or the disk fails.
 func Run(ctx context.Context, cfg Config) error {
-	key, hubs, err := ParseFile(cfg.File)
+	key, hubs, err := cfg.identity()
 	if err != nil {
 		return err
 	}
 	s := &server{
-		key: key, network: cfg.Network, limits: cfg.Limits.withDefaults(), broken: make(breakdown, 1),
+		personal: cfg.Personal, key: key, network: cfg.Network, limits: cfg.Limits.withDefaults(), broken: make(breakdown, 1),
 		addr: hubs.Hubs[slices.IndexFunc(hubs.Hubs, func(h org.Hub) bool { return h.Key == org.KeyOf(key) })].Addr,
 		log:  cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	}

@@ -41,6 +41,10 @@ func openListFile(fsys disk.FS, configured *org.HubList, r *register.Register, l
 		fsys: fsys, register: r, log: log, list: configured,
 		unsaved: make(chan struct{}, 1), saving: make(chan struct{}, 1), changed: make(chan struct{}),
 	}
+	if configured.IsPersonal() { // It never changes, so needs no file.
+		f.saved = configured
+		return f, nil
+	}
 	data, err := disk.ReadFile(fsys, listName)
 	if errors.Is(err, fs.ErrNotExist) {
 		r.Note(configured)

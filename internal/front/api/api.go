@@ -16,7 +16,8 @@ type Status struct {
 	Members         []string  `json:"members"`
 	PeersOnline     int       `json:"peers_online"`
 	HubConnected    bool      `json:"hub_connected"`
-	HubError        string    `json:"hub_error,omitempty"` // why an enrolled device has no hub
+	HubError        string    `json:"hub_error,omitempty"`    // why none of its hubs is connected
+	PersonalHub     string    `json:"personal_hub,omitempty"` // the address of the hub that the circle has adopted
 	Files           int       `json:"files"`
 	Ignored         int       `json:"ignored"` // not among Files
 	Unsynced        int       `json:"unsynced"`

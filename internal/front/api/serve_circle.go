@@ -52,6 +52,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		}
 	}
 	status.judge(now, s.device.Replica().Now())
+	status.notePersonalHub(s.device.PersonalHub())
 	if status.Serving() {
 		status.Notes = append(status.Notes, s.device.Latch().Cautions()...)
 	}

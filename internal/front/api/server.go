@@ -91,6 +91,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/unlock":   answer(circle.unlock).taking(jsonBody),
 		"GET /v1/leave":     answer(circle.planLeave).taking(),
 		"POST /v1/leave":    answer(circle.leave).taking(),
+		"POST /v1/adopt":    answer(circle.adopt).taking(jsonBody),
 		"POST /v1/phrase":   answer(circle.phrase).taking(jsonBody),
 
 		"GET /v1/files/{path...}":   handler(reads.getFile).taking("version"),

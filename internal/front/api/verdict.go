@@ -126,6 +126,10 @@ func (s *Status) notePhraseRequests(known device.Safety, requests []wire.Asking)
 // noteRefusal speaks up for a member that the hubs turn away, as after an offboarding.
 func (s *Status) noteRefusal(known device.Safety, hubErr error) {
 	if refusal, ok := errors.AsType[*wire.Refusal](hubErr); ok && refusal.Code == wire.Denied && !s.HubConnected && known.Log.Live(known.Device) {
+		if s.PersonalHub != "" {
+			s.Problems = append(s.Problems, "The circle's hub refuses this device: "+text.Safe(refusal.Reason)+". Run `lockbox adopt` with the code that it prints when it starts.")
+			return
+		}
 		problem := "The organisation's hubs refuse this device, so no admin can see or evict it: " + text.Safe(refusal.Reason) + "."
 		s.Safe, s.Verdict, s.Problems = false, problem, append(s.Problems, problem)
 	}

@@ -34,6 +34,9 @@ func (doctorCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	}
 	book, bookErr := mesh.Remembered(disk.Dir(home))
 	hubs, hubsErr := device.Hubs(disk.Dir(home))
+	if adopted, _ := device.Adoption(disk.Dir(home)); hubs == nil { // The device reports a damaged one.
+		hubs = adopted.List()
+	}
 	report, err := whatDeviceKnows(ctx, client, book)
 	if err := errors.Join(bookErr, hubsErr, err); err != nil {
 		return err

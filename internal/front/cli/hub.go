@@ -17,7 +17,9 @@ import (
 )
 
 type hubCmd struct {
-	Config  string `required:"" placeholder:"FILE" help:"The file that 'admin hub-config' wrote."`
+	Config   string       `required:"" xor:"kind" placeholder:"FILE" help:"The file that 'admin hub-config' wrote."`
+	Personal personalAddr `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"Serve one circle that has no organisation, at this address, and print how to adopt the hub. The default port is 7400."`
+
 	Listen  string `placeholder:"ADDR" help:"Where to listen. Default: the port of the hub's listed address."`
 	Metrics string `placeholder:"ADDR" help:"Serve /metrics and /healthz over HTTP here."`
 	Verbose bool   `help:"Also log each refused connection."`
@@ -42,12 +44,9 @@ func (l *limit) UnmarshalText(text []byte) error {
 }
 
 func (c *hubCmd) Run(ctx context.Context, e *env) error {
-	file, err := os.ReadFile(c.Config)
+	file, err := c.readConfig()
 	if err != nil {
 		return err
-	}
-	if _, _, err := hub.ParseFile(file); err != nil {
-		return fmt.Errorf("%s: %w", c.Config, err)
 	}
 	home, err := e.home(hubRole)
 	if err != nil {
@@ -64,13 +63,35 @@ func (c *hubCmd) Run(ctx context.Context, e *env) error {
 	}
 	defer lock.Close()
 	debug.SetGCPercent(hub.GCPercent)
-	return hub.Run(ctx, hub.Config{
+	cfg := hub.Config{
 		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.Internet{}, Logger: c.logger(e),
 		Limits: hub.Limits{
 			Devices: int(c.MaxDevices), CirclesPerUser: int(c.CirclesPerUser),
 			AdminPerMinute: int(c.AdminPerMinute), RelayMbit: int(c.RelayMbit),
 		},
-	})
+	}
+	if c.Personal != "" {
+		if cfg.Personal, err = hub.OpenPersonal(cfg.Disk, string(c.Personal)); err != nil {
+			return err
+		}
+		cfg.Ready = func() { _ = e.showHubCode(cfg.Personal) } // A hub whose output nobody reads goes on.
+	}
+	return hub.Run(ctx, cfg)
+}
+
+// readConfig returns nothing for a personal hub.
+func (c *hubCmd) readConfig() ([]byte, error) {
+	if c.Personal != "" {
+		return nil, nil
+	}
+	file, err := os.ReadFile(c.Config)
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err := hub.ParseFile(file); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.Config, err)
+	}
+	return file, nil
 }
 
 func (c *hubCmd) logger(e *env) *slog.Logger {

@@ -35,6 +35,7 @@ type root struct {
 	Up      upCmd      `cmd:"" group:"Setting up" help:"Run the device until it is told to stop."`
 	Invite  inviteCmd  `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
 	Join    joinCmd    `cmd:"" group:"Setting up" help:"Join a circle with an invite code."`
+	Adopt   adoptCmd   `cmd:"" group:"Setting up" help:"Have the circle use a personal hub, or none."`
 	Service serviceCmd `cmd:"" group:"Setting up" help:"Start the device at login."`
 
 	RecoveryKey recoveryKeyCmd `cmd:"" group:"Setting up" help:"Print a secret that opens a backup of this home."`
@@ -68,7 +69,7 @@ type root struct {
 	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`
 	Log     logCmd     `cmd:"" group:"Devices" help:"Show the membership history."`
 
-	Hub   hubCmd   `cmd:"" group:"Organisations" help:"Run a hub in the foreground."`
+	Hub   hubCmd   `cmd:"" group:"Organisations" help:"Run an organisation's hub, or a personal one, in the foreground."`
 	Admin adminCmd `cmd:"" group:"Organisations" help:"Enrol users, evict lost devices and run the hubs."`
 
 	UI         uiCmd         `cmd:"" name:"ui" group:"Tools" help:"Serve a web page for this device: its status, devices, conflicts and history."`

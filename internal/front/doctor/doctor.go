@@ -40,6 +40,8 @@ type Report struct {
 	// single peer or hub.
 	Problems []string `json:"problems"`
 	Healthy  bool     `json:"healthy"`
+
+	personal bool // the hub is the circle's own
 }
 
 // A Peer is another member.
@@ -108,7 +110,7 @@ func (r *Report) Examine(ctx context.Context, network link.Network, book mesh.Bo
 			start(&p.Probes[j], addr, func() error { return mesh.Probe(ctx, network, addr, p.Key) })
 		}
 	}
-	r.Hubs = []Probe{}
+	r.Hubs, r.personal = []Probe{}, hubs.IsPersonal()
 	if hubs != nil {
 		r.Hubs = make([]Probe, len(hubs.Hubs))
 		for i, h := range hubs.Hubs {
@@ -185,10 +187,15 @@ func (r *Report) judge() {
 	problem(local && absent, "This device listens on loopback only, so no other machine can dial it. Check its network, and --listen.")
 	if len(r.Hubs) > 0 && !answers(r.Hubs) {
 		advice := "Check this machine's network, then tell the helpdesk."
+		lost := "No hub answers, so there is no relay and no news of evictions by an admin. "
+		if r.personal {
+			lost = "The circle's hub does not answer, so devices sync only while they can dial each other. "
+			advice = "Check that `lockbox hub` runs there. If it is gone for good, adopt another, or run `lockbox adopt --none`."
+		}
 		if i := slices.IndexFunc(r.Hubs, func(p Probe) bool { return p.Outcome == Proxy }); i >= 0 {
 			advice = "The attempt failed " + r.Hubs[i].proxy + ". Check HTTPS_PROXY, then ask whoever runs the proxy."
 		}
-		problem(true, "No hub answers, so there is no relay and no news of evictions by an admin. "+advice)
+		problem(true, lost+advice)
 	}
 	problem(answers(r.Hubs) && r.Running && !removed && !r.HubConnected, "A hub answers, but this device is not connected to it. If that lasts a minute, the log of `lockbox up` gives the hub's reason.")
 	for i := range r.Peers {

@@ -21,6 +21,8 @@ const (
 type State struct {
 	// Hub is set while a hub that has given its log is connected.
 	Hub bool
+	// Adopted is set while the circle has a personal hub.
+	Adopted bool
 	// VouchedAt is when a hub last vouched for the log, and SettledAt when a round of dials last ended.
 	VouchedAt, SettledAt time.Time
 
@@ -81,7 +83,7 @@ type Reach struct {
 	Members, Online, Told int
 	// Flowing says that some session carries file data already.
 	Flowing bool
-	// Unmanaged says that the log is here, and that no admin can add to it.
+	// Unmanaged says that the log is here, and that no hub can add to it.
 	Unmanaged bool
 }
 

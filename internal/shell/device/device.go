@@ -35,6 +35,7 @@ type Device struct {
 	files    *files.Folder
 	ignored  ignoredFiles
 	contacts contacts
+	adopter  adopter
 	undoer   *Undoer
 	drafts   *drafts.Left
 	// underOldKey says that some local files are still under an earlier key, which must then stay.
@@ -115,6 +116,7 @@ func (d *Device) open(m mode) error {
 	d.keys.Store(keys)
 	d.latch = newLatch(d)
 	d.contacts.load(h.Disk)
+	d.adopter.load(d, keys.Circle)
 	if keys.Sign == nil {
 		close(d.owner.keyDestroyed)
 	}

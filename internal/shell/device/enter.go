@@ -122,7 +122,9 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	if err != nil {
 		return m, "", err
 	}
-	if m, err = h.enter(keys, old, hubs, nil, func() error { return replica.Create(h.Disk, keys.Tenure, log) }); err == nil {
+	if m, err = h.enter(keys, old, hubs, nil, func() error {
+		return errors.Join(h.inheritAdoption(log, nil), replica.Create(h.Disk, keys.Tenure, log))
+	}); err == nil {
 		e.claim(ctx, log)
 		leave()
 	}
@@ -247,6 +249,9 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so join again in this home with a new invite, or evict that on a member", err, text.ShortID(keys.ID.String()))
 	}
 	m, err := h.enter(keys, old, hubs, welcome.Addrs, func() error {
+		if err := h.inheritAdoption(log, welcome.Adoption); err != nil {
+			return err
+		}
 		if welcome.Ruled {
 			if err := store.Touch(h.Disk, ruledFile); err != nil {
 				return err

@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/clearance"
@@ -30,7 +32,8 @@ var errOffline = errors.New("this device is not on the network: start it with `l
 type network struct {
 	mesh    *mesh.Mesh
 	desk    *invite.Desk
-	hub     *client.Client // nil outside an organisation
+	hub     *client.Client // nil if the circle has no hub
+	herald  *herald
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -45,14 +48,22 @@ func (d *Device) connect(keys *identity.Keys) error {
 		// Without its hubs a device would not hear of an admin's evictions.
 		return fmt.Errorf("%w; copy the file %q from another member's home", err, hubsFile)
 	}
+	var adopted *adoption.Adoption
+	enrolled := hubs != nil
+	if !enrolled {
+		adopted = d.adopter.current.Load()
+		hubs = adopted.List()
+	}
+	n.herald = newHerald(adopted.Chosen())
+	r.HasPersonalHub(hubs.IsPersonal())
 	n.desk = &invite.Desk{Key: keys.Sign, Rand: h.Rand, Now: h.Now, Log: r.Log, Merge: r.Admit, Welcome: func() invite.Welcome {
-		w := invite.Welcome{ChunkSecret: keys.ChunkSecret, Addrs: n.mesh.Book(), Ruled: d.ignored.Ruled()}
-		if n.hub != nil {
+		w := invite.Welcome{ChunkSecret: keys.ChunkSecret, Addrs: n.mesh.Book(), Ruled: d.ignored.Ruled(), Adoption: d.adopter.current.Load().Marshal()}
+		if enrolled {
 			w.Hubs = n.hub.Hubs().Marshal()
 		}
 		return w
 	}}
-	if hubs != nil {
+	if enrolled {
 		n.desk.Terms = func(newcomer circle.DeviceID) invite.Terms {
 			return invite.Terms{Hubs: n.hub.Hubs().Marshal(), Guarded: d.latch.NeedsHub(), Pass: passFor(newcomer, keys)}
 		}
@@ -67,9 +78,14 @@ func (d *Device) connect(keys *identity.Keys) error {
 		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
 		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
 			defer watch.Look()
+			n.herald.told.Delete(peer)
 			return r.Connect(peer, c)
 		},
-		Hear: watch.Hear, Moved: watch.Hold, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
+		Hear: func(peer circle.DeviceID, message []byte) {
+			watch.Hear(peer, message)
+			n.herald.hear(peer, message)
+		},
+		Moved: watch.Hold, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
 		Datagram: func(b []byte) {
 			if n.hub != nil {
 				n.hub.HearDatagram(b)
@@ -106,24 +122,26 @@ func (d *Device) connect(keys *identity.Keys) error {
 		n.mesh.Start(nil)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, nil) })
 	} else {
-		n.hub = d.newHubClient(n.mesh, watch, keys, hubs)
+		n.hub = d.newHubClient(n, watch, keys, hubs)
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })
 		n.running.Go(func() { d.latch.follow(ctx, n.hub) })
 	}
+	n.herald.start(ctx, n, &d.adopter, keys.Sign)
 	d.net.Store(n)
 	return nil
 }
 
-func (d *Device) newHubClient(m *mesh.Mesh, watch *clearance.Watch, keys *identity.Keys, hubs *org.HubList) *client.Client {
-	h, r := d.home, d.replica
+func (d *Device) newHubClient(n *network, watch *clearance.Watch, keys *identity.Keys, hubs *org.HubList) *client.Client {
+	h, r, m := d.home, d.replica, n.mesh
 	return client.New(client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: h.Network, Logger: h.Logger,
 		Log: r.Log, Merge: r.Merge, Contact: watch.Look, Present: r.HubLists,
 		Answered: func(answered bool) {
 			if r.HubAnswered(answered); answered {
 				m.HubAttached()
+				pace.Poke(n.herald.swap)
 			}
 		},
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
@@ -156,6 +174,10 @@ func (d *Device) disconnect() error {
 	if n == nil {
 		return nil
 	}
+	return n.close()
+}
+
+func (n *network) close() error {
 	if n.hub != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), reportWait)
 		defer cancel()
@@ -209,7 +231,7 @@ func (d *Device) cloned() []circle.DeviceID {
 	return ids
 }
 
-// Hub returns the device's connection to its organisation, or nil if it has none.
+// Hub returns the device's connection to its hubs, or nil if it has none.
 func (d *Device) Hub() *client.Client {
 	if n := d.net.Load(); n != nil {
 		return n.hub

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 )
 
@@ -48,6 +49,12 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 	if err != nil {
 		return Proposal{}, err
 	}
+	var adopted *adoption.Adoption
+	if current := o.d.adopter.current.Load(); current.Stands(log) { // Members take a choice only under the phrase that works.
+		if adopted, err = by.Adopt(current.Renewed(o.d.home.Now())); err != nil {
+			return Proposal{}, err
+		}
+	}
 	draft, err := log.Phrase(next, o.d.id, owner)
 	if err == nil {
 		err = o.sign(draft, member, by)
@@ -55,7 +62,7 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 	if err != nil {
 		return Proposal{}, err
 	}
-	o.pending.Store(&pendingPhrase{draft, log.Epoch()})
+	o.pending.Store(&pendingPhrase{draft, log.Epoch(), adopted})
 	p := Proposal{Phrase: phrase, ID: draft.ID().String()}
 	if unheard := o.unheard(heard); len(unheard) > 0 {
 		p.Alone = len(heard.Holders) == 0
@@ -69,6 +76,8 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 type pendingPhrase struct {
 	draft *circle.Draft
 	epoch circle.Epoch
+	// adopted is the choice of a personal hub, signed again with the new phrase, or nil.
+	adopted *adoption.Adoption
 }
 
 // ConfirmPhrase revokes the owner phrase in favour of a proposed one. It refuses if
@@ -81,6 +90,7 @@ func (o *Owner) ConfirmPhrase(ctx context.Context, id string) (Change, error) {
 	if err := o.d.replica.Merge([][]byte{p.draft.Marshal()}); err != nil {
 		return Change{}, err
 	}
+	o.d.adopter.hear(p.adopted.Marshal())
 	return o.spread(ctx), nil
 }
 
@@ -99,7 +109,7 @@ func (o *Owner) ForgotPhrase(ctx context.Context, given string) (phrase, code st
 		return "", "", err
 	}
 	client := o.d.Hub()
-	if client == nil {
+	if client == nil || log.Enrolment() == nil {
 		return "", "", errors.New("this circle has no admin to ask: stop the device and run `lockbox init --new-circle`, which keeps its files, then invite the others")
 	}
 	next, phrase, err := by.Successor()

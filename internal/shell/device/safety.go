@@ -66,7 +66,7 @@ func (d *Device) Safety() Safety {
 	for _, k := range known {
 		told = append(told, k.Heads...)
 	}
-	if len(s.Log.Members()) > 1 || s.Log.Enrolment() != nil {
+	if len(s.Log.Members()) > 1 || s.Log.Enrolment() != nil || d.Hub() != nil {
 		s.Untold = slices.DeleteFunc(s.Log.Revocations(told), func(r *circle.Record) bool { return r.Member != d.id || r.Cert != nil })
 	}
 	var absent []circle.DeviceID

@@ -43,7 +43,11 @@ func (d *Device) watch(stillThere func() error) error {
 		if err := d.retireKeys(status); err != nil {
 			d.home.Logger.Warn("cannot erase old keys yet", "error", err)
 		}
+		if err := d.adopter.follow(status); err != nil {
+			return errors.Join(err, d.disconnect())
+		}
 		select {
+		case <-d.adopter.changed:
 		case <-changed:
 			if n := d.net.Load(); n != nil && n.hub != nil {
 				n.hub.Changed()

@@ -113,7 +113,11 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 		return err
 	}
 	v, draft, err := d.draft(h, bound, peer)
-	o := offer{Refusal: refusalOf(err), Ruled: err == nil && d.Welcome().Ruled}
+	o := offer{Refusal: refusalOf(err)}
+	if err == nil {
+		w := d.Welcome()
+		o.Ruled, o.Adoption = w.Ruled, w.Adoption
+	}
 	if draft != nil {
 		if o.Draft = draft.Marshal(); d.Terms != nil {
 			o.Terms = d.Terms(peer)

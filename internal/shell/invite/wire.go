@@ -48,6 +48,8 @@ type offer struct {
 	Terms Terms
 	Ruled bool
 	Pass  []byte
+	// Adoption is the Welcome's.
+	Adoption []byte
 }
 
 func (o offer) MarshalCBOR() ([]byte, error)     { return tuple.Marshal(&o, 2) }
@@ -86,6 +88,9 @@ type Welcome struct {
 	// Ruled says that the folder has had ignore rules. It goes in the offer, so that
 	// an earlier release, which cannot read it, fails before it is admitted.
 	Ruled bool `cbor:"-"`
+	// Adoption is the circle's choice of a personal hub, if it has made one. It goes at the end
+	// of the offer, where an earlier release ignores it.
+	Adoption []byte `cbor:"-"`
 }
 
 // The reasons why a sponsor refuses.

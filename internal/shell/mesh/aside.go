@@ -26,6 +26,9 @@ func (m *Mesh) hearAside(id circle.DeviceID, note []byte) bool {
 	if len(note) == 0 || note[0] != asideMark {
 		return false
 	}
+	m.mu.Lock()
+	m.followLog(m.cfg.Log()) // The session may have just brought the sender's join, or its removal.
+	m.mu.Unlock()
 	switch {
 	case !m.Online(id):
 	case bytes.HasPrefix(note, cloneNote):

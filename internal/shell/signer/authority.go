@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"io"
 
+	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 )
@@ -18,7 +19,9 @@ type Authority interface {
 	Key() (org.Key, error)
 	// Successor makes a new phrase, and returns it in the form in which the first was given.
 	Successor() (key org.Key, phrase string, err error)
-	// Sign adds the signatures of the keys that the other two have returned.
+	// Adopt signs a choice of hub with the key that was returned last. It must come before Sign.
+	Adopt(adoption.Choice) (*adoption.Adoption, error)
+	// Sign adds the signatures of the keys that Key and Successor have returned.
 	Sign(*circle.Draft) error
 	// Close forgets the keys. It may be called again.
 	Close()
@@ -50,6 +53,10 @@ func (p *plain) take(phrase string) (org.Key, error) {
 	}
 	p.keys = append(p.keys, key)
 	return org.KeyOf(key), nil
+}
+
+func (p *plain) Adopt(c adoption.Choice) (*adoption.Adoption, error) {
+	return c.Sign(p.keys[len(p.keys)-1])
 }
 
 func (p *plain) Sign(draft *circle.Draft) error { return draft.Sign(p.keys...) }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 )
@@ -18,6 +19,7 @@ import (
 type request struct {
 	Sealed         string
 	Key, Successor bool
+	Adopt          *adoption.Choice
 	Sign           []byte
 }
 
@@ -28,7 +30,7 @@ type reply struct {
 	Err    string
 }
 
-// Serve is the signer's process. It returns once it has signed, or its input ends.
+// Serve is the signer's process. It returns once it has signed a record, or its input ends.
 func Serve(in io.Reader, out io.Writer) error {
 	own, requests, replies := newKey(), gob.NewDecoder(in), gob.NewEncoder(out)
 	var first request
@@ -53,6 +55,10 @@ func Serve(in io.Reader, out io.Writer) error {
 			if a.Key, phrase, err = authority.Successor(); err == nil {
 				a.Phrase, err = seal(phrase, answerTo, own)
 			}
+		case q.Adopt != nil:
+			var adopted *adoption.Adoption
+			adopted, err = authority.Adopt(*q.Adopt)
+			a.Signed = adopted.Marshal()
 		default:
 			a.Signed, err = signed(q.Sign, authority)
 		}
@@ -129,6 +135,14 @@ func (p *process) Key() (org.Key, error) {
 func (p *process) Successor() (org.Key, string, error) {
 	a, err := p.ask(request{Successor: true})
 	return a.Key, a.Phrase, err
+}
+
+func (p *process) Adopt(c adoption.Choice) (*adoption.Adoption, error) {
+	a, err := p.ask(request{Adopt: &c})
+	if err != nil {
+		return nil, err
+	}
+	return adoption.Parse(a.Signed)
 }
 
 func (p *process) Sign(draft *circle.Draft) error {

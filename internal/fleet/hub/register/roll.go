@@ -86,8 +86,11 @@ func ends(n *org.Notice, e Entry) bool {
 }
 
 // Entry describes the enrolment that has a certificate. By is empty if no notice
-// has announced it.
+// has announced it. A personal hub's circle has no certificate, and so the zero Entry.
 func (r *Register) Entry(user *org.Cert) Entry {
+	if user == nil {
+		return Entry{}
+	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.roll.entry(org.Enrollee{Name: user.Name, Key: user.Key})

@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"errors"
 	"os"
+	"strings"
 
 	"lockbox/internal/front/api"
 )
@@ -89,6 +91,24 @@ func (m *Machine) StartOrg(hubs []*Machine) error {
 func (m *Machine) RunHub(config string) error {
 	m.Serve = []string{"hub", "--config", config}
 	return m.Up()
+}
+
+// RunPersonalHub starts the machine as a personal hub, and returns the code that it prints.
+func (m *Machine) RunPersonalHub() (code string, err error) {
+	before := len(m.Log())
+	m.Serve = []string{"hub", "--personal", m.Addr}
+	if err := m.Up(); err != nil {
+		return "", err
+	}
+	err = Poll(m.Name+" has printed its code", func() error {
+		_, rest, _ := strings.Cut(m.Log()[before:], "lockbox adopt ")
+		var whole bool
+		if code, _, whole = strings.Cut(rest, "\n"); !whole {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	return code, err
 }
 
 // Enrol has an admin enrol a user, in a file at the given path, and is then

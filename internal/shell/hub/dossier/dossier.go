@@ -97,7 +97,7 @@ func (d *Dossier) Restore(root org.Key, u Update) (*Dossier, Update, error) {
 func (d *Dossier) with(root org.Key, log *circle.Log, logErr error, u Update, trusted bool) (*Dossier, Update, error) {
 	next, news := *d, Update{Circle: log.ID()}
 	if log != d.Log {
-		if cert := log.Enrolment(); cert == nil || cert.Root != root {
+		if cert := log.Enrolment(); cert == nil && root != org.Nobody || cert != nil && cert.Root != root {
 			return d, news, ErrForeign
 		}
 		next.Log, next.Evictions = log, slices.Clip(d.Evictions)

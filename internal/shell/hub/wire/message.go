@@ -49,6 +49,7 @@ var kinds = []Message{
 	&Unlock{}, &Release{}, &Plea{}, &Entrust{}, &Latched{}, &Policy{}, &Guarded{}, &Witness{}, &Testimony{}, &ListShares{}, &Shares{}, &Restore{}, &Restored{},
 	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{}, &Mend{}, &AskPart{}, &Part{},
 	&Lease{}, &Watch{}, &FindClosed{}, &Runs{}, &Reserve{},
+	&Claim{}, &Adopted{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -1,0 +1,127 @@
+package device
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"lockbox/internal/rules/adoption"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/client"
+)
+
+// claimWait bounds each wait for a hub that is being adopted or given up.
+const claimWait = 20 * time.Second
+
+// ErrHasOrganisation refuses a personal hub to an enrolled circle.
+var ErrHasOrganisation = errors.New("this circle uses its organisation's hubs, and cannot choose its own")
+
+// A HubChange is a choice of a personal hub that is durable on this device.
+type HubChange struct {
+	// Hub and Former are addresses, or empty for none.
+	Hub, Former string
+	// Forwarded says that the former hub has the choice, and tells the members that come to it.
+	Forwarded bool
+	// Absent are the members that were not online to be told.
+	Absent []circle.DeviceID
+}
+
+// Adopt makes the hub that printed a code the circle's, in place of any other. With the zero
+// Code the circle has none. The former hub need not answer.
+func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string) (HubChange, error) {
+	d := o.d
+	by, err := o.signers.Authority(phrase, d.home.Rand)
+	if err != nil {
+		return HubChange{}, err
+	}
+	defer by.Close()
+	o.gather(ctx)
+	log, n := d.Log(), d.net.Load()
+	member, _, err := o.authority(log, by)
+	switch {
+	case err != nil:
+		return HubChange{}, err
+	case log.Enrolment() != nil:
+		return HubChange{}, ErrHasOrganisation
+	case n == nil:
+		return HubChange{}, errOffline
+	case code.Hub != org.Hub{}:
+		claiming, cancel := context.WithTimeout(ctx, claimWait)
+		defer cancel()
+		if err := client.Claim(claiming, d.home.Network, member, log.ID(), code); err != nil {
+			return HubChange{}, fmt.Errorf("nothing has changed, since the hub did not take this circle: %w", err)
+		} else if n.herald.hub == code.Hub && !n.hub.Connected() {
+			n.hub.Redial() // A hub that was restored from before its claim has been refusing this device.
+		}
+	}
+	former := d.adopter.current.Load()
+	next, err := by.Adopt(former.Next(log, code.Hub, d.home.Now()))
+	if err != nil {
+		return HubChange{}, err
+	}
+	change := HubChange{Hub: code.Hub.Addr}
+	for _, m := range log.Members() {
+		if m.ID != d.id && !n.mesh.Online(m.ID) {
+			change.Absent = append(change.Absent, m.ID)
+		}
+	}
+	patience := spreadWait // The usual reason to give a hub up is that it is gone.
+	if n.hub != nil && n.hub.Connected() {
+		patience = claimWait
+	}
+	if err := d.adopter.take(next); err != nil {
+		return HubChange{}, err
+	} else if d.adopter.current.Load().Chosen() != code.Hub {
+		return HubChange{}, errors.New("the circle's hub or phrase has just been changed elsewhere: run this again, and if that was not you, `lockbox phrase` first")
+	}
+	if old := former.Chosen(); old != code.Hub && old != (org.Hub{}) {
+		forwarding, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		held, err := client.SwapAdoptions(forwarding, d.home.Network, member, old, next)
+		change.Former, change.Forwarded = old.Addr, err == nil && bytes.Equal(held, next.Marshal())
+	}
+	return change, d.awaitHub(ctx, code.Hub)
+}
+
+// awaitHub returns once the network is the one for a personal hub, and that hub has the log.
+func (d *Device) awaitHub(ctx context.Context, hub org.Hub) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, claimWait)
+	defer cancel()
+	n := d.net.Load()
+	for ; n != nil && n.herald.hub != hub && err == nil; n = d.net.Load() {
+		select {
+		case <-n.herald.succeeded:
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if n != nil && n.hub != nil && err == nil {
+		err = n.hub.Settle(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the choice stands, but this device has yet to connect (`lockbox doctor` says why): %w", err)
+	}
+	return nil
+}
+
+// PersonalHub is what a device knows of the hub that its circle has adopted.
+type PersonalHub struct {
+	// Addr is empty if there is none.
+	Addr string
+	// Outdated says that the phrase which chose it has been replaced, so that no member takes the choice from this one.
+	Outdated bool
+	// Lost says that the file with the choice is damaged, and that no member has brought it back.
+	Lost bool
+}
+
+// PersonalHub describes the circle's.
+func (d *Device) PersonalHub() PersonalHub {
+	current, log := d.adopter.current.Load(), d.Log()
+	return PersonalHub{
+		Addr: current.Chosen().Addr, Outdated: current.List() != nil && log.HasOwner() && !current.Stands(log),
+		Lost: d.adopter.damaged && current == nil,
+	}
+}
