@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"lockbox/internal/base/must"
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
@@ -71,7 +70,8 @@ func TestOnlyTheOwnerChoosesAHubAndOnlyOneCircleUsesIt(t *testing.T) {
 	w := proctest.New(t)
 	laptop, stranger, hub := w.Circle("laptop")[0], w.Circle("stranger")[0], w.Node("hub")
 	code, phrase := hub.RunPersonalHub(), laptop.Phrase
-	guess := must.Get(adoption.ParseCode(code))
+	guess, err := adoption.ParseCode(code)
+	must(t, err)
 	guess.Secret[0]++
 	refuses(t, stranger, "did not print that code", "adopt", guess.String())
 	refuses(t, laptop, "not a whole hub code", "adopt", code[:len(code)-3])
@@ -89,16 +89,17 @@ func TestOnlyTheOwnerChoosesAHubAndOnlyOneCircleUsesIt(t *testing.T) {
 	}
 
 	// A circle that has signed for the hub, though the hub never took it.
-	choice := adoption.Choice{Hub: guess.Hub}
-	copy(choice.Circle[:], must.Get(hex.DecodeString(stranger.Status().Circle)))
+	id, err := hex.DecodeString(stranger.Status().Circle)
+	must(t, err)
+	owner, err := circle.OwnerKey(stranger.Phrase)
+	must(t, err)
 	stranger.Stop()
-	signed := must.Get(choice.Sign(must.Get(circle.OwnerKey(stranger.Phrase))))
-	if err := os.WriteFile(filepath.Join(stranger.Home, "adoption"), signed.Marshal(), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	signed, err := adoption.Choice{Circle: circle.ID(id), Hub: guess.Hub}.Sign(owner)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(stranger.Home, "adoption"), signed.Marshal(), 0o600))
 	stranger.Up()
 	stranger.Await("is turned away", func(s api.Status) bool { return strings.Contains(s.HubError, "serves only the circle") })
-	if hub.DiskHolds(choice.Circle[:]) {
+	if hub.DiskHolds(id) {
 		t.Error("the hub has stored something of the stranger's")
 	}
 }
@@ -155,9 +156,7 @@ func TestAnAdoptionOutlastsItsPhraseAndItsFile(t *testing.T) {
 
 	laptop.Stop()
 	desktop.Stop()
-	if err := os.Truncate(filepath.Join(desktop.Home, "adoption"), 100); err != nil {
-		t.Fatal(err)
-	}
+	must(t, os.Truncate(filepath.Join(desktop.Home, "adoption"), 100))
 	desktop.Up()
 	if s := desktop.Status(); !strings.Contains(strings.Join(s.Problems, ""), "lost the address") {
 		t.Errorf("the damage goes unmentioned: %+v", s)
