@@ -189,6 +189,13 @@ func (n *network) close() error {
 	return n.mesh.Close()
 }
 
+// Woke says that the machine has been asleep, so that the device reconnects at once.
+func (d *Device) Woke() {
+	if n := d.net.Load(); n != nil {
+		n.mesh.Woke()
+	}
+}
+
 // Addr returns the address that the device listens on, if it does.
 func (d *Device) Addr() string {
 	if n := d.net.Load(); n != nil {

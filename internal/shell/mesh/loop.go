@@ -25,7 +25,6 @@ const (
 func (m *Mesh) loop(changed <-chan struct{}) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	lastTick := time.Now()
 	for {
 		select {
 		case <-m.ctx.Done():
@@ -39,8 +38,8 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 		now := time.Now()
 		m.followLog(m.cfg.Log())
 		// The monotonic clock stands still during a suspend, and the wall clock does not.
-		if gap := max(now.Sub(lastTick), now.Round(0).Sub(lastTick)); gap >= tick {
-			lastTick = now
+		if gap := max(now.Sub(m.lastTick), now.Round(0).Sub(m.lastTick)); gap >= tick {
+			m.lastTick = now
 			if gap >= sleepGap {
 				m.wakeUp()
 			}
@@ -53,10 +52,24 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 			m.gossip.recheck = time.Time{}
 			m.checkSessions(now)
 		}
-		next := earlier(m.gossip.recheck, earlier(m.rota.dialDue(now), lastTick.Add(tick)))
+		next := earlier(m.gossip.recheck, earlier(m.rota.dialDue(now), m.lastTick.Add(tick)))
 		m.mu.Unlock()
 		timer.Reset(next.Sub(now))
 	}
+}
+
+// Woke says that the machine has been asleep. The loop would notice only at its next tick,
+// and a short sleep not at all.
+func (m *Mesh) Woke() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	if m.lastTick = time.Now(); m.cfg.Moved != nil {
+		m.cfg.Moved()
+	}
+	m.wakeUp()
 }
 
 // wakeUp starts afresh. The peers gave up on our sessions while we slept, and

@@ -52,7 +52,7 @@ type Config struct {
 	// DialAnswered, if set, is called when a member's address has answered a dial or a ping, with
 	// the round trip. A handshake follows.
 	DialAnswered func(circle.DeviceID, time.Duration)
-	// Moved, if set, is called when the loss of an address has ended every session,
+	// Moved, if set, is called when Woke or the loss of an address ends every session,
 	// before any new one starts.
 	Moved func()
 	// Reached, if set, is called at a sign that a time alone is over: a new address, or
@@ -111,13 +111,14 @@ type Mesh struct {
 	joined   time.Time
 	striped  chan struct{} // has a token for each session that has opened stripes
 
-	mu      sync.Mutex
-	roster  roster
-	rota    rota
-	gossip  gossip
-	written written
-	hub     Hub
-	beacon  *lan.Beacon
+	mu       sync.Mutex
+	roster   roster
+	rota     rota
+	gossip   gossip
+	written  written
+	hub      Hub
+	beacon   *lan.Beacon
+	lastTick time.Time
 	// toldOfClone is when a member last said that another machine has this one's key.
 	toldOfClone time.Time
 }
@@ -151,7 +152,7 @@ func Listen(cfg Config) (*Mesh, error) {
 func (m *Mesh) Start(hub Hub) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.hub, m.rota.hub = hub, hub
+	m.hub, m.rota.hub, m.lastTick = hub, hub, time.Now()
 	changed := m.cfg.Changed()
 	log := m.cfg.Log()
 	file, _ := parseBook(m.scribe.saved) // Listen wrote these bytes

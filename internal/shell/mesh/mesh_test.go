@@ -146,9 +146,7 @@ func TestIdleCircleDialsNextToNothing(t *testing.T) {
 func TestWakeUpStartsAfresh(t *testing.T) {
 	inWorld(t, 2, func(w *world, d []*node) {
 		startAll(w, d)
-		d[0].mesh.mu.Lock()
-		d[0].mesh.wakeUp()
-		d[0].mesh.mu.Unlock()
+		d[0].mesh.Woke()
 		w.converse(connectTime+oneWay, d[0], d[1])
 		if open, used := d[0].count(d[1]); open != 1 || used != 2 {
 			t.Errorf("%d sessions open, %d ever used", open, used)
