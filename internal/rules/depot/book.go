@@ -1,0 +1,270 @@
+// Package depot decides what a hub holds for one circle's sleeping members, and
+// for how long. It does no I/O, starts no goroutine and is told the time.
+//
+// A Book is what the hub holds. A Conversation serves a member or another
+// keeper from it, and a Collector fills it from another keeper. Their shell:
+//
+//  1. calls Book.Follow with the circle's log before each use, and after each change of the log;
+//  2. stores the bytes that it is handed, and what Book.Changes returns;
+//  3. sends no frame until all of those that came before it are durable.
+//
+// Memory is the smallest such shell. docs/formats/depot.md has the rules.
+package depot
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/parcel"
+)
+
+// DefaultQuota is what each circle may hold, unless its organisation says otherwise.
+const DefaultQuota = 10_000_000_000
+
+// About how much memory each thing takes in a book.
+const (
+	chunkWeight   = 140
+	parcelWeight  = 320
+	holderWeight  = 220
+	pointerWeight = 8
+	capsuleWeight = 1250
+)
+
+// maxRuns is how many restarts of the hub a member's cursor outlives.
+const maxRuns = 16
+
+// A Place says where a shell has stored some bytes. The zero Place stands for lost ones.
+type Place struct {
+	Pack         uint64
+	Offset, Size uint32
+}
+
+func (p Place) lost() bool { return p == Place{} }
+
+// A Put stores bytes and returns their Place, or the zero Place if there is no room.
+type Put func([]byte) Place
+
+// A Book is all that a depot knows of one circle. It is not safe for concurrent use.
+type Book struct {
+	log   *circle.Log
+	quota int64
+	now   int64
+	run   uint64
+
+	parcels  map[parcel.ID]*entry
+	changed  btree.Map[uint64, *entry] // the same, by seq
+	notes    []*entry                  // that are not gone
+	chunks   map[content.ChunkID]*chunk
+	capsules map[capsuleID]*capsule
+
+	seq    uint64
+	floor  uint64          // the seq of the latest entry that has been forgotten
+	runs   []parcel.Cursor // where each began
+	latest int64           // the time of the last deposit
+
+	used, weight int64
+	damaged      bool   // some entry may be
+	squeezed     uint64 // one more than the seq at which nothing could go to make room
+	changes      Changes
+}
+
+// An entry is a parcel. Once gone it is kept for a while, so that members and keepers hear of that.
+type entry struct {
+	id        parcel.ID
+	depositor circle.DeviceID
+	time      int64
+	size      int64
+	note      bool
+	holders   []holder
+	chunks    []*chunk
+	bases     []*entry
+
+	seq     uint64
+	touched int64
+	place   Place
+	users   int  // entries that have it as a base
+	gone    bool // it has no slips
+	cleared bool // nor any bytes
+	damaged bool
+}
+
+// A holder is one recipient of a parcel.
+type holder struct {
+	Tenure
+	capsule *capsule // nil if there is no slip
+	wrap    [parcel.WrapSize]byte
+	receipt parcel.Receipt
+	removed bool
+	excused bool // a later note has replaced this one
+}
+
+type chunk struct {
+	id    content.ChunkID
+	place Place
+	time  int64 // when it was last offered
+	users int
+}
+
+// A Tenure is a device with the key for which its slips are made.
+type Tenure struct {
+	Device circle.DeviceID
+	KEM    parcel.KEMSum
+}
+
+// Ended returns the tenures that a log shows to be over. One that it does not
+// mention is not, since the log may be behind.
+func Ended(log *circle.Log) (ended []Tenure) {
+	for _, r := range log.Records() {
+		if r.Kind != circle.Found && r.Kind != circle.Join {
+			continue
+		}
+		if d, _ := log.Device(r.Subject); d.State != circle.Member || !slices.Equal(d.KEM, r.KEM) {
+			ended = append(ended, Tenure{r.Subject, parcel.SumKEM(r.KEM)})
+		}
+	}
+	return ended
+}
+
+// NewBook returns an empty book. The run is not zero, and differs for each start of any hub.
+func NewBook(run uint64) *Book {
+	return &Book{run: run, parcels: map[parcel.ID]*entry{}, chunks: map[content.ChunkID]*chunk{}, capsules: map[capsuleID]*capsule{}}
+}
+
+// Follow tells the book the circle's log, its quota and the time. It drops the
+// slips of removed devices, which the shell erases from what it has stored: see Erase.
+func (b *Book) Follow(log *circle.Log, quota int64, now time.Time) {
+	b.quota, b.now = quota, now.UnixNano()
+	if log == b.log {
+		return
+	}
+	b.log = log
+	ended := Ended(log)
+	if len(ended) == 0 {
+		return
+	}
+	for _, e := range b.changed.Values() {
+		found := false
+		for i := range e.holders {
+			if h := &e.holders[i]; !h.removed && slices.Contains(ended, h.Tenure) {
+				b.dropSlip(h)
+				h.removed, h.receipt, found = true, parcel.Receipt{}, true
+			}
+		}
+		if found {
+			b.settle(e)
+		}
+	}
+}
+
+// Weight returns about how many bytes of memory the book takes.
+func (b *Book) Weight() int64 { return b.weight }
+
+// Seq rises with each change that a Listing would show.
+func (b *Book) Seq() uint64 { return b.seq }
+
+// touch makes an entry the latest to have changed, and records its state.
+func (b *Book) touch(e *entry) {
+	if b.cursor(0).Run != b.run {
+		b.runs = append(b.runs[max(0, len(b.runs)+1-maxRuns):], parcel.Cursor{Run: b.run, Seq: b.seq})
+		b.recordRuns()
+	}
+	b.changed.Delete(e.seq)
+	b.seq++
+	e.seq, e.touched = b.seq, b.now
+	b.changed.Set(e.seq, e)
+	b.recordState(e)
+}
+
+func (b *Book) cursor(seq uint64) parcel.Cursor {
+	if len(b.runs) == 0 {
+		return parcel.Cursor{}
+	}
+	return parcel.Cursor{Run: b.runs[len(b.runs)-1].Run, Seq: seq}
+}
+
+// remembers reports whether the book can say all that has changed since a cursor.
+func (b *Book) remembers(c parcel.Cursor) bool {
+	end := b.seq
+	for _, run := range slices.Backward(b.runs) {
+		if run.Run == c.Run {
+			return b.floor <= c.Seq && c.Seq <= end
+		}
+		end = run.Seq
+	}
+	return false
+}
+
+func (e *entry) holder(device circle.DeviceID) *holder {
+	for i := range e.holders {
+		if h := &e.holders[i]; h.Device == device && !h.removed {
+			return h
+		}
+	}
+	return nil
+}
+
+func (e *entry) left() bool { return e.holder(e.depositor) == nil }
+
+func (e *entry) listed() parcel.Entry {
+	out := parcel.Entry{
+		ID: e.id, Depositor: e.depositor, Time: e.time, Size: e.size, Note: e.note,
+		Left: e.left(), Gone: e.gone, Base: e.gone && !e.cleared, Damaged: e.damaged,
+	}
+	for i := range e.holders {
+		h := &e.holders[i]
+		if h.capsule != nil {
+			out.Slips = append(out.Slips, h.Device)
+		}
+		if h.receipt.Verdict != 0 {
+			out.Receipts = append(out.Receipts, h.receipt)
+		}
+	}
+	return out
+}
+
+// sortedChunks keeps the order of a map out of what the book writes.
+func (b *Book) sortedChunks(keep func(*chunk) bool) []*chunk {
+	all := slices.DeleteFunc(slices.Collect(maps.Values(b.chunks)), func(c *chunk) bool { return !keep(c) })
+	slices.SortFunc(all, func(x, y *chunk) int { return circle.Compare(x.id, y.id) })
+	return all
+}
+
+// A Summary is what a hub remembers of a book that is not in memory.
+type Summary struct {
+	Parcels int
+	Bytes   int64
+	Left    []Left
+}
+
+// Left is the work of a removed device that no member has stored.
+type Left struct {
+	Device  circle.DeviceID
+	Parcels int
+	Bytes   int64
+	Last    int64 // when the newest was deposited, in Unix nanoseconds
+}
+
+// Summary costs a pass over the parcels.
+func (b *Book) Summary() Summary {
+	s := Summary{Bytes: b.used}
+	for _, e := range b.changed.Scan {
+		if e.gone {
+			continue
+		}
+		if s.Parcels++; !e.left() || e.copies() > 0 {
+			continue
+		}
+		i := slices.IndexFunc(s.Left, func(l Left) bool { return l.Device == e.depositor })
+		if i < 0 {
+			i, s.Left = len(s.Left), append(s.Left, Left{Device: e.depositor})
+		}
+		l := &s.Left[i]
+		l.Parcels, l.Bytes, l.Last = l.Parcels+1, l.Bytes+e.size, max(l.Last, e.time)
+	}
+	return s
+}

@@ -1,0 +1,241 @@
+package depot
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/parcel"
+)
+
+// An urgent visit takes no parcel over smallParcel, and at most roundBytes in all.
+// Any visit asks for that much at a time, which bounds its memory.
+const (
+	smallParcel = 2 << 20
+	roundBytes  = 8 << 20
+)
+
+// A Collector takes from another keeper what a Book lacks, in one visit.
+//
+// It believes only what members have signed. That the other has dropped a parcel
+// is no reason to, so a keeper that lies or has lost its disk takes nothing with it.
+type Collector struct {
+	bulk   bool
+	cursor parcel.Cursor
+	epoch  circle.Epoch // zero before the hello
+	code   parcel.Code  // of the first failure
+	over   bool
+	out    []Output
+
+	listed   bool
+	wanted   []parcel.Entry
+	asked    []parcel.Entry     // whose parcels have yet to come
+	round    map[parcel.ID]bool // all that have been asked for with them
+	weight   int64              // of those that have come
+	gatherer gatherer
+	arrived  []*arrival
+	lacking  []content.ChunkID // of those, and not yet asked for
+	awaited  int               // chunks that have been
+}
+
+// Collect starts a visit. The cursor is from the last whole one on that lane, or zero.
+func Collect(cursor parcel.Cursor, bulk bool) *Collector {
+	return &Collector{cursor: cursor, bulk: bulk}
+}
+
+// Over reports whether the visit's last frame has been returned.
+func (c *Collector) Over() bool { return c.over && c.out == nil }
+
+// Result returns the code of the visit's Done, and if that is zero, the cursor for the next.
+func (c *Collector) Result() (parcel.Cursor, parcel.Code) { return c.cursor, c.code }
+
+// Next returns the next frames to send, which need no filling.
+func (c *Collector) Next(b *Book) (out []Output) {
+	if c.epoch == (circle.Epoch{}) {
+		c.epoch = b.log.Epoch()
+		c.send(&parcel.Hello{Epoch: c.epoch, Cursor: c.cursor, Bulk: c.bulk})
+	} else if c.epoch != b.log.Epoch() {
+		c.End(parcel.Stale)
+	}
+	out, c.out = c.out, nil
+	return out
+}
+
+func (c *Collector) send(f parcel.Frame) { c.out = append(c.out, Output{Frame: f}) }
+
+// End makes Done the visit's last frame. Unless it came to its own end, answers may still be on their way.
+func (c *Collector) End(code parcel.Code) {
+	if !c.over {
+		c.over, c.code = true, code
+		c.send(&parcel.Done{Code: code})
+	}
+}
+
+// Receive takes the other keeper's next frame.
+func (c *Collector) Receive(b *Book, in Input, put Put) {
+	if c.epoch != b.log.Epoch() {
+		c.End(parcel.Stale)
+	}
+	if c.over {
+		return
+	} else if !c.take(b, in, put) {
+		c.End(parcel.Broken)
+	}
+	for !c.over && c.listed && len(c.asked) == 0 {
+		for len(c.lacking) > 0 && c.awaited <= parcel.MaxIDs {
+			n := min(len(c.lacking), parcel.MaxIDs)
+			c.send(&parcel.Get{Chunks: c.lacking[:n]})
+			c.lacking, c.awaited = c.lacking[n:], c.awaited+n
+		}
+		if c.awaited > 0 {
+			return
+		}
+		c.admit(b, put)
+		c.ask()
+	}
+}
+
+// take reports whether the frame has its place in the visit.
+func (c *Collector) take(b *Book, in Input, put Put) bool {
+	switch f := in.Frame.(type) {
+	case *parcel.Listing:
+		if c.listed || int64(len(c.wanted)) > 2*b.maxWeight()/parcelWeight {
+			return false
+		}
+		c.read(b, f)
+	case *parcel.List:
+		c.gatherer.add(b, f.Chunks)
+	case *parcel.Deposit:
+		if len(c.asked) == 0 || c.asked[0].ID != f.ID {
+			return false
+		}
+		c.arrive(b, c.gatherer.finish(b, f, in.parcel))
+	case *parcel.Chunk:
+		if c.awaited--; c.awaited < 0 {
+			return false
+		} else if code := b.addChunk(f, c.bulk, put); code != 0 {
+			c.fail(code)
+			c.lacking = nil
+		}
+	case *parcel.Refusal:
+		c.End(min(max(f.Code, parcel.Stale), parcel.Broken))
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Collector) fail(code parcel.Code) { c.code = cmp.Or(c.code, code) }
+
+func (c *Collector) read(b *Book, l *parcel.Listing) {
+	for _, theirs := range l.Entries {
+		for _, r := range theirs.Receipts {
+			b.heed(theirs.ID, r)
+		}
+		if b.needs(&theirs) {
+			c.wanted = append(c.wanted, theirs)
+		}
+	}
+	if c.cursor, c.listed = l.Cursor, !l.More; l.More {
+		return
+	}
+	slices.SortStableFunc(c.wanted, func(x, y parcel.Entry) int { return cmp.Compare(x.Time, y.Time) })
+	var total int64
+	c.wanted = slices.DeleteFunc(c.wanted, func(e parcel.Entry) bool {
+		if c.bulk || e.Size <= smallParcel && total < roundBytes {
+			total += e.Size
+			return false
+		}
+		c.fail(parcel.TooLarge)
+		return true
+	})
+}
+
+// needs reports whether another keeper's copy of a parcel would add to the book.
+func (b *Book) needs(theirs *parcel.Entry) bool {
+	e := b.parcels[theirs.ID]
+	switch {
+	case theirs.Damaged || theirs.Gone:
+		return false
+	case e == nil || e.damaged:
+		return true
+	case e.gone && e.copies() >= 2:
+		return false
+	}
+	return slices.ContainsFunc(e.holders, func(h holder) bool {
+		return h.capsule == nil && e.awaits(&h) && slices.Contains(theirs.Slips, h.Device)
+	})
+}
+
+// ask starts the next round, or ends the visit.
+func (c *Collector) ask() {
+	n := 0
+	for total := int64(0); n < min(len(c.wanted), parcel.MaxIDs) && total < roundBytes; n++ {
+		total += min(c.wanted[n].Size, roundBytes)
+	}
+	if c.round, c.weight = map[parcel.ID]bool{}, 0; n == 0 {
+		c.End(c.code)
+		return
+	}
+	c.request(c.wanted[:n]...)
+	c.wanted = c.wanted[n:]
+}
+
+func (c *Collector) request(entries ...parcel.Entry) {
+	get := &parcel.Get{}
+	for _, e := range entries {
+		c.asked, get.Parcels, c.round[e.ID] = append(c.asked, e), append(get.Parcels, e.ID), true
+	}
+	c.send(get)
+}
+
+func (c *Collector) arrive(b *Book, a *arrival) {
+	listed := c.asked[0]
+	c.asked = c.asked[1:]
+	c.weight += int64(len(a.Data) + len(a.Chunks)*len(content.ChunkID{}) + len(a.Slips)*holderWeight)
+	if a.Parcel == nil || c.weight > 2*b.maxWeight() || slices.ContainsFunc(a.Heads, func(id circle.RecordID) bool { return !b.log.Has(id) }) {
+		c.fail(parcel.Missing)
+		return
+	}
+	a.time, a.receipts, a.baseOnly = listed.Time, listed.Receipts, listed.Base || len(a.Slips) == 0
+	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, b.offer(a.Chunks...)...)
+	for _, id := range b.missingBases(a) {
+		switch {
+		case c.round[id]:
+		case c.bulk:
+			c.request(parcel.Entry{ID: id, Time: a.time - 1, Base: true})
+		default:
+			c.fail(parcel.TooLarge)
+		}
+	}
+}
+
+// admit takes the round's parcels, each after its bases.
+func (c *Collector) admit(b *Book, put Put) {
+	waiting := map[parcel.ID]*arrival{}
+	for _, a := range c.arrived {
+		waiting[a.Parcel.ID] = a
+	}
+	var admit func(parcel.ID)
+	admit = func(id parcel.ID) {
+		if a := waiting[id]; a != nil {
+			delete(waiting, id)
+			for _, base := range a.Bases {
+				admit(base)
+			}
+			if refusal := b.admit(a, put); refusal != nil {
+				c.fail(refusal.Code)
+			}
+		}
+	}
+	for _, a := range c.arrived {
+		admit(a.Parcel.ID)
+	}
+	for _, a := range c.arrived { // Only now, or a base might go before the parcel that needs it has come.
+		for _, r := range a.receipts {
+			b.heed(a.Parcel.ID, r)
+		}
+	}
+	c.arrived = nil
+}

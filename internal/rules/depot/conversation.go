@@ -1,0 +1,271 @@
+package depot
+
+import (
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/parcel"
+)
+
+// pageEntries of the largest kind fit in a frame.
+const pageEntries = 256
+
+// A Conversation is a depot's side of one with a member, or with a keeper that
+// collects. It holds no part of the Book, which may be loaded afresh between calls.
+type Conversation struct {
+	device circle.DeviceID
+	keeper bool
+
+	hello    *parcel.Hello
+	last     *parcel.Refusal // that ends it
+	over     bool
+	gatherer gatherer
+	dropping parcel.Code // why chunks have been dropped since the last deposit
+	replies  []parcel.Frame
+	wanted   []want
+	owed     int
+
+	listed  bool   // a listing has been sent to its end
+	paging  bool   // and one is under way
+	seq     uint64 // that has been listed
+	resetAt uint64 // the book's seq at the last reset
+	quota   int64  // as last told
+}
+
+type want struct {
+	id          [32]byte
+	chunk, head bool
+}
+
+// Serve starts a conversation with a device that has proved its key.
+func Serve(device circle.DeviceID) *Conversation { return &Conversation{device: device} }
+
+// ServeKeeper starts one with another of the circle's keepers, which runs a Collector.
+// It gets one listing, and every member's slips.
+func ServeKeeper() *Conversation { return &Conversation{keeper: true} }
+
+// Over reports whether the conversation's last frame has been returned.
+func (c *Conversation) Over() bool { return c.over }
+
+// open is the gate: nothing passes unless the caller is a member, in the book's epoch.
+func (c *Conversation) open(b *Book) bool {
+	switch {
+	case c.last != nil || c.hello == nil:
+		return false
+	case c.hello.Epoch != b.log.Epoch():
+		c.End(parcel.Stale)
+	case !c.keeper && !b.log.Live(c.device):
+		c.End(parcel.Denied)
+	}
+	return c.last == nil
+}
+
+// End drops all that is unanswered, and makes a refusal the next frame and the last.
+func (c *Conversation) End(code parcel.Code) {
+	if c.last == nil {
+		*c = Conversation{last: &parcel.Refusal{Code: code}}
+	}
+}
+
+// Receive takes the caller's next frame, and calls put at most once.
+func (c *Conversation) Receive(b *Book, in Input, put Put) {
+	if hello, ok := in.Frame.(*parcel.Hello); c.hello == nil {
+		if c.hello = hello; !ok {
+			c.End(parcel.Broken)
+		}
+		return
+	} else if !c.open(b) {
+		return
+	}
+	if get, ok := in.Frame.(*parcel.Get); ok {
+		c.want(get)
+	} else if c.keeper || !c.take(b, in, put) {
+		c.End(parcel.Broken)
+	}
+	if c.owed+len(c.wanted) > parcel.MaxOwed {
+		c.End(parcel.Broken)
+	}
+}
+
+func (c *Conversation) want(f *parcel.Get) {
+	for _, id := range f.Heads {
+		c.wanted = append(c.wanted, want{id: id, head: true})
+	}
+	for _, id := range f.Parcels {
+		c.wanted = append(c.wanted, want{id: id})
+	}
+	for _, id := range f.Chunks {
+		c.wanted = append(c.wanted, want{id: id, chunk: true})
+	}
+}
+
+// take reports whether the frame is one that a member may send.
+func (c *Conversation) take(b *Book, in Input, put Put) bool {
+	switch f := in.Frame.(type) {
+	case *parcel.Ask:
+		c.reply(&parcel.Lacks{Chunks: b.offer(f.Chunks...)})
+	case *parcel.Chunk:
+		if code := b.addChunk(f, c.hello.Bulk, put); code != 0 && c.dropping == 0 {
+			c.dropping = code
+			c.reply(&parcel.Refusal{Code: code})
+		}
+	case *parcel.List:
+		c.gatherer.add(b, f.Chunks)
+	case *parcel.Deposit:
+		switch refusal := b.deposit(c.device, c.gatherer.finish(b, f, in.parcel), put); {
+		case refusal == nil:
+			c.reply(&parcel.Held{ID: f.ID})
+		case len(refusal.Chunks) > 0 && c.dropping != 0:
+			c.reply(&parcel.Refusal{Code: c.dropping, ID: f.ID})
+		default:
+			refusal.ID = f.ID
+			c.reply(refusal)
+		}
+		c.dropping = 0
+	case *parcel.Release:
+		b.heed(f.ID, f.Receipt)
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *Conversation) reply(f parcel.Frame) {
+	c.replies, c.owed = append(c.replies, f), c.owed+cost(f)
+}
+
+// cost bounds the memory in replies to a caller that does not read them.
+func cost(f parcel.Frame) int {
+	switch f := f.(type) {
+	case *parcel.Lacks:
+		return max(1, len(f.Chunks))
+	case *parcel.Refusal:
+		return 1 + (len(f.Chunks)+len(f.Bases))/16
+	}
+	return 1
+}
+
+// An Output is a frame to send. Unless its Place is zero, it must first be filled with the bytes from there.
+type Output struct {
+	Frame parcel.Frame
+	Place Place
+	head  bool
+}
+
+// Fill reports whether data is what was stored. If not, the frame says that the
+// depot lacks it, and the shell reports the loss with Book.Move.
+func (o *Output) Fill(data []byte) (sound bool) {
+	isParcel := func(id parcel.ID) bool {
+		p, err := parcel.Parse(data)
+		return err == nil && p.ID == id && p.Whole()
+	}
+	var field *[]byte
+	switch f := o.Frame.(type) {
+	case *parcel.Chunk:
+		field, sound = &f.Data, content.HashChunk(data) == f.ID
+	case *parcel.Delivery:
+		field, sound = &f.Data, isParcel(f.ID)
+	case *parcel.Deposit:
+		field, sound = &f.Data, isParcel(f.ID)
+	}
+	if sound && o.head {
+		*field = parcel.Head(data)
+	} else if sound {
+		*field = data
+	}
+	return sound
+}
+
+// Next returns the next frames to send, which are none if the depot has nothing to say.
+func (c *Conversation) Next(b *Book) []Output {
+	if !c.open(b) {
+		if c.last == nil || c.over {
+			return nil
+		}
+		c.over = true
+		return []Output{{Frame: c.last}}
+	}
+	switch {
+	case c.owesListing(b):
+		return []Output{{Frame: c.list(b)}}
+	case len(c.replies) > 0:
+		f := c.replies[0]
+		c.replies[0], c.replies, c.owed = nil, c.replies[1:], c.owed-cost(f)
+		return []Output{{Frame: f}}
+	case len(c.wanted) > 0:
+		w := c.wanted[0]
+		if c.wanted = c.wanted[1:]; len(c.wanted) == 0 {
+			c.wanted = nil
+		}
+		return c.answer(b, w)
+	}
+	return nil
+}
+
+func (c *Conversation) owesListing(b *Book) bool {
+	if c.keeper {
+		return !c.listed
+	}
+	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota)
+}
+
+func (c *Conversation) list(b *Book) *parcel.Listing {
+	l := &parcel.Listing{Quota: b.quota, Used: b.used, Reset: b.floor > max(c.seq, c.resetAt)}
+	if !c.listed && !c.paging {
+		c.seq, l.Reset = c.hello.Cursor.Seq, !b.remembers(c.hello.Cursor)
+	}
+	if l.Reset {
+		c.seq, c.resetAt = 0, b.seq
+	}
+	b.changed.Ascend(c.seq+1, func(seq uint64, e *entry) bool {
+		if l.More = len(l.Entries) == pageEntries; l.More {
+			return false
+		}
+		if c.seq = seq; !e.cleared || seq > c.resetAt || c.keeper {
+			l.Entries = append(l.Entries, e.listed())
+		}
+		return true
+	})
+	if c.paging, c.quota = l.More, b.quota; !l.More {
+		c.listed, c.seq = true, b.seq
+	}
+	l.Cursor = b.cursor(c.seq)
+	return l
+}
+
+func (c *Conversation) answer(b *Book, w want) (out []Output) {
+	if w.chunk {
+		o := Output{Frame: &parcel.Chunk{ID: w.id}}
+		if !b.lacks(w.id) {
+			o.Place = b.chunks[w.id].place
+		}
+		return []Output{o}
+	}
+	e := b.parcels[w.id]
+	if e == nil {
+		e = &entry{id: w.id}
+	}
+	if c.keeper {
+		for _, f := range e.sealed().Frames() {
+			out = append(out, Output{Frame: f})
+		}
+		out[len(out)-1].Place = e.place
+		return out
+	} else if h := e.holder(c.device); h != nil && h.capsule != nil {
+		return []Output{{Frame: &parcel.Delivery{ID: e.id, Slip: h.slip()}, Place: e.place, head: w.head}}
+	}
+	return []Output{{Frame: &parcel.Delivery{ID: e.id}}}
+}
+
+// sealed returns all of a parcel but its bytes.
+func (e *entry) sealed() *parcel.Sealed {
+	s := &parcel.Sealed{ID: e.id}
+	for _, c := range e.chunks {
+		s.Chunks = append(s.Chunks, c.id)
+	}
+	for i := range e.holders {
+		if h := &e.holders[i]; h.capsule != nil {
+			s.Slips = append(s.Slips, h.slip())
+		}
+	}
+	return s
+}

@@ -1,0 +1,208 @@
+package depot
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/parcel"
+)
+
+const (
+	// Retention is how long a parcel that two members have stored waits for the others.
+	Retention = 30 * 24 * time.Hour
+	// LooseTime is how long a chunk that no parcel lists stays after it was last offered.
+	LooseTime = 7 * 24 * time.Hour
+
+	// An offer is recorded once in offerEvery. In a full depot a loose chunk stays twice that.
+	offerEvery = 12 * time.Hour
+	// A parcel that has gone is remembered for goneTime. After that, such entries may number
+	// minGone or as many as the rest, beyond which a full listing is the cheaper.
+	goneTime = 10 * time.Minute
+	minGone  = 32
+)
+
+// copies counts today's members that have the parcel.
+func (e *entry) copies() (n int) {
+	for i := range e.holders {
+		if h := &e.holders[i]; !h.removed && (h.Device == e.depositor || h.receipt.Verdict == parcel.Stored) {
+			n++
+		}
+	}
+	return n
+}
+
+// awaits reports whether the parcel is still wanted for one of its holders, given a slip.
+func (e *entry) awaits(h *holder) bool {
+	if h.removed || h.excused || h.Device == e.depositor {
+		return false
+	} else if e.left() && (e.note || slices.ContainsFunc(e.holders, func(h holder) bool { return h.receipt.Verdict == parcel.Discarded })) {
+		return false
+	}
+	return h.receipt.Verdict == 0 || h.receipt.Verdict == parcel.Skimmed && !e.note && e.copies() < 2
+}
+
+// settle publishes a change to an entry, and lets the parcel go if nobody waits for it.
+func (b *Book) settle(e *entry) {
+	if e.gone || slices.ContainsFunc(e.holders, func(h holder) bool { return h.capsule != nil && e.awaits(&h) }) {
+		b.touch(e)
+	} else {
+		b.drop(e)
+	}
+}
+
+// heed takes a member's verdict on a parcel.
+func (b *Book) heed(id parcel.ID, r parcel.Receipt) {
+	if e := b.parcels[id]; e != nil && e.take(r) {
+		b.settle(e)
+	}
+}
+
+// take reports whether a receipt was sound and new.
+func (e *entry) take(r parcel.Receipt) bool {
+	h := e.holder(r.Device)
+	if h == nil || r.Verdict <= h.receipt.Verdict || r.Verdict == parcel.Discarded && !e.left() || !r.Covers(e.id) {
+		return false
+	}
+	h.receipt = r
+	return true
+}
+
+func (b *Book) drop(e *entry) {
+	for i := range e.holders {
+		b.dropSlip(&e.holders[i])
+	}
+	e.gone = true
+	b.notes = slices.DeleteFunc(b.notes, func(note *entry) bool { return note == e })
+	if e.users > 0 {
+		b.touch(e)
+	} else {
+		b.clear(e)
+	}
+}
+
+// clear frees the bytes of a parcel that has gone and is nobody's base.
+func (b *Book) clear(first *entry) {
+	for todo := []*entry{first}; len(todo) > 0; todo = todo[1:] {
+		e := todo[0]
+		for _, c := range e.chunks {
+			if c.users--; c.users == 0 {
+				b.dropChunk(c)
+			}
+		}
+		for _, base := range e.bases {
+			if base.users--; base.users == 0 && base.gone {
+				todo = append(todo, base)
+			}
+		}
+		b.weight -= pointerWeight * int64(len(e.chunks)+len(e.bases))
+		b.setPlace(&e.place, Place{})
+		e.chunks, e.bases, e.cleared, e.damaged = nil, nil, true, false
+		b.touch(e)
+	}
+}
+
+func (b *Book) dropChunk(c *chunk) {
+	b.setPlace(&c.place, Place{})
+	delete(b.chunks, c.id)
+	b.weight -= chunkWeight
+	b.recordChunk(c)
+}
+
+// replaceNotes leaves each recipient of a new note only the latest of its depositor's.
+func (b *Book) replaceNotes(e *entry) {
+	for _, other := range slices.Clone(b.notes) {
+		older, newer := other, e
+		if byTime(e, other) < 0 {
+			older, newer = e, other
+		}
+		found := false
+		for i := range older.holders {
+			if h := &older.holders[i]; other.depositor == e.depositor && older.awaits(h) && newer.holder(h.Device) != nil {
+				b.dropSlip(h)
+				h.excused, found = true, true
+			}
+		}
+		if found && older == other {
+			b.settle(other)
+		}
+	}
+	b.notes = append(b.notes, e)
+}
+
+func byTime(x, y *entry) int { return cmp.Compare(x.time, y.time) }
+
+// Tend lets go of what has had its time. It costs a pass over the book.
+func (b *Book) Tend() {
+	var cleared []*entry
+	for _, e := range b.changed.Values() {
+		switch {
+		case e.cleared:
+			cleared = append(cleared, e)
+		case !e.gone && e.copies() >= 2 && b.past(e.time, Retention):
+			b.drop(e)
+		case e.gone && e.users == 0 && b.past(e.touched, 2*offerEvery): // It was collected for a parcel that never came.
+			b.clear(e)
+		}
+	}
+	b.dropLoose(LooseTime)
+	b.assess()
+	b.squeezed = 0
+	spare := len(cleared) - max(minGone, len(b.parcels)-len(cleared))
+	for _, e := range cleared[:max(spare, 0)] {
+		if b.past(e.touched, goneTime) {
+			b.weight -= e.weight()
+			b.forget(e)
+			b.recordForgotten(e)
+		}
+	}
+}
+
+func (b *Book) forget(e *entry) {
+	delete(b.parcels, e.id)
+	b.changed.Delete(e.seq)
+	b.floor = max(b.floor, e.seq)
+}
+
+func (e *entry) weight() int64 {
+	return int64(parcelWeight + holderWeight*len(e.holders) + pointerWeight*(len(e.chunks)+len(e.bases)))
+}
+
+func (b *Book) past(then int64, d time.Duration) bool { return then < b.now-int64(d) }
+
+func (b *Book) dropLoose(after time.Duration) {
+	for _, c := range b.sortedChunks(func(c *chunk) bool { return c.users == 0 && b.past(c.time, after) }) {
+		b.dropChunk(c)
+	}
+}
+
+// maxWeight keeps a flood of tiny things from filling the hub's memory.
+func (b *Book) maxWeight() int64 { return min(max(b.quota/64, 16<<20), 1<<30) }
+
+// room says why the depot cannot take so many more bytes, or returns zero. It
+// drops what it may to make room. Bulk leaves a sixteenth for small saves.
+func (b *Book) room(size int, bulk bool) parcel.Code {
+	fits := func(sixteenths int64) bool {
+		if bulk {
+			sixteenths++
+		}
+		return b.used+int64(size) <= b.quota-b.quota/16*sixteenths && b.weight <= b.maxWeight()-b.maxWeight()/16*sixteenths
+	}
+	if b.quota == 0 {
+		return parcel.Off
+	} else if !fits(0) && b.squeezed != b.seq+1 {
+		b.dropLoose(2 * offerEvery)
+		spare := slices.DeleteFunc(b.changed.Values(), func(e *entry) bool { return e.gone || e.copies() < 2 })
+		slices.SortStableFunc(spare, byTime)
+		for ; len(spare) > 0 && !fits(1); spare = spare[1:] { // A little more, so that the next deposit needs no such pass.
+			b.drop(spare[0])
+		}
+		if len(spare) == 0 {
+			b.squeezed = b.seq + 1
+		}
+	}
+	if !fits(0) {
+		return parcel.Full
+	}
+	return 0
+}

@@ -1,0 +1,86 @@
+package depot
+
+import "slices"
+
+func (b *Book) setPlace(at *Place, to Place) {
+	if !at.lost() {
+		b.changes.Freed = append(b.changes.Freed, *at)
+	}
+	if !to.lost() {
+		b.changes.Taken = append(b.changes.Taken, to)
+	}
+	b.used += int64(to.Size) - int64(at.Size)
+	*at = to
+}
+
+// Places yields all that the book uses, in no order.
+func (b *Book) Places(yield func(Place) bool) {
+	for _, c := range b.chunks {
+		if !c.place.lost() && !yield(c.place) {
+			return
+		}
+	}
+	for _, e := range b.parcels {
+		if !e.place.lost() && !yield(e.place) {
+			return
+		}
+	}
+}
+
+// Move asks where each Place's bytes now are. The zero Place says that they are
+// lost, and the parcels that need them are listed as damaged until they come again.
+func (b *Book) Move(to func(Place) Place) {
+	moves := func(p Place) bool { return !p.lost() && to(p) != p }
+	for _, c := range b.sortedChunks(func(c *chunk) bool { return moves(c.place) }) {
+		if b.setPlace(&c.place, to(c.place)); c.place.lost() && c.users == 0 {
+			b.dropChunk(c)
+		} else {
+			b.recordChunk(c)
+			b.damaged = b.damaged || c.place.lost()
+		}
+	}
+	for _, e := range b.changed.Scan {
+		if moves(e.place) {
+			b.setPlace(&e.place, to(e.place))
+			b.recordState(e)
+			b.damaged = b.damaged || e.place.lost()
+		}
+	}
+	b.assess()
+}
+
+// assess works out which parcels are damaged, if any may be.
+func (b *Book) assess() {
+	if !b.damaged {
+		return
+	}
+	b.damaged = false
+	for _, e := range b.basesFirst() {
+		damaged := !e.cleared && (e.place.lost() ||
+			slices.ContainsFunc(e.chunks, func(c *chunk) bool { return c.place.lost() }) ||
+			slices.ContainsFunc(e.bases, func(base *entry) bool { return base.damaged }))
+		if b.damaged = b.damaged || damaged; damaged != e.damaged {
+			e.damaged = damaged
+			b.touch(e)
+		}
+	}
+}
+
+// basesFirst returns every entry, each after its bases.
+func (b *Book) basesFirst() (order []*entry) {
+	seen := make(map[*entry]bool, len(b.parcels))
+	var visit func(*entry)
+	visit = func(e *entry) {
+		if !seen[e] {
+			seen[e] = true
+			for _, base := range e.bases {
+				visit(base)
+			}
+			order = append(order, e)
+		}
+	}
+	for _, e := range b.changed.Scan {
+		visit(e)
+	}
+	return order
+}
