@@ -50,6 +50,7 @@ var kinds = []Message{
 	&Marks{}, &AskPolicy{}, &ListSeals{}, &Seals{}, &Memory{}, &Mend{}, &AskPart{}, &Part{},
 	&Lease{}, &Watch{}, &FindClosed{}, &Runs{}, &Reserve{},
 	&Claim{}, &Adopted{},
+	&Depot{}, &Visits{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -1,0 +1,176 @@
+package wire
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/link"
+)
+
+// The dialling end of a Pipe sends an empty frame at each BeatEvery for a while after
+// any other, and then at each restBeats. It hangs up after missedBeats with no byte back.
+const (
+	restBeats   = 10
+	missedBeats = 4
+	// pipePatience is how long a hub waits for a byte, and either end for the other to take one step.
+	pipePatience = 3 * restBeats * BeatEvery
+)
+
+// Depot is the hello of a member's conversation with a depot. It has no answer:
+// from then on the connection is a Pipe.
+type Depot struct {
+	_      struct{} `cbor:",toarray"`
+	Circle circle.ID
+}
+
+// Visits is Depot for another hub, which then makes one visit after another.
+type Visits struct {
+	_ struct{} `cbor:",toarray"`
+}
+
+// A Pipe carries the frames of package parcel. One goroutine receives, and any may send.
+type Pipe struct {
+	Hub org.Hub // that was dialled
+
+	stream  Stream
+	dialled bool
+	turn    chan struct{} // full while a frame is being written
+	closed  chan struct{}
+	closing sync.Once
+
+	used, heard, reading, silent atomic.Bool
+	sent                         atomic.Pointer[time.Time]
+}
+
+// DialPipe connects to a hub and sends a hello, without waiting for anything more.
+func DialPipe(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, hello Message) (*Pipe, error) {
+	c, err := connect(ctx, network, key, hub, nil, nil)
+	if err != nil {
+		return nil, fmt.Errorf("hub %s: %w", hub.Addr, err)
+	} else if c.Before4() {
+		c.Close()
+		return nil, fmt.Errorf("hub %s: %w", hub.Addr, &parcel.Refusal{Code: parcel.Unavailable})
+	}
+	c.Write(0, hello)
+	p := c.Pipe()
+	p.Hub, p.dialled = hub, true
+	go p.beat()
+	return p, nil
+}
+
+// Pipe gives up a connection that a hub has accepted. Nothing may be queued on it.
+func (c *Conn) Pipe() *Pipe {
+	p := &Pipe{stream: c.Stream(), turn: make(chan struct{}, 1), closed: make(chan struct{})}
+	p.sent.Store(new(time.Now()))
+	return p
+}
+
+// Send writes a frame, and waits while the other end is behind.
+func (p *Pipe) Send(frame []byte) error {
+	p.turn <- struct{}{}
+	p.used.Store(true)
+	return p.write(frame)
+}
+
+// write ends the caller's turn.
+func (p *Pipe) write(frame []byte) error {
+	defer func() { <-p.turn }()
+	p.sent.Store(new(time.Now()))
+	err := link.WriteFrame(pipeEnd{p}, frame)
+	if errors.Is(err, os.ErrDeadlineExceeded) { // After any other error, the other end's last word may still be read.
+		p.Reset()
+	}
+	return err
+}
+
+// ping sends an empty frame, unless another is on its way. It does not block.
+func (p *Pipe) ping() {
+	select {
+	case p.turn <- struct{}{}:
+		go func() { _ = p.write(nil) }() // Failure shows as a failed Receive.
+	default:
+	}
+}
+
+// Receive reads the next frame into buf[:0], which may be nil. It fails once the other end has fallen silent.
+func (p *Pipe) Receive(buf []byte) ([]byte, error) {
+	p.reading.Store(true)
+	defer p.reading.Store(false)
+	for {
+		frame, err := link.ReadFrame(pipeEnd{p}, buf, parcel.MaxFrame)
+		if err != nil && p.silent.Load() {
+			return nil, fmt.Errorf("hub %s does not answer: %w", p.Hub.Addr, os.ErrDeadlineExceeded)
+		} else if err != nil || len(frame) > 0 {
+			p.used.Store(true)
+			return frame, err
+		}
+	}
+}
+
+type pipeEnd struct{ *Pipe }
+
+// Read answers any bytes, so that a heartbeat need not get past a large frame on a slow link.
+func (p pipeEnd) Read(b []byte) (int, error) {
+	if !p.dialled {
+		_ = p.stream.SetReadDeadline(time.Now().Add(pipePatience)) // A closed connection fails the read too.
+	}
+	n, err := p.stream.Read(b)
+	if p.heard.Store(true); err == nil && !p.dialled && time.Since(*p.sent.Load()) > BeatEvery/2 {
+		p.ping()
+	}
+	return n, err
+}
+
+func (p pipeEnd) Write(b []byte) (n int, err error) {
+	for step := 0; err == nil && n < len(b); n += step {
+		_ = p.stream.SetWriteDeadline(time.Now().Add(pipePatience))
+		step, err = p.stream.Write(b[n:min(len(b), n+writeStep)])
+	}
+	return n, err
+}
+
+func (p *Pipe) beat() {
+	ticker := time.NewTicker(BeatEvery)
+	defer ticker.Stop()
+	for idle, missed := 0, 0; ; idle++ {
+		select {
+		case <-ticker.C:
+		case <-p.closed:
+			return
+		}
+		if p.used.Swap(false) {
+			idle = 0
+		}
+		if p.heard.Swap(false) || !p.reading.Load() {
+			missed = 0
+		}
+		if missed == missedBeats {
+			p.silent.Store(true)
+			p.Reset()
+		} else if missed > 0 || idle < restBeats || idle%restBeats == 0 {
+			missed++
+			p.ping()
+		}
+	}
+}
+
+// Close does not block, and lets what has been sent arrive. It may be called more than once.
+func (p *Pipe) Close() {
+	p.closing.Do(func() { close(p.closed) })
+	_ = p.stream.Close()
+}
+
+// Reset is Close that discards what has not left yet.
+func (p *Pipe) Reset() {
+	link.Reset(p.stream)
+	p.Close()
+}
