@@ -25,7 +25,7 @@ type runCommand struct {
 	Processes  bool          `xor:"mode" help:"Give each device a process, and kill and pause it with signals."`
 	Mount      bool          `xor:"mode" help:"Do the file operations through each device's mount."`
 	PerProcess int           `default:"250" help:"The most devices that share a process."`
-	Hubs       int           `default:"3" help:"How many hubs to run."`
+	Hubs       int           `default:"3" help:"How many hubs to run, if the workload has no regions."`
 	FreezeHub  time.Duration `placeholder:"TIME" help:"Freeze the first hub for 40 s, this long into the load."`
 	Profile    bool          `help:"Write each process's CPU and heap profiles to --dir."`
 	Log        slog.Level    `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
@@ -50,8 +50,6 @@ func (c *runCommand) Validate() error {
 		return errors.New("--rate and --scale cannot be negative, and --per-process and --hubs must be 1 or more")
 	case c.Shard < 0 || c.Shard >= max(1, len(c.Hosts)):
 		return errors.New("--shard must be a place in --hosts, counted from 0")
-	case c.HubsApart && len(c.Hosts) <= c.Hubs:
-		return errors.New("--hubs-apart needs more hosts than hubs")
 	}
 	return nil
 }
@@ -100,6 +98,15 @@ func (c *runCommand) config() (shard.Config, error) {
 	}
 	if c.Seed != nil {
 		w.Seed = *c.Seed
+	}
+	if w.HasDays() {
+		c.Hubs = 0
+		for _, r := range w.Regions {
+			c.Hubs += r.Hubs
+		}
+	}
+	if c.HubsApart && len(c.Hosts) <= c.Hubs {
+		return shard.Config{}, fmt.Errorf("--hubs-apart needs more hosts than the %d hubs", c.Hubs)
 	}
 	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile}
 	if c.Processes {

@@ -101,16 +101,29 @@ func TestSmokeWithRaces(t *testing.T) {
 
 func TestSmokeInShards(t *testing.T) {
 	t.Parallel()
+	checkSmoke(t, inShards(t, smoke, 9000))
+}
+
+func TestDaysInShards(t *testing.T) {
+	t.Parallel()
+	r := inShards(t, "testdata/short-days.json", 9100)
+	checkPromises(t, r)
+	if r.Days == nil || r.ThereOf < 30 || r.ThereBest <= r.ThereBestNoDepot || r.TookWorkOf != 2 || r.Synced.Count == 0 || r.Synced.Never > 0 {
+		t.Errorf("the run fell short:\n%s", r.Table())
+	}
+}
+
+func inShards(t *testing.T, workload string, port int) *report.Report {
 	// Each shard has a loopback address made from this process's id, so that no
 	// other test wants its ports.
 	var hosts []string
 	for shard := range 3 {
 		pid := os.Getpid()
-		hosts = append(hosts, fmt.Sprintf("127.%d.%d.%d:9000", 1+shard<<6+pid>>16, pid>>8&255, pid&255))
+		hosts = append(hosts, fmt.Sprintf("127.%d.%d.%d:%d", 1+shard<<6+pid>>16, pid>>8&255, pid&255, port))
 	}
 	dirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	args := func(shard int) []string {
-		return []string{"run", smoke, "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
+		return []string{"run", workload, "--hosts", strings.Join(hosts, ","), "--shard", fmt.Sprint(shard), "--dir", dirs[shard]}
 	}
 	var others sync.WaitGroup
 	t.Cleanup(others.Wait)
@@ -124,7 +137,6 @@ func TestSmokeInShards(t *testing.T) {
 	}
 	r := lab(t, args(0)...)
 	others.Wait()
-	checkSmoke(t, r)
 
 	judge := []string{"judge"}
 	for shard, dir := range dirs {
@@ -133,4 +145,5 @@ func TestSmokeInShards(t *testing.T) {
 	if again := lab(t, judge...); again.Table() != r.Table() {
 		t.Errorf("the shards' own records give\n%s\nand their copies\n%s", again.Table(), r.Table())
 	}
+	return r
 }

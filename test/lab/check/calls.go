@@ -107,7 +107,7 @@ func (s *story) call(o *operation, from, to time.Duration, outcome trace.Outcome
 }
 
 func (s *story) change(o *operation) trace.Change {
-	c := trace.Change{Old: item(o.Path, o.began.Base), New: item(o.result(), o.began.Content), Size: o.began.Size, Keys: texts(o.keys)}
+	c := trace.Change{Old: item(o.Path, o.began.Base), New: item(o.Result(), o.began.Content), Size: o.began.Size, Keys: texts(o.keys)}
 	switch {
 	case o.done == nil:
 		c.Call = s.call(o, o.began.At, s.devices[o.Slot].endOfLife(o.began.At), trace.Failed)
@@ -173,6 +173,11 @@ func (s *story) traceDevice(t *trace.Trace, slot int) {
 	}
 	for _, e := range d.events {
 		switch e.Kind {
+		case record.Looked:
+			if !e.Miss && !e.Copy {
+				call := trace.Call{Span: span(e.Since, e.At), Node: s.Name(slot), Via: "api", Outcome: trace.OK}
+				t.Reads = append(t.Reads, trace.Read{Call: call, Item: item(e.Path, e.Content)})
+			}
 		case record.Wrapped:
 			t.Wraps = append(t.Wraps, trace.Wrap{Span: span(e.At, e.At), Node: s.Name(slot), Way: e.Way, Recipients: texts(e.Recipients)})
 		case record.Rewrapped:

@@ -4,7 +4,6 @@ package check
 
 import (
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -20,7 +19,7 @@ import (
 var Names = judge.Checks
 
 // Never is the wait for something that failed or did not happen.
-const Never = time.Duration(math.MaxInt64)
+const Never = plan.Never
 
 // Violation is one reason why a check fails.
 type Violation struct {
@@ -52,8 +51,13 @@ type Verdict struct {
 	// until their logs are the same.
 	Healed []Wait
 	// Late is from when an operation was due until the generator began it.
-	Late        []Wait
-	Ops, Misses int
+	Late []Wait
+	// Deposited and DepositFloor are of the saves whose device keeps a hub. There is from a
+	// move until a save can be read, for those that could be there with a depot.
+	Deposited, DepositFloor, There []Wait
+	// The shares are counted only in a workload with days.
+	ThereShare, SyncedShare, TookWork Share
+	Ops, Misses                       int
 	// Refusals counts the pushes that were turned down for their epoch.
 	Refusals int
 	// Errors are failed operations of members, and hubs that stopped outside the plan.
@@ -94,7 +98,7 @@ func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	hubs := traceHubs(v, shards[0].Run, outside)
 	for _, s := range stories {
-		s.hubs = hubs
+		s.hubs, s.world = hubs, v.Plan.World
 		group.Go(func() error { return s.judge(outside) })
 	}
 	if err := group.Wait(); err != nil {
@@ -109,7 +113,7 @@ func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
 // deal hands each event to its device.
 func (v *Verdict) deal(shard *record.Shard, stories []*story) error {
 	for _, e := range shard.Events {
-		if e.Kind == record.Ticked || e.Kind == record.Serving || e.Kind == record.Closed {
+		if e.Kind == record.Ticked || e.Kind == record.Serving || e.Kind == record.Searched || e.Kind == record.Closed {
 			if e.Err != "" {
 				v.Errors = append(v.Errors, fmt.Sprintf("shard %d at %v: %s", shard.Shard, e.At, e.Err))
 			}
@@ -140,6 +144,12 @@ func (v *Verdict) add(part *Verdict) {
 	v.Healed = append(v.Healed, part.Healed...)
 	v.Late = append(v.Late, part.Late...)
 	v.Errors = append(v.Errors, part.Errors...)
+	v.Deposited = append(v.Deposited, part.Deposited...)
+	v.DepositFloor = append(v.DepositFloor, part.DepositFloor...)
+	v.There = append(v.There, part.There...)
+	v.ThereShare.add(part.ThereShare)
+	v.SyncedShare.add(part.SyncedShare)
+	v.TookWork.add(part.TookWork)
 	v.Ops += part.Ops
 	v.Refusals += part.Refusals
 	v.Misses += part.Misses

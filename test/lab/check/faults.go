@@ -132,19 +132,21 @@ func (d *device) upAfter(t time.Duration) time.Duration {
 
 // traceCuts records the network's faults for a time in which they do not change.
 func (s *story) traceCuts(t *trace.Trace, from, to time.Duration) {
-	for slot := range s.Devices {
+	for slot := plan.Admin; slot < s.Devices; slot++ {
 		_, onSite := s.Fault(plan.SiteCut, slot, from)
 		deaf := s.Role(slot, from) == plan.Thief // it is kept from hearing the members
 		var cut, hindered []string
 		for other := plan.Admin; other < s.Devices; other++ {
 			if s.Cut(slot, other, from) {
 				cut = append(cut, s.Name(other))
-			} else if _, also := s.Fault(plan.SiteCut, other, from); onSite && !also || deaf && other != slot {
+			} else if _, also := s.Fault(plan.SiteCut, other, from); onSite && !also || deaf && other != slot || s.mayLackRelay(slot, other, from) {
 				hindered = append(hindered, s.Name(other))
 			}
 		}
-		if s.Cut(slot, plan.Admin, from) {
-			cut = append(cut, t.Hubs...)
+		for hub, name := range t.Hubs {
+			if s.CutFromHub(slot, hub, from) {
+				cut = append(cut, name)
+			}
 		}
 		if cut != nil {
 			t.Outages = append(t.Outages, trace.Outage{Span: span(from, to), From: from, To: to, Kind: "cut", Nodes: []string{s.Name(slot)}, Others: cut})
@@ -153,6 +155,17 @@ func (s *story) traceCuts(t *trace.Trace, from, to time.Duration) {
 			t.Outages = append(t.Outages, unsure(span(from, to), "cut", []string{s.Name(slot)}, hindered))
 		}
 	}
+}
+
+// mayLackRelay reports whether two devices need a relay while some hub fails them. Which hub
+// they use is not on record.
+func (s *story) mayLackRelay(a, b int, t time.Duration) bool {
+	for hub := 0; s.Relayed(a, b, t) && hub < len(s.hubs.Hubs); hub++ {
+		if !s.Serves(hub, a, t) {
+			return true
+		}
+	}
+	return false
 }
 
 // traceHubs returns the part of a record that all circles share. A fault from

@@ -36,7 +36,7 @@ func (s *story) timePair(a, b int) {
 			to = moments[i+j]
 		}
 		if i > 0 && !s.Reach(a, b, moments[i-1]) {
-			s.timeHeal(a, b, from, to)
+			s.timeHeal(a, b, s.woken(a, s.woken(b, from)), to)
 		}
 	}
 }
@@ -53,6 +53,14 @@ func (s *story) timeHeal(a, b int, from, to time.Duration) {
 	if i := slices.IndexFunc(times, func(t time.Duration) bool { return sameLog(da.log(t), db.log(t)) }); i > 0 {
 		s.Healed = append(s.Healed, Wait{At: from, Took: times[i] - from, Circle: s.Index, Slot: a, Op: -1})
 	}
+}
+
+// woken puts a time off until a dormant device has had its turn to start.
+func (s *story) woken(slot int, t time.Duration) time.Duration {
+	if s.Dormant(slot) {
+		return max(t, s.devices[slot].upAfter(s.End))
+	}
+	return t
 }
 
 func (s *story) timeEvictions() {
@@ -74,7 +82,7 @@ func (s *story) timeEviction(step plan.Step) {
 		if !s.Certain(slot, at) {
 			continue
 		}
-		from := s.Meet(slot, step.By, at)
+		from := s.woken(slot, s.Meet(slot, step.By, at))
 		sawAt, cleanAt := s.devices[slot].progress(step)
 		took := s.waitOf(slot, step, from, sawAt)
 		if took > seen.Took {

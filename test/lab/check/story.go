@@ -18,6 +18,7 @@ type story struct {
 	plan.Circle
 	Verdict
 	link    plan.Link
+	world   *plan.World     // or nil
 	events  []*record.Event // each device's are in the order that it wrote them
 	devices []device
 	setup   []record.Hash
@@ -36,10 +37,12 @@ type device struct {
 	events []*record.Event
 	logs   []*record.Event
 	// sending has its Flowing and Sent events.
-	sending []*record.Event
-	shown   map[record.Hash]time.Duration
-	final   *record.Final
-	gone    bool // with its machine
+	sending  []*record.Event
+	looks    map[int][]*record.Event // what it read, by path, with the reads of operations
+	admitted map[record.Hash]time.Duration
+	shown    map[record.Hash]time.Duration
+	final    *record.Final
+	gone     bool // with its machine
 	// stranded is set if the device that was to evict it is gone.
 	stranded bool
 }
@@ -47,20 +50,12 @@ type device struct {
 // operation is a planned operation and what became of it. Any event may be nil.
 type operation struct {
 	plan.Op
-	began, done, synced *record.Event
-	reads               []*record.Event
-	keys                []record.Hash
-	durable             bool
+	began, done, deposited, synced *record.Event
+	reads                          []*record.Event
+	keys                           []record.Hash
+	durable                        bool
 	// next are the saves whose clients had read what this one left.
 	next []*operation
-}
-
-// result returns the path that the operation left its content at.
-func (o *operation) result() int {
-	if o.Verb == plan.Rename {
-		return o.To
-	}
-	return o.Path
 }
 
 // saved reports whether the operation made a version.
@@ -84,6 +79,9 @@ func (s *story) judge(outside Outside) error {
 	s.timeHeals()
 	s.timeEvictions()
 	s.timeSaves()
+	if s.world != nil {
+		s.countShares()
+	}
 	for _, found := range judge.Judge(s.trace()) {
 		v := Violation{Check: found.Rule.Check(), Circle: s.Index, Detail: fmt.Sprintf("%s: %s", found.Rule, found.What)}
 		if s.Scene != nil {
@@ -124,7 +122,7 @@ func (s *story) chain() {
 		if o.saved() && o.Bytes > 0 {
 			left[state{anyPath, o.began.Content}] = []*operation{o}
 		} else if o.saved() {
-			at := state{o.result(), o.began.Content}
+			at := state{o.Result(), o.began.Content}
 			left[at] = append(left[at], o)
 		}
 	}
@@ -156,11 +154,13 @@ func (s *story) file(e *record.Event) error {
 		if _, again := s.stepped[s.Steps[e.Op]]; !again && e.Err == "" {
 			s.stepped[s.Steps[e.Op]] = e.At
 		}
-	case record.Began, record.Read, record.Done, record.Saved, record.Synced, record.Keyed:
+	case record.Began, record.Read, record.Done, record.Saved, record.Deposited, record.Synced, record.Keyed:
 		if e.Op < s.Files || e.Op >= s.Files+len(s.ops) || s.op(e).Slot != e.Slot {
 			return fmt.Errorf("the plan has no operation %d on %s", e.Op, s.Name(e.Slot))
 		}
-		s.op(e).file(e)
+		if s.op(e).file(e); e.Kind == record.Read {
+			s.devices[e.Slot].looked(s.op(e).Path, e)
+		}
 	default:
 	}
 	return nil
@@ -176,6 +176,8 @@ func (o *operation) file(e *record.Event) {
 		o.done = e
 	case record.Synced:
 		o.synced = e
+	case record.Deposited:
+		o.deposited = e
 	case record.Read:
 		o.reads = append(o.reads, e)
 	case record.Saved:
@@ -196,14 +198,29 @@ func (d *device) file(e *record.Event) {
 	case record.Ended:
 		d.final = e.Final
 	case record.Shown:
-		if d.shown == nil {
-			d.shown = map[record.Hash]time.Duration{}
-		}
-		if _, again := d.shown[e.Version]; !again {
-			d.shown[e.Version] = e.At
-		}
+		noteFirst(&d.shown, e)
+	case record.Admitted:
+		noteFirst(&d.admitted, e)
+	case record.Looked:
+		d.looked(e.Path, e)
 	default:
 	}
+}
+
+func noteFirst(times *map[record.Hash]time.Duration, e *record.Event) {
+	if *times == nil {
+		*times = map[record.Hash]time.Duration{}
+	}
+	if _, again := (*times)[e.Version]; !again {
+		(*times)[e.Version] = e.At
+	}
+}
+
+func (d *device) looked(path int, e *record.Event) {
+	if d.looks == nil {
+		d.looks = map[int][]*record.Event{}
+	}
+	d.looks[path] = append(d.looks[path], e)
 }
 
 // log returns the log that the device had at time t.
@@ -244,7 +261,7 @@ func (s *story) amend(outside Outside) {
 		s.cancelSteps(slot, last)
 		for _, o := range s.ops {
 			if o.Slot == slot && o.done == nil && o.Due < last+recordLag {
-				s.unrecorded[o.Path], s.unrecorded[o.result()] = true, true
+				s.unrecorded[o.Path], s.unrecorded[o.Result()] = true, true
 			}
 		}
 	}

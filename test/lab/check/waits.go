@@ -7,6 +7,7 @@ import (
 
 	"lockbox/test/judge"
 	"lockbox/test/lab/plan"
+	"lockbox/test/lab/record"
 )
 
 // A save is timed if it leaves a file of at most timedSize, and its device
@@ -37,18 +38,24 @@ func (s *story) timeSaves() {
 		if o.synced != nil {
 			synced = o.synced.At
 		}
+		var fsync time.Duration
+		if shard := s.devices[o.Slot].shard; shard != nil {
+			fsync = shard.Fsync
+		}
+		timed := o.Load && (o.began == nil || o.began.Size <= timedSize)
+		if timed && s.world != nil && s.keepsHub(o) {
+			s.Deposited = append(s.Deposited, wait(o.depositedAt()))
+			s.DepositFloor = append(s.DepositFloor, wait(o.Due+s.HubLink(o.Slot, o.Due).Floor(o.Bytes)+fsync))
+		}
 		peers := s.steadyPeers(o)
-		if !o.Load || len(peers) == 0 || o.began != nil && o.began.Size > timedSize {
+		if !timed || len(peers) == 0 {
 			s.Other = append(s.Other, wait(synced))
 			continue
 		}
-		readable := o.Due
+		readable, floor := o.Due, Never
 		for _, slot := range peers {
 			readable = max(readable, s.devices[slot].shows(o))
-		}
-		floor := s.link.RTT() + s.link.Jitter() + s.link.Transfer(o.Bytes)
-		if shard := s.devices[o.Slot].shard; shard != nil {
-			floor += shard.Fsync
+			floor = min(floor, s.Link(o.Slot, slot, o.Due).Floor(o.Bytes)+fsync)
 		}
 		s.Synced = append(s.Synced, wait(synced))
 		s.Floor = append(s.Floor, wait(o.Due+floor))
@@ -94,18 +101,44 @@ func (s *story) steadyPeers(o *operation) []int {
 	return peers
 }
 
+// keepsHub reports whether a save's device, which is one of several members, reaches a hub
+// for all of timedSpan by the plan.
+func (s *story) keepsHub(o *operation) bool {
+	return !slices.ContainsFunc(s.Moments(o.Due, o.Due+timedSpan), func(t time.Duration) bool {
+		company := false
+		for slot := range s.Devices {
+			company = company || slot != o.Slot && s.Certain(slot, t)
+		}
+		return !company || !s.Certain(o.Slot, t) || !s.Running(o.Slot, t) || !s.HasHub(o.Slot, t)
+	})
+}
+
+// depositedAt returns when a save was first called deposited or synced.
+func (o *operation) depositedAt() time.Duration {
+	at := Never
+	for _, e := range []*record.Event{o.deposited, o.synced} {
+		if e != nil {
+			at = min(at, e.At)
+		}
+	}
+	return at
+}
+
 // shows returns when the device first showed a save or one that replaced it.
-func (d *device) shows(save *operation) time.Duration {
+func (d *device) shows(save *operation) time.Duration { return save.first(d.shownAt) }
+
+// first returns the earliest time that when gives for a save or for one that replaced it.
+func (o *operation) first(when func(*operation) (time.Duration, bool)) time.Duration {
 	first := Never
 	visited := map[*operation]bool{}
-	for queue := []*operation{save}; len(queue) > 0; queue = queue[1:] {
+	for queue := []*operation{o}; len(queue) > 0; queue = queue[1:] {
 		// What began after the best time so far cannot improve on it.
 		o := queue[0]
 		if visited[o] || !o.saved() || o.began.At-judge.Slack > first {
 			continue
 		}
 		visited[o] = true
-		if at, shown := d.shownAt(o); shown {
+		if at, ok := when(o); ok {
 			first = min(first, at)
 		}
 		queue = append(queue, o.next...)

@@ -75,16 +75,18 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.closed.Load() {
 		return 0, net.ErrClosed
 	}
-	if c.host.transfer(segmentSize) > 0 {
+	if _, down := c.host.caps(); down.Mbit > 0 {
 		p = p[:min(len(p), segmentSize)]
 	}
 	n, err := c.raw.Read(p)
-	if d := c.host.transfer(n); d > 0 {
+	_, down := c.host.caps()
+	if d := down.Transfer(n); d > 0 {
 		// The sender has already spent the time of these bytes on its own
 		// link. They wait here only behind those of other senders.
 		time.Sleep(time.Until(c.host.down.reserve(d)) - d - lookahead)
 	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.host.waitThaw()
 		// News of the other end's closing cannot cross a partition either.
 		if held := c.hold(&c.readBy, segmentRetry/4, c.cut); held != nil {
 			err = held
@@ -103,8 +105,9 @@ func (c *conn) Write(p []byte) (int, error) {
 			return sent, err
 		}
 		data := p[sent:min(len(p), sent+segmentSize)]
-		gone := c.host.up.reserve(c.host.transfer(len(data)))
-		link := c.host.sw.Plan.Link
+		up, _ := c.host.caps()
+		gone := c.host.up.reserve(up.Transfer(len(data)))
+		link := c.host.sw.link(c.host.party, c.peer)
 		if err := c.enqueue(segment{bytes.Clone(data), gone.Add((link.RTT() + rand.N(link.Jitter()+1)) / 2)}); err != nil {
 			return sent, err
 		}

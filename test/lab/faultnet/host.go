@@ -25,11 +25,14 @@ const (
 // Host is one party's network, from its start until it is killed. It
 // implements link.PacketNetwork.
 type Host struct {
-	sw               *Switch
-	party            Party
-	up, down         pacer
-	upLine, downLine wan.Line
-	frozen           atomic.Pointer[chan struct{}]
+	sw       *Switch
+	party    Party
+	up, down pacer
+	// A Line keeps its packets in order, so a near peer cannot share one with a far peer.
+	upLines   sync.Map // a round trip to its *wan.Line
+	upPackets pacer
+	downLine  wan.Line
+	frozen    atomic.Pointer[chan struct{}]
 
 	mu     sync.Mutex
 	conns  map[*conn]struct{}
@@ -53,12 +56,13 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if !ok || address == "" || !h.allowed(peer, false) {
 		return nil, fmt.Errorf("dial %s: %w", addr, syscall.EHOSTUNREACH)
 	}
+	h.waitThaw()
 	for retry := synRetry; h.sw.cut(h.party, peer); retry = min(2*retry, longestRetry) {
 		if !pace.Sleep(ctx, retry) {
 			return nil, ctx.Err()
 		}
 	}
-	if !pace.Sleep(ctx, h.sw.Plan.Link.RTT()) {
+	if !pace.Sleep(ctx, h.sw.link(h.party, peer).RTT()) {
 		return nil, ctx.Err()
 	}
 	h.waitThaw()
@@ -144,14 +148,6 @@ func (h *Host) waitThaw() {
 	}
 }
 
-// transfer is how long n bytes occupy the party's link. Only devices are capped.
-func (h *Host) transfer(n int) time.Duration {
-	if !h.party.IsDevice() {
-		return 0
-	}
-	return h.sw.Plan.Link.Transfer(n)
-}
-
 // pacer is one direction of a link, shared by all of a party's connections.
 type pacer struct {
 	mu   sync.Mutex
@@ -167,4 +163,11 @@ func (p *pacer) reserve(d time.Duration) time.Time {
 	}
 	p.free = p.free.Add(d)
 	return p.free
+}
+
+// queue returns how long the next turn would wait.
+func (p *pacer) queue() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Until(p.free)
 }

@@ -12,6 +12,9 @@ import (
 	"lockbox/test/wan"
 )
 
+// longestQueue is how long a packet may wait for its turn before it is dropped.
+const longestQueue = 50 * time.Millisecond
+
 var preambleLen = binary.Size(preamble{})
 
 // ServePackets hands the datagrams that arrive on a real socket to their parties,
@@ -50,33 +53,36 @@ func (h *Host) ListenPacket(string) (net.PacketConn, error) {
 	return c, nil
 }
 
-// shape is the party's link. Only devices are capped.
-func (h *Host) shape() wan.Shape {
-	link := h.sw.Plan.Link
-	if !h.party.IsDevice() {
-		link.Mbit = 0
-	}
-	return wan.Shape{RTT: link.RTT(), Mbit: link.Mbit, Loss: link.Loss, Jitter: link.Jitter()}
-}
-
 func (h *Host) passes(peer Party) bool {
-	return !h.sw.cut(h.party, peer) && h.allowed(peer, true) && h.allowed(peer, false)
+	return !h.sw.cut(h.party, peer) && h.sw.passesUDP(h.party, peer) && h.allowed(peer, true) && h.allowed(peer, false)
 }
 
 func (h *Host) sendPacket(data []byte, addr netip.AddrPort) {
+	if h.frozen.Load() != nil && h.sw.asleep(h.party) {
+		h.waitThaw() // or it would go on pinging all night
+		return
+	}
 	peer, ok := ParseAddr(addr.String())
 	to, err := netip.ParseAddrPort(h.sw.Locate(peer))
-	if !ok || err != nil || h.frozen.Load() != nil || !h.passes(peer) {
+	if !ok || err != nil || h.frozen.Load() != nil || !h.passes(peer) || h.upPackets.queue() > longestQueue {
 		return
 	}
 	packet := append(must.Get(binary.Append(make([]byte, 0, preambleLen+len(data)), binary.BigEndian, preamble{h.party, peer})), data...)
-	h.upLine.Up(h.shape(), len(data)+wan.Headers, func(time.Time) {
+	up, _ := h.caps()
+	link := h.sw.link(h.party, peer)
+	line, known := h.upLines.Load(link.RTT())
+	if !known {
+		line, _ = h.upLines.LoadOrStore(link.RTT(), new(wan.Line))
+	}
+	leaves := max(0, time.Until(h.upPackets.reserve(up.Transfer(len(data)+wan.Headers))))
+	line.(*wan.Line).Up(wan.Shape{RTT: link.RTT() + 2*leaves, Loss: link.Loss, Jitter: link.Jitter()}, len(data)+wan.Headers, func(time.Time) {
 		_, _ = h.sw.packets.WriteToUDPAddrPort(packet, to) // a failure is a lost packet
 	})
 }
 
 func (c packetConn) arrive(from Party, data []byte) {
-	c.host.downLine.Down(c.host.shape(), len(data)+wan.Headers, time.Now(), func(time.Time) {
+	_, down := c.host.caps()
+	c.host.downLine.Down(down, len(data)+wan.Headers, time.Now(), func(time.Time) {
 		if c.host.passes(from) {
 			c.Deliver(data, from.addrPort())
 		}

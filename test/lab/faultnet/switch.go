@@ -92,21 +92,6 @@ func abort(raw net.Conn) {
 	_ = raw.Close()
 }
 
-// cut reports whether the plan drops what a and b send each other just now.
-func (s *Switch) cut(a, b Party) bool {
-	if !a.IsDevice() {
-		a, b = b, a
-	}
-	if !a.IsDevice() || int(a.Circle) >= len(s.Plan.Circles) {
-		return false
-	}
-	other := plan.Admin
-	if b.Circle == a.Circle {
-		other = int(b.Slot)
-	}
-	return s.Plan.Circles[a.Circle].Cut(int(a.Slot), other, s.Clock.Now())
-}
-
 // listener is a party's listening socket.
 type listener struct {
 	host    *Host

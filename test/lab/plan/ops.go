@@ -24,6 +24,14 @@ type Op struct {
 	Load bool
 }
 
+// Result returns the path that the operation leaves its content at.
+func (op Op) Result() int {
+	if op.Verb == Rename {
+		return op.To
+	}
+	return op.Path
+}
+
 // SetupSizes returns the size of each setup file. File k is blob k at path k.
 func (c *Circle) SetupSizes() []int {
 	r := stream(c.seed, "setup")
@@ -41,12 +49,14 @@ type arrival struct {
 	slot int
 	step *SceneStep // nil for the load
 	i    int        // its number within the step
+	verb Verb       // Overwrite for a last save, and Read for all the reads on sitting down
 }
 
 // Ops returns the circle's operations in time order.
 func (c *Circle) Ops() []Op {
 	e := expander{Circle: c, r: stream(c.seed, "ops"), ranks: zipf{s: c.group.FileZipf}}
-	arrivals := append(e.loadArrivals(), e.sceneArrivals()...)
+	e.uses = c.Uses()
+	arrivals := slices.Concat(e.loadArrivals(), e.sceneArrivals(), e.useArrivals())
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.due, b.due) })
 	for range c.Files {
 		e.list = append(e.list, e.newPath())
@@ -56,10 +66,13 @@ func (c *Circle) Ops() []Op {
 		if !begun && a.due >= c.start {
 			begun, e.found = true, slices.Clone(e.list)
 		}
-		if a.step == nil {
-			e.loadOp(a)
-		} else {
+		switch {
+		case a.step != nil:
 			e.sceneOp(a)
+		case a.verb == Read:
+			e.sitDown(a)
+		default:
+			e.loadOp(a)
 		}
 	}
 	return e.ops
@@ -69,6 +82,7 @@ type expander struct {
 	*Circle
 	r     *rand.Rand
 	ranks zipf
+	uses  []Use
 	list  []int // the circle's paths, newest last
 	found []int // the list as the scene found it
 	paths int
@@ -80,14 +94,14 @@ func (e *expander) newPath() int {
 	return e.paths - 1
 }
 
-func (e *expander) usable(slot int, t time.Duration) bool {
-	return e.Role(slot, t) == Member && e.Running(slot, t)
+func (c *Circle) usable(slot int, t time.Duration) bool {
+	return c.Role(slot, t) == Member && c.Running(slot, t)
 }
 
 func (e *expander) usableAt(t time.Duration) []int {
 	var slots []int
-	for slot := range e.Founders {
-		if e.usable(slot, t) {
+	for slot := range e.Devices {
+		if (slot < e.Founders || e.world != nil) && e.usable(slot, t) {
 			slots = append(slots, slot)
 		}
 	}
@@ -110,17 +124,39 @@ func (e *expander) loadArrivals() []arrival {
 	return arrivals
 }
 
-func (e *expander) appendBurst(arrivals []arrival, t time.Duration) []arrival {
+// inUse returns the device that the person is at.
+func (e *expander) inUse(t time.Duration) (slot int, ok bool) {
+	for _, u := range e.uses {
+		if u.From <= t && t < u.To {
+			return u.Slot, true
+		}
+	}
+	return 0, false
+}
+
+// burstOn picks the device for a burst.
+func (e *expander) burstOn(t time.Duration) (slot int, ok bool) {
+	if e.world != nil {
+		return e.inUse(t)
+	}
 	slots := e.usableAt(t)
 	if len(slots) == 0 {
-		return arrivals
+		return 0, false
 	}
-	slot := slots[max(0, slices.IndexFunc(slots, func(slot int) bool { return !e.has(Offline, slot, t) }))]
+	slot = slots[max(0, slices.IndexFunc(slots, func(slot int) bool { return !e.has(Offline, slot, t) }))]
 	if e.r.Float64() < e.group.Roam {
 		slot = slots[e.r.IntN(len(slots))]
 	}
+	return slot, true
+}
+
+func (e *expander) appendBurst(arrivals []arrival, t time.Duration) []arrival {
+	slot, ok := e.burstOn(t)
+	if !ok {
+		return arrivals
+	}
 	for n := e.group.Burst.pick(e.r); n > 0 && t < e.End; n-- {
-		if e.usable(slot, t) {
+		if used, ok := e.inUse(t); ok && used == slot || e.world == nil && e.usable(slot, t) {
 			arrivals = append(arrivals, arrival{due: t, slot: slot})
 		}
 		t += time.Duration(e.group.GapMillis.pick(e.r)) * time.Millisecond
@@ -139,7 +175,7 @@ func (e *expander) sceneArrivals() []arrival {
 			due := e.start + (step.At + Seconds(i)**step.For/Seconds(*step.Count)).Time()
 			for _, name := range step.On {
 				if due <= e.End {
-					arrivals = append(arrivals, arrival{due, e.Slot(name), step, i})
+					arrivals = append(arrivals, arrival{due: due, slot: e.Slot(name), step: step, i: i})
 				}
 			}
 		}
@@ -147,8 +183,46 @@ func (e *expander) sceneArrivals() []arrival {
 	return arrivals
 }
 
+// sitDownAfter is how long after moving to a device the person starts to read.
+const sitDownAfter = 2 * time.Second
+
+// useArrivals returns what the person does on coming to a device, and before leaving it.
+func (e *expander) useArrivals() []arrival {
+	var arrivals []arrival
+	for _, u := range e.uses {
+		if due := u.From + sitDownAfter; u.Moved && due < u.To {
+			arrivals = append(arrivals, arrival{due: due, slot: u.Slot, verb: Read})
+		}
+		if u.To == e.End || len(e.group.LastSaveMillis) == 0 {
+			continue
+		}
+		if due := u.To - max(1, time.Duration(e.group.LastSaveMillis.pick(e.r))*time.Millisecond); due >= u.From {
+			arrivals = append(arrivals, arrival{due: due, slot: u.Slot, verb: Overwrite})
+		}
+	}
+	return arrivals
+}
+
+// sitDown reads the files whose last saves, on other devices, are the newest.
+func (e *expander) sitDown(a arrival) {
+	left, passed := e.group.SitDownReads, map[int]bool{}
+	for i := len(e.ops) - 1; i >= 0 && left > 0; i-- {
+		op := e.ops[i]
+		if op.Verb == Read || passed[op.Result()] {
+			continue
+		}
+		if passed[op.Result()] = true; op.Slot != a.slot && e.index(op.Result()) >= 0 {
+			e.emit(a, Read, op.Result())
+			left--
+		}
+	}
+}
+
 func (e *expander) loadOp(a arrival) {
-	verb := verbs[weighted(e.r, len(verbs), func(i int) float64 { return e.group.Mix[verbs[i]] })]
+	verb := a.verb
+	if verb == "" {
+		verb = verbs[weighted(e.r, len(verbs), func(i int) float64 { return e.group.Mix[verbs[i]] })]
+	}
 	if verb == Create || len(e.list) == 0 {
 		e.emit(a, Create, 0)
 		return

@@ -19,6 +19,8 @@ const adminName = "admin"
 type Plan struct {
 	*Workload
 	Circles []*Circle
+	// World is nil unless the workload has days.
+	World *World
 }
 
 // Circle is one user's devices and what happens to them. A device is known by
@@ -34,10 +36,13 @@ type Circle struct {
 	// End is when the load and every fault end.
 	End time.Duration
 
-	group *Group
-	share float64 // of the group's rate
-	start time.Duration
-	seed  [32]byte
+	world   *World  // or nil
+	link    Link    // if there is no world
+	diaries []diary // by slot, if there is a world
+	group   *Group
+	share   float64 // of the group's rate
+	start   time.Duration
+	seed    [32]byte
 }
 
 // Step is a change of membership.
@@ -60,12 +65,15 @@ type Fault struct {
 // New expands a valid workload, apart from its file operations: see Circle.Ops.
 func New(w *Workload) *Plan {
 	p := &Plan{Workload: w}
+	if w.HasDays() {
+		p.World = newWorld(w)
+	}
 	for i := range w.Groups {
 		g := &w.Groups[i]
 		shares := zipf{s: g.CircleZipf}
 		for rank, scene := range w.cast(g) {
 			c := &Circle{
-				Index: len(p.Circles), Scene: scene, End: w.Duration.Time(), group: g,
+				Index: len(p.Circles), Scene: scene, End: w.Duration.Time(), group: g, world: p.World, link: w.Link,
 				share: shares.weight(rank+1) / shares.total(g.Circles),
 				seed:  derive(w.Seed, g.Name, rank+1),
 			}
@@ -103,7 +111,13 @@ func (w *Workload) cast(g *Group) []*Scene {
 }
 
 func (c *Circle) expand(r *rand.Rand) {
-	c.Founders, c.Files = c.group.Devices.pick(r), c.group.Files.pick(r)
+	var kit []*Presence
+	if c.world == nil {
+		c.Founders = c.group.Devices.pick(r)
+	} else {
+		kit, c.Founders = c.drawKit(r)
+	}
+	c.Files = c.group.Files.pick(r)
 	named, newcomers := map[string]bool{}, 0
 	var steps []SceneStep
 	if c.Scene != nil {
@@ -122,6 +136,9 @@ func (c *Circle) expand(r *rand.Rand) {
 		}
 	}
 	c.Devices = c.Founders + newcomers
+	if c.world != nil {
+		c.diaries = slices.Repeat([]diary{{home: Place{c.world.workload.region(c.group.Region), new(Network), Cone}}}, c.Devices)
+	}
 	for slot := range c.Founders {
 		if r.Float64() < c.group.Offline && !named[c.Name(slot)] {
 			c.Faults = append(c.Faults, Fault{Do: Offline, On: slot, To: c.End})
@@ -131,6 +148,9 @@ func (c *Circle) expand(r *rand.Rand) {
 		for _, name := range s.On {
 			c.add(s, c.Slot(name))
 		}
+	}
+	if c.world != nil {
+		c.live(kit, steps, named)
 	}
 }
 
@@ -191,16 +211,33 @@ const frozenFor = 40 * time.Second
 // HubFaults returns the kills of one hub among so many, in time order. For the
 // first hub a pause at the time freeze follows them, unless that is 0.
 func (p *Plan) HubFaults(hub, hubs int, freeze time.Duration) []Fault {
-	var faults []Fault
-	for _, o := range p.Outages {
-		// The allowance keeps a product such as 0.1 × 30 from rounding up to 4.
-		if float64(hub) < math.Ceil(o.Share*float64(hubs)-1e-9) {
-			faults = append(faults, Fault{Do: Kill, On: hub, From: o.At.Time(), To: min(o.At+o.For, p.Duration).Time(), Disk: o.Disk})
-		}
-	}
-	faults = merged(faults)
+	faults := p.hubKills(hub, hubs)
 	if hub == 0 && freeze > 0 {
 		faults = append(faults, Fault{Do: Pause, On: hub, From: freeze, To: min(freeze+frozenFor, p.Duration.Time())})
 	}
 	return faults
+}
+
+func (w *Workload) hubKills(hub, hubs int) []Fault {
+	var faults []Fault
+	for _, o := range w.Outages {
+		first, count := 0, hubs
+		if o.Region != "" {
+			first, count = w.hubsOf(o.Region)
+		}
+		// The allowance keeps a product such as 0.1 × 30 from rounding up to 4.
+		if hub >= first && float64(hub-first) < math.Ceil(o.Share*float64(count)-1e-9) {
+			faults = append(faults, Fault{Do: Kill, On: hub, From: o.At.Time(), To: min(o.At+o.For, w.Duration).Time(), Disk: o.Disk})
+		}
+	}
+	return merged(faults)
+}
+
+// hubsOf returns the hubs of a region. They are numbered through the regions in order.
+func (w *Workload) hubsOf(region string) (first, count int) {
+	i := w.region(region)
+	for _, r := range w.Regions[:i] {
+		first += r.Hubs
+	}
+	return first, w.Regions[i].Hubs
 }

@@ -103,7 +103,8 @@ func TestHarrowgateHasItsStatedSize(t *testing.T) {
 
 func TestBadWorkloadsAreExplained(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
-		{`"format": 1`, `"format": 2`, "reads format 1"},
+		{`"format": 1`, `"format": 3`, "reads formats 1 and 2"},
+		{`"seed"`, `"day_s": 1, "seed"`, "only format 2"},
 		{`"seed"`, `"Seed"`, `lacks the field "seed"`},
 		{`"seed"`, `"colour": 1, "seed"`, `unknown field "colour"`},
 		{`[10, 30, 1]`, `[10, 30]`, "needs 3 numbers"},
@@ -167,6 +168,8 @@ func TestOutagesRoundUp(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add(source(f, "smoke"))
+	f.Add([]byte(days))
+	f.Add(source(f, "travellers"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w, err := Parse(data)
 		if err != nil {
@@ -181,6 +184,14 @@ func FuzzParse(f *testing.F) {
 			for slot := range c.Devices {
 				if c.Slot(c.Name(slot)) != slot || c.Doubtful(slot, c.End) && c.Role(slot, c.End) != Member {
 					t.Errorf("slot %d is inconsistent", slot)
+				}
+				if !c.Reach(slot, Admin, c.End) || c.Link(slot, 0, c.End).RTT() < 0 {
+					t.Errorf("slot %d has no way out when the load is over", slot)
+				}
+			}
+			for _, u := range c.Uses() {
+				if u.From >= u.To || !c.Running(u.Slot, u.From) || c.Ideal(true).Arrival(u.Slot, 0, u.From) > c.Ideal(false).Arrival(u.Slot, 0, u.From) {
+					t.Errorf("%+v is inconsistent", u)
 				}
 			}
 		}

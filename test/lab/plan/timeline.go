@@ -46,12 +46,14 @@ func (c *Circle) Role(slot int, t time.Duration) Role {
 // Fault returns the fault of one kind that a device has at time t, if any.
 func (c *Circle) Fault(kind Action, slot int, t time.Duration) (Fault, bool) {
 	for _, f := range c.Faults {
-		if f.Do == kind && f.On == slot && f.From <= t && t < f.To {
+		if f.Do == kind && f.On == slot && f.covers(t) {
 			return f, true
 		}
 	}
 	return Fault{}, false
 }
+
+func (f Fault) covers(t time.Duration) bool { return f.From <= t && t < f.To }
 
 func (c *Circle) has(kind Action, slot int, t time.Duration) bool {
 	_, ok := c.Fault(kind, slot, t)
@@ -63,18 +65,25 @@ func (c *Circle) Running(slot int, t time.Duration) bool {
 	return !c.has(Kill, slot, t) && !c.has(Pause, slot, t)
 }
 
-// Cut reports whether the lab's network drops what a and b send each other.
+// Cut reports whether a fault drops what a and b send each other.
 func (c *Circle) Cut(a, b int, t time.Duration) bool {
-	return a != b && (c.has(Offline, a, t) || c.has(Offline, b, t) || c.has(Partition, a, t) != c.has(Partition, b, t))
+	return a != b && (c.has(Offline, a, t) || c.has(Offline, b, t) || c.has(Partition, a, t) != c.has(Partition, b, t) ||
+		c.world != nil && c.world.Parted(c.Place(a, t), c.Place(b, t), t))
 }
 
-// Reach reports whether a and b are both running and not cut apart.
+// CutFromHub is Cut for a hub, and a device or the admin.
+func (c *Circle) CutFromHub(slot, hub int, t time.Duration) bool {
+	return c.has(Offline, slot, t) || c.has(Partition, slot, t) || c.world != nil && c.world.Parted(c.Place(slot, t), c.world.Hubs[hub], t)
+}
+
+// Reach reports whether a and b are both running and not cut apart, and have a relay if they need one.
 func (c *Circle) Reach(a, b int, t time.Duration) bool {
-	return c.Running(a, t) && c.Running(b, t) && !c.Cut(a, b, t) && c.has(SiteCut, a, t) == c.has(SiteCut, b, t)
+	return c.Running(a, t) && c.Running(b, t) && !c.Cut(a, b, t) && c.has(SiteCut, a, t) == c.has(SiteCut, b, t) &&
+		(!c.Relayed(a, b, t) || c.HasHub(a, t))
 }
 
 // Moments returns from, and then each time up to and including to at which a
-// role or a fault may change. Whatever holds at all of them holds throughout.
+// role, a place or a fault may change. Whatever holds at all of them holds throughout.
 func (c *Circle) Moments(from, to time.Duration) []time.Duration {
 	moments := []time.Duration{from}
 	add := func(t time.Duration) {
@@ -88,6 +97,17 @@ func (c *Circle) Moments(from, to time.Duration) []time.Duration {
 	}
 	for _, s := range c.Steps {
 		add(s.At)
+	}
+	for _, d := range c.diaries {
+		for _, s := range d.stays {
+			add(s.from)
+			add(s.to)
+		}
+	}
+	if c.world != nil {
+		for _, t := range c.world.edges {
+			add(t)
+		}
 	}
 	slices.Sort(moments)
 	return slices.Compact(moments)

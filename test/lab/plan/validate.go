@@ -48,12 +48,18 @@ func (w *Workload) Validate() error {
 	p.need(within(w.Duration, 0, maxSeconds) && within(w.Settle, 0, maxSeconds), "duration_s and settle_s must be from 0 to %.0f", maxSeconds)
 	p.need(w.Link.RTTMillis >= 0 && w.Link.Mbit >= 0 && w.Link.JitterMillis >= 0, "link: rtt_ms, mbit_s and jitter_ms cannot be negative")
 	p.need(w.Link.Loss >= 0 && w.Link.Loss < 1, "link: loss is a share, from 0 to below 1")
+	if w.HasDays() {
+		p.days(w)
+	}
 	free := map[string]int{}
 	for _, g := range w.Groups {
 		_, repeated := free[g.Name]
 		p.need(!repeated, "two groups are named %q", g.Name)
 		free[g.Name] = g.Circles
 		p.group(g)
+		if !w.HasDays() {
+			p.draw(fmt.Sprintf("group %q: devices", g.Name), g.Devices, 1, MaxDevices/2)
+		}
 	}
 	for _, s := range w.Scenes {
 		left, known := free[s.Group]
@@ -72,7 +78,6 @@ func (w *Workload) Validate() error {
 func (p *problems) group(g Group) {
 	where := fmt.Sprintf("group %q", g.Name)
 	p.need(within(g.Circles, 0, maxCircles), "%s: circles must be from 0 to %d", where, maxCircles)
-	p.draw(where+": devices", g.Devices, 1, MaxDevices/2)
 	p.draw(where+": files", g.Files, 0, maxCount)
 	p.draw(where+": file_bytes", g.FileBytes, minBytes, maxBytes)
 	p.draw(where+": edit_bytes", g.EditBytes, minBytes, maxBytes)
@@ -96,7 +101,7 @@ func (p *problems) group(g Group) {
 // stepFields gives the fields that each action needs, and those that it may have.
 var stepFields = map[Action]struct{ needs, may []string }{
 	Files:     {[]string{"op", "count", "for_s"}, []string{"span", "bytes"}},
-	Join:      {needs: []string{"by"}},
+	Join:      {[]string{"by"}, []string{"presence"}},
 	Leave:     {},
 	Evict:     {needs: []string{"by"}},
 	Rejoin:    {needs: []string{"by"}},
@@ -132,7 +137,7 @@ func (p *problems) fields(where string, s SceneStep) {
 	p.need(known, "%s: %q is not something that a step can do", where, s.Do)
 	has := map[string]bool{
 		"by": s.By != "", "for_s": s.For != nil, "disk": s.Disk != "", "op": s.Op != "",
-		"count": s.Count != nil, "span": s.Span != nil, "bytes": s.Bytes != nil,
+		"count": s.Count != nil, "span": s.Span != nil, "bytes": s.Bytes != nil, "presence": s.Presence != "",
 	}
 	for _, name := range slices.Sorted(maps.Keys(has)) {
 		needed := slices.Contains(rule.needs, name)

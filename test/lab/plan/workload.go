@@ -4,32 +4,35 @@
 package plan
 
 import (
-	"encoding/json"
-	"fmt"
 	"math"
-	"reflect"
-	"slices"
-	"strings"
 	"time"
 )
 
-// Format is the version of the workload format that this package reads.
-const Format = 1
-
 // Workload is a workload file. A field is required unless it is omitempty.
+// One that is tagged with a format is in no other.
 type Workload struct {
 	Format   int      `json:"format"`
 	Name     string   `json:"name"`
 	About    string   `json:"about"`
 	Seed     int64    `json:"seed"`
 	Hardware Hardware `json:"hardware"`
-	Link     Link     `json:"link"`
+	Link     Link     `json:"link" format:"1"`
 	Duration Seconds  `json:"duration_s"`
 	Settle   Seconds  `json:"settle_s"`
 	Groups   []Group  `json:"groups"`
 	Scenes   []Scene  `json:"scenes"`
 	Outages  []Outage `json:"outages"`
+
+	Day         Seconds    `json:"day_s" format:"2"`
+	Regions     []Region   `json:"regions" format:"2"`
+	AdminRegion string     `json:"admin_region" format:"2"`
+	Networks    []Network  `json:"networks" format:"2"`
+	Presence    []Presence `json:"presence" format:"2"`
+	Cuts        []Cut      `json:"cuts" format:"2"`
 }
+
+// HasDays reports whether the workload has days, regions and devices that sleep.
+func (w *Workload) HasDays() bool { return w.Format >= 2 }
 
 // Seconds is a time or a span as a workload writes it.
 type Seconds float64
@@ -44,7 +47,7 @@ type Hardware struct {
 	DiskGB   float64 `json:"disk_gb"`
 }
 
-// Link describes the network. Zero means no delay, or no cap.
+// Link describes the way from one party to another. Zero means no delay, or no cap.
 type Link struct {
 	RTTMillis float64 `json:"rtt_ms"`
 	Mbit      float64 `json:"mbit_s"`
@@ -54,7 +57,7 @@ type Link struct {
 	JitterMillis float64 `json:"jitter_ms,omitempty"`
 }
 
-// RTT is the round trip between any two parties.
+// RTT is the round trip of the link.
 func (l Link) RTT() time.Duration { return Seconds(l.RTTMillis / 1000).Time() }
 
 // Jitter is the most that is added to a round trip.
@@ -72,18 +75,23 @@ func (l Link) Transfer(n int) time.Duration {
 type Group struct {
 	Name       string           `json:"name"`
 	Circles    int              `json:"circles"`
-	Devices    Draw             `json:"devices"`
+	Devices    Draw             `json:"devices" format:"1"`
 	Files      Draw             `json:"files"`
 	FileBytes  Draw             `json:"file_bytes"`
 	EditBytes  Draw             `json:"edit_bytes"`
-	Offline    float64          `json:"offline"`
+	Offline    float64          `json:"offline" format:"1"`
 	Rate       [][2]float64     `json:"rate"`
 	CircleZipf float64          `json:"circle_zipf"`
 	FileZipf   float64          `json:"file_zipf"`
 	Burst      Draw             `json:"burst"`
 	GapMillis  Draw             `json:"gap_ms"`
-	Roam       float64          `json:"roam"`
+	Roam       float64          `json:"roam" format:"1"`
 	Mix        map[Verb]float64 `json:"mix"`
+
+	Region         string `json:"region" format:"2"`
+	Kit            []Kit  `json:"kit" format:"2"`
+	LastSaveMillis Draw   `json:"last_save_ms" format:"2"`
+	SitDownReads   int    `json:"sit_down_reads" format:"2"`
 }
 
 // Scene is a script that some circles of a group play on top of their load.
@@ -109,6 +117,8 @@ type SceneStep struct {
 	Count *int     `json:"count,omitempty"`
 	Span  *int     `json:"span,omitempty"`
 	Bytes Draw     `json:"bytes,omitempty"`
+
+	Presence string `json:"presence,omitempty" format:"2"`
 }
 
 // Outage kills the first Share of the hubs for a time.
@@ -117,6 +127,75 @@ type Outage struct {
 	For   Seconds `json:"for_s"`
 	Share float64 `json:"share"`
 	Disk  Disk    `json:"disk"`
+	// Region, if set, has the only hubs that count.
+	Region string `json:"region,omitempty" format:"2"`
+}
+
+// Region is a part of the world, with its hubs and its local time.
+type Region struct {
+	Name      string  `json:"name"`
+	Hubs      int     `json:"hubs"`
+	DayOffset Seconds `json:"day_offset_s"`
+	// RTTMillis has the round trip to this region and to each later one.
+	RTTMillis map[string]float64 `json:"rtt_ms"`
+}
+
+// Network is a kind of connection that a device can be on.
+type Network struct {
+	Name         string          `json:"name"`
+	RTTMillis    float64         `json:"rtt_ms"`
+	UpMbit       float64         `json:"up_mbit_s"`
+	DownMbit     float64         `json:"down_mbit_s"`
+	Loss         float64         `json:"loss"`
+	JitterMillis float64         `json:"jitter_ms"`
+	NAT          map[NAT]float64 `json:"nat"`
+}
+
+// NAT is what stands between a network and the rest.
+type NAT string
+
+// The kinds of NAT.
+const (
+	Cone      NAT = "cone"
+	Symmetric NAT = "symmetric"
+	TCPOnly   NAT = "tcp_only"
+)
+
+var nats = []NAT{Cone, Symmetric, TCPOnly}
+
+// Presence says when a kind of device is awake.
+type Presence struct {
+	Name string `json:"name"`
+	// Away is the chance of sleeping through the whole load.
+	Away    float64 `json:"away"`
+	Warning Seconds `json:"warning_s"`
+	Spans   []Span  `json:"spans"`
+}
+
+// Span is a part of each day, in its circle's local time, in which a device may be awake.
+type Span struct {
+	From    [2]Seconds `json:"from_s"`
+	To      [2]Seconds `json:"to_s"`
+	Chance  float64    `json:"chance"`
+	Network string     `json:"network"`
+	Use     bool       `json:"use"`
+	Region  string     `json:"region,omitempty"`
+}
+
+// noNetwork is the network of a span in which a device is awake but offline.
+const noNetwork = "none"
+
+// Kit is a device that a circle may have.
+type Kit struct {
+	Presence string  `json:"presence"`
+	Chance   float64 `json:"chance"`
+}
+
+// Cut is a time in which nothing crosses a region's border.
+type Cut struct {
+	At     Seconds `json:"at_s"`
+	For    Seconds `json:"for_s"`
+	Region string  `json:"region"`
 }
 
 // Action is what a step does.
@@ -163,70 +242,6 @@ const (
 )
 
 var verbs = []Verb{Create, Overwrite, Append, Patch, Rename, Delete, Read, Conflict}
-
-// Parse reads and checks a workload file.
-func Parse(data []byte) (*Workload, error) {
-	var tree map[string]any
-	if err := json.Unmarshal(data, &tree); err != nil {
-		return nil, fmt.Errorf("a workload is one JSON object: %w", err)
-	}
-	if tree["format"] != float64(Format) {
-		return nil, fmt.Errorf("the workload has format %v, and this program reads format %d", tree["format"], Format)
-	}
-	w := new(Workload)
-	if err := json.Unmarshal(data, w); err != nil {
-		return nil, err
-	}
-	if err := checkShape("workload", tree, reflect.TypeFor[Workload]()); err != nil {
-		return nil, err
-	}
-	return w, w.Validate()
-}
-
-// checkShape finds what encoding/json lets pass: fields that are unknown,
-// missing or null, and rows of the wrong length. The value has already been
-// decoded into t, so their kinds agree.
-func checkShape(where string, value any, t reflect.Type) error {
-	switch value := value.(type) {
-	case nil:
-		return fmt.Errorf("%s is null", where)
-	case []any:
-		if t.Kind() == reflect.Array && len(value) != t.Len() {
-			return fmt.Errorf("%s needs %d numbers", where, t.Len())
-		}
-		for i, item := range value {
-			if err := checkShape(fmt.Sprintf("%s[%d]", where, i), item, t.Elem()); err != nil {
-				return err
-			}
-		}
-	case map[string]any:
-		if t.Kind() == reflect.Struct {
-			return checkFields(where, value, t)
-		}
-	}
-	return nil
-}
-
-func checkFields(where string, object map[string]any, t reflect.Type) error {
-	var known []string
-	for field := range t.Fields() {
-		name, _, optional := strings.Cut(field.Tag.Get("json"), ",")
-		known = append(known, name)
-		if value, present := object[name]; present {
-			if err := checkShape(where+"."+name, value, field.Type); err != nil {
-				return err
-			}
-		} else if !optional {
-			return fmt.Errorf("%s lacks the field %q", where, name)
-		}
-	}
-	for name := range object {
-		if !slices.Contains(known, name) {
-			return fmt.Errorf("%s has the unknown field %q", where, name)
-		}
-	}
-	return nil
-}
 
 // ScaleRate multiplies every group's rate of operations.
 func (w *Workload) ScaleRate(factor float64) {

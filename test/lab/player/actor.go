@@ -15,13 +15,16 @@ import (
 // stage.Victim for a device that shares its process.
 type actor struct {
 	*player
-	ctx    context.Context
-	party  faultnet.Party
-	circle *plan.Circle
-	slot   int
-	dir    string
-	life   atomic.Pointer[life]
-	thaw   func() // while paused
+	ctx       context.Context
+	party     faultnet.Party
+	circle    *plan.Circle
+	slot      int
+	dir       string
+	life      atomic.Pointer[life]
+	thaw      func() // while paused
+	setupTurn *turn  // or nil
+	// rested is set once a dormant device has given its final state.
+	rested atomic.Pointer[stage.Standing]
 }
 
 func newActor(ctx context.Context, p *player, party faultnet.Party) *actor {
@@ -41,6 +44,11 @@ func (a *actor) record(e record.Event) {
 func (a *actor) Start() error {
 	a.record(record.Event{Kind: record.Up})
 	l := newLife(a)
+	if l.founding() {
+		l.await("is starting")
+	}
+	l.busy.Add(1)
+	defer l.busy.Add(-1)
 	a.life.Store(l)
 	l.begin()
 	return nil
@@ -71,6 +79,13 @@ func (a *actor) Resume() error {
 	return nil
 }
 
+func (a *actor) standing() stage.Standing {
+	if last := a.rested.Load(); last != nil {
+		return *last
+	}
+	return a.life.Load().standing()
+}
+
 func (a *actor) unfreeze() {
 	if a.thaw != nil {
 		a.thaw()
@@ -82,7 +97,7 @@ func (a *actor) unfreeze() {
 // end stops the device, and records its final state unless ctx has ended.
 func (a *actor) end(ctx context.Context) {
 	l := a.life.Load()
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && !l.dead.Load() {
 		_ = a.takeTurn(ctx, func() error { // only the end of ctx can fail it
 			a.record(record.Event{Kind: record.Ended, Final: l.final(ctx)})
 			return nil

@@ -15,7 +15,7 @@ import (
 
 // standing says how near the device is to its end state.
 func (l *life) standing() stage.Standing {
-	standing := stage.Standing{Circle: l.circle.Index, Busy: l.busy.Load() > 0, AsPlanned: true}
+	standing := stage.Standing{Circle: l.circle.Index, Busy: l.busy.Load() > 0 || l.dead.Load(), AsPlanned: true}
 	r := l.current()
 	if r == nil || l.circle.Role(l.slot, l.circle.End) != plan.Member {
 		return standing

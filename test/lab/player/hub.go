@@ -14,15 +14,8 @@ import (
 
 // playHub runs a hub until the run is over.
 func (p *player) playHub(ctx context.Context, party faultnet.Party) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := p.untilFinish(ctx)
 	defer cancel()
-	go func() {
-		select {
-		case <-p.finish:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
 	file, err := stage.Call[[]byte](ctx, p.Hosts[0], "HubConfig", party.Addr().String())
 	if err != nil {
 		return fmt.Errorf("get the hub's configuration: %w", err)

@@ -39,6 +39,10 @@ type life struct {
 	// busy counts the tasks that must end before the run can, and unsynced the
 	// saves that are being waited for.
 	busy, unsynced atomic.Int32
+	// arrivals counts the versions that have come from other devices.
+	arrivals atomic.Int64
+	// shelved is closed once a dormant device has been shut down for the load.
+	shelved chan struct{}
 
 	mu      sync.Mutex
 	running *running
@@ -59,7 +63,7 @@ type running struct {
 var secret = identity.RawKey([32]byte{})
 
 func newLife(a *actor) *life {
-	l := &life{actor: a, host: a.network.Host(a.party), started: make(chan struct{})}
+	l := &life{actor: a, host: a.network.Host(a.party), started: make(chan struct{}), shelved: make(chan struct{})}
 	l.disk = &faultdisk.FS{FS: disk.Dir(stage.Home(a.dir))}
 	l.ctx, l.cancel = context.WithCancel(a.ctx)
 	return l
@@ -83,14 +87,12 @@ func (l *life) work(task func()) {
 	})
 }
 
+func (l *life) founding() bool { return l.clock.Now() == plan.Setup && l.slot < l.circle.Founders }
+
 func (l *life) begin() {
-	founding := l.clock.Now() == plan.Setup && l.slot < l.circle.Founders
-	if founding {
-		l.await("is starting")
-	}
 	l.work(func() {
 		l.steal()
-		if founding {
+		if l.founding() {
 			if err := l.setUp(); err != nil && l.ctx.Err() == nil {
 				l.fail(fmt.Errorf("set up %v: %w", l.actor, err))
 			}
@@ -98,7 +100,11 @@ func (l *life) begin() {
 			l.crashed(l.start())
 		}
 		l.takeSteps()
-		l.work(l.runOps)
+		if !l.circle.Dormant(l.slot) {
+			l.work(l.runOps)
+			l.work(l.runMoves)
+			l.work(l.runWarnings)
+		}
 	})
 }
 

@@ -48,7 +48,7 @@ func (l *life) runOps() {
 func (l *life) runOp(op plan.Op, earlier <-chan struct{}) {
 	change := change{Op: op, data: l.circle.Bytes(op.N, op.Bytes)}
 	change.sum = record.Sum(change.data)
-	l.clock.Until(l.ctx, op.Due)
+	l.clock.Until(l.ctx, l.circle.Awake(l.slot, op.Due))
 	outcome := record.Event{Kind: record.Done, Op: op.N, Late: l.clock.Now() - op.Due}
 	if earlier != nil {
 		<-earlier

@@ -114,6 +114,19 @@ func (p *player) obey(order stage.Order) {
 	}
 }
 
+// untilFinish returns a context that also ends when the shard asks for the final state.
+func (p *player) untilFinish(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-p.finish:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
 func (p *player) write(line []byte) {
 	p.outputMu.Lock()
 	defer p.outputMu.Unlock()
@@ -162,9 +175,19 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 	}
 	go serve()
 	go p.recordUsage(ctx, fmt.Sprint("devices ", p.Seat.Process), func() int { return len(actors) })
-	var all sync.WaitGroup
+	var all, dormant sync.WaitGroup
+	var setups, returns turns
+	playing, cancel := p.untilFinish(ctx)
+	defer cancel()
 	for _, a := range actors {
+		if p.Workload.HasDays() && a.slot < a.circle.Founders {
+			a.setupTurn = setups.next()
+		}
 		p.check(a.Start())
+		if a.circle.Dormant(a.slot) {
+			turn := returns.next()
+			dormant.Go(func() { p.check(a.hibernate(playing, turn)) })
+		}
 		if faults := stage.Stops(a.circle, a.slot); !p.Signals && len(faults) > 0 {
 			all.Go(func() { p.check(stage.Endure(ctx, p.clock, a, faults)) })
 		}
@@ -172,6 +195,7 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 	p.reportSetup(ctx, actors)
 	all.Wait()
 	p.reportStandings(ctx, actors)
+	dormant.Wait()
 	for _, a := range actors {
 		all.Go(func() { a.end(ctx) })
 	}
@@ -202,7 +226,7 @@ func (p *player) reportStandings(ctx context.Context, actors []*actor) {
 	for p.clock.Until(ctx, end+min(end/10, p.Workload.Settle.Time()/2)) {
 		status := stage.Status{Over: true}
 		for _, a := range actors {
-			status.Standings = append(status.Standings, a.life.Load().standing())
+			status.Standings = append(status.Standings, a.standing())
 		}
 		p.tell(status)
 		select {

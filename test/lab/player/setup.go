@@ -19,6 +19,12 @@ import (
 // setUp makes a founder as its user would: the first founds the circle and
 // copies the files in, and the others join it. It returns at time 0 at most.
 func (l *life) setUp() error {
+	if l.setupTurn != nil {
+		if !l.setupTurn.await(l.ctx) {
+			return l.ctx.Err()
+		}
+		defer l.setupTurn.end()
+	}
 	enter := l.found
 	if l.slot > 0 {
 		enter = l.joinFounder
@@ -48,6 +54,9 @@ func (l *life) setUp() error {
 		err = stage.BackUp(l.dir)
 	}
 	l.waiting.Store(nil)
+	if l.circle.Dormant(l.slot) {
+		return l.shelve()
+	}
 	return err
 }
 

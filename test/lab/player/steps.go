@@ -59,11 +59,19 @@ func (l *life) takeSteps() {
 			note := func(at time.Duration, refusal string) {
 				l.record(record.Event{Kind: record.Stepped, At: at, Op: i, Err: refusal})
 			}
-			if stage.Attempt(l.ctx, l.clock, step, try, note) && !l.dead.Load() {
+			if stage.Attempt(l.ctx, l.clock, l.whenAwake(step), try, note) && !l.dead.Load() {
 				l.check(os.WriteFile(mark, nil, 0o600))
 			}
 		})
 	}
+}
+
+// whenAwake puts a step off until the devices that it needs are awake.
+func (l *life) whenAwake(step plan.Step) plan.Step {
+	if l.Workload.HasDays() {
+		step.At = l.circle.Meet(l.slot, step.By, step.At)
+	}
+	return step
 }
 
 func (l *life) take(ctx context.Context, step plan.Step) error {
@@ -128,9 +136,7 @@ func (l *life) enter(ctx context.Context, step plan.Step) error {
 }
 
 func (l *life) fetchInvite(ctx context.Context, sponsor int) (Invite, error) {
-	party := faultnet.Device(l.circle.Index, sponsor)
-	seat, _ := l.layout.Seat(party) // the plan has no sponsor without one
-	invite, err := stage.Call[Invite](ctx, l.Addresses[seat.Shard][seat.Process], "Invite", party)
+	invite, err := ask[Invite](ctx, l.actor, sponsor, "Invite")
 	if err != nil {
 		err = fmt.Errorf("get an invite: %w", err)
 	}
@@ -153,6 +159,13 @@ type Desk struct {
 	actors map[faultnet.Party]*actor
 }
 
+// ask calls a method of the Desk, about another device of an actor's circle.
+func ask[Reply any](ctx context.Context, a *actor, slot int, method string) (Reply, error) {
+	party := faultnet.Device(a.circle.Index, slot)
+	seat, _ := a.layout.Seat(party) // every slot has one
+	return stage.Call[Reply](ctx, a.Addresses[seat.Shard][seat.Process], method, party)
+}
+
 // Invite is what a user carries from a sponsor to a new device.
 type Invite struct {
 	Code, Phrase string
@@ -161,9 +174,9 @@ type Invite struct {
 
 // Invite has a sponsor make an invite, once it is running.
 func (d *Desk) Invite(sponsor faultnet.Party, invite *Invite) error {
-	a := d.actors[sponsor]
-	if a == nil || a.life.Load() == nil {
-		return errors.New("the sponsor is not running here")
+	a, err := d.actor(sponsor)
+	if err != nil {
+		return err
 	}
 	l := a.life.Load()
 	ctx, cancel := context.WithTimeout(l.ctx, setupJoinWait)

@@ -88,6 +88,9 @@ func (l *life) observe(e replica.Event) {
 		l.observeShown(e.Version)
 	case replica.HeaderEntered:
 		l.observeStrike(e.Version)
+		if l.circle.Evicts() && l.timed(e.Version) && !l.own(e.Version) {
+			l.record(record.Event{Kind: record.Admitted, Version: record.Short(e.ID)})
+		}
 	case replica.ContentHeld:
 		l.observeHeld(e.Version)
 	case replica.EnvelopeSent, replica.EnvelopeAccepted, replica.EnvelopeStored:
@@ -131,5 +134,6 @@ func (l *life) observeStrike(v *folder.Version) {
 func (l *life) observeHeld(v *folder.Version) {
 	if l.timed(v) && !l.own(v) {
 		l.record(record.Event{Kind: record.Shown, Version: record.Short(v.ID)})
+		l.arrivals.Add(1)
 	}
 }

@@ -42,10 +42,11 @@ type Kind string
 
 // Events of a shard.
 const (
-	Opened  Kind = "opened"  // Run
-	Ticked  Kind = "ticked"  // Usage, Err; the shard was alive
-	Serving Kind = "serving" // Usage; a hub has started, and refilled if it had to
-	Closed  Kind = "closed"  // the record is whole
+	Opened   Kind = "opened"   // Run
+	Ticked   Kind = "ticked"   // Usage, Err; the shard was alive
+	Serving  Kind = "serving"  // Usage; a hub has started, and refilled if it had to
+	Searched Kind = "searched" // Hub, Final; its disk, once it has stopped
+	Closed   Kind = "closed"   // the record is whole
 )
 
 // Events of a device, or of the admin in a circle.
@@ -53,14 +54,22 @@ const (
 	Seeded Kind = "seeded" // Contents, of the setup files in order
 	// Began is written before a save can have any effect, so a kill never
 	// hides one: Op, Size and Content of the file afterwards, Base.
-	Began   Kind = "began"
-	Read    Kind = "read"    // Op, Since, then Content or Miss; saves read what they replace, too
-	Done    Kind = "done"    // Op, Late, then Version for a save, or Miss, or Err
-	Saved   Kind = "saved"   // Op, which is durable here; only on devices that the plan kills
-	Synced  Kind = "synced"  // Op, Holders
-	Shown   Kind = "shown"   // Version
-	Flowing Kind = "flowing" // Peer, with which file data may now pass
-	Sent    Kind = "sent"    // Version, the device's own, which has left for Peer
+	Began     Kind = "began"
+	Read      Kind = "read"      // Op, Since, then Content or Miss; saves read what they replace, too
+	Done      Kind = "done"      // Op, Late, then Version for a save, or Miss, or Err
+	Saved     Kind = "saved"     // Op, which is durable here; only on devices that the plan kills
+	Synced    Kind = "synced"    // Op, Holders
+	Deposited Kind = "deposited" // Op, which is in a depot or synced; only in a workload with days
+	// Looked is a look at a path that was saved elsewhere, soon after a move: Path, Since,
+	// then Miss, or the Content that was read, which may be of a conflict Copy.
+	Looked Kind = "looked"
+	// Admitted is the header of another device's Version; only in circles with an eviction.
+	Admitted Kind = "admitted"
+	// Recovered is the owner's asking for the last work of the removed device in slot Op: Since, Err.
+	Recovered Kind = "recovered"
+	Shown     Kind = "shown"   // Version
+	Flowing   Kind = "flowing" // Peer, with which file data may now pass
+	Sent      Kind = "sent"    // Version, the device's own, which has left for Peer
 	// Stepped is a membership step, timed from the attempt that worked: Op is
 	// its index. A refused attempt has Err.
 	Stepped Kind = "stepped"
@@ -88,6 +97,8 @@ type Event struct {
 	Slot   int           `json:"slot"`
 
 	Op         int           `json:"op,omitempty"`
+	Path       int           `json:"path,omitempty"`
+	Copy       bool          `json:"copy,omitempty"`
 	Hub        int           `json:"hub,omitempty"`
 	Size       int           `json:"size,omitempty"`
 	Content    Hash          `json:"content,omitempty"`

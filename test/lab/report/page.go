@@ -119,13 +119,16 @@ func (r *Report) lanes(end time.Duration) []lane {
 		if i < 0 {
 			i, lanes = len(lanes), append(lanes, lane{Name: name})
 		}
-		span := [2]float64{across(from, end), max(2, across(to, end)-across(from, end))}
+		span := [2]float64{math.Round(across(from, end)), math.Round(max(2, across(to, end)-across(from, end)))}
 		if !slices.Contains(lanes[i].Spans, span) {
 			lanes[i].Spans = append(lanes[i].Spans, span)
 		}
 	}
 	for _, o := range r.verdict.Plan.Outages {
 		mark("hub outage", o.At.Time(), (o.At + o.For).Time())
+	}
+	for _, c := range r.verdict.Plan.Cuts {
+		mark("region cut off", c.At.Time(), (c.At + c.For).Time())
 	}
 	for _, last := range r.verdict.Lost {
 		mark("machine destroyed", last, end)
@@ -138,7 +141,7 @@ func (r *Report) lanes(end time.Duration) []lane {
 			mark(string(s.Do), s.At, s.At)
 		}
 		for _, f := range c.Faults {
-			if f.From > 0 || f.To < end {
+			if (f.From > 0 || f.To < end) && !c.Asleep(f.On, f.From) {
 				mark(string(f.Do), f.From, f.To)
 			}
 		}

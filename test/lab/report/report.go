@@ -33,9 +33,11 @@ type Report struct {
 	Machines int             `json:"machines"`
 	Checks   map[string]bool `json:"checks"`
 
-	Synced      Spread `json:"synced_ms"`
-	Floor       Spread `json:"floor_ms"`
-	Readable    Spread `json:"readable_ms"`
+	Synced   Spread `json:"synced_ms"`
+	Floor    Spread `json:"floor_ms"`
+	Readable Spread `json:"readable_ms"`
+	// Days is nil unless the workload has days.
+	*Days
 	Other       Spread `json:"other_saves_ms"`
 	Seen        Spread `json:"seen_ms"`
 	SeenInReach Spread `json:"seen_in_reach_ms"`
@@ -96,6 +98,9 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 		SlowestSeen: slowest(v.Plan, v.Seen, nil), SlowestHeals: slowest(v.Plan, v.Healed, nil),
 		Approximated: approximations(v, shards[0].Run),
 		Usage:        usage(shards, v.Plan.Duration.Time()), verdict: v, outside: outside,
+	}
+	if v.Plan.HasDays() {
+		r.Days = days(v)
 	}
 	for _, c := range v.Plan.Circles {
 		r.Devices += c.Devices
@@ -175,7 +180,7 @@ func slowest(p *plan.Plan, waits []check.Wait, slow []check.SlowSave) []string {
 
 func approximations(v *check.Verdict, run *record.Run) []string {
 	notes := []string{}
-	if v.Plan.Link != (plan.Link{}) {
+	if v.Plan.Link != (plan.Link{}) || v.Plan.HasDays() {
 		notes = append(notes, "The link acts on the UDP packets between devices, on top of the real network, and its timers run up to 1 ms late. TCP, which hubs and relays use, meets its delay and rate, but no slow start or loss.")
 	}
 	has := func(kinds ...plan.Action) bool {
@@ -188,6 +193,10 @@ func approximations(v *check.Verdict, run *record.Run) []string {
 	}
 	if !run.Processes && has(plan.Kill, plan.Pause) {
 		notes = append(notes, "Devices share processes, so a kill cuts off a device's disk and sockets, and a pause blocks them while its timers run on.")
+	}
+	if v.Plan.HasDays() {
+		notes = append(notes, "A NAT passes all that two devices send each other, or none, and a device keeps its address when it moves.",
+			"A device that sleeps through the whole load is shut down. Such devices start again in turn, once it is over.")
 	}
 	if run.Mount {
 		notes = append(notes, "One process makes all the system calls, and the device is told to count each operation as a program of its own.")

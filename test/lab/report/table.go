@@ -16,15 +16,23 @@ func (r *Report) Table() string {
 	fmt.Fprintf(&b, "%s, seed %d: %d circles, %d devices, %d machine(s)\n\n", text.Safe(r.Workload), r.Seed, r.Circles, r.Devices, r.Machines)
 	const row = "%-18s %8v %10s %10s %10s %10s %7v\n"
 	fmt.Fprintf(&b, row, "wait (ms)", "count", "p50", "p99", "p99.9", "max", "never")
-	for _, line := range []struct {
+	type line struct {
 		name string
 		Spread
-	}{
-		{"synced", r.Synced}, {"  its floor", r.Floor}, {"readable", r.Readable}, {"seen", r.Seen}, {"  in reach", r.SeenInReach},
+	}
+	lines := []line{{"synced", r.Synced}, {"  its floor", r.Floor}}
+	if r.Days != nil {
+		lines = append(lines, line{"deposited", r.Deposited}, line{"  its floor", r.DepositFloor}, line{"there", r.There})
+	}
+	for _, line := range append(lines, []line{
+		{"readable", r.Readable}, {"seen", r.Seen}, {"  in reach", r.SeenInReach},
 		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"hub killed", r.HubKilled}, {"hub frozen", r.HubFrozen},
 		{"other saves", r.Other}, {"generator late", r.Late},
-	} {
+	}...) {
 		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.P999), figure(line.Max), line.Never)
+	}
+	if r.Days != nil {
+		b.WriteString(r.shares())
 	}
 	const cause = "%-18s %8v %10s %10s   %s\n"
 	if len(r.Causes) > 0 {

@@ -58,8 +58,12 @@ func Endure(ctx context.Context, clock *plan.Clock, v Victim, faults []plan.Faul
 	return nil
 }
 
-// Stops returns the kills and pauses of one device, as Endure wants them.
+// Stops returns the kills and pauses of one device, as Endure wants them. A dormant
+// device has none, since it is not running.
 func Stops(c *plan.Circle, slot int) []plan.Fault {
+	if c.Dormant(slot) {
+		return nil
+	}
 	return append(c.Stops(plan.Kill, slot), c.Stops(plan.Pause, slot)...)
 }
 

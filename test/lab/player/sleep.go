@@ -1,0 +1,156 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/replica"
+	"lockbox/test/lab/faultnet"
+	"lockbox/test/lab/plan"
+	"lockbox/test/lab/record"
+	"lockbox/test/lab/stage"
+)
+
+// runWarnings tells the device of each sleep that is coming.
+func (l *life) runWarnings() {
+	for _, w := range l.circle.Warnings(l.slot) {
+		if !l.clock.Until(l.ctx, w.At) {
+			return
+		}
+		ctx, cancel := context.WithDeadline(l.ctx, l.clock.Zero().Add(w.Sleep))
+		if r, err := l.device(ctx); err == nil && ctx.Err() == nil {
+			_ = r.Files().Sync(ctx, replica.Synced, 0) // The lid closes whatever the answer.
+		}
+		cancel()
+	}
+}
+
+const (
+	// turnsAtOnce is how many of a process's devices are set up together in a workload with
+	// days, and how many dormant ones return together.
+	turnsAtOnce = plan.MaxDevices
+	// longestTurn is how long a circle that does not settle holds up the next.
+	longestTurn = 15 * time.Second
+)
+
+// turns is a queue. Every process has its devices in the order of their circles, so the
+// first circle that is not done always has all of its turns.
+type turns struct {
+	last    chan struct{} // closed once the last in the queue has begun
+	running chan struct{}
+}
+
+type turn struct{ before, begun, running chan struct{} }
+
+func (q *turns) next() *turn {
+	if q.last == nil {
+		q.last, q.running = make(chan struct{}), make(chan struct{}, turnsAtOnce)
+		close(q.last)
+	}
+	t := &turn{q.last, make(chan struct{}), q.running}
+	q.last = t.begun
+	return t
+}
+
+// await reports whether the turn came before ctx ended.
+func (t *turn) await(ctx context.Context) bool {
+	select {
+	case <-t.before:
+	case <-ctx.Done():
+		return false
+	}
+	select {
+	case t.running <- struct{}{}:
+		close(t.begun)
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (t *turn) end() { <-t.running }
+
+// hibernate keeps a dormant device shut down, from when its circle is set up until its turn
+// comes after the load. It then runs until the circle has settled.
+func (a *actor) hibernate(ctx context.Context, back *turn) error {
+	l := a.life.Load()
+	if !a.clock.Until(ctx, 0) {
+		return nil
+	}
+	<-l.shelved
+	l.stop()
+	a.record(record.Event{Kind: record.Down, Disk: plan.Kept})
+	if !a.clock.Until(ctx, a.circle.End) || !back.await(ctx) {
+		return nil
+	}
+	overdue := time.AfterFunc(longestTurn, back.end)
+	if err := a.Start(); err != nil {
+		return err
+	}
+	for pace.Sleep(ctx, 2*poll) {
+		if own := a.standing(); a.settled(ctx, own) {
+			a.rested.Store(&own)
+			a.end(a.ctx)
+			break
+		}
+	}
+	if overdue.Stop() {
+		back.end()
+	}
+	return nil
+}
+
+// shelve shuts a dormant device down, once no other founder needs it for its own setup.
+func (l *life) shelve() error {
+	defer close(l.shelved)
+	for slot := 0; slot < l.circle.Founders && l.clock.Now() == plan.Setup; {
+		ctx, cancel := context.WithTimeout(l.ctx, 4*poll)
+		ready, _ := ask[bool](ctx, l.actor, slot, "Ready") // One that does not answer is asked again.
+		if cancel(); ready {
+			slot++
+		} else if !pace.Sleep(l.ctx, poll) {
+			return l.ctx.Err()
+		}
+	}
+	l.dead.Store(true)
+	return l.closeDevice()
+}
+
+// settled reports whether no device of the circle has work left, and all members are as this one.
+func (a *actor) settled(ctx context.Context, own stage.Standing) bool {
+	for slot := 0; slot < a.circle.Devices && !own.Busy; slot++ {
+		call, cancel := context.WithTimeout(ctx, longestTurn)
+		s, err := ask[stage.Standing](call, a, slot, "Standing")
+		if cancel(); err != nil || s.Busy || !s.AsPlanned || s.Digest != 0 && s.Digest != own.Digest {
+			return false
+		}
+	}
+	return !own.Busy
+}
+
+var errNotHere = errors.New("that device is not running here")
+
+func (d *Desk) actor(device faultnet.Party) (*actor, error) {
+	if a := d.actors[device]; a != nil && a.life.Load() != nil {
+		return a, nil
+	}
+	return nil, errNotHere
+}
+
+// Ready returns whether a device's setup is over.
+func (d *Desk) Ready(device faultnet.Party, ready *bool) error {
+	a, err := d.actor(device)
+	*ready = err == nil && a.life.Load().waiting.Load() == nil
+	return err
+}
+
+// Standing returns how a device's end state looks so far.
+func (d *Desk) Standing(device faultnet.Party, standing *stage.Standing) error {
+	a, err := d.actor(device)
+	if err == nil {
+		*standing = a.standing()
+	}
+	return err
+}
