@@ -7,7 +7,7 @@ import (
 )
 
 // Lose says that some versions' content is no longer here. It returns the versions that
-// must wait again: those of them that were in effect without being synced, and all that
+// must wait again: those of them that were in effect without being synced, those based on them, and all that
 // only they have hidden. The next Step shows the ones that can take their place.
 func (s *State) Lose(dots causal.Set) (recede causal.Set) {
 	dots = dots.Intersect(s.Pending())
@@ -50,6 +50,11 @@ func (s *State) uncover(dots causal.Set) (recede causal.Set) {
 			continue
 		}
 		s.Reopen(d)
+		for _, user := range s.users[d] {
+			if e := s.edges[user]; e != nil && slices.Contains(e.bases, d) && !s.Waiting().Has(user) {
+				work = append(work, user)
+			}
+		}
 		for _, old := range s.edges[d].victims() {
 			if hiders[old]--; hiders[old] == 0 && s.spared.Has(old) {
 				work = append(work, old)
