@@ -47,7 +47,7 @@ func (f *flow) reported() bool { return !f.reportedAt.IsZero() }
 func (f *flow) appendReport(frame []byte) []byte {
 	r := f.r
 	if f.digestsDue {
-		frame, f.digestsDue = protocol.AppendDigests(frame, r.told().Digests()), false
+		frame, f.digestsDue = protocol.AppendDigests(r.appendFormer(frame), r.told().Digests()), false
 	}
 	if f.askDue != nil {
 		frame, f.askDue = protocol.AppendAsk(frame, *f.askDue), nil
@@ -89,6 +89,7 @@ func (f *flow) appendReport(frame []byte) []byte {
 // takeReport takes the peer's part in the exchange.
 func (f *flow) takeReport(d *protocol.Data) error {
 	r := f.r
+	r.forgetCopiesOf(d.Former)
 	if d.Digests != nil {
 		if f.compared {
 			return errors.New("the peer has summed up its report twice")

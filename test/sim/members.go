@@ -125,6 +125,7 @@ func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.Pr
 				d.proc.end(false)
 			}
 			w.noteBelongings(d)
+			d.former = append(d.former, d.id())
 		}
 		w.note(d, what, "by", sponsor, "same key", slices.Equal(key, d.key))
 		// It may have joined once more while the log was written, and a home keeps every key that it needs.

@@ -19,6 +19,7 @@ type device struct {
 	index  int
 	key    ed25519.PrivateKey
 	kems   []hpke.PrivateKey
+	former []circle.DeviceID
 	tenure [8]byte
 	skew   time.Duration
 	side   int // devices reach each other only on one side; the hub is on 0
@@ -174,7 +175,7 @@ func (p *process) end(power bool) {
 
 func (w *world) config(d *device, fsys disk.FS) replica.Config {
 	return replica.Config{
-		Disk: fsys, Circle: w.circle, Verified: cmp.Or(d.seen, w.anchor.seen, w.logs[w.hub != nil][maxFounders]), Tenure: d.tenure, Sign: d.key, KEM: d.kems,
+		Disk: fsys, Circle: w.circle, Verified: cmp.Or(d.seen, w.anchor.seen, w.logs[w.hub != nil][maxFounders]), Tenure: d.tenure, Sign: d.key, KEM: d.kems, Former: d.former,
 		Now:  func() time.Time { return genesis.Add(w.now + d.skew) },
 		Rand: w.bytes, Retention: w.climate.retention, CacheSize: d.cacheSize, CheckpointAfter: w.climate.checkpointAfter, Wake: func(replica.Job) {},
 	}

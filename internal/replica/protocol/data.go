@@ -29,6 +29,8 @@ type Data struct {
 	Claim *catchup.Claim
 	// Carried, if not nil, has all the members' questions that the sender carries.
 	Carried []catchup.Question
+	// Former has the members whose disk is now the sender's.
+	Former []circle.DeviceID
 
 	// Checkpoint is the next part of one. A frame that has it has no Envelopes.
 	Checkpoint *CheckpointPart
@@ -179,6 +181,7 @@ const (
 	typeCarried
 	typeQuery
 	typeStatement
+	typeFormer
 )
 
 // The messages that steer the uplink. No result depends on them.
@@ -293,6 +296,11 @@ func AppendNews(b []byte, n *News) []byte {
 // AppendClaim appends a Claim.
 func AppendClaim(b []byte, c catchup.Claim) []byte { return message(b, typeClaim, c.Append) }
 
+// AppendFormer adds the sender's earlier keys.
+func AppendFormer(b []byte, ids []circle.DeviceID) []byte {
+	return message(b, typeFormer, func(b []byte) []byte { return compact.AppendList(b, ids, appendID) })
+}
+
 // AppendCarried appends Carried.
 func AppendCarried(b []byte, list []catchup.Question) []byte {
 	return message(b, typeCarried, func(b []byte) []byte { return catchup.AppendQuestions(b, list) })
@@ -397,6 +405,8 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.News = &News{News: copies.ReadNews(r)}
 		r.Flags(&d.News.Complete, &d.News.More)
 		d.News.Checkpoints = compact.ReadList(r, readID[causal.ID])
+	case typeFormer:
+		d.Former = compact.ReadList(r, readID[circle.DeviceID])
 	case typeClaim:
 		d.Claim = new(catchup.ReadClaim(r))
 	case typeQuery:
