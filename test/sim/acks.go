@@ -147,21 +147,26 @@ func (p *process) inReach() []*device {
 
 // lostALastCopy reports whether the disk has lost another device's save, which no member in reach has.
 func (p *process) lostALastCopy() bool {
-	inReach := p.inReach()
+	inReach, headers := p.inReach(), p.w.watch.twin
+	var abandoned causal.Set
+	_ = p.replica.View(func(t *folder.Tree) { // A removed device waits for none.
+		abandoned = folder.WrittenBy(t, t.Waiting, func(id circle.DeviceID) bool { return !p.seen.Live(id) })
+	})
 	return slices.ContainsFunc(p.w.ledger.saves, func(s *save) bool {
-		return s.text != nil && s.text.lostBy(p.device, p.w.watch.twin.waivedWith(s.text)) && !s.text.heldByAny(inReach)
+		return s.text != nil && s.text.lostBy(p.device, headers.givenUpWith(s.text, abandoned)) && !s.text.heldByAny(inReach)
 	})
 }
 
-// waivedWith returns the waived versions that have a text. A device that joins again writes its own of it.
-func (t twin) waivedWith(text *text) causal.Set {
-	return causal.SetOf(slices.DeleteFunc(slices.Collect(t.waived().All()), func(d causal.Dot) bool { return t[d].content.Sum != text.ref.Sum })...)
+// givenUpWith returns the versions of a text that are waived, or abandoned since their authors are no longer
+// there to waive them. A device that joins again writes its own of it.
+func (t twin) givenUpWith(text *text, abandoned causal.Set) causal.Set {
+	return causal.SetOf(slices.DeleteFunc(slices.Collect(t.waived().Union(abandoned).All()), func(d causal.Dot) bool { return t[d].content.Sum != text.ref.Sum })...)
 }
 
-// lostBy reports whether d has had t and lost its disk since, and some version of t has been waived.
-func (t *text) lostBy(d *device, waived causal.Set) bool {
+// lostBy reports whether d has had t and lost its disk since, and some version of t has been given up.
+func (t *text) lostBy(d *device, givenUp causal.Set) bool {
 	held, was := t.beenOn[d]
-	return was && held.at < max(d.lostAt, d.damagedAt) && len(waived) > 0
+	return was && held.at < max(d.lostAt, d.damagedAt) && len(givenUp) > 0
 }
 
 // holder returns the device with an id, unless it has been lost since a save.

@@ -99,7 +99,7 @@ func (p *process) edit(base folder.Entry) {
 
 func (p *process) link(e folder.Entry) {
 	to := p.w.newPath()
-	p.change(lane.Urgent, &save{what: "link", path: to}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+	p.change(lane.Urgent, &save{what: links, path: to}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		for _, source := range fileAt(t, e.Path) {
 			s.text = p.w.ledger.textOf(source)
 		}

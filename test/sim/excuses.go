@@ -38,8 +38,6 @@ const (
 	deniedAsReplaced excuse = "denied as replaced, by a save that is in doubt"
 	// A chmod waits for its file's content, and the device has deleted the file meanwhile. A touch loses to a deletion.
 	deniedAsDeleted excuse = "denied, with the file that it touched deleted"
-	// Only the header of a replaced version was sent. Its body and its successor were then torn, or left with their author's tenure.
-	sentAsReplaced excuse = "sent as replaced, and its successor never came"
 	// A change shows without the one before it, whose author has lost it or never had its content.
 	followsALostSave excuse = "follows a save that was lost"
 	// A change shows without the one before it, which could have passed for synced, and whose content is gone.

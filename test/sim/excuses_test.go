@@ -268,11 +268,25 @@ var doctorings = []doctoring{
 	{deniedAsDeleted, "the deletion is of another version", touchedAndDeleted(func(_ *record, _, strike *folder.Version) { strike.Replaces[0].Seq++ })},
 	{deniedAsDeleted, "the file was saved over instead", touchedAndDeleted(func(_ *record, _, strike *folder.Version) { strike.Strike = false })},
 	{deniedAsDeleted, "the deletion went with the device's disk", touchedAndDeleted(func(r *record, _, _ *folder.Version) { r.b.lostAt = r.tick() })},
-	{sentAsReplaced, "a survivor has had its body", replacedBeforeItWasSent(func(r *record, _ *causal.Set, _ *folder.Version) { r.headers.enter(r.b, r.report.Version) })},
-	{sentAsReplaced, "nothing ever replaced it", replacedBeforeItWasSent(func(_ *record, _ *causal.Set, next *folder.Version) { next.Replaces = nil })},
-	{sentAsReplaced, "it was only waived", replacedBeforeItWasSent(func(_ *record, _ *causal.Set, next *folder.Version) { next.GivesUp = true })},
-	{sentAsReplaced, "a survivor has had the successor", replacedBeforeItWasSent(func(r *record, _ *causal.Set, next *folder.Version) { r.headers.enter(r.b, next) })},
-	{sentAsReplaced, "the successor is in the frontier", replacedBeforeItWasSent(func(_ *record, frontier *causal.Set, next *folder.Version) { frontier.Add(next.Dot) })},
+	{"holds", "a survivor has had its body", replacedBeforeItWasSent(func(r *record, _ *folder.Version) { r.headers.enter(r.b, r.report.Version) })},
+	{"holds", "nothing ever replaced it", replacedBeforeItWasSent(func(_ *record, next *folder.Version) { next.Replaces = nil })},
+	{"holds", "it was only waived", replacedBeforeItWasSent(func(_ *record, next *folder.Version) { next.GivesUp = true })},
+	{"holds", "the write was to no linked file", func(r *record, explained bool) excuse {
+		_, linked := r.add("link", "other", r.saved.text)
+		linked.File[0]++
+		_, moved := r.rename(r.report, "moved")
+		_, edited := r.put("report", r.report, linked)
+		if edited.File[0] = 9; explained {
+			edited.File = linked.File
+		}
+		r.final = []folder.Entry{moved, edited}
+		return r.verdict()
+	}},
+	{"holds", "the deletion had not taken effect on the returning device", func(r *record, explained bool) excuse {
+		_, edited := r.put("report", r.report)
+		r.add("remove", "report", nil, edited)
+		return holdsIf(r.saved.text.wasDeleted(0, func(*save) bool { return explained }))
+	}},
 	{undoneBeforeItReturned, "the undo was another device's", undoneAtHome(func(r *record, undo *save, _ *belonging) { undo.by = r.b })},
 	{undoneBeforeItReturned, "it was no undo", undoneAtHome(func(_ *record, undo *save, _ *belonging) { undo.what = "put" })},
 	{undoneBeforeItReturned, "the undo came after the join", undoneAtHome(func(_ *record, _ *save, b *belonging) { b.at = 0 })},
@@ -286,6 +300,9 @@ var doctorings = []doctoring{
 	{standsForAMove, "it replaces no move", linkedUnfetched(func(_ *save, move, _ *folder.Version) { move.Role = folder.Edit })},
 	{standsForAMove, "the move is of another file", linkedUnfetched(func(_ *save, move, _ *folder.Version) { move.File[0]++ })},
 	{standsForAMove, "it replaces other bytes too", linkedUnfetched(func(_ *save, _, touch *folder.Version) { touch.Content.Size++ })},
+	{standsForAMove, "it is no link", namedUnfetched(func(s *save, _ *folder.Version) { s.what = "put" })},
+	{standsForAMove, "the linked bytes were never on two devices", namedUnfetched(func(s *save, _ *folder.Version) { clear(s.text.beenOn) })},
+	{standsForAMove, "the link replaces a file", namedUnfetched(func(_ *save, victim *folder.Version) { victim.Kind = folder.File })},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {
@@ -575,18 +592,26 @@ func touchedAndDeleted(spoil func(r *record, touch, strike *folder.Version)) fun
 }
 
 // replacedBeforeItWasSent doctors a lone survivor that has only the report's header. The author had saved over it.
-func replacedBeforeItWasSent(spoil func(r *record, frontier *causal.Set, next *folder.Version)) func(*record, bool) excuse {
+func replacedBeforeItWasSent(spoil func(r *record, next *folder.Version)) func(*record, bool) excuse {
 	return func(r *record, explained bool) excuse {
 		r.b.disk = simdisk.New(rand.New(rand.NewPCG(1, 1)))
 		r.headers.enter(r.b, &folder.Version{Header: r.report.Version.Header})
 		next := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: r.report.Dot}}}, Meta: r.report.Meta}
-		frontier := causal.SetOf(r.report.Dot)
 		if !explained {
-			spoil(r, &frontier, next)
+			spoil(r, next)
 		}
 		r.headers.enter(r.a, next)
-		return r.headers.whyBare(r.report.Dot, frontier, []*device{r.b})
+		r.headers[r.report.Dot].held[r.a] = r.tick()
+		owed, _ := r.headers.within(r.saved.versions).asSent([]*device{r.b}).inEffect(func(h twinHeader) bool { return len(h.held) > 0 }, nil)
+		return holdsIf(len(owed) == 0 && r.headers.mayBeBare(r.report.Dot))
 	}
+}
+
+func holdsIf(ok bool) excuse {
+	if ok {
+		return "holds"
+	}
+	return "fails"
 }
 
 // undoneAtHome has a save over the report, undo that without the report's bytes, and join again. The circle hears of neither.
@@ -595,7 +620,7 @@ func undoneAtHome(spoil func(r *record, undo *save, b *belonging)) func(*record,
 		_, mine := r.put("report", r.report)
 		undo, _ := r.add(undoes, "report", r.saved.text, mine)
 		undo.borrowed = []*text{r.saved.text}
-		all, b := r.headers, belonging{mine, r.tick()}
+		all, b := r.headers, belonging{Entry: mine, at: r.tick()}
 		if r.headers = all.within(r.saved.versions); !explained {
 			spoil(r, undo, &b)
 		}
@@ -612,6 +637,18 @@ func linkedUnfetched(spoil func(link *save, move, touch *folder.Version)) func(*
 			spoil(link, move, touch)
 		}
 		return link.whyUnfetched(&edit.Meta, []*folder.Version{move, touch})
+	}
+}
+
+// namedUnfetched has a link of the report take a name that was kept empty.
+func namedUnfetched(spoil func(link *save, victim *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		link, edit := r.add(links, "other", r.saved.text)
+		victim := &folder.Version{Meta: folder.Meta{Kind: folder.Deleted}}
+		if !explained {
+			spoil(link, victim)
+		}
+		return link.whyUnfetched(&edit.Meta, []*folder.Version{victim})
 	}
 }
 

@@ -16,7 +16,11 @@ func (e *ending) checkFollowed(s *save) *problem {
 	}
 	stale := slices.IndexFunc(e.final, func(f folder.Entry) bool { return s.versions.Has(f.Dot) && f.ConflictOf == "" && e.textOf(f) == s.text })
 	for _, r := range s.text.removals {
-		edited := slices.IndexFunc(e.final, func(f folder.Entry) bool { return r.by.versions.Has(f.Dot) && e.textOf(f) == r.by.text })
+		edited := slices.IndexFunc(e.final, func(f folder.Entry) bool {
+			// A write goes to each linked name too, and those are other files.
+			linked := f.File != r.old.File && slices.ContainsFunc(r.by.replaces, func(old folder.Entry) bool { return old.File == f.File })
+			return r.by.versions.Has(f.Dot) && e.textOf(f) == r.by.text && !linked
+		})
 		if stale >= 0 && edited >= 0 && r.old.Dot == s.source.Dot && r.old.ConflictOf == "" && r.by.source == nil && len(r.by.replaces) > 0 &&
 			e.final[edited].ConflictOf != e.final[stale].Path {
 			return problemf(Same, "%v has not followed %v, and has left a stale twin", r.by, s)

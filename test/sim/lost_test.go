@@ -41,8 +41,11 @@ func TestOnlyAWaiverOfTheSameTextExplainsItsLoss(t *testing.T) {
 	carrier, _ := r.add("put", "brought back", r.saved.text)
 	other, _ := r.put("other")
 	r.headers.enter(r.a, &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: carrier.last.Dot}}, Strike: true, GivesUp: true}})
-	if len(r.headers.waivedWith(r.saved.text)) == 0 || len(r.headers.waivedWith(other.text)) > 0 {
+	if len(r.headers.givenUpWith(r.saved.text, nil)) == 0 || len(r.headers.givenUpWith(other.text, nil)) > 0 {
 		t.Error("a waiver speaks for the text of the version that it names, and for no other")
+	}
+	if len(r.headers.givenUpWith(other.text, other.versions)) == 0 || len(r.headers.givenUpWith(other.text, carrier.versions)) > 0 {
+		t.Error("so does a version whose author has been removed")
 	}
 }
 

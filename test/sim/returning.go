@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/test/sim/simdisk"
 )
@@ -18,6 +19,8 @@ import (
 type belonging struct {
 	folder.Entry
 	at int
+	// heirs have replaced it, and showed whole at a later join, though they had yet to be synced to the disk.
+	heirs []*text
 }
 
 // indexedAt returns the ledger's clock when the device last began an index.
@@ -27,10 +30,11 @@ func (d *device) indexedAt() int { return max(d.lostAt, d.joinedAt) }
 // still take what it had not synced, so a text counts if it shows either way.
 func (w *world) noteBelongings(d *device) {
 	d.joinedAt = w.ledger.tick()
-	cached := w.shownWhole(d, d.disk.Cached())
-	for _, e := range w.shownWhole(d, d.disk.Synced()) {
+	cached, inEffect := w.shownWhole(d, d.disk.Cached())
+	synced, _ := w.shownWhole(d, d.disk.Synced())
+	for _, e := range synced {
 		if slices.ContainsFunc(cached, func(other folder.Entry) bool { return other.Content == e.Content }) {
-			d.belongings = append(d.belongings, belonging{e, d.joinedAt})
+			d.belongings = append(d.belongings, belonging{Entry: e, at: d.joinedAt})
 		}
 	}
 	// What has been replaced here since the last time is owed no more, though no survivor may ever get that header.
@@ -43,6 +47,26 @@ func (w *world) noteBelongings(d *device) {
 			})
 		})
 	})
+	d.belongings = slices.DeleteFunc(d.belongings, func(b belonging) bool {
+		t := w.ledger.textOf(b.Entry)
+		return t == nil || b.at < d.joinedAt && t.wasDeleted(0, func(s *save) bool { return s.receipt != nil && inEffect.Includes(s.versions) })
+	})
+	for i, b := range d.belongings {
+		for _, e := range cached {
+			next := w.ledger.textOf(e)
+			if b.at < d.joinedAt && slices.ContainsFunc(w.ledger.textOf(b.Entry).removals, func(r removal) bool { return r.by.leadsTo(next) }) {
+				d.belongings[i].heirs = append(d.belongings[i].heirs, next)
+			}
+		}
+	}
+}
+
+// wasDeleted reports whether a deletion that counts has taken t since some time, or a text that replaced it.
+func (t *text) wasDeleted(since int, counts func(*save) bool) bool {
+	return slices.ContainsFunc(t.removals, func(r removal) bool {
+		s := r.by
+		return s.at > since && (s.text == nil && counts(s) || s.text != nil && s.text.wasDeleted(s.at, counts))
+	})
 }
 
 // leadsTo reports whether s has saved t, or a text that later saves have replaced, one by one, with t.
@@ -50,17 +74,19 @@ func (s *save) leadsTo(t *text) bool {
 	return s.text != nil && (s.text == t || slices.ContainsFunc(s.text.removals, func(r removal) bool { return r.by.at > s.at && r.by.leadsTo(t) }))
 }
 
-func (w *world) shownWhole(d *device, on *simdisk.Disk) (shown []folder.Entry) {
+// shownWhole also returns the versions that have taken effect on that disk.
+func (w *world) shownWhole(d *device, on *simdisk.Disk) (shown []folder.Entry, inEffect causal.Set) {
 	cfg := w.config(d, on.Mount())
 	cfg.Salvage = true
 	r := must.Get(replica.Open(cfg))
+	frontier := replica.Frontier(r)
 	must.Get(0, r.View(func(t *folder.Tree) {
-		shown = files(list(t, ""))
+		shown, inEffect = files(list(t, "")), frontier.Minus(t.Waiting)
 		for i := range shown {
 			r.Earlier(&shown[i])
 		}
 	}))
-	return slices.DeleteFunc(shown, func(e folder.Entry) bool { return w.checkContent(r.Lease(lane.Urgent).Local(), e.Content) != nil })
+	return slices.DeleteFunc(shown, func(e folder.Entry) bool { return w.checkContent(r.Lease(lane.Urgent).Local(), e.Content) != nil }), inEffect
 }
 
 // checkBelongings requires each to be in the folder, or to have been rightly taken from it.
@@ -71,11 +97,11 @@ func (w *world) checkBelongings(e *ending, survivors []*device) *problem {
 			t := e.textOf(b.Entry)
 			// What it has removed itself before a later join, it no longer showed at that one.
 			removed := func(r removal) bool { return r.by.by == d && b.at < r.by.at && r.by.at < d.joinedAt }
-			if b.at < max(d.lostAt, d.damagedAt) || t == nil || slices.ContainsFunc(t.removals, removed) {
+			if b.at < max(d.lostAt, d.damagedAt) || slices.ContainsFunc(t.removals, removed) {
 				continue
 			}
 			w.counts["file owed to a returning device"]++
-			if accounted[t] {
+			if accounted[t] || slices.ContainsFunc(b.heirs, func(next *text) bool { return accounted[next] }) {
 				continue
 			} else if why := e.whyNotBack(d, b, w.watch.twin, accounted); why != "" {
 				e.excused(why)

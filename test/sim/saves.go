@@ -18,6 +18,7 @@ const secret = "TOPSECRET"
 // The operations that the checks tell apart.
 const (
 	renames  = "rename"
+	links    = "link"
 	restores = "restore"
 	undoes   = "undo"
 )
@@ -246,7 +247,7 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 			} else if d := &plan.Drafts[plan.Subject]; d.Kind == folder.File && d.Role == folder.Edit && p.lacks(d.Content) && !p.fuse.blown && !p.rotten {
 				if why := s.whyUnfetched(&d.Meta, victimsOf([]folder.Draft{*d}, t)); why != "" {
 					p.w.excuse(why)
-				} else if s.what != "link" || !s.text.maySeemSynced() { // A link, like a rename, saves no new bytes.
+				} else {
 					p.w.fail(Kept, "%v saves %s without having all of it", p.device, s.path)
 				}
 			}
@@ -271,12 +272,13 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 }
 
 // whyUnfetched returns the excuse, if there is one, for an edit whose content is not here. The save only renames, links
-// or touches a text that could pass for synced. The edit replaces a move of that file and text, and no other bytes.
+// or touches a text that could pass for synced. The edit replaces no other bytes. Unless it is a link, it replaces a move of that file and text.
 func (s *save) whyUnfetched(edit *folder.Meta, victims []*folder.Version) excuse {
 	keeps := func(v *folder.Version) bool { return v != nil && v.Role == folder.Move && v.File == edit.File }
 	differs := func(v *folder.Version) bool { return v != nil && v.Kind == folder.File && v.Content != edit.Content }
-	if s.source == nil || s.source.Content != edit.Content || !s.text.maySeemSynced() ||
-		!slices.ContainsFunc(victims, keeps) || slices.ContainsFunc(victims, differs) {
+	moves := s.source != nil && s.source.Content == edit.Content && slices.ContainsFunc(victims, keeps)
+	names := s.what == links && s.text != nil && s.text.ref.Sum == edit.Content.Sum
+	if !moves && !names || !s.text.maySeemSynced() || slices.ContainsFunc(victims, differs) {
 		return ""
 	}
 	return standsForAMove

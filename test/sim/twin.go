@@ -168,18 +168,27 @@ func (t twin) whyShown(shown causal.Set, surely func(twinHeader) bool, texts map
 	return followsALostFile
 }
 
-// whyBare returns the excuse, if there is one, for not showing a version that nothing in the frontier replaces.
-// Its author has replaced it, and so sent only its header. No survivor has that successor, or its own body.
-func (t twin) whyBare(dot causal.Dot, frontier causal.Set, survivors []*device) excuse {
-	if slices.ContainsFunc(survivors, t[dot].reachedWhole) {
-		return ""
-	}
-	for next, h := range t {
-		if h.Author == t[dot].Author && h.victims().Has(dot) && !frontier.Has(next) && !slices.ContainsFunc(survivors, h.reached) {
-			return sentAsReplaced
+// asSent returns t as some devices have it. Of a replaced version they may have had only the header,
+// which passes in one step with its successor, whether or not it had content.
+func (t twin) asSent(to []*device) twin {
+	sent := maps.Clone(t)
+	for dot, h := range t {
+		if !h.Strike && slices.ContainsFunc(to, h.reached) && !slices.ContainsFunc(to, h.reachedWhole) {
+			h.empty, h.held = false, nil
+			sent[dot] = h
 		}
 	}
-	return ""
+	return sent
+}
+
+// mayBeBare reports whether anything has ever replaced a version, so that its header may travel alone.
+func (t twin) mayBeBare(dot causal.Dot) bool {
+	for _, h := range t {
+		if h.victims().Has(dot) {
+			return true
+		}
+	}
+	return t[dot].repeats
 }
 
 // check requires that d shows what the headers of its frontier amount to. Content that a
@@ -187,7 +196,7 @@ func (t twin) whyBare(dot causal.Dot, frontier causal.Set, survivors []*device) 
 // checkpoint can bring into the frontier a version that has reached no survivor. Whether its
 // content was owed is for the ending to say.
 func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, excused func(excuse)) (p *problem) {
-	all, frontier := t, replica.Frontier(d.proc.replica)
+	frontier := replica.Frontier(d.proc.replica)
 	if t = t.within(frontier); len(t) != frontier.Len() {
 		return problemf(Same, "%v has admitted a version that nobody wrote", d)
 	}
@@ -195,7 +204,7 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, ex
 	surely := func(h twinHeader) bool {
 		return slices.ContainsFunc(survivors, func(s *device) bool { return h.held[s] > max(s.lostAt, s.damagedAt) && !s.proc.lacks(h.content) })
 	}
-	sure, surelyReplaced := t.inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
+	sure, surelyReplaced := t.asSent(survivors).inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
 	maybe, maybeReplaced := t.mayBeInEffect(surely, texts, true)
 	must.Get(0, d.proc.replica.View(func(tree *folder.Tree) {
 		if back := tree.Shown.Minus(maybe.Minus(surelyReplaced)); len(back) > 0 {
@@ -204,11 +213,7 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, ex
 			excused(why)
 		}
 		for dot := range sure.Minus(maybeReplaced).Minus(tree.Shown).All() {
-			if h := t[dot]; h.Strike || h.repeats || !slices.ContainsFunc(survivors, h.reached) {
-				continue
-			} else if why := all.whyBare(dot, frontier, survivors); why != "" {
-				excused(why)
-			} else {
+			if h := t[dot]; !h.Strike && !h.repeats && slices.ContainsFunc(survivors, h.reached) {
 				p = problemf(Kept, "%v does not show %v, which no header replaces", d, dot)
 			}
 		}

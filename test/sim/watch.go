@@ -63,6 +63,9 @@ func (p *process) tap(e replica.Event) {
 			t.alone = t.alone || p.onlyMember()
 		}
 	case replica.HeaderEntered:
+		if v := e.Version; v.Kind == folder.Stub && !v.Strike && !p.w.watch.twin.mayBeBare(v.Dot) {
+			p.w.fail(Kept, "%v has only the header of %v, which nothing has replaced", p.device, v.Dot)
+		}
 		p.w.watch.twin.enter(p.device, e.Version)
 		if v := e.Version; p.w.trace != nil {
 			p.w.tracef("%v enters %.6s kind %d role %d %s file %.2x sum %.2x at %v replacing %v needing %v",
