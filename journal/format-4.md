@@ -19,7 +19,7 @@ They also let a later release add a field without cutting this one off. They wer
 
 The medians are 16 to 19% worse, though the ranges overlap and the floor moved between runs. Which change costs what was not measured.
 
-**Checks.** On 41587188, 3 of 30,000 fresh schedules failed. In 5500018050 a device's unsynced file came back at its first join. It then saved over that name and joined again, and the check found the first file unaccounted for. I did not establish whose fault that is, and did not trace 5500006424 or 5500015721.
+**Checks.** On 41587188, 3 of 30,000 fresh schedules failed. [Their causes](last-seeds.md#eleven-more-after-format-4) were found later.
 An outside checker that changes small directories by turns, without reading what it overwrites, got a spare copy in 106 of 240 directories, and missed no file. That is the price of [the rule for saves](stale-saves.md).
 Two runs of the outside history checker complained of such copies and of parted links. It has not been taught the new rules, so they prove little.
 

@@ -74,6 +74,24 @@ Taking every free byte at each `Refill` was rejected. A deletion may not use the
 | 774 on cb3aaa9 | A restore gave a deleted file its name again, in a move that waited for content. The file was saved over, and a repair then wrote the move again. | That, if it is a move with other bytes, and a later restore or undo has returned the file. |
 | 300039838 on fefc700 | An edit outlived the deletion of a linked file, under the name that it was made at. | That, if the deletion took all the file's names. |
 
+## Eleven more, after format 4
+
+All on f380c0c5, where a further 25,054 fresh schedules passed. Two were faults of the product.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 5500006424 | A home joined twice, through two devices that had not heard of each other's join. Its first key stayed a member. A peer added that key's report to the second's, and retired a synced file for a save on one disk. | A device names its earlier keys that are still members, ahead of its report. Refusing the join was weighed: a home whose first join is void cannot tell so, and would be shut out. |
+| 5500015721 | A cut stayed in effect on the one device that had held its save, after that was erased. It counted as unsynced for good. | It waits again with its save. |
+
+| Seeds | What the check took for a fault | What it requires now |
+|---|---|---|
+| 6600014560, 9300001382, 8200040405, 8200270671 | A replaced version came as a bare header, and its successor never took effect. The twin knew the body, which no survivor did, and wanted that version or its follower to show. | A bare header passes only with its successor. In return each header that arrives bare must have been replaced by something, which nothing checked before. The excuse "sent as replaced" is gone. |
+| 6600026288, 8200191355 | The write to a linked name passed for the edit of the renamed file, which had been deleted. | The edit is looked for in any file but those that it was linked with. |
+| 5500018050, 8200151036 | A file was saved over, or deleted, by another device between this one's two returns. | The deletion must have taken effect on the returning device. Or the successor showed whole there, and is owed in its place. |
+| 6600019228 | `sync` told of a removed device's save whose last copy was erased. The check wanted a waiver, and nobody writes one for such a save. | It waits on that device, its author is removed, and the device has held it and lost its disk since. |
+
+A link of synced bytes that are out of reach had been let through uncounted. The manual promises it, so it stays, under the counted excuse for renames, and only if it replaces no other bytes.
+
 ## What is left
 
 - Read, and not reproduced: history can list an old version ahead of a descendant that a checkpoint brought, if the headers between them are forgotten and the old one arrived after a newer edit. Going by dates alone would end that, and would let a wrong clock order all history.

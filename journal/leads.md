@@ -19,8 +19,6 @@ Losses:
 - [The mount](mount-core.md#writes-to-open-files-and-sync): a bare `sync` or `syncfs` does not save a new or rewritten file that is open, nor a rapid run of writes ([script](../test/known/testdata/syncfs-misses-new-open-file.py)).
 - [The mount](mount-core.md#smaller-ones): a stop or a lock misses what a virtual machine or a FUSE driver has cached of a disk image.
 - [Stale saves](stale-saves.md#what-it-costs-and-what-is-left): a process that never looked at a name replaces the file that another device has made there. That is then in history.
-- [The root record](root-record.md#a-lone-devices-marks): a lone device's disk that is rolled back whole, and invites a device before it meets the old ones, passes on marks that can retire synced files. Nor does a lone device's deletion wait for its earlier save.
-- [The root record](root-record.md#what-is-left): in one run of pairwise meetings three files lost every copy, after an erasure and an eviction against a warning. Whether a third member had time to fetch them is not known.
 
 Leaks:
 
@@ -42,7 +40,6 @@ Wrong answers:
 - [Restore](what-was-meant.md#what-is-left): `--at` does not name a deleted file of which history has nothing left.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
 - [`put`](what-was-meant.md#what-is-left): a new file of a renamed directory is saved under the old name. A disk that respells names gives it another name.
-- [The root record](root-record.md#what-the-record-names): it does not notice lost history under a checkpoint, if the index goes too.
 - [Hubs](hubs-ask-for-proof.md#dates): a contact that was dated hours ahead is believed once they have passed, if a hub restarts with it in its log.
 - [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): with an older hub or sponsor, or `--keep-key`, a failed `init` or `join` can leave a member that never ran.
 

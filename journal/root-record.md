@@ -14,9 +14,13 @@ The plan was LevelDB's manifest: the segments and their durable lengths. It was 
 | Record | For | Against |
 |---|---|---|
 | Lengths | Sees any lost byte. | It cannot say whether lost bytes were saves or marks, nor whether a member has given them back. So it gives either the false alarm of caught-up-home-fails-export, or the silence of later-save-hides-lost-newest-segment. Each rewrite, reseal and failed fsync must lower a length first. |
-| Headers (chosen) | One subtraction finds a cut segment, a lost one and an old `store/`. The same one says when the loss is over, and how many saves are gone. | It misses a lost end that has only marks, which members repeat. It misses history under a checkpoint that goes along with the index. |
+| Headers (chosen) | One subtraction finds a cut segment, a lost one and an old `store/`. The same one says when the loss is over, and how many saves are gone. | It misses a lost end that has only marks, which members repeat. |
 
 A record that is a second old misses the saves just before a kill. So each commit writes its tips to the file's first page, with no fsync. A small save (`BenchmarkPut`, three runs each, by turns) took 229, 241 and 290 µs before, and 204, 256 and 294 µs after.
+
+A checkpoint keeps its dots in the frontier, so history under one could go with the index and leave no header missing. The record now names that history too, and a rebuild asks the members for what it misses.
+A count would have been smaller, but a rebuild revives what has expired and is not yet rewritten, and that would hide a loss. The set is cut at 4,096 spans, since the record is written whole.
+A lone device has nobody to ask, so its `verify` fails once. It does not after a kill, when a rewrite may have run ahead of the record.
 
 Wrong guesses, each caught by a test that was there:
 
@@ -58,7 +62,12 @@ So marks are withheld when a device *learns* of members, and when it was put bac
 
 A checkpoint that the device signed alone vouches for its save just as the mark would. A member did not believe it, but its echo of the synced version ended with the original. It now saves that version anew, if it has no later one whole.
 
-Left: a disk that is rolled back whole, and that invites a new device before it meets the old ones, passes its marks through that device. And a deletion needs no mark, so one that a lone device made after a save does not wait for that save elsewhere.
+A disk that is rolled back whole passes for one that has really been alone. If it invited a new device before it met the old ones, its marks went through that device. The log shows this as soon as the two halves meet:
+one device has sponsored two joins, neither after the other. Whoever learns of such a fork withholds its own marks, before any flow of the new epoch. Sending marks with a flag "made alone" was weighed. Every device would have had to store and forward a second set for good.
+Only a join made alone counts, since withholding a true mark of a file that has lost every copy leaves members with different folders.
+
+A deletion needs no mark, and a lone device's saves settle at once, so its deletion followed only the last change of the same run. It now follows the last 512, across restarts.
+Following them all would have each start of a lone device read its whole folder.
 
 ## Wraps on a full disk
 

@@ -51,6 +51,7 @@ type author struct {
 	// unsent has what earlier runs wrote, and no member had all of as this one began.
 	unsent causal.Set
 	order  order.Tracker
+	lone   latest
 }
 
 // begin is called once the archive is loaded. A move of a file that is elsewhere

@@ -62,7 +62,7 @@ func TestCutOfALostSaveIsNotWaitedFor(t *testing.T) {
 	a.erase("store/chunks")
 	w.connectAll()
 	w.run(10 * lossDelay)
-	if len(a.archive.firm.Waived().Intersect(a.archive.tree.Shown)) == 0 {
+	if len(a.archive.voidCuts()) == 0 {
 		t.Fatal("no cut is left")
 	}
 	a.mu.Do(func() { a.catchUp.tell() })

@@ -32,7 +32,7 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen)
 		at.Program = by
 		at.follows.AddAll(causal.SetOf(d.Follows...))
-		at.follows.AddAll(a.r.overtake(by, d, &at.Change, a.order.Follows(&at.Change, archive.firm.Pending())))
+		at.follows.AddAll(a.r.overtake(by, d, &at.Change, a.order.Follows(&at.Change, a.unsettled())))
 		for at.follows = archive.log.Frontier.Within(at.follows); at.follows.Len() > maxFollows; {
 			var made Receipt
 			if err := a.write(p, 0, joinsOf(at.follows), &made); err != nil {
@@ -119,13 +119,16 @@ func (a *author) record(at *placing, v *folder.Version) {
 		return
 	}
 	a.order.Record(&at.Change, v.Dot, at.follows)
-	a.order.Sweep(state.Pending())
+	if a.seemsAlone() {
+		a.lone.add(v.Dot)
+	}
+	a.order.Sweep(a.unsettled())
 }
 
 // recall has this run's changes follow those of earlier runs that are still pending.
 func (a *author) recall() {
 	archive := &a.r.archive
-	own := archive.own(archive.firm.Pending().Minus(archive.firm.Waiting()))
+	own := archive.own(archive.firm.Pending().Union(a.lastAlone()).Minus(archive.firm.Waiting()))
 	var later []*folder.Version
 	many := own.Len() > maxFollows
 	place := func(v *folder.Version, bulk bool) {

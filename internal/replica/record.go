@@ -19,6 +19,8 @@ type record struct {
 	file  *root.File
 	found root.Found
 	root.Notes
+	// weighed is set once the store has been compared with it.
+	weighed bool
 	// urgent asks for a write at once, and dueAt, unless zero, for one by then.
 	urgent bool
 	dueAt  time.Time
@@ -61,6 +63,7 @@ func (r *Replica) saveRecord() (err error) {
 		if answered {
 			r.committer.mark(nil) // A member that has answered is not asked for its marks again.
 		}
+		r.noteHistory()
 		commit, x.urgent, x.Newest = answered || x.urgent, false, r.store.Index.Last()
 		encoded = x.file.Encode(root.Record{Memory: memory, Notes: x.Notes})
 	})

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/storage/root"
 )
 
 // A checkpoint brings the folder as it is, and the history that it covers is fetched afterwards.
@@ -59,4 +60,33 @@ func (c *checkpoints) forgetSkipped() error {
 	err := c.noteSkipped(nil)
 	r.health.diskError(err)
 	return err
+}
+
+// maxHistorySpans bounds what the root record says of history, since it is written whole.
+const maxHistorySpans = 4096
+
+// noteHistory has the root record name the history that no header misses, since a checkpoint covers it.
+func (r *Replica) noteHistory() {
+	if a, x := &r.archive, &r.record; x.weighed {
+		x.History = slices.Clone(a.tree.Past.Intersect(a.log.Dead()))
+		for x.History.CountSpans() > maxHistorySpans {
+			x.History = x.History[:len(x.History)/2]
+		}
+	}
+}
+
+// missHistory has the members asked for what a rebuild has not found of that. A lone device tells of the
+// loss instead, unless it was killed: it may then have let that history go, and not yet have recorded so.
+func (r *Replica) missHistory(rebuilt bool) {
+	a := &r.archive
+	if r.record.weighed = true; !rebuilt {
+		return
+	}
+	lost := r.record.History.Intersect(a.log.Dead()).Minus(a.kept())
+	if len(r.book.Peers) > 0 {
+		a.skipped.AddAll(lost)
+		r.record.Skipped = r.record.Skipped.Union(lost)
+	} else if len(lost) > 0 && !r.store.Unclean() {
+		r.catchUp.do(r.catchUp.Forfeit(r.holdings(), causal.SetOf(root.Unknown)))
+	}
 }

@@ -340,6 +340,7 @@ func (s *snapshots) weigh(rebuilt bool, checkpoints int) {
 	if rebuilt && r.catchUp.Filled {
 		a.skipped = a.skipped.Intersect(r.record.Skipped)
 	}
+	r.missHistory(rebuilt)
 	r.heedRecord()
 }
 

@@ -1,6 +1,12 @@
 package catchup
 
-import "lockbox/internal/rules/causal"
+import (
+	"math/big"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
 
 // Lone keeps a device from passing on the firm marks that it made by itself.
 //
@@ -11,6 +17,9 @@ import "lockbox/internal/rules/causal"
 // The exception is a home that has never been put back, and that lets in its next member itself. It has
 // really been alone, so its marks can retire nothing that another has. The new device needs them to list
 // the folder before it has fetched all of it.
+//
+// A disk that is rolled back whole passes for such a home. The log shows that later, as a fork. Each
+// device that learns of one withholds its marks too, since it cannot tell which were made alone.
 type Lone struct {
 	// Alone says that the device has known of no other member.
 	Alone bool
@@ -19,6 +28,8 @@ type Lone struct {
 	Backup   causal.Set
 	// Withheld has the versions whose marks no peer is to hear.
 	Withheld causal.Set
+	// Forks counts those that the device has heeded.
+	Forks int
 }
 
 // resume is called at the start. copied says that the home is not the one that was written.
@@ -30,15 +41,59 @@ func (l *Lone) resume(h *Holdings, copied bool) {
 }
 
 func (l *Lone) review(h *Holdings, admitted bool) Due {
-	if h.Members.Len() == 0 || l.Alone == h.Alone() {
+	forks := loneForks(h.Members.Records())
+	if h.Members.Len() == 0 || l.Alone == h.Alone() && forks == l.Forks {
 		return 0
 	}
-	if l.Alone && (!admitted || l.Restored) {
-		marks := h.Log.Frontier.Dots().Minus(h.Log.Covered().Minus(h.Log.Pending()))
-		l.Withheld = l.Withheld.Union(marks.Minus(l.Backup))
+	if l.Alone && !h.Alone() && (!admitted || l.Restored) || forks > l.Forks {
+		l.Withheld = l.Withheld.Union(l.Marks(h))
 	}
-	*l = Lone{Alone: h.Alone(), Withheld: l.Withheld}
+	if l.Forks = forks; l.Alone != h.Alone() {
+		*l = Lone{Alone: h.Alone(), Withheld: l.Withheld, Forks: forks}
+	}
 	return Record
+}
+
+// Marks returns the versions whose marks a lone device would withhold, if it learnt of a member.
+func (l *Lone) Marks(h *Holdings) causal.Set {
+	return h.Log.Frontier.Dots().Minus(h.Log.Covered().Minus(h.Log.Pending())).Minus(l.Backup)
+}
+
+// loneForks counts the joins that a device sponsored as the only member, in ignorance of another of its own.
+// Parents come first among the records.
+func loneForks(records []*circle.Record) (forks int) {
+	past := make(map[circle.RecordID]*big.Int, len(records)) // a bit for each ancestor, and for the record itself
+	var joins []int
+	for i, r := range records {
+		bits := new(big.Int).SetBit(new(big.Int), i, 1)
+		for _, parent := range r.Parents {
+			bits.Or(bits, past[parent])
+		}
+		if past[r.ID] = bits; r.Kind == circle.Join {
+			joins = append(joins, i)
+		}
+	}
+	knows := func(i, j int) bool { return past[records[i].ID].Bit(j) == 1 }
+	alone := func(i int) bool {
+		members := map[circle.DeviceID]bool{}
+		for j, r := range records[:i] {
+			switch {
+			case !knows(i, j):
+			case r.Kind == circle.Found, r.Kind == circle.Join:
+				members[r.Subject] = true
+			default:
+				delete(members, r.Subject)
+			}
+		}
+		return len(members) == 1
+	}
+	for _, i := range joins {
+		forgotten := func(j int) bool { return records[j].Member == records[i].Member && !knows(i, j) && !knows(j, i) }
+		if slices.ContainsFunc(joins, forgotten) && alone(i) {
+			forks++
+		}
+	}
+	return forks
 }
 
 // Release takes versions that have had two copies, or that another member calls firm. It returns those

@@ -95,6 +95,7 @@ func (m *Memory) Append(b []byte) []byte {
 	for _, set := range m.sets() {
 		b = causal.AppendSet(b, *set)
 	}
+	b = binary.AppendUvarint(b, uint64(m.Lone.Forks))
 	b = AppendQuestions(append(b, m.Carried.Epoch[:]...), m.Carried.Questions)
 	a := &m.Answers
 	b = binary.AppendUvarint(append(b, a.Epoch[:]...), uint64(a.Covered))
@@ -110,6 +111,7 @@ func ReadMemory(r *compact.Reader) (m Memory) {
 	for _, set := range m.sets() {
 		*set = causal.ReadSet(r)
 	}
+	m.Lone.Forks = int(r.UpTo(math.MaxInt))
 	m.Carried = Carried{circle.Epoch(r.Fixed(len(circle.Epoch{}))), ReadQuestions(r)}
 	a := &m.Answers
 	a.Epoch = circle.Epoch(r.Fixed(len(a.Epoch)))

@@ -32,6 +32,8 @@ type Notes struct {
 	// Skipped has the history that a checkpoint covers and that has yet to be fetched. A rebuild could
 	// not tell it from what has been purged.
 	Skipped causal.Set
+	// History has the past versions under a checkpoint that are here, so that a rebuild can miss them.
+	History causal.Set
 	// Inherited has the versions that may be of format 2. Unless Sorted is set, any may.
 	Inherited causal.Set
 	Sorted    bool
@@ -54,7 +56,7 @@ func (s *slot) append(b []byte) []byte {
 	}
 	b = compact.AppendFlags(b, s.Freeing, s.Sorted)
 	b = causal.AppendSet(causal.AppendSet(b, s.Skipped), s.Inherited)
-	return s.Append(b)
+	return s.Append(causal.AppendSet(b, s.History))
 }
 
 // parseSlot ignores what follows the fields that it knows.
@@ -62,7 +64,7 @@ func parseSlot(payload []byte) (s slot, ok bool) {
 	r := compact.NewReader(payload)
 	s.serial, s.run, s.Newest = r.Uvarint(), r.Uvarint(), uint32(r.UpTo(math.MaxUint32))
 	r.Flags(&s.Freeing, &s.Sorted)
-	s.Skipped, s.Inherited = causal.ReadSet(r), causal.ReadSet(r)
+	s.Skipped, s.Inherited, s.History = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 	s.Memory = catchup.ReadMemory(r)
 	return s, r.OK()
 }
