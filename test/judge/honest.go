@@ -29,7 +29,7 @@ func (j *judge) acknowledgements() {
 		waiting := c.Call
 		waiting.End = syncedAt(c)
 		holds := func(peer string) bool {
-			return (c.Holders == nil || slices.Contains(c.Holders, peer)) && j.mayReach(c.Node, peer, waiting.Span)
+			return (c.Holders == nil || slices.Contains(c.Holders, peer)) && (j.mayReach(c.Node, peer, waiting.Span) || j.mayCarry(c.Node, peer, waiting.Span))
 		}
 		if !slices.ContainsFunc(j.peers(waiting), holds) {
 			j.fail(syncedAlone, c.Round, "%s, said at %v to be on %v", describe(c), waiting.End, c.Holders)

@@ -7,6 +7,7 @@
 //	blind.go                changes to files that their clients had not read
 //	space.go                ignored files, small caches and full disks
 //	secrets.go              ignored files whose rules change
+//	depot.go                what a depot must keep, and for whom
 //	undo.go, policy.go      what is left of a theft
 //	honest.go, reads.go     what a client may be told
 //	agreed.go, hubs.go      what devices and hubs may say of the circle
@@ -82,6 +83,8 @@ func Judge(t *trace.Trace) []Violation {
 	j.bans()
 	j.leaks()
 	j.intrusions()
+	j.admissions()
+	j.depots()
 	j.claims()
 	j.rosters()
 	j.guesses()

@@ -28,8 +28,12 @@ func (j *judge) kept(a *trace.Audit) {
 		return !accounted[item.Sum] && !j.unrecorded[j.file(item.Path)]
 	}
 	for i := range j.Changes {
-		if c := &j.Changes[i]; writes(c) && c.Round <= a.Round && lost(c.New) && j.owed(c, a.End) {
+		switch c := &j.Changes[i]; {
+		case !writes(c) || c.Round > a.Round || !lost(c.New):
+		case j.owed(c, a.End):
 			j.fail(writeLost, a.Round, "%s", describe(c))
+		case j.inDepot(c, a):
+			j.fail(depositLost, a.Round, "%s, called deposited at %v", describe(c), c.DepositedAt)
 		}
 	}
 	if last := j.audit(a.Round - 1); last != nil && len(last.Views) > 0 {

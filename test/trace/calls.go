@@ -49,6 +49,8 @@ type Change struct {
 	Size     int `json:",omitempty"` // of New
 	// SyncedAt is when it was called synced, if that was after the call's End.
 	SyncedAt time.Duration `json:",omitempty"`
+	// DepositedAt, unless zero, is when a wait for its deposit ended.
+	DepositedAt time.Duration `json:",omitempty"`
 	// Holders are the nodes that were said to have it then, if the answer named them.
 	Holders []string `json:",omitempty"`
 	// Copy says that it deleted a conflict copy of Old.Path, and not that file.

@@ -9,6 +9,7 @@
 //
 //	calls.go    what clients did
 //	circle.go   membership, and what devices said and showed of it
+//	depot.go    what depots kept and gave, and what was recovered from them
 //	faults.go   what was done to devices, hubs and the network
 //	scenes.go   thefts, and what was done about them
 package trace
@@ -20,6 +21,9 @@ type Trace struct {
 	Version int
 	Seed    uint64
 	Hubs    []string
+	// Depots says that the hubs have them, and Sites where each hub is, if they are in several places.
+	Depots bool              `json:",omitempty"`
+	Sites  map[string]string `json:",omitempty"`
 	// Upgraded says that the run began on an earlier release.
 	Upgraded bool `json:",omitempty"`
 	// Mbit is each device's bandwidth, or 0 for no limit.
@@ -42,6 +46,8 @@ type Trace struct {
 	Secrets []Change `json:",omitempty"`
 	// Arrivals are changes turning up on other nodes, whether or not a client asked.
 	Arrivals []Arrival
+	// Admissions are nodes taking the headers of others' changes. A change has all of them, or none.
+	Admissions []Arrival `json:",omitempty"`
 	// Unrecorded are paths that a destroyed machine may have changed unheard, or whose
 	// changes are on one of the other lists.
 	Unrecorded []string
@@ -56,6 +62,10 @@ type Trace struct {
 	Audits      []Audit
 	// Syncs are the audits' runs of `sync --wait all`.
 	Syncs []Call `json:",omitempty"`
+
+	Slips      []Slip     `json:",omitempty"`
+	Handouts   []Handout  `json:",omitempty"`
+	Recoveries []Recovery `json:",omitempty"`
 
 	Undos []Undo `json:",omitempty"`
 	// Policies are the rounds in which unlocking needed the hubs.

@@ -46,10 +46,12 @@ func (s *story) names(slots []int) []string {
 // trace puts the circle's events together into the record that is judged.
 func (s *story) trace() *trace.Trace {
 	t := &trace.Trace{Version: trace.Version, Mbit: s.link.Mbit, Skew: s.hubs.Skew, Hubs: s.hubs.Hubs, Outages: slices.Clone(s.hubs.Outages), Losses: slices.Clone(s.hubs.Losses)}
+	t.Depots, t.Sites = true, s.hubs.Sites
 	s.traceCalls(t)
 	s.traceSteps(t)
 	s.traceFaults(t)
 	s.traceAudit(t)
+	s.traceDepots(t)
 	for slot := range s.devices {
 		s.traceDevice(t, slot)
 	}
@@ -83,6 +85,7 @@ func (s *story) traceCalls(t *trace.Trace) {
 					t.Arrivals = append(t.Arrivals, trace.Arrival{At: at, Node: s.Name(slot), Change: len(t.Changes)})
 				}
 			}
+			s.traceAdmissions(t, o)
 			t.Changes = append(t.Changes, s.change(o))
 		}
 	}
@@ -120,6 +123,9 @@ func (s *story) change(o *operation) trace.Change {
 		c.Call = s.call(o, o.began.At, o.done.At, trace.Saved)
 	default:
 		c.Call = s.call(o, o.began.At, o.done.At, trace.OK)
+	}
+	if o.deposited != nil {
+		c.DepositedAt = o.deposited.At
 	}
 	c.Blind = c.Via == "mount" && o.Bytes == 0
 	if o.saved() && o.Bytes > 0 {

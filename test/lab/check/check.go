@@ -60,6 +60,9 @@ type Verdict struct {
 	Ops, Misses                       int
 	// Refusals counts the pushes that were turned down for their epoch.
 	Refusals int
+	// TurnedAway counts the calls of evicted devices that depots refused, and SlipsLeft the
+	// pairs of such a device and a hub that ended with a slip for it.
+	TurnedAway, SlipsLeft int
 	// Errors are failed operations of members, and hubs that stopped outside the plan.
 	Errors []string
 	// Lost has the time at which each destroyed machine was last heard from.
@@ -80,6 +83,9 @@ type Outside struct {
 // Judge checks the merged records of a run.
 func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
 	v := &Verdict{Plan: plan.New(shards[0].Workload)}
+	if w := v.Plan.World; w != nil && len(w.Hubs) != shards[0].Hubs {
+		return nil, fmt.Errorf("the record has %d hubs, and its regions %d", shards[0].Hubs, len(w.Hubs))
+	}
 	stories := make([]*story, len(v.Plan.Circles))
 	for i, c := range v.Plan.Circles {
 		stories[i] = newStory(c, v.Plan.Link)
@@ -96,9 +102,9 @@ func Judge(shards []*record.Shard, outside Outside) (*Verdict, error) {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	hubs := traceHubs(v, shards[0].Run, outside)
+	hubs, disks := traceHubs(v, shards[0].Run, outside), searchHubs(shards)
 	for _, s := range stories {
-		s.hubs, s.world = hubs, v.Plan.World
+		s.hubs, s.disks, s.world = hubs, disks, v.Plan.World
 		group.Go(func() error { return s.judge(outside) })
 	}
 	if err := group.Wait(); err != nil {
@@ -152,6 +158,8 @@ func (v *Verdict) add(part *Verdict) {
 	v.TookWork.add(part.TookWork)
 	v.Ops += part.Ops
 	v.Refusals += part.Refusals
+	v.TurnedAway += part.TurnedAway
+	v.SlipsLeft += part.SlipsLeft
 	v.Misses += part.Misses
 	v.Stranded += part.Stranded
 }

@@ -203,6 +203,22 @@ func TestEachCheckCanFail(t *testing.T) {
 		}},
 		{judge.Sealed, "an old key is used again", func(r run) { r.last(0, record.Keyed).Keys = []record.Hash{oldKey} }},
 		{judge.Sealed, "the thief's save gets in", func(r run) { r.add(31, 1, record.Event{Kind: record.Shown, Version: stolenVersion}) }},
+		{judge.Sealed, "plaintext on a hub", func(r run) {
+			r.add(202, 0, record.Event{Kind: record.Searched, Final: &record.Final{Plaintext: "depot/1"}})
+		}},
+		{judge.Honest, "a hub's disk cannot be searched", func(r run) {
+			r.add(202, 0, record.Event{Kind: record.Searched, Final: &record.Final{Err: "permission denied"}})
+		}},
+		{judge.Sealed, "a depot answers the thief", func(r run) { r.add(201, 2, record.Event{Kind: record.Tried, Since: 200 * time.Second}) }},
+		{judge.Sealed, "the thief's header is taken", func(r run) { r.add(31, 1, record.Event{Kind: record.Admitted, Version: stolenVersion}) }},
+		{judge.Rewrapped, "a hub keeps a slip for the thief", func(r run) {
+			r.add(700, 0, record.Event{Kind: record.Searched, Final: new(record.Final), Recipients: []record.Hash{key2}})
+		}},
+		{judge.Kept, "a deposited save goes with its author's disk", func(r run) {
+			r.last(0, record.Synced).Kind = record.Deposited
+			r.rollBack()
+			r.restarts(40, 0, plan.Empty)
+		}},
 		{judge.Rewrapped, "the claim is false", func(r run) { r.last(1, record.Rewrapped).Recipients = []record.Hash{key2} }},
 		{judge.Rewrapped, "the claim comes true only later", func(r run) {
 			r.add(r.last(1, record.Rewrapped).At.Seconds()-0.01, 1, record.Event{Kind: record.Rewrapped, Log: after, Recipients: []record.Hash{key2}})

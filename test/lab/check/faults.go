@@ -1,7 +1,6 @@
 package check
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -176,7 +175,7 @@ func traceHubs(v *Verdict, run *record.Run, outside Outside) *trace.Trace {
 		t.Skew = judge.Slack
 	}
 	for hub := range run.Hubs {
-		name := fmt.Sprint(record.HubProcess, hub)
+		name := hubName(hub)
 		t.Hubs = append(t.Hubs, name)
 		for _, f := range v.Plan.HubFaults(hub, run.Hubs, run.Freeze) {
 			during := span(f.From, f.To+restartTime)
@@ -184,6 +183,9 @@ func traceHubs(v *Verdict, run *record.Run, outside Outside) *trace.Trace {
 				t.Losses = append(t.Losses, trace.Loss{Span: during, Node: name})
 			}
 		}
+	}
+	if v.Plan.World != nil {
+		traceSites(t, v.Plan)
 	}
 	if len(outside.Cut) > 0 {
 		t.Outages = append(t.Outages, unsure(span(outside.From, outside.To), "pause", t.Hubs, nil))

@@ -68,6 +68,9 @@ func (s *story) readAt(slot int, o *operation) time.Duration {
 	for _, e := range s.devices[slot].looks[o.Result()] {
 		if e.Content == o.began.Content && e.At >= o.began.At && (!e.Miss || s.knewOf(slot, o, e.At)) {
 			at = min(at, e.At)
+		} else if o.Verb == plan.Delete && !e.Miss && e.Content != o.began.Base && e.At >= o.began.At {
+			// Another device's edit outlives a deletion that did not know of it.
+			at = min(at, max(e.At, s.devices[slot].shows(o)))
 		}
 	}
 	return at

@@ -30,6 +30,7 @@ type story struct {
 	// unrecorded are the paths that a destroyed machine may have changed unheard.
 	unrecorded map[int]bool
 	hubs       *trace.Trace // their names and faults
+	disks      *hubDisks
 }
 
 type device struct {

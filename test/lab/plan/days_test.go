@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -68,10 +69,11 @@ func TestDevicesSleepOutsideTheirSpans(t *testing.T) {
 	equal(t, "the laptop's sleep", seconds(c, Pause, 0), []float64{30, 100, 130, 200})
 	equal(t, "the desktop's time offline", seconds(c, Offline, 1), []float64{0, 40, 70, 140, 170, 200})
 	equal(t, "dormant", []bool{c.Dormant(0), c.Dormant(1), c.Dormant(2)}, []bool{false, false, true})
-	equal(t, "warnings", append(c.Warnings(0), c.Warnings(1)...), []Warning{{28 * second, 30 * second}, {128 * second, 130 * second}})
+	equal(t, "notices", c.Notices(0), []Notice{{28 * second, 30 * second}, {At: 100 * second}, {128 * second, 130 * second}, {At: 200 * second}})
+	equal(t, "with no warning", c.Notices(1), []Notice{{At: 40 * second}, {At: 140 * second}, {At: 200 * second}})
 
 	c = lived(t, `"away":1`, `"away":0`)
-	equal(t, "a server's sleep at midnight", len(seconds(c, Pause, 2))+len(c.Warnings(2)), 0)
+	equal(t, "a server's sleep at midnight", len(seconds(c, Pause, 2))+len(c.Notices(2)), 0)
 	for _, end := range []string{"[20,20]", "[120,120]"} {
 		c = lived(t, "[80,80]", end)
 		equal(t, "the sleep between nights", seconds(c, Pause, 1), []float64{10, 40, 110, 140})
@@ -196,6 +198,38 @@ func TestBadDaysAreExplained(t *testing.T) {
 	} {
 		if _, err := Parse(edited(t, c.old, c.new)); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %s: got %v, want %q", c.new, err, c.want)
+		}
+	}
+}
+
+func TestThreeRegionsHasItsStatedSize(t *testing.T) {
+	const part = 0.1
+	w := load(t, "three-regions")
+	w.ScaleFleet(part)
+	var devices, dormant, awake, crashed, evictions, pairs, relayed, saves float64
+	one := map[bool]float64{true: 1}
+	for _, c := range New(w).Circles {
+		for slot := range c.Devices {
+			devices, dormant = devices+1, dormant+one[c.Dormant(slot)]
+			if at := 390 * second; !c.has(Pause, slot, at) {
+				awake, crashed = awake+1, crashed+one[c.has(Kill, slot, at)]
+			}
+		}
+		if !c.Dormant(0) {
+			pairs, relayed = pairs+1, relayed+one[c.Relayed(0, 1, 0)]
+		}
+		evictions += one[c.Evicts()]
+		for _, op := range c.Ops() {
+			saves += one[op.Verb != Read && op.Due >= 60*second]
+		}
+	}
+	for name, x := range map[string][2]float64{
+		"devices": {devices / part, 380000}, "share awake": {awake / devices, 0.27}, "share that never wake": {dormant / devices, 0.58},
+		"share of the awake that crash": {crashed / awake, 0.7}, "evictions": {evictions / part, 10000},
+		"share relayed between office and home": {relayed / pairs, 0.25}, "saves a second at the peak": {saves / part / 420, 2400},
+	} {
+		if got, want := x[0], x[1]; math.Abs(got/want-1) > 0.05 {
+			t.Errorf("%s: %v, want about %v", name, got, want)
 		}
 	}
 }

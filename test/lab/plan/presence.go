@@ -200,18 +200,25 @@ func (c *Circle) Awake(slot int, t time.Duration) time.Duration {
 	return c.End
 }
 
-// A Warning tells a device that it is about to sleep.
-type Warning struct{ At, Sleep time.Duration }
+// A Notice is what a machine tells its programs: that it will sleep at some later time, or
+// with none that it has woken or changed network.
+type Notice struct{ At, Sleep time.Duration }
 
-// Warnings returns those that a device gets, in time order.
-func (c *Circle) Warnings(slot int) (warnings []Warning) {
-	if c.world == nil || c.diaries[slot].warning == 0 {
+// Notices returns those that a device gets, in time order.
+func (c *Circle) Notices(slot int) (notices []Notice) {
+	if c.world == nil {
 		return nil
 	}
+	d := &c.diaries[slot]
 	for _, t := range c.Moments(0, c.End)[1:] {
-		if c.Asleep(slot, t) && c.Running(slot, t-1) {
-			warnings = append(warnings, Warning{c.Awake(slot, max(0, t-c.diaries[slot].warning)), t})
+		before, _ := d.latest(func(s stay) bool { return s.covers(t - 1) })
+		after, _ := d.latest(func(s stay) bool { return s.covers(t) })
+		if c.Asleep(slot, t) && c.Running(slot, t-1) && d.warning > 0 {
+			notices = append(notices, Notice{c.Awake(slot, max(0, t-d.warning)), t})
+		} else if c.Running(slot, t) && (c.Asleep(slot, t-1) || t < c.End && before.place != after.place) {
+			notices = append(notices, Notice{At: t})
 		}
 	}
-	return warnings
+	slices.SortStableFunc(notices, func(a, b Notice) int { return cmp.Compare(a.At, b.At) })
+	return notices
 }

@@ -213,3 +213,13 @@ func (c *Circle) Expects(members []int) bool {
 func (c *Circle) Evicts() bool {
 	return slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Do == Evict })
 }
+
+// Removed returns when a device that ends outside the circle was last a member, or else Never.
+func (c *Circle) Removed(slot int) time.Duration {
+	for _, s := range slices.Backward(c.Steps) {
+		if s.On == slot && c.Role(slot, s.At-1) == Member && c.Role(slot, c.End) != Member {
+			return s.At
+		}
+	}
+	return Never
+}

@@ -13,8 +13,8 @@ import (
 )
 
 // playHub runs a hub until the run is over.
-func (p *player) playHub(ctx context.Context, party faultnet.Party) error {
-	ctx, cancel := p.untilFinish(ctx)
+func (p *player) playHub(parent context.Context, party faultnet.Party) error {
+	ctx, cancel := p.untilFinish(parent)
 	defer cancel()
 	file, err := stage.Call[[]byte](ctx, p.Hosts[0], "HubConfig", party.Addr().String())
 	if err != nil {
@@ -26,11 +26,25 @@ func (p *player) playHub(ctx context.Context, party faultnet.Party) error {
 	}
 	host := p.network.Host(party)
 	go p.recordUsage(ctx, name, host.Conns)
-	return hub.Run(ctx, hub.Config{
+	err = hub.Run(ctx, hub.Config{
 		File: file, Disk: disk.Dir(home), Network: host, Logger: p.logger(name),
 		Ready: func() {
 			p.emit(record.Event{Kind: record.Serving, Usage: p.usage(name, 0)})
 			p.tell(stage.Status{Over: true})
 		},
 	})
+	if err == nil && parent.Err() == nil {
+		p.searchHub(int(party.Slot))
+	}
+	return err
+}
+
+// searchHub records what is on the disk of a hub that has stopped.
+func (p *player) searchHub(i int) {
+	e := record.Event{Kind: record.Searched, At: p.clock.Now(), Hub: i, Final: new(record.Final)}
+	var err error
+	if e.Final.Plaintext, err = findPlaintext(p.Dir.Hub(i), p.plan.Circles...); err != nil {
+		e.Final.Err = "search its disk: " + err.Error()
+	}
+	p.emit(e)
 }

@@ -103,7 +103,8 @@ func (l *life) begin() {
 		if !l.circle.Dormant(l.slot) {
 			l.work(l.runOps)
 			l.work(l.runMoves)
-			l.work(l.runWarnings)
+			l.work(l.runNotices)
+			l.work(l.leaveName)
 		}
 	})
 }

@@ -13,17 +13,24 @@ import (
 	"lockbox/test/lab/stage"
 )
 
-// runWarnings tells the device of each sleep that is coming.
-func (l *life) runWarnings() {
-	for _, w := range l.circle.Warnings(l.slot) {
-		if !l.clock.Until(l.ctx, w.At) {
+// runNotices tells the device of each sleep that is coming, and that it has woken.
+func (l *life) runNotices() {
+	born := l.born()
+	for _, n := range l.circle.Notices(l.slot) {
+		if !l.clock.Until(l.ctx, n.At) {
 			return
 		}
-		ctx, cancel := context.WithDeadline(l.ctx, l.clock.Zero().Add(w.Sleep))
-		if r, err := l.device(ctx); err == nil && ctx.Err() == nil {
-			_ = r.Files().Sync(ctx, replica.Synced, 0) // The lid closes whatever the answer.
+		switch r := l.current(); {
+		case r == nil || max(n.At, n.Sleep) <= born:
+		case n.Sleep == 0:
+			r.Woke()
+		default:
+			l.tasks.Go(func() {
+				ctx, cancel := context.WithDeadline(l.ctx, l.clock.Zero().Add(n.Sleep))
+				defer cancel()
+				_ = r.Files().Sync(ctx, replica.Synced, 0) // The lid closes whatever the answer.
+			})
 		}
-		cancel()
 	}
 }
 

@@ -62,6 +62,8 @@ func (l *life) steal() {
 			defer cancel()
 			if err := l.raid(ctx); ctx.Err() == nil {
 				l.crashed(err)
+			} else if !returns {
+				l.crashed(l.tryDepots())
 			}
 		})
 	}

@@ -45,7 +45,7 @@ const (
 	Opened   Kind = "opened"   // Run
 	Ticked   Kind = "ticked"   // Usage, Err; the shard was alive
 	Serving  Kind = "serving"  // Usage; a hub has started, and refilled if it had to
-	Searched Kind = "searched" // Hub, Final; its disk, once it has stopped
+	Searched Kind = "searched" // Hub, Final, and the Recipients of the slips on its disk, once it has stopped
 	Closed   Kind = "closed"   // the record is whole
 )
 
@@ -67,9 +67,12 @@ const (
 	Admitted Kind = "admitted"
 	// Recovered is the owner's asking for the last work of the removed device in slot Op: Since, Err.
 	Recovered Kind = "recovered"
-	Shown     Kind = "shown"   // Version
-	Flowing   Kind = "flowing" // Peer, with which file data may now pass
-	Sent      Kind = "sent"    // Version, the device's own, which has left for Peer
+	// Tried is an evicted device's call at the depot of a Hub: Since, and Err unless it got
+	// something. Miss says that the Err is the depot's refusal.
+	Tried   Kind = "tried"
+	Shown   Kind = "shown"   // Version
+	Flowing Kind = "flowing" // Peer, with which file data may now pass
+	Sent    Kind = "sent"    // Version, the device's own, which has left for Peer
 	// Stepped is a membership step, timed from the attempt that worked: Op is
 	// its index. A refused attempt has Err.
 	Stepped Kind = "stepped"

@@ -56,7 +56,7 @@ func (s *Shard) add(line []byte) error {
 		return e.Run.Workload.Validate()
 	}
 	switch {
-	case (e.Kind == Logged || e.Kind == Rewrapped) && e.Log == nil, e.Kind == Ended && e.Final == nil:
+	case (e.Kind == Logged || e.Kind == Rewrapped) && e.Log == nil, (e.Kind == Ended || e.Kind == Searched) && e.Final == nil:
 		return fmt.Errorf("the %s event is incomplete", e.Kind)
 	case e.Kind == Closed:
 		s.Whole = true

@@ -28,6 +28,9 @@ type Days struct {
 	TookWorkBest        float64 `json:"took_work_best"`
 	TookWorkBestNoDepot float64 `json:"took_work_best_no_depot"`
 
+	TurnedAway int `json:"evicted_calls_refused"`
+	SlipsLeft  int `json:"evicted_slips_left"`
+
 	SlowestDeposits []string `json:"slowest_deposited"`
 	SlowestThere    []string `json:"slowest_there"`
 }
@@ -35,6 +38,7 @@ type Days struct {
 func days(v *check.Verdict) *Days {
 	d := &Days{
 		Deposited: spread(v.Deposited), DepositFloor: spread(v.DepositFloor), There: spread(v.There),
+		TurnedAway: v.TurnedAway, SlipsLeft: v.SlipsLeft,
 		SlowestDeposits: slowest(v.Plan, v.Deposited, nil), SlowestThere: slowest(v.Plan, v.There, nil),
 	}
 	d.ThereOf, d.ThereShare, d.ThereBest, d.ThereBestNoDepot = fractions(v.ThereShare)
@@ -55,5 +59,6 @@ func (d *Days) shares() string {
 	return fmt.Sprintf("\n%-18s %8s %10s %10s %18s\n", "share (%)", "of", "got", "best", "best, no depot") +
 		row("there in 10 s", d.ThereOf, d.ThereShare, d.ThereBest, d.ThereBestNoDepot) +
 		row("synced in 10 s", d.SyncedOf, d.SyncedShare, d.SyncedBest, d.SyncedBestNoDepot) +
-		row("took work", d.TookWorkOf, d.TookWorkShare, d.TookWorkBest, d.TookWorkBestNoDepot)
+		row("took work", d.TookWorkOf, d.TookWorkShare, d.TookWorkBest, d.TookWorkBestNoDepot) +
+		fmt.Sprintf("\ndepots refused %d calls of evicted devices, and ended with slips for %d\n", d.TurnedAway, d.SlipsLeft)
 }

@@ -1,0 +1,129 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/test/trace"
+)
+
+// mayCarry reports whether depots could have taken a change from a node to a peer, and then
+// the peer's word back, all within a span.
+func (j *judge) mayCarry(node, peer string, s trace.Span) bool {
+	t := s.Start
+	for _, caller := range []string{node, peer, node} {
+		moments := j.moments(t, s.End)
+		i := slices.IndexFunc(moments, func(t time.Duration) bool {
+			return slices.ContainsFunc(j.Hubs, func(hub string) bool { return !j.apart(caller, hub, t, t) && !j.apart(hub, caller, t, t) })
+		})
+		if i < 0 || !j.Depots {
+			return false
+		}
+		t = moments[i]
+	}
+	return true
+}
+
+// inDepot reports whether a depot still owed the members a change at an audit, whatever had
+// become of its author.
+func (j *judge) inDepot(c *trace.Change, a *trace.Audit) bool {
+	if c.DepositedAt == 0 || !j.Depots || j.depotsLost(c, a.End) {
+		return false
+	}
+	// A lost member may have had what the parcel built on, or may have been the second copy.
+	others := slices.DeleteFunc(slices.Clone(j.nodes), func(node string) bool {
+		return node == c.Node || j.standing(node, c.DepositedAt).Kind == ""
+	})
+	if slices.ContainsFunc(others, func(node string) bool {
+		m := j.standing(node, c.Start)
+		return j.lostAt(node, c.Start) <= a.End && (!out(m) || !j.hadSeen(c.Node, m, c.Start, c.DepositedAt))
+	}) {
+		return false
+	}
+	removal := j.removal(c.Node, c.Start)
+	return slices.ContainsFunc(others, func(node string) bool {
+		asked := func(r trace.Recovery) bool {
+			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= a.End
+		}
+		return j.counted(c.Node, node, c.Start) && (removal == nil || removal.Start > a.End || slices.ContainsFunc(j.Recoveries, asked))
+	})
+}
+
+// counted reports whether a node had said by time t that another was a member. It then makes slips for it.
+func (j *judge) counted(node, other string, t time.Duration) bool {
+	return slices.ContainsFunc(j.Sightings, func(s trace.Sighting) bool {
+		return s.Node == node && s.End <= t && slices.Contains(values(s.Members), other)
+	})
+}
+
+// depotsLost reports whether every depot that had to hold a change may have lost its disk. Which
+// hubs those were is not on record: one took it, and had to pass it to another site at once.
+func (j *judge) depotsLost(c *trace.Change, until time.Duration) bool {
+	return slices.ContainsFunc(j.Losses, func(l trace.Loss) bool {
+		if !slices.Contains(j.Hubs, l.Node) || !l.Overlaps(c.Start, until) {
+			return false
+		}
+		others := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return hub == l.Node })
+		beside := func(hub string) bool { return j.Sites[hub] == j.Sites[l.Node] }
+		if abroad := slices.DeleteFunc(slices.Clone(others), beside); len(abroad) > 0 {
+			others = abroad
+		}
+		return len(others) == 0 || slices.ContainsFunc(others, func(hub string) bool {
+			took := c.Start <= l.Start+hearing // or else it was down already
+			return j.wiped(hub, c.Start, until) != nil || took && j.met(l.Node, hub, c.DepositedAt, hearing) > l.Start
+		})
+	})
+}
+
+// told returns when a hub surely knew of an eviction, if it could not have forgotten by time t.
+// Otherwise it is Forever. An emptied hub has to ask the others before it serves.
+func (j *judge) told(hub string, m *trace.Membership, t time.Duration) time.Duration {
+	at := j.met(m.By, hub, m.End, hearing)
+	wiped := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return j.wiped(hub, m.Start, t) == nil })
+	if m.By != trace.Admin && j.lostAt(m.By, m.Start) < at || len(wiped) >= min(2, len(j.Hubs)) && slices.Contains(wiped, hub) {
+		return trace.Forever
+	}
+	return at
+}
+
+// depots checks what hubs kept for evicted devices, and gave them.
+func (j *judge) depots() {
+	for _, s := range j.Slips {
+		if m := j.evictionOf(s.Key, s.Start); m != nil && j.told(s.Hub, m, s.Start) < s.Start-rewrapWithin {
+			j.fail(slipKept, s.Round, "%s had one for %s at %v, which was evicted at %v", s.Hub, m.Node, s.Start, m.End)
+		}
+	}
+	for _, h := range j.Handouts {
+		if m := j.standing(h.Node, h.End); m.Kind == trace.Evict && j.told(h.Hub, m, h.End) < h.Start {
+			j.fail(handedOut, h.Round, "%s answered %s at %v, which was evicted at %v", h.Hub, h.Node, h.End, m.End)
+		}
+	}
+}
+
+// admissions checks how a removed device's changes, whenever made, first got to another. One that
+// has seen the removal takes them only from a member, or when its owner asks.
+func (j *judge) admissions() {
+	byChange := make([][]trace.Arrival, len(j.Changes))
+	for _, a := range j.Admissions {
+		byChange[a.Change] = append(byChange[a.Change], a)
+	}
+	for i, admissions := range byChange {
+		c := &j.Changes[i]
+		for _, a := range admissions {
+			source := func(other trace.Arrival) bool { return other.At <= a.At+j.Skew && j.mayAdmit(other, c) }
+			if !slices.ContainsFunc(admissions, source) {
+				j.fail(takenUnasked, c.Round, "%s took %s at %v", a.Node, describe(c), a.At)
+				break
+			}
+		}
+	}
+}
+
+// mayAdmit reports whether a node could take a change that no other member had.
+func (j *judge) mayAdmit(a trace.Arrival, c *trace.Change) bool {
+	m := j.standing(c.Node, a.At+Slack)
+	return m.Kind != trace.Evict || !j.member(a.Node, a.At) || !j.hadSeen(a.Node, m, a.At-1, a.At) ||
+		slices.ContainsFunc(j.Recoveries, func(r trace.Recovery) bool {
+			return r.Node == a.Node && r.Of == c.Node && r.Start <= a.At && c.Start <= r.Before+j.Skew
+		})
+}

@@ -1,0 +1,95 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/storage/identity"
+	"lockbox/test/lab/faultnet"
+	"lockbox/test/lab/record"
+	"lockbox/test/lab/stage"
+)
+
+// tryDepots has an evicted device call at each of its depots: in its own epoch, and in each that
+// the other devices are in.
+func (l *life) tryDepots() error {
+	r := l.current()
+	if r == nil || r.Hub() == nil {
+		return nil
+	}
+	keys, err := identity.Load(disk.Dir(stage.Home(l.dir)), identity.KeysFile, secret)
+	if err != nil || keys.Sign == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, longestTurn)
+	defer cancel()
+	epochs := map[circle.Epoch]bool{}
+	for slot := range l.circle.Devices {
+		if epoch, err := ask[circle.Epoch](ctx, l.actor, slot, "Epoch"); err == nil {
+			epochs[epoch] = true
+		}
+	}
+	host := l.network.Host(l.party)
+	defer host.Kill()
+	var calls sync.WaitGroup
+	for _, keeper := range r.Hub().Keepers() {
+		for epoch := range epochs {
+			calls.Go(func() { l.tryDepot(ctx, host, keys, keeper, epoch) })
+		}
+	}
+	calls.Wait()
+	return nil
+}
+
+func (l *life) tryDepot(ctx context.Context, host *faultnet.Host, keys *identity.Keys, keeper org.Hub, epoch circle.Epoch) {
+	hub, _ := faultnet.ParseAddr(keeper.Addr) // the lab gave it that address
+	e := record.Event{Kind: record.Tried, Hub: int(hub.Slot), Since: l.clock.Now()}
+	pipe, err := wire.DialPipe(ctx, host, keys.Sign, keeper, &wire.Depot{Circle: keys.Circle})
+	if err == nil {
+		defer context.AfterFunc(ctx, pipe.Reset)()
+		defer pipe.Reset()
+		err = greet(pipe, epoch)
+	}
+	if err != nil {
+		_, e.Miss = errors.AsType[*parcel.Refusal](err)
+		e.Err = err.Error()
+	}
+	l.record(e)
+}
+
+// greet returns nil if a depot answers a hello with any of its frames but a refusal.
+func greet(pipe *wire.Pipe, epoch circle.Epoch) error {
+	var codec parcel.Codec
+	if err := pipe.Send(codec.Append(nil, &parcel.Hello{Epoch: epoch})); err != nil {
+		return err
+	}
+	data, err := pipe.Receive(nil)
+	if err != nil {
+		return err
+	}
+	frame, err := codec.Parse(data)
+	if refusal, refused := frame.(*parcel.Refusal); refused {
+		return refusal
+	}
+	return err
+}
+
+// Epoch returns the epoch that a running device is in.
+func (d *Desk) Epoch(device faultnet.Party, epoch *circle.Epoch) error {
+	a, err := d.actor(device)
+	if err != nil {
+		return err
+	}
+	r := a.life.Load().current()
+	if r == nil {
+		return errNotHere
+	}
+	*epoch = r.Log().Epoch()
+	return nil
+}
