@@ -81,7 +81,7 @@ func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Messag
 // that are connected.
 func (p *hubPool) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
 	list, links := p.roster()
-	self := slices.Index(list.Hubs, hub)
+	self := slices.IndexFunc(list.Hubs, hub.Is)
 	reachable := func(place uint8) bool { return !standIn || int(place) == self || links[place].up() }
 	return func(ref wire.Ref) bool {
 		return links != nil && self >= 0 && slices.Contains(keepers.InReach(p.lists.placements.order(list, ref.Circle), reachable), uint8(self))

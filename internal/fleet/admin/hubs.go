@@ -79,16 +79,29 @@ func (op *Operator) HubConfig(addr string) ([]byte, error) {
 
 // ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
 func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error {
+	return op.ChangeHubsIn(ctx, "", remove, add)
+}
+
+// change publishes a list, and has the shares follow their keepers.
+func (op *Operator) change(ctx context.Context, edit func(*draft) error) error {
 	// Before, for a hub that has come up since the last change, and after, for this one.
 	before := op.locking.moveShares(ctx, nil)
 	defer op.locking.moveShares(ctx, before)
 	op.pool.passOnMemory(ctx)
-	return op.pool.publish(ctx, func(d *draft) error {
+	return op.pool.publish(ctx, edit)
+}
+
+// ChangeHubsIn is ChangeHubs with a site for the new hubs. Without one, those that replace one hub take its site.
+func (op *Operator) ChangeHubsIn(ctx context.Context, site string, remove, add []string) error {
+	return op.change(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {
 			i, err := findHub(list, addr)
 			if err != nil {
 				return err
+			}
+			if len(remove) == 1 {
+				site = cmp.Or(site, list.Hubs[i].Site)
 			}
 			d.change.Retired = append(d.change.Retired, list.Hubs[i].Key)
 			list.Hubs = slices.Delete(list.Hubs, i, i+1)
@@ -97,6 +110,7 @@ func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error 
 			if err := addHub(list, addr, hubKey(d.root, d.change.Salt, addr)); err != nil {
 				return err
 			}
+			list.Hubs[len(list.Hubs)-1].Site = site
 			d.change.Added = append(d.change.Added, list.Hubs[len(list.Hubs)-1])
 		}
 		if len(list.Hubs) == 0 {

@@ -128,13 +128,13 @@ func (p *hubPool) roster() (list *org.HubList, links []*hubLink) {
 		return list, p.ordered
 	}
 	for hub, l := range p.links {
-		if !slices.Contains(list.Hubs, hub) {
+		if !slices.ContainsFunc(list.Hubs, hub.Is) {
 			l.stop()
 			delete(p.links, hub)
 		}
 	}
 	for _, hub := range list.Hubs {
-		if p.links[hub] == nil {
+		if hub.Site = ""; p.links[hub] == nil { // A link outlasts a change of site.
 			ctx, stop := context.WithCancel(p.ctx)
 			l := &hubLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), changed: make(chan struct{})}
 			p.links[hub] = l

@@ -34,6 +34,7 @@ type CircleRef struct {
 // HubHealth describes one listed hub.
 type HubHealth struct {
 	Addr    string `json:"addr"`
+	Site    string `json:"site,omitempty"`
 	State   string `json:"state"` // ready, refilling, down, or refused if it turns this admin away
 	Error   string `json:"error,omitempty"`
 	Devices int    `json:"devices"`
@@ -46,11 +47,11 @@ func (fl *Fleet) Health(ctx context.Context) []HubHealth {
 	ctx, cancel := context.WithTimeout(ctx, hubWait)
 	defer cancel()
 	for {
-		list, links := fl.lists.Hubs(), fl.pool.connect()
+		list, links := fl.pool.roster()
 		hubs := make([]HubHealth, len(links))
 		var probes sync.WaitGroup
 		for i, l := range links {
-			probes.Go(func() { hubs[i] = l.health(ctx) })
+			probes.Go(func() { hubs[i] = l.health(ctx); hubs[i].Site = list.Hubs[i].Site })
 		}
 		if probes.Wait(); list == fl.lists.Hubs() || ctx.Err() != nil {
 			return hubs

@@ -23,6 +23,14 @@ type draft struct {
 	stale  bool // the last list lacks what another has said, or shares its serial
 }
 
+// askStanding first gives the hub the newest list.
+func (h *hubLists) askStanding(ctx context.Context, hub *wire.Caller) (*standing, error) {
+	err := errors.Join(h.syncNotices(ctx, hub), h.offer(ctx, hub, h.Hubs()))
+	_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
+	health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
+	return &standing{health, unsteady == nil}, errors.Join(err, probeErr)
+}
+
 // publish signs the next hub list, and gives it to the hubs of the last one.
 func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
 	if _, err := p.self.rootKeys(); err != nil {
@@ -30,17 +38,12 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
 	}
 	// A home restored from a backup learns here of what it missed. The hubs may
 	// all be down, which is one reason to change them; then amend follows later.
-	reached, _ := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*standing, error) {
-		err := errors.Join(p.lists.syncNotices(ctx, hub), p.lists.offer(ctx, hub, p.lists.Hubs()))
-		_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
-		health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
-		return &standing{health, unsteady == nil}, errors.Join(err, probeErr)
-	})
+	reached, _ := each(ctx, p, everyHub, p.lists.askStanding)
 	next, err := p.lists.relist(func(d *draft) error {
 		if err := edit(d); err != nil {
 			return err
 		}
-		return keepsLogs(d.last, &d.HubList, reached)
+		return errors.Join(keepsLogs(d.last, &d.HubList, reached), readSites(d.last, &d.HubList, reached))
 	})
 	if err != nil {
 		return err

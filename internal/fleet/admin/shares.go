@@ -177,6 +177,14 @@ func (l *lodged) count(g *generation, held wire.Testimony) {
 	}
 }
 
+// weigh discounts a piece that a hub keeps for a home that knows no sites. An accepted eviction may leave it.
+func (r *restorer) weigh(hub org.Key, t share.Ticket, held wire.Testimony) wire.Testimony {
+	if !t.KnowsSites() && slices.ContainsFunc(keepers.PassedOver(r.list, t.Home.Circle), func(h org.Hub) bool { return h.Key == hub }) {
+		return wire.Testimony{}
+	}
+	return held
+}
+
 // tickets gathers the tickets that a question asks for.
 func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[share.Home]*lodged {
 	found := map[share.Home]*lodged{}
@@ -197,9 +205,12 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[sh
 			}
 			l := found[t.Home]
 			g := cmp.Or(l.all[t.Generation], &generation{signed: held.Ticket, ticket: t})
+			if t.KnowsSites() { // A former keeper may have the ticket from before an upgrade.
+				g.signed, g.ticket = held.Ticket, t
+			}
 			holders := &g.beside
 			if l.all[t.Generation] = g; !counted[t.Home] {
-				l.count(g, held.Testimony)
+				l.count(g, r.weigh(key, t, held.Testimony))
 				holders, counted[t.Home] = &g.sound, true
 			}
 			if told := held.Testimony; (told.Sound || told.Unproven) && !told.Unchecked && told.Whole == share.Unsplit(r.list) {
@@ -226,6 +237,15 @@ func (r *restorer) holders(ctx context.Context, home share.Home) (keys []org.Key
 	return keys
 }
 
+// takers returns the hubs that are to have pieces. For one use those are the three that the home
+// asks, since more would make two unlocks.
+func (r *restorer) takers(t share.Ticket, once bool) []org.Hub {
+	if once && !t.KnowsSites() {
+		return keepers.WithoutSites(r.list, t.Home.Circle)
+	}
+	return t.Holders(r.list)
+}
+
 // deposit gives pieces to the keepers that lack them, and adds those that take them to sound.
 func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) map[share.Home]bool {
 	batches, changed := map[org.Key]*share.Restoration{}, map[share.Home]bool{}
@@ -234,7 +254,7 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 	}
 	for home, l := range homes {
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
-		inReach := slices.DeleteFunc(keepers.Of(r.list, home.Circle), func(h org.Hub) bool { return !r.reaches(h.Key) })
+		inReach := slices.DeleteFunc(r.takers(l.ticket, once), func(h org.Hub) bool { return !r.reaches(h.Key) })
 		if l.whole && len(inReach) < share.Needed(r.list) { // One piece would take the whole share's place.
 			continue
 		}

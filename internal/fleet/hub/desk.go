@@ -131,6 +131,9 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
+		if c.Before4() && d.shares.misleads(m.Updates) {
+			return errOldAdmin, d.submit(ctx, admin, m.Updates)
+		}
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)

@@ -54,7 +54,7 @@ type peers struct {
 
 // A peerLink is the two connections with one other hub.
 type peerLink struct {
-	hub    org.Hub
+	hub    org.Hub // without its site, which is in the roster's list
 	stop   context.CancelFunc
 	nudge  chan struct{}               // redials
 	relist chan struct{}               // asks for this hub's share again
@@ -106,6 +106,7 @@ func (p *peers) follow() *roster {
 	}
 	var fresh []func()
 	for i, hub := range list.Hubs {
+		hub.Site = "" // A link outlasts a change of site.
 		if ro.links[i] = left[hub]; ro.links[i] == nil && hub.Key != org.KeyOf(p.key) {
 			ctx, stop := context.WithCancel(p.ctx)
 			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1)}

@@ -72,9 +72,9 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	case *wire.Witness:
 		p.running.Go(func() { reply(answer(p.shares.testify(m.Home))) })
 	case *wire.Mend:
-		p.running.Go(func() { p.shares.mend(ctx, m); reply(&wire.Done{}) })
+		p.running.Go(func() { p.shares.mend(ctx, m); reply(answer(&wire.Done{}, p.shares.hearSeal(m))) })
 	case *wire.AskPart:
-		p.running.Go(func() { reply(answer(p.shares.part(l, m.Home))) })
+		p.running.Go(func() { reply(answer(p.shares.part(ctx, l, m))) })
 	case *wire.Handover:
 		p.running.Go(func() { reply(p.takeOver(ctx, l, m)) })
 	case *wire.CompareNotices, *wire.FetchNotices:

@@ -10,7 +10,7 @@ import (
 )
 
 // A roster is the listed hubs, with this hub's links to them. It is immutable,
-// and is replaced when a hub is added, removed or given a new key.
+// and is replaced when a hub is added, removed, or given a new key or site.
 type roster struct {
 	list   *org.HubList
 	digest dossier.Digest
@@ -21,6 +21,9 @@ func digestOf(list *org.HubList) dossier.Digest {
 	var b []byte
 	for _, hub := range list.Hubs {
 		b = append(append(append(b, hub.Key[:]...), hub.Addr...), 0)
+		if hub.Site != "" {
+			b = append(append(b, hub.Site...), 0)
+		}
 	}
 	return dossier.Sum(b)
 }
@@ -31,6 +34,16 @@ func (ro *roster) link(key org.Key) *peerLink {
 		return ro.links[i]
 	}
 	return nil
+}
+
+// linksTo returns the links with some hubs, but for this one.
+func (ro *roster) linksTo(hubs []org.Hub) (links []*peerLink) {
+	for _, hub := range hubs {
+		if l := ro.link(hub.Key); l != nil {
+			links = append(links, l)
+		}
+	}
+	return links
 }
 
 // others yields every link.

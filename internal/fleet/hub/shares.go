@@ -110,6 +110,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
 			return false
+		case offline > 0 && s.passedOver(r.placement(), ticket): // Two keepers must know of each allowance.
+			refusal = errNotKeeper
+			return false
 		case e.Unproven && m.Consent == nil:
 			refusal = wire.Refuse(wire.Unproven, "its piece has been restored, and needs the owner phrase")
 			return false
@@ -242,23 +245,29 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	s.wanted.Delete(m.Home) // It may be renewing.
 	running := func(e *vault.Entry) {
 		s.noteOpening(&e.Account, &e.Account.Running, m.Spell)
-		e.Account.Seal = e.Account.Seal.Merge(m.Seal)
-		if m.Seal.Broken != 0 {
-			e.Account.Seal = e.Account.Seal.Break(m.Seal.Broken)
-		}
+		noteSeal(e, m.Seal)
 	}
 	if m.Deposit != nil {
-		if t, err := m.Deposit.Ticket.Peek(); err != nil || t.Home != m.Home {
+		t, err := m.Deposit.Ticket.Peek()
+		if err != nil || t.Home != m.Home {
 			return wire.Refuse(wire.Denied, "the ticket is not this home's")
 		}
 		if _, refusal := s.deposit(ctx, *m.Deposit, false, running); refusal != nil {
 			return refusal
 		}
+		s.passOn(t, m.Seal)
 	} else if err := s.update(m.Home, func(e *vault.Entry, known bool) bool { e.Erase(); running(e); return known }); err != nil {
 		return s.failed(err)
 	}
 	c.Write(0, &wire.Done{})
 	return nil
+}
+
+// noteSeal takes a running device's word on its seal.
+func noteSeal(e *vault.Entry, seal share.Seal) {
+	if e.Account.Seal = e.Account.Seal.Merge(seal); seal.Broken != 0 {
+		e.Account.Seal = e.Account.Seal.Break(seal.Broken)
+	}
 }
 
 // hearRecords takes the log from a home that has just entered or left its circle, and is not running.
@@ -312,7 +321,7 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 	}
 	r := s.store.open(t.Home.Circle)
 	defer s.store.release(r)
-	if s.unlisted() != nil || !r.placement().keeps(nil) {
+	if s.unlisted() != nil || !r.placement().keeps(nil) && !s.passedOver(r.placement(), t) {
 		return home, errNotKeeper
 	}
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.

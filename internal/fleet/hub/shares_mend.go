@@ -16,26 +16,23 @@ import (
 
 var errNoPart = errors.New("it has no part of that piece to give")
 
-// partners returns the links to a home's other two keepers, or nil unless this hub is one of three.
-func (s *shares) partners(home share.Home) (links []*peerLink) {
-	pl := s.peers.roster.Load().place(home.Circle)
-	if share.Unsplit(pl.list) || !pl.keeps(nil) {
-		return nil
+// partners returns the links to a home's other keepers, and to the other hubs that sites have
+// passed over. There are none unless shares are split.
+func (s *shares) partners(home share.Home) (kept, passed []*peerLink) {
+	ro := s.peers.roster.Load()
+	if share.Unsplit(ro.list) {
+		return nil, nil
 	}
-	for _, place := range keepers.First(pl.order) {
-		if l := pl.links[place]; l != nil {
-			links = append(links, l)
-		}
-	}
-	return links
+	return ro.linksTo(keepers.Of(ro.list, home.Circle)), ro.linksTo(keepers.PassedOver(ro.list, home.Circle))
 }
 
 // offerMend prompts the other keepers, since one that was down for a deposit knows nothing of it.
 func (s *shares) offerMend(ctx context.Context, m *wire.Mend) {
 	ctx, cancel := context.WithTimeout(ctx, 2*consultTime)
 	defer cancel()
-	for _, l := range s.partners(m.Home) {
-		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() {
+	kept, _ := s.partners(m.Home)
+	for _, l := range kept {
+		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() && (!peer.Before4() || m.Seal == share.Seal{}) {
 			_, _ = wire.Call[wire.Done](ctx, peer, m) // The next sweep offers it again.
 		}
 	}
@@ -51,15 +48,28 @@ func lacks(e *vault.Entry, g share.Generation) bool {
 	return held.Generation < g
 }
 
-// mend makes this hub's piece of a member's share from the other two keepers'. An accepted
-// eviction has erased one of those. After any failure the piece waits for the next offer.
+// mend makes this hub's piece of a member's share from two others, the keepers' if it can. An
+// accepted eviction has erased one of those. After any failure the piece waits for the next offer.
 func (s *shares) mend(ctx context.Context, m *wire.Mend) {
 	e, err := s.get(m.Home)
-	partners := s.partners(m.Home)
-	if err != nil || partners == nil || !lacks(e, m.Generation) {
+	kept, passed := s.partners(m.Home)
+	if err != nil || len(kept) != keepers.Count-1 || !lacks(e, m.Generation) {
 		return
 	}
-	a, b := s.askPart(ctx, partners[0], m.Home), s.askPart(ctx, partners[1], m.Home)
+	s.mendFrom(ctx, m, [2]*peerLink(kept), [2]org.Key{})
+	for i, second := range passed {
+		for _, first := range slices.Concat(kept, passed[:i]) {
+			if e, err := s.get(m.Home); err == nil && lacks(e, m.Generation) {
+				s.mendFrom(ctx, m, [2]*peerLink{first, second}, [2]org.Key{second.hub.Key, first.hub.Key})
+			}
+		}
+	}
+}
+
+// mendFrom asks two hubs for their parts, and names to each its partner.
+func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLink, named [2]org.Key) {
+	a := s.askPart(ctx, partners[0], &wire.AskPart{Home: m.Home, Partner: named[0]})
+	b := s.askPart(ctx, partners[1], &wire.AskPart{Home: m.Home, Partner: named[1]})
 	if a == nil || b == nil || a.Pair != b.Pair {
 		return
 	}
@@ -85,7 +95,7 @@ func (s *shares) mend(ctx context.Context, m *wire.Mend) {
 		if !r.dossier().Log.Live(m.Home.Device) || !lacks(e, ticket.Generation) {
 			return false
 		}
-		e.Account.Hub, e.Account.Keepers = self, []org.Key{self, partners[0].hub.Key, partners[1].hub.Key}
+		e.Account.Hub, e.Account.Keepers = self, keysOf(ticket.Holders(r.placement().list))
 		e.Keep(share.Deposit{Ticket: a.Ticket, Piece: piece})
 		e.Unchecked = !checked
 		return true
@@ -96,13 +106,13 @@ func (s *shares) mend(ctx context.Context, m *wire.Mend) {
 }
 
 // askPart returns nil after any failure. It waits a moment for the link to a hub that has dialled this one.
-func (s *shares) askPart(ctx context.Context, l *peerLink, home share.Home) *wire.Part {
+func (s *shares) askPart(ctx context.Context, l *peerLink, m *wire.AskPart) *wire.Part {
 	ctx, cancel := context.WithTimeout(ctx, consultTime)
 	defer cancel()
 	for {
 		changed := s.peers.watch()
-		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() {
-			part, _ := wire.Call[wire.Part](ctx, peer, &wire.AskPart{Home: home})
+		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() && (!peer.Before4() || m.Partner == org.Key{}) {
+			part, _ := wire.Call[wire.Part](ctx, peer, m)
 			return part
 		} else if peer != nil || l.in.Load() == nil {
 			return nil
@@ -115,16 +125,30 @@ func (s *shares) askPart(ctx context.Context, l *peerLink, home share.Home) *wir
 	}
 }
 
+// partnerFor returns the hub that is to give the other part, or nil unless a keeper asks and that hub may hold a piece.
+func (s *shares) partnerFor(asker *peerLink, m *wire.AskPart) *peerLink {
+	kept, passed := s.partners(m.Home)
+	for _, l := range slices.Concat(kept, passed) {
+		if l != asker && slices.Contains(kept, asker) && (m.Partner == l.hub.Key || m.Partner == org.Key{}) {
+			return l
+		}
+	}
+	return nil
+}
+
 // part answers another keeper. The mask comes from the connection between the two that hold
 // pieces, which the one with the lower key has dialled.
-func (s *shares) part(asker *peerLink, home share.Home) (*wire.Part, error) {
-	e, err := s.get(home)
-	partners := s.partners(home)
-	i := slices.Index(partners, asker)
-	if err != nil || i < 0 || e == nil || !e.Sound() || e.Piece.Whole || !s.store.dossier(home.Circle).Log.Live(home.Device) {
+func (s *shares) part(ctx context.Context, asker *peerLink, m *wire.AskPart) (*wire.Part, error) {
+	self, home, partner := org.KeyOf(s.key), m.Home, s.partnerFor(asker, m)
+	r := s.store.open(home.Circle)
+	defer s.store.release(r)
+	if partner == nil || !r.placement().keeps(nil) && (s.peers.consult(ctx, r) != sure || !s.keepersVouch(ctx, home)) {
 		return nil, errNoPart
 	}
-	self, partner := org.KeyOf(s.key), partners[1-i]
+	e, err := s.get(home)
+	if err != nil || e == nil || !e.Sound() || e.Piece.Whole || !r.dossier().Log.Live(home.Device) {
+		return nil, errNoPart
+	}
 	var between *wire.Conn
 	if bytes.Compare(self[:], partner.hub.Key[:]) > 0 {
 		between = partner.in.Load()

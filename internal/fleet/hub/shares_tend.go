@@ -31,7 +31,7 @@ func testimony(e *vault.Entry) wire.Testimony {
 	return wire.Testimony{
 		Sound: e.Sound(), Whole: e.Piece.Whole, Generation: ticket.Generation,
 		Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken,
-		Unchecked: e.Unchecked, Unproven: e.Unproven, Noted: e.Noted,
+		Unchecked: e.Unchecked, Unproven: e.Unproven, Noted: e.Noted, KnowsSites: ticket.KnowsSites(),
 	}
 }
 
@@ -198,12 +198,19 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 			return err
 		}
 	}
-	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil || !kept && s.othersHold(ctx, home) {
+	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil {
 		return s.erase(home)
+	}
+	if ticket, _ := e.Ticket.Peek(); s.passedOver(r.placement(), ticket) {
+		return s.tendPassedOver(ctx, ticket)
+	} else if !kept {
+		if s.offerMend(ctx, &wire.Mend{Home: home, Generation: ticket.Generation}); s.othersHold(ctx, home) {
+			return s.erase(home)
+		}
 	}
 	if e.Doubted || e.Unproven {
 		s.clearDoubt(ctx, home)
-	} else if held := testimony(e); held.Sound && !held.Whole {
+	} else if held := testimony(e); kept && held.Sound && !held.Whole {
 		s.offerMend(ctx, &wire.Mend{Home: home, Generation: held.Generation})
 	}
 	return nil

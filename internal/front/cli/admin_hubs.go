@@ -37,6 +37,7 @@ type adminHubsCmd struct {
 	Add     hubsAddCmd     `cmd:"" help:"Add a hub to the list."`
 	Remove  hubsRemoveCmd  `cmd:"" help:"Take a hub off the list, which revokes its key."`
 	Replace hubsReplaceCmd `cmd:"" help:"Swap one hub for another, or give it a new key."`
+	Site    hubsSiteCmd    `cmd:"" help:"Say which site a hub is in."`
 }
 
 type hubsListCmd struct{}
@@ -60,28 +61,35 @@ func (hubsListCmd) Run(ctx context.Context, e *env) error {
 
 func printHubs(e *env, hubs []admin.HubHealth) {
 	var rows [][]string
+	named := 1 // The sites have a column if there are any.
+	if slices.ContainsFunc(hubs, func(h admin.HubHealth) bool { return h.Site != "" }) {
+		named++
+	}
 	for _, h := range hubs {
 		counts := []string{fmt.Sprint(h.Devices), fmt.Sprint(h.Circles), fmt.Sprint(h.Peers)}
 		if h.Error != "" {
 			counts = []string{"?", "?", "?"}
 		}
-		rows = append(rows, slices.Concat([]string{h.Addr, h.State}, counts, []string{h.Error}))
+		rows = append(rows, slices.Concat([]string{h.Addr, h.Site}[:named], []string{h.State}, counts, []string{h.Error}))
 	}
-	e.table([]string{"HUB", "STATE", "DEVICES", "CIRCLES", "PEERS"}, rows)
+	e.table(append([]string{"HUB", "SITE"}[:named], "STATE", "DEVICES", "CIRCLES", "PEERS"), rows)
 }
 
 type hubsAddCmd struct {
 	Addr []string `arg:"" help:"The new hub's host and port."`
+	Site string   `placeholder:"NAME" help:"The site that it is in."`
 }
 
-func (c *hubsAddCmd) Run(ctx context.Context, e *env) error { return changeHubs(ctx, e, nil, c.Addr) }
+func (c *hubsAddCmd) Run(ctx context.Context, e *env) error {
+	return changeHubs(ctx, e, c.Site, nil, c.Addr)
+}
 
 type hubsRemoveCmd struct {
 	Addr []string `arg:"" help:"The hub's address, as listed."`
 }
 
 func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error {
-	return changeHubs(ctx, e, c.Addr, nil)
+	return changeHubs(ctx, e, "", c.Addr, nil)
 }
 
 type hubsReplaceCmd struct {
@@ -90,12 +98,26 @@ type hubsReplaceCmd struct {
 }
 
 func (c *hubsReplaceCmd) Run(ctx context.Context, e *env) error {
-	return changeHubs(ctx, e, []string{c.Old}, []string{c.New})
+	return changeHubs(ctx, e, "", []string{c.Old}, []string{c.New})
 }
 
-func changeHubs(ctx context.Context, e *env, remove, add []string) error {
+type hubsSiteCmd struct {
+	Addr string `arg:"" help:"The hub's address, as listed."`
+	Name string `arg:"" help:"The site, such as eu-west, or \"\" for none."`
+}
+
+func (c *hubsSiteCmd) Run(ctx context.Context, e *env) error {
+	return relist(ctx, e, nil, nil, func(op *admin.Operator) error { return op.SetSite(ctx, c.Addr, c.Name) })
+}
+
+func changeHubs(ctx context.Context, e *env, site string, remove, add []string) error {
+	return relist(ctx, e, remove, add, func(op *admin.Operator) error { return op.ChangeHubsIn(ctx, site, remove, add) })
+}
+
+// relist makes a change that removes and adds some hubs, and says what is left to do.
+func relist(ctx context.Context, e *env, remove, add []string, change func(*admin.Operator) error) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		if err := a.Operator.ChangeHubs(ctx, remove, add); err != nil {
+		if err := change(a.Operator); err != nil {
 			return err
 		}
 		unheard := []string{}
@@ -115,7 +137,7 @@ func changeHubs(ctx context.Context, e *env, remove, add []string) error {
 			for _, addr := range add {
 				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
 			}
-			if a.Locking.HasPolicy() {
+			if a.Locking.HasPolicy() && len(remove)+len(add)+len(unheard) > 0 {
 				e.printf("Once the listed hubs are up, run `lockbox admin restore-shares`, which gives them the shares of sleeping devices that they lack.")
 			}
 			for _, addr := range remove {

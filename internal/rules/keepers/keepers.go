@@ -1,9 +1,9 @@
 // Package keepers says which hubs hold a circle.
 //
-// Rendezvous hashing gives each circle its own order of the hubs. The first
-// Count are its keepers. Devices, admins and hubs all use the first in that order
-// that they can reach, so they meet without being told where, and a change in
-// the list moves only the circles that it must.
+// Rendezvous hashing gives each circle its own order of the hubs. Its keepers are
+// the first Count that are in different sites, and are moved to the front. Admins
+// and hubs use the first in that order that they can reach, so they meet without
+// being told where, and a change in the list moves only the circles that it must.
 package keepers
 
 import (
@@ -20,6 +20,52 @@ const Count = 3
 
 // Order returns the places in the list of all the hubs, in a circle's order.
 func Order(list *org.HubList, id circle.ID) []uint8 {
+	order := plainOrder(list, id)
+	spread(list, order)
+	return order
+}
+
+// spread moves the keepers to the front of a plain order: each site's first hub, and if those are
+// too few each site's second, and so on.
+func spread(list *org.HubList, order []uint8) {
+	chosen, wanted := make([]int, 0, Count), len(First(order))
+	for most := 1; len(chosen) < wanted; most++ {
+		for i := 0; i < len(order) && len(chosen) < wanted; i++ {
+			beside := 0
+			for _, keeper := range chosen {
+				if list.Hubs[order[keeper]].Where() == list.Hubs[order[i]].Where() {
+					beside++
+				}
+			}
+			if beside < most && !slices.Contains(chosen, i) {
+				chosen = append(chosen, i)
+			}
+		}
+	}
+	slices.Sort(chosen)
+	for to, from := range chosen {
+		place := order[from]
+		copy(order[to+1:], order[to:from])
+		order[to] = place
+	}
+}
+
+// WithoutSites returns the hubs that release 0.2.1, which knows no sites, takes for a circle's keepers.
+func WithoutSites(list *org.HubList, id circle.ID) []org.Hub {
+	return hubsAt(list, First(plainOrder(list, id)))
+}
+
+// PassedOver returns those of WithoutSites that are no keepers.
+func PassedOver(list *org.HubList, id circle.ID) []org.Hub {
+	if !list.HasSites() {
+		return nil
+	}
+	kept := Of(list, id)
+	return slices.DeleteFunc(WithoutSites(list, id), func(h org.Hub) bool { return slices.Contains(kept, h) })
+}
+
+// plainOrder is Order without regard to sites.
+func plainOrder(list *org.HubList, id circle.ID) []uint8 {
 	scores, order := make([][sha256.Size]byte, len(list.Hubs)), make([]uint8, len(list.Hubs))
 	input := append(make([]byte, 0, 128), id[:]...)
 	for i, hub := range list.Hubs {
@@ -30,9 +76,11 @@ func Order(list *org.HubList, id circle.ID) []uint8 {
 }
 
 // Rank returns all the hubs in a circle's order.
-func Rank(list *org.HubList, id circle.ID) []org.Hub {
-	hubs := make([]org.Hub, len(list.Hubs))
-	for i, place := range Order(list, id) {
+func Rank(list *org.HubList, id circle.ID) []org.Hub { return hubsAt(list, Order(list, id)) }
+
+func hubsAt(list *org.HubList, places []uint8) []org.Hub {
+	hubs := make([]org.Hub, len(places))
+	for i, place := range places {
 		hubs[i] = list.Hubs[place]
 	}
 	return hubs

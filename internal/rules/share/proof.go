@@ -47,6 +47,17 @@ func (t Ticket) Identity() []byte {
 // decides that, and not the caller's version, since a thief could run an old program.
 func (t Ticket) CanConsent() bool { return len(t.Pieces) > 0 }
 
+// KnowsSites reports whether the home last ran a release that finds its keepers by their sites.
+func (t Ticket) KnowsSites() bool { return len(t.Pieces) > 0 }
+
+// Holders returns the hubs that are to hold pieces: the keepers, and any that the home takes for keepers.
+func (t Ticket) Holders(list *org.HubList) []org.Hub {
+	if t.KnowsSites() {
+		return keepers.Of(list, t.Home.Circle)
+	}
+	return slices.Concat(keepers.Of(list, t.Home.Circle), keepers.PassedOver(list, t.Home.Circle))
+}
+
 // A Consent is the owner's word that a home is still theirs, for one unlock.
 type Consent struct {
 	_     struct{} `cbor:",toarray"`

@@ -34,17 +34,23 @@ type office struct {
 
 func newOffice(t *testing.T, hubs int) *office {
 	w := proctest.New(t)
-	o := &office{World: w, Org: w.Org(hubs), t: t, secret: rand.Text()}
+	o := &office{World: w, Org: w.Org(hubs), t: t}
+	o.hire()
+	o.policy("hub", o.laptop, o.desktop)
+	o.awaitPieces(min(hubs, 3))
+	o.awaitSeal(admin.Sealed)
+	return o
+}
+
+// hire starts the user's devices.
+func (o *office) hire() {
+	o.secret = rand.Text()
 	devices := o.Org.Circle("ana", "laptop", "desktop")
 	o.laptop, o.desktop = devices[0], devices[1]
 	o.laptop.Put("plans", o.secret)
 	s := o.laptop.Status()
 	id, _ := hex.DecodeString(s.Circle + s.Device)
 	o.home = share.HomeOf(circle.ID(id), circle.DeviceID(id[32:]))
-	o.policy("hub", o.laptop, o.desktop)
-	o.awaitPieces(min(hubs, 3))
-	o.awaitSeal(admin.Sealed)
-	return o
 }
 
 func (o *office) policy(unlock string, followers ...*node) {

@@ -134,6 +134,7 @@ type Testimony struct {
 	Unchecked  bool             // the piece was made from other hubs' parts, and may be wrong
 	Unproven   bool             // it would be sound, but awaits the owner's consent
 	Noted      share.Generation // as in Policy
+	KnowsSites bool             // as the ticket says
 }
 
 // MarshalCBOR leaves out a generation of zero.
@@ -145,16 +146,28 @@ func (t *Testimony) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(da
 // Mend tells another keeper of a generation of which the sender holds a piece. Done answers it,
 // once that keeper has tried to make its own.
 type Mend struct {
-	_          struct{} `cbor:",toarray"`
 	Home       share.Home
 	Generation share.Generation
+	Seal       share.Seal // what a home that knows no sites has just told the sender
 }
+
+// MarshalCBOR leaves out an empty seal.
+func (m Mend) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 2) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Mend) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 2) }
 
 // AskPart asks another keeper for its part of the sender's piece.
 type AskPart struct {
-	_    struct{} `cbor:",toarray"`
-	Home share.Home
+	Home    share.Home
+	Partner org.Key // who gives the other part; zero for the third keeper
 }
+
+// MarshalCBOR leaves out a partner of zero.
+func (m AskPart) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 1) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *AskPart) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 1) }
 
 // Part answers AskPart. Two parts make a piece if they have the same Pair.
 type Part struct {

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/org"
+)
+
+// settleWait is how long the hubs have to copy the circles that the last change gave them.
+const settleWait = time.Minute
+
+// SetSite puts a hub in a site, or with the empty name in none. That changes at most one keeper of
+// any circle. The other two have its log and can unlock its devices, so SetSite first waits
+// for the last change to be complete.
+func (op *Operator) SetSite(ctx context.Context, addr, site string) error {
+	_, err := op.self.rootKeys()
+	if err := errors.Join(err, org.CheckSite(site)); err != nil {
+		return err
+	}
+	if err := op.awaitSteady(ctx); err != nil {
+		return err
+	}
+	return op.change(ctx, func(d *draft) error {
+		i, err := findHub(&d.HubList, addr)
+		if err == nil {
+			d.Hubs[i].Site = site
+		}
+		return err
+	})
+}
+
+// awaitSteady returns once every hub that answers has its whole share under the newest list.
+func (op *Operator) awaitSteady(ctx context.Context) error {
+	for deadline := time.Now().Add(settleWait); ; {
+		replies, _ := listedRound(ctx, op.pool, everyHub, fullQuorum, op.lists.askStanding)
+		i := slices.IndexFunc(replies, func(r reply[standing]) bool { return !r.value.steady })
+		if i < 0 {
+			return nil
+		} else if down := len(op.lists.Hubs().Hubs) - len(replies); down > 1 || time.Now().After(deadline) {
+			return fmt.Errorf("%s has yet to copy the circles that the last change gave it: wait, start the hubs that are down, or remove those that are gone for good", replies[i].addr)
+		} else if !pace.Sleep(ctx, redialPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// readSites refuses to change sites while a hub runs that would go on with other keepers.
+func readSites(last, next *org.HubList, running []reply[standing]) error {
+	i := slices.IndexFunc(running, func(r reply[standing]) bool { return r.caller.Before4() })
+	if i >= 0 && slices.ContainsFunc(next.Hubs, func(h org.Hub) bool {
+		return h.Site != "" && !slices.ContainsFunc(last.Hubs, func(old org.Hub) bool { return old.Addr == h.Addr && old.Site == h.Site })
+	}) {
+		return fmt.Errorf("%s runs an older Lockbox, which knows no sites: upgrade the hubs first", running[i].addr)
+	}
+	return nil
+}
