@@ -14,6 +14,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/depot"
 	"lockbox/internal/fleet/hub"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/storage/identity"
@@ -35,6 +36,8 @@ type Org struct {
 type Hub struct {
 	Host, Addr string
 	Disk       disk.FS
+	Depot      depot.Options
+	MayFail    bool // its disk is meant to
 	Stop       func()
 
 	org  *Org
@@ -106,10 +109,10 @@ func (h *Hub) Empty() { h.Disk = disk.Dir(h.org.t.TempDir()) }
 func (h *Hub) Start() {
 	t := h.org.t
 	ctx, cancel := context.WithCancel(t.Context())
-	cfg := hub.Config{File: h.file, Disk: h.Disk, Network: h.org.Host(h.Host), Limits: h.org.Limits, Metrics: ":9400"}
+	cfg := hub.Config{File: h.file, Disk: h.Disk, Network: h.org.Host(h.Host), Limits: h.org.Limits, Depot: h.Depot, Metrics: ":9400"}
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := hub.Run(ctx, cfg); err != nil {
+		if err := hub.Run(ctx, cfg); err != nil && !h.MayFail {
 			t.Errorf("%s: %v", h.Host, err)
 		}
 	})

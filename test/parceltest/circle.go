@@ -27,8 +27,13 @@ type Member struct {
 	ID  circle.DeviceID
 	Key ed25519.PrivateKey
 
-	circle *Circle
+	log    func() *circle.Log
 	sealer *parcel.Sealer
+}
+
+// As returns a member of any circle, which can seal and not open.
+func As(key ed25519.PrivateKey, log func() *circle.Log) *Member {
+	return &Member{ID: circle.IDOf(key), Key: key, log: log}
 }
 
 // NewCircle returns a circle of so many members.
@@ -45,7 +50,8 @@ func newKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(Random(ed25519.
 // Join admits a device, with a new key for its slips.
 func (c *Circle) Join(key ed25519.PrivateKey) *Member {
 	kem := must.Get(hpke.MLKEM768X25519().GenerateKey())
-	m := &Member{Opener: parcel.NewOpener(circle.IDOf(key), kem), ID: circle.IDOf(key), Key: key, circle: c}
+	m := As(key, func() *circle.Log { return c.Log })
+	m.Opener = parcel.NewOpener(m.ID, kem)
 	name := fmt.Sprint("device", len(c.Members))
 	if c.Members = append(c.Members, m); c.Log == nil {
 		c.Log = must.Get(circle.New(key, name, kem.PublicKey().Bytes(), c.owner, nil))
@@ -74,7 +80,7 @@ func (c *Circle) other(than *Member) *Member {
 // Seal makes a parcel in the circle's present epoch, which also lists the given
 // chunks. Unless the contents say otherwise, it is for all members.
 func (m *Member) Seal(c parcel.Contents, chunks ...*parcel.Chunk) *parcel.Sealed {
-	log := m.circle.Log
+	log := m.log()
 	if m.sealer == nil || m.sealer.Epoch() != log.Epoch() {
 		m.sealer = must.Get(parcel.NewSealer(log, m.Key))
 	}

@@ -132,6 +132,12 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 		return s.relay.knock(ctx, c, hello.Ticket)
 	case *wire.Answer:
 		return s.relay.answer(c, circle.DeviceID(key), hello.Token)
+	case *wire.Depot:
+		depotHost{s}.serveMember(ctx, c, circle.DeviceID(key), hello.Circle)
+		return nil
+	case *wire.Visits:
+		depotHost{s}.serveHub(ctx, c, org.Key(key))
+		return nil
 	case *wire.Probe:
 		c.Write(0, &wire.Health{Hubs: s.list.get().Marshal(), Ready: s.unready() == nil})
 		return nil

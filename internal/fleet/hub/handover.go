@@ -65,7 +65,7 @@ func (p *peers) handOverOnce(ctx context.Context) (dropped int) {
 	for r, d := range spare {
 		// Under a newer list this hub may itself have promised to keep the circle.
 		unchanged := func() bool { return r.dossier() == d && p.roster.Load() == ro }
-		if copies[r.id] == len(keepers.First(ro.links)) && p.store.drop(r, unchanged) {
+		if copies[r.id] == len(keepers.First(ro.links)) && !p.depot.Holds(r.id) && p.store.drop(r, unchanged) {
 			dropped++
 		}
 	}

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/depot"
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/fleet/hub/vault"
 	"lockbox/internal/rules/org"
@@ -45,6 +46,7 @@ type Config struct {
 	Network link.Network
 	Logger  *slog.Logger
 	Limits  Limits
+	Depot   depot.Options
 	Ready   func() // if not nil, called once the hub has refilled
 
 	Personal *Personal // if not nil, it takes the place of File
@@ -86,6 +88,7 @@ type server struct {
 	relay    *relay
 	desk     *desk
 	shares   *shares
+	depot    *depot.Depot
 	memory   *vault.Memory
 	metrics  metrics
 	pauses   pauses
@@ -140,6 +143,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.memory, err = vault.OpenMemory(cfg.Disk, marks.Era, s.store.intact); err != nil {
 		return err
 	}
+	if s.depot, err = depot.Open(ctx, cfg.Disk, depotHost{s}, cfg.Depot, s.log); err != nil {
+		return err
+	}
+	defer s.depot.Close()
 	_ = marks.Advance(s.list.get()) // So that the first hub to call is shown one. makeMarks reports a failure.
 	s.log.Info("listening", "addr", listener.Addr().String(), "organisation", hubs.Org, "circles", s.store.circles.Load())
 
@@ -148,6 +155,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	s.peers.start(ctx)
 	tasks.Go(func() error { return s.store.wal.Run(saving, s.store.snapshot) })
+	tasks.Go(func() error { return s.depot.Run(ctx) })
 	tasks.Go(func() error { return s.broken.await(ctx) })
 	tasks.Go(func() error { s.list.keepSaved(saving); return nil })
 	tasks.Go(func() error {
@@ -166,6 +174,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.shares.follow(ctx, s.shares.adviseAll) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.sweep) })
 		parts.Go(func() { s.shares.makeMarks(ctx) })
+		parts.Go(func() { depotHost{s}.follow(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })

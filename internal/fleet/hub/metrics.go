@@ -61,6 +61,10 @@ func (s *server) exposition() (out []byte) {
 		describe(metric.name, metric.help)
 		out = fmt.Appendf(out, "lockbox_hub_%s %d\n", metric.name, metric.value)
 	}
+	for _, metric := range s.depot.Metrics() {
+		describe(metric.Name, metric.Help)
+		out = fmt.Appendf(out, "lockbox_hub_%s %d\n", metric.Name, metric.Value)
+	}
 	describe("refusals_total", "Connections refused, by reason.")
 	for i, reason := range []string{"refilling", "full", "denied", "unreachable"} {
 		out = fmt.Appendf(out, "lockbox_hub_refusals_total{reason=%q} %d\n", reason, m.refusals[int(wire.Refilling)+i].Load())

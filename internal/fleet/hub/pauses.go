@@ -54,3 +54,11 @@ func (p *pauses) sentAt() time.Time {
 	}
 	return time.Now()
 }
+
+// within reports whether a pause has ended less than d ago.
+func (p *pauses) within(d time.Duration) bool {
+	p.recent()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last.Sub(p.to).Abs() < d
+}

@@ -103,6 +103,8 @@ func (p *Personal) allows(hello wire.Message) bool {
 		return p.serves(hello.Circle)
 	case *wire.Dial:
 		return p.serves(hello.Circle)
+	case *wire.Depot:
+		return p.serves(hello.Circle)
 	case *wire.Knock, *wire.Answer, *wire.Probe, *wire.Claim, *wire.Adopted:
 		return true
 	}

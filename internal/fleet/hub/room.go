@@ -127,6 +127,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	if len(news.Records) == 0 {
 		return
 	}
+	r.store.peers.depot.Changed(next.Log)
 	r.store.peers.shares.logChanged(next.Log)
 	r.store.metrics.records.Add(int64(len(news.Records)))
 	for _, s := range slices.Concat(r.sessions, r.watching()) {

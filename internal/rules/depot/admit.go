@@ -25,15 +25,24 @@ func Read(codec *parcel.Codec, b []byte) Input {
 	case *parcel.Deposit:
 		p, err := parcel.Parse(f.Data)
 		if err == nil && p.ID == f.ID && p.Whole() && !slices.ContainsFunc(f.Slips, func(s parcel.Slip) bool { return !p.Issued(s) }) {
-			return Input{f, p}
+			return Input{Frame: f, parcel: p}
 		}
 	}
 	return Input{Frame: frame}
 }
 
-// Wants reports whether the book would take a chunk of the bulk lane, for a shell that stores those beforehand.
-func (b *Book) Wants(c *parcel.Chunk) bool {
-	return len(c.Data) > 0 && b.lacks(c.ID) && b.room(len(c.Data), true) == 0
+// Wants reports whether the book would take a chunk of the bulk lane, after so many bytes that are on their way.
+// If so, a shell may store the chunk at its leisure and then call Enter, in place of Receive.
+func (b *Book) Wants(c *parcel.Chunk, after int) bool {
+	return len(c.Data) > 0 && b.lacks(c.ID) && b.room(after+len(c.Data), true) == 0
+}
+
+// Enter takes a chunk that has been stored. Chunks belong to no epoch.
+func (b *Book) Enter(id content.ChunkID, place Place) {
+	c := b.chunk(id)
+	c.time = b.now
+	b.setPlace(&c.place, place)
+	b.recordChunk(c)
 }
 
 func (b *Book) lacks(id content.ChunkID) bool {
@@ -63,10 +72,7 @@ func (b *Book) addChunk(f *parcel.Chunk, bulk bool, put Put) parcel.Code {
 	if place.lost() {
 		return parcel.Full
 	}
-	c := b.chunk(f.ID)
-	c.time = b.now
-	b.setPlace(&c.place, place)
-	b.recordChunk(c)
+	b.Enter(f.ID, place)
 	return 0
 }
 
@@ -177,7 +183,7 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 		}
 	}
 	if e != old {
-		b.enter(e, old, a)
+		b.add(e, old, a)
 	}
 	b.address(e, a)
 	b.assess()
@@ -201,8 +207,8 @@ func (b *Book) missingBases(a *arrival) []parcel.ID {
 	})
 }
 
-// enter adds an entry, in place of any that has been cleared.
-func (b *Book) enter(e, old *entry, a *arrival) {
+// add enters an entry, in place of any that has been cleared.
+func (b *Book) add(e, old *entry, a *arrival) {
 	if old != nil {
 		e.holders, e.seq = old.holders, old.seq
 		b.weight -= old.weight()

@@ -47,6 +47,10 @@ func Collect(cursor parcel.Cursor, bulk bool) *Collector {
 // Over reports whether the visit's last frame has been returned.
 func (c *Collector) Over() bool { return c.over && c.out == nil }
 
+// Awaited returns how many chunks are on their way. For one that has gone to Book.Enter,
+// the shell passes a Chunk with no Data to Receive.
+func (c *Collector) Awaited() int { return c.awaited }
+
 // Result returns the code of the visit's Done, and if that is zero, the cursor for the next.
 func (c *Collector) Result() (parcel.Cursor, parcel.Code) { return c.cursor, c.code }
 

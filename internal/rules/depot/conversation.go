@@ -9,6 +9,14 @@ import (
 // pageEntries of the largest kind fit in a frame.
 const pageEntries = 256
 
+// A Party is a depot's side of a connection: a Conversation or a Collector.
+type Party interface {
+	Receive(*Book, Input, Put)
+	Next(*Book) []Output
+	End(parcel.Code)
+	Over() bool
+}
+
 // A Conversation is a depot's side of one with a member, or with a keeper that
 // collects. It holds no part of the Book, which may be loaded afresh between calls.
 type Conversation struct {

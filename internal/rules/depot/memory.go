@@ -117,14 +117,6 @@ func (m *Memory) Parcels() (all []*parcel.Sealed) {
 	return all
 }
 
-// A Party is a depot's side of a connection: a Conversation or a Collector.
-type Party interface {
-	Receive(*Book, Input, Put)
-	Next(*Book) []Output
-	End(parcel.Code)
-	Over() bool
-}
-
 // A Conn is a connection to a Memory. One that is no longer wanted needs no closing.
 type Conn struct {
 	memory *Memory

@@ -6,9 +6,6 @@ func (b *Book) setPlace(at *Place, to Place) {
 	if !at.lost() {
 		b.changes.Freed = append(b.changes.Freed, *at)
 	}
-	if !to.lost() {
-		b.changes.Taken = append(b.changes.Taken, to)
-	}
 	b.used += int64(to.Size) - int64(at.Size)
 	*at = to
 }

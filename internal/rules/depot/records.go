@@ -25,10 +25,10 @@ func (p *Pages) Append(later Pages) {
 // Size returns the number of bytes.
 func (p Pages) Size() int { return len(p.Records) + len(p.Slips) }
 
-// Changes is what a shell must store, and the Places that the book has begun and ceased to use.
+// Changes is what a shell must store, and the Places that the book has ceased to use.
 type Changes struct {
 	Pages
-	Taken, Freed []Place
+	Freed []Place
 }
 
 // Changes returns those since it was last called.

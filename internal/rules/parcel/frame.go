@@ -164,8 +164,7 @@ type Refusal struct {
 func (r *Refusal) Error() string { return r.Code.String() }
 
 // Visit opens a conversation between two keepers, in which the one that is called
-// collects, or with Pull the caller. The one that is called answers first: with
-// Hello if it collects, and otherwise with Done.
+// collects, or with Pull the caller. The collector's Hello comes next.
 type Visit struct {
 	Circle     circle.ID
 	Epoch      circle.Epoch

@@ -131,7 +131,8 @@ func (p pipeEnd) Read(b []byte) (int, error) {
 }
 
 func (p pipeEnd) Write(b []byte) (n int, err error) {
-	for step := 0; err == nil && n < len(b); n += step {
+	var step int
+	for ; err == nil && n < len(b); n += step {
 		_ = p.stream.SetWriteDeadline(time.Now().Add(pipePatience))
 		step, err = p.stream.Write(b[n:min(len(b), n+writeStep)])
 	}

@@ -1,0 +1,214 @@
+package depot
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lockbox/internal/fleet/depot/books"
+	"lockbox/internal/rules/circle"
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/parcel"
+)
+
+// leastStored is the size below which a book's pages are not worth rewriting.
+const leastStored = 64 << 10
+
+// An account is one circle at this depot. It stays in memory, and its book need not.
+type account struct {
+	depot      *Depot
+	id         circle.ID
+	empty      atomic.Bool // it is known to have no pages
+	bulkTurn   chan struct{}
+	refilled   atomic.Bool // the other keepers have been asked in this run
+	collecting atomic.Bool // from another keeper, in bulk
+
+	mu       sync.Mutex
+	book     *rules.Book  // nil if it is not in memory
+	ticket   books.Ticket // of its last change
+	counted  bool         // the packs know its places
+	stored   int          // bytes of pages
+	setbacks uint64
+	cursors  map[routeKey]parcel.Cursor
+
+	// The cache's lock guards these.
+	cached *list.Element
+	weight int64
+
+	talking sync.Mutex // never held while waiting, since an eviction takes it
+	talks   []*talk
+}
+
+// An origin says how soon the other keepers must hear of a change.
+type origin bool
+
+const (
+	firstHand  origin = true // only this hub knows of it
+	secondHand origin = false
+)
+
+// use calls f with the circle's book. What f has learnt may be told once the ticket is durable.
+func (a *account) use(from origin, f func(*rules.Book)) (books.Ticket, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err := a.useLocked(from, f)
+	return a.ticket, err
+}
+
+func (a *account) useLocked(from origin, f func(*rules.Book)) error {
+	d := a.depot
+	if a.book == nil {
+		if err := a.load(); err != nil {
+			return fmt.Errorf("read the book of circle %v: %w", a.id, err)
+		}
+	}
+	seq := a.book.Seq()
+	a.book.Follow(d.hub.Log(a.id), d.hub.Quota(), time.Now())
+	f(a.book)
+	if changes := a.book.Changes(); changes.Size() > 0 {
+		a.stored += changes.Size()
+		a.empty.Store(false)
+		a.ticket = d.books.Append(a.id, changes.Pages)
+		d.packs.Free(changes.Freed...)
+	}
+	if a.book.Seq() != seq {
+		a.eachTalk((*talk).wake)
+		d.passer.changed(a, from)
+	}
+	d.cache.touch(a)
+	return nil
+}
+
+func (a *account) load() error {
+	d := a.depot
+	d.counts.loads.Add(1)
+	pages, whole, err := d.books.Read(a.id)
+	if err != nil {
+		return err
+	}
+	book, err := rules.Load(a.run(whole), pages)
+	if err != nil {
+		book, whole = rules.NewBook(a.run(false)), false
+	}
+	if !whole {
+		d.log.Warn("part of a circle's book is damaged, so its keepers and members must send that again", "circle", a.id.String())
+		pages = book.Snapshot()
+		if err := d.books.Replace(a.id, pages); err != nil {
+			return err
+		}
+		a.lose()
+	}
+	if !a.counted {
+		for place := range book.Places {
+			d.packs.Use(place)
+		}
+	}
+	a.book, a.counted, a.stored = book, true, pages.Size()
+	a.empty.Store(a.stored == 0)
+	return nil
+}
+
+// lose has the circle's other keepers asked for all that they hold. The caller holds the lock.
+func (a *account) lose() {
+	a.cursors = nil
+	a.depot.counts.losses.Add(1)
+	a.depot.passer.refill(a)
+}
+
+// shrink rewrites the circle's pages, if most of them are outdated.
+func (a *account) shrink(ctx context.Context) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.stored < leastStored {
+		return nil
+	} else if err := a.settle(ctx); err != nil {
+		return err
+	}
+	snapshot := a.book.Snapshot()
+	if snapshot.Size() > a.stored/2 {
+		return nil
+	} else if err := a.depot.books.Replace(a.id, snapshot); err != nil {
+		return err
+	}
+	a.stored = snapshot.Size()
+	return nil
+}
+
+// settle brings the book into memory and up to date, and waits until that is durable. The caller holds the lock.
+func (a *account) settle(ctx context.Context) error {
+	if err := a.useLocked(secondHand, func(*rules.Book) {}); err != nil {
+		return err
+	}
+	return a.depot.books.Wait(ctx, a.ticket)
+}
+
+// forget drops all that is held, if the book is still at a seq for which passed holds.
+func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.settle(ctx); err != nil || !passed(a.book.Seq()) {
+		return err
+	}
+	places := slices.Collect(a.book.Places)
+	a.book, a.cursors = nil, nil
+	a.run(false)
+	if err := a.depot.books.Replace(a.id, rules.Pages{}); err != nil {
+		return err
+	}
+	a.depot.packs.Free(places...)
+	a.empty.Store(true)
+	return nil
+}
+
+// run returns the number for the circle's book, which changes when that goes back in time, so that no cursor fits it.
+func (a *account) run(same bool) uint64 {
+	if !same {
+		a.setbacks++
+		a.eachTalk(func(t *talk) { t.pipe.Reset() })
+	}
+	return a.depot.run + 2*a.setbacks
+}
+
+func (a *account) eachTalk(f func(*talk)) {
+	a.talking.Lock()
+	defer a.talking.Unlock()
+	for _, t := range a.talks {
+		f(t)
+	}
+}
+
+// A cache drops the books that were used longest ago.
+type cache struct {
+	mu            sync.Mutex
+	recent        list.List
+	weight, limit int64
+}
+
+// touch is called with the account's lock.
+func (c *cache) touch(a *account) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if a.cached == nil {
+		a.cached = c.recent.PushFront(a)
+	}
+	c.recent.MoveToFront(a.cached)
+	c.weight, a.weight = c.weight-a.weight+a.book.Weight(), a.book.Weight()
+	for e := c.recent.Back(); e != nil && c.weight > c.limit; {
+		old := e.Value.(*account)
+		if e = e.Prev(); old.mu.TryLock() {
+			c.recent.Remove(old.cached)
+			c.weight, old.book, old.cached, old.weight = c.weight-old.weight, nil, nil, 0
+			old.mu.Unlock()
+		}
+	}
+}
+
+func (c *cache) size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.weight
+}

@@ -1,0 +1,223 @@
+// Package books stores the pages of every circle's book in a hub's home.
+//
+// New pages of all circles go to one journal, so that they share a sync. A checkpoint
+// later appends them to a file for each circle, and drops the journal. Memory
+// holds only what is in the journal.
+package books
+
+import (
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/depot/packs"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/depot"
+)
+
+const (
+	booksDir    = "books"
+	journalDir  = "journal"
+	filesAtOnce = 8
+)
+
+// Books is safe for concurrent use, except that calls about one circle must not overlap.
+type Books struct {
+	// Long is poked when the journal wants a Checkpoint.
+	Long chan struct{}
+
+	fsys    disk.FS
+	filing  [256]sync.Mutex // for the files of the circles whose ids start with that byte
+	aging   sync.Mutex      // held while old journals are changed or removed
+	journal journal
+
+	mu      sync.Mutex
+	circles map[circle.ID]*shelf
+	batch   []part
+	next    Ticket // of the batch
+	durable Ticket
+	stuck   error         // why the batch cannot be written for now
+	moved   chan struct{} // closed when either of those changes
+}
+
+// A shelf is what is known of one circle's pages.
+type shelf struct {
+	tail     []part // in the journal, and perhaps not in the file
+	revision uint64 // the latest; known once the book has been read
+
+	// The circle's filing lock guards these.
+	known bool
+	size  int64  // of the file's sound blocks
+	filed uint64 // the revision at their end
+}
+
+func fileOf(id circle.ID) string { return path.Join(booksDir, hex.EncodeToString(id[:])) }
+
+// Open reads the journal. All later commits include what has been put to w.
+func Open(fsys disk.FS, p *packs.Packs, w *packs.Writer) (*Books, error) {
+	b := &Books{
+		Long: make(chan struct{}, 1), fsys: fsys, circles: map[circle.ID]*shelf{}, next: 1, moved: make(chan struct{}),
+		journal: journal{packs: w, due: make(chan struct{}, 1)},
+	}
+	if err := errors.Join(fsys.Mkdir(booksDir), fsys.Mkdir(journalDir), fsys.SyncDir("."), fsys.SyncDir(booksDir)); err != nil {
+		return nil, err
+	}
+	names, err := fsys.List(booksDir)
+	for _, name := range names {
+		if strings.HasSuffix(name, disk.TempSuffix) {
+			err = errors.Join(err, disk.Remove(fsys, path.Join(booksDir, name)))
+		} else if id, _ := hex.DecodeString(name); len(id) == len(circle.ID{}) {
+			b.shelf(circle.ID(id))
+		}
+	}
+	return b, errors.Join(err, b.replay(p))
+}
+
+func (b *Books) shelf(id circle.ID) *shelf {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.circles[id] == nil {
+		b.circles[id] = &shelf{}
+	}
+	return b.circles[id]
+}
+
+// Circles returns those that may have pages.
+func (b *Books) Circles() []circle.ID {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Collect(maps.Keys(b.circles))
+}
+
+// InJournal reports whether the journal has pages of a circle.
+func (b *Books) InJournal(id circle.ID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.circles[id] != nil && len(b.circles[id].tail) > 0
+}
+
+// Read returns a circle's pages. If they are not whole, they are those before
+// some damage, and the caller must Replace them before it appends more.
+func (b *Books) Read(id circle.ID) (pages depot.Pages, whole bool, err error) {
+	s := b.shelf(id)
+	b.filing[id[0]].Lock()
+	defer b.filing[id[0]].Unlock()
+	all, clean, err := b.readFile(id, s)
+	if err != nil {
+		return pages, false, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	whole = all.extend(s.tail) && (clean || all.to > s.filed) // The journal has all that a power cut can tear.
+	if s.revision = max(s.revision, all.to); len(s.tail) > 0 {
+		s.revision = max(s.revision, s.tail[len(s.tail)-1].to)
+	}
+	return all.Pages, whole && all.to == s.revision, nil
+}
+
+// readFile is called with the filing lock. A clean file has only sound blocks.
+func (b *Books) readFile(id circle.ID, s *shelf) (all part, clean bool, err error) {
+	file, err := disk.Salvage(b.fsys, fileOf(id))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return all, false, err
+	}
+	blocks, end := parseBlocks(file)
+	for _, block := range blocks {
+		if !all.extend(block.parts) {
+			end = block.start
+			break
+		}
+	}
+	s.known, s.size, s.filed = true, int64(end), all.to
+	return all, end == len(file), nil
+}
+
+// Replace durably puts a snapshot in place of a circle's pages, all of which must be durable.
+func (b *Books) Replace(id circle.ID, snapshot depot.Pages) error {
+	s := b.shelf(id)
+	b.filing[id[0]].Lock()
+	defer b.filing[id[0]].Unlock()
+	s.known = false // After an error, either file may be there.
+	file := appendBlock(nil, nil, part{circle: id, to: s.revision, Pages: snapshot})
+	if err := disk.WriteFile(b.fsys, fileOf(id), file); err != nil {
+		return err
+	}
+	s.known, s.size, s.filed = true, int64(len(file)), s.revision
+	return nil
+}
+
+// Checkpoint moves all that is durable from the journal to the circles' files. Only one may run at a time.
+func (b *Books) Checkpoint() error {
+	old, upTo := b.turnJournal()
+	if len(old) == 0 {
+		return nil
+	}
+	var files errgroup.Group
+	files.SetLimit(filesAtOnce)
+	b.mu.Lock()
+	due := maps.Clone(b.circles)
+	maps.DeleteFunc(due, func(_ circle.ID, s *shelf) bool { return len(s.tail) == 0 || s.tail[0].ticket > upTo })
+	b.mu.Unlock()
+	for id, s := range due {
+		files.Go(func() error { return b.file(id, s, upTo) })
+	}
+	if err := errors.Join(files.Wait(), b.fsys.SyncDir(booksDir)); err != nil {
+		return err
+	}
+	return b.dropJournals(old)
+}
+
+// file appends a circle's tail to its file, as far as a ticket.
+func (b *Books) file(id circle.ID, s *shelf, upTo Ticket) error {
+	b.filing[id[0]].Lock()
+	defer b.filing[id[0]].Unlock()
+	if !s.known {
+		if _, _, err := b.readFile(id, s); err != nil {
+			return err
+		}
+	}
+	b.mu.Lock()
+	due := slices.DeleteFunc(slices.Clone(s.tail), func(p part) bool { return p.ticket > upTo || p.to <= s.filed })
+	var block []byte
+	added := part{circle: id, to: s.filed}
+	if len(due) > 0 { // If damage has left a gap before them, Read finds it.
+		added.from, added.to = due[0].from, due[0].from
+		added.extend(due)
+		block = appendBlock(nil, nil, added)
+	}
+	b.mu.Unlock()
+	if err := b.appendTo(fileOf(id), s.size, block); err != nil {
+		return err
+	}
+	s.size, s.filed = s.size+int64(len(block)), added.to
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.tail = append([]part(nil), slices.DeleteFunc(s.tail, func(p part) bool { return p.ticket <= upTo })...)
+	return nil
+}
+
+// appendTo syncs even if it has nothing to add, since an earlier run may have been killed before it did.
+func (b *Books) appendTo(name string, size int64, block []byte) error {
+	f, err := b.fsys.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = b.fsys.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	if err = f.Truncate(size); err == nil {
+		_, err = f.WriteAt(block, size)
+	}
+	if err = errors.Join(err, b.fsys.Sync(f)); err != nil {
+		err = errors.Join(err, f.Truncate(size))
+	}
+	return errors.Join(err, f.Close())
+}

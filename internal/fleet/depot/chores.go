@@ -1,0 +1,100 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/depot/books"
+	rules "lockbox/internal/rules/depot"
+)
+
+const (
+	choreEvery      = time.Minute
+	failurePause    = 5 * time.Second
+	uploadsAtOnce   = 4
+	handoversAtOnce = 64
+	// storeTimeout bounds the upload of one pack, a listing, and a round of deletions.
+	storeTimeout = 5 * time.Minute
+)
+
+// repeat does a chore now, whenever it is due, and at each choreEvery. It returns an error only if the disk has failed.
+func (d *Depot) repeat(ctx context.Context, what string, due <-chan struct{}, chore func(context.Context) error) error {
+	for ctx.Err() == nil {
+		err := chore(ctx)
+		if broken := d.bulk.Err(); broken != nil {
+			return broken
+		} else if err != nil && ctx.Err() == nil {
+			d.complain(what, err)
+			pace.Sleep(ctx, failurePause)
+		}
+		select {
+		case <-due:
+		case <-time.After(choreEvery):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// erase overwrites the slips of the devices that have been removed since it last succeeded.
+func (d *Depot) erase(context.Context) error {
+	d.mu.Lock()
+	due := d.unerased
+	d.unerased = map[*account]bool{}
+	d.mu.Unlock()
+	ended := books.Tenures{}
+	for a := range due {
+		if tenures := rules.Ended(d.hub.Log(a.id)); tenures != nil {
+			a.mu.Lock() // Whoever has the book under an older log has now appended its slips.
+			ended[a.id] = tenures
+			a.mu.Unlock()
+		}
+	}
+	if len(ended) == 0 {
+		return nil
+	}
+	err := d.books.Erase(ended)
+	if err != nil {
+		d.mu.Lock()
+		maps.Copy(d.unerased, due)
+		d.mu.Unlock()
+	}
+	for id := range ended { // They must leave memory too.
+		_, useErr := d.find(id).use(secondHand, func(*rules.Book) {})
+		err = errors.Join(err, useErr)
+	}
+	return err
+}
+
+func (d *Depot) upload(ctx context.Context) error {
+	for {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		found, err := d.packs.Upload(ctx)
+		if cancel(); err != nil || !found {
+			return err
+		}
+	}
+}
+
+// handOver forgets the circles that the hub no longer keeps, once all their keepers have
+// what it holds. Until then it asks for their records, since it is sent none.
+func (d *Depot) handOver(ctx context.Context) error {
+	var circles errgroup.Group
+	circles.SetLimit(handoversAtOnce)
+	for _, a := range d.accounts() {
+		if others, keeps := d.hub.Keepers(a.id); !keeps && !a.empty.Load() {
+			circles.Go(func() error {
+				if d.hub.Consult(ctx, a.id); d.options.Off {
+					return nil
+				}
+				return a.forget(ctx, func(seq uint64) bool { return d.passer.hasPassed(a, others, seq) })
+			})
+		}
+	}
+	return circles.Wait()
+}

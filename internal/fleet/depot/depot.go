@@ -1,0 +1,201 @@
+// Package depot is the part of a hub that holds parcels. The rules are in
+// package rules/depot, and this is their shell: sockets, disks and time.
+//
+//	member ─ talk.go ─┐                 ┌─ books: what is held, and the slips ─ the home
+//	                  ├─ a circle's Book┤
+//	keeper ─ visit.go ┘                 └─ packs: parcels and chunks ─ the home, then a blob store
+package depot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/depot/blob"
+	"lockbox/internal/fleet/depot/books"
+	"lockbox/internal/fleet/depot/packs"
+	"lockbox/internal/rules/circle"
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	dir       = "depot"
+	storeFile = "store"
+	// defaultMemory is about how much the books in memory may take.
+	defaultMemory = 512 << 20
+)
+
+// Hub is what a depot needs of the hub around it. Only Consult and Dial may block.
+type Hub interface {
+	// Log returns the circle's log, which is empty if the hub has none.
+	Log(circle.ID) *circle.Log
+	// Consult asks the circle's keepers for their records, and reports whether the hub has caught up.
+	Consult(context.Context, circle.ID) bool
+	// Keepers returns the circle's other keepers, and whether this hub is one.
+	Keepers(circle.ID) (others []org.Key, self bool)
+	// Quota returns the bytes that each circle may hold.
+	Quota() int64
+	// Dial opens a pipe that another hub passes to its depot's Host.
+	Dial(context.Context, org.Key) (*wire.Pipe, error)
+}
+
+// Options says where a depot keeps its packs. With none, they stay in the hub's home.
+type Options struct {
+	Store blob.Store
+	Name  string // of the Store, as its user gave it
+	// Off makes the depot serve nobody. It keeps what it holds, and still erases slips.
+	Off    bool
+	Memory int64 // for books; zero for the default
+}
+
+// A Depot is safe for concurrent use.
+type Depot struct {
+	hub     Hub
+	options Options
+	log     *slog.Logger
+	run     uint64
+
+	books        *books.Books
+	packs        *packs.Packs
+	urgent, bulk *packs.Writer
+	cache        cache
+	passer       passer
+	bulkTurns    chan struct{}
+	removals     chan struct{}
+	losses       atomic.Bool // a pack has been missed
+	counts       counts
+
+	mu       sync.Mutex
+	circles  map[circle.ID]*account
+	unerased map[*account]bool
+}
+
+// Open reads what a depot needs to start from a hub's home. The caller must then call Run.
+func Open(ctx context.Context, home disk.FS, hub Hub, options Options, log *slog.Logger) (*Depot, error) {
+	d := &Depot{
+		hub: hub, options: options, log: log, run: rand.Uint64() | 1,
+		bulkTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), removals: make(chan struct{}, 1),
+		circles: map[circle.ID]*account{}, unerased: map[*account]bool{},
+	}
+	d.cache.limit = cmp.Or(options.Memory, defaultMemory)
+	if err := d.open(ctx, home); err != nil {
+		return nil, fmt.Errorf("open the depot: %w", err)
+	}
+	d.passer.prepare(ctx, d)
+	for _, id := range d.books.Circles() {
+		d.unerased[d.account(id)] = true
+	}
+	return d, nil
+}
+
+func (d *Depot) open(ctx context.Context, home disk.FS) (err error) {
+	fsys := disk.Sub(home, dir)
+	if err := errors.Join(home.Mkdir(dir), home.SyncDir("."), d.checkStore(fsys)); err != nil {
+		return err
+	}
+	if d.packs, err = packs.Open(ctx, fsys, d.options.Store); err != nil {
+		return err
+	}
+	d.urgent, d.bulk = d.packs.NewWriter(), d.packs.NewWriter()
+	d.books, err = books.Open(fsys, d.packs, d.urgent)
+	return err
+}
+
+// checkStore keeps a flag that has been mistyped or left out from passing for the loss of every pack.
+func (d *Depot) checkStore(fsys disk.FS) error {
+	last, err := disk.ReadFile(fsys, storeFile)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case d.options.Off || string(last) == d.options.Name:
+		return nil
+	case len(last) > 0:
+		return fmt.Errorf("its packs are in %s: give that with --depot, or move them and then remove %s/%s from the hub's home", last, dir, storeFile)
+	}
+	return disk.WriteFile(fsys, storeFile, []byte(d.options.Name))
+}
+
+// Run does the depot's own work until ctx ends or the home's disk fails.
+func (d *Depot) Run(ctx context.Context) error {
+	defer d.passer.stop()
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return d.books.Run(ctx) })
+	tasks.Go(func() error { return d.repeat(ctx, "erase a removed device's slips", d.removals, d.erase) })
+	tasks.Go(func() error { return d.repeat(ctx, "hand circles over", nil, d.handOver) })
+	if !d.options.Off {
+		tasks.Go(func() error {
+			return d.repeat(ctx, "shorten its journal", d.books.Long, func(context.Context) error { return d.books.Checkpoint() })
+		})
+		tasks.Go(func() error { return d.repeat(ctx, "tidy up", nil, (&tidier{Depot: d}).tidy) })
+		for range uploadsAtOnce {
+			tasks.Go(func() error { return d.repeat(ctx, "move a pack to its store", d.packs.Sealed, d.upload) })
+		}
+	}
+	if err := tasks.Wait(); err != nil {
+		return fmt.Errorf("the depot's disk has failed: %w", err)
+	}
+	return nil
+}
+
+// Close follows the end of all other calls.
+func (d *Depot) Close() {
+	d.books.Close()
+	d.urgent.Close()
+	d.bulk.Close()
+}
+
+// find returns a circle's account, or nil.
+func (d *Depot) find(id circle.ID) *account {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.circles[id]
+}
+
+func (d *Depot) account(id circle.ID) *account {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.circles[id] == nil {
+		d.circles[id] = &account{depot: d, id: id, bulkTurn: make(chan struct{}, 1)}
+	}
+	return d.circles[id]
+}
+
+func (d *Depot) accounts() []*account {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.circles))
+}
+
+// Holds reports whether the depot may have slips of a circle, whose log the hub must then keep.
+func (d *Depot) Holds(id circle.ID) bool {
+	a := d.find(id)
+	return a != nil && (!a.empty.Load() || d.books.InJournal(id))
+}
+
+// Left returns the work that a circle's removed devices have left here.
+func (d *Depot) Left(id circle.ID) (left []rules.Left, err error) {
+	if d.Holds(id) {
+		_, err = d.find(id).use(secondHand, func(b *rules.Book) { left = b.Summary().Left })
+	}
+	return left, err
+}
+
+// Slips returns, for each circle, the devices of which any part of a slip is in a hub's home.
+// It needs no key, changes nothing, and may run beside the hub.
+func Slips(home disk.FS) (map[circle.ID][]rules.Tenure, error) {
+	return books.Holders(disk.Sub(home, dir))
+}

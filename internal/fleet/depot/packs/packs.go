@@ -1,0 +1,235 @@
+// Package packs stores a depot's parcels and chunks, of all circles together, in few large files.
+//
+// A pack is bytes end to end, and only the books say what they are. It grows in
+// the hub's home, so no deposit waits for a bucket. Once it is sealed it moves to
+// the blob store, if there is one. It goes when the books use nothing in it.
+package packs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strconv"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/depot/blob"
+	"lockbox/internal/rules/depot"
+)
+
+const (
+	dir = "packs"
+	// strayTime is how long a pack stays in the blob store though no book has been seen to use it.
+	// The hub may have been started with the wrong home.
+	strayTime = 24 * time.Hour
+	// maxReserve, or a tenth of the disk if that is less, is left for the rest of the hub.
+	maxReserve = 4 << 30
+)
+
+// Packs is safe for concurrent use.
+type Packs struct {
+	// Sealed is poked when there is a pack to Upload.
+	Sealed chan struct{}
+
+	fsys        disk.FS
+	home, store blob.Store // the second may be nil
+	began       time.Time
+
+	mu  sync.Mutex
+	all map[uint64]*pack
+}
+
+type pack struct {
+	size, live int64
+	open       bool // it may have bytes that are not durable
+	home       bool
+	moving     bool
+	lost       bool
+	stray      bool // it was found in the blob store, and no book has named it
+	dead       bool // it was unused at the last Sweep
+}
+
+func nameOf(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+func pathOf(id uint64) string { return path.Join(dir, nameOf(id)) }
+
+func list(ctx context.Context, store blob.Store) (map[uint64]int64, error) {
+	names, err := store.List(ctx)
+	sizes := map[uint64]int64{}
+	for name, size := range names {
+		if id, _ := strconv.ParseUint(name, 16, 64); name == nameOf(id) {
+			sizes[id] = size
+		}
+	}
+	return sizes, err
+}
+
+// Open does not touch the store, which may be nil.
+func Open(ctx context.Context, fsys disk.FS, store blob.Store) (*Packs, error) {
+	p := &Packs{Sealed: make(chan struct{}, 1), fsys: fsys, home: blob.Dir(fsys, dir), store: store, began: time.Now(), all: map[uint64]*pack{}}
+	if err := errors.Join(fsys.Mkdir(dir), fsys.SyncDir(".")); err != nil {
+		return nil, err
+	}
+	sizes, err := list(ctx, p.home)
+	for id, size := range sizes {
+		p.all[id] = &pack{size: size, home: true}
+	}
+	return p, err
+}
+
+func (p *Packs) update(id uint64, change func(*pack)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.all[id] == nil {
+		p.all[id] = &pack{}
+	}
+	change(p.all[id])
+}
+
+// pick returns the packs that a function chooses, which may change them.
+func (p *Packs) pick(choose func(uint64, *pack) bool) map[uint64]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	chosen := map[uint64]bool{}
+	for id, k := range p.all {
+		if choose(id, k) {
+			chosen[id] = true
+		}
+	}
+	return chosen
+}
+
+// Room reports whether the home's disk can spare more.
+func (p *Packs) Room() bool {
+	free, total, err := p.fsys.Space()
+	return err == nil && free > min(total/10, maxReserve)
+}
+
+// Use counts a Place of an earlier run, which a book has been found to use.
+func (p *Packs) Use(at depot.Place) {
+	p.update(at.Pack, func(k *pack) { k.live, k.stray = k.live+int64(at.Size), false })
+}
+
+// Free takes back Places from Use and Writer.Put.
+func (p *Packs) Free(places ...depot.Place) {
+	for _, at := range places {
+		p.update(at.Pack, func(k *pack) { k.live -= int64(at.Size) })
+	}
+}
+
+// Read returns what is at a Place, which the caller must check. The error may match blob.ErrLost.
+func (p *Packs) Read(ctx context.Context, at depot.Place) ([]byte, error) {
+	b := make([]byte, at.Size)
+	err := p.home.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
+	if errors.Is(err, blob.ErrLost) && p.store != nil {
+		err = p.store.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
+	}
+	return b, err
+}
+
+// Upload moves one sealed pack to the store, and reports whether there was one.
+func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
+	for id := range p.pick(func(_ uint64, k *pack) bool {
+		if found || p.store == nil || !k.home || k.open || k.moving || k.lost || k.live == 0 {
+			return false
+		}
+		k.moving, found = true, true
+		return true
+	}) {
+		if err = p.upload(ctx, id); err == nil {
+			err = disk.Discard(p.fsys, pathOf(id))
+		}
+		p.update(id, func(k *pack) { k.moving, k.home = false, err != nil })
+	}
+	return found, err
+}
+
+func (p *Packs) upload(ctx context.Context, id uint64) error {
+	f, err := p.fsys.Open(pathOf(id))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	return p.store.Put(ctx, nameOf(id), io.NewSectionReader(f, 0, size))
+}
+
+// Audit lists the home and the store, and returns the packs that are in use and in neither.
+// It must not run beside Sweep.
+func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
+	before := p.pick(func(uint64, *pack) bool { return true })
+	home, err := list(ctx, p.home) // First, since packs move from here.
+	var away map[uint64]int64
+	if err == nil && p.store != nil {
+		away, err = list(ctx, p.store)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for id, size := range away {
+		p.update(id, func(k *pack) { k.stray, k.size = k.stray || !before[id] && k.size == 0, size })
+	}
+	return p.pick(func(id uint64, k *pack) bool {
+		k.lost = before[id] && !k.open && home[id]+away[id] == 0
+		return k.lost && k.live > 0
+	}), nil
+}
+
+// Sweep deletes the packs that were unused at the last call too, by when no reader
+// is left. All books must have been counted, and all their changes before this call be durable.
+func (p *Packs) Sweep(ctx context.Context) (err error) {
+	dead := p.pick(func(_ uint64, k *pack) bool {
+		was := k.dead
+		k.dead = k.live == 0 && !k.open && !k.moving && (!k.stray || time.Since(p.began) > strayTime)
+		return was && k.dead
+	})
+	for id := range dead { // The home first, which a store that fails must not hold up.
+		err = errors.Join(err, p.home.Delete(ctx, nameOf(id)))
+	}
+	for id := range dead {
+		if err == nil && p.store != nil {
+			err = p.store.Delete(ctx, nameOf(id))
+		}
+		if err != nil {
+			return err
+		}
+		p.mu.Lock()
+		delete(p.all, id)
+		p.mu.Unlock()
+	}
+	return nil
+}
+
+// Sparse returns the sealed packs that are mostly unused, and the bytes that emptying them would free.
+// What is left in them fits in half of the room in the home.
+func (p *Packs) Sparse() (sparse map[uint64]bool, waste int64) {
+	free, _, _ := p.fsys.Space() // On an error nothing is worth moving.
+	sparse = p.pick(func(_ uint64, k *pack) bool {
+		if k.open || k.lost || k.live == 0 || k.live >= k.size/2 || 2*k.live > free {
+			return false
+		}
+		waste, free = waste+k.size-k.live, free-2*k.live
+		return true
+	})
+	return sparse, waste
+}
+
+// Usage counts bytes: those that books use, those in packs, and those in packs in the home.
+type Usage struct{ Live, Stored, Home int64 }
+
+// Usage is low until all books have been counted.
+func (p *Packs) Usage() (u Usage) {
+	p.pick(func(_ uint64, k *pack) bool {
+		if u.Live, u.Stored = u.Live+k.live, u.Stored+k.size; k.home {
+			u.Home += k.size
+		}
+		return false
+	})
+	return u
+}

@@ -1,0 +1,382 @@
+package depot
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/pace"
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// A visit has a connection to itself, for about four round trips if it is urgent.
+	urgentVisits = 256
+	bulkVisits   = 32
+	idleTime     = time.Minute
+	// relayDelay is how long news from one keeper waits before it is offered to the
+	// rest. They will have it by then, unless the way from the first is cut.
+	relayDelay = 20 * time.Second
+	// A failure is tried again after firstPause, and then after twice as long each time.
+	firstPause  = 250 * time.Millisecond
+	hubPause    = 30 * time.Second
+	circlePause = 2 * time.Minute
+	// catchUpTime is how long a member waits for a hub that has just started to ask the other keepers.
+	catchUpTime = 1500 * time.Millisecond
+)
+
+// A routeKey names one kind of visit to one hub.
+type routeKey struct {
+	hub        org.Key
+	bulk, pull bool
+}
+
+// A route is the visits of one kind that are due, and the workers that make them.
+type route struct {
+	routeKey
+	errands map[*account]*errand
+	queue   []*errand
+	workers int
+	idle    []chan struct{} // of the workers that wait
+	pause   time.Duration   // not zero while the hub cannot be reached
+	met     chan struct{}
+}
+
+// An errand lasts until a visit has passed all of a circle's news.
+type errand struct {
+	account *account
+	timer   *time.Timer // nil while it is queued or under way
+	running bool
+	again   time.Duration // how soon it must be repeated, for news that came while it ran; negative for none
+	pause   time.Duration
+	tried   chan struct{} // if not nil, closed after its next visit
+}
+
+// The passer keeps a circle's other keepers up to date.
+type passer struct {
+	depot   *Depot
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu     sync.Mutex
+	routes map[routeKey]*route
+	passed map[*account]map[org.Key]uint64 // the seq that each keeper has, for circles that are no longer kept
+}
+
+func (p *passer) prepare(ctx context.Context, d *Depot) {
+	p.depot, p.routes, p.passed = d, map[routeKey]*route{}, map[*account]map[org.Key]uint64{}
+	if p.ctx, p.cancel = context.WithCancel(ctx); d.options.Off {
+		p.cancel()
+	}
+}
+
+func (p *passer) stop() {
+	p.mu.Lock()
+	p.cancel()
+	p.mu.Unlock()
+	p.workers.Wait()
+}
+
+// Meet says that another hub has come into reach, and may have lost anything meanwhile.
+func (d *Depot) Meet(hub org.Key) {
+	p := &d.passer
+	for _, a := range d.accounts() {
+		if others, _ := d.hub.Keepers(a.id); slices.Contains(others, hub) && !a.empty.Load() {
+			p.mu.Lock()
+			p.order(routeKey{hub: hub, bulk: true}, a, 0)
+			p.mu.Unlock()
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.routes {
+		if r.hub == hub {
+			pace.Poke(r.met)
+		}
+	}
+}
+
+// Regroup says that circles' keepers or their quota may have changed.
+func (d *Depot) Regroup() {
+	for _, a := range d.accounts() {
+		_, keeps := d.hub.Keepers(a.id)
+		a.eachTalk(func(t *talk) {
+			if t.wake(); !keeps && !t.withKeeper() {
+				t.pipe.Close()
+			}
+		})
+	}
+}
+
+func (p *passer) changed(a *account, from origin) {
+	if from == firstHand {
+		p.orderAll(routeKey{}, a, 0, nil)
+	} else {
+		p.orderAll(routeKey{}, a, relayDelay, nil)
+	}
+}
+
+func (p *passer) refill(a *account) { p.orderAll(routeKey{pull: true}, a, 0, nil) }
+
+// catchUp waits a moment for the other keepers' small parcels, the first time that a circle is served.
+// They offer all of theirs to a hub that starts, but may take minutes to come to this circle.
+func (p *passer) catchUp(ctx context.Context, a *account) {
+	if a.refilled.Load() {
+		return
+	}
+	defer a.refilled.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	var visits []chan struct{}
+	p.orderAll(routeKey{pull: true}, a, 0, func(r *route, e *errand) {
+		if e.tried == nil {
+			e.tried = make(chan struct{})
+		}
+		if r.pause == 0 {
+			visits = append(visits, e.tried)
+		}
+	})
+	for _, tried := range visits {
+		select {
+		case <-tried:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *passer) orderAll(kind routeKey, a *account, delay time.Duration, ordered func(*route, *errand)) {
+	others, _ := p.depot.hub.Keepers(a.id)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, kind.hub = range others {
+		if r, e := p.order(kind, a, delay); ordered != nil {
+			ordered(r, e)
+		}
+	}
+}
+
+// order makes sure of a visit that starts after now. The caller holds the lock.
+func (p *passer) order(key routeKey, a *account, delay time.Duration) (*route, *errand) {
+	r := p.routes[key]
+	if r == nil {
+		r = &route{routeKey: key, errands: map[*account]*errand{}, met: make(chan struct{}, 1)}
+		p.routes[key] = r
+	}
+	switch e := r.errands[a]; {
+	case e == nil:
+		r.errands[a] = &errand{account: a}
+		p.schedule(r, r.errands[a], delay)
+	case e.running && (e.again < 0 || delay < e.again):
+		e.again = delay
+	case delay == 0 && e.timer != nil && e.timer.Stop():
+		p.schedule(r, e, 0)
+	}
+	return r, r.errands[a]
+}
+
+func (p *passer) schedule(r *route, e *errand, delay time.Duration) {
+	if e.timer = nil; p.ctx.Err() != nil {
+		return
+	} else if delay > 0 {
+		e.timer = time.AfterFunc(delay, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.schedule(r, e, 0)
+		})
+		return
+	}
+	r.queue = append(r.queue, e)
+	p.hire(r)
+}
+
+// hire finds one more worker for the queue. The one that has rested least goes first, so that spare ones end.
+func (p *passer) hire(r *route) {
+	limit := urgentVisits
+	if r.pause > 0 {
+		limit = 1
+	} else if r.bulk {
+		limit = bulkVisits
+	}
+	if n := len(r.idle) - 1; n >= 0 {
+		close(r.idle[n])
+		r.idle = r.idle[:n]
+	} else if r.workers < limit && p.ctx.Err() == nil {
+		r.workers++
+		p.workers.Go(func() { p.work(r) })
+	}
+}
+
+// next returns an errand, or nil if the worker is to end.
+func (p *passer) next(r *route) *errand {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for rested := false; ; {
+		if p.ctx.Err() != nil || r.pause > 0 && r.workers > 1 || rested && len(r.queue) == 0 {
+			if r.workers--; len(r.queue) > 0 {
+				p.hire(r)
+			}
+			return nil
+		} else if len(r.queue) > 0 {
+			e := r.queue[0]
+			r.queue, e.running, e.again = r.queue[1:], true, -1
+			return e
+		}
+		hired := make(chan struct{})
+		r.idle = append(r.idle, hired)
+		p.mu.Unlock()
+		rested = p.wait(idleTime, hired)
+		p.mu.Lock()
+		r.idle = slices.DeleteFunc(r.idle, func(c chan struct{}) bool { return c == hired })
+	}
+}
+
+// wait reports whether the whole time has passed.
+func (p *passer) wait(d time.Duration, woken <-chan struct{}) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-woken:
+	case <-p.ctx.Done():
+	}
+	return false
+}
+
+// A worker makes one visit after another over one connection.
+type worker struct {
+	*passer
+	route  *route
+	pipe   *wire.Pipe
+	hangUp func()
+}
+
+func (p *passer) work(r *route) {
+	w := &worker{passer: p, route: r, hangUp: func() {}}
+	defer func() { w.hangUp() }()
+	for e := p.next(r); e != nil; e = p.next(r) {
+		reused := w.pipe != nil
+		code, err := w.visit(e.account)
+		if err != nil && reused { // The connection may have died while it was idle.
+			code, err = w.visit(e.account)
+		}
+		if code == parcel.Stale {
+			p.depot.hub.Consult(p.ctx, e.account.id)
+		}
+		if pause := p.finish(r, e, code, err); pause > 0 {
+			p.depot.log.Debug("the depot cannot reach another keeper", "err", err)
+			p.wait(pace.Jitter(pause), r.met)
+		}
+	}
+}
+
+// visit fails only if the other hub cannot be reached.
+func (w *worker) visit(a *account) (code parcel.Code, err error) {
+	d := w.depot
+	others, keeps := d.hub.Keepers(a.id)
+	if !slices.Contains(others, w.route.hub) || w.route.pull && !keeps {
+		return 0, nil
+	}
+	if w.pipe == nil {
+		pipe, err := d.hub.Dial(w.ctx, w.route.hub)
+		if err != nil {
+			return 0, err
+		}
+		stop := context.AfterFunc(w.ctx, pipe.Close)
+		w.pipe, w.hangUp = pipe, func() { stop(); pipe.Close(); w.pipe = nil }
+	}
+	var seq uint64
+	if _, err := a.use(secondHand, func(b *rules.Book) { seq = b.Seq() }); err != nil {
+		d.complain("pass parcels on", err)
+		return parcel.Unavailable, nil
+	}
+	d.counts.visits.Add(1)
+	log := d.hub.Log(a.id)
+	if code, err = a.visit(w.ctx, w.pipe, w.route.routeKey); spoilt(code, err) {
+		w.hangUp()
+	}
+	if err != nil && d.hub.Log(a.id).Epoch() != log.Epoch() { // The change has cut the connection.
+		return parcel.Stale, nil
+	} else if err == nil && code == 0 && !keeps {
+		w.notePassed(a, w.route.hub, seq)
+	}
+	return code, err
+}
+
+// finish settles what follows a visit, and returns how long its worker must pause.
+func (p *passer) finish(r *route, e *errand, code parcel.Code, err error) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if e.running = false; e.tried != nil {
+		close(e.tried)
+		e.tried = nil
+	}
+	if err != nil {
+		if r.queue = append(r.queue, e); r.pause == 0 || r.workers == 1 {
+			r.pause = min(max(2*r.pause, firstPause), hubPause)
+		}
+		return r.pause
+	}
+	if r.pause = 0; len(r.queue) > 1 {
+		p.hire(r)
+	}
+	if code == parcel.TooLarge && !r.bulk {
+		p.order(routeKey{r.hub, true, r.pull}, e.account, 0)
+		code = 0
+	}
+	switch {
+	case code != 0 && e.again != 0:
+		e.pause = min(max(2*e.pause, firstPause), circlePause)
+		p.schedule(r, e, pace.Jitter(e.pause))
+	case e.again >= 0:
+		e.pause = 0
+		p.schedule(r, e, e.again)
+	default:
+		delete(r.errands, e.account)
+	}
+	return 0
+}
+
+func (p *passer) notePassed(a *account, to org.Key, seq uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.passed[a] == nil {
+		p.passed[a] = map[org.Key]uint64{}
+	}
+	p.passed[a][to] = seq
+}
+
+// hasPassed reports whether all of some keepers have taken a circle's book as of seq.
+// If not, it offers it again.
+func (p *passer) hasPassed(a *account, keepers []org.Key, seq uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := len(keepers) > 0
+	for _, hub := range keepers {
+		if taken, ok := p.passed[a][hub]; !ok || taken != seq {
+			p.order(routeKey{hub: hub, bulk: true}, a, 0)
+			all = false
+		}
+	}
+	if all {
+		delete(p.passed, a)
+	}
+	return all
+}
+
+// owed counts the visits that are due, under way or to be tried again.
+func (p *passer) owed() (n int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range p.routes {
+		for _, e := range r.errands {
+			if e.timer == nil || e.pause > 0 {
+				n++
+			}
+		}
+	}
+	return n
+}

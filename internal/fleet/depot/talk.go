@@ -1,0 +1,269 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/depot/blob"
+	"lockbox/internal/rules/circle"
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// talksPerDevice leaves room for two lanes, and two that the device has given up.
+	talksPerDevice = 4
+	// A talk reads this much from the packs at once. It is less in the urgent lane, where an answer may be waiting.
+	framesAtOnce = 64
+	bulkAtOnce   = 2 << 20
+	urgentAtOnce = 256 << 10
+	readTimeout  = 5 * time.Second
+	// partingTime lets a last refusal arrive, which closing on unread frames could lose.
+	partingTime = 2 * time.Second
+)
+
+// A talk joins a pipe to a circle's book, for one conversation or visit.
+type talk struct {
+	account *account
+	pipe    *wire.Pipe
+	device  circle.DeviceID // zero for a keeper
+	party   rules.Party     // the account's lock guards it
+	bulk    bool
+	codec   parcel.Codec
+	woken   chan struct{}
+	intake  intake
+}
+
+// Serve holds a conversation with a device that has proved its key, until either end hangs up.
+func (d *Depot) Serve(ctx context.Context, pipe *wire.Pipe, id circle.ID, device circle.DeviceID) {
+	defer pipe.Close()
+	if code := d.admit(ctx, id, device); code != 0 {
+		d.Refuse(pipe, code)
+		return
+	}
+	t := &talk{account: d.account(id), pipe: pipe, device: device, party: rules.Serve(device)}
+	d.passer.catchUp(ctx, t.account)
+	_, _ = t.serve(ctx) // A device that hangs up owes no reason.
+}
+
+func (d *Depot) admit(ctx context.Context, id circle.ID, device circle.DeviceID) parcel.Code {
+	switch _, keeps := d.hub.Keepers(id); {
+	case d.options.Off:
+		return parcel.Unavailable
+	case !keeps || !d.hub.Consult(ctx, id):
+		return parcel.Behind
+	case d.hub.Log(id).Live(device):
+		return 0
+	}
+	return parcel.Denied
+}
+
+// Refuse ends a conversation before it has begun.
+func (d *Depot) Refuse(pipe *wire.Pipe, code parcel.Code) {
+	d.counts.refusals[code].Add(1)
+	defer time.AfterFunc(partingTime, pipe.Close).Stop()
+	var buf []byte
+	for err := pipe.Send(new(parcel.Codec).Append(nil, &parcel.Refusal{Code: code})); err == nil; {
+		buf, err = pipe.Receive(buf)
+	}
+}
+
+// Changed says that a circle's log has grown. It does not block, and once it has
+// returned, nothing more leaves for a removed device.
+func (d *Depot) Changed(log *circle.Log) {
+	a := d.find(log.ID())
+	if a == nil {
+		return
+	}
+	a.eachTalk(func(t *talk) {
+		if t.wake(); !log.Live(t.device) {
+			t.pipe.Reset()
+		}
+	})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unerased[a] = true
+	pace.Poke(d.removals)
+}
+
+func (t *talk) wake() { pace.Poke(t.woken) }
+
+func (t *talk) withKeeper() bool { return t.device == circle.DeviceID{} }
+
+// enter makes the talk hear of changes, until leave is called.
+func (t *talk) enter() (leave func()) {
+	a := t.account
+	t.woken = make(chan struct{}, 1)
+	a.talking.Lock()
+	defer a.talking.Unlock()
+	a.talks = append(a.talks, t)
+	own := 0
+	for _, other := range slices.Backward(a.talks) {
+		if other.device == t.device && !t.withKeeper() {
+			if own++; own > talksPerDevice {
+				other.pipe.Reset()
+			}
+		}
+	}
+	return func() {
+		_ = t.flush() // Chunks that fail to be kept are asked for again.
+		a.talking.Lock()
+		defer a.talking.Unlock()
+		a.talks = slices.DeleteFunc(a.talks, func(other *talk) bool { return other == t })
+	}
+}
+
+// serve runs a Conversation. If that is with a keeper, it returns the code with which the keeper ended it.
+func (t *talk) serve(ctx context.Context) (code parcel.Code, err error) {
+	defer t.enter()()
+	var speaker sync.WaitGroup
+	defer speaker.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer func() {
+		if spoilt(code, err) {
+			t.pipe.Close()
+		}
+	}()
+	for first := true; ; first = false {
+		in, err := t.read()
+		if err != nil {
+			return 0, err
+		}
+		switch f := in.Frame.(type) {
+		case *parcel.Done:
+			return f.Code, nil
+		case *parcel.Refusal:
+			return min(max(f.Code, parcel.Stale), parcel.Broken), nil
+		}
+		if first {
+			hello, ok := in.Frame.(*parcel.Hello)
+			t.bulk = ok && hello.Bulk
+			speaker.Go(func() { t.keepSpeaking(ctx) })
+		}
+		if err := t.take(ctx, in); err != nil {
+			t.fail(ctx, err)
+		}
+	}
+}
+
+func (t *talk) keepSpeaking(ctx context.Context) {
+	for {
+		select {
+		case <-t.woken:
+		case <-ctx.Done():
+			return
+		}
+		if over, err := t.speak(ctx); over || err != nil {
+			if pace.Sleep(ctx, partingTime) {
+				t.pipe.Close()
+			}
+			return
+		}
+	}
+}
+
+// fail ends the talk because the depot's own storage has failed.
+func (t *talk) fail(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		t.account.depot.complain("serve a circle", err)
+	}
+	t.end(parcel.Unavailable)
+}
+
+func (t *talk) end(code parcel.Code) {
+	t.account.mu.Lock()
+	defer t.account.mu.Unlock()
+	t.party.End(code)
+	t.wake()
+}
+
+// speak sends all that the depot has to say for now, each frame once what it tells of is durable.
+func (t *talk) speak(ctx context.Context) (over bool, err error) {
+	d := t.account.depot
+	var buf []byte
+	for more := true; more && !over; {
+		var outs []rules.Output
+		ticket, err := t.account.use(secondHand, func(b *rules.Book) {
+			outs, more = t.next(b)
+			over = t.party.Over()
+		})
+		if err == nil && len(outs) > 0 {
+			err = errors.Join(t.fill(ctx, outs), d.books.Wait(ctx, ticket))
+		}
+		if err != nil {
+			t.fail(ctx, err)
+			outs, over = []rules.Output{{Frame: &parcel.Refusal{Code: parcel.Unavailable}}}, true
+		}
+		for _, o := range outs {
+			buf = t.codec.Append(buf[:0], o.Frame)
+			d.counts.sent(o.Frame, len(buf))
+			if err := t.pipe.Send(buf); err != nil {
+				return true, err
+			}
+		}
+		if err != nil {
+			return true, err
+		}
+	}
+	return over, nil
+}
+
+func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
+	room := urgentAtOnce
+	if t.bulk {
+		room = bulkAtOnce
+	}
+	for room > 0 && len(outs) < framesAtOnce {
+		next := t.party.Next(b)
+		if len(next) == 0 {
+			return outs, false
+		}
+		outs, room = append(outs, next...), room-int(next[len(next)-1].Place.Size)
+		if l, ok := next[0].Frame.(*parcel.Listing); ok && l.More {
+			break
+		}
+	}
+	return outs, true
+}
+
+// fill reads the frames' bytes side by side, since each may cost a round trip to a bucket.
+func (t *talk) fill(ctx context.Context, outs []rules.Output) error {
+	d := t.account.depot
+	var reads errgroup.Group
+	var mu sync.Mutex
+	damaged, lost := map[rules.Place]bool{}, map[uint64]bool{}
+	for i := range outs {
+		if o := &outs[i]; o.Place != (rules.Place{}) {
+			reads.Go(func() error {
+				data, err := d.read(ctx, o.Place)
+				gone := errors.Is(err, blob.ErrLost)
+				if !gone && (err != nil || o.Fill(data)) {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				damaged[o.Place], lost[o.Place.Pack] = true, gone
+				d.losses.CompareAndSwap(false, gone)
+				return nil
+			})
+		}
+	}
+	if err := reads.Wait(); err != nil || len(damaged) == 0 {
+		return err
+	}
+	return t.account.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
+}
+
+func (d *Depot) read(ctx context.Context, at rules.Place) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return d.packs.Read(ctx, at)
+}

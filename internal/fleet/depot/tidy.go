@@ -1,0 +1,167 @@
+package depot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	rules "lockbox/internal/rules/depot"
+)
+
+const (
+	// packAge is how long a pack that is not full takes more, in the hub's home.
+	packAge = 10 * time.Minute
+	// roundEvery is how often every book is read, unless there is cause to do it sooner.
+	roundEvery = time.Hour
+	// Bytes leave a sparse pack in steps of movesInStep, with readsAtOnce at a time.
+	movesInStep = 4096
+	readsAtOnce = 8
+)
+
+// A tidier frees the space of what has gone, and finds what has been lost.
+type tidier struct {
+	*Depot
+	counted   bool // every book has been read, so that a pack with no use has none
+	lastRound time.Time
+	took      time.Duration
+}
+
+func (t *tidier) tidy(ctx context.Context) error {
+	tight, age := !t.packs.Room(), packAge
+	if tight {
+		age = 0
+	}
+	t.urgent.Retire(age)
+	t.bulk.Retire(age)
+	if err := errors.Join(t.bulk.Sync(), t.count(ctx)); err != nil {
+		return err
+	}
+	err := t.sweep(ctx)
+	_, waste := t.packs.Sparse()
+	cause := t.losses.Load() || waste > 0 && (tight || waste > t.packs.Usage().Live/4)
+	if since := time.Since(t.lastRound); since >= roundEvery || cause && since >= 4*t.took {
+		began := time.Now()
+		err = errors.Join(err, t.round(ctx))
+		t.lastRound, t.took = time.Now(), time.Since(began)
+	}
+	return err
+}
+
+func (t *tidier) count(ctx context.Context) error {
+	if t.counted {
+		return nil
+	}
+	for _, a := range t.accounts() {
+		if _, err := a.use(secondHand, func(*rules.Book) {}); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	t.counted = true
+	return nil
+}
+
+func (t *tidier) sweep(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if err := t.books.Flush(ctx); err != nil {
+		return err
+	}
+	return t.packs.Sweep(ctx)
+}
+
+// round goes through every book, one at a time.
+func (t *tidier) round(ctx context.Context) error {
+	t.losses.Store(false)
+	listing, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	lost, err := t.packs.Audit(listing)
+	sparse, _ := t.packs.Sparse()
+	for _, a := range t.accounts() {
+		if ctx.Err() != nil {
+			break
+		} else if a.empty.Load() {
+			continue
+		}
+		_, tendErr := a.use(secondHand, (*rules.Book).Tend)
+		if len(lost) > 0 {
+			tendErr = errors.Join(tendErr, a.writeOff(func(p rules.Place) bool { return lost[p.Pack] }))
+		}
+		if err == nil && len(sparse) > 0 { // A store that fails is not tried for each circle.
+			err = a.vacate(ctx, sparse)
+		}
+		if tendErr = errors.Join(tendErr, a.shrink(ctx)); tendErr != nil && ctx.Err() == nil {
+			t.complain("tidy a book", tendErr)
+		}
+	}
+	return err
+}
+
+// writeOff tells the book of bytes that are lost, and asks the other keepers for them.
+func (a *account) writeOff(lost func(rules.Place) bool) error {
+	_, err := a.use(secondHand, func(b *rules.Book) {
+		found := false
+		b.Move(func(p rules.Place) rules.Place {
+			if lost(p) {
+				p, found = rules.Place{}, true
+			}
+			return p
+		})
+		if found {
+			a.depot.log.Warn("the depot has lost some of what it held, so keepers and members must send that again", "circle", a.id.String())
+			a.lose()
+		}
+	})
+	return err
+}
+
+// vacate copies what the circle has in some packs to new ones, where it lies together.
+func (a *account) vacate(ctx context.Context, packs map[uint64]bool) error {
+	var places []rules.Place
+	_, err := a.use(secondHand, func(b *rules.Book) {
+		places = slices.DeleteFunc(slices.Collect(b.Places), func(p rules.Place) bool { return !packs[p.Pack] })
+	})
+	slices.SortFunc(places, func(x, y rules.Place) int {
+		return cmp.Or(cmp.Compare(x.Pack, y.Pack), cmp.Compare(x.Offset, y.Offset))
+	})
+	for step := range slices.Chunk(places, movesInStep) {
+		if err == nil {
+			err = a.move(ctx, step)
+		}
+	}
+	return err
+}
+
+func (a *account) move(ctx context.Context, places []rules.Place) error {
+	d, copies := a.depot, make([]rules.Place, len(places))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for i, place := range places {
+		reads.Go(func() error {
+			data, err := d.read(ctx, place)
+			if err == nil {
+				copies[i], err = d.bulk.Put(data)
+				d.bulk.Pace(copies[i])
+			}
+			return err
+		})
+	}
+	err := errors.Join(reads.Wait(), d.bulk.Sync())
+	to, used := map[rules.Place]rules.Place{}, map[rules.Place]bool{{}: true}
+	for i, place := range places {
+		to[place] = copies[i]
+	}
+	if err == nil {
+		_, err = a.use(secondHand, func(b *rules.Book) {
+			b.Move(func(p rules.Place) rules.Place {
+				used[to[p]] = true
+				return cmp.Or(to[p], p)
+			})
+		})
+	}
+	d.packs.Free(slices.DeleteFunc(copies, func(p rules.Place) bool { return used[p] })...)
+	return err
+}

@@ -1,0 +1,112 @@
+package depot
+
+import (
+	"context"
+	"slices"
+
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// Host serves the visits of a hub that has proved its key, while it is listed and neither end hangs up.
+func (d *Depot) Host(ctx context.Context, pipe *wire.Pipe, caller org.Key, listed func() bool) {
+	defer pipe.Close()
+	for !d.options.Off {
+		b, err := pipe.Receive(nil)
+		frame, _ := new(parcel.Codec).Parse(b)
+		v, ok := frame.(*parcel.Visit)
+		if err != nil || !ok || !listed() {
+			return
+		}
+		code := d.receive(ctx, v, caller)
+		switch {
+		case code != 0:
+			d.Refuse(pipe, code)
+		case v.Pull:
+			code, err = d.account(v.Circle).show(ctx, pipe)
+		default:
+			code, err = d.account(v.Circle).collect(ctx, pipe, caller, v.Bulk)
+		}
+		if spoilt(code, err) {
+			return
+		}
+	}
+}
+
+// spoilt reports whether a visit has ended so that its pipe can carry no other.
+func spoilt(code parcel.Code, err error) bool { return err != nil || code != 0 && code.Ends() }
+
+// receive says why a visit is refused, or returns zero. Only a keeper collects, but any hub may have been one.
+func (d *Depot) receive(ctx context.Context, v *parcel.Visit, caller org.Key) parcel.Code {
+	others, keeps := d.hub.Keepers(v.Circle)
+	if v.Pull && !slices.Contains(others, caller) || !v.Pull && !keeps {
+		return parcel.Behind
+	}
+	if d.hub.Log(v.Circle).Epoch() != v.Epoch {
+		d.hub.Consult(ctx, v.Circle)
+	}
+	if log := d.hub.Log(v.Circle); log.Epoch() != v.Epoch || log.Len() == 0 {
+		return parcel.Stale
+	}
+	return 0
+}
+
+// visit is the caller's side of one.
+func (a *account) visit(ctx context.Context, pipe *wire.Pipe, route routeKey) (parcel.Code, error) {
+	v := &parcel.Visit{Circle: a.id, Epoch: a.depot.hub.Log(a.id).Epoch(), Bulk: route.bulk, Pull: route.pull}
+	if err := pipe.Send(new(parcel.Codec).Append(nil, v)); err != nil {
+		return 0, err
+	} else if route.pull {
+		return a.collect(ctx, pipe, route.hub, route.bulk)
+	}
+	return a.show(ctx, pipe)
+}
+
+// show lets another keeper collect.
+func (a *account) show(ctx context.Context, pipe *wire.Pipe) (parcel.Code, error) {
+	return (&talk{account: a, pipe: pipe, party: rules.ServeKeeper()}).serve(ctx)
+}
+
+// collect takes what another keeper has and this one lacks.
+func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bulk bool) (parcel.Code, error) {
+	if bulk { // Two at once would fetch the same chunks.
+		if a.collecting.Swap(true) {
+			return parcel.Missing, pipe.Send(new(parcel.Codec).Append(nil, &parcel.Done{Code: parcel.Missing}))
+		}
+		defer a.collecting.Store(false)
+	}
+	key := routeKey{hub: from, bulk: bulk}
+	a.mu.Lock()
+	if a.cursors == nil {
+		a.cursors = map[routeKey]parcel.Cursor{}
+	}
+	cursors := a.cursors // A loss meanwhile drops this map, and the visit's result with it.
+	collector := rules.Collect(cursors[key], bulk)
+	a.mu.Unlock()
+
+	t := &talk{account: a, pipe: pipe, party: collector, bulk: bulk}
+	defer t.enter()()
+	for {
+		if over, err := t.speak(ctx); err != nil {
+			return 0, err
+		} else if over {
+			break
+		}
+		in, err := t.read()
+		if err == nil {
+			err = t.take(ctx, in)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	cursor, code := collector.Result()
+	if code == 0 {
+		cursors[key] = cursor
+	}
+	return code, nil
+}

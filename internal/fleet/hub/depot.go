@@ -1,0 +1,94 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// personalQuota leaves the limit to the disk.
+	personalQuota = 1 << 50
+	// wakingTime is how long a hub that has stood still needs the keepers' answer, whatever it knew before.
+	wakingTime = time.Minute
+)
+
+// depotHost is the hub as its depot sees it.
+type depotHost struct{ *server }
+
+func (h depotHost) Log(id circle.ID) *circle.Log { return h.store.dossier(id).Log }
+
+// Consult lets a hub that is cut off go on, as a device would, but not one that may have been emptied or restored since.
+func (h depotHost) Consult(ctx context.Context, id circle.ID) bool {
+	r := h.store.open(id)
+	defer h.store.release(r)
+	return h.peers.consult(ctx, r) == sure || h.peers.whole.Load() && !h.pauses.within(wakingTime)
+}
+
+func (h depotHost) Keepers(id circle.ID) (others []org.Key, self bool) {
+	r := h.store.open(id)
+	defer h.store.release(r)
+	pl := r.placement()
+	for _, place := range keepers.First(pl.order) {
+		if l := pl.links[place]; l != nil {
+			others = append(others, l.hub.Key)
+		}
+	}
+	return others, pl.keeps(nil)
+}
+
+func (h depotHost) Quota() int64 {
+	if h.personal != nil {
+		return personalQuota
+	}
+	return rules.DefaultQuota
+}
+
+func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {
+	l := h.peers.roster.Load().link(key)
+	if l == nil || !l.answers() || l.overdue() {
+		return nil, errors.New("that hub is out of reach")
+	}
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	return wire.DialPipe(ctx, h.network, h.key, l.hub, &wire.Visits{})
+}
+
+func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.DeviceID, id circle.ID) {
+	if log := h.Log(id); log.Live(device) && (h.closed(log) != nil || h.register.CheckEnded(log) != nil) {
+		h.depot.Refuse(c.Pipe(), parcel.Denied)
+	} else {
+		h.depot.Serve(ctx, c.Pipe(), id, device)
+	}
+}
+
+func (h depotHost) serveHub(ctx context.Context, c *wire.Conn, key org.Key) {
+	h.depot.Host(ctx, c.Pipe(), key, func() bool { return h.list.get().IsHub(key) })
+}
+
+// follow tells the depot of each new list, quota and connection to a hub, until ctx ends.
+func (h depotHost) follow(ctx context.Context) {
+	var ro *roster
+	quota, met := h.Quota(), map[*peerLink]*wire.Caller{}
+	for pace.Sleep(ctx, lookEvery) {
+		if latest := h.peers.roster.Load(); latest != ro || quota != h.Quota() {
+			ro, quota = latest, h.Quota()
+			clear(met)
+			h.depot.Regroup()
+		}
+		for l := range ro.others {
+			if c := l.out.Load(); c != nil && c != met[l] {
+				met[l] = c
+				h.depot.Meet(l.hub.Key)
+			}
+		}
+	}
+}
