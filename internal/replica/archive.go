@@ -62,6 +62,8 @@ type arrival struct {
 	meta  folder.Meta
 	notes protocol.Notes
 	from  *flow // nil unless a peer sent it
+	// collected says that it has come from a depot.
+	collected bool
 	// route has the members to pass it on to. coming says that its content comes unasked.
 	route  []circle.DeviceID
 	coming bool
@@ -297,7 +299,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		if x.Received && v.Author == r.self {
 			a.returned.Add(d)
 		}
-		if x.from != nil && v.Author == r.self && !a.log.Dead().Has(d) {
+		if (x.from != nil || x.collected) && v.Author == r.self && !a.log.Dead().Has(d) {
 			r.catchUp.noteRollback()
 		}
 	case bodiless && !a.tree.Stubs.Has(d):

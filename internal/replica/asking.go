@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/contact"
 )
@@ -17,6 +18,7 @@ func (r *Replica) HubAnswered(answered bool) {
 	defer r.mu.Unlock()
 	if r.contact.Hub = answered; answered {
 		r.catchUp.noteHub()
+		r.depot.awaitDial(r.cfg.Now())
 	}
 	r.clearSessions()
 	r.catchUp.review()
@@ -61,6 +63,9 @@ func (r *Replica) TalkFor(d time.Duration) {
 	r.contact.TalkFor(d, r.cfg.Now())
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endIfSilenced()
+	}
+	if s := r.depot.session; s != nil && s.mayTalk() {
+		s.link.Wake(lane.Urgent)
 	}
 	if d == 0 {
 		r.contact.Forget(len(r.peers.sessions))

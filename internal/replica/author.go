@@ -269,6 +269,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		r.sender.push(v, made[i].lane)
 	}
 	if !r.burst.Muted() {
+		r.depot.stir()
 		r.sender.review()
 	}
 	receipt.last = versions[asked-1].Dot

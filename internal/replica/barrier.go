@@ -51,13 +51,13 @@ type barrier struct {
 }
 
 // Barrier returns a receipt for all that is here now, to be waited on at the
-// given level. From Synced on, it also waits until all that online members hold
+// given level. From Deposited on, it also waits until all that online members and the depot hold
 // now is here.
 func (r *Replica) Barrier(level Level) *Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0, tended: r.reconciler.tended}}
-	if level >= Synced {
+	if level >= Deposited {
 		receipt.barrier.ping = r.peers.ping()
 	}
 	receipt.addOwed(r)
@@ -106,9 +106,10 @@ func (t *Receipt) crossed(r *Replica) bool {
 // fetched reports whether the peers have nothing left to supply.
 func (b *barrier) fetched(r *Replica) bool {
 	if !b.answered {
-		if r.catchUp.behind() || r.catchUp.expectsCall() || !r.peers.answered(b.ping) {
+		if r.catchUp.behind() || r.catchUp.expectsCall() || !r.peers.answered(b.ping) || r.awaitsDepot(b.ping) {
 			return false
 		}
+		b.awaited = b.awaited.Union(r.depot.offered())
 		for f := range r.peers.flows() {
 			b.awaited = b.awaited.Union(f.report.Headers)
 		}

@@ -37,7 +37,7 @@ func (c *committer) begin() {
 // bytes of a move or touch, its header counts as a copy, and so that can be blocked too:
 // while it is pending, or has settled on marks that are yet to be written.
 func (c *committer) noteBare(v *folder.Version, x *arrival) {
-	if x.from != nil && !x.notes.Held && v.Role != folder.Edit && (c.r.archive.firm.Pending().Has(v.Dot) || len(c.unrecorded) > 0) {
+	if (x.from != nil || x.collected) && !x.notes.Held && v.Role != folder.Edit && (c.r.archive.firm.Pending().Has(v.Dot) || len(c.unrecorded) > 0) {
 		c.r.book.Blocked.Add(v.Dot)
 		c.tell(nil, causal.SetOf(v.Dot))
 	}

@@ -89,11 +89,11 @@ func (c *cacher) reclaim() error {
 // scarce returns those of some versions that fewer than two other members have, and will keep.
 // So is what a member that is leaving has, and no other in reach: see unpassed.
 func (c *cacher) scarce(among causal.Set) causal.Set {
-	others := copies.Book{Peers: c.r.book.Peers}
+	others := copies.Book{Peers: c.r.firstHand()}
 	var handed causal.Set
 	for f := range c.r.peers.flows() {
 		if f.session.leaving() {
-			others.Peers = slices.DeleteFunc(slices.Clone(others.Peers), func(p *copies.Report) bool { return p == f.report })
+			others.Peers = slices.DeleteFunc(slices.Clone(others.Peers), func(p *copies.Report) bool { return p.ID == f.report.ID })
 			handed = handed.Union(among.Intersect(f.report.Content))
 		}
 	}
@@ -197,6 +197,7 @@ func (c *cacher) admits(v *folder.Version) bool {
 		}
 	}
 	c.parked.Add(v.Dot)
+	c.r.depot.stir()
 	c.r.index.touch()
 	return false
 }

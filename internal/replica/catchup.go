@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
@@ -101,7 +102,7 @@ func (c *catchUp) noteWaiting(v *folder.Version) {
 // Probing reports whether a peer may yet say that this device lacks something.
 func (c *catchUp) Probing() bool {
 	r := c.r
-	return c.awaitsOthers(func(s *Session) bool {
+	return !c.Met && !r.depot.collected() && r.awaitsDepot(0) || c.awaitsOthers(func(s *Session) bool {
 		f := s.flow
 		pending := f == nil || !f.caughtUp() && !r.space.Full() || !c.Filled && !f.claim.Whole() && !r.clock.Passed(f.reportedAt.Add(silenceTime))
 		return pending && !c.levelWith(s)
@@ -119,6 +120,7 @@ func (c *catchUp) dialsUntil() time.Time {
 			reach.Absent = append(reach.Absent, p.ID)
 		}
 	}
+	reach.Collected = r.depot.collected()
 	return c.DialsUntil(reach)
 }
 
@@ -182,7 +184,11 @@ func (c *catchUp) review() {
 		scene.Sources, scene.Online = c.sources(), r.peers.onlineIDs()
 	}
 	scene.Full = r.space.KnownFull() || !c.Filled && r.space.Full()
+	filled := c.Filled
 	skipped, due := c.Review(*r.holdings(), &scene)
+	if c.Filled && !filled {
+		r.noteFilled()
+	}
 	if !slices.Equal(skipped, a.skipped) {
 		a.skipped = skipped
 		r.index.touch()
@@ -212,14 +218,18 @@ func (c *catchUp) ExpectsHeaders() bool {
 
 // Expects reports whether the content of one of some versions is on its way.
 func (c *catchUp) Expects(dots causal.Set) bool {
-	return len(dots) > 0 && !c.r.space.Full() && c.r.peers.anyFlow() && len(dots.Intersect(c.r.wants.coming())) > 0 &&
-		!c.r.clock.Passed(c.r.peers.lastHeard.Add(silenceTime))
+	heard := c.r.peers.lastHeard
+	if s := c.r.depot.open(); s != nil {
+		heard = clock.Latest(heard, s.heard)
+	}
+	return len(dots) > 0 && !c.r.space.Full() && c.r.peers.anySupplier() && len(dots.Intersect(c.r.wants.coming())) > 0 &&
+		!c.r.clock.Passed(heard.Add(silenceTime))
 }
 
 // ExpectsRemovals reports whether doomed versions are about to go. While the device is
 // partial they wait for a member that may be out of reach for long.
 func (c *catchUp) ExpectsRemovals() bool {
-	return !c.Partial && c.r.peers.anyFlow() && len(c.r.archive.doomed()) > 0
+	return !c.Partial && c.r.peers.anySupplier() && len(c.r.archive.doomed()) > 0
 }
 
 // hearQuestions gives the machine those that the peers carry.
@@ -276,7 +286,7 @@ func (c *catchUp) await(ctx context.Context, unready func() bool) error {
 // starting reports whether the peers in reach may be about to change any answer.
 func (c *catchUp) starting() bool {
 	unmet := !c.Met && c.Recent(c.r.cfg.Now()) // The first member to call may yet make it start again.
-	return c.expectsCall() || c.Starting || (!c.Filled || unmet) && c.Probing() || !c.behind() && c.r.attic.returning()
+	return !c.r.depot.collected() && c.expectsCall() || c.Starting || (!c.Filled || unmet) && c.Probing() || !c.behind() && c.r.attic.returning()
 }
 
 // expectsCall reports whether a device that has just started may yet be dialled.

@@ -69,7 +69,9 @@ func (c *checkpoints) propose() time.Time {
 		return time.Time{}
 	} else if now.Before(c.Next()) {
 		return c.Next()
-	} else if len(r.book.Peers) > 0 && !r.peers.anyFlow() || len(r.withheld.Dots()) > 0 {
+	}
+	cosigner, byDepot := r.cosigner()
+	if len(r.book.Peers) > 0 && !r.peers.anyFlow() && !byDepot || len(r.withheld.Dots()) > 0 {
 		return time.Time{}
 	}
 	c.Tried(now)
@@ -79,6 +81,8 @@ func (c *checkpoints) propose() time.Time {
 	}
 	if k.Sign(r.cfg.Sign); len(r.book.Peers) == 0 {
 		lock.Without(&r.mu, func() bool { return c.keep(k, func() bool { return true }) })
+	} else if !r.peers.anyFlow() {
+		r.depot.session.propose(k, cosigner)
 	}
 	for f := range r.peers.flows() {
 		if f.reported() && slices.Equal(f.report.Headers, k.Frontier.Dots()) {
@@ -183,6 +187,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		f.wake(lane.Urgent)
 	}
 	c.Adopted()
+	r.depot.stir()
 	r.index.soon()
 	if r.alarms[Reconcile].Soon(); !a.staging() {
 		c.obey()

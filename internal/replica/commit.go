@@ -104,6 +104,7 @@ func (c *committer) retract(t causal.Tip) {
 }
 
 func (c *committer) tell(tips []causal.Tip, dots causal.Set) {
+	c.r.depot.stir()
 	c.r.index.touch()
 	if withheld := c.r.withheld.Dots(); len(withheld) > 0 {
 		dots = dots.Minus(withheld)

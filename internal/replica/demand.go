@@ -116,7 +116,7 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 	}
 	err = r.clock.Await(l.ctx, func() (bool, error) {
 		again = r.wants.flows > flows
-		return again || !r.wants.reconnecting(), nil
+		return again || !r.wants.reconnecting() && (r.depot.open() != nil || !r.awaitsDepot(0)), nil
 	})
 	return again, err
 }

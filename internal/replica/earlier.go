@@ -39,7 +39,7 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
 	// A restart forgets who holds what, so any member that is away may have it. So may an author that has been removed.
 	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || !r.log.Live(e.Version.Author)
-	if elsewhere && !inReach && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.InRepository(e.Parent) {
+	if elsewhere && !inReach && !r.depot.offered().Has(e.Dot) && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.InRepository(e.Parent) {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
 		e.ID, e.Author, e.Time = old.Byline()
 	}

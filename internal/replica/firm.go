@@ -199,6 +199,7 @@ func (a *archive) noteFirm(dots causal.Set) {
 	}
 	r.book.Firm.AddAll(dots)
 	r.committer.unrecorded.AddAll(dots)
+	r.depot.stir()
 	r.index.touch()
 	for f := range r.peers.flows() {
 		// A writer who waits for all members waits to hear this from a cache.

@@ -25,11 +25,11 @@ type flow struct {
 	r       *Replica
 	session *Session
 	epoch   circle.Epoch
-	// report is what the peer holds, as last heard in this flow or an earlier one.
-	report *copies.Report
+	supplier
 
 	exchange // report.go
 	meeting  meeting
+	greeting greeting
 	lookups  lookup.Peer
 	pulling  pull.Peer
 	// noted is set once the device has been told that the peer has news.
@@ -42,12 +42,6 @@ type flow struct {
 	feed    feed.Feed
 	transit transit
 
-	source *fetch.Source
-	// mayOffer is set if the peer may have content that is queued here.
-	mayOffer bool
-	// guessed has the versions of which the peer is not to be asked for chunks on the
-	// chance that it has some: see wants.guess.
-	guessed causal.Set
 	// promises has the versions whose content the peer has said is coming. They end with the flow.
 	promises  causal.Set
 	requested requested
@@ -66,6 +60,18 @@ type flow struct {
 	inbound   [lane.Count]inbound
 }
 
+// A supplier is a peer or a depot, as something to fetch content from.
+type supplier struct {
+	// report is what it holds, as last heard.
+	report *copies.Report
+	source *fetch.Source
+	// mayOffer is set if it may have content that is queued here.
+	mayOffer bool
+	// guessed has the versions of which it is not to be asked for chunks on the
+	// chance that it has some: see wants.guess.
+	guessed causal.Set
+}
+
 type inbound struct {
 	table *envelope.Table
 	// opener is the table's. Frames that are staged ahead of their turn read it too.
@@ -75,7 +81,7 @@ type inbound struct {
 
 func newFlow(s *Session) *flow {
 	r := s.r
-	f := &flow{r: r, session: s, epoch: r.log.Epoch(), report: r.book.Peer(s.peer)}
+	f := &flow{r: r, session: s, epoch: r.log.Epoch(), supplier: supplier{report: r.book.Peer(s.peer)}}
 	f.exchange = exchange{digestsDue: true, pong: r.peers.pings}
 	f.beginMeeting()
 	f.outbox = outbox{r: r, flow: f}
@@ -98,6 +104,7 @@ func newFlow(s *Session) *flow {
 	}
 	f.beginTransit()
 	f.beginAfar()
+	f.beginGreeting()
 	r.wants.fetcher.AddSource(f.source)
 	r.wants.flows++
 	r.wants.recount()
@@ -113,6 +120,7 @@ func newFlow(s *Session) *flow {
 
 func (f *flow) end() {
 	f.endTransit()
+	f.endGreeting()
 	f.r.wants.flowEnded(f)
 	f.r.puller.drop(f)
 	f.r.sender.queue.Leave(&f.peer)

@@ -22,7 +22,7 @@ type sums struct{ r *Replica }
 func (s sums) Forked() causal.Set                  { return s.r.archive.forked() }
 func (s sums) Undurable() causal.Set               { return s.r.committer.undurable() }
 func (s sums) Leaving() causal.Set                 { return s.r.fence.Leaving() }
-func (s sums) Fetching() causal.Set                { return s.r.wants.fetcher.Dots() }
+func (s sums) Fetching() causal.Set                { return s.r.wants.fetcher.Dots().Union(s.r.depot.offered()) }
 func (s sums) Lacking() causal.Set                 { return s.r.wants.lacking() }
 func (s sums) Offered(among causal.Set) causal.Set { return s.r.peers.offered(among) }
 func (s sums) History() causal.Set                 { return s.r.archive.history() }

@@ -73,6 +73,9 @@ func (r *Replica) reviewDeadlines() {
 		r.releaseBurst()
 	}
 	r.sender.review()
+	if s := r.depot.open(); s != nil {
+		s.reviewDeadlines()
+	}
 	r.wants.tick()
 	r.puller.review()
 	r.catchUp.review()

@@ -82,6 +82,7 @@ func (r *Replica) handedOver() bool {
 
 // unpassed returns what this device holds, some member lacks, and only members out of reach have
 // too. They may be leaving as well. One in reach does not count either, if doubted says so.
+// Nor does a report that has come by way of a depot.
 func (r *Replica) unpassed(doubted func(circle.DeviceID) bool) causal.Set {
 	held, online := r.archive.owed().Intersect(r.book.Content), r.peers.onlineIDs()
 	var lacked, elsewhere, near causal.Set
@@ -92,7 +93,7 @@ func (r *Replica) unpassed(doubted func(circle.DeviceID) bool) causal.Set {
 			near = near.Union(has)
 		}
 	}
-	return lacked.Intersect(elsewhere.Union(r.heldAfar(held))).Minus(near)
+	return lacked.Intersect(elsewhere.Union(r.heldAfar(held))).Minus(near).Union(held.Intersect(r.hearsay()))
 }
 
 // Unpassed counts the versions that a member in reach must take before this device can leave,

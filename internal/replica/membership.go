@@ -86,7 +86,10 @@ func enterEpoch(r *Replica, log *circle.Log) {
 			s.reset()
 		}
 	}
+	r.depot.end()
 	r.book.SetMembers(log.Members())
+	r.depot.listing.Begin(log)
+	r.noteMembers()
 	r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), nil) | r.catchUp.MembersChanged(r.holdings(), r.peers.admitting > 0))
 	for _, s := range r.peers.sessions {
 		s.logChanged()

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
@@ -19,7 +18,7 @@ func (w *wants) rank(v *folder.Version) fetch.Rank {
 }
 
 // mostPressing returns the queued, current versions that a peer should supply next.
-func (w *wants) mostPressing(f *flow) (causal.Set, fetch.Rank) {
+func (w *wants) mostPressing(f *supplier) (causal.Set, fetch.Rank) {
 	r := w.r
 	if edits := w.Edits(f.report, r.archive.tree.Waiting); len(edits) > 0 {
 		return edits, fetch.Needed
@@ -58,7 +57,7 @@ func (w *wants) paused() bool {
 }
 
 // fill starts fetches of what a peer has.
-func (w *wants) fill(f *flow) {
+func (w *wants) fill(f *supplier) {
 	if !f.mayOffer || w.paused() {
 		return
 	}
@@ -74,7 +73,7 @@ func (w *wants) fill(f *flow) {
 		f.mayOffer = large == 0 && all < step && !w.r.catchUp.Starting && w.fillHistory(f)
 	}
 	if f.mayOffer {
-		f.wake(lane.Urgent)
+		f.source.Wake()
 	}
 }
 
@@ -107,7 +106,7 @@ func (w *wants) fillLarge(dots causal.Set, room int) bool {
 	return any
 }
 
-func (w *wants) fillHistory(f *flow) (more bool) {
+func (w *wants) fillHistory(f *supplier) (more bool) {
 	if !w.r.space.Disk().FitsHistory(0) {
 		return false
 	}
@@ -129,7 +128,7 @@ func (w *wants) fillHistory(f *flow) (more bool) {
 
 // guess starts on this device's own versions that no member has whole. They have borrowed
 // content, of which any peer may have some under another version's name.
-func (w *wants) guess(f *flow) {
+func (w *wants) guess(f *supplier) {
 	r, waiting := w.r, w.r.archive.firm.Waiting()
 	f.guessed = f.guessed.Intersect(waiting)
 	unheld, _ := r.book.Count(waiting.Intersect(w.Current).Union(waiting.Intersect(w.Large)).Minus(f.guessed).Minus(w.Expected))

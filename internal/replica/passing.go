@@ -92,8 +92,9 @@ func (w *wants) reviewStranded() {
 	}
 }
 
-// offered returns those of some versions that a member in reach has.
-func (p *peers) offered(among causal.Set) (dots causal.Set) {
+// offered returns those of some versions that a member or a depot in reach has.
+func (p *peers) offered(among causal.Set) causal.Set {
+	dots := among.Intersect(p.depot.offered())
 	for f := range p.flows() {
 		dots.AddAll(among.Intersect(f.report.Content))
 	}

@@ -16,6 +16,7 @@ type peers struct {
 
 	sessions []*Session
 	book     *copies.Book
+	depot    *depot
 	// outdated has the members whose last frame was of an older protocol.
 	outdated []circle.DeviceID
 	// first has the devices, members or not, that spoke protocol 1 in their last session.
@@ -46,6 +47,9 @@ func (p *peers) anyFlow() bool {
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool { return s.flow != nil })
 }
 
+// anySupplier reports whether there is a flow, or a depot that has brought what it had.
+func (p *peers) anySupplier() bool { return p.anyFlow() || p.depot.collected() }
+
 // stranded reports whether there are members but no flow, and a shell to tell.
 func (p *peers) stranded() bool { return p.wanted != nil && len(p.book.Peers) > 0 && !p.anyFlow() }
 
@@ -63,6 +67,7 @@ func (p *peers) onlineIDs() (ids []circle.DeviceID) {
 // that they will answer with.
 func (p *peers) ping() uint64 {
 	p.pings++
+	p.depot.stir()
 	for f := range p.flows() {
 		f.pingDue = true
 		f.wake(lane.Urgent)

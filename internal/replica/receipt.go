@@ -20,6 +20,8 @@ const (
 	// InEffect is Saved, and shows here. A change that brings back content which is elsewhere,
 	// as an undo may, does so only once that has come, or is on two members.
 	InEffect
+	// Deposited is Synced, or else Saved, with all that it needs in a depot or on another member.
+	Deposited
 	// Synced is durable on two members.
 	Synced
 	// All is durable on every online member, and on at least two. One that keeps a
@@ -55,7 +57,7 @@ func (t *Receipt) add(d causal.Dot, bare bool) {
 }
 
 func (t *Receipt) addAll(dots causal.Set) {
-	for _, level := range [...]Level{Saved, Synced, All} {
+	for _, level := range [...]Level{Saved, Deposited, Synced, All} {
 		t.left[level].AddAll(dots)
 	}
 }
@@ -131,7 +133,7 @@ func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (hold
 	err = r.clock.Await(ctx, func() (ok bool, err error) {
 		if holders, ok = receipt.reached(r, level); !ok {
 			err = cmp.Or(r.health.usable(), receipt.Err())
-		} else if level >= Synced && len(receipt.young.Intersect(r.withheld.taken)) > 0 {
+		} else if level >= Deposited && len(receipt.young.Intersect(r.withheld.taken)) > 0 {
 			err = ErrTaken
 		}
 		return ok, err
@@ -175,6 +177,8 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 		if *left = left.Minus(r.book.Content); t.barrier != nil {
 			*left = left.Minus(r.archive.strandedOnDisk())
 		}
+	case Deposited:
+		*left = r.undeposited(r.archive.unsynced(*left))
 	case Synced:
 		*left = r.archive.unsynced(*left)
 	default:
@@ -199,6 +203,9 @@ func (t *Receipt) reached(r *Replica, level Level) ([]circle.DeviceID, bool) {
 		return nil, r.health.check() == nil
 	}
 	holders, ok := t.atLevel(r, t.last, level)
+	if !ok && level == Deposited { // A depot is no holder.
+		holders, ok = t.atLevel(r, t.last, Saved)
+	}
 	return holders, ok && r.health.check() == nil
 }
 
@@ -222,7 +229,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		switch level {
 		case Saved:
 			return here
-		case Synced:
+		case Deposited, Synced:
 			return len(ids) > 1
 		}
 		return len(ids) > 1 && here && !slices.ContainsFunc(r.peers.sessions, func(s *Session) bool {

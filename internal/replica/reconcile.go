@@ -28,7 +28,7 @@ func (rc *reconciler) calm() bool {
 			return false
 		}
 	}
-	return r.catchUp.Filled && r.health.writable() == nil
+	return r.catchUp.Filled && r.health.writable() == nil && !r.awaitsDepot(0)
 }
 
 func (rc *reconciler) work() time.Time {
@@ -46,7 +46,7 @@ func (rc *reconciler) work() time.Time {
 	}
 	var err error
 	if r.alarms[Reconcile].Hopeful = !rc.calm(); !r.alarms[Reconcile].Hopeful && !r.cfg.Salvage {
-		if r.peers.anyFlow() || len(r.book.Peers) == 0 {
+		if r.peers.anySupplier() || len(r.book.Peers) == 0 {
 			rc.giveUpMissing()
 			err = cmp.Or(rc.restate(), r.catchUp.reviewLosses())
 			a.relist()

@@ -147,6 +147,7 @@ type Replica struct {
 	snapshots   snapshots
 	record      record
 	attic       attics
+	depot       depot
 }
 
 // Create starts the store of a new circle's first device, which is complete
@@ -172,7 +173,7 @@ func startStore(fsys disk.FS, tenure [8]byte, log *circle.Log, founder bool) err
 
 func newReplica(cfg Config, self circle.DeviceID) *Replica {
 	r := &Replica{cfg: cfg, self: self}
-	r.peers.book = &r.book
+	r.peers.book, r.peers.depot = &r.book, &r.depot
 	r.clock = clock.New(&r.mu, topicCount, cfg.Now, func() { cfg.Wake(Timers) })
 	for job := range JobCount {
 		r.alarms[job] = clock.Alarm{Now: cfg.Now, Wake: func() { cfg.Wake(job) }}
@@ -193,6 +194,7 @@ func (r *Replica) useStore(st *store.Store) {
 	})
 	r.health = health{cfg: cfg, store: r.store, space: r.space, halt: func() {
 		r.peers.resetAll()
+		r.depot.end()
 		r.clock.Signal(Membership)
 	}}
 	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage

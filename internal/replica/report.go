@@ -49,6 +49,7 @@ func (f *flow) appendReport(frame []byte) []byte {
 	if f.digestsDue {
 		frame, f.digestsDue = protocol.AppendDigests(r.appendFormer(frame), r.told().Digests()), false
 	}
+	frame = f.appendGreeting(frame)
 	if f.askDue != nil {
 		frame, f.askDue = protocol.AppendAsk(frame, *f.askDue), nil
 	}
@@ -115,6 +116,7 @@ func (f *flow) takeReport(d *protocol.Data) error {
 			return err
 		}
 	}
+	f.takeGreeting(d.Greeting)
 	if d.Carried != nil {
 		f.carried = d.Carried
 	}
@@ -211,6 +213,9 @@ func (f *flow) completeReport() {
 		r.index.soon()
 	}
 	f.reportedAt, f.remembered = r.cfg.Now(), nil
+	if m := r.depot.members[f.session.peer]; m != nil {
+		m.Hearsay = nil
+	}
 	f.pulling.Lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
 	f.pulling.Goal = slices.Clone(f.pulling.Lead)
 	f.noteGain(f.report.Content)

@@ -10,10 +10,10 @@ import (
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
-	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/store"
 )
 
@@ -194,7 +194,7 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	now, waited := r.cfg.Now(), f.source.Waiting()
 	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, lane.Urgent, now), true)
 	requests, pressing := fetcher.Demands(f.source, lane.Bulk, now), protocol.ForReader
-	if r.wants.fill(f); !r.space.Full() {
+	if r.wants.fill(&f.supplier); !r.space.Full() {
 		requests = append(requests, fetcher.Requests(f.source, fetch.Awaited, now)...)
 	}
 	awaited := len(requests) > 0
@@ -267,25 +267,35 @@ func readEnvelopes(items []shipped) {
 	}
 }
 
-// appendEnvelope wraps a version afresh, whatever epoch it is stored under.
-func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *shipped) []byte {
-	r, a, v := f.r, &f.r.archive, p.version
+// outgoing returns a version's envelope and key, for the gate out. It reports false if there is none to send.
+func (a *archive) outgoing(p *shipped) (shelf.Item, bool) {
+	v := p.version
 	it, err := p.stored, error(nil)
 	if it.Header.ID != v.ID || it.Envelope.IsStub() && !v.Strike {
 		it, _, err = a.shelf.Read(v.Segment, v.Dot)
 	}
 	if !a.tree.Stubs.Has(v.Dot) && !a.live(v.Dot) && !a.tree.Past.Has(v.Dot) {
-		return frame // It has been forgotten meanwhile.
+		return it, false // It has been forgotten meanwhile.
 	} else if errors.Is(err, store.ErrDamaged) || err == nil && (it.Header.ID != v.ID || it.Envelope.IsStub() && v.Kind != folder.Stub && a.live(v.Dot)) {
 		a.lose(causal.SetOf(v.Dot))
-		return frame
+		return it, false
 	} else if a.tree.Stubs.Has(v.Dot) {
 		it.Envelope = it.Envelope.Stub()
 	}
-	var w *envelope.Wrapper
-	if err == nil {
-		w, err = a.shelf.Wrapper(r.log)
+	if err != nil {
+		a.r.health.stop(err)
 	}
+	return it, err == nil
+}
+
+// appendEnvelope wraps a version afresh, whatever epoch it is stored under.
+func (f *flow) appendEnvelope(frame []byte, l lane.Lane, p *shipped) []byte {
+	r, a, v := f.r, &f.r.archive, p.version
+	it, ok := a.outgoing(p)
+	if !ok {
+		return frame
+	}
+	w, err := a.shelf.Wrapper(r.log)
 	if err == nil {
 		err = a.wrap(w, &it, EnvelopeSent, f.session.peer)
 	}

@@ -61,19 +61,7 @@ func (p *shipment) full() bool {
 // envelopeSize is about that of a usual envelope.
 func (r *Replica) envelopeSize() int { return 512 + 64*len(r.book.Peers) }
 
-// addHeader adds a version without its content.
-func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
-	r := f.r
-	next := shipped{version: v, place: r.archive.shelf.Place(v.Segment), notes: protocol.Notes{
-		Synced: r.book.Firm.Has(v.Dot) && !r.catchUp.Lone.Withheld.Has(v.Dot),
-		Held:   r.holds(v),
-		Pushed: pushed,
-		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
-	}}
-	if coming {
-		p.coming.Add(v.Dot)
-		f.outbox.promised.Add(v.Dot)
-	}
+func (r *Replica) sizeOfEnvelope(v *folder.Version) int {
 	size := r.envelopeSize() + 32*(len(v.Replaces)+len(v.Needs))
 	if v.Repeats != nil {
 		size += 32 * len(v.Repeats.Authors)
@@ -81,6 +69,27 @@ func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
 	if v.Extra != nil {
 		size += len(folder.AppendMeta(nil, &v.Meta))
 	}
+	return size
+}
+
+func (r *Replica) notesOn(v *folder.Version) protocol.Notes {
+	return protocol.Notes{
+		Synced: r.book.Firm.Has(v.Dot) && !r.catchUp.Lone.Withheld.Has(v.Dot),
+		Held:   r.holds(v),
+		Loose:  slices.ContainsFunc(v.Past(), func(d causal.Dot) bool { return !r.archive.log.Frontier.Has(d) }),
+	}
+}
+
+// addHeader adds a version without its content.
+func (p *shipment) addHeader(f *flow, v *folder.Version, coming, pushed bool) {
+	r := f.r
+	next := shipped{version: v, place: r.archive.shelf.Place(v.Segment), notes: r.notesOn(v)}
+	next.notes.Pushed = pushed
+	if coming {
+		p.coming.Add(v.Dot)
+		f.outbox.promised.Add(v.Dot)
+	}
+	size := r.sizeOfEnvelope(v)
 	if p.replaced += len(v.Replaces); len(p.items) == 2 {
 		p.items = slices.Grow(p.items, maxItems-2)
 	}

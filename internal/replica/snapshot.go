@@ -150,6 +150,7 @@ func (s *snapshots) freeze(position uint32) []byte {
 	for _, n := range [...]int64{r.collector.Kept, r.collector.Claimed, r.collector.Released} {
 		b = binary.AppendVarint(b, n)
 	}
+	r.saveMembers()
 	a.rows.Freeze()
 	b = a.shelf.Save(r.store.Chunks.Inventory().Append(b))
 	// Format 3 had its doubts in the first two.
@@ -238,6 +239,7 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	}
 	s.inheritLostEnd()
 	r.book.SetMembers(r.log.Members())
+	r.loadMembers()
 	overcounted := s.forgetOvercount()
 	if r.cache.on() { // The replay keeps the last whole version of a file only if that is pinned.
 		if err = r.openPins(); err != nil {

@@ -24,6 +24,11 @@ type Status struct {
 	// Unsynced counts files with fewer than two copies. UnsyncedChanges counts
 	// deletions and directories too.
 	Unsynced, UnsyncedChanges int
+	// Deposited and DepositedChanges count those of them that are deposited.
+	Deposited, DepositedChanges int
+	Depot                       DepotStatus
+	// Left has the removed devices that have left work in the depot.
+	Left []LeftWork
 	// Incoming counts versions that online peers have and that are not here yet.
 	Incoming int
 	// Absent counts the files whose content is not all on this disk.
@@ -123,7 +128,10 @@ func (r *Replica) Status() Status {
 			}
 		}
 	}
-	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Len()
+	deposited := r.deposited(thin)
+	s.Deposited, s.DepositedChanges = min(s.Unsynced, deposited.Intersect(a.tree.Files).Len()), deposited.Len()
+	s.Depot, s.Left = r.depotStatus(), r.leftWork()
+	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
 	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.
 	untried := a.tree.Waiting.Minus(a.firm.Waived()).Minus(r.book.Content).Minus(r.committer.undurable()).Minus(incoming).Minus(r.cache.parked)

@@ -37,6 +37,8 @@ const (
 	VersionSent
 	// LongHold reports that one hold of the lock has read or written many Rows of the index.
 	LongHold
+	// VersionDeposited reports a version, or its header alone, sealed in a parcel for the members of Epoch.
+	VersionDeposited
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid

@@ -73,6 +73,9 @@ func (s *upkeeper) work() time.Time {
 	first, periodic := s.periodAt.IsZero(), !now.Before(s.periodAt)
 	if !r.alarms[Upkeep].Rung(now) && !periodic && !r.wants.chunkLost.Load() && s.abandoned.Load() == 0 {
 		return clock.Earliest(r.alarms[Upkeep].At, s.periodAt)
+	} else if !first && !r.depot.collected() && r.awaitsDepot(0) { // A parcel may build on what would be freed.
+		r.alarms[Upkeep].By(now.Add(tendDelay))
+		return r.alarms[Upkeep].At
 	} else if periodic {
 		s.periodAt = now.Add(upkeepPeriod)
 	}

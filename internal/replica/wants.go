@@ -212,6 +212,10 @@ func (w *wants) poke() {
 		f.mayOffer = true
 		f.wake(lane.Urgent)
 	}
+	if s := w.r.depot.open(); s != nil && len(s.report.Content) > 0 {
+		s.mayOffer = true
+		s.link.Wake(lane.Bulk)
+	}
 }
 
 // lacking returns the current versions whose content is not here, and would fit.
@@ -287,6 +291,7 @@ func (w *wants) tick() {
 			r.clock.Signal(Membership)
 		}
 		r.cache.stuck = false
+		r.depot.stir()
 		r.cache.soon()
 	}
 	for _, d := range w.Unchecked.Take(step) {

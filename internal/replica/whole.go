@@ -129,7 +129,7 @@ func (l *Lease) KeepIfFetched(e *folder.Entry) bool {
 // the plan of a Change.
 func (r *Replica) Reach(v *folder.Version) folder.Reach {
 	holders := r.book.Holders(v.Dot)
-	if r.Has(v) || slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) }) {
+	if r.Has(v) || r.depot.offered().Has(v.Dot) || slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) }) {
 		return folder.InReach
 	} else if !r.lacks(&folder.Draft{Meta: v.Meta}) {
 		return folder.InReach // Another file has the same bytes.

@@ -29,6 +29,8 @@ type world struct {
 	codec *content.Codec
 	nodes []*node
 	pipes []*pipe
+	// others move the frames of other connections, and report whether there were any.
+	others []func() bool
 	// unreconciled holds back every node's Reconcile job.
 	unreconciled bool
 	// reading is held by a read that runs the world.
@@ -157,6 +159,9 @@ func (w *world) isolate(n *node) {
 // step moves one frame on each lane and does the jobs that are due. It reports
 // whether anything happened.
 func (w *world) step() (busy bool) {
+	for _, step := range w.others {
+		busy = step() || busy
+	}
 	for _, p := range w.pipes {
 		for i, from := range p.ends {
 			for l := range lane.Count {

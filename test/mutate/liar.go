@@ -12,6 +12,6 @@ func Liar() Mutation {
 		{"replica/drop.go", "return r.stock.ReadBack(r.archive.tree.Each(held), &r.moved)", "return asked.Union(held)"},
 		{fence, "a.Versions = a.Versions.Intersect(held)", ""},
 		{fence, "two.Union(one.Intersect(has))", "among"},
-		{"replica/cache.go", "others := copies.Book{Peers: c.r.book.Peers}\n\tvar handed", "among = nil\nothers := copies.Book{Peers: c.r.book.Peers}\nvar handed"},
+		{"replica/cache.go", "others := copies.Book{Peers: c.r.firstHand()}\n\tvar handed", "among = nil\nothers := copies.Book{Peers: c.r.firstHand()}\nvar handed"},
 	}}
 }

@@ -62,6 +62,9 @@ type Data struct {
 	Query     *copies.Query
 	Statement *copies.Statement
 
+	// Greeting is sent in a circle that has hubs, as a flow starts and whenever it changes.
+	Greeting *Greeting
+
 	// A Ping is answered by an equal Pong, once all that the sender had by then is
 	// durable and in its report.
 	Ping, Pong uint64
@@ -182,6 +185,7 @@ const (
 	typeQuery
 	typeStatement
 	typeFormer
+	typeGreeting
 )
 
 // The messages that steer the uplink. No result depends on them.
@@ -193,8 +197,8 @@ const (
 	typeDeclined
 )
 
-// maxEnvelope leaves room for the largest Meta and header.
-const maxEnvelope = 320 << 10
+// MaxEnvelope leaves room for the largest Meta and header.
+const MaxEnvelope = 320 << 10
 
 // BeginData starts a data frame, which goes on with the Append functions and
 // then needs its Counts.
@@ -367,7 +371,7 @@ func parseData(frame *compact.Reader) (*Data, error) {
 }
 
 func (d *Data) read(kind byte, r *compact.Reader) {
-	if kind == typeChunk && r.Len() > content.MaxChunk || kind == typeEnvelope && r.Len() > maxEnvelope {
+	if kind == typeChunk && r.Len() > content.MaxChunk || kind == typeEnvelope && r.Len() > MaxEnvelope {
 		r.Fail()
 	}
 	switch kind {
@@ -413,6 +417,8 @@ func (d *Data) read(kind byte, r *compact.Reader) {
 		d.Query = new(copies.ReadQuery(r))
 	case typeStatement:
 		d.Statement = new(copies.ReadStatement(r))
+	case typeGreeting:
+		d.Greeting = readGreeting(r)
 	case typeCarried:
 		d.Carried = catchup.ReadQuestions(r)
 	case typePull:

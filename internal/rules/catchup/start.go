@@ -107,6 +107,8 @@ type Reach struct {
 	HasLog, Enrolled bool
 	// Settled says that every dial of some round has connected or failed.
 	Settled bool
+	// Collected says that a depot has brought what the absent ones have left there.
+	Collected bool
 	// Listed has the members that a hub has said are online. It is nil until one has.
 	Listed []circle.DeviceID
 }
@@ -115,7 +117,7 @@ type Reach struct {
 func (s *Start) DialsUntil(r Reach) (until time.Time) {
 	listed := func(id circle.DeviceID) bool { return slices.Contains(r.Listed, id) }
 	switch all := len(r.Absent) == 0; {
-	case !all && r.Online > 0 && r.Listed != nil && !slices.ContainsFunc(r.Absent, listed):
+	case !all && (r.Online > 0 || r.Collected) && r.Listed != nil && !slices.ContainsFunc(r.Absent, listed):
 		until = s.at.Add(nearTime) // Only one that is close by, and has no hub, is left.
 	case !s.hubAt.IsZero():
 		if !all { // A hub introduces members that no earlier dial could have found.

@@ -54,6 +54,25 @@ func Agrees(log *causal.Log, ours, theirs *causal.Checkpoint) bool {
 	return ours != nil && log.SameTips(ours, theirs) && slices.Equal(theirs.Live, ours.Live) && theirs.Pending.Includes(ours.Pending)
 }
 
+// AgreesLater is Agrees for a proposal that has waited in a depot, while this device may have moved on. All
+// that it removes must be dead here because of a header that it covers, and it may bring nothing back.
+func (l Local) AgreesLater(ours, theirs *causal.Checkpoint) bool {
+	if ours == nil || !ours.Frontier.Dots().Includes(theirs.Frontier.Dots()) || !ours.Dead().Includes(theirs.Dead()) ||
+		len(ours.Pending.Intersect(theirs.Live.Minus(theirs.Pending))) > 0 {
+		return false
+	}
+	for v := range l.Tree.Each(ours.Frontier.Dots().Minus(theirs.Frontier.Dots())) {
+		for _, ref := range v.Replaces {
+			if !theirs.Frontier.Has(ref.Dot) || theirs.Live.Has(ref.Dot) {
+				continue
+			} else if old := l.Tree.Named(ref); old != nil && old.ReplacedBy() == v.Dot {
+				return false
+			}
+		}
+	}
+	return len(l.Judge(theirs, nil).Restated) == 0
+}
+
 // LacksListed reports whether the log's checkpoints list a version of which nothing is here.
 func (l Local) LacksListed() bool { return len(l.Lacking()) > 0 }
 

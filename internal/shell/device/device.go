@@ -183,6 +183,7 @@ func (d *Device) Close() error { return d.close() }
 
 func (d *Device) shutDown() (err error) {
 	defer d.home.unlock()
+	d.flushLast()
 	d.stop(errClosed)
 	d.watcher.Wait()
 	d.owner.signers.Close()

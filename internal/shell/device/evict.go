@@ -119,6 +119,7 @@ func (o *Owner) gather(ctx context.Context) {
 	if n.hub != nil && n.hub.Connected() {
 		_ = n.hub.Flush(ctx)
 	}
+	_, _ = o.d.replica.Collect(ctx)
 	_ = o.d.replica.ReadyAt(ctx, folder.DirID{}, "", folder.OneName)
 }
 

@@ -72,6 +72,9 @@ func (o *Owner) Leave(ctx context.Context) (Change, error) {
 func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	const stall = 30 * time.Second
 	o.gather(ctx)
+	if _, err := o.d.replica.Collect(ctx); err != nil { // A parcel may build on what only this device has.
+		return err
+	}
 	if err := o.d.files.SendMoved(ctx); err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ type network struct {
 	desk    *invite.Desk
 	hub     *client.Client // nil if the circle has no hub
 	herald  *herald
+	depot   depotCaller
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -118,14 +119,16 @@ func (d *Device) connect(keys *identity.Keys) error {
 	}
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
-	if hubs == nil {
+	if r.ExpectDepot(hubs != nil); hubs == nil {
 		n.mesh.Start(nil)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, nil) })
 	} else {
 		n.hub = d.newHubClient(n, watch, keys, hubs)
+		n.depot = depotCaller{replica: r, hub: n.hub, attached: make(chan struct{}, 1)}
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })
+		n.running.Go(func() { n.depot.run(ctx) })
 		n.running.Go(func() { d.latch.follow(ctx, n.hub) })
 	}
 	n.herald.start(ctx, n, &d.adopter, keys.Sign)
@@ -141,6 +144,7 @@ func (d *Device) newHubClient(n *network, watch *clearance.Watch, keys *identity
 		Answered: func(answered bool) {
 			if r.HubAnswered(answered); answered {
 				m.HubAttached()
+				pace.Poke(n.depot.attached)
 				pace.Poke(n.herald.swap)
 			}
 		},

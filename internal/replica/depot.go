@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"lockbox/internal/base/clock"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/deposit"
+)
+
+// Why a depot does not have what it should.
+var (
+	ErrNoDepot   = errors.New("no depot is in reach")
+	ErrDepotFull = errors.New("the depot is full: bring another member online, or ask for a larger --depot-size")
+	ErrDepotOff  = errors.New("the depot is turned off")
+)
+
+const (
+	// depotDialTime is how long a depot is waited for after a start, or after a hub has answered.
+	depotDialTime = 3 * time.Second
+	// depotPatience is how long one that owes an answer may say nothing.
+	depotPatience = 3 * time.Second
+)
+
+// depot is what the device knows of its circle's depot, from one session to the next.
+type depot struct {
+	expected bool
+	// dialUntil is how long a session is waited for, and absent is set from a failed dial until the next session.
+	dialUntil time.Time
+	absent    bool
+	session   *DepotSession
+
+	listing deposit.Listing
+	members map[circle.DeviceID]*deposit.Member
+	// unheard has the parcels whose labels have yet to be applied to their depositors' reports.
+	unheard []*deposit.Item
+	stamp   deposit.Stamp
+
+	// sound has the headers that another member has or can collect, each with all of its past.
+	sound causal.Set
+	// history has what the checkpoints that were collected have removed. Whatever their depositor kept of it came with them.
+	history causal.Set
+	// refusal says why something that is due is not being deposited.
+	refusal error
+	// hurrying counts the calls of DepositAll.
+	hurrying int
+}
+
+// DepotStatus is how a device stands with its depot.
+type DepotStatus struct {
+	// Expected says that the circle has hubs. Open is 1 while one of their depots is in reach.
+	Expected bool
+	Open     int
+	// Refusal says why the depot does not take what is due, if it does not.
+	Refusal error
+	// Undeposited counts the changes that a member out of reach lacks, and that the depot lacks too.
+	Undeposited int
+}
+
+// ExpectDepot says whether the shell is about to dial a depot. What an earlier one held is forgotten.
+func (r *Replica) ExpectDepot(expected bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d := &r.depot
+	d.end()
+	d.expected, d.absent, d.dialUntil = expected, false, time.Time{}
+	d.listing, d.sound, d.refusal = deposit.Listing{}, nil, nil
+	if expected {
+		d.awaitDial(r.cfg.Now())
+		r.noteMembers()
+	}
+}
+
+// DepotUnreachable says that no keeper has a depot to offer just now, so that nothing waits for one.
+func (r *Replica) DepotUnreachable() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.depot.absent, r.depot.dialUntil = true, time.Time{}
+	r.catchUp.review()
+	r.clock.Signal(Progress)
+}
+
+func (d *depot) awaitDial(now time.Time) {
+	if d.expected && !d.absent {
+		d.dialUntil = clock.Latest(d.dialUntil, now.Add(depotDialTime))
+	}
+}
+
+// end resets the session, if there is one, so that no slip which it has queued can leave.
+func (d *depot) end() {
+	if d.session != nil {
+		d.session.reset()
+	}
+}
+
+// stir is called whenever there may be something to deposit or to release.
+func (d *depot) stir() {
+	if s := d.session; s != nil && !s.stirred {
+		s.stirred, s.idle = true, [lane.Count]bool{}
+		s.link.Wake(lane.Urgent)
+	}
+}
+
+// open returns the session, if the depot has said in it what it holds.
+func (d *depot) open() *DepotSession {
+	if s := d.session; s != nil && s.listed {
+		return s
+	}
+	return nil
+}
+
+// collected reports whether there is a session, and the device has had the headers that waited as it began.
+func (d *depot) collected() bool { return d.session != nil && d.session.collected }
+
+// offered returns the versions whose content a depot in reach has for this device.
+func (d *depot) offered() causal.Set {
+	if d.session == nil {
+		return nil
+	}
+	return d.session.report.Content
+}
+
+// awaitsDepot reports whether a depot may be about to bring headers. Nothing that rests on absence is done
+// meanwhile. A member in reach has collected them too, so a depot that has yet to answer then holds up nothing.
+func (r *Replica) awaitsDepot(ping uint64) bool {
+	return (r.depot.open() != nil || !r.peers.anyFlow() && len(r.book.Peers) > 0) && r.awaitsDepotPing(ping)
+}
+
+// awaitsDepotPing reports whether the depot has yet to bring all that it had at a ping, and may still do so.
+func (r *Replica) awaitsDepotPing(ping uint64) bool {
+	until := r.depot.dialUntil
+	if s := r.depot.open(); s != nil {
+		if s.collected && s.pressing == 0 && s.pong >= ping {
+			return false
+		}
+		until = clock.Latest(s.heard, s.askedAt).Add(depotPatience)
+	}
+	if !r.cfg.Now().Before(until) || r.health.usable() != nil {
+		return false
+	}
+	r.clock.SignalAt(until)
+	return !r.clock.Passed(until)
+}
+
+// Collect returns once the device has every header that the depot now holds for it. It returns the
+// name of that depot, or none if none has answered.
+func (r *Replica) Collect(ctx context.Context) (asked []string, err error) {
+	var ping uint64
+	r.mu.Do(func() {
+		if r.depot.expected {
+			ping = r.peers.ping()
+		}
+	})
+	err = r.clock.Await(ctx, func() (bool, error) {
+		if r.awaitsDepotPing(ping) {
+			return false, nil
+		} else if s := r.depot.open(); s != nil && s.collected && s.pressing == 0 && s.pong >= ping {
+			asked = []string{s.name}
+		}
+		return true, r.health.check()
+	})
+	return asked, err
+}
+
+// DepositAll is for a device that is about to sleep or stop. It puts nothing off any longer, and returns
+// once the depot has all that the members out of reach lack, and has heard what this device has stored.
+func (r *Replica) DepositAll(ctx context.Context) error {
+	d := &r.depot
+	r.mu.Do(func() {
+		d.hurrying++
+		r.stopBurst()
+		d.stir()
+	})
+	defer r.mu.Do(func() { d.hurrying-- })
+	return r.clock.Await(ctx, func() (bool, error) {
+		if s := d.open(); s != nil {
+			if !s.atRest() {
+				return false, nil
+			}
+			return true, d.refusal
+		} else if r.awaitsDepot(0) {
+			return false, nil
+		}
+		return true, cmp.Or(r.health.usable(), ErrNoDepot)
+	})
+}
+
+// Depot is Status.Depot without Undeposited, for callers that ask often.
+func (r *Replica) Depot() DepotStatus {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.depot.status()
+}
+
+func (d *depot) status() DepotStatus {
+	return DepotStatus{Expected: d.expected, Open: btoi(d.open() != nil), Refusal: d.refusal}
+}
+
+func (r *Replica) depotStatus() DepotStatus {
+	d := &r.depot
+	if !d.expected {
+		return DepotStatus{}
+	}
+	lacked := r.lackedAway()
+	if s := d.session; s != nil {
+		lacked.Content = lacked.Content.Minus(s.bare)
+	}
+	status := d.status()
+	status.Undeposited = lacked.Headers.Union(lacked.Content).Len()
+	return status
+}

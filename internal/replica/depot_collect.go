@@ -1,0 +1,370 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/protocol"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/parcel"
+)
+
+const (
+	// maxOrdered bounds the parcels that have been asked for and have not come.
+	maxOrdered = 2048
+	// maxStalled bounds the bytes of those that wait in memory for headers which they follow.
+	maxStalled = 64 << 20
+	// cacheReadTime is how long a cache has the depot keep what it has not fetched, in case a program reads it.
+	cacheReadTime = 7 * 24 * time.Hour
+)
+
+// collecting is a session's part in taking parcels.
+type collecting struct {
+	opener *parcel.Opener // only the urgent lane's reader uses it
+	// unordered has the parcels to ask for, the pressing ones apart, and ordered those that have been asked for.
+	unordered [2][]request
+	ordered   []request
+	// tried has all that this session has queued, and pressing counts those that a start or a sync waits for.
+	tried    map[*deposit.Item]bool
+	pressing int
+	// collected is set once none of those was left, and labelled once none at all was.
+	collected, labelled bool
+	// stalled has the parcels that cannot be admitted yet. overflow has more, which are asked for again once some have been.
+	stalled  []*delivery
+	overflow []*deposit.Item
+	// recovering has the contents that the user has taken from removed devices' parcels.
+	recovering causal.Set
+}
+
+// A request is for one parcel, or only for its label.
+type request struct {
+	*deposit.Item
+	whole, pressing bool
+	// deliver, if set, is given the parcel in place of the gate in, or nil if it does not come.
+	deliver func(*delivery)
+}
+
+// A delivery is a parcel that has been opened and checked.
+type delivery struct {
+	item      *deposit.Item
+	depositor circle.DeviceID
+	// label is nil if the depositor has made garbage.
+	label      *deposit.Label
+	whole      bool
+	size       int
+	versions   []*arrival
+	checkpoint *causal.Checkpoint
+}
+
+func (s *DepotSession) takeListing(page *parcel.Listing) {
+	r, d := s.r, &s.r.depot
+	if page.Quota > d.listing.Quota || page.Used < d.listing.Used && d.refusal != nil {
+		s.shunned = deposit.Goods{}
+	}
+	changed, gone := d.listing.Apply(page)
+	for _, it := range gone {
+		if delete(s.tried, it); it.Label != nil {
+			if again := it.Label.Whole.Intersect(s.gone); len(again) > 0 { // A member takes it, and goes on lacking it.
+				s.shun(deposit.Goods{Content: again}, maxShun)
+			}
+			s.gone.AddAll(it.Label.Whole)
+		}
+	}
+	if !s.listed && page.More {
+		return
+	} else if !s.listed {
+		s.listed, s.tried, changed = true, map[*deposit.Item]bool{}, d.listing.Items()
+		d.absent, d.refusal = false, nil
+		r.wants.fetcher.AddSource(s.source)
+		r.wants.flows++
+		r.peers.wakeFlows()
+	}
+	for _, it := range changed {
+		s.consider(it)
+	}
+	s.offer()
+	if !page.More {
+		s.settle()
+	}
+}
+
+// consider asks for a parcel, or for its label, if there is need.
+func (s *DepotSession) consider(it *deposit.Item) {
+	r := s.r
+	if r.noteStored(it); s.tried[it] || it.Garbage || it.Gone || !slices.Contains(it.Slips, r.self) {
+		return
+	}
+	news := it.Depositor != r.self && it.Verdict(r.self) != parcel.Stored || r.record.found.Copy || !r.catchUp.Filled
+	if it.Label == nil { // With a member in reach, most of what it brings has come already.
+		s.request(request{Item: it, whole: news && !r.peers.anyFlow() && r.log.Live(it.Depositor), pressing: news || it.Note})
+	} else if s.wants(it) {
+		s.request(request{Item: it, whole: true, pressing: true})
+	}
+}
+
+// wants reports whether a parcel's body may have something for this device, and may be admitted.
+func (s *DepotSession) wants(it *deposit.Item) bool {
+	r, a, l := s.r, &s.r.archive, it.Label
+	if it.Taken || !r.log.Live(it.Depositor) {
+		return false
+	} else if l.Checkpoint != (causal.ID{}) {
+		return !slices.Contains(r.checkpoints.ids, l.Checkpoint) && (!l.Proposal || it.Depositor != r.self)
+	}
+	lacked := l.Dots.Minus(a.log.Frontier.Within(l.Dots).Minus(a.missing)).Minus(a.forkedOf(l.Dots))
+	history := l.Dots.Intersect(a.log.Covered())
+	return len(lacked) > 0 || len(history) > 0 && it.Depositor != r.self && it.Verdict(r.self) != parcel.Stored && !a.kept().Includes(history)
+}
+
+func (s *DepotSession) request(q request) {
+	if q.pressing && s.pressing == 0 {
+		s.askedAt = s.r.cfg.Now()
+	}
+	if q.pressing && !q.Note && !s.collected {
+		s.r.catchUp.noteNews()
+	}
+	queue := &s.unordered[btoi(!q.pressing)]
+	*queue, s.tried[q.Item], s.pressing = append(*queue, q), true, s.pressing+btoi(q.pressing)
+	s.link.Wake(lane.Urgent)
+}
+
+func (s *DepotSession) askForParcels() {
+	if len(s.ordered) > maxOrdered/2 {
+		return
+	}
+	var get parcel.Get
+	var wholes []request
+	for i := range s.unordered {
+		for len(s.unordered[i]) > 0 && len(s.ordered)+len(wholes) < maxOrdered {
+			if q := pop(&s.unordered[i]); q.whole {
+				get.Parcels, wholes = append(get.Parcels, q.ID), append(wholes, q)
+			} else {
+				get.Heads, s.ordered = append(get.Heads, q.ID), append(s.ordered, q)
+			}
+		}
+		if len(get.Heads)+len(get.Parcels) > 0 {
+			s.ordered = append(s.ordered, wholes...)
+			s.queue(lane.Urgent, &get)
+			return
+		}
+	}
+}
+
+// open checks a parcel's signatures, and unseals it. It returns nil if the depot has not
+// supplied what was asked for. It needs no lock.
+func (s *DepotSession) open(f *parcel.Delivery) *delivery {
+	id := s.r.cfg.Circle
+	p, err := parcel.Parse(f.Data)
+	if err != nil || p.ID != f.ID || p.Circle != id {
+		return nil
+	}
+	d := &delivery{depositor: p.Depositor, whole: p.Whole(), size: len(f.Data)}
+	label, body, err := s.opener.Open(p, f.Slip)
+	if errors.Is(err, parcel.ErrWrongSlip) {
+		return nil
+	} else if err == nil {
+		d.label, err = deposit.ParseLabel(label)
+	}
+	if err == nil && d.whole && !d.read(id, body) {
+		d.label = nil
+	}
+	return d
+}
+
+// read reports whether a body is sound, and is what the label says.
+func (d *delivery) read(id circle.ID, body []byte) bool {
+	if d.label.Checkpoint != (causal.ID{}) {
+		k, err := causal.ParseCheckpoint(id, body)
+		d.checkpoint = k
+		return err == nil && k.ID == d.label.Checkpoint
+	}
+	entries, err := deposit.ParseBody(body, protocol.MaxEnvelope)
+	noted := make([]protocol.Noted, len(entries))
+	for i, e := range entries {
+		noted[i] = protocol.Noted{Envelope: e.Envelope, Notes: protocol.Notes{Synced: e.Synced, Held: e.Held, Loose: e.Loose}}
+	}
+	if err == nil {
+		d.versions, err = verifyEnvelopes(id, noted)
+	}
+	var dots causal.Set
+	for i, x := range d.versions {
+		x.Key, x.Received, x.collected = entries[i].Key, true, true
+		if dots.Add(x.Header.Dot); !x.Envelope.IsStub() && x.Envelope.Open(x.Key, &x.meta) != nil {
+			return false
+		}
+	}
+	return err == nil && bytes.Equal(causal.AppendSet(nil, dots), causal.AppendSet(nil, d.label.Dots))
+}
+
+// known reports whether all who have signed a delivery have been in the circle.
+func (d *delivery) known(log *circle.Log) bool {
+	stranger := func(id circle.DeviceID) bool { _, known := log.Device(id); return !known }
+	if k := d.checkpoint; k != nil && slices.ContainsFunc(k.Signers, func(s causal.Signer) bool { return stranger(s.ID) }) {
+		return false
+	}
+	return !stranger(d.depositor) && !slices.ContainsFunc(d.versions, func(x *arrival) bool { return stranger(x.Header.Author) })
+}
+
+// takeDelivery may let go of the lock.
+func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
+	r := s.r
+	if len(s.ordered) == 0 || s.ordered[0].ID != id {
+		return errUnasked
+	}
+	q := pop(&s.ordered)
+	if len(s.ordered) == maxOrdered/2 {
+		s.link.Wake(lane.Urgent)
+	}
+	if d != nil {
+		if d.item, q.Depositor = q.Item, d.depositor; d.label == nil || !d.known(r.log) {
+			r.depot.listing.Read(q.Item, nil)
+			s.offer()
+			d = nil
+		} else if q.Label == nil {
+			s.takeLabel(q.Item, d.label)
+		}
+	}
+	switch {
+	case q.deliver != nil:
+		q.deliver(d)
+	case d == nil || !s.wants(q.Item):
+	case !d.whole && !q.whole:
+		s.request(request{Item: q.Item, whole: true, pressing: true})
+	case d.whole:
+		if s.admit(d); !q.Taken {
+			s.stall(d)
+		}
+	}
+	if s.pressing == 1 && q.pressing {
+		s.retryStalled()
+	}
+	s.pressing -= btoi(q.pressing)
+	if q.pressing || len(s.ordered) == 0 {
+		s.settle()
+	}
+	return r.health.check()
+}
+
+func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {
+	r := s.r
+	r.depot.listing.Read(it, l)
+	if r.noteStored(it); r.book.Peer(it.Depositor) != nil {
+		r.depot.unheard = append(r.depot.unheard, it)
+	}
+	if r.log.Live(it.Depositor) && len(l.Whole) > 0 {
+		s.failed.RemoveAll(l.Whole)
+		s.report.Content.AddAll(l.Whole)
+		r.wants.poke()
+	}
+}
+
+// offer works out afresh which content can be fetched from the depot.
+func (s *DepotSession) offer() {
+	s.report.Content = s.r.depot.listing.For(s.r.self).Content.Union(s.recovering).Minus(s.failed)
+	s.r.wants.poke()
+}
+
+// admit is the gate in for a parcel. The session ends with its epoch, so whoever was a member
+// as the caller checked still is. It leaves in d the versions that have to wait, and reports
+// whether it has taken any. Between steps it lets go of the lock.
+func (s *DepotSession) admit(d *delivery) (moved bool) {
+	r, rest := s.r, d.versions
+	if d.checkpoint != nil {
+		return false
+	}
+	for d.versions = nil; len(rest) > 0 && !s.closed; {
+		in, began := intake{archive: &r.archive}, rest
+		var early []*arrival
+		for ; len(rest) > 0 && !in.full(); rest = rest[1:] {
+			if !in.offer(rest[0]) {
+				early = append(early, rest[0])
+			}
+		}
+		if _, err := in.finish(); err != nil { // A full disk releases nothing, and tries again once it has room.
+			rest = began
+			break
+		}
+		if d.versions, moved = append(d.versions, early...), moved || len(in.accepted) > 0; len(rest) > 0 {
+			r.mu.Yield()
+		}
+	}
+	d.versions = append(d.versions, rest...)
+	d.item.Taken = len(d.versions) == 0
+	return moved
+}
+
+func (s *DepotSession) stall(d *delivery) {
+	size := d.size
+	for _, other := range s.stalled {
+		size += other.size
+	}
+	if size > maxStalled {
+		s.overflow = append(s.overflow, d.item)
+	} else {
+		s.stalled = append(s.stalled, d)
+	}
+}
+
+// retryStalled admits what can be by now. It may let go of the lock.
+func (s *DepotSession) retryStalled() {
+	for again := true; again && len(s.stalled) > 0 && !s.closed; {
+		stalled := s.stalled
+		s.stalled, again = nil, false
+		for _, d := range stalled {
+			again = s.admit(d) || again
+			s.r.mu.Pace()
+		}
+		for _, d := range stalled { // A checkpoint goes last, so that as much of it as possible can be checked.
+			again = again || d.checkpoint != nil && s.takeCheckpoint(d)
+		}
+		s.stalled = append(slices.DeleteFunc(stalled, func(d *delivery) bool { return d.item.Taken || d.item.Gone }), s.stalled...)
+		if again || len(s.stalled) == 0 {
+			for len(s.overflow) > 0 {
+				s.request(request{Item: pop(&s.overflow), whole: true, pressing: true})
+			}
+		}
+	}
+}
+
+// settle is called when all that was asked for may have come.
+func (s *DepotSession) settle() {
+	r := s.r
+	if s.closed || s.pressing > 0 {
+		return
+	}
+	s.collected = true
+	s.labelled = s.labelled || len(s.ordered)+len(s.unordered[1]) == 0
+	r.hearLabels()
+	r.depot.stir()
+	r.alarms[Reconcile].Nudge()
+	r.puller.review()
+	r.catchUp.review()
+}
+
+// verdictOn returns what this device has to say of a parcel, or zero if it is not done with it.
+func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Verdict {
+	r, l := s.r, it.Label
+	switch {
+	case it.Garbage:
+		return parcel.Refused
+	case l == nil || l.Report != nil || it.Depositor == r.self || s.wants(it):
+		return 0 // A note stays until the next, for whoever starts again or is put back from a backup.
+	case !r.book.Frontier.Within(l.Dots).Union(r.archive.forkedOf(l.Dots)).Includes(l.Dots):
+		return 0
+	}
+	// Content can be here ahead of its header.
+	lacking := l.Whole.Minus(r.book.Frontier.Within(l.Whole).Minus(bodies)).Minus(r.archive.forkedOf(l.Whole)).Minus(r.book.Content)
+	switch {
+	case len(lacking) == 0:
+		return parcel.Stored
+	case !r.log.Live(it.Depositor) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
+		return parcel.Refused // Another member has that history.
+	case r.cache.parked.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > cacheReadTime:
+		return parcel.Skimmed
+	}
+	return 0
+}

@@ -1,0 +1,256 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/parcel"
+)
+
+// Nobody can check when a hub took a parcel. So those of a removed device are admitted only when the user says so.
+
+var (
+	errStillMember  = errors.New("that device is still a member, so its changes are collected as they come")
+	errLeftWithheld = errors.New("the depot has not supplied all that it lists of that device's work: try again")
+)
+
+// LeftWork counts the changes that a removed device has left in the depot, and that are not here.
+type LeftWork struct {
+	Device  circle.DeviceID
+	Changes int
+}
+
+// LeftChange is one of them. Its time and its path are only that device's word.
+type LeftChange struct {
+	Time         time.Time
+	Path         string
+	Deleted, Dir bool
+	Size         int64
+}
+
+// leftIn returns what only a removed device's parcel has.
+func (r *Replica) leftIn(it *deposit.Item) causal.Set {
+	if it.Label == nil || it.Garbage || r.log.Live(it.Depositor) {
+		return nil
+	}
+	a, l := &r.archive, it.Label
+	all := l.Dots.Union(l.Whole)
+	unheld, _ := r.book.Count(l.Whole.Minus(l.Whole.Minus(a.tree.Shown).Minus(a.tree.Waiting).Minus(a.tree.Past)))
+	return all.Minus(a.log.Frontier.Within(all)).Minus(a.forkedOf(all)).Union(unheld).Minus(r.depot.listing.For(r.self).Content)
+}
+
+func (r *Replica) leftBy(id circle.DeviceID) (items []*deposit.Item, dots causal.Set) {
+	for _, it := range r.depot.listing.Items() {
+		if it.Depositor != id {
+			continue
+		} else if left := r.leftIn(it); len(left) > 0 {
+			items = append(items, it)
+			dots.AddAll(left)
+		}
+	}
+	return items, dots
+}
+
+func (r *Replica) leftWork() (list []LeftWork) {
+	if len(r.depot.listing.Items()) == 0 {
+		return nil
+	}
+	for _, d := range r.log.Devices() {
+		if d.State == circle.Member {
+			continue
+		} else if _, dots := r.leftBy(d.ID); len(dots) > 0 {
+			list = append(list, LeftWork{d.ID, dots.Len()})
+		}
+	}
+	return list
+}
+
+// withLeft collects, and then calls f under the lock with a removed device's parcels.
+func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*DepotSession, []*deposit.Item, causal.Set)) error {
+	if r.Log().Live(id) {
+		return errStillMember
+	}
+	asked, err := r.Collect(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch s := r.depot.open(); {
+	case cmp.Or(err, r.health.writable()) != nil:
+		return cmp.Or(err, r.health.writable())
+	case asked == nil || s == nil:
+		return ErrNoDepot
+	default:
+		items, dots := r.leftBy(id)
+		f(s, items, dots)
+	}
+	return nil
+}
+
+// openLeft fetches a removed device's parcels, and calls f under the lock with their versions that are not here.
+func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *DepotSession, versions []*arrival, left causal.Set)) error {
+	var session *DepotSession
+	var versions []*arrival
+	var left, met causal.Set
+	var failure error
+	awaited := 0
+	err := r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
+		session, left, awaited = s, dots, len(items)
+		for _, it := range items {
+			s.request(request{Item: it, whole: true, deliver: func(d *delivery) {
+				if awaited--; d == nil || !d.whole {
+					if !it.Garbage {
+						failure = errLeftWithheld
+					}
+					return
+				}
+				for _, x := range d.versions {
+					if dot := x.Header.Dot; left.Has(dot) && !met.Has(dot) {
+						met.Add(dot)
+						versions = append(versions, x)
+					}
+				}
+			}})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return r.clock.Await(ctx, func() (bool, error) {
+		if session.closed {
+			return true, ErrNoDepot
+		} else if awaited == 0 && failure == nil {
+			slices.SortStableFunc(versions, func(a, b *arrival) int { return cmp.Compare(a.Header.Time, b.Header.Time) })
+			f(session, versions, left)
+		}
+		return awaited == 0, failure
+	})
+}
+
+// LeftBy lists the changes that a removed device has left, the oldest first.
+func (r *Replica) LeftBy(ctx context.Context, id circle.DeviceID) (changes []LeftChange, err error) {
+	err = r.openLeft(ctx, id, func(_ *DepotSession, arrivals []*arrival, left causal.Set) {
+		names := leftNames{tree: r.archive.tree, versions: map[causal.Dot]*folder.Version{}, dirs: map[folder.DirID]*folder.Version{}}
+		var versions []*folder.Version
+		for _, x := range arrivals {
+			v := &folder.Version{Header: x.Header.Header, Meta: x.meta}
+			if versions, names.versions[v.Dot] = append(versions, v), v; v.Kind == folder.Dir {
+				names.dirs[v.Dir] = v
+			}
+			left.Remove(v.Dot)
+		}
+		for _, v := range slices.AppendSeq(versions, r.each(left)) { // Of these, only the content is left.
+			changes = append(changes, names.describe(v))
+			r.mu.Pace()
+		}
+	})
+	slices.SortStableFunc(changes, func(a, b LeftChange) int { return a.Time.Compare(b.Time) })
+	return changes, err
+}
+
+// leftNames finds the paths of versions that are not in the tree.
+type leftNames struct {
+	tree     *folder.Tree
+	versions map[causal.Dot]*folder.Version
+	dirs     map[folder.DirID]*folder.Version
+}
+
+func (n *leftNames) describe(v *folder.Version) LeftChange {
+	c := LeftChange{Time: time.Unix(0, v.Time), Deleted: v.Strike && len(v.Replaces) > 0 || v.Kind == folder.Deleted, Size: v.Content.Size}
+	for _, ref := range v.Replaces {
+		if old := cmp.Or(n.versions[ref.Dot], n.tree.Named(ref)); v.Kind == folder.Stub && old != nil && old.Name != "" {
+			v = old
+			break
+		}
+	}
+	if c.Dir, c.Path = v.Kind == folder.Dir, v.Name; c.Path == "" {
+		return c
+	}
+	parent := v.Parent
+	for n.dirs[parent] != nil && n.dirs[parent].Name != "" && len(c.Path) <= folder.MaxPath { // A thief's may form a ring.
+		c.Path, parent = n.dirs[parent].Name+"/"+c.Path, n.dirs[parent].Parent
+	}
+	above, _, _ := n.tree.DirPath(parent)
+	c.Path = path.Join(above, c.Path)
+	return c
+}
+
+// TakeLeft admits the changes that a removed device has left, or unless before is zero those that it dated
+// earlier. It returns how many, once they are durable here.
+func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.Time) (int, error) {
+	a := &r.archive
+	var session *DepotSession
+	var taken causal.Set
+	stalled := false
+	late := func(h *causal.Header) bool { return !before.IsZero() && !time.Unix(0, h.Time).Before(before) }
+	err := r.openLeft(ctx, id, func(s *DepotSession, versions []*arrival, left causal.Set) {
+		items, _ := r.leftBy(id)
+		d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(versions, func(x *arrival) bool { return late(&x.Header.Header) })}
+		for _, x := range d.versions {
+			x.Firm, x.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
+		}
+		for again := true; again; {
+			again = s.admit(d)
+		}
+		for v := range r.each(left) {
+			if !late(&v.Header) {
+				taken.Add(v.Dot)
+			}
+		}
+		for _, it := range items {
+			s.recovering.AddAll(it.Label.Whole.Intersect(taken))
+		}
+		s.failed.RemoveAll(taken)
+		s.offer()
+		session, stalled = s, len(d.versions) > 0
+	})
+	if err == nil {
+		err = r.clock.Await(ctx, func() (bool, error) {
+			lacking := taken.Intersect(session.recovering).Intersect(a.bodies()).Minus(r.book.Content).Minus(r.cache.parked)
+			switch {
+			case len(lacking) == 0 && len(a.uncommitted(a.log.Frontier.Within(taken))) == 0:
+				return true, nil
+			case session.closed:
+				return true, cmp.Or(r.health.usable(), ErrNoDepot)
+			case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
+				return true, errNoRoom
+			case len(lacking) > 0 && session.failed.Union(r.wants.Unfit).Includes(lacking):
+				return true, errLeftWithheld
+			}
+			return false, nil
+		})
+	}
+	if err == nil && stalled {
+		err = errors.New("some of that device's changes follow others that are not here: bring the other members online, and try again")
+	}
+	return taken.Len(), err
+}
+
+// DiscardLeft has the depot drop what a removed device has left, for all members. It returns how many changes that was.
+func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes int, err error) {
+	var discarded []*deposit.Item
+	var session *DepotSession
+	err = r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
+		session, discarded, changes = s, items, dots.Len()
+		for _, it := range items {
+			s.release(it, parcel.Discarded)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	return changes, r.clock.Await(ctx, func() (bool, error) {
+		if !slices.ContainsFunc(discarded, func(it *deposit.Item) bool { return !it.Gone }) {
+			return true, nil
+		} else if session.closed {
+			return true, ErrNoDepot
+		}
+		return false, nil
+	})
+}

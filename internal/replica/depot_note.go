@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/clock"
+	"lockbox/internal/base/lane"
+	"lockbox/internal/replica/pull"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/parcel"
+)
+
+// This file tells the depot, and by way of it the members, what this device has.
+
+const (
+	// tendDelay gathers changes for one look at the parcels.
+	tendDelay = 100 * time.Millisecond
+	// noteDelay is how long news waits that nobody is waiting for.
+	noteDelay = 30 * time.Second
+)
+
+// reporting is a session's part in that.
+type reporting struct {
+	// tendAt and noteAt, unless zero, are when to look at the parcels, and when a note is due at the latest.
+	// None is sent before noteAfter.
+	tendAt, noteAt, noteAfter time.Time
+	// told has the verdicts that have been sent.
+	told map[parcel.ID]parcel.Verdict
+}
+
+func (s *DepotSession) tendSoon() {
+	at := s.r.cfg.Now()
+	if s.r.depot.hurrying == 0 {
+		at = at.Add(tendDelay + time.Duration(len(s.r.depot.listing.Items()))*10*time.Microsecond)
+	}
+	s.tendAt = clock.Earliest(s.tendAt, at)
+	s.r.clock.WakeAt(s.tendAt)
+}
+
+// tend releases the parcels that this device is done with, if it is time to look. A note goes first:
+// a depositor that found its parcel gone, and no word of it, would deposit it again. It may let go of the lock.
+func (s *DepotSession) tend() (worked bool) {
+	r := s.r
+	if s.tendAt.IsZero() || !r.clock.Passed(s.tendAt) {
+		return false
+	}
+	if s.tendAt = (time.Time{}); s.pressing == 0 {
+		s.retryStalled()
+		r.hearLabels()
+		r.closeCheckpoints()
+	}
+	if s.closed || slices.ContainsFunc(s.loads, func(x *load) bool { return x.Report != nil }) {
+		return true
+	}
+	told, bodies, inReach := map[parcel.ID]parcel.Verdict{}, r.archive.bodies(), r.peers.inReach()
+	var done []*deposit.Item
+	awaited := false
+	for _, it := range r.depot.listing.Items() {
+		said := it.Verdict(r.self)
+		if s.told[it.ID] > said {
+			said, told[it.ID] = s.told[it.ID], s.told[it.ID]
+		}
+		if said < parcel.Stored && len(done) < maxReleases && s.verdictOn(it, bodies) > said {
+			done, awaited = append(done, it), awaited || !slices.Contains(inReach, it.Depositor)
+		}
+	}
+	if s.told = told; s.beginNote(awaited) {
+		return true
+	}
+	for _, it := range done {
+		s.release(it, s.verdictOn(it, bodies))
+	}
+	if len(done) == maxReleases {
+		s.tendAt = r.cfg.Now()
+	}
+	return true
+}
+
+// maxReleases bounds the releases that are signed in one hold of the lock.
+const maxReleases = 2 * step
+
+func (s *DepotSession) release(it *deposit.Item, v parcel.Verdict) {
+	if s.told == nil {
+		s.told = map[parcel.ID]parcel.Verdict{}
+	}
+	s.told[it.ID] = v
+	s.queue(lane.Urgent, parcel.NewRelease(s.r.cfg.Sign, it.ID, v))
+}
+
+// beginNote begins a note, if the one in the depot is out of date and it is time.
+func (s *DepotSession) beginNote(awaited bool) bool {
+	r, now := s.r, s.r.cfg.Now()
+	greetings := r.greetings()
+	if len(greetings) == 0 || r.peers.departures > 0 || r.depot.listing.Quota == 0 {
+		s.noteAt = time.Time{}
+		return false
+	}
+	report := s.ownReport()
+	news := report.News.Append(nil)
+	last := r.depot.listing.Newest(func(it *deposit.Item) bool { return it.Note && it.Depositor == r.self })
+	if last == nil || !slices.Equal(last.Label.Greetings, greetings) || !bytes.Equal(last.Label.Report.Asks.Append(nil), report.Asks.Append(nil)) {
+		awaited = true
+	} else if bytes.Equal(last.Label.Report.News.Append(nil), news) {
+		s.noteAt = time.Time{}
+		return false
+	}
+	delay := noteDelay
+	if r.peers.anyFlow() { // No label of its own tells of what it has from peers, or has given them.
+		delay = min(delay, time.Second+time.Duration(len(news))*time.Millisecond)
+	}
+	if s.noteAt = clock.Earliest(s.noteAt, now.Add(delay)); awaited || r.depot.hurrying > 0 {
+		s.noteAt = now
+	}
+	if s.noteAt = clock.Latest(s.noteAt, s.noteAfter); !r.clock.Passed(s.noteAt) {
+		return false
+	}
+	x := &load{Label: deposit.Label{Report: report}}
+	s.noteAt, s.loads = time.Time{}, append(s.loads, x)
+	s.seal(x)
+	return true
+}
+
+// ownReport returns all that this device may tell of what it has. If that would not fit a label, it
+// is only of the chains that the depot has had parcels of, or that are not firm.
+func (s *DepotSession) ownReport() *deposit.Report {
+	r, book := s.r, s.r.told()
+	const all, mostAsked = math.MaxUint32, pull.MaxWanted / 16
+	report := &deposit.Report{
+		News: copies.News{
+			Cleared: copies.Ask{Tips: all, Content: all, Firm: all},
+			Tips:    slices.Clone(book.Frontier), Gained: slices.Clone(book.Content), Firm: slices.Clone(book.Firm), Blocked: slices.Clone(book.Blocked),
+		},
+		Asks: deposit.Asks{
+			Envelopes: slices.Clone(r.archive.missing.Head(mostAsked)), Content: s.failed.Intersect(r.wants.lacking()).Head(mostAsked),
+			Checkpoints: r.checkpoints.ids, Limited: r.limited(), Filling: !r.catchUp.Filled,
+		},
+	}
+	report.Fit(parcel.MaxLabel/2, func() causal.Set {
+		return r.depot.listing.For(r.self).Headers.Union(s.report.Content).Union(s.gone).Union(r.archive.firm.Pending())
+	})
+	return report
+}

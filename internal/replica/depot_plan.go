@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/uplink"
+)
+
+// This file works out what is due: what the members out of reach lack, unless another will deposit it.
+
+// quietTime is how long a peer may leave a save's packets unanswered before it counts as asleep.
+const quietTime = 500 * time.Millisecond
+
+// away returns the reports of the members that cannot be given a save directly.
+func (r *Replica) away() []*copies.Report {
+	reports := slices.Clone(r.book.Peers)
+	for f := range r.peers.flows() {
+		if h := f.session.theirs; !f.asleep() && (h == nil || !h.Full) {
+			reports = slices.DeleteFunc(reports, func(p *copies.Report) bool { return p == f.report })
+		}
+	}
+	return reports
+}
+
+// asleep reports whether the peer has stopped answering, though its link has yet to end.
+func (f *flow) asleep() bool {
+	gauge, ok := f.session.link.(uplink.Gauge)
+	return ok && f.r.cfg.Now().Sub(f.session.heard) >= quietTime && gauge.Silent()
+}
+
+// depotStock returns what may pass the gate out, and is durable or will be with the next urgent commit.
+func (r *Replica) depotStock() *deposit.Stock {
+	a, c, tree := &r.archive, &r.committer, r.archive.tree
+	headers := a.log.Frontier.Dots().Intersect(a.kept()).Minus(a.missing).Minus(r.withheld.Dots())
+	if !r.catchUp.Filled { // It has yet to hear who has the rest.
+		headers = headers.Intersect(r.author.written)
+	}
+	held := r.book.Content.Union(c.pending[lane.Urgent]).Union(c.committing[lane.Urgent]).Intersect(headers)
+	held = held.Minus(tree.Past.Minus(a.firm.Pending()))
+	return &deposit.Stock{
+		Goods:  deposit.Goods{Headers: headers, Content: held, Checkpoints: r.checkpoints.ids},
+		Bodies: a.bodies(), Thin: r.book.Thin(held), Lone: r.catchUp.Lone.Withheld,
+	}
+}
+
+// lackedAway returns what the members out of reach lack, and the depot does not hold for them.
+func (r *Replica) lackedAway() (all deposit.Goods) {
+	away := r.away()
+	if len(away) == 0 {
+		return all
+	}
+	stock := r.depotStock()
+	for _, p := range away {
+		all.Add(r.member(p.ID).Lacks(p, stock, r.depot.listing.For(p.ID)))
+	}
+	return all
+}
+
+// plan brings s.due up to date.
+func (s *DepotSession) plan() {
+	r := s.r
+	s.stirred, s.due = false, deposit.Goods{}
+	s.tendSoon()
+	if s.link.Wake(lane.Bulk); !s.shunned.Empty() && r.clock.Passed(s.shunUntil) {
+		s.shunned = deposit.Goods{}
+	}
+	if s.dueAt = s.expectsMemberUntil(); !r.clock.Passed(s.dueAt) {
+		return
+	}
+	s.dueAt = time.Time{}
+	s.due = s.ownShare(r.lackedAway())
+	s.due.Content = s.due.Content.Minus(s.bare)
+	if r.peers.anyFlow() && len(r.archive.firm.Pending().Intersect(r.author.written)) > 0 {
+		s.dueAt = r.cfg.Now().Add(quietTime) // The peer may have fallen asleep.
+		r.clock.WakeAt(s.dueAt)
+	}
+	if s.due.Empty() {
+		s.refuse(nil)
+	} else if r.depot.listing.Quota == 0 {
+		s.due = deposit.Goods{}
+		s.refuse(ErrDepotOff)
+	}
+}
+
+// expectsMemberUntil returns how long to wait for the members that a hub lists, if all of the absent ones are.
+func (s *DepotSession) expectsMemberUntil() time.Time {
+	r := s.r
+	unlisted := func(p *copies.Report) bool { return !slices.Contains(r.peers.present, p.ID) }
+	if r.depot.hurrying > 0 || r.peers.anyFlow() || !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !unlisted(p) }) {
+		return time.Time{}
+	}
+	return s.began.Add(reconnectTime)
+}
+
+// ownShare leaves out what a member in reach will deposit. That is the one with the lowest id, but
+// never the author if there is another, so an author sends its bytes once.
+func (s *DepotSession) ownShare(g deposit.Goods) deposit.Goods {
+	r := s.r
+	var others []circle.DeviceID
+	for f := range r.peers.flows() {
+		if f.greeting.theirs.Deposits && !f.asleep() {
+			others = append(others, f.session.peer)
+		}
+	}
+	if others == nil || g.Empty() {
+		return g
+	}
+	ours := func(author circle.DeviceID) bool {
+		before := func(id circle.DeviceID) bool { return id != author && circle.Compare(id, r.self) < 0 }
+		return author != r.self && r.deposits() && !slices.ContainsFunc(others, before)
+	}
+	if !ours(circle.DeviceID{}) {
+		g.Checkpoints = nil
+	}
+	g.Headers, g.Content = folder.WrittenBy(r.archive.tree, g.Headers, ours), folder.WrittenBy(r.archive.tree, g.Content, ours)
+	return g
+}
+
+// deposits reports whether the members in reach may leave their versions for this device to deposit.
+func (r *Replica) deposits() bool {
+	return r.depot.open() != nil && r.depot.refusal == nil && !r.limited()
+}
+
+func (r *Replica) limited() bool { return r.cache.on() || r.wants.short() }
+
+// A pick is a version whose content is to go with a parcel.
+type pick struct {
+	*folder.Version
+	// base, if not nil, is a version whose chunks need not go. holder is the parcel that has them, if the members do not.
+	base   *folder.Version
+	holder *deposit.Item
+	// spare says that it is old, and that two members have it.
+	spare bool
+}
+
+// picks returns those of some versions whose content is worth depositing now, the smallest first.
+func (s *DepotSession) picks(dots causal.Set, withHeaders causal.Set) (picks []pick) {
+	r, tree := s.r, s.r.archive.tree
+	away, busy := r.away(), s.busy(lane.Bulk).Content
+	for v := range tree.Each(dots) {
+		p := pick{Version: v}
+		needers := slices.DeleteFunc(slices.Clone(away), func(p *copies.Report) bool { return r.member(p.ID).Likely(p).Content.Has(v.Dot) })
+		asked := slices.ContainsFunc(needers, func(p *copies.Report) bool { return r.member(p.ID).Content.Has(v.Dot) })
+		switch {
+		case !v.Content.Stored() && !withHeaders.Has(v.Dot), v.Content.Stored() && !r.archive.live(v.Dot) && !r.brings(v):
+			s.bare.Add(v.Dot)
+			continue
+		case !v.Content.Stored() || asked:
+		case v.Role != folder.Edit && !tree.Files.Has(v.Dot): // Its bytes come with an edit.
+			p.base = v
+			if slices.ContainsFunc(r.archive.editsUnder(&v.Meta), func(e *folder.Version) bool {
+				return e.Content == v.Content && (busy.Has(e.Dot) || s.due.Content.Has(e.Dot))
+			}) {
+				s.later.Add(v.Dot)
+				continue
+			}
+		case v.Content.Size > maxResent:
+			if !s.findBase(&p, needers, busy) {
+				s.later.Add(v.Dot)
+				continue
+			}
+		}
+		const recent = 24 * time.Hour
+		p.spare = len(r.book.Holders(v.Dot)) > 1 && (s.gone.Has(v.Dot) || r.cfg.Now().Sub(time.Unix(0, v.Time)) > recent)
+		picks = append(picks, p)
+	}
+	s.due.Content = s.due.Content.Minus(s.bare)
+	slices.SortStableFunc(picks, func(a, b pick) int { return cmp.Compare(a.Content.Size, b.Content.Size) })
+	return picks
+}
+
+// findBase looks among what a version has replaced for one that each of some members has, or can collect.
+// It reports false if the best is among the busy, whose parcels are on their way.
+func (s *DepotSession) findBase(p *pick, needers []*copies.Report, busy causal.Set) bool {
+	const mostSkipped = 16
+	r, listing := s.r, &s.r.depot.listing
+	work := slices.Clone(p.Replaces)
+	for n := 0; n < min(len(work), mostSkipped); n++ {
+		old := r.archive.tree.Named(work[n])
+		if old == nil {
+			continue
+		} else if work = append(work, old.Replaces...); !old.Content.Stored() || !r.Has(old) {
+			continue
+		} else if busy.Has(old.Dot) {
+			return false
+		}
+		lacking := slices.DeleteFunc(slices.Clone(needers), func(p *copies.Report) bool { return r.member(p.ID).Likely(p).Content.Has(old.Dot) })
+		if slices.ContainsFunc(lacking, func(p *copies.Report) bool { return !listing.For(p.ID).Content.Has(old.Dot) }) {
+			continue
+		}
+		if p.base = old; len(lacking) > 0 {
+			p.holder = listing.Newest(func(it *deposit.Item) bool { return it.Label.Whole.Has(old.Dot) && r.log.Live(it.Depositor) })
+		}
+		break
+	}
+	return true
+}

@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/store"
+)
+
+var errUnasked = errors.New("the depot has answered what was not asked")
+
+// DepotLink is the two connections under a DepotSession. Its methods are as in Link.
+type DepotLink interface {
+	Wake(lane.Lane)
+	Reset()
+}
+
+// DepotSession is the conversation with one depot within one epoch. Each lane has a connection of its
+// own. The bulk one is needed only once Next has returned a frame for it.
+type DepotSession struct {
+	r      *Replica
+	name   string
+	link   DepotLink
+	sealer *parcel.Sealer
+	lanes  [lane.Count]depotLane
+
+	closed, cleared bool
+	// listed is set once the depot has said all that it holds, which also shows that it has this epoch.
+	listed bool
+	// askedAt is when the depot last came to owe an answer on the urgent lane.
+	began, heard, askedAt time.Time
+	// pings has those that await an answer, and pong is the last that has had one.
+	pings      []uint64
+	ping, pong uint64
+
+	// stirred is set when what is due has to be worked out again. idle says that a lane has found nothing to do since.
+	stirred bool
+	idle    [lane.Count]bool
+
+	supplier // Its report has the content that the depot offers.
+	// failed has the versions of which the depot has lacked a chunk, and fetching counts the chunks that it owes.
+	failed   causal.Set
+	fetching [lane.Count]int
+
+	depositing // depot_send.go
+	collecting // depot_collect.go
+	reporting  // depot_note.go
+}
+
+type depotLane struct {
+	codec   parcel.Codec
+	greeted bool
+	// out has the frames that are next. A chunk is read only as it leaves.
+	out []parcel.Frame
+}
+
+// ConnectDepot starts a session with a keeper's depot, in place of any other.
+func (r *Replica) ConnectDepot(name string, link DepotLink) *DepotSession {
+	sealer, err := parcel.NewSealer(r.Log(), r.cfg.Sign)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d, now := &r.depot, r.cfg.Now()
+	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
+	if d.end(); err != nil || sealer.Epoch() != r.log.Epoch() || r.health.usable() != nil {
+		s.closed = true
+		link.Reset()
+		return s
+	}
+	s.opener, s.report = parcel.NewOpener(r.self, r.cfg.inbox()), new(copies.Report)
+	s.source = &fetch.Source{
+		Holds: func(d causal.Dot) bool { return s.report.Content.Has(d) },
+		Lacks: func(d causal.Dot, claimed bool) {
+			if s.guessed.Add(d); claimed {
+				s.failed.Add(d)
+				s.report.Content.Remove(d)
+				r.depot.stir()
+			}
+		},
+		Wake: func() { link.Wake(lane.Urgent); link.Wake(lane.Bulk) },
+	}
+	d.session, d.expected = s, true
+	d.awaitDial(now)
+	d.listing.Begin(r.log)
+	r.noteMembers()
+	s.greet(lane.Urgent)
+	return s
+}
+
+// greet opens a lane, unless it is open.
+func (s *DepotSession) greet(l lane.Lane) {
+	if w := &s.lanes[l]; !w.greeted {
+		w.greeted = true
+		s.queue(l, &parcel.Hello{Epoch: s.sealer.Epoch(), Bulk: l == lane.Bulk, Cursor: s.r.depot.listing.Cursor})
+	}
+}
+
+func (s *DepotSession) queue(l lane.Lane, frames ...parcel.Frame) {
+	s.greet(l)
+	s.lanes[l].out = append(s.lanes[l].out, frames...)
+	s.link.Wake(l)
+}
+
+// Close says that a connection has ended.
+func (s *DepotSession) Close() { s.r.mu.Do(s.close) }
+
+func (s *DepotSession) close() {
+	if s.closed {
+		return
+	}
+	r := s.r
+	if s.closed, r.depot.session = true, nil; s.listed {
+		r.depot.awaitDial(r.cfg.Now())
+		r.wants.fetcher.RemoveSource(s.source)
+		r.wants.sweepSoon()
+	}
+	r.reviewMeetings()
+	r.peers.wakeFlows()
+	r.clock.Signal(Progress)
+}
+
+func (s *DepotSession) reset() {
+	s.link.Reset()
+	s.close()
+}
+
+// mayTalk is both gates' check. enterEpoch ends the session, so while it stands, its slips are for
+// exactly today's members.
+func (s *DepotSession) mayTalk() bool {
+	may := s.r.contact.MayTalk(s.r.cfg.Now())
+	if !s.closed && (s.cleared && !may || s.r.health.check() != nil) {
+		s.reset()
+	}
+	s.cleared = s.cleared || may
+	return may && !s.closed
+}
+
+// Next is like Session.Next. Every frame that it returns must be sent, or the session closed.
+func (s *DepotSession) Next(l lane.Lane, buf []byte) []byte {
+	for {
+		f, retry := s.next(l)
+		if f != nil {
+			buf = s.lanes[l].codec.Append(buf[:0], f)
+			s.r.sent.Add(int64(len(buf)))
+			return buf
+		} else if !retry {
+			return nil
+		}
+	}
+}
+
+func (s *DepotSession) next(l lane.Lane) (_ parcel.Frame, retry bool) {
+	r, w := s.r, &s.lanes[l]
+	r.mu.LockFor(l)
+	defer r.mu.Unlock()
+	if !s.mayTalk() {
+		return nil, false
+	}
+	if s.listed && len(w.out) == 0 {
+		retry = s.produce(l)
+	}
+	if len(w.out) == 0 {
+		return nil, retry
+	}
+	f := pop(&w.out)
+	if c, ok := f.(*parcel.Chunk); ok {
+		if lock.Without(&r.mu, func() (err error) { c.Data, err = r.stock.Append(nil, c.ID); return err }) != nil {
+			return nil, true // The depot will refuse the parcel that lists it.
+		}
+	}
+	if !s.mayTalk() {
+		return nil, false
+	}
+	return f, false
+}
+
+// produce queues what a lane has to say. It reports whether it has done some work, though that may
+// have come to no frame. It may let go of the lock.
+func (s *DepotSession) produce(l lane.Lane) (worked bool) {
+	r := s.r
+	if s.askForChunks(l); l == lane.Urgent {
+		if s.ping < r.peers.pings {
+			s.ping, s.pings, s.askedAt = r.peers.pings, append(s.pings, r.peers.pings), r.cfg.Now()
+			s.queue(l, new(parcel.Ask))
+		}
+		s.askForParcels()
+	}
+	if len(s.lanes[l].out) > 0 || s.deposit(l) {
+		return true
+	} else if l == lane.Urgent && s.tend() || s.stirred {
+		return s.collected
+	}
+	if !s.idle[l] {
+		s.idle[l] = true
+		r.clock.Signal(Progress)
+	}
+	return false
+}
+
+// atRest reports whether the depot has been told all that there is to tell, and has answered.
+func (s *DepotSession) atRest() bool {
+	return s.collected && s.labelled && s.idle == [lane.Count]bool{true, true} && len(s.loads) == 0 && s.tendAt.IsZero()
+}
+
+func (s *DepotSession) askForChunks(l lane.Lane) {
+	r, fetcher, now := s.r, &s.r.wants.fetcher, s.r.cfg.Now()
+	ids := fetcher.Demands(s.source, l, now)
+	if l == lane.Bulk && !r.wants.paused() {
+		r.wants.fill(&s.supplier)
+		ids = append(ids, fetcher.Requests(s.source, fetch.Spare, now)...)
+	}
+	for some := range slices.Chunk(ids, parcel.MaxIDs) {
+		s.fetching[l] += len(some)
+		s.queue(l, &parcel.Get{Chunks: some})
+		r.clock.WakeAt(now.Add(fetch.StallTime))
+	}
+}
+
+// Receive is like Session.Receive. The error is a *parcel.Refusal if the depot has ended the conversation.
+func (s *DepotSession) Receive(l lane.Lane, frame []byte) error {
+	r := s.r
+	r.received.Add(int64(len(frame)))
+	parsed, err := s.lanes[l].codec.Parse(frame)
+	if err != nil {
+		return err
+	}
+	var opened *delivery
+	if f, ok := parsed.(*parcel.Delivery); ok && l == lane.Urgent {
+		opened = s.open(f)
+	}
+	r.mu.LockFor(l)
+	defer r.mu.Unlock()
+	if !s.mayTalk() {
+		return ErrClosed
+	}
+	s.heard = r.cfg.Now()
+	defer r.clock.Signal(Progress)
+	switch f := parsed.(type) {
+	case *parcel.Chunk:
+		return s.takeChunk(l, f.Data)
+	case *parcel.Held:
+		return s.answered(l, f.ID, nil)
+	case *parcel.Refusal:
+		return s.refused(l, f)
+	case *parcel.Lacks:
+		if l == lane.Bulk {
+			return s.takeLacks(f.Chunks)
+		} else if len(s.pings) > 0 {
+			s.pong = pop(&s.pings)
+			return nil
+		}
+	case *parcel.Listing:
+		if l == lane.Urgent {
+			s.takeListing(f)
+			return nil
+		}
+	case *parcel.Delivery:
+		if l == lane.Urgent {
+			return s.takeDelivery(f.ID, opened)
+		}
+	}
+	return errUnasked
+}
+
+// takeChunk lets go of the lock meanwhile.
+func (s *DepotSession) takeChunk(l lane.Lane, data []byte) (err error) {
+	r := s.r
+	if s.fetching[l]--; s.fetching[l] < 0 || len(data) > content.MaxChunk {
+		return errUnasked
+	}
+	refused := l == lane.Bulk && !r.wants.fetcher.Accepts()
+	if len(data) > 0 && !refused {
+		err = lock.Without(&r.mu, func() error { _, err := putChunks(r, l, [][]byte{data}); return err })
+		r.collector.NoteArrival(r.cfg.Now())
+		r.moved.Add(uint64(btoi(err == nil)))
+	}
+	if s.closed || err != nil && !store.IsFull(err) {
+		return errors.Join(ErrClosed, err)
+	}
+	err = r.wants.fetcher.Served(s.source, l, 1, refused || err != nil, r.cfg.Now())
+	r.wants.sweepSoon()
+	return err
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/lane"
+	hub "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/parcel"
+)
+
+// A line is a device's two connections to a depot. Like a real shell, it asks for frames only when it has been woken.
+type line struct {
+	session  *DepotSession
+	conns    [lane.Count]*hub.Conn
+	woken    [lane.Count]atomic.Bool
+	reset    atomic.Bool
+	frozen   [lane.Count]bool
+	up, down int
+	err      error
+}
+
+func (l *line) Wake(on lane.Lane) { l.woken[on].Store(true) }
+func (l *line) Reset()            { l.reset.Store(true) }
+
+func (l *line) step() (busy bool) {
+	for on, conn := range l.conns {
+		if l.reset.Load() || l.frozen[on] {
+			continue
+		}
+		if l.woken[on].Swap(false) {
+			if busy = true; l.send(lane.Lane(on)) {
+				l.woken[on].Store(true)
+			}
+		}
+		if frame := conn.Pull(); frame != nil {
+			busy, l.down = true, l.down+len(frame)
+			if l.err = l.session.Receive(lane.Lane(on), frame); l.err != nil {
+				l.hangUp()
+			}
+		}
+	}
+	return busy
+}
+
+func (l *line) send(on lane.Lane) bool {
+	frame := l.session.Next(on, nil)
+	if l.up += len(frame); frame != nil {
+		l.conns[on].Push(frame)
+	}
+	return frame != nil
+}
+
+func (l *line) hangUp() {
+	l.Reset()
+	l.session.Close()
+}
+
+// A town is a world with a depot.
+type town struct {
+	*world
+	depot *hub.Memory
+}
+
+// newTown returns a circle whose devices have met, and are now all asleep.
+func newTown(t *testing.T, names ...string) (*town, []*node) {
+	t.Parallel()
+	w, nodes := newWorld(t, names...)
+	for _, n := range nodes {
+		w.isolate(n)
+		n.ExpectDepot(true)
+	}
+	w.connectAll()
+	w.run(depotDialTime)
+	for _, n := range nodes {
+		w.isolate(n)
+	}
+	return &town{w, hub.NewMemory(1, nodes[0].Log(), func() time.Time { return w.now })}, nodes
+}
+
+func (w *town) dial(n *node) *line {
+	l := &line{conns: [lane.Count]*hub.Conn{w.depot.Connect(n.self), w.depot.Connect(n.self)}}
+	l.session = n.ConnectDepot("hub", l)
+	w.others = append(w.others, l.step)
+	return l
+}
+
+// visit has a device wake, collect, do some things, deposit, and sleep again.
+func (w *town) visit(n *node, things ...func()) *line {
+	w.t.Helper()
+	l := w.dial(n)
+	w.run(time.Second)
+	for _, do := range things {
+		do()
+		w.run(time.Second)
+	}
+	_ = w.during(func(ctx context.Context) error { return n.DepositAll(ctx) }) // The status tells of a refusal too.
+	if l.hangUp(); l.err != nil {
+		w.t.Fatalf("%s: %v", n.name, l.err)
+	}
+	return l
+}
+
+// during runs the world, with its clock stopped, until a call has returned.
+func (w *town) during(call func(context.Context) error) error {
+	done := make(chan error)
+	go func() { done <- call(w.t.Context()) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		default:
+			if !w.step() {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+}
+
+// reboot is restart for a device with hubs.
+func (n *node) reboot(meddle ...func()) {
+	n.restart(func() {
+		for _, f := range meddle {
+			f()
+		}
+	})
+	n.ExpectDepot(true)
+}
+
+// parcels counts those in the depot that are no notes.
+func (w *town) parcels() (count int) {
+	for _, sealed := range w.depot.Parcels() {
+		if p, err := parcel.Parse(sealed.Data); err != nil || !p.IsNote() {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *town) wantParcels(want int) {
+	w.t.Helper()
+	if got := w.parcels(); got != want {
+		w.t.Fatalf("the depot has %d parcels, want %d", got, want)
+	}
+}
+
+// remove has one device evict another, and the depot hear of it.
+func (w *town) remove(by, target *node) {
+	by.evict(target)
+	w.depot.SetLog(by.Log())
+}

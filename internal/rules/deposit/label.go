@@ -1,0 +1,144 @@
+package deposit
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
+)
+
+// A Label says what a parcel brings, and what its depositor durably had as it was sealed.
+type Label struct {
+	Stamp
+	// Dots has the versions whose envelopes are in the body.
+	Dots causal.Set
+	// Whole has those whose content can be had from the depot. Partial has the part of them
+	// that also needs chunks which the members, or other parcels, were known to have.
+	Whole, Partial causal.Set
+	// Tips and Blocked are the depositor's report, for the chains of those.
+	Tips    causal.Frontier
+	Blocked causal.Set
+	// Checkpoint, unless zero, is the one that the body has in place of envelopes. Proposal
+	// asks for a second signature on it.
+	Checkpoint causal.ID
+	Proposal   bool
+	// Report is set in a note, which brings nothing else.
+	Report *Report
+}
+
+// A Stamp places a label among the others of its depositor.
+type Stamp struct {
+	// Run is drawn at each start, and is never zero. Count and Time rise within it.
+	Run, Count uint64
+	Time       int64
+	// Greetings has one for each member with which the depositor had no flow.
+	Greetings []Greeting
+}
+
+// A Greeting has the nonce that a member is to quote, and that member's own: as it was last
+// heard in a flow, and in a label.
+type Greeting struct {
+	To     circle.DeviceID
+	Nonce  copies.Nonce
+	Quotes [2]copies.Nonce
+}
+
+// A Report is all that a member has, and what it asks for.
+type Report struct {
+	// News clears every bucket, unless the whole would not fit a label.
+	copies.News
+	Asks
+}
+
+// Asks is the part of a Report that steers what is deposited for a member.
+type Asks struct {
+	// Envelopes has versions whose envelopes it lacks, though its frontier covers them. Content has
+	// those of which the depot did not have every chunk that it needed.
+	Envelopes, Content causal.Set
+	// Checkpoints names those that it has.
+	Checkpoints []causal.ID
+	// Limited says that it is a cache or is short of room, and Filling that it is not filled.
+	Limited, Filling bool
+}
+
+func appendID[ID ~[32]byte](b []byte, id ID) []byte { return append(b, id[:]...) }
+func readID[ID ~[32]byte](r *compact.Reader) ID     { return ID(r.Fixed(32)) }
+func readNonce(r *compact.Reader) copies.Nonce      { return copies.Nonce(r.Fixed(len(copies.Nonce{}))) }
+
+// Append encodes l.
+func (l *Label) Append(b []byte) []byte {
+	b = binary.AppendVarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(b, l.Run), l.Count), l.Time)
+	b = compact.AppendList(b, l.Greetings, func(b []byte, g Greeting) []byte {
+		return append(b, slices.Concat(g.To[:], g.Nonce[:], g.Quotes[0][:], g.Quotes[1][:])...)
+	})
+	checkpoint := l.Checkpoint != causal.ID{}
+	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal); {
+	case l.Report != nil:
+		return l.Report.Asks.Append(l.Report.News.Append(b))
+	case checkpoint:
+		return appendID(b, l.Checkpoint)
+	}
+	for _, set := range [...]causal.Set{l.Dots, l.Whole, l.Partial, l.Blocked} {
+		b = causal.AppendSet(b, set)
+	}
+	return causal.AppendFrontier(b, l.Tips)
+}
+
+// ParseLabel decodes a label, and keeps none of b.
+func ParseLabel(b []byte) (*Label, error) {
+	r := compact.NewReader(b)
+	l := &Label{Stamp: Stamp{Run: r.Uint64(), Count: r.Uvarint(), Time: r.Varint()}}
+	l.Greetings = compact.ReadList(r, func(r *compact.Reader) Greeting {
+		return Greeting{readID[circle.DeviceID](r), readNonce(r), [2]copies.Nonce{readNonce(r), readNonce(r)}}
+	})
+	var note, checkpoint bool
+	switch r.Flags(&note, &checkpoint, &l.Proposal); {
+	case note:
+		l.Report = &Report{copies.ReadNews(r), readAsks(r)}
+	case checkpoint:
+		l.Checkpoint = readID[causal.ID](r)
+	default:
+		l.Dots, l.Whole, l.Partial, l.Blocked = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
+		l.Tips = causal.ReadFrontier(r)
+	}
+	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint {
+		return nil, fmt.Errorf("a parcel's label: %w", compact.ErrMalformed)
+	}
+	return l, nil
+}
+
+// Append encodes a.
+func (a *Asks) Append(b []byte) []byte {
+	b = causal.AppendSet(causal.AppendSet(b, a.Envelopes), a.Content)
+	return compact.AppendFlags(compact.AppendList(b, a.Checkpoints, appendID), a.Limited, a.Filling)
+}
+
+func readAsks(r *compact.Reader) Asks {
+	a := Asks{Envelopes: causal.ReadSet(r), Content: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
+	r.Flags(&a.Limited, &a.Filling)
+	return a
+}
+
+// Fit cuts down a report whose News has more than so many bytes, to some of the chains that matter most.
+// It then says nothing of the others.
+func (r *Report) Fit(most int, matter func() causal.Set) {
+	if len(r.News.Append(nil)) <= most {
+		return
+	}
+	whole := r.News
+	for chains := matter(); ; chains = chains[:len(chains)/2] {
+		r.News = copies.News{}
+		for _, part := range chains {
+			r.Tips = append(r.Tips, whole.Tips.Tip(part.Chain))
+		}
+		dots := r.Tips.Dots()
+		r.Lost, r.Gained, r.Firm, r.Blocked = dots, dots.Intersect(whole.Gained), dots.Intersect(whole.Firm), dots.Intersect(whole.Blocked)
+		if len(r.News.Append(nil)) <= most {
+			return
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package deposit
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/parcel"
+)
+
+// An Item is a parcel that a depot has listed.
+type Item struct {
+	parcel.Entry
+	// Label is nil until it has been read.
+	Label *Label
+	// Taken says that its body has nothing more for this device, and Garbage that its depositor made it wrongly.
+	Taken, Garbage bool
+
+	unconfirmed bool
+}
+
+// waitsFor reports whether a member can still collect the parcel.
+func (it *Item) waitsFor(id circle.DeviceID) bool {
+	return !it.Damaged && !it.Garbage && slices.Contains(it.Slips, id) && it.Verdict(id) != parcel.Refused
+}
+
+// A Cover is what waits in a depot for one member.
+type Cover struct {
+	Goods
+	// Complete has the contents that rest on nothing else.
+	Complete causal.Set
+}
+
+// A Listing is what a depot has last said that it holds. It is only a cache, and lasts for one run.
+// The zero Listing is empty.
+type Listing struct {
+	Cursor      parcel.Cursor
+	Quota, Used int64
+
+	log   *circle.Log
+	items []*Item // the oldest first
+	byID  map[parcel.ID]*Item
+	// sent has this device's own parcels, until the depot speaks of them.
+	sent map[parcel.ID]*Item
+	// covers is worked out on demand.
+	covers map[circle.DeviceID]*Cover
+}
+
+// Begin is called as a conversation starts, and whenever the log has changed.
+func (l *Listing) Begin(log *circle.Log) {
+	if l.byID == nil {
+		l.byID = map[parcel.ID]*Item{}
+	}
+	l.log, l.sent, l.covers = log, map[parcel.ID]*Item{}, nil
+}
+
+// Items returns all the parcels, the oldest first. The caller must not change the list.
+func (l *Listing) Items() []*Item { return l.items }
+
+// Apply takes one page, and returns the items that are new or have changed, and those that have gone.
+func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
+	if l.Quota, l.Used = page.Quota, page.Used; page.Reset {
+		l.Cursor = parcel.Cursor{}
+		for _, it := range l.items {
+			it.unconfirmed = true
+		}
+	}
+	slices.SortStableFunc(page.Entries, func(a, b parcel.Entry) int { return cmp.Compare(a.Time, b.Time) })
+	for _, e := range page.Entries {
+		if it := l.put(e); !e.Gone {
+			changed = append(changed, it)
+		}
+	}
+	if page.More {
+		return changed, nil
+	}
+	for _, it := range l.items {
+		if it.Gone = it.Gone || it.unconfirmed; it.Gone {
+			delete(l.byID, it.ID)
+			if gone = append(gone, it); !it.Note {
+				l.covers = nil
+			}
+		}
+	}
+	if l.Cursor = page.Cursor; gone != nil {
+		l.items = slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool { return it.Gone })
+	}
+	return changed, gone
+}
+
+func (l *Listing) put(e parcel.Entry) *Item {
+	it := l.byID[e.ID]
+	if it == nil {
+		it = cmp.Or(l.sent[e.ID], new(Item))
+		delete(l.sent, e.ID)
+		l.byID[e.ID], l.items = it, append(l.items, it)
+	}
+	was := *it
+	if it.Entry, it.unconfirmed = e, false; it.Label != nil {
+		it.Depositor, it.Note = was.Depositor, it.Label.Report != nil // Its signature has said so.
+	}
+	if slices.ContainsFunc(was.Slips, func(id circle.DeviceID) bool { return was.waitsFor(id) && !it.waitsFor(id) }) {
+		l.covers = nil
+	}
+	l.count(it)
+	return it
+}
+
+// Read takes a parcel's label, or nil if the parcel has proved to be garbage.
+func (l *Listing) Read(it *Item, label *Label) {
+	if label == nil {
+		it.Garbage, l.covers = true, nil
+		return
+	}
+	it.Label, it.Note = label, label.Report != nil
+	l.count(it)
+}
+
+// Sent is called with a parcel that this device is about to deposit.
+func (l *Listing) Sent(self circle.DeviceID, sealed *parcel.Sealed, label *Label) {
+	it := &Item{Entry: parcel.Entry{ID: sealed.ID, Depositor: self, Time: label.Time}, Label: label, Taken: true}
+	for _, slip := range sealed.Slips {
+		it.Slips = append(it.Slips, slip.To)
+	}
+	l.sent[it.ID] = it
+}
+
+// Answered is called when the depot has taken or refused such a parcel.
+func (l *Listing) Answered(id parcel.ID, held bool) {
+	if it := l.sent[id]; it != nil && held {
+		l.put(it.Entry)
+	}
+	delete(l.sent, id)
+}
+
+func (l *Listing) count(it *Item) {
+	for id, c := range l.covers {
+		l.add(c, id, it)
+	}
+}
+
+func (l *Listing) add(c *Cover, id circle.DeviceID, it *Item) {
+	if it.Label != nil && !it.Gone && it.waitsFor(id) && l.log.Live(it.Depositor) {
+		c.Add(it.Label.Goods())
+		c.Complete.AddAll(it.Label.Whole.Minus(it.Label.Partial))
+	}
+}
+
+// For returns what waits for a member: what it has a slip for, from a depositor that is still a
+// member. The caller must not change it.
+func (l *Listing) For(id circle.DeviceID) *Cover {
+	if l.covers == nil {
+		l.covers = map[circle.DeviceID]*Cover{}
+	}
+	if l.covers[id] == nil {
+		l.covers[id] = new(Cover)
+		for _, it := range l.items {
+			l.add(l.covers[id], id, it)
+		}
+	}
+	return l.covers[id]
+}
+
+// Newest returns the last parcel with a label that passes a test, or nil.
+func (l *Listing) Newest(test func(*Item) bool) *Item {
+	for _, it := range slices.Backward(l.items) {
+		if it.Label != nil && !it.Gone && !it.Damaged && !it.Garbage && test(it) {
+			return it
+		}
+	}
+	return nil
+}
+
+// Room returns how many more bytes the depot would take. It may drop what two members have stored.
+func (l *Listing) Room() int64 {
+	room := l.Quota - l.Used
+	for _, it := range l.items {
+		if slices.ContainsFunc(it.Receipts, func(r parcel.Receipt) bool { return r.Verdict == parcel.Stored && r.Device != it.Depositor }) {
+			room += it.Size
+		}
+	}
+	return min(room, l.Quota)
+}

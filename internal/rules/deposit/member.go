@@ -1,0 +1,136 @@
+package deposit
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
+)
+
+// A Member is what a device knows of another by way of depots. It is saved with the index, as
+// the other's report is.
+//
+// No clock or counter can order the reports of a disk that is put back from a backup. So a label
+// counts only if it quotes the reader's nonce, or goes on with the run that last did. The reader
+// renews the nonce when it takes the word of a new run, and when the two meet.
+type Member struct {
+	Asks
+	// Before has the versions of its first fill, which stays between members.
+	Before causal.Set
+	// Hearsay is the part of its report's content that rests on labels alone.
+	Hearsay causal.Set
+
+	nonce  copies.Nonce
+	quotes [2]copies.Nonce
+	// run is the one whose word was last taken. count and noted are those of its last label and note.
+	run, count, noted uint64
+	// time is that of its last word, by its own clock. It only decides what is worth depositing.
+	time int64
+	// guess, if not nil, is its report as labels that did not count would have it.
+	guess *copies.Report
+}
+
+// Greeting returns what a label says to the member.
+func (m *Member) Greeting(to circle.DeviceID) Greeting { return Greeting{to, m.nonce, m.quotes} }
+
+// Meet is called as a flow begins, with a fresh nonce. No earlier label counts from then on.
+func (m *Member) Meet(nonce copies.Nonce) {
+	m.nonce, m.run, m.guess, m.Envelopes, m.Content = nonce, 0, nil, nil, nil
+}
+
+// Greeted takes the nonce and the time that the member has given in a flow.
+func (m *Member) Greeted(nonce copies.Nonce, time int64) { m.quotes[0], m.time = nonce, time }
+
+// Hear applies to the member's report those of its labels that count. They are taken together, since
+// several runs may have quoted one nonce. fresh takes the place of that one if it is spent.
+func (m *Member) Hear(self circle.DeviceID, report *copies.Report, labels []*Label, fresh copies.Nonce) {
+	slices.SortStableFunc(labels, func(a, b *Label) int { return cmp.Compare(a.Time, b.Time) })
+	nonce, direct := m.nonce, report.Content.Minus(m.Hearsay)
+	for _, l := range labels {
+		i := slices.IndexFunc(l.Greetings, func(g Greeting) bool { return g.To == self })
+		if i >= 0 && (l.Run != m.run || l.Count > m.count) {
+			m.quotes[1] = l.Greetings[i].Nonce
+		}
+		if i >= 0 && l.Run != m.run && slices.Contains(l.Greetings[i].Quotes[:], nonce) {
+			m.nonce, m.run, m.count, m.noted = fresh, l.Run, 0, 0
+		}
+		switch {
+		case i >= 0 && l.Run == m.run:
+			m.believe(report, l)
+		case i >= 0 && l.Time > m.time, len(report.Headers) == 0:
+			m.apply(m.guessing(report), l)
+		}
+	}
+	m.Hearsay = report.Content.Minus(direct)
+}
+
+// believe takes a label of the run that counts, unless a later one has said more.
+func (m *Member) believe(report *copies.Report, l *Label) {
+	if l.Count <= m.noted || l.Report != nil && l.Count < m.count {
+		return
+	} else if l.Report != nil {
+		m.noted, m.guess = l.Count, nil
+	} else if m.guess != nil {
+		m.apply(m.guess, l)
+	}
+	m.count, m.time = max(m.count, l.Count), l.Time
+	m.apply(report, l)
+}
+
+func (m *Member) apply(report *copies.Report, l *Label) {
+	if l.Report != nil {
+		report.Apply(&l.Report.News) // A label is far smaller than the most that a report may have.
+		m.Asks = l.Report.Asks
+		return
+	}
+	report.Headers.AddAll(l.Tips.Dots())
+	report.Content.AddAll(l.Whole)
+	report.Blocked = report.Blocked.Minus(l.Whole).Union(l.Blocked)
+}
+
+func (m *Member) guessing(report *copies.Report) *copies.Report {
+	if m.guess == nil {
+		m.guess = &copies.Report{Headers: slices.Clone(report.Headers), Content: slices.Clone(report.Content)}
+	}
+	return m.guess
+}
+
+// Stored is called when a depot says that the member has stored a parcel. That spares it a second deposit, and is no copy.
+func (m *Member) Stored(report *copies.Report, l *Label) {
+	if has := m.Likely(report); !has.Headers.Includes(l.Dots) || !has.Content.Includes(l.Whole) {
+		m.guessing(report).Headers.AddAll(l.Dots)
+		m.guess.Content.AddAll(l.Whole)
+	}
+}
+
+// Likely returns the best guess at what the member has. It is no ground for counting copies.
+func (m *Member) Likely(report *copies.Report) *copies.Report { return cmp.Or(m.guess, report) }
+
+// Append encodes m.
+func (m *Member) Append(b []byte) []byte {
+	b = causal.AppendSet(causal.AppendSet(m.Asks.Append(b), m.Before), m.Hearsay)
+	b = binary.BigEndian.AppendUint64(append(b, slices.Concat(m.nonce[:], m.quotes[0][:], m.quotes[1][:])...), m.run)
+	b = binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(b, m.count), m.noted), m.time)
+	if m.guess != nil {
+		b = causal.AppendSet(causal.AppendSet(b, m.guess.Headers), m.guess.Content)
+	}
+	return b
+}
+
+// LoadMember decodes what Append wrote.
+func LoadMember(b []byte) *Member {
+	r := compact.NewReader(b)
+	m := &Member{
+		Asks: readAsks(r), Before: causal.ReadSet(r), Hearsay: causal.ReadSet(r),
+		nonce: readNonce(r), quotes: [2]copies.Nonce{readNonce(r), readNonce(r)},
+		run: r.Uint64(), count: r.Uvarint(), noted: r.Uvarint(), time: r.Varint(),
+	}
+	if r.More() {
+		m.guess = &copies.Report{Headers: causal.ReadSet(r), Content: causal.ReadSet(r)}
+	}
+	return m
+}

@@ -1,0 +1,214 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// A round of the keepers that finds no depot is followed by a pause, which doubles up to the most.
+	minDepotPause, maxDepotPause = 25 * time.Millisecond, 30 * time.Second
+	// steadyDepot is how long a session must have lasted for the pauses to start again from the least.
+	steadyDepot = time.Second
+	// lastDepositWait bounds what a device that is stopping spends on its depot.
+	lastDepositWait = 2 * time.Second
+)
+
+// Flush is for a device that is about to sleep. It lets out the new files that wait for ignore rules, and
+// returns once the depot has all that the members out of reach lack. The errors are those of replica.DepositAll.
+func (d *Device) Flush(ctx context.Context) error {
+	if err := d.files.SendMoved(ctx); err != nil {
+		return err
+	}
+	return d.replica.DepositAll(ctx)
+}
+
+// flushLast is Flush for a device that is stopping. It waits only for a depot that is in reach.
+func (d *Device) flushLast() {
+	if d.files != nil && d.ctx.Err() == nil && d.replica.Depot().Open > 0 {
+		ctx, cancel := context.WithTimeout(d.ctx, lastDepositWait)
+		defer cancel()
+		_ = d.replica.DepositAll(ctx) // The next run deposits the rest.
+	}
+}
+
+// A depotCaller keeps a session open with the depot of the nearest keeper that has one.
+type depotCaller struct {
+	replica *replica.Replica
+	hub     *client.Client
+	// attached is poked when the device has reached a hub, which may be a nearer one.
+	attached chan struct{}
+}
+
+func (c *depotCaller) run(ctx context.Context) {
+	r := c.replica
+	for pause := minDepotPause; ctx.Err() == nil; pause = min(2*pause, maxDepotPause) {
+		if changed := r.Changed(replica.Membership); !r.Log().Live(r.Self()) {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if c.round(ctx) {
+			pause = minDepotPause / 2
+			continue
+		}
+		select {
+		case <-time.After(pace.Jitter(pause)):
+		case <-c.attached:
+			pause = minDepotPause / 2
+		case <-ctx.Done():
+		}
+	}
+}
+
+// round tries each keeper, and first the one that is known to answer. It reports whether to start again at once.
+func (c *depotCaller) round(ctx context.Context) (again bool) {
+	keepers, stale := c.hub.Keepers(), false
+	if i := slices.IndexFunc(keepers, c.isAttached); i > 0 {
+		keepers = slices.Concat(keepers[i:i+1], keepers[:i], keepers[i+1:])
+	}
+	for _, keeper := range keepers {
+		epoch := c.replica.Log().Epoch()
+		lasted, err := c.call(ctx, keeper)
+		var refusal *parcel.Refusal
+		if errors.As(err, &refusal) && refusal.Code == parcel.Stale {
+			stale = true
+		}
+		if ctx.Err() != nil || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil || epoch != c.replica.Log().Epoch() {
+			return true
+		} else if stale { // The hub client is exchanging logs already, and a keeper further away would be no quicker.
+			break
+		}
+	}
+	if !stale {
+		c.replica.DepotUnreachable()
+	}
+	return false
+}
+
+func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.hub.Attached() }
+
+var errNearerDepot = errors.New("the device has moved to another keeper")
+
+// call runs one session, and returns how long it was connected and why it ended.
+func (c *depotCaller) call(ctx context.Context, keeper org.Hub) (time.Duration, error) {
+	l := &depotLink{wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+	ctx, l.end = context.WithCancelCause(ctx)
+	defer l.running.Wait()
+	defer l.Reset()
+	l.running.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case <-c.attached:
+				if !c.isAttached(keeper) && slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {
+					l.end(errNearerDepot)
+				}
+			case <-ctx.Done():
+			}
+		}
+	})
+	l.dial = func() (*wire.Pipe, error) { return c.hub.DialDepot(ctx, keeper) }
+	urgent, err := l.open()
+	if err != nil {
+		return 0, cmp.Or(context.Cause(ctx), err)
+	}
+	began := time.Now()
+	l.session = c.replica.ConnectDepot(keeper.Addr, l)
+	defer l.session.Close()
+	l.running.Go(func() { l.end(l.carry(ctx, lane.Urgent, urgent)) })
+	l.running.Go(func() { l.end(l.carry(ctx, lane.Bulk, nil)) })
+	<-ctx.Done()
+	l.Reset() // before the replica stops answering for what is unsent
+	return time.Since(began), context.Cause(ctx)
+}
+
+// depotLink carries the frames of one session. It implements replica.DepotLink.
+type depotLink struct {
+	session *replica.DepotSession
+	dial    func() (*wire.Pipe, error)
+	wake    [lane.Count]chan struct{}
+	end     context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	pipes []*wire.Pipe
+	over  bool
+}
+
+func (l *depotLink) Wake(on lane.Lane) { pace.Poke(l.wake[on]) }
+
+func (l *depotLink) Reset() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end(replica.ErrClosed)
+	for _, p := range l.pipes {
+		p.Reset()
+	}
+	l.pipes, l.over = nil, true
+}
+
+func (l *depotLink) open() (*wire.Pipe, error) {
+	p, err := l.dial()
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.over {
+		p.Reset()
+		return nil, replica.ErrClosed
+	}
+	l.pipes = append(l.pipes, p)
+	return p, nil
+}
+
+// carry sends a lane's frames. With no pipe, it dials one for the first of them.
+func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (err error) {
+	listen := func() { l.running.Go(func() { l.end(l.listen(on, pipe)) }) }
+	if pipe != nil {
+		listen()
+	}
+	var frame []byte
+	for ctx.Err() == nil {
+		if frame = l.session.Next(on, frame); frame == nil {
+			select {
+			case <-l.wake[on]:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if pipe == nil {
+			if pipe, err = l.open(); err != nil {
+				return err
+			}
+			listen()
+		}
+		if pipe.Send(frame) != nil {
+			<-ctx.Done() // The reader ends too, perhaps with the depot's reason.
+		}
+	}
+	return ctx.Err()
+}
+
+func (l *depotLink) listen(on lane.Lane, pipe *wire.Pipe) (err error) {
+	for frame := []byte(nil); err == nil; {
+		if frame, err = pipe.Receive(frame); err == nil {
+			err = l.session.Receive(on, frame)
+		}
+	}
+	return err
+}
