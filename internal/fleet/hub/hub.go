@@ -58,7 +58,7 @@ type Limits struct {
 	CirclesPerUser int
 	AdminPerMinute int // evictions from one admin; further ones wait
 	RelayMbit      int // relayed in all, shared equally among busy circles
-	// Stripes is how many relayed streams there may be before a pair is refused a third.
+	// Stripes is how many relayed streams there may be beyond the first two of each pair.
 	Stripes int
 }
 

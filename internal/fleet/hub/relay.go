@@ -5,9 +5,8 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/wire"
@@ -22,15 +21,14 @@ const (
 	inviteStream = time.Minute
 	// streamsPerDevice allows a session with every other member, and three sets of stripes.
 	streamsPerDevice = 4 * circle.MaxMembers
-	// quantum is the most that a circle relays in one turn: a TLS record.
-	quantum = 16 << 10
 )
 
 // relay joins pairs of connections. Each stream has connections of its own, so
 // nothing on a device's session ever waits behind relayed bytes.
 type relay struct {
 	*server
-	bandwidth *rate.Limiter
+	queue   relayQueue
+	stripes atomic.Int64
 
 	mu      sync.Mutex
 	ringing map[wire.Token]*stream
@@ -45,15 +43,15 @@ type invite struct {
 // A stream runs between two members. A newcomer's has its sponsor at both ends.
 type stream struct {
 	from, to circle.DeviceID
+	stripe   bool // its pair has two others
 	answered chan *wire.Conn
 	ended    chan struct{}
 	cut      context.CancelFunc
 }
 
 func newRelay(s *server) *relay {
-	perSecond := s.limits.RelayMbit * 1_000_000 / 8
 	return &relay{
-		server: s, bandwidth: rate.NewLimiter(rate.Limit(perSecond), max(quantum, perSecond/50)),
+		server: s, queue: newRelayQueue(s.limits.RelayMbit),
 		ringing: map[wire.Token]*stream{}, invites: map[wire.Token]invite{},
 	}
 }
@@ -115,10 +113,14 @@ func (r *relay) connect(ctx context.Context, c *wire.Conn, room *room, from, to 
 	r.ringing[ring.Token] = st
 	r.mu.Unlock()
 	defer r.pickUp(ring.Token, to)
-	if refusal := room.ring(st, ring, r.metrics.streams.Load() >= int64(r.limits.Stripes)); refusal != nil {
+	if refusal := room.ring(st, ring, r.stripes.Load() >= int64(r.limits.Stripes)); refusal != nil {
 		return refusal
 	}
 	defer room.hangUp(st)
+	if st.stripe {
+		r.stripes.Add(1)
+		defer r.stripes.Add(-1)
+	}
 	select {
 	case other := <-st.answered:
 		r.splice(ctx, room, c, other)
@@ -170,18 +172,14 @@ func (r *relay) splice(ctx context.Context, room *room, a, b *wire.Conn) {
 	<-ended
 }
 
-// copy relays one direction. A circle has one place in the queue for bandwidth
-// however many streams it opens, so busy circles get equal shares.
+// copy relays one direction.
 func (r *relay) copy(ctx context.Context, room *room, dst, src wire.Stream) {
 	defer func() { _ = dst.CloseWrite() }() // The stream ends soon either way.
 	buf := make([]byte, quantum)
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
-			room.turn <- struct{}{}
-			waitErr := r.bandwidth.WaitN(ctx, n)
-			<-room.turn
-			if waitErr != nil {
+			if r.queue.await(ctx, room.turn, n) != nil {
 				return
 			}
 			if _, err := dst.Write(buf[:n]); err != nil {
@@ -211,14 +209,14 @@ func (r *room) ring(st *stream, m *wire.Ring, crowded bool) *wire.Refusal {
 			}
 		}
 	}
-	if crowded && alike >= 2 && st.from != st.to {
+	if st.stripe = alike >= 2 && st.from != st.to; st.stripe && crowded {
 		return wire.Refuse(wire.Full, "the hub has no room for stripes")
 	}
 	if open >= streamsPerDevice {
 		return wire.Refuse(wire.Full, "this device has too many relayed streams")
 	}
 	if r.turn == nil {
-		r.turn = make(chan struct{}, 1)
+		r.turn = &relayTurn{taken: make(chan struct{}, 1)}
 	}
 	r.streams = append(r.streams, st)
 	_, conn := r.locate(st.to)

@@ -89,6 +89,10 @@ func TestCrowdedRelayRefusesStripesButNotSessions(t *testing.T) {
 		o.Limits.Stripes = 5
 		restart(o, o.Hubs...)
 		d := o.Circle("ann", "a", "b", "c")
+		for range 2 { // Sessions do not count.
+			stream(t, o, d[1], d[2])
+			stream(t, o, d[0], d[1])
+		}
 		for range o.Limits.Stripes {
 			stream(t, o, d[0], d[1])
 		}

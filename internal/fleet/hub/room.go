@@ -30,7 +30,7 @@ type room struct {
 	hearsay    []host              // what the registered hubs say of other hosts
 	online     []wire.Introduction // as last sent to the sessions
 	streams    []*stream
-	turn       chan struct{} // full while a stream waits for bandwidth; made with the first
+	turn       *relayTurn // made with the first stream
 }
 
 func (r *room) dossier() *dossier.Dossier { return r.current.Load() }
