@@ -25,6 +25,7 @@ type Network struct {
 	listeners map[string]*listener
 	frozen    map[string]bool
 	cut       map[[2]string]bool
+	trips     map[[2]string]time.Duration
 	changed   chan struct{}
 	// The connections that were made between these times carry nothing.
 	lostFrom, lostTo time.Time
@@ -32,7 +33,23 @@ type Network struct {
 
 // NewNetwork returns a network whose goroutines end with ctx.
 func NewNetwork(ctx context.Context) *Network {
-	return &Network{ctx: ctx, listeners: map[string]*listener{}, frozen: map[string]bool{}, cut: map[[2]string]bool{}, changed: make(chan struct{})}
+	return &Network{
+		ctx: ctx, listeners: map[string]*listener{}, frozen: map[string]bool{}, cut: map[[2]string]bool{},
+		trips: map[[2]string]time.Duration{}, changed: make(chan struct{}),
+	}
+}
+
+// Distance sets the round trip between two hosts.
+func (n *Network) Distance(a, b string, trip time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.trips[[2]string{a, b}], n.trips[[2]string{b, a}] = trip, trip
+}
+
+func (n *Network) trip(a, b string) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.trips[[2]string{a, b}]
 }
 
 // Cut silently holds up all traffic between a host and some others, or
@@ -130,6 +147,9 @@ func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
+	if trip := h.trip(h.name, to); trip > 0 && !pace.Sleep(ctx, trip) {
+		return nil, ctx.Err()
+	}
 	refused := fmt.Errorf("dial %s: %w", addr, syscall.ECONNREFUSED)
 	if l == nil {
 		return nil, refused
@@ -176,7 +196,11 @@ func (c accepted) SetKeepAliveConfig(probes net.KeepAliveConfig) error {
 // carry moves bytes one way, and then the end of the stream.
 func (h host) carry(to string, dst, src net.Conn, lost func() bool) {
 	defer dst.Close()
-	flight := make(chan []byte, window)
+	type write struct {
+		data []byte
+		due  time.Time
+	}
+	flight := make(chan write, window)
 	go func() {
 		defer close(flight)
 		for buf := make([]byte, 32<<10); ; {
@@ -184,12 +208,14 @@ func (h host) carry(to string, dst, src net.Conn, lost func() bool) {
 			if err != nil {
 				return
 			}
-			flight <- bytes.Clone(buf[:n])
+			flight <- write{bytes.Clone(buf[:n]), time.Now().Add(h.trip(h.name, to) / 2)}
 		}
 	}()
 	for open := true; open; {
-		var data []byte
-		data, open = <-flight
+		var w write
+		if w, open = <-flight; time.Until(w.due) > 0 {
+			pace.Sleep(h.ctx, time.Until(w.due))
+		}
 		for healed := h.apart(h.name, to); healed != nil && h.ctx.Err() == nil; healed = h.apart(h.name, to) {
 			select {
 			case <-healed:
@@ -201,7 +227,7 @@ func (h host) carry(to string, dst, src net.Conn, lost func() bool) {
 				<-h.ctx.Done()
 			}
 		} else if open {
-			_, _ = dst.Write(data) // The other direction carries the news that it has closed.
+			_, _ = dst.Write(w.data) // The other direction carries the news that it has closed.
 		}
 	}
 }

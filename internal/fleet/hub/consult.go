@@ -77,6 +77,19 @@ func (p *peers) sources(pl *placement) (links []*peerLink, busy bool) {
 	return links, busy
 }
 
+// check is consult for a device that waits to talk. A keeper asks nobody if it has another's
+// promise, and has caught up with every hub that may have stood in.
+func (p *peers) check(ctx context.Context, r *room) verdict {
+	if pl := r.placement(); pl.list.HasSites() && pl.keeps(nil) && p.whole.Load() && r.dossier().Log.Len() > 0 {
+		links, _ := p.sources(pl)
+		promises := func(l *peerLink) bool { return l.promises(pl.roster, r.id) }
+		if slices.ContainsFunc(links, promises) && !slices.ContainsFunc(links, func(l *peerLink) bool { return !pl.keeps(l) }) {
+			return sure
+		}
+	}
+	return p.consult(ctx, r)
+}
+
 // consult brings an open room up to date from the other hubs.
 func (p *peers) consult(ctx context.Context, r *room) verdict {
 	ctx, cancel := context.WithTimeout(ctx, consultTime)

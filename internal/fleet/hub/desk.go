@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
@@ -188,7 +189,9 @@ func (d *desk) doubt(claimsAll bool) error {
 func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Update) error {
 	var merges errgroup.Group
 	merges.SetLimit(callsAtOnce)
+	var circles []circle.ID
 	for _, u := range updates {
+		circles = append(circles, u.Circle)
 		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
 			return errors.Join(err, merges.Wait())
 		}
@@ -197,7 +200,7 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 	if err := merges.Wait(); err != nil {
 		return err
 	}
-	return d.durable(ctx)
+	return cmp.Or(d.peers.keepPromises(ctx, circles...), d.durable(ctx))
 }
 
 // durable returns nil once all that has been queued is on the disk.

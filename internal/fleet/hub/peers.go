@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -62,6 +63,8 @@ type peerLink struct {
 	in     atomic.Pointer[wire.Conn]
 	// silentSince counts while out is nil.
 	silentSince atomic.Pointer[time.Time]
+	relied      atomic.Pointer[reliance]
+	pledge      *pledge
 
 	// The peers' lock guards these.
 	failed   bool    // its last connection or attempt did
@@ -109,7 +112,7 @@ func (p *peers) follow() *roster {
 		hub.Site = "" // A link outlasts a change of site.
 		if ro.links[i] = left[hub]; ro.links[i] == nil && hub.Key != org.KeyOf(p.key) {
 			ctx, stop := context.WithCancel(p.ctx)
-			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1)}
+			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1), pledge: p.newPledge(ro)}
 			l.silentSince.Store(new(time.Now()))
 			ro.links[i], fresh = l, append(fresh, func() { p.keep(ctx, l) })
 		}
@@ -229,6 +232,10 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 	defer func() { l.silentSince.Store(new(time.Now().Add(-caller.Silence()))) }()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { renew(ctx, caller); return nil })
+	tasks.Go(func() error {
+		p.seekPromises(ctx, l, caller, func(id circle.ID) bool { return urgent.has(id) || later.has(id) })
+		return nil
+	})
 	tasks.Go(func() error { return p.pullNotices(ctx, caller, notices) })
 	tasks.Go(func() error { return p.keepShare(ctx, l, caller) })
 	tasks.Go(func() error {
@@ -259,6 +266,8 @@ func (p *peers) notice(l *peerLink, c *wire.Conn, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Hubs:
 		p.list.learn(m.List)
+	case *wire.Fence:
+		c.Send(m)
 	case *wire.Whole:
 		if p.steady.Load() != p.roster.Load() {
 			pace.Poke(l.relist)

@@ -51,6 +51,10 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	switch m := m.(type) {
 	case *wire.Ping:
 		c.Send(m)
+	case *wire.Promise:
+		reply(p.promise(l, m))
+	case *wire.Fence:
+		l.pledge.hearEcho(m)
 	case *wire.Presence:
 		p.store.visit(l, c, m)
 	case *wire.Ring:

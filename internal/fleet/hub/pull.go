@@ -121,6 +121,7 @@ type wants struct {
 
 	mu      sync.Mutex
 	offered map[circle.ID]wire.Have
+	pulling map[circle.ID]wire.Have
 }
 
 func newWants() *wants {
@@ -134,6 +135,15 @@ func (w *wants) add(h wire.Have) {
 	pace.Poke(w.added)
 }
 
+// has reports whether a circle has been added, and has yet to be pulled.
+func (w *wants) has(id circle.ID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_, offered := w.offered[id]
+	_, pulling := w.pulling[id]
+	return offered || pulling
+}
+
 // serve passes on what is added, until that fails or ctx ends.
 func (w *wants) serve(ctx context.Context, pull func([]wire.Have) error) error {
 	for {
@@ -144,10 +154,13 @@ func (w *wants) serve(ctx context.Context, pull func([]wire.Have) error) error {
 		}
 		w.mu.Lock()
 		offered := w.offered
-		w.offered = map[circle.ID]wire.Have{}
+		w.offered, w.pulling = map[circle.ID]wire.Have{}, offered
 		w.mu.Unlock()
 		if err := pull(slices.Collect(maps.Values(offered))); err != nil {
 			return err
 		}
+		w.mu.Lock()
+		w.pulling = nil
+		w.mu.Unlock()
 	}
 }

@@ -52,7 +52,7 @@ func (s *server) serveUDP(ctx context.Context, addr string) error {
 func (s *server) reply(ctx context.Context, q *wire.Query) (wire.Reply, bool) {
 	r := s.store.open(q.Circle)
 	defer s.store.release(r)
-	checked := s.peers.consult(ctx, r) == sure
+	checked := s.peers.check(ctx, r) == sure
 	log := r.dossier().Log
 	if !log.Live(q.Device) || s.barred(&session{device: q.Device, room: r}) != nil {
 		return wire.Reply{}, false

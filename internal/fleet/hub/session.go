@@ -156,7 +156,7 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	if full {
 		return s.turnAway(ctx, d)
 	}
-	verdict := s.peers.consult(ctx, d.room)
+	verdict := s.peers.check(ctx, d.room)
 	if verdict == tooSoon {
 		_ = s.turnAway(ctx, d) // The other keepers may be frozen, and not busy.
 		return errRefilling
@@ -335,7 +335,9 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 	case *wire.Ask:
 		s.vouch(ctx, d, call, m)
 	case *wire.Log:
-		err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records})
+		if err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records}); len(m.Records) > 0 && s.peers.keepPromises(ctx, d.room.id) != nil {
+			return nil // The hub is stopping.
+		}
 		if s.store.holds(ctx, d.room, m.Heads) && s.unlisted() == nil { // Nobody copies from a removed hub.
 			d.conn.Write(0, &wire.Stored{Heads: m.Heads})
 		}
@@ -381,7 +383,7 @@ func (s *server) vouch(ctx context.Context, d *session, call uint64, ask *wire.A
 		defer d.asking.Add(-1)
 		r := s.store.open(d.room.id)
 		defer s.store.release(r)
-		if s.peers.consult(ctx, r) == sure {
+		if s.peers.check(ctx, r) == sure {
 			d.conn.Write(call, wire.Vouch(s.key, r.dossier().Log, ask))
 		} else {
 			d.conn.Write(call, errUnsure)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -56,6 +57,23 @@ func TestNothingMovesWhileNoTwoHubsShareASiteOrAllDo(t *testing.T) {
 			if list, id := listOf(sites), (circle.ID{byte(n)}); !slices.Equal(Order(list, id), plainOrder(list, id)) || len(PassedOver(list, id)) > 0 {
 				t.Fatalf("%s gives %v", sites, Rank(list, id))
 			}
+		}
+	}
+}
+
+func TestDevicesSpreadOverTheHubsOfEquallyNearSites(t *testing.T) {
+	list, load := listOf("aaabbbccc"), map[org.Hub]int{}
+	for n := range 6000 {
+		ranked := Rank(list, circle.ID{byte(n), byte(n >> 8)})
+		near := Nearness{}.After(Trips{"a": 9 * time.Millisecond, "b": 12 * time.Millisecond, "c": 90 * time.Millisecond, "gone": 0}, ranked)
+		tries := Tries(near.Sort(ranked))
+		if load[tries[0]]++; tries[1].Site != tries[0].Site || countSites(tries[:3]) != 2 || tries[4].Site != "c" {
+			t.Fatalf("the hubs are tried in the order %v", tries)
+		}
+	}
+	for hub, devices := range load {
+		if hub.Site == "c" || devices < 900 || devices > 1100 {
+			t.Errorf("%s has %d devices", hub.Addr, devices)
 		}
 	}
 }

@@ -76,7 +76,9 @@ type Client struct {
 	changed   chan struct{}
 	redial    chan struct{}
 	hurry     chan struct{}
-	queries   sync.Map // from wire.QueryID to *query
+	resurvey  chan struct{}
+	nearer    chan struct{} // says that the nearest site has changed
+	queries   sync.Map      // from wire.QueryID to *query
 	lastQuery [keepers.Count]atomic.Pointer[query]
 	tasks     sync.WaitGroup
 
@@ -84,6 +86,7 @@ type Client struct {
 
 	mu       sync.Mutex
 	hubs     *org.HubList
+	near     keepers.Nearness
 	current  *attachment // nil unless a hub has welcomed the device
 	checked  time.Time   // see CheckedAt
 	err      error
@@ -113,6 +116,7 @@ func New(cfg Config) *Client {
 	return &Client{
 		cfg: cfg, hubs: cfg.Hubs, progress: make(chan struct{}),
 		changed: make(chan struct{}, 1), redial: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+		resurvey: make(chan struct{}, 1), nearer: make(chan struct{}, 1),
 	}
 }
 
@@ -222,7 +226,7 @@ func (c *Client) HubAddrs() (addrs []string) {
 	if connected != "" {
 		addrs = append(addrs, connected)
 	}
-	for _, hub := range keepers.Rank(c.Hubs(), c.cfg.Circle) {
+	for _, hub := range c.tries() {
 		if hub.Addr != connected {
 			addrs = append(addrs, hub.Addr)
 		}

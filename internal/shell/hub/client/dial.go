@@ -142,7 +142,7 @@ func (s *search) start(hubs []org.Hub) *attempt {
 	if len(hubs) == 0 {
 		return nil
 	}
-	if hubs[s.started%len(hubs)] == s.silent {
+	if hubs[s.started%len(hubs)].Is(s.silent) {
 		// A frozen hub's kernel would accept the connection, and hold up the rest.
 		s.started, s.silent = s.started+1, org.Hub{}
 	}
@@ -156,7 +156,7 @@ func (s *search) start(hubs []org.Hub) *attempt {
 		s.next.Reset(s.pace())
 	}
 	for other := range s.running {
-		if other.hub == a.hub && other.reached {
+		if other.hub.Is(a.hub) && other.reached {
 			return nil
 		}
 	}

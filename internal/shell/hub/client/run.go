@@ -11,7 +11,6 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
@@ -70,9 +69,11 @@ type attachment struct {
 // Run keeps the connection until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	defer c.tasks.Wait()
+	c.glance(ctx)
+	c.tasks.Go(func() { c.keepNear(ctx) })
 	var last org.Hub // the hub whose silence ended the last connection, if one did
 	for ctx.Err() == nil {
-		a, err := c.attach(ctx, func() []org.Hub { return keepers.Rank(c.Hubs(), c.cfg.Circle) }, last, true)
+		a, err := c.attach(ctx, c.tries, last, true)
 		for a != nil {
 			last = a.hub
 			a, err = c.serve(ctx, a)
@@ -136,10 +137,11 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 	retry := time.After(pace.Jitter(wait))
 	var unlisted <-chan time.Time
 	var resting <-chan time.Time // set for a while after a try to leave a lapsed lease
-	watching := watches{}
+	watching, relisted := watches{}, false
 	for {
 		if list := c.Hubs(); list != a.list {
 			a.conn.Send(&wire.Hubs{List: list.Marshal()})
+			relisted = true
 			if a.list, wait = list, firstReturn; !list.IsHub(a.hub.Key) {
 				wait, unlisted = unknownPause, time.After(unlistedGrace)
 			}
@@ -163,12 +165,18 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 			// The hub may only have paused, so it is kept until another has answered.
 			c.setChecked(time.Time{})
 			other.abandon()
-			other = c.startMove(notices, slices.DeleteFunc(keepers.Rank(c.Hubs(), c.cfg.Circle), func(h org.Hub) bool { return h == a.hub }))
+			other = c.startMove(notices, slices.DeleteFunc(c.tries(), a.hub.Is))
 			other.fleeing = true
 		case <-c.changed:
 		case <-resting:
 			resting = nil
+		case <-c.nearer:
+			retry, wait = time.After(0), firstReturn
 		case <-retry:
+			if relisted { // Only now, since a whole fleet hears of a list at once.
+				relisted = false
+				pace.Poke(c.resurvey)
+			}
 			if other.result == nil {
 				other = c.startMove(notices, c.preferredTo(a))
 			}
@@ -201,8 +209,8 @@ func (a *attachment) close() {
 
 // preferredTo returns the hubs that rank above an attachment's, but for those that it does not hear from.
 func (c *Client) preferredTo(a *attachment) []org.Hub {
-	hubs := keepers.Rank(c.Hubs(), c.cfg.Circle)
-	if i := slices.Index(hubs, a.hub); i >= 0 {
+	hubs := c.preferred()
+	if i := slices.IndexFunc(hubs, a.hub.Is); i >= 0 {
 		return slices.DeleteFunc(hubs[:i], func(h org.Hub) bool { return slices.Contains(a.lease.Unheard, h.Key) })
 	}
 	return hubs
@@ -305,6 +313,7 @@ func (c *Client) take(a *attachment, m wire.Message) {
 		if !a.conn.Version1() {
 			a.silence.Reset(wire.Quiet)
 		}
+		pace.Poke(c.resurvey)
 		c.cfg.Answered(true)
 		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)
 	}

@@ -34,7 +34,7 @@ type watches map[org.Hub]*watch
 // and, once it has lapsed, the hubs that would stand in for those.
 func watched(ranked []org.Hub, own org.Hub, lease *wire.Lease) (hubs []org.Hub) {
 	for _, hub := range ranked[:min(len(ranked), 2*keepers.Count)] {
-		if hub != own && (lease.Lapsed() || slices.Contains(lease.Unheard, hub.Key)) {
+		if !hub.Is(own) && (lease.Lapsed() || slices.Contains(lease.Unheard, hub.Key)) {
 			hubs = append(hubs, hub)
 		}
 	}
@@ -44,10 +44,13 @@ func watched(ranked []org.Hub, own org.Hub, lease *wire.Lease) (hubs []org.Hub) 
 // tendWatches makes an attachment's watches fit its lease, and has each report. It returns
 // the hubs to move to, if the lease has lapsed and theirs have not.
 func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) {
-	if len(a.lease.Unheard)+len(running) == 0 {
+	if len(a.lease.Unheard)+len(running) == 0 && !c.Hubs().HasSites() {
 		return nil
 	}
 	wanted := watched(keepers.Rank(c.Hubs(), c.cfg.Circle), a.hub, &a.lease)
+	if hub, ok := c.standby(a); ok && !slices.Contains(wanted, hub) {
+		wanted = append(wanted, hub)
+	}
 	for hub, w := range running {
 		if !slices.Contains(wanted, hub) {
 			w.stop()
@@ -63,7 +66,21 @@ func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) 
 			better = append(better, hub)
 		}
 	}
-	return better
+	return c.nearness().Sort(better)
+}
+
+// standby returns the nearest keeper outside an attachment's site, if there are sites. The device
+// always watches that, so an eviction need not wait until its own hub has been missed.
+func (c *Client) standby(a *attachment) (org.Hub, bool) {
+	if list := c.Hubs(); list.HasSites() && a.confirmed != nil {
+		own := slices.IndexFunc(list.Hubs, a.hub.Is)
+		for _, hub := range c.Keepers() {
+			if own >= 0 && hub.Where() != list.Hubs[own].Where() && !slices.Contains(a.lease.Unheard, hub.Key) {
+				return hub, true
+			}
+		}
+	}
+	return org.Hub{}, false
 }
 
 func (c *Client) startWatch(ctx context.Context, hub org.Hub) *watch {

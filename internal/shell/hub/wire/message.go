@@ -51,6 +51,7 @@ var kinds = []Message{
 	&Lease{}, &Watch{}, &FindClosed{}, &Runs{}, &Reserve{},
 	&Claim{}, &Adopted{},
 	&Depot{}, &Visits{},
+	&Promise{}, &Fence{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -72,6 +72,19 @@ type Findings struct {
 	Whole  bool
 }
 
+// Promise is a call. Done promises that, for a moment, the hub will acknowledge no record of a
+// circle that the caller keeps until the caller has been sent it, and has echoed a Fence.
+type Promise struct {
+	_      struct{} `cbor:",toarray"`
+	Roster dossier.Digest
+}
+
+// Fence follows some News. The receiver echoes it.
+type Fence struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+}
+
 // Handover asks a keeper whether it holds all of some dossiers, which the
 // caller means to forget.
 type Handover struct {
