@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/test/hubtest"
@@ -110,4 +111,19 @@ func TestAHubThatIsCutOffVouchesForNoLogWithoutAnAcknowledgedEviction(t *testing
 			})
 		})
 	}
+}
+
+func TestAStreamGoesRoundAHubThatIsInDoubt(t *testing.T) {
+	inRegions(t, func(t *testing.T, o *hubtest.Org, hubs []*hubtest.Hub, d []*hubtest.Device) {
+		o.Cut(hubs[2].Host)
+		d[0].Doubt()
+		began := time.Now()
+		near, far := stream(t, o, d[0], d[1])
+		if took := time.Since(began); took > 7*farTrip {
+			t.Errorf("the stream took %v to open", took)
+		}
+		o.Pass(time.Minute)
+		must.Get(near.Write([]byte{1}))
+		must.Get(far.Read(make([]byte, 1)))
+	})
 }

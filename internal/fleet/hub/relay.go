@@ -220,6 +220,11 @@ func (r *room) ring(st *stream, m *wire.Ring, crowded bool) *wire.Refusal {
 	}
 	r.streams = append(r.streams, st)
 	_, conn := r.locate(st.to)
+	for _, w := range r.watching() {
+		if w.device == st.to && r.session(st.to) == nil { // That is quicker, and its own hub may be lost.
+			conn = w.conn
+		}
+	}
 	conn.Send(m)
 	return nil
 }

@@ -84,6 +84,8 @@ type Hub interface {
 	Remote() string
 	// Changed says that Addrs has changed. It does not block.
 	Changed()
+	// Doubt says that a relayed session has stalled. It does not block.
+	Doubt()
 	// Redial drops the connection and makes a new one. It does not block.
 	Redial()
 }

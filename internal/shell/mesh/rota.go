@@ -62,7 +62,7 @@ func (r *rota) begin(p *peer, now time.Time) {
 	} else if p.near && r.hub != nil && (r.hub.Attached() == "" || r.hub.Absent(p.id)) {
 		next.hub = nil // its introduction starts another round, in which the direct way has its lead
 	}
-	if p.session != nil && p.session.stranded {
+	if p.overRelay || p.session != nil && p.session.stranded {
 		next.lead = 0
 	} else if p.near {
 		// News of a removal takes whichever transport is first.

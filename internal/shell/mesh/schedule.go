@@ -47,12 +47,13 @@ type schedule struct {
 	ponged   []string  // the addresses that have answered a ping in this round
 	// expected is set if this device has ended the last session itself, or been away,
 	// so that the peer is probably where it was.
-	expected bool
-	round    int  // the latest round's number
-	pending  bool // the latest round has not ended
-	dials    context.Context
-	stop     context.CancelFunc
-	err      error
+	expected  bool
+	overRelay bool // its last session was, so the direct ways get no lead
+	round     int  // the latest round's number
+	pending   bool // the latest round has not ended
+	dials     context.Context
+	stop      context.CancelFunc
+	err       error
 }
 
 func (s *schedule) pace(now time.Time) time.Duration {

@@ -190,6 +190,9 @@ func (m *Mesh) adopt(p *peer, s *session) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if s.check(time.Now()); p.session == s && s.stalled {
+			if s.relayed && m.hub != nil {
+				m.hub.Doubt()
+			}
 			m.rota.hurry(p)
 		}
 	})
@@ -224,7 +227,7 @@ func (m *Mesh) serve(id circle.DeviceID, s *session, greeted func()) {
 		if s.last = n; first {
 			greeted()
 			m.noteRun(p, n)
-			s.suspect, p.near, p.overQUIC = s.stranded, !s.relayed, s.conn.QUIC()
+			s.suspect, p.near, p.overQUIC, p.overRelay = s.stranded, !s.relayed, s.conn.QUIC(), s.relayed
 			m.report(p, "connected", "addr", s.conn.RemoteAddr(), "relayed", s.relayed, "quic", s.conn.QUIC())
 		}
 		if m.gossip.learn(p) {

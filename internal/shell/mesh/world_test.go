@@ -301,6 +301,7 @@ func (relay) Absent(circle.DeviceID) bool { return false }
 func (relay) Attached() string            { return "hub" }
 func (relay) Remote() string              { return "" }
 func (relay) Changed()                    {}
+func (relay) Doubt()                      {}
 func (relay) Redial()                     {}
 
 func tcpAddr(addr string) net.Addr { return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(addr)) }

@@ -28,7 +28,7 @@ const (
 // the device leaves that hub.
 func (c *Client) DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error) {
 	c.mu.Lock()
-	a := c.current
+	a, detour := c.current, c.detour
 	c.mu.Unlock()
 	if a == nil {
 		return nil, ErrNoHub
@@ -38,8 +38,16 @@ func (c *Client) DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(a.serving, cancel)()
-	return openStream(ctx, c.cfg.Network, c.cfg.Key, a.hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
+	hub, useful := a.hub, a.serving
+	if detour != nil {
+		hub, useful = detour.hub, detour.ctx
+	}
+	defer context.AfterFunc(useful, cancel)()
+	stream, err := openStream(ctx, c.cfg.Network, c.cfg.Key, hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
+	if err == nil && detour != nil {
+		context.AfterFunc(useful, func() { link.Reset(stream) })
+	}
+	return stream, err
 }
 
 func openStream(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, hello wire.Message) (net.Conn, error) {

@@ -46,11 +46,13 @@ type attachment struct {
 	first   *wire.Log
 	caller  *wire.Caller
 	began   time.Time
+	running context.Context   // ends with Run
 	serving context.Context   // ends with the attachment
 	events  chan wire.Message // Log, Welcome, Checked, Lease and the Beat that ends a quiet spell, in order
 
 	silence *time.Timer // fires when a beat is overdue
 
+	standby  atomic.Pointer[org.Hub] // nil unless that is connected
 	reported atomic.Pointer[dossier.Condition]
 	recount  chan struct{} // says that the log has changed
 
@@ -124,9 +126,9 @@ func (c *Client) rest(ctx context.Context, err error) {
 func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
 	notices, stop := context.WithCancel(ctx)
 	a.serving, a.events, a.silence = notices, make(chan wire.Message), time.NewTimer(time.Hour)
-	a.recount = make(chan struct{}, 1)
+	a.running, a.recount = ctx, make(chan struct{}, 1)
 	a.silence.Stop() // Beats begin with the welcome.
-	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
+	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(notices, a, m) })
 	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
 	c.take(a, a.first)
 	a.first = nil
@@ -164,6 +166,7 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 		case <-a.silence.C:
 			// The hub may only have paused, so it is kept until another has answered.
 			c.setChecked(time.Time{})
+			c.beginDetour()
 			other.abandon()
 			other = c.startMove(notices, slices.DeleteFunc(c.tries(), a.hub.Is))
 			other.fleeing = true
@@ -247,11 +250,11 @@ func (m *move) abandon() {
 }
 
 // notice takes a message on the connection's reading goroutine.
-func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Message) error {
+func (c *Client) notice(serving context.Context, a *attachment, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Beat:
 		a.silence.Reset(wire.Quiet)
-		if c.CheckedAt().IsZero() {
+		if c.endDetour(a.hub); c.CheckedAt().IsZero() {
 			a.pass(serving, m)
 		}
 	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests, *wire.Lease:
@@ -269,7 +272,7 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 	case *wire.Members:
 		c.introduce(m.Online)
 	case *wire.Ring:
-		c.tasks.Go(func() { c.answer(run, m) })
+		c.tasks.Go(func() { c.answer(a.running, m) })
 	default:
 		return wire.ErrUnexpected
 	}
@@ -313,6 +316,7 @@ func (c *Client) take(a *attachment, m wire.Message) {
 		if !a.conn.Version1() {
 			a.silence.Reset(wire.Quiet)
 		}
+		c.endDetour(a.hub)
 		pace.Poke(c.resurvey)
 		c.cfg.Answered(true)
 		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)

@@ -22,6 +22,7 @@ const (
 
 // A watch exchanges records with a hub whose news the device's own hub may miss.
 type watch struct {
+	running context.Context // ends with Run
 	stop    context.CancelFunc
 	changed chan struct{} // says that there may be something to report
 	vouches atomic.Bool   // it is connected, and its own lease has not lapsed
@@ -48,8 +49,14 @@ func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) 
 		return nil
 	}
 	wanted := watched(keepers.Rank(c.Hubs(), c.cfg.Circle), a.hub, &a.lease)
-	if hub, ok := c.standby(a); ok && !slices.Contains(wanted, hub) {
-		wanted = append(wanted, hub)
+	standby, ok := c.standby(a)
+	if ok && !slices.Contains(wanted, standby) {
+		wanted = append(wanted, standby)
+	}
+	if w := running[standby]; w != nil && w.vouches.Load() {
+		a.standby.Store(&standby)
+	} else {
+		a.standby.Store(nil)
 	}
 	for hub, w := range running {
 		if !slices.Contains(wanted, hub) {
@@ -59,7 +66,7 @@ func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) 
 	}
 	for _, hub := range wanted {
 		if running[hub] == nil {
-			running[hub] = c.startWatch(a.serving, hub)
+			running[hub] = c.startWatch(a, hub)
 		}
 		pace.Poke(running[hub].changed)
 		if a.lease.Lapsed() && running[hub].vouches.Load() {
@@ -83,10 +90,13 @@ func (c *Client) standby(a *attachment) (org.Hub, bool) {
 	return org.Hub{}, false
 }
 
-func (c *Client) startWatch(ctx context.Context, hub org.Hub) *watch {
-	ctx, stop := context.WithCancel(ctx)
-	w := &watch{stop: stop, changed: make(chan struct{}, 1)}
+func (c *Client) startWatch(a *attachment, hub org.Hub) *watch {
+	ctx, stop := context.WithCancel(a.serving)
+	w, spare := &watch{running: a.running, stop: stop, changed: make(chan struct{}, 1)}, len(a.lease.Unheard) == 0
 	c.tasks.Go(func() {
+		if spare { // In a storm, others are still waiting for their first hub.
+			pace.Sleep(ctx, pace.Jitter(watchEvery))
+		}
 		for ctx.Err() == nil {
 			next := time.Now().Add(pace.Jitter(watchEvery))
 			c.watch(ctx, hub, w)
@@ -139,6 +149,8 @@ func (c *Client) takeWatched(a *attachment, w *watch, m wire.Message) {
 		a.takeWelcome(m)
 	case *wire.Hubs:
 		c.Learn(m.List)
+	case *wire.Ring:
+		c.tasks.Go(func() { c.answer(w.running, m) })
 	case *wire.Lease:
 		w.vouches.Store(a.member && !m.Lapsed())
 		c.Changed()
