@@ -2,7 +2,9 @@ package hub_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -113,17 +115,24 @@ func TestAHubThatIsCutOffVouchesForNoLogWithoutAnAcknowledgedEviction(t *testing
 	}
 }
 
-func TestAStreamGoesRoundAHubThatIsInDoubt(t *testing.T) {
+func TestAStreamThroughTheStandbyOutlivesTheDevicesHubButNotAnEviction(t *testing.T) {
 	inRegions(t, func(t *testing.T, o *hubtest.Org, hubs []*hubtest.Hub, d []*hubtest.Device) {
-		o.Cut(hubs[2].Host)
-		d[0].Doubt()
-		began := time.Now()
-		near, far := stream(t, o, d[0], d[1])
-		if took := time.Since(began); took > 7*farTrip {
-			t.Errorf("the stream took %v to open", took)
-		}
-		o.Pass(time.Minute)
+		near, _, err := d[0].DialStandby(t.Context(), d[1].ID)
+		o.Check(err)
+		far := <-d[1].Streams
+		defer near.Close()
+		defer far.Close()
+		hubs[2].Stop()
+		o.Pass(100 * time.Millisecond)
 		must.Get(near.Write([]byte{1}))
 		must.Get(far.Read(make([]byte, 1)))
+		o.Pass(20 * time.Second)
+		must.Get(near.Write([]byte{2}))
+		must.Get(far.Read(make([]byte, 1)))
+		o.Check(far.SetReadDeadline(time.Now().Add(time.Minute)))
+		o.Evict("ann", "laptop")
+		if _, err := far.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("after the eviction a read gives %v", err)
+		}
 	})
 }

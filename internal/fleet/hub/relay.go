@@ -220,13 +220,13 @@ func (r *room) ring(st *stream, m *wire.Ring, crowded bool) *wire.Refusal {
 	}
 	r.streams = append(r.streams, st)
 	_, conn := r.locate(st.to)
-	for _, w := range r.watching() {
-		if w.device == st.to && r.session(st.to) == nil { // That is quicker, and its own hub may be lost.
-			conn = w.conn
-		}
-	}
 	conn.Send(m)
 	return nil
+}
+
+// inTouch reports whether a member is online, or watches this hub, as it still does when its own has died.
+func (r *room) inTouch(device circle.DeviceID) bool {
+	return r.present(device) || r.dossier().Log.Live(device) && slices.ContainsFunc(r.watching(), func(s *session) bool { return s.device == device })
 }
 
 // passRing passes on another hub's ring, to the device or, if onward, to its hub.

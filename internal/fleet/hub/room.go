@@ -238,6 +238,11 @@ func (r *room) introduce() {
 		r.online = nil
 		return
 	}
+	for _, st := range r.streams {
+		if !r.inTouch(st.from) || !r.inTouch(st.to) {
+			st.cut()
+		}
+	}
 	var online []wire.Introduction
 	for _, m := range r.dossier().Log.Members() {
 		if who, _ := r.locate(m.ID); who.Stamp != 0 {
@@ -251,11 +256,6 @@ func (r *room) introduce() {
 	frame := wire.Encode(0, &wire.Members{Online: online})
 	for _, s := range r.sessions {
 		s.conn.SendFrame(frame)
-	}
-	for _, st := range r.streams {
-		if !r.present(st.from) || !r.present(st.to) {
-			st.cut()
-		}
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 // The protocols, by their ALPN names. The number is the protocol's version.
 const (
 	ProtoSync   = "lockbox-sync/1"
+	ProtoSpare  = "lockbox-spare/1" // ProtoSync, with a greeting that may come much later
 	ProtoStripe = "lockbox-stripe/2"
 	ProtoInvite = "lockbox-invite/1"
 	ProtoHub    = "lockbox-hub/4"
@@ -47,7 +48,7 @@ const handshakeTimeout = 10 * time.Second
 // that the other end proved it holds. The caller decides what that key may do.
 // On an error raw is closed. ctx covers the handshake only.
 func Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, proto string) (*tls.Conn, [32]byte, error) {
-	if proto == ProtoSync {
+	if proto == ProtoSync || proto == ProtoSpare {
 		raw = &socket{Conn: raw}
 	}
 	return ClientOf(ctx, raw, key, "", proto)

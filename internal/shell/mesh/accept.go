@@ -28,8 +28,9 @@ type acceptor struct {
 	// serve runs a connection to its end, and calls greeted at the peer's first note.
 	serve func(id circle.DeviceID, s *session, greeted func())
 	// conn returns a member's connection, or nil.
-	conn  func(circle.DeviceID) *link.Conn
-	slots chan struct{} // bounds the connections that are not yet sessions
+	conn   func(circle.DeviceID) *link.Conn
+	slots  chan struct{} // bounds the connections that are not yet sessions
+	spares sync.Map      // from a member to the *context.CancelFunc that ends its spare
 }
 
 func (a *acceptor) acceptAll() {
@@ -69,7 +70,7 @@ func (a *acceptor) acceptRelayed(raw net.Conn) bool {
 func (a *acceptor) answer(raw net.Conn, relayed bool) {
 	freeSlot := a.slot()
 	defer freeSlot()
-	t, id, err := link.Server(a.ctx, raw, a.cfg.Key, link.ProtoSync, link.ProtoInvite, link.ProtoStripe)
+	t, id, err := link.Server(a.ctx, raw, a.cfg.Key, link.ProtoSync, link.ProtoInvite, link.ProtoStripe, link.ProtoSpare)
 	if err != nil {
 		a.cfg.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "err", err)
 		return
@@ -81,6 +82,9 @@ func (a *acceptor) answer(raw net.Conn, relayed bool) {
 		a.cfg.Invite(a.ctx, t, id)
 	case link.ProtoStripe:
 		a.takeStripe(id, t)
+	case link.ProtoSpare:
+		freeSlot()
+		a.awaitSpare(id, &session{conn: link.NewConn(t, a.port.up, a.port.down), relayed: relayed})
 	default:
 		a.awaitGreeting(id, &session{conn: link.NewConn(t, a.port.up, a.port.down), relayed: relayed}, freeSlot)
 	}

@@ -48,14 +48,16 @@ type dialler struct {
 	*shell
 	id circle.DeviceID
 	// offer takes a connection that was dialled at addr or, if that is empty, through the relay.
-	offer func(conn *link.Conn, addr string)
+	offer      func(conn *link.Conn, addr string)
+	offerSpare func(conn *link.Conn, hub string)
 	// working reports whether the peer has a session that is not suspect.
 	working func() bool
 
 	// shaking is set while a direct attempt is in its handshake, and is closed when that ends.
 	shaking  atomic.Pointer[chan struct{}]
 	guess    atomic.Pointer[guess] // until a pong comes
-	relaying atomic.Bool           // an attempt through the hub is under way
+	spare    atomic.Pointer[spare]
+	relaying atomic.Bool // an attempt through the hub is under way
 }
 
 // dialRound tries every way to the peer, the likeliest first, without waiting for one
@@ -132,7 +134,11 @@ func (d *dialler) dialRelay(ctx context.Context, hub Hub) error {
 		return nil
 	}
 	defer d.relaying.Store(false)
-	return d.dial(ctx, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, d.id) })
+	err := d.dial(ctx, "", func(ctx context.Context) (net.Conn, error) { return hub.DialRelay(ctx, d.id) })
+	if err != nil && !d.working() && !hub.Absent(d.id) {
+		d.useSpare(anyHub)
+	}
+	return err
 }
 
 // awaitHandshake lets a direct handshake finish, for handshakeLead at most.

@@ -97,6 +97,10 @@ func (m *Mesh) checkSessions(now time.Time) {
 		if s == nil {
 			continue
 		}
+		if s.spare && now.Sub(s.began) >= spareGrace && m.hub.Attached() != "" {
+			s.spare = false
+			m.followHub(p)
+		}
 		silence := s.check(now)
 		if s.confirmed() {
 			p.alive = now.Add(-silence - tick) // a sign of life is dated to the tick after it

@@ -76,6 +76,8 @@ type Config struct {
 type Hub interface {
 	// DialRelay fails at once unless the hub has said that peer is online.
 	DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error)
+	// DialStandby is DialRelay by way of a hub in another site, which it names as Attached would.
+	DialStandby(ctx context.Context, peer circle.DeviceID) (net.Conn, string, error)
 	// Absent reports whether a hub is connected, and says that peer is not.
 	Absent(peer circle.DeviceID) bool
 	// Attached names the connected hub, or returns "".
@@ -84,8 +86,6 @@ type Hub interface {
 	Remote() string
 	// Changed says that Addrs has changed. It does not block.
 	Changed()
-	// Doubt says that a relayed session has stalled. It does not block.
-	Doubt()
 	// Redial drops the connection and makes a new one. It does not block.
 	Redial()
 }
@@ -293,11 +293,17 @@ func (m *Mesh) HubAttached() {
 	defer m.mu.Unlock()
 	m.rota.lastHub = m.hub.Remote()
 	for _, p := range m.roster.peers {
-		if s := p.session; s != nil && s.relay != "" {
-			s.stranded = s.relay != m.hub.Attached()
-			if s.check(time.Now()); s.stranded {
-				m.rota.hurry(p)
-			}
+		m.followHub(p)
+		p.dialler.useSpare(func(hub string) bool { return hub == m.hub.Attached() })
+	}
+}
+
+// followHub has p dialled if its session was dialled through another hub than the device's own.
+func (m *Mesh) followHub(p *peer) {
+	if s := p.session; s != nil && s.relay != "" {
+		s.stranded = s.relay != m.hub.Attached()
+		if s.check(time.Now()); s.stranded {
+			m.rota.hurry(p)
 		}
 	}
 }

@@ -46,9 +46,6 @@ type round struct {
 }
 
 func (r *rota) begin(p *peer, now time.Time) {
-	if p.dials == nil {
-		p.dials, p.stop = context.WithCancel(r.ctx)
-	}
 	if p.missing.IsZero() {
 		p.missing = now
 	}
@@ -56,7 +53,7 @@ func (r *rota) begin(p *peer, now time.Time) {
 	p.pending, p.began, p.due = true, now, now.Add(p.pace(now))
 	p.ponged = nil
 	r.ping(p, now)
-	next := round{ctx: p.dials, number: p.round, addrs: p.candidates(), hub: r.hub, lead: directLead}
+	next := round{ctx: p.startDials(r.ctx), number: p.round, addrs: p.candidates(), hub: r.hub, lead: directLead}
 	if p.session.working() {
 		next.hub = nil // only a direct path would be better
 	} else if p.near && r.hub != nil && (r.hub.Attached() == "" || r.hub.Absent(p.id)) {

@@ -51,6 +51,7 @@ type schedule struct {
 	overRelay bool // its last session was, so the direct ways get no lead
 	round     int  // the latest round's number
 	pending   bool // the latest round has not ended
+	sparing   bool // a spare is being kept, until the dials stop
 	dials     context.Context
 	stop      context.CancelFunc
 	err       error
@@ -74,9 +75,17 @@ func (s *schedule) justDialled(now time.Time) bool {
 	return s.pending && now.Sub(s.began) < directLead
 }
 
+// startDials returns the context that stopDials ends.
+func (s *schedule) startDials(parent context.Context) context.Context {
+	if s.dials == nil {
+		s.dials, s.stop = context.WithCancel(parent)
+	}
+	return s.dials
+}
+
 func (s *schedule) stopDials() {
 	if s.stop != nil {
 		s.stop()
 	}
-	s.dials, s.stop, s.pending = nil, nil, false
+	s.dials, s.stop, s.pending, s.sparing = nil, nil, false, false
 }

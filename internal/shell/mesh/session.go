@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -52,6 +53,7 @@ type session struct {
 	dialled       string // the address, if we dialled it directly
 	relay         string // the hub, if we dialled it through one
 	stranded      bool   // this device has left that hub
+	spare         bool   // it was one, and has not been compared with the device's hub since
 	began         time.Time
 	run, greeting uint64 // as in our greeting
 	last          *note  // the peer's latest, or nil before its greeting
@@ -92,7 +94,8 @@ func (m *Mesh) diallerOf(p *peer) *dialler {
 	if p.dialler == nil {
 		p.dialler = &dialler{
 			shell: m.shell, id: p.id,
-			offer: func(conn *link.Conn, addr string) { m.offer(p, conn, addr) },
+			offer:      func(conn *link.Conn, addr string) { m.offer(p, conn, addr, "") },
+			offerSpare: func(conn *link.Conn, hub string) { m.offer(p, conn, "", hub) },
 			working: func() bool {
 				m.mu.Lock()
 				defer m.mu.Unlock()
@@ -124,8 +127,8 @@ func (m *Mesh) launch(p *peer, r round) {
 	})
 }
 
-// offer makes a connection that we dialled the session, if it is still needed.
-func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
+// offer makes a connection that we dialled the session, if it is still needed. A spare has its hub in via.
+func (m *Mesh) offer(p *peer, conn *link.Conn, addr, via string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if p.session != nil {
@@ -139,7 +142,7 @@ func (m *Mesh) offer(p *peer, conn *link.Conn, addr string) {
 	}
 	s := &session{conn: conn, relayed: addr == "", dialled: addr, reviewed: better}
 	if s.relayed {
-		s.relay = m.hub.Attached()
+		s.relay, s.spare = cmp.Or(via, m.hub.Attached()), via != ""
 	}
 	m.adopt(p, s)
 	m.work.Go(func() { m.serve(p.id, s, func() {}) })
@@ -178,6 +181,11 @@ func (m *Mesh) adopt(p *peer, s *session) {
 		p.stopDials()
 		p.due, p.missing, p.yielded, p.expected = time.Time{}, time.Time{}, time.Time{}, false
 	} else if hub := m.hub; hub != nil {
+		if p.wanted && !p.sparing {
+			d, dials := m.diallerOf(p), p.startDials(m.ctx)
+			p.sparing = true
+			m.work.Go(func() { d.keepSpare(dials, hub) })
+		}
 		s.conn.Spread(func(ctx context.Context) (*tls.Conn, error) {
 			raw, err := hub.DialRelay(ctx, p.id)
 			if err != nil {
@@ -190,8 +198,8 @@ func (m *Mesh) adopt(p *peer, s *session) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if s.check(time.Now()); p.session == s && s.stalled {
-			if s.relayed && m.hub != nil {
-				m.hub.Doubt()
+			if s.relayed {
+				p.dialler.useSpare(anyHub)
 			}
 			m.rota.hurry(p)
 		}

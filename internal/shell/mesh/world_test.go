@@ -297,11 +297,14 @@ func (r relay) DialRelay(_ context.Context, id circle.DeviceID) (net.Conn, error
 	return nil, errors.New("offline")
 }
 
+func (relay) DialStandby(context.Context, circle.DeviceID) (net.Conn, string, error) {
+	return nil, "", errors.New("no sites")
+}
+
 func (relay) Absent(circle.DeviceID) bool { return false }
 func (relay) Attached() string            { return "hub" }
 func (relay) Remote() string              { return "" }
 func (relay) Changed()                    {}
-func (relay) Doubt()                      {}
 func (relay) Redial()                     {}
 
 func tcpAddr(addr string) net.Addr { return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(addr)) }

@@ -88,8 +88,7 @@ type Client struct {
 	hubs     *org.HubList
 	near     keepers.Nearness
 	current  *attachment // nil unless a hub has welcomed the device
-	detour   *detour
-	checked  time.Time // see CheckedAt
+	checked  time.Time   // see CheckedAt
 	err      error
 	online   []wire.Introduction
 	stored   []circle.RecordID // heads that a hub last called durable

@@ -28,7 +28,7 @@ const (
 // the device leaves that hub.
 func (c *Client) DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn, error) {
 	c.mu.Lock()
-	a, detour := c.current, c.detour
+	a := c.current
 	c.mu.Unlock()
 	if a == nil {
 		return nil, ErrNoHub
@@ -38,16 +38,23 @@ func (c *Client) DialRelay(ctx context.Context, peer circle.DeviceID) (net.Conn,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hub, useful := a.hub, a.serving
-	if detour != nil {
-		hub, useful = detour.hub, detour.ctx
+	defer context.AfterFunc(a.serving, cancel)()
+	return openStream(ctx, c.cfg.Network, c.cfg.Key, a.hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
+}
+
+// DialStandby is DialRelay through the nearest keeper in another site, whose address it returns too.
+func (c *Client) DialStandby(ctx context.Context, peer circle.DeviceID) (net.Conn, string, error) {
+	var hub *org.Hub
+	c.mu.Lock()
+	if c.current != nil {
+		hub = c.current.standby.Load()
 	}
-	defer context.AfterFunc(useful, cancel)()
-	stream, err := openStream(ctx, c.cfg.Network, c.cfg.Key, hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
-	if err == nil && detour != nil {
-		context.AfterFunc(useful, func() { link.Reset(stream) })
+	c.mu.Unlock()
+	if hub == nil || !c.Online(peer) {
+		return nil, "", wire.ErrAbsent
 	}
-	return stream, err
+	stream, err := openStream(ctx, c.cfg.Network, c.cfg.Key, *hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
+	return stream, hub.Addr, err
 }
 
 func openStream(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, hello wire.Message) (net.Conn, error) {

@@ -46,13 +46,12 @@ type attachment struct {
 	first   *wire.Log
 	caller  *wire.Caller
 	began   time.Time
-	running context.Context   // ends with Run
 	serving context.Context   // ends with the attachment
 	events  chan wire.Message // Log, Welcome, Checked, Lease and the Beat that ends a quiet spell, in order
 
 	silence *time.Timer // fires when a beat is overdue
 
-	standby  atomic.Pointer[org.Hub] // nil unless that is connected
+	standby  atomic.Pointer[org.Hub]
 	reported atomic.Pointer[dossier.Condition]
 	recount  chan struct{} // says that the log has changed
 
@@ -73,12 +72,19 @@ func (c *Client) Run(ctx context.Context) {
 	defer c.tasks.Wait()
 	c.glance(ctx)
 	c.tasks.Go(func() { c.keepNear(ctx) })
+	watching := watches{}
 	var last org.Hub // the hub whose silence ended the last connection, if one did
 	for ctx.Err() == nil {
 		a, err := c.attach(ctx, c.tries, last, true)
 		for a != nil {
-			last = a.hub
-			a, err = c.serve(ctx, a)
+			served := a
+			a, err = c.serve(ctx, a, watching)
+			if last = served.hub; served.caller.Paused() { // The silence was this device's own.
+				last = org.Hub{}
+			}
+		}
+		if err == nil || wire.Refused(err, wire.Denied) { // Their network has gone too, or they will be refused.
+			watching.keepOnly(nil)
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			last = org.Hub{}
@@ -123,12 +129,12 @@ func (c *Client) rest(ctx context.Context, err error) {
 
 // serve runs an attachment until it ends, or a better one is ready to follow
 // it. With neither a successor nor an error, the device wants to redial.
-func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) {
+func (c *Client) serve(ctx context.Context, a *attachment, watching watches) (*attachment, error) {
 	notices, stop := context.WithCancel(ctx)
 	a.serving, a.events, a.silence = notices, make(chan wire.Message), time.NewTimer(time.Hour)
-	a.running, a.recount = ctx, make(chan struct{}, 1)
+	a.recount = make(chan struct{}, 1)
 	a.silence.Stop() // Beats begin with the welcome.
-	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(notices, a, m) })
+	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
 	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
 	c.take(a, a.first)
 	a.first = nil
@@ -139,7 +145,7 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 	retry := time.After(pace.Jitter(wait))
 	var unlisted <-chan time.Time
 	var resting <-chan time.Time // set for a while after a try to leave a lapsed lease
-	watching, relisted := watches{}, false
+	relisted := false
 	for {
 		if list := c.Hubs(); list != a.list {
 			a.conn.Send(&wire.Hubs{List: list.Marshal()})
@@ -150,7 +156,7 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 			retry = time.After(pace.Jitter(wait))
 		}
 		c.report(a)
-		if better := c.tendWatches(a, watching); better != nil && other.result == nil && resting == nil {
+		if better := c.tendWatches(ctx, a, watching); better != nil && other.result == nil && resting == nil {
 			other, resting = c.startMove(notices, better), time.After(pace.Jitter(watchEvery))
 		}
 		select {
@@ -166,7 +172,6 @@ func (c *Client) serve(ctx context.Context, a *attachment) (*attachment, error) 
 		case <-a.silence.C:
 			// The hub may only have paused, so it is kept until another has answered.
 			c.setChecked(time.Time{})
-			c.beginDetour()
 			other.abandon()
 			other = c.startMove(notices, slices.DeleteFunc(c.tries(), a.hub.Is))
 			other.fleeing = true
@@ -250,11 +255,11 @@ func (m *move) abandon() {
 }
 
 // notice takes a message on the connection's reading goroutine.
-func (c *Client) notice(serving context.Context, a *attachment, m wire.Message) error {
+func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Beat:
 		a.silence.Reset(wire.Quiet)
-		if c.endDetour(a.hub); c.CheckedAt().IsZero() {
+		if c.CheckedAt().IsZero() {
 			a.pass(serving, m)
 		}
 	case *wire.Log, *wire.Welcome, *wire.Checked, *wire.Requests, *wire.Lease:
@@ -272,7 +277,7 @@ func (c *Client) notice(serving context.Context, a *attachment, m wire.Message) 
 	case *wire.Members:
 		c.introduce(m.Online)
 	case *wire.Ring:
-		c.tasks.Go(func() { c.answer(a.running, m) })
+		c.tasks.Go(func() { c.answer(run, m) })
 	default:
 		return wire.ErrUnexpected
 	}
@@ -316,7 +321,6 @@ func (c *Client) take(a *attachment, m wire.Message) {
 		if !a.conn.Version1() {
 			a.silence.Reset(wire.Quiet)
 		}
-		c.endDetour(a.hub)
 		pace.Poke(c.resurvey)
 		c.cfg.Answered(true)
 		c.cfg.Logger.Info(LogConnected, "hub", a.hub.Addr)

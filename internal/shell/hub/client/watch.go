@@ -22,14 +22,22 @@ const (
 
 // A watch exchanges records with a hub whose news the device's own hub may miss.
 type watch struct {
-	running context.Context // ends with Run
 	stop    context.CancelFunc
 	changed chan struct{} // says that there may be something to report
 	vouches atomic.Bool   // it is connected, and its own lease has not lapsed
 }
 
-// watches are those of one attachment. Only Run's goroutine uses the map.
+// watches outlast an attachment, since they are most use when its hub is lost. Only Run's goroutine uses the map.
 type watches map[org.Hub]*watch
+
+func (running watches) keepOnly(wanted []org.Hub) {
+	for hub, w := range running {
+		if !slices.Contains(wanted, hub) {
+			w.stop()
+			delete(running, hub)
+		}
+	}
+}
 
 // watched returns the hubs that a lease leaves to the device: the keepers that it names
 // and, once it has lapsed, the hubs that would stand in for those.
@@ -44,29 +52,19 @@ func watched(ranked []org.Hub, own org.Hub, lease *wire.Lease) (hubs []org.Hub) 
 
 // tendWatches makes an attachment's watches fit its lease, and has each report. It returns
 // the hubs to move to, if the lease has lapsed and theirs have not.
-func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) {
-	if len(a.lease.Unheard)+len(running) == 0 && !c.Hubs().HasSites() {
+func (c *Client) tendWatches(ctx context.Context, a *attachment, running watches) (better []org.Hub) {
+	if a.confirmed == nil || len(a.lease.Unheard)+len(running) == 0 && !c.Hubs().HasSites() {
 		return nil
 	}
 	wanted := watched(keepers.Rank(c.Hubs(), c.cfg.Circle), a.hub, &a.lease)
-	standby, ok := c.standby(a)
-	if ok && !slices.Contains(wanted, standby) {
-		wanted = append(wanted, standby)
+	standby := c.standby(a)
+	if a.standby.Store(standby); standby != nil && !slices.Contains(wanted, *standby) {
+		wanted = append(wanted, *standby)
 	}
-	if w := running[standby]; w != nil && w.vouches.Load() {
-		a.standby.Store(&standby)
-	} else {
-		a.standby.Store(nil)
-	}
-	for hub, w := range running {
-		if !slices.Contains(wanted, hub) {
-			w.stop()
-			delete(running, hub)
-		}
-	}
+	running.keepOnly(wanted)
 	for _, hub := range wanted {
 		if running[hub] == nil {
-			running[hub] = c.startWatch(a, hub)
+			running[hub] = c.startWatch(ctx, hub, len(a.lease.Unheard) > 0)
 		}
 		pace.Poke(running[hub].changed)
 		if a.lease.Lapsed() && running[hub].vouches.Load() {
@@ -78,23 +76,23 @@ func (c *Client) tendWatches(a *attachment, running watches) (better []org.Hub) 
 
 // standby returns the nearest keeper outside an attachment's site, if there are sites. The device
 // always watches that, so an eviction need not wait until its own hub has been missed.
-func (c *Client) standby(a *attachment) (org.Hub, bool) {
-	if list := c.Hubs(); list.HasSites() && a.confirmed != nil {
+func (c *Client) standby(a *attachment) *org.Hub {
+	if list := c.Hubs(); list.HasSites() {
 		own := slices.IndexFunc(list.Hubs, a.hub.Is)
 		for _, hub := range c.Keepers() {
 			if own >= 0 && hub.Where() != list.Hubs[own].Where() && !slices.Contains(a.lease.Unheard, hub.Key) {
-				return hub, true
+				return &hub
 			}
 		}
 	}
-	return org.Hub{}, false
+	return nil
 }
 
-func (c *Client) startWatch(a *attachment, hub org.Hub) *watch {
-	ctx, stop := context.WithCancel(a.serving)
-	w, spare := &watch{running: a.running, stop: stop, changed: make(chan struct{}, 1)}, len(a.lease.Unheard) == 0
+func (c *Client) startWatch(ctx context.Context, hub org.Hub, urgent bool) *watch {
+	ctx, stop := context.WithCancel(ctx)
+	w := &watch{stop: stop, changed: make(chan struct{}, 1)}
 	c.tasks.Go(func() {
-		if spare { // In a storm, others are still waiting for their first hub.
+		if !urgent { // In a storm, others are still waiting for their first hub.
 			pace.Sleep(ctx, pace.Jitter(watchEvery))
 		}
 		for ctx.Err() == nil {
@@ -149,8 +147,6 @@ func (c *Client) takeWatched(a *attachment, w *watch, m wire.Message) {
 		a.takeWelcome(m)
 	case *wire.Hubs:
 		c.Learn(m.List)
-	case *wire.Ring:
-		c.tasks.Go(func() { c.answer(w.running, m) })
 	case *wire.Lease:
 		w.vouches.Store(a.member && !m.Lapsed())
 		c.Changed()
