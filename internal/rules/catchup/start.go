@@ -129,9 +129,13 @@ func (s *Start) DialsUntil(r Reach) (until time.Time) {
 	default:
 		until = s.at.Add(dialTime)
 	}
+	patience := listedTime
+	if r.Collected { // A member that a hub lists has deposited what it has, and may have fallen asleep since.
+		patience = dialTime
+	}
 	for _, id := range r.Absent {
 		if until = clock.Latest(until, s.shaking[id]); !s.hubAt.IsZero() && listed(id) {
-			until = clock.Latest(until, s.hubAt.Add(listedTime))
+			until = clock.Latest(until, s.hubAt.Add(patience))
 		}
 	}
 	return until

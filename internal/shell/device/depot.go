@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/parcel"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 )
 
 const (
@@ -40,14 +41,16 @@ func (d *Device) flushLast() {
 	if d.files != nil && d.ctx.Err() == nil && d.replica.Depot().Open > 0 {
 		ctx, cancel := context.WithTimeout(d.ctx, lastDepositWait)
 		defer cancel()
+		d.files.EndCopies(ctx)
 		_ = d.replica.DepositAll(ctx) // The next run deposits the rest.
 	}
 }
 
 // A depotCaller keeps a session open with the depot of the nearest keeper that has one.
 type depotCaller struct {
-	replica *replica.Replica
-	hub     *client.Client
+	replica  *replica.Replica
+	hub      *client.Client
+	up, down *link.Limit
 	// attached is poked when the device has reached a hub, which may be a nearer one.
 	attached chan struct{}
 }
@@ -106,7 +109,7 @@ var errNearerDepot = errors.New("the device has moved to another keeper")
 
 // call runs one session, and returns how long it was connected and why it ended.
 func (c *depotCaller) call(ctx context.Context, keeper org.Hub) (time.Duration, error) {
-	l := &depotLink{wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+	l := &depotLink{up: c.up, down: c.down, wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	ctx, l.end = context.WithCancelCause(ctx)
 	defer l.running.Wait()
 	defer l.Reset()
@@ -138,11 +141,12 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub) (time.Duration, 
 
 // depotLink carries the frames of one session. It implements replica.DepotLink.
 type depotLink struct {
-	session *replica.DepotSession
-	dial    func() (*wire.Pipe, error)
-	wake    [lane.Count]chan struct{}
-	end     context.CancelCauseFunc
-	running sync.WaitGroup
+	session  *replica.DepotSession
+	up, down *link.Limit
+	dial     func() (*wire.Pipe, error)
+	wake     [lane.Count]chan struct{}
+	end      context.CancelCauseFunc
+	running  sync.WaitGroup
 
 	mu    sync.Mutex
 	pipes []*wire.Pipe
@@ -178,7 +182,7 @@ func (l *depotLink) open() (*wire.Pipe, error) {
 
 // carry sends a lane's frames. With no pipe, it dials one for the first of them.
 func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (err error) {
-	listen := func() { l.running.Go(func() { l.end(l.listen(on, pipe)) }) }
+	listen := func() { l.running.Go(func() { l.end(l.listen(ctx, on, pipe)) }) }
 	if pipe != nil {
 		listen()
 	}
@@ -197,17 +201,18 @@ func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (e
 			}
 			listen()
 		}
-		if pipe.Send(frame) != nil {
+		if l.up.Pay(ctx, on, len(frame)); pipe.Send(frame) != nil {
 			<-ctx.Done() // The reader ends too, perhaps with the depot's reason.
 		}
 	}
 	return ctx.Err()
 }
 
-func (l *depotLink) listen(on lane.Lane, pipe *wire.Pipe) (err error) {
+func (l *depotLink) listen(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (err error) {
 	for frame := []byte(nil); err == nil; {
 		if frame, err = pipe.Receive(frame); err == nil {
 			err = l.session.Receive(on, frame)
+			l.down.Pay(ctx, on, len(frame))
 		}
 	}
 	return err

@@ -125,6 +125,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 	} else {
 		n.hub = d.newHubClient(n, watch, keys, hubs)
 		n.depot = depotCaller{replica: r, hub: n.hub, attached: make(chan struct{}, 1)}
+		n.depot.up, n.depot.down = n.mesh.Limits()
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })

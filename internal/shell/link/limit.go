@@ -60,8 +60,8 @@ func (l *Limit) confine(c net.Conn) {
 	}
 }
 
-// pay waits until n more bytes are within the limit, or ctx ends.
-func (l *Limit) pay(ctx context.Context, on lane.Lane, n int) {
+// Pay waits until n more bytes are within the limit, or ctx ends.
+func (l *Limit) Pay(ctx context.Context, on lane.Lane, n int) {
 	var lead time.Duration
 	if on == lane.Urgent {
 		if lead = urgentLead; n <= receiptSize {

@@ -135,7 +135,7 @@ func (c *Conn) payForReading(h header, n int) {
 		c.setBusy(true)
 		defer c.setBusy(false)
 	}
-	c.down.pay(c.ctx, h.lane(), n)
+	c.down.Pay(c.ctx, h.lane(), n)
 }
 
 func (c *Conn) setBusy(busy bool) {

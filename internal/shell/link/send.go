@@ -54,7 +54,7 @@ func (c *Conn) sendUrgentFrame(frame []byte) bool {
 	defer c.leaving.end(frame)
 	for len(frame) > 0 {
 		n := c.up.step(min(len(frame), maxPiece/4))
-		c.up.pay(c.ctx, lane.Urgent, n)
+		c.up.Pay(c.ctx, lane.Urgent, n)
 		if !c.write(header{kind: kindUrgent, size: n, rest: len(frame) - n}, frame[:n]) {
 			return false
 		}
@@ -105,7 +105,7 @@ func (c *Conn) sendBulkFrame(frame []byte) bool {
 		if n == 0 {
 			return false
 		}
-		c.up.pay(c.ctx, lane.Bulk, n)
+		c.up.Pay(c.ctx, lane.Bulk, n)
 		c.gate <- struct{}{}
 		<-c.gate
 		h := header{kind: kindBulk, size: n, rest: len(frame) - n}
@@ -154,7 +154,7 @@ func (c *Conn) sendAcks() {
 		fresh := limit.step(int(in.arrived - in.toldArrived))
 		c.mu.Unlock()
 		if limit != nil {
-			limit.pay(c.ctx, lane.Bulk, fresh)
+			limit.Pay(c.ctx, lane.Bulk, fresh)
 			c.taken[lane.Bulk].Add(uint64(fresh)) // The sender is waiting for this.
 		}
 

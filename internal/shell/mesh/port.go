@@ -192,3 +192,6 @@ func announced(local []netip.Addr, port uint16) []string {
 	}
 	return addrs
 }
+
+// Limits returns those that all sessions share, for other traffic that is to count too.
+func (m *Mesh) Limits() (up, down *link.Limit) { return m.port.up, m.port.down }

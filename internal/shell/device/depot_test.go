@@ -1,0 +1,114 @@
+package device
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
+)
+
+// deposit times a new file until it is deposited.
+func (c *campus) deposit(n *node, size int) time.Duration {
+	data, began := make([]byte, size), time.Now()
+	_, _ = rand.Read(data)
+	n.put(rand.Text(), string(data), replica.Deposited)
+	return time.Since(began)
+}
+
+func (c *campus) atMost(what string, took, most time.Duration) {
+	c.t.Helper()
+	if c.t.Logf("%s: %v", what, took); took > most {
+		c.t.Errorf("%s: that is more than %v", what, most)
+	}
+}
+
+func TestADeviceWakesToWhatWasDeposited(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		c.atMost("a small deposit", c.deposit(a, noteSize), campusLink.RTT*13/10)
+		const saves = 1000
+		for i := range saves {
+			a.put(fmt.Sprint("f", i), fmt.Sprint(i), replica.Deposited)
+		}
+		want := a.Status().Files
+		a.down()
+
+		began := time.Now()
+		b.up().reads(fmt.Sprint("f", saves-1), fmt.Sprint(saves-1))
+		if c.atMost("the first read", time.Since(began), time.Second); b.Status().Files != want {
+			c.t.Fatalf("%+v", b.Status())
+		}
+		b.check(b.Files().Sync(b.ctx(), replica.Synced, 0))
+		b.down()
+		a.up().check(a.Files().Sync(a.ctx(), replica.Synced, 0))
+	})
+}
+
+func TestTheDepotTakesThePlaceOfAMemberThatFallsAsleep(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		c.cut(c.nodes[1])
+		c.atMost("a deposit", c.deposit(c.nodes[0], noteSize), time.Second)
+	})
+}
+
+func TestAnyKeeperTakesAndGivesParcels(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0], c.nodes[1].down()
+		for _, keeper := range c.keepers() {
+			a.put("before", keeper.Addr, replica.Deposited)
+			time.Sleep(5 * time.Second)
+			c.freeze(keeper.Addr)
+			c.atMost("a deposit as a keeper freezes", c.deposit(a, noteSize), 15*time.Second)
+			a.down()
+			began := time.Now()
+			b.up().reads("before", keeper.Addr)
+			c.atMost("a start meanwhile", time.Since(began), 2*time.Second)
+			c.freeze("")
+			time.Sleep(2 * time.Minute)
+			a, b = b, a
+		}
+	})
+}
+
+func TestIgnoreRulesInTheDepotComeBeforeNewFiles(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0], c.nodes[1]
+		c.cut(b)
+		time.Sleep(time.Minute)
+		a.put(".lockboxignore", "secret\n"+strings.Repeat("#\n", 4000), replica.Deposited)
+		want := a.Status().Files + 1
+		a.down()
+		b.put("secret", "stays", replica.Saved)
+		res := must.Get(b.Files().Put(b.ctx(), "public", bytes.NewReader([]byte("goes")), files.PutOptions{}))
+		c.drop(nil)
+		must.Get(b.Files().Wait(b.ctx(), res, replica.Deposited, 0))
+		b.check(b.Flush(b.ctx()))
+		b.reads("secret", "stays")
+		b.down()
+		if a.up().reads("public", "goes"); a.Status().Files != want {
+			c.t.Fatalf("%+v", a.Status())
+		}
+	})
+}
+
+func TestTheLimitsCoverADepot(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		const rate, size = 200_000, 2_000_000
+		a, b := c.nodes[0].down(), c.nodes[1].down()
+		a.cfg.UploadLimit, b.cfg.DownloadLimit = rate, rate
+		up := c.deposit(a.up(), size)
+		a.down()
+		began := time.Now()
+		b.up().check(b.Files().Sync(b.ctx(), replica.Synced, 0))
+		if down := time.Since(began); min(up, down) < 9*time.Second || max(up, down) > 13*time.Second {
+			c.t.Fatalf("ten seconds' worth took %v up and %v down", up, down)
+		}
+	})
+}
