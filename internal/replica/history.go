@@ -23,7 +23,8 @@ type historian struct {
 	// spared is set if the last thinning kept some that were due to go.
 	spared bool
 	// purged has the versions that are to go whatever the retention says.
-	purged causal.Set
+	purged    causal.Set
+	reprieves reprieves
 	// unshielded has the starts of the ids of some devices: see Status.
 	unshielded map[[8]byte]bool
 }
@@ -108,8 +109,8 @@ func (h *historian) measure() {
 // meanwhile.
 func (h *historian) thin() {
 	r, tree := h.r, h.r.archive.tree
+	due, heirs := tree.Past.Minus(h.reprieved()), causal.Set(nil)
 	h.backlog, h.spared = upkeep.Backlog{}, false
-	due, heirs := tree.Past, causal.Set(nil)
 	if r.cfg.Retention.Age != folder.None {
 		all := lock.Without(&r.mu, tree.Keepsakes)
 		if h.calendar.Blank() { // The index is new, or of an earlier release.
@@ -197,6 +198,7 @@ func (h *historian) work(periodic bool) {
 			}
 		}
 	}
+	h.reprieved()
 	if h.measure(); periodic || h.backlog.Due(tree.Past.Len(), r.cfg.Retention) {
 		h.thin()
 		h.measure()

@@ -38,6 +38,7 @@ type openFile struct {
 	blind  bool
 	// owed is what a new file's name has just been taken from, if nobody had read that.
 	owed           *vacancy
+	overwrite      *overwrite
 	isFirstVersion bool
 	log            *dbLog // set while it is a database's log
 	database

@@ -104,6 +104,8 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	}
 	if accessFor(flags)&mayWrite == 0 {
 		n.offerAsModel()
+	} else {
+		o.seen.presumeRead(n)
 	}
 	if flags&accessMode != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
 		h.reading = o.seen.opens(h.by[0], n, flags&accessMode == syscall.O_RDWR)

@@ -140,10 +140,10 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 		return version{}, err
 	}
 	f.owed = nil
-	if f.isAllNew() && sv.seen.spares(next, n) {
+	if f.isAllNew() && !f.overwrite.pending() && sv.seen.spares(next, n) {
 		return nothing, nil
 	}
-	return n.stored, nil
+	return n.stored, sv.seen.judgePiece(f, next)
 }
 
 // judgeUnfinished settles what a new file owes before it gets a draft, since a kill would forget the debt.

@@ -106,10 +106,10 @@ func (s *seen) sightingsOf(n *node) (known []sighting) {
 			s.opened.replace(key, slices.Clone(known[first:]))
 		}
 	}
-	if len(known) == 0 && n.foreign && !folder.LooksLikeCopy(n.name) {
-		if earlier, ok := s.lastWrittenHere(n); ok { // by a command, or so long ago that the sighting has gone
-			known = append(known, sighting{version: earlier, day: dayOf(s.now()), behind: true})
-			s.opened.set(known[0], n.keys()...)
+	if len(known) == 0 && n.foreign && (n.file == nil || !n.file.isFirstVersion) {
+		if earlier, ok := s.earlierVersion(n, s.folder.WroteHere); ok { // by a command, or so long ago that the sighting has gone
+			s.fellBehind(earlier, n)
+			known = append(known, sighting{version: earlier, behind: true})
 		}
 	}
 	return known
@@ -132,20 +132,6 @@ func (s *seen) update(known []sighting, key slot, n *node) (changed bool) {
 		}
 	}
 	return changed
-}
-
-func (s *seen) lastWrittenHere(n *node) (version, bool) {
-	if f := n.file; f != nil && f.isFirstVersion {
-		return version{}, false
-	}
-	history, _ := n.parent.dir.view.History().Of(s.ctx, n.name) // With none, nothing says so.
-	for i := range history {
-		e := &history[i].Entry
-		if e.Kind == folder.File && !n.stored.sameBytes(e) && s.folder.WroteHere(e) {
-			return versionOf(e), true
-		}
-	}
-	return version{}, false
 }
 
 // madeHereFrom reports whether only this device has changed the file between v and n. If v
@@ -207,6 +193,7 @@ func (s *seen) hasMissed(by life, known []sighting, current version) bool {
 
 // spares reports whether n's version must stay, as a conflict copy, when next takes its name.
 func (s *seen) spares(next *save, n *node) bool {
+	s.presumeRead(n)
 	known := s.sightingsFor(next.writer, n)
 	return anyBehind(known) && !s.replaces(next, n.spot, n.stored, known)
 }

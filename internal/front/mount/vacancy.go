@@ -32,10 +32,17 @@ func (v vacancy) owes(by life, now int64) bool {
 // vacate is called before a process takes n, which is e, from its name. The result is for leave.
 func (s *seen) vacate(by life, n *node, e *folder.Entry) vacancy {
 	v := vacancy{at: s.now(), by: by}
+	s.presumeRead(n)
 	if known := s.sightingsFor(by, n); e.Version != nil && s.hasMissed(by, known, n.stored) {
 		v.unseen, v.known = new(*e), known
+		s.reprieve(e)
 	}
 	return v
+}
+
+// reprieve keeps a version at hand until the save that may be under way has been judged, at the latest by the keeper.
+func (s *seen) reprieve(e *folder.Entry) {
+	s.folder.Replica().Reprieve(e.Dot, time.Duration(saveTime)+5*keepAfter)
 }
 
 // leave records that n has been taken from its name.
@@ -94,8 +101,7 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 	}
 	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
 	if next == nil || !s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
-		_, err := s.made(at.parent.dir.view.PutBehind(s.ctx, at.name, v.unseen))
-		if err != nil && !errors.Is(err, syscall.ENOENT) { // It may have been collected, which takes a full disk.
+		if err := s.putBehind(at, v.unseen); err != nil {
 			return err
 		}
 		s.opened.replace(backup, nil)
@@ -103,6 +109,14 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 	}
 	s.vacated[at.slot().hash()] = vacancy{at: v.at}
 	return nil
+}
+
+func (s *seen) putBehind(at spot, e *folder.Entry) error {
+	_, err := s.made(at.parent.dir.view.PutBehind(s.ctx, at.name, e))
+	if errors.Is(err, syscall.ENOENT) { // It has been purged, by its user or for a full disk.
+		return nil
+	}
+	return err
 }
 
 // excuse lets all who have known an empty name save over the next file that is made there.

@@ -1,0 +1,58 @@
+package mount
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/folder"
+)
+
+// The mount sees only its own reads. A copy may also come from a command, a web page, an export
+// or another device. So a file that has had an earlier version counts as having been read then.
+
+// presumeRead is called before n is changed, replaced or taken from its name.
+func (s *seen) presumeRead(n *node) {
+	if n.kind != folder.File || !n.foreign || !n.attached() || anyBehind(s.sightingsOf(n)) || n.owned() {
+		return
+	}
+	if earlier, ok := s.earlierVersion(n, func(*folder.Entry) bool { return true }); ok {
+		s.fellBehind(earlier, n)
+	} else if s.hasLostEarlier(n) {
+		s.fellBehind(version{n.stored.place, nothing.sum, 1}, n)
+	}
+}
+
+// fellBehind records that something here may have a version from before n.
+func (s *seen) fellBehind(earlier version, n *node) {
+	for _, key := range n.keys() {
+		s.opened.replace(key, slices.Concat([]sighting{{version: earlier, day: dayOf(s.now()), behind: true}}, s.opened.all(key)))
+	}
+}
+
+// earlierVersion returns the last one in n's history that has other bytes and counts.
+func (s *seen) earlierVersion(n *node, counts func(*folder.Entry) bool) (version, bool) {
+	if folder.LooksLikeCopy(n.name) {
+		return version{}, false
+	}
+	history, _ := n.parent.dir.view.History().Of(s.ctx, n.name) // With none, nothing says so.
+	for i := range history {
+		if e := &history[i].Entry; e.Kind == folder.File && !n.stored.sameBytes(e) && counts(e) {
+			return versionOf(e), true
+		}
+	}
+	return version{}, false
+}
+
+// hasLostEarlier reports whether n's bytes have replaced a version that history does not have.
+func (s *seen) hasLostEarlier(n *node) (lost bool) {
+	if folder.LooksLikeCopy(n.name) {
+		return false
+	}
+	_ = s.folder.Replica().View(func(t *folder.Tree) { // The change meets any failure.
+		for _, v := range t.Siblings(&folder.Meta{Kind: folder.File, File: n.fileID}) {
+			for _, ref := range v.Replaces {
+				lost = lost || v.Role == folder.Edit && !t.Past.Has(ref.Dot)
+			}
+		}
+	})
+	return lost
+}

@@ -1,0 +1,64 @@
+package mount
+
+import "lockbox/internal/rules/folder"
+
+// An overwrite follows the saves of an open file whose writer has missed the version that it opened.
+// Each may be a mere update, and all together a stale copy that is written in synced pieces.
+type overwrite struct {
+	missed folder.Entry
+	known  []sighting
+	// left is how much of that version has not been cut off.
+	left  int64
+	saved changes
+}
+
+func (o *overwrite) pending() bool { return o != nil && o.known != nil }
+
+// judgePiece is called before each save of f. It may put the missed version back, as a conflict copy.
+func (s *seen) judgePiece(f *openFile, next *save) error {
+	if f.editor == nil || f.savedByFolding() {
+		return nil
+	}
+	if f.overwrite == nil && f.blind && f.changes.inPlace && !f.isAllNew() {
+		f.overwrite = s.beginOverwrite(next.writer, f.node)
+	}
+	o := f.overwrite
+	if !o.pending() {
+		return nil
+	}
+	s.reprieve(&o.missed)
+	goesOn := o.add(f)
+	switch {
+	case o.saved.covers(o.left):
+	case goesOn && !f.writer.mappable: // A kill may come before its end.
+		next = &save{version: nothing, writer: next.writer, at: next.at}
+	default:
+		return nil
+	}
+	if !s.replaces(next, f.node.spot, versionOf(&o.missed), o.known) {
+		if err := s.putBehind(f.node.spot, &o.missed); err != nil {
+			return err
+		}
+		s.replaced(f.node, nothing)
+	}
+	*o = overwrite{}
+	return nil
+}
+
+func (s *seen) beginOverwrite(by life, n *node) *overwrite {
+	e, err := n.parent.dir.view.Stat(s.ctx, n.name)
+	if err != nil || !n.is(&e) { // What has overtaken it stays anyway.
+		return &overwrite{}
+	}
+	v := s.vacate(by, n, &e)
+	return &overwrite{missed: e, known: v.known, left: e.Size()}
+}
+
+// add reports whether f's unsaved changes go on where earlier ones, from the file's start, have ended.
+func (o *overwrite) add(f *openFile) (goesOn bool) {
+	f.changes.written = mergeSpans(f.changes.written)
+	piece := f.changes.written
+	goesOn = o.saved.overwrites() && len(piece) == 1 && piece[0].From == o.saved.written[0].To
+	o.left, o.saved.written = min(o.left, f.inherited), append(o.saved.written, piece...)
+	return goesOn
+}

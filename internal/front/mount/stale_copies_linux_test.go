@@ -1,0 +1,88 @@
+package mount_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAStaleCopySparesTheEditHoweverItIsTakenAndPutBack(t *testing.T) {
+	const backwards = `python3 -c '
+import os, sys
+f, data = os.open("f", os.O_RDWR | os.O_SYNC), open(sys.argv[1], "rb").read()
+for at in reversed(range(0, len(data), 20000)): os.pwrite(f, data[at:at+20000], at)' "$2"`
+	ways := map[string]string{
+		"cp":        `cp "$2" f`,
+		"looked at": `cat f; cp "$2" f`,
+		"install":   `install "$2" f`,
+		"moved":     `cp "$2" new; mv new f`,
+		"removed":   `cp "$2" new; rm f; mv new f`,
+		"later":     `rm f`,
+		"synced":    `dd if="$2" of=f bs=20000 conv=notrunc oflag=sync`,
+		"backwards": backwards,
+	}
+	for _, days := range []string{"0", "30"} {
+		t.Run(days+" days of history", func(t *testing.T) {
+			a, b := pair(t, "dd", "python3")
+			restart := func() {
+				for _, d := range []*device{a, b} {
+					d.Stop()
+					d.Up("--mount", d.dir, "--history-days", days)
+				}
+				a.world.Settle(a.Node, b.Node)
+			}
+			restart()
+			text := func(dir string) string { return strings.Repeat("a line of "+dir+"\n", 5000) }
+			for dir := range ways {
+				b.Put(dir+"/f", text(dir))
+			}
+			sync(b, a)
+			copies := map[string]string{}
+			for dir := range ways {
+				copies[dir] = a.world.WriteFile(dir, a.Run("cat", dir+"/f")+"from A\n")
+				b.sh(`echo B >> "$1/f"`, dir)
+			}
+			sync(b, a)
+			for dir, save := range ways {
+				a.sh(`cd "$1"; `+save, dir, copies[dir])
+			}
+			if days == "0" {
+				a.sh(`echo x > mark`)
+				sync(a, b)
+				a.sh(`rm mark`)
+				a.world.Eventually("history has been thinned", func() error {
+					return errIf(a.Try(nil, "history", "mark").Status == 0, "it has not")
+				})
+			}
+			a.sh(`cp "$1" later/f`, copies["later"])
+			restart()
+			sync(a, b)
+			for dir := range ways {
+				b.expectFiles(dir, text(dir)+"from A\n", text(dir)+"B\n")
+			}
+			a.Run("verify")
+		})
+	}
+}
+
+func TestAKillBetweenSyncedPiecesSparesTheEdit(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.write("f", "original")
+	sync(a, b)
+	b.write("f", "BBBB")
+	sync(b, a)
+	_, err := a.start(`exec dd bs=1 conv=notrunc oflag=sync of=f`).in.Write([]byte("AAA"))
+	must(t, err)
+	b.eventually("f", "AAAB")
+	a.kill()
+	b.expectFiles(".", "AAAB", "BBBB")
+}
+
+func TestSyncedUpdatesToPartsMakeNoCopy(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.write("f", "original")
+	sync(a, b)
+	b.write("f", "BBBBBB")
+	sync(b, a)
+	a.sh(`printf A | dd conv=notrunc oflag=sync of=f; printf AA | dd bs=1 seek=3 conv=notrunc oflag=sync of=f`)
+	a.expectFiles(".", "ABBAAB")
+}
