@@ -29,12 +29,12 @@ func (*AbsentError) Error() string { return ErrNotHere.Error() }
 func (*AbsentError) Unwrap() error { return ErrNotHere }
 
 // RequireWhole returns an *AbsentError if some of the drafts give a file bytes that are not all here.
-// A move, a touch or an echo gives it none, nor an edit that stands for one. Call it from the plan of a Change.
+// A move, a touch, a link or an echo gives it none, nor an edit that stands for one. Call it from the plan of a Change.
 func (r *Replica) RequireWhole(drafts []folder.Draft) error {
 	var absent []folder.Entry
 	for i := range drafts {
 		d := &drafts[i]
-		if d.Role != folder.Edit || d.Echoes() != (causal.Dot{}) || r.archive.onlyTweaks(d) {
+		if d.Role != folder.Edit || d.Echoes() != (causal.Dot{}) || d.IsLink() || r.archive.onlyTweaks(d) {
 			continue
 		} else if r.lacks(d) {
 			absent = append(absent, folder.Entry{Meta: d.Meta, Dot: r.archive.tree.Source(d)})

@@ -21,7 +21,7 @@ func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
 	}
 	release, err := nm.fetchToLink(in)
 	defer release()
-	if err != nil && !errors.Is(err, replica.ErrNotHere) { // A synced file can be linked without its bytes.
+	if err != nil && !errors.Is(err, replica.ErrNotHere) { // A file can be linked without its bytes.
 		return err
 	}
 	return nm.changeIn(in.Call, name, func(parent *node) error {

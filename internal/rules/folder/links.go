@@ -251,8 +251,14 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	if err := p.from(target.dir, func() error { return p.Put(to, w) }); err != nil {
 		return err
 	}
-	p.Drafts[p.Subject].CopyOf = source // As with a rename, synced bytes need not be here.
+	p.Drafts[p.Subject].CopyOf = source // As with a rename, the bytes need not be here.
 	return nil
+}
+
+// IsLink reports whether d only gives another name to a version's bytes. If those are still
+// on their way, it is pending as that version is, and retires nothing.
+func (d *Draft) IsLink() bool {
+	return d.CopyOf != (causal.Dot{}) && d.Field(inodeTag) != "" && len(d.Replaces) == 0
 }
 
 // CopyOf returns the write that gives a file m's bytes and attributes.
