@@ -80,6 +80,27 @@ These held, on real processes:
 - A cache with no history, ignored databases, read-only readers, and writers on two devices at once.
 - Upgrades from formats 1, 2 and 3, with and without history, with 15 databases, five of them open at a kill, and 60 kills at growing delays on each of two devices. No synced commit was lost.
 
+## A full disk
+
+A write-ahead log lives in memory and took no room, so SQLite confirmed unsynced commits that could be neither folded nor drafted, and a stop lost them: all 290 in the test. A synced commit failed at its fsync, but its frames stayed, and the next fold published it.
+
+| Option | Outcome |
+|---|---|
+| Fail a commit whose draft fails | Not built. Rapid commits are not drafted. |
+| Spend the store's reserve at a stop | Not built. It is sized for evictions, and a log has no bound. |
+| The log holds its size on the disk, in a file with no name, and a stop trades that for the draft | Chosen. A write fails when the room cannot grow, as on a plain disk. Another program could still take it in the instant between. |
+
+After a failed fsync the log is cut back to the last frame that its `-shm` has, which is all that SQLite has confirmed. Dropping the last commit would be wrong, since a checkpoint syncs too.
+Only the last writer's fsync counts, or another connection's commit in progress would go. With exclusive locking there is no `-shm`, and the frames stay, as after a failed fsync on a plain disk.
+
+## A torn database that comes ahead of its log
+
+A copied database now waits in a durable draft if it fails the structural check, or if its copier has a file open with a hot journal beside it. The second sign is needed because an update in place leaves a sound structure.
+The fold then makes its version. With no log after ten seconds, or at `sync`, it is saved as it is, since its user may want to keep a damaged file. A slow copy of a database is no longer saved part by part.
+
+Holding back every database would need no signs, but `close` would then not make a version. No bound serves a log that comes an hour later.
+Two cases are left. `rsync` over an older database renames onto a name that is taken, which saves first. And `tar` or `rsync` show no source, so half a transaction with a sound structure passes.
+
 ## What is left
 
 - Beyond 1,000 writes a second, an unsynced commit waits in memory for the next tick.
@@ -87,7 +108,6 @@ These held, on real processes:
   a long transaction, or the device cannot see locks, as on macOS.
 - A kill may leave a super-journal in the folder.
 - An upgrade from format 1 or 2 may leave a device's older state as a spare conflict copy. From format 2 with history off it also left `fragments` beside the whole database.
-- A database that is copied in ahead of its log is a version by itself until the log follows. If it was torn, that version is.
 - The structural check cannot tell two databases of one shape apart. A log that SQLite wrote here, or that one process copied with its database, is never folded into another.
   Any other that fits is, as on a plain disk, and history has the database without it.
 - Versions in history from before the upgrade are not folded, but for the last write-ahead log of a database that is restored by name. Restoring any other log after its database folds it.

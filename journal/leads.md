@@ -16,9 +16,9 @@ Losses:
 - [Databases](databases.md#what-is-left): a log that is copied in beside another database of the same shape is folded into it.
 - [Databases](databases.md#what-is-left): an encrypted database that is copied in with its log stays two plain files.
 - [Databases](databases.md#what-is-left): a version in history from before the upgrade may lack its log's commits.
-- [The mount](mount-core.md#writes-to-open-files-and-sync): a bare `sync` or `syncfs` does not save a new or rewritten file that is open, nor a rapid run of writes ([script](../test/known/testdata/syncfs-misses-new-open-file.py)).
+- [The mount](mount-core.md#what-syncfs-cannot-do): a bare `sync` misses a rapid run of writes to an open file, and `syncfs` does not reach the disk that has the drafts ([script](../test/known/testdata/sync-misses-rapid-writes.py)).
 - [The mount](mount-core.md#smaller-ones): a stop or a lock misses what a virtual machine or a FUSE driver has cached of a disk image.
-- [Stale saves](stale-saves.md#what-it-costs-and-what-is-left): a process that never looked at a name replaces the file that another device has made there. That is then in history.
+- [Stale saves](stale-saves.md#copies-that-the-mount-did-not-see-taken): a process that never looked at a name replaces a file that another device has saved there once. That is then in history ([script](../test/known/testdata/blind-save-replaces-a-new-file.py)).
 
 Leaks:
 
@@ -32,7 +32,8 @@ Leaks:
 
 Wrong answers:
 
-- [Databases](databases.md#what-is-left): a torn database that is copied in ahead of its log is a torn version until the log follows ([script](../test/known/testdata/copied-database-is-torn-until-its-log.py)).
+- [Databases](databases.md#a-torn-database-that-comes-ahead-of-its-log): a torn database that `rsync` brings ahead of its log can be a torn version until the log follows ([script](../test/known/testdata/rsync-over-a-database-is-torn-until-its-log.py)).
+- [Databases](databases.md#a-full-disk): by reading, with exclusive locking a commit whose fsync met a full disk may still appear.
 - [Units](units.md#what-is-left): a device that is behind at its upgrade can bring back a deleted repository.
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Returns](local-links.md#returns-and-upgrades): a store that once had format 2, or began with 0.1.1, can bring back a deleted large file when it joins again.

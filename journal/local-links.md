@@ -80,7 +80,7 @@ and a local clone's repository forked soundly.
 - A write saves a version for each name, and finding a file's links reads each of them. The limit of 400 names stays.
 - git and mail programs rename by a link and an unlink, which is now a new file and a deletion. History lists the temporary name, but counts no room for it.
 - A device with a cache fetches a file before it links it, since the new name is a save. With no holder in reach, the name rests on the synced version, as a copy in the trash does.
-  A half-sent file has none, so `ln` fails there, where 0.2.1 succeeded.
+  A half-sent file has none, and `ln` at first failed there. A link replaces nothing, so it is now written without its bytes, and is pending until they come, as its source is.
 - A further name that was made or renamed before the upgrade can stay, as a spare, through an undo or `restore --at`.
 - Joining again parts links, because the device has a new id.
 - A name that an old device deletes or renames after another has split the file stays, as a spare.

@@ -23,7 +23,7 @@ Requests fail during the gap. Making them wait would leave programs that cannot 
 The kernel passes `syncfs` only to virtiofs and `fuseblk`. A dirty page as a tripwire would not do either, since the call [does not wait for it](bugs/sync-misses-mapped-writes.md).
 So a write is appended to its file's draft before it is answered, without waiting for the disk. Three kinds are left out on purpose:
 
-- A new or rewritten file. Every plain save would pay, and every kill would leave half a file.
+- A new or rewritten file in a unit. At first all such files were: [see below](#what-syncfs-cannot-do).
 - A write while an earlier change is not yet durable, or its program has one to another file in no draft. After a kill it would have overtaken that change. This also spares rapid runs of saves.
 - More than 4 MiB, or 1,000 writes, in a second.
 
@@ -52,10 +52,31 @@ after a `chmod 755` of that directory, and when started inside the mount, as `su
 | `default_permissions` | A request after each change to a directory, and none for `chdir`, which the fix to `getcwd` needs. A process inside a directory of mode 755 still watches it. |
 | Leave the option out | Chosen. Names are secret, and mutt has a way round. |
 
-## What held, and `syncfs` again
+**No other design was found.** This is reasoned from the kernel's rules, and nothing more was built. Without `allow_other`, the kernel admits a process only if its real, effective and saved group ids all equal the mount's.
+A set-gid program's differ from each other, so no choice of group admits it, and no request reaches the server. With the option it admits the mount's whole user namespace. That leaves three ways to shut others out:
+
+| Way | Why not |
+|---|---|
+| A namespace for the user alone | The user's programs are not in it. In one that lacks the group `mail`, set-gid has no effect. |
+| A private directory above the mount | A process that starts inside, as under `sudo -u`, never walks through it. |
+| `default_permissions`, with no access for others on any inode | Modes must then lie, or each file must show an ACL, which `cp -a` and `tar` would carry off. |
+
+Each also needs root to put `user_allow_other` in `/etc/fuse.conf`. So none can be the default of a mount that needs no privileges.
+
+## What held
 
 Each of 14 kills during appends and updates left a state that the file had been in. Below 1,000 writes a second it had every answered write.
 Through a renewal of keys, programs kept their directories and watches, and a stale editor still made a copy.
 
-`syncfs` stays open. Drafting new files at once would survive a kill but no power cut, and would leave half files. FUSE 7.47 is to pass the call to privileged servers.
-The kernel at hand has 7.46, so that was not built. Without the guess by the name `sync`, more would be lost.
+## What `syncfs` cannot do
+
+Writes to new and rewritten files are now drafted at once too, within the same bounds. Such a draft comes back as `unfinished`, so a kill in a plain save gives no name half a file.
+It does not count as recorded for the order of writes: a test caught an update that outlasted its undo file, which had come back under another name.
+Once more than 4 MiB is undrafted the file is left to the keeper, or a long copy would be written twice.
+
+A lone save pays for it. From `open` to `close`, the best of 40 went from 0.76–0.90 to 0.95–1.20 ms for 4 kB, and from 3.1–3.9 to 4.5–5.9 ms for 900 kB.
+Those are three runs of each by turns, on a machine with twice as much work as cores.
+
+The rest stays open. The mount does not hear the call, so whatever that promises must hold before each `write` returns. For `sync` that means a draft of every write, which tripled the time of small ones and writes each byte twice.
+`syncfs` does not touch the home's disk, so against a power cut it means an fsync for every write. `fuseblk` gets the call, but only root may mount it.
+FUSE 7.47 is to pass it to privileged servers, and the kernel at hand has 7.46.

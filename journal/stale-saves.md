@@ -13,14 +13,15 @@ or its parent's, or a sibling's, with exceptions by time, and by lock owners for
 ## The rule
 
 Package `rules/stale` decides. A save replaces the version if the process that *wrote* its bytes had read all of that version before, or if it contains the change
-from every earlier version that this device is known to have had. Otherwise it replaces nothing at all, and so can never hit a copy.
+from every earlier version that this device is known to have had, or else from the last one. Otherwise it replaces nothing at all, and so can never hit a copy.
 
 | Option | Outcome |
 |---|---|
 | The bytes alone | On this project's history a prototype caught 1,367 of 1,367 stale saves, and made a needless copy for 22% of fresh ones. |
 | The process alone | A copy for every `cp` of an edited copy, and for every save from outside a container. |
-| Both, for every version of another device | Not built. `echo x > f` would make a copy of a file of which this device never had another version, though nothing can be stale then. |
-| Both, once an earlier version was read or written here | Chosen. |
+| Both, for every version of another device | `echo x > f` makes a copy of a file of which this device never had another version, though nothing can be stale then. |
+| Both, once an earlier version was read or written here | Chosen at first. |
+| Both, once there has been an earlier version | Chosen: [see below](#copies-that-the-mount-did-not-see-taken). |
 
 Going by the writer, and not by who renames, is what lets `sed f > new; mv new f` pass without any rule about parents.
 
@@ -45,7 +46,7 @@ Among versions of equal rank, one that has bytes now comes before an empty one, 
 - `cat f; echo new > f` after another device's edit makes one spare copy. So does a build that regenerates a file which the other device regenerated last.
 - Outside the device's process ids, an edit of the very lines that the other device changed makes one too.
 - A file that was read here and then edited elsewhere is not served from the page cache to a new process.
-- A process that has found a name empty counts as knowing an empty version. Only memory has that. One that never looked replaces a file that another device has made there, which is then in history.
+- A process that has found a name empty counts as knowing an empty version. Only memory has that.
 - `test/foldersim` drives package `files`, where a caller names its base. It has no processes or reads, so the rule has a property test of its own.
 
 ## What a second reader found
@@ -59,8 +60,28 @@ Two devices took five turns with each of 22 ways to edit, and a stale copy was p
 | A second `:w` in vim left a conflict copy of `f~`, a name that vim had once found empty. | A process that moves a file takes along what it knew of it. |
 | Backups that are kept, as by `sed -i.bak`, got a copy at each turn. | A later version of a file replaces an earlier one under its backup's name. |
 | After `rm f`, a kill while the new `f` was in a draft left the edit only in history. | The keeper judges such a file before it drafts it. |
-| With history off, the deleted version is gone before the second half comes. 0.2.1 does the same. | Open. Keeping it open, if it has left history just after the deletion, saved three of five ways. `install` and `mv` still lost it. |
-| An overwrite in synced pieces counts as many updates. A read by `lockbox cat` leaves no sighting. 0.2.1 does both. | Open. |
+| With history off, the deleted version is gone before the second half comes. 0.2.1 does the same. | Fixed below. Keeping it open, if it has left history just after the deletion, saved three of five ways. `install` and `mv` still lost it. |
+| An overwrite in synced pieces counts as many updates. A read by `lockbox cat` leaves no sighting. 0.2.1 does both. | Fixed below. |
 | Builds by turns copy each output, as in 0.2.1. | Left. An exception for compiled formats would also excuse a patched stale copy. Ignore the outputs. |
 
 `rsync` in five modes, `cmp` before `cp`, and a move away and back kept the edit. 0.2.1 lost it in each.
+
+## Copies that the mount did not see taken
+
+Three losses had one cause: the mount took what it did not know as leave to replace. It had no sighting of a read by `lockbox cat`, no bytes of a version that history had dropped, and no memory of a file's earlier synced pieces.
+Now an earlier version counts as read, and an unread one stays at hand until the whole save has been judged.
+
+| Part | Chosen | Not chosen |
+|---|---|---|
+| Who has had an earlier version | Anybody may have. That is presumed when a file is about to change, so reads keep the page cache. | Sightings from the API miss `export`, a device with no mount, and a stick from another device. A `get` of a million files would write three million. |
+| History is off | The replica keeps an unread version for 70 seconds, unless it is purged or the disk is full. It is told before the deletion. | ad99a97e looked after the deletion whether the version had gone, which races with the thinning. |
+| Synced pieces | The writes of one open file add up, and are judged when they cover the missed version. A write-only program that goes on from the start is judged at its second piece, since a kill may come. | Judging the first piece would make a copy for each synced patch of a header. |
+
+Two mistakes showed in tests. Early pieces often change no byte, and a copy with the same bytes as its file merges into that, so the next piece replaced both. And presuming at every rename made a copy for
+`mv n.db other.db` and a new `n.db`. Now only a backup's name counts there.
+
+The cost is one spare copy when a program overwrites, unread, a file that another device has saved twice. Two of the mount's tests expected none there, and now expect it.
+Under a presumed version a mere open counts as a read. If the first pieces changed nothing, the copy is named for this device.
+
+**A file with one version is still replaced unread.** `echo x > f` makes the same calls whether its user means to replace `f` or has never heard of it, so no rule can tell the two apart.
+Presuming an empty version for all files does close it, in two lines. That was tried: 8 more of 70 tests of saves and links got a spare copy, from plain overwrites that were meant. It was left out, though a spare copy is the safe error.

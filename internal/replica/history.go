@@ -109,8 +109,8 @@ func (h *historian) measure() {
 // meanwhile.
 func (h *historian) thin() {
 	r, tree := h.r, h.r.archive.tree
-	due, heirs := tree.Past.Minus(h.reprieved()), causal.Set(nil)
 	h.backlog, h.spared = upkeep.Backlog{}, false
+	due, heirs := tree.Past.Minus(h.reprieves.dots), causal.Set(nil)
 	if r.cfg.Retention.Age != folder.None {
 		all := lock.Without(&r.mu, tree.Keepsakes)
 		if h.calendar.Blank() { // The index is new, or of an earlier release.
@@ -198,7 +198,7 @@ func (h *historian) work(periodic bool) {
 			}
 		}
 	}
-	h.reprieved()
+	h.endReprieves()
 	if h.measure(); periodic || h.backlog.Due(tree.Past.Len(), r.cfg.Retention) {
 		h.thin()
 		h.measure()

@@ -8,7 +8,17 @@ import (
 )
 
 // reprieves has versions that stay in history for a moment, although history is off.
-type reprieves map[causal.Dot]time.Time
+type reprieves struct {
+	dots causal.Set
+	// count says how often each is in the queue, which is in the order of asking.
+	count map[causal.Dot]int
+	queue []reprieve
+}
+
+type reprieve struct {
+	dot causal.Dot
+	end time.Time
+}
 
 // Reprieve keeps a version restorable for a while, should it be replaced or deleted, unless it is purged.
 // A restart forgets that.
@@ -18,23 +28,27 @@ func (r *Replica) Reprieve(d causal.Dot, while time.Duration) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.historian.reprieves == nil {
-		r.historian.reprieves = reprieves{}
+	p := &r.historian.reprieves
+	if len(p.queue) == 0 {
+		p.count = map[causal.Dot]int{}
 	}
-	r.historian.reprieves[d] = r.cfg.Now().Add(while)
+	p.dots.Add(d)
+	p.count[d]++
+	p.queue = append(p.queue, reprieve{d, r.cfg.Now().Add(while)})
 }
 
-// reprieved returns the versions whose time is not up, and arranges a thinning for when one's is.
-func (h *historian) reprieved() (dots causal.Set) {
-	now := h.r.cfg.Now()
-	for d, end := range h.reprieves {
-		if now.Before(end) {
-			dots.Add(d)
-			h.r.alarms[Upkeep].By(end.Add(time.Second))
-		} else {
-			delete(h.reprieves, d)
+// endReprieves makes a thinning due if a version's time is up, and sets the alarm for the next.
+func (h *historian) endReprieves() {
+	for p := &h.reprieves; len(p.queue) > 0; p.queue = p.queue[1:] {
+		first := p.queue[0]
+		if h.r.cfg.Now().Before(first.end) {
+			h.r.alarms[Upkeep].By(first.end.Add(time.Second))
+			return
+		}
+		if p.count[first.dot]--; p.count[first.dot] == 0 {
+			delete(p.count, first.dot)
+			p.dots.Remove(first.dot)
 			h.backlog.Versions++
 		}
 	}
-	return dots
 }

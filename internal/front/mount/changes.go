@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockbox/internal/shell/drafts"
 )
@@ -23,10 +24,11 @@ type changes struct {
 	// The draft has clears[:draftedClears], and the bytes of written that are not in fresh.
 	draftedClears int
 	fresh         []span
-	draftedAt     uint64 // the file's changedAt
-	draftedTorn   bool   // see mayBeTorn
-	burst         int64  // bytes added to its end since the last look
-	through       int    // written since then, as maxThrough counts it
+	draftedAt     uint64    // the file's changedAt
+	draftedTorn   bool      // see mayBeTorn
+	tornSince     time.Time // see awaitsLog
+	burst         int64     // bytes added to its end since the last look
+	through       int       // written since then, as maxThrough counts it
 }
 
 type span = drafts.Span

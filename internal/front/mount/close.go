@@ -26,7 +26,7 @@ func (o *opener) Flush(in CloseCall) error {
 	if !h.written || !h.endsSave(o.seen.closerOf(in.Pid)) {
 		return noRoom
 	}
-	err := o.saver.saveLocked(h.file)
+	err := o.saver.saveClosed(h.file)
 	h.written = err != nil
 	return cmp.Or(err, noRoom)
 }
@@ -83,7 +83,7 @@ func (o *opener) release(fh uint64) error {
 	o.mu.Unlock()
 	var err error
 	if last {
-		err = o.saver.saveLocked(f)
+		err = o.saver.saveClosed(f)
 	}
 
 	spoiled := err != nil && o.saver.spoiled(f) != nil
@@ -111,6 +111,7 @@ func (o *opener) sync(h *handle) error {
 	h.file.synced = true
 	o.mu.Unlock()
 	if err := o.saver.save(h.file); err != nil {
+		o.saver.dropFailedCommit(h)
 		return err
 	}
 	return o.awaitSaved(h.file.node.id)

@@ -123,7 +123,7 @@ func testStaleBuffer(t *testing.T, meanwhile func(*device)) {
 	a.write("unread", "A")
 	sync(a, b)
 	for _, d := range []*device{a, b} {
-		d.expectFiles(".", "A")
+		d.expectFiles(".", "A", "from B")
 		for _, c := range cases {
 			d.expectFiles(c.name, c.want...)
 			if c.want != nil {

@@ -30,7 +30,7 @@ func (dr *drafter) draftCommits(log *openFile, durably bool) error {
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if db.contents().Size() == 0 || !durably && !dr.mayWriteThrough(db) {
+	if db.contents().Size() == 0 || !durably && !dr.mayWriteThrough(db, false) {
 		return nil
 	} else if !durably && db.draft != nil {
 		from = db.drafted

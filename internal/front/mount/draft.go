@@ -87,6 +87,13 @@ func (c *changes) undrafted() drafts.Changes {
 	return drafts.Changes{Clears: c.clears[c.draftedClears:], Written: c.fresh}
 }
 
+func (c *changes) undraftedBytes() (bytes int64) {
+	for _, s := range c.fresh {
+		bytes += s.To - s.From
+	}
+	return bytes
+}
+
 // writeThrough adds a write to f's draft before its program has the answer. The kernel never tells
 // the mount of sync(2), but it then writes out the draft. It is called with no lock.
 func (dr *drafter) writeThrough(f *openFile, size int) {
@@ -94,29 +101,31 @@ func (dr *drafter) writeThrough(f *openFile, size int) {
 	defer f.mu.Unlock()
 	c := &f.changes
 	c.through += max(size, 4096)
-	if dr.sealer == nil || f.editor == nil || c.rewrite || c.through > maxThrough || len(f.backlog) > 0 {
+	if dr.sealer == nil || f.editor == nil || c.through > maxThrough || len(f.backlog) > 0 {
 		return
 	}
 	dr.mu.Lock()
-	withheld := f.node.withheld()
+	withheld, aside, inUnit := f.node.withheld(), c.rewrite || !f.node.stored.exists(), f.unitHold != nil
 	dr.mu.Unlock()
-	if withheld || !dr.mayWriteThrough(f) || dr.isBare(f) {
+	// A unit's program syncs what it needs, and would trip over its own half-made files.
+	if withheld || aside && (inUnit || c.undraftedBytes() > maxThrough) || !dr.mayWriteThrough(f, aside) || dr.isBare(f) {
 		return
 	}
 	dr.begin(f)
 	state, changedAt := dr.stateOf(f)
 	if f.draft.Append(state, f.editor, c.undrafted()) == nil { // Otherwise the keeper meets the failure.
-		c.fresh, c.draftedClears = nil, len(c.clears)
-		dr.recorded(f, changedAt)
+		if c.fresh, c.draftedClears = nil, len(c.clears); !aside {
+			dr.recorded(f, changedAt)
+		}
 	}
 }
 
-// mayWriteThrough leaves out a new file, of which a kill would leave a part, and a write that
-// would then outlast an earlier change. So a rapid run of saves pays nothing.
-func (dr *drafter) mayWriteThrough(f *openFile) bool {
+// mayWriteThrough leaves out a write that would outlast an earlier change, after a kill. So a rapid
+// run of saves pays nothing. aside says that its draft would be recovered under another name.
+func (dr *drafter) mayWriteThrough(f *openFile, aside bool) bool {
 	dr.mu.Lock()
-	may := f.dirty && f.node.stored.exists() && time.Since(dr.latestAt) > runGap
-	may = may && !dr.overtakes(f)
+	may := f.dirty && time.Since(dr.latestAt) > runGap
+	may = may && (aside || f.node.stored.exists() && !dr.overtakes(f))
 	latest := slices.Clone(dr.latest)
 	dr.mu.Unlock()
 	if !may {

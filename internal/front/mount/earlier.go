@@ -9,15 +9,17 @@ import (
 // The mount sees only its own reads. A copy may also come from a command, a web page, an export
 // or another device. So a file that has had an earlier version counts as having been read then.
 
-// presumeRead is called before n is changed, replaced or taken from its name.
+// presumeRead is called before n is changed, replaced, deleted or made a backup.
 func (s *seen) presumeRead(n *node) {
-	if n.kind != folder.File || !n.foreign || !n.attached() || anyBehind(s.sightingsOf(n)) || n.owned() {
+	if n.kind != folder.File || !n.foreign || !n.attached() {
 		return
 	}
-	if earlier, ok := s.earlierVersion(n, func(*folder.Entry) bool { return true }); ok {
+	earlier, ok := s.earlierVersion(n, func(*folder.Entry) bool { return true })
+	if !ok { // No save can be shown to contain the change from bytes that no file has.
+		earlier, ok = version{n.stored.place, nothing.sum, 1}, s.hasLostEarlier(n)
+	}
+	if ok && !anyBehind(s.sightingsOf(n)) && !n.owned() {
 		s.fellBehind(earlier, n)
-	} else if s.hasLostEarlier(n) {
-		s.fellBehind(version{n.stored.place, nothing.sum, 1}, n)
 	}
 }
 
@@ -30,10 +32,11 @@ func (s *seen) fellBehind(earlier version, n *node) {
 
 // earlierVersion returns the last one in n's history that has other bytes and counts.
 func (s *seen) earlierVersion(n *node, counts func(*folder.Entry) bool) (version, bool) {
-	if folder.LooksLikeCopy(n.name) {
+	if n.isFirst || folder.LooksLikeCopy(n.name) {
 		return version{}, false
 	}
-	history, _ := n.parent.dir.view.History().Of(s.ctx, n.name) // With none, nothing says so.
+	history, err := n.parent.dir.view.History().Of(s.ctx, n.name) // With none, nothing says so.
+	n.isFirst = err == nil && len(history) == 1
 	for i := range history {
 		if e := &history[i].Entry; e.Kind == folder.File && !n.stored.sameBytes(e) && counts(e) {
 			return versionOf(e), true

@@ -57,6 +57,7 @@ type openFile struct {
 	changes    changes
 	draft      *drafts.Draft
 	draftSince time.Time
+	room       drafts.Room
 	// backlog holds, by offset, pages of a mapping that the editor had no room for.
 	// The kernel offers each only once, and has nobody to tell of a failure.
 	backlog map[int64][]byte
@@ -64,6 +65,7 @@ type openFile struct {
 
 func (f *openFile) close() {
 	f.drop()
+	f.room.Free()
 	f.closed = true
 }
 
@@ -199,6 +201,8 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		if err := fi.changer.fetch(in.Interrupted, db); err != nil {
 			return 0, err
 		} else if err := fi.saver.beforeLogWrite(h.file, off, parts[0]); err != nil {
+			return 0, err
+		} else if err := fi.saver.drafter.holdRoom(h.file, off+int64(in.Size)); err != nil {
 			return 0, err
 		}
 	} else if err := fi.saver.beforeCheckpoint(h); err != nil {

@@ -27,13 +27,14 @@ type fileSystem struct {
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 	t := newTable(newEnv(f, opts))
 	seen, drafter, changer := newSeen(t), &drafter{table: t}, &changer{t}
-	saver := &saver{t, seen, drafter}
+	sources := &sources{table: t, seen: seen}
+	saver := &saver{t, seen, drafter, sources}
 	opener := &opener{t, seen, saver, changer, map[uint64]*handle{}}
 	fileIO := &fileIO{t, seen, opener, changer, saver}
 	return &fileSystem{
 		table: t, browser: &browser{t, seen, map[uint64]*listing{}}, namer: &namer{t, seen, saver},
 		attributes: &attributes{t, fileIO}, opener: opener, fileIO: fileIO,
-		seen: seen, sources: &sources{table: t, seen: seen}, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
+		seen: seen, sources: sources, saver: saver, drafter: drafter, keeper: &keeper{t, saver, drafter},
 		notifier: &notifier{t, map[folder.DirID]slot{}}, dirTimes: &dirTimes{table: t},
 	}
 }

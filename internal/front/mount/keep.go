@@ -103,6 +103,7 @@ func (k *keeper) draftFile(f *openFile) error {
 	withheld := f.node.withheld()
 	k.mu.Unlock()
 	if withheld {
+		f.room.Free()
 		return k.drafter.draftCommits(f, true)
 	}
 	return k.drafter.writeDraft(f)
@@ -126,8 +127,8 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	switch {
 	case folds:
 		_ = k.saver.saveLocked(f) // Its database keeps the failure, for status.
-	case !dirty:
-	case abandoned, due && f.changes.onlyAppends():
+	case !dirty, abandoned && k.saver.awaitsLog(f):
+	case abandoned, due && f.changes.onlyAppends() && !f.isDatabase():
 		if k.saver.saveLocked(f) != nil { // The file keeps the failure, for status.
 			_ = k.drafter.writeDraft(f)
 		}

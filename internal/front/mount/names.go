@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/stale"
 	"lockbox/internal/shell/files"
 )
 
@@ -119,6 +120,7 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if by := nm.seen.programs.of(in.Pid); !n.held() || n.stored.exists() && n.is(&e) {
+		nm.seen.presumeRead(n)
 		vacated := nm.seen.vacate(by[0], n, &e)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		hasRead := slices.ContainsFunc(vacated.known, func(k sighting) bool { return k.isBy(by[0]) && k.exists() })
@@ -146,6 +148,9 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 }
 
 func (nm *namer) Rename(in RenameCall, from, to string) error {
+	if nm.moveTorn(in, from, to) {
+		return nil
+	}
 	if err := nm.saveFirst(in.Node, func(parent *node) *node { return parent.dir.children[from] }); err != nil {
 		return err
 	}
@@ -205,6 +210,9 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		opts.Base = nothing.base()
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
+	}
+	if _, isBackup := stale.OriginalOf(to); isBackup { // Under any other name it is meant to stay.
+		nm.seen.presumeRead(n)
 	}
 	vacated, known := nm.seen.vacate(by[0], n, &e), nm.seen.knows(by[0], n)
 	source := n.slot()

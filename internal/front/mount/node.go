@@ -47,6 +47,7 @@ type node struct {
 	unlinked bool
 	marker   bool // see marker
 	foreign  bool // its bytes were written on another device
+	isFirst  bool // history has been found to have no other version
 	private  bool // it is ignored, or waits for its maker's rules
 	refused  bool // a write to it has failed, and the kernel may have cached those bytes
 	links    uint16

@@ -14,35 +14,41 @@ type overwrite struct {
 
 func (o *overwrite) pending() bool { return o != nil && o.known != nil }
 
-// judgePiece is called before each save of f. It may put the missed version back, as a conflict copy.
-func (s *seen) judgePiece(f *openFile, next *save) error {
+// baseOfPiece returns the version that a save of f replaces. It may put the missed one back, as a conflict copy.
+func (s *seen) baseOfPiece(f *openFile, next *save) (version, error) {
+	n := f.node
 	if f.editor == nil || f.savedByFolding() {
-		return nil
+		return n.stored, nil
 	}
 	if f.overwrite == nil && f.blind && f.changes.inPlace && !f.isAllNew() {
-		f.overwrite = s.beginOverwrite(next.writer, f.node)
+		f.overwrite = s.beginOverwrite(next.writer, n)
 	}
 	o := f.overwrite
 	if !o.pending() {
-		return nil
+		return n.stored, nil
 	}
 	s.reprieve(&o.missed)
-	goesOn := o.add(f)
-	switch {
+	switch goesOn := o.add(f); {
+	case next.sameBytes(&o.missed):
+		return n.stored, nil
 	case o.saved.covers(o.left):
-	case goesOn && !f.writer.mappable: // A kill may come before its end.
+	case goesOn && !f.writer.mappable: // A kill may come before its end, so only what its writer has read counts.
 		next = &save{version: nothing, writer: next.writer, at: next.at}
 	default:
-		return nil
+		return n.stored, nil
 	}
-	if !s.replaces(next, f.node.spot, versionOf(&o.missed), o.known) {
-		if err := s.putBehind(f.node.spot, &o.missed); err != nil {
-			return err
+	switch missed := versionOf(&o.missed); {
+	case s.replaces(next, n.spot, missed, o.known):
+	case missed.same(n.stored): // The pieces so far have changed nothing.
+		return nothing, nil
+	default:
+		if err := s.putBehind(n.spot, &o.missed); err != nil {
+			return version{}, err
 		}
-		s.replaced(f.node, nothing)
+		s.replaced(n, nothing)
 	}
-	*o = overwrite{}
-	return nil
+	f.overwrite = &overwrite{}
+	return n.stored, nil
 }
 
 func (s *seen) beginOverwrite(by life, n *node) *overwrite {

@@ -18,6 +18,7 @@ type saver struct {
 	*table
 	seen    *seen
 	drafter *drafter
+	sources *sources
 }
 
 // save makes a version of f, if it has changed and is not withheld.
@@ -120,7 +121,9 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if f.masks = f.masks || moved; !moved {
 		sv.attach(n, n.spot)
 	}
-	sv.seen.replaced(n, base)
+	if sv.seen.replaced(n, base); base == nothing {
+		f.overwrite = &overwrite{}
+	}
 	n.writer, n.writtenAt = 0, 0
 	if !blind || f.isAllNew() { // One that appended to bytes that it had missed has still not read them.
 		n.writer, n.writtenAt = by[0], f.changedAt
@@ -143,7 +146,7 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 	if f.isAllNew() && !f.overwrite.pending() && sv.seen.spares(next, n) {
 		return nothing, nil
 	}
-	return n.stored, sv.seen.judgePiece(f, next)
+	return sv.seen.baseOfPiece(f, next)
 }
 
 // judgeUnfinished settles what a new file owes before it gets a draft, since a kill would forget the debt.

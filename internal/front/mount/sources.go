@@ -57,7 +57,7 @@ func (s *sources) original(in Call, name string, anew bool) ignored.Original {
 	last := s.last
 	s.mu.Unlock()
 	if from := path.Dir(open[i]); last.by != by || last.from != from || last.to != to {
-		last = sourceRules{by, from, to, s.rulesInTime(from, to, cmp.Or(made, folder.MaxDepth))}
+		last = sourceRules{by, from, to, inTime(func() ignore.Rules { return s.rules(from, to, cmp.Or(made, folder.MaxDepth)) })}
 	}
 	s.mu.Lock()
 	s.last, s.missed.times = last, 0
@@ -107,16 +107,15 @@ func (s *sources) copier(in Call) (by life, dir string, made int) {
 	return by, parent.path(), made
 }
 
-// rulesInTime gives up on a source that does not answer. It may be on a network.
-func (s *sources) rulesInTime(from, to string, depth int) ignore.Rules {
-	found := make(chan ignore.Rules, 1)
-	go func() { found <- s.rules(from, to, depth) }()
+// inTime gives up on a source that does not answer. It may be on a network.
+func inTime[T any](look func() T) (answer T) {
+	found := make(chan T, 1)
+	go func() { found <- look() }()
 	select {
-	case rules := <-found:
-		return rules
+	case answer = <-found:
 	case <-time.After(time.Second):
-		return ignore.Rules{}
 	}
+	return answer
 }
 
 // rules returns those of a source and of the directories above it that are copied too, as they will

@@ -34,6 +34,23 @@ func TestAKillKeepsWritesToOpenFiles(t *testing.T) {
 	}
 }
 
+func TestAKillKeepsWhatANewOrRewrittenFileHadBesideItsName(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"f", "new"} {
+		t.Run(name, func(t *testing.T) {
+			a, _ := pair(t, "python3")
+			a.Put("f", "old")
+			const write = `import os, sys; os.write(3, b"half"); print("done", flush=True); sys.stdin.read()`
+			a.start(`exec python3 -c "$1" 3> "$2"`, write, name).await("done")
+			a.kill()
+			a.up()
+			a.awaitDrafts(0)
+			a.expectFiles(".", "old", "half")
+			a.sh(`grep half "$1 (unfinished"*`, name)
+		})
+	}
+}
+
 func TestStopAndLockKeepWhatAMountedImageHolds(t *testing.T) {
 	t.Parallel()
 	if err := unix.Access("/dev/loop-control", unix.W_OK); err != nil || os.Geteuid() != 0 {

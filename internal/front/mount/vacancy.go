@@ -32,7 +32,6 @@ func (v vacancy) owes(by life, now int64) bool {
 // vacate is called before a process takes n, which is e, from its name. The result is for leave.
 func (s *seen) vacate(by life, n *node, e *folder.Entry) vacancy {
 	v := vacancy{at: s.now(), by: by}
-	s.presumeRead(n)
 	if known := s.sightingsFor(by, n); e.Version != nil && s.hasMissed(by, known, n.stored) {
 		v.unseen, v.known = new(*e), known
 		s.reprieve(e)

@@ -18,6 +18,15 @@ func (p Patch) Fits(db File) (bool, error) {
 	return err == nil, err
 }
 
+// IsUnsound reports whether a file is a database that fails those checks by itself. One that cannot be read does not.
+func IsUnsound(file File) bool {
+	is, err := IsDatabase(file)
+	if is {
+		_, err = check(file)
+	}
+	return errors.Is(err, errUnsound)
+}
+
 var errUnsound = errors.New("the database is not sound")
 
 func (p Patch) checkFit(db File) error {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/replica"
@@ -234,7 +235,8 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 		return nil, err
 	}
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
-	r.beside = d.pastDamage || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
+	justBegun := r.isNew && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
+	r.beside = d.pastDamage || justBegun || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
 	r.beside = r.beside && !hasBytes(&at.now, r.Content)
 	return r, nil
 }

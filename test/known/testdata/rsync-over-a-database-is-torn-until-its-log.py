@@ -1,5 +1,5 @@
-"""A database whose program died in a transaction is copied onto the mount, and then its journal.
-No version of it should be damaged. With CONTROL=1 the journal is copied first."""
+"""A database whose program died in a transaction is put over an older one on the mount by rsync, and then its journal.
+No version of it should be damaged. With CONTROL=1 cp brings them."""
 
 from mount_lib import CONTROL, sh, verdict, world
 
@@ -11,7 +11,7 @@ test -s n.db-journal"""
 with world() as w:
     a, b = w.circle("ab", mount=True)
     sh(DIE, w.root)
-    sh(f"cp {'n.db-journal n.db' if CONTROL else 'n.db n.db-journal'} {a.mount}", w.root)
+    sh(f"sqlite3 {a.mount}/n.db 'create table t(v)'; {'cp' if CONTROL else 'rsync'} n.db n.db-journal {a.mount}", w.root)
     a.run("sync")
     said = []
     for version in a.json("history", "n.db"):
