@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -27,11 +28,13 @@ const (
 // lockEvidence are the kinds whose evidence is no part of a log.
 var lockEvidence = []string{rowHubs, rowAccount}
 
-// policyRow describes a notice of kind Ruled or Released.
+// policyRow describes a notice of kind Ruled, Sized or Released.
 func policyRow(n *org.Notice) Row {
 	row := Row{Kind: rowPolicy, By: "the root key", Time: stamp(n.Time), State: "unlock " + org.UnlockLocal}
 	if n.Kind == org.Released {
 		row.Kind, row.User, row.DeviceID, row.State = rowRelease, n.User, n.Keys[0].String(), "may unlock once"
+	} else if n.Kind == org.Sized {
+		row.State = fmt.Sprint("depot size ", n.DepotSize)
 	} else if n.NeedsHub() {
 		row.State = "unlock " + org.UnlockHub
 	}

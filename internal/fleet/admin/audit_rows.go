@@ -106,7 +106,7 @@ func noticeRows(notices []*org.Notice) (rows, evidence []Row) {
 	}
 	for _, n := range notices {
 		evidence = append(evidence, Row{Kind: rowNotice, Evidence: encode(n.Marshal())})
-		if n.Kind == org.Ruled || n.Kind == org.Released {
+		if n.Kind == org.Ruled || n.Kind == org.Sized || n.Kind == org.Released {
 			rows = append(rows, policyRow(n))
 		}
 		if n.Admin == nil {

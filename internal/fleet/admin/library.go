@@ -30,11 +30,12 @@ var ErrNoUser = errors.New("no device of that user has reached a hub")
 type view struct {
 	*dossier.Dossier
 	online   []circle.DeviceID
-	holders  map[circle.RecordID]int // hubs on which each eviction is durable
-	silent   int                     // hubs that did not answer
-	siblings bool                    // those may keep another circle of its user, who has an enrolment to spare
-	seals    *seals                  // once addSeals has asked
-	lostAt   int64                   // once addLoss has asked: when the hubs may have lost the end of the log, or 0
+	holders  map[circle.RecordID]int      // hubs on which each eviction is durable
+	silent   int                          // hubs that did not answer
+	siblings bool                         // those may keep another circle of its user, who has an enrolment to spare
+	seals    *seals                       // once addSeals has asked
+	lostAt   int64                        // once addLoss has asked: when the hubs may have lost the end of the log, or 0
+	left     map[circle.DeviceID]LeftWork // once addLeft has asked
 }
 
 // A library holds the circles' logs that have been fetched and verified, and adds to them.

@@ -45,6 +45,8 @@ type Eviction struct {
 	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that no hub is known to have told
 	// Sealing is that of the evicted device. Evict sets it, and so does Evictions for one user.
 	Sealing
+	// Evictions sets this, for one user.
+	Left LeftWork `json:"left,omitzero"`
 
 	// These are Device and By, with more if a device's name is not unique.
 	DeviceLabel string `json:"-"`
@@ -87,6 +89,7 @@ func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Ev
 	}
 	if user != "" && n == everyHub {
 		ev.logs.addSeals(ctx, partial, views...)
+		ev.logs.addLeft(ctx, partial, views...)
 	}
 	evictions := []Eviction{}
 	for _, v := range views {
@@ -122,6 +125,7 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		ID: r.ID.String(), User: v.User(), Circle: v.Log.ID().String(), Device: subject.Name, DeviceID: r.Subject.String(),
 		By: signer(v.Log, r), Time: when(r.Time), Epoch: v.Log.EpochString(), State: Pending, Hubs: v.holders[r.ID],
 		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
+		Left: v.left[r.Subject],
 	}
 	if subject.State != circle.Member { // Otherwise the seal is that of a later tenure.
 		e.Sealing = v.seals.of(v.Log.ID(), r.Subject, subject.State, v.LastContact(r.Subject))

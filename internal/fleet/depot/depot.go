@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +22,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/fleet/depot/blob"
 	"lockbox/internal/fleet/depot/books"
 	"lockbox/internal/fleet/depot/packs"
 	"lockbox/internal/rules/circle"
@@ -33,8 +31,7 @@ import (
 )
 
 const (
-	dir       = "depot"
-	storeFile = "store"
+	dir = "depot"
 	// defaultMemory is about how much the books in memory may take.
 	defaultMemory = 512 << 20
 )
@@ -51,15 +48,6 @@ type Hub interface {
 	Quota() int64
 	// Dial opens a pipe that another hub passes to its depot's Host.
 	Dial(context.Context, org.Key) (*wire.Pipe, error)
-}
-
-// Options says where a depot keeps its packs. With none, they stay in the hub's home.
-type Options struct {
-	Store blob.Store
-	Name  string // of the Store, as its user gave it
-	// Off makes the depot serve nobody. It keeps what it holds, and still erases slips.
-	Off    bool
-	Memory int64 // for books; zero for the default
 }
 
 // A Depot is safe for concurrent use.
@@ -113,20 +101,6 @@ func (d *Depot) open(ctx context.Context, home disk.FS) (err error) {
 	d.urgent, d.bulk = d.packs.NewWriter(), d.packs.NewWriter()
 	d.books, err = books.Open(fsys, d.packs, d.urgent)
 	return err
-}
-
-// checkStore keeps a flag that has been mistyped or left out from passing for the loss of every pack.
-func (d *Depot) checkStore(fsys disk.FS) error {
-	last, err := disk.ReadFile(fsys, storeFile)
-	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return err
-	case d.options.Off || string(last) == d.options.Name:
-		return nil
-	case len(last) > 0:
-		return fmt.Errorf("its packs are in %s: give that with --depot, or move them and then remove %s/%s from the hub's home", last, dir, storeFile)
-	}
-	return disk.WriteFile(fsys, storeFile, []byte(d.options.Name))
 }
 
 // Run does the depot's own work until ctx ends or the home's disk fails.

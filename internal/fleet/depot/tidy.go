@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/base/pace"
 	rules "lockbox/internal/rules/depot"
 )
 
@@ -61,6 +62,7 @@ func (t *tidier) count(ctx context.Context) error {
 		}
 	}
 	t.counted = true
+	pace.Poke(t.packs.Sealed)
 	return nil
 }
 

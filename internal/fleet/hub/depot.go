@@ -2,12 +2,13 @@ package hub
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"time"
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
-	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
@@ -49,7 +50,8 @@ func (h depotHost) Quota() int64 {
 	if h.personal != nil {
 		return personalQuota
 	}
-	return rules.DefaultQuota
+	size, _ := h.register.DepotSize()
+	return size
 }
 
 func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {
@@ -91,4 +93,35 @@ func (h depotHost) follow(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (h depotHost) listLeft(m *wire.ListLeft) (*wire.Left, error) {
+	all := &wire.Left{}
+	for _, id := range m.Circles {
+		left, err := h.depot.Left(id)
+		if err != nil {
+			return nil, wire.Refuse(wire.Full, err.Error())
+		}
+		for _, l := range left {
+			all.Work = append(all.Work, wire.LeftWork{Circle: id, Device: l.Device, Parcels: l.Parcels, Bytes: l.Bytes, Last: l.Last})
+		}
+	}
+	return all, nil
+}
+
+// DepotName names the hub's own part of a directory or bucket. A listed hub keeps
+// it when it gets a new key, and a personal one when it gets a new address.
+func (cfg Config) DepotName() (string, error) {
+	key, hubs, err := cfg.identity()
+	if err != nil {
+		return "", err
+	}
+	own := org.KeyOf(key)
+	lasting := own[:]
+	for _, h := range hubs.Hubs {
+		if h.Key == own && cfg.Personal == nil {
+			lasting = append([]byte(h.Addr), hubs.Root[:]...)
+		}
+	}
+	return fmt.Sprintf("hub-%.8x", sha256.Sum256(lasting)), nil
 }

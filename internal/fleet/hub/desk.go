@@ -154,6 +154,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Missing{Records: missing}, d.durable(ctx)
 	case *wire.ListShares:
 		return d.shares.listShares(m, !c.Version1() && !c.Version2())
+	case *wire.ListLeft:
+		return depotHost{d.server}.listLeft(m)
 	case *wire.ListSeals:
 		return d.shares.listSeals(m)
 	case *wire.Restore:

@@ -59,6 +59,8 @@ func (s *server) logNotice(n *org.Notice) {
 		log.Info("admin offboarded a user", "user", n.User)
 	case org.Ruled:
 		log.Info("the root key set the unlock policy", "needs_hubs", n.NeedsHub())
+	case org.Sized:
+		log.Info("the root key set the size of the depots", "bytes", n.DepotSize)
 	case org.Released:
 		log.Info("the root key released a removed device", "user", n.User, "device", n.Keys[0].String())
 	case org.Listed, org.Relisted:

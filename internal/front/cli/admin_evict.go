@@ -172,7 +172,8 @@ func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
 				if !v.Time.IsZero() {
 					made = text.Ago(v.Time, time.Now())
 				}
-				rows = append(rows, []string{v.User, v.Device, v.DeviceID[:16], v.By, made, v.State, strings.TrimSpace(awaited(v) + " " + shortfall(v))})
+				notes := []string{awaited(v), shortfall(v), v.LeftBehind()}
+				rows = append(rows, []string{v.User, v.Device, v.DeviceID[:16], v.By, made, v.State, strings.Join(slices.DeleteFunc(notes, func(s string) bool { return s == "" }), " ")})
 			}
 			return rows
 		})

@@ -9,40 +9,8 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
-	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 )
-
-type adminPolicyCmd struct {
-	Unlock *string `enum:"local,hub" placeholder:"local|hub" help:"What a device needs in order to unlock: its own secret, or that and its share from the hubs."`
-}
-
-func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
-	return e.asAdmin(func(a *admin.Admin) error {
-		var unlock string
-		var err error
-		if c.Unlock == nil {
-			unlock, err = a.Locking.Policy(ctx)
-		} else {
-			unlock, err = *c.Unlock, a.Locking.SetPolicy(ctx, *c.Unlock)
-		}
-		return answered(err, func() error {
-			return e.result(map[string]string{"unlock": unlock}, func() {
-				if unlock == org.UnlockHub {
-					e.printf("The unlock policy is hub: a device needs its share from the hubs, as well as its own secret.")
-				} else {
-					e.printf("The unlock policy is local: a device needs only its own secret.")
-				}
-				if c.Unlock != nil {
-					e.printf("Each device changes over when it is next unlocked and connected.")
-				}
-				if unlock == org.UnlockHub {
-					e.printf("`lockbox admin devices --unsealed` lists the members that an eviction would not seal.")
-				}
-			})
-		})
-	})
-}
 
 type adminReleaseCmd struct {
 	User   string `arg:"" help:"Whose device it is."`

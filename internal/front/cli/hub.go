@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/depot"
 	"lockbox/internal/fleet/hub"
 	"lockbox/internal/shell/link"
 )
@@ -22,6 +23,7 @@ type hubCmd struct {
 
 	Listen  string `placeholder:"ADDR" help:"Where to listen. Default: the port of the hub's listed address."`
 	Metrics string `placeholder:"ADDR" help:"Serve /metrics and /healthz over HTTP here."`
+	Depot   string `placeholder:"DIR|s3://BUCKET/PREFIX|off" help:"Where to keep the ciphertext that waits for sleeping devices. Default: the hub's home."`
 	Verbose bool   `help:"Also log each refused connection."`
 
 	MaxDevices     limit `placeholder:"N" help:"Send further devices to other hubs. Default: 60000, or 90% of the limit on open files."`
@@ -75,6 +77,13 @@ func (c *hubCmd) Run(ctx context.Context, e *env) error {
 			return err
 		}
 		cfg.Ready = func() { _ = e.showHubCode(cfg.Personal) } // A hub whose output nobody reads goes on.
+	}
+	own, err := cfg.DepotName()
+	if err != nil {
+		return err
+	}
+	if cfg.Depot, err = depot.ParseOptions(c.Depot, own); err != nil {
+		return fmt.Errorf("--depot: %w", err)
 	}
 	return hub.Run(ctx, cfg)
 }

@@ -29,6 +29,7 @@ const (
 	Offboarded                       // the same, as User has left
 	Ruled                            // the root key set the unlock policy: hub if there is an Escrow, else local
 	Released                         // the root key let a removed device of User, which is the one in Keys, unlock once
+	Sized                            // the root key set DepotSize
 )
 
 // A Statement is what a notice says. Its kind settles which fields count.
@@ -49,6 +50,8 @@ type Statement struct {
 	Kept    [][32]byte `cbor:"13,keyasint,omitempty"` // circles that keep working
 
 	Escrow []byte `cbor:"20,keyasint,omitempty"` // the key to which devices seal their shares
+
+	DepotSize int64 `cbor:"21,keyasint,omitempty"` // the bytes that each circle may hold at a depot
 }
 
 // An Enrollee is a user, and the key of one enrolment.
@@ -159,6 +162,8 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return n.List != nil && bytes.Equal(n.raw, ListNotice(n.List))
 	case Released:
 		return signed && n.List != nil && len(n.Keys) == 1
+	case Sized:
+		return signed && n.List != nil && n.DepotSize >= 0
 	case Relisted, Ruled:
 		return signed && n.List != nil
 	case Enrolled:
@@ -166,7 +171,7 @@ func (n *Notice) wellFormed(signature []byte) bool {
 	case Ended, Offboarded:
 		return signed && byAdmin && CheckName(n.User) == nil
 	}
-	return n.Kind > Released && signed && (byAdmin || n.List != nil)
+	return n.Kind > Sized && signed && (byAdmin || n.List != nil)
 }
 
 // Root returns the root key of the notice's organisation.

@@ -48,9 +48,8 @@ type hubLoad struct {
 
 // BenchmarkHubs measures a hub against its goals. Run it with -benchtime 1x.
 func BenchmarkHubs(b *testing.B) {
-	l := &hubLoad{B: b, world: proctest.New(b), trunks: map[string]*trunk{}}
-	l.start()
-	l.found()
+	l := newHubLoad(b)
+	l.found(*loadCircles)
 	l.connect()
 	l.evict()
 	l.helpdesk()
@@ -61,6 +60,12 @@ func BenchmarkHubs(b *testing.B) {
 	l.relay()
 	l.failOver()
 	l.refill()
+}
+
+func newHubLoad(b *testing.B) *hubLoad {
+	l := &hubLoad{B: b, world: proctest.New(b), trunks: map[string]*trunk{}}
+	l.start()
+	return l
 }
 
 func (l *hubLoad) check(err error) {
@@ -161,8 +166,8 @@ func (l *hubLoad) awaitCircles(n int) {
 func loadUser(i int) string { return fmt.Sprintf("user%05d@example.com", i) }
 
 // found makes circles of 4.5 devices on average. Each join goes to a hub by itself.
-func (l *hubLoad) found() {
-	l.circles = make([][]*hubtest.Device, *loadCircles)
+func (l *hubLoad) found(circles int) {
+	l.circles = make([][]*hubtest.Device, circles)
 	l.timed("found", func() {
 		work, ctx := errgroup.WithContext(l.Context())
 		work.SetLimit(128)

@@ -37,7 +37,7 @@ func BenchmarkUnlock(b *testing.B) {
 	l := &hubLoad{B: b, world: proctest.New(b), trunks: map[string]*trunk{}}
 	*loadCircles = (2**sleepers + 8) / 9
 	l.start()
-	l.found()
+	l.found(*loadCircles)
 	l.check(l.admin.Locking.SetPolicy(l.Context(), org.UnlockHub))
 	var fleet []*sleeper
 	l.timed("deposit", func() { fleet = l.deposit() })

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 )
 
@@ -17,6 +18,7 @@ type lists struct {
 	retired map[org.Key]bool // hubs
 	changes []*org.Notice    // of kind Relisted, by serial
 	policy  *org.Notice      // the last of kind Ruled
+	sized   *org.Notice      // and of kind Sized
 	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
 }
 
@@ -34,6 +36,9 @@ func (l *lists) add(n *org.Notice) {
 	}
 	if n.Kind == org.Ruled && (l.policy == nil || Compare(n, l.policy) > 0) {
 		l.policy = n
+	}
+	if n.Kind == org.Sized && (l.sized == nil || Compare(n, l.sized) > 0) {
+		l.sized = n
 	}
 	if n.Kind == org.Listed {
 		l.bare = append(l.bare, n.List)
@@ -79,6 +84,16 @@ func (r *Register) Policy() *org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.lists.policy
+}
+
+// DepotSize returns the bytes that each circle may hold at a depot, and when that was set, or 0.
+func (r *Register) DepotSize() (size, since int64) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if n := r.lists.sized; n != nil {
+		return n.DepotSize, n.Time
+	}
+	return depot.DefaultQuota, 0
 }
 
 // Admins returns every certificate that is known, revoked or not, by name.

@@ -178,3 +178,25 @@ type Named struct {
 	Circle circle.ID
 	User   string
 }
+
+// ListLeft is an admin's call for the work that some circles' removed devices have left in a hub's depot.
+type ListLeft struct {
+	_       struct{} `cbor:",toarray"`
+	Circles []circle.ID
+}
+
+// Left answers ListLeft.
+type Left struct {
+	_    struct{} `cbor:",toarray"`
+	Work []LeftWork
+}
+
+// LeftWork is one device's parcels that no member has stored.
+type LeftWork struct {
+	_       struct{} `cbor:",toarray"`
+	Circle  circle.ID
+	Device  circle.DeviceID
+	Parcels int
+	Bytes   int64
+	Last    int64 // when the newest was deposited, in Unix nanoseconds
+}

@@ -52,6 +52,7 @@ var kinds = []Message{
 	&Claim{}, &Adopted{},
 	&Depot{}, &Visits{},
 	&Promise{}, &Fence{},
+	&ListLeft{}, &Left{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -1,0 +1,57 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"lockbox/internal/base/must"
+	"lockbox/test/weed"
+)
+
+func open(name, prefix string, env map[string]string) Store {
+	return must.Get(Bucket(name, prefix, func(key string) string { return env[key] }))
+}
+
+func TestBucket(t *testing.T) {
+	t.Parallel()
+	env := weed.Start(t).Env
+	testStore(t, open(weed.Bucket, "fleet/hub", env), open(weed.Bucket, "fleet/hub2", env))
+	testAbsent(t, open("another", "hub", env))
+	env = maps.Clone(env)
+	env["AWS_SECRET_ACCESS_KEY"] = "wrong"
+	testAbsent(t, open(weed.Bucket, "fleet/hub", env))
+}
+
+func TestABucketThatFailsHasLostNothing(t *testing.T) {
+	for name, fault := range map[string]func(http.ResponseWriter, context.CancelFunc){
+		"full":               func(w http.ResponseWriter, _ context.CancelFunc) { w.WriteHeader(http.StatusInsufficientStorage) },
+		"a proxy's bare 404": func(w http.ResponseWriter, _ context.CancelFunc) { w.WriteHeader(http.StatusNotFound) },
+		"too slow": func(_ http.ResponseWriter, giveUp context.CancelFunc) {
+			giveUp()
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		for call, try := range map[string]func(context.Context, Store) error{
+			"put": func(ctx context.Context, s Store) error {
+				return s.Put(ctx, "a", io.NewSectionReader(strings.NewReader("x"), 0, 1))
+			},
+			"read": func(ctx context.Context, s Store) error { return s.Read(ctx, "a", make([]byte, 1), 0) },
+			"list": func(ctx context.Context, s Store) error { _, err := s.List(ctx); return err },
+		} {
+			ctx, giveUp := context.WithCancel(t.Context())
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fault(w, giveUp) }))
+			env := map[string]string{"AWS_ENDPOINT_URL": server.URL, "AWS_REGION": "here", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
+			if err := try(ctx, open("bucket", "hub", env)); err == nil || errors.Is(err, ErrLost) {
+				t.Errorf("%s: %s gives %v", name, call, err)
+			}
+			server.Close()
+			giveUp()
+		}
+	}
+}
