@@ -99,7 +99,7 @@ A copied database now waits in a durable draft if it fails the structural check,
 The fold then makes its version. With no log after ten seconds, or at `sync`, it is saved as it is, since its user may want to keep a damaged file. A slow copy of a database is no longer saved part by part.
 
 Holding back every database would need no signs, but `close` would then not make a version. No bound serves a log that comes an hour later.
-Two cases are left. `rsync` over an older database renames onto a name that is taken, which saves first. And `tar` or `rsync` show no source, so half a transaction with a sound structure passes.
+Two cases are left. `rsync` over an older database renames onto a name that is taken, which saves first. Deleting the older one meanwhile would retire a synced version with no successor. And `tar` or `rsync` show no source, so half a transaction with a sound structure passes.
 
 ## What is left
 
