@@ -43,6 +43,7 @@ func (c *catchUp) do(due catchup.Due) {
 	if due&catchup.Wake != 0 {
 		r.alarms[Reconcile].Soon()
 		r.wants.poke()
+		r.depot.stir() // A proposal may have waited for that.
 		r.clock.Signal(Membership)
 	}
 	if due&catchup.Tell != 0 {

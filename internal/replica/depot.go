@@ -106,6 +106,14 @@ func (d *depot) stir() {
 	}
 }
 
+// notePing starts the wait for the depot's answer, though the ping has yet to leave.
+func (d *depot) notePing() {
+	if s := d.session; s != nil {
+		s.askedAt = s.r.cfg.Now()
+		d.stir()
+	}
+}
+
 // open returns the session, if the depot has said in it what it holds.
 func (d *depot) open() *DepotSession {
 	if s := d.session; s != nil && s.listed {

@@ -53,6 +53,7 @@ type request struct {
 type delivery struct {
 	item      *deposit.Item
 	depositor circle.DeviceID
+	heads     []circle.RecordID
 	// label is nil if the depositor has made garbage.
 	label      *deposit.Label
 	whole      bool
@@ -79,7 +80,7 @@ func (s *DepotSession) takeListing(page *parcel.Listing) {
 		return
 	} else if !s.listed {
 		s.listed, s.tried, changed = true, map[*deposit.Item]bool{}, d.listing.Items()
-		d.absent, d.refusal = false, nil
+		d.absent, d.refusal, s.stirred = false, nil, false // Nothing has acted on an earlier stir.
 		r.wants.fetcher.AddSource(s.source)
 		r.wants.flows++
 		r.peers.wakeFlows()
@@ -101,7 +102,7 @@ func (s *DepotSession) consider(it *deposit.Item) {
 	}
 	news := it.Depositor != r.self && it.Verdict(r.self) != parcel.Stored || r.record.found.Copy || !r.catchUp.Filled
 	if it.Label == nil { // With a member in reach, most of what it brings has come already.
-		s.request(request{Item: it, whole: news && !r.peers.anyFlow() && r.log.Live(it.Depositor), pressing: news || it.Note})
+		s.request(request{Item: it, whole: news && !r.peers.anyFlow() && r.depot.listing.ByMember(it), pressing: news || it.Note})
 	} else if s.wants(it) {
 		s.request(request{Item: it, whole: true, pressing: true})
 	}
@@ -110,7 +111,7 @@ func (s *DepotSession) consider(it *deposit.Item) {
 // wants reports whether a parcel's body may have something for this device, and may be admitted.
 func (s *DepotSession) wants(it *deposit.Item) bool {
 	r, a, l := s.r, &s.r.archive, it.Label
-	if it.Taken || !r.log.Live(it.Depositor) {
+	if it.Taken || !r.depot.listing.ByMember(it) {
 		return false
 	} else if l.Checkpoint != (causal.ID{}) {
 		return !slices.Contains(r.checkpoints.ids, l.Checkpoint) && (!l.Proposal || it.Depositor != r.self)
@@ -162,7 +163,7 @@ func (s *DepotSession) open(f *parcel.Delivery) *delivery {
 	if err != nil || p.ID != f.ID || p.Circle != id {
 		return nil
 	}
-	d := &delivery{depositor: p.Depositor, whole: p.Whole(), size: len(f.Data)}
+	d := &delivery{depositor: p.Depositor, heads: p.Heads, whole: p.Whole(), size: len(f.Data)}
 	label, body, err := s.opener.Open(p, f.Slip)
 	if errors.Is(err, parcel.ErrWrongSlip) {
 		return nil
@@ -220,7 +221,7 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 		s.link.Wake(lane.Urgent)
 	}
 	if d != nil {
-		if d.item, q.Depositor = q.Item, d.depositor; d.label == nil || !d.known(r.log) {
+		if d.item, q.Depositor, q.Heads = q.Item, d.depositor, d.heads; d.label == nil || !d.known(r.log) {
 			r.depot.listing.Read(q.Item, nil)
 			s.offer()
 			d = nil
@@ -231,7 +232,9 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 	switch {
 	case q.deliver != nil:
 		q.deliver(d)
-	case d == nil || !s.wants(q.Item):
+	case d == nil:
+	case !s.wants(q.Item):
+		q.Taken = true // A checkpoint may yet forget some of it, and that is no reason to want it again.
 	case !d.whole && !q.whole:
 		s.request(request{Item: q.Item, whole: true, pressing: true})
 	case d.whole:
@@ -252,10 +255,10 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {
 	r := s.r
 	r.depot.listing.Read(it, l)
-	if r.noteStored(it); r.book.Peer(it.Depositor) != nil {
+	if r.noteStored(it); r.book.Peer(it.Depositor) != nil && r.depot.listing.ByMember(it) {
 		r.depot.unheard = append(r.depot.unheard, it)
 	}
-	if r.log.Live(it.Depositor) && len(l.Whole) > 0 {
+	if r.depot.listing.ByMember(it) && len(l.Whole) > 0 {
 		s.failed.RemoveAll(l.Whole)
 		s.report.Content.AddAll(l.Whole)
 		r.wants.poke()
@@ -349,7 +352,7 @@ func (s *DepotSession) settle() {
 func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Verdict {
 	r, l := s.r, it.Label
 	switch {
-	case it.Garbage:
+	case it.Garbage, l != nil && r.log.Live(it.Depositor) && !r.depot.listing.ByMember(it): // That device brings back its own.
 		return parcel.Refused
 	case l == nil || l.Report != nil || it.Depositor == r.self || s.wants(it):
 		return 0 // A note stays until the next, for whoever starts again or is put back from a backup.
@@ -361,7 +364,7 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 	switch {
 	case len(lacking) == 0:
 		return parcel.Stored
-	case !r.log.Live(it.Depositor) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
+	case !r.depot.listing.ByMember(it) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
 		return parcel.Refused // Another member has that history.
 	case r.cache.parked.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > cacheReadTime:
 		return parcel.Skimmed

@@ -35,7 +35,11 @@ func (r *Replica) member(id circle.DeviceID) *deposit.Member {
 
 // firstFill returns what a member that is empty now would get from the others.
 func (r *Replica) firstFill() causal.Set {
-	return r.archive.log.Frontier.Dots().Minus(r.archive.firm.Pending())
+	shared := r.catchUp.Shared // A deletion or a move settles before any other device has it.
+	for _, p := range r.book.Peers {
+		shared = shared.Union(p.Headers)
+	}
+	return r.archive.log.Frontier.Within(shared).Minus(r.archive.firm.Pending())
 }
 
 // noteFilled is called when this device has had its own first fill, which it deposits for nobody.
@@ -150,7 +154,7 @@ func (r *Replica) hearLabels() {
 			if it.Depositor == p.ID && !inReach && !it.Garbage {
 				labels = append(labels, it.Label)
 			}
-			return it.Depositor == p.ID && (!inReach || it.Gone || !it.Note) || !r.log.Live(it.Depositor)
+			return it.Depositor == p.ID && (!inReach || it.Gone || !it.Note) || !r.depot.listing.ByMember(it)
 		})
 		if labels != nil {
 			r.hear(p, labels)

@@ -197,7 +197,7 @@ func (s *DepotSession) findBase(p *pick, needers []*copies.Report, busy causal.S
 			continue
 		}
 		if p.base = old; len(lacking) > 0 {
-			p.holder = listing.Newest(func(it *deposit.Item) bool { return it.Label.Whole.Has(old.Dot) && r.log.Live(it.Depositor) })
+			p.holder = listing.Newest(func(it *deposit.Item) bool { return it.Label.Whole.Has(old.Dot) && listing.ByMember(it) })
 		}
 		break
 	}

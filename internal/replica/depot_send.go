@@ -203,6 +203,9 @@ func (s *DepotSession) list(x *load, picks []pick) {
 			x.bases = append(x.bases, p.holder.ID)
 		}
 	}
+	if len(x.Dots)+len(x.chunks)+len(x.bases) == 0 && len(picks) > 0 { // With only a label it would pass for a note.
+		x.versions, x.Dots = []*folder.Version{picks[0].Version}, causal.SetOf(picks[0].Dot)
+	}
 	if len(x.Dots)+len(x.Whole) == 0 {
 		s.drop(x)
 	}

@@ -67,7 +67,7 @@ func (p *peers) onlineIDs() (ids []circle.DeviceID) {
 // that they will answer with.
 func (p *peers) ping() uint64 {
 	p.pings++
-	p.depot.stir()
+	p.depot.notePing()
 	for f := range p.flows() {
 		f.pingDue = true
 		f.wake(lane.Urgent)

@@ -78,6 +78,7 @@ func (s *upkeeper) work() time.Time {
 		return r.alarms[Upkeep].At
 	} else if periodic {
 		s.periodAt = now.Add(upkeepPeriod)
+		r.depot.stir() // Time alone can end this device's need of a parcel.
 	}
 	if first {
 		r.collector.NoteArrival(now)

@@ -154,13 +154,23 @@ func (l *Log) Since(heads []RecordID) [][]byte {
 
 // Revocations returns the evictions and changes of phrase that a holder of the
 // heads may lack.
-func (l *Log) Revocations(heads []RecordID) (records []*Record) {
+func (l *Log) Revocations(heads []RecordID) []*Record { return l.kindsSince(heads, Evict, Phrase) }
+
+// RemovedSince returns the devices whose eviction or departure a holder of the heads may lack. They may have joined again.
+func (l *Log) RemovedSince(heads []RecordID) (ids []DeviceID) {
+	for _, r := range l.kindsSince(heads, Evict, Leave) {
+		ids = append(ids, r.Subject)
+	}
+	return ids
+}
+
+func (l *Log) kindsSince(heads []RecordID, kinds ...Kind) (records []*Record) {
 	if slices.Equal(heads, l.heads) {
 		return nil
 	}
 	have := l.graph().covered(heads)
 	for i, n := range l.nodes {
-		if (n.Kind == Evict || n.Kind == Phrase) && !have.has(i) {
+		if slices.Contains(kinds, n.Kind) && !have.has(i) {
 			records = append(records, n.Record)
 		}
 	}

@@ -14,10 +14,12 @@ type Item struct {
 	parcel.Entry
 	// Label is nil until it has been read.
 	Label *Label
+	// Heads are those of its depositor's log, as signed. The caller sets them before Read.
+	Heads []circle.RecordID
 	// Taken says that its body has nothing more for this device, and Garbage that its depositor made it wrongly.
 	Taken, Garbage bool
 
-	unconfirmed bool
+	unconfirmed, revoked bool
 }
 
 // waitsFor reports whether a member can still collect the parcel.
@@ -45,6 +47,12 @@ type Listing struct {
 	sent map[parcel.ID]*Item
 	// covers is worked out on demand.
 	covers map[circle.DeviceID]*Cover
+	// judged has the removals since the heads of the last parcel, which most of the next share.
+	judged struct {
+		log   *circle.Log
+		heads []circle.RecordID
+		since []circle.DeviceID
+	}
 }
 
 // Begin is called as a conversation starts, and whenever the log has changed.
@@ -53,6 +61,22 @@ func (l *Listing) Begin(log *circle.Log) {
 		l.byID = map[parcel.ID]*Item{}
 	}
 	l.log, l.sent, l.covers = log, map[parcel.ID]*Item{}, nil
+	for _, it := range l.items {
+		l.judge(it)
+	}
+}
+
+// ByMember reports whether a parcel's depositor is a member, and has not been removed since it sealed that.
+// A key that joins again does not vouch for what a thief has left under it.
+func (l *Listing) ByMember(it *Item) bool { return !it.revoked && l.log.Live(it.Depositor) }
+
+func (l *Listing) judge(it *Item) {
+	if it.Heads == nil {
+		return
+	} else if j := &l.judged; j.log != l.log || !slices.Equal(j.heads, it.Heads) {
+		j.log, j.heads, j.since = l.log, it.Heads, l.log.RemovedSince(it.Heads)
+	}
+	it.revoked = slices.Contains(l.judged.since, it.Depositor)
 }
 
 // Items returns all the parcels, the oldest first. The caller must not change the list.
@@ -114,12 +138,13 @@ func (l *Listing) Read(it *Item, label *Label) {
 		return
 	}
 	it.Label, it.Note = label, label.Report != nil
+	l.judge(it)
 	l.count(it)
 }
 
 // Sent is called with a parcel that this device is about to deposit.
 func (l *Listing) Sent(self circle.DeviceID, sealed *parcel.Sealed, label *Label) {
-	it := &Item{Entry: parcel.Entry{ID: sealed.ID, Depositor: self, Time: label.Time}, Label: label, Taken: true}
+	it := &Item{Entry: parcel.Entry{ID: sealed.ID, Depositor: self, Time: label.Time}, Label: label, Heads: l.log.Heads(), Taken: true}
 	for _, slip := range sealed.Slips {
 		it.Slips = append(it.Slips, slip.To)
 	}
@@ -141,7 +166,7 @@ func (l *Listing) count(it *Item) {
 }
 
 func (l *Listing) add(c *Cover, id circle.DeviceID, it *Item) {
-	if it.Label != nil && !it.Gone && it.waitsFor(id) && l.log.Live(it.Depositor) {
+	if it.Label != nil && !it.Gone && it.waitsFor(id) && l.ByMember(it) {
 		c.Add(it.Label.Goods())
 		c.Complete.AddAll(it.Label.Whole.Minus(it.Label.Partial))
 	}

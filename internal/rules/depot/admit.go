@@ -154,10 +154,10 @@ func (b *Book) deposit(from circle.DeviceID, a *arrival, put Put) *parcel.Refusa
 // admit takes a sound parcel, or mends the one that is here. It changes nothing that is listed if it refuses.
 func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 	e := &entry{id: a.Parcel.ID, depositor: a.Depositor, time: a.time, note: a.IsNote(), gone: true}
-	ended := Ended(b.log)
+	ended, removed := Ended(b.log), b.log.RemovedSince(a.Heads)
 	for _, r := range a.Recipients {
 		h := holder{Tenure: Tenure{r.Device, r.KEM}}
-		if h.removed = slices.Contains(ended, h.Tenure); !h.removed && !b.log.Live(r.Device) {
+		if h.removed = slices.Contains(ended, h.Tenure) || slices.Contains(removed, r.Device); !h.removed && !b.log.Live(r.Device) {
 			return &parcel.Refusal{Code: parcel.Bad}
 		} else if !h.removed && !a.baseOnly && !e.note && a.slip(r.Device) < 0 {
 			return &parcel.Refusal{Code: parcel.Bad}

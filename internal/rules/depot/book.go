@@ -142,15 +142,19 @@ func (b *Book) Follow(log *circle.Log, quota int64, now time.Time) {
 	if log == b.log {
 		return
 	}
+	var removed []circle.DeviceID // One may have come back with its keys in the same merge.
+	if b.log != nil {
+		removed = log.RemovedSince(b.log.Heads())
+	}
 	b.log = log
 	ended := Ended(log)
-	if len(ended) == 0 {
+	if len(ended)+len(removed) == 0 {
 		return
 	}
 	for _, e := range b.changed.Values() {
 		found := false
 		for i := range e.holders {
-			if h := &e.holders[i]; !h.removed && slices.Contains(ended, h.Tenure) {
+			if h := &e.holders[i]; !h.removed && (slices.Contains(ended, h.Tenure) || slices.Contains(removed, h.Device)) {
 				b.dropSlip(h)
 				h.removed, h.receipt, found = true, parcel.Receipt{}, true
 			}

@@ -141,6 +141,8 @@ func (b *Book) Tend() {
 			cleared = append(cleared, e)
 		case !e.gone && e.copies() >= 2 && b.past(e.time, Retention):
 			b.drop(e)
+		case !e.gone && e.place.lost() && b.past(e.touched, LooseTime): // No keeper has mended it, and no member can release it.
+			b.drop(e)
 		case e.gone && e.users == 0 && b.past(e.touched, 2*offerEvery): // It was collected for a parcel that never came.
 			b.clear(e)
 		}
