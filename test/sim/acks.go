@@ -26,6 +26,7 @@ func (p *process) checkReceipts() {
 			}
 		}
 		p.checkInEffect(s)
+		p.noteDeposited(s)
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
 		if lost := s.receipt.Err() != nil; lost && !p.mayHaveLost(s) {
 			w.fail(Durable, "%v was called lost on a sound disk", s)

@@ -18,6 +18,7 @@ func (p *process) redial(delay time.Duration) {
 		p.do(0, 0, func() {
 			p.dialling = false
 			missing := !p.dialHub()
+			missing = !p.dialDepot() || missing
 			for _, d := range p.w.devices {
 				if p.wants(d) {
 					missing = true
@@ -44,7 +45,7 @@ func (p *process) wants(d *device) bool {
 
 func (p *process) dial(d *device) {
 	q := d.proc
-	if !p.alive() || q == nil || q.replica == nil || d.side != p.side || slices.Contains(p.barred, d) || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
+	if !p.alive() || p.w.apart || q == nil || q.replica == nil || d.side != p.side || slices.Contains(p.barred, d) || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
 		return
 	}
 	c := &conn{opened: p.w.now}
@@ -91,6 +92,9 @@ func (c *conn) cut() {
 }
 
 func (w *world) dropConns(p *process) {
+	if p.visit != nil {
+		p.visit.Reset()
+	}
 	for _, c := range slices.Clone(w.conns) {
 		for _, e := range c.ends {
 			if e.process == p {
@@ -119,6 +123,9 @@ func (w *world) rewire() {
 	for _, d := range w.devices {
 		if d.proc != nil {
 			d.proc.redial(w.upTo(heartbeat))
+		}
+		if d.proc != nil && d.proc.visit != nil {
+			d.proc.visit.rewire()
 		}
 	}
 }

@@ -35,15 +35,18 @@ func problemf(check Check, format string, args ...any) *problem {
 // settle ends every fault, and waits for the promises to come true.
 func (w *world) settle() {
 	w.climate.stall, w.climate.garble, w.climate.downtime = 0, 0, time.Second
-	w.settling = true
+	if w.settling, w.apart = true, false; w.depots != nil {
+		w.mendDepots()
+	}
 	w.heal()
 	for _, d := range w.devices {
 		d.fuse, d.disk.Full = fuse{blown: d.fuse.blown || d.disk.Full > 0}, 0
-		w.start(d)
+		w.wakeUp(d)
 	}
 	healed := w.now
 	w.await(healed+agreeWithin, w.checkAgreed)
 	w.await(healed+settleWithin, w.checkSettled)
+	w.drainDepots(func() { w.run(time.Minute) })
 	for _, d := range w.devices {
 		w.checkOpaque(d)
 	}
@@ -105,6 +108,9 @@ func (w *world) checkSettled() *problem {
 		return p
 	}
 	survivors := w.survivors()
+	if p := w.checkDepots(survivors); p != nil {
+		return p
+	}
 	for _, d := range survivors {
 		if p := checkStatus(d); p != nil {
 			return p

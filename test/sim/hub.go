@@ -57,7 +57,9 @@ func (w *world) setHubLog(log *circle.Log) {
 	if log == w.hub.log {
 		return
 	}
-	w.hub.log = log
+	if w.hub.log = log; w.depots != nil {
+		w.tellKeepers()
+	}
 	for _, d := range w.devices {
 		if d.proc != nil && d.proc.hubUp {
 			d.proc.callHub()

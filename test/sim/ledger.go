@@ -99,6 +99,10 @@ type save struct {
 
 	saved   bool
 	holders []circle.DeviceID // once it has been called synced
+	// awaitedBy has the other members, once it has been called deposited. listedAt is the ledger's
+	// clock when the depot had last told its author all that it held.
+	awaitedBy []circle.DeviceID
+	listedAt  int
 }
 
 func (s *save) String() string {
@@ -148,5 +152,5 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 func (w *world) owed(s *save, survivors []*device) bool {
 	survives := func(id circle.DeviceID) bool { return slices.Contains(survivors, w.holder(id, s)) }
 	return s.receipt != nil && !s.thiefs &&
-		(slices.ContainsFunc(s.holders, survives) || survives(s.byID) && (s.saved || s.by.killedAt < s.at))
+		(slices.ContainsFunc(s.holders, survives) || w.depositStands(s, survivors) || survives(s.byID) && (s.saved || s.by.killedAt < s.at))
 }

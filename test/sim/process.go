@@ -30,6 +30,7 @@ type device struct {
 	backup *simdisk.Disk
 	fuse   fuse
 	rotten bool
+	asleep bool
 	// wasFull is set once its disk has been full, which makes it give up history.
 	wasFull bool
 	// cutBack is set from a failed fsync until a run has opened the store again.
@@ -94,6 +95,7 @@ type process struct {
 
 	dialling bool
 	hubUp    bool
+	visit    *visit // nil with no depot in reach
 	waiting  []*save
 	barriers []barrier
 	opened   []folder.Entry // files as an editor saw them, some time ago
@@ -103,6 +105,8 @@ type process struct {
 	lastInOrder *save          // by its program
 	hasRead     bool
 	catchingUp  bool // after a loss
+	// collecting is set during a call of the depot's session, and recovering while a removed device's work is taken.
+	collecting, recovering bool
 }
 
 func (p *process) alive() bool { return p.proc == p }
@@ -114,8 +118,10 @@ func (p *process) do(needs, holds claim, call func()) {
 	case p.held&(claimCPU|needs|holds) != 0:
 		p.parked = append(p.parked, func() { p.do(needs, holds, call) })
 	default:
-		p.held |= holds
+		outer := p.collecting
+		p.held, p.collecting = p.held|holds, false
 		call()
+		p.collecting = outer
 		p.release(holds)
 		if p.alive() {
 			p.look()
@@ -181,9 +187,9 @@ func (w *world) config(d *device, fsys disk.FS) replica.Config {
 	}
 }
 
-// start boots a device, unless it is up.
+// start boots a device, unless it is up or asleep.
 func (w *world) start(d *device) {
-	if d.proc != nil {
+	if d.proc != nil || d.asleep {
 		return
 	}
 	w.note(d, "start")
@@ -201,7 +207,9 @@ func (w *world) start(d *device) {
 	if d.cutBack {
 		w.watch.twin.forgetTorn(d)
 	}
-	p.replica, d.cutBack = r, false
+	if p.replica, d.cutBack = r, false; w.depots != nil {
+		r.ExpectDepot(true)
+	}
 	p.redial(0)
 }
 

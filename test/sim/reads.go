@@ -76,10 +76,9 @@ func (p *process) fetch(lease *replica.Lease, e folder.Entry, then func(whole bo
 
 // await calls then once done is closed.
 func (p *process) await(done <-chan struct{}, then func()) {
-	select {
-	case <-done:
+	if isClosed(done) {
 		then()
-	default:
+	} else {
 		p.w.after(100*time.Millisecond, func() { p.do(0, 0, func() { p.await(done, then) }) })
 	}
 }

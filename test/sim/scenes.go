@@ -11,6 +11,8 @@ var scenes = map[string]scene{
 	// These are random scripts instead, and random schedules play them too.
 	"working-apart": {devices: 3, takes: 60, script: playApart},
 	"in-pairs":      {devices: 4, takes: 60, script: playPairs},
+	"two-shifts":    {devices: 2, takes: 40, depot: true, script: playShifts},
+	"three-shifts":  {devices: 3, takes: 40, depot: true, script: playShifts},
 	"three-caches":  {devices: 3, takes: 60, script: playCaches},
 	"four-caches":   {devices: 4, takes: 40, stall: 50, script: playCaches},
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/folder"
@@ -87,7 +88,11 @@ var actions = []action{
 // middle of a device's fsync.
 func (w *world) play() {
 	var deck []func(*world)
-	for _, a := range actions {
+	all := actions
+	if w.depots != nil {
+		all = slices.Concat(actions, depotActions)
+	}
+	for _, a := range all {
 		if !a.optional || w.oneIn(2) {
 			for range a.weight {
 				deck = append(deck, a.do)

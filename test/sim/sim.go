@@ -11,6 +11,8 @@
 //	                                members.go, faults.go, loss.go, thief.go and epilogue.go
 //	scenes.go, stage.go             written scripts, and the words that they use
 //	pairs.go                        a circle whose members meet only two at a time
+//	depot.go, visit.go              the hub's depots and sessions with them, with lying_hub.go
+//	shifts.go, deposited.go         a circle whose members never meet, and the depot's checks
 //	watch.go, acks.go, answers.go   the checks during the run, with shown.go
 //	ledger.go, final.go, kept.go    the checks at its end, with followed.go and twin.go
 //	excuses.go                      what the checks accept, and why
@@ -93,10 +95,17 @@ func Run(s Schedule, trace io.Writer) Result {
 			w.perform(scenes[s.Scene])
 			return
 		} else if w.oneIn(3) {
-			w.perform(scenes[pick(w, []string{"working-apart", "working-apart", "in-pairs", "three-caches", "four-caches"})])
+			random := scenes[pick(w, []string{"working-apart", "working-apart", "in-pairs", "three-caches", "four-caches", "two-shifts", "three-shifts"})]
+			random.depot = random.depot || w.oneIn(3)
+			w.perform(random)
 			return
 		}
 		w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2))
+		if w.hub != nil && !w.oneIn(3) {
+			if w.openDepots(); w.oneIn(3) {
+				w.keepApart()
+			}
+		}
 		w.begin(pick(w, w.devices))
 		w.play()
 		w.settle()

@@ -18,6 +18,7 @@ type scene struct {
 	devices int
 	takes   uint64 // how many seeds the tests play
 	stall   int    // one frame in this many is held up for as long as two seconds; zero for none
+	depot   bool
 	script  func(stage)
 }
 
@@ -32,7 +33,9 @@ func (w *world) perform(s scene) {
 		latency: ms, fsync: pick(w, []time.Duration{ms, 8 * ms}), jobDelay: ms, rewrapDelay: ms, downtime: time.Second,
 		stall: s.stall, retention: folder.Retention{Age: time.Minute}, large: true, checkpointAfter: pick(w, []int{0, 1}), audit: 10,
 	}
-	w.found(s.devices, false)
+	if w.found(s.devices, s.depot); s.depot {
+		w.openDepots()
+	}
 	w.begin(w.devices[0])
 	w.run(5 * time.Second)
 	s.script(stage{w})

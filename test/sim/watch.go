@@ -66,11 +66,17 @@ func (p *process) tap(e replica.Event) {
 		if v := e.Version; v.Kind == folder.Stub && !v.Strike && !p.w.watch.twin.mayBeBare(v.Dot) {
 			p.w.fail(Kept, "%v has only the header of %v, which nothing has replaced", p.device, v.Dot)
 		}
-		p.w.watch.twin.enter(p.device, e.Version)
+		if p.w.watch.twin.enter(p.device, e.Version); p.collecting {
+			p.checkCollected(e.Version.Dot)
+		}
 		if v := e.Version; p.w.trace != nil {
 			p.w.tracef("%v enters %.6s kind %d role %d %s file %.2x sum %.2x at %v replacing %v needing %v",
 				p.device, v.ID, v.Kind, v.Role, v.Name, v.File[14:], v.Content.Sum[:], v.Dot, v.Replaces, v.Needs)
 		}
+	case replica.VersionDeposited:
+		p.w.tracef("%v deposits %v", p.device, e.Version.Dot)
+		by := p.w.depots.depositors
+		by[e.Version.Dot] = append(by[e.Version.Dot], depositor{p.id(), p.seen})
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
 	case replica.LongHold:
@@ -175,9 +181,7 @@ func (p *process) checkEnvelope(e replica.Event) {
 // checkLeaving judges a frame as it leaves the machine, which may be well after
 // the replica wrote it.
 func (e *end) checkLeaving(f frame) {
-	if bytes.Contains(f.bytes, []byte(secret)) {
-		e.w.fail(Opaque, "%v sent plaintext", e.device)
-	}
+	e.checkNoPlaintext(f.bytes)
 	d := f.parsed.Data
 	if d == nil || len(d.Envelopes)+len(d.Chunks) == 0 {
 		return
@@ -186,6 +190,12 @@ func (e *end) checkLeaving(f frame) {
 		e.w.fail(Sealed, "file data left %v for %v after it had seen that device's removal", e.device, e.other.device)
 	} else if slices.ContainsFunc(f.recipients, func(id circle.DeviceID) bool { return !e.seen.Live(id) }) {
 		e.w.fail(Sealed, "a wrap for a removed device left %v after it had seen the removal", e.device)
+	}
+}
+
+func (p *process) checkNoPlaintext(frame []byte) {
+	if bytes.Contains(frame, []byte(secret)) {
+		p.w.fail(Opaque, "%v sent plaintext", p.device)
 	}
 }
 

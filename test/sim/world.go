@@ -32,13 +32,16 @@ type world struct {
 
 	climate  climate
 	settling bool
+	// apart keeps the devices from reaching each other.
+	apart bool
 	// stirred is when the sides, the clock, an epoch or a free disk last changed, or a pause ended.
 	stirred time.Duration
 	members
 	devices []*device
 	writers []*device // unless nil, the only ones that users work on
 	conns   []*conn
-	hub     *hub // nil in a circle with no organisation
+	hub     *hub    // nil in a circle with no organisation
+	depots  *depots // nil if its hub has none
 	ledger  ledger
 	watch   watch
 
@@ -116,6 +119,7 @@ func (w *world) fail(check Check, format string, args ...any) {
 			}
 		}
 		w.tracef("FAILED %s: %s", check, w.failure.Detail)
+		w.trace = nil
 	}
 }
 

@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/depot"
+)
+
+// depots is the hub's part in holding parcels. It runs the rules that ship, in memory.
+type depots struct {
+	keepers []*keeper
+	runs    uint64
+	passing bool
+	hoard   hoard
+	// failedAt is the ledger's clock when a keeper last lost something or told a lie.
+	failedAt int
+	// usedAt is when an honest device last sent a parcel. loads counts those that were no notes.
+	usedAt time.Duration
+	loads  int
+	// depositors has, for each version, those that have put it in a parcel.
+	depositors map[causal.Dot][]depositor
+	discarded  []circle.DeviceID
+}
+
+// A keeper is one hub's depot.
+type keeper struct {
+	*depot.Memory
+	log    *circle.Log
+	backup *depot.Memory
+	// lies is how rarely it spoils a frame, or zero. hasLied outlasts that.
+	lies    int
+	hasLied bool
+}
+
+// openDepots gives an enrolled circle one keeper or two.
+func (w *world) openDepots() {
+	w.counts["circle with a depot"]++
+	w.depots = &depots{hoard: newHoard(), depositors: map[causal.Dot][]depositor{}}
+	for range 1 + w.rng.IntN(2) {
+		k := &keeper{log: w.hub.log}
+		w.depots.keepers = append(w.depots.keepers, k)
+		w.restartKeeper(k, w.emptyDepot(k.log))
+	}
+}
+
+func (w *world) emptyDepot(log *circle.Log) *depot.Memory {
+	return depot.NewMemory(w.depots.nextRun(), log, func() time.Time { return genesis.Add(w.now) })
+}
+
+func (d *depots) nextRun() uint64 { d.runs++; return d.runs }
+
+// visits returns the sessions that a keeper has.
+func (w *world) visits(k *keeper) (all []*visit) {
+	for _, d := range w.devices {
+		if d.proc != nil && d.proc.visit != nil && d.proc.visit.keeper == k {
+			all = append(all, d.proc.visit)
+		}
+	}
+	return all
+}
+
+// restartKeeper starts it on another disk. As a hub does, it catches up with the log before it serves.
+func (w *world) restartKeeper(k *keeper, disk *depot.Memory) {
+	for _, v := range w.visits(k) {
+		v.hangUp()
+	}
+	k.Memory = disk
+	k.Changed = func() {
+		for _, v := range w.visits(k) {
+			v.serve()
+		}
+	}
+	w.tellKeeper(k)
+}
+
+// tellKeepers has the first hear of new records at once, and the second a little later.
+func (w *world) tellKeepers() {
+	for i, k := range w.depots.keepers {
+		w.after(time.Duration(i)*w.upTo(time.Second), func() { w.tellKeeper(k) })
+	}
+}
+
+func (w *world) tellKeeper(k *keeper) {
+	k.log = w.hub.log
+	k.SetLog(k.log)
+	w.checkSlipsErased(k)
+	w.passParcels()
+}
+
+// passParcels has each keeper collect from the other, after a moment.
+func (w *world) passParcels() {
+	d := w.depots
+	if d.passing || len(d.keepers) < 2 {
+		return
+	}
+	d.passing = true
+	w.after(w.upTo(2*time.Second), func() {
+		d.passing = false
+		for i, k := range d.keepers {
+			k.CollectFrom(d.keepers[1-i].Memory, true)
+			w.checkSlipsErased(k)
+		}
+	})
+}
+
+var depotActions = []action{
+	{6, true, (*world).nap},
+	{2, true, (*world).spoilDepot},
+	{2, true, (*world).setQuota},
+	{2, true, (*world).corruptKeeper},
+	{2, true, (*world).recoverAny},
+	{2, false, (*world).tendDepots},
+}
+
+// tendDepots also backs one up.
+func (w *world) tendDepots() {
+	for _, k := range w.depots.keepers {
+		k.Tend()
+	}
+	k := pick(w, w.depots.keepers)
+	k.backup = k.Copy(w.depots.nextRun())
+}
+
+// spoilDepot restarts a keeper, perhaps with less than it had.
+func (w *world) spoilDepot() {
+	d := w.depots
+	k := pick(w, d.keepers)
+	switch choice := w.rng.IntN(4); {
+	case choice == 0:
+		w.note(nil, "depot restarted")
+		w.restartKeeper(k, k.Copy(d.nextRun()))
+		return
+	case choice == 1:
+		w.note(nil, "depot damaged")
+		n := w.rng.IntN(3)
+		k.Lose(func(data []byte) bool { return len(data)%3 == n })
+	case choice == 2 && k.backup != nil:
+		w.note(nil, "depot restored")
+		w.restartKeeper(k, k.backup.Copy(d.nextRun()))
+	default:
+		w.note(nil, "depot emptied")
+		w.restartKeeper(k, w.emptyDepot(k.log))
+	}
+	d.failedAt = w.ledger.tick()
+}
+
+func (w *world) setQuota() {
+	quota := pick(w, []int64{0, 3 << 10, 20 << 10, 200 << 10, depot.DefaultQuota})
+	w.note(nil, "depot's quota", quota)
+	for _, k := range w.depots.keepers {
+		k.SetQuota(quota)
+	}
+}
+
+// mendDepots ends the keepers' faults.
+func (w *world) mendDepots() {
+	for _, k := range w.depots.keepers {
+		if k.SetQuota(depot.DefaultQuota); k.lies > 0 {
+			k.lies, w.depots.failedAt = 0, w.ledger.tick()
+			w.restartKeeper(k, k.Copy(w.depots.nextRun()))
+		}
+	}
+	w.passParcels()
+}
+
+// soundSince reports whether the keepers have kept their word since some time on the ledger's clock.
+func (d *depots) soundSince(at int) bool {
+	return d.failedAt < at && !slices.ContainsFunc(d.keepers, func(k *keeper) bool { return k.lies > 0 })
+}
+
+// nap puts a device to sleep for a few steps of the script.
+func (w *world) nap() {
+	if d := w.any((*device).working); d != nil {
+		d.proc.fallAsleep()
+		w.after(w.upTo(40*w.climate.gap)+sleepWarning, func() { w.wakeUp(d) })
+	}
+}
+
+// sleepWarning is how long a device has once it is told of a sleep.
+const sleepWarning = 2 * time.Second
+
+// fallAsleep stops a device until wakeUp, with a warning or with none.
+func (p *process) fallAsleep() {
+	w := p.w
+	w.note(p.device, "fall asleep")
+	if p.asleep = true; w.oneIn(3) {
+		p.crash(w.oneIn(2))
+		return
+	}
+	p.block(sleepWarning, p.replica.DepositAll, func(error) { p.shutDown() })
+}
+
+func (w *world) wakeUp(d *device) {
+	d.asleep = false
+	w.start(d)
+}

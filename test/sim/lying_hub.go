@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/parcel"
+)
+
+// A hoard is all that has ever been sent to a keeper, slips included.
+type hoard struct {
+	parcels []*parcel.Sealed
+	chunks  map[content.ChunkID][]byte
+}
+
+func newHoard() hoard { return hoard{chunks: map[content.ChunkID][]byte{}} }
+
+func (h *hoard) find(id parcel.ID) int {
+	return slices.IndexFunc(h.parcels, func(s *parcel.Sealed) bool { return s.ID == id })
+}
+
+// corruptKeeper has one lie until the faults end. It serves thieves too, in whatever epoch they like.
+func (w *world) corruptKeeper() {
+	w.note(nil, "hub lies")
+	k := pick(w, w.depots.keepers)
+	k.lies, k.hasLied = pick(w, []int{2, 5, 20}), true
+	w.forgeParcel()
+}
+
+// forgeParcel adds to the hoard one that a stranger has sealed for the members, with a true label and body.
+func (w *world) forgeParcel() {
+	log, h := w.hub.log, &w.depots.hoard
+	if w.identities == maxIdentities || len(h.parcels) == 0 {
+		return
+	}
+	key, kems := w.newIdentity()
+	owner := w.ownerOf(log)
+	join := must.Get(log.Join(circle.IDOf(key), "stranger", kems[0].PublicKey().Bytes(), w.anchor.id(), org.KeyOf(owner)))
+	sealer := must.Get(parcel.NewSealer(must.Get(log.Add(join, key, w.anchor.key, owner)), key))
+	var contents parcel.Contents
+	contents.Label, contents.Body = w.unseal(pick(w, h.parcels))
+	for _, m := range log.Members() {
+		contents.For = append(contents.For, m.ID)
+	}
+	h.parcels = append(h.parcels, must.Get(sealer.Seal(contents, w.bytes)))
+}
+
+// unseal opens a parcel with the anchor's slip. It returns nothing if there is none.
+func (w *world) unseal(s *parcel.Sealed) (label, body []byte) {
+	if i := slipFor(s, w.anchor.id()); i >= 0 && len(s.Data) > 0 {
+		label, body, _ = parcel.NewOpener(w.anchor.id(), w.anchor.kems[0]).Open(must.Get(parcel.Parse(s.Data)), s.Slips[i])
+	}
+	return label, body
+}
+
+func slipFor(s *parcel.Sealed, id circle.DeviceID) int {
+	return slices.IndexFunc(s.Slips, func(slip parcel.Slip) bool { return slip.To == id })
+}
+
+// overhear is called with each frame that reaches a keeper.
+func (v *visit) overhear(f parcel.Frame) {
+	h := &v.w.depots.hoard
+	switch f := f.(type) {
+	case *parcel.Deposit:
+		h.parcels = append(h.parcels, (*parcel.Sealed)(f))
+	case *parcel.Chunk:
+		h.chunks[f.ID] = f.Data
+	case *parcel.Hello:
+		if v.keeper.hasLied { // It has to take back what it listed.
+			f.Cursor = parcel.Cursor{}
+		}
+	}
+}
+
+// distort returns a keeper's frame as one that lies may have it.
+func (v *visit) distort(f parcel.Frame) parcel.Frame {
+	w, h := v.w, &v.w.depots.hoard
+	if v.keeper.lies == 0 || v.stolen != nil {
+		return f
+	}
+	v.liedTo = true
+	spoil := w.oneIn(v.keeper.lies)
+	switch f := f.(type) {
+	case *parcel.Listing:
+		if spoil {
+			v.distortListing(f)
+		}
+	case *parcel.Delivery:
+		if s := h.parcels[h.find(f.ID)]; len(f.Data) == 0 && slipFor(s, v.id()) >= 0 {
+			w.counts["hub replays a parcel"]++
+			f.Data, f.Slip = s.Data, s.Slips[slipFor(s, v.id())]
+		} else if spoil {
+			f.Data = w.distortBytes(f.Data, pick(w, h.parcels).Data)
+		}
+	case *parcel.Chunk:
+		if f.Data = h.chunks[f.ID]; spoil {
+			f.Data = w.distortBytes(f.Data, []byte("another chunk"))
+		}
+	case *parcel.Lacks:
+		if spoil {
+			f.Chunks = nil
+		}
+	case *parcel.Held:
+		if spoil {
+			w.counts["hub claims what it lacks"]++
+			v.keeper.Lose(func(data []byte) bool { return bytes.Equal(data, h.parcels[h.find(f.ID)].Data) })
+		}
+	case *parcel.Refusal:
+		if spoil && f.ID != (parcel.ID{}) {
+			return &parcel.Held{ID: f.ID}
+		}
+	}
+	return f
+}
+
+// distortBytes withholds them, alters them, or gives others.
+func (w *world) distortBytes(data, other []byte) []byte {
+	switch choice := w.rng.IntN(3); {
+	case choice == 0 || len(data) == 0:
+		w.counts["hub withholds"]++
+		return nil
+	case choice == 1:
+		return other
+	}
+	w.counts["hub alters"]++
+	data = bytes.Clone(data)
+	data[w.rng.IntN(len(data))] ^= 1
+	return data
+}
+
+// distortListing adds old parcels, often the latest, hides others, and says what it likes of the rest.
+func (v *visit) distortListing(l *parcel.Listing) {
+	w, all := v.w, v.w.depots.hoard.parcels
+	for i := 0; i < 3 && len(all) > 0; i++ {
+		s := pick(w, all[w.rng.IntN(len(all)):])
+		p := must.Get(parcel.Parse(s.Data))
+		e := parcel.Entry{ID: s.ID, Depositor: p.Depositor, Time: genesis.Add(w.now).UnixNano(), Size: int64(len(s.Data)), Note: p.IsNote()}
+		for _, slip := range s.Slips {
+			e.Slips = append(e.Slips, slip.To)
+		}
+		l.Entries = append(l.Entries, e)
+	}
+	for i := range l.Entries {
+		e, anyone := &l.Entries[i], pick(w, w.devices).id()
+		switch e.Damaged = false; w.rng.IntN(8) {
+		case 0:
+			e.Depositor, e.Left = anyone, false
+		case 1:
+			w.counts["hub forges a receipt"]++
+			e.Receipts = []parcel.Receipt{{Device: anyone, Verdict: parcel.Stored}}
+		case 2:
+			e.Gone = !e.Gone
+		case 3:
+			e.Note = !e.Note
+		}
+	}
+	l.Entries = slices.DeleteFunc(l.Entries, func(parcel.Entry) bool { return w.oneIn(4) })
+}
