@@ -367,6 +367,9 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 	case !r.depot.listing.ByMember(it) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
 		return parcel.Refused // Another member has that history.
 	case r.cache.parked.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > cacheReadTime:
+		if len(r.book.Thin(lacking)) == 0 { // Caches can have two copies of each between them, and none of them all.
+			return parcel.Refused
+		}
 		return parcel.Skimmed
 	}
 	return 0
