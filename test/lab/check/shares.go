@@ -35,7 +35,7 @@ func (s *story) countShares() {
 		}
 		best.count(&s.SyncedShare, o.synced != nil && o.synced.At <= o.Due+timedSpan, func(x *plan.Ideal) bool {
 			_, known := x.Copied(o.Slot, o.Due)
-			return known <= o.Due+timedSpan
+			return known < o.Due+timedSpan
 		})
 		if move, moves := plan.NextMove(uses, o.Op); moves && !s.devices[move.Slot].gone {
 			s.countThere(best, o, move)
@@ -50,7 +50,7 @@ func (s *story) countShares() {
 
 func (s *story) countThere(best ideals, o *operation, move plan.Use) {
 	by := move.From + plan.ThereWithin
-	could := func(x *plan.Ideal) bool { return x.Arrival(o.Slot, move.Slot, o.Due) <= by }
+	could := func(x *plan.Ideal) bool { return x.Arrival(o.Slot, move.Slot, o.Due) < by }
 	at := o.first(func(o *operation) (time.Duration, bool) { return s.readAt(move.Slot, o), true })
 	best.count(&s.ThereShare, at <= by, could)
 	w := Wait{At: move.From, Took: Never, Circle: s.Index, Slot: move.Slot, Op: o.N}
