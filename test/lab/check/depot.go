@@ -46,6 +46,7 @@ func (s *story) traceDepots(t *trace.Trace) {
 		t.Audits[0].Plaintext = append(t.Audits[0].Plaintext, s.disks.plaintext...)
 		t.Crashes = append(t.Crashes, s.disks.failures...)
 	}
+	last := map[[2]int]*record.Event{} // each member's last attempt at each recovery
 	for _, e := range s.events {
 		switch {
 		case e.Kind == record.Tried && e.Err == "":
@@ -55,6 +56,12 @@ func (s *story) traceDepots(t *trace.Trace) {
 		case e.Kind == record.Recovered:
 			call := trace.Call{Span: span(e.Since, e.At), Node: s.Name(e.Slot), Detail: e.Err}
 			t.Recoveries = append(t.Recoveries, trace.Recovery{Call: call, Of: s.Name(e.Op), Before: s.Removed(e.Op)})
+			last[[2]int{e.Slot, e.Op}] = e
+		}
+	}
+	for _, e := range s.events {
+		if e.Err != "" && last[[2]int{e.Slot, e.Op}] == e {
+			s.Errors = append(s.Errors, fmt.Sprintf("circle %d: %s could not recover the work of %s: %s", s.Index, s.Name(e.Slot), s.Name(e.Op), e.Err))
 		}
 	}
 	if len(s.members) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
@@ -12,9 +13,46 @@ import (
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/lab/faultnet"
+	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
 	"lockbox/test/lab/stage"
 )
+
+// recoverWork has a member take what the removed devices saved as members, once the load is over.
+func (l *life) recoverWork() {
+	c := l.circle
+	for slot := range c.Devices {
+		removed := c.Removed(slot)
+		if removed == plan.Never || !c.Certain(l.slot, c.End) {
+			continue
+		}
+		try := func(ctx context.Context) error { return l.recover(ctx, slot, l.clock.Zero().Add(removed)) }
+		note := func(at time.Duration, refusal string) {
+			l.record(record.Event{Kind: record.Recovered, Op: slot, Since: at, Err: refusal})
+		}
+		if l.clock.Until(l.ctx, c.End+recoverAfter) {
+			ctx, cancel := context.WithTimeout(l.ctx, l.Workload.Settle.Time()/2)
+			stage.Attempt(ctx, l.clock, plan.Step{}, try, note)
+			cancel()
+		}
+	}
+}
+
+// recoverAfter gives the members that wake as the load ends some time to take that work unasked.
+const recoverAfter = 2 * raidPeriod
+
+func (l *life) recover(ctx context.Context, slot int, before time.Time) error {
+	r, err := l.device(ctx)
+	if err != nil {
+		return err
+	}
+	d, known := named(r.Log(), l.circle.Name(slot))
+	if !known || r.Log().Live(d.ID) {
+		return errors.New("its removal has not been seen here")
+	}
+	_, err = r.Replica().TakeLeft(ctx, d.ID, before)
+	return err
+}
 
 // tryDepots has an evicted device call at each of its depots: in its own epoch, and in each that
 // the other devices are in.

@@ -2,10 +2,12 @@ package player
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/depot"
 	"lockbox/internal/fleet/hub"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/record"
@@ -42,8 +44,15 @@ func (p *player) playHub(parent context.Context, party faultnet.Party) error {
 // searchHub records what is on the disk of a hub that has stopped.
 func (p *player) searchHub(i int) {
 	e := record.Event{Kind: record.Searched, At: p.clock.Now(), Hub: i, Final: new(record.Final)}
-	var err error
-	if e.Final.Plaintext, err = findPlaintext(p.Dir.Hub(i), p.plan.Circles...); err != nil {
+	slips, err := depot.Slips(disk.Dir(p.Dir.Hub(i)))
+	for _, tenures := range slips {
+		for _, t := range tenures {
+			e.Recipients = append(e.Recipients, record.Short(t.Device))
+		}
+	}
+	var searchErr error
+	e.Final.Plaintext, searchErr = findPlaintext(p.Dir.Hub(i), p.plan.Circles...)
+	if err = errors.Join(err, searchErr); err != nil {
 		e.Final.Err = "search its disk: " + err.Error()
 	}
 	p.emit(e)

@@ -100,6 +100,9 @@ func (l *life) begin() {
 			l.crashed(l.start())
 		}
 		l.takeSteps()
+		if l.Workload.HasDays() && !l.dead.Load() {
+			l.work(l.recoverWork)
+		}
 		if !l.circle.Dormant(l.slot) {
 			l.work(l.runOps)
 			l.work(l.runMoves)

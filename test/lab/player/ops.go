@@ -150,7 +150,10 @@ func (l *life) operate(r *running, c change, outcome *record.Event) error {
 	l.tasks.Go(func() { l.awaitSynced(r, c.N, result) })
 	outcome.Version = record.Short(subject(result).ID)
 	if len(l.circle.Stops(plan.Kill, l.slot)) > 0 {
-		l.tasks.Go(func() { l.awaitSaved(r, c.N, result) })
+		l.tasks.Go(func() { l.awaitLevel(r, c.N, result, replica.Saved, record.Saved) })
+	}
+	if l.Workload.HasDays() {
+		l.tasks.Go(func() { l.awaitLevel(r, c.N, result, replica.Deposited, record.Deposited) })
 	}
 	if c.Bytes > 0 && l.circle.Evicts() {
 		return l.recordKeys(r, c.N, subject(result))
@@ -208,9 +211,9 @@ func (c *change) apply(old []byte, base record.Hash) (content record.Hash, size 
 	return record.Sum(old), len(old)
 }
 
-func (l *life) awaitSaved(r *running, op int, result files.Result) {
-	if _, err := r.Files().Wait(l.ctx, result, replica.Saved, 0); err == nil {
-		l.record(record.Event{Kind: record.Saved, Op: op})
+func (l *life) awaitLevel(r *running, op int, result files.Result, level replica.Level, kind record.Kind) {
+	if _, err := r.Files().Wait(l.ctx, result, level, 0); err == nil {
+		l.record(record.Event{Kind: kind, Op: op})
 	}
 }
 

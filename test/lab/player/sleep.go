@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
-	"lockbox/internal/replica"
 	"lockbox/test/lab/faultnet"
 	"lockbox/test/lab/plan"
 	"lockbox/test/lab/record"
@@ -28,7 +27,7 @@ func (l *life) runNotices() {
 			l.tasks.Go(func() {
 				ctx, cancel := context.WithDeadline(l.ctx, l.clock.Zero().Add(n.Sleep))
 				defer cancel()
-				_ = r.Files().Sync(ctx, replica.Synced, 0) // The lid closes whatever the answer.
+				_ = r.Flush(ctx) // The lid closes whatever the answer.
 			})
 		}
 	}

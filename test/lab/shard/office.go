@@ -3,9 +3,11 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/storage/identity"
 	"lockbox/test/lab/faultnet"
@@ -19,6 +21,7 @@ type office struct {
 	*admin.Admin
 	s          *shard
 	enrolments map[string][]byte // by user
+	enrolled   chan struct{}     // closed once those are made, or cannot be
 }
 
 func openOffice(s *shard, network *faultnet.Switch) (*office, error) {
@@ -27,22 +30,53 @@ func openOffice(s *shard, network *faultnet.Switch) (*office, error) {
 	if err != nil {
 		return nil, err
 	}
+	return &office{a, s, map[string][]byte{}, make(chan struct{})}, nil
+}
+
+// placeHubs puts each hub in the site of its region, once the hubs are running.
+func (o *office) placeHubs(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stall)
+	defer cancel()
+	for hub, address := range hubAddresses(o.s.Hubs) {
+		for {
+			err := o.Operator.SetSite(ctx, address, fmt.Sprint("region-", o.s.plan.World.Hubs[hub].Region))
+			if err == nil {
+				break
+			} else if !pace.Sleep(ctx, poll) {
+				return fmt.Errorf("give hub %d its site: %w", hub, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (o *office) enrol() error {
 	// As from a staff list, so that the register has one notice for many users.
-	o := &office{a, s, map[string][]byte{}}
-	for circles := range slices.Chunk(s.plan.Circles, admin.UsersInNotice) {
+	for circles := range slices.Chunk(o.s.plan.Circles, admin.UsersInNotice) {
 		var users []string
 		for _, c := range circles {
 			users = append(users, c.User())
 		}
-		files, err := a.Staff.EnrolEach(users, admin.DefaultLifetime)
+		files, err := o.Staff.EnrolEach(users, admin.DefaultLifetime)
 		if err != nil {
-			return nil, errors.Join(err, a.Close())
+			return err
 		}
 		for i, user := range users {
 			o.enrolments[user] = files[i]
 		}
 	}
-	return o, nil
+	return nil
+}
+
+// prepare makes the enrolments. With regions that waits for the sites, so that no circle has to move.
+func (o *office) prepare(ctx context.Context) error {
+	defer close(o.enrolled)
+	if o.s.plan.World != nil {
+		if err := o.placeHubs(ctx); err != nil {
+			return err
+		}
+	}
+	return o.enrol()
 }
 
 // evictOnTime carries out the plan's admin evictions.
@@ -75,6 +109,7 @@ func (d *Desk) Enrol(user string, file *[]byte) error {
 	if d.s.office == nil {
 		return errNoOffice
 	}
+	<-d.s.office.enrolled
 	*file = d.s.office.enrolments[user]
 	return nil
 }

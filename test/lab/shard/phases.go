@@ -120,6 +120,11 @@ func (s *shard) setUp(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.office != nil {
+		if err := s.office.prepare(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.awaitProcesses(ctx); err != nil {
 		return err
 	}
