@@ -108,7 +108,7 @@ func TestDaysInShards(t *testing.T) {
 	t.Parallel()
 	r := inShards(t, "testdata/short-days.json", 9100)
 	checkPromises(t, r)
-	if r.Days == nil || r.ThereOf < 30 || r.ThereBest <= r.ThereBestNoDepot || r.TookWorkOf != 2 || r.Synced.Count == 0 || r.Synced.Never > 0 {
+	if r.Days == nil || r.ThereOf < 30 || r.ThereBest <= r.ThereBestNoDepot || r.TookWorkOf != 2 || r.Synced.Count == 0 || r.Synced.Never > 0 || r.TurnedAway == 0 {
 		t.Errorf("the run fell short:\n%s", r.Table())
 	}
 }

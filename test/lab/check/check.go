@@ -53,7 +53,7 @@ type Verdict struct {
 	// Late is from when an operation was due until the generator began it.
 	Late []Wait
 	// Deposited and DepositFloor are of the saves whose device keeps a hub. There is from a
-	// move until a save can be read, for those that could be there with a depot.
+	// move until a save can be read, for those that could be there with a depot, unasked.
 	Deposited, DepositFloor, There []Wait
 	// The shares are counted only in a workload with days.
 	ThereShare, SyncedShare, TookWork Share

@@ -57,7 +57,8 @@ func (s *story) countThere(best ideals, o *operation, move plan.Use) {
 	if at <= by {
 		w.Took = max(0, at-move.From)
 	}
-	if could(best[0]) {
+	// What only a depot has when its author is removed waits until the owner asks for it.
+	if copied, _ := best[0].Copied(o.Slot, o.Due); could(best[0]) && s.Role(o.Slot, copied) == plan.Member {
 		s.There = append(s.There, w)
 	}
 }

@@ -50,6 +50,10 @@ func TestOnlyAReadShowsThatASaveIsThere(t *testing.T) {
 	} {
 		r := commuted(t)
 		r.add(x.at, 1, x.event)
+		if v := r.judge(t); len(v.There) > 0 {
+			t.Errorf("%s: a save that awaits its recovery was timed", name)
+		}
+		r.Workload.Scenes = nil
 		if v := r.judge(t); v.ThereShare != (Share{Of: 1, Got: x.got, Best: 1}) || v.There[0].Took != x.took {
 			t.Errorf("%s: %+v, after %v", name, v.ThereShare, v.There)
 		}

@@ -59,7 +59,7 @@ func equal[T any](t *testing.T, what string, got, want T) {
 // seconds lists the start and end of each of a device's faults of one kind.
 func seconds(c *Circle, kind Action, slot int) (edges []float64) {
 	for _, f := range c.Stops(kind, slot) {
-		edges = append(edges, f.From.Seconds(), f.To.Seconds())
+		edges = append(edges, max(f.From, 0).Seconds(), f.To.Seconds())
 	}
 	return edges
 }
@@ -68,6 +68,7 @@ func TestDevicesSleepOutsideTheirSpans(t *testing.T) {
 	c := lived(t)
 	equal(t, "the laptop's sleep", seconds(c, Pause, 0), []float64{30, 100, 130, 200})
 	equal(t, "the desktop's time offline", seconds(c, Offline, 1), []float64{0, 40, 70, 140, 170, 200})
+	equal(t, "asleep before the load, but not in setup", []bool{c.Running(1, -30*second), c.Running(1, Setup)}, []bool{false, true})
 	equal(t, "dormant", []bool{c.Dormant(0), c.Dormant(1), c.Dormant(2)}, []bool{false, false, true})
 	equal(t, "notices", c.Notices(0), []Notice{{28 * second, 30 * second}, {At: 100 * second}, {128 * second, 130 * second}, {At: 200 * second}})
 	equal(t, "with no warning", c.Notices(1), []Notice{{At: 40 * second}, {At: 140 * second}, {At: 200 * second}})

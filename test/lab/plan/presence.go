@@ -27,6 +27,15 @@ func (s stay) covers(t time.Duration) bool { return s.from <= t && t < s.to }
 // joinTime is how long a device stays beside its sponsor to join.
 const joinTime = 5 * time.Second
 
+// Prelude is how long before the load the devices that start it asleep fall so. They have slept since
+// the day before, so the others must have had time to give up on them.
+func (w *Workload) Prelude() time.Duration {
+	if !w.HasDays() {
+		return 0
+	}
+	return min(30*time.Second, w.Duration.Time()/2)
+}
+
 // drawKit returns the presence of each founder that a circle has drawn, and then of
 // those that a scene may add.
 func (c *Circle) drawKit(r *rand.Rand) (kit []*Presence, drawn int) {
@@ -138,9 +147,10 @@ func (c *Circle) setFaults(scripted []Fault) {
 		}
 		slices.Sort(edges)
 		edges = slices.Compact(edges)
+		edges[0] = -c.world.workload.Prelude()
 		var paused, offline []Fault
 		for i, from := range edges[:len(edges)-1] {
-			s, awake := d.latest(func(s stay) bool { return s.covers(from) })
+			s, awake := d.latest(func(s stay) bool { return s.covers(max(from, 0)) })
 			if !awake {
 				paused = append(paused, Fault{Do: Pause, On: slot, From: from, To: edges[i+1]})
 			}
@@ -184,7 +194,8 @@ func (c *Circle) Dormant(slot int) bool { return c.world != nil && c.diaries[slo
 
 // Asleep reports whether a device is paused by its presence, whatever its scene does to it.
 func (c *Circle) Asleep(slot int, t time.Duration) bool {
-	return c.world != nil && 0 <= t && t < c.End && !slices.ContainsFunc(c.diaries[slot].stays, func(s stay) bool { return s.covers(t) })
+	return c.world != nil && -c.world.workload.Prelude() <= t && max(t, 0) < c.End &&
+		!slices.ContainsFunc(c.diaries[slot].stays, func(s stay) bool { return s.covers(max(t, 0)) })
 }
 
 // Awake returns the first time, from t on, at which a device is not asleep.

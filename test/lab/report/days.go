@@ -17,6 +17,8 @@ type Days struct {
 	ThereShare       float64 `json:"there_share"`
 	ThereBest        float64 `json:"there_best"`
 	ThereBestNoDepot float64 `json:"there_best_no_depot"`
+	// ThereBestUnasked is ThereBest without what a removed device left, which has to be recovered.
+	ThereBestUnasked float64 `json:"there_best_unasked"`
 
 	SyncedOf          int     `json:"synced_10s_of"`
 	SyncedShare       float64 `json:"synced_10s_share"`
@@ -42,6 +44,7 @@ func days(v *check.Verdict) *Days {
 		SlowestDeposits: slowest(v.Plan, v.Deposited, nil), SlowestThere: slowest(v.Plan, v.There, nil),
 	}
 	d.ThereOf, d.ThereShare, d.ThereBest, d.ThereBestNoDepot = fractions(v.ThereShare)
+	d.ThereBestUnasked = float64(len(v.There)) / float64(max(1, d.ThereOf))
 	d.SyncedOf, d.SyncedShare, d.SyncedBest, d.SyncedBestNoDepot = fractions(v.SyncedShare)
 	d.TookWorkOf, d.TookWorkShare, d.TookWorkBest, d.TookWorkBestNoDepot = fractions(v.TookWork)
 	return d
@@ -58,6 +61,7 @@ func (d *Days) shares() string {
 	}
 	return fmt.Sprintf("\n%-18s %8s %10s %10s %18s\n", "share (%)", "of", "got", "best", "best, no depot") +
 		row("there in 10 s", d.ThereOf, d.ThereShare, d.ThereBest, d.ThereBestNoDepot) +
+		fmt.Sprintf("%-38s %10.1f\n", "  with no `recover`", 100*d.ThereBestUnasked) +
 		row("synced in 10 s", d.SyncedOf, d.SyncedShare, d.SyncedBest, d.SyncedBestNoDepot) +
 		row("took work", d.TookWorkOf, d.TookWorkShare, d.TookWorkBest, d.TookWorkBestNoDepot) +
 		fmt.Sprintf("\ndepots refused %d calls of evicted devices, and ended with slips for %d\n", d.TurnedAway, d.SlipsLeft)
