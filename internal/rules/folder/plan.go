@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/unit"
 )
 
 // A Plan works out the drafts for a change, without altering the view. Any
@@ -121,6 +122,8 @@ type Write struct {
 	Follow FileID
 	// Inode links the file with the others that have it.
 	Inode Inode
+	// Meaning is for a file that looks rewrite. OldMeaning is that of the one which it replaces.
+	Meaning, OldMeaning unit.Meaning
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
 	// UnlessSame makes no version if that content and modification time, and
@@ -178,6 +181,8 @@ func (p *Plan) Put(path string, w Write) error {
 	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, nil })
 	w.apply(&d.Meta)
 	d.SetField(inodeTag, string(w.Inode))
+	d.setMeaning(w.Meaning)
+	d.oldMeaning = w.OldMeaning
 	if p.written == nil {
 		p.written = map[Link]int{}
 	}

@@ -79,7 +79,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		}
 	case u.hidden:
 		if versions := p.versionsIn(u.top.self[:]); u.hidden {
-			if err = p.copyMissed(u, versions); err == nil {
+			if later, err = p.copyMissed(u, versions, c); err == nil && !later {
 				p.end(u, unit.End, versions, u.heir)
 			}
 		}
@@ -159,30 +159,40 @@ func (p *Plan) copyShown(u *unitDir) error {
 }
 
 // copyMissed drafts a conflict copy of the files that were saved in a unit before their author knew it
-// for one, and that the device which has copied and ended it never had. That copy stands for no state.
-func (p *Plan) copyMissed(u *unitDir, left []*Version) error {
-	unstamped := func(v *Version) bool {
+// for one, and that its heir never had. That copy stands for no state. If the heir has gone on, only its
+// author knows what it began with. later then says to wait until that has deleted those files here.
+func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool, err error) {
+	heir := u.heir
+	level := !u.ended && heir != nil && u.tip.Line.Proves(heir.tip.Line)
+	doubtful := func(v *Version) bool {
 		s, _ := v.stamp()
-		return v.Kind.hasBody() && s.Unit != u.top.id
+		return v.Kind.hasBody() && (level || s.Unit != u.top.id) // A copy stamps such files too.
 	}
-	if !u.ended || u.older || !slices.ContainsFunc(left, unstamped) {
-		return nil
+	if u.older || !slices.ContainsFunc(left, doubtful) {
+		return false, nil
+	}
+	var missed []*Version
+	for _, m := range p.t.stateOf(u, u.top.self[:], left).members {
+		if p.pause(); m.from == nil || !doubtful(m.from) || m.look || u.was.Use(m.path).Scratch {
+			continue
+		} else if heir != nil {
+			if e, _ := (View{t: p.t, dir: heir.top.id}).Lookup(m.path); e.body() == m.meta.body() { // What is missing has no bytes.
+				continue
+			}
+		}
+		missed = append(missed, m.from)
+	}
+	if missed == nil {
+		return false, nil
+	} else if !u.ended {
+		if !level && heir != nil && len(heir.top.heads) > 0 && c.Presence(heir.top.heads[0].Author) != Gone {
+			return true, nil
+		}
+		left = missed
 	}
 	s := p.t.stateOf(u, u.top.self[:], left)
-	missed := func(m member) bool {
-		if p.pause(); m.from == nil || !unstamped(m.from) || m.look || u.was.Use(m.path).Scratch {
-			return false
-		} else if u.heir == nil {
-			return true
-		}
-		e, _ := View{t: p.t, dir: u.heir.top.id}.Lookup(m.path) // What is missing has no bytes.
-		return e.body() != m.meta.body()
-	}
-	if !slices.ContainsFunc(s.members, missed) {
-		return nil
-	}
 	line := lineOf(s)
-	return p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: s.latest().author}))
+	return false, p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: s.latest().author}))
 }
 
 // end drafts the notes that delete some versions of a unit, for the sake of another unless that is nil.
@@ -219,8 +229,7 @@ func (p *Plan) dropIfSpare(u *unitDir) {
 			!u.tries(theirs) || !u.top.resembles(rival.top) || !p.t.mayBeAlike(u, rival) {
 			continue
 		}
-		same := p.shownState(u).digest() == p.shownState(rival).digest()
-		if !same {
+		if !p.shownState(u).equals(p.shownState(rival)) {
 			continue
 		}
 		versions := p.versionsIn(u.top.self[:])
@@ -356,7 +365,7 @@ func (p *Plan) copyParked(u *unitDir, last *parcel, presence Presence) error {
 
 // lineOf names a state that no stamps have led to, by its files. So devices that have it agree.
 func lineOf(s *state) unit.Line {
-	sum := s.digest()
+	sum := s.digest(true)
 	return unit.Line{{Writer: [4]byte(sum[:]), Tag: [6]byte(sum[4:]), Last: 1}}
 }
 

@@ -184,7 +184,7 @@ func (s *stamping) isLook(d *Draft, use unit.Use) bool {
 		return false
 	}
 	files := s.t.slot(s.t.group(s.t.dir(d.Parent)), d.Name).files
-	return files != nil && files[0].parts[0].meta.Content.Size == d.Content.Size &&
+	return files != nil && d.meansSame(&files[0].parts[0].meta) &&
 		!slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
 			old := s.t.Named(ref)
 			return old != nil && old.Kind != Stub && old.File != d.File && old.Name != d.Name

@@ -126,14 +126,23 @@ func (t *naming) membersOf(o object, h heads) (members []member) {
 	return members
 }
 
-// digest is equal for states that have the same files, whatever looks have done.
-func (s *state) digest() [32]byte {
+// equals reports whether two states have the same files, whatever looks have done.
+func (s *state) equals(other *state) bool {
+	unknown := func(m member) bool { return m.look && m.meta.Meaning() == "" }
+	byMeaning := !slices.ContainsFunc(s.members, unknown) && !slices.ContainsFunc(other.members, unknown)
+	return s.digest(byMeaning) == other.digest(byMeaning)
+}
+
+// digest is equal for such states. What looks rewrite counts by its size, or by its meaning if that is wanted and known.
+func (s *state) digest(byMeaning bool) [32]byte {
 	var lines []string
 	for i := range s.members {
 		m := &s.members[i]
 		body := m.meta.body()
 		if m.look {
-			body.sum = [16]byte{}
+			if body.sum = [16]byte{}; byMeaning && copy(body.sum[:], m.meta.Meaning()) > 0 {
+				body.size = 0
+			}
 		}
 		if m.meta.Kind != Deleted {
 			lines = append(lines, fmt.Sprintf("%q %v %o\n", m.path, body, m.meta.Mode&0o100))

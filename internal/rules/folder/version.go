@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/unit"
 )
 
 // VersionID names a version to users.
@@ -290,6 +291,8 @@ type Draft struct {
 	Added bool
 	// stamped is set on the drafts that make a whole unit, which Stamp leaves alone.
 	stamped bool
+	// oldMeaning is from its Write.
+	oldMeaning unit.Meaning
 	// Unordered is set on a strike that has no place in the order of changes.
 	Unordered bool
 	// New is for the replica, which sets it on a user's new file, link or directory.

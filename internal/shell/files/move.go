@@ -59,6 +59,9 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	}
 	target.condition, source.condition = nil, nil
 	w := folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(&e), Base: m.Base, Exclusive: m.NoReplace}
+	if use, _ := f.In(m.ToDir).Use(m.To); use.Look {
+		w.Meaning, w.OldMeaning = source.meaningAt(ctx, m.From, m.To), target.meaningAt(ctx, m.To, m.To)
+	}
 	release, err := target.takeIn(lease, &w)
 	defer release()
 	if err != nil {
