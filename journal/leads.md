@@ -7,10 +7,9 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Losses:
 
-- [Units](units.md#what-is-left): `hg purge` deletes the conflict copy of `.hg` ([script](../test/known/testdata/hg-purge-deletes-conflict-copy.py)).
 - [Units](units.md#what-is-left): with no history, a device that is lost between sending its side and copying it leaves only the changed files of that side.
-- [Units](units.md#what-is-left): a change to git's index alone, at the same size, can lose to a `git status` made apart. It is then only in history.
-- [Units](units.md#what-is-left): changes made before a device hears that a directory is a unit merge file by file. After a fork they can be left only in history.
+- [Units](units.md#what-is-left): `put` takes a change to git's index alone, at the same size, for a look.
+- [Units](units.md#what-is-left): changes made before a device hears that a directory is a unit merge file by file.
 - [Databases](databases.md#what-is-left): beyond 1,000 writes a second, an unsynced commit is only in memory until the next tick.
 - [Databases](databases.md#what-is-left): with `journal_mode=MEMORY` or `OFF`, a program's death in a transaction leaves a torn version. So may `sync` or a stop, after unsynced commits or on macOS.
 - [Databases](databases.md#what-is-left): a log that is copied in beside another database of the same shape is folded into it.
@@ -22,10 +21,8 @@ Losses:
 
 Leaks:
 
-- A second `unzip` over a withheld copy sends its covered files ([script](../test/known/testdata/second-unzip-sends-ignored.py)). 0.2.1 does not. By reading, `noteRemade` keeps a remade file synced without asking whether the deleted one had been judged.
-- [Young files](young-files.md#what-it-costs-and-what-is-left): a copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`.
-- [Young files](young-files.md#what-it-costs-and-what-is-left): a copy with no sign, such as `unzip`, sends the files that it puts straight into a used directory ahead of its rules.
-- [Young files](young-files.md#what-it-costs-and-what-is-left): a device that founds a new circle takes its withheld files along as synced ones.
+- [Young files](young-files.md#what-no-design-can-close): a copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`.
+- [Young files](young-files.md#what-no-design-can-close): a script that has no source or archive open sends the files that it puts straight into a used directory ahead of its rules. So does 0.2.1.
 - [The phrase](phrase-in-a-process.md): it stays in the memory of `lockbox ui`, and of a device to which a program sends it in the clear. The signer's freed pages are not zeroed.
 - [Hubs](hubs-ask-for-proof.md#a-hubs-word-is-a-lease): a device of 0.1.0 stays on a hub that is cut off. Any old device with no new one in its circle misses a `pending` eviction that only a cut-off keeper has.
 - [Hubs](hubs-ask-for-proof.md#a-restored-share-needs-the-phrase): a restored share needs no phrase if its home last ran 0.2.1.

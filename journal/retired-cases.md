@@ -18,7 +18,6 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestLinksStayOnOneSide` | A link between an ignored name and a synced one failed. | `TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy` | yes |
 | `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | no |
 | `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | no |
-| `TestLinkThatLeavesACopyStaysSynced` | That a synced file's link stays synced when it is moved over a file of a running copy, and then to a covered name. The link is now that young file's next version, which the rules may take. | `TestLinkThatLeavesACopyIsJudgedByItsNewName`, which wants the bytes kept on their device | no |
 | `TestLogIsSavedBeforeItsCheckpoint`, `TestKillAfterAnUnsyncedCheckpointLeavesASoundDatabase`, `TestLogOfADatabaseThatIsLockedExclusivelyIsTied`, `TestLogStaysBesideItsCheckpointFromALaterRun`, `TestDraftOfANewLogChangesNoDatabaseAfterAJoin` | A log in the folder or in a draft, across a restart. It is in neither now. | `TestUnsyncedCommitOutlastsAKillJustAfterItsCheckpoint`, `TestUnsyncedCommitsOutlastAKillOrAnEviction`, `TestEachSyncedCommitIsAVersionAndSurvivesAKill`, `TestUnsyncedCommitsAreSavedWhileTheirProgramRuns`, `TestUpgradeKeepsCommitsThatAreOnlyInADraft`, `TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain` | yes |
 | `TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened`, `TestRefusedCheckpointLeavesNoPageInTheCache`, `TestProgramDeletesAnotherDevicesLogThatItHasOpen`, `TestDatabaseThatIsRemovedBesideItsLogStaysAway` | Another device's log on the mount | `TestReadingADatabaseMakesNoVersion`, `TestLogWithoutItsDatabaseIsKept` | yes |
 | `TestLogKeepsItsDatabaseWhenItsRivalIsRescued`, `TestLogThatWasCopiedInFirstKeepsItsDatabaseAgainstARival`, `TestUntiedLogIsNotReplayedIntoANewerDatabase`, `TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase`, `TestPutRepeatsARescueThatFailed` | Ties and rescued pairs | `TestRivalsOfASyncedLogEachKeepADatabase`, `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, `TestUpgradeFoldsTheSidesOfAConflict`, `TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase` | yes |

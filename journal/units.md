@@ -51,8 +51,12 @@ Pushes to different branches of a bare repository would gain, but a union is uns
 
 ## Looks
 
-`git status` rewrites the index, at the same size. Such a save is a *look*: it makes no new state, and of rival looks the one from the latest state wins.
-`git checkout` writes the index first and `HEAD` after, so a device writes its looks again with its next real change. A new size is a real change, as after `git rm --cached`.
+`git status` rewrites the index. Such a save is a *look*: it makes no new state, and of rival looks the one from the latest state wins.
+`git checkout` writes the index first and `HEAD` after, so a device writes its looks again with its next real change.
+
+At first the size told a look from work. That was wrong both ways: `core.untrackedCache` grows the index at a look, which made a conflict, and `git update-index --chmod` or `hg forget`
+leaves the size, and could lose to a look made apart. So as the file is renamed into place, `unit/meaning.go` digests it without its times, inodes and caches, and the version carries that.
+The verdict alone would have needed no field, but two whole states are also compared, under a lock that allows no reading.
 
 ## Cost
 
@@ -79,8 +83,10 @@ All of it was on real processes. The simulation has one unit and nothing outside
 | `restore DIR` put Mercurial's journal backups and borg's old index into a living repository. | With no other deletion to take back, it took the program's. | It leaves what the program deleted at work, or has worked without. |
 | A reader opened a LevelDB store of 154 files. The writer's later keys passed `sync`, yet showed nowhere else. With the writer lost and history off, no store had them with the earlier keys. | A large unit was never copied under its program. | It is tried at once, and again after pauses of 1 to 64 s. |
 | `git clean` deleted the other side. | To git the copy was untracked files. | The mount has an unlisted link `.git` in the copy, which leads to the copy. A `.gitignore` would not stop `clean -x`. |
+| `hg purge` deleted it too, and `git add .` recorded it. | Mercurial knows a nested repository only by a listed directory, which every `cp -r` and `rm -r` would then meet. | A listing leaves the copy out for the repository's own program, which can still open it by name. |
 | `put` and `get` by turns made a conflict at every turn, of plain files too. | `get` reported a file that had gone from a unit with a token of an older length. The device refused all its notes. | The token has the present form. |
 | An edit was left only in history if, while its device was away, the directory became a unit and had a conflict. | It has no stamp, so the device's state seemed to be one that a copy had gone on from. | What the copier has left in the old directory becomes a conflict copy. |
+| The same still happened in 11 of 400 schedules in which the editor came back in the middle of the conflict. | It ended the old directory before it heard what the copier had ended, or made a copy of its own under the same state's name. | Two directories with one state are compared before either goes. If the heir has gone on, the device waits for its author. 0 of 800. |
 | A copy with no marker changed its name at each arranging. | It took its own name for another directory's. | It knows its own. |
 
 These held: thirteen steps of git by turns on three devices, one a cache, with worktrees, submodules, clones and `gc`; deleting, renaming or making anew a repository
@@ -90,12 +96,20 @@ an open database and ignored files in a unit that forks; homes of each older for
 
 ## What is left
 
-- `hg purge` deletes the conflict copy of `.hg`, since Mercurial knows a nested repository only by a listed directory. `git add .` records the copy of `.git` as an embedded repository, with a warning.
 - Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
-- With `core.untrackedCache`, `git status` changes the index's size, and so counts as work. `borg list` during another device's backup made a conflict too. Both sides are kept.
+- `borg list` during another device's backup made a conflict. Both sides are kept.
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
-- A change to the index alone that leaves it its size passes for a look. It can lose to a look made apart, and is then only in history. A `git mv` between names of one length was tried, and was kept.
-- Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file, even in a repository inside it. If the unit has forked meanwhile, they get a conflict copy of their own, unless the device ends the old directory before it hears that another has: they are then only in history.
+- An index that comes by `put`, is over 64 MiB or is of Mercurial's second format still goes by its size. A change to that alone can then pass for a look.
+- Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file, even in a repository inside it. If the unit has forked meanwhile, they get a conflict copy of their own.
 - A device that is merely behind when it is upgraded gets a spare conflict copy, or brings back a repository that was deleted. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.
+
+## Which of those a design could close
+
+- **A side whose only holder is lost, with no history.** The side is its changed files and the common ones. The survivor replaced some common ones before it could know of a fork, and history off
+  means that it then lets them go. So those bytes are on no member. Keeping them until every member has been heard is history by another name. Sending whole states would make each commit cost the unit, and can be cut short too.
+- **Changes from before a directory is known as a unit.** If both devices work apart while neither knows, each change is a plain save, and may have merged as one on a third device before any marker exists.
+  This does not cover a device that has the marker and then gets a plain change. Forking there is possible, and has not been built.
+- **A deleted repository that a device brings back at its upgrade** is not of this kind. The device copies its units before it meets anyone, so that unstamped changes cannot tear them, and the old deletion does not
+  reach the copy. Dropping an untouched copy once deletions have come for all that it was made from would close it. That has not been built: the fault keeps data, and a wrong fix would delete a repository.

@@ -26,8 +26,8 @@ existed, or made offline; deletions that overtook held files; a copy whose linke
 - **Batches reuse chains,** or each `mkdir` would add one to the frontier for good.
 - **A device that meets a peer says that more is to come.** Otherwise the peer would call a file missing that waits only for the peer's own rules. Rules themselves never wait for a peer, or two devices would each release without the other's.
 - **The top of the folder never counts as an empty tree,** so that a new user's first saves go at once.
-- **In an old directory a file waits only on a sign of a copy:** an earlier time at its first save, a name like `.NAME.XXXXXX` for a file that is not there, or rules at its source. With no such signs, `tar x` and `rsync`
-  into a used directory would send what 0.2.1 kept. Programs' names remain only to tell a temporary or remade file from a new one.
+- **In an old directory a file waits only on a sign of a copy:** an earlier time at its first save, a name like `.NAME.XXXXXX` for a file that is not there, rules at its source, or a program that [unpacks](#later-leaks). With no such signs, `tar x` and `rsync`
+  into a used directory would send what 0.2.1 kept.
 
 ## Wrong guesses
 
@@ -38,6 +38,22 @@ existed, or made offline; deletions that overtook held files; a copy whose linke
 - *A wait needs no change.* It counted the strike as the file's successor, and called a taken file synced. It now fails.
 - *Any other program may pass a copy.* `mv s/* .; rmdir s` inside one lost its order, and the peer brought `s` back in 10 of 24 runs. A change that waits with the copy anyway keeps its place.
 - *A copy can linger a moment after any program,* for scripts that start one for each file. A rule that the next command wrote then took files or not, by timing. It lingers only while the parent of its first program runs.
+
+## Later leaks
+
+| Leak | Cause | Now |
+|---|---|---|
+| A second `unzip` over a withheld copy | A file that is deleted and made again stays synced, and nobody asked whether the deleted one ever was. The same held for a backup by rename, and for a writer's base. | Only a file that no rule can take passes that on. |
+| The same, after that fix, in 12 of 12 runs | `unzip` sets the time after the close. What shows is then a touch, and only edits are flagged as young. | A touch or a move goes by its edit. 0 of 60, with `unzip`, `tar`, `rsync` and two kinds of `cp`, each two to four times over. |
+| `unzip`, `tar -m`, Python's `zipfile` and `shutil.copy` into a used directory | They gave no sign. A source was looked for only if the file was made with `O_EXCL`. | `young/signs.go` knows unpackers by name, as 0.2.1 did, and any program by the archive among its few open files. A source is always looked for. |
+| `init --new-circle` | The carriers of the old folder were all taken for synced. | Those of withheld files, history included, are new again. History is written last, so the first try judged a renamed file's past by its old name, and sent it. |
+| The reverse: `ln synced new; rm synced` let a rule take a synced file off the other devices | The link is a young file. | When a synced name goes and all its other names are young, they stay synced, as after a move. |
+
+Two of 400 schedules that delete rules failed. In one, a command did not wait for the answer of the device that had taken the rules, if that was asked late. It now does.
+In the other the model was wrong: a job withdrew the placeholder of a save that a power cut had torn, during another call.
+
+These held on three real devices, with a copy withheld meanwhile: `git clone`, a lock and unlock, another device's eviction, its own with a new join, a checkpoint,
+a cache smaller than the copy, and a full disk followed by a kill, with and without a cache. Each was run once.
 
 ## Numbers
 
@@ -56,5 +72,19 @@ The whole run took 19.7 s of CPU, against 27.3 s (medians). The later build also
 - A large copy is no longer sent while it is made.
 - A program that stays running, and makes two files in a new directory, has them synced ten seconds later. One that never rests waits for five minutes of pauses.
 - Files that the rules take are saved twice. Peers learn how many versions there were, and when.
-- A copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`. So does one with no sign, such as `unzip`, for the files that it puts straight into a used directory.
-- A device that founds a new circle while it withholds files takes them along as synced ones. One that joins again has them judged.
+- `sync` ends a copy's wait, and so sends what has come before the rules.
+- That a link is the last name of a synced file is known only in memory. After a restart a rule may take it. Its bytes stay here, and in the others' history.
+
+## What no design can close
+
+A device decides when to send a file from what it has seen so far, and cannot take back what a peer can read. So two runs that look alike up to some moment get the same treatment until then.
+
+**A script with no sign, in a used directory.** One program writes `.env` and `data` from its memory, sleeps, and ends. Another does the same, and writes the rules as it wakes.
+They are alike until the sleep is over, however long that is. To keep the second one's file back, the first one's must wait as long, and those are ordinary saves.
+A wait from the second file on comes too late for `.env`. A wait for names with a dot would pass this case and fail on `a.key`. Sending the bytes and holding back the key
+is the same wait, since a copy that cannot be opened is not synced. What is left is to choose who waits, and that is the programs that give a sign. 0.2.1 sends this file too.
+
+**A copy that is cut short before its rules.** `tar x` reads `.env` from a pipe, and the stream ends at that boundary. Whether the archive ended there, or had rules that never reached
+this machine, nothing here can know. Either every such file is sent, or a project with no rules never syncs. If the source can be seen, so can its rules, but a program that
+stops after `.env` is like one that picks `.env` for a backup. Ignoring that would leave a file with one copy which its user believes to be synced. Only `cp -r` and `mv` are known never to pick.
+A program's exit status would tell some of these cases apart, but a device is not its parent, and is not given it.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
@@ -170,5 +171,17 @@ func TestRulesThatACommandDeletesAreGoneAtOnce(t *testing.T) {
 		if s.write(a, "a.key"); s.look(a)["a.key"].ignored {
 			s.fail("the file is held")
 		}
+	})
+}
+
+func TestSyncWaitsForTheAnswerOfADeviceThatTookRulesLongAgo(t *testing.T) {
+	gapScene(t, func(s *schedule, a, b *device) {
+		s.settle()
+		s.write(b, "p/b.key")
+		s.isolate(a)
+		s.pass(time.Minute)
+		s.settle()
+		s.check(s.call(func() error { return b.files.Sync(s.ctx, replica.All, time.Minute) }, s.step))
+		s.wantListed(a, "p/b.key")
 	})
 }

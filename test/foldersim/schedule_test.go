@@ -78,6 +78,8 @@ type save struct {
 	// durable says that a wait for the disk has returned, and replaced that some call was
 	// made on it that removes it.
 	durable, replaced bool
+	// torn says that its device has lost power, and that it was not known to be durable.
+	torn bool
 }
 
 func (s *schedule) end() {
@@ -143,6 +145,9 @@ func (s *schedule) unignore(d *device, name string) error {
 
 // restart checks that a power cut has sent no secret.
 func (s *schedule) restart(d *device) {
+	for _, x := range s.saves {
+		x.torn = x.torn || x.by == d && !x.durable
+	}
 	s.start(d)
 	// By then it has given up the saves that were torn.
 	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
@@ -324,7 +329,22 @@ func (s *schedule) act(d *device) {
 	if s.note("  gave %v", err); cut {
 		s.restart(d)
 	} else if after := s.look(d); after != nil && s.waiting(d).Includes(waiting) && !errors.Is(err, replica.ErrCatchingUp) {
+		if !waiting.Includes(s.waiting(d)) {
+			s.dropLost(before, after, &a)
+		}
 		s.compare(before, after, &a, err)
+	}
+}
+
+// dropLost is for a call during which a job has taken placeholders out of the folder. That is
+// right only for saves whose content never came, and which a power cut may have torn.
+func (s *schedule) dropLost(before, after view, a *action) {
+	for _, e := range before {
+		if x := s.saves[e.token]; e.absent && x != nil && x.torn && after.count(e.token) == 0 {
+			for _, v := range []view{before, a.after} {
+				maps.DeleteFunc(v, func(_ string, other entry) bool { return other.token == e.token })
+			}
+		}
 	}
 }
 

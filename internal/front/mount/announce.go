@@ -3,17 +3,14 @@ package mount
 import (
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/rules/young"
 	"lockbox/internal/shell/ignored"
 )
-
-// remakers are the programs that save a file by deleting it and making another.
-var remakers = strings.Fields("git tar gtar bsdtar star pax cpio bsdcpio unzip unrar unar 7z 7za 7zr 7zz unsquashfs")
 
 var (
 	perlTemporary = regexp.MustCompile(`^\w{8}$`)
@@ -45,7 +42,7 @@ func finalNames(command, name string) []string {
 // announce tells the folder that a program is about to make an entry. done passes on the outcome.
 func (fs *fileSystem) announce(in Call, m ignored.Making) (done func(error) error) {
 	if !m.IsDir {
-		m.From = fs.sources.original(in, m.Name, m.Anew)
+		m.From, m.MayUnpack = fs.sources.original(in, m.Name)
 	}
 	if m.Name == ignore.FileName {
 		fs.folder.EndCopies(fs.ctx)
@@ -59,7 +56,8 @@ func (fs *fileSystem) announce(in Call, m ignored.Making) (done func(error) erro
 	m.By, m.State = by.writer(), fs.stateOf(by, spot{parent, m.Name})
 	if !m.IsDir {
 		command := describeProcess(in.Pid).name // An exec may have changed it since it was last seen.
-		m.Remakes, m.ReadsIgnored = slices.Contains(remakers, command), fs.readsIgnored(by, parent)
+		m.Unpacks, m.MayUnpack = young.Unpacks(command), m.MayUnpack || young.Fetches(command, m.Anew)
+		m.Remakes, m.ReadsIgnored = m.Unpacks || unit.ToolOf(command).Remakes, fs.readsIgnored(by, parent)
 		if m.Anew {
 			m.For = finalNames(command, m.Name)
 		}
@@ -106,17 +104,13 @@ func (fs *fileSystem) Symlink(in Call, target, name string, out *Entry) error {
 }
 
 func (fs *fileSystem) Unlink(in Call, name string) error {
-	if name == ignore.FileName || name == ".gitignore" {
+	if name == ignore.FileName || unit.IsIgnoreFile(name) {
 		p := describeProcess(in.Pid)
-		if p.name == "git" && slices.ContainsFunc(argumentsOf(p.id), leavesCommit) {
+		if tool := unit.ToolOf(p.name); tool.Tracker != "" && tool.Visits(argumentsOf(p.id)) {
 			fs.folder.Visits(order.Program(p.id))
 		}
 	}
 	return fs.namer.Unlink(in, name)
-}
-
-func leavesCommit(command string) bool {
-	return slices.Contains([]string{"checkout", "switch", "bisect", "rebase"}, command)
 }
 
 func (fs *fileSystem) Open(in OpenCall, out *Opened) error {

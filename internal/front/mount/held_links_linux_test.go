@@ -135,7 +135,7 @@ func TestHeldLinkAtADeletedIgnoredNameStaysIgnoredWhenItsRuleGoes(t *testing.T) 
 	}
 }
 
-func TestLinkThatLeavesACopyIsJudgedByItsNewName(t *testing.T) {
+func TestLinkThatLeavesACopyStaysSynced(t *testing.T) {
 	a, b := pair(t, "tar")
 	a.write(".lockboxignore", "*.log")
 	a.write("synced", "synced")
@@ -144,7 +144,7 @@ func TestLinkThatLeavesACopyIsJudgedByItsNewName(t *testing.T) {
 	tar.finish()
 	sync(a, b)
 	a.expect("notes.log", "synced")
-	b.expectNoTrace("notes.log")
+	b.expect("notes.log", "synced")
 }
 
 func TestWriterOfASyncedNameMayReadTheOneThatIsParted(t *testing.T) {

@@ -123,7 +123,7 @@ func (t *table) retire(n *node) {
 }
 
 // A loan is the inode number of the file that a link has had to copy. The thread that made the link is shown
-// that number once, because git checks it.
+// that number once, because a program may check it.
 type loan struct {
 	ino    uint64
 	thread uint32

@@ -74,7 +74,7 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 	defer b.mu.Unlock()
 	l := b.listings[in.Handle]
 	if in.Offset == 0 || l.names == nil {
-		if err := b.snapshot(l); err != nil {
+		if err := b.snapshot(l, in.Pid); err != nil {
 			return err
 		}
 		l.outdated = outdated
@@ -138,7 +138,7 @@ func (b *browser) trusts(e *folder.Entry) (sure bool) {
 	return sure
 }
 
-func (b *browser) snapshot(l *listing) error {
+func (b *browser) snapshot(l *listing, thread uint32) error {
 	asOf := b.notices.changes.Load()
 	entries, err := l.dir.dir.view.List(b.ctx, "")
 	if err != nil {
@@ -146,7 +146,7 @@ func (b *browser) snapshot(l *listing) error {
 	}
 	l.asOf, l.entries = asOf, slices.DeleteFunc(entries, func(e folder.Entry) bool {
 		n := l.dir.dir.children[e.Name]
-		return n != nil && n.held()
+		return n != nil && n.held() || e.IsDir() && hiddenFrom(thread, e.Name)
 	})
 	l.names = append(make([]string, 0, 2+len(entries)), ".", "..")
 	for i := range l.entries {

@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/stale"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
 )
 
@@ -167,13 +168,9 @@ func (n *node) asSave() *save { return &save{version: n.stored, writer: n.writer
 
 func (v version) content() stale.Content { return stale.Content{Sum: v.sum, Size: v.size} }
 
-// keepsOwnRecord has the programs that remember, from one run to the next, which version of each
-// file they have read, and check that before they replace it. Any read here may have been theirs.
-var keepsOwnRecord = map[string]bool{"git": true, "hg": true, "svn": true}
-
 // asKnownTo describes sightings as a process had them at some moment.
 func (s *seen) asKnownTo(by life, at uint64, known []sighting, current version) []stale.Sighting {
-	remembers := by != 0 && keepsOwnRecord[s.programs.process(by.id()).name]
+	remembers := by != 0 && unit.ToolOf(s.programs.process(by.id()).name).Tracker != "" // Any read may have been its.
 	all := make([]stale.Sighting, len(known))
 	for i, k := range known {
 		own := k.isBy(by) || remembers && k.same(current)

@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/young"
 	"lockbox/internal/shell/ignored"
 )
 
@@ -41,37 +42,41 @@ type sourceRules struct {
 	rules    ignore.Rules
 }
 
-// original returns what the rules at its source say of a file that a thread makes. In a directory
-// that the program has not made, only a file that it makes anew is worth the look.
-func (s *sources) original(in Call, name string, anew bool) ignored.Original {
+// original returns what the rules at its source say of a file that a thread makes. If it has no source,
+// fromArchive says whether that may be an archive.
+func (s *sources) original(in Call, name string) (_ ignored.Original, fromArchive bool) {
 	by, to, made := s.copier(in)
-	if by == 0 || made == 0 && !anew {
-		return 0
+	if by == 0 {
+		return 0, false
 	}
 	open := pathsOpenIn(by.id())
 	i := slices.IndexFunc(open, func(p string) bool { return path.Base(p) == name })
-	if i < 0 {
-		return 0
+	if i < 0 && !young.ReadsArchive(open) {
+		return 0, false
 	}
 	s.mu.Lock()
 	last := s.last
+	s.missed.times = 0
 	s.mu.Unlock()
+	if i < 0 {
+		return 0, true
+	}
 	if from := path.Dir(open[i]); last.by != by || last.from != from || last.to != to {
 		last = sourceRules{by, from, to, inTime(func() ignore.Rules { return s.rules(from, to, cmp.Or(made, folder.MaxDepth)) })}
 	}
 	s.mu.Lock()
-	s.last, s.missed.times = last, 0
+	s.last = last
 	s.mu.Unlock()
 	covers := func(name string) bool { return last.rules.Match(name, false) }
 	switch file := path.Join(to, name); {
 	case last.rules.Empty():
-		return 0
+		return 0, false
 	case !covers(file) && !slices.ContainsFunc(last.rules.Originals(file), covers):
-		return ignored.Ruled
+		return ignored.Ruled, false
 	case made > 0 && copiesAll(by):
-		return ignored.Ignored
+		return ignored.Ignored, false
 	}
-	return ignored.Covered
+	return ignored.Covered, false
 }
 
 // copiesAll reports whether a program makes a directory only to copy all that is in its source.

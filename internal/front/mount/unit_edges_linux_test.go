@@ -152,3 +152,16 @@ func TestPutAndGetByTurnsMakeNoConflictInAUnit(t *testing.T) {
 	sync(b, a)
 	a.expectSides("p", describeFiles, "./f:1\n./f:2\n./f:3\n./f:4\n./u/log4:4\n")
 }
+
+func TestMercurialPurgesNoConflictCopy(t *testing.T) {
+	const hg = `export HGUSER=u HGRCPATH= HGPLAIN=1; mkdir -p r; cd r; `
+	a, b := pair(t, "hg")
+	a.sh(hg + `hg init; touch f; hg commit -qAm first`)
+	apart(a, b, func() { a.sh(hg + `touch a; hg commit -qAm a`) }, func() { b.sh(hg + `touch b; hg commit -qAm b`) })
+	sync(a, b)
+	got := a.sh(hg + `ls -a > /dev/null; hg --config extensions.purge= purge --all; hg addremove; hg pull -q .hg\ *
+		hg log -T '{desc}\n' | sort`)
+	if got != "a\nb\nfirst\n" {
+		t.Errorf("the repository has %q", got)
+	}
+}

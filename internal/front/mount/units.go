@@ -106,12 +106,26 @@ func (t *table) dropLocks(gone func(unitLock) bool) {
 	})
 }
 
+// copiedTracker returns the one of unit.Trackers of which a directory is a conflict copy, if it is one.
+func copiedTracker(dir string) string {
+	if name, _, ok := strings.Cut(dir, " ("); ok && slices.Contains(unit.Trackers(), name) && folder.LooksLikeCopy(dir) {
+		return name
+	}
+	return ""
+}
+
+// hiddenFrom reports whether a directory is the conflict copy of a repository, and a thread is that
+// repository's own program. That would take it for untracked files, to be added or purged.
+func hiddenFrom(thread uint32, dir string) bool {
+	of := copiedTracker(dir)
+	return of != "" && of == unit.ToolOf(describeProcess(thread).name).Tracker
+}
+
 // selfLink returns the link by which the conflict copy of a repository leads to itself, under the name of that.
 // The copy then passes for a working tree of its own, so its program can open it, and does not clean it away
 // as untracked files. Like a marker, the link is neither listed nor synced.
 func (b *browser) selfLink(parent *node, name string) *node {
-	if !slices.Contains(unit.Trackers(), name) || !strings.HasPrefix(parent.name, name+" (") ||
-		!folder.LooksLikeCopy(parent.name) {
+	if name != copiedTracker(parent.name) {
 		return nil
 	}
 	n := b.phantom(parent, name, false)

@@ -58,7 +58,20 @@ func (c *Copy) Unread() error { return c.unread }
 
 // All returns the drafts that carry the attic's whole folder, with its history. They are for a device
 // that has founded its circle since, and so has no one else's files to protect.
-func (c *Copy) All() []folder.Draft { return c.Old.Tree.Carriers(c.standIn) }
+func (c *Copy) All() []folder.Draft {
+	old, young := c.Old.Tree, map[folder.Object]bool{}
+	for v := range old.Each(old.Shown.Union(old.Past).Minus(c.Old.Released)) {
+		if v.Young && c.withheld(v) {
+			young[v.Object()] = true
+		}
+	}
+	return old.Carriers(c.standIn, func(v *folder.Version) bool { return young[v.Object()] && c.withheld(v) })
+}
+
+// withheld reports whether one of the attic's versions was still waiting for the ignore rules.
+func (c *Copy) withheld(v *folder.Version) bool {
+	return v.Withheld && v.Author == c.Old.Self && !c.Old.Released.Has(v.Dot)
+}
 
 // Missing saves the files that only the attic has. gap says that a checkpoint lists a version which no
 // member has supplied. That may be the successor of anything that checkpoints have forgotten.
@@ -187,8 +200,8 @@ func (c *Copy) write(s folder.Stray, fill filler) ([]*folder.Version, error) {
 		return nil, c.unread
 	}
 	drafts := c.drafts(s, fill)
-	if v := s.Body; v.Young && v.Author == c.Old.Self && !c.Old.Released.Has(v.Dot) && len(drafts) > 0 {
-		drafts[len(drafts)-1].New = true // The rules have yet to judge it.
+	if s.Body.Young && c.withheld(s.Body) && len(drafts) > 0 {
+		drafts[len(drafts)-1].New = true
 	}
 	return c.Device.Write(drafts)
 }

@@ -33,7 +33,8 @@ func carrier(v *Version, m Meta) Meta {
 
 // Carriers returns the whole of t, with its history, as drafts for an empty folder. If standIn
 // returns a past edit for the one that gives a file its bytes, the file goes back to that.
-func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
+// The drafts for the versions that isNew names are marked as New.
+func (t *naming) Carriers(standIn func(*Version) *Version, isNew func(*Version) bool) (drafts []Draft) {
 	var revived causal.Set
 	add := func(v *Version, m Meta) {
 		if m = carrier(v, m); t.Past.Has(v.Dot) {
@@ -46,7 +47,7 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 		} else if old := v.carried(); old != nil && m.File == v.File {
 			m.Extra.Origin.Place = old.Place
 		}
-		drafts = append(drafts, Draft{Meta: m})
+		drafts = append(drafts, Draft{Meta: m, New: isNew(v)})
 	}
 	// A rename or a change of attributes stands beside the edit that gave the bytes. Its
 	// carrier is a whole version, so that edit becomes history. A conflict copy is named
@@ -60,7 +61,7 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 			m := p.meta
 			m.Content, m.MTime = old.Content, old.MTime
 			revived.Add(old.Dot)
-			drafts = append(drafts, Draft{Meta: carrier(old, m)})
+			drafts = append(drafts, Draft{Meta: carrier(old, m), New: isNew(old)})
 			return
 		} else if isCopy || p.face == body {
 			add(body, p.meta)
@@ -71,7 +72,7 @@ func (t *naming) Carriers(standIn func(*Version) *Version) (drafts []Draft) {
 		m.setName(body.link())
 		_, author, when := p.face.Byline()
 		m.Extra.Origin.Went, m.Extra.Origin.By = when, Removal{Authors: []circle.DeviceID{author}, Time: when}
-		drafts = append(drafts, Draft{Meta: m})
+		drafts = append(drafts, Draft{Meta: m, New: isNew(body)})
 	}
 	var walk func(group)
 	walk = func(g group) {

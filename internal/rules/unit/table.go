@@ -1,8 +1,8 @@
 // Package unit says which directories are units, and how their states follow each other.
 //
 // A unit is a directory whose files make sense only together, such as a repository. It conflicts
-// as a whole. table.go has all that Lockbox knows about the programs that keep such directories.
-// The package does no I/O.
+// as a whole. This package has all that Lockbox knows about the programs that keep
+// such directories. It does no I/O.
 package unit
 
 import (
@@ -176,7 +176,7 @@ type Use struct {
 	Scratch bool
 	// Lock is scratch that says, while it is there, that a program is at work.
 	Lock bool
-	// Look is rewritten, at the same size, by commands that change nothing.
+	// Look is rewritten by commands that change nothing: see Meaning.
 	Look bool
 	// Owned is written only by the program, which means to replace it whether or not it has read it.
 	Owned bool

@@ -34,6 +34,8 @@ type Entry struct {
 	InEmpty bool
 	// Copied says that it is known to be part of a copy, wherever it is.
 	Copied bool
+	// MayBeCopied has it wait as it would in an empty directory.
+	MayBeCopied bool
 	// Suspect says that it may hold the bytes of an ignored file.
 	Suspect bool
 }
@@ -112,7 +114,7 @@ func (t *Tracker) BatchIn(dir order.Dir) withhold.Batch {
 // Begin notes an entry, and returns the batch in which it is to wait, or zero.
 func (t *Tracker) Begin(e Entry, now time.Time) withhold.Batch {
 	host := t.in(e.Dir)
-	isWork := host != nil || e.IsDir || e.InEmpty || e.Copied
+	isWork := host != nil || e.IsDir || e.InEmpty || e.Copied || e.MayBeCopied
 	if !isWork && !e.Suspect {
 		return 0
 	}

@@ -25,6 +25,8 @@ type Making struct {
 	Anew bool
 	// Remakes says that it saves a file by deleting it and making another.
 	Remakes bool
+	// Unpacks says that it does nothing but copy trees, and MayUnpack that it may be doing so.
+	Unpacks, MayUnpack bool
 	// ReadsIgnored says that it has an ignored file of the directory open.
 	ReadsIgnored bool
 	// For has the names, of which it will give this file one.
@@ -69,7 +71,7 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 		s.noteRemade(slot{dir, m.Name}, m.By)
 	}
 	var n note
-	b.Copied = m.From == Covered || m.From != 0 && copying
+	b.Copied, b.MayBeCopied = m.Unpacks || m.From == Covered || m.From != 0 && copying, m.MayUnpack
 	if staged := ignore.Staged(m.Name); m.Anew && staged != nil {
 		_, known := s.sideBeside(dir, staged)
 		b.Copied = b.Copied || !known
@@ -113,6 +115,42 @@ func isEmpty(t *folder.Tree, top folder.DirID) bool {
 		}
 	}
 	return true
+}
+
+// noteRemoval is called before a program deletes a name. If the file is synced, that may be half of a
+// save, or of a move by way of a hard link. One that the rules may still take passes nothing on.
+func (s *Store) noteRemoval(r Removal) {
+	var gone vacancy
+	var heirs []folder.FileID
+	_ = s.sides.shared.View(func(t *folder.Tree) { // The deletion reports a failure.
+		e, _ := t.At(r.Dir).Lookup(r.Name)
+		if s.sides.isYoung(t, e.Version) {
+			return
+		}
+		gone = vacancy{by: r.Program, at: s.sides.shared.Now()}
+		if exists(&e) && !e.IsDir() {
+			heirs = s.heirsOf(t, &e)
+		}
+	})
+	s.removals.add([]vacancyKey{{r.Dir, r.Name}}, gone)
+	s.minder.keep(heirs)
+}
+
+// heirsOf returns the other names of a file, if the rules could take them all.
+func (s *Store) heirsOf(t *folder.Tree, e *Entry) (heirs []folder.FileID) {
+	links := t.LinksOf(e)
+	if links == nil {
+		return nil
+	}
+	for _, name := range links.Names {
+		if name.File == e.File {
+			continue
+		} else if other, _ := t.At(name.Parent).Lookup(name.Name); !s.sides.isYoung(t, other.Version) {
+			return nil
+		}
+		heirs = append(heirs, name.File)
+	}
+	return heirs
 }
 
 // noteRemade keeps a file synced if a program makes it again just after deleting it.

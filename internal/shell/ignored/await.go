@@ -55,7 +55,7 @@ func (s *Store) awaits(rules ruling, name string, isDir bool) bool {
 
 // overdue reports whether a gap may last long: it waits for an editor, or for a member that does not answer.
 func (s *Store) overdue(p *gap) bool {
-	return p.aside.Load() || s.sides.shared.Now().After(p.due.Add(fetchPatience))
+	return p.aside.Load() || s.sides.shared.Now().After(p.due.Add(time.Duration(p.askedLate.Load())+fetchPatience))
 }
 
 // AwaitHeld waits for the gaps that hold files, and are not overdue.

@@ -35,6 +35,8 @@ type gap struct {
 	away bool
 
 	asked *replica.Receipt // only closeLapsed uses it
+	// askedLate is how long after due that device was last asked, as a time.Duration.
+	askedLate atomic.Int64
 	// disputed has the paths at which files are to be held, and held those files, by the ending that sends them.
 	disputed map[string]ending
 	held     [2]Selection
@@ -195,6 +197,7 @@ func (g *gaps) heardOut(p *gap) bool {
 		return false
 	} else if p.asked == nil {
 		p.asked = r.HeaderBarrier()
+		p.askedLate.Store(int64(r.Now().Sub(p.due)))
 	}
 	_, answered := r.Reached(p.asked, replica.Synced)
 	return answered && online()

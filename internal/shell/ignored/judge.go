@@ -144,13 +144,8 @@ func (j *Judge) TakeLinked(ctx context.Context, links *folder.Links) error {
 		for _, name := range links.Names {
 			work = append(work, t.Siblings(&folder.Meta{Kind: folder.File, File: name.File})...)
 		}
-		for ; len(work) > 0; work = work[1:] {
-			if v := work[0]; v != nil && r.Withholds(v.Dot) && !dots.Has(v.Dot) {
-				dots.Add(v.Dot)
-				for _, ref := range v.Replaces {
-					work = append(work, t.Get(ref.Dot))
-				}
-			}
+		for v := range j.store.sides.withheldUnder(t, work) {
+			dots.Add(v.Dot)
 		}
 	})
 	if err != nil || len(dots) == 0 || !j.awaitTurn(ctx) {
@@ -250,7 +245,7 @@ func (j *Judge) awaitEdits(ctx context.Context) {
 // covers reports whether the rules take a newcomer. rulings has those of the directories so far.
 func (j *Judge) covers(n *Newcomer, rulings map[string]ruling) (bool, error) {
 	s, at := j.store, n.Meant()
-	if said, _ := s.minder.about(slot{n.last.Parent, n.last.Name}); said == staysSynced {
+	if s.minder.keeps(n.last) {
 		return false, nil
 	} else if n.suspect && !n.shows {
 		return true, nil

@@ -36,6 +36,8 @@ type minder struct {
 	// begun has the entries that programs have begun, and not saved.
 	begun map[slot]begun
 	notes recent[slot, note]
+	// heirs has the new files that are the last names of synced ones. No rule takes them.
+	heirs recent[folder.FileID, bool]
 	// covered has what each copy has made that the rules covered at the time. Those that
 	// it brings may ask for some.
 	covered map[withhold.Batch]*covered
@@ -174,6 +176,21 @@ func (m *minder) note(at slot, n note) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.notes.put(at, n)
+}
+
+func (m *minder) keep(heirs []folder.FileID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, id := range heirs {
+		m.heirs.put(id, true)
+	}
+}
+
+// keeps reports whether a new file takes the place of a synced one.
+func (m *minder) keeps(v *folder.Version) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.notes.get(slot{v.Parent, v.Name}) == staysSynced || m.heirs.get(v.File)
 }
 
 // ignored is called when an entry has been saved on the private side. path is empty unless a rule

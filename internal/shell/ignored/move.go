@@ -62,6 +62,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	}
 	from, isDir := src.holder(), src.shown().IsDir()
 	to, leaves := from, false
+	setsAside := m.ByProgram && (from == Private || ignore.IsBackup(src.path, dst.path) && s.sides.keeps(&src.shared))
 	if from == Private {
 		if leaves, err = s.leavesCover(&m, &src, &dst); err != nil {
 			return send, err
@@ -98,7 +99,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	case isDir && leaves:
 		return s.selectUnder(folder.DirID{}, dst.path)
 	case !isDir:
-		if m.ByProgram && from == to && (from == Private || ignore.IsBackup(src.path, dst.path)) {
+		if setsAside && from == to {
 			s.vacancies.vacate(src.path, from)
 		}
 		s.vacancies.refilled(dst.path)
@@ -136,7 +137,7 @@ func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) Side {
 		if dst.holder() == Private || src.holder() == Shared || m.Base == nil || s.sides.knows(m.Base) {
 			return dst.holder()
 		}
-	} else if on, vacated := s.vacancies.at(dst.path); s.sides.knows(m.Base) || vacated && on == Shared {
+	} else if on, vacated := s.vacancies.at(dst.path); s.sides.keeps(m.Base) || vacated && on == Shared {
 		s.minder.note(slot{m.ToDir, m.To}, staysSynced)
 		return Shared
 	} else if vacated {

@@ -35,12 +35,12 @@ func newcomers(r *replica.Replica, m *minder, dots causal.Set) ([]*Newcomer, err
 			return nil, err
 		}
 		for _, v := range versions {
-			if v.Kind != folder.File && v.Kind != folder.Symlink && v.Kind != folder.Dir {
+			if v.Kind != folder.File && v.Kind != folder.Symlink && v.Kind != folder.Dir || wasSynced(v) {
 				continue
 			}
 			n := cmp.Or(found[v.Object()], &Newcomer{last: v})
 			found[v.Object()] = n
-			if v.Order > n.last.Order {
+			if cmp.Or(cmp.Compare(v.Moves, n.last.Moves), cmp.Compare(v.Order, n.last.Order)) > 0 { // A new circle gets history last.
 				n.last = v
 			}
 			said, _ := m.about(slot{v.Parent, v.Name})
@@ -55,6 +55,9 @@ func newcomers(r *replica.Replica, m *minder, dots causal.Set) ([]*Newcomer, err
 	})
 	return all, err
 }
+
+// wasSynced reports whether a version brings along one that had left the device, in an earlier circle.
+func wasSynced(v *folder.Version) bool { return v != nil && v.Carries() && !v.Young }
 
 func locateAll(r *replica.Replica, all []*Newcomer) error {
 	for some := range slices.Chunk(all, dirsPerLock) {
@@ -86,7 +89,9 @@ func (n *Newcomer) locate(r *replica.Replica, t *folder.Tree) {
 		}
 		return
 	}
-	ours := func(e Entry) bool { return exists(&e) && !e.IsDir() && e.File == v.File && r.Withholds(e.Dot) }
+	ours := func(e Entry) bool {
+		return exists(&e) && !e.IsDir() && e.File == v.File && r.Withholds(e.Dot) && !wasSynced(e.Version)
+	}
 	if !ours(first) {
 		copies := root.CopiesOf(at)
 		i := slices.IndexFunc(copies, ours)
@@ -97,7 +102,7 @@ func (n *Newcomer) locate(r *replica.Replica, t *folder.Tree) {
 	}
 	n.Entry, n.shows = first, true
 	for _, later := range t.Siblings(&v.Meta) {
-		if r.Withholds(later.Dot) {
+		if r.Withholds(later.Dot) && !wasSynced(later) {
 			n.Dots.Add(later.Dot)
 		}
 	}

@@ -70,12 +70,11 @@ type Intent struct {
 // sideFor returns the side that takes a write at a name. A new version of a file goes where the file
 // is or was, and only a new file is left to the rules.
 func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
-	knownBase := s.sides.knows(to.Base)
 	switch {
 	case !exists(&at.shared) && s.isScratch(folder.DirID{}, at.path):
 		return Private, nil
 	case exists(&at.shared):
-		if to.Base == nil || at.shared.IsDir() || knownBase {
+		if to.Base == nil || at.shared.IsDir() || s.sides.knows(to.Base) {
 			return Shared, nil
 		}
 		// This writer did not mean to share, unless its user has sent the file meanwhile.
@@ -84,7 +83,7 @@ func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 		}
 	case exists(&at.private):
 		return Private, nil
-	case knownBase:
+	case s.sides.keeps(to.Base):
 		s.minder.note(name, staysSynced)
 		return Shared, nil
 	default:
@@ -225,7 +224,7 @@ type Removal struct {
 func (s *Store) Remove(r Removal, remove func(Place) error) error {
 	if r.ByProgram {
 		s.rules.programTakes(r.Name, r.Program)
-		s.removals.add([]vacancyKey{{r.Dir, r.Name}}, vacancy{by: r.Program, at: s.sides.shared.Now()})
+		s.noteRemoval(r)
 	}
 	if s.Private() == nil {
 		return remove(Place{Side: Shared, Dir: r.Dir})

@@ -1,11 +1,13 @@
 package ignored
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
 )
@@ -78,6 +80,50 @@ func (s *sides) knows(e *Entry) (known bool) {
 		_ = s.shared.View(func(t *folder.Tree) { known = t.Get(e.Dot) != nil }) // The write reports a failure.
 	}
 	return known
+}
+
+// keeps is knows for a version that no rule may take. Only then does the file's next version stay synced.
+func (s *sides) keeps(e *Entry) (kept bool) {
+	if e != nil && e.Dot.Seq != 0 {
+		_ = s.shared.View(func(t *folder.Tree) { // The write reports a failure.
+			v := t.Get(e.Dot)
+			kept = v != nil && !s.isYoung(t, v)
+		})
+	}
+	return kept
+}
+
+// isYoung reports whether the rules may still take the file of a shared version. Not each of its versions says so.
+func (s *sides) isYoung(t *folder.Tree, v *folder.Version) bool {
+	if v == nil || !s.shared.Withholds(v.Dot) {
+		return false
+	} else if v.Young {
+		return true
+	}
+	for old := range s.withheldUnder(t, append([]*folder.Version{v}, t.Siblings(&v.Meta)...)) {
+		if old.Young && old.Object() == v.Object() {
+			return true
+		}
+	}
+	return false
+}
+
+// withheldUnder yields those of some versions that are withheld, and likewise what those have replaced.
+func (s *sides) withheldUnder(t *folder.Tree, work []*folder.Version) iter.Seq[*folder.Version] {
+	return func(yield func(*folder.Version) bool) {
+		var met causal.Set
+		for ; len(work) > 0; work = work[1:] {
+			v := work[0]
+			if v == nil || !s.shared.Withholds(v.Dot) || met.Has(v.Dot) {
+				continue
+			} else if met.Add(v.Dot); !yield(v) {
+				return
+			}
+			for _, ref := range v.Replaces {
+				work = append(work, t.Get(ref.Dot))
+			}
+		}
+	}
 }
 
 // change plans and makes a change, and describes its subject if it has one.
