@@ -31,6 +31,8 @@ Wrong answers:
 
 - [Databases](databases.md#a-torn-database-that-comes-ahead-of-its-log): a torn database that `rsync` brings ahead of its log can be a torn version until the log follows ([script](../test/known/testdata/rsync-over-a-database-is-torn-until-its-log.py)).
 - [Databases](databases.md#a-full-disk): by reading, with exclusive locking a commit whose fsync met a full disk may still appear.
+- [Units](units.md#what-is-left): a unit can lack files just after a power cut ([script](../test/known/testdata/unit-lacks-files-after-power-cut.py)).
+- Schedule 421 of `TestCopiesUnderFaults` has a save refused, as the device is still catching up. Whether rightly is not known.
 - [Units](units.md#what-is-left): a device that is behind at its upgrade can bring back a deleted repository.
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Returns](local-links.md#returns-and-upgrades): a store that once had format 2, or began with 0.1.1, can bring back a deleted large file when it joins again.

@@ -103,6 +103,7 @@ an open database and ignored files in a unit that forks; homes of each older for
 - An index that comes by `put`, is over 64 MiB or is of Mercurial's second format still goes by its size. A change to that alone can then pass for a look.
 - Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file, even in a repository inside it. If the unit has forked meanwhile, they get a conflict copy of their own.
 - A device that is merely behind when it is upgraded gets a spare conflict copy, or brings back a repository that was deleted. Nothing in format 3 says that its state is an earlier one.
+- In schedule 109, a device gets a conflict copy without two parts that were replaced before they were sent, and works on. After a power cut its replay leaves their successors waiting, yet shows its own later changes, so the unit lacks two files. The likely cause is that the marks which had let them show were not durable.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.
 
 ## Which of those a design could close
