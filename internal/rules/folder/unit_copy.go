@@ -175,12 +175,9 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	for _, m := range p.t.stateOf(u, u.top.self[:], left).members {
 		if p.pause(); m.from == nil || !doubtful(m.from) || m.look || u.was.Use(m.path).Scratch {
 			continue
-		} else if heir != nil {
-			if e, _ := (View{t: p.t, dir: heir.top.id}).Lookup(m.path); e.body() == m.meta.body() { // What is missing has no bytes.
-				continue
-			}
+		} else if heir == nil || !p.t.hasBody(heir, m.path, m.meta.body()) {
+			missed = append(missed, m.from)
 		}
-		missed = append(missed, m.from)
 	}
 	if missed == nil {
 		return false, nil
@@ -193,6 +190,13 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	s := p.t.stateOf(u, u.top.self[:], left)
 	line := lineOf(s)
 	return false, p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: s.latest().author}))
+}
+
+// hasBody reports whether a unit has some bytes at a path, or in a conflict copy of that.
+func (t *Tree) hasBody(u *unitDir, path string, b body) bool {
+	in := View{t: t, dir: u.top.id}
+	e, _ := in.Lookup(path) // What is missing has no bytes.
+	return e.body() == b || slices.ContainsFunc(in.CopiesOf(path), func(e Entry) bool { return e.body() == b })
 }
 
 // end drafts the notes that delete some versions of a unit, for the sake of another unless that is nil.
