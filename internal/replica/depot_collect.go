@@ -21,6 +21,8 @@ const (
 	maxStalled = 64 << 20
 	// cacheReadTime is how long a cache has the depot keep what it has not fetched, in case a program reads it.
 	cacheReadTime = 7 * 24 * time.Hour
+	// orphanTime is how long a parcel may wait for the headers that it follows.
+	orphanTime = 30 * 24 * time.Hour
 )
 
 // collecting is a session's part in taking parcels.
@@ -105,6 +107,8 @@ func (s *DepotSession) consider(it *deposit.Item) {
 		s.request(request{Item: it, whole: news && !r.peers.anyFlow() && r.depot.listing.ByMember(it), pressing: news || it.Note})
 	} else if s.wants(it) {
 		s.request(request{Item: it, whole: true, pressing: true})
+	} else {
+		it.Taken = true
 	}
 }
 
@@ -348,11 +352,19 @@ func (s *DepotSession) settle() {
 	r.catchUp.review()
 }
 
+// orphaned reports whether a parcel has long followed headers that nobody supplies, as after its depositor
+// has lost its disk. Such a parcel was never called deposited, and one who still has it deposits it again.
+func (s *DepotSession) orphaned(it *deposit.Item) bool {
+	r := s.r
+	return !it.Taken && r.cfg.Now().Sub(time.Unix(0, it.Time)) > orphanTime && s.pressing == 0 && !r.catchUp.behind() && !r.space.Full() &&
+		slices.ContainsFunc(s.stalled, func(d *delivery) bool { return d.item == it })
+}
+
 // verdictOn returns what this device has to say of a parcel, or zero if it is not done with it.
 func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Verdict {
 	r, l := s.r, it.Label
 	switch {
-	case it.Garbage, l != nil && r.log.Live(it.Depositor) && !r.depot.listing.ByMember(it): // That device brings back its own.
+	case it.Garbage, s.orphaned(it):
 		return parcel.Refused
 	case l == nil || l.Report != nil || it.Depositor == r.self || s.wants(it):
 		return 0 // A note stays until the next, for whoever starts again or is put back from a backup.

@@ -38,7 +38,7 @@ type LeftChange struct {
 
 // leftIn returns what only a removed device's parcel has.
 func (r *Replica) leftIn(it *deposit.Item) causal.Set {
-	if it.Label == nil || it.Garbage || r.log.Live(it.Depositor) {
+	if it.Label == nil || it.Garbage || r.depot.listing.ByMember(it) {
 		return nil
 	}
 	a, l := &r.archive, it.Label
@@ -64,9 +64,7 @@ func (r *Replica) leftWork() (list []LeftWork) {
 		return nil
 	}
 	for _, d := range r.log.Devices() {
-		if d.State == circle.Member {
-			continue
-		} else if _, dots := r.leftBy(d.ID); len(dots) > 0 {
+		if _, dots := r.leftBy(d.ID); len(dots) > 0 {
 			list = append(list, LeftWork{d.ID, dots.Len()})
 		}
 	}
@@ -75,7 +73,8 @@ func (r *Replica) leftWork() (list []LeftWork) {
 
 // withLeft collects, and then calls f under the lock with a removed device's parcels.
 func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*DepotSession, []*deposit.Item, causal.Set)) error {
-	if r.Log().Live(id) {
+	var returned []*deposit.Item // A device that has joined again with its key may have left some before.
+	if r.mu.Do(func() { returned, _ = r.leftBy(id) }); r.Log().Live(id) && returned == nil {
 		return errStillMember
 	}
 	asked, err := r.Collect(ctx)
@@ -227,7 +226,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 		})
 	}
 	if err == nil && stalled {
-		err = errors.New("some of that device's changes follow others that are not here: bring the other members online, and try again")
+		err = errors.New("some of that device's changes follow others that are not here: bring the other members online and try again, or discard them")
 	}
 	return taken.Len(), err
 }

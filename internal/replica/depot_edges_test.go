@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+func TestASaveJustAfterTheDialIsDeposited(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	w.dial(n[0])
+	save := n[0].write("f0")
+	w.run(time.Second)
+	n[0].wantLevel(save, Deposited, true)
+}
+
+func TestAnIdleDepotIsAsked(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	w.dial(n[0])
+	w.run(2 * noteDelay)
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	if asked, err := n[0].Collect(impatient); err == nil {
+		t.Errorf("it has not waited for an answer, and has asked %v", asked)
+	}
+}
+
+func TestARenameBeforeAJoinIsNotCalledDeposited(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a := n[0]
+	a.write("f0")
+	w.meet(a, n[1])
+	w.isolate(a)
+	rename := a.move("f", "g")
+	w.run(time.Second)
+	w.admit(a, "c")
+	a.wantLevel(rename, Deposited, false)
+}
+
+func TestAParcelThatFollowsALostOneGoes(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a, b := n[0], n[1]
+	w.visit(a, func() { a.write("f0") })
+	first := w.depot.Parcels()
+	w.visit(a, func() { a.write("f1") })
+	for _, lost := range first {
+		w.depot.Lose(func(data []byte) bool { return string(data) == string(lost.Data) })
+	}
+	w.visit(b)
+	w.wantParcels(2)
+	w.now = w.now.Add(orphanTime + time.Hour)
+	w.depot.Tend()
+	w.visit(b)
+	w.wantParcels(0)
+	w.visit(a)
+	w.visit(b)
+	b.wantFile("f", must.Get(a.read("f")))
+}
