@@ -72,7 +72,7 @@ func All() []Mutation {
 					_, _ = f.WriteAt([]byte(x.meta.Name), 0)
 					_ = f.Close()
 				}`}}},
-	}, retiring(), dropping())
+	}, retiring(), dropping(), depositing())
 }
 
 // sceneOf has the scenes on which some mutations are tried, since random schedules seldom reach them.

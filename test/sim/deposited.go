@@ -104,7 +104,7 @@ func (p *process) noteDeposited(s *save) {
 // depositStands reports whether all that a deposited save may rest on is as it was: the depot, and
 // the other members, whose reports may be older than the save.
 func (w *world) depositStands(s *save, among []*device) bool {
-	return len(s.awaitedBy) > 0 && w.depots.soundSince(max(1, s.listedAt)) && len(w.depots.discarded) == 0 &&
+	return len(s.awaitedBy) > 0 && w.depots.soundSince(max(1, s.listedAt)) && !w.depots.discarded &&
 		!slices.ContainsFunc(s.awaitedBy, func(id circle.DeviceID) bool {
 			d := w.holder(id, s)
 			return !slices.Contains(among, d) || d.lostAt > 0 || !w.hub.log.Live(id)
@@ -179,9 +179,9 @@ func (p *process) recoverLeft() bool {
 		return p.recovering
 	}
 	id, discard := pick(w, left).Device, w.oneIn(8)
-	if p.recovering = true; discard {
-		w.depots.discarded = append(w.depots.discarded, id)
-	}
+	w.depots.discarded = w.depots.discarded || discard
+	// What cannot be taken is discarded too. That excuses the loss of nothing that was called deposited.
+	p.recovering, discard = true, discard || p.failedRecoveries > 3
 	p.block(steadyFor, func(ctx context.Context) (err error) {
 		if discard {
 			_, err = p.replica.DiscardLeft(ctx, id)
@@ -190,7 +190,11 @@ func (p *process) recoverLeft() bool {
 		}
 		return err
 	}, func(err error) {
-		p.recovering = false
+		if p.recovering = false; err != nil && w.depots.mended {
+			p.failedRecoveries++
+		} else {
+			p.failedRecoveries = 0
+		}
 		w.note(p.device, "recover", id.String()[:6], "discard", discard, err)
 	})
 	return true

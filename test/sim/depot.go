@@ -22,7 +22,8 @@ type depots struct {
 	loads  int
 	// depositors has, for each version, those that have put it in a parcel.
 	depositors map[causal.Dot][]depositor
-	discarded  []circle.DeviceID
+	// discarded is set once the owner has thrown away some work, and mended once the faults have ended.
+	discarded, mended bool
 }
 
 // A keeper is one hub's depot.
@@ -157,6 +158,7 @@ func (w *world) setQuota() {
 
 // mendDepots ends the keepers' faults.
 func (w *world) mendDepots() {
+	w.depots.mended = true
 	for _, k := range w.depots.keepers {
 		if k.SetQuota(depot.DefaultQuota); k.lies > 0 {
 			k.lies, w.depots.failedAt = 0, w.ledger.tick()

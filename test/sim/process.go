@@ -107,6 +107,7 @@ type process struct {
 	catchingUp  bool // after a loss
 	// collecting is set during a call of the depot's session, and recovering while a removed device's work is taken.
 	collecting, recovering bool
+	failedRecoveries       int
 }
 
 func (p *process) alive() bool { return p.proc == p }

@@ -273,12 +273,15 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 
 // whyUnfetched returns the excuse, if there is one, for an edit whose content is not here. The save only renames, links
 // or touches a text that could pass for synced. The edit replaces no other bytes. Unless it is a link, it replaces a move of that file and text.
+// A link that replaces nothing may name any text, as a move may.
 func (s *save) whyUnfetched(edit *folder.Meta, victims []*folder.Version) excuse {
 	keeps := func(v *folder.Version) bool { return v != nil && v.Role == folder.Move && v.File == edit.File }
 	differs := func(v *folder.Version) bool { return v != nil && v.Kind == folder.File && v.Content != edit.Content }
-	moves := s.source != nil && s.source.Content == edit.Content && slices.ContainsFunc(victims, keeps)
-	names := s.what == links && s.text != nil && s.text.ref.Sum == edit.Content.Sum
-	if !moves && !names || !s.text.maySeemSynced() || slices.ContainsFunc(victims, differs) {
+	moves := s.source != nil && s.source.Content == edit.Content && s.text.maySeemSynced() &&
+		slices.ContainsFunc(victims, keeps) && !slices.ContainsFunc(victims, differs)
+	names := s.what == links && s.text != nil && s.text.ref.Sum == edit.Content.Sum &&
+		(len(victims) == 0 || s.text.maySeemSynced() && !slices.ContainsFunc(victims, differs))
+	if !moves && !names {
 		return ""
 	}
 	return standsForAMove

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"slices"
+
+	"lockbox/internal/base/must"
 )
 
 // Each scene is the heart of a failure that a random search met about once in
@@ -20,6 +22,24 @@ var scenes = map[string]scene{
 	"returning":           {devices: 4, takes: 40, script: playReturns},
 	"last-holder-returns": {devices: 4, takes: 20, script: playLastHolder},
 
+	// A thief saves over the last work that a laptop has deposited. The laptop then joins again with its key.
+	"stolen-key-returns": {devices: 2, takes: 20, depot: true, script: func(s stage) {
+		w, laptop := s.w, s.w.devices[1]
+		w.keepApart()
+		w.endShift(w.anchor)
+		s.save(1, "report")
+		s.rest()
+		laptop.stolen = &theft{}
+		s.save(1, "report")
+		s.rest()
+		w.setHubLog(must.Get(w.hub.log.Add(must.Get(w.hub.log.AdminEvict(laptop.id(), w.cert)), w.admin)))
+		w.anchor.side = 1
+		w.wakeUp(w.anchor)
+		s.rest()
+		w.anchor.proc.merge(w.hub.log.Since(nil), nil)
+		s.rest()
+		w.admit(w.anchor, laptop, laptop.key, laptop.kems)
+	}},
 	// A cache saves over a file that it lacks, and undoes that. The undo still waits as it joins again.
 	"undo-waits-over-a-return": {devices: 3, takes: 20, script: func(s stage) {
 		w, cache := s.w, s.w.devices[2]
