@@ -31,7 +31,7 @@ func (h depotHost) Log(id circle.ID) *circle.Log { return h.store.dossier(id).Lo
 func (h depotHost) Consult(ctx context.Context, id circle.ID) bool {
 	r := h.store.open(id)
 	defer h.store.release(r)
-	return h.peers.consult(ctx, r) == sure || h.peers.whole.Load() && !h.pauses.within(wakingTime)
+	return h.peers.check(ctx, r) == sure || h.peers.whole.Load() && !h.pauses.within(wakingTime)
 }
 
 func (h depotHost) Keepers(id circle.ID) (others []org.Key, self bool) {

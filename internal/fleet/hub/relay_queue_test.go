@@ -18,14 +18,17 @@ func TestAQuietCircleOvertakesBusyOnesWithinTheLimit(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var copies sync.WaitGroup
 		var relayed atomic.Int64
-		for range 300 {
+		began := time.Now()
+		for i := range 300 {
 			copies.Go(func() {
-				for turn := newTurn(); q.await(ctx, turn, quantum) == nil; {
+				gap := time.Duration(i%2) * 100 * time.Millisecond // Half of them come over slow links.
+				for turn, due := newTurn(), began; q.await(ctx, turn, quantum) == nil; time.Sleep(time.Until(due)) {
 					relayed.Add(quantum)
+					due = due.Add(gap)
 				}
 			})
 		}
-		saver, began := newTurn(), time.Now()
+		saver := newTurn()
 		for range seconds {
 			time.Sleep(time.Second)
 			for range 5 {
