@@ -67,3 +67,21 @@ who is connected, and pass on the request to pick up a stream. The data still cr
 
 A newcomer is no member, and an open door for it would be an open relay. Its sponsor leaves a ticket, derived from the invite's secret, on its own session.
 The ticket buys streams of a minute to that one device, until the invite expires.
+
+## Small saves behind bulk copies
+
+Each 16 KiB waited for every other busy circle's, so a 66 kB save took five rounds of the queue. On loopback at 1,000 Mbit/s, with a save every 30 ms, which alone takes 0.6 ms:
+
+| Median of each of three runs, behind 300 copies | ms |
+|---|---|
+| Turns alone | 240, 242, 248 |
+| A circle earns 1 MiB/s of credit while it is not queueing, and goes ahead on that | 119, 120, 120 |
+| It earns a 32nd of the relay's bandwidth | 1.0, 1.2, 2.6 |
+| The same, with a part kept for circles that have just rested | 0.7, 1.0, 2.7 |
+
+The worst single save in the last row took 95 ms, on a machine with a load of 100.
+The first rate was a guess, and this saver sends twice that. The second was chosen knowing so, but a rate should follow the relay's in any case. A copy is always queueing, so it earns nothing.
+Copies over slow links do earn, and in a test they filled the quick lane, so that ten saves lost 0.4 to 2.1 s between them. Hence the last row.
+A save still takes turns with a copy in its own circle.
+
+Stripes were refused once a hub had enough streams of any kind. Beside 2,000 idle sessions a pair got 2 of its 25 streams. With only stripes counted, it gets all 25.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ type memory struct {
 	told []*wire.Memory
 	// added are those among them that joined the list on the disk that they still have.
 	added map[*wire.Memory]bool
+	// sites has the sites of those that have lost their logs under the present list.
+	sites map[*wire.Memory]string
 }
 
 // askMemory returns nil for a hub that does not know the question.
@@ -79,7 +82,14 @@ func (p *hubPool) memoryOf(replies []reply[wire.Memory]) memory {
 			m.told, byAddr[r.addr] = append(m.told, r.value), r.value
 		}
 	}
-	for _, change := range slices.Backward(p.lists.self.register.Changes()) {
+	changes := p.lists.self.register.Changes()
+	m.sites = map[*wire.Memory]string{}
+	for _, hub := range m.list.Hubs {
+		if told := byAddr[hub.Addr]; told != nil && len(changes) > 0 && told.Logs > changes[len(changes)-1].Time {
+			m.sites[told] = hub.Site
+		}
+	}
+	for _, change := range slices.Backward(changes) {
 		if len(change.Retired) > 0 { // That hub's losses now show only in the times of those that came before it went.
 			break
 		}
@@ -111,11 +121,17 @@ func onFirstDisk(hub org.Key, since int64, older []*wire.Memory) (witnessed bool
 // hub is young, but has lost nothing, so it does not count.
 func (m memory) since() int64 {
 	var losses []int64
+	spread, bySite := len(keepers.Sites(m.list.Hubs)) >= keepers.Count, map[string]int64{}
 	for _, told := range m.told {
-		if !m.added[told] {
+		switch site := m.sites[told]; {
+		case m.added[told]:
+		case spread && site != "": // No circle had two keepers there.
+			bySite[site] = max(bySite[site], told.Logs)
+		default:
 			losses = append(losses, told.Logs)
 		}
 	}
+	losses = slices.AppendSeq(losses, maps.Values(bySite))
 	slices.Sort(losses)
 	if i := len(losses) - min(keepers.Count, len(m.list.Hubs)-len(m.added)); i >= 0 && i < len(losses) {
 		return losses[i]

@@ -17,6 +17,8 @@ import (
 type Partial struct {
 	Absent []string `json:"absent"` // addresses of the hubs that did not answer, or could not vouch for their answer
 	Hubs   int      `json:"hubs"`   // in the list
+
+	confined bool // to too few sites to have all of a circle's keepers
 }
 
 func (p *Partial) Error() string {
@@ -33,7 +35,9 @@ func (p *Partial) Err() error {
 }
 
 // couldHideACircle reports whether all the keepers of some circle may be absent.
-func (p *Partial) couldHideACircle() bool { return p != nil && len(p.Absent) >= keepers.Count }
+func (p *Partial) couldHideACircle() bool {
+	return p != nil && len(p.Absent) >= keepers.Count && !p.confined
+}
 
 // SplitPartial separates the error that comes with an answer from one that
 // comes instead of it.
@@ -53,13 +57,15 @@ func IsPartial(err error) bool {
 // absent returns the listed hubs that gave no reply, or nil.
 func absent[T any](list *org.HubList, replies []reply[T]) *Partial {
 	p := &Partial{Hubs: len(list.Hubs)}
+	var gone []org.Hub
 	for _, hub := range list.Hubs {
 		if !slices.ContainsFunc(replies, func(r reply[T]) bool { return r.addr == hub.Addr }) {
-			p.Absent = append(p.Absent, hub.Addr)
+			p.Absent, gone = append(p.Absent, hub.Addr), append(gone, hub)
 		}
 	}
 	if p.Absent == nil {
 		return nil
 	}
+	p.confined = list.HasSites() && !keepers.CouldKeep(list, gone)
 	return p
 }

@@ -38,7 +38,7 @@ func TestAQuietCircleOvertakesBusyOnesWithinTheLimit(t *testing.T) {
 			}
 		}
 		waited, share := time.Since(began)-seconds*time.Second, float64(relayed.Load())/(seconds*mbit*1e6/8)
-		if waited > 0 || share < 0.99 || share > 1.01 {
+		if waited > 0 || share < 0.99 || share > 1.04 { // What has gone ahead is owed for one round of the queue, which is 4% of the whole.
 			t.Errorf("the saves waited %v, and the relay ran at %.3f of its limit", waited, share)
 		}
 		cancel()

@@ -104,3 +104,8 @@ func InReach(order []uint8, reachable func(place uint8) bool) []uint8 {
 	}
 	return team
 }
+
+// CouldKeep reports whether some of a list's hubs may be all the keepers of a circle.
+func CouldKeep(list *org.HubList, hubs []org.Hub) bool {
+	return len(hubs) >= len(First(list.Hubs)) && len(Sites(hubs)) >= len(First(Sites(list.Hubs)))
+}
