@@ -42,7 +42,8 @@ And with three hubs in a site, `offboard` still exited 1, because any three abse
 
 | Run | Result |
 |---|---|
-| Nine hubs get sites, while eight devices, half of 0.2.1, lock and unlock | 92 unlocks, none failed |
+| Nine hubs get sites, while eight devices, half of 0.2.1, lock and unlock | 92 and 106 unlocks in two runs, and none failed |
+| Each of those sites is then cut off in turn, and one emptied | All 20 unlocks of homes that had slept, and all 8 offboardings, went through |
 | Six hubs, 80 to 250 ms apart, get sites under 600 clients and 200 evictions | each command 5.1 to 5.5 s; seen at p99 in 0.67 s |
 
 ## What is left
