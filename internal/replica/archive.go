@@ -299,7 +299,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		if x.Received && v.Author == r.self {
 			a.returned.Add(d)
 		}
-		if (x.from != nil || x.collected) && v.Author == r.self && !a.log.Dead().Has(d) {
+		if x.from != nil && v.Author == r.self && !a.log.Dead().Has(d) {
 			r.catchUp.noteRollback()
 		}
 	case bodiless && !a.tree.Stubs.Has(d):

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ import (
 )
 
 const (
+	// maxListed bounds the parcels that a depot can make a device keep track of.
+	maxListed = 1 << 20
 	// maxOrdered bounds the parcels that have been asked for and have not come.
 	maxOrdered = 2048
 	// maxStalled bounds the bytes of those that wait in memory for headers which they follow.
@@ -64,12 +67,15 @@ type delivery struct {
 	checkpoint *causal.Checkpoint
 }
 
-func (s *DepotSession) takeListing(page *parcel.Listing) {
+func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]circle.DeviceID) {
 	r, d := s.r, &s.r.depot
 	if page.Quota > d.listing.Quota || page.Used < d.listing.Used && d.refusal != nil {
 		s.shunned = deposit.Goods{}
 	}
 	changed, gone := d.listing.Apply(page)
+	for _, it := range changed {
+		it.Voucher = cmp.Or(vouchers[it.ID], it.Voucher)
+	}
 	for _, it := range gone {
 		if delete(s.tried, it); it.Label != nil {
 			if again := it.Label.Whole.Intersect(s.gone); len(again) > 0 { // A member takes it, and goes on lacking it.

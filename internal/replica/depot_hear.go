@@ -152,6 +152,9 @@ func (r *Replica) hearLabels() {
 		var labels []*deposit.Label
 		d.unheard = slices.DeleteFunc(d.unheard, func(it *deposit.Item) bool {
 			if it.Depositor == p.ID && !inReach && !it.Garbage {
+				if !it.Vouched() {
+					return it.Gone || it.Verdict(r.self) == parcel.Stored
+				}
 				labels = append(labels, it.Label)
 			}
 			return it.Depositor == p.ID && (!inReach || it.Gone || !it.Note) || !r.depot.listing.ByMember(it)

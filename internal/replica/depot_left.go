@@ -238,7 +238,7 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 	err = r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
 		session, discarded, changes = s, items, dots.Len()
 		for _, it := range items {
-			s.release(it, parcel.Discarded)
+			s.release(it.ID, parcel.Discarded)
 		}
 	})
 	if err != nil {

@@ -73,7 +73,7 @@ func (s *DepotSession) tend() (worked bool) {
 		return true
 	}
 	for _, it := range done {
-		s.release(it, s.verdictOn(it, bodies))
+		s.release(it.ID, s.verdictOn(it, bodies))
 	}
 	if len(done) == maxReleases {
 		s.tendAt = r.cfg.Now()
@@ -84,12 +84,12 @@ func (s *DepotSession) tend() (worked bool) {
 // maxReleases bounds the releases that are signed in one hold of the lock.
 const maxReleases = 2 * step
 
-func (s *DepotSession) release(it *deposit.Item, v parcel.Verdict) {
+func (s *DepotSession) release(id parcel.ID, v parcel.Verdict) {
 	if s.told == nil {
 		s.told = map[parcel.ID]parcel.Verdict{}
 	}
-	s.told[it.ID] = v
-	s.queue(lane.Urgent, parcel.NewRelease(s.r.cfg.Sign, it.ID, v))
+	s.told[id] = v
+	s.queue(lane.Urgent, parcel.NewRelease(s.r.cfg.Sign, id, v))
 }
 
 // beginNote begins a note, if the one in the depot is out of date and it is time.

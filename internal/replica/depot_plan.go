@@ -16,25 +16,39 @@ import (
 
 // This file works out what is due: what the members out of reach lack, unless another will deposit it.
 
-// quietTime is how long a peer may leave a save's packets unanswered before it counts as asleep.
-const quietTime = 500 * time.Millisecond
-
 // away returns the reports of the members that cannot be given a save directly.
 func (r *Replica) away() []*copies.Report {
 	reports := slices.Clone(r.book.Peers)
 	for f := range r.peers.flows() {
-		if h := f.session.theirs; !f.asleep() && (h == nil || !h.Full) {
+		if h := f.session.theirs; !r.depot.peersAsleep() && (h == nil || !h.Full) {
 			reports = slices.DeleteFunc(reports, func(p *copies.Report) bool { return p == f.report })
 		}
 	}
 	return reports
 }
 
-// asleep reports whether the peer has stopped answering, though its link has yet to end.
-func (f *flow) asleep() bool {
-	gauge, ok := f.session.link.(uplink.Gauge)
-	return ok && f.r.cfg.Now().Sub(f.session.heard) >= quietTime && gauge.Silent()
+// watchPeers finds out whether they have all stopped answering, though their links have yet to end. It
+// reports whether to look again.
+func (s *DepotSession) watchPeers() bool {
+	r := s.r
+	signs := deposit.Signs{Heard: r.peers.lastHeard, Silent: true, Hurry: r.depot.hurrying > 0}
+	if !r.peers.anyFlow() {
+		return s.pulse.Take(signs, r.cfg.Now())
+	}
+	own := r.archive.log.Frontier.Within(r.author.written).Minus(r.withheld.Dots())
+	thin := r.book.Thin(own.Intersect(r.archive.tree.Files))
+	for f := range r.peers.flows() {
+		if link, ok := f.session.link.(meteredLink); ok {
+			signs.Given += link.Given()
+		}
+		link, ok := f.session.link.(uplink.Gauge)
+		signs.Silent, own = signs.Silent && ok && link.Silent(), own.Minus(f.report.Headers)
+	}
+	signs.Owes = len(own)+len(thin) > 0
+	return s.pulse.Take(signs, r.cfg.Now())
 }
+
+func (d *depot) peersAsleep() bool { return d.session != nil && d.session.pulse.Asleep }
 
 // depotStock returns what may pass the gate out, and is durable or will be with the next urgent commit.
 func (r *Replica) depotStock() *deposit.Stock {
@@ -75,13 +89,12 @@ func (s *DepotSession) plan() {
 	if s.dueAt = s.expectsMemberUntil(); !r.clock.Passed(s.dueAt) {
 		return
 	}
-	s.dueAt = time.Time{}
-	s.due = s.ownShare(r.lackedAway())
-	s.due.Content = s.due.Content.Minus(s.bare)
-	if r.peers.anyFlow() && len(r.archive.firm.Pending().Intersect(r.author.written)) > 0 {
-		s.dueAt = r.cfg.Now().Add(quietTime) // The peer may have fallen asleep.
+	if s.dueAt = (time.Time{}); s.watchPeers() {
+		s.dueAt = r.cfg.Now().Add(deposit.PulseGap)
 		r.clock.WakeAt(s.dueAt)
 	}
+	s.due = s.ownShare(r.lackedAway())
+	s.due.Content = s.due.Content.Minus(s.bare)
 	if s.due.Empty() {
 		s.refuse(nil)
 	} else if r.depot.listing.Quota == 0 {
@@ -90,11 +103,11 @@ func (s *DepotSession) plan() {
 	}
 }
 
-// expectsMemberUntil returns how long to wait for the members that a hub lists, if all of the absent ones are.
+// expectsMemberUntil returns how long to wait for a member that a hub lists, since that comes first.
 func (s *DepotSession) expectsMemberUntil() time.Time {
 	r := s.r
-	unlisted := func(p *copies.Report) bool { return !slices.Contains(r.peers.present, p.ID) }
-	if r.depot.hurrying > 0 || r.peers.anyFlow() || !slices.ContainsFunc(r.book.Peers, func(p *copies.Report) bool { return !unlisted(p) }) {
+	listed := func(p *copies.Report) bool { return slices.Contains(r.peers.present, p.ID) }
+	if r.depot.hurrying > 0 || r.peers.anyFlow() || !slices.ContainsFunc(r.book.Peers, listed) {
 		return time.Time{}
 	}
 	return s.began.Add(reconnectTime)
@@ -106,7 +119,7 @@ func (s *DepotSession) ownShare(g deposit.Goods) deposit.Goods {
 	r := s.r
 	var others []circle.DeviceID
 	for f := range r.peers.flows() {
-		if f.greeting.theirs.Deposits && !f.asleep() {
+		if f.greeting.theirs.Deposits && !r.depot.peersAsleep() {
 			others = append(others, f.session.peer)
 		}
 	}

@@ -30,6 +30,7 @@ type depositing struct {
 	// due is what this device is to deposit. dueAt, unless zero, is when that may change by itself.
 	due   deposit.Goods
 	dueAt time.Time
+	pulse deposit.Pulse
 	// loads has the parcels that have been begun, and not answered.
 	loads []*load
 	// Of the contents that are due, bare has those with nothing to bring, large those that need a parcel
@@ -43,10 +44,13 @@ type depositing struct {
 	gone causal.Set
 	// asking has the load that each unanswered Ask is for.
 	asking []*load
+	// early has the loads that were sealed before their commit, until that has ended.
+	early []*load
+	// chosen is set while no large content is worth beginning ahead of those under way.
+	chosen bool
 }
 
-// A load is one parcel on its way. Its chunks leave first, while this device's own commit runs. It is
-// sealed only after that, so that its label can vouch for the copy here.
+// A load is one parcel on its way. Its chunks leave first, and it is sealed at the last moment.
 type load struct {
 	deposit.Label
 	lane     lane.Lane
@@ -74,8 +78,8 @@ func (s *DepotSession) busy(slowest lane.Lane) (g deposit.Goods) {
 	return g
 }
 
-// deposit takes one step with a lane's parcels, and reports whether there was one to take. Small
-// ones pass a large one between its chunks. It may let go of the lock.
+// deposit takes one step with a lane's parcels, and reports whether there was one to take. A smaller
+// one passes a large one between its chunks. It may let go of the lock.
 func (s *DepotSession) deposit(l lane.Lane) bool {
 	if !s.labelled {
 		s.stirred = false
@@ -97,11 +101,10 @@ func (s *DepotSession) deposit(l lane.Lane) bool {
 	switch room := count < maxLoads && !s.due.Empty(); {
 	case small != nil && s.advance(small), small == nil && room && s.beginSmall(l):
 		return true
-	case large != nil:
-		return s.advance(large)
-	default:
-		return l == lane.Bulk && room && s.beginLarge()
+	case l == lane.Bulk && room && (large == nil || !s.chosen) && s.beginLarge(large):
+		return true
 	}
+	return large != nil && s.advance(large)
 }
 
 // beginSmall begins a parcel of headers and small contents. The urgent lane takes only fresh saves.
@@ -132,13 +135,21 @@ func (s *DepotSession) beginSmall(l lane.Lane) bool {
 	return true
 }
 
-// beginLarge begins a parcel for the smallest of some large contents.
-func (s *DepotSession) beginLarge() bool {
+// beginLarge begins a parcel for the smallest of some large contents, unless the one under way would end about as soon.
+func (s *DepotSession) beginLarge(current *load) bool {
 	dots := s.due.Content.Intersect(s.large).Minus(s.shunned.Content).Minus(s.later).Minus(s.busy(lane.Bulk).Content)
-	if picks := s.picks(causal.SetOf(dots.Take(step)...), nil); len(picks) > 0 {
-		s.list(&load{lane: lane.Bulk, large: true, spare: picks[0].spare}, picks[:1])
+	picks := s.picks(causal.SetOf(append(deposit.Fresh(dots).Take(step), dots.Take(step)...)...), nil)
+	s.chosen = true
+	if len(picks) == 0 || current != nil && picks[0].Content.Size > current.bytesIn(len(current.unasked)+len(current.unsent))/2 {
+		return current == nil && len(dots) > 0
 	}
-	return len(dots) > 0
+	s.list(&load{lane: lane.Bulk, large: true, spare: picks[0].spare}, picks[:1])
+	return true
+}
+
+// bytesIn guesses the size of some of its chunks.
+func (x *load) bytesIn(chunks int) int64 {
+	return x.size / int64(max(1, len(x.chunks))) * int64(chunks)
 }
 
 // fits reports whether the depot has room for so much more. Some is kept for small saves, and
@@ -214,7 +225,7 @@ func (s *DepotSession) list(x *load, picks []pick) {
 
 // rouse has both lanes look again at what is due.
 func (s *DepotSession) rouse() {
-	s.idle = [lane.Count]bool{}
+	s.idle, s.chosen = [lane.Count]bool{}, false
 	s.source.Wake()
 }
 
@@ -242,12 +253,29 @@ func (s *DepotSession) advance(x *load) bool {
 		s.queue(x.lane, &parcel.Chunk{ID: x.unsent[0]})
 		x.unsent = x.unsent[1:]
 		r.gauges.noteSent(cargo{dots: x.Whole, forAll: x.lane == lane.Bulk})
-	case len(undurable) > 0 || !r.book.Frontier.Within(x.Dots).Includes(x.Dots):
+	case x.lane == lane.Bulk && !s.committed(x):
 		return false
 	default:
 		s.seal(x)
 	}
 	return true
+}
+
+func (s *DepotSession) committed(x *load) bool {
+	return s.r.book.Content.Includes(x.Whole) && s.r.book.Frontier.Within(x.Dots).Includes(x.Dots)
+}
+
+// vouch signs for the early parcels whose labels have come true. Whoever collects one is then its second copy.
+func (s *DepotSession) vouch() {
+	r := s.r
+	s.early = slices.DeleteFunc(s.early, func(x *load) bool {
+		if !s.committed(x) {
+			return len(r.archive.uncommitted(r.archive.log.Frontier.Within(x.Dots.Union(x.Whole)))) == 0
+		} else if x.Blocked.Includes(r.book.Blocked.Intersect(x.Tips.Dots())) {
+			s.release(x.id, parcel.Stored)
+		}
+		return true
+	})
 }
 
 func (s *DepotSession) takeLacks(chunks []content.ChunkID) error {
@@ -262,7 +290,7 @@ func (s *DepotSession) takeLacks(chunks []content.ChunkID) error {
 			lacked[id] = true
 		}
 		x.unsent = slices.DeleteFunc(slices.Clone(x.chunks), func(id content.ChunkID) bool { return !lacked[id] })
-		if len(x.unsent) > 0 && !s.fits(x.size/int64(len(x.chunks))*int64(len(x.unsent)), x.spare) {
+		if len(x.unsent) > 0 && !s.fits(x.bytesIn(len(x.unsent)), x.spare) {
 			s.giveUp(x, ErrDepotFull)
 		}
 	}
@@ -300,7 +328,8 @@ func (s *DepotSession) seal(x *load) {
 		contents.Body = entry.Append(contents.Body)
 		r.health.tap(Event{Kind: VersionDeposited, Epoch: s.sealer.Epoch(), ID: v.ID, Version: v})
 	}
-	x.Whole = x.Whole.Intersect(r.book.Content)
+	x.Whole = x.Whole.Minus(x.Whole.Minus(r.book.Content).Minus(r.committer.undurable()))
+	x.Early = !s.committed(x)
 	for _, part := range x.Dots.Union(x.Whole) {
 		if v := a.tree.Get(part.Last()); v != nil {
 			x.Tips = append(x.Tips, causal.Tip{Dot: v.Dot, Tag: v.ID.Tag()})
@@ -322,7 +351,9 @@ func (s *DepotSession) seal(x *load) {
 	label := x.Label
 	r.depot.listing.Sent(r.self, sealed, &label)
 	x.id, x.versions, x.chunks, x.body = sealed.ID, nil, nil, nil
-	s.queue(x.lane, sealed.Frames()...)
+	if s.queue(x.lane, sealed.Frames()...); x.Early {
+		s.early = append(s.early, x)
+	}
 }
 
 // answered takes the depot's answer to a deposit. refusal is nil if it holds the parcel.

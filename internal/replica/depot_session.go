@@ -8,8 +8,10 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/copies"
+	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/parcel"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/store"
@@ -191,6 +193,7 @@ func (s *DepotSession) produce(l lane.Lane) (worked bool) {
 			s.queue(l, new(parcel.Ask))
 		}
 		s.askForParcels()
+		s.vouch()
 	}
 	if len(s.lanes[l].out) > 0 || s.deposit(l) {
 		return true
@@ -206,7 +209,7 @@ func (s *DepotSession) produce(l lane.Lane) (worked bool) {
 
 // atRest reports whether the depot has been told all that there is to tell, and has answered.
 func (s *DepotSession) atRest() bool {
-	return s.collected && s.labelled && s.idle == [lane.Count]bool{true, true} && len(s.loads) == 0 && s.tendAt.IsZero()
+	return s.collected && s.labelled && s.idle == [lane.Count]bool{true, true} && len(s.loads) == 0 && s.tendAt.IsZero() && s.dueAt.IsZero()
 }
 
 func (s *DepotSession) askForChunks(l lane.Lane) {
@@ -232,8 +235,11 @@ func (s *DepotSession) Receive(l lane.Lane, frame []byte) error {
 		return err
 	}
 	var opened *delivery
+	var vouchers map[parcel.ID]circle.DeviceID
 	if f, ok := parsed.(*parcel.Delivery); ok && l == lane.Urgent {
 		opened = s.open(f)
+	} else if page, ok := parsed.(*parcel.Listing); ok {
+		vouchers = deposit.Vouchers(page, r.self)
 	}
 	r.mu.LockFor(l)
 	defer r.mu.Unlock()
@@ -257,8 +263,12 @@ func (s *DepotSession) Receive(l lane.Lane, frame []byte) error {
 			return nil
 		}
 	case *parcel.Listing:
-		if l == lane.Urgent {
-			s.takeListing(f)
+		if len(r.depot.listing.Items()) > maxListed {
+			r.depot.listing = deposit.Listing{}
+			s.reset()
+			return errors.New("the depot lists too many parcels")
+		} else if l == lane.Urgent {
+			s.takeListing(f, vouchers)
 			return nil
 		}
 	case *parcel.Delivery:

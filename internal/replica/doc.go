@@ -39,6 +39,17 @@
 //	firm.go     it is firm, and retires what it replaces
 //	receipt.go  two members' reports have it: synced
 //
+// With no member in reach, it goes by way of a depot, as package deposit decides:
+//
+//	depot_session.go  the frames, and the check that both gates make
+//	depot_plan.go     what the members that are away lack, and who deposits it
+//	depot_send.go     chunks, and then the gate out: a parcel with slips for today's members
+//	depot_level.go    it is deposited
+//	depot_collect.go  a member wakes; its gate in admits the headers, and wants.go fetches the rest
+//	depot_note.go     that member leaves its report, and releases the parcel
+//	depot_hear.go     the author wakes, and reads the report: synced
+//	depot_left.go     or the author has been removed, and its parcels wait for the user
+//
 // An eviction goes:
 //
 //	membership.go  write the log, end every flow, reset links with unsent wraps

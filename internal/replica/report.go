@@ -117,6 +117,9 @@ func (f *flow) takeReport(d *protocol.Data) error {
 		}
 	}
 	f.takeGreeting(d.Greeting)
+	if r.depot.peersAsleep() || r.depot.hurrying > 0 {
+		r.depot.stir()
+	}
 	if d.Carried != nil {
 		f.carried = d.Carried
 	}

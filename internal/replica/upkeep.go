@@ -142,6 +142,7 @@ func (s *upkeeper) refillReserve() error {
 		r.wants.retryUnfit()
 		r.committer.unblockSoon()
 		r.puller.hasten()
+		r.depot.stir()
 		r.index.touch()
 		r.alarms[Reconcile].Soon()
 		r.cfg.Wake(Rewrap)

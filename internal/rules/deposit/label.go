@@ -22,6 +22,9 @@ type Label struct {
 	// Tips and Blocked are the depositor's report, for the chains of those.
 	Tips    causal.Frontier
 	Blocked causal.Set
+	// Early says that it was sealed while the depositor's commit ran. It is then a report only
+	// together with the depositor's own receipt for the parcel.
+	Early bool
 	// Checkpoint, unless zero, is the one that the body has in place of envelopes. Proposal
 	// asks for a second signature on it.
 	Checkpoint causal.ID
@@ -76,7 +79,7 @@ func (l *Label) Append(b []byte) []byte {
 		return append(b, slices.Concat(g.To[:], g.Nonce[:], g.Quotes[0][:], g.Quotes[1][:])...)
 	})
 	checkpoint := l.Checkpoint != causal.ID{}
-	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal); {
+	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early); {
 	case l.Report != nil:
 		return l.Report.Asks.Append(l.Report.News.Append(b))
 	case checkpoint:
@@ -96,7 +99,7 @@ func ParseLabel(b []byte) (*Label, error) {
 		return Greeting{readID[circle.DeviceID](r), readNonce(r), [2]copies.Nonce{readNonce(r), readNonce(r)}}
 	})
 	var note, checkpoint bool
-	switch r.Flags(&note, &checkpoint, &l.Proposal); {
+	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early); {
 	case note:
 		l.Report = &Report{copies.ReadNews(r), readAsks(r)}
 	case checkpoint:

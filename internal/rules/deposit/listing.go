@@ -18,6 +18,8 @@ type Item struct {
 	Heads []circle.RecordID
 	// Taken says that its body has nothing more for this device, and Garbage that its depositor made it wrongly.
 	Taken, Garbage bool
+	// Voucher is a device whose receipt for it has been checked.
+	Voucher circle.DeviceID
 
 	unconfirmed, revoked bool
 }
@@ -25,6 +27,22 @@ type Item struct {
 // waitsFor reports whether a member can still collect the parcel.
 func (it *Item) waitsFor(id circle.DeviceID) bool {
 	return !it.Damaged && !it.Garbage && slices.Contains(it.Slips, id) && it.Verdict(id) != parcel.Refused
+}
+
+// Vouched reports whether the label says what the depositor durably had.
+func (it *Item) Vouched() bool { return !it.Label.Early || it.Voucher == it.Depositor }
+
+// Vouchers returns the depositors on a page who have signed that they have stored their own
+// parcels. It passes over those that this device is done with.
+func Vouchers(page *parcel.Listing, self circle.DeviceID) map[parcel.ID]circle.DeviceID {
+	vouchers := map[parcel.ID]circle.DeviceID{}
+	for _, e := range page.Entries {
+		i := slices.IndexFunc(e.Receipts, func(r parcel.Receipt) bool { return r.Device == e.Depositor && r.Verdict == parcel.Stored })
+		if i >= 0 && e.Verdict(self) != parcel.Stored && e.Receipts[i].Covers(e.ID) {
+			vouchers[e.ID] = e.Depositor
+		}
+	}
+	return vouchers
 }
 
 // A Cover is what waits in a depot for one member.
