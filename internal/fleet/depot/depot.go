@@ -36,12 +36,14 @@ const (
 	defaultMemory = 512 << 20
 )
 
-// Hub is what a depot needs of the hub around it. Only Consult and Dial may block.
+// Hub is what a depot needs of the hub around it. Only the methods with a context may block.
 type Hub interface {
 	// Log returns the circle's log, which is empty if the hub has none.
 	Log(circle.ID) *circle.Log
-	// Consult asks the circle's keepers for their records, and reports whether the hub has caught up.
-	Consult(context.Context, circle.ID) bool
+	// Consult asks the circle's keepers for their records.
+	Consult(context.Context, circle.ID)
+	// CaughtUp does so if it must, and reports whether the log is current enough to serve a device by.
+	CaughtUp(context.Context, circle.ID) bool
 	// Keepers returns the circle's other keepers, and whether this hub is one.
 	Keepers(circle.ID) (others []org.Key, self bool)
 	// Quota returns the bytes that each circle may hold.

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockbox/internal/base/pace"
+	"lockbox/internal/base/pool"
 	"lockbox/internal/fleet/depot/blob"
 	"lockbox/internal/rules/circle"
 	rules "lockbox/internal/rules/depot"
@@ -24,10 +23,11 @@ const (
 	framesAtOnce = 64
 	bulkAtOnce   = 2 << 20
 	urgentAtOnce = 256 << 10
-	readTimeout  = 5 * time.Second
 	// partingTime lets a last refusal arrive, which closing on unread frames could lose.
 	partingTime = 2 * time.Second
 )
+
+var errDamaged = errors.New("the bytes are not those that were stored")
 
 // A talk joins a pipe to a circle's book, for one conversation or visit.
 type talk struct {
@@ -57,7 +57,7 @@ func (d *Depot) admit(ctx context.Context, id circle.ID, device circle.DeviceID)
 	switch _, keeps := d.hub.Keepers(id); {
 	case d.options.Off:
 		return parcel.Unavailable
-	case !keeps || !d.hub.Consult(ctx, id):
+	case !keeps || !d.hub.CaughtUp(ctx, id):
 		return parcel.Behind
 	case d.hub.Log(id).Live(device):
 		return 0
@@ -188,7 +188,6 @@ func (t *talk) end(code parcel.Code) {
 // speak sends all that the depot has to say for now, each frame once what it tells of is durable.
 func (t *talk) speak(ctx context.Context) (over bool, err error) {
 	d := t.account.depot
-	var buf []byte
 	for more := true; more && !over; {
 		var outs []rules.Output
 		ticket, err := t.account.use(secondHand, func(b *rules.Book) {
@@ -202,18 +201,23 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 			t.fail(ctx, err)
 			outs, over = []rules.Output{{Frame: &parcel.Refusal{Code: parcel.Unavailable}}}, true
 		}
-		for _, o := range outs {
-			buf = t.codec.Append(buf[:0], o.Frame)
-			d.counts.sent(o.Frame, len(buf))
-			if err := t.pipe.Send(buf); err != nil {
-				return true, err
-			}
-		}
-		if err != nil {
+		if err := errors.Join(err, t.send(outs)); err != nil {
 			return true, err
 		}
 	}
 	return over, nil
+}
+
+var batches pool.Pool[wire.Batch]
+
+func (t *talk) send(outs []rules.Output) error {
+	batch := batches.Get()
+	defer batches.Put(batch)
+	for _, o := range outs {
+		size := batch.Add(func(b []byte) []byte { return t.codec.Append(b, o.Frame) })
+		t.account.depot.counts.sent(o.Frame, size)
+	}
+	return t.pipe.SendBatch(batch)
 }
 
 func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
@@ -234,36 +238,39 @@ func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
 	return outs, true
 }
 
-// fill reads the frames' bytes side by side, since each may cost a round trip to a bucket.
+// fill reads the frames' bytes. Those in the store come side by side, since each may cost a round trip.
 func (t *talk) fill(ctx context.Context, outs []rules.Output) error {
-	d := t.account.depot
-	var reads errgroup.Group
-	var mu sync.Mutex
-	damaged, lost := map[rules.Place]bool{}, map[uint64]bool{}
-	for i := range outs {
-		if o := &outs[i]; o.Place != (rules.Place{}) {
-			reads.Go(func() error {
-				data, err := d.read(ctx, o.Place)
-				gone := errors.Is(err, blob.ErrLost)
-				if !gone && (err != nil || o.Fill(data)) {
-					return err
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				damaged[o.Place], lost[o.Place.Pack] = true, gone
-				d.losses.CompareAndSwap(false, gone)
-				return nil
-			})
+	d, errs := t.account.depot, make([]error, len(outs))
+	read := func(i int) {
+		data, err := d.packs.Read(ctx, outs[i].Place)
+		if errs[i] = err; err == nil && !outs[i].Fill(data) {
+			errs[i] = errDamaged
 		}
 	}
-	if err := reads.Wait(); err != nil || len(damaged) == 0 {
-		return err
+	var reads sync.WaitGroup
+	for i, o := range outs {
+		switch {
+		case o.Place == rules.Place{}:
+		case d.packs.AtHome(o.Place):
+			read(i)
+		default:
+			reads.Go(func() { read(i) })
+		}
+	}
+	if reads.Wait(); errors.Join(errs...) == nil {
+		return nil
+	}
+	damaged, lost := map[rules.Place]bool{}, map[uint64]bool{}
+	for i, err := range errs {
+		switch {
+		case errors.Is(err, errDamaged):
+			damaged[outs[i].Place] = true
+		case errors.Is(err, blob.ErrLost):
+			lost[outs[i].Place.Pack] = true
+			d.losses.Store(true)
+		case err != nil:
+			return err
+		}
 	}
 	return t.account.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
-}
-
-func (d *Depot) read(ctx context.Context, at rules.Place) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	return d.packs.Read(ctx, at)
 }

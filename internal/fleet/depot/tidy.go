@@ -143,9 +143,11 @@ func (a *account) move(ctx context.Context, places []rules.Place) error {
 	reads.SetLimit(readsAtOnce)
 	for i, place := range places {
 		reads.Go(func() error {
-			data, err := d.read(ctx, place)
-			if err == nil {
-				copies[i], err = d.bulk.Put(data)
+			data, err := d.packs.Read(ctx, place)
+			if err != nil {
+				return err
+			} else if copies[i], err = d.bulk.Put(data); err == nil {
+				copies[i].Sum = place.Sum // Or damage would pass for what was stored.
 				d.bulk.Pace(copies[i])
 			}
 			return err

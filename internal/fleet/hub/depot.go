@@ -27,8 +27,14 @@ type depotHost struct{ *server }
 
 func (h depotHost) Log(id circle.ID) *circle.Log { return h.store.dossier(id).Log }
 
-// Consult lets a hub that is cut off go on, as a device would, but not one that may have been emptied or restored since.
-func (h depotHost) Consult(ctx context.Context, id circle.ID) bool {
+func (h depotHost) Consult(ctx context.Context, id circle.ID) {
+	r := h.store.open(id)
+	defer h.store.release(r)
+	h.peers.consult(ctx, r)
+}
+
+// CaughtUp lets a hub that is cut off go on, as a device would, but not one that may have been emptied or restored since.
+func (h depotHost) CaughtUp(ctx context.Context, id circle.ID) bool {
 	r := h.store.open(id)
 	defer h.store.release(r)
 	return h.peers.check(ctx, r) == sure || h.peers.whole.Load() && !h.pauses.within(wakingTime)

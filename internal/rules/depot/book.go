@@ -12,6 +12,7 @@
 package depot
 
 import (
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -42,6 +43,12 @@ const maxRuns = 16
 type Place struct {
 	Pack         uint64
 	Offset, Size uint32
+	Sum          uint32 // their CRC-32C
+}
+
+// PlaceAt returns the Place of some bytes.
+func PlaceAt(pack uint64, offset uint32, data []byte) Place {
+	return Place{pack, offset, uint32(len(data)), crc32.Checksum(data, castagnoli)}
 }
 
 func (p Place) lost() bool { return p == Place{} }

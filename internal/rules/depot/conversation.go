@@ -2,7 +2,6 @@ package depot
 
 import (
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -162,25 +161,20 @@ type Output struct {
 // Fill reports whether data is what was stored. If not, the frame says that the
 // depot lacks it, and the shell reports the loss with Book.Move.
 func (o *Output) Fill(data []byte) (sound bool) {
-	isParcel := func(id parcel.ID) bool {
-		p, err := parcel.Parse(data)
-		return err == nil && p.ID == id && p.Whole()
+	if PlaceAt(o.Place.Pack, o.Place.Offset, data) != o.Place {
+		return false
+	} else if o.head {
+		data = parcel.Head(data)
 	}
-	var field *[]byte
 	switch f := o.Frame.(type) {
 	case *parcel.Chunk:
-		field, sound = &f.Data, content.HashChunk(data) == f.ID
+		f.Data = data
 	case *parcel.Delivery:
-		field, sound = &f.Data, isParcel(f.ID)
+		f.Data = data
 	case *parcel.Deposit:
-		field, sound = &f.Data, isParcel(f.ID)
+		f.Data = data
 	}
-	if sound && o.head {
-		*field = parcel.Head(data)
-	} else if sound {
-		*field = data
-	}
-	return sound
+	return true
 }
 
 // Next returns the next frames to send, which are none if the depot has nothing to say.

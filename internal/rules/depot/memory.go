@@ -61,7 +61,7 @@ func (m *Memory) change(f func()) {
 
 func (m *Memory) put(data []byte) Place {
 	m.packs++
-	p := Place{Pack: m.packs, Size: uint32(len(data))}
+	p := PlaceAt(m.packs, 0, data)
 	m.blobs[p] = slices.Clone(data)
 	return p
 }

@@ -84,11 +84,12 @@ func (b *Book) begin(kind byte, id [32]byte) []byte {
 }
 
 func appendPlace(r []byte, p Place) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(r, p.Pack), uint64(p.Offset)), uint64(p.Size))
+	r = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(r, p.Pack), uint64(p.Offset)), uint64(p.Size))
+	return binary.AppendUvarint(r, uint64(p.Sum))
 }
 
 func readPlace(r *compact.Reader) Place {
-	return Place{r.Uvarint(), uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(parcel.MaxFrame))}
+	return Place{r.Uvarint(), uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(parcel.MaxFrame)), uint32(r.UpTo(math.MaxUint32))}
 }
 
 // Snapshot returns pages that can take the place of all earlier ones.

@@ -25,6 +25,8 @@ const (
 	// strayTime is how long a pack stays in the blob store though no book has been seen to use it.
 	// The hub may have been started with the wrong home.
 	strayTime = 24 * time.Hour
+	// readTimeout sends a member on to another keeper.
+	readTimeout = 5 * time.Second
 	// maxReserve, or a tenth of the disk if that is less, is left for the rest of the hub.
 	maxReserve = 4 << 30
 )
@@ -120,11 +122,19 @@ func (p *Packs) Free(places ...depot.Place) {
 	}
 }
 
+// AtHome reports whether a Place can probably be read without the store.
+func (p *Packs) AtHome(at depot.Place) (home bool) {
+	p.update(at.Pack, func(k *pack) { home = k.home })
+	return home
+}
+
 // Read returns what is at a Place, which the caller must check. The error may match blob.ErrLost.
 func (p *Packs) Read(ctx context.Context, at depot.Place) ([]byte, error) {
 	b := make([]byte, at.Size)
 	err := p.home.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
 	if errors.Is(err, blob.ErrLost) && p.store != nil {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
 		err = p.store.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
 	}
 	return b, err

@@ -68,7 +68,7 @@ func (w *Writer) Put(data []byte) (depot.Place, error) {
 	if k.size == 0 {
 		k.since = time.Now()
 	}
-	at := depot.Place{Pack: k.id, Offset: uint32(k.size), Size: uint32(size)}
+	at := depot.PlaceAt(k.id, uint32(k.size), data)
 	k.size, k.sum = k.size+size, crc32.Update(k.sum, castagnoli, data)
 	w.packs.update(k.id, func(p *pack) { p.size, p.live = k.size, p.live+size })
 	return at, nil

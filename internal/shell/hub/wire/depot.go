@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -78,14 +79,35 @@ func (c *Conn) Pipe() *Pipe {
 func (p *Pipe) Send(frame []byte) error {
 	p.turn <- struct{}{}
 	p.used.Store(true)
-	return p.write(frame)
+	return p.endTurn(link.WriteFrame(pipeEnd{p}, frame))
 }
 
-// write ends the caller's turn.
-func (p *Pipe) write(frame []byte) error {
+// A Batch is frames that leave in one write.
+type Batch struct{ data []byte }
+
+// Add takes the frame that a function appends, and returns its size.
+func (b *Batch) Add(appendFrame func([]byte) []byte) int {
+	start := len(b.data) + 4
+	b.data = appendFrame(binary.BigEndian.AppendUint32(b.data, 0))
+	binary.BigEndian.PutUint32(b.data[start-4:], uint32(len(b.data)-start))
+	return len(b.data) - start
+}
+
+// SendBatch is Send for all of a Batch, which it empties.
+func (p *Pipe) SendBatch(b *Batch) error {
+	if len(b.data) == 0 {
+		return nil
+	}
+	p.turn <- struct{}{}
+	p.used.Store(true)
+	_, err := pipeEnd{p}.Write(b.data)
+	b.data = b.data[:0]
+	return p.endTurn(err)
+}
+
+func (p *Pipe) endTurn(err error) error {
 	defer func() { <-p.turn }()
 	p.sent.Store(new(time.Now()))
-	err := link.WriteFrame(pipeEnd{p}, frame)
 	if errors.Is(err, os.ErrDeadlineExceeded) { // After any other error, the other end's last word may still be read.
 		p.Reset()
 	}
@@ -96,7 +118,7 @@ func (p *Pipe) write(frame []byte) error {
 func (p *Pipe) ping() {
 	select {
 	case p.turn <- struct{}{}:
-		go func() { _ = p.write(nil) }() // Failure shows as a failed Receive.
+		go func() { _ = p.endTurn(link.WriteFrame(pipeEnd{p}, nil)) }() // Failure shows as a failed Receive.
 	default:
 	}
 }
