@@ -2,14 +2,11 @@ package depot
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"lockbox/internal/base/pace"
-	"lockbox/internal/base/pool"
-	"lockbox/internal/fleet/depot/blob"
 	"lockbox/internal/rules/circle"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
@@ -19,15 +16,9 @@ import (
 const (
 	// talksPerDevice leaves room for two lanes, and two that the device has given up.
 	talksPerDevice = 4
-	// A talk reads this much from the packs at once. It is less in the urgent lane, where an answer may be waiting.
-	framesAtOnce = 64
-	bulkAtOnce   = 2 << 20
-	urgentAtOnce = 256 << 10
 	// partingTime lets a last refusal arrive, which closing on unread frames could lose.
 	partingTime = 2 * time.Second
 )
-
-var errDamaged = errors.New("the bytes are not those that were stored")
 
 // A talk joins a pipe to a circle's book, for one conversation or visit.
 type talk struct {
@@ -183,94 +174,4 @@ func (t *talk) end(code parcel.Code) {
 	defer t.account.mu.Unlock()
 	t.party.End(code)
 	t.wake()
-}
-
-// speak sends all that the depot has to say for now, each frame once what it tells of is durable.
-func (t *talk) speak(ctx context.Context) (over bool, err error) {
-	d := t.account.depot
-	for more := true; more && !over; {
-		var outs []rules.Output
-		ticket, err := t.account.use(secondHand, func(b *rules.Book) {
-			outs, more = t.next(b)
-			over = t.party.Over()
-		})
-		if err == nil && len(outs) > 0 {
-			err = errors.Join(t.fill(ctx, outs), d.books.Wait(ctx, ticket))
-		}
-		if err != nil {
-			t.fail(ctx, err)
-			outs, over = []rules.Output{{Frame: &parcel.Refusal{Code: parcel.Unavailable}}}, true
-		}
-		if err := errors.Join(err, t.send(outs)); err != nil {
-			return true, err
-		}
-	}
-	return over, nil
-}
-
-var batches pool.Pool[wire.Batch]
-
-func (t *talk) send(outs []rules.Output) error {
-	batch := batches.Get()
-	defer batches.Put(batch)
-	for _, o := range outs {
-		size := batch.Add(func(b []byte) []byte { return t.codec.Append(b, o.Frame) })
-		t.account.depot.counts.sent(o.Frame, size)
-	}
-	return t.pipe.SendBatch(batch)
-}
-
-func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
-	room := urgentAtOnce
-	if t.bulk {
-		room = bulkAtOnce
-	}
-	for room > 0 && len(outs) < framesAtOnce {
-		next := t.party.Next(b)
-		if len(next) == 0 {
-			return outs, false
-		}
-		outs, room = append(outs, next...), room-int(next[len(next)-1].Place.Size)
-		if l, ok := next[0].Frame.(*parcel.Listing); ok && l.More {
-			break
-		}
-	}
-	return outs, true
-}
-
-// fill reads the frames' bytes. Those in the store come side by side, since each may cost a round trip.
-func (t *talk) fill(ctx context.Context, outs []rules.Output) error {
-	d, errs := t.account.depot, make([]error, len(outs))
-	read := func(i int) {
-		data, err := d.packs.Read(ctx, outs[i].Place)
-		if errs[i] = err; err == nil && !outs[i].Fill(data) {
-			errs[i] = errDamaged
-		}
-	}
-	var reads sync.WaitGroup
-	for i, o := range outs {
-		switch {
-		case o.Place == rules.Place{}:
-		case d.packs.AtHome(o.Place):
-			read(i)
-		default:
-			reads.Go(func() { read(i) })
-		}
-	}
-	if reads.Wait(); errors.Join(errs...) == nil {
-		return nil
-	}
-	damaged, lost := map[rules.Place]bool{}, map[uint64]bool{}
-	for i, err := range errs {
-		switch {
-		case errors.Is(err, errDamaged):
-			damaged[outs[i].Place] = true
-		case errors.Is(err, blob.ErrLost):
-			lost[outs[i].Place.Pack] = true
-			d.losses.Store(true)
-		case err != nil:
-			return err
-		}
-	}
-	return t.account.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
 }

@@ -143,7 +143,8 @@ func (a *account) move(ctx context.Context, places []rules.Place) error {
 	reads.SetLimit(readsAtOnce)
 	for i, place := range places {
 		reads.Go(func() error {
-			data, err := d.packs.Read(ctx, place)
+			data := make([]byte, place.Size)
+			err := d.packs.Read(ctx, place, data)
 			if err != nil {
 				return err
 			} else if copies[i], err = d.bulk.Put(data); err == nil {

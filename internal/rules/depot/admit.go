@@ -154,6 +154,7 @@ func (b *Book) deposit(from circle.DeviceID, a *arrival, put Put) *parcel.Refusa
 // admit takes a sound parcel, or mends the one that is here. It changes nothing that is listed if it refuses.
 func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 	e := &entry{id: a.Parcel.ID, depositor: a.Depositor, time: a.time, note: a.IsNote(), gone: true}
+	e.holders = make([]holder, 0, len(a.Recipients))
 	ended, removed := Ended(b.log), b.log.RemovedSince(a.Heads)
 	for _, r := range a.Recipients {
 		h := holder{Tenure: Tenure{r.Device, r.KEM}}
@@ -182,6 +183,8 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 			return &parcel.Refusal{Code: parcel.Full}
 		}
 	}
+	b.changes.Records = slices.Grow(b.changes.Records, 256+64*len(e.holders))
+	b.changes.Slips = slices.Grow(b.changes.Slips, cellSize*len(a.Slips))
 	if e != old {
 		b.add(e, old, a)
 	}

@@ -116,7 +116,10 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 		}
 		c.arrive(b, c.gatherer.finish(b, f, in.parcel))
 	case *parcel.Chunk:
-		if c.awaited--; c.awaited < 0 {
+		if len(c.asked) == 0 {
+			c.awaited--
+		}
+		if c.awaited < 0 {
 			return false
 		} else if code := b.addChunk(f, c.bulk, put); code != 0 {
 			c.fail(code)

@@ -2,11 +2,16 @@ package depot
 
 import (
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/parcel"
 )
 
-// pageEntries of the largest kind fit in a frame.
-const pageEntries = 256
+const (
+	// pageEntries of the largest kind fit in a frame.
+	pageEntries = 256
+	// The chunks of a tinyParcel go to a keeper unasked, which is cheaper than a round trip.
+	tinyParcel = 128 << 10
+)
 
 // A Party is a depot's side of a connection: a Conversation or a Collector.
 type Party interface {
@@ -247,6 +252,11 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 		e = &entry{id: w.id}
 	}
 	if c.keeper {
+		for _, chunk := range e.chunks {
+			if !c.hello.Bulk && e.size <= tinyParcel {
+				out = append(out, Output{Frame: &parcel.Chunk{ID: chunk.id}, Place: chunk.place})
+			}
+		}
 		for _, f := range e.sealed().Frames() {
 			out = append(out, Output{Frame: f})
 		}
@@ -260,7 +270,7 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 
 // sealed returns all of a parcel but its bytes.
 func (e *entry) sealed() *parcel.Sealed {
-	s := &parcel.Sealed{ID: e.id}
+	s := &parcel.Sealed{ID: e.id, Chunks: make([]content.ChunkID, 0, len(e.chunks)), Slips: make([]parcel.Slip, 0, len(e.holders))}
 	for _, c := range e.chunks {
 		s.Chunks = append(s.Chunks, c.id)
 	}

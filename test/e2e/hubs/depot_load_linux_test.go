@@ -87,16 +87,22 @@ func (l *depotLoad) small() {
 		}
 	}
 	var work errgroup.Group
-	start := time.Now()
+	start, waits := time.Now(), make([][]time.Duration, len(callers))
 	l.timed("deposit", func() {
 		for i, c := range callers {
 			work.Go(func() error {
 				for n, s := range saves[i] {
 					time.Sleep(due[i][n] - time.Since(start))
-					if err := c.Deposit(s); err != nil {
+					c.Send(s.Content[0], s.Frames()[0])
+				}
+				return nil
+			})
+			work.Go(func() error {
+				for _, at := range due[i] {
+					if _, err := c.Answer(); err != nil {
 						return err
 					}
-					due[i][n] = time.Since(start) - due[i][n]
+					waits[i] = append(waits[i], time.Since(start)-at)
 				}
 				return nil
 			})
@@ -104,7 +110,7 @@ func (l *depotLoad) small() {
 		l.check(work.Wait())
 	})
 	l.report(float64(total)/time.Since(start).Seconds(), "deposits/s")
-	l.reportWaits("deposit", slices.Concat(due...))
+	l.reportWaits("deposit", slices.Concat(waits...))
 	l.reportMemory("deposit")
 	time.Sleep(time.Second) // The other keepers must have everything by then.
 	work.SetLimit(8)

@@ -39,13 +39,14 @@ type Books struct {
 	aging   sync.Mutex      // held while old journals are changed or removed
 	journal journal
 
-	mu      sync.Mutex
-	circles map[circle.ID]*shelf
-	batch   []part
-	next    Ticket // of the batch
-	durable Ticket
-	stuck   error         // why the batch cannot be written for now
-	moved   chan struct{} // closed when either of those changes
+	mu        sync.Mutex
+	circles   map[circle.ID]*shelf
+	batch     []part
+	batchSize int
+	next      Ticket // of the batch
+	durable   Ticket
+	stuck     error         // why the batch cannot be written for now
+	moved     chan struct{} // closed when either of those changes
 }
 
 // A shelf is what is known of one circle's pages.

@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pace"
+	"lockbox/internal/base/pool"
 	"lockbox/internal/fleet/depot/packs"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/depot"
@@ -19,8 +20,11 @@ import (
 
 const (
 	longJournal = 32 << 20
+	longBatch   = 256 << 10
 	retryPause  = time.Second
 )
+
+var buffers pool.Pool[[]byte]
 
 // A Ticket numbers a commit. The zero Ticket is durable.
 type Ticket uint64
@@ -36,14 +40,17 @@ type journal struct {
 	size   int64
 }
 
-// Append takes over new pages of a book that has been read.
+// Append takes over new pages of a book that has been read. A commit starts only once somebody
+// waits for it, or a parcel would find the disk busy with the chunk that came just before it.
 func (b *Books) Append(id circle.ID, pages depot.Pages) Ticket {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := b.circles[id]
 	p := part{circle: id, from: s.revision, to: s.revision + 1, Pages: pages, ticket: b.next}
 	s.revision, s.tail, b.batch = p.to, append(s.tail, p), append(b.batch, p)
-	pace.Poke(b.journal.due)
+	if b.batchSize += pages.Size(); b.batchSize > longBatch {
+		pace.Poke(b.journal.due)
+	}
 	return b.next
 }
 
@@ -52,7 +59,6 @@ func (b *Books) Flush(ctx context.Context) error {
 	b.mu.Lock()
 	t := b.next
 	b.mu.Unlock()
-	pace.Poke(b.journal.due)
 	return b.Wait(ctx, t)
 }
 
@@ -61,6 +67,9 @@ func (b *Books) Wait(ctx context.Context, t Ticket) error {
 	for {
 		b.mu.Lock()
 		done, stuck, moved := t <= b.durable, b.stuck, b.moved
+		if t == b.next {
+			pace.Poke(b.journal.due)
+		}
 		b.mu.Unlock()
 		if done {
 			return nil
@@ -107,14 +116,21 @@ func (b *Books) commit() error {
 	defer j.mu.Unlock()
 	b.mu.Lock()
 	parts, ticket := b.batch, b.next
-	b.batch, b.next = nil, b.next+1
+	b.batch, b.batchSize, b.next = nil, 0, b.next+1
+	select {
+	case <-j.due: // It was for this commit.
+	default:
+	}
 	b.mu.Unlock()
 
 	err := j.packs.SyncWith(func(claim []byte) ([]disk.File, error) {
 		if len(parts) == 0 {
 			return nil, nil
 		}
-		err := b.write(appendBlock(nil, claim, parts...))
+		block := buffers.Get()
+		defer buffers.Put(block)
+		*block = appendBlock((*block)[:0], claim, parts...)
+		err := b.write(*block)
 		return []disk.File{j.file}, err
 	})
 

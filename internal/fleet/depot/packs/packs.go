@@ -40,13 +40,14 @@ type Packs struct {
 	home, store blob.Store // the second may be nil
 	began       time.Time
 
-	mu  sync.Mutex
-	all map[uint64]*pack
+	closing sync.RWMutex
+	mu      sync.Mutex
+	all     map[uint64]*pack
 }
 
 type pack struct {
 	size, live int64
-	open       bool // it may have bytes that are not durable
+	file       disk.File // while it may have bytes that are not durable
 	home       bool
 	moving     bool
 	lost       bool
@@ -128,22 +129,36 @@ func (p *Packs) AtHome(at depot.Place) (home bool) {
 	return home
 }
 
-// Read returns what is at a Place, which the caller must check. The error may match blob.ErrLost.
-func (p *Packs) Read(ctx context.Context, at depot.Place) ([]byte, error) {
-	b := make([]byte, at.Size)
+// Read fills b with what is at a Place, which the caller must check. The error may match blob.ErrLost.
+func (p *Packs) Read(ctx context.Context, at depot.Place, b []byte) error {
+	if p.readOpen(at, b) {
+		return nil
+	}
 	err := p.home.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
 	if errors.Is(err, blob.ErrLost) && p.store != nil {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		err = p.store.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
 	}
-	return b, err
+	return err
+}
+
+// readOpen saves opening a pack that is being written, which has most of what is read.
+func (p *Packs) readOpen(at depot.Place, b []byte) bool {
+	p.closing.RLock()
+	defer p.closing.RUnlock()
+	var f disk.File
+	if p.update(at.Pack, func(k *pack) { f = k.file }); f == nil {
+		return false
+	}
+	n, _ := f.ReadAt(b, int64(at.Offset)) // The caller's second try reports a failure.
+	return n == len(b)
 }
 
 // Upload moves one sealed pack to the store, and reports whether there was one.
 func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
 	for id := range p.pick(func(_ uint64, k *pack) bool {
-		if found || p.store == nil || !k.home || k.open || k.moving || k.lost || k.live == 0 {
+		if found || p.store == nil || !k.home || k.file != nil || k.moving || k.lost || k.live == 0 {
 			return false
 		}
 		k.moving, found = true, true
@@ -186,7 +201,7 @@ func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 		p.update(id, func(k *pack) { k.stray, k.size = k.stray || !before[id] && k.size == 0, size })
 	}
 	return p.pick(func(id uint64, k *pack) bool {
-		k.lost = before[id] && !k.open && home[id]+away[id] == 0
+		k.lost = before[id] && k.file == nil && home[id]+away[id] == 0
 		return k.lost && k.live > 0
 	}), nil
 }
@@ -196,7 +211,7 @@ func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 func (p *Packs) Sweep(ctx context.Context) (err error) {
 	dead := p.pick(func(_ uint64, k *pack) bool {
 		was := k.dead
-		k.dead = k.live == 0 && !k.open && !k.moving && (!k.stray || time.Since(p.began) > strayTime)
+		k.dead = k.live == 0 && k.file == nil && !k.moving && (!k.stray || time.Since(p.began) > strayTime)
 		return was && k.dead
 	})
 	for id := range dead { // The home first, which a store that fails must not hold up.
@@ -221,7 +236,7 @@ func (p *Packs) Sweep(ctx context.Context) (err error) {
 func (p *Packs) Sparse() (sparse map[uint64]bool, waste int64) {
 	free, _, _ := p.fsys.Space() // On an error nothing is worth moving.
 	sparse = p.pick(func(_ uint64, k *pack) bool {
-		if k.open || k.lost || k.live == 0 || k.live >= k.size/2 || 2*k.live > free {
+		if k.file != nil || k.lost || k.live == 0 || k.live >= k.size/2 || 2*k.live > free {
 			return false
 		}
 		waste, free = waste+k.size-k.live, free-2*k.live

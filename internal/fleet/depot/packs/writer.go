@@ -98,7 +98,7 @@ func (w *Writer) start() error {
 		return err
 	}
 	w.open = append(w.open, k)
-	w.packs.update(k.id, func(p *pack) { p.open, p.home = true, true })
+	w.packs.update(k.id, func(p *pack) { p.file, p.home = k.file, true })
 	if err := w.packs.fsys.SyncDir(dir); err != nil {
 		return err
 	}
@@ -167,8 +167,10 @@ func (w *Writer) seal(ended []*openPack) {
 		w.mu.Lock()
 		w.open = slices.DeleteFunc(w.open, func(other *openPack) bool { return other == k })
 		w.mu.Unlock()
+		w.packs.closing.Lock()
 		_ = k.file.Close() // It is synced.
-		w.packs.update(k.id, func(p *pack) { p.open = false })
+		w.packs.update(k.id, func(p *pack) { p.file = nil })
+		w.packs.closing.Unlock()
 		pace.Poke(w.packs.Sealed)
 	}
 }

@@ -1,0 +1,132 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"lockbox/internal/fleet/depot/blob"
+	"lockbox/internal/fleet/depot/books"
+	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// A talk reads this much from the packs at once. It is less in the urgent lane, where an answer may be waiting.
+	framesAtOnce = 64
+	bulkAtOnce   = 2 << 20
+	urgentAtOnce = 256 << 10
+)
+
+var errDamaged = errors.New("the bytes are not those that were stored")
+
+// speak sends all that the depot has to say for now, each frame once what it tells of is durable.
+func (t *talk) speak(ctx context.Context) (over bool, err error) {
+	for more := true; more && !over && err == nil; {
+		var outs []rules.Output
+		var ticket books.Ticket
+		ticket, err = t.account.use(secondHand, func(b *rules.Book) {
+			outs, more = t.next(b)
+			over = t.party.Over()
+		})
+		if err == nil && len(outs) == 0 {
+			break
+		} else if err == nil {
+			err = t.account.depot.books.Wait(ctx, ticket)
+		}
+		s := scratches.Get().(*scratch) // Only now, or every talk that waits for a commit would hold one.
+		if err == nil {
+			err = t.fill(ctx, outs, s)
+		}
+		if err != nil {
+			t.fail(ctx, err)
+			outs = []rules.Output{{Frame: &parcel.Refusal{Code: parcel.Unavailable}}}
+		}
+		err = errors.Join(err, t.send(outs, &s.batch))
+		scratches.Put(s)
+	}
+	return over, err
+}
+
+// A scratch has the buffers of a talk while it speaks.
+type scratch struct {
+	data  []byte
+	batch wire.Batch
+}
+
+// A busy hub collects several times a second, and each would empty a pool.Pool.
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) take(n int) []byte {
+	if cap(s.data)-len(s.data) < n {
+		s.data = make([]byte, 0, 2*max(n, cap(s.data)))
+	}
+	s.data = s.data[:len(s.data)+n]
+	return s.data[len(s.data)-n:]
+}
+
+func (t *talk) send(outs []rules.Output, batch *wire.Batch) error {
+	for _, o := range outs {
+		size := batch.Add(func(b []byte) []byte { return t.codec.Append(b, o.Frame) })
+		t.account.depot.counts.sent(o.Frame, size)
+	}
+	return t.pipe.SendBatch(batch)
+}
+
+func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
+	room := urgentAtOnce
+	if t.bulk {
+		room = bulkAtOnce
+	}
+	for room > 0 && len(outs) < framesAtOnce {
+		next := t.party.Next(b)
+		if len(next) == 0 {
+			return outs, false
+		}
+		for _, o := range next {
+			outs, room = append(outs, o), room-int(o.Place.Size)
+		}
+		if l, ok := next[0].Frame.(*parcel.Listing); ok && l.More {
+			break
+		}
+	}
+	return outs, true
+}
+
+// fill reads the frames' bytes. Those in the store come side by side, since each may cost a round trip.
+func (t *talk) fill(ctx context.Context, outs []rules.Output, s *scratch) error {
+	d, errs := t.account.depot, make([]error, len(outs))
+	read := func(i int, data []byte) {
+		if errs[i] = d.packs.Read(ctx, outs[i].Place, data); errs[i] == nil && !outs[i].Fill(data) {
+			errs[i] = errDamaged
+		}
+	}
+	var reads sync.WaitGroup
+	s.data = s.data[:0]
+	for i, o := range outs {
+		switch data := s.take(int(o.Place.Size)); {
+		case o.Place == rules.Place{}:
+		case d.packs.AtHome(o.Place):
+			read(i, data)
+		default:
+			reads.Go(func() { read(i, data) })
+		}
+	}
+	if reads.Wait(); errors.Join(errs...) == nil {
+		return nil
+	}
+	damaged, lost := map[rules.Place]bool{}, map[uint64]bool{}
+	for i, err := range errs {
+		switch {
+		case errors.Is(err, errDamaged):
+			damaged[outs[i].Place] = true
+		case errors.Is(err, blob.ErrLost):
+			lost[outs[i].Place.Pack] = true
+			d.losses.Store(true)
+		case err != nil:
+			return err
+		}
+	}
+	return t.account.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
+}
