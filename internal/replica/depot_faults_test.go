@@ -135,3 +135,20 @@ func TestAPeerThatFallsAsleepUnnoticedIsDepositedFor(t *testing.T) {
 	w.run(2 * time.Second)
 	a.wantLevel(save, Deposited, true)
 }
+
+func TestASaveIsDepositedAgainIfItsReportDoesNotCount(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a := n[0]
+	var save *Receipt
+	w.visit(a, func() { save = a.put("f", random(5000)) })
+	w.visit(n[1])
+	w.wantParcels(0)
+	a.member(n[1].self).Meet(a.nonce()) // as if a kill had taken the nonce that b quotes
+	w.visit(a)
+	a.wantLevel(save, Synced, false)
+	a.wantLevel(save, Deposited, true)
+	w.visit(n[1])
+	w.visit(a)
+	a.wantLevel(save, Synced, true)
+	w.wantParcels(0)
+}

@@ -59,9 +59,13 @@ func (r *Replica) depotStock() *deposit.Stock {
 	}
 	held := r.book.Content.Union(c.pending[lane.Urgent]).Union(c.committing[lane.Urgent]).Intersect(headers)
 	held = held.Minus(tree.Past.Minus(a.firm.Pending()))
+	unshared := headers
+	for _, p := range r.book.Peers {
+		unshared = unshared.Minus(p.Headers)
+	}
 	return &deposit.Stock{
 		Goods:  deposit.Goods{Headers: headers, Content: held, Checkpoints: r.checkpoints.ids},
-		Bodies: a.bodies(), Thin: r.book.Thin(held), Lone: r.catchUp.Lone.Withheld,
+		Bodies: a.bodies(), Thin: r.book.Thin(held), Lone: r.catchUp.Lone.Withheld, Unshared: unshared,
 	}
 }
 

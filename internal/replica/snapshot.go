@@ -320,6 +320,9 @@ func (s *snapshots) forgetOvercount() (dots causal.Set) {
 		for _, p := range r.book.Peers {
 			dots.AddAll(p.Content)
 			p.Content = nil
+			if m := r.depot.members[p.ID]; m != nil {
+				m.Forget(r.nonce(), r.firstFill())
+			}
 		}
 		r.index.soon()
 	}

@@ -49,17 +49,22 @@ type Stock struct {
 	// Bodies has the versions that are no stubs, and Thin those with fewer than two known copies.
 	// Lone has those that were saved in a circle of one, and have not been synced since.
 	Bodies, Thin, Lone causal.Set
+	// Unshared has the headers that no member has reported.
+	Unshared causal.Set
 }
 
 // Lacks returns the part of a stock that is to be deposited for the member, beside what waits for it.
 func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	has := m.Likely(report)
 	g := s.Minus(Goods{has.Headers, has.Content, m.Checkpoints})
+	if has != report { // A guess makes no save safe, so it must not keep one from being deposited.
+		g.Add(Goods{Headers: s.Unshared, Content: s.Thin.Minus(report.Content)})
+	}
 	if m.Limited { // It has chosen to do without the rest.
 		g.Content = g.Content.Intersect(g.Headers.Union(s.Thin).Union(m.Content))
 	}
 	g.Headers.AddAll(m.Envelopes.Intersect(s.Headers).Intersect(s.Bodies))
-	if len(report.Headers) > 0 || m.Filling || len(s.Lone) > 0 {
+	if len(report.Headers) > 0 && !m.forgotten || m.Filling || len(s.Lone) > 0 {
 		g.Content = g.Content.Minus(m.Before.Minus(s.Thin))
 	} else { // Nothing is known of it, as after a rebuild of the index, and the whole folder may look thin.
 		g = g.Minus(Goods{m.Before, m.Before, g.Checkpoints})

@@ -30,6 +30,8 @@ type Member struct {
 	run, count, noted uint64
 	// time is that of its last word, by its own clock. It only decides what is worth depositing.
 	time int64
+	// forgotten is set while its report is known to say too little.
+	forgotten bool
 	// guess, if not nil, is its report as labels that did not count would have it.
 	guess *copies.Report
 }
@@ -40,6 +42,14 @@ func (m *Member) Greeting(to circle.DeviceID) Greeting { return Greeting{to, m.n
 // Meet is called as a flow begins, with a fresh nonce. No earlier label counts from then on.
 func (m *Member) Meet(nonce copies.Nonce) {
 	m.nonce, m.run, m.guess, m.Envelopes, m.Content = nonce, 0, nil, nil, nil
+	m.forgotten = false
+}
+
+// Forget is called when the member's copies have been struck from its report, until it tells of them
+// again. What was synced before then is not deposited for it meanwhile.
+func (m *Member) Forget(nonce copies.Nonce, synced causal.Set) {
+	m.Meet(nonce)
+	m.forgotten, m.Before = true, synced
 }
 
 // Greeted takes the nonce and the time that the member has given in a flow.
@@ -73,7 +83,7 @@ func (m *Member) believe(report *copies.Report, l *Label) {
 	if l.Count <= m.noted || l.Report != nil && l.Count < m.count {
 		return
 	} else if l.Report != nil {
-		m.noted, m.guess = l.Count, nil
+		m.noted, m.guess, m.forgotten = l.Count, nil, false
 	} else if m.guess != nil {
 		m.apply(m.guess, l)
 	}
@@ -115,7 +125,7 @@ func (m *Member) Append(b []byte) []byte {
 	b = causal.AppendSet(causal.AppendSet(m.Asks.Append(b), m.Before), m.Hearsay)
 	b = binary.BigEndian.AppendUint64(append(b, slices.Concat(m.nonce[:], m.quotes[0][:], m.quotes[1][:])...), m.run)
 	b = binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(b, m.count), m.noted), m.time)
-	if m.guess != nil {
+	if b = compact.AppendFlags(b, m.forgotten); m.guess != nil {
 		b = causal.AppendSet(causal.AppendSet(b, m.guess.Headers), m.guess.Content)
 	}
 	return b
@@ -129,7 +139,7 @@ func LoadMember(b []byte) *Member {
 		nonce: readNonce(r), quotes: [2]copies.Nonce{readNonce(r), readNonce(r)},
 		run: r.Uint64(), count: r.Uvarint(), noted: r.Uvarint(), time: r.Varint(),
 	}
-	if r.More() {
+	if r.Flags(&m.forgotten); r.More() {
 		m.guess = &copies.Report{Headers: causal.ReadSet(r), Content: causal.ReadSet(r)}
 	}
 	return m

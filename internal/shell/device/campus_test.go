@@ -38,6 +38,9 @@ type campus struct {
 	helpdesk *admin.Admin
 	nodes    []*node
 
+	// fsync is how long one takes on a hub, or on a device that has been given a slowDisk.
+	fsync atomic.Int64
+
 	mu     sync.Mutex
 	hosts  int
 	listen map[string]*farListener
@@ -67,7 +70,7 @@ func onCampus(t *testing.T, devices int, test func(*campus)) {
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		for i, h := range hubs {
-			cfg := hub.Config{File: must.Get(c.helpdesk.Operator.HubConfig(addrs[i])), Disk: disk.Dir(t.TempDir()), Listen: addrs[i], Network: h}
+			cfg := hub.Config{File: must.Get(c.helpdesk.Operator.HubConfig(addrs[i])), Disk: slowDisk{disk.Dir(t.TempDir()), &c.fsync}, Listen: addrs[i], Network: h}
 			running.Go(func() {
 				if err := hub.Run(t.Context(), cfg); err != nil {
 					t.Error(err)

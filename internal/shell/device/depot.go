@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/lane"
@@ -23,6 +25,8 @@ const (
 	minDepotPause, maxDepotPause = 25 * time.Millisecond, 30 * time.Second
 	// steadyDepot is how long a session must have lasted for the pauses to start again from the least.
 	steadyDepot = time.Second
+	// firstWordWait is how long a keeper has to answer, if another is left to try. One that is cut off from the rest may be slow to refuse.
+	firstWordWait = 2500 * time.Millisecond
 	// lastDepositWait bounds what a device that is stopping spends on its depot.
 	lastDepositWait = 2 * time.Second
 )
@@ -65,7 +69,7 @@ func (c *depotCaller) run(ctx context.Context) {
 			}
 			continue
 		}
-		if c.round(ctx) {
+		if c.round(ctx, pause) {
 			pause = minDepotPause / 2
 			continue
 		}
@@ -79,21 +83,21 @@ func (c *depotCaller) run(ctx context.Context) {
 }
 
 // round tries each keeper, and first the one that is known to answer. It reports whether to start again at once.
-func (c *depotCaller) round(ctx context.Context) (again bool) {
+func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bool) {
 	keepers, stale := c.hub.Keepers(), false
 	if i := slices.IndexFunc(keepers, c.isAttached); i > 0 {
 		keepers = slices.Concat(keepers[i:i+1], keepers[:i], keepers[i+1:])
 	}
-	for _, keeper := range keepers {
+	for i, keeper := range keepers {
 		epoch := c.replica.Log().Epoch()
-		lasted, err := c.call(ctx, keeper)
+		lasted, err := c.call(ctx, keeper, i < len(keepers)-1 && paused < steadyDepot)
 		var refusal *parcel.Refusal
 		if errors.As(err, &refusal) && refusal.Code == parcel.Stale {
 			stale = true
 		}
-		if ctx.Err() != nil || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil || epoch != c.replica.Log().Epoch() {
+		if ctx.Err() != nil || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil && !errors.Is(err, os.ErrDeadlineExceeded) || epoch != c.replica.Log().Epoch() {
 			return true
-		} else if stale { // The hub client is exchanging logs already, and a keeper further away would be no quicker.
+		} else if stale && paused < steadyDepot/4 { // The hub client is exchanging logs already, and a keeper further away would be no quicker.
 			break
 		}
 	}
@@ -107,8 +111,8 @@ func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.
 
 var errNearerDepot = errors.New("the device has moved to another keeper")
 
-// call runs one session, and returns how long it was connected and why it ended.
-func (c *depotCaller) call(ctx context.Context, keeper org.Hub) (time.Duration, error) {
+// call runs one session, and returns how long it was connected and why it ended. If hasty, it allows only firstWordWait.
+func (c *depotCaller) call(ctx context.Context, keeper org.Hub, hasty bool) (time.Duration, error) {
 	l := &depotLink{up: c.up, down: c.down, wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	ctx, l.end = context.WithCancelCause(ctx)
 	defer l.running.Wait()
@@ -124,6 +128,13 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub) (time.Duration, 
 			}
 		}
 	})
+	if hasty {
+		defer time.AfterFunc(firstWordWait, func() {
+			if !l.heard.Load() {
+				l.end(os.ErrDeadlineExceeded)
+			}
+		}).Stop()
+	}
 	l.dial = func() (*wire.Pipe, error) { return c.hub.DialDepot(ctx, keeper) }
 	urgent, err := l.open()
 	if err != nil {
@@ -147,6 +158,7 @@ type depotLink struct {
 	wake     [lane.Count]chan struct{}
 	end      context.CancelCauseFunc
 	running  sync.WaitGroup
+	heard    atomic.Bool
 
 	mu    sync.Mutex
 	pipes []*wire.Pipe
@@ -211,6 +223,7 @@ func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (e
 func (l *depotLink) listen(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (err error) {
 	for frame := []byte(nil); err == nil; {
 		if frame, err = pipe.Receive(frame); err == nil {
+			l.heard.Store(true)
 			err = l.session.Receive(on, frame)
 			l.down.Pay(ctx, on, len(frame))
 		}

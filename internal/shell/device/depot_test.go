@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/shell/files"
@@ -109,6 +111,37 @@ func TestTheLimitsCoverADepot(t *testing.T) {
 		b.up().check(b.Files().Sync(b.ctx(), replica.Synced, 0))
 		if down := time.Since(began); min(up, down) < 9*time.Second || max(up, down) > 13*time.Second {
 			c.t.Fatalf("ten seconds' worth took %v up and %v down", up, down)
+		}
+	})
+}
+
+type slowDisk struct {
+	disk.FS
+	fsync *atomic.Int64
+}
+
+func (d slowDisk) Sync(files ...disk.File) error {
+	time.Sleep(time.Duration(d.fsync.Load()))
+	return d.FS.Sync(files...)
+}
+
+func TestADepositTakesOneRoundTripAndOneFsync(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		const fsync = 30 * time.Millisecond
+		a, _ := c.nodes[0].down(), c.nodes[1].down()
+		a.cfg.Disk = slowDisk{disk.Dir(a.cfg.Home), &c.fsync}
+		c.deposit(a.up(), noteSize)
+		for _, size := range []int{noteSize, 900_000} {
+			var took []time.Duration
+			for range 5 {
+				time.Sleep(time.Minute)
+				c.deposit(a, noteSize) // It opens files that have been closed for a rest.
+				time.Sleep(3 * time.Second)
+				c.fsync.Store(int64(fsync))
+				took = append(took, c.deposit(a, size))
+				c.fsync.Store(0)
+			}
+			c.atMost(fmt.Sprint(size, " bytes"), median(took), (campusLink.RTT+fsync)*13/10)
 		}
 	})
 }
