@@ -56,6 +56,8 @@ type DepotStatus struct {
 	// Expected says that the circle has hubs. Open is 1 while one of their depots is in reach.
 	Expected bool
 	Open     int
+	// Absent says that every keeper has been tried in vain since the last session.
+	Absent bool
 	// Refusal says why the depot does not take what is due, if it does not.
 	Refusal error
 	// Undeposited counts the changes that a member out of reach lacks, and that the depot lacks too.
@@ -206,7 +208,7 @@ func (r *Replica) Depot() DepotStatus {
 }
 
 func (d *depot) status() DepotStatus {
-	return DepotStatus{Expected: d.expected, Open: btoi(d.open() != nil), Refusal: d.refusal}
+	return DepotStatus{Expected: d.expected, Open: btoi(d.open() != nil), Absent: d.absent, Refusal: d.refusal}
 }
 
 func (r *Replica) depotStatus() DepotStatus {

@@ -17,6 +17,8 @@ type HubChange struct {
 	// Former is that of the hub which it has given up. Forwarded says that this tells the members that come to it.
 	Former    string `json:"former,omitempty"`
 	Forwarded bool   `json:"forwarded,omitempty"`
+	// Uncollected says that its depot may hold changes which this device lacks.
+	Uncollected bool `json:"uncollected,omitempty"`
 	// Absent has the labels of the members that were not online to be told.
 	Absent []string `json:"absent"`
 }
@@ -53,7 +55,7 @@ func (s *circleServer) adopt(r *http.Request) (HubChange, error) {
 	if errors.Is(err, device.ErrHasOrganisation) {
 		err = badRequest("%v", err)
 	}
-	described := HubChange{Hub: change.Hub, Former: change.Former, Forwarded: change.Forwarded, Absent: []string{}}
+	described := HubChange{Hub: change.Hub, Former: change.Former, Forwarded: change.Forwarded, Uncollected: change.Uncollected, Absent: []string{}}
 	for _, id := range change.Absent {
 		described.Absent = append(described.Absent, s.device.Log().Label(id))
 	}

@@ -32,6 +32,13 @@ type Status struct {
 	LastHeard       time.Time `json:"last_heard,omitzero"`
 	Addresses       []string  `json:"addresses"`
 
+	// Deposited and DepositedChanges are the parts of Unsynced and UnsyncedChanges that a depot holds.
+	Deposited        int `json:"deposited"`
+	DepositedChanges int `json:"deposited_changes"`
+	// Depot is DepotReady or another of those states. It is empty with no hub, or no other member.
+	Depot string     `json:"depot,omitempty"`
+	Left  []LeftWork `json:"left,omitempty"`
+
 	// Absent counts the files whose content is not on this disk. Of those,
 	// AbsentUnsynced have fewer than two copies, and Unheld none that is known.
 	Absent         int `json:"absent"`
@@ -101,7 +108,8 @@ type Record struct {
 
 // Invitation is a one-time code with which a device can join.
 type Invitation struct {
-	Code string `json:"code"`
+	Code     string   `json:"code"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // EvictionPlan says what evicting a device would cost.
@@ -266,9 +274,10 @@ type Verification struct {
 
 // The levels of safety that a write can wait for.
 const (
-	Saved  = "saved"  // on this disk
-	Synced = "synced" // on two members
-	All    = "all"    // Synced, and on whoever else is online
+	Saved     = "saved"     // on this disk
+	Deposited = "deposited" // Synced, or on this disk and in a depot
+	Synced    = "synced"    // on two members
+	All       = "all"       // Synced, and on whoever else is online
 )
 
 // Wait says how long a write waits, and for what.

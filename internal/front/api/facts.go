@@ -65,6 +65,11 @@ func (s Status) Facts(now time.Time) [][]string {
 	} else if s.HubError != "" {
 		rows = append(rows, []string{"Hub", "not connected: " + s.HubError})
 	}
+	if s.Depot != "" && s.Deposited > 0 {
+		rows = append(rows, []string{"Depot", s.Depot + "; it holds " + text.Count(s.Deposited, "file") + " that no other device is known to have"})
+	} else if s.Depot != "" {
+		rows = append(rows, []string{"Depot", s.Depot})
+	}
 	if s.Unlock == org.UnlockHub && s.OfflineUntil.IsZero() {
 		rows = append(rows, []string{"Unlocking", "needs the hubs"})
 	} else if s.Unlock == org.UnlockHub {

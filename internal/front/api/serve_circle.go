@@ -45,6 +45,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 			status.HubError = err.Error()
 		}
 	}
+	status.addDepot(now.Status)
 	status.addMount(s.mount)
 	for _, other := range now.Others {
 		if other.Heard.After(status.LastHeard) {
@@ -141,7 +142,7 @@ func (s *circleServer) invite(r *http.Request) (Invitation, error) {
 		return Invitation{}, err
 	}
 	code, err := s.device.Owner().Invite(req.Phrase)
-	return Invitation{Code: code}, err
+	return Invitation{Code: code, Warnings: uncollected(s.device, "The new device gets that only once one of today's devices has it.")}, err
 }
 
 func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
@@ -153,6 +154,7 @@ func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
 	if err == nil { // The records that it gathered may have given another device that name.
 		_, err = findDevice(s.device, r.URL.Query().Get("device"))
 	}
+	plan.Warnings = append(plan.Warnings, uncollected(s.device, "Do not let that delay an eviction: `lockbox recover` can take the device's last work afterwards.")...)
 	described := describeDevice(plan.Target)
 	described.Self = target.ID == s.device.ID()
 	return EvictionPlan{
@@ -227,5 +229,5 @@ func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
 }
 
 func (s *circleServer) planLeave(*http.Request) (LeavePlan, error) {
-	return LeavePlan{append([]string{}, s.device.Owner().PlanLeave()...)}, nil
+	return LeavePlan{append(uncollected(s.device, "If their authors are lost and no other member can open it, it is lost too."), s.device.Owner().PlanLeave()...)}, nil
 }

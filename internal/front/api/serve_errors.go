@@ -66,6 +66,8 @@ var causes = []struct {
 	{device.ErrMayHaveReturned, http.StatusConflict, CodeIncomplete, ""},
 	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
+	{errRelisted, http.StatusPreconditionFailed, "changed", ""},
+	{replica.ErrNoDepot, http.StatusServiceUnavailable, "no-depot", "`lockbox doctor` says why"},
 	{errTaken, http.StatusPreconditionFailed, "exists", ""},
 	{errBusy, http.StatusServiceUnavailable, "busy", ""},
 	{files.ErrBusy, http.StatusServiceUnavailable, "busy", ""},

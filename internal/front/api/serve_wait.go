@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"lockbox/internal/replica"
@@ -24,18 +25,19 @@ const (
 	peerCheck = 250 * time.Millisecond
 )
 
-var levels = map[string]replica.Level{Saved: replica.InEffect, Synced: replica.Synced, All: replica.All}
+var levels = map[string]replica.Level{Saved: replica.InEffect, Deposited: replica.Deposited, Synced: replica.Synced, All: replica.All}
 
 var (
 	errOnlyMember  = errors.New("its circle has no other device: add one with `lockbox invite`")
 	errUnreachable = errors.New("no other member is reachable: syncing goes on by itself when one is")
+	errUndeposited = errors.New("no other member is reachable, and no depot takes it")
 )
 
 func parseWait(r *http.Request) (Wait, error) {
 	query := r.URL.Query()
 	wait := Wait{Level: cmp.Or(query.Get("wait"), Synced)}
 	if _, ok := levels[wait.Level]; !ok {
-		return wait, badRequest("wait must be saved, synced or all")
+		return wait, badRequest("wait must be saved, deposited, synced or all")
 	}
 	if query.Has("timeout") {
 		timeout, err := time.ParseDuration(query.Get("timeout"))
@@ -72,7 +74,11 @@ func (c company) await(ctx context.Context, done Change, wait Wait, run waiter) 
 	} else if done.Level = Saved; err != nil || wait.Level == Saved {
 		return done, err
 	}
-	return done, &Error{Code: CodeWaiting, Message: "saved on this device, but " + gaveUp.Error(), Saved: &done}
+	where := "saved on this device"
+	if depot := c.device.Replica().Depot(); errors.Is(gaveUp, errUnreachable) && depot.Open > 0 && run(ctx, replica.Deposited, time.Nanosecond) == nil {
+		where += " and in the depot"
+	}
+	return done, &Error{Code: CodeWaiting, Message: where + ", but " + gaveUp.Error(), Saved: &done}
 }
 
 // awaitPeers runs a wait under the request's bounds. If one of them ends it, gaveUp words which.
@@ -85,12 +91,12 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(nil)
 		// Most waits are over before the timer fires, and so cost no goroutine.
-		defer time.AfterFunc(peerCheck, func() { cancel(c.untilAlone(ctx)) }).Stop()
+		defer time.AfterFunc(peerCheck, func() { cancel(c.untilAlone(ctx, levels[wait.Level] < replica.Synced)) }).Stop()
 	}
 	err = run(ctx, levels[wait.Level], idle)
 	switch cause := context.Cause(ctx); {
 	case err == nil:
-	case errors.Is(cause, errOnlyMember), errors.Is(cause, errUnreachable):
+	case errors.Is(cause, errOnlyMember), errors.Is(cause, errUnreachable), errors.Is(cause, errUndeposited):
 		return cause, nil
 	case errors.Is(err, files.ErrStalled) && c.device.Replica().Status().Refusing:
 		return fmt.Errorf("its disk is full, and the wait for other members made no progress for %v: free some space", idle.Round(time.Millisecond)), nil
@@ -100,18 +106,29 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 	return nil, err
 }
 
-// untilAlone returns why a wait for others is hopeless, once it is.
-func (c company) untilAlone(ctx context.Context) error {
+// untilAlone returns why a wait for others is hopeless, once it is. A depot may be enough for it.
+func (c company) untilAlone(ctx context.Context, depotWillDo bool) error {
 	tick := time.NewTicker(peerCheck)
 	defer tick.Stop()
 	for connected := time.Now(); ; {
+		var depot replica.DepotStatus
+		if depotWillDo {
+			depot = c.device.Replica().Depot()
+		}
 		switch {
 		case len(c.device.Online()) > 0:
 			connected = time.Now()
 		case len(c.device.Log().Members()) == 1:
 			return errOnlyMember
-		case c.device.ExpectsMember():
-		case time.Since(connected) > dialGrace:
+		case depot.Open > 0 && depot.Refusal == nil:
+			connected = time.Now()
+		case c.device.ExpectsMember(), time.Since(connected) <= dialGrace:
+		case depot.Refusal != nil:
+			return fmt.Errorf("%w: %w", errUndeposited, depot.Refusal)
+		case depot.Expected && !depot.Absent: // It is being dialled.
+		case depot.Expected:
+			return fmt.Errorf("%w: `lockbox doctor` says why", errUndeposited)
+		default:
 			return errUnreachable
 		}
 		select {
@@ -149,16 +166,22 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 	if err != nil {
 		return Change{}, err
 	}
-	s.company.gather(ctx)
+	depots, err := s.collect(ctx, wait)
+	if err != nil {
+		return Change{}, err
+	}
 	var asked []circle.DeviceID
 	done, err := s.company.await(ctx, Change{}, wait, func(ctx context.Context, level replica.Level, idle time.Duration) (err error) {
 		asked, err = s.files.SyncWith(ctx, level, idle)
 		return err
 	})
 	if err == nil && wait.Level != Saved {
-		done.Poll = pollOf(s.device.Log(), s.device.Replica().Self(), asked)
+		done.Poll = s.poll(asked, depots)
 		done.Lost = s.device.Replica().TellNameless()
 	} else if HasCode(err, CodeWaiting) {
+		if waiting, _ := errors.AsType[*Error](err); len(depots) > 0 {
+			waiting.Saved.Poll = s.poll(s.device.Online(), depots)
+		}
 		err = cmp.Or(s.imperilled(), err)
 	}
 	if done.Ignored = s.device.Status().Ignored; err == nil {
@@ -168,6 +191,27 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 		err = s.device.Replica().Unfitting()
 	}
 	return done, err
+}
+
+// collect gathers the members, and takes what the depots hold. It returns the addresses of those that answered.
+func (s *writer) collect(ctx context.Context, wait Wait) (depots []string, err error) {
+	var gathering sync.WaitGroup
+	gathering.Go(func() { s.company.gather(ctx) })
+	if wait.Level != Saved {
+		depots, err = s.device.Replica().Collect(ctx)
+	}
+	if gathering.Wait(); err != nil || len(depots) == 0 || wait.Level == Deposited || len(s.device.Online()) > 0 {
+		return depots, err
+	}
+	// The wait for members will give up, and must not take the depot's transfers with it.
+	_, err = s.company.awaitPeers(ctx, Wait{Deposited, wait.Timeout}, s.files.Sync)
+	return depots, err
+}
+
+func (s *writer) poll(asked []circle.DeviceID, depots []string) *Poll {
+	p := pollOf(s.device.Log(), s.device.Replica().Self(), asked)
+	p.Depots, p.NoDepot = depots, len(depots) == 0 && len(p.NotAsked) > 0 && depotState(s.device.Status()) == DepotUnreachable
+	return p
 }
 
 // imperilled words a sync that has waited in vain for content that is gone. That is not saved here.

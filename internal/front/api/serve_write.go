@@ -70,7 +70,7 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 		})
 		s.showOnMount(r.Context())
 		if result.waited != nil {
-			result.waited(err == nil && wait.Level != Saved)
+			result.waited(err == nil && levels[wait.Level] >= replica.Synced)
 		}
 		if err == nil && staysHere(result.Result) {
 			if done.Level = Saved; wait.Level != Saved && r.URL.Query().Has("wait") && done.Ignored > 0 {

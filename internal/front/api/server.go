@@ -88,6 +88,8 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/evict":    answer(circle.evict).taking(jsonBody),
 		"GET /v1/rewrapped": answer(circle.rewrapped).taking(),
 		"POST /v1/lock":     handler(circle.lock).taking(),
+		"POST /v1/sleep":    answer(circle.sleep).taking("within"),
+		"POST /v1/wake":     answer(circle.wake).taking(),
 		"POST /v1/unlock":   answer(circle.unlock).taking(jsonBody),
 		"GET /v1/leave":     answer(circle.planLeave).taking(),
 		"POST /v1/leave":    answer(circle.leave).taking(),
@@ -108,6 +110,10 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/pin/{path...}":    answer(writes.pin).taking("wait"),
 		"POST /v1/unpin/{path...}":  answer(writes.unpin).taking(),
 		"POST /v1/verify":           answer(reads.verify).taking(),
+
+		"GET /v1/recover":    answer(writes.legacy).taking("device", "before"),
+		"POST /v1/recover":   answer(writes.legacy).taking("device", "before", "listing"),
+		"DELETE /v1/recover": answer(writes.legacy).taking("device", "listing"),
 
 		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local"),
 

@@ -38,7 +38,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	untold, obstacles := untoldRecords(known), s.obstacles(known)
 	doubts, reliance := absentHolders(known, now)
 	s.Problems = append(s.Problems, slices.Concat(untold, obstacles, doubts)...)
-	s.Problems = append(s.Problems, noOwner(known.Log)...)
+	s.Problems = append(s.Problems, slices.Concat(noOwner(known.Log), leftWork(known))...)
 	for _, id := range known.Cloned {
 		s.Problems = append(s.Problems, "Two machines are running as "+label(known, id)+": its home has been copied. They sync in turns, and count as one copy. "+
 			"If both are yours, stop one, move its home away and join it as a new device. If not, evict "+label(known, id)+".")
@@ -77,10 +77,10 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not safe to close the lid: " + untold[0]
 	case s.State == replica.CatchingUp:
 		s.Verdict = "Catching up: this device does not have the whole folder yet."
-	case s.Unsynced > 0:
-		s.Verdict = "Not synced: " + text.Count(s.Unsynced, "file") + " only on this device. " + s.whyUnsynced(obstacles)
-	case s.UnsyncedChanges > 0:
-		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
+	case s.OnlyHere() > 0:
+		s.Verdict = "Not synced: " + text.Count(s.OnlyHere(), "file") + " only on this device. " + s.whyUnsynced(obstacles)
+	case s.UnsyncedChanges > s.DepositedChanges:
+		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges-s.DepositedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
 	case s.AbsentUnsynced > 0:
 		s.Verdict = "Not synced: " + s.whyAbsent(append(unfitFiles(known), obstacles...))
 	case known.LostSaves > 0:
@@ -96,13 +96,16 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 }
 
 func (s *Status) whySafe() string {
-	why := "every file is on at least two devices."
-	if s.Ignored > 0 {
-		why = "every file is on at least two devices, apart from " + text.Count(s.Ignored, "ignored file") + " on this one alone."
-	} else if s.Files == 0 {
-		why = "the folder is empty."
+	why := "every file is on at least two devices"
+	if s.Deposited > 0 {
+		why = "every file is on two devices, or here and in the depot"
 	}
-	if s.Incoming > 0 {
+	if s.Ignored > 0 {
+		why += ", apart from " + text.Count(s.Ignored, "ignored file") + " on this one alone"
+	} else if s.Files == 0 {
+		why = "the folder is empty"
+	}
+	if why += "."; s.Incoming > 0 {
 		why += " Changes from the others are still arriving."
 	}
 	return why
@@ -185,7 +188,7 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 	if known.Refusing {
 		problems = append(problems, "This device's disk is full: nothing new is saved or fetched until you free some space.")
 	}
-	return append(problems, s.mountProblems...)
+	return slices.Concat(problems, s.mountProblems, s.depotObstacles(known))
 }
 
 // listedUnsaved bounds Status.Unsaved.
@@ -253,10 +256,14 @@ func (s *Status) whyAbsent(obstacles []string) string {
 
 func (s *Status) whyUnsynced(obstacles []string) string {
 	switch {
+	case len(s.Members) == 1 && (s.HubConnected || s.HubError != ""):
+		return "A hub holds nothing for a single device, since no other could open it. Add a second with `lockbox invite`."
 	case len(s.Members) == 1:
 		return "Add a second with `lockbox invite`."
 	case obstacles != nil:
 		return obstacles[0]
+	case s.PeersOnline == 0 && s.Depot == DepotReady:
+		return "No other is reachable, but the depot is: `lockbox sync --wait deposited` waits for it."
 	case s.PeersOnline == 0:
 		return "No other is reachable: `lockbox doctor` says why."
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/hub"
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/adoption"
@@ -42,6 +43,7 @@ func (e *env) showHubCode(p *hub.Personal) error {
 type adoptCmd struct {
 	Code string `arg:"" optional:"" help:"What 'lockbox hub --personal' printed."`
 	None bool   `help:"Go on without a hub."`
+	Yes  bool   `short:"y" help:"Go on though the present hub holds the last work of a removed device."`
 }
 
 // Validate is called by the parser.
@@ -55,8 +57,17 @@ func (c *adoptCmd) Validate() (err error) {
 }
 
 func (c *adoptCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	if _, err := client.Status(ctx); err != nil {
-		return err // Before the user types the phrase for nothing.
+	s, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if code, _ := adoption.ParseCode(c.Code); len(s.Left) > 0 && s.PersonalHub != "" && s.PersonalHub != code.Hub.Addr { // With --none it is zero.
+		for _, left := range s.Left {
+			e.notef("Warning: %s left %s with the present hub, which `lockbox recover` reaches only while that is the circle's.", left.Name, text.Count(left.Changes, "change"))
+		}
+		if err := e.confirm(c.Yes, "Give it up all the same?"); err != nil {
+			return err
+		}
 	}
 	phrase, err := e.ownerPhrase()
 	if err != nil {
@@ -71,6 +82,9 @@ func (c *adoptCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			e.printf("The circle has no hub now.")
 		} else {
 			e.printf("The circle's hub is %s. It holds only ciphertext, and can neither add nor evict a device.", change.Hub)
+		}
+		if change.Uncollected {
+			e.printf("%s may hold changes that this device lacks. Their authors send them again.", change.Former)
 		}
 		switch absent := strings.Join(change.Absent, ", "); {
 		case absent == "":

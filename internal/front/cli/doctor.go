@@ -69,7 +69,7 @@ func whatDeviceKnows(ctx context.Context, client *api.Client, book mesh.Book) (*
 		return nil, err
 	}
 	report.Running, report.State, report.Addresses, report.HubConnected = true, status.State, status.Addresses, status.HubConnected
-	report.Problems = status.Problems
+	report.Problems, report.Depot = status.Problems, status.Depot
 	devices, err := client.Devices(ctx)
 	for _, d := range devices {
 		if key, _ := hex.DecodeString(d.ID); d.State == "member" && !d.Self && len(key) == len(circle.DeviceID{}) {
@@ -98,6 +98,9 @@ func printExamination(e *env, r *doctor.Report) {
 	}
 	for _, probe := range r.Hubs {
 		e.printf("  %s: %s", probe.Address, probe.Detail)
+	}
+	if r.HubConnected && r.Depot == api.DepotUnreachable { // That may be an admin's choice, so it is no problem.
+		e.printf("\nA hub is connected, but no depot answers: the hubs run an older Lockbox or with --depot off, are refilling, or cannot reach their store.")
 	}
 	for _, problem := range r.Problems {
 		e.printf("\n%s", problem)

@@ -21,6 +21,9 @@ func (inviteCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err != nil {
 		return err
 	}
+	for _, warning := range invitation.Warnings {
+		e.notef("Warning: %s", warning)
+	}
 	return e.result(invitation, func() {
 		e.notef("Within ten minutes, and with this device still up, run `lockbox join --name NAME` on the new one, and give it this code:\n")
 		e.printf("%s", invitation.Code)

@@ -95,6 +95,8 @@ func syncGauge(client *api.Client) gauge {
 		traffic := fmt.Sprintf("sent %s, received %s",
 			text.Bytes(s.BytesSent-first.BytesSent), text.Bytes(s.BytesReceived-first.BytesReceived))
 		switch {
+		case s.PeersOnline == 0 && s.Depot == api.DepotReady && s.OnlyHere()+s.Incoming > 0:
+			return "with the depot: " + traffic, -1
 		case s.PeersOnline == 0:
 			return "waiting for another device to come online", -1
 		case s.Unsynced > 0 && first.Unsynced > 1:

@@ -56,7 +56,7 @@ type root struct {
 	Export    exportCmd    `cmd:"" group:"Files" help:"Write the files out of a home, with no daemon and no network."`
 
 	Status  statusCmd  `cmd:"" whole:"" group:"Checking" help:"Say whether it is safe to close the lid."`
-	Sync    syncCmd    `cmd:"" whole:"" group:"Checking" help:"Wait until this device and those online hold the same files."`
+	Sync    syncCmd    `cmd:"" whole:"" group:"Checking" help:"Collect from the depot, and wait until this device and those online hold the same files."`
 	Inspect inspectCmd `cmd:"" group:"Checking" help:"Show who can read a file and who holds it."`
 	Verify  verifyCmd  `cmd:"" whole:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
 	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached."`
@@ -65,6 +65,7 @@ type root struct {
 	Lock    lockCmd    `cmd:"" group:"Devices" help:"Save what is open, and clear this device's keys and files from memory."`
 	Unlock  unlockCmd  `cmd:"" group:"Devices" help:"Bring a locked device back."`
 	Evict   evictCmd   `cmd:"" group:"Devices" help:"Remove a lost device."`
+	Recover recoverCmd `cmd:"" group:"Devices" help:"Take the last work of a removed device from the depot."`
 	Leave   leaveCmd   `cmd:"" group:"Devices" help:"Take this device out of its circle."`
 	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`
 	Log     logCmd     `cmd:"" group:"Devices" help:"Show the membership history."`
@@ -73,7 +74,7 @@ type root struct {
 	Admin adminCmd `cmd:"" group:"Organisations" help:"Enrol users, evict lost devices and run the hubs."`
 
 	UI         uiCmd         `cmd:"" name:"ui" group:"Tools" help:"Serve a web page for this device: its status, devices, conflicts and history."`
-	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a lost laptop and a stale writer on real processes, and check the outcome."`
+	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a day apart, a lost laptop and a stale writer on real processes, and check the outcome."`
 	Completion completionCmd `cmd:"" group:"Tools" help:"Print a shell's completion script."`
 	Version    versionCmd    `cmd:"" group:"Tools" help:"Print this program's version."`
 	Complete   completeCmd   `cmd:"" hidden:""`

@@ -23,7 +23,14 @@ func syncVerdict(change api.Change, reservation func() string) string {
 	} else if len(poll.NotAsked) == 0 && len(poll.Asked) > 0 {
 		sentences[0] = "Everything is " + level + "."
 	}
-	return strings.Join(append(sentences, pollInWords(poll, "Any changes made there are unknown.")), " ")
+	return strings.Join(append(sentences, pollInWords(poll, unknownChanges(poll))), " ")
+}
+
+func unknownChanges(poll *api.Poll) string {
+	if len(poll.Depots) > 0 {
+		return "Any changes made there and not deposited are unknown."
+	}
+	return "Any changes made there are unknown."
 }
 
 // pollInWords says who was asked. unknown says what follows if some were not.
@@ -31,6 +38,11 @@ func pollInWords(poll *api.Poll, unknown string) string {
 	words := "Asked " + strings.Join(poll.Asked, ", ") + "."
 	if len(poll.Asked) == 0 {
 		words = "No other member was asked."
+	}
+	if len(poll.Depots) > 0 {
+		words += " Collected from the depot at " + strings.Join(poll.Depots, ", ") + "."
+	} else if poll.NoDepot {
+		words += " No depot answered."
 	}
 	if len(poll.NotAsked) > 0 {
 		words += " Out of reach: " + strings.Join(poll.NotAsked, ", ") + ". " + unknown

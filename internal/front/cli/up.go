@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -139,6 +140,9 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	ready(d)
 
 	go trimWhenIdle(ctx)
+	var sleeper sync.WaitGroup
+	defer func() { stop(); sleeper.Wait() }()
+	sleeper.Go(func() { followSleep(ctx, d, mounted) })
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
 	select {

@@ -22,7 +22,7 @@ import (
 
 // waitFlags are the flags of every command that changes the folder.
 type waitFlags struct {
-	Wait    string         `enum:",saved,synced,all" default:"" placeholder:"LEVEL" help:"Wait until it is saved (on this disk), synced (on two devices; the default) or on all online devices."`
+	Wait    string         `enum:",saved,deposited,synced,all" default:"" placeholder:"LEVEL" help:"Wait until it is saved (on this disk), deposited (also in a hub's depot), synced (on two devices; the default) or on all online devices."`
 	Timeout *time.Duration `placeholder:"30s" help:"Give up waiting after this long without progress."`
 }
 
@@ -135,9 +135,10 @@ func exceptIgnored(change api.Change) string {
 }
 
 var levelInWords = map[string]string{
-	api.Saved:  "saved on this device",
-	api.Synced: "synced",
-	api.All:    "on every online device",
+	api.Saved:     "saved on this device",
+	api.Deposited: "deposited",
+	api.Synced:    "synced",
+	api.All:       "on every online device",
 }
 
 func (c *putCmd) target() string {
@@ -228,6 +229,9 @@ func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	stop()
 	return e.changed(change, err, func() {
 		if err != nil {
+			if change.Poll != nil {
+				e.printf("%s", pollInWords(change.Poll, unknownChanges(change.Poll)))
+			}
 			return
 		}
 		e.printf("%s", syncVerdict(change, func() string {

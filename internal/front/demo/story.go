@@ -2,6 +2,7 @@ package demo
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 const (
 	folderFiles = 1000
 	staleFiles  = 300
+	daysFiles   = 20
 )
 
 // A chapter's steps run in order, until one fails.
@@ -29,6 +31,7 @@ type step = func() error
 func (d *demo) story() []chapter {
 	devices := append(d.survivors(), d.laptop)
 	documents, notes := newTree("documents", folderFiles, 4096), newTree("notes", staleFiles, 1024)
+	report, drafts := newTree("report", daysFiles, 20_000), newTree("drafts", daysFiles, 20_000)
 	up := func(m *machine.Machine) error { return m.Up() }
 	return []chapter{
 		{"Start three hubs, and a circle of four devices for Ada", []step{
@@ -42,16 +45,42 @@ func (d *demo) story() []chapter {
 		{fmt.Sprintf("Save a folder of %d files on the laptop", folderFiles), []step{
 			d.put(d.laptop, documents, "all"),
 			d.check("synced", "the desktop reads the same bytes", d.holds(d.desktop, documents)),
-			d.check("opaque", "the desktop's disk shows neither the folder's name nor a file's bytes", func() (bool, error) {
-				found, err := d.desktop.DiskHolds([]byte(documents.name), documents.files[0][:32])
-				return !found, err
-			}),
+			d.check("opaque", "the desktop's disk shows neither the folder's name nor a file's bytes", hides(documents, d.desktop)),
 		}},
-		{"The tablet is switched off. The laptop is lost, and the helpdesk evicts it", []step{
-			each((*machine.Machine).Kill, d.tablet, d.laptop),
+		{"At work, with her other devices off, Ada saves a report and shuts the lid", []step{
+			each((*machine.Machine).Kill, d.survivors()...),
+			d.put(d.laptop, report, "saved"),
+			d.check("deposited", "the laptop leaves it in a hub's depot before it sleeps", func() (bool, error) {
+				s, err := d.laptop.API.Sleep(context.Background(), machine.Patience)
+				return s.Safe && s.Deposited == daysFiles, err
+			}),
+			d.laptop.Kill,
+			d.check("blind", "no hub's disk shows the report's name or its bytes", hides(report, d.hubs...)),
+		}},
+		{"At home she switches the desktop on", []step{
+			each(up, d.desktop),
+			func() error {
+				return d.desktop.Run("sync", "--wait", "deposited", "--timeout", machine.Patience.String())
+			},
+			d.check("collected", "the report is there, though the two were never on together", d.holds(d.desktop, report)),
+			d.desktop.Kill,
+		}},
+		{"The next day the laptop saves some drafts, and is lost. The helpdesk evicts it", []step{
+			each(up, d.laptop),
+			d.put(d.laptop, drafts, "deposited"),
+			d.laptop.Kill,
 			func() error { return d.admin.Run("admin", "evict", "ada", "laptop", "--yes") },
+			each(up, d.desktop, d.server),
 			each(d.awaitRewrap, d.desktop, d.server),
 			d.check("rewrapped", "desktop and server have rewrapped every file off the laptop's key", sealedFor(d.survivors(), documents.name, d.desktop, d.server)),
+			func() error {
+				return d.desktop.Await("has found the drafts", func(s api.Status) bool { return s.LeftBy(d.laptop.ID) >= daysFiles })
+			},
+			d.check("left", "the desktop says what the laptop left, and takes none of it unasked", func() (bool, error) {
+				return d.desktop.Try(nil, "ls", drafts.name).Status != 0, nil
+			}),
+			func() error { return d.desktop.Run("recover", "laptop", "--yes") },
+			d.check("recovered", "after `lockbox recover laptop`, it has the drafts", d.holds(d.desktop, drafts)),
 		}},
 		{fmt.Sprintf("The tablet, which has not heard, saves %d files out of everyone's reach", staleFiles), []step{
 			each((*machine.Machine).Kill, d.others()...),
@@ -82,7 +111,7 @@ func (d *demo) story() []chapter {
 			func() error { return d.laptop.Run("export", d.path("loot")) },
 			d.check("excluded", "its own keys open only what it already held, and none of the tablet's new files", func() (bool, error) {
 				loot, err := os.ReadDir(d.path("loot"))
-				return len(loot) == 1 && loot[0].Name() == documents.name, err
+				return slices.EqualFunc(loot, []tree{documents, drafts, report}, func(e fs.DirEntry, t tree) bool { return e.Name() == t.name }), err
 			}),
 		}},
 	}
@@ -164,6 +193,18 @@ func (d *demo) put(m *machine.Machine, t tree, wait string) step {
 			return err
 		}
 		return m.Run("put", d.path(t.name), t.name, "--wait", wait, "--timeout", machine.Patience.String())
+	}
+}
+
+// hides tests that neither a tree's name nor its bytes are on some machines' disks.
+func hides(t tree, machines ...*machine.Machine) func() (bool, error) {
+	return func() (bool, error) {
+		for _, m := range machines {
+			if found, err := m.DiskHolds([]byte(t.name), t.files[0][:32]); found || err != nil {
+				return false, err
+			}
+		}
+		return true, nil
 	}
 }
 

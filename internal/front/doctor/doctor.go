@@ -32,6 +32,8 @@ type Report struct {
 	State        string   `json:"state,omitempty"`
 	Addresses    []string `json:"addresses"`
 	HubConnected bool     `json:"hub_connected"`
+	// Depot is as in the device's status.
+	Depot string `json:"depot,omitempty"`
 	// Proxy is the host and port of the web proxy on the way to the hubs, if there is one.
 	Proxy string  `json:"proxy,omitempty"`
 	Peers []Peer  `json:"peers"`

@@ -25,6 +25,7 @@ func UI(client *api.Client) http.Handler {
 	s.form("/add", u.invitation, u.invite)
 	s.form("/remove", u.removal, u.remove)
 	s.form("/undo", u.undoing, u.undo)
+	s.form("/recover", u.recovery, u.recover)
 	s.form("/files", u.files, u.search)
 	s.form("/pin", u.files, u.pin)
 	s.form("/unignore", u.files, u.unignore)
@@ -105,6 +106,9 @@ func (u ui) device(ctx context.Context, id string) (api.Device, []api.Device, er
 
 func (u ui) invite(r *http.Request) (string, error) {
 	invitation, err := u.client.Invite(r.Context(), r.PostFormValue("phrase"))
+	if len(invitation.Warnings) > 0 {
+		return address("add", "code", u.hide(invitation.Code), "done", "uncollected"), err
+	}
 	return address("add", "code", u.hide(invitation.Code)), err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -25,6 +26,8 @@ type HubChange struct {
 	Hub, Former string
 	// Forwarded says that the former hub has the choice, and tells the members that come to it.
 	Forwarded bool
+	// Uncollected says that its depot may hold changes which this device lacks.
+	Uncollected bool
 	// Absent are the members that were not online to be told.
 	Absent []circle.DeviceID
 }
@@ -62,7 +65,12 @@ func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string) (H
 	if err != nil {
 		return HubChange{}, err
 	}
-	change := HubChange{Hub: code.Hub.Addr}
+	change, old := HubChange{Hub: code.Hub.Addr}, former.Chosen()
+	replaces := old != code.Hub && old != org.Hub{}
+	change.Uncollected = replaces && len(log.Members()) > 1 && !d.emptyDepot(ctx)
+	if ctx.Err() != nil {
+		return HubChange{}, ctx.Err()
+	}
 	for _, m := range log.Members() {
 		if m.ID != d.id && !n.mesh.Online(m.ID) {
 			change.Absent = append(change.Absent, m.ID)
@@ -77,13 +85,34 @@ func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string) (H
 	} else if d.adopter.current.Load().Chosen() != code.Hub {
 		return HubChange{}, errors.New("the circle's hub or phrase has just been changed elsewhere: run this again, and if that was not you, `lockbox phrase` first")
 	}
-	if old := former.Chosen(); old != code.Hub && old != (org.Hub{}) {
+	if replaces {
 		forwarding, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		held, err := client.SwapAdoptions(forwarding, d.home.Network, member, old, next)
 		change.Former, change.Forwarded = old.Addr, err == nil && bytes.Equal(held, next.Marshal())
 	}
 	return change, d.awaitHub(ctx, code.Hub)
+}
+
+// emptyDepot fetches what the depot holds for this device, for as long as that makes progress.
+// It reports whether that was all.
+func (d *Device) emptyDepot(ctx context.Context) bool {
+	r := d.replica
+	listing, cancel := context.WithTimeout(ctx, claimWait) // A hub must not be able to keep its circle.
+	defer cancel()
+	if asked, _ := r.Collect(listing); asked == nil {
+		return false
+	}
+	gauge := r.Gauge()
+	defer gauge.Close()
+	for moved := time.Now(); time.Since(moved) < claimWait && pace.Sleep(ctx, 100*time.Millisecond); {
+		if s := r.Status(); s.Incoming == 0 || s.Depot.Open == 0 {
+			return s.Depot.Open > 0 && s.AbsentThin == 0
+		} else if gauge.Moved() {
+			moved = time.Now()
+		}
+	}
+	return false
 }
 
 // awaitHub returns once the network is the one for a personal hub, and that hub has the log.

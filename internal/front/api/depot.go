@@ -1,0 +1,89 @@
+package api
+
+import (
+	"errors"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+	"lockbox/internal/shell/device"
+)
+
+// The states of the depot, as a device that has hubs sees it.
+const (
+	DepotReady       = "ready"
+	DepotUnreachable = "unreachable"
+	DepotFull        = "full"
+	DepotOff         = "off"
+	DepotRefusing    = "refusing"
+)
+
+// LeftWork counts the changes that a removed device deposited, and that nobody has taken.
+type LeftWork struct {
+	Device  string `json:"device"`
+	Name    string `json:"name"`
+	Changes int    `json:"changes"`
+}
+
+// depotState is empty for a device that has no use for a depot.
+func depotState(s device.Status) string {
+	switch depot := s.Depot; {
+	case !depot.Expected || len(s.Log.Members()) < 2:
+		return ""
+	case errors.Is(depot.Refusal, replica.ErrDepotOff):
+		return DepotOff
+	case errors.Is(depot.Refusal, replica.ErrDepotFull):
+		return DepotFull
+	case depot.Open == 0:
+		return DepotUnreachable
+	case depot.Refusal != nil:
+		return DepotRefusing
+	}
+	return DepotReady
+}
+
+// OnlyHere counts the files that are neither synced nor deposited.
+func (s Status) OnlyHere() int { return s.Unsynced - s.Deposited }
+
+// LeftBy counts the changes that a removed device has left.
+func (s Status) LeftBy(id string) int {
+	for _, left := range s.Left {
+		if left.Device == id {
+			return left.Changes
+		}
+	}
+	return 0
+}
+
+func (s *Status) addDepot(known device.Status) {
+	s.Deposited, s.DepositedChanges, s.Depot = known.Deposited, known.DepositedChanges, depotState(known)
+	for _, left := range known.Left {
+		s.Left = append(s.Left, LeftWork{left.Device.String(), nameOf(left.Device, known.Log), left.Changes})
+	}
+}
+
+// depotObstacles says why a depot that is in reach takes no more.
+func (s *Status) depotObstacles(known device.Safety) []string {
+	switch s.Depot {
+	case DepotFull:
+		return []string{"The depot is full, so new changes wait here until another device is on. Switch the others on, which also empties it."}
+	case DepotRefusing:
+		return []string{"The depot refuses this device's changes, so they wait here until another device is on: " + text.Safe(known.Depot.Refusal.Error()) + "."}
+	}
+	return nil
+}
+
+func leftWork(known device.Safety) (problems []string) {
+	for _, left := range known.Left {
+		problems = append(problems, label(known, left.Device)+" left "+text.Count(left.Changes, "change")+" in the depot, which no member had taken when it was removed. "+
+			"`lockbox recover "+text.ShortID(left.Device.String())+"` lists what it left, and asks.")
+	}
+	return problems
+}
+
+// uncollected warns, before an act that rests on knowing all that the members have saved, if no depot has answered.
+func uncollected(d *device.Device, consequence string) []string {
+	if depotState(d.Status()) != DepotUnreachable {
+		return []string{}
+	}
+	return []string{"No depot answers, so this device may lack what the others have left there. " + consequence}
+}

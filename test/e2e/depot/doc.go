@@ -1,0 +1,2 @@
+// Package depot tests, on real processes, what users see of devices that are never on together.
+package depot
