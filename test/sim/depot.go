@@ -159,6 +159,7 @@ func (w *world) setQuota() {
 // mendDepots ends the keepers' faults.
 func (w *world) mendDepots() {
 	w.depots.mended = true
+	w.tendDepots()
 	for _, k := range w.depots.keepers {
 		if k.SetQuota(depot.DefaultQuota); k.lies > 0 {
 			k.lies, w.depots.failedAt = 0, w.ledger.tick()
