@@ -64,7 +64,7 @@ func (e Eviction) LeftBehind() string {
 		e.Device, text.Count(e.Left.Parcels, "parcel"), text.Bytes(e.Left.Bytes), text.Ago(e.Left.Last, time.Now()))
 }
 
-// addLeft asks the hubs what removed devices have left, and goes by the one that has most. One of an earlier release has none.
+// addLeft asks the hubs what removed devices have left, and goes by the one that has most.
 func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*view) {
 	ask, byCircle := &wire.ListLeft{}, map[circle.ID]*view{}
 	for _, v := range views {
@@ -76,10 +76,7 @@ func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*vie
 		return
 	}
 	replies, _ := round(ctx, lib.pool.present(partial), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Left, error) {
-		if hub.Before4() {
-			return &wire.Left{}, nil
-		}
-		return wire.Call[wire.Left](ctx, hub, ask)
+		return askLeft(ctx, hub, ask)
 	})
 	for _, r := range replies {
 		for _, w := range r.value.Work {
@@ -88,4 +85,12 @@ func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*vie
 			}
 		}
 	}
+}
+
+// askLeft answers for a hub of an earlier release, which has no depot.
+func askLeft(ctx context.Context, hub *wire.Caller, ask *wire.ListLeft) (*wire.Left, error) {
+	if hub.Before4() {
+		return &wire.Left{}, nil
+	}
+	return wire.Call[wire.Left](ctx, hub, ask)
 }

@@ -123,7 +123,8 @@ func (op *Operator) ChangeHubsIn(ctx context.Context, site string, remove, add [
 // A standing is what a running hub says before the list is changed.
 type standing struct {
 	*wire.Health
-	steady bool
+	steady     bool
+	lastCopies int // circles whose parcels are in no other depot
 }
 
 // keepsLogs refuses a list that drops a hub which may have some circle's last copy. Hubs
@@ -147,6 +148,8 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 			return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", r.addr)
 		case r.value.Peers == 0:
 			return fmt.Errorf("%s is cut off from the other hubs, and may have circles that they lack: connect it or, to give those up, stop it first", r.addr)
+		case r.value.lastCopies > 0:
+			return fmt.Errorf("the depot of %s has yet to pass some circles' work to another keeper: wait and try again or, to give that up, stop it first", r.addr)
 		}
 	}
 	return nil

@@ -28,7 +28,11 @@ func (h *hubLists) askStanding(ctx context.Context, hub *wire.Caller) (*standing
 	err := errors.Join(h.syncNotices(ctx, hub), h.offer(ctx, hub, h.Hubs()))
 	_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
 	health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
-	return &standing{health, unsteady == nil}, errors.Join(err, probeErr)
+	left, leftErr := askLeft(ctx, hub, &wire.ListLeft{})
+	if err = errors.Join(err, probeErr, leftErr); err != nil {
+		return nil, err
+	}
+	return &standing{health, unsteady == nil, left.LastCopies}, nil
 }
 
 // publish signs the next hub list, and gives it to the hubs of the last one.

@@ -23,6 +23,7 @@ type account struct {
 	depot      *Depot
 	id         circle.ID
 	empty      atomic.Bool // it is known to have no pages
+	laden      atomic.Bool // it holds some bytes, or has yet to be read
 	bulkTurn   chan struct{}
 	refilled   atomic.Bool // the other keepers have been asked in this run
 	collecting atomic.Bool // from another keeper, in bulk
@@ -79,6 +80,7 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 		a.eachTalk((*talk).wake)
 		d.passer.changed(a, from)
 	}
+	a.laden.Store(a.book.Used() > 0)
 	d.cache.touch(a)
 	return nil
 }
@@ -102,7 +104,7 @@ func (a *account) load() error {
 		}
 		a.lose()
 	}
-	if !a.counted {
+	if !a.counted || !whole { // Damage brings back places that have been freed. Counting one twice only keeps its pack.
 		for place := range book.Places {
 			d.packs.Use(place)
 		}
@@ -161,6 +163,7 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 	}
 	a.depot.packs.Free(places...)
 	a.empty.Store(true)
+	a.laden.Store(false)
 	return nil
 }
 

@@ -6,18 +6,15 @@ import (
 	"maps"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/depot/books"
 	rules "lockbox/internal/rules/depot"
 )
 
 const (
-	choreEvery      = time.Minute
-	failurePause    = 5 * time.Second
-	uploadsAtOnce   = 4
-	handoversAtOnce = 64
+	choreEvery    = time.Minute
+	failurePause  = 5 * time.Second
+	uploadsAtOnce = 4
 	// storeTimeout bounds the upload of one pack, a listing, and a round of deletions.
 	storeTimeout = 5 * time.Minute
 )
@@ -79,22 +76,4 @@ func (d *Depot) upload(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// handOver forgets the circles that the hub no longer keeps, once all their keepers have
-// what it holds. Until then it asks for their records, since it is sent none.
-func (d *Depot) handOver(ctx context.Context) error {
-	var circles errgroup.Group
-	circles.SetLimit(handoversAtOnce)
-	for _, a := range d.accounts() {
-		if others, keeps := d.hub.Keepers(a.id); !keeps && !a.empty.Load() {
-			circles.Go(func() error {
-				if d.hub.Consult(ctx, a.id); d.options.Off {
-					return nil
-				}
-				return a.forget(ctx, func(seq uint64) bool { return d.passer.hasPassed(a, others, seq) })
-			})
-		}
-	}
-	return circles.Wait()
 }

@@ -87,7 +87,9 @@ func Open(ctx context.Context, home disk.FS, hub Hub, options Options, log *slog
 	}
 	d.passer.prepare(ctx, d)
 	for _, id := range d.books.Circles() {
-		d.unerased[d.account(id)] = true
+		a := d.account(id)
+		a.laden.Store(true)
+		d.unerased[a] = true
 	}
 	return d, nil
 }
@@ -129,6 +131,10 @@ func (d *Depot) Run(ctx context.Context) error {
 
 // Close follows the end of all other calls.
 func (d *Depot) Close() {
+	// A hub stops if it has no room for a removal's record, and the slips must go all the same.
+	if err := d.erase(context.Background()); err != nil {
+		d.complain("erase a removed device's slips", err)
+	}
 	d.books.Close()
 	d.urgent.Close()
 	d.bulk.Close()

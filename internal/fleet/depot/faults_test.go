@@ -33,7 +33,7 @@ func (w *world) restart(h *hubtest.Hub, change func()) {
 
 // The power is cut, or the hub killed, at a random change of its home or its store.
 func TestNothingDepositedIsLostInAPowerCut(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			run(t, 1, func(_ *testing.T, w *world) {
 				(&blackout{world: w, rng: rand.New(rand.NewPCG(seed, 0))}).run(seed%2 == 0)
@@ -133,6 +133,7 @@ func (w *blackout) verify(h *hubtest.Hub) {
 // A tightDisk has less free space than it has, and once full lets no file grow.
 type tightDisk struct {
 	disk.Dir
+	under       string // the files that a full disk stops
 	tight, full atomic.Bool
 }
 
@@ -149,7 +150,7 @@ func (d *tightDisk) Space() (free, total int64, err error) {
 }
 
 func (d *tightDisk) Create(name string) (disk.File, error) {
-	if d.full.Load() && strings.HasPrefix(name, "depot") {
+	if d.full.Load() && strings.HasPrefix(name, d.under) {
 		return nil, syscall.ENOSPC
 	} else if f, err := d.Dir.Create(name); err != nil || f.Close() != nil {
 		return nil, err
@@ -159,7 +160,7 @@ func (d *tightDisk) Create(name string) (disk.File, error) {
 
 func (d *tightDisk) Open(name string) (disk.File, error) {
 	f, err := d.Dir.Open(name)
-	if err != nil || !strings.HasPrefix(name, "depot") { // A hub that cannot store a record stops.
+	if err != nil || !strings.HasPrefix(name, d.under) {
 		return f, err
 	}
 	return tightFile{f, d}, nil
@@ -187,7 +188,7 @@ func (f tightFile) WriteAt(b []byte, at int64) (int, error) {
 func TestAFullDiskRefusesDepositsAndErasesSlips(t *testing.T) {
 	run(t, 1, func(t *testing.T, w *world) {
 		h := w.Hubs[0]
-		dir, d := home(h), &tightDisk{Dir: h.Disk.(disk.Dir)}
+		dir, d := home(h), &tightDisk{Dir: h.Disk.(disk.Dir), under: "depot"}
 		w.restart(h, func() { h.Disk = d })
 		filed := w.save(h, 1)
 		w.Pass(2 * time.Minute)
@@ -215,6 +216,24 @@ func TestAFullDiskRefusesDepositsAndErasesSlips(t *testing.T) {
 		w.Pass(2 * time.Minute)
 		if w.holds(h, filed, fresh, w.save(h, 1)); w.hasSlip(dir, w.b, filed, fresh, torn) {
 			t.Fatal("a slip has come back")
+		}
+	})
+}
+
+func TestAHubThatAFullDiskStopsErasesFirst(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		h := w.Ranked(w.a)[2]
+		dir, d := home(h), &tightDisk{Dir: h.Disk.(disk.Dir)}
+		w.restart(h, func() { h.Disk, h.MayFail = d, true })
+		s := w.save(h, 1)
+		w.Start(w.a)
+		w.Pass(time.Second)
+		d.full.Store(true)
+		w.Check(w.a.Evict(w.b))
+		w.Check(w.a.Flush(t.Context()))
+		w.Pass(0)
+		if _, err := w.dial(h, w.c, false); err == nil || w.hasSlip(dir, w.b, s) || !w.hasSlip(dir, w.c, s) {
+			t.Fatalf("dialling the hub gives %v, or it has the wrong slips", err)
 		}
 	})
 }

@@ -1,10 +1,12 @@
 package depot_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,6 +148,36 @@ func TestParcelsFollowTheirKeepers(t *testing.T) {
 			t.Errorf("the former keeper's depot has %d bytes", n)
 		}
 		w.holds(added, small, big)
+	})
+}
+
+func TestAHubWithTheLastCopyIsNotRemoved(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		old, next := w.Hubs[0], w.Hubs[1]
+		w.restart(next, func() { next.Depot.Off = true })
+		s := w.save(old, 1)
+		remove := func() error { return w.Admin.Operator.ChangeHubs(t.Context(), []string{old.Addr}, nil) }
+		if err := remove(); err == nil || !strings.Contains(err.Error(), "depot") {
+			t.Fatalf("removing it gives %v", err)
+		}
+		w.restart(next, func() { next.Depot.Off = false })
+		w.Check(remove())
+		old.Stop()
+		w.Pass(time.Second)
+		w.holds(next, s)
+	})
+}
+
+func TestAnIdleConnectionLastsAndAFrozenHubIsNoticed(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		c := w.call(w.Hubs[0], w.a)
+		w.Pass(3 * time.Minute)
+		w.Check(c.Deposit(c.NewSave(1, 100)))
+		w.Freeze("hub1")
+		began := time.Now()
+		if _, err := c.Listed(); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) > 12*time.Second {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
 	})
 }
 

@@ -65,7 +65,7 @@ type passer struct {
 
 	mu     sync.Mutex
 	routes map[routeKey]*route
-	passed map[*account]map[org.Key]uint64 // the seq that each keeper has, for circles that are no longer kept
+	passed map[*account]map[org.Key]uint64 // the seq that each keeper has taken, unless it has failed or restarted since
 }
 
 func (p *passer) prepare(ctx context.Context, d *Depot) {
@@ -88,6 +88,7 @@ func (d *Depot) Meet(hub org.Key) {
 	for _, a := range d.accounts() {
 		if others, _ := d.hub.Keepers(a.id); slices.Contains(others, hub) && !a.empty.Load() {
 			p.mu.Lock()
+			delete(p.passed[a], hub)
 			p.order(routeKey{hub: hub, bulk: true}, a, 0)
 			p.mu.Unlock()
 		}
@@ -300,7 +301,7 @@ func (w *worker) visit(a *account) (code parcel.Code, err error) {
 	}
 	if err != nil && d.hub.Log(a.id).Epoch() != log.Epoch() { // The change has cut the connection.
 		return parcel.Stale, nil
-	} else if err == nil && code == 0 && !keeps {
+	} else if err == nil && code == 0 && !w.route.pull {
 		w.notePassed(a, w.route.hub, seq)
 	}
 	return code, err
@@ -313,6 +314,9 @@ func (p *passer) finish(r *route, e *errand, code parcel.Code, err error) time.D
 	if e.running = false; e.tried != nil {
 		close(e.tried)
 		e.tried = nil
+	}
+	if !r.pull && (err != nil || code != 0 && code != parcel.TooLarge) {
+		delete(p.passed[e.account], r.hub)
 	}
 	if err != nil {
 		if r.queue = append(r.queue, e); r.pause == 0 || r.workers == 1 {
@@ -338,33 +342,6 @@ func (p *passer) finish(r *route, e *errand, code parcel.Code, err error) time.D
 		delete(r.errands, e.account)
 	}
 	return 0
-}
-
-func (p *passer) notePassed(a *account, to org.Key, seq uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.passed[a] == nil {
-		p.passed[a] = map[org.Key]uint64{}
-	}
-	p.passed[a][to] = seq
-}
-
-// hasPassed reports whether all of some keepers have taken a circle's book as of seq.
-// If not, it offers it again.
-func (p *passer) hasPassed(a *account, keepers []org.Key, seq uint64) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	all := len(keepers) > 0
-	for _, hub := range keepers {
-		if taken, ok := p.passed[a][hub]; !ok || taken != seq {
-			p.order(routeKey{hub: hub, bulk: true}, a, 0)
-			all = false
-		}
-	}
-	if all {
-		delete(p.passed, a)
-	}
-	return all
 }
 
 // owed counts the visits that are due, under way or to be tried again.

@@ -71,11 +71,21 @@ func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {
 }
 
 func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.DeviceID, id circle.ID) {
-	if log := h.Log(id); log.Live(device) && (h.closed(log) != nil || h.register.CheckEnded(log) != nil) {
+	h.pipes.Add(1)
+	defer h.pipes.Add(-1)
+	switch log := h.Log(id); {
+	case h.outOfFiles():
+		h.depot.Refuse(c.Pipe(), parcel.Unavailable)
+	case log.Live(device) && (h.closed(log) != nil || h.register.CheckEnded(log) != nil):
 		h.depot.Refuse(c.Pipe(), parcel.Denied)
-	} else {
+	default:
 		h.depot.Serve(ctx, c.Pipe(), id, device)
 	}
+}
+
+// outOfFiles reports whether devices' connections leave the hub too few descriptors for its own files.
+func (s *server) outOfFiles() bool {
+	return s.devices.Load()+s.pipes.Load() > int64(max(s.limits.Devices, descriptors()*9/10))
 }
 
 func (h depotHost) serveHub(ctx context.Context, c *wire.Conn, key org.Key) {
@@ -103,6 +113,9 @@ func (h depotHost) follow(ctx context.Context) {
 
 func (h depotHost) listLeft(m *wire.ListLeft) (*wire.Left, error) {
 	all := &wire.Left{}
+	if len(m.Circles) == 0 {
+		all.LastCopies = h.depot.LastCopies()
+	}
 	for _, id := range m.Circles {
 		left, err := h.depot.Left(id)
 		if err != nil {

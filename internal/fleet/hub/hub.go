@@ -96,6 +96,7 @@ type server struct {
 	ready    atomic.Bool
 	devices  atomic.Int64
 	watchers atomic.Int64
+	pipes    atomic.Int64 // from devices to the depot
 	broken   breakdown
 }
 

@@ -143,7 +143,7 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 		return refusal
 	}
 	defer s.devices.Add(-1)
-	full := s.devices.Add(1) > int64(s.limits.Devices)
+	full := s.devices.Add(1) > int64(s.limits.Devices) || s.outOfFiles()
 	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
 	return s.serveSession(ctx, d, hello.Circle, full)
 }

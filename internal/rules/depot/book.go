@@ -175,6 +175,9 @@ func (b *Book) Follow(log *circle.Log, quota int64, now time.Time) {
 // Weight returns about how many bytes of memory the book takes.
 func (b *Book) Weight() int64 { return b.weight }
 
+// Used returns the bytes that are held.
+func (b *Book) Used() int64 { return b.used }
+
 // Seq rises with each change that a Listing would show.
 func (b *Book) Seq() uint64 { return b.seq }
 

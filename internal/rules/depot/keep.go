@@ -42,9 +42,13 @@ func (e *entry) awaits(h *holder) bool {
 	return h.receipt.Verdict == 0 || h.receipt.Verdict == parcel.Skimmed && !e.note && e.copies() < 2
 }
 
+func (e *entry) awaited() bool {
+	return slices.ContainsFunc(e.holders, func(h holder) bool { return h.capsule != nil && e.awaits(&h) })
+}
+
 // settle publishes a change to an entry, and lets the parcel go if nobody waits for it.
 func (b *Book) settle(e *entry) {
-	if e.gone || slices.ContainsFunc(e.holders, func(h holder) bool { return h.capsule != nil && e.awaits(&h) }) {
+	if e.gone || e.awaited() {
 		b.touch(e)
 	} else {
 		b.drop(e)
@@ -141,7 +145,7 @@ func (b *Book) Tend() {
 			cleared = append(cleared, e)
 		case !e.gone && e.copies() >= 2 && b.past(e.time, Retention):
 			b.drop(e)
-		case !e.gone && e.place.lost() && b.past(e.touched, LooseTime): // No keeper has mended it, and no member can release it.
+		case !e.gone && (e.place.lost() || !e.awaited()) && b.past(e.touched, LooseTime): // No keeper has mended it, and no member can release it.
 			b.drop(e)
 		case e.gone && e.users == 0 && b.past(e.touched, 2*offerEvery): // It was collected for a parcel that never came.
 			b.clear(e)

@@ -26,6 +26,7 @@ var (
 	depotRate    = flag.Int("depot.rate", 5000, "small deposits that it makes each second")
 	depotTime    = flag.Duration("depot.time", 10*time.Second, "for how long")
 	depotBulk    = flag.Int("depot.bulk", 2000, "megabytes that one circle deposits in bulk")
+	depotMbit    = flag.Int("depot.mbit", 100_000, "its uplink")
 )
 
 // depotLoad sends all deposits to the first of three hubs.
@@ -140,7 +141,9 @@ func (l *depotLoad) bulk() {
 	l.meanwhile("idle", func() { time.Sleep(5 * time.Second) })
 	l.meanwhile("bulk", func() {
 		l.moves("in", func() {
+			start := time.Now()
 			for i := range *depotBulk * 1e6 / size {
+				time.Sleep(time.Duration(i*size*8 / *depotMbit)*time.Microsecond - time.Since(start))
 				binary.BigEndian.PutUint64(data, uint64(i))
 				ids = append(ids, content.HashChunk(data))
 				c.Send(&parcel.Chunk{ID: ids[i], Data: data})

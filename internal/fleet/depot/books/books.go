@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/fleet/depot/packs"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/depot"
@@ -66,7 +67,7 @@ func fileOf(id circle.ID) string { return path.Join(booksDir, hex.EncodeToString
 func Open(fsys disk.FS, p *packs.Packs, w *packs.Writer) (*Books, error) {
 	b := &Books{
 		Long: make(chan struct{}, 1), fsys: fsys, circles: map[circle.ID]*shelf{}, next: 1, moved: make(chan struct{}),
-		journal: journal{packs: w, due: make(chan struct{}, 1)},
+		journal: journal{packs: w, mu: lock.NewTurn(), due: make(chan struct{}, 1)},
 	}
 	if err := errors.Join(fsys.Mkdir(booksDir), fsys.Mkdir(journalDir), fsys.SyncDir("."), fsys.SyncDir(booksDir)); err != nil {
 		return nil, err

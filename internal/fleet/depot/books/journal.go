@@ -7,10 +7,10 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/base/pool"
 	"lockbox/internal/fleet/depot/packs"
@@ -33,10 +33,10 @@ type journal struct {
 	packs *packs.Writer
 	due   chan struct{}
 
-	mu     sync.Mutex // held through a commit
-	names  []string   // oldest first
-	number uint64     // of the last
-	file   disk.File  // the last, or nil if it takes no more
+	mu     lock.Turn // held through a commit
+	names  []string  // oldest first
+	number uint64    // of the last
+	file   disk.File // the last, or nil if it takes no more
 	size   int64
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/depot"
 )
@@ -31,7 +32,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // It is safe for concurrent use.
 type Writer struct {
 	packs   *Packs
-	syncing sync.Mutex
+	syncing lock.Turn
 	failed  error // a sync did, so no later one may be trusted
 	claim   []byte
 	dirty   []disk.File // that the claim names
@@ -50,7 +51,7 @@ type openPack struct {
 }
 
 // NewWriter returns a Writer with no pack yet.
-func (p *Packs) NewWriter() *Writer { return &Writer{packs: p} }
+func (p *Packs) NewWriter() *Writer { return &Writer{packs: p, syncing: lock.NewTurn()} }
 
 // Put appends bytes. They count as used until they are freed.
 func (w *Writer) Put(data []byte) (depot.Place, error) {

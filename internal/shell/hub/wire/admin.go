@@ -189,6 +189,8 @@ type ListLeft struct {
 type Left struct {
 	_    struct{} `cbor:",toarray"`
 	Work []LeftWork
+	// LastCopies, if no circle was named, counts those whose parcels may be at no other hub.
+	LastCopies int
 }
 
 // LeftWork is one device's parcels that no member has stored.

@@ -1,0 +1,29 @@
+package books
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+
+	"lockbox/internal/rules/depot"
+)
+
+func FuzzBlocks(f *testing.F) {
+	p := part{from: 1, to: 2, Pages: depot.Pages{Records: []byte("records"), Slips: []byte("slips")}}
+	f.Add(appendBlock(appendBlock(nil, []byte("claim"), p, p), nil, p))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if file = bytes.Clone(file); len(file) > headerSize { // Or no change would get past the checksum.
+			body := file[headerSize:][:min(uint32(len(file)-headerSize), binary.BigEndian.Uint32(file))]
+			binary.BigEndian.PutUint32(file[4:], crc32.Checksum(body, castagnoli))
+		}
+		blocks, end := parseBlocks(file)
+		var again []byte
+		for _, b := range blocks {
+			again = appendBlock(again, b.claim, b.parts...)
+		}
+		if !bytes.Equal(again, file[:end]) {
+			t.Fatalf("%x was read as %x", file[:end], again)
+		}
+	})
+}
