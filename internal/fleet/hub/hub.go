@@ -1,7 +1,7 @@
 // Package hub is an organisation's meeting point. Package client is a device's end of it.
 //
 // A hub holds circles' logs, introduces members to each other and relays their
-// encrypted streams. It holds no file data and no key to any.
+// encrypted streams. Its depot holds file data for a while, and no key to any.
 //
 // Each circle has three keepers among the hubs, but any hub will serve its
 // devices, once it has asked those. Hubs need no consensus, because all that they
