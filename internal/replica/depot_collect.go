@@ -374,11 +374,11 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 		return parcel.Refused
 	case l == nil || l.Report != nil || it.Depositor == r.self || s.wants(it):
 		return 0 // A note stays until the next, for whoever starts again or is put back from a backup.
-	case !r.book.Frontier.Within(l.Dots).Union(r.archive.forkedOf(l.Dots)).Includes(l.Dots):
+	case !r.book.Frontier.Within(l.Dots).Union(r.archive.forkedOf(l.Dots)).Includes(l.Dots), len(r.awaitedIn(l)) > 0:
 		return 0
 	}
 	// Content can be here ahead of its header.
-	lacking := l.Whole.Minus(r.book.Frontier.Within(l.Whole).Minus(bodies)).Minus(r.archive.forkedOf(l.Whole)).Minus(r.book.Content)
+	lacking := l.Whole.Minus(r.book.Frontier.Within(l.Whole).Minus(bodies).Minus(r.archive.missing)).Minus(r.archive.forkedOf(l.Whole)).Minus(r.book.Content)
 	switch {
 	case len(lacking) == 0:
 		return parcel.Stored

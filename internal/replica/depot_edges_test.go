@@ -58,3 +58,22 @@ func TestAParcelThatFollowsALostOneGoes(t *testing.T) {
 	w.visit(b)
 	b.wantFile("f", must.Get(a.read("f")))
 }
+
+func TestLeftWorkThatACheckpointListsIsNotCalledStored(t *testing.T) {
+	w, n := newTown(t, "laptop", "other", "desktop")
+	laptop, other, desktop := n[0], n[1], n[2]
+	w.visit(laptop, func() { laptop.write("f0") })
+	w.meet(laptop, other)
+	w.checkpointAll(laptop)
+	desktop.checkpoints.keep(laptop.archive.log.Checkpoints()[0], func() bool { return true })
+	w.isolate(laptop)
+	w.remove(desktop, laptop)
+	w.visit(desktop)
+	w.visit(desktop, func() {
+		must.Get(0, w.during(func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop.self, time.Time{}); return err }))
+	})
+	w.remove(desktop, other)
+	w.visit(desktop)
+	w.run(time.Minute)
+	desktop.wantFile("f", []byte("f0"))
+}

@@ -44,7 +44,20 @@ func (r *Replica) leftIn(it *deposit.Item) causal.Set {
 	a, l := &r.archive, it.Label
 	all := l.Dots.Union(l.Whole)
 	unheld, _ := r.book.Count(l.Whole.Minus(l.Whole.Minus(a.tree.Shown).Minus(a.tree.Waiting).Minus(a.tree.Past)))
-	return all.Minus(a.log.Frontier.Within(all)).Minus(a.forkedOf(all)).Union(unheld).Minus(r.depot.listing.For(r.self).Content)
+	unheld = unheld.Minus(r.cache.parked.Intersect(a.tree.Past)) // A cache takes no history.
+	known := a.log.Frontier.Within(all).Minus(r.awaitedIn(l))
+	return all.Minus(known).Minus(a.forkedOf(all)).Union(unheld).Minus(r.depot.listing.For(r.self).Content)
+}
+
+// awaitedIn returns the versions that a parcel brings, and that are in the frontier without their envelopes.
+// A checkpoint lists them, or they have come as bare headers.
+func (r *Replica) awaitedIn(l *deposit.Label) causal.Set {
+	a := &r.archive
+	missing := l.Dots.Intersect(a.missing)
+	if len(missing) == 0 {
+		return nil
+	}
+	return missing.Minus(a.kept()).Union(missing.Intersect(l.Whole))
 }
 
 func (r *Replica) leftBy(id circle.DeviceID) (items []*deposit.Item, dots causal.Set) {

@@ -90,7 +90,7 @@ func (p *process) checkOutOfReach(e folder.Entry, began time.Duration) {
 		for _, near := range c.ends {
 			q := near.other.process
 			held, has := t.beenOn[q.device]
-			if near.process == p && has && c.steadySince(began-steadyFor) && held.since < began-steadyFor && !q.lacks(e.Content) && q.vouches(t) {
+			if near.process == p && has && held.at > q.lostAt && c.steadySince(began-steadyFor) && held.since < began-steadyFor && !q.lacks(e.Content) && q.vouches(t) {
 				w.fail(Honest, "%v cannot read %s, though %v has it and has long been in reach", p.device, e.Path, q.device)
 			}
 		}
