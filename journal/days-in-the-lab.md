@@ -73,7 +73,7 @@ At `--scale 0.005` every check passed, with and without the depot:
 
 | | No depot | Depot | The whole, by multiplying |
 |---|---|---|---|
-| There in 10 s, and the best with no `recover` | 35.4%; 35.4% | 96.0%; 96.0% | |
+| There in 10 s, and the best with no `recover` | 35.4%; 35.4% without one | 96.0%; 96.0% | |
 | Of 53 lost laptops, took work | 34 | 6, all in the region that was cut off | |
 | Devices' memory, each | 494 KiB | 616 KiB | 225 GiB, and 106 MiB a process for the plan |
 | Devices' cores during the load | 0.4 | 0.4 | 80 |
