@@ -10,7 +10,7 @@ Times are ms to synced. Each row adds one change to the one above, unless it say
 | Before | 513–515 | 193–215 | 2,872–4,136 | 3,807–5,343 |
 | The nearest site, and promises | 34 | 42–52 | 401–409 | 3,666, 5,061 |
 | No lead for direct dials after a relayed session; a detour | 32 | 40–50 | 179, 186, 1,816 | 2,706, 2,707 |
-| A spare stream in place of the detour | 33, 45 | 36–81 | 175–239 | 1,401–1,446 |
+| A spare stream in place of the detour | 33, 37, 45 | 36–81 | 174–239 | 1,401–1,446 |
 | That, without promises | 35 | 191–595 | 344–541 | 1,408, 1,532 |
 | Goal | 40 | 100 | 400 | 1,500 |
 
@@ -56,4 +56,4 @@ The one waking save of 1,816 ms has the length of a way through the US. Reading 
 ## Missed
 
 - Only Linux reports a stall, and a frozen hub's kernel goes on acknowledging. In those cases the spare is taken only once the device has missed its hub. That was not measured.
-- A pair that wakes while its site is lost has no spare: 2.4 s, against 2.8 to 4.5 before.
+- A pair that wakes while its site is lost has no spare: 2.4 to 2.6 s, against 2.8 to 4.5 before.
