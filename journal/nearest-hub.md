@@ -33,7 +33,7 @@ The nearest keeper still had to ask another before it vouched for a log, and all
 | **A read lease that writes wait for** | Chosen. A hub promises to acknowledge no record until the other keeper has it, or 1.2 s have passed. |
 
 An acknowledgement now costs a round trip to the furthest keeper, and once up to 1.2 s when one is lost. Members hear before that wait. Unlocks always ask.
-A listing calls an eviction accepted once two hubs show it, so in those 1.2 s another admin's listing can say so before `evict` does.
+At first only a submission waited. But a listing calls an eviction accepted once two hubs show it, so listings wait too, if any record is on its way.
 
 ## Evictions past a frozen hub
 

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
@@ -191,9 +190,7 @@ func (d *desk) doubt(claimsAll bool) error {
 func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Update) error {
 	var merges errgroup.Group
 	merges.SetLimit(callsAtOnce)
-	var circles []circle.ID
 	for _, u := range updates {
-		circles = append(circles, u.Circle)
 		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
 			return errors.Join(err, merges.Wait())
 		}
@@ -202,15 +199,15 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 	if err := merges.Wait(); err != nil {
 		return err
 	}
-	return cmp.Or(d.peers.keepPromises(ctx, circles...), d.durable(ctx))
+	return d.durable(ctx)
 }
 
-// durable returns nil once all that has been queued is on the disk.
+// durable returns nil once all that has been queued is on the disk, and this hub has kept its promises.
 func (d *desk) durable(ctx context.Context) error {
 	if err := d.store.wal.Wait(ctx); err != nil {
 		return d.failed(err)
 	}
-	return nil
+	return d.peers.keepPromises(ctx)
 }
 
 func (d *desk) merge(admin *org.Cert, u dossier.Update) error {

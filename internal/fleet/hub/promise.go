@@ -11,7 +11,6 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/keepers"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -59,6 +58,7 @@ func (l *peerLink) promises(ro *roster, id circle.ID) bool {
 type pledge struct {
 	mu           sync.Mutex
 	until        time.Time
+	owed         time.Time     // until, as it was at the last Fence
 	sent, echoed uint64        // the numbers of the last Fence each way
 	echo         chan struct{} // closed when echoed grows
 }
@@ -68,6 +68,7 @@ func (p *peers) newPledge(ro *roster) *pledge {
 	g := &pledge{echo: make(chan struct{})}
 	if ro.list.HasSites() {
 		g.until = p.began.Add(promiseTime)
+		g.sent, g.owed = 1, g.until
 	}
 	return g
 }
@@ -83,40 +84,48 @@ func (p *peers) promise(l *peerLink, m *wire.Promise) wire.Message {
 	return &wire.Done{}
 }
 
-// keepPromises returns once the other keepers of some circles have the news that has been sent so far,
-// or can rely on no promise from before it.
-func (p *peers) keepPromises(ctx context.Context, ids ...circle.ID) error {
-	ro, told := p.roster.Load(), map[*peerLink]bool{}
+// fence follows some records that have been sent on a connection, or would have been if it were not nil.
+func (g *pledge) fence(news *wire.Conn) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !time.Now().Before(g.until) {
+		return
+	}
+	if g.sent, g.owed = g.sent+1, g.until; news != nil && !news.Before4() {
+		news.Send(&wire.Fence{Number: g.sent})
+	}
+}
+
+// keepPromises returns once the other keepers have the records that this hub has taken so far,
+// or can rely on no promise from before those.
+func (p *peers) keepPromises(ctx context.Context) error {
 	var fences sync.WaitGroup
-	for _, id := range ids {
-		for _, l := range ro.linksTo(keepers.Of(ro.list, id)) {
-			if !told[l] {
-				told[l] = true
-				fences.Go(func() { l.pledge.keep(ctx, l.in.Load()) })
-			}
+	for l := range p.roster.Load().others {
+		g := l.pledge
+		g.mu.Lock()
+		if fence, owed := g.sent, g.owed; g.echoed < fence && time.Now().Before(owed) {
+			fences.Go(func() { g.await(ctx, fence, owed) })
 		}
+		g.mu.Unlock()
 	}
 	fences.Wait()
 	return ctx.Err()
 }
 
-// keep sends a Fence behind the news on a connection, which may be nil, and waits for its echo.
-func (g *pledge) keep(ctx context.Context, news *wire.Conn) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	ctx, cancel := context.WithDeadline(ctx, g.until)
+func (g *pledge) await(ctx context.Context, fence uint64, until time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
-	if g.sent++; news != nil && ctx.Err() == nil && !news.Before4() {
-		news.Send(&wire.Fence{Number: g.sent})
-	}
-	for fence := g.sent; g.echoed < fence && ctx.Err() == nil; {
-		echo := g.echo
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		echoed, echo := g.echoed, g.echo
 		g.mu.Unlock()
+		if echoed >= fence {
+			return
+		}
 		select {
 		case <-echo:
 		case <-ctx.Done():
 		}
-		g.mu.Lock()
 	}
 }
 

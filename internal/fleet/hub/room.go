@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -166,6 +167,11 @@ func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
 	for _, l := range audience {
 		if c := l.in.Load(); c != nil && l != from {
 			send(c, frame)
+		}
+	}
+	for _, place := range keepers.First(pl.order) {
+		if l := pl.links[place]; l != nil && l != from && len(news.Records) > 0 {
+			l.pledge.fence(l.in.Load())
 		}
 	}
 }

@@ -335,7 +335,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 	case *wire.Ask:
 		s.vouch(ctx, d, call, m)
 	case *wire.Log:
-		if err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records}); len(m.Records) > 0 && s.peers.keepPromises(ctx, d.room.id) != nil {
+		if err = d.room.hear(d, m.Heads, dossier.Update{Records: m.Records}); len(m.Records) > 0 && s.peers.keepPromises(ctx) != nil {
 			return nil // The hub is stopping.
 		}
 		if s.store.holds(ctx, d.room, m.Heads) && s.unlisted() == nil { // Nobody copies from a removed hub.
