@@ -103,7 +103,8 @@ func (c *catchUp) noteWaiting(v *folder.Version) {
 // Probing reports whether a peer may yet say that this device lacks something.
 func (c *catchUp) Probing() bool {
 	r := c.r
-	return !c.Met && !r.depot.collected() && r.awaitsDepot(0) || c.awaitsOthers(func(s *Session) bool {
+	hubAnswers := r.contact.Hub || r.depot.session != nil // dialsUntil says how long one is waited for.
+	return hubAnswers && !c.Met && !r.depot.collected() && r.awaitsDepot(0) || c.awaitsOthers(func(s *Session) bool {
 		f := s.flow
 		pending := f == nil || !f.caughtUp() && !r.space.Full() || !c.Filled && !f.claim.Whole() && !r.clock.Passed(f.reportedAt.Add(silenceTime))
 		return pending && !c.levelWith(s)

@@ -58,6 +58,8 @@ type DepotStatus struct {
 	Open     int
 	// Absent says that every keeper has been tried in vain since the last session.
 	Absent bool
+	// Overdue says that it has long said nothing, though it owes an answer.
+	Overdue bool
 	// Refusal says why the depot does not take what is due, if it does not.
 	Refusal error
 	// Undeposited counts the changes that a member out of reach lacks, and that the depot lacks too.
@@ -177,6 +179,11 @@ func (r *Replica) Collect(ctx context.Context) (asked []string, err error) {
 	return asked, err
 }
 
+// FinishCollecting is Collect for what the depot has listed so far. It costs a device that is up to date no round trip.
+func (r *Replica) FinishCollecting(ctx context.Context) error {
+	return r.clock.Await(ctx, func() (bool, error) { return !r.awaitsDepot(0), nil })
+}
+
 // DepositAll is for a device that is about to sleep or stop. It puts nothing off any longer, and returns
 // once the depot has all that the members out of reach lack, and has heard what this device has stored.
 func (r *Replica) DepositAll(ctx context.Context) error {
@@ -208,7 +215,7 @@ func (r *Replica) Depot() DepotStatus {
 }
 
 func (d *depot) status() DepotStatus {
-	return DepotStatus{Expected: d.expected, Open: btoi(d.open() != nil), Absent: d.absent, Refusal: d.refusal}
+	return DepotStatus{Expected: d.expected, Open: btoi(d.open() != nil), Overdue: d.open() != nil && d.session.overdue(), Absent: d.absent, Refusal: d.refusal}
 }
 
 func (r *Replica) depotStatus() DepotStatus {

@@ -356,6 +356,11 @@ func (s *DepotSession) seal(x *load) {
 	}
 }
 
+func (s *DepotSession) overdue() bool {
+	since := s.r.cfg.Now().Add(-depotPatience)
+	return s.heard.Before(since) && slices.ContainsFunc(s.loads, func(x *load) bool { return x.id != parcel.ID{} && x.Time < since.UnixNano() })
+}
+
 // answered takes the depot's answer to a deposit. refusal is nil if it holds the parcel.
 func (s *DepotSession) answered(l lane.Lane, id parcel.ID, refusal error) error {
 	r := s.r

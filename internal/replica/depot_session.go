@@ -209,7 +209,7 @@ func (s *DepotSession) produce(l lane.Lane) (worked bool) {
 
 // atRest reports whether the depot has been told all that there is to tell, and has answered.
 func (s *DepotSession) atRest() bool {
-	return s.collected && s.labelled && s.idle == [lane.Count]bool{true, true} && len(s.loads) == 0 && s.tendAt.IsZero() && s.dueAt.IsZero()
+	return s.collected && s.labelled && s.idle == [lane.Count]bool{true, true} && len(s.loads)+len(s.early) == 0 && s.tendAt.IsZero() && s.dueAt.IsZero()
 }
 
 func (s *DepotSession) askForChunks(l lane.Lane) {

@@ -40,9 +40,11 @@ func (d *Device) Flush(ctx context.Context) error {
 	return d.replica.DepositAll(ctx)
 }
 
-// flushLast is Flush for a device that is stopping. It waits only for a depot that is in reach.
+// flushLast is Flush for a device that is stopping. It waits only for a depot that answers.
 func (d *Device) flushLast() {
-	if d.files != nil && d.ctx.Err() == nil && d.replica.Depot().Open > 0 {
+	if d.files == nil || d.ctx.Err() != nil {
+		return
+	} else if depot := d.replica.Depot(); depot.Open > 0 && !depot.Overdue {
 		ctx, cancel := context.WithTimeout(d.ctx, lastDepositWait)
 		defer cancel()
 		d.files.EndCopies(ctx)
@@ -90,7 +92,7 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	}
 	for i, keeper := range keepers {
 		epoch := c.replica.Log().Epoch()
-		lasted, err := c.call(ctx, keeper, i < len(keepers)-1 && paused < steadyDepot)
+		lasted, err := c.call(ctx, keeper, keepers[i+1:])
 		var refusal *parcel.Refusal
 		if errors.As(err, &refusal) && refusal.Code == parcel.Stale {
 			stale = true
@@ -111,8 +113,8 @@ func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.
 
 var errNearerDepot = errors.New("the device has moved to another keeper")
 
-// call runs one session, and returns how long it was connected and why it ended. If hasty, it allows only firstWordWait.
-func (c *depotCaller) call(ctx context.Context, keeper org.Hub, hasty bool) (time.Duration, error) {
+// call runs one session, and returns how long it was connected and why it ended.
+func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub) (time.Duration, error) {
 	l := &depotLink{up: c.up, down: c.down, wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	ctx, l.end = context.WithCancelCause(ctx)
 	defer l.running.Wait()
@@ -128,12 +130,8 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, hasty bool) (tim
 			}
 		}
 	})
-	if hasty {
-		defer time.AfterFunc(firstWordWait, func() {
-			if !l.heard.Load() {
-				l.end(os.ErrDeadlineExceeded)
-			}
-		}).Stop()
+	for _, rival := range rivals {
+		l.running.Go(func() { c.overtake(ctx, l, rival) })
 	}
 	l.dial = func() (*wire.Pipe, error) { return c.hub.DialDepot(ctx, keeper) }
 	urgent, err := l.open()
@@ -141,6 +139,7 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, hasty bool) (tim
 		return 0, cmp.Or(context.Cause(ctx), err)
 	}
 	began := time.Now()
+	l.held.Store(true)
 	l.session = c.replica.ConnectDepot(keeper.Addr, l)
 	defer l.session.Close()
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Urgent, urgent)) })
@@ -148,6 +147,19 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, hasty bool) (tim
 	<-ctx.Done()
 	l.Reset() // before the replica stops answering for what is unsent
 	return time.Since(began), context.Cause(ctx)
+}
+
+// overtake gives up a keeper that is slow to say anything, but only once another is known to be in reach.
+func (c *depotCaller) overtake(ctx context.Context, l *depotLink, rival org.Hub) {
+	for pace.Sleep(ctx, firstWordWait) && !l.heard.Load() {
+		if l.held.Load() {
+			continue
+		} else if pipe, err := c.hub.DialDepot(ctx, rival); err == nil {
+			if pipe.Reset(); !l.heard.Load() {
+				l.end(os.ErrDeadlineExceeded)
+			}
+		}
+	}
 }
 
 // depotLink carries the frames of one session. It implements replica.DepotLink.
@@ -158,7 +170,8 @@ type depotLink struct {
 	wake     [lane.Count]chan struct{}
 	end      context.CancelCauseFunc
 	running  sync.WaitGroup
-	heard    atomic.Bool
+	// held is set while the device has no leave to send its first frame, and heard once the depot has sent one.
+	held, heard atomic.Bool
 
 	mu    sync.Mutex
 	pipes []*wire.Pipe
@@ -207,7 +220,7 @@ func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (e
 			}
 			continue
 		}
-		if pipe == nil {
+		if l.held.Store(false); pipe == nil {
 			if pipe, err = l.open(); err != nil {
 				return err
 			}

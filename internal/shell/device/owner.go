@@ -118,7 +118,7 @@ func (o *Owner) StartSigner() ([]byte, error) {
 func (o *Owner) Invite(phrase string) (string, error) {
 	ctx, cancel := context.WithTimeout(o.d.ctx, gatherWait)
 	defer cancel()
-	_, _ = o.d.replica.Collect(ctx) // The newcomer has no slips. What comes later is deposited again for it.
+	_ = o.d.replica.FinishCollecting(ctx) // The newcomer has no slips. What comes later is deposited again for it.
 	log := o.d.Log()
 	by, err := o.signers.Authority(phrase, o.d.home.Rand)
 	if err != nil {
