@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/contact"
 )
@@ -64,20 +63,23 @@ func (r *Replica) TalkFor(d time.Duration) {
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endIfSilenced()
 	}
-	if s := r.depot.session; s != nil && s.mayTalk() {
-		s.link.Wake(lane.Urgent)
-	}
 	if d == 0 {
 		r.contact.Forget(len(r.peers.sessions))
+		r.contact.TalkTo(AnyDepot, 0, r.cfg.Now())
 	}
+	r.depot.reviewLeave()
 	r.clearSessions()
 }
+
+// AnyDepot stands for the depot in a call of TalkTo. That leave also ends with TalkFor(0).
+var AnyDepot circle.DeviceID
 
 // TalkTo lets the sessions with one member carry file data for d, whatever TalkFor has said.
 func (r *Replica) TalkTo(member circle.DeviceID, d time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.contact.TalkTo(member, d, r.cfg.Now())
+	r.depot.reviewLeave()
 	for _, s := range slices.Clone(r.peers.sessions) {
 		s.endIfSilenced()
 	}

@@ -122,7 +122,7 @@ func (c *catchUp) dialsUntil() time.Time {
 			reach.Absent = append(reach.Absent, p.ID)
 		}
 	}
-	reach.Collected = r.depot.collected()
+	reach.Collected = r.depot.standsIn()
 	return c.DialsUntil(reach)
 }
 
@@ -288,7 +288,7 @@ func (c *catchUp) await(ctx context.Context, unready func() bool) error {
 // starting reports whether the peers in reach may be about to change any answer.
 func (c *catchUp) starting() bool {
 	unmet := !c.Met && c.Recent(c.r.cfg.Now()) // The first member to call may yet make it start again.
-	return !c.r.depot.collected() && c.expectsCall() || c.Starting || (!c.Filled || unmet) && c.Probing() || !c.behind() && c.r.attic.returning()
+	return !c.r.depot.standsIn() && c.expectsCall() || c.Starting || (!c.Filled || unmet) && c.Probing() || !c.behind() && c.r.attic.returning()
 }
 
 // expectsCall reports whether a device that has just started may yet be dialled.

@@ -102,6 +102,13 @@ func (d *depot) end() {
 	}
 }
 
+// reviewLeave is called when the device's leave to talk has changed.
+func (d *depot) reviewLeave() {
+	if s := d.session; s != nil && s.mayTalk() && !s.listed {
+		s.link.Wake(lane.Urgent)
+	}
+}
+
 // stir is called whenever there may be something to deposit or to release.
 func (d *depot) stir() {
 	if s := d.session; s != nil && !s.stirred {
@@ -128,6 +135,9 @@ func (d *depot) open() *DepotSession {
 
 // collected reports whether there is a session, and the device has had the headers that waited as it began.
 func (d *depot) collected() bool { return d.session != nil && d.session.collected }
+
+// standsIn reports whether that is as good as having met the members. It is not if the depot is turned off.
+func (d *depot) standsIn() bool { return d.collected() && d.listing.Quota > 0 }
 
 // offered returns the versions whose content a depot in reach has for this device.
 func (d *depot) offered() causal.Set {

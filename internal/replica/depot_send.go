@@ -386,8 +386,6 @@ func (s *DepotSession) answered(l lane.Lane, id parcel.ID, refusal error) error 
 func (s *DepotSession) refused(l lane.Lane, f *parcel.Refusal) error {
 	var why error = f
 	switch {
-	case f.Code.Ends():
-		return f
 	case f.ID == (parcel.ID{}): // The parcel that needs those chunks will be refused too.
 		return nil
 	case f.Code == parcel.Full:

@@ -136,7 +136,8 @@ func (s *DepotSession) reset() {
 // mayTalk is both gates' check. enterEpoch ends the session, so while it stands, its slips are for
 // exactly today's members.
 func (s *DepotSession) mayTalk() bool {
-	may := s.r.contact.MayTalk(s.r.cfg.Now())
+	c, now := &s.r.contact, s.r.cfg.Now()
+	may := c.MayTalk(now) || c.Exempt(AnyDepot, now)
 	if !s.closed && (s.cleared && !may || s.r.health.check() != nil) {
 		s.reset()
 	}
@@ -233,6 +234,8 @@ func (s *DepotSession) Receive(l lane.Lane, frame []byte) error {
 	parsed, err := s.lanes[l].codec.Parse(frame)
 	if err != nil {
 		return err
+	} else if f, ok := parsed.(*parcel.Refusal); ok && f.Code.Ends() {
+		return f
 	}
 	var opened *delivery
 	var vouchers map[parcel.ID]circle.DeviceID

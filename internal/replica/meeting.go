@@ -87,7 +87,7 @@ func (f *flow) hasLearnt() bool {
 
 // reviewMeetings is called when a flow may have caught up, or has ended.
 func (r *Replica) reviewMeetings() {
-	w, some := &r.withheld, r.depot.collected()
+	w, some := &r.withheld, r.depot.standsIn()
 	if w.minder == nil {
 		return
 	}

@@ -48,7 +48,7 @@ func (p *peers) anyFlow() bool {
 }
 
 // anySupplier reports whether there is a flow, or a depot that has brought what it had.
-func (p *peers) anySupplier() bool { return p.anyFlow() || p.depot.collected() }
+func (p *peers) anySupplier() bool { return p.anyFlow() || p.depot.standsIn() }
 
 // stranded reports whether there are members but no flow, and a shell to tell.
 func (p *peers) stranded() bool { return p.wanted != nil && len(p.book.Peers) > 0 && !p.anyFlow() }

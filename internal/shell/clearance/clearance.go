@@ -86,8 +86,8 @@ type Watch struct {
 	inbox chan letter
 	tasks sync.WaitGroup
 	pairs pairs
-	// Hold, Prompt and Want set these.
-	lostAt                   atomic.Pointer[time.Time]
+	// Hold, ReachedDepot, Prompt and Want set these.
+	lostAt, depotAt          atomic.Pointer[time.Time]
 	cutOff, prompted, wanted atomic.Bool
 
 	// Only Run's goroutine uses these.
@@ -201,8 +201,12 @@ func (w *Watch) decide(ctx context.Context) (wait time.Duration) {
 	}
 	if w.hadHub = !checked.IsZero(); !w.held() {
 		w.core.TalkFor(leave)
-	} else if next := w.query(time.Since(w.wantedAt) < wantTime); next > 0 && (wait == 0 || next < wait) {
-		wait = next
+		return wait
+	}
+	for _, next := range [...]time.Duration{w.query(time.Since(w.wantedAt) < wantTime), w.freeDepot()} {
+		if next > 0 && (wait == 0 || next < wait) {
+			wait = next
+		}
 	}
 	return wait
 }

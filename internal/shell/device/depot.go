@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/clearance"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
@@ -57,6 +58,7 @@ type depotCaller struct {
 	replica  *replica.Replica
 	hub      *client.Client
 	up, down *link.Limit
+	watch    *clearance.Watch
 	// attached is poked when the device has reached a hub, which may be a nearer one.
 	attached chan struct{}
 }
@@ -104,6 +106,7 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		}
 	}
 	if !stale {
+		c.watch.ReachedDepot(false)
 		c.replica.DepotUnreachable()
 	}
 	return false
@@ -140,6 +143,7 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub
 	}
 	began := time.Now()
 	l.held.Store(true)
+	c.watch.ReachedDepot(true)
 	l.session = c.replica.ConnectDepot(keeper.Addr, l)
 	defer l.session.Close()
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Urgent, urgent)) })

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/shell/clearance"
 	"lockbox/internal/shell/files"
 )
 
@@ -143,5 +146,23 @@ func TestADepositTakesOneRoundTripAndOneFsync(t *testing.T) {
 			}
 			c.atMost(fmt.Sprint(size, " bytes"), median(took), (campusLink.RTT+fsync)*13/10)
 		}
+	})
+}
+
+func TestAKeeperThatIsCutOffIsUsedAfterTheWaitForTheOthers(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0].down(), c.nodes[1].down()
+		side := []string{a.cfg.Listen, b.cfg.Listen, c.keepers()[0].Addr}
+		c.drop(func(from, to netip.AddrPort, _ bool) bool {
+			return slices.Contains(side, from.String()) != slices.Contains(side, to.String())
+		})
+		time.Sleep(time.Minute)
+		began := time.Now()
+		if a.up().put("f", "across the night", replica.Deposited); time.Since(began) < clearance.Patience {
+			c.t.Errorf("the device deposited after %v, though no hub could vouch for its log", time.Since(began))
+		}
+		c.atMost("a deposit", time.Since(began), clearance.Patience+time.Second)
+		a.down()
+		b.up().reads("f", "across the night")
 	})
 }

@@ -124,7 +124,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 		n.running.Go(func() { watch.Run(ctx, n.mesh, nil) })
 	} else {
 		n.hub = d.newHubClient(n, watch, keys, hubs)
-		n.depot = depotCaller{replica: r, hub: n.hub, attached: make(chan struct{}, 1)}
+		n.depot = depotCaller{replica: r, hub: n.hub, watch: watch, attached: make(chan struct{}, 1)}
 		n.depot.up, n.depot.down = n.mesh.Limits()
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
