@@ -33,17 +33,18 @@ The nearest keeper still had to ask another before it vouched for a log, and all
 | **A read lease that writes wait for** | Chosen. A hub promises to acknowledge no record until the other keeper has it, or 1.2 s have passed. |
 
 An acknowledgement now costs a round trip to the furthest keeper, and once up to 1.2 s when one is lost. Members hear before that wait. Unlocks always ask.
-At first only a submission waited. But a listing calls an eviction accepted once two hubs show it, so listings wait too, if any record is on its way.
+At first only a submission waited. But a listing calls an eviction accepted once two hubs show it, so listings must wait too.
+Making all of them wait took the p99 below to 3.7 s, since each eviction begins with one. Now only those wait that show an open eviction.
 
 ## Evictions past a frozen hub
 
 A device needs 3.3 s to miss its hub. Quicker beats would cost every idle device, and a datagram from another hub would not pass a NAT. So it keeps a watch on a keeper in the next site, which doubles the hubs' connections.
 With six hubs, 600 clients and the admin in Sydney, and 200 evictions in the 6 s after the fault, from the admin's call to the last member:
 
-| p99, one run each | No sites | Sites |
+| p99 of each run | No sites | Sites |
 |---|---|---|
-| One Sydney hub frozen | 2.88 s | 0.78 s |
-| Both cut off | 4.59 s | 1.27 s |
+| One Sydney hub frozen | 2.88 s | 0.78, 0.80, 0.82 s |
+| Both cut off | 4.59 s | 1.27, 0.88, 0.91 s |
 
 ## A relay that is lost
 

@@ -137,7 +137,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)
-		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.durable(ctx))
+		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.backs(ctx, index))
 	case *wire.FindClosed:
 		return d.findClosed(), nil
 	case *wire.Fetch:
@@ -200,6 +200,17 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 		return err
 	}
 	return d.durable(ctx)
+}
+
+// backs is durable for an index. Each eviction begins with one, so it waits for promises only
+// if it shows an eviction that a member has yet to see.
+func (d *desk) backs(ctx context.Context, index *wire.Index) error {
+	if slices.ContainsFunc(index.Entries, func(e wire.Entry) bool { return d.store.dossier(e.Circle).Open() }) {
+		return d.durable(ctx)
+	} else if err := d.store.wal.Wait(ctx); err != nil {
+		return d.failed(err)
+	}
+	return nil
 }
 
 // durable returns nil once all that has been queued is on the disk, and this hub has kept its promises.
