@@ -62,6 +62,9 @@ type depotLane struct {
 	greeted bool
 	// out has the frames that are next. A chunk is read only as it leaves.
 	out []parcel.Frame
+	// served counts the chunks that have come since the fetcher was last told, at servedAt.
+	served, servedBytes int
+	servedAt            time.Time
 }
 
 // ConnectDepot starts a session with a keeper's depot, in place of any other.
@@ -297,7 +300,15 @@ func (s *DepotSession) takeChunk(l lane.Lane, data []byte) (err error) {
 	if s.closed || err != nil && !store.IsFull(err) {
 		return errors.Join(ErrClosed, err)
 	}
-	err = r.wants.fetcher.Served(s.source, l, 1, refused || err != nil, r.cfg.Now())
+	// The fetcher looks over all its fetches at each answer, so it is told of about a peer's frame at a time.
+	const gatherTime = 10 * time.Millisecond
+	w, now := &s.lanes[l], r.cfg.Now()
+	w.served, w.servedBytes, refused = w.served+1, w.servedBytes+len(data), refused || err != nil
+	if l == lane.Bulk && !refused && w.served < min(2*maxItems, s.fetching[l]) && w.servedBytes < frameTarget && now.Sub(w.servedAt) < gatherTime {
+		return nil
+	}
+	err = r.wants.fetcher.Served(s.source, l, uint64(w.served), refused, now)
+	w.served, w.servedBytes, w.servedAt = 0, 0, now
 	r.wants.sweepSoon()
 	return err
 }

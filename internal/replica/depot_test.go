@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -204,15 +205,25 @@ func TestAFullDepotRefusesAndSmallSavesGoOn(t *testing.T) {
 
 func TestABacklogIsDepositedInFewParcels(t *testing.T) {
 	w, n := newTown(t, "a", "b")
-	const files = 600
-	for i := range files {
-		n[0].put(fmt.Sprint(i), random(2000))
+	const files = MaxHoldRows / 4
+	visit := func(d *node) { // without the checks that read everything
+		d.Replica.cfg.Tap = func(e Event) {
+			if e.Rows > MaxHoldRows {
+				t.Errorf("%s held the lock for %d rows:\n%s", d.name, e.Rows, debug.Stack())
+			}
+		}
+		defer w.dial(d).hangUp()
+		for range 20 {
+			w.now = w.now.Add(200 * time.Millisecond)
+			w.settle()
+		}
 	}
-	w.visit(n[0])
-	if s := n[0].Status(); s.Deposited != files || w.parcels() > 10 {
+	n[0].importTiny(files, "text")
+	visit(n[0])
+	if s := n[0].Status(); s.Deposited != files || w.parcels() > files/100 {
 		t.Fatalf("%d files are deposited, in %d parcels", s.Deposited, w.parcels())
 	}
-	w.visit(n[1])
+	visit(n[1])
 	if s := n[1].Status(); s.Files != files || s.Absent+s.Unsynced != 0 {
 		t.Fatalf("%+v", s)
 	}
