@@ -77,7 +77,7 @@ type unitDir struct {
 	// inGap and hasBroken are as in unit_gap.go.
 	inGap, hasBroken bool
 	// parked has what is kept out of the view, by its encoded stamp.
-	parked map[string]*parcel
+	parked map[string]*lot
 
 	// The rest is not saved.
 	tag     [6]byte  // of this run
@@ -325,7 +325,7 @@ func (t *Tree) loadUnits() {
 		u.tip, _ = unit.ParseStamp(string(r.Bytes()))
 		u.last, u.by, u.looks = causal.ReadDot(r), readByline(r), compact.ReadList(r, causal.ReadDot)
 		for n := r.Uvarint(); n > 0 && r.OK(); n-- {
-			p := u.parcel(string(r.Bytes()))
+			p := u.lot(string(r.Bytes()))
 			p.by = readByline(r)
 			r.Flags(&p.inGap, &p.broken)
 			p.entering, p.leaving, p.awaits = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)

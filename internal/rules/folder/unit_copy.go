@@ -274,25 +274,25 @@ func (p *Plan) clearParked(u *unitDir, c Caretaker) (later bool, err error) {
 	var spent causal.Set
 	var keeper *unitDir
 	for _, text := range slices.Backward(u.parkedStamps()) {
-		parcel := u.parked[text]
-		if parcel == nil || text == "" || len(parcel.entering) == 0 || u.judge(text, &parcel.stamp) != unit.Fork {
+		lot := u.parked[text]
+		if lot == nil || text == "" || len(lot.entering) == 0 || u.judge(text, &lot.stamp) != unit.Fork {
 			continue
 		}
-		line, presence := parcel.stamp.Line, c.Presence(parcel.by.author)
+		line, presence := lot.stamp.Line, c.Presence(lot.by.author)
 		switch by := p.t.keeperOf(u, line); {
 		case by != nil:
 			if keeper == nil || keeper == by {
-				keeper, spent = by, spent.Union(parcel.entering)
+				keeper, spent = by, spent.Union(lot.entering)
 			}
-		case parcel.stamp.Role != unit.Change || u.isTorn(line):
-			if c.abandoned(parcel.by.author, parcel.entering.First()) && !u.awaitsCopy(line) {
-				spent.AddAll(parcel.entering)
+		case lot.stamp.Role != unit.Change || u.isTorn(line):
+			if c.abandoned(lot.by.author, lot.entering.First()) && !u.awaitsCopy(line) {
+				spent.AddAll(lot.entering)
 			}
 		case u.isOvertaken(line):
 		case presence == Present:
 			later = true
 		case u.tries(text, presence):
-			if err := p.copyParked(u, parcel, presence); err != nil || p.Drafts != nil {
+			if err := p.copyParked(u, lot, presence); err != nil || p.Drafts != nil {
 				clear(u.tried) // The drafts may fail to be written.
 				return false, err
 			}
@@ -317,7 +317,7 @@ func (t *Tree) keeperOf(u *unitDir, line unit.Line) *unitDir {
 	return nil
 }
 
-func (u *unitDir) leadsToState(p *parcel) bool {
+func (u *unitDir) leadsToState(p *lot) bool {
 	return p.stamp.Role == unit.Change && len(p.stamp.Line) > 0 && !u.isTorn(p.stamp.Line)
 }
 
@@ -341,9 +341,9 @@ func (u *unitDir) isOvertaken(line unit.Line) bool {
 	return false
 }
 
-// copyParked drafts a copy of the state that a parcel leads to. If some of that is lost, and nobody will
+// copyParked drafts a copy of the state that a lot leads to. If some of that is lost, and nobody will
 // bring it, the rest becomes a conflict copy that stands for no state.
-func (p *Plan) copyParked(u *unitDir, last *parcel, presence Presence) error {
+func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence) error {
 	line := last.stamp.Line
 	s, whole := p.rebuild(u, line)
 	stand := standOf(fmt.Sprint(line.End()), last.by)
@@ -358,9 +358,9 @@ func (p *Plan) copyParked(u *unitDir, last *parcel, presence Presence) error {
 		}
 	}
 	var copied causal.Set
-	for text, parcel := range u.parked {
-		if text != "" && line.Includes(parcel.stamp.Line) {
-			copied.AddAll(parcel.entering)
+	for text, lot := range u.parked {
+		if text != "" && line.Includes(lot.stamp.Line) {
+			copied.AddAll(lot.entering)
 		}
 	}
 	p.end(u, unit.End, slices.Collect(p.t.Each(copied)), nil)

@@ -12,8 +12,8 @@ import (
 // A parked version has taken effect like any other: it is shown, counts as a copy, and what it
 // replaces is past. Only the view has yet to change. It leaves the version out, and keeps those in.
 
-// A parcel is the parked versions that have one stamp, or none.
-type parcel struct {
+// A lot is the parked versions that have one stamp, or none.
+type lot struct {
 	stamp             unit.Stamp
 	by                byline
 	entering, leaving causal.Set
@@ -24,13 +24,13 @@ type parcel struct {
 	inside causal.Set
 }
 
-func (u *unitDir) parcel(stamp string) *parcel {
+func (u *unitDir) lot(stamp string) *lot {
 	p := u.parked[stamp]
 	if p == nil {
-		p = new(parcel)
+		p = new(lot)
 		p.stamp, _ = unit.ParseStamp(stamp)
 		if u.parked == nil {
-			u.parked = map[string]*parcel{}
+			u.parked = map[string]*lot{}
 		}
 		u.parked[stamp] = p
 	}
@@ -151,8 +151,8 @@ func (t *Tree) parkRemovals(victims []removed) []removed {
 	})
 }
 
-func (t *Tree) park(u *unitDir, stamp string, v *Version, victims []removed) *parcel {
-	p := u.parcel(stamp)
+func (t *Tree) park(u *unitDir, stamp string, v *Version, victims []removed) *lot {
+	p := u.lot(stamp)
 	t.touch(u.top)
 	t.units.unreviewed = true
 	t.units.unarranged = t.units.unarranged || u.related
@@ -268,7 +268,7 @@ func (t *Tree) thaw(u *unitDir) {
 	t.units.unreviewed = t.units.unreviewed || len(u.parked) > 0
 }
 
-func (t *Tree) unpack(u *unitDir, p *parcel, stamped bool) {
+func (t *Tree) unpack(u *unitDir, p *lot, stamped bool) {
 	t.touch(u.top)
 	for _, v := range slices.SortedFunc(t.Each(p.entering), arrivalOrder) {
 		if t.inView(v.Dot) {

@@ -101,26 +101,26 @@ func (o *outbox) send(ctx context.Context, sel ignored.Selection) (res Result, f
 			res.Receipts = append(res.Receipts, Receipt{Receipt: receipt})
 		}
 	}
-	for picks := range parcels(sel.Files, func(p ignored.Pick) int64 { return p.Size }) {
+	for picks := range crossings(sel.Files, func(p ignored.Pick) int64 { return p.Size }) {
 		if ctx.Err() != nil {
 			return res, ctx.Err()
 		}
 		private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
-		b := newParcel(private, o.shared)
+		b := newCrossing(private, o.shared)
 		failed = cmp.Or(failed, b.send(ctx, o.store, picks, &res))
 	}
 	return res, failed
 }
 
-const parcelBytes = 16 << 20
+const crossingBytes = 16 << 20
 
-// parcels yields files in groups that are bounded in number and, but for a single file, in
+// crossings yields files in groups that are bounded in number and, but for a single file, in
 // size. A group is on the disk twice while it changes sides.
-func parcels[T any](files []T, sizeOf func(T) int64) iter.Seq[[]T] {
+func crossings[T any](files []T, sizeOf func(T) int64) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
 		for rest := files; len(rest) > 0; {
 			n, size := 1, sizeOf(rest[0])
-			for ; n < min(batchItems, len(rest)) && size+sizeOf(rest[n]) <= parcelBytes; n++ {
+			for ; n < min(batchItems, len(rest)) && size+sizeOf(rest[n]) <= crossingBytes; n++ {
 				size += sizeOf(rest[n])
 			}
 			if !yield(rest[:n]) {
@@ -131,26 +131,26 @@ func parcels[T any](files []T, sizeOf func(T) int64) iter.Seq[[]T] {
 	}
 }
 
-// A parcel is some files on their way to the other side.
-type parcel struct {
+// A crossing is some files on their way to the other side.
+type crossing struct {
 	from, to       *layer
 	source, target *replica.Lease
-	sealed         map[parcelKey]*folder.Write // nil for one that could not be
+	sealed         map[crossingKey]*folder.Write // nil for one that could not be
 	failed         error
 }
 
-func newParcel(from, to *layer) *parcel {
-	return &parcel{from: from, to: to, source: from.lease(), target: to.lease(), sealed: map[parcelKey]*folder.Write{}}
+func newCrossing(from, to *layer) *crossing {
+	return &crossing{from: from, to: to, source: from.lease(), target: to.lease(), sealed: map[crossingKey]*folder.Write{}}
 }
 
-type parcelKey struct {
+type crossingKey struct {
 	id   folder.VersionID
 	path string
 }
 
 // send seals the files while the folder is in use, and again with it held if one has changed.
 // They go from the private side once they are on the disk. One that is damaged holds up no other.
-func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored.Pick, res *Result) error {
+func (b *crossing) send(ctx context.Context, store *ignored.Store, picks []ignored.Pick, res *Result) error {
 	defer b.source.Release()
 	defer b.target.Release()
 	files, err := store.Locate(picks)
@@ -179,7 +179,7 @@ func (b *parcel) send(ctx context.Context, store *ignored.Store, picks []ignored
 }
 
 // share makes files on the shared side. Those that are linked stay so.
-func (b *parcel) share(files []Entry) (Result, error) {
+func (b *crossing) share(files []Entry) (Result, error) {
 	return b.to.apply(lane.Urgent, "", func(plan *folder.Plan) (err error) {
 		for i := 0; i < len(files) && err == nil; i++ {
 			err = plan.Put(files[i].Path, *b.seal(&files[i]))
@@ -189,8 +189,8 @@ func (b *parcel) share(files []Entry) (Result, error) {
 }
 
 // seal returns the write that makes e on the shared side, or nil if there can be none.
-func (b *parcel) seal(e *Entry) *folder.Write {
-	key := parcelKey{e.ID, e.Path}
+func (b *crossing) seal(e *Entry) *folder.Write {
+	key := crossingKey{e.ID, e.Path}
 	if w, ok := b.sealed[key]; ok {
 		return w
 	}

@@ -48,17 +48,17 @@ func (o *outbox) takeBack(ctx context.Context, files []*ignored.Newcomer) (faile
 		return err
 	}
 	private := o.shared.on(o.store, ignored.Place{Side: ignored.Private})
-	for some := range parcels(files, func(n *ignored.Newcomer) int64 { return n.Content.Size }) {
+	for some := range crossings(files, func(n *ignored.Newcomer) int64 { return n.Content.Size }) {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		failed = cmp.Or(failed, newParcel(o.shared, private).takeBack(o.judge, some))
+		failed = cmp.Or(failed, newCrossing(o.shared, private).takeBack(o.judge, some))
 	}
 	return failed
 }
 
 // takeBack is like send, the other way.
-func (b *parcel) takeBack(judge *ignored.Judge, files []*ignored.Newcomer) error {
+func (b *crossing) takeBack(judge *ignored.Judge, files []*ignored.Newcomer) error {
 	defer b.source.Release()
 	defer b.target.Release()
 	for _, n := range files {
