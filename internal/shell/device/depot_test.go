@@ -166,3 +166,30 @@ func TestAKeeperThatIsCutOffIsUsedAfterTheWaitForTheOthers(t *testing.T) {
 		b.up().reads("f", "across the night")
 	})
 }
+
+func TestUnitsChangedApartConflictWholeByWayOfADepot(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0], c.nodes[1]
+		write := func(n *node, text string, level replica.Level) {
+			n.put("repo/.git/HEAD", text, level)
+			n.put("repo/.git/refs/heads/main", text, level)
+		}
+		write(a, "first", replica.All)
+		b.down()
+		write(a, "by a", replica.Deposited)
+		a.down()
+		c.cut(b)
+		write(b.up(), "by b", replica.Saved)
+		b.down()
+		c.drop(nil)
+		for _, n := range []*node{b, a, b} {
+			n.up()
+			time.Sleep(10 * time.Second)
+			n.reads("repo/.git/HEAD", "by b")
+			if n.reads("repo/.git/refs/heads/main", "by b"); n.Status().Conflicts != 1 {
+				c.t.Errorf("%s: %+v", n.Name(), n.Status())
+			}
+			n.down()
+		}
+	})
+}
