@@ -40,6 +40,7 @@ type depot struct {
 	// unheard has the parcels whose labels have yet to be applied to their depositors' reports.
 	unheard []*deposit.Item
 	stamp   deposit.Stamp
+	traces  map[circle.DeviceID]Trace
 
 	// sound has the headers that another member has or can collect, each with all of its past.
 	sound causal.Set

@@ -267,6 +267,7 @@ func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {
 	r.depot.listing.Read(it, l)
 	if r.noteStored(it); r.book.Peer(it.Depositor) != nil && r.depot.listing.ByMember(it) {
 		r.depot.unheard = append(r.depot.unheard, it)
+		r.depot.noteTrace(it)
 	}
 	if r.depot.listing.ByMember(it) && len(l.Whole) > 0 {
 		s.failed.RemoveAll(l.Whole)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type Status struct {
 	Depot                       DepotStatus
 	// Left has the removed devices that have left work in the depot.
 	Left []LeftWork
+	// Traces has one for each member of which this run has read a parcel.
+	Traces map[circle.DeviceID]Trace
 	// Incoming counts versions that online peers have and that are not here yet.
 	Incoming int
 	// Absent counts the files whose content is not all on this disk.
@@ -131,6 +134,7 @@ func (r *Replica) Status() Status {
 	deposited := r.deposited(thin)
 	s.Deposited, s.DepositedChanges = min(s.Unsynced, deposited.Intersect(a.tree.Files).Len()), deposited.Len()
 	s.Depot, s.Left = r.depotStatus(), r.leftWork()
+	s.Traces = maps.Clone(r.depot.traces)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
 	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.

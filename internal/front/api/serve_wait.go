@@ -25,6 +25,8 @@ const (
 	peerCheck = 250 * time.Millisecond
 )
 
+const inDepot = "saved on this device and in the depot"
+
 var levels = map[string]replica.Level{Saved: replica.InEffect, Deposited: replica.Deposited, Synced: replica.Synced, All: replica.All}
 
 var (
@@ -76,7 +78,7 @@ func (c company) await(ctx context.Context, done Change, wait Wait, run waiter) 
 	}
 	where := "saved on this device"
 	if depot := c.device.Replica().Depot(); errors.Is(gaveUp, errUnreachable) && depot.Open > 0 && run(ctx, replica.Deposited, time.Nanosecond) == nil {
-		where += " and in the depot"
+		where = inDepot
 	}
 	return done, &Error{Code: CodeWaiting, Message: where + ", but " + gaveUp.Error(), Saved: &done}
 }
@@ -181,6 +183,9 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 	} else if HasCode(err, CodeWaiting) {
 		if waiting, _ := errors.AsType[*Error](err); len(depots) > 0 {
 			waiting.Saved.Poll = s.poll(s.device.Online(), depots)
+			if now := s.device.Status(); now.PeersOnline == 0 && now.DepositedChanges > 0 && now.DepositedChanges == now.UnsyncedChanges {
+				waiting.Message = inDepot + ", but " + errUnreachable.Error()
+			}
 		}
 		err = cmp.Or(s.imperilled(), err)
 	}
@@ -196,9 +201,14 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 // collect gathers the members, and takes what the depots hold. It returns the addresses of those that answered.
 func (s *writer) collect(ctx context.Context, wait Wait) (depots []string, err error) {
 	var gathering sync.WaitGroup
-	gathering.Go(func() { s.company.gather(ctx) })
+	grace, endGrace := context.WithCancel(ctx)
+	defer endGrace()
+	gathering.Go(func() { s.company.gather(grace) })
 	if wait.Level != Saved {
 		depots, err = s.device.Replica().Collect(ctx)
+	}
+	if wait.Level == Deposited && len(depots) > 0 && !s.device.ExpectsMember() {
+		endGrace()
 	}
 	if gathering.Wait(); err != nil || len(depots) == 0 || wait.Level == Deposited || len(s.device.Online()) > 0 {
 		return depots, err

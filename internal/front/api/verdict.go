@@ -248,6 +248,9 @@ func (s *Status) whyAbsent(obstacles []string) string {
 		return "no member is known to have the content of " + text.Count(s.Unheld, "file") + ", which may be lost. `lockbox ls -lR` shows which."
 	}
 	sentence := "this device has yet to fetch " + text.Count(s.AbsentUnsynced, "file") + " with no second copy. "
+	if s.Depot == DepotUnreachable {
+		sentence += "No depot answers. "
+	}
 	if s.Incoming == 0 && obstacles == nil {
 		return sentence + "`lockbox ls -lR` shows which."
 	}

@@ -142,7 +142,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	go trimWhenIdle(ctx)
 	var sleeper sync.WaitGroup
 	defer func() { stop(); sleeper.Wait() }()
-	sleeper.Go(func() { followSleep(ctx, d, mounted) })
+	sleeper.Go(func() { followSleep(ctx, d, mounted, cfg.Logger) })
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
 	select {

@@ -129,6 +129,7 @@ func (d *Device) awaitHub(ctx context.Context, hub org.Hub) (err error) {
 	}
 	if n != nil && n.hub != nil && err == nil {
 		err = n.hub.Settle(ctx)
+		_, _ = d.replica.Collect(ctx) // It goes on by itself.
 	}
 	if err != nil {
 		return fmt.Errorf("the choice stands, but this device has yet to connect (`lockbox doctor` says why): %w", err)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
@@ -25,6 +26,8 @@ const (
 // A contact is what this device last learnt from a member or a hub.
 type contact struct {
 	Heard time.Time `json:"heard,omitzero"`
+	// Traced is the date of its latest parcel, by its own clock.
+	Traced time.Time `json:"traced,omitzero"`
 	// Heads are those of the newest log of ours that it is known to have on disk.
 	Heads []circle.RecordID `json:"heads"`
 	// Ignored counts the files that it keeps to itself.
@@ -34,6 +37,16 @@ type contact struct {
 	savedHeard time.Time
 	fullAt     time.Time // when it last said that its disk is full
 	apartSince time.Time // since when it has been online with another log
+}
+
+// follow takes what a member's parcel shows.
+func (k *contact) follow(trace replica.Trace, log *circle.Log, now time.Time) {
+	if trace.Time.After(k.Traced) { // Once only, or a clock that is ahead would keep a lost device in touch.
+		k.Traced, k.Heard = trace.Time, clock.Latest(k.Heard, clock.Earliest(trace.Time, now))
+	}
+	if len(log.Revocations(trace.Heads)) < len(log.Revocations(k.Heads)) {
+		k.Heads = trace.Heads
+	}
 }
 
 // contacts remembers who was in touch, and what they knew, across restarts. Losing
@@ -119,6 +132,9 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 			if p.DiskFull {
 				k.fullAt = now
 			}
+		}
+		if trace, ok := s.Traces[m.ID]; ok && !k.online {
+			k.follow(trace, log, now)
 		}
 		next[m.ID.String()] = k
 	}

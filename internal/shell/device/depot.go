@@ -32,6 +32,9 @@ const (
 	lastDepositWait = 2 * time.Second
 )
 
+// LogOutOfTime is what a device logs if it sleeps or stops with more to send.
+const LogOutOfTime = "the time ran out before the last changes were sent"
+
 // Flush is for a device that is about to sleep. It lets out the new files that wait for ignore rules, and
 // returns once the depot has all that the members out of reach lack. The errors are those of replica.DepositAll.
 func (d *Device) Flush(ctx context.Context) error {
@@ -49,7 +52,9 @@ func (d *Device) flushLast() {
 		ctx, cancel := context.WithTimeout(d.ctx, lastDepositWait)
 		defer cancel()
 		d.files.EndCopies(ctx)
-		_ = d.replica.DepositAll(ctx) // The next run deposits the rest.
+		if d.replica.DepositAll(ctx) != nil && ctx.Err() != nil { // The next run deposits the rest.
+			d.home.Logger.Warn(LogOutOfTime)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package depot
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"lockbox/internal/front/api"
 	_ "lockbox/internal/front/cli" // so that a change to the program reruns the tests
@@ -67,7 +68,7 @@ func TestASaveReachesADeviceThatItsAuthorNeverMeets(t *testing.T) {
 	}
 	says(t, h.laptop.Try(nil, "status"), 0, "Safe to close the lid", "in the depot")
 	says(t, h.laptop.Try(strings.NewReader("x"), "put", "-", "other"), 3, "no other member is reachable")
-	says(t, h.laptop.Try(nil, "sync"), 3, "Collected from the depot at "+h.hub.Addr, "Out of reach: desktop")
+	says(t, h.laptop.Try(nil, "sync"), 3, "Collected from the depot at "+h.hub.Addr, "Out of reach: desktop", "and in the depot")
 	h.laptop.Kill()
 	if h.hub.DiskHolds([]byte("quarterly-report"), []byte(report[:32])) {
 		t.Error("the hub has plaintext")
@@ -86,6 +87,28 @@ func TestASaveReachesADeviceThatItsAuthorNeverMeets(t *testing.T) {
 	h.laptop.Await("knows that all is synced", func(s api.Status) bool {
 		return s.Safe && s.Unsynced == 0 && s.Deposited == 0 && s.Conflicts == 0
 	})
+}
+
+func TestDevicesThatNeverMeetHearOfEachOther(t *testing.T) {
+	t.Parallel()
+	o := proctest.New(t).Org(1)
+	devices := o.Circle("ada", "laptop", "desktop", "lost")
+	laptop, desktop := devices[0], devices[1]
+	desktop.Stop()
+	devices[2].Stop()
+	laptop.Run("evict", "lost", "--yes")
+	unaware := func(s api.Status) bool {
+		return strings.Contains(strings.Join(s.Notes, ""), "desktop may not have heard")
+	}
+	laptop.Await("doubts that the desktop has heard", unaware)
+	laptop.Stop()
+
+	evening := time.Now()
+	arrive(desktop)
+	desktop.Deposit("note", "from home")
+	desktop.Stop()
+	laptop.Up()
+	laptop.Await("knows that the desktop has been on", func(s api.Status) bool { return !unaware(s) && s.LastHeard.After(evening) })
 }
 
 func TestCommandsWarnWhenNoDepotAnswers(t *testing.T) {

@@ -6,11 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lockbox/internal/front/api"
+	"lockbox/internal/shell/device"
+	"lockbox/test/proctest"
 )
 
 const typed = "half a sentence"
@@ -51,28 +54,55 @@ func TestLogindsWarningDepositsAnOpenFile(t *testing.T) {
 	h.laptop.Stop()
 	logind := h.Logind()
 	h.laptop.Env = append(h.laptop.Env, logind.Env)
-	depositsWithin(t, h, api.SleepWarning, func() {
-		released := logind.Inhibited("Sending the last changes")
+	depositsInTime(t, h, func() bool {
+		released, warned := logind.Inhibited("Sending the last changes"), time.Now()
 		logind.Announce(true)
 		released()
-		h.laptop.Kill()
+		defer h.laptop.Kill() // which may cut its log short
+		return time.Since(warned) < api.SleepWarning
 	})
 }
 
 func TestAStopDepositsAnOpenFile(t *testing.T) {
 	h := newHome(t)
 	h.laptop.Stop()
-	depositsWithin(t, h, 2*time.Second, h.laptop.Stop)
+	depositsInTime(t, h, closing(h.laptop, h.laptop.Stop))
 }
 
-// depositsWithin checks that a laptop which ends before its time is up has deposited its open file.
+func TestALaptopDepositsBeforeItLocksForASleep(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	o := w.Org(1)
+	o.Admin.Run("admin", "policy", "--unlock=hub")
+	devices, logind := o.Circle("ada", "laptop", "desktop"), w.Logind()
+	h := home{w, o.Hubs[0], devices[0], devices[1]}
+	h.desktop.Stop()
+	h.laptop.Stop()
+	h.laptop.Env = append(h.laptop.Env, logind.Env)
+	depositsInTime(t, h, closing(h.laptop, func() {
+		released := logind.Inhibited("Locking the folder")
+		logind.Announce(true)
+		released()
+		h.laptop.Await("is locked", func(s api.Status) bool { return s.State == api.StateLocked })
+		h.laptop.Kill()
+	}))
+}
+
+// closing has a step that closes a device report whether that had time to spare.
+func closing(n *node, step func()) func() bool {
+	return func() bool {
+		before := len(n.Log())
+		step()
+		return !strings.Contains(n.Log()[before:], device.LogOutOfTime)
+	}
+}
+
+// depositsInTime checks that a laptop which ends before its time is up has deposited its open file.
 // On a busy machine that time can run out, which shows nothing, so the laptop then gets a new file.
-func depositsWithin(t *testing.T, h home, limit time.Duration, end func()) {
+func depositsInTime(t *testing.T, h home, end func() (early bool)) {
 	var name string
 	h.Eventually("the laptop ends with time to spare", func() error {
-		name = typeInto(t, h)
-		start := time.Now()
-		if end(); time.Since(start) >= limit {
+		if name = typeInto(t, h); !end() {
 			return errors.New("it took all its time")
 		}
 		return nil
