@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/fleet/depot"
 	"lockbox/internal/rules/parcel"
 	"lockbox/test/hubtest"
+	"lockbox/test/parceltest"
 )
 
 func TestEveryKeeperHasADepositAtOnce(t *testing.T) {
@@ -52,7 +53,10 @@ func TestParcelsGoRoundACut(t *testing.T) {
 
 func TestEmptiedHubsRefillOneAfterAnother(t *testing.T) {
 	run(t, 3, func(_ *testing.T, w *world) {
-		small, big := w.save(w.Hubs[0], 1), w.save(w.Hubs[0], large)
+		var saves []parceltest.Save
+		for _, chunks := range []int{large, 1, 0, 2, 1, large} {
+			saves = append(saves, w.save(w.Hubs[0], chunks))
+		}
 		for _, h := range w.Hubs {
 			w.Pass(15 * time.Second)
 			h.Stop()
@@ -61,7 +65,7 @@ func TestEmptiedHubsRefillOneAfterAnother(t *testing.T) {
 		}
 		w.Pass(15 * time.Second)
 		for _, h := range w.Hubs {
-			w.holds(h, small, big)
+			w.holds(h, saves...)
 		}
 	})
 }

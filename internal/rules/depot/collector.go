@@ -205,6 +205,7 @@ func (c *Collector) arrive(b *Book, a *arrival) {
 		c.fail(parcel.Missing)
 		return
 	}
+	a.Data = slices.Clone(a.Data) // The shell may read the next frame into the same buffer.
 	a.time, a.receipts, a.baseOnly = listed.Time, listed.Receipts, listed.Base || len(a.Slips) == 0
 	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, b.offer(a.Chunks...)...)
 	for _, id := range b.missingBases(a) {

@@ -130,6 +130,8 @@ func (m *Memory) Connect(device circle.DeviceID) *Conn { return &Conn{memory: m,
 
 // Push hands the depot a frame.
 func (c *Conn) Push(frame []byte) {
+	frame = slices.Clone(frame)
+	defer clear(frame) // A hub reuses its buffer, so nothing may keep a part of it.
 	c.memory.change(func() { c.party.Receive(c.memory.book, Read(&c.codec, frame), c.memory.put) })
 }
 
