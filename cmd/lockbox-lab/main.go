@@ -20,6 +20,7 @@ type commands struct {
 	Judge      judgeCommand      `cmd:"" help:"Check the records of a run again."`
 	Play       playCommand       `cmd:"" hidden:""`
 	Swarm      swarmCommand      `cmd:"" help:"Measure hubs under a fleet of clients without files, through a sweep, a freeze and a blackout."`
+	Census     censusCommand     `cmd:"" help:"Time the admin commands and console on a large fleet with a history."`
 	Outside    outsideCommand    `cmd:"" help:"Check the promises from outside, as a client of the lockbox program under faults."`
 	Bench      benchCommand      `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
 	BenchMount benchMountCommand `cmd:"" help:"Time the mount beside gocryptfs."`
