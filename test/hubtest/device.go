@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/link"
 )
 
@@ -26,7 +27,8 @@ type Device struct {
 	Owner   ed25519.PrivateKey
 	Streams chan net.Conn // relayed to it
 
-	Welcomed func() // if set before Start, is called when a hub takes the device
+	Welcomed  func()                   // if set before Start, is called when a hub takes the device
+	Condition func() dossier.Condition // if set before Start, is what the device reports
 
 	Offboarded atomic.Bool // a hub has proved that its circle is closed
 	Answered   atomic.Bool
@@ -142,7 +144,7 @@ func (d *Device) Start(ctx context.Context, network link.Network) {
 	d.met = map[circle.DeviceID][]string{}
 	d.Client = client.New(client.Config{
 		Key: d.Key, Circle: d.log.ID(), Hubs: d.hubs, Network: network,
-		Log: d.Log, Merge: d.Merge,
+		Log: d.Log, Merge: d.Merge, Condition: d.Condition,
 		Answered: func(answered bool) {
 			if d.Answered.Store(answered); answered && d.Welcomed != nil {
 				d.Welcomed()

@@ -90,7 +90,7 @@ func Open(cfg Config) (*Admin, error) {
 	b := base{self, lists, pool, &library{self: self, lists: lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{}}}
 	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
 	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
-	a.Staff = &Staff{base: b, fleet: a.Fleet, evictor: a.Evictor}
+	a.Staff = &Staff{base: b, evictor: a.Evictor}
 	a.Operator = &Operator{b, a.Locking}
 	return a, nil
 }

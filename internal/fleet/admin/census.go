@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -28,15 +27,20 @@ type counted struct {
 	disputed []dossier.Listing // those that differ from the first
 }
 
-func (lib *library) takeCensus(ctx context.Context) (*census, error) {
-	c := &census{circles: map[circle.ID]*counted{}}
-	replies, err := each(ctx, lib.pool, everyHub, c.read)
-	if err != nil {
+func newCensus() *census { return &census{circles: map[circle.ID]*counted{}} }
+
+func (lib *library) takeCensus(ctx context.Context) (c *census, err error) {
+	c = newCensus()
+	if c.hubs, err = each(ctx, lib.pool, everyHub, c.read); err != nil {
 		return nil, err
 	}
-	c.hubs = replies
+	return c, c.settle(ctx, lib)
+}
+
+// settle replaces each disputed listing with that of the merged logs.
+func (c *census) settle(ctx context.Context, lib *library) error {
 	if err := c.fetch(ctx, lib, func(one *counted) bool { return one.disputed != nil }); err != nil {
-		return nil, err
+		return err
 	}
 	for id, one := range c.circles {
 		if d := lib.dossier(id); one.disputed != nil && d.User() != "" {
@@ -47,22 +51,19 @@ func (lib *library) takeCensus(ctx context.Context) (*census, error) {
 			}
 		}
 	}
-	return c, nil
+	return nil
 }
 
 // read adds all the pages of one hub's list.
 func (c *census) read(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
-	for from := uint16(0); ; {
+	return &wire.Done{}, eachPage(func(from uint16) (uint16, error) {
 		page, err := wire.Call[wire.Listings](ctx, hub, &wire.List{From: from})
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
 		c.add(hub, page.Circles)
-		if page.Next <= from {
-			return &wire.Done{}, nil
-		}
-		from = page.Next
-	}
+		return page.Next, nil
+	})
 }
 
 func (c *census) add(hub *wire.Caller, listings []dossier.Listing) {
@@ -109,29 +110,4 @@ func (c *census) fetch(ctx context.Context, lib *library, wanted func(*counted) 
 		return fmt.Errorf("%w: %w", ErrNoHub, failure)
 	}
 	return ctx.Err()
-}
-
-// count fills in an overview's figures.
-func (c *census) count(o *Overview) {
-	users := map[string]bool{}
-	for id, one := range c.circles {
-		users[dossier.Fold(one.User)] = true
-		members := 0
-		for _, d := range one.Devices {
-			if d.State != circle.Member {
-				continue
-			}
-			if d.Asked != 0 {
-				o.Requests = append(o.Requests, Request{User: one.User, Device: d.Name, DeviceID: d.ID.String(), Time: when(d.Asked)})
-			}
-			if members++; d.Online {
-				o.Online++
-			}
-		}
-		if o.Devices += members; members == 1 {
-			o.Alone = append(o.Alone, CircleRef{one.User, id.String()})
-		}
-	}
-	slices.SortFunc(o.Requests, func(a, b Request) int { return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.DeviceID, b.DeviceID)) })
-	o.Users, o.Circles, o.Alone = len(users), len(c.circles), sortedRefs(o.Alone)
 }

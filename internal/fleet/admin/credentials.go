@@ -3,7 +3,7 @@ package admin
 import (
 	"crypto/ed25519"
 	"errors"
-	"sync"
+	"runtime"
 
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/org"
@@ -26,7 +26,8 @@ func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: ledger{h.dir, org.KeyOf(k.Admin), new(sync.Map)}}
+	runtime.GC() // So that the register takes the place of the 64 MiB in which the passphrase was hashed.
+	me := &credentials{home: h, key: k.Admin, hasRoot: len(k.Root) > 0, ledger: newLedger(h.dir, org.KeyOf(k.Admin))}
 	if me.cert, err = org.ParseCert(k.Cert); err != nil {
 		return nil, nil, err
 	}

@@ -76,20 +76,30 @@ func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Messag
 	return replies, failures
 }
 
-// assigned returns a test for the records that a hub should hold: those of the
-// circles that it keeps or, with standIn, for which it is one of the first three
-// that are connected.
-func (p *hubPool) assigned(hub org.Hub, standIn bool) func(wire.Ref) bool {
-	list, links := p.roster()
-	self := slices.IndexFunc(list.Hubs, hub.Is)
-	reachable := func(place uint8) bool { return !standIn || int(place) == self || links[place].up() }
-	return func(ref wire.Ref) bool {
-		return links != nil && self >= 0 && slices.Contains(keepers.InReach(p.lists.placements.order(list, ref.Circle), reachable), uint8(self))
+// partOf returns the entries that a hub should hold. With no absent places, those are of the circles that
+// it keeps. Otherwise it stands in for some keepers, of whom too few are left to accept a record.
+func (p *hubPool) partOf(l *hubLink, list *org.HubList, links []*hubLink, absent []uint8) part {
+	self := slices.Index(links, l)
+	test := func(reachable func(place uint8) bool) func(wire.Ref) bool {
+		return func(ref wire.Ref) bool {
+			order := p.lists.placements.order(list, ref.Circle)
+			return self >= 0 && slices.Contains(keepers.InReach(order, reachable), uint8(self)) &&
+				(absent == nil || len(keepers.InReach(keepers.First(order), reachable)) < quorum(list))
+		}
+	}
+	return part{
+		scope:    wire.Bookmark{Roster: wire.RosterOf(list), Absent: absent},
+		has:      test(func(place uint8) bool { return !slices.Contains(absent, place) }),
+		stillHas: test(func(place uint8) bool { return absent == nil || int(place) == self || links[place].up() }),
 	}
 }
 
-// stock gives a hub the register, and its part of the ledger.
+// stock gives a hub the register, and its part of the ledger, whatever its bookmark says.
 func (p *hubPool) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	return p.restock(ctx, l, hub, true)
+}
+
+func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, thorough bool) error {
 	ledger, done := context.WithTimeout(ctx, ledgerLead)
 	notices := make(chan error)
 	go func() {
@@ -98,15 +108,16 @@ func (p *hubPool) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error
 		defer func() { <-p.noticeTurns }()
 		notices <- p.lists.syncNotices(ctx, hub)
 	}()
-	err := p.stockLedger(ctx, l, hub)
+	err := p.stockLedger(ctx, l, hub, thorough)
 	done()
 	return errors.Join(err, <-notices)
 }
 
 // stockLedger gives a hub its part of the ledger: first as a keeper, and then, once
 // the other hubs have had a moment to answer, as a stand-in.
-func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller) error {
-	if err := p.self.ledger.refill(ctx, hub, p.assigned(l.hub, false)); err != nil || len(p.lists.Hubs().Hubs) <= keepers.Count {
+func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller, thorough bool) error {
+	list, links := p.roster()
+	if err := p.self.ledger.refill(ctx, hub, p.partOf(l, list, links, nil), thorough); err != nil || len(list.Hubs) <= keepers.Count {
 		return err
 	}
 	trying, cancel := context.WithTimeout(ctx, standInWait)
@@ -117,20 +128,22 @@ func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller)
 			tries.Go(func() { _, _ = other.get(trying) }) // Its state is what counts.
 		}
 	}
-	if tries.Wait(); p.absentees() == "" {
-		return nil
+	tries.Wait()
+	list, links = p.roster()
+	if absent := absentees(links); len(absent) > keepers.Count-fullQuorum {
+		return p.self.ledger.refill(ctx, hub, p.partOf(l, list, links, absent), thorough)
 	}
-	return p.self.ledger.refill(ctx, hub, p.assigned(l.hub, true))
+	return nil
 }
 
-// absentees names the hubs that are not connected.
-func (p *hubPool) absentees() (addrs string) {
-	for _, l := range p.connect() {
+// absentees returns the places of the hubs that are not connected.
+func absentees(links []*hubLink) (places []uint8) {
+	for place, l := range links {
 		if !l.up() {
-			addrs += l.hub.Addr + " "
+			places = append(places, uint8(place))
 		}
 	}
-	return addrs
+	return places
 }
 
 // keepStocked repeats stock whenever the hubs in reach have changed, until the
@@ -139,9 +152,9 @@ func (p *hubPool) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller,
 	var list *org.HubList
 	var absent string
 	for {
-		if now, absentNow := p.lists.Hubs(), p.absentees(); now != list || absentNow != absent {
+		if now, absentNow := p.lists.Hubs(), string(absentees(p.connect())); now != list || absentNow != absent {
 			list, absent = now, absentNow
-			if wire.Refused(p.stock(ctx, l, hub), wire.Refilling) { // Otherwise it is tried on each connection, and Refill reports errors.
+			if wire.Refused(p.restock(ctx, l, hub, false), wire.Refilling) { // Otherwise it is tried on each connection, and Refill reports errors.
 				list = nil
 			}
 			stocked()

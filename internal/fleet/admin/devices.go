@@ -55,11 +55,6 @@ type Fleet struct {
 // Devices lists a user's devices from their verified logs. With no user it
 // lists the whole fleet, on the hubs' word. The error may be a *Partial.
 func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
-	return fl.list(ctx, user, fl.logs.allSeals)
-}
-
-// list is Devices. The whole fleet's seals take a file's read for each, so a caller may do without.
-func (fl *Fleet) list(ctx context.Context, user string, allSeals func(context.Context, *Partial) *seals) ([]Device, error) {
 	devices := []Device{}
 	if user == "" {
 		c, err := fl.logs.takeCensus(ctx)
@@ -69,7 +64,7 @@ func (fl *Fleet) list(ctx context.Context, user string, allSeals func(context.Co
 		if fl.locking.HasPolicy() { // Fetching enters them in the ledger, without which RestoreShares could reopen a device.
 			_ = c.fetch(ctx, fl.logs, func(one *counted) bool { return fl.logs.lacksAnEviction(one.Listing) }) // The listing stands.
 		}
-		seals := allSeals(ctx, c.partial)
+		seals := fl.logs.allSeals(ctx, c.partial)
 		for _, one := range c.circles {
 			devices = append(devices, describe(one.Listing, seals)...)
 		}

@@ -11,7 +11,7 @@ import (
 // member. Having nobody left to wait for does not make one complete.
 func ending(d *dossier.Dossier, eviction circle.RecordID) string {
 	behind := func(m circle.Device) bool { return d.Confirmation(eviction, m.ID).Stage != dossier.Rewrapped }
-	if slices.ContainsFunc(dossier.Awaited(d.Log, eviction), behind) {
+	if d.Waits(eviction) {
 		return ""
 	}
 	if len(d.Log.Members()) == 0 {

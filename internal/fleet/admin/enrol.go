@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"lockbox/internal/fleet/hub/register"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 )
 
 const (
@@ -34,7 +34,6 @@ const (
 // Staff enrols users, and offboards those who leave.
 type Staff struct {
 	base
-	fleet   *Fleet
 	evictor *Evictor
 	// offboarding counts the calls of Offboard, beside which Enforce would sign the same evictions again.
 	offboarding atomic.Int32
@@ -93,44 +92,60 @@ func (e Enrolment) NeverStarted() bool { return !e.Started && e.State != Enrolme
 // Enrolments lists a user's enrolments or, with no user, everyone's. The error
 // may be a *Partial.
 func (st *Staff) Enrolments(ctx context.Context, user string) ([]Enrolment, error) {
+	return st.enrolments(ctx, user, false)
+}
+
+// NeverStarted is Enrolments for those of which Enrolment.NeverStarted holds.
+func (st *Staff) NeverStarted(ctx context.Context, user string) ([]Enrolment, error) {
+	return st.enrolments(ctx, user, true)
+}
+
+func (st *Staff) enrolments(ctx context.Context, user string, neverStarted bool) ([]Enrolment, error) {
 	if _, err := st.pool.consult(ctx); err != nil {
 		return nil, err
 	}
-	devices, err := st.fleet.list(ctx, user, func(context.Context, *Partial) *seals { return nil })
-	known := st.self.register.Entries(user)
-	if len(known) > 0 && errors.Is(err, ErrNoUser) {
-		err = nil
-	}
-	if err != nil && !IsPartial(err) {
+	users, partial, err := st.starters(ctx, user)
+	if err != nil {
 		return nil, err
 	}
-	partial, _ := errors.AsType[*Partial](err)
-	list, m := describeEnrolments(known, devices), st.pool.recallWithout(ctx, partial)
-	for i := range list {
-		list[i].Unknown = !list[i].Started && (partial.couldHideACircle() || m.postdates(known[i:i+1]))
+	started := func(e register.Entry) bool {
+		joined, known := users[dossier.NamePrint(e.Name)]
+		return known && joined >= e.Time
 	}
-	return list, partial.Err()
-}
-
-func describeEnrolments(entries []register.Entry, devices []Device) []Enrolment {
-	byUser := map[string][]Device{}
-	for _, d := range devices {
-		byUser[dossier.Fold(d.User)] = append(byUser[dossier.Fold(d.User)], d)
-	}
-	list, now := []Enrolment{}, time.Now()
-	for _, entry := range entries {
-		e := Enrolment{User: entry.Name, ID: entry.Key.String(), By: entry.By, Time: when(entry.Time), Expires: when(entry.Expires), State: EnrolmentOpen}
+	known := st.self.register.EntriesWhere(user, func(e register.Entry) bool { return !neverStarted || e.Ending == nil && !started(e) })
+	list, m, now := make([]Enrolment, 0, len(known)), st.pool.recallWithout(ctx, partial), time.Now()
+	for i, entry := range known {
+		e := Enrolment{User: entry.Name, ID: entry.Key.String(), By: entry.By, Time: when(entry.Time), Expires: when(entry.Expires), State: EnrolmentOpen, Started: started(entry)}
 		if entry.Ending != nil {
 			e.State = EnrolmentEnded
 		} else if entry.Expired(now) {
 			e.State = EnrolmentExpired
 		}
-		e.Started = slices.ContainsFunc(byUser[dossier.Fold(e.User)], func(d Device) bool {
-			return d.State == circle.Member.String() || !d.Joined.Before(e.Time)
-		})
+		e.Unknown = !e.Started && (partial.couldHideACircle() || m.postdates(known[i:i+1]))
 		list = append(list, e)
 	}
-	return list
+	return list, partial.Err()
+}
+
+// starters is headcount.users, for one user or with none for all.
+func (st *Staff) starters(ctx context.Context, user string) (map[uint64]int64, *Partial, error) {
+	if user == "" {
+		h, err := st.logs.takeHeadcount(ctx, nil, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		return h.users(), h.partial, nil
+	}
+	views, partial, err := st.logs.gather(ctx, user, everyHub)
+	if IsPartial(err) || errors.Is(err, ErrNoUser) && len(st.self.register.Entries(user)) > 0 {
+		err = nil
+	}
+	own := &wire.Counts{}
+	for _, v := range views {
+		summary := v.Summary()
+		own.Add(v.Listing(nil), summary.Name, summary.Joined, nil)
+	}
+	return (&headcount{parts: []*wire.Counts{own}}).users(), partial, err
 }
 
 // An Ending says what EndEnrolments did.

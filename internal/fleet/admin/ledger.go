@@ -1,15 +1,12 @@
 package admin
 
 import (
-	"context"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,8 +21,7 @@ const (
 	ledgerDir       = "ledger"
 	acceptedSuffix  = ".accepted"
 	inheritedSuffix = ".inherited"
-	checkBatch      = 10_000
-	refillBatch     = 128
+	writesAtOnce    = 64 // each takes a thread and a descriptor
 	// copyAge is how many years older than its record the entry of another serving admin's eviction is made to look.
 	copyAge = 20
 )
@@ -38,6 +34,12 @@ type ledger struct {
 	fsys    disk.Dir
 	admin   org.Key
 	damaged *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
+	index   *ledgerIndex
+	writes  chan struct{}
+}
+
+func newLedger(home disk.Dir, admin org.Key) ledger {
+	return ledger{home, admin, new(sync.Map), newLedgerIndex(string(home)), make(chan struct{}, writesAtOnce)}
 }
 
 // damage describes the damaged entries of the circles that some test selects, or is nil.
@@ -55,9 +57,22 @@ func entryName(ref wire.Ref) string {
 }
 
 func (l ledger) add(log *circle.Log, record circle.RecordID) error {
-	// Two processes may sign the same record in the same second.
-	temp := ledgerDir + "/" + rand.Text()
-	return disk.WriteFileVia(l.fsys, temp, entryName(wire.Ref{Circle: log.ID(), Record: record}), log.Marshal())
+	ref := wire.Ref{Circle: log.ID(), Record: record}
+	return l.write(entryName(ref), log.Marshal(), ref)
+}
+
+func (l ledger) write(name string, data []byte, added ...wire.Ref) error {
+	return l.index.change(func() error {
+		l.writes <- struct{}{}
+		defer func() { <-l.writes }()
+		// Two processes may sign the same record in the same second.
+		return disk.WriteFileVia(l.fsys, ledgerDir+"/"+rand.Text(), name, data)
+	}, added...)
+}
+
+func (l ledger) has(ref wire.Ref) bool {
+	_, err := os.Stat(filepath.Join(string(l.fsys), entryName(ref)))
+	return err == nil
 }
 
 // keep adds entries until they hold all of a log's evictions. Whoever signed one may be
@@ -96,9 +111,9 @@ func (l ledger) stamp(signed int64, evictions []*circle.Record, isAdmin func(*or
 // markAccepted remembers that enough hubs stored a record, for when they are
 // out of reach. Without the mark the record merely looks pending then.
 func (l ledger) markAccepted(ref wire.Ref) {
-	if f, err := l.fsys.Create(entryName(ref) + acceptedSuffix); err == nil {
-		_ = f.Close()
-	}
+	_ = l.index.change(func() error {
+		return os.WriteFile(filepath.Join(string(l.fsys), entryName(ref)+acceptedSuffix), nil, 0o600)
+	})
 }
 
 func (l ledger) wasAccepted(ref wire.Ref) bool {
@@ -108,57 +123,12 @@ func (l ledger) wasAccepted(ref wire.Ref) bool {
 
 // markInherited remembers that the ledger has a revoked admin's evictions.
 func (l ledger) markInherited(admin org.Key) error {
-	return disk.WriteFileVia(l.fsys, ledgerDir+"/"+rand.Text(), ledgerDir+"/"+admin.String()+inheritedSuffix, nil)
+	return l.write(ledgerDir+"/"+admin.String()+inheritedSuffix, nil)
 }
 
 func (l ledger) inherited(admin org.Key) bool {
 	_, err := disk.ReadFile(l.fsys, ledgerDir+"/"+admin.String()+inheritedSuffix)
 	return err == nil
-}
-
-func (l ledger) refs() (refs []wire.Ref, err error) {
-	names, err := l.fsys.List(ledgerDir)
-	for _, name := range names {
-		if ids, err := hex.DecodeString(strings.Replace(name, "-", "", 1)); err == nil && len(ids) == 64 {
-			refs = append(refs, wire.Ref{Circle: circle.ID(ids[:32]), Record: circle.RecordID(ids[32:])})
-		}
-	}
-	return refs, err
-}
-
-// refill gives a hub the entries that it should hold and lacks. A damaged
-// entry is noted, and does not hold up the others.
-func (l ledger) refill(ctx context.Context, hub *wire.Caller, wanted func(wire.Ref) bool) error {
-	refs, err := l.refs()
-	if err != nil {
-		return err
-	}
-	refs = slices.DeleteFunc(refs, func(ref wire.Ref) bool { return !wanted(ref) })
-	var missing []wire.Ref
-	for batch := range slices.Chunk(refs, checkBatch) {
-		answer, err := wire.Call[wire.Missing](ctx, hub, &wire.Check{Records: batch})
-		if err != nil {
-			return err
-		}
-		missing = append(missing, answer.Records...)
-	}
-	for batch := range slices.Chunk(l.newestFirst(missing), refillBatch) {
-		submit := &wire.Submit{}
-		for _, ref := range batch {
-			if !wanted(ref) { // Its keepers have come back meanwhile.
-				continue
-			}
-			if u, err := l.read(ref); err != nil {
-				l.damaged.Store(ref, err)
-			} else {
-				submit.Updates = append(submit.Updates, u)
-			}
-		}
-		if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // newestFirst sorts entries so that those which members may not have seen do

@@ -144,16 +144,22 @@ func (lib *library) viewsOf(user string, replies []indexReply) []*view {
 
 // readIndex returns all the pages of an index, in order of circle.
 func readIndex(ctx context.Context, hub *wire.Caller, user string) (*wire.Index, error) {
+	return readPages(ctx, hub, func(from uint16) wire.Message { return &wire.Find{User: user, From: from} })
+}
+
+// readPages is readIndex for any call that Index answers.
+func readPages(ctx context.Context, hub *wire.Caller, request func(from uint16) wire.Message) (*wire.Index, error) {
 	index := &wire.Index{}
-	for from := uint16(0); ; {
-		page, err := wire.Call[wire.Index](ctx, hub, &wire.Find{User: user, From: from})
+	err := eachPage(func(from uint16) (uint16, error) {
+		page, err := wire.Call[wire.Index](ctx, hub, request(from))
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		if index.Entries = append(index.Entries, page.Entries...); page.Next <= from {
-			break
-		}
-		from = page.Next
+		index.Entries = append(index.Entries, page.Entries...)
+		return page.Next, nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	// One hub counts once, however often it lists a circle or an eviction.
 	slices.SortFunc(index.Entries, func(a, b wire.Entry) int { return circle.Compare(a.Circle, b.Circle) })

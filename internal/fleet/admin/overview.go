@@ -86,16 +86,16 @@ func (fl *Fleet) Overview(ctx context.Context) (*Overview, error) {
 		o.Partial, o.Uncounted = absent[wire.Done](fl.lists.Hubs(), nil), ErrNoHub
 		return o, nil
 	}
-	var c *census
+	var c *headcount
 	var surveys []reply[wire.Fleet]
 	var evictions []Eviction
 	var surveyErr, evictionsErr error
 	var parts sync.WaitGroup
-	parts.Go(func() { c, o.Uncounted = fl.logs.takeCensus(ctx) })
+	parts.Go(func() { c, o.Uncounted = fl.logs.takeHeadcount(ctx, nil, nil) })
 	parts.Go(func() { surveys, surveyErr = ask[wire.Fleet](ctx, fl.pool, &wire.Survey{}, everyHub) })
-	parts.Go(func() { evictions, evictionsErr = fl.evictor.Evictions(ctx, "") })
+	parts.Go(func() { evictions, evictionsErr = fl.evictor.Open(ctx, "") })
 	parts.Wait()
-	o.Open = append(o.Open, slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() })...)
+	o.Open = append(o.Open, evictions...)
 	o.Partial, evictionsErr = SplitPartial(evictionsErr)
 	if o.Uncounted = cmp.Or(o.Uncounted, surveyErr, evictionsErr); o.Uncounted != nil {
 		o.Partial = absent[wire.Done](fl.lists.Hubs(), nil)

@@ -91,12 +91,16 @@ func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Ev
 		ev.logs.addSeals(ctx, partial, views...)
 		ev.logs.addLeft(ctx, partial, views...)
 	}
+	return ev.sorted(views), partial.Err()
+}
+
+func (ev *Evictor) sorted(views []*view) []Eviction {
 	evictions := []Eviction{}
 	for _, v := range views {
 		evictions = append(evictions, ev.evictions(v)...)
 	}
 	slices.SortStableFunc(evictions, func(a, b Eviction) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.User, b.User)) })
-	return evictions, partial.Err()
+	return evictions
 }
 
 func (ev *Evictor) evictions(v *view) (evictions []Eviction) {

@@ -137,10 +137,17 @@ func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*vi
 			homes = append(homes, share.HomeOf(v.Log.ID(), d.ID))
 		}
 	}
-	if len(homes) == 0 {
-		return
+	s := lib.sealsOf(ctx, partial, homes)
+	for _, v := range views {
+		v.seals = s
 	}
-	s := lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
+}
+
+func (lib *library) sealsOf(ctx context.Context, partial *Partial, homes []share.Home) *seals {
+	if len(homes) == 0 {
+		return nil
+	}
+	return lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
 		page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: homes})
 		if err != nil {
 			return nil, err
@@ -153,9 +160,6 @@ func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*vi
 		}
 		return told, nil
 	})
-	for _, v := range views {
-		v.seals = s
-	}
 }
 
 // allSeals returns the seals of the whole fleet.

@@ -138,6 +138,18 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Find:
 		index := d.find(m)
 		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.backs(ctx, index))
+	case *wire.FindUsers:
+		index, lacking := d.findUsers(m.Users...)
+		return index, cmp.Or(d.doubt(lacking), d.backs(ctx, index))
+	case *wire.Outline:
+		return d.outline(ctx, m)
+	case *wire.Itemise:
+		return d.itemise(ctx, m)
+	case *wire.Count:
+		return d.count(m)
+	case *wire.FindChanged:
+		doubt := d.doubt(true) // First, since the hub may become whole meanwhile.
+		return d.changed(m), doubt
 	case *wire.FindClosed:
 		return d.findClosed(), nil
 	case *wire.Fetch:
@@ -147,6 +159,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 			return nil, errUnsteady
 		}
 		return &wire.Done{}, d.durable(ctx)
+	case *wire.Bookmark:
+		return d.ledgers.bookmark(d.peers.follow(), admin.Key, d.store.drops.Load(), m), nil
 	case *wire.Check:
 		missing := slices.DeleteFunc(m.Records, d.store.has)
 		d.ledgers.note(d.peers.follow(), admin.Key, missing)
@@ -163,7 +177,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		users := d.store.users.search(m.Text, min(int(m.Limit), maxSearch))
 		return &wire.Users{Users: users}, d.doubt(len(users) == 0)
 	case *wire.List:
-		return d.listings(m.From), d.doubt(true)
+		return d.listings(m.From, func(*room) bool { return true }), d.doubt(true)
 	case *wire.Survey:
 		return d.survey(), d.doubt(true)
 	case *wire.Probe:
@@ -241,34 +255,51 @@ func (d *desk) merge(admin *org.Cert, u dossier.Update) error {
 }
 
 func (d *desk) find(m *wire.Find) *wire.Index {
-	index := &wire.Index{}
-	add := func(r *room) {
-		// Taking the room's lock afterwards means that all in this dossier has
-		// been queued for the disk.
-		current := r.dossier()
-		index.Entries = append(index.Entries, wire.Entry{
-			Circle: r.id, Digest: current.Digest, Evictions: current.Evictions, Online: r.onlineMembers(),
-		})
+	if m.User == "" {
+		return d.index(m.From, func(r *room) bool { return len(r.dossier().Evictions) > 0 })
 	}
-	if m.User != "" {
-		for _, r := range d.store.users.circlesOf(m.User) {
-			add(r)
-		}
-		return index
-	}
-	index.Next = d.store.page(m.From, func(r *room) bool {
-		wanted := len(r.dossier().Evictions) > 0
-		if wanted {
-			add(r)
-		}
-		return wanted
-	})
+	index, _ := d.findUsers(m.User)
 	return index
 }
 
-func (d *desk) listings(from uint16) *wire.Listings {
+// findUsers also reports whether any of them has no circle here.
+func (d *desk) findUsers(users ...string) (index *wire.Index, lacking bool) {
+	index = &wire.Index{}
+	for _, user := range users {
+		rooms := d.store.users.circlesOf(user)
+		lacking = lacking || len(rooms) == 0
+		for _, r := range rooms {
+			index.Entries = append(index.Entries, r.entry())
+		}
+	}
+	return index, lacking
+}
+
+func (r *room) entry() wire.Entry {
+	// Taking the room's lock afterwards means that all in this dossier has
+	// been queued for the disk.
+	current := r.dossier()
+	return wire.Entry{Circle: r.id, Digest: current.Digest, Evictions: current.Evictions, Online: r.onlineMembers()}
+}
+
+func (d *desk) index(from uint16, wanted func(*room) bool) *wire.Index {
+	page := &wire.Index{}
+	page.Next = d.store.page(from, func(r *room) bool {
+		if !wanted(r) {
+			return false
+		}
+		page.Entries = append(page.Entries, r.entry())
+		return true
+	})
+	return page
+}
+
+func (d *desk) listings(from uint16, wanted func(*room) bool) *wire.Listings {
 	page := &wire.Listings{}
 	page.Next = d.store.page(from, func(r *room) bool {
+		if !wanted(r) {
+			return false
+		}
 		page.Circles = append(page.Circles, r.dossier().Listing(r.onlineMembers()))
 		return true
 	})

@@ -2,6 +2,8 @@ package hub
 
 import (
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"lockbox/internal/rules/org"
@@ -11,18 +13,54 @@ import (
 // ledgers knows which admins have compared their ledgers with this hub, in this run
 // and under the present roster. Any other may hold an eviction that the hubs have lost.
 type ledgers struct {
-	mu     sync.Mutex
-	roster *roster
-	owed   map[org.Key]map[wire.Ref]bool // the records that each has, and this keeper lacked
+	mu        sync.Mutex
+	roster    *roster
+	owed      map[org.Key]map[wire.Ref]bool // the records that each has, and this keeper lacked
+	bookmarks map[reader]*bookmark
+}
+
+// A reader is an admin, for whom this hub is a keeper or a stand-in.
+type reader struct {
+	admin   org.Key
+	standIn bool
+}
+
+type bookmark struct {
+	wire.Bookmark
+	drops int64 // the store's count when it was made
+}
+
+func (l *ledgers) follow(ro *roster) {
+	if l.roster != ro {
+		l.roster, l.owed, l.bookmarks = ro, map[org.Key]map[wire.Ref]bool{}, map[reader]*bookmark{}
+	}
+}
+
+// bookmark answers an admin. Under one roster a running hub loses no record of a circle that it
+// keeps. Those for which it stands in last until the store drops one.
+func (l *ledgers) bookmark(ro *roster, admin org.Key, drops int64, m *wire.Bookmark) wire.Message {
+	if ro.digest != m.Roster || len(m.Absent) > len(ro.links) {
+		return errOtherRoster
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.follow(ro)
+	who := reader{admin, len(m.Absent) > 0}
+	b := l.bookmarks[who]
+	if b == nil || !slices.Equal(b.Absent, m.Absent) || who.standIn && b.drops != drops {
+		b = &bookmark{wire.Bookmark{Roster: m.Roster, Absent: m.Absent, Term: rand.Uint64()}, drops}
+		l.bookmarks[who] = b
+	} else if m.Term == b.Term {
+		b.Place = m.Place
+	}
+	return new(b.Bookmark)
 }
 
 // note records that an admin has called, and some records that were found missing.
 func (l *ledgers) note(ro *roster, admin org.Key, missing []wire.Ref) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.roster != ro {
-		l.roster, l.owed = ro, map[org.Key]map[wire.Ref]bool{}
-	}
+	l.follow(ro)
 	if l.owed[admin] == nil {
 		l.owed[admin] = map[wire.Ref]bool{}
 	}

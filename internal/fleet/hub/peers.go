@@ -97,7 +97,7 @@ func (p *peers) follow() *roster {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old, list := p.roster.Load(), p.list.get()
-	ro := &roster{list: list, digest: digestOf(list), links: make([]*peerLink, len(list.Hubs))}
+	ro := &roster{list: list, digest: wire.RosterOf(list), links: make([]*peerLink, len(list.Hubs))}
 	if old != nil && old.digest == ro.digest {
 		return old
 	}

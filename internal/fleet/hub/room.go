@@ -25,6 +25,7 @@ type room struct {
 	founding sync.Mutex // held while a device's log is checked for an empty room
 
 	mu         sync.Mutex
+	summary    dossier.Summary
 	sessions   []*session          // of members only, one each
 	registered []*wire.Conn        // the hubs that have been told of the sessions
 	hosts      []host              // hubs that have told this one of theirs

@@ -17,17 +17,6 @@ type roster struct {
 	links  []*peerLink // by place in the list; nil in this hub's own
 }
 
-func digestOf(list *org.HubList) dossier.Digest {
-	var b []byte
-	for _, hub := range list.Hubs {
-		b = append(append(append(b, hub.Key[:]...), hub.Addr...), 0)
-		if hub.Site != "" {
-			b = append(append(b, hub.Site...), 0)
-		}
-	}
-	return dossier.Sum(b)
-}
-
 // link returns the link with the hub that has a key, or nil.
 func (ro *roster) link(key org.Key) *peerLink {
 	if i := slices.IndexFunc(ro.list.Hubs, func(h org.Hub) bool { return h.Key == key }); i >= 0 {

@@ -31,6 +31,7 @@ type store struct {
 
 	buckets [wire.Buckets]bucket
 	circles atomic.Int64
+	drops   atomic.Int64 // circles forgotten in this run
 	users   directory
 	awaited awaited
 	orphans orphans
@@ -131,6 +132,7 @@ func (s *store) drop(r *room, unchanged func() bool) bool {
 	}
 	b.remove(r)
 	s.circles.Add(-1)
+	s.drops.Add(1)
 	s.users.remove(r.dossier().User(), r)
 	return true
 }
@@ -176,6 +178,9 @@ func (s *store) dossier(id circle.ID) *dossier.Dossier {
 func (s *store) adopt(r *room, next *dossier.Dossier, news dossier.Update) {
 	if len(next.Evictions) > 0 && len(news.Records)+len(news.Confirmations) > 0 {
 		s.awaited.follow(next)
+	}
+	if len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0 {
+		r.summary = next.Summary()
 	}
 	if old := r.current.Swap(next); old.Log.Len() == 0 && next.Log.Len() > 0 {
 		s.circles.Add(1)

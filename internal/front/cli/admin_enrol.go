@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"lockbox/internal/base/text"
@@ -102,8 +101,11 @@ type enrolmentsListCmd struct {
 
 func (c *enrolmentsListCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		list, err := a.Staff.Enrolments(ctx, c.User)
-		list = slices.DeleteFunc(list, func(one admin.Enrolment) bool { return c.NeverStarted && !one.NeverStarted() })
+		enrolments := a.Staff.Enrolments
+		if c.NeverStarted {
+			enrolments = a.Staff.NeverStarted
+		}
+		list, err := enrolments(ctx, c.User)
 		date := func(t time.Time, otherwise string) string {
 			if t.IsZero() {
 				return otherwise

@@ -164,8 +164,11 @@ type adminEvictionsCmd struct {
 
 func (c *adminEvictionsCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		evictions, err := a.Evictor.Evictions(ctx, c.User)
-		evictions = slices.DeleteFunc(evictions, func(v admin.Eviction) bool { return c.Open && !v.Open() })
+		list := a.Evictor.Evictions
+		if c.Open {
+			list = a.Evictor.Open
+		}
+		evictions, err := list(ctx, c.User)
 		return e.listing(evictions, err, []string{"USER", "DEVICE", "ID", "BY", "WHEN", "STATE", "WAITING FOR"}, func() (rows [][]string) {
 			for _, v := range evictions {
 				made := ""

@@ -8,13 +8,17 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/shell/hub/dossier"
 )
 
 const (
 	unseenDays    = 30
 	maxUnseenDays = 3650
+	// sealsUnasked is the most members whose seals a page reads by itself. Each is a file on three hubs.
+	sealsUnasked = 2000
 )
 
 func leaverMark(l *admin.Leaver) string {
@@ -98,36 +102,46 @@ func (c console) devices(r *http.Request) (page, error) {
 	if err != nil || days < 0 || days > maxUnseenDays {
 		return page{}, fmt.Errorf("give a number of days from 0 to %d", maxUnseenDays)
 	}
-	all, err := c.admin.Fleet.Devices(r.Context(), "")
-	partial, err := admin.SplitPartial(err)
-	members := func(keep func(admin.Device) bool) (kept []admin.Device) {
-		for _, d := range all {
-			if d.State == "member" && keep(d) {
-				kept = append(kept, d)
-			}
-		}
-		return kept
+	choose := func(param string, sieve dossier.Sieve) *admin.Selection {
+		return &admin.Selection{Sieve: sieve, From: start(r, param)}
 	}
-	counts := map[string]int{}
-	chosen := members(func(d admin.Device) bool {
-		counts[d.Version]++
-		return query.Has("version") && d.Version == query.Get("version")
-	})
+	shown := func(param string, s *admin.Selection) window[admin.Device] {
+		return windowAt(r, param, s.Devices, s.From, s.Total)
+	}
+	atRisk, unseen := choose("risk", dossier.Sieve{Unsynced: true}), choose("unseen", dossier.Sieve{UnseenSince: new(time.Now().Add(-time.Duration(days) * 24 * time.Hour).Unix())})
+	chosen, selections := choose("chosen", dossier.Sieve{Version: new(query.Get("version"))}), []*admin.Selection{atRisk, unseen}
+	if query.Has("version") && utf8.ValidString(query.Get("version")) {
+		selections = append(selections, chosen)
+	}
+	versions, err := c.admin.Fleet.Select(r.Context(), pageRows, selections...)
+	partial, err := admin.SplitPartial(err)
+	if err != nil {
+		return page{}, err
+	}
 	var builds []build
-	for version, n := range counts {
-		builds = append(builds, build{version, n})
+	members := 0
+	for version, n := range versions {
+		builds, members = append(builds, build{version, n}), members+n
 	}
 	slices.SortFunc(builds, func(a, b build) int { return cmp.Or(b.Members-a.Members, cmp.Compare(a.Version, b.Version)) })
-	unseen := members(func(d admin.Device) bool { return d.UnseenFor(time.Duration(days) * 24 * time.Hour) })
+	var exposed []admin.Device
+	sealsUnread := c.admin.Locking.HasPolicy()
+	if sealsUnread && (members <= sealsUnasked || query.Has("exposed")) {
+		var without *admin.Partial
+		exposed, err = c.admin.Fleet.Devices(r.Context(), "")
+		without, err = admin.SplitPartial(err)
+		exposed = slices.DeleteFunc(exposed, func(d admin.Device) bool { return d.State != "member" || d.Seal == "" || !d.Exposed() })
+		partial, sealsUnread = cmp.Or(partial, without), false
+	}
 	return page{Template: "devices", Problem: partial.Err(), Data: struct {
 		Days                            int
 		Uncounted                       string
+		SealsUnread                     bool
 		Builds                          window[build]
 		Chosen, AtRisk, Unseen, Exposed window[admin.Device]
 	}{
-		days, admin.Uncounted, windowOf(r, "builds", builds),
-		windowOf(r, "chosen", chosen), windowOf(r, "risk", members(admin.Device.AtRisk)), windowOf(r, "unseen", unseen),
-		windowOf(r, "exposed", members(func(d admin.Device) bool { return d.Seal != "" && d.Exposed() })),
+		days, admin.Uncounted, sealsUnread, windowOf(r, "builds", builds),
+		shown("chosen", chosen), shown("risk", atRisk), shown("unseen", unseen), windowOf(r, "exposed", exposed),
 	}}, err
 }
 
@@ -136,9 +150,8 @@ func (c console) staff(r *http.Request) (page, error) {
 	if _, err = admin.SplitPartial(err); err != nil {
 		return page{}, err
 	}
-	enrolments, err := c.admin.Staff.Enrolments(r.Context(), "")
+	enrolments, err := c.admin.Staff.NeverStarted(r.Context(), "")
 	partial, err := admin.SplitPartial(err)
-	enrolments = slices.DeleteFunc(enrolments, func(e admin.Enrolment) bool { return !e.NeverStarted() })
 	unknown := slices.DeleteFunc(slices.Clone(enrolments), func(e admin.Enrolment) bool { return !e.Unknown })
 	enrolments = slices.DeleteFunc(enrolments, func(e admin.Enrolment) bool { return e.Unknown })
 	return page{Template: "staff", Problem: partial.Err(), Data: struct {

@@ -12,13 +12,14 @@ import (
 // evictingTime is how long, in seconds, an order leaves the circles that it names to the admin who is evicting there.
 const evictingTime = 60
 
-// An order is an offboarding, which stands for every circle of the enrolments that it ends.
-type order struct {
+// held is a notice as one register has it.
+type held struct {
 	*org.Notice
 	heard int64 // when this register first held it
 }
 
 // Order returns the offboarding that closes a circle, or nil, and the time from which a hub acts on it.
+// An offboarding stands for every circle of the enrolments that it ends.
 func (r *Register) Order(log *circle.Log) (n *org.Notice, from time.Time) {
 	user := log.Enrolment()
 	if user == nil {
@@ -28,7 +29,7 @@ func (r *Register) Order(log *circle.Log) (n *org.Notice, from time.Time) {
 	defer r.mu.RUnlock()
 	name := dossier.Fold(user.Name)
 	for _, o := range r.roll.orders[name] {
-		returned := slices.ContainsFunc(r.roll.entries[name], func(e Entry) bool { return !ends(o.Notice, e) })
+		returned := slices.ContainsFunc(r.roll.entries(name), func(e Entry) bool { return !ends(o.Notice, e) })
 		switch {
 		case !ends(o.Notice, r.roll.entry(org.Enrollee{Name: user.Name, Key: user.Key})):
 		case !dossier.Closes(o.Notice, log):

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -19,7 +20,8 @@ type Entry struct {
 	Time, Expires int64       // Unix seconds; 0 if unknown, and for never
 	Ending        *org.Notice // the last that ended it, if any
 
-	heard int64 // when this register first held it
+	heard   int64  // when this register first held it
+	mention uint32 // the one that counts
 }
 
 // Expired reports whether the enrolment's time is up.
@@ -28,35 +30,57 @@ func (e Entry) Expired(now time.Time) bool { return e.Expires != 0 && now.Unix()
 // Open reports whether the enrolment can found a circle.
 func (e Entry) Open(now time.Time) bool { return e.Ending == nil && !e.Expired(now) }
 
-// roll holds the enrolments and their endings, by folded name.
+// roll holds the enrolments and their endings, by folded name. Every command reads it afresh, so
+// it copies nothing out of the notices, and has no allocation for each user.
 type roll struct {
-	entries map[string][]Entry
-	endings map[string][]*org.Notice // in order
-	orders  map[string][]order
+	seed     maphash.Seed
+	notices  []held
+	mentions []mention
+	last     map[uint32]uint32        // by the hash of a name, one more than the index of its last mention
+	endings  map[string][]*org.Notice // in order
+	orders   map[string][]held
 }
 
+// A mention is one user in one notice. Those whose names have the same hash are chained.
+type mention struct{ notice, user, previous uint32 }
+
 func newRoll() roll {
-	return roll{map[string][]Entry{}, map[string][]*org.Notice{}, map[string][]order{}}
+	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}}
+}
+
+// entries returns the enrolments of a folded name, without their endings.
+func (l *roll) entries(name string) (entries []Entry) {
+	for at := l.last[uint32(maphash.String(l.seed, name))]; at > 0; at = l.mentions[at-1].previous {
+		m := l.mentions[at-1]
+		n := l.notices[m.notice]
+		e := Entry{Enrollee: n.Users[m.user], By: n.Admin.Name, Time: n.Time, Expires: n.Expires, heard: n.heard, mention: at - 1}
+		if dossier.Fold(e.Name) != name {
+			continue
+		}
+		if i := slices.IndexFunc(entries, func(later Entry) bool { return later.Key == e.Key }); i < 0 {
+			entries = append(entries, e)
+		} else if !stricter(entries[i], e) {
+			entries[i] = e
+		}
+	}
+	return entries
 }
 
 func (l *roll) add(n *org.Notice, heard int64) {
 	switch n.Kind {
 	case org.Enrolled:
-		for _, u := range n.Users {
-			name, e := dossier.Fold(u.Name), Entry{Enrollee: u, By: n.Admin.Name, Time: n.Time, Expires: n.Expires, heard: heard}
-			i := slices.IndexFunc(l.entries[name], func(old Entry) bool { return old.Key == u.Key })
-			if i < 0 {
-				l.entries[name] = append(l.entries[name], e)
-			} else if stricter(e, l.entries[name][i]) {
-				l.entries[name][i] = e
-			}
+		for i, u := range n.Users {
+			hash := uint32(maphash.String(l.seed, dossier.Fold(u.Name)))
+			l.mentions = append(l.mentions, mention{uint32(len(l.notices)), uint32(i), l.last[hash]})
+			l.last[hash] = uint32(len(l.mentions))
 		}
+		l.notices = append(l.notices, held{n, heard})
 	case org.Ended, org.Offboarded:
 		name := dossier.Fold(n.User)
 		l.endings[name] = append(l.endings[name], n)
 		slices.SortFunc(l.endings[name], Compare)
 		if n.Kind == org.Offboarded {
-			l.orders[name] = append(l.orders[name], order{n, heard})
+			l.orders[name] = append(l.orders[name], held{n, heard})
 		}
 	default:
 	}
@@ -70,8 +94,10 @@ func stricter(a, b Entry) bool {
 // entry describes an enrolment, even one that no notice has announced.
 func (l *roll) entry(u org.Enrollee) Entry {
 	name, e := dossier.Fold(u.Name), Entry{Enrollee: u}
-	if i := slices.IndexFunc(l.entries[name], func(e Entry) bool { return e.Key == u.Key }); i >= 0 {
-		e = l.entries[name][i]
+	for _, listed := range l.entries(name) {
+		if listed.Key == u.Key {
+			e = listed
+		}
 	}
 	for _, n := range l.endings[name] {
 		if ends(n, e) {
@@ -97,16 +123,24 @@ func (r *Register) Entry(user *org.Cert) Entry {
 }
 
 // Entries returns a user's enrolments or, with no user, everyone's, by name and date.
-func (r *Register) Entries(user string) (entries []Entry) {
+func (r *Register) Entries(user string) []Entry {
+	return r.EntriesWhere(user, func(Entry) bool { return true })
+}
+
+// EntriesWhere is Entries for those that pass a test, which must not use the register.
+func (r *Register) EntriesWhere(user string, wanted func(Entry) bool) (entries []Entry) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	chosen := r.roll.entries
-	if name := dossier.Fold(user); user != "" {
-		chosen = map[string][]Entry{name: chosen[name]}
+	if user == "" {
+		for i, m := range r.roll.mentions {
+			if e := r.roll.entry(r.roll.notices[m.notice].Users[m.user]); e.mention == uint32(i) && wanted(e) {
+				entries = append(entries, e)
+			}
+		}
 	}
-	for _, own := range chosen {
-		for _, e := range own {
-			entries = append(entries, r.roll.entry(e.Enrollee))
+	for _, e := range r.roll.entries(dossier.Fold(user)) {
+		if e = r.roll.entry(e.Enrollee); wanted(e) {
+			entries = append(entries, e)
 		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int {

@@ -63,6 +63,12 @@ type Find struct {
 	From uint16 // the first bucket
 }
 
+// FindUsers asks for the circles of several users. Index answers it.
+type FindUsers struct {
+	_     struct{} `cbor:",toarray"`
+	Users []string
+}
+
 // FindClosed asks for the circles that an offboarding closes, and that have a device to evict. Index answers it.
 type FindClosed struct {
 	_ struct{} `cbor:",toarray"`

@@ -123,6 +123,13 @@ func (c *Caller) Stop() {
 	<-c.done
 }
 
+// Tell sends a request whose answer does not matter.
+func (c *Caller) Tell(request Message) {
+	call, _ := c.calls.start()
+	c.calls.deliver(call, nil)
+	c.SendFrame(Encode(call, request))
+}
+
 // Call sends a request and waits for an answer of type T.
 func Call[T any](ctx context.Context, c *Caller, request Message) (*T, error) {
 	call, answer := c.calls.start()

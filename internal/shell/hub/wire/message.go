@@ -53,6 +53,7 @@ var kinds = []Message{
 	&Depot{}, &Visits{},
 	&Promise{}, &Fence{},
 	&ListLeft{}, &Left{},
+	&Outline{}, &Cells{}, &Itemise{}, &Count{}, &Counts{}, &FindChanged{}, &Changed{}, &Bookmark{}, &FindUsers{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// latestCopied is about how many of the fleet's latest evictions a listing of the open ones
+// enters in the ledger besides. Many are complete before anyone looks.
+const latestCopied = 64
+
+// Open is Evictions for those that still wait for a hub or a member.
+func (ev *Evictor) Open(ctx context.Context, user string) (evictions []Eviction, err error) {
+	if user == "" {
+		evictions, err = ev.mayBeOpen(ctx)
+	}
+	if user != "" || errors.Is(err, errNoOutline) {
+		evictions, err = ev.Evictions(ctx, user)
+	}
+	return slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() }), err
+}
+
+// mayBeOpen leaves out a circle only if a quorum has its log, and every hub that holds it has
+// the same one and has verified that no member is awaited.
+func (ev *Evictor) mayBeOpen(ctx context.Context) ([]Eviction, error) {
+	question := wire.Outline{Evictions: true, Latest: uint8(1 + latestCopied*keepers.Count/max(len(ev.lists.Hubs().Hubs), keepers.Count))}
+	replies, div, err := inquire(ctx, ev.pool, question, func(ctx context.Context, hub *wire.Caller, div *division) (*wire.Index, error) {
+		return readPages(ctx, hub, func(from uint16) wire.Message {
+			return &wire.Itemise{Apart: *div.apart[hub], Evictions: true, From: from}
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	first, copies, unlike := map[circle.ID]wire.Entry{}, map[circle.ID]int{}, map[circle.ID]bool{}
+	for _, r := range replies {
+		for _, e := range r.value.Entries {
+			if other, listed := first[e.Circle]; !listed {
+				first[e.Circle] = e
+			} else if other.Digest != e.Digest && len(other.Evictions)+len(e.Evictions) > 0 {
+				unlike[e.Circle] = true
+			}
+			if ev.lists.accepts(e.Circle, r.addr) {
+				copies[e.Circle]++
+			}
+		}
+	}
+	maps.DeleteFunc(div.latest, func(id circle.ID, _ bool) bool {
+		evictions := first[id].Evictions
+		return len(evictions) > 0 && ev.self.ledger.has(wire.Ref{Circle: id, Record: evictions[len(evictions)-1]})
+	})
+	need := quorum(ev.lists.Hubs())
+	for _, r := range replies {
+		r.value.Entries = slices.DeleteFunc(r.value.Entries, func(e wire.Entry) bool {
+			id := e.Circle
+			return !div.asked[id] && !unlike[id] && (len(e.Evictions) == 0 || copies[id] >= need && !div.latest[id])
+		})
+	}
+	views, replies, err := ev.logs.views(ctx, "", replies)
+	if err != nil {
+		return nil, err
+	}
+	return ev.sorted(views), absent(ev.lists.Hubs(), replies).Err()
+}

@@ -1,0 +1,166 @@
+package admin_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/test/hubtest"
+)
+
+// A fleet is changed and broken at random.
+type fleet struct {
+	*hubtest.Org
+	t       *testing.T
+	circles [][]*hubtest.Device
+	stopped map[*hubtest.Hub]bool
+	named   int
+}
+
+func (f *fleet) name() string { f.named++; return fmt.Sprint("pc", f.named) }
+
+// found may give a user a second circle, under another spelling.
+func (f *fleet) found() {
+	user := fmt.Sprint([]string{"user", "USER"}[rand.IntN(2)], rand.IntN(12))
+	f.circles = append(f.circles, f.Circle(user, []string{f.name(), f.name(), f.name()}[rand.IntN(3):]...))
+}
+
+func (f *fleet) change() {
+	c := rand.IntN(len(f.circles))
+	first, d := f.circles[c][0], f.circles[c][rand.IntN(len(f.circles[c]))]
+	switch rand.IntN(6) {
+	case 0:
+		f.found()
+	case 1:
+		if first.Log().Live(first.ID) {
+			f.circles[c] = append(f.circles[c], f.Join(first, f.name()))
+		}
+	case 2:
+		_ = first.Evict(d) // Either may be out.
+	case 3:
+		_, _ = f.Admin.Evictor.Evict(f.t.Context(), d.Log().Enrolment().Name, d.ID.String()) // Its hubs may be away.
+	default:
+		if d.Stop(); rand.IntN(2) == 0 {
+			condition := dossier.Condition{Version: fmt.Sprint(rand.IntN(3)), System: "linux", Unsynced: rand.Uint32N(2)}
+			d.Condition = func() dossier.Condition { return condition }
+			f.Start(d)
+		}
+	}
+}
+
+func (f *fleet) fault() {
+	switch h := f.Hubs[rand.IntN(len(f.Hubs))]; {
+	case f.stopped[h]:
+		if delete(f.stopped, h); rand.IntN(2) == 0 {
+			h.Empty()
+		}
+		h.Start()
+	case rand.IntN(3) == 0 && len(f.stopped) < len(f.Hubs)/2:
+		f.stopped[h] = true
+		h.Stop()
+	case rand.IntN(3) == 0:
+		for _, other := range f.Hubs { // It goes stale, and has news of its own.
+			f.Cut(h.Host, other.Host)
+		}
+	case rand.IntN(3) == 0:
+		_ = f.Admin.Operator.SetSite(f.t.Context(), h.Addr, fmt.Sprint("site", rand.IntN(2))) // Absent hubs may prevent it.
+	default:
+		f.Heal()
+	}
+}
+
+// recount compares the quick answers of a new process with the full listings, and reports whether there were any.
+func (f *fleet) recount() bool {
+	t, ctx := f.t, f.t.Context()
+	quick, full := f.Keep(admin.Open(f.Config(f.Home))), f.Keep(admin.Open(f.Config(f.Home)))
+	defer quick.Close()
+	defer full.Close()
+	quick.Fleet.Health(ctx)
+	full.Fleet.Health(ctx)
+	f.Pass(time.Duration(rand.IntN(12_000)) * time.Millisecond)
+	devices, without := full.Fleet.Devices(ctx, "")
+	overview := must.Get(quick.Fleet.Overview(ctx))
+	if _, err := admin.SplitPartial(without); err != nil {
+		return false
+	}
+	same := func(what string, got, want any) {
+		t.Helper()
+		if !reflect.DeepEqual(got, want) && fmt.Sprint(got, want) != "[] []" {
+			t.Fatalf("%s: got\n%+v\nand the recount has\n%+v", what, got, want)
+		}
+	}
+	same("hubs left out", overview.Partial.Err(), without)
+	users, members, versions, online, alone := map[string]bool{}, map[string]int{}, map[string]int{}, 0, 0
+	for _, d := range devices {
+		users[strings.ToLower(d.User)], members[d.Circle] = true, members[d.Circle]
+	}
+	devices = slices.DeleteFunc(devices, func(d admin.Device) bool { return d.State != "member" })
+	for _, d := range devices {
+		members[d.Circle]++
+		if versions[d.Version]++; d.Online {
+			online++
+		}
+	}
+	for _, n := range members {
+		if n == 1 {
+			alone++
+		}
+	}
+	same("users, circles, devices, online and alone", []int{overview.Users, overview.Circles, overview.Devices, overview.Online, len(overview.Alone)},
+		[]int{len(users), len(members), len(devices), online, alone})
+
+	const rows, span = 3, 10 * time.Second
+	all := &admin.Selection{From: rand.IntN(len(devices) + 1)}
+	unseen := &admin.Selection{Sieve: dossier.Sieve{UnseenSince: new(time.Now().Add(-span).Unix())}}
+	atRisk := &admin.Selection{Sieve: dossier.Sieve{Unsynced: true}}
+	counted, err := quick.Fleet.Select(ctx, rows, all, unseen, atRisk)
+	same("versions", []any{counted, err}, []any{versions, without})
+	for s, passes := range map[*admin.Selection]func(admin.Device) bool{
+		all: func(admin.Device) bool { return true }, unseen: func(d admin.Device) bool { return d.UnseenFor(span) }, atRisk: admin.Device.AtRisk,
+	} {
+		want := slices.DeleteFunc(slices.Clone(devices), func(d admin.Device) bool { return !passes(d) })
+		same("members selected", s.Total, len(want))
+		same("page", s.Devices, want[s.From:min(s.From+rows, len(want))])
+	}
+
+	evictions, without := full.Evictor.Evictions(ctx, "")
+	evictions = slices.DeleteFunc(evictions, func(e admin.Eviction) bool { return !e.Open() })
+	open, err := quick.Evictor.Open(ctx, "")
+	same("hubs left out of the evictions", err, without)
+	same("open evictions", open, evictions)
+	same("open evictions in the overview", len(overview.Open), len(evictions))
+	return true
+}
+
+func TestQuickAnswersEqualARecountUnderFaults(t *testing.T) {
+	for _, hubs := range []int{1, 3, 5, 7} {
+		t.Run(fmt.Sprint(hubs, " hubs"), func(t *testing.T) {
+			hubtest.Run(t, hubs, func(t *testing.T, o *hubtest.Org) {
+				f := &fleet{Org: o, t: t, stopped: map[*hubtest.Hub]bool{}}
+				if hubs == 5 {
+					o.Check(o.Admin.Locking.SetPolicy(t.Context(), org.UnlockHub))
+				}
+				for range 8 {
+					f.found()
+				}
+				if !f.recount() {
+					t.Fatal("a sound fleet gave no answer")
+				}
+				for range 12 {
+					f.fault()
+					f.change()
+					f.change()
+					f.recount()
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,194 @@
+package hub
+
+// An admin's questions about the whole fleet. Each is one pass over the rooms' summaries,
+// and reads no record. docs/formats/hub.md says how an admin puts the answers together.
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const maxSieves = 8
+
+var errOtherRoster = wire.Refuse(wire.Refilling, "the hub and this admin have different lists of hubs")
+
+// A glance is a room at one moment, all of which has been queued for the disk.
+type glance struct {
+	*dossier.Dossier
+	summary dossier.Summary
+	members []dossier.Listed
+}
+
+// take looks at a room, and reports whether it has a log. It reuses the last room's memory.
+func (g *glance) take(r *room, withMembers bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g.Dossier, g.summary, g.members = r.dossier(), r.summary, g.members[:0]
+	if withMembers {
+		for _, m := range g.Log.Members() {
+			_, conn := r.locate(m.ID)
+			g.members = append(g.members, dossier.Listed{ID: m.ID, State: m.State, Online: conn != nil})
+		}
+	}
+	return g.Log.Len() > 0
+}
+
+// addContacts gives the members all that a sieve goes by.
+func (g *glance) addContacts(now time.Time) {
+	believed := g.AsOf(now)
+	for i := range g.members {
+		m := &g.members[i]
+		c := believed.Contact(m.ID)
+		if m.LastContact, m.Condition = c.Time, c.Condition; c.Time <= 0 {
+			m.Joined = max(g.Log.Joined(m.ID).Unix(), 0)
+		}
+	}
+}
+
+// placeIn is the room's placement under a roster that may have just been replaced.
+func (r *room) placeIn(ro *roster) *placement {
+	if pl := r.placement(); pl.roster == ro {
+		return pl
+	}
+	return ro.place(r.id)
+}
+
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func (d *desk) outline(ctx context.Context, m *wire.Outline) (wire.Message, error) {
+	ro, now := d.peers.follow(), time.Now()
+	if ro.digest != m.Roster {
+		return errOtherRoster, nil
+	} else if len(m.Sieves) > maxSieves {
+		return nil, wire.ErrUnexpected
+	}
+	type dated struct {
+		time int64
+		room *room
+	}
+	var evicted []dated
+	var g glance
+	answer, cells, doubt := &wire.Cells{Digests: map[keepers.Cell]uint64{}}, map[keepers.Cell][]byte{}, d.doubt(true)
+	for r := range d.store.all {
+		if !g.take(r, !m.Evictions) {
+			continue
+		}
+		if m.Evictions && g.summary.Waiting || !m.Evictions && len(g.Requests) > 0 {
+			answer.Asked.Add(r.id)
+		}
+		if m.Evictions && len(g.Evictions) > 0 {
+			evicted, doubt = append(evicted, dated{g.summary.Evicted, r}), nil
+		}
+		pl := r.placeIn(ro)
+		if !pl.keeps(nil) {
+			answer.Strays.Add(r.id)
+			continue
+		}
+		if len(m.Sieves) > 0 {
+			g.addContacts(now)
+		}
+		cell := keepers.CellOf(pl.order, r.id)
+		cells[cell] = g.appendTo(cells[cell], m.Sieves)
+	}
+	for cell, covered := range cells {
+		sum := dossier.Sum(covered)
+		answer.Digests[cell] = binary.BigEndian.Uint64(sum[:])
+	}
+	slices.SortFunc(evicted, func(a, b dated) int { return cmp.Compare(b.time, a.time) })
+	for _, e := range evicted[:min(len(evicted), int(m.Latest))] {
+		answer.Latest.Add(e.room.id)
+	}
+	return answer, cmp.Or(doubt, d.durable(ctx))
+}
+
+// appendTo adds what a cell's digest covers of one circle.
+func (g *glance) appendTo(b []byte, sieves []dossier.Sieve) []byte {
+	b = append(b, g.summary.Sum[:]...)
+	for _, m := range g.members {
+		if b = append(b, bit(m.Online)); len(sieves) > 0 {
+			b = append(append(b, m.Version()...), 0)
+		}
+		for _, sieve := range sieves {
+			b = append(b, bit(sieve.Passes(m)))
+		}
+	}
+	return b
+}
+
+// setApart returns a test for the rooms that an admin looks at one by one.
+func setApart(ro *roster, a wire.Apart) func(*room) bool {
+	circles, cells := map[circle.ID]bool{}, map[keepers.Cell]bool{}
+	for id := range a.Circles.All {
+		circles[id] = true
+	}
+	for _, cell := range a.Cells {
+		cells[cell] = true
+	}
+	return func(r *room) bool {
+		return circles[r.id] || len(cells) > 0 && cells[keepers.CellOf(r.placeIn(ro).order, r.id)]
+	}
+}
+
+func (d *desk) itemise(ctx context.Context, m *wire.Itemise) (wire.Message, error) {
+	ro := d.peers.follow()
+	if ro.digest != m.Apart.Roster {
+		return errOtherRoster, nil
+	} else if !m.Evictions {
+		return d.listings(m.From, setApart(ro, m.Apart)), nil
+	}
+	index := d.index(m.From, setApart(ro, m.Apart))
+	return index, d.backs(ctx, index)
+}
+
+func (d *desk) count(m *wire.Count) (wire.Message, error) {
+	ro, now := d.peers.follow(), time.Now()
+	if ro.digest != m.Apart.Roster {
+		return errOtherRoster, nil
+	} else if len(m.Sieves) > maxSieves || len(m.First) != len(m.Sieves) {
+		return nil, wire.ErrUnexpected
+	}
+	apart, present := setApart(ro, m.Apart), func(place uint8) bool { return !slices.Contains(m.Absent, place) }
+	counts := &wire.Counts{Versions: map[string]int{}, Sifted: make([]wire.Sifted, len(m.Sieves))}
+	var g glance
+	for r := range d.store.all {
+		kept := keepers.First(r.placeIn(ro).order)
+		if first := slices.IndexFunc(kept, present); first < 0 || ro.links[kept[first]] != nil || apart(r) || !g.take(r, true) {
+			continue
+		}
+		if len(m.Sieves) > 0 {
+			g.addContacts(now)
+		}
+		counts.Add(dossier.Listing{Circle: r.id, User: g.User(), Devices: g.members}, g.summary.Name, g.summary.Joined, m.Sieves)
+	}
+	for i, sifted := range counts.Sifted {
+		slices.SortFunc(sifted.First, wire.Catch.Compare)
+		counts.Sifted[i].First = sifted.First[:min(uint32(len(sifted.First)), m.First[i])]
+	}
+	return counts, nil
+}
+
+func (d *desk) changed(m *wire.FindChanged) *wire.Changed {
+	page := &wire.Changed{}
+	var g glance
+	page.Next = d.store.page(m.From, func(r *room) bool {
+		wanted := g.take(r, false) && g.summary.Changed >= m.Since
+		if wanted {
+			page.Circles = append(page.Circles, wire.Named{Circle: r.id, User: g.User()})
+		}
+		return wanted
+	})
+	return page
+}

@@ -1,0 +1,87 @@
+package dossier
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"lockbox/internal/rules/circle"
+)
+
+// A Summary is what a hub works out when a dossier's records or statements change, so
+// that no question has to read them. Its times are the signers' own, in Unix seconds.
+type Summary struct {
+	Sum     Digest // of the log and the requests
+	Name    uint64 // see NamePrint
+	Waiting bool   // some eviction waits for a member to rewrap
+	Joined  int64  // when the newest device first joined
+	Evicted int64  // the latest eviction
+	Changed int64  // the latest record, confirmation or request; the end of time if one has no date
+}
+
+// Summary reads the whole dossier.
+func (d *Dossier) Summary() Summary {
+	s := Summary{Name: NamePrint(d.User()), Waiting: slices.ContainsFunc(d.Evictions, d.Waits)}
+	changed := func(unix int64) {
+		if s.Changed = max(s.Changed, unix); unix <= 0 {
+			s.Changed = math.MaxInt64
+		}
+	}
+	epoch := d.Log.Epoch()
+	summed := epoch[:]
+	for _, r := range d.Requests {
+		id := r.ID()
+		summed = append(summed, id[:]...)
+		changed(r.Time)
+	}
+	for _, r := range d.Log.Records() {
+		if changed(r.Time); r.Kind == circle.Evict {
+			s.Evicted = max(s.Evicted, r.Time)
+		}
+	}
+	for _, c := range d.confirmations {
+		changed(c.Time)
+	}
+	for _, device := range d.Log.Devices() {
+		s.Joined = max(s.Joined, d.Log.Joined(device.ID).Unix())
+	}
+	s.Sum = Sum(summed)
+	return s
+}
+
+// Waits reports whether a member has yet to confirm rewrapping after an eviction.
+func (d *Dossier) Waits(eviction circle.RecordID) bool {
+	return slices.ContainsFunc(Awaited(d.Log, eviction), func(m circle.Device) bool { return d.Confirmation(eviction, m.ID).Stage != Rewrapped })
+}
+
+// NamePrint stands for a user's name where only equality matters.
+func NamePrint(name string) uint64 {
+	sum := Sum([]byte(Fold(name)))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// A Sieve chooses members by what hubs have noted of them. They must pass each test that is set.
+type Sieve struct {
+	_           struct{} `cbor:",toarray"`
+	Version     *string  // empty for those that have given none
+	Unsynced    bool
+	UnseenSince *int64 // Unix seconds
+}
+
+// Passes reports whether the sieve chooses a device.
+func (s Sieve) Passes(d Listed) bool {
+	seen := d.LastContact
+	if seen <= 0 {
+		seen = d.Joined
+	}
+	return d.State == circle.Member && (s.Version == nil || *s.Version == d.Version()) &&
+		(!s.Unsynced || d.Condition != nil && d.Condition.Unsynced > 0) && (s.UnseenSince == nil || !d.Online && seen <= *s.UnseenSince)
+}
+
+// Version returns the one that the device has reported, or "".
+func (d Listed) Version() string {
+	if d.Condition == nil {
+		return ""
+	}
+	return d.Condition.Version
+}
