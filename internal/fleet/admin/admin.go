@@ -10,9 +10,7 @@ package admin
 import (
 	"errors"
 
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/storage/identity"
 )
@@ -87,7 +85,7 @@ func Open(cfg Config) (*Admin, error) {
 	}
 	lists := &hubLists{self: self, list: list}
 	pool := newHubPool(self, lists, cfg.Network)
-	b := base{self, lists, pool, &library{self: self, lists: lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{}}}
+	b := base{self, lists, pool, newLibrary(pool)}
 	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
 	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
 	a.Staff = &Staff{base: b, evictor: a.Evictor}

@@ -8,9 +8,11 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -32,39 +34,21 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
-	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		p.mu.Lock()
-		n := everyHub
-		if p.Partial != nil && !p.Partial.couldHideACircle() {
-			n = quickHubs // A slow hub has had its chance.
-		}
-		p.mu.Unlock()
-		views, partial, err := ev.logs.gather(ctx, rows[0].User, n)
-		if n == quickHubs && partial.couldHideACircle() {
-			views, partial, err = ev.logs.gather(ctx, rows[0].User, everyHub)
-		}
-		if err != nil && !errors.Is(err, ErrNoUser) && !IsPartial(err) {
-			return err
+	return p, p.eachUser(ctx, ev.logs, p.byUser, func(ctx context.Context, rows []*Outcome, found lookup) error {
+		if found.err == nil {
+			ev.planRows(ctx, rows, found.views, found.partial)
+			return nil
 		}
 		for _, o := range rows {
-			if err != nil {
-				o.fail(err)
-			}
+			o.fail(found.err)
 		}
-		if err == nil {
-			ev.logs.addSeals(ctx, partial, views...)
-			ev.planRows(ctx, rows, views, partial)
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.Partial = cmp.Or(p.Partial, partial)
-		return nil
+		return found.failure()
 	})
 }
 
 // planRows plans one user's rows, and warns of what they would do together.
 func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial) {
-	ev.logs.addLoss(ctx, partial, views...)
+	ev.logs.addLoss(views...)
 	var going []string
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
@@ -93,29 +77,45 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 	}
 }
 
-func (p *Plan) eachUser(ctx context.Context, f func(context.Context, []*Outcome) error) error {
-	work, ctx := errgroup.WithContext(ctx)
-	work.SetLimit(rowsAtOnce)
+func userOf(rows []*Outcome) string { return rows[0].User }
+
+// eachUser passes on each of some groups of rows, with its user's circles and their seals.
+func (p *Plan) eachUser(ctx context.Context, lib *library, byUser [][]*Outcome, f func(context.Context, []*Outcome, lookup) error) error {
+	return inBatches(ctx, lib, byUser, userOf, func(ctx context.Context, batch [][]*Outcome, found []lookup) error {
+		lib.addAllSeals(ctx, found)
+		for i, rows := range batch {
+			if err := f(ctx, rows, found[i]); err != nil {
+				return err
+			}
+			p.mu.Lock()
+			p.Partial = cmp.Or(p.Partial, found[i].partial)
+			p.mu.Unlock()
+		}
+		return nil
+	})
+}
+
+// with returns, by user, the rows that have one of some results.
+func (p *Plan) with(results ...string) (byUser [][]*Outcome) {
 	for _, rows := range p.byUser {
-		work.Go(func() error { return f(ctx, rows) })
+		if rows = slices.DeleteFunc(slices.Clone(rows), func(o *Outcome) bool { return !slices.Contains(results, o.Result) }); len(rows) > 0 {
+			byUser = append(byUser, rows)
+		}
 	}
-	return work.Wait()
+	return byUser
 }
 
 // RecheckAll is Recheck for a plan. Each row that has a new warning, or could no longer be planned, becomes a bad one.
 func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
-	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		rows = slices.DeleteFunc(slices.Clone(rows), func(o *Outcome) bool { return o.Result != Planned })
-		if len(rows) == 0 {
-			return nil
+	return p.eachUser(ctx, ev.logs, p.with(Planned), func(ctx context.Context, rows []*Outcome, found lookup) error {
+		if found.err != nil {
+			return found.err
 		}
-		again, err := ev.replan(ctx, rows, quickHubs)
-		if IsPartial(err) || slices.ContainsFunc(again, func(o *Outcome) bool { return o.Result == Bad }) {
-			again, err = ev.replan(ctx, rows, everyHub)
+		var again []*Outcome
+		for _, o := range rows {
+			again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
 		}
-		if err != nil {
-			return err
-		}
+		ev.planRows(ctx, again, found.views, found.partial)
 		for i, o := range rows {
 			if again[i].Result == Bad {
 				o.Result, o.Error = Bad, again[i].Error
@@ -127,40 +127,81 @@ func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
 	})
 }
 
-// replan plans one user's rows afresh, for the same devices.
-func (ev *Evictor) replan(ctx context.Context, rows []*Outcome, n need) (again []*Outcome, err error) {
-	views, partial, err := ev.logs.gather(ctx, rows[0].User, n)
-	if err != nil {
-		return nil, err
-	}
-	ev.logs.addSeals(ctx, partial, views...)
-	for _, o := range rows {
-		again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
-	}
-	ev.planRows(ctx, again, views, partial)
-	return again, nil
-}
-
 // EvictAll carries out a plan, and updates its outcomes. It also sends again
 // what an earlier run signed, in case that is still pending.
 func (ev *Evictor) EvictAll(ctx context.Context, p *Plan) error {
-	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		for _, o := range rows {
-			if o.Result != Planned && o.Result != Already {
-				continue
-			}
-			e, err := ev.Evict(ctx, o.User, o.DeviceID)
-			if ctx.Err() != nil || errors.Is(err, ErrNoHub) || wire.Refused(err, wire.Denied) {
-				return errors.Join(err, ctx.Err())
-			} else if err != nil {
-				o.fail(err)
-				continue
-			}
-			e.Doubtful = e.Doubtful || o.doubtful
-			if o.Eviction, o.Epoch, o.State = &e, e.Epoch, e.State; o.Result == Planned {
-				o.Result = Done
+	return inBatches(ctx, ev.logs, p.with(Planned, Already), userOf, func(ctx context.Context, batch [][]*Outcome, found []lookup) error {
+		var users errgroup.Group
+		evicted := make([]map[*Outcome]target, len(batch))
+		for i, rows := range batch {
+			evicted[i] = map[*Outcome]target{}
+			users.Go(func() error {
+				for _, o := range rows {
+					if t, err := ev.evictRow(ctx, o, found[i]); err == nil {
+						evicted[i][o] = t
+					} else if ctx.Err() != nil || errors.Is(err, ErrNoHub) || wire.Refused(err, wire.Denied) {
+						return err
+					} else {
+						o.fail(err)
+					}
+				}
+				return ctx.Err()
+			})
+		}
+		if err := users.Wait(); err != nil {
+			return err
+		}
+		ev.logs.addAllSeals(ctx, found) // Afterwards, as in Evict.
+		for _, rows := range evicted {
+			for o, t := range rows {
+				if o.State != Pending {
+					o.Eviction.Sealing = t.evictedSealing()
+				}
 			}
 		}
 		return nil
 	})
+}
+
+func (ev *Evictor) evictRow(ctx context.Context, o *Outcome, found lookup) (target, error) {
+	t, err := choose(o.User, o.DeviceID, matches(found.views, o.DeviceID), found.partial)
+	if err := cmp.Or(ctx.Err(), found.err, err); err != nil {
+		return t, err
+	}
+	e, err := ev.evict(ctx, t)
+	if err != nil {
+		return t, err
+	}
+	e.Partial, e.Doubtful = found.partial, o.doubtful || ev.logs.doubtful(ctx, t, o.DeviceID, found.partial)
+	if o.Eviction, o.Epoch, o.State = &e, e.Epoch, e.State; o.Result == Planned {
+		o.Result = Done
+	}
+	t.Dossier, t.alike = ev.logs.dossier(t.Log.ID()), nil // The user's next row follows this one.
+	return t, nil
+}
+
+// WaitAll is Wait for many evictions, which it updates.
+func (ev *Evictor) WaitAll(ctx context.Context, evictions []*Eviction) error {
+	evictions = slices.Clone(evictions)
+	for pause := pollEvery; ; pause = min(2*pause, time.Second) {
+		if evictions = slices.DeleteFunc(evictions, (*Eviction).Settled); len(evictions) == 0 {
+			return nil
+		} else if len(evictions) == 1 || !pace.Sleep(ctx, pause) {
+			e, err := ev.Wait(ctx, *evictions[0])
+			*evictions[0] = e
+			return err
+		}
+		err := inBatches(ctx, ev.logs, evictions, func(e *Eviction) string { return e.User }, func(_ context.Context, batch []*Eviction, found []lookup) error {
+			for i, e := range batch {
+				if wire.Refused(found[i].err, wire.Denied) {
+					return found[i].err
+				}
+				e.update(ev.sorted(found[i].views), found[i].partial)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 }

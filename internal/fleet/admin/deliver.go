@@ -26,7 +26,7 @@ const (
 
 // deliver calls the first three hubs in a circle's order that can be reached,
 // until as many have answered as make a record accepted.
-func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Message) (replies []reply[wire.Done], failures []error) {
+func (p *hubPool) deliver(ctx context.Context, id circle.ID, send func(context.Context, string, *wire.Caller) (*wire.Done, error)) (replies []reply[wire.Done], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	list, links := p.roster()
@@ -35,13 +35,14 @@ func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Messag
 	}
 	results, running := make(chan reply[wire.Done], len(links)), 0
 	order := p.lists.placements.order(list, id)
+	kept := keepers.First(order)
 	callNext := func() {
 		if len(order) > 0 {
 			l := links[order[0]]
 			order, running = order[1:], running+1
 			go func() {
 				results <- call(ctx, l, func(ctx context.Context, c *wire.Caller) (*wire.Done, error) {
-					return wire.Call[wire.Done](ctx, c, request)
+					return send(ctx, l.hub.Addr, c)
 				})
 			}()
 		}
@@ -54,6 +55,9 @@ func (p *hubPool) deliver(ctx context.Context, id circle.ID, request wire.Messag
 	for running > 0 {
 		select {
 		case <-hedge.C:
+			if len(keepers.InReach(kept, func(place uint8) bool { return links[place].heardWithin(standInWait) })) >= quorum(list) {
+				continue // They are busy with a list, and a stand-in would have to verify each whole log.
+			}
 			// The next that is connected may be far down the order, in a site that is cut off.
 			if i := slices.IndexFunc(order, func(place uint8) bool { return links[place].up() }); i >= 0 {
 				order = slices.Concat(order[i:i+1], order[:i], order[i+1:])

@@ -37,7 +37,7 @@ func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview
 		return nil, err
 	}
 	ev.logs.addSeals(ctx, partial, t.view)
-	ev.logs.addLoss(ctx, partial, t.view)
+	ev.logs.addLoss(t.view)
 	p := t.preview(nil)
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
@@ -154,10 +154,14 @@ func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, 
 	e, err := ev.evict(ctx, t)
 	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
 		ev.logs.addSeals(ctx, partial, t.view)
-		e.Sealing = t.seals.of(t.Log.ID(), t.device.ID, circle.Evicted, t.LastContact(t.device.ID))
+		e.Sealing = t.evictedSealing()
 	}
 	e.Partial, e.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial)
 	return e, err
+}
+
+func (t target) evictedSealing() Sealing {
+	return t.seals.of(t.Log.ID(), t.device.ID, circle.Evicted, t.LastContact(t.device.ID))
 }
 
 func (ev *Evictor) evict(ctx context.Context, t target) (Eviction, error) {
@@ -173,7 +177,7 @@ func (ev *Evictor) evict(ctx context.Context, t target) (Eviction, error) {
 		}
 		id = draft.ID()
 	}
-	hubs, err := ev.logs.submit(ctx, log, id)
+	hubs, err := ev.logs.submit(ctx, log, id, t.alike...)
 	if err != nil {
 		return Eviction{}, err
 	}

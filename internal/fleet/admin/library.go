@@ -21,6 +21,10 @@ import (
 const (
 	fetchBatch    = 64
 	fetchesAtOnce = 16
+	// submitsForEachHub times three is less than the calls that a hub serves at once, so others do not queue behind them.
+	submitsForEachHub = 48
+	// anyNamed stands for the user when several have been asked for by name. Nobody can have it as theirs.
+	anyNamed = "\x00"
 )
 
 // ErrNoUser means that no hub has a circle of that user.
@@ -36,16 +40,26 @@ type view struct {
 	seals    *seals                       // once addSeals has asked
 	lostAt   int64                        // once addLoss has asked: when the hubs may have lost the end of the log, or 0
 	left     map[circle.DeviceID]LeftWork // once addLeft has asked
+	memory   func() memory                // for one user's circles
+	alike    []string                     // the hubs that listed just this dossier
 }
 
 // A library holds the circles' logs that have been fetched and verified, and adds to them.
 type library struct {
-	self  *credentials
-	lists *hubLists
-	pool  *hubPool
+	self    *credentials
+	lists   *hubLists
+	pool    *hubPool
+	submits chan struct{}
 
 	mu       sync.Mutex
 	dossiers map[circle.ID]*dossier.Dossier
+}
+
+func newLibrary(pool *hubPool) *library {
+	return &library{
+		self: pool.self, lists: pool.lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{},
+		submits: make(chan struct{}, submitsForEachHub*len(pool.lists.Hubs().Hubs)),
+	}
 }
 
 // gather returns a user's circles or, with no user, all that have evictions.
@@ -58,17 +72,8 @@ func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *
 	}
 	views, replies, err := lib.views(ctx, user, replies)
 	partial := absent(lib.lists.Hubs(), replies)
-	if user != "" && partial.couldHideACircle() && len(lib.spareEnrolments(user, views)) > 0 {
-		for _, v := range views {
-			v.siblings = true
-		}
-	}
-	switch {
-	case err != nil || len(views) > 0 || user == "":
-	case partial != nil:
-		err = fmt.Errorf("user %q was not found, but %w", user, partial)
-	default:
-		err = fmt.Errorf("user %q: %w; check the name", user, ErrNoUser)
+	if lib.shareMemory(ctx, partial, views); user != "" {
+		err = lib.conclude(user, lookup{views, partial, err}).err
 	}
 	return views, partial, err
 }
@@ -123,10 +128,12 @@ func (lib *library) viewsOf(user string, replies []indexReply) []*view {
 		for _, entry := range r.value.Entries {
 			v := views[entry.Circle]
 			if v == nil {
-				v = &view{holders: map[circle.RecordID]int{}, silent: len(lib.lists.Hubs().Hubs) - len(replies)}
+				v = &view{Dossier: lib.dossier(entry.Circle), holders: map[circle.RecordID]int{}, silent: len(lib.lists.Hubs().Hubs) - len(replies)}
 				views[entry.Circle] = v
 			}
-			v.online = append(v.online, entry.Online...)
+			if v.online = append(v.online, entry.Online...); entry.Digest == v.Digest {
+				v.alike = append(v.alike, r.addr)
+			}
 			for _, id := range entry.Evictions {
 				if lib.lists.accepts(entry.Circle, r.addr) {
 					v.holders[id]++
@@ -135,7 +142,7 @@ func (lib *library) viewsOf(user string, replies []indexReply) []*view {
 		}
 	}
 	for id, v := range views {
-		if v.Dossier = lib.dossier(id); v.User() == "" || user != "" && dossier.Fold(v.User()) != dossier.Fold(user) {
+		if v.User() == "" || user != "" && user != anyNamed && dossier.Fold(v.User()) != dossier.Fold(user) {
 			delete(views, id)
 		}
 	}
@@ -243,22 +250,33 @@ func (lib *library) lacksAnEviction(l dossier.Listing) bool {
 // circlesOf is gather for a user who may have no circle.
 func (lib *library) circlesOf(ctx context.Context, user string) ([]*view, *Partial, error) {
 	views, partial, err := lib.gather(ctx, user, everyHub)
-	if errors.Is(err, ErrNoUser) || IsPartial(err) {
-		err = nil
-	}
-	return views, partial, err
+	return views, partial, lookup{err: err}.failure()
 }
 
 // submit enters a record in the ledger, sends its log to its keepers, and returns
 // how many have made it durable. Once it is in the ledger it will be delivered,
-// so only a refusal is an error.
-func (lib *library) submit(ctx context.Context, log *circle.Log, id circle.RecordID) (hubs int, err error) {
+// so only a refusal is an error. Some hubs are known to have had all the rest of the log.
+func (lib *library) submit(ctx context.Context, log *circle.Log, id circle.RecordID, haveRest ...string) (hubs int, err error) {
+	lib.submits <- struct{}{}
+	defer func() { <-lib.submits }()
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
 	if err := lib.self.ledger.add(log, id); err != nil {
 		return 0, fmt.Errorf("write the ledger: %w", err)
 	}
 	u := dossier.Update{Circle: log.ID(), Records: log.Since(nil)}
+	record := log.Records()[slices.IndexFunc(log.Records(), func(r *circle.Record) bool { return r.ID == id })]
+	alone := dossier.Update{Circle: log.ID(), Records: [][]byte{record.Marshal()}} // A hub that has lost its parents refuses it.
 	replies, err := insist(ctx, lib.pool, quorum(lib.lists.Hubs()), func() ([]reply[wire.Done], []error) {
-		return lib.pool.deliver(ctx, log.ID(), &wire.Submit{Updates: []dossier.Update{u}})
+		return lib.pool.deliver(ctx, log.ID(), func(ctx context.Context, addr string, hub *wire.Caller) (*wire.Done, error) {
+			if slices.Contains(haveRest, addr) {
+				if done, err := wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{alone}}); !wire.Refused(err, wire.Denied) {
+					return done, err
+				}
+			}
+			return wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{u}})
+		})
 	})
 	if wire.Refused(err, wire.Denied) {
 		return 0, err

@@ -81,6 +81,12 @@ func (l *hubLink) up() bool {
 	return l.caller != nil || l.stocking
 }
 
+func (l *hubLink) heardWithin(span time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.caller != nil && l.caller.Silence() < span
+}
+
 // A hubPool keeps a connection to each listed hub, and keeps the hubs stocked from the ledger.
 type hubPool struct {
 	self        *credentials

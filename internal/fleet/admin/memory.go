@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/circle"
@@ -175,11 +174,10 @@ func (lib *library) checkRemembered(ctx context.Context, user string, views []*v
 }
 
 // addLoss has some views say whether the hubs may have lost the end of their logs.
-func (lib *library) addLoss(ctx context.Context, partial *Partial, views ...*view) {
-	m := sync.OnceValue(func() memory { return lib.pool.recallWithout(ctx, partial) })
+func (lib *library) addLoss(views ...*view) {
 	for _, v := range views {
-		if len(v.online) == 0 && lib.mayLackEndOf(v, m()) {
-			v.lostAt = m().since()
+		if len(v.online) == 0 && lib.mayLackEndOf(v, v.memory()) {
+			v.lostAt = v.memory().since()
 		}
 	}
 }

@@ -53,12 +53,15 @@ func (st *Staff) Recheck(ctx context.Context, shown *Leaver) error {
 
 // RecheckAll is Recheck for a plan. Each row that has a new warning becomes a bad one.
 func (st *Staff) RecheckAll(ctx context.Context, p *Plan) error {
-	return p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		if o := rows[0]; o.Result == Planned {
-			if err := st.Recheck(ctx, o.Leaver); err != nil {
-				o.Leaver = nil
-				o.fail(err)
-			}
+	return p.eachUser(ctx, st.logs, p.with(Planned), func(ctx context.Context, rows []*Outcome, found lookup) error {
+		o := rows[0]
+		now, err := st.leaverOf(o.User, found)
+		if err == nil {
+			err = newWarnings(o.Leaver.Grave(), now.Grave())
+		}
+		if err != nil {
+			o.Leaver = nil
+			o.fail(err)
 		}
 		return ctx.Err()
 	})
@@ -76,10 +79,16 @@ func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, 
 }
 
 func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
-	views, partial, err := st.logs.circlesOf(ctx, user)
-	if err != nil {
+	views, partial, err := st.logs.gather(ctx, user, everyHub)
+	st.logs.addSeals(ctx, partial, views...)
+	return st.leaverOf(user, lookup{views, partial, err})
+}
+
+func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
+	if err := found.failure(); err != nil {
 		return nil, err
 	}
+	views, partial := found.views, found.partial
 	entries, endings := st.self.register.Entries(user), st.self.register.Endings(user)
 	switch {
 	case len(views)+len(entries)+len(endings) > 0:
@@ -89,7 +98,6 @@ func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 		return nil, fmt.Errorf("%q: %w; check the name, or run `lockbox admin enrolments end` for one that an older Lockbox wrote", user, errStranger)
 	}
 	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Warnings: []string{}, Partial: partial}
-	st.logs.addSeals(ctx, partial, views...)
 	for _, v := range views {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
 		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)
@@ -158,12 +166,14 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 		return err
 	}
 	unheard := st.pool.announce(ctx)
-	work, ctx := errgroup.WithContext(ctx)
-	work.SetLimit(rowsAtOnce)
-	for _, l := range leavers {
-		work.Go(func() error { return st.evictEvery(ctx, l) })
-	}
-	if err := work.Wait(); err != nil {
+	err := inBatches(ctx, st.logs, leavers, func(l *Leaver) string { return l.User }, func(ctx context.Context, batch []*Leaver, found []lookup) error {
+		var work errgroup.Group
+		for i, l := range batch {
+			work.Go(func() error { return st.evictEvery(ctx, l, found[i]) })
+		}
+		return work.Wait()
+	})
+	if err != nil {
 		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
 	}
 	for _, l := range leavers {
@@ -183,13 +193,12 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	return partial.Err()
 }
 
-func (st *Staff) evictEvery(ctx context.Context, l *Leaver) error {
-	views, partial, err := st.logs.circlesOf(ctx, l.User)
-	if err != nil {
+func (st *Staff) evictEvery(ctx context.Context, l *Leaver, found lookup) error {
+	if err := found.failure(); err != nil {
 		return err
 	}
-	l.Partial = partial
-	for _, v := range views {
+	l.Partial = found.partial
+	for _, v := range found.views {
 		evictions, err := st.evictCircle(ctx, v)
 		if l.Evictions = append(l.Evictions, evictions...); err != nil {
 			return err
@@ -225,8 +234,8 @@ func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, er
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
-	return p, p.eachUser(ctx, func(ctx context.Context, rows []*Outcome) error {
-		l, err := st.leaver(ctx, rows[0].User)
+	return p, p.eachUser(ctx, st.logs, p.byUser, func(_ context.Context, rows []*Outcome, found lookup) error {
+		l, err := st.leaverOf(rows[0].User, found)
 		switch {
 		case errors.Is(err, errStranger) || IsPartial(err):
 			rows[0].fail(err)
@@ -238,9 +247,6 @@ func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, er
 			if rows[0].Result, rows[0].Leaver, rows[0].Warnings = Planned, l, l.Warnings; l.Already {
 				rows[0].Result = Already
 			}
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.Partial = cmp.Or(p.Partial, l.Partial)
 		}
 		for _, o := range rows[1:] {
 			o.Result = Repeated

@@ -198,10 +198,15 @@ func (ev *Evictor) Wait(ctx context.Context, e Eviction) (Eviction, error) {
 		if wire.Refused(err, wire.Denied) {
 			return e, err
 		}
-		if i := slices.IndexFunc(evictions, func(other Eviction) bool { return other.ID == e.ID }); i >= 0 {
-			evictions[i].Partial, evictions[i].Doubtful, evictions[i].Sealing = partial, e.Doubtful, e.Sealing
-			e = evictions[i]
-		}
+		e.update(evictions, partial)
 	}
 	return e, nil
+}
+
+// update takes the progress of this eviction from a newer listing, if it is there.
+func (e *Eviction) update(evictions []Eviction, partial *Partial) {
+	if i := slices.IndexFunc(evictions, func(other Eviction) bool { return other.ID == e.ID }); i >= 0 {
+		evictions[i].Partial, evictions[i].Doubtful, evictions[i].Sealing = partial, e.Doubtful, e.Sealing
+		*e = evictions[i]
+	}
 }

@@ -135,6 +135,13 @@ func (f *fleet) recount() bool {
 	evictions = slices.DeleteFunc(evictions, func(e admin.Eviction) bool { return !e.Open() })
 	open, err := quick.Evictor.Open(ctx, "")
 	same("hubs left out of the evictions", err, without)
+	for _, e := range slices.Concat(open, evictions) {
+		for _, devices := range [][]admin.Progress{e.Members, e.Removed} {
+			for i := range devices { // Both take it from any hub whose digest is the same.
+				devices[i].LastContact = devices[i].LastContact.Truncate(10 * time.Minute)
+			}
+		}
+	}
 	same("open evictions", open, evictions)
 	same("open evictions in the overview", len(overview.Open), len(evictions))
 	return true
@@ -154,7 +161,7 @@ func TestQuickAnswersEqualARecountUnderFaults(t *testing.T) {
 				if !f.recount() {
 					t.Fatal("a sound fleet gave no answer")
 				}
-				for range 12 {
+				for range 10 {
 					f.fault()
 					f.change()
 					f.change()

@@ -85,7 +85,7 @@ func (lib *library) pick(ctx context.Context, user, nameOrID string, views []*vi
 	if err != nil || t.hasID(nameOrID) || len(spare) == 0 && len(t.online) > 0 {
 		return t, err
 	}
-	if m := lib.pool.recallWithout(ctx, partial); m.postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, m) {
+	if m := t.memory(); m.postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, m) {
 		return target{}, fmt.Errorf("%q may have another device called %q, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
 			user, nameOrID, spell(when(m.since())), ids([]target{t}))
 	}
@@ -117,7 +117,10 @@ func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, par
 	case !byName || len(t.online) > 0:
 		return false
 	}
-	m, err := lib.pool.recall(ctx)
+	m, err := t.memory(), ctx.Err()
+	if len(m.told) == 0 { // Either the hubs are too old to say, or none answers.
+		m, err = lib.pool.recall(ctx)
+	}
 	lost := m.since() > removedAt(t.Log, t.device.ID) || t.LastContact(t.device.ID) == 0
 	return err != nil || lost && !slices.ContainsFunc(t.Log.Members(), func(d circle.Device) bool { return t.LastContact(d.ID) >= max(m.since(), 1) })
 }

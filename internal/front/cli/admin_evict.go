@@ -88,23 +88,27 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 }
 
 // settle waits if asked to, and fails if an eviction is not as far on as asked.
-func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []*admin.Eviction) (err error) {
+func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []*admin.Eviction) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	var doubt, pending error
+	var doubt error
+	var sure []*admin.Eviction
 	for _, eviction := range evictions {
 		if eviction.Doubtful {
 			doubt = fmt.Errorf("%s's %s seems to be out already, but the hubs cannot be sure: run this again when all of them answer, and a member has reached them since they last lost their records", eviction.User, eviction.Device)
-		} else if c.Wait {
-			if *eviction, err = a.Evictor.Wait(ctx, *eviction); err != nil {
-				return waitError(err)
-			}
-		}
-		if eviction.State == admin.Pending {
-			pending = admin.ErrPending
+		} else {
+			sure = append(sure, eviction)
 		}
 	}
-	return cmp.Or(doubt, pending)
+	if c.Wait {
+		if err := a.Evictor.WaitAll(ctx, sure); err != nil {
+			return waitError(err)
+		}
+	}
+	if doubt == nil && slices.ContainsFunc(evictions, func(e *admin.Eviction) bool { return e.State == admin.Pending }) {
+		return admin.ErrPending
+	}
+	return doubt
 }
 
 func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
