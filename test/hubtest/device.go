@@ -55,13 +55,16 @@ func newDevice(name string, owner ed25519.PrivateKey, hubs *org.HubList) *Device
 }
 
 // Found makes the first device of a circle.
-func Found(name string, enrolment []byte) (*Device, error) {
+func Found(name string, enrolment []byte) (*Device, error) { return FoundAt(0, name, enrolment) }
+
+// FoundAt is Found with a date, which the circle's joins then have too.
+func FoundAt(unix int64, name string, enrolment []byte) (*Device, error) {
 	e, err := org.ParseEnrolment(enrolment)
 	if err != nil {
 		return nil, err
 	}
 	d := newDevice(name, org.NewKey(), e.Hubs)
-	d.log, err = circle.New(d.Key, name, kem(), d.Owner, e)
+	d.log, err = circle.NewAt(unix, d.Key, name, kem(), d.Owner, e)
 	return d, err
 }
 
@@ -72,6 +75,7 @@ func (d *Device) Admit(name string) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	draft.Time = d.Log().Records()[0].Time
 	err = d.Sign(draft, n.Key, d.Key, d.Owner)
 	n.log = d.Log()
 	return n, err

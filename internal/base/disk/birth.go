@@ -39,7 +39,7 @@ func Restored(fsys FS, name string) bool {
 
 // WriteNewborn is WriteFile for content that names the birth of its own file.
 func WriteNewborn(fsys FS, name string, content func(born int64) []byte) error {
-	return replace(fsys, name+TempSuffix, name, func(f File) []byte { return content(birth(f)) })
+	return replace(fsys, name+TempSuffix, name, func(f File) error { _, err := f.WriteAt(content(birth(f)), 0); return err })
 }
 
 // ReadWithBirth is ReadFile, and also returns the file's birth.

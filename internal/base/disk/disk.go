@@ -88,15 +88,20 @@ func WriteFile(fsys FS, name string, data []byte) error {
 // WriteFileVia is WriteFile for writers that may race: each gives a temporary
 // name of its own, in the file's directory.
 func WriteFileVia(fsys FS, temp, name string, data []byte) error {
-	return replace(fsys, temp, name, func(File) []byte { return data })
+	return replace(fsys, temp, name, func(f File) error { _, err := f.WriteAt(data, 0); return err })
 }
 
-func replace(fsys FS, temp, name string, content func(File) []byte) error {
+// WriteStream is WriteFile for content that is written a part at a time.
+func WriteStream(fsys FS, name string, write func(io.Writer) error) error {
+	return replace(fsys, name+TempSuffix, name, func(f File) error { return write(io.NewOffsetWriter(f, 0)) })
+}
+
+func replace(fsys FS, temp, name string, write func(File) error) error {
 	f, err := fsys.Create(temp)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(content(f), 0); err == nil {
+	if err = write(f); err == nil {
 		err = fsys.Sync(f)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

@@ -1,19 +1,20 @@
 package admin
 
 import (
+	"bufio"
 	"cmp"
-	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
+	"strconv"
 	"time"
 
 	"lockbox/internal/fleet/admin/sheet"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/shell/hub/dossier"
 )
 
 const (
@@ -33,6 +34,7 @@ const (
 const (
 	rowReport    = "report"   // first: who made it and when, with their certificate
 	rowAbsent    = "absent"   // a hub that did not answer, which makes the report partial
+	rowSince     = "since"    // the report leaves out what has not changed since a time
 	rowRemoved   = "removed"  // the progress of a device that has since stopped being a member
 	rowEviction  = "eviction" // who evicted what
 	rowMember    = "member"   // one member's progress, with its signature
@@ -76,49 +78,15 @@ func (r *Row) fields() []*string {
 	return []*string{&r.Kind, &r.User, &r.Device, &r.By, &r.Member, &r.State, &r.Time, &r.Circle, &r.Eviction, &r.DeviceID, &r.MemberID, &r.Evidence}
 }
 
-// Audit makes a report from the verified logs and confirmations. The error may
-// be a *Partial, and then the report says so too.
-func (fl *Fleet) Audit(ctx context.Context) (*Report, error) {
-	if _, err := fl.pool.consult(ctx); err != nil {
-		return nil, err
+func headRows(admin *org.Cert, format int, made string, absent []string, since string) []Row {
+	rows := []Row{{Kind: rowReport, By: "admin " + admin.Name, State: fmt.Sprint("format ", format), Time: made, Evidence: encode(admin.Marshal())}}
+	for _, hub := range absent {
+		rows = append(rows, Row{Kind: rowAbsent, By: "hub " + hub, State: "partial"})
 	}
-	c, err := fl.logs.takeCensus(ctx)
-	if err == nil {
-		err = c.fetch(ctx, fl.logs, func(*counted) bool { return true })
+	if since != "" {
+		rows = append(rows, Row{Kind: rowSince, State: "only what has changed", Time: since})
 	}
-	if err != nil {
-		return nil, err
-	}
-	var dossiers []*dossier.Dossier
-	for id := range c.circles {
-		if d := fl.logs.dossier(id); d.User() != "" {
-			dossiers = append(dossiers, d)
-		}
-	}
-	heard, err := fl.locking.testify(ctx, evictedHomes(dossiers))
-	if err != nil {
-		return nil, err
-	}
-	now := time.Unix(time.Now().Unix(), 0)
-	if heard != nil {
-		heard.at, c.partial = now, cmp.Or(c.partial, heard.partial())
-	}
-	rows := []Row{reportRow(fl.self.cert, auditFormat, stamp(now.Unix()))}
-	if c.partial != nil {
-		for _, hub := range c.partial.Absent {
-			rows = append(rows, absentRow(hub))
-		}
-	}
-	rows = append(rows, auditRows(auditFormat, dossiers, fl.self.register.Notices())...)
-	rows = append(rows, heard.rows(auditFormat, dossiers)...)
-	signature := Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(fl.self.key, auditMessage(rows)))}
-	return &Report{append(rows, signature)}, c.partial.Err()
-}
-
-func absentRow(hub string) Row { return Row{Kind: rowAbsent, By: "hub " + hub, State: "partial"} }
-
-func reportRow(admin *org.Cert, format int, made string) Row {
-	return Row{Kind: rowReport, By: "admin " + admin.Name, State: fmt.Sprint("format ", format), Time: made, Evidence: encode(admin.Marshal())}
+	return rows
 }
 
 func stamp(unix int64) string {
@@ -130,33 +98,57 @@ func stamp(unix int64) string {
 
 func encode(evidence []byte) string { return base64.StdEncoding.EncodeToString(evidence) }
 
-// auditMessage returns what the admin signs: the hash of every cell as a netstring.
-func auditMessage(rows []Row) []byte {
+// auditMessage returns what the admin signs: the hash of every cell before the signature, as a netstring.
+func auditMessage(report *sections) []byte {
 	h := sha256.New()
-	for i := range rows {
-		for _, field := range rows[i].fields() {
-			_, _ = fmt.Fprintf(h, "%d:%s,", len(*field), *field) // A hash takes every write.
+	var b []byte
+	for row := range report.all {
+		if row.Kind == rowSignature {
+			break
 		}
+		b = b[:0]
+		for _, cell := range row.fields() {
+			b = append(append(append(strconv.AppendInt(b, int64(len(*cell)), 10), ':'), *cell...), ',')
+		}
+		h.Write(b)
 	}
 	return h.Sum([]byte(auditDomain))
 }
 
 // WriteJSON writes the report as one JSON object.
-func (r *Report) WriteJSON(w io.Writer) error {
-	out := json.NewEncoder(w)
-	out.SetIndent("", " ")
-	return out.Encode(r)
-}
+func (r *Report) WriteJSON(w io.Writer) error { return writeJSON(w, slices.Values(r.Rows)) }
 
 // WriteCSV writes the report for a spreadsheet.
-func (r *Report) WriteCSV(w io.Writer) error {
-	table := [][]string{auditHeader}
-	for i := range r.Rows {
-		var cells []string
-		for _, field := range r.Rows[i].fields() {
+func (r *Report) WriteCSV(w io.Writer) error { return writeCSV(w, slices.Values(r.Rows)) }
+
+func writeJSON(w io.Writer, rows iter.Seq[Row]) error {
+	out, comma := bufio.NewWriterSize(w, spoolBuffer), ""
+	_, _ = out.WriteString("{\n \"rows\": [") // The next write repeats an error.
+	for row := range rows {
+		object, _ := json.MarshalIndent(row, "  ", " ") // Text always encodes.
+		if _, err := fmt.Fprintf(out, "%s\n  %s", comma, object); err != nil {
+			return err
+		}
+		comma = ","
+	}
+	_, _ = out.WriteString("\n ]\n}\n")
+	return out.Flush()
+}
+
+func writeCSV(w io.Writer, rows iter.Seq[Row]) error {
+	const rowsInTable = 1000
+	out, table := bufio.NewWriterSize(w, spoolBuffer), [][]string{auditHeader}
+	for row := range rows {
+		cells := make([]string, 0, len(auditHeader))
+		for _, field := range row.fields() {
 			cells = append(cells, *field)
 		}
-		table = append(table, cells)
+		if table = append(table, cells); len(table) == rowsInTable {
+			if err := sheet.Write(out, table); err != nil {
+				return err
+			}
+			table = table[:0]
+		}
 	}
-	return sheet.Write(w, table)
+	return cmp.Or(sheet.Write(out, table), out.Flush())
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
@@ -8,44 +9,61 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/transform"
 
 	"lockbox/internal/fleet/admin/sheet"
 	"lockbox/internal/rules/org"
 )
 
+// ErrNotAReport is a file that cannot be read as one.
+var ErrNotAReport = errors.New("not an audit report")
+
 // ParseReport reads a report in either form. It verifies nothing.
 func ParseReport(data []byte) (*Report, error) {
 	r := &Report{}
-	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
-		if err := r.readJSON(data); err != nil {
-			return nil, fmt.Errorf("not an audit report: %w", err)
-		}
-	} else if err := r.readCSV(data); err != nil {
-		return nil, fmt.Errorf("not an audit report, or one that a spreadsheet has saved again: use the file as it was written: %w", err)
-	}
-	return r, nil
+	return r, readReport(bytes.NewReader(data), func(row Row) { r.Rows = append(r.Rows, row) })
 }
 
-// add refuses rows that are too empty to be real, which would take far more memory than
-// their file does. Policies and silent hubs have theirs in other rows, and so are bounded
-// by the file's size.
-func (r *Report) add(row Row, size int) error {
-	const hexID = 64
-	limit := org.MaxHubs
-	if row.Kind == rowPolicy || row.Kind == rowSilent {
-		limit += size / hexID
+func readReport(file io.Reader, add func(Row)) error {
+	in, visit := bufio.NewReaderSize(file, spoolBuffer), refusingEmpty(add)
+	if start, _ := in.Peek(spoolBuffer); bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) {
+		if err := readJSON(in, visit); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotAReport, err)
+		}
+	} else if err := readCSV(in, visit); err != nil {
+		return fmt.Errorf("%w, or one that a spreadsheet has saved again: use the file as it was written: %w", ErrNotAReport, err)
 	}
-	if len(r.Rows) > limit && len(row.Circle)+len(row.DeviceID)+len(row.MemberID)+len(row.Evidence) < hexID {
-		return fmt.Errorf("row %d names no id, and has no evidence", len(r.Rows)+1)
-	}
-	r.Rows = append(r.Rows, row)
 	return nil
 }
 
-func (r *Report) readCSV(data []byte) error {
+// refusingEmpty passes on no row that is too empty to be real. Those would take far more memory than
+// their file does. Policies and silent hubs have their evidence in other rows, and so are bounded
+// by the size of those.
+func refusingEmpty(add func(Row)) func(Row) error {
+	const hexID = 64
+	var rows, size int
+	return func(row Row) error {
+		for _, cell := range row.fields() {
+			size += len(*cell)
+		}
+		limit := org.MaxHubs
+		if row.Kind == rowPolicy || row.Kind == rowSilent {
+			limit += size / hexID
+		}
+		if rows > limit && len(row.Circle)+len(row.DeviceID)+len(row.MemberID)+len(row.Evidence) < hexID {
+			return fmt.Errorf("row %d names no id, and has no evidence", rows+1)
+		}
+		rows++
+		add(row)
+		return nil
+	}
+}
+
+func readCSV(file io.Reader, visit func(Row) error) error {
 	headed := false
-	err := sheet.ReadExact(bytes.NewReader(data), func(cells []string) error {
+	err := sheet.ReadExact(file, func(cells []string) error {
 		if !headed {
 			if headed = slices.Equal(cells, auditHeader); !headed {
 				return errors.New("its headings differ")
@@ -56,7 +74,7 @@ func (r *Report) readCSV(data []byte) error {
 		for i, field := range row.fields() {
 			*field = cells[i]
 		}
-		return r.add(row, len(data))
+		return visit(row)
 	})
 	if err == nil && !headed {
 		return io.ErrUnexpectedEOF
@@ -64,11 +82,8 @@ func (r *Report) readCSV(data []byte) error {
 	return err
 }
 
-func (r *Report) readJSON(data []byte) error {
-	if !utf8.Valid(data) {
-		return errors.New("it is not UTF-8")
-	}
-	in := json.NewDecoder(bytes.NewReader(data))
+func readJSON(file io.Reader, visit func(Row) error) error {
+	in := json.NewDecoder(transform.NewReader(file, encoding.UTF8Validator))
 	expect := func(tokens ...json.Token) error {
 		for _, want := range tokens {
 			if got, _ := in.Token(); got != want {
@@ -85,14 +100,14 @@ func (r *Report) readJSON(data []byte) error {
 			return err
 		}
 		row, err := readCells(in)
-		if err := cmp.Or(err, expect(json.Delim('}')), r.add(row, len(data))); err != nil {
+		if err := cmp.Or(err, expect(json.Delim('}')), visit(row)); err != nil {
 			return err
 		}
 	}
 	if err := expect(json.Delim(']'), json.Delim('}')); err != nil {
 		return err
 	}
-	if len(bytes.TrimSpace(data[in.InputOffset():])) > 0 {
+	if _, err := in.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("text follows its end")
 	}
 	return nil

@@ -2,41 +2,46 @@ package admin
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 )
 
-// auditRows puts what people read first, and the evidence after it.
-func auditRows(format int, dossiers []*dossier.Dossier, notices []*org.Notice) []Row {
-	slices.SortFunc(dossiers, func(a, b *dossier.Dossier) int {
-		return cmp.Or(cmp.Compare(a.User(), b.User()), circle.Compare(a.Log.ID(), b.Log.ID()))
-	})
-	var evictions, others, records []Row
-	for _, d := range dossiers {
-		id := d.Log.ID().String()
-		for _, r := range d.Log.Records() {
-			records = append(records, Row{Kind: rowRecord, Circle: id, Evidence: encode(r.Marshal())})
-			if r.Kind == circle.Evict {
-				evictions = append(evictions, evictionRows(format, d, r)...)
-			} else {
-				others = append(others, changeRow(d, r))
-			}
-		}
-		for _, request := range d.Requests {
-			row := deviceRow(rowRequest, d, request.Member, request.Time)
-			row.State, row.Evidence = "waiting", encode(request.Marshal())
-			others = append(others, row)
+// compareNamed gives the order of circles in a report.
+func compareNamed(a, b wire.Named) int {
+	return cmp.Or(cmp.Compare(a.User, b.User), circle.Compare(a.Circle, b.Circle))
+}
+
+// sectionRows are some circles' rows, by section.
+type sectionRows [sectionCount][]Row
+
+// circleSections are those that addCircle adds to.
+var circleSections = []int{inEvictions, inChanges, inRecords}
+
+func (s *sectionRows) addCircle(format int, d *dossier.Dossier) {
+	id := d.Log.ID().String()
+	var changes []Row
+	for _, r := range d.Log.Records() {
+		s[inRecords] = append(s[inRecords], Row{Kind: rowRecord, Circle: id, Evidence: encode(r.Marshal())})
+		if r.Kind == circle.Evict {
+			s[inEvictions] = append(s[inEvictions], evictionRows(format, d, r)...)
+		} else {
+			changes = append(changes, changeRow(d, r))
 		}
 	}
-	if format == 1 {
-		return append(evictions, records...)
+	for _, request := range d.Requests {
+		row := deviceRow(rowRequest, d, request.Member, request.Time)
+		row.State, row.Evidence = "waiting", encode(request.Marshal())
+		changes = append(changes, row)
 	}
-	said, evidence := noticeRows(notices)
-	return slices.Concat(evictions, others, said, records, evidence)
+	if format > 1 {
+		s[inChanges] = append(s[inChanges], changes...)
+	}
 }
 
 func deviceRow(kind string, d *dossier.Dossier, id circle.DeviceID, unix int64) Row {
@@ -92,8 +97,8 @@ func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
 	return rows
 }
 
-// noticeRows describes the enrolments, their endings and the admins.
-func noticeRows(notices []*org.Notice) (rows, evidence []Row) {
+// noticeRows describes the enrolments, their endings and the admins, with the evidence among them.
+func noticeRows(notices []*org.Notice) iter.Seq[Row] {
 	slices.SortFunc(notices, register.Compare)
 	notices = slices.CompactFunc(notices, func(a, b *org.Notice) bool { return a.ID == b.ID })
 	revoked := map[org.Key]bool{}
@@ -104,36 +109,48 @@ func noticeRows(notices []*org.Notice) (rows, evidence []Row) {
 			}
 		}
 	}
-	for _, n := range notices {
-		evidence = append(evidence, Row{Kind: rowNotice, Evidence: encode(n.Marshal())})
-		if n.Kind == org.Ruled || n.Kind == org.Sized || n.Kind == org.Released {
-			rows = append(rows, policyRow(n))
-		}
-		if n.Admin == nil {
-			continue
-		}
-		row := Row{By: "admin " + n.Admin.Name, Time: stamp(n.Time), MemberID: n.Admin.Key.String()}
-		switch n.Kind {
-		case org.Certified:
-			if row.Kind, row.State = rowAdmin, "active"; revoked[n.Admin.Key] {
-				row.State = "revoked"
+	return func(yield func(Row) bool) {
+		for _, n := range notices {
+			for _, row := range rowsOfNotice(n, revoked) {
+				if !yield(row) {
+					return
+				}
 			}
-			rows = append(rows, row)
-		case org.Enrolled:
-			for _, u := range n.Users {
-				row.Kind, row.User, row.MemberID, row.State = rowEnrolment, u.Name, u.Key.String(), "expires "+cmp.Or(stamp(n.Expires), "never")
-				rows = append(rows, row)
-			}
-		case org.Ended, org.Offboarded:
-			row.Kind, row.User, row.State = rowEnding, n.User, "all ended"
-			if n.Kind == org.Offboarded {
-				row.State = "offboarded"
-			} else if !n.Earlier && len(n.Keys) == 1 {
-				row.State, row.MemberID = "ended", n.Keys[0].String()
-			}
-			rows = append(rows, row)
-		default:
 		}
 	}
-	return rows, evidence
+}
+
+func noticeRow(n *org.Notice) Row { return Row{Kind: rowNotice, Evidence: encode(n.Marshal())} }
+
+func rowsOfNotice(n *org.Notice, revoked map[org.Key]bool) []Row {
+	rows := []Row{noticeRow(n)}
+	if n.Kind == org.Ruled || n.Kind == org.Sized || n.Kind == org.Released {
+		rows = append(rows, policyRow(n))
+	}
+	if n.Admin == nil {
+		return rows
+	}
+	row := Row{By: "admin " + n.Admin.Name, Time: stamp(n.Time), MemberID: n.Admin.Key.String()}
+	switch n.Kind {
+	case org.Certified:
+		if row.Kind, row.State = rowAdmin, "active"; revoked[n.Admin.Key] {
+			row.State = "revoked"
+		}
+		rows = append(rows, row)
+	case org.Enrolled:
+		for _, u := range n.Users {
+			row.Kind, row.User, row.MemberID, row.State = rowEnrolment, u.Name, u.Key.String(), "expires "+cmp.Or(stamp(n.Expires), "never")
+			rows = append(rows, row)
+		}
+	case org.Ended, org.Offboarded:
+		row.Kind, row.User, row.State = rowEnding, n.User, "all ended"
+		if n.Kind == org.Offboarded {
+			row.State = "offboarded"
+		} else if !n.Earlier && len(n.Keys) == 1 {
+			row.State, row.MemberID = "ended", n.Keys[0].String()
+		}
+		rows = append(rows, row)
+	default:
+	}
+	return rows
 }

@@ -12,7 +12,6 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -96,7 +95,12 @@ func (lk *Locking) testify(ctx context.Context, homes []share.Home) (*testimony,
 	if !lk.HasPolicy() {
 		return nil, nil
 	}
-	replies, err := each(ctx, lk.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Shares, error) {
+	replies, err := each(ctx, lk.pool, everyHub, listAccounts(homes))
+	return testimonyOf(lk.lists.Hubs(), replies), err
+}
+
+func listAccounts(homes []share.Home) func(context.Context, *wire.Caller) (*wire.Shares, error) {
+	return func(ctx context.Context, hub *wire.Caller) (*wire.Shares, error) {
 		all := &wire.Shares{}
 		for batch := range slices.Chunk(homes, accountBatch) {
 			page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: batch})
@@ -106,8 +110,11 @@ func (lk *Locking) testify(ctx context.Context, homes []share.Home) (*testimony,
 			all.Held = append(all.Held, page.Held...)
 		}
 		return all, nil
-	})
-	t := &testimony{list: lk.lists.Hubs(), at: time.Now(), accounts: map[share.Home][]share.Signed[share.Account]{}}
+	}
+}
+
+func testimonyOf(list *org.HubList, replies []reply[wire.Shares]) *testimony {
+	t := &testimony{list: list, at: time.Now(), accounts: map[share.Home][]share.Signed[share.Account]{}}
 	for _, r := range replies {
 		for _, held := range r.value.Held {
 			t.add(held.Account)
@@ -116,14 +123,14 @@ func (lk *Locking) testify(ctx context.Context, homes []share.Home) (*testimony,
 	if partial := absent(t.list, replies); partial != nil {
 		t.absent = partial.Absent
 	}
-	return t, err
+	return t
 }
 
 // lock words its findings as a report of some format does, with its times in a zone. contact
 // is the device's last, or zero to go by signed evidence alone.
-func (t *testimony) lock(d *dossier.Dossier, device circle.Device, contact time.Time, format int, zone *time.Location) Lock {
+func (t *testimony) lock(user string, id circle.ID, device circle.Device, contact time.Time, format int, zone *time.Location) Lock {
 	var accounts []share.Account
-	for _, signed := range t.accounts[share.HomeOf(d.Log.ID(), device.ID)] {
+	for _, signed := range t.accounts[share.HomeOf(id, device.ID)] {
 		account, _ := signed.Peek() // add has checked it.
 		accounts = append(accounts, account)
 	}
@@ -132,14 +139,14 @@ func (t *testimony) lock(d *dossier.Dossier, device circle.Device, contact time.
 	}
 	var f share.Finding
 	if format < datesFormat {
-		f = share.Judge(t.list, d.Log.ID(), answered, accounts)
+		f = share.Judge(t.list, id, answered, accounts)
 		f.Unended = 0
 	} else {
-		f = share.JudgeAt(share.At(t.at), t.list, d.Log.ID(), answered, accounts)
+		f = share.JudgeAt(share.At(t.at), t.list, id, answered, accounts)
 	}
 	f = f.WithContact(share.At(contact))
 	l := Lock{
-		User: d.User(), Circle: d.Log.ID().String(), Device: device.Name, DeviceID: device.ID.String(), Pieces: f.Pieces, finding: f,
+		User: user, Circle: id.String(), Device: device.Name, DeviceID: device.ID.String(), Pieces: f.Pieces, finding: f,
 		LockedSince: f.LockedSince().Time(), LastRelease: f.Released.Time(), Confirmed: f.Locked.Time(),
 		OfflineUntil: f.Offline.Time(), LastRefused: f.Refused.Time(),
 	}
@@ -193,7 +200,7 @@ func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, er
 		if t.device.State == circle.Member && slices.Contains(t.online, t.device.ID) {
 			contact = time.Now()
 		}
-		locks = append(locks, heard.lock(t.Dossier, t.device, contact, auditFormat, time.Local))
+		locks = append(locks, heard.lock(t.User(), t.Log.ID(), t.device, contact, auditFormat, time.Local))
 	}
 	return locks, cmp.Or(partial, heard.partial()).Err()
 }

@@ -137,13 +137,19 @@ func (f *fleet) recount() bool {
 	same("hubs left out of the evictions", err, without)
 	for _, e := range slices.Concat(open, evictions) {
 		for _, devices := range [][]admin.Progress{e.Members, e.Removed} {
-			for i := range devices { // Both take it from any hub whose digest is the same.
+			for i := range devices { // Digests leave out these times, so hubs that are alike may differ in them.
 				devices[i].LastContact = devices[i].LastContact.Truncate(10 * time.Minute)
+				devices[i].Seen, devices[i].Rewrapped = time.Time{}, time.Time{}
 			}
 		}
 	}
 	same("open evictions", open, evictions)
 	same("open evictions in the overview", len(overview.Open), len(evictions))
+
+	report, err := quick.Fleet.Audit(ctx)
+	same("hubs left out of the audit", err, overview.Partial.Err())
+	must.Get(report.Check(quick.Hubs().Root))
+	same("circles audited", len(slices.DeleteFunc(report.Rows, func(r admin.Row) bool { return r.State != "founded" })), len(members))
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -121,10 +122,15 @@ func (e *env) listing(value any, err error, header []string, rows func() [][]str
 // writePrivate durably writes a file that only its owner can read. It takes the place of any
 // file of that name, which must therefore not be a link or a device, such as /dev/stdout.
 func writePrivate(path string, data []byte) error {
+	return streamPrivate(path, func(w io.Writer) error { _, err := w.Write(data); return err })
+}
+
+// streamPrivate is writePrivate for what does not fit in memory.
+func streamPrivate(path string, write func(io.Writer) error) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a plain file: give --out another name", path)
 	}
-	return disk.WriteFile(disk.Dir(filepath.Dir(path)), filepath.Base(path), data)
+	return disk.WriteStream(disk.Dir(filepath.Dir(path)), filepath.Base(path), write)
 }
 
 func describeAdmin(e *env, a *admin.Admin, next string) error {

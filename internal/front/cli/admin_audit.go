@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
@@ -16,17 +16,31 @@ import (
 )
 
 type adminAuditCmd struct {
-	Out string `placeholder:"FILE" help:"Write it here: as JSON if the name ends in .json, or else as CSV. Default: standard output, as CSV unless --json."`
+	Out   string `placeholder:"FILE" help:"Write it here: as JSON if the name ends in .json, or else as CSV. Default: standard output, as CSV unless --json."`
+	Since string `placeholder:"TIME" help:"Only the circles and enrolments that have changed since then, such as 30d or 2027-01-05."`
 }
 
-func (c *adminAuditCmd) Run(ctx context.Context, e *env) error {
+func (c *adminAuditCmd) Run(ctx context.Context, e *env) (err error) {
+	var since time.Time
+	if c.Since != "" {
+		if since, err = parseTime(c.Since, time.Now()); err != nil {
+			return err
+		} else if since.After(time.Now()) {
+			return usageError(fmt.Errorf("%s has yet to come", text.Time(since)))
+		}
+	}
+	var dir string
+	if c.Out != "" {
+		dir = filepath.Dir(c.Out)
+	}
 	return e.asAdmin(func(a *admin.Admin) error {
-		report, err := a.Fleet.Audit(ctx)
+		report, err := a.Fleet.SpoolAudit(ctx, since, dir)
+		defer report.Close()
 		return answered(err, func() error { return c.write(e, report, a.Hubs().Root.String()) })
 	})
 }
 
-func (c *adminAuditCmd) write(e *env, report *admin.Report, root string) error {
+func (c *adminAuditCmd) write(e *env, report *admin.SpooledReport, root string) error {
 	write := report.WriteCSV
 	if c.Out == "" && e.json || strings.EqualFold(filepath.Ext(c.Out), ".json") {
 		write = report.WriteJSON
@@ -34,11 +48,7 @@ func (c *adminAuditCmd) write(e *env, report *admin.Report, root string) error {
 	if c.Out == "" {
 		return write(e.stdout)
 	}
-	var file bytes.Buffer
-	if err := write(&file); err != nil {
-		return err
-	}
-	if err := writePrivate(c.Out, file.Bytes()); err != nil {
+	if err := streamPrivate(c.Out, write); err != nil {
 		return err
 	}
 	return e.result(map[string]string{"file": c.Out, "root": root}, func() {
@@ -56,21 +66,23 @@ func (c *adminCheckAuditCmd) Run(e *env) error {
 	if err != nil {
 		return err
 	}
-	data, err := os.ReadFile(c.File)
+	file, err := os.Open(c.File)
 	if err != nil {
 		return err
 	}
-	report, err := admin.ParseReport(data)
-	if err != nil {
+	defer file.Close()
+	v, err := admin.CheckReport(file, root)
+	if errors.Is(err, admin.ErrNotAReport) {
 		return fmt.Errorf("%s: %w", c.File, err)
-	}
-	v, err := report.Check(root)
-	if err != nil {
+	} else if err != nil {
 		return fmt.Errorf("%s fails the check: %w", c.File, err)
 	}
 	err = e.result(v, func() {
 		e.printf("The report by %s of %s is genuine: %s, %d complete, with %s.",
 			v.By, v.Time, text.Count(v.Evictions, "eviction"), v.Complete, text.Count(v.Confirmations, "signed rewrap"))
+		if v.Since != "" {
+			e.printf("It has only the circles and enrolments that have changed since %s.", v.Since)
+		}
 	})
 	if err == nil && len(v.Absent) > 0 {
 		return waitError(fmt.Errorf("the report is partial: it was made without %s", strings.Join(v.Absent, ", ")))

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"lockbox/internal/base/text"
@@ -80,7 +81,8 @@ func (c console) fleet(r *http.Request) (page, error) {
 }
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) error {
-	report, err := c.admin.Fleet.Audit(r.Context())
+	report, err := c.admin.Fleet.SpoolAudit(r.Context(), time.Time{}, "")
+	defer report.Close()
 	partial, err := admin.SplitPartial(err)
 	if err != nil {
 		return err

@@ -73,7 +73,13 @@ func (r *Run) commands(ctx context.Context, program string) error {
 }
 
 func (r *Run) audit(ctx context.Context, program string) error {
-	return errors.Join(r.timed(ctx, program, "audit", new(any), "audit", "--out", r.path("audit.csv")), os.Remove(r.path("audit.csv")))
+	var verdict admin.Verdict
+	file := r.path("audit.csv")
+	err := errors.Join(r.timed(ctx, program, "audit", new(any), "audit", "--out", file), r.timed(ctx, program, "check-audit", &verdict, "check-audit", file), os.Remove(file))
+	if want := 2*r.Users + r.evicted; err == nil && verdict.Evictions != want {
+		return fmt.Errorf("the report has %d evictions, and should have %d", verdict.Evictions, want)
+	}
+	return err
 }
 
 func (r *Run) console(ctx context.Context, program string) error {
