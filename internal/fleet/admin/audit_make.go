@@ -37,12 +37,8 @@ func (r *SpooledReport) WriteCSV(w io.Writer) error {
 	return cmp.Or(writeCSV(w, r.sections.all), r.sections.err())
 }
 
-// Close removes the files. A nil report has none.
-func (r *SpooledReport) Close() {
-	if r != nil {
-		r.sections.close()
-	}
-}
+// Close removes the files.
+func (r *SpooledReport) Close() { r.sections.close() }
 
 // Audit is SpoolAudit for a whole history that fits in memory.
 func (fl *Fleet) Audit(ctx context.Context) (*Report, error) {

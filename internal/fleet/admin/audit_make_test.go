@@ -21,12 +21,12 @@ func TestAnAuditOfSeveralBatchesGoesThroughFiles(t *testing.T) {
 		for i := range users {
 			d := must.Get(hubtest.Found("desk", must.Get(o.Admin.Staff.Enrol(fmt.Sprint("user", i)))))
 			o.Check(d.Evict(must.Get(d.Admit("lost"))))
-			o.Start(d)
+			for o.Start(d); !d.Answered.Load(); {
+				o.Pass(10 * time.Millisecond)
+			}
 			d.Stop()
 		}
 		dir := t.TempDir()
-		_, err := o.Admin.Fleet.SpoolAudit(t.Context(), time.Time{}, filepath.Join(dir, "absent"))
-		wantError(t, err, "temporary file")
 		report := must.Get(o.Admin.Fleet.SpoolAudit(t.Context(), time.Time{}, dir))
 		for _, write := range []func(io.Writer) error{report.WriteCSV, report.WriteJSON} {
 			var file bytes.Buffer
@@ -35,6 +35,8 @@ func TestAnAuditOfSeveralBatchesGoesThroughFiles(t *testing.T) {
 				t.Fatalf("got %+v, %v", v, err)
 			}
 		}
+		_, err := o.Admin.Fleet.SpoolAudit(t.Context(), time.Time{}, filepath.Join(dir, "absent"))
+		wantError(t, err, "temporary file")
 		if report.Close(); len(must.Get(os.ReadDir(dir))) > 0 {
 			t.Fatal("a temporary file is left")
 		}

@@ -52,7 +52,7 @@ func TestAListTakesAFewRoundTrips(t *testing.T) {
 			o.Circle(fmt.Sprint("user", i), "lost")
 			list += fmt.Sprint("user", i, ",lost\n")
 		}
-		o.Admin.Operator.Announce(t.Context())
+		o.Admin.Fleet.Health(t.Context()) // The hubs get the register.
 		o.Check(o.Admin.Close())
 		for _, h := range o.Hubs {
 			o.Distance("admin", h.Host, trip)

@@ -100,7 +100,7 @@ func (f *fleet) recount() bool {
 	same("hubs left out", overview.Partial.Err(), without)
 	users, members, versions, online, alone := map[string]bool{}, map[string]int{}, map[string]int{}, 0, 0
 	for _, d := range devices {
-		users[strings.ToLower(d.User)], members[d.Circle] = true, members[d.Circle]
+		users[strings.ToLower(d.User)], members[d.Circle] = true, 0
 	}
 	devices = slices.DeleteFunc(devices, func(d admin.Device) bool { return d.State != "member" })
 	for _, d := range devices {

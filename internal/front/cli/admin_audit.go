@@ -35,7 +35,9 @@ func (c *adminAuditCmd) Run(ctx context.Context, e *env) (err error) {
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
 		report, err := a.Fleet.SpoolAudit(ctx, since, dir)
-		defer report.Close()
+		if report != nil {
+			defer report.Close()
+		}
 		return answered(err, func() error { return c.write(e, report, a.Hubs().Root.String()) })
 	})
 }

@@ -82,7 +82,9 @@ func (c console) fleet(r *http.Request) (page, error) {
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) error {
 	report, err := c.admin.Fleet.SpoolAudit(r.Context(), time.Time{}, "")
-	defer report.Close()
+	if report != nil {
+		defer report.Close()
+	}
 	partial, err := admin.SplitPartial(err)
 	if err != nil {
 		return err
