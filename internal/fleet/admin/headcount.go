@@ -28,7 +28,7 @@ func (lib *library) takeHeadcount(ctx context.Context, sieves []dossier.Sieve, f
 		counts   *wire.Counts
 		listings []dossier.Listing
 	}
-	replies, _, err := inquire(ctx, lib.pool, wire.Outline{Sieves: sieves}, func(ctx context.Context, hub *wire.Caller, div *division) (*answer, error) {
+	replies, _, err := inquire(ctx, lib.pool, wire.Outline{Sieves: sieves}, everything, func(ctx context.Context, hub *wire.Caller, div *division) (*answer, error) {
 		var a answer
 		var calls errgroup.Group
 		calls.Go(func() (err error) { a.listings, err = itemise(ctx, hub, *div.apart[hub]); return err })

@@ -11,8 +11,6 @@ import (
 	"fmt"
 	"slices"
 
-	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -29,16 +27,8 @@ type outline struct {
 	list *org.HubList
 }
 
-// A division says which circles are set apart, given some hubs' outlines.
-type division struct {
-	absent []uint8 // places in the list
-	apart  map[*wire.Caller]*wire.Apart
-	asked  map[circle.ID]bool // some hub says that the question is about these
-	latest map[circle.ID]bool
-}
-
 // inquire has each hub answer detail under the same division. One that fails counts as absent, and the rest answer again.
-func inquire[T any](ctx context.Context, p *hubPool, question wire.Outline, detail func(context.Context, *wire.Caller, *division) (*T, error)) ([]reply[T], *division, error) {
+func inquire[T any](ctx context.Context, p *hubPool, question wire.Outline, newest int, detail func(context.Context, *wire.Caller, *division) (*T, error)) ([]reply[T], *division, error) {
 	for {
 		outlines, err := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*outline, error) { return p.outline(ctx, hub, question) })
 		if err != nil {
@@ -48,7 +38,7 @@ func inquire[T any](ctx context.Context, p *hubPool, question wire.Outline, deta
 		}
 		for !slices.ContainsFunc(outlines, func(r reply[outline]) bool { return r.value.list != p.lists.Hubs() }) {
 			list := outlines[0].value.list
-			div := divide(list, outlines, question.Evictions)
+			div := divide(list, outlines, question.Evictions, newest)
 			replies, failures := round(ctx, p.present(absent(list, outlines)), everyHub, fullQuorum, func(ctx context.Context, hub *wire.Caller) (*T, error) {
 				if div.apart[hub] == nil {
 					return nil, errReconnected
@@ -86,54 +76,6 @@ func (p *hubPool) outline(ctx context.Context, hub *wire.Caller, question wire.O
 		}
 		_ = p.lists.syncNotices(ctx, hub) // One of the two has an old list. The next call shows whether it still has.
 	}
-}
-
-// divide with needQuorum also sets apart the cells of which too few keepers answer to make an eviction accepted.
-func divide(list *org.HubList, outlines []reply[outline], needQuorum bool) *division {
-	div := &division{apart: map[*wire.Caller]*wire.Apart{}, asked: map[circle.ID]bool{}, latest: map[circle.ID]bool{}}
-	at, roster := map[uint8]reply[outline]{}, wire.RosterOf(list)
-	for place, hub := range list.Hubs {
-		if i := slices.IndexFunc(outlines, func(r reply[outline]) bool { return r.addr == hub.Addr }); i >= 0 {
-			at[uint8(place)], div.apart[outlines[i].caller] = outlines[i], &wire.Apart{Roster: roster}
-		} else {
-			div.absent = append(div.absent, uint8(place))
-		}
-	}
-	holders, compared := map[circle.ID][]uint8{}, map[keepers.Cell]bool{}
-	present := func(places []uint8) []uint8 {
-		slices.Sort(places)
-		return slices.DeleteFunc(slices.Compact(places), func(place uint8) bool { return at[place].value == nil })
-	}
-	for place, r := range at {
-		for cell, digest := range r.value.Digests {
-			if compared[cell] {
-				continue
-			}
-			compared[cell] = true
-			kept := present(cell.Keepers(len(list.Hubs)))
-			if needQuorum && len(kept) < quorum(list) || slices.ContainsFunc(kept, func(other uint8) bool { return at[other].value.Digests[cell] != digest }) {
-				for _, keeper := range kept {
-					apart := div.apart[at[keeper].caller]
-					apart.Cells = append(apart.Cells, cell)
-				}
-			}
-		}
-		for id := range r.value.Asked.All {
-			holders[id], div.asked[id] = append(holders[id], place), true
-		}
-		for id := range r.value.Latest.All {
-			holders[id], div.latest[id] = append(holders[id], place), true
-		}
-		for id := range r.value.Strays.All {
-			holders[id] = append(holders[id], place)
-		}
-	}
-	for id, places := range holders {
-		for _, place := range present(append(places, keepers.First(keepers.Order(list, id))...)) {
-			div.apart[at[place].caller].Circles.Add(id)
-		}
-	}
-	return div
 }
 
 // eachPage calls read with the bucket that it last returned, until that is the end.

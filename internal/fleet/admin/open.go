@@ -16,27 +16,33 @@ import (
 const latestCopied = 64
 
 // Open is Evictions for those that still wait for a hub or a member.
-func (ev *Evictor) Open(ctx context.Context, user string) (evictions []Eviction, err error) {
+func (ev *Evictor) Open(ctx context.Context, user string) ([]Eviction, error) {
+	evictions, _, err := ev.newestOpen(ctx, user, everything)
+	return evictions, err
+}
+
+// newestOpen is Open for at least so many of the newest. It counts the rest, on the word of all their keepers.
+func (ev *Evictor) newestOpen(ctx context.Context, user string, newest int) (evictions []Eviction, rest int, err error) {
 	if user == "" {
-		evictions, err = ev.mayBeOpen(ctx)
+		evictions, rest, err = ev.mayBeOpen(ctx, newest)
 	}
 	if user != "" || errors.Is(err, errNoOutline) {
 		evictions, err = ev.Evictions(ctx, user)
 	}
-	return slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() }), err
+	return slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() }), rest, err
 }
 
 // mayBeOpen leaves out a circle only if a quorum has its log, and every hub that holds it has
 // the same one and has verified that no member is awaited.
-func (ev *Evictor) mayBeOpen(ctx context.Context) ([]Eviction, error) {
+func (ev *Evictor) mayBeOpen(ctx context.Context, newest int) ([]Eviction, int, error) {
 	question := wire.Outline{Evictions: true, Latest: uint8(1 + latestCopied*keepers.Count/max(len(ev.lists.Hubs().Hubs), keepers.Count))}
-	replies, div, err := inquire(ctx, ev.pool, question, func(ctx context.Context, hub *wire.Caller, div *division) (*wire.Index, error) {
+	replies, div, err := inquire(ctx, ev.pool, question, newest, func(ctx context.Context, hub *wire.Caller, div *division) (*wire.Index, error) {
 		return readPages(ctx, hub, func(from uint16) wire.Message {
 			return &wire.Itemise{Apart: *div.apart[hub], Evictions: true, From: from}
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	first, copies, unlike := map[circle.ID]wire.Entry{}, map[circle.ID]int{}, map[circle.ID]bool{}
 	for _, r := range replies {
@@ -59,12 +65,12 @@ func (ev *Evictor) mayBeOpen(ctx context.Context) ([]Eviction, error) {
 	for _, r := range replies {
 		r.value.Entries = slices.DeleteFunc(r.value.Entries, func(e wire.Entry) bool {
 			id := e.Circle
-			return !div.asked[id] && !unlike[id] && (len(e.Evictions) == 0 || copies[id] >= need && !div.latest[id])
+			return div.asked[id] == nil && !unlike[id] && (len(e.Evictions) == 0 || copies[id] >= need && !div.latest[id])
 		})
 	}
 	views, replies, err := ev.logs.views(ctx, "", replies)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return ev.sorted(views), absent(ev.lists.Hubs(), replies).Err()
+	return ev.sorted(views), div.passed, absent(ev.lists.Hubs(), replies).Err()
 }

@@ -16,7 +16,8 @@ type Overview struct {
 	Circles     int         `json:"circles"`
 	Devices     int         `json:"devices"` // members
 	Online      int         `json:"online"`
-	Open        []Eviction  `json:"open"`            // evictions that are not complete
+	Open        []Eviction  `json:"open"` // evictions that are not complete
+	OpenCount   int         `json:"-"`
 	Requests    []Request   `json:"phrase_requests"` // that await an admin, newest first
 	Disagreeing []CircleRef `json:"disagreeing"`     // an online member's log stays different from its hub's
 	Alone       []CircleRef `json:"alone"`           // down to one member
@@ -81,6 +82,19 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 
 // Overview describes the fleet, as far as the hubs that answer know it.
 func (fl *Fleet) Overview(ctx context.Context) (*Overview, error) {
+	return fl.overview(ctx, everything)
+}
+
+// Glance is Overview with only so many of the open evictions, the newest first. It need not verify the others.
+func (fl *Fleet) Glance(ctx context.Context, newest int) (*Overview, error) {
+	o, err := fl.overview(ctx, newest)
+	slices.Reverse(o.Open)
+	slices.SortStableFunc(o.Open, func(a, b Eviction) int { return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.Circle, b.Circle)) })
+	o.Open = o.Open[:min(len(o.Open), newest)]
+	return o, err
+}
+
+func (fl *Fleet) overview(ctx context.Context, newest int) (*Overview, error) {
 	o := &Overview{Hubs: fl.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
 	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
 		o.Partial, o.Uncounted = absent[wire.Done](fl.lists.Hubs(), nil), ErrNoHub
@@ -93,9 +107,9 @@ func (fl *Fleet) Overview(ctx context.Context) (*Overview, error) {
 	var parts sync.WaitGroup
 	parts.Go(func() { c, o.Uncounted = fl.logs.takeHeadcount(ctx, nil, nil) })
 	parts.Go(func() { surveys, surveyErr = ask[wire.Fleet](ctx, fl.pool, &wire.Survey{}, everyHub) })
-	parts.Go(func() { evictions, evictionsErr = fl.evictor.Open(ctx, "") })
+	parts.Go(func() { evictions, o.OpenCount, evictionsErr = fl.evictor.newestOpen(ctx, "", newest) })
 	parts.Wait()
-	o.Open = append(o.Open, evictions...)
+	o.Open, o.OpenCount = append(o.Open, evictions...), o.OpenCount+len(evictions)
 	o.Partial, evictionsErr = SplitPartial(evictionsErr)
 	if o.Uncounted = cmp.Or(o.Uncounted, surveyErr, evictionsErr); o.Uncounted != nil {
 		o.Partial = absent[wire.Done](fl.lists.Hubs(), nil)

@@ -145,6 +145,12 @@ func (f *fleet) recount() bool {
 	}
 	same("open evictions", open, evictions)
 	same("open evictions in the overview", len(overview.Open), len(evictions))
+	newest := rand.IntN(3)
+	glance, whole := must.Get(quick.Fleet.Glance(ctx, newest)), must.Get(quick.Fleet.Glance(ctx, 1000))
+	same("open evictions at a glance", []int{glance.OpenCount, len(whole.Open)}, []int{len(evictions), len(evictions)})
+	if want := whole.Open[:min(newest, len(whole.Open))]; !slices.EqualFunc(glance.Open, want, func(a, b admin.Eviction) bool { return a.ID == b.ID }) {
+		t.Fatalf("the newest are %+v, and should be %+v", glance.Open, want)
+	}
 
 	report, err := quick.Fleet.Audit(ctx)
 	same("hubs left out of the audit", err, overview.Partial.Err())

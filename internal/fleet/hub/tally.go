@@ -86,11 +86,15 @@ func (d *desk) outline(ctx context.Context, m *wire.Outline) (wire.Message, erro
 		if !g.take(r, !m.Evictions) {
 			continue
 		}
-		if m.Evictions && g.summary.Waiting || !m.Evictions && len(g.Requests) > 0 {
+		if !m.Evictions && len(g.Requests) > 0 {
 			answer.Asked.Add(r.id)
 		}
 		if m.Evictions && len(g.Evictions) > 0 {
 			evicted, doubt = append(evicted, dated{g.summary.Evicted, r}), nil
+			for _, date := range g.summary.Waiting {
+				answer.Asked.Add(r.id)
+				answer.Dates = binary.BigEndian.AppendUint64(answer.Dates, uint64(date))
+			}
 		}
 		pl := r.placeIn(ro)
 		if !pl.keeps(nil) {

@@ -153,7 +153,11 @@ type adminStatusCmd struct{}
 
 func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		o, err := a.Fleet.Overview(ctx)
+		overview := a.Fleet.Overview
+		if !e.json {
+			overview = func(ctx context.Context) (*admin.Overview, error) { return a.Fleet.Glance(ctx, 0) }
+		}
+		o, err := overview(ctx)
 		if err != nil {
 			return err
 		}
@@ -175,7 +179,7 @@ func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 				{"Root key", list.Root.String()},
 				{"Users", fmt.Sprint(o.Users)},
 				{"Devices", fmt.Sprintf("%d, of which %d online", o.Devices, o.Online)},
-				{"Open evictions", fmt.Sprint(len(o.Open))},
+				{"Open evictions", fmt.Sprint(o.OpenCount)},
 				{"Asking for a new phrase", someUsers(asking)},
 				{"Circles that disagree", someUsers(o.Disagreeing)},
 				{"Circles of one device", someUsers(o.Alone)},

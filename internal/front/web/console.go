@@ -2,6 +2,7 @@ package web
 
 import (
 	"html/template"
+	"math"
 	"net/http"
 	"regexp"
 	"slices"
@@ -59,11 +60,12 @@ func (c console) search(r *http.Request) (page, error) {
 }
 
 func (c console) fleet(r *http.Request) (page, error) {
-	o, err := c.admin.Fleet.Overview(r.Context())
+	from := min(start(r, "open"), math.MaxInt-pageRows)
+	o, err := c.admin.Fleet.Glance(r.Context(), from+pageRows)
 	if err != nil {
 		return page{}, err
 	}
-	slices.Reverse(o.Open)
+	open := windowOf(r, "open", o.Open)
 	p := page{Template: "fleet", Live: true, Data: struct {
 		*admin.Overview
 		Refused            bool
@@ -72,7 +74,7 @@ func (c console) fleet(r *http.Request) (page, error) {
 		Requests           window[admin.Request]
 	}{
 		o, slices.ContainsFunc(o.Hubs, func(h admin.HubHealth) bool { return h.State == "refused" }),
-		windowOf(r, "open", o.Open), windowOf(r, "disagreeing", o.Disagreeing), windowOf(r, "alone", o.Alone), windowOf(r, "requests", o.Requests),
+		windowAt(r, "open", open.Rows, open.From, o.OpenCount), windowOf(r, "disagreeing", o.Disagreeing), windowOf(r, "alone", o.Alone), windowOf(r, "requests", o.Requests),
 	}}
 	if o.Uncounted == nil {
 		p.Problem = o.Partial.Err()

@@ -24,15 +24,17 @@ const (
 
 // A Run is one fleet, and the programs that are timed on it.
 type Run struct {
-	Lockbox  []string      `required:"" help:"The programs to time in turn, each with hubs of its own build."`
-	Dir      string        `required:"" help:"Where to make the fleet, which takes 50 kB a user, and as much again for an audit."`
-	Users    int           `default:"40000" help:"Users with a circle."`
-	Enrolled int           `help:"Users in the register, if that is more."`
-	Hubs     int           `default:"8" help:"Hubs."`
-	Port     int           `default:"17400" help:"The first hub's port."`
-	RTT      time.Duration `help:"The round trip between any two machines. It needs root, and leaves out the console."`
-	Parts    []string      `default:"commands,console,audit" enum:"commands,console,audit,list" help:"What to time: commands, console, audit, list."`
-	Rows     int           `default:"10000" help:"Evictions in the list, during which a hub is killed."`
+	Lockbox   []string      `required:"" help:"The programs to time in turn, each with hubs of its own build."`
+	Dir       string        `required:"" help:"Where to make the fleet, which takes 50 kB a user, and as much again for an audit."`
+	Users     int           `default:"40000" help:"Users with a circle."`
+	Enrolled  int           `help:"Users in the register, if that is more."`
+	Hubs      int           `default:"8" help:"Hubs."`
+	Sites     int           `help:"Sites among which the hubs are spread."`
+	OpenEvery int           `default:"400" help:"One circle in so many has an open eviction."`
+	Port      int           `default:"17400" help:"The first hub's port."`
+	RTT       time.Duration `help:"The round trip between any two machines. It needs root, and leaves out the console."`
+	Parts     []string      `default:"commands,console,audit" enum:"commands,console,audit,list" help:"What to time: commands, console, audit, list."`
+	Rows      int           `default:"10000" help:"Evictions in the list, during which a hub is killed."`
 
 	out     io.Writer
 	hosts   []*wan.Host // the hubs', and then the admin's
@@ -42,6 +44,9 @@ type Run struct {
 
 // Play makes the fleet, prints a line for each figure, and removes the fleet.
 func (r *Run) Play(ctx context.Context, out io.Writer) (err error) {
+	if min(r.Users, r.Hubs, r.OpenEvery) < 1 {
+		return errors.New("--users, --hubs and --open-every must be 1 or more")
+	}
 	if r.Dir, err = os.MkdirTemp(r.Dir, "census"); err != nil {
 		return err
 	}
@@ -89,10 +94,15 @@ func (r *Run) found(ctx context.Context) error {
 	steps := [][]string{{"init", "--name", "Example"}}
 	for i := range r.Hubs {
 		steps[0] = append(steps[0], "--hub", r.addr(i))
+		if r.Sites > 0 {
+			steps = slices.Insert(steps, 1, []string{"hubs", "site", r.addr(i), fmt.Sprint("site", i%r.Sites)})
+		}
 		steps = append(steps, []string{"hub-config", r.addr(i), "--out", r.path("config", i)})
 	}
 	for _, args := range steps {
-		if said, err := r.admin(ctx, r.Lockbox[0], args...).CombinedOutput(); err != nil {
+		const savedButUnheard = 3
+		cmd := r.admin(ctx, r.Lockbox[0], args...)
+		if said, err := cmd.CombinedOutput(); err != nil && cmd.ProcessState.ExitCode() != savedButUnheard {
 			return fmt.Errorf("admin %s: %w: %s", args[0], err, said)
 		}
 	}

@@ -26,9 +26,8 @@ import (
 	"lockbox/internal/storage/identity"
 )
 
-// One circle in so many has an open eviction, a member with unsynced files, and one in a drawer.
+// One circle in so many has a member with unsynced files, and one in a drawer.
 const (
-	openEvery     = 400
 	unsyncedEvery = 20
 	unseenEvery   = 30
 )
@@ -37,9 +36,10 @@ func user(i int) string { return fmt.Sprintf("user%06d@example.com", i) }
 
 // A history makes circles as they stand after a year.
 type history struct {
-	cert *org.Cert
-	key  ed25519.PrivateKey
-	kem  []byte
+	cert      *org.Cert
+	key       ed25519.PrivateKey
+	kem       []byte
+	openEvery int
 }
 
 // fill writes the circles straight into the stopped hubs' logs and the admin's ledger.
@@ -52,7 +52,7 @@ func (r *Run) fill(ctx context.Context) error {
 	defer a.Close()
 	var keys []any
 	must.Get(0, cbor.Unmarshal(must.Get(identity.Open(secret, must.Get(os.ReadFile(r.path("admin/admin-keys")))))[1:], &keys))
-	h := history{must.Get(org.ParseCert(keys[1].([]byte))), keys[0].([]byte), must.Get(hpke.MLKEM768X25519().GenerateKey()).PublicKey().Bytes()}
+	h := history{must.Get(org.ParseCert(keys[1].([]byte))), keys[0].([]byte), must.Get(hpke.MLKEM768X25519().GenerateKey()).PublicKey().Bytes(), r.OpenEvery}
 
 	writing, stop := context.WithCancel(ctx)
 	defer stop()
@@ -114,7 +114,7 @@ func (h history) circle(n int, e *org.Enrolment) (*circle.Log, dossier.Update) {
 		eviction := must.Get(log.AdminEvict(join(name), h.cert))
 		add(eviction, h.key)
 		for _, m := range log.Members() {
-			if n%openEvery == 0 && name == "broken" && m.Name == "laptop" {
+			if n%h.openEvery == 0 && name == "broken" && m.Name == "laptop" {
 				continue
 			}
 			u.Confirmations = append(u.Confirmations, dossier.Confirm(keys[m.ID], eviction.ID(), dossier.Rewrapped, now.Unix()))

@@ -33,7 +33,7 @@ func peak(cmd *exec.Cmd) (size int) {
 // figure for a child's memory starts from the parent's, so the peak is sampled.
 func (r *Run) timed(ctx context.Context, program, label string, answer any, args ...string) error {
 	var stdout, stderr bytes.Buffer
-	cmd, began, most := r.admin(ctx, program, append(args, "--json")...), time.Now(), 0
+	cmd, began, most := r.admin(ctx, program, append(args, fmt.Sprint("--json=", answer != nil))...), time.Now(), 0
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Start(); err != nil {
 		return err
@@ -45,7 +45,7 @@ func (r *Run) timed(ctx context.Context, program, label string, answer any, args
 	}
 	state := cmd.ProcessState
 	fmt.Fprintf(r.out, "  %-28s %7.2f s %6d MiB %7.1f CPU s, exit %d\n", label, time.Since(began).Seconds(), most, (state.UserTime() + state.SystemTime()).Seconds(), state.ExitCode())
-	if err := json.Unmarshal(stdout.Bytes(), answer); err != nil {
+	if err := json.Unmarshal(stdout.Bytes(), answer); err != nil && answer != nil {
 		return fmt.Errorf("%s: %w: %s", label, err, stderr.Bytes()[max(0, stderr.Len()-500):])
 	}
 	return nil
@@ -57,13 +57,14 @@ func (r *Run) commands(ctx context.Context, program string) error {
 		var open []admin.Eviction
 		var e admin.Eviction
 		if err := errors.Join(
-			r.timed(ctx, program, "status", &o, "status"),
+			r.timed(ctx, program, "status", nil, "status"),
+			r.timed(ctx, program, "status --json", &o, "status"),
 			r.timed(ctx, program, "evictions --open", &open, "evictions", "--open"),
 			r.timed(ctx, program, "evict", &e, "evict", user(r.evicted), "stolen", "--yes"),
 		); err != nil {
 			return err
 		}
-		waiting := (r.Users+openEvery-1)/openEvery + r.evicted
+		waiting := (r.Users+r.OpenEvery-1)/r.OpenEvery + r.evicted
 		got, want := fmt.Sprintln(o.Users, o.Devices, len(o.Open), len(open), e.State), fmt.Sprintln(r.Users, 4*r.Users+r.Users/2-r.evicted, waiting, waiting, admin.Accepted)
 		if r.evicted++; got != want {
 			return fmt.Errorf("the answers were %q, and should be %q", got, want)

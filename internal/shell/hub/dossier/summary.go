@@ -11,32 +11,30 @@ import (
 // A Summary is what a hub works out when a dossier's records or statements change, so
 // that no question has to read them. Its times are the signers' own, in Unix seconds.
 type Summary struct {
-	Sum     Digest // of the log and the requests
-	Name    uint64 // see NamePrint
-	Waiting bool   // some eviction waits for a member to rewrap
-	Joined  int64  // when the newest device first joined
-	Evicted int64  // the latest eviction
-	Changed int64  // the latest record, confirmation or request; the end of time if one has no date
+	Sum     Digest  // of all but the contacts
+	Name    uint64  // see NamePrint
+	Waiting []int64 // the evictions that wait for a member to rewrap
+	Joined  int64   // when the newest device first joined
+	Evicted int64   // the latest eviction
+	Changed int64   // the latest record, confirmation or request; the end of time if one has no date
 }
 
 // Summary reads the whole dossier.
 func (d *Dossier) Summary() Summary {
-	s := Summary{Name: NamePrint(d.User()), Waiting: slices.ContainsFunc(d.Evictions, d.Waits)}
+	s := Summary{Name: NamePrint(d.User()), Sum: (&Dossier{Log: d.Log, Requests: d.Requests, confirmations: d.confirmations}).digest()}
 	changed := func(unix int64) {
 		if s.Changed = max(s.Changed, unix); unix <= 0 {
 			s.Changed = math.MaxInt64
 		}
 	}
-	epoch := d.Log.Epoch()
-	summed := epoch[:]
 	for _, r := range d.Requests {
-		id := r.ID()
-		summed = append(summed, id[:]...)
 		changed(r.Time)
 	}
 	for _, r := range d.Log.Records() {
 		if changed(r.Time); r.Kind == circle.Evict {
-			s.Evicted = max(s.Evicted, r.Time)
+			if s.Evicted = max(s.Evicted, r.Time); d.Waits(r.ID) {
+				s.Waiting = append(s.Waiting, r.Time)
+			}
 		}
 	}
 	for _, c := range d.confirmations {
@@ -45,7 +43,6 @@ func (d *Dossier) Summary() Summary {
 	for _, device := range d.Log.Devices() {
 		s.Joined = max(s.Joined, d.Log.Joined(device.ID).Unix())
 	}
-	s.Sum = Sum(summed)
 	return s
 }
 

@@ -56,7 +56,8 @@ type Outline struct {
 type Cells struct {
 	_       struct{}                `cbor:",toarray"`
 	Digests map[keepers.Cell]uint64 // of the circles that the hub keeps
-	Asked   IDs
+	Asked   IDs                     // for evictions, once for each that waits
+	Dates   []byte                  // of those evictions, in 8 bytes each
 	Latest  IDs
 	Strays  IDs // circles that it holds, and does not keep
 }
