@@ -279,6 +279,11 @@ func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {
 // offer works out afresh which content can be fetched from the depot.
 func (s *DepotSession) offer() {
 	s.report.Content = s.r.depot.listing.For(s.r.self).Content.Union(s.recovering).Minus(s.failed)
+	for _, it := range s.r.depot.listing.Items() {
+		if it.Damaged && it.Label != nil && s.r.depot.listing.ByMember(it) { // Some of its files may be whole.
+			s.report.Content = s.report.Content.Union(it.Label.Whole.Minus(s.failed))
+		}
+	}
 	s.r.wants.poke()
 }
 
@@ -385,6 +390,8 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 		return parcel.Stored
 	case !r.depot.listing.ByMember(it) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
 		return parcel.Refused // Another member has that history.
+	case it.Damaged && s.failed.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > orphanTime:
+		return parcel.Refused // This device has all that is left of it.
 	case r.cache.parked.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > cacheReadTime:
 		if len(r.book.Thin(lacking)) == 0 { // Caches can have two copies of each between them, and none of them all.
 			return parcel.Refused

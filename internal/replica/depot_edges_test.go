@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/parcel"
 )
 
 func TestASaveJustAfterTheDialIsDeposited(t *testing.T) {
@@ -76,4 +77,15 @@ func TestLeftWorkThatACheckpointListsIsNotCalledStored(t *testing.T) {
 	w.visit(desktop)
 	w.run(time.Minute)
 	desktop.wantFile("f", []byte("f0"))
+}
+
+func TestAParcelWhoseContentIsLostGoes(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	w.visit(n[0], func() { n[0].put("f", random(20<<10)) })
+	w.depot.Lose(func(data []byte) bool { _, err := parcel.Parse(data); return err != nil })
+	w.visit(n[1])
+	w.wantParcels(1)
+	w.now = w.now.Add(orphanTime + time.Hour)
+	w.visit(n[1])
+	w.wantParcels(0)
 }

@@ -80,11 +80,14 @@ func (p *process) noteDeposited(s *save) {
 	w := p.w
 	if w.depots == nil || s.awaitedBy != nil {
 		return
-	} else if holders, ok := p.replica.Reached(s.receipt, replica.Deposited); !ok || len(holders) > 1 {
+	}
+	holders, ok := p.replica.Reached(s.receipt, replica.Deposited)
+	if !ok {
+		return
+	} else if s.awaitedBy = []circle.DeviceID{}; len(holders) > 1 { // It is synced, which has its own checks.
 		return
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
-	s.awaitedBy = []circle.DeviceID{}
 	for _, m := range p.seen.Members() {
 		if m.ID != p.id() {
 			s.awaitedBy = append(s.awaitedBy, m.ID)
@@ -206,7 +209,9 @@ func (w *world) checkDepots(survivors []*device) *problem {
 		return nil
 	}
 	for _, d := range survivors {
-		if d.proc != nil && d.proc.recoverLeft() {
+		if v := d.proc.visit; v == nil || w.now < v.opened+2*heartbeat {
+			return problemf(Running, "%v does not stay at a depot", d)
+		} else if d.proc.recoverLeft() {
 			return problemf(Durable, "%v cannot recover what a removed device has left", d)
 		}
 	}
@@ -225,15 +230,22 @@ func (w *world) drainDepots(pass func()) {
 		p := w.checkEmpty()
 		if p == nil {
 			return
-		} else if i == 2 {
+		} else if i == 3 {
 			w.fail(p.check, "%s", p.detail)
 		}
 		w.note(nil, "wait for the depot to drain")
 		w.now += keptFor
 		w.stirred = w.now
 		w.tendDepots()
+		w.useOnly(w.depots.keepers[i%len(w.depots.keepers)]) // A damaged parcel is not passed on, and is kept until members come for it.
 		pass()
 	}
+}
+
+// drainAwake is the pass of drainDepots for a circle that has settled.
+func (w *world) drainAwake() {
+	w.run(time.Minute)
+	w.await(w.now+settleWithin, func() *problem { return w.checkDepots(w.survivors()) })
 }
 
 func (w *world) checkEmpty() *problem {

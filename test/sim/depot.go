@@ -12,6 +12,7 @@ import (
 // depots is the hub's part in holding parcels. It runs the rules that ship, in memory.
 type depots struct {
 	keepers []*keeper
+	nearest *keeper // nil if devices dial any
 	runs    uint64
 	passing bool
 	hoard   hoard
@@ -61,6 +62,16 @@ func (w *world) visits(k *keeper) (all []*visit) {
 		}
 	}
 	return all
+}
+
+// useOnly moves every device to one keeper.
+func (w *world) useOnly(k *keeper) {
+	w.depots.nearest = k
+	for _, d := range w.devices {
+		if d.proc != nil && d.proc.visit != nil && d.proc.visit.keeper != k {
+			d.proc.visit.hangUp()
+		}
+	}
 }
 
 // restartKeeper starts it on another disk. As a hub does, it catches up with the log before it serves.

@@ -46,7 +46,7 @@ func (w *world) settle() {
 	healed := w.now
 	w.await(healed+agreeWithin, w.checkAgreed)
 	w.await(healed+settleWithin, w.checkSettled)
-	w.drainDepots(func() { w.run(time.Minute) })
+	w.drainDepots(w.drainAwake)
 	for _, d := range w.devices {
 		w.checkOpaque(d)
 	}

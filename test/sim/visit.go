@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -22,6 +23,7 @@ type visit struct {
 	session *replica.DepotSession
 	lanes   [lane.Count]depotLane
 	closed  bool
+	opened  time.Duration
 	// began is the ledger's clock as it did. liedTo is set once a frame has been spoilt.
 	began  int
 	liedTo bool
@@ -45,7 +47,7 @@ func (p *process) dialDepot() bool {
 		p.replica.DepotUnreachable()
 		return false
 	}
-	v := &visit{process: p, keeper: pick(w, w.depots.keepers), began: w.ledger.tick()}
+	v := &visit{process: p, keeper: cmp.Or(w.depots.nearest, pick(w, w.depots.keepers)), opened: w.now, began: w.ledger.tick()}
 	memory := v.keeper.Memory
 	if p.stolen != nil && v.keeper.lies > 0 {
 		w.note(p.device, "hub serves a thief")
