@@ -29,6 +29,7 @@ The first 500 schedules had 46 failures, about a third of them the fault of a ne
 | `Collect` on a session that had been idle for 3 s said at once that no depot had answered. | The wait starts at the ping. |
 | A parcel with no header and no new chunk was only a label. The depot took it for a note, and it was sent at each waking. | It carries a header. |
 | A proposal of a checkpoint that came during a start was not signed, and blocked the next. | The end of the start looks again. |
+| A checkpoint was deposited ten times a second for a peer that counted as away, though it was connected and had it. | Its flow says which it has, and a checkpoint that comes back waits a minute. |
 | One keeper saw an eviction and a return in one merge, and refused the other's parcels for want of a slip. | Both go by the records. |
 | Parcels stayed for good: one whose bytes or chunks were lost, one that followed a lost header, one that caches had split between them, and one whose headers a checkpoint had since forgotten. | Each goes, after 7 to 30 days if anything could still mend it. |
 

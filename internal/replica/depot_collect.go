@@ -82,6 +82,12 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 				s.shun(deposit.Goods{Content: again}, maxShun)
 			}
 			s.gone.AddAll(it.Label.Whole)
+			for _, id := range it.Label.Goods().Checkpoints {
+				if id == s.goneCheckpoint {
+					s.shun(it.Label.Goods(), maxShun)
+				}
+				s.goneCheckpoint = id
+			}
 		}
 	}
 	if !s.listed && page.More {

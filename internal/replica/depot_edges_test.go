@@ -89,3 +89,16 @@ func TestAParcelWhoseContentIsLostGoes(t *testing.T) {
 	w.visit(n[1])
 	w.wantParcels(0)
 }
+
+func TestACheckpointIsNotDepositedForAPeerThatHasIt(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a := n[0]
+	w.connect(a, n[1])
+	w.checkpointAll(a)
+	a.mu.Do(func() {
+		a.peers.sessions[0].theirs.Full = true
+		if due := a.lackedAway().Checkpoints; len(a.checkpoints.ids) == 0 || len(due) > 0 {
+			t.Errorf("%d of %d are due", len(due), len(a.checkpoints.ids))
+		}
+	})
+}

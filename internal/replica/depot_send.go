@@ -40,8 +40,9 @@ type depositing struct {
 	shunned   deposit.Goods
 	shunUntil time.Time
 	shunFor   time.Duration
-	// gone has the contents of the parcels that have left the depot.
-	gone causal.Set
+	// gone has the contents of the parcels that have left the depot, and goneCheckpoint the last checkpoint.
+	gone           causal.Set
+	goneCheckpoint causal.ID
 	// asking has the load that each unanswered Ask is for.
 	asking []*load
 	// early has the loads that were sealed before their commit, until that has ended.

@@ -170,6 +170,9 @@ func (f *flow) takeNews(n *protocol.News) error {
 	a.distrust(f.report, n.Gained.Union(n.Firm))
 	if n.Checkpoints != nil {
 		f.pulling.Checkpoints = n.Checkpoints
+		if m := r.depot.members[f.session.peer]; m != nil { // One that is full or silent is deposited for too.
+			m.Checkpoints = n.Checkpoints
+		}
 	}
 	if n.Complete && !f.reported() {
 		f.completeReport()
