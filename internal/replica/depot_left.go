@@ -18,8 +18,9 @@ import (
 // Nobody can check when a hub took a parcel. So those of a removed device are admitted only when the user says so.
 
 var (
-	errStillMember  = errors.New("that device is still a member, so its changes are collected as they come")
-	errLeftWithheld = errors.New("the depot has not supplied all that it lists of that device's work: try again")
+	errStillMember   = errors.New("that device is still a member, so its changes are collected as they come")
+	errLeftElsewhere = errors.New("the depot has yet to hear from the circle's other hubs, which may have more of that device's work: try again")
+	errLeftWithheld  = errors.New("the depot has not supplied all that it lists of that device's work: try again")
 )
 
 // LeftWork counts the changes that a removed device has left in the depot, and that are not here.
@@ -100,6 +101,9 @@ func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*Depo
 		return ErrNoDepot
 	default:
 		items, dots := r.leftBy(id)
+		if len(items) == 0 && r.depot.listing.Partial {
+			return errLeftElsewhere
+		}
 		f(s, items, dots)
 	}
 	return nil
@@ -199,7 +203,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 	a := &r.archive
 	var session *DepotSession
 	var taken causal.Set
-	stalled := false
+	var stalled, partial bool
 	late := func(h *causal.Header) bool { return !before.IsZero() && !time.Unix(0, h.Time).Before(before) }
 	err := r.openLeft(ctx, id, func(s *DepotSession, versions []*arrival, left causal.Set) {
 		items, _ := r.leftBy(id)
@@ -220,7 +224,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 		}
 		s.failed.RemoveAll(taken)
 		s.offer()
-		session, stalled = s, len(d.versions) > 0
+		session, stalled, partial = s, len(d.versions) > 0, r.depot.listing.Partial
 	})
 	if err == nil {
 		err = r.clock.Await(ctx, func() (bool, error) {
@@ -240,6 +244,8 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 	}
 	if err == nil && stalled {
 		err = errors.New("some of that device's changes follow others that are not here: bring the other members online and try again, or discard them")
+	} else if err == nil && partial {
+		err = errLeftElsewhere
 	}
 	return taken.Len(), err
 }

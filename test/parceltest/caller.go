@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"lockbox/internal/rules/parcel"
 	"lockbox/internal/shell/hub/wire"
@@ -14,6 +15,8 @@ import (
 // A Caller is a member on one connection to a depot. One goroutine may send while another reads answers.
 type Caller struct {
 	*Member
+	Partial atomic.Bool // as the last listing said
+
 	pipe    *wire.Pipe
 	codec   parcel.Codec
 	buf     []byte
@@ -61,7 +64,7 @@ func (c *Caller) read() {
 func (c *Caller) note(l *parcel.Listing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if l.Reset {
+	if c.Partial.Store(l.Partial); l.Reset {
 		clear(c.listed)
 	}
 	for _, e := range l.Entries {

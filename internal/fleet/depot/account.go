@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/fleet/depot/books"
 	"lockbox/internal/rules/circle"
 	rules "lockbox/internal/rules/depot"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -26,6 +27,7 @@ type account struct {
 	laden      atomic.Bool // it holds some bytes, or has yet to be read
 	bulkTurn   chan struct{}
 	refilled   atomic.Bool // the other keepers have been asked in this run
+	whole      atomic.Bool // and enough of them have given all that they hold
 	collecting atomic.Bool // from another keeper, in bulk
 
 	mu       sync.Mutex
@@ -33,6 +35,7 @@ type account struct {
 	ticket   books.Ticket // of its last change
 	counted  bool         // the packs know its places
 	stored   int          // bytes of pages
+	sources  []org.Key    // the keepers that have given all, until it is whole
 	setbacks uint64
 	cursors  map[routeKey]parcel.Cursor
 
@@ -69,6 +72,7 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 	}
 	seq := a.book.Seq()
 	a.book.Follow(d.hub.Log(a.id), d.hub.Quota(), time.Now())
+	a.book.Partial = !a.whole.Load()
 	f(a.book)
 	if changes := a.book.Changes(); changes.Size() > 0 {
 		a.stored += changes.Size()
@@ -116,7 +120,8 @@ func (a *account) load() error {
 
 // lose has the circle's other keepers asked for all that they hold. The caller holds the lock.
 func (a *account) lose() {
-	a.cursors = nil
+	a.cursors, a.sources = nil, nil
+	a.whole.Store(false)
 	a.depot.counts.losses.Add(1)
 	a.depot.passer.refill(a)
 }
@@ -156,7 +161,9 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 		return err
 	}
 	places := slices.Collect(a.book.Places)
-	a.book, a.cursors = nil, nil
+	a.book, a.cursors, a.sources = nil, nil, nil
+	a.whole.Store(false)
+	a.refilled.Store(false)
 	a.run(false)
 	if err := a.depot.books.Replace(a.id, rules.Pages{}); err != nil {
 		return err

@@ -70,6 +70,32 @@ func TestEmptiedHubsRefillOneAfterAnother(t *testing.T) {
 	})
 }
 
+func TestADepotSaysWhenOtherKeepersMayHaveMore(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		s := w.save(w.Hubs[0], 1)
+		w.Pass(0)
+		for _, h := range w.Hubs {
+			h.Stop()
+		}
+		for _, h := range w.Hubs[:2] {
+			w.Check(os.RemoveAll(home(h) + "/depot"))
+			h.Start()
+		}
+		last := w.Hubs[2]
+		w.restart(last, func() { last.Depot.Off = true }) // The first two now have every log, and no parcel.
+		last.Stop()
+		w.Pass(time.Second)
+		c := w.call(w.Hubs[0], w.b)
+		if listed, err := c.Listed(); err != nil || len(listed) > 0 || !c.Partial.Load() {
+			t.Fatalf("it lists %d parcels, as partial: %v, %v", len(listed), c.Partial.Load(), err)
+		}
+		w.restart(last, func() { last.Depot.Off = false })
+		if w.Check(c.Collect(s)); c.Partial.Load() {
+			t.Fatal("it is still partial")
+		}
+	})
+}
+
 func TestARemovedDeviceGetsNothing(t *testing.T) {
 	run(t, 3, func(t *testing.T, w *world) {
 		filed := w.save(w.Hubs[0], 1)
@@ -195,6 +221,10 @@ func TestADepotThatIsOffStillErases(t *testing.T) {
 		h.Start()
 		w.Pass(5 * time.Second)
 		w.refuses(h, w.a, parcel.Unavailable)
+		other := newWorld(t, w.Org, "bob")
+		if c := other.call(w.Hubs[1], other.a); c.Deposit(c.NewSave(0, 0)) != nil || c.Partial.Load() {
+			t.Error("a new circle waits for the hub that has no depot")
+		}
 		second := w.save(w.Hubs[1], 1)
 		if w.evict(); w.hasSlip(home(h), w.b, first) {
 			t.Error("it has kept a removed device's slip")

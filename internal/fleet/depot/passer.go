@@ -7,10 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
-	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/rules/parcel"
-	"lockbox/internal/shell/hub/wire"
 )
 
 const (
@@ -43,6 +40,7 @@ type route struct {
 	workers int
 	idle    []chan struct{} // of the workers that wait
 	pause   time.Duration   // not zero while the hub cannot be reached
+	noDepot bool            // that is why
 	met     chan struct{}
 }
 
@@ -127,21 +125,28 @@ func (p *passer) refill(a *account) { p.orderAll(routeKey{pull: true}, a, 0, nil
 // catchUp waits a moment for the other keepers' small parcels, the first time that a circle is served.
 // They offer all of theirs to a hub that starts, but may take minutes to come to this circle.
 func (p *passer) catchUp(ctx context.Context, a *account) {
-	if a.refilled.Load() {
+	if a.exhausted(false); a.refilled.Load() {
+		if !a.whole.Load() {
+			p.refill(a)
+		}
 		return
 	}
 	defer a.refilled.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	var visits []chan struct{}
+	var without []org.Key
 	p.orderAll(routeKey{pull: true}, a, 0, func(r *route, e *errand) {
 		if e.tried == nil {
 			e.tried = make(chan struct{})
 		}
 		if r.pause == 0 {
 			visits = append(visits, e.tried)
+		} else if r.noDepot {
+			without = append(without, r.hub)
 		}
 	})
+	a.exhausted(false, without...)
 	for _, tried := range visits {
 		select {
 		case <-tried:
@@ -245,103 +250,6 @@ func (p *passer) wait(d time.Duration, woken <-chan struct{}) bool {
 	case <-p.ctx.Done():
 	}
 	return false
-}
-
-// A worker makes one visit after another over one connection.
-type worker struct {
-	*passer
-	route  *route
-	pipe   *wire.Pipe
-	hangUp func()
-}
-
-func (p *passer) work(r *route) {
-	w := &worker{passer: p, route: r, hangUp: func() {}}
-	defer func() { w.hangUp() }()
-	for e := p.next(r); e != nil; e = p.next(r) {
-		reused := w.pipe != nil
-		code, err := w.visit(e.account)
-		if err != nil && reused { // The connection may have died while it was idle.
-			code, err = w.visit(e.account)
-		}
-		if code == parcel.Stale {
-			p.depot.hub.Consult(p.ctx, e.account.id)
-		}
-		if pause := p.finish(r, e, code, err); pause > 0 {
-			p.depot.log.Debug("the depot cannot reach another keeper", "err", err)
-			p.wait(pace.Jitter(pause), r.met)
-		}
-	}
-}
-
-// visit fails only if the other hub cannot be reached.
-func (w *worker) visit(a *account) (code parcel.Code, err error) {
-	d := w.depot
-	others, keeps := d.hub.Keepers(a.id)
-	if !slices.Contains(others, w.route.hub) || w.route.pull && !keeps {
-		return 0, nil
-	}
-	if w.pipe == nil {
-		pipe, err := d.hub.Dial(w.ctx, w.route.hub)
-		if err != nil {
-			return 0, err
-		}
-		stop := context.AfterFunc(w.ctx, pipe.Close)
-		w.pipe, w.hangUp = pipe, func() { stop(); pipe.Close(); w.pipe = nil }
-	}
-	var seq uint64
-	if _, err := a.use(secondHand, func(b *rules.Book) { seq = b.Seq() }); err != nil {
-		d.complain("pass parcels on", err)
-		return parcel.Unavailable, nil
-	}
-	d.counts.visits.Add(1)
-	log := d.hub.Log(a.id)
-	if code, err = a.visit(w.ctx, w.pipe, w.route.routeKey); spoilt(code, err) {
-		w.hangUp()
-	}
-	if err != nil && d.hub.Log(a.id).Epoch() != log.Epoch() { // The change has cut the connection.
-		return parcel.Stale, nil
-	} else if err == nil && code == 0 && !w.route.pull {
-		w.notePassed(a, w.route.hub, seq)
-	}
-	return code, err
-}
-
-// finish settles what follows a visit, and returns how long its worker must pause.
-func (p *passer) finish(r *route, e *errand, code parcel.Code, err error) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if e.running = false; e.tried != nil {
-		close(e.tried)
-		e.tried = nil
-	}
-	if !r.pull && (err != nil || code != 0 && code != parcel.TooLarge) {
-		delete(p.passed[e.account], r.hub)
-	}
-	if err != nil {
-		if r.queue = append(r.queue, e); r.pause == 0 || r.workers == 1 {
-			r.pause = min(max(2*r.pause, firstPause), hubPause)
-		}
-		return r.pause
-	}
-	if r.pause = 0; len(r.queue) > 1 {
-		p.hire(r)
-	}
-	if code == parcel.TooLarge && !r.bulk {
-		p.order(routeKey{r.hub, true, r.pull}, e.account, 0)
-		code = 0
-	}
-	switch {
-	case code != 0 && e.again != 0:
-		e.pause = min(max(2*e.pause, firstPause), circlePause)
-		p.schedule(r, e, pace.Jitter(e.pause))
-	case e.again >= 0:
-		e.pause = 0
-		p.schedule(r, e, e.again)
-	default:
-		delete(r.errands, e.account)
-	}
-	return 0
 }
 
 // owed counts the visits that are due, under way or to be tried again.

@@ -13,7 +13,11 @@ import (
 // Host serves the visits of a hub that has proved its key, while it is listed and neither end hangs up.
 func (d *Depot) Host(ctx context.Context, pipe *wire.Pipe, caller org.Key, listed func() bool) {
 	defer pipe.Close()
-	for !d.options.Off {
+	if d.options.Off {
+		d.Refuse(pipe, parcel.Denied)
+		return
+	}
+	for {
 		b, err := pipe.Receive(nil)
 		frame, _ := new(parcel.Codec).Parse(b)
 		v, ok := frame.(*parcel.Visit)
@@ -105,11 +109,27 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 			return 0, err
 		}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	cursor, code := collector.Result()
 	if code == 0 {
+		a.mu.Lock()
 		cursors[key] = cursor
+		a.mu.Unlock()
+		a.exhausted(!collector.Partial, from)
 	}
 	return code, nil
+}
+
+// exhausted notes that some keepers have nothing more. The book is whole once that is so of one that is whole itself, or of all.
+func (a *account) exhausted(whole bool, keepers ...org.Key) {
+	if a.whole.Load() {
+		return
+	}
+	others, _ := a.depot.hub.Keepers(a.id)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sources = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool { return !slices.Contains(a.sources, k) && !slices.Contains(keepers, k) })
+	if whole || len(a.sources) == len(others) {
+		a.whole.Store(true)
+		a.eachTalk((*talk).wake)
+	}
 }

@@ -57,6 +57,7 @@ type Cover struct {
 type Listing struct {
 	Cursor      parcel.Cursor
 	Quota, Used int64
+	Partial     bool
 
 	log   *circle.Log
 	items []*Item // the oldest first
@@ -102,7 +103,7 @@ func (l *Listing) Items() []*Item { return l.items }
 
 // Apply takes one page, and returns the items that are new or have changed, and those that have gone.
 func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
-	if l.Quota, l.Used = page.Quota, page.Used; page.Reset {
+	if l.Quota, l.Used, l.Partial = page.Quota, page.Used, page.Partial; page.Reset {
 		l.Cursor = parcel.Cursor{}
 		for _, it := range l.items {
 			it.unconfirmed = true

@@ -58,6 +58,9 @@ type Put func([]byte) Place
 
 // A Book is all that a depot knows of one circle. It is not safe for concurrent use.
 type Book struct {
+	// Partial is the shell's word that other keepers may hold more, and is passed on in listings.
+	Partial bool
+
 	log   *circle.Log
 	quota int64
 	now   int64

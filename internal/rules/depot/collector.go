@@ -21,6 +21,8 @@ const (
 // It believes only what members have signed. That the other has dropped a parcel
 // is no reason to, so a keeper that lies or has lost its disk takes nothing with it.
 type Collector struct {
+	Partial bool // as the other keeper's listing says
+
 	bulk   bool
 	cursor parcel.Cursor
 	epoch  circle.Epoch // zero before the hello
@@ -144,7 +146,7 @@ func (c *Collector) read(b *Book, l *parcel.Listing) {
 			c.wanted = append(c.wanted, theirs)
 		}
 	}
-	if c.cursor, c.listed = l.Cursor, !l.More; l.More {
+	if c.cursor, c.listed, c.Partial = l.Cursor, !l.More, l.Partial; l.More {
 		return
 	}
 	slices.SortStableFunc(c.wanted, func(x, y parcel.Entry) int { return cmp.Compare(x.Time, y.Time) })

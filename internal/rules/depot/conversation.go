@@ -41,6 +41,7 @@ type Conversation struct {
 	seq     uint64 // that has been listed
 	resetAt uint64 // the book's seq at the last reset
 	quota   int64  // as last told
+	partial bool
 }
 
 type want struct {
@@ -212,11 +213,11 @@ func (c *Conversation) owesListing(b *Book) bool {
 	if c.keeper {
 		return !c.listed
 	}
-	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota)
+	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota || c.partial != b.Partial)
 }
 
 func (c *Conversation) list(b *Book) *parcel.Listing {
-	l := &parcel.Listing{Quota: b.quota, Used: b.used, Reset: b.floor > max(c.seq, c.resetAt)}
+	l := &parcel.Listing{Quota: b.quota, Used: b.used, Partial: b.Partial, Reset: b.floor > max(c.seq, c.resetAt)}
 	if !c.listed && !c.paging {
 		c.seq, l.Reset = c.hello.Cursor.Seq, !b.remembers(c.hello.Cursor)
 	}
@@ -232,7 +233,7 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 		}
 		return true
 	})
-	if c.paging, c.quota = l.More, b.quota; !l.More {
+	if c.paging, c.quota, c.partial = l.More, b.quota, b.Partial; !l.More {
 		c.listed, c.seq = true, b.seq
 	}
 	l.Cursor = b.cursor(c.seq)

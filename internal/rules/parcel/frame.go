@@ -35,7 +35,9 @@ type Listing struct {
 	// Reset says to forget all that the depot has said before.
 	Reset bool
 	// More says that the next page follows at once. Until the last, absence means nothing.
-	More    bool
+	More bool
+	// Partial says that the depot has yet to hear what the other keepers hold, so they may have more.
+	Partial bool
 	Cursor  Cursor
 	Entries []Entry
 	// Quota is zero if the depot takes no deposits. Both are in bytes.
