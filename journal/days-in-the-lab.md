@@ -30,7 +30,7 @@ Of the 1,054 saves that the depot missed, 1,003 were at moves during the east's 
 - A device that rejoined with its key had its old parcels admitted, and a replaced file came back.
 - After a site was emptied, `recover` there succeeded and took nothing, so a deposited save was lost.
 
-A second run at 0.4, on 97e88a47, got 67.7% and failed *kept*: after the west was emptied, the depot did not supply all that it listed, and 4 of 5 lost laptops took work.
+A second run at 0.4, on 97e88a47, got 67.7% and failed *kept*: after the west was emptied, the depot did not supply all that it listed, and 4 of 5 lost laptops took work. Once [that was fixed](depot-keepers.md), a run at 0.3 got 97.7% and passed.
 
 ## What "there" means
 
