@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )
 
@@ -33,6 +34,8 @@ type Device struct {
 	Offboarded atomic.Bool // a hub has proved that its circle is closed
 	Answered   atomic.Bool
 	Rewrapping atomic.Bool // set to hold back its confirmations at "seen"
+	Guarded    atomic.Bool // set to have it say that its keys need its share
+	Advice     atomic.Pointer[wire.Policy]
 
 	stop func()
 
@@ -155,6 +158,8 @@ func (d *Device) Start(ctx context.Context, network link.Network) {
 			}
 		},
 		Offboarded: func(string) { d.Offboarded.Store(true) },
+		Guarded:    d.Guarded.Load,
+		Policy:     d.Advice.Store,
 		Rewrapped:  func(circle.Epoch) bool { return !d.Rewrapping.Load() },
 		SaveHubs:   func(list *org.HubList) { locked(func() { d.hubs = list }) },
 		Addrs:      func() []string { return []string{d.Name + ":7000"} },

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -287,12 +286,7 @@ func TestADeviceShakesHandsOnceOnItsReturn(t *testing.T) {
 		o.Pass(time.Minute)
 		handshakes := func() (sum int) {
 			for _, h := range o.Hubs {
-				_, metrics := get(o, "http://"+h.Host+":9400/metrics")
-				_, rest, _ := strings.Cut(metrics, "\nlockbox_hub_handshakes_total ")
-				var n int
-				_, err := fmt.Sscan(rest, &n)
-				o.Check(err)
-				sum += n
+				sum += counted(o, h, "handshakes_total")
 			}
 			return sum
 		}

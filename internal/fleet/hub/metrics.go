@@ -16,6 +16,8 @@ import (
 type metrics struct {
 	records, rejected, pulled, submissions, relayed, shed, streams, unsure, handshakes atomic.Int64
 
+	pieceReads, pieceCalls atomic.Int64
+
 	refusals [wire.Unproven + 1]atomic.Int64 // by code
 }
 
@@ -55,6 +57,8 @@ func (s *server) exposition() (out []byte) {
 		{"pulled_total", m.pulled.Load(), "Circles pulled from other hubs because they differed."},
 		{"admin_submissions_total", m.submissions.Load(), "Logs submitted by admins."},
 		{"unsure_total", m.unsure.Load(), "Devices taken without word from enough of their circle's keepers."},
+		{"piece_reads_total", m.pieceReads.Load(), "Readings of the files that hold pieces of unlock shares."},
+		{"piece_calls_total", m.pieceCalls.Load(), "Other hubs' calls about such pieces."},
 		{"handshakes_total", m.handshakes.Load(), "TLS handshakes begun."},
 		{"shed_total", m.shed.Load(), "Connections dropped before their handshake, under load."},
 	} {

@@ -48,6 +48,10 @@ func (p *peers) serve(ctx context.Context, c *wire.Conn, key org.Key) *wire.Refu
 
 func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint64, m wire.Message) bool {
 	reply := func(m wire.Message) { c.SendFrame(wire.Encode(call, m)) }
+	onPieces := func(work func() wire.Message) {
+		p.metrics.pieceCalls.Add(1)
+		p.running.Go(func() { reply(work()) })
+	}
 	switch m := m.(type) {
 	case *wire.Ping:
 		c.Send(m)
@@ -74,11 +78,13 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	case *wire.Marks:
 		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:
-		p.running.Go(func() { reply(answer(p.shares.testify(m.Home))) })
+		onPieces(func() wire.Message { return answer(p.shares.testify(m.Home)) })
+	case *wire.ComparePieces:
+		onPieces(func() wire.Message { return answer(p.shares.compare(m)) })
 	case *wire.Mend:
-		p.running.Go(func() { p.shares.mend(ctx, m); reply(answer(&wire.Done{}, p.shares.hearSeal(m))) })
+		onPieces(func() wire.Message { return answer(&wire.Done{}, p.shares.hearOffer(ctx, m)) })
 	case *wire.AskPart:
-		p.running.Go(func() { reply(answer(p.shares.part(ctx, l, m))) })
+		onPieces(func() wire.Message { return answer(p.shares.part(ctx, l, m)) })
 	case *wire.Handover:
 		p.running.Go(func() { reply(p.takeOver(ctx, l, m)) })
 	case *wire.CompareNotices, *wire.FetchNotices:

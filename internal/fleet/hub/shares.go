@@ -34,6 +34,8 @@ type shares struct {
 	wanted sync.Map
 	// reserving has a *rate.Limiter for each user's folded name.
 	reserving sync.Map
+	// unmended has the homes of which another keeper was offered a piece, and may not have made it.
+	unmended sync.Map
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -58,6 +60,7 @@ func (s *server) failed(err error) *wire.Refusal {
 // this hub had before, or that of a hub whose disk it has a copy of. It fits no other piece.
 func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool) bool) error {
 	self := org.KeyOf(s.key)
+	s.metrics.pieceReads.Add(1)
 	return s.vault.Update(home, func(e *vault.Entry, known bool) bool {
 		foreign := e.Piece != nil && !e.Piece.Whole && !e.MadeFor(self)
 		if foreign {

@@ -33,9 +33,22 @@ func (s *shares) offerMend(ctx context.Context, m *wire.Mend) {
 	kept, _ := s.partners(m.Home)
 	for _, l := range kept {
 		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() && (!peer.Before4() || m.Seal == share.Seal{}) {
-			_, _ = wire.Call[wire.Done](ctx, peer, m) // The next sweep offers it again.
+			if _, err := wire.Call[wire.Done](ctx, peer, m); err != nil || peer.Before4() { // Which is Done even if it has failed.
+				s.unmended.Store(m.Home, true)
+			}
 		}
 	}
+}
+
+// hearOffer answers offerMend.
+func (s *shares) hearOffer(ctx context.Context, m *wire.Mend) error {
+	s.mend(ctx, m)
+	if err := s.hearSeal(m); err != nil {
+		return err
+	} else if e, _ := s.get(m.Home); lacks(e, m.Generation) { // A failing disk counts as a lost piece.
+		return errNoPiece
+	}
+	return nil
 }
 
 // lacks reports whether an entry is without a piece of some generation or a later one. A piece

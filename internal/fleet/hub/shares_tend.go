@@ -130,59 +130,85 @@ func (s *shares) advise(ctx context.Context, d *session) {
 	}
 }
 
-// follow calls act at the start, and whenever the policy or the list has changed,
-// another hub has connected or an hour has passed, until ctx ends.
-func (s *shares) follow(ctx context.Context, act func(context.Context)) {
-	var policy *org.Notice
-	var ro *roster
+// follow calls act until ctx ends. It names the hubs that have connected, unless the hub has just
+// started, the policy or the list has changed, the disk has proved to be rolled back, or an hour has passed.
+func (s *shares) follow(ctx context.Context, act func(context.Context, occasion)) {
+	type basis struct {
+		policy *org.Notice
+		roster *roster
+		era    int64
+	}
+	var before basis
 	var known []*wire.Caller
 	for last := (time.Time{}); pace.Sleep(ctx, lookEvery); {
-		p, r := s.register.Policy(), s.peers.roster.Load()
-		due, callers := p != policy || r != ro || time.Since(last) > sweepEvery, []*wire.Caller{}
-		for l := range r.others {
+		current := basis{s.register.Policy(), s.peers.roster.Load(), s.marks.Era()}
+		var met []*peerLink
+		var callers []*wire.Caller
+		for l := range current.roster.others {
 			if c := l.out.Load(); c != nil {
-				due, callers = due || !slices.Contains(known, c), append(callers, c)
+				if callers = append(callers, c); !slices.Contains(known, c) {
+					met = append(met, l)
+				}
 			}
 		}
-		if policy, ro, known = p, r, callers; due {
-			act(ctx)
+		if current != before || time.Since(last) > sweepEvery {
+			act(ctx, occasion{})
 			last = time.Now()
+		} else if met != nil {
+			act(ctx, occasion{met})
 		}
+		before, known = current, callers
 	}
 }
 
-func (s *shares) adviseAll(ctx context.Context) {
+// adviseAll advises the attached devices for which an occasion may have changed the advice.
+func (s *shares) adviseAll(ctx context.Context, o occasion) {
 	var devices errgroup.Group
 	devices.SetLimit(homesAtOnce)
+	advise := func(d *session) { devices.Go(func() error { s.advise(ctx, d); return nil }) }
+	guarded := map[share.Home]*session{}
 	for r := range s.store.all {
 		if seats := r.seats.Load(); seats != nil {
 			for _, d := range *seats {
-				devices.Go(func() error { s.advise(ctx, d); return nil })
+				if o.met == nil {
+					advise(d)
+				} else if d.guarded.Load() {
+					guarded[share.HomeOf(r.id, d.device)] = d
+				}
 			}
 		}
 	}
+	s.sift(ctx, o, maps.Keys(guarded), func(home share.Home) { advise(guarded[home]) })
 	_ = devices.Wait()
 }
 
 // sweep erases the pieces that this hub should no longer hold, settles doubts, and has other keepers make those that they lack.
-func (s *shares) sweep(ctx context.Context) {
+func (s *shares) sweep(ctx context.Context, o occasion) {
 	var homes errgroup.Group
 	homes.SetLimit(homesAtOnce)
-	for shelf := 0; shelf < vault.Shelves && ctx.Err() == nil; shelf++ {
-		listed, err := s.vault.Homes(uint8(shelf))
-		if err != nil {
-			_ = s.failed(err)
-		}
-		for _, home := range listed {
-			homes.Go(func() error { return s.tend(ctx, home) })
-		}
-	}
+	s.sift(ctx, o, s.homes, func(home share.Home) { homes.Go(func() error { return s.tend(ctx, home) }) })
 	if err := homes.Wait(); err != nil {
 		_ = s.failed(err)
 	}
 }
 
+// homes yields all that have a file.
+func (s *shares) homes(yield func(share.Home) bool) {
+	for shelf := range vault.Shelves {
+		listed, err := s.vault.Homes(uint8(shelf))
+		if err != nil {
+			_ = s.failed(err)
+		}
+		for _, home := range listed {
+			if !yield(home) {
+				return
+			}
+		}
+	}
+}
+
 func (s *shares) tend(ctx context.Context, home share.Home) error {
+	s.unmended.Delete(home)
 	e, err := s.get(home)
 	if e == nil || e.Piece == nil {
 		return err

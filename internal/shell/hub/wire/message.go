@@ -54,6 +54,7 @@ var kinds = []Message{
 	&Promise{}, &Fence{},
 	&ListLeft{}, &Left{},
 	&Outline{}, &Cells{}, &Itemise{}, &Count{}, &Counts{}, &FindChanged{}, &Changed{}, &Bookmark{}, &FindUsers{},
+	&ComparePieces{}, &Testimonies{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -5,6 +5,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/dossier"
 )
 
 // Unlock is a locked home's hello, under its asker's key. The hub answers Release.
@@ -143,8 +144,27 @@ func (t Testimony) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&t, 2) }
 // UnmarshalCBOR reverses MarshalCBOR.
 func (t *Testimony) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, t, 2) }
 
-// Mend tells another keeper of a generation of which the sender holds a piece. Done answers it,
-// once that keeper has tried to make its own.
+// MaxCompared is the most homes in one ComparePieces.
+const MaxCompared = 256
+
+// ComparePieces is Witness for many homes.
+type ComparePieces struct {
+	_      struct{} `cbor:",toarray"`
+	Homes  []share.Home
+	Digest dossier.Digest // of the sender's own Testimonies
+}
+
+// Testimonies answers ComparePieces. It is empty if the digests are the same.
+type Testimonies struct {
+	_    struct{} `cbor:",toarray"`
+	Held []Testimony
+}
+
+// Digest sums the message.
+func (m *Testimonies) Digest() dossier.Digest { return dossier.Sum(Encode(0, m)) }
+
+// Mend tells another keeper of a generation of which the sender holds a piece. Done answers it
+// once that keeper has its own or, before version 4, has tried to make it.
 type Mend struct {
 	Home       share.Home
 	Generation share.Generation
