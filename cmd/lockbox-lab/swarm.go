@@ -14,7 +14,14 @@ type swarmCommand struct {
 	Prepare swarmPrepare `cmd:"" help:"Make the organisation, in --dir."`
 	Run     swarmRun     `cmd:"" help:"Play this machine's part."`
 	Report  swarmReport  `cmd:"" help:"Print the figures of every machine."`
+	Storm   swarmStorm   `cmd:"" help:"Measure what hubs of one core spend on devices that all connect at once. It needs no preparing."`
 }
+
+type swarmStorm struct {
+	Storm swarm.Storm `embed:""`
+}
+
+func (c *swarmStorm) Run(ctx context.Context) error { return c.Storm.Play(ctx, os.Stdout) }
 
 type swarmPrepare struct {
 	Setting swarm.Setting `embed:""`

@@ -25,12 +25,18 @@ type hubProcess struct {
 
 // startHub starts a hub with an empty home.
 func (r *Run) startHub(ctx context.Context, hub int, log io.Writer) (*hubProcess, error) {
-	home := filepath.Join(r.Homes, fmt.Sprint("hub", hub))
-	if err := os.RemoveAll(home); err != nil {
+	if err := os.RemoveAll(r.hubHome(hub)); err != nil {
 		return nil, err
 	}
+	return r.resumeHub(ctx, hub, log)
+}
+
+func (r *Run) hubHome(hub int) string { return filepath.Join(r.Homes, fmt.Sprint("hub", hub)) }
+
+// resumeHub starts a hub with the home that it had.
+func (r *Run) resumeHub(ctx context.Context, hub int, log io.Writer) (*hubProcess, error) {
 	h := &hubProcess{metrics: r.hubAddr(hub, 1), began: time.Now()}
-	h.cmd = exec.CommandContext(ctx, r.Lockbox, "hub", "--config", r.config(hub), "--home", home, "--metrics", h.metrics)
+	h.cmd = exec.CommandContext(ctx, r.Lockbox, "hub", "--config", r.config(hub), "--home", r.hubHome(hub), "--metrics", h.metrics)
 	h.cmd.Env, h.cmd.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", r.HubCores)), log
 	return h, h.cmd.Start()
 }
@@ -69,6 +75,8 @@ func (h *hubProcess) cpu() (seconds float64) {
 }
 
 func (h *hubProcess) peakMiB() float64 { return numberAfter(h.proc("status"), "VmHWM:") / 1024 }
+
+func (h *hubProcess) residentMiB() float64 { return numberAfter(h.proc("status"), "VmRSS:") / 1024 }
 
 func (h *hubProcess) metric(name string) float64 {
 	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
