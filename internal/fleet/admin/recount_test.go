@@ -77,24 +77,58 @@ func (f *fleet) fault() {
 	}
 }
 
-// recount compares the quick answers of a new process with the full listings, and reports whether there were any.
-func (f *fleet) recount() bool {
-	t, ctx := f.t, f.t.Context()
-	quick, full := f.Keep(admin.Open(f.Config(f.Home))), f.Keep(admin.Open(f.Config(f.Home)))
-	defer quick.Close()
+// A recount is the full listings, with their errors.
+type recount struct {
+	time            time.Time
+	evictions       []admin.Eviction
+	devices         []admin.Device
+	unheard, absent error
+}
+
+func (f *fleet) recount(a *admin.Admin) (r recount) {
+	r.evictions, r.unheard = a.Evictor.Evictions(f.t.Context(), "")
+	r.devices, r.absent = a.Fleet.Devices(f.t.Context(), "")
+	f.Pass(0)
+	r.time = time.Now()
+	return r
+}
+
+// check compares the quick answers of a new process with a recount, and reports whether the hubs gave any. Asking
+// can itself take time or pass on news, so it goes by a comparison before and after which the recounts are the same.
+func (f *fleet) check() bool {
+	full := f.Keep(admin.Open(f.Config(f.Home)))
 	defer full.Close()
-	quick.Fleet.Health(ctx)
-	full.Fleet.Health(ctx)
 	f.Pass(time.Duration(rand.IntN(12_000)) * time.Millisecond)
-	devices, without := full.Fleet.Devices(ctx, "")
-	overview := must.Get(quick.Fleet.Overview(ctx))
-	if _, err := admin.SplitPartial(without); err != nil {
-		return false
+	for range 20 {
+		fresh := f.Keep(admin.Open(f.Config(f.Home)))
+		fresh.Fleet.Health(f.t.Context())
+		f.Pass(0)
+		began, before, quick := time.Now(), f.recount(full), fresh
+		if _, err := admin.SplitPartial(before.absent); err != nil {
+			f.Check(fresh.Close())
+			return false
+		} else if !reflect.DeepEqual(before.absent, before.unheard) {
+			quick = full // It remembers the logs of a hub that lists evictions, and refuses to count.
+		}
+		differences := f.compare(quick, before)
+		f.Check(fresh.Close())
+		if f.Pass(0); time.Since(began) == 0 && reflect.DeepEqual(before, f.recount(full)) {
+			if len(differences) > 0 {
+				f.t.Fatal(strings.Join(differences, "\n"))
+			}
+			return true
+		}
 	}
+	f.t.Log("the fleet did not stand still")
+	return false
+}
+
+func (f *fleet) compare(quick *admin.Admin, want recount) (differences []string) {
+	ctx, devices, without := f.t.Context(), slices.Clone(want.devices), want.absent
+	overview := must.Get(quick.Fleet.Overview(ctx))
 	same := func(what string, got, want any) {
-		t.Helper()
 		if !reflect.DeepEqual(got, want) && fmt.Sprint(got, want) != "[] []" {
-			t.Fatalf("%s: got\n%+v\nand the recount has\n%+v", what, got, want)
+			differences = append(differences, fmt.Sprintf("%s: got\n%+v\nand the recount has\n%+v", what, got, want))
 		}
 	}
 	same("hubs left out", overview.Partial.Err(), without)
@@ -131,32 +165,39 @@ func (f *fleet) recount() bool {
 		same("page", s.Devices, want[s.From:min(s.From+rows, len(want))])
 	}
 
-	evictions, without := full.Evictor.Evictions(ctx, "")
-	evictions = slices.DeleteFunc(evictions, func(e admin.Eviction) bool { return !e.Open() })
+	evictions := slices.DeleteFunc(slices.Clone(want.evictions), func(e admin.Eviction) bool { return !e.Open() })
 	open, err := quick.Evictor.Open(ctx, "")
-	same("hubs left out of the evictions", err, without)
-	for _, e := range slices.Concat(open, evictions) {
-		for _, devices := range [][]admin.Progress{e.Members, e.Removed} {
-			for i := range devices { // Digests leave out these times, so hubs that are alike may differ in them.
-				devices[i].LastContact = devices[i].LastContact.Truncate(10 * time.Minute)
-				devices[i].Seen, devices[i].Rewrapped = time.Time{}, time.Time{}
-			}
-		}
-	}
-	same("open evictions", open, evictions)
+	same("hubs left out of the evictions", err, want.unheard)
+	same("open evictions", roughly(open), roughly(evictions))
 	same("open evictions in the overview", len(overview.Open), len(evictions))
 	newest := rand.IntN(3)
 	glance, whole := must.Get(quick.Fleet.Glance(ctx, newest)), must.Get(quick.Fleet.Glance(ctx, 1000))
 	same("open evictions at a glance", []int{glance.OpenCount, len(whole.Open)}, []int{len(evictions), len(evictions)})
-	if want := whole.Open[:min(newest, len(whole.Open))]; !slices.EqualFunc(glance.Open, want, func(a, b admin.Eviction) bool { return a.ID == b.ID }) {
-		t.Fatalf("the newest are %+v, and should be %+v", glance.Open, want)
-	}
+	same("the newest", roughly(glance.Open), roughly(whole.Open[:min(newest, len(whole.Open))]))
 
 	report, err := quick.Fleet.Audit(ctx)
 	same("hubs left out of the audit", err, overview.Partial.Err())
-	must.Get(report.Check(quick.Hubs().Root))
-	same("circles audited", len(slices.DeleteFunc(report.Rows, func(r admin.Row) bool { return r.State != "founded" })), len(members))
-	return true
+	if report != nil {
+		must.Get(report.Check(quick.Hubs().Root))
+		same("circles audited", len(slices.DeleteFunc(report.Rows, func(r admin.Row) bool { return r.State != "founded" })), len(members))
+	}
+	return differences
+}
+
+// roughly leaves out the times that digests do, since hubs that are alike may differ in them.
+func roughly(evictions []admin.Eviction) (rough []admin.Eviction) {
+	for _, e := range evictions {
+		e.Members, e.Removed = slices.Clone(e.Members), slices.Clone(e.Removed)
+		for _, devices := range [][]admin.Progress{e.Members, e.Removed} {
+			for i := range devices {
+				devices[i].LastContact = devices[i].LastContact.Truncate(10 * time.Minute)
+				devices[i].Seen, devices[i].Rewrapped = time.Time{}, time.Time{}
+			}
+		}
+		e.NeverHeard = nil // It follows from those.
+		rough = append(rough, e)
+	}
+	return rough
 }
 
 func TestQuickAnswersEqualARecountUnderFaults(t *testing.T) {
@@ -170,14 +211,14 @@ func TestQuickAnswersEqualARecountUnderFaults(t *testing.T) {
 				for range 8 {
 					f.found()
 				}
-				if !f.recount() {
+				if !f.check() {
 					t.Fatal("a sound fleet gave no answer")
 				}
 				for range 10 {
 					f.fault()
 					f.change()
 					f.change()
-					f.recount()
+					f.check()
 				}
 			})
 		})

@@ -55,13 +55,11 @@ func Open(home disk.FS, root org.Key) (*Register, error) {
 func (r *Register) Refresh() error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
-	return r.shelf.read(func(b batch) {
+	return r.shelf.read(func(n held) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for _, data := range b.Notices {
-			if n, err := org.DecodeNotice(data); err == nil && n.Root() == r.root {
-				r.add(n, b.Heard)
-			}
+		if n.Root() == r.root {
+			r.add(n.Notice, n.heard)
 		}
 	})
 }

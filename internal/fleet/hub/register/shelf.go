@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/org"
@@ -31,27 +34,43 @@ type batch struct {
 
 func fileName(data []byte) string { return fmt.Sprintf("%x", org.IDOfNotice(data)) }
 
-// read visits the files that it has not yet. It passes over a damaged one, whose
+// read visits the notices in the files that it has not yet. It passes over a damaged one, whose
 // notices the other holders bring back.
-func (s *shelf) read(visit func(batch)) error {
+func (s *shelf) read(visit func(held)) error {
 	names, err := s.fsys.List(shelfDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(s.fsys.Mkdir(shelfDir), s.fsys.SyncDir("."))
 	}
-	for _, name := range names {
-		if s.seen[name] || strings.HasSuffix(name, disk.TempSuffix) {
-			continue
-		}
-		data, err := disk.ReadFile(s.fsys, shelfDir+"/"+name)
-		if err != nil {
-			return fmt.Errorf("read the register: %w", err)
-		}
-		var b batch
-		if s.seen[name] = true; name == fileName(data) && cbor.Unmarshal(data, &b) == nil {
-			visit(b)
+	names = slices.DeleteFunc(names, func(name string) bool { return s.seen[name] || strings.HasSuffix(name, disk.TempSuffix) })
+	files := make([][]held, len(names))
+	var reads errgroup.Group
+	reads.SetLimit(runtime.GOMAXPROCS(0))
+	for i, name := range names {
+		reads.Go(func() (err error) { files[i], err = s.decode(name); return err })
+	}
+	if err := reads.Wait(); err != nil {
+		return fmt.Errorf("read the register: %w", err)
+	}
+	for i, name := range names {
+		s.seen[name] = true
+		for _, n := range files[i] {
+			visit(n)
 		}
 	}
 	return err
+}
+
+func (s *shelf) decode(name string) (notices []held, err error) {
+	data, err := disk.ReadFile(s.fsys, shelfDir+"/"+name)
+	var b batch
+	if err == nil && name == fileName(data) && cbor.Unmarshal(data, &b) == nil {
+		for _, data := range b.Notices {
+			if n, err := org.DecodeNotice(data); err == nil {
+				notices = append(notices, held{n, b.Heard})
+			}
+		}
+	}
+	return notices, err
 }
 
 func (s *shelf) write(b batch) error {
