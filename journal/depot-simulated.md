@@ -25,6 +25,7 @@ The first 500 schedules had 46 failures, about a third of them the fault of a ne
 | The first fix for that refused such parcels. They can hold the owner's last work, which the thief has saved over at home. | They are left work, though their device is a member. |
 | A checkpoint listed a version that only a removed device's parcel had. It was in the frontier, so the member said "stored", and the last copy went. | It counts as left until its envelope is here. |
 | A rename or deletion settles at once, so it passed for part of a first fill. It was called deposited, and never was. | A first fill has only what another member has had. |
+| Found by reading that trace: a save was called deposited though it followed a header that only an evicted member had had. The other member had never been heard. | After a removal, such a member counts as empty. |
 | A session that was stirred before its first listing never deposited. | The listing wakes it. |
 | `Collect` on a session that had been idle for 3 s said at once that no depot had answered. | The wait starts at the ping. |
 | A parcel with no header and no new chunk was only a label. The depot took it for a note, and it was sent at each waking. | It carries a header. |

@@ -102,3 +102,20 @@ func TestACheckpointIsNotDepositedForAPeerThatHasIt(t *testing.T) {
 		}
 	})
 }
+
+func TestASaveDoesNotRestOnWhatOnlyAnEvictedMemberHad(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a := n[0]
+	a.mkdir("dir")
+	w.meet(a, n[1])
+	w.isolate(a)
+	c := w.admit(a, "c")
+	w.remove(a, n[1])
+	var save *Receipt
+	w.visit(a, func() { save = a.put("dir/f", []byte("f0")) })
+	a.wantLevel(save, Deposited, true)
+	must.Get(0, c.Merge(a.Log().Since(nil)))
+	if w.visit(c); !c.book.Content.Has(save.last) {
+		t.Error("no member can take the save that was called deposited:", Describe(c.Replica))
+	}
+}
