@@ -34,6 +34,8 @@ type depot struct {
 	dialUntil time.Time
 	absent    bool
 	session   *DepotSession
+	// passedOver counts the keepers in a row that have been given up for not supplying what they list.
+	passedOver int
 
 	listing deposit.Listing
 	members map[circle.DeviceID]*deposit.Member

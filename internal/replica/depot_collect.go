@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -39,6 +40,8 @@ type collecting struct {
 	pressing int
 	// collected is set once none of those was left, and labelled once none at all was.
 	collected, labelled bool
+	// stinted is set once the depot has failed to supply a parcel that it lists.
+	stinted bool
 	// stalled has the parcels that cannot be admitted yet. overflow has more, which are asked for again once some have been.
 	stalled  []*delivery
 	overflow []*deposit.Item
@@ -233,6 +236,7 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 		return errUnasked
 	}
 	q := pop(&s.ordered)
+	s.stinted = s.stinted || d == nil && !q.Gone
 	if len(s.ordered) == maxOrdered/2 {
 		s.link.Wake(lane.Urgent)
 	}
@@ -262,10 +266,24 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 		s.retryStalled()
 	}
 	s.pressing -= btoi(q.pressing)
-	if q.pressing || len(s.ordered) == 0 {
+	if len(s.ordered)+len(s.unordered[0])+len(s.unordered[1]) == 0 && s.triesAnother() {
+		return &parcel.Refusal{Code: parcel.Unavailable}
+	} else if q.pressing || len(s.ordered) == 0 {
 		s.settle()
 	}
 	return r.health.check()
+}
+
+// triesAnother reports whether to give up this keeper, now that it has answered all requests.
+func (s *DepotSession) triesAnother() bool {
+	d := &s.r.depot
+	if !s.stinted {
+		d.passedOver = 0
+	} else if d.passedOver < keepers.Count-1 {
+		d.passedOver++
+		return true
+	}
+	return false
 }
 
 func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {

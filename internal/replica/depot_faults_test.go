@@ -152,3 +152,29 @@ func TestASaveIsDepositedAgainIfItsReportDoesNotCount(t *testing.T) {
 	a.wantLevel(save, Synced, true)
 	w.wantParcels(0)
 }
+
+func TestAKeeperThatDoesNotSupplyAParcelIsPassedOver(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	w.visit(n[0], func() { n[0].put("f", random(100)) })
+	for try, passedOver := range []bool{true, true, false} {
+		s, conn := n[1].ConnectDepot("hub", new(line)), w.depot.Connect(n[1].self)
+		var in, out parcel.Codec
+		var err error
+		for frame := s.Next(lane.Urgent, nil); frame != nil && err == nil; frame = s.Next(lane.Urgent, nil) {
+			conn.Push(frame)
+			for answer := conn.Pull(); answer != nil && err == nil; answer = conn.Pull() {
+				f := must.Get(in.Parse(answer))
+				if d, ok := f.(*parcel.Delivery); ok {
+					d.Data = nil
+				}
+				err = s.Receive(lane.Urgent, out.Append(nil, f))
+			}
+		}
+		if s.Close(); (err != nil) != passedOver {
+			t.Fatalf("try %d: %v", try, err)
+		}
+	}
+	if w.visit(n[1]); n[1].Status().Files != 1 {
+		t.Fatal("the parcel is not collected from a keeper that has it")
+	}
+}
