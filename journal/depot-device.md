@@ -49,6 +49,9 @@ Told once for every 128, it takes 2.8 s.
 | A keeper that is slow to answer should be left after 2.5 s. | It could be the only one in reach. | It is left only for one that can be dialled. |
 | A start may wait for the depot. | The first save after a start took 13 round trips more than its floor, and 45 with a keeper frozen. | Nothing waits for a dial while a member is in reach. |
 
+On `two-shores.json` at a quarter of its size, 63.1% of saves were at the next device within 10 s in the first run. With these changes, and a fault mended in how an emptied hub refills, 97.7% were, of a possible 98.5%.
+Nearly all of that gain was the hub's. The second row took the p99 of a deposit from 9.4 s to 3.3 s, and what is left of it is hubs that are killed or cut off. Each figure is from one run.
+
 ## Checkpoints
 
 Two devices that never meet never have the same frontier at the same time, which the usual second signature needs. One signature would not do: a third device would write again all that the checkpoint removes.

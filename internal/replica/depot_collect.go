@@ -236,7 +236,7 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 		return errUnasked
 	}
 	q := pop(&s.ordered)
-	s.stinted = s.stinted || d == nil && !q.Gone
+	s.stinted = s.stinted || d == nil && !q.Gone && !q.Damaged
 	if len(s.ordered) == maxOrdered/2 {
 		s.link.Wake(lane.Urgent)
 	}
