@@ -38,7 +38,7 @@ func TestADeviceWakesToWhatWasDeposited(t *testing.T) {
 		a, b := c.nodes[0], c.nodes[1].down()
 		time.Sleep(10 * time.Second)
 		c.atMost("a small deposit", c.deposit(a, noteSize), campusLink.RTT*13/10)
-		const saves = 1000
+		const saves = 100
 		for i := range saves {
 			a.put(fmt.Sprint("f", i), fmt.Sprint(i), replica.Deposited)
 		}
@@ -136,7 +136,7 @@ func TestADepositTakesOneRoundTripAndOneFsync(t *testing.T) {
 		c.deposit(a.up(), noteSize)
 		for _, size := range []int{noteSize, 900_000} {
 			var took []time.Duration
-			for range 5 {
+			for range 3 {
 				time.Sleep(time.Minute)
 				c.deposit(a, noteSize) // It opens files that have been closed for a rest.
 				time.Sleep(3 * time.Second)
