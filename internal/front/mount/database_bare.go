@@ -37,9 +37,9 @@ func (t *table) mayBeTorn(f *openFile) bool {
 		return false
 	}
 	t.mu.Lock()
-	ino := f.node.ino
+	writer, ino := f.node.lastWriter.id(), f.node.ino
 	t.mu.Unlock()
-	return f.changes.cutOff || isLockedForWriting(ino, sqlite.LockOffset)
+	return f.changes.cutOff || isLockedForWriting(writer, ino, sqlite.LockOffset)
 }
 
 // saveBetweenTransactions is save, at a moment that f's program has not chosen.

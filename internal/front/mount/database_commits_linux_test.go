@@ -134,3 +134,29 @@ func TestUnsyncedCommitsOutlastAKillOrAnEviction(t *testing.T) {
 		}
 	}
 }
+
+// The system's list of all locks is read in pieces, and loses lines if it changes meanwhile.
+func TestOtherProgramsLocksHideNoTransaction(t *testing.T) {
+	need(t, "python3")
+	a, b, _ := copyOfDatabase(t, "delete")
+	s := a.session(`pragma journal_mode=off; pragma synchronous=off; pragma cache_size=5; update t set v = 1`)
+	sync(a, b)
+	s.run(`begin; update t set v = 2`)
+	a.start(`exec python3 -c "$1" "$2"`, `
+import fcntl, os, sys
+cpus, f = os.sched_getaffinity(0), open(sys.argv[1], "w")
+print("locking", flush=True)
+while True:
+    for cpu in cpus:
+        os.sched_setaffinity(0, [cpu])
+        for _ in range(20):
+            for i in range(40):
+                fcntl.lockf(f, fcntl.LOCK_EX, 1, 2 * i)
+            fcntl.lockf(f, fcntl.LOCK_UN)`, a.world.Path("locked")).await("locking")
+	before := a.version("n.db")
+	for range 4 {
+		if a.Try(nil, "sync").Status == 0 || a.version("n.db") != before {
+			t.Fatal("sync has not refused to save a part of a transaction")
+		}
+	}
+}

@@ -30,4 +30,6 @@ func cachedInode(string) (device, ino uint64) { return 0, 0 }
 func mapsForWriting(uint32, uint64) bool { return false }
 
 // isLockedForWriting cannot tell either.
-func isLockedForWriting(uint64, int64) bool { return false }
+func isLockedForWriting(uint32, uint64, int64) bool { return false }
+
+func anyProcessIn(string) bool { return false }

@@ -3,6 +3,8 @@ package mount
 import (
 	"bytes"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -52,15 +54,24 @@ func mapsForWriting(id uint32, ino uint64) bool {
 }
 
 // isLockedForWriting reports whether a process has a POSIX write lock on an inode, which starts at an offset.
-func isLockedForWriting(ino uint64, from int64) bool {
-	locks, _ := os.ReadFile("/proc/locks") // Without it, none is known.
+// The system's list comes in pieces, and loses lines if other locks go meanwhile. That of each of the
+// writer's files is exact, but a process may hide those.
+func isLockedForWriting(writer uint32, ino uint64, from int64) bool {
 	inode, start := ":"+strconv.FormatUint(ino, 10), strconv.FormatInt(from, 10)
-	for line := range strings.Lines(string(locks)) {
-		if f := strings.Fields(line); len(f) == 8 && f[3] == "WRITE" && strings.HasSuffix(f[5], inode) && f[6] == start {
-			return true
+	hasLock := func(list string) bool {
+		locks, _ := os.ReadFile(list) // Without it, none is known.
+		for line := range strings.Lines(string(locks)) {
+			f := strings.Fields(strings.TrimPrefix(line, "lock:"))
+			if len(f) == 8 && f[3] == "WRITE" && strings.HasSuffix(f[5], inode) && f[6] == start {
+				return true
+			}
 		}
+		return false
 	}
-	return false
+	return hasLock("/proc/locks") || inTime(func() bool {
+		own, _ := filepath.Glob("/proc/" + strconv.FormatUint(uint64(writer), 10) + "/fdinfo/*") // The pattern is sound.
+		return slices.ContainsFunc(own, hasLock)
+	})
 }
 
 func findLife(id uint32) life {
@@ -88,4 +99,13 @@ func readUnlessInExec(id uint32, name string) []byte {
 	case <-time.After(time.Second / 2):
 		return nil
 	}
+}
+
+// anyProcessIn reports whether a process has a directory, or one below it, as its working directory.
+func anyProcessIn(dir string) bool {
+	all, _ := os.ReadDir("/proc") // Without it, none is known.
+	return slices.ContainsFunc(all, func(e os.DirEntry) bool {
+		at, _ := os.Readlink("/proc/" + e.Name() + "/cwd") // It may be no process, or another user's.
+		return strings.HasPrefix(at+"/", dir+"/")
+	})
 }
