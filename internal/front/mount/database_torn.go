@@ -77,7 +77,7 @@ func (s *sources) hasHotJournal(by life) bool {
 	})
 }
 
-// moveTorn gives a new database that awaits its log the free name for which rsync has staged it, without saving it.
+// moveTorn gives a new database that awaits its log the name for which rsync has staged it, without saving it.
 func (nm *namer) moveTorn(in RenameCall, from, to string) (moved bool) {
 	nm.mu.Lock()
 	n := nm.childOf(in.Node, from)
@@ -94,8 +94,11 @@ func (nm *namer) moveTorn(in RenameCall, from, to string) (moved bool) {
 		err := nm.changeIn(in.Call, from, func(parent *node) error {
 			target, old, err := nm.refresh(parent, to)
 			free := err == nil && target == nil && old.Kind == folder.Stub && parent.checkLimits(to) == nil && parent.dir.view.CheckNew(to) == nil
-			if moved = free && n.attached() && !n.stored.exists(); moved {
-				nm.detach(n, n.spot)
+			over := err == nil && target != nil && target.kind == folder.File && target.file == nil && target.linked == nil && !target.private && !in.NoReplace
+			if moved = (free || over) && n.attached() && !n.stored.exists(); moved {
+				if nm.detach(n, n.spot); over {
+					nm.rewrite(target, &old, n)
+				}
 				nm.attach(n, spot{parent, to})
 				f.owed = nm.seen.owed(nm.seen.programs.of(in.Pid)[0], n.spot)
 				nm.setDirty(f, true)
@@ -108,4 +111,13 @@ func (nm *namer) moveTorn(in RenameCall, from, to string) (moved bool) {
 		return nm.saver.saveClosed(f)
 	})
 	return moved
+}
+
+// rewrite has a new file n stand for unsaved bytes of target, which is e, as if they had been copied over it.
+// Other devices keep e until n is saved. It is called with both locks.
+func (t *table) rewrite(target *node, e *folder.Entry, n *node) {
+	n.foreign = target.foreign
+	t.disown(target, target.spot)
+	t.ids.settle(n, e)
+	n.file.changes.rewrite, n.file.modeSet, n.file.xattrsSet = true, true, true
 }

@@ -30,6 +30,24 @@ func TestATornDatabaseThatIsCopiedAheadOfItsJournalHasNoVersion(t *testing.T) {
 		}
 		wantLocalValues(b, dir+"/n.db", "0")
 	}
+	a.sh(`mkdir over; sqlite3 over/n.db 'create table t(v)'; chmod 640 "$1/n.db"`, from)
+	sync(a, b)
+	var before, after []any
+	must(t, json.Unmarshal([]byte(a.Run("history", "--json", "over/n.db")), &before))
+	a.sh(`rsync -a "$1/" over; cmp "$1/n.db" over/n.db`, from)
+	sync(a, b)
+	if must(t, json.Unmarshal([]byte(a.Run("history", "--json", "over/n.db")), &after)); len(after) != len(before)+1 {
+		t.Errorf("rsync over a database has made %d versions", len(after)-len(before))
+	}
+	b.sh(`test "$(ls -A over) $(stat -c %a over/n.db)" = "n.db 640"`)
+	wantLocalValues(b, "over/n.db", "0")
+
+	b.sh(`sqlite3 over/n.db 'update t set v = 5'`)
+	sync(b, a)
+	a.sh(`rsync -a "$1/n.db" over`, from) // With no log, and over an edit that it has not read.
+	sync(a, b)
+	b.sh(`cmp "$1/n.db" over/n.db; test "$(sqlite3 over/*conflict* 'select distinct v from t')" = 5`, from)
+
 	a.sh(`cp "$1/n.db" alone.db`, from)
 	sync(a, b)
 	b.sh(`cmp "$1/n.db" alone.db`, from)
