@@ -87,6 +87,9 @@ func (a *archive) hooks() folder.Hooks {
 			c := &r.checkpoints
 			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!a.replaying || !c.Doomed.Has(d))
 		},
+		Vouched: func(d causal.Dot) bool {
+			return a.log.Covered().Has(d) && !a.log.Pending().Has(d) && !a.r.checkpoints.Disputed.Has(d)
+		},
 		Doomed: func(d causal.Dot) bool {
 			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.Disputed.Has(d) && !a.stranded.Has(d)
 		},

@@ -107,6 +107,9 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 		a.tree.Add(v, true)
 		return
 	}
+	if a.replaying && x.own && v.InUnit() && a.restsOnWaiting(v) {
+		a.tree.BetweenBatches(a.advanceAll) // A replay leaves groups to its end, but the state that v was made from must show first.
+	}
 	f := a.facts(v)
 	f.Here, f.Synced = here, x.Firm || r.book.Synced(d) || v.Provisional && !f.Stub && !a.provisional(&v.Meta)
 	if x.own { // Its user should find it, unless a crash has torn it before it was ever saved.
@@ -139,6 +142,11 @@ func (a *archive) judge(v *folder.Version, x *arrival, here bool) {
 	default:
 		a.firm.Bury(causal.SetOf(d))
 	}
+}
+
+func (a *archive) restsOnWaiting(v *folder.Version) bool {
+	waits := a.firm.Waiting().Has
+	return slices.ContainsFunc(v.Needs, waits) || slices.ContainsFunc(v.Replaces, func(old causal.Ref) bool { return waits(old.Dot) })
 }
 
 // showOwnTweaks takes this device's provisional moves and touches, in the order of a replay, and shows those whose

@@ -41,10 +41,15 @@ func (p *program) make(name, text string) {
 	state := func() young.State { return young.State{Ended: p.ended.Load()} }
 	p.do(func() (res files.Result, err error) {
 		f.Announce(ignored.Making{Name: base, IsDir: isDir, By: p.id, State: state})
-		if isDir {
-			res, err = f.Mkdir(p.ctx, base, files.Attrs{}, false)
-		} else {
-			res, err = f.Put(p.ctx, base, strings.NewReader(text), files.PutOptions{})
+		save := func() (files.Result, error) {
+			if isDir {
+				return f.Mkdir(p.ctx, base, files.Attrs{}, false)
+			}
+			return f.Put(p.ctx, base, strings.NewReader(text), files.PutOptions{})
+		}
+		// A mount has this wait in the lookup that comes first. It is left out unless it matters, so that saves race with more.
+		if res, err = save(); errors.Is(err, replica.ErrCatchingUp) && p.on.shared.ReadyFor(p.ctx, folder.DirID{}, name) == nil {
+			res, err = save()
 		}
 		if err == nil {
 			_, err = f.Wait(p.ctx, res, replica.Saved, 0)

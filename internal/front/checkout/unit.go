@@ -57,10 +57,10 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		unsynced := base.unsynced || ours.content() != theirs.content()
 		m.seen = append(m.seen, sighting{keys: k, state: ours, unsynced: unsynced})
 		if m.unit.Kind.Use(within).Look && next[at] != nil && now[at] != nil {
-			if next[at].Size() != now[at].Size() {
+			if !m.meanSame(next[at], now[at]) {
 				differ = true
-				edited = edited || m.resized(ctx, next[at], base)
-				overtaken = overtaken || m.resized(ctx, now[at], base)
+				edited = edited || m.workedOn(ctx, next[at], base)
+				overtaken = overtaken || m.workedOn(ctx, now[at], base)
 			}
 			return
 		}
@@ -97,13 +97,21 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 	return files.Drop
 }
 
-// resized reports whether more than a look may have changed a file.
-func (m *unitMerge) resized(ctx context.Context, e *files.Entry, base note) bool {
+// workedOn reports whether more than a look may have changed a file.
+func (m *unitMerge) workedOn(ctx context.Context, e *files.Entry, base note) bool {
 	if m.Ledger.stateOf(e).content() == base.content() {
 		return false
 	}
 	was := m.versionOf(ctx, e.Path, base)
-	return was == nil || was.Size() != e.Size()
+	return was == nil || !m.meanSame(was, e)
+}
+
+// meanSame reports whether a look could have made one from the other. Only the size tells, if a meaning is not known.
+func (m *unitMerge) meanSame(a, b *files.Entry) bool {
+	if one, other := m.Folder.MeaningOf(&a.Meta), m.Folder.MeaningOf(&b.Meta); one != "" && other != "" {
+		return one == other
+	}
+	return a.Size() == b.Size()
 }
 
 func (m *unitMerge) stateOrZero(e *files.Entry) state {

@@ -50,3 +50,39 @@ func TestWorkThatLeavesTheIndexItsSizeOutlastsALook(t *testing.T) {
 		})
 	}
 }
+
+func TestPutTellsALookFromWorkByWhatTheIndexSays(t *testing.T) {
+	const staged = `for g in .git*; do git --git-dir="$g" diff --cached --name-only; git --git-dir="$g" log -1 --format=%s; done | sort`
+	const work = `git update-index --chmod=+x f`
+	const commit = `git commit -q --allow-empty -m second`
+	for name, c := range map[string]struct{ local, mounted, want string }{
+		"work against a commit": {work, commit, "f\nfirst\nsecond\n"},
+		"a commit against work": {commit, work, "f\nfirst\nsecond\n"},
+		"a look against work":   {`git status`, work, "f\nfirst\n"},
+		"work against a look":   {work, `git status`, "f\nfirst\n"},
+	} {
+		for _, how := range []string{"in turn", "apart"} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				a, b := pair(t, "git")
+				local := a.world.Path("local")
+				a.sh(`mkdir "$1"; cd "$1"; `+plainGit+`echo 1 > f; git init -q; git add f; git commit -qm first; git config core.untrackedCache true`, local)
+				a.Run("put", local+"/r", "r")
+				put := func() {
+					a.sh(`cd "$1"; `+plainGit+c.local, local)
+					a.Run("put", "--wait", "saved", local+"/r", "r")
+				}
+				if sync(a, b); how == "apart" {
+					apart(a, b, put, func() { b.sh(plainGit + c.mounted) })
+				} else {
+					b.sh(plainGit + c.mounted)
+					sync(b, a)
+					put()
+				}
+				sync(a, b)
+				if got := b.sh(plainGit + staged); got != c.want {
+					t.Errorf("the repositories have %q", got)
+				}
+			})
+		}
+	}
+}

@@ -58,6 +58,16 @@ func (t *Tree) Batch(changes func()) {
 	t.settleUnits()
 }
 
+// BetweenBatches ends the Batch that is under way, runs some changes, and begins another.
+func (t *Tree) BetweenBatches(changes func()) {
+	outer := t.tally.batching
+	t.tally.batching = false
+	t.countOpen()
+	changes()
+	t.settleUnits()
+	t.tally.batching = outer
+}
+
 // skipped adds to dots the versions that v follows, and that have yet to take effect.
 func (t *records) skipped(v *Version, dots *causal.Set) {
 	var joins causal.Set
@@ -73,7 +83,14 @@ func (t *records) skipped(v *Version, dots *causal.Set) {
 	}
 }
 
-func (t *Tree) openGap(u *unitDir) {
+// openGap is given the versions that a change has skipped. Mostly their successors take effect in the same step.
+// But on a checkpoint's word nothing waits for them, so the gap must.
+func (t *Tree) openGap(u *unitDir, skipped causal.Set) {
+	for d := range skipped.All() {
+		if t.hooks.Vouched != nil && t.hooks.Vouched(d) {
+			u.bare.Add(d)
+		}
+	}
 	if !u.inGap {
 		u.inGap, t.units.gaps = true, append(t.units.gaps, u)
 	}
@@ -115,7 +132,8 @@ func (t *Tree) closeGaps() {
 // that ends with a whole change.
 func (t *Tree) surveyGap(u *unitDir) (linear, complete bool) {
 	last, complete := u.tip.Line, true
-	awaits := false
+	u.bare = u.bare.Intersect(t.Waiting)
+	awaits := len(u.bare) > 0
 	for _, p := range u.parked {
 		p.awaits = p.awaits.Intersect(t.Waiting)
 		awaits = awaits || len(p.awaits) > 0

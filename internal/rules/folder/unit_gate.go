@@ -106,7 +106,7 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	}
 	skipped := e.skipped.Intersect(t.Waiting)
 	if text != "" && text != u.writing && (len(skipped) > 0 || t.units.leaps > 0) {
-		t.openGap(u)
+		t.openGap(u, skipped)
 	}
 	if !t.fills(u, &s, cause) && u.judge(text, &s) != unit.Show {
 		p := t.park(u, text, v, victims)

@@ -31,6 +31,7 @@ func (e *UnitEntry) Meta(now int64) Meta {
 		m.editExtra(func(x *Extra) { x.Target = e.Target })
 	}
 	e.apply(&m)
+	m.setMeaning(e.Meaning)
 	return m
 }
 

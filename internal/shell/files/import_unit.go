@@ -171,6 +171,17 @@ func (u *unitImport) choose(now map[string]*Entry, entries []folder.UnitEntry) C
 	return u.Choose(now, next)
 }
 
+func (u *unitImport) findMeanings(f *Folder, now map[string]*Entry, entries []folder.UnitEntry) {
+	for i := range entries {
+		if e := &entries[i]; u.Kind.Use(e.Path).Look {
+			e.Meaning = f.MeaningOf(new(e.Meta(0)))
+			if old := now[u.top+"/"+e.Path]; old != nil {
+				e.OldMeaning = f.MeaningOf(&old.Meta)
+			}
+		}
+	}
+}
+
 // maxInPlace is the most entries that one change to a unit's directory may have, or an eighth of a large
 // one. They enter the folder in one step, where a new directory does so bit by bit.
 const maxInPlace = 256
@@ -181,6 +192,7 @@ func (u *unitImport) save(ctx context.Context, f *Folder) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	u.findMeanings(f, now, entries)
 	choice := u.choose(now, entries)
 	if choice == Drop {
 		return Result{}, nil

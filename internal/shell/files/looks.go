@@ -5,6 +5,7 @@ import (
 	"io"
 	"path"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/unit"
@@ -21,7 +22,21 @@ func (l *layer) meaningAt(ctx context.Context, at, to string) unit.Meaning {
 		e, err = l.pinExisting(t, lease, at)
 		return err
 	})
-	if err != nil || e.Kind != folder.File || e.Content.Size > unit.MaxMeaningBytes {
+	if err != nil {
+		return ""
+	}
+	return readMeaning(lease, &e.Meta, to)
+}
+
+// MeaningOf returns that of a file that looks rewrite, if its content is here.
+func (f *Folder) MeaningOf(e *folder.Meta) unit.Meaning {
+	lease := f.shared.lease().Until(ended)
+	defer lease.Release()
+	return readMeaning(lease, e, e.Name)
+}
+
+func readMeaning(lease *replica.Lease, e *folder.Meta, to string) unit.Meaning {
+	if e.Kind != folder.File || e.Content.Size > unit.MaxMeaningBytes {
 		return ""
 	} else if known := e.Meaning(); known != "" {
 		return known

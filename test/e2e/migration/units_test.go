@@ -123,3 +123,58 @@ func TestACrashAtAnyStepOfTheUpgradeLeavesEachUnitOnce(t *testing.T) {
 		}
 	})
 }
+
+// b is upgraded before it hears that a has worked in some repositories, and then deleted them.
+func TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork(t *testing.T) {
+	for _, days := range []string{"30", "0"} {
+		t.Run(days, func(t *testing.T) {
+			w, a, b := oldUnits(t)
+			a.Program, b.Program = *format3, *format3
+			put := func(n *node, path string) { locally(n, "put", "--replace", w.WriteFile(n.Name+".text", n.Name), path) }
+			a.Up("--history-days", days)
+			b.Up("--history-days", days)
+			all := []string{"gone", "before", "after"}
+			for _, dir := range all {
+				put(a, dir+"/.git/HEAD")
+				put(b, dir+"/.git/refs/main")
+			}
+			w.Settle(a, b)
+			for _, n := range []*node{a, b} {
+				n.Run("sync", "--wait=all")
+			}
+			b.Stop()
+			for _, dir := range all {
+				put(a, dir+"/.git/refs/main")
+				put(a, dir+"/.git/objects/new")
+				locally(a, "rm", "-r", dir)
+			}
+			a.Stop()
+			b.Up()
+			put(b, "before/.git/HEAD")
+			b.Stop()
+
+			a.Program, b.Program = w.Binary, w.Binary
+			b.Up()
+			put(b, "after/.git/HEAD")
+			a.Up()
+			w.Settle(a, b)
+			for _, n := range []*node{a, b, a} {
+				n.Run("sync", "--wait=all")
+			}
+			want := []string{"after/.git/HEAD=b", "after/.git/refs/main=b", "before/.git/HEAD=b", "before/.git/refs/main=b"}
+			for _, n := range []*node{a, b} {
+				var got []string
+				for _, e := range list(n) {
+					if top, _, inside := strings.Cut(e.Path, "/"); top == "gone" && inside { // Its parent may stay, empty.
+						got = append(got, e.Path)
+					} else if e.Size > 0 && slices.Contains(all, top) {
+						got = append(got, e.Path+"="+n.Cat(e.Path))
+					}
+				}
+				if slices.Sort(got); !slices.Equal(got, want) {
+					t.Errorf("%s has %q", n.Name, got)
+				}
+			}
+		})
+	}
+}
