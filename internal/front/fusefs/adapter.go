@@ -35,6 +35,7 @@ type adapter struct {
 	log                *slog.Logger
 	helper             []string
 	owner              fuse.Owner
+	allowsOthers       bool // the kernel lets any user ask
 }
 
 func newAdapter(core *mount.FS, helper []string) *adapter {
@@ -51,8 +52,8 @@ func (a *adapter) options() *fuse.MountOptions {
 	return &fuse.MountOptions{
 		FsName: "lockbox", MaxWrite: maxTransfer, MaxBackground: 64,
 		ExplicitDataCacheControl: true, EnableSymlinkCaching: true, DisableSplice: true,
-		ExtraCapabilities: capabilities,
-		Logger:            slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
+		ExtraCapabilities: capabilities, EnableAcl: a.allowsOthers,
+		Logger: slog.NewLogLogger(a.log.Handler(), slog.LevelWarn),
 	}
 }
 
@@ -95,8 +96,14 @@ func (a *adapter) putAttr(out *fuse.Attr, attr *mount.Attr) {
 	out.SetTimes(&mtime, &mtime, &ctime)
 }
 
+// mayCache leaves out a directory that the kernel would otherwise let another user into without asking.
+func (a *adapter) mayCache(attr *mount.Attr) bool {
+	open := attr.Mode&syscall.S_IFMT == syscall.S_IFDIR && attr.Mode&0o70 == 0 && attr.Mode&0o7 != 0
+	return attr.Cache && (!open || !a.allowsOthers)
+}
+
 func (a *adapter) answerAttr(out *fuse.AttrOut, attr *mount.Attr, err error) fuse.Status {
-	if attr.Cache {
+	if a.mayCache(attr) {
 		out.SetTimeout(cacheTime)
 	}
 	a.putAttr(&out.Attr, attr)
@@ -108,7 +115,7 @@ func (a *adapter) answerEntry(out *fuse.EntryOut, e *mount.Entry, err error) fus
 	if e.CacheName {
 		out.SetEntryTimeout(cacheTime)
 	}
-	if e.Cache {
+	if a.mayCache(&e.Attr) {
 		out.SetAttrTimeout(cacheTime)
 	}
 	a.putAttr(&out.Attr, &e.Attr)

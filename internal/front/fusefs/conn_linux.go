@@ -93,7 +93,7 @@ func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 	// Since 7.39, a direct write drops the cached pages that it covers.
 	host.CoherentDirectIO = binary.NativeEndian.Uint32(hello[inHeaderSize+4:]) >= 39
 	host.AnswerEarly = func(request uint64) { _ = c.send(make([]byte, outHeaderSize), 0, request) } // as in answer
-	host.Resumable = true
+	host.Resumable, host.ChecksModes = true, fs.allowsOthers
 	if fs.helper != nil {
 		host.SyncImages = func() error { return syncImages(fs.helper, host.MountPoint()) }
 		host.StartHelper = func() (mount.Helper, error) {
@@ -175,6 +175,10 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 
 func (c *conn) answer(request, buf []byte) {
 	id := binary.NativeEndian.Uint64(request[8:])
+	if c.fs.allowsOthers && isFromAnotherUser(request, c.fs.owner.Uid) {
+		_ = c.send(buf[:outHeaderSize], -int32(fuse.EACCES), id) // fails if its program has gone
+		return
+	}
 	c.fs.core.Admit()
 	defer c.fs.core.Dismiss()
 	c.pauser.admit(id, binary.NativeEndian.Uint32(request[threadOffset:]))

@@ -18,7 +18,6 @@ const (
 
 	// Desktops and updatedb tell what is remote, and so not to be indexed or
 	// thumbnailed, by fixed lists of types. sshfs is the only FUSE type on all of them.
-	// allow_other must stay out: the kernel would then tell any user names and sizes without asking the mount.
 	mountOptions = "fsname=lockbox,subtype=sshfs"
 
 	// With these, O_TRUNC arrives with the open that it belongs to, the kernel stops asking about
@@ -34,7 +33,11 @@ func serve(fs *adapter, dir string, host mount.Host) (*conn, error) {
 	}
 	defer unix.Close(pair[0])
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
-	cmd := exec.Command("fusermount3", "-o", mountOptions, "--", dir)
+	options := mountOptions
+	if fs.allowsOthers = mayAllowOthers(); fs.allowsOthers {
+		options += forOtherGroups
+	}
+	cmd := exec.Command("fusermount3", "-o", options, "--", dir)
 	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	if err := errors.Join(runHelper(cmd), theirs.Close()); err != nil {
 		return nil, err

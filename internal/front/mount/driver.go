@@ -53,6 +53,8 @@ type Host struct {
 	// CoherentDirectIO says that the kernel drops the cached pages under a direct write,
 	// and can map a file that was opened for direct reads.
 	CoherentDirectIO bool
+	// ChecksModes says that the kernel does so itself, and never calls Access.
+	ChecksModes bool
 	// AnswerEarly tells the kernel that a request has succeeded. It ignores the answer that follows.
 	AnswerEarly func(unique uint64)
 	StartHelper func() (Helper, error)
@@ -64,6 +66,7 @@ type Host struct {
 
 // Attach must be called once, before the first request.
 func (fs *FS) Attach(host Host) {
+	fs.checksModes = host.ChecksModes
 	fs.mountPoint, fs.coherentDirectIO, fs.inotify.start = host.MountPoint, host.CoherentDirectIO, host.StartHelper
 	fs.host, fs.syncImages = host, host.SyncImages
 	if host.AnswerEarly != nil {

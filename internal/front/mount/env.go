@@ -26,6 +26,7 @@ type env struct {
 	cancel context.CancelFunc
 	noWait context.Context // has ended
 
+	checksModes      bool // see Host
 	coherentDirectIO bool // the kernel drops cached pages under a direct write
 	// answerEarly tells the kernel that a request has succeeded, where the system
 	// allows that. The kernel ignores the answer that follows.

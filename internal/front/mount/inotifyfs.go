@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"path"
 	"syscall"
 
 	"lockbox/internal/rules/folder"
@@ -63,6 +64,7 @@ func (fs *inotifyFS) Lookup(in Call, name string, out *Entry) error {
 	if !fs.fromHelper(in) {
 		return fs.fileSystem.Lookup(in, name, out)
 	}
+	fs.findOutIfEntered(in.Node, name)
 	return fs.answer(in, out, func(parent *node, s *scene) (*node, error) {
 		about := fs.about(s, parent, name)
 		switch {
@@ -88,6 +90,23 @@ func (fs *inotifyFS) Lookup(in Call, name string, out *Entry) error {
 }
 
 func isEntered(n *node) bool { return n != nil && n.dir != nil && n.dir.entered }
+
+// findOutIfEntered is for a directory that the helper is about to make again, if the kernel tells of no chdir(2).
+func (fs *inotifyFS) findOutIfEntered(parent uint64, name string) {
+	fs.mu.Lock()
+	n := fs.childOf(parent, name)
+	s := &fs.inotify.scene
+	if !fs.checksModes || n == nil || n.dir == nil || !n.dir.shown || s.op != EventCreate || !fs.about(s, n.parent, name) {
+		fs.mu.Unlock()
+		return
+	}
+	within := n.path()
+	fs.mu.Unlock()
+	entered := inTime(func() bool { return anyProcessIn(path.Join(fs.mountPoint(), within)) })
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	n.dir.entered = entered
+}
 
 // formerly returns what the helper must find under a name that is now empty.
 func (fs *inotifyFS) formerly(s *scene, parent *node, name string) (*node, error) {
