@@ -138,7 +138,7 @@ func TestChangeOfModeDoesNotHideAnUnseenVersion(t *testing.T) {
 	a.write("f", "original")
 	a.write("f2", "original")
 	sync(a, b)
-	b.write("f", "from B")
+	b.overwrite("f", "from B")
 	sync(b, a)
 	a.sh(`chmod 600 f`)
 	a.Put("f2", "put here")

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/folder"
 )
@@ -9,18 +10,40 @@ import (
 // The mount sees only its own reads. A copy may also come from a command, a web page, an export
 // or another device. So a file that has had an earlier version counts as having been read then.
 
-// presumeRead is called before n is changed, replaced, deleted or made a backup.
+// presumeRead is called before n is changed, replaced or made a backup.
 func (s *seen) presumeRead(n *node) {
+	if earlier, ok := s.presumed(n); ok && !anyBehind(s.sightingsOf(n)) {
+		s.fellBehind(earlier, n)
+	}
+}
+
+// presumed returns the earlier version that counts as read.
+func (s *seen) presumed(n *node) (version, bool) {
 	if n.kind != folder.File || !n.foreign || !n.attached() {
-		return
+		return version{}, false
 	}
 	earlier, ok := s.earlierVersion(n, func(*folder.Entry) bool { return true })
 	if !ok { // No save can be shown to contain the change from bytes that no file has.
 		earlier, ok = version{n.stored.place, nothing.sum, 1}, s.hasLostEarlier(n)
 	}
-	if ok && !anyBehind(s.sightingsOf(n)) && !n.owned() {
-		s.fellBehind(earlier, n)
+	return earlier, ok && !n.owned()
+}
+
+// newFor is how long after another device has made a file its user may not know of it.
+const newFor = 10 * time.Minute
+
+// isUnheardOf reports whether n, which nobody here has read, has just been made elsewhere and has been in no listing.
+// A program that saves under its name may then mean to make a new file, as it would have a moment earlier.
+func (s *seen) isUnheardOf(n *node) bool {
+	if n.kind != folder.File || !n.foreign || !n.attached() {
+		return false
 	}
+	e, err := n.parent.dir.view.Stat(s.ctx, n.name)
+	if err != nil || !n.is(&e) || e.Version == nil || n.parent.dir.listedAt >= e.Arrived() {
+		return false
+	}
+	_, _, made := e.Version.Byline()
+	return s.now()-made < int64(newFor) && !n.owned()
 }
 
 // fellBehind records that something here may have a version from before n.

@@ -91,6 +91,12 @@ func (d *device) write(name, content string) {
 	must(d.t, os.WriteFile(d.path(name), []byte(content), 0o644))
 }
 
+// overwrite is write by a user who has seen that the file is there.
+func (d *device) overwrite(name, content string) {
+	d.sh(`ls "$(dirname "$1")"`, name)
+	d.write(name, content)
+}
+
 func (d *device) open(name string, flags int) *os.File {
 	d.t.Helper()
 	f, err := os.OpenFile(d.path(name), flags, 0o644)

@@ -110,7 +110,7 @@ func TestNameLeadsToAFileOpenForWriting(t *testing.T) {
 	sync(a, b)
 	holder := a.start(`exec sh -e`)
 	holder.do(`exec 3<> edited 4<> deleted 5<> renamed`)
-	b.sh(`printf B > edited; printf B2 > renamed; rm deleted`)
+	b.sh(`ls; printf B > edited; printf B2 > renamed; rm deleted`)
 	sync(b, a)
 	a.expectFiles(".", "original", "original", "original")
 	a.sh(`mv renamed kept`)

@@ -100,7 +100,7 @@ func TestWritesGoToTheNameThatWasOpened(t *testing.T) {
 	a.sh(`mkdir one two; printf 0 | tee one/f > two/f; ln one/f one/g; ln two/f two/g`)
 	sync(a, b)
 	one, two := a.open("one/g", os.O_WRONLY|os.O_APPEND), a.open("two/g", os.O_WRONLY|os.O_APPEND)
-	b.sh(`printf B | tee one/f > two/g`)
+	b.sh(`ls one two; printf B | tee one/f > two/g`)
 	sync(b, a)
 	a.expect("one/f", "B")
 	for _, f := range []*os.File{one, two} {
@@ -151,7 +151,7 @@ func TestStaleBufferOfALinkedFile(t *testing.T) {
 	a.sh(`mkdir d; printf original > f; ln f d/g`)
 	sync(a, b)
 	a.expect("f", "original")
-	b.write("f", "from B")
+	b.overwrite("f", "from B")
 	sync(b, a)
 	a.inode("d/g")
 	a.write("f", "A")

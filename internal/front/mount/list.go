@@ -74,10 +74,11 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 	defer b.mu.Unlock()
 	l := b.listings[in.Handle]
 	if in.Offset == 0 || l.names == nil {
+		began := b.now()
 		if err := b.snapshot(l, in.Pid); err != nil {
 			return err
 		}
-		l.outdated = outdated
+		l.outdated, dir.dir.listedAt = outdated, began
 	}
 	for i := in.Offset; i < uint64(len(l.names)); i++ {
 		e := DirEntry{Name: l.names[i], Next: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}

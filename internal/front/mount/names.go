@@ -120,8 +120,7 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if by := nm.seen.programs.of(in.Pid); !n.held() || n.stored.exists() && n.is(&e) {
-		nm.seen.presumeRead(n)
-		vacated := nm.seen.vacate(by[0], n, &e)
+		vacated := nm.seen.vacateForGood(by[0], n, &e)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		hasRead := slices.ContainsFunc(vacated.known, func(k sighting) bool { return k.isBy(by[0]) && k.exists() })
 		spare := hasRead && n.links == 1

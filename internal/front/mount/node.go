@@ -85,7 +85,9 @@ type directory struct {
 	shown bool
 	// entered says that a program may have it, or one below it, as its working directory.
 	entered bool
-	model   string // the name of a large file that a new one may be a copy of
+	// listedAt is when a program last began to list it.
+	listedAt int64
+	model    string // the name of a large file that a new one may be a copy of
 }
 
 // A version is as much of an Entry as says what a save replaces.

@@ -95,11 +95,8 @@ func anyBy(by life, known []sighting) bool {
 	return slices.ContainsFunc(known, func(k sighting) bool { return k.isBy(by) })
 }
 
-// sightingsOf returns all that bear on a save over n, and marks those that another device has outdated.
-func (s *seen) sightingsOf(n *node) (known []sighting) {
-	if n == nil || n.kind != folder.File || !n.stored.exists() {
-		return nil
-	}
+// recordedOf returns the sightings of n, and marks those that another device has outdated.
+func (s *seen) recordedOf(n *node) (known []sighting) {
 	for _, key := range n.keys() {
 		first := len(known)
 		known = append(known, s.opened.all(key)...)
@@ -107,6 +104,15 @@ func (s *seen) sightingsOf(n *node) (known []sighting) {
 			s.opened.replace(key, slices.Clone(known[first:]))
 		}
 	}
+	return known
+}
+
+// sightingsOf returns all that bear on a save over n.
+func (s *seen) sightingsOf(n *node) []sighting {
+	if n == nil || n.kind != folder.File || !n.stored.exists() {
+		return nil
+	}
+	known := s.recordedOf(n)
 	if len(known) == 0 && n.foreign && (n.file == nil || !n.file.isFirstVersion) {
 		if earlier, ok := s.earlierVersion(n, s.folder.WroteHere); ok { // by a command, or so long ago that the sighting has gone
 			s.fellBehind(earlier, n)
@@ -192,6 +198,9 @@ func (s *seen) hasMissed(by life, known []sighting, current version) bool {
 func (s *seen) spares(next *save, n *node) bool {
 	s.presumeRead(n)
 	known := s.sightingsFor(next.writer, n)
+	if len(known) == 0 && next.writer != 0 && s.isUnheardOf(n) {
+		known = []sighting{{behind: true}}
+	}
 	return anyBehind(known) && !s.replaces(next, n.spot, n.stored, known)
 }
 

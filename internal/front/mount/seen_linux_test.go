@@ -146,7 +146,7 @@ func TestAFileWhoseReadsAreFollowedCanBeMappedAndRun(t *testing.T) {
 	a, b := pair(t, "python3")
 	a.sh(`cp /bin/false f`)
 	sync(a, b)
-	b.sh(`cp /bin/true f`)
+	b.sh(`ls; cp /bin/true f`)
 	sync(b, a)
 	a.sh(`./f; python3 -c '
 import mmap
@@ -171,7 +171,7 @@ func TestALocalCopyThatWasPutIsStaleToo(t *testing.T) {
 	a, b := pair(t)
 	a.Put("f", "original")
 	sync(a, b)
-	b.write("f", "B")
+	b.overwrite("f", "B")
 	sync(b, a)
 	a.sh(`cat f; printf A > f`)
 	a.expectFiles(".", "A", "B")
@@ -241,7 +241,7 @@ func TestAKillInTheSecondHalfOfAStaleSaveSparesTheEdit(t *testing.T) {
 	a, b := pair(t, "dd")
 	a.write("f", "original")
 	sync(a, b)
-	b.write("f", "B")
+	b.overwrite("f", "B")
 	sync(b, a)
 	fmt.Fprint(a.start(`rm f; exec dd bs=1 of=f`).in, "A")
 	a.awaitDrafts(1)

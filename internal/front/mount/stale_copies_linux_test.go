@@ -68,7 +68,7 @@ func TestAKillBetweenSyncedPiecesSparesTheEdit(t *testing.T) {
 	a, b := pair(t, "dd")
 	a.write("f", "original")
 	sync(a, b)
-	b.write("f", "BBBB")
+	b.overwrite("f", "BBBB")
 	sync(b, a)
 	_, err := a.start(`exec dd bs=1 conv=notrunc oflag=sync of=f`).in.Write([]byte("AAA"))
 	must(t, err)
@@ -81,8 +81,36 @@ func TestSyncedUpdatesToPartsMakeNoCopy(t *testing.T) {
 	a, b := pair(t, "dd")
 	a.write("f", "original")
 	sync(a, b)
-	b.write("f", "BBBBBB")
+	b.overwrite("f", "BBBBBB")
 	sync(b, a)
 	a.sh(`printf A | dd conv=notrunc oflag=sync of=f; printf AA | dd bs=1 seek=3 conv=notrunc oflag=sync of=f`)
 	a.expectFiles(".", "ABBAAB")
+}
+
+func TestABlindSaveSparesAFileThatHasJustBeenMade(t *testing.T) {
+	a, b := pair(t)
+	both, ours := []string{"A", "B"}, []string{"A"}
+	cases := map[string]struct {
+		save string
+		want []string
+	}{
+		"redirect": {`printf A > f`, both},
+		"rename":   {`printf A > new; mv new f`, both},
+		"same":     {`printf B > f`, []string{"B"}},
+		"append":   {`printf A >> f`, []string{"BA"}},
+		"read":     {`cat f; printf A > f`, ours},
+		"listed":   {`ls; printf A > f`, ours},
+	}
+	for dir := range cases {
+		b.sh(`mkdir "$1"; printf B > "$1/f"`, dir)
+	}
+	sync(b, a)
+	for dir, c := range cases {
+		a.sh(`cd "$1"; `+c.save, dir)
+	}
+	sync(a, b)
+	for dir, c := range cases {
+		b.expectFiles(dir, c.want...)
+		b.expect(dir+"/f", c.want[0])
+	}
 }

@@ -39,6 +39,22 @@ func (s *seen) vacate(by life, n *node, e *folder.Entry) vacancy {
 	return v
 }
 
+// vacateForGood is presumeRead and vacate for a deletion. Only the vacancy has what is presumed, or rm -r would leave records of every file.
+func (s *seen) vacateForGood(by life, n *node, e *folder.Entry) vacancy {
+	v := s.vacate(by, n, e)
+	if v.unseen != nil || e.Version == nil {
+		return v
+	}
+	if earlier, ok := s.presumed(n); ok {
+		known := append([]sighting{{version: earlier, behind: true}}, s.recordedOf(n)...)
+		if !anyBehind(known[1:]) && s.hasMissed(by, known, n.stored) {
+			v.unseen, v.known = new(*e), known
+			s.reprieve(e)
+		}
+	}
+	return v
+}
+
 // reprieve keeps a version at hand until the save that may be under way has been judged, at the latest by the keeper.
 func (s *seen) reprieve(e *folder.Entry) {
 	s.folder.Replica().Reprieve(e.Dot, time.Duration(saveTime)+5*keepAfter)
