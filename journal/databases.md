@@ -99,7 +99,14 @@ A copied database now waits in a durable draft if it fails the structural check,
 The fold then makes its version. With no log after ten seconds, or at `sync`, it is saved as it is, since its user may want to keep a damaged file. A slow copy of a database is no longer saved part by part.
 
 Holding back every database would need no signs, but `close` would then not make a version. No bound serves a log that comes an hour later.
-Two cases are left. `rsync` over an older database renames onto a name that is taken, which saves first. Deleting the older one meanwhile would retire a synced version with no successor. And `tar` or `rsync` show no source, so half a transaction with a sound structure passes.
+When `rsync` renames such a file over an older database, it becomes unsaved bytes of that one, as if `cp` had brought it. Deleting the older one meanwhile would retire a synced version with no successor.
+`tar` and `rsync` show no source, so half a transaction with a sound structure passes, until its log comes.
+
+## A lock that went missing
+
+At a load of 100, `sync` once saved half a transaction of a database with no journal. The test was right. The kernel makes `/proc/locks` anew for each read, by line number, so a lock that goes between two reads hides
+another. With one other process that takes and drops 40 locks, the test failed at its first run. A larger buffer does not help, since a read gives a page at most, and reading twice only makes it rarer.
+The mount now also reads the writer's `fdinfo`, where each file's locks come in one piece. The long list stays, for a process that hides its files.
 
 ## What is left
 

@@ -7,37 +7,25 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Losses:
 
-- [Units](units.md#what-is-left): with no history, a device that is lost between sending its side and copying it leaves only the changed files of that side.
-- [Units](units.md#what-is-left): `put` takes a change to git's index alone, at the same size, for a look.
-- [Units](units.md#what-is-left): changes made before a device hears that a directory is a unit merge file by file.
+- [Units](units.md#which-of-those-a-design-could-close): a plain change merges file by file into a unit that another device has made meanwhile ([script](../test/known/testdata/plain-change-merges-into-a-new-unit.py)).
 - [Databases](databases.md#what-is-left): beyond 1,000 writes a second, an unsynced commit is only in memory until the next tick.
-- [Databases](databases.md#what-is-left): with `journal_mode=MEMORY` or `OFF`, a program's death in a transaction leaves a torn version. So may `sync` or a stop, after unsynced commits or on macOS.
-- [Databases](databases.md#what-is-left): a log that is copied in beside another database of the same shape is folded into it.
+- [Databases](databases.md#what-is-left): with `journal_mode=MEMORY` or `OFF`, `sync` or a stop may leave a torn version, after unsynced commits or on macOS.
 - [Databases](databases.md#what-is-left): an encrypted database that is copied in with its log stays two plain files.
 - [Databases](databases.md#what-is-left): a version in history from before the upgrade may lack its log's commits.
 - [The mount](mount-core.md#what-syncfs-cannot-do): a bare `sync` misses a rapid run of writes to an open file, and `syncfs` does not reach the disk that has the drafts ([script](../test/known/testdata/sync-misses-rapid-writes.py)).
-- [The mount](mount-core.md#smaller-ones): a stop or a lock misses what a virtual machine or a FUSE driver has cached of a disk image.
-- [Stale saves](stale-saves.md#copies-that-the-mount-did-not-see-taken): a process that never looked at a name replaces a file that another device has saved there once. That is then in history ([script](../test/known/testdata/blind-save-replaces-a-new-file.py)).
 
 Leaks:
 
-- [Young files](young-files.md#what-no-design-can-close): a copy that is cut short before its rules, or by `sync`, sends what it has made, unless it is by `cp` or `mv`.
-- [Young files](young-files.md#what-no-design-can-close): a script that has no source or archive open sends the files that it puts straight into a used directory ahead of its rules. So does 0.2.1.
 - [The phrase](phrase-in-a-process.md): it stays in the memory of `lockbox ui`, and of a device to which a program sends it in the clear. The signer's freed pages are not zeroed.
 - [Hubs](hubs-ask-for-proof.md#a-hubs-word-is-a-lease): a device of 0.1.0 stays on a hub that is cut off. Any old device with no new one in its circle misses a `pending` eviction that only a cut-off keeper has.
 - [Hubs](hubs-ask-for-proof.md#a-restored-share-needs-the-phrase): a restored share needs no phrase if its home last ran 0.2.1.
 
 Wrong answers:
 
-- [Databases](databases.md#a-torn-database-that-comes-ahead-of-its-log): a torn database that `rsync` brings ahead of its log can be a torn version until the log follows ([script](../test/known/testdata/rsync-over-a-database-is-torn-until-its-log.py)).
 - [Databases](databases.md#a-full-disk): by reading, with exclusive locking a commit whose fsync met a full disk may still appear.
-- [Units](units.md#what-is-left): a unit can lack files just after a power cut ([script](../test/known/testdata/unit-lacks-files-after-power-cut.py)).
-- Schedule 421 of `TestCopiesUnderFaults` has a save refused, as the device is still catching up. Whether rightly is not known.
-- [Units](units.md#what-is-left): a device that is behind at its upgrade can bring back a deleted repository.
+- [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade can bring back a repository whose deletion came after the other's upgrade, or only by a checkpoint.
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
-- [Returns](local-links.md#returns-and-upgrades): a store that once had format 2, or began with 0.1.1, can bring back a deleted large file when it joins again.
 - [Restore](what-was-meant.md#what-is-left): without `--at`, `restore DIR` leaves out what a program deleted within a minute after it saved there.
-- [Restore](what-was-meant.md#what-is-left): `--at` does not name a deleted file of which history has nothing left.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
 - [`put`](what-was-meant.md#what-is-left): a new file of a renamed directory is saved under the old name. A disk that respells names gives it another name.
 - [Hubs](hubs-ask-for-proof.md#dates): a contact that was dated hours ahead is believed once they have passed, if a hub restarts with it in its log.

@@ -39,29 +39,31 @@ without asking whether that was durable. New files, rewrites, reads and `put` di
 - **The change time** is the local time at which the version took effect, which the index had already. The author's time hid a late edit from `tar --listed-incremental`.
 - **`getcwd` failed in a new directory,** because the helper makes it again for inotify, which unhashes the name for a moment. `chdir` sends an access check, so a directory that has been entered is now only touched. A watcher then gets `ATTRIB`.
 
-## `allow_other` was tried, and taken out
+## Letting set-gid programs in
 
-It lets the user's set-gid programs in, such as mutt's locker. It was turned on below a directory of mode 700, and the adapter refused other users' requests.
+Without `allow_other`, the kernel admits a process only if its real, effective and saved group ids all equal the mount's. Those of mutt's locker differ, so no request reaches the mount.
+Only root, or `user_allow_other` in `/etc/fuse.conf`, permits the option. Elsewhere no design can help.
+
+At first it was turned on below a directory of mode 700, and the adapter refused other users' requests.
 But the kernel makes no request for a cached `stat` or `readlink`, nor for an inotify watch. User 65534 got a file's size, a link's target and the name of each new file in two ways:
-after a `chmod 755` of that directory, and when started inside the mount, as `sudo -u` does. It could not read content.
+after a `chmod 755` of that directory, and when started inside the mount, as `sudo -u` does. So 2b0ec160 took it out.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
 | Watch the directory above, and mount again when it opens | It cuts off running programs, comes a moment late, and does nothing about a process that is inside. |
 | Cache nothing | Every path costs requests, and inotify still tells the names. |
-| `default_permissions` | A request after each change to a directory, and none for `chdir`, which the fix to `getcwd` needs. A process inside a directory of mode 755 still watches it. |
-| Leave the option out | Chosen. Names are secret, and mutt has a way round. |
+| `default_permissions`, with a root of mode 700 | A process inside a directory of mode 755 still watches it. |
+| The same, with no access for others on any inode | Modes must then lie, or each file must show an ACL, which `cp -a` and `tar` would carry off. |
+| The same, with ACLs turned on but never given | Chosen. The kernel asks for the ACL of anyone but the owner, caches no error, and takes one as a refusal. |
 
-**No other design was found.** This is reasoned from the kernel's rules, and nothing more was built. Without `allow_other`, the kernel admits a process only if its real, effective and saved group ids all equal the mount's.
-A set-gid program's differ from each other, so no choice of group admits it, and no request reaches the server. With the option it admits the mount's whole user namespace. That leaves three ways to shut others out:
+It does not ask if the group has no bits, so the prototype still leaked in a directory of mode 705. Such a directory's attributes are not cached, and the request for them is refused.
+Root passes the kernel's checks, and so can watch names, though its requests are refused. It could become the user anyway.
 
-| Way | Why not |
-|---|---|
-| A namespace for the user alone | The user's programs are not in it. In one that lacks the group `mail`, set-gid has no effect. |
-| A private directory above the mount | A process that starts inside, as under `sudo -u`, never walks through it. |
-| `default_permissions`, with no access for others on any inode | Modes must then lie, or each file must show an ACL, which `cp -a` and `tar` would carry off. |
+Where the option is permitted, this has three costs:
 
-Each also needs root to put `user_allow_other` in `/etc/fuse.conf`. So none can be the default of a mount that needs no privileges.
+- The kernel asks for a directory's attributes after each change to it. The first decile of 1,500 small new files took 288, 317 and 331 µs, against 353, 248 and 281, at a load of 170.
+- It no longer tells of `chdir`, and `getcwd` failed again at once. The mount now looks in `/proc` for a process in the directory, if some program has looked that up.
+- By reading, the helper can no longer play an event that needs a write to a read-only file or directory, unless it is root.
 
 ## What held
 
@@ -80,3 +82,6 @@ Those are three runs of each by turns, on a machine with twice as much work as c
 The rest stays open. The mount does not hear the call, so whatever that promises must hold before each `write` returns. For `sync` that means a draft of every write, which tripled the time of small ones and writes each byte twice.
 `syncfs` does not touch the home's disk, so against a power cut it means an fsync for every write. `fuseblk` gets the call, but only root may mount it.
 FUSE 7.47 is to pass it to privileged servers, and the kernel at hand has 7.46.
+
+A second reader saw two ways to hear the call, and built neither. Both rest on the kernel's writing out a dirty inode with a request that it waits for, and only a mount with a write-back cache has those.
+Giving the mount such a cache would hide who writes, and report a full disk too late. A second, tiny mount would hear a bare `sync`, but not `syncfs`, and a device that hung would then hang every `sync` on the machine.

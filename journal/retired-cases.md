@@ -16,15 +16,15 @@ Each script or test below was replaced by one that is as strict about the user's
 | `half-sent-link-blocks-rm-r`, the `ln` of `saved-rename-vanishes-after-power-cut`, `TestOfflineCacheUnlinksAFileThatOutlivedItsDeletion`, `TestLinkToALostSideOfAConflictListsNothingUnreadable` (changed) | A device could link a file whose content it lacked, and the name then fell back with its file. A link is now a file of its own, whose content must be here or synced. | That test, `TestOfflineCacheLinksAFileThatIsNotHere`, `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, `TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError` and `TestFileThatCannotBeSplitYetTakesNoChange` | yes |
 | `restored-link-is-a-copy`, `TestHardLinksAreOneFileOnEveryDevice`, `TestLinksMadeAndEditedApart`, the mount's tests of `put` and `restore` on links, the judge's rule that names show the same bytes | Links held on other devices, and `put` and `restore` kept them. | `TestHardLinksAreOneFileOnlyWhereTheyWereMade`, `TestWritesGoToTheNameThatWasOpened`, `TestRestoreGivesBackEachNameOfALinkedFile`, the judge's rule that no write follows another device's link | yes |
 | `TestLinksStayOnOneSide` | A link between an ignored name and a synced one failed. | `TestLinkBetweenAnIgnoredNameAndASyncedOneIsACopy` | yes |
-| `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | no |
-| `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | no |
+| `TestLargeCopyIsHeldNoFurther` | That a copy is sent after 32 MiB, while it runs. No size decides now. | `TestLargeCopyByAnyProgramSendsNothingThatItsLateRulesCover`, `TestHowLongFilesWait` | yes |
+| `TestLateDeletionsOfRsyncDoNotOvertakeItsNewFiles` | A set-up in which a parent named `rsync` keeps a hold open. No name does now. | `TestDeletionsOfRsyncDoNotOvertakeItsNewFiles` | yes |
 | `TestLogIsSavedBeforeItsCheckpoint`, `TestKillAfterAnUnsyncedCheckpointLeavesASoundDatabase`, `TestLogOfADatabaseThatIsLockedExclusivelyIsTied`, `TestLogStaysBesideItsCheckpointFromALaterRun`, `TestDraftOfANewLogChangesNoDatabaseAfterAJoin` | A log in the folder or in a draft, across a restart. It is in neither now. | `TestUnsyncedCommitOutlastsAKillJustAfterItsCheckpoint`, `TestUnsyncedCommitsOutlastAKillOrAnEviction`, `TestEachSyncedCommitIsAVersionAndSurvivesAKill`, `TestUnsyncedCommitsAreSavedWhileTheirProgramRuns`, `TestUpgradeKeepsCommitsThatAreOnlyInADraft`, `TestLogOfAnEvictedHomeIsFoldedWhenItJoinsAgain` | yes |
 | `TestReaderFoldsInNoLogThatWasDeletedAsItWasOpened`, `TestRefusedCheckpointLeavesNoPageInTheCache`, `TestProgramDeletesAnotherDevicesLogThatItHasOpen`, `TestDatabaseThatIsRemovedBesideItsLogStaysAway` | Another device's log on the mount | `TestReadingADatabaseMakesNoVersion`, `TestLogWithoutItsDatabaseIsKept` | yes |
 | `TestLogKeepsItsDatabaseWhenItsRivalIsRescued`, `TestLogThatWasCopiedInFirstKeepsItsDatabaseAgainstARival`, `TestUntiedLogIsNotReplayedIntoANewerDatabase`, `TestRestoredHomePutsNoUntiedLogIntoAnotherDatabase`, `TestPutRepeatsARescueThatFailed` | Ties and rescued pairs | `TestRivalsOfASyncedLogEachKeepADatabase`, `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, `TestUpgradeFoldsTheSidesOfAConflict`, `TestUntiedLogOfARestoredHomeIsFoldedIntoItsOwnDatabase` | yes |
 | `TestRestoreNamesALogThatItReplaces`, the case "the log too" of `TestRestoredDatabaseHasItsOwnLog`, `TestImportedDatabaseWaitsForTheContentOfItsLog`, `TestADatabaseAndItsLogAreReadAtOneMoment` | That a restore or a `put` saves a log | `TestLogThatIsLeftMeetsNoOtherDatabase`, `TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored`, `TestDatabaseThatIsBeingWrittenIsReadWholeOrNotAtAll` | yes |
 | Expected copies in the mount's other tests of databases | A `rescued` pair, or a spare copy of a state that a later commit on the same device had replaced | The same tests, which want one whole database for each side | yes |
 | `TestOpenSQLiteDatabaseSyncs`, in part | That `status` shows a commit as unsynced until `sync`. It is now saved within a second. | The same test, which runs `sync` only if `status` asks for it, and then kills the device | yes |
-| `TestErasedNewFileIsNotCalledLostWhileAMemberIsAway`, `TestMembersCanBeAskedOneAtATime` | A member counted as away though it was connected to the one in reach. It now answers through that one. | The same tests, with that member cut off from both | no |
+| `TestErasedNewFileIsNotCalledLostWhileAMemberIsAway`, `TestMembersCanBeAskedOneAtATime` | A member counted as away though it was connected to the one in reach. It now answers through that one. | The same tests, with that member cut off from both | yes |
 | `packed-branch-drops-a-commit`, `TestGitGoesOnAfterCommitsMadeApart`, `TestPackingHidesNoCommitMadeApart`, `TestRefsPackedAndDeletedApartAreMerged`, `TestStashesAndTagsMadeApartAllStay`, `TestThirdDevicesStashesAndTagsAreMergedToo`, `mount/put_refs_linux_test.go` | That one repository has both sides' commits, tags and stashes. Each side is now a whole repository. | `TestEachSideOfWorkApartInARepositoryStaysWhole`, which compares every file; `TestUnits` for more devices | yes |
 | The three `TestIndexGoesWith…` and the two `TestOldCopyOfTheIndex…` | That the index is mended to fit the winning `HEAD`, among its conflict copies | The same, which also compares what is staged | yes |
 | `TestRefreshOfAnOutdatedIndexIsRefused`, `TestAnotherDevicesLockNeverBecomesTheIndex`, `TestLockOfARefReplacesNoCommitThatCameAfterItWasWritten` | That another device's change or lock arrives under a lock. Changes now wait, and locks never leave. | `TestChangesToAUnitWaitForItsProgram`, `TestLockOfARefStaysOnItsMachine`, `TestAChangeUnderALockAndOneThatWaitedAreBothKept` | yes |
@@ -32,12 +32,17 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestDeviceThatJoinsAgainMovesNoPackedBranch` | That the commit comes back as a conflict branch | `TestDeviceThatJoinsAgainMovesNoBranch` | yes |
 | `files/import_order_test.go` | That an import saves refs after objects. A unit now shows only whole. | `TestGitFindsAWholeRepositoryAfterItsImporterIsLost`, which now waits for the working tree alone; `TestUnits`; `TestPutCopiesFilesThatAreLinkedBetweenUnits` | yes |
 | Two steps in the tests of a commit's message | That another device's `COMMIT_EDITMSG` arrives | The same tests, with history purged and a hook that touches the message | yes |
-| `TestStaleBuffer`'s "reload first", and "the other moves it aside" in `TestAnotherProgramsReadExcusesNoSave` | That a `cat` excuses its shell's save. That inference lost edits. | The same rows with the shell's own `read`, and "another process reloads", which wants both versions | no |
-| `TestStaleSavesFromOutsideTheDevicesContainer` | That merely opening a file excuses a save of other bytes | The same test, whose editor reads the text and adds to it | no |
-| The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | no |
+| `TestStaleBuffer`'s "reload first", and "the other moves it aside" in `TestAnotherProgramsReadExcusesNoSave` | That a `cat` excuses its shell's save. That inference lost edits. | The same rows with the shell's own `read`, and "another process reloads", which wants both versions | yes |
+| `TestStaleSavesFromOutsideTheDevicesContainer` | That merely opening a file excuses a save of other bytes | The same test, whose editor reads the text and adds to it | yes |
+| The end of `TestAProgramInheritsNothingFromOneThatHadItsID` | Which of its shell's children a `mv` goes by | A check that a sighting belongs to one process | yes |
 | `TestAnotherDevicesLogIsHiddenBesideAnIgnoredDatabase` | That the folder hides such a file by its name alone. The mount and `get` now keep a real log from any database, and a plain file shows. | `TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase` | yes |
 | The judge's rule that what was replaced is not back, for saves through the mount | That such a save also replaces a version which has become a conflict copy | The same rule. The old version may stay only as a copy, and only if another device had changed the file. | yes |
 | `TestMountGivesErrorsWhileTheIndexIsRebuilt`, in part | It held the rebuild by a lease on a file that no start opens now, and listed the folder once meanwhile. | The same test. It lists throughout, and wants the same mount id afterwards, so the bare directory never showed. | yes |
 | `TestOfflineCacheRenamesAFileThatOutlivedItsDeletion`, its set-up | That a cache lacks a file just after a meeting. It may have fetched it; that race was not confirmed. | The same test, which waits until the bytes are absent. No check changed. | yes |
 | `drafts()` in the mount's tests | That every draft is durable. Leaving the unsynced ones out also weakened the checks that none is left. | `drafts()` to wait for a durable one, and `allDrafts()` for those checks | yes |
-| `mutt-cannot-write-mbox`, `TestOnlyTheUsersOwnProgramsGetInWithAnotherGroup` | That set-gid programs get in. That let other users watch names, so it is a limit. | `TestAnotherUserLearnsNothingFromTheMount` | no |
+| `TestStaleBuffer`'s file "unread" | That an overwrite replaces a file which another device has saved twice, and nobody here has read | The same test, which wants both versions | yes |
+| `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, for `tar` | That the database which `tar` has deleted unread is gone | The same test, which wants it whole beside both copies | yes |
+| The comparison of a call's result in `test/foldersim`, in part | That no placeholder goes during a call | The same. `dropLost` excuses one only if its content never came, and its device lost power before the save was known to be durable. | yes |
+| A spare copy of a unit, until 27822e7b. No test changed. | That an edit is missing from a unit's heir, though a conflict copy there has its bytes | `TestEditFromBeforeADirectoryWasAUnitOutlastsItsConflict`, which wants those bytes on every device | yes |
+| The set-up of eleven tests of the mount, which now call `overwrite` or `ls` | That an overwrite with no look replaces a file which another device has just made | The same tests with no check changed, and `TestABlindSaveSparesAFileThatHasJustBeenMade` | no |
+| The saves of `TestCopiesUnderFaults` | That a device which is being refilled takes a save at once | The same saves. One that is refused for that waits as a mount does, and must then succeed. | no |

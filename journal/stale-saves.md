@@ -83,5 +83,14 @@ Two mistakes showed in tests. Early pieces often change no byte, and a copy with
 The cost is one spare copy when a program overwrites, unread, a file that another device has saved twice. Two of the mount's tests expected none there, and now expect it.
 Under a presumed version a mere open counts as a read. If the first pieces changed nothing, the copy is named for this device.
 
-**A file with one version is still replaced unread.** `echo x > f` makes the same calls whether its user means to replace `f` or has never heard of it, so no rule can tell the two apart.
-Presuming an empty version for all files does close it, in two lines. That was tried: 8 more of 70 tests of saves and links got a spare copy, from plain overwrites that were meant. It was left out, though a spare copy is the safe error.
+## A file with one version
+
+`echo x > f` makes the same calls whether its user means to replace `f` or has never heard of it. So the mount goes by whether they can have heard.
+
+| Option | Outcome |
+|---|---|
+| Always replace | Two programs that make one name keep both files if they are a moment too close, and lose one otherwise. |
+| Presume an empty version of every file | `mv draft final` and `cat f; echo x > f` get a copy, however old the file is. Two of the scripts that use the mount failed. |
+| Do so for newly written bytes, if the file is under ten minutes old and nobody here has read it or listed its directory since it came | Chosen. The age is from the save, since every file arrives just as its user sits down at a device that has slept. |
+
+Eleven tests made another device's edit by such an overwrite, and now list the directory first. An indexer's listing excuses a save too.

@@ -94,16 +94,28 @@ against a commit; a disk restored before and after a conflict; a device that sle
 an open database and ignored files in a unit that forks; homes of each older format upgraded apart; a writer lost during a large commit, backup or `put`;
 `git status` and `hg status` in a loop while another device commits; and the manual's recipe.
 
+## Two more ways to lack a file
+
+| Schedule | Cause | Now |
+|---|---|---|
+| 109, after a power cut | The guess was that some marks were not durable. They were. Versions that can take effect only as a group were left to the end of a replay, while the device's own, which were made from them, showed at once. | The groups are sought before such a version. Doing that inside the replay's batch still failed, since a gap closes only between batches. |
+| 239, the one failure in 300 after that fix | A checkpoint vouched for a part of a copy of which the device had only the header. So the copy's note took effect, and the gap closed with neither that part nor its successor. | The gap stays open until they come. Waiting only while a checkpoint is being fetched did nothing: this one lacked no header. |
+
+## A deletion that an upgrade had yet to hear of
+
+A device copies its units as it is upgraded, and an older deletion names only the originals. Each original remembers what else has replaced it. So the copy now goes if it is unchanged, the old directory has been deleted,
+and versions with no stamp have replaced all that it was made from. Format 3 would have kept none of it either. It goes as a spare copy does, so work in it on another device makes a fork, and stays.
+Its parent can stay, empty. The copy stays if the deletion comes only by a checkpoint, or was made after the deleter's own upgrade from a later state. That has a stamp, as do the notes by which two devices end one unit for each other's copies.
+
 ## What is left
 
 - Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
 - `borg list` during another device's backup made a conflict. Both sides are kept.
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
-- An index that comes by `put`, is over 64 MiB or is of Mercurial's second format still goes by its size. A change to that alone can then pass for a look.
+- An index that is over 64 MiB, of Mercurial's second format, or not on a cache's disk still goes by its size. A change to that alone can then pass for a look.
 - Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file, even in a repository inside it. If the unit has forked meanwhile, they get a conflict copy of their own.
-- A device that is merely behind when it is upgraded gets a spare conflict copy, or brings back a repository that was deleted. Nothing in format 3 says that its state is an earlier one.
-- In schedule 109, a device gets a conflict copy without two parts that were replaced before they were sent, and works on. After a power cut its replay leaves their successors waiting, yet shows its own later changes, so the unit lacks two files. The likely cause is that the marks which had let them show were not durable.
+- A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.
 
 ## Which of those a design could close
@@ -111,6 +123,8 @@ an open database and ignored files in a unit that forks; homes of each older for
 - **A side whose only holder is lost, with no history.** The side is its changed files and the common ones. The survivor replaced some common ones before it could know of a fork, and history off
   means that it then lets them go. So those bytes are on no member. Keeping them until every member has been heard is history by another name. Sending whole states would make each commit cost the unit, and can be cut short too.
 - **Changes from before a directory is known as a unit.** If both devices work apart while neither knows, each change is a plain save, and may have merged as one on a third device before any marker exists.
-  This does not cover a device that has the marker and then gets a plain change. Forking there is possible, and has not been built.
-- **A deleted repository that a device brings back at its upgrade** is not of this kind. The device copies its units before it meets anyone, so that unstamped changes cannot tear them, and the old deletion does not
+
+A second reader agreed on both, and they are in the manual's limits. That does not cover a device that has the marker and then gets a plain change, which is open.
+Forking at every change with no stamp would be wrong: a third device can get the files of a `cp -r` after their marker, and would copy a repository that lacks them. Only the unit's maker knows which it had,
+and by the time that it forks, the other has merged and no longer has its own side. So the first stamp must say what it was made from, and a device must wait for just that. It has not been built.
   reach the copy. Dropping an untouched copy once deletions have come for all that it was made from would close it. That has not been built: the fault keeps data, and a wrong fix would delete a repository.

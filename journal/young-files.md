@@ -52,6 +52,8 @@ existed, or made offline; deletions that overtook held files; a copy whose linke
 Two of 400 schedules that delete rules failed. In one, a command did not wait for the answer of the device that had taken the rules, if that was asked late. It now does.
 In the other the model was wrong: a job withdrew the placeholder of a save that a power cut had torn, during another call.
 
+In schedule 421 a save is refused on a device that has lost power, and is asking its peers for what it may have lost. That is right, since rules may be among it. A mount waits for that in its lookup, which the test's program lacked.
+
 These held on three real devices, with a copy withheld meanwhile: `git clone`, a lock and unlock, another device's eviction, its own with a new join, a checkpoint,
 a cache smaller than the copy, and a full disk followed by a kill, with and without a cache. Each was run once.
 
@@ -88,3 +90,5 @@ is the same wait, since a copy that cannot be opened is not synced. What is left
 this machine, nothing here can know. Either every such file is sent, or a project with no rules never syncs. If the source can be seen, so can its rules, but a program that
 stops after `.env` is like one that picks `.env` for a backup. Ignoring that would leave a file with one copy which its user believes to be synced. Only `cp -r` and `mv` are known never to pick.
 A program's exit status would tell some of these cases apart, but a device is not its parent, and is not given it.
+
+A second reader agreed, after weighing a wait for as long as the first file's program runs. That is every editor's first save. Both are in the manual's limits.
