@@ -44,6 +44,7 @@ With that, and commits only on demand (below), alternately:
 |---|---|---|---|---|---|---|
 | First | 34.5, 41.2, 33.6 | 4,284, 2,236, 2,490 | 511, 3,209, 2,011 | 1,929, 15,764, 10,640 | 399 | 116, 177, 196 |
 | Last | 24.6, 19.0, 19.4 | 4,927, 4,377, 4,371 | 54, 768, 733 | 498, 4,133, 3,372 | 367 | 101, 189, 173 |
+| Last, again later | 24.4, 21.2, 19.8 | 4,942, 4,468, 3,686 | 76, 467, 1,849 | 734, 3,024, 8,136 | 378 | 118, 150, 140 |
 
 So 5,000 a second costs 1.9 to 2.5 of the four cores. But no run with three keepers quite kept up, and none was made on a quiet machine. With no keeper to pass to, one did, at a p50 of 7 ms.
 
