@@ -83,6 +83,9 @@ Two mistakes showed in tests. Early pieces often change no byte, and a copy with
 The cost is one spare copy when a program overwrites, unread, a file that another device has saved twice. Two of the mount's tests expected none there, and now expect it.
 Under a presumed version a mere open counts as a read. If the first pieces changed nothing, the copy is named for this device.
 
+At first `rm` recorded that presumption under each of a file's keys, with a write for each. Now only the vacancy has it. The first decile of 1,500 deletions took 154 to 248 µs before, 162 to 184 after,
+and 145 to 165 with no presumption. Those are three runs of each by turns, at a load of 170.
+
 ## A file with one version
 
 `echo x > f` makes the same calls whether its user means to replace `f` or has never heard of it. So the mount goes by whether they can have heard.
