@@ -21,7 +21,7 @@ const (
 	ledgerDir       = "ledger"
 	acceptedSuffix  = ".accepted"
 	inheritedSuffix = ".inherited"
-	writesAtOnce    = 64 // each takes a thread and a descriptor
+	writesAtOnce    = 256 // each takes a thread and a descriptor
 	// copyAge is how many years older than its record the entry of another serving admin's eviction is made to look.
 	copyAge = 20
 )

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -204,8 +205,32 @@ func (lib *library) fetchAll(ctx context.Context, wants map[*wire.Caller][]wire.
 // take merges some updates, and enters their evictions in the ledger.
 func (lib *library) take(updates []dossier.Update) {
 	for _, u := range updates {
+		lib.restore(u)
 		// A full disk must not keep an admin from looking.
 		_ = lib.self.ledger.keep(lib.merge(u).Log, lib.self.register.IsAdmin)
+	}
+}
+
+// restore starts a circle's dossier with those of an update's records that the ledger has byte for byte.
+// They were verified before they were stored, and that is most of the cost of looking at a circle.
+func (lib *library) restore(u dossier.Update) {
+	for _, data := range slices.Backward(u.Records) {
+		last, err := circle.ParseDraft(data)
+		if err != nil || last.Kind != circle.Evict {
+			continue
+		}
+		stored, err := lib.self.ledger.read(wire.Ref{Circle: u.Circle, Record: last.ID()})
+		if err != nil {
+			continue
+		}
+		stored.Records = slices.DeleteFunc(stored.Records, func(record []byte) bool {
+			return !slices.ContainsFunc(u.Records, func(offered []byte) bool { return bytes.Equal(offered, record) })
+		})
+		d, _, _ := dossier.New(u.Circle).Restore(lib.self.cert.Root, stored) // merge sees to the rest.
+		lib.mu.Lock()
+		defer lib.mu.Unlock()
+		lib.dossiers[u.Circle] = cmp.Or(lib.dossiers[u.Circle], d)
+		return
 	}
 }
 
