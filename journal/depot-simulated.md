@@ -40,8 +40,19 @@ Wrong guesses in the checks: history ages only while its device is on, so a jump
 
 Nine are in `test/mutate/depot.go`. Eight were caught at once, the slowest at seed 705. A depot that drops a removed device's work was missed, since no keeper tended between the eviction and the recovery. One now always does.
 
+## Fresh schedules
+
+| Commit | Schedules | Failed |
+|---|---|---|
+| 31be52b1 | 5,000 | 3 |
+| 76ebb874 | 6,019 | 5 |
+| 2447ecb0 | 12,500 | 0 |
+| 1cad4e2e | 8,750 | 1, the first below |
+
 ## What is left
 
+- Seed 7800000352: a power cut during a device's first save leaves no pack, which looks like an erasure. That doubt ends on every member's answer, and parcels carry none. So the save is not waived until devices meet.
+  A member's note is no answer, since it may be older than a copy that the member has made. Notes should carry the questions, as flows do.
 - The end owes a deposited save only if every other member has kept its disk, since the ledger does not know which copies the save built on. The promise needs fewer.
 - A damaged parcel is not passed between keepers. It stays until members come to its own, and the simulator sends them there.
 - The thief runs the real replica, so its parcels are well formed. Garbage is left to the replica's tests.
