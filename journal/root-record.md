@@ -75,6 +75,19 @@ The plan was to leave wraps out of a record's checksum. That needs a new kind of
 A CRC is linear, so a wrap can be zeroed but for four bytes that keep the sum. Doing so within each sector keeps the record sound at a power cut. At most 64 bits of a wrap's 480 are left, so 192 bits of the key stay unknown.
 The table still names the device, so the rewrite stays due.
 
+## btrfs
+
+On a btrfs that another program had filled no deletion fitted, and while it kept the disk full some wraps stayed. btrfs frees an extent only when all of it is cut off, and needs room to overwrite. Three things rested on the opposite.
+
+| What | Fault | Fix |
+|---|---|---|
+| The reserve | It was one extent, so cutting it freed nothing. | It is allocated 8 KiB at a time. |
+| Emptying a pack from its end | Each cut frees nothing until a whole extent has moved. With small extents in the reserve alone, a hundred deletions fitted and freed no pack. | The reserve also holds one pack, at most 64 MiB. |
+| Blanking wraps, and the root record | A write in place needed room. | Segments and the record are made with the no-copy flag. |
+
+The flag turns off btrfs's own checksums, and so its repair from a mirror. Segments have their own sums and can be written again from the index, but packs cannot, so the flag is not set on the whole store.
+Before, the first `rm` failed, and the wraps were there after two minutes. `test/e2e/btrfs_test.go` has both.
+
 ## A full disk listed the old folder
 
 Members could be asked about one name. Format 4 lets them be asked for a directory's digest. One of over 512 entries is refused, to bound the hold of the lock.
@@ -109,5 +122,4 @@ In 8200270671 at 10c77092 a directory came as a bare header, since an evicted de
 ## What is left
 
 - Carried answers are not signed. From the code, an altered member can answer for all, and so end the doubts of a device that has lost a disk. That may then deny a synced file until it meets a holder.
-- On a btrfs that another program has filled, no deletion fits, as in 0.2.1. Cutting the reserve probably frees nothing, since it is one extent. With an extent for each block over a hundred deletions fitted, but they used up the reserve and freed no pack, so that was dropped.
-- While another program keeps a btrfs full, some wraps stay: 1 of 10 that were sampled. A write in place needs room there. It went once there was some.
+- On btrfs, a segment that an earlier release wrote is still copied on write until its next rewrite, and so is one that a snapshot shares.

@@ -1,9 +1,12 @@
 package proctest
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,6 +35,17 @@ func (w *World) Disk(dir string) *Disk {
 	d.run("mkfs.ext4", "-q", "-d", dir, d.image, "400M")
 	d.mount()
 	w.t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }) // A failed run may have left it unmounted.
+	return d
+}
+
+// Btrfs mounts an empty btrfs at a new directory. Its power cannot be cut.
+func (w *World) Btrfs(dir string) *Disk {
+	d := &Disk{world: w, dir: dir, image: dir + ".image"}
+	w.check(os.Mkdir(dir, 0o700))
+	d.run("truncate", "-s", "256M", d.image)
+	d.run("mkfs.btrfs", "-q", d.image)
+	d.mount()
+	w.t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }) // Nothing more could be done.
 	return d
 }
 
@@ -81,4 +95,21 @@ func (d *Disk) Fill() (free func()) {
 	w.check(f.Sync())
 	w.check(f.Close())
 	return func() { w.check(os.Remove(name)); d.run("sync", "-f", d.dir) }
+}
+
+// KeepFull goes on taking whatever becomes free, as a download that retries does.
+func (d *Disk) KeepFull() (stop func()) {
+	f, err := os.Create(filepath.Join(d.dir, "download"))
+	d.world.check(err)
+	var filler sync.WaitGroup
+	filler.Go(func() {
+		for block := make([]byte, 4096); ; {
+			if _, err := f.Write(block); errors.Is(err, os.ErrClosed) {
+				return
+			} else if err != nil {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	})
+	return func() { _ = f.Close(); filler.Wait() } // Its bytes are of no use.
 }

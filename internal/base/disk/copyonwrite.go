@@ -176,3 +176,5 @@ func (f cowFile) Close() error {
 	}
 	return f.file.Close()
 }
+func (*patched) CopiesOnWrite() bool { return false }
+func (*patched) KeepInPlace()        {}

@@ -54,6 +54,12 @@ type File interface {
 	// Pages that failed to write stay in the cache, and a process that is killed
 	// before it acts on the failure leaves no other trace of it.
 	DropCache()
+	// CopiesOnWrite reports whether the file system is like btrfs: it needs room to overwrite
+	// bytes, and frees what one write took only once all of that has been cut off.
+	CopiesOnWrite() bool
+	// KeepInPlace asks such a file system to overwrite the file's bytes where they lie.
+	// The file must still be empty.
+	KeepInPlace()
 }
 
 // TempSuffix ends the name of a file that WriteFile has not finished.

@@ -47,3 +47,19 @@ func (f osFile) Allocate(size int64) error {
 	}
 	return portable(err)
 }
+
+func (f osFile) CopiesOnWrite() bool {
+	var s unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &s) == nil && uint32(s.Type) == unix.BTRFS_SUPER_MAGIC
+}
+
+func (f osFile) KeepInPlace() {
+	const compress, noCompress, noCopy = 0x4, 0x400, 0x800000 // From linux/fs.h. The last excludes the others.
+	if !f.CopiesOnWrite() {
+		return
+	}
+	if flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
+		flags = flags&^(compress|noCompress) | noCopy
+		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags)) // The file works without.
+	}
+}

@@ -181,7 +181,9 @@ func sizeFor(n int) int64 { return int64(1+2*((n+page-1)/page)) * page }
 func (f *File) writeSlot(data []byte) (err error) {
 	file, err := f.home.Open(f.name())
 	if errors.Is(err, fs.ErrNotExist) {
-		file, err = f.home.Create(f.name())
+		if file, err = f.home.Create(f.name()); err == nil {
+			file.KeepInPlace()
+		}
 	}
 	if err != nil {
 		return err

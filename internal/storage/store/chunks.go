@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/table"
 	"lockbox/internal/rules/content"
@@ -24,6 +25,13 @@ const (
 	// spread over this many.
 	bulkTails = 4
 )
+
+func packSize(fsys disk.FS) int64 {
+	if _, total, err := fsys.Space(); err == nil && total > 0 {
+		return min(max(total/32, minPack), maxPack)
+	}
+	return maxPack
+}
 
 // ErrAbsent reports a chunk that the store does not have.
 var ErrAbsent = errors.New("the chunk is not on this disk")

@@ -117,6 +117,8 @@ func (s *series) create() (*file, error) {
 	var err error
 	if f.handle, err = s.fs.Create(s.name(f.num, s.suffix)); err != nil {
 		return nil, err
+	} else if s.suffix == segmentSuffix {
+		f.handle.KeepInPlace() // for Blank
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -181,6 +181,7 @@ func (x *Index) WriteSuccessor(records []byte) (*Successor, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.KeepInPlace() // for Blank
 	if _, err := f.WriteAt(records, 0); err != nil {
 		return nil, errors.Join(err, f.Close(), disk.Discard(x.store.fs, x.successorName()))
 	}

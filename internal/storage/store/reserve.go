@@ -47,6 +47,8 @@ type Reserve struct {
 	least atomic.Int64
 	// filled is set once it has had its full size in this run.
 	filled bool
+	// copiesOnWrite is known once the file exists.
+	copiesOnWrite bool
 }
 
 // OpenReserve returns the reserve of a store that is not open.
@@ -64,6 +66,7 @@ func (r *Reserve) open(fsys disk.FS) error {
 		return err
 	}
 	defer f.Close()
+	r.copiesOnWrite = f.CopiesOnWrite()
 	r.size, err = f.Size()
 	r.floor = min(r.size, logRoom+2*SegmentSize, r.size/2+logRoom)
 	return err
@@ -86,8 +89,16 @@ func (r *Reserve) MarkShort() { r.short.Store(true) }
 func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	known := r.copiesOnWrite
+	if err := r.refill(indexBytes, logBytes); err != nil || known == r.copiesOnWrite {
+		return err
+	}
+	return r.refill(indexBytes, logBytes) // The file is new, and has told what disk this is.
+}
+
+func (r *Reserve) refill(indexBytes, logBytes int64) error {
 	r.floor = logRoom + 2*(logBytes+min(indexBytes, SegmentSize))
-	want := r.floor + logRoom + moveRoom + min(indexBytes/4, singleDeletes+indexBytes/32)
+	want := r.floor + logRoom + moveRoom + r.packRoom() + min(indexBytes/4, singleDeletes+indexBytes/32)
 	defer func() {
 		// An earlier run may have made it smaller than the floor is now. Unless deletions
 		// get what an eviction can do without, nothing can ever be freed.
@@ -111,6 +122,14 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	}
 	r.short.Store(false)
 	return nil
+}
+
+// packRoom is what it takes to empty a pack on a disk where cutting off its end may free nothing.
+func (r *Reserve) packRoom() int64 {
+	if !r.copiesOnWrite {
+		return 0
+	}
+	return packSize(r.fs)
 }
 
 // Measured tells the next Refill, which is given room to grow, the true sizes of the index and the log.
@@ -235,7 +254,11 @@ func (r *Reserve) ForReplacement(size int, write func() error) error {
 func (r *Reserve) spendOnce(size int, write func() error) (spent int64, err error) {
 	if err = write(); IsFull(err) {
 		err = r.spend(func() int64 {
-			spent = max(0, min(r.size-r.floor, int64(size)+slack))
+			need := int64(size) + slack
+			if r.copiesOnWrite {
+				need += slack // A part that is only cut short frees nothing.
+			}
+			spent = max(0, min(r.size-r.floor, need))
 			return r.size - spent
 		}, write)
 	}
@@ -264,8 +287,8 @@ func (r *Reserve) resize(size int64) error {
 	if err != nil {
 		return err
 	}
-	if size > r.size {
-		err = f.Allocate(size)
+	if r.copiesOnWrite = f.CopiesOnWrite(); size > r.size {
+		err = r.grow(f, size)
 	} else {
 		err = f.Truncate(size)
 	}
@@ -273,4 +296,14 @@ func (r *Reserve) resize(size int64) error {
 		r.size = size
 	}
 	return errors.Join(err, f.Close())
+}
+
+// grow allocates in small parts where the disk would free a large one only as a whole.
+func (r *Reserve) grow(f disk.File, size int64) error {
+	for part := r.size - r.size%slack + slack; r.copiesOnWrite && part < size; part += slack {
+		if err := f.Allocate(part); err != nil {
+			return err
+		}
+	}
+	return f.Allocate(size)
 }

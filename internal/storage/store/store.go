@@ -116,10 +116,7 @@ func Open(cfg Config) (*Store, error) {
 	fsys, tenure := cfg.Disk, cfg.Tenure
 	s := &Store{fs: fsys, home: cmp.Or(cfg.Home, fsys)}
 	s.Chunks.store, s.Chunks.finished, s.Chunks.due, s.Index.store = s, cfg.PackFull, cfg.SaveDue, s
-	s.Chunks.packSize = maxPack
-	if _, total, err := fsys.Space(); err == nil && total > 0 {
-		s.Chunks.packSize = min(max(total/32, minPack), maxPack)
-	}
+	s.Chunks.packSize = packSize(fsys)
 	err := Prepare(fsys, tenure)
 	if err == nil {
 		err = fsys.Remove(closedName)

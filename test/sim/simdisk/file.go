@@ -191,3 +191,6 @@ func (f *file) Close() error {
 	}
 	return nil
 }
+
+func (*file) CopiesOnWrite() bool { return false }
+func (*file) KeepInPlace()        {}

@@ -75,3 +75,6 @@ func (f lockedFile) Truncate(size int64) error { defer f.l.hold()(); return f.f.
 func (f lockedFile) Allocate(size int64) error { defer f.l.hold()(); return f.f.Allocate(size) }
 func (f lockedFile) WriteBack(at, n int64)     { defer f.l.hold()(); f.f.WriteBack(at, n) }
 func (f lockedFile) DropCache()                { defer f.l.hold()(); f.f.DropCache() }
+
+func (lockedFile) CopiesOnWrite() bool { return false }
+func (lockedFile) KeepInPlace()        {}
