@@ -14,8 +14,8 @@ import (
 
 // Once a cache has dropped a file, a device that reaches the holders only through it knows of no
 // second copy. So the cache carries the device's query to them, and their statements back. Those
-// end waits and show in the status. They stay out of the book: nothing is dropped, and nobody
-// leaves, on their word.
+// end waits and show in the status. They stay out of the book, so nothing is dropped on their
+// word. A Departure asks afresh.
 
 // A query is renewed after minQueryGap, and then ever less often.
 const minQueryGap, maxQueryGap = 4 * time.Second, time.Minute
@@ -28,6 +28,10 @@ type afar struct {
 	answered bool
 	askedAt  time.Time
 	gap      time.Duration
+	// round is zero unless the query is for a leave, and then one more than the last ping
+	// before it. heldIn has the round of each answer.
+	round  uint64
+	heldIn map[circle.DeviceID]uint64
 	// theirs is the peer's own latest query, if it has made one.
 	theirs *copies.Query
 	// These are due to the peer, at most one by each member.
@@ -79,6 +83,10 @@ func (f *flow) askAfar() {
 		return
 	}
 	lone := r.book.Thin(r.archive.owed()).Intersect(r.book.Content).Minus(r.archive.firm.Pending())
+	leaving := r.peers.handovers+r.peers.departures > 0
+	if leaving {
+		lone = lone.Union(r.unpassedNear(nil))
+	}
 	if lone = lone.Intersect(f.report.Headers); len(lone) == 0 {
 		a.query, a.held = copies.Query{}, nil
 		return
@@ -92,10 +100,35 @@ func (f *flow) askAfar() {
 		return
 	}
 	if _, err := io.ReadFull(r.cfg.Rand, q.Nonce[:]); err == nil {
-		a.query, a.answered = q, false
+		if a.query, a.answered, a.round = q, false, 0; leaving {
+			a.round = r.peers.pings + 1
+		}
 		a.askedAt, a.gap = now, min(max(2*a.gap, minQueryGap), maxQueryGap)
 		f.sendQuery(q)
 	}
+}
+
+// askAfarAfresh gives each cache a new query at once.
+func (p *peers) askAfarAfresh() {
+	for f := range p.flows() {
+		if f.session.caches() {
+			f.afar.gap = 0
+			f.askAfar()
+		}
+	}
+}
+
+// vouchedAfar returns what members out of reach hold, by their answers to queries
+// for a leave that were made after a ping.
+func (r *Replica) vouchedAfar(ping uint64) (dots causal.Set) {
+	for f := range r.peers.flows() {
+		for member, held := range f.afar.held {
+			if f.afar.heldIn[member] > ping {
+				dots = dots.Union(held)
+			}
+		}
+	}
+	return dots.Minus(r.archive.forkedOf(dots))
 }
 
 // takeQuery passes on the peer's own, and answers one that it has carried.
@@ -133,9 +166,9 @@ func (f *flow) takeStatement(s *copies.Statement) {
 		}
 		r.peers.forgetAfar(s.Signer)
 		if a.held == nil {
-			a.held = map[circle.DeviceID]causal.Set{}
+			a.held, a.heldIn = map[circle.DeviceID]causal.Set{}, map[circle.DeviceID]uint64{}
 		}
-		a.held[s.Signer], a.answered = s.Held.Versions, true
+		a.held[s.Signer], a.heldIn[s.Signer], a.answered = s.Held.Versions, a.round, true
 		r.clock.Signal(Progress)
 	}
 }

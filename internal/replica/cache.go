@@ -87,7 +87,7 @@ func (c *cacher) reclaim() error {
 }
 
 // scarce returns those of some versions that fewer than two other members have, and will keep.
-// So is what a member that is leaving has, and no other in reach: see unpassed.
+// So is what a member that is leaving has, and no other in reach: see unpassedNear.
 func (c *cacher) scarce(among causal.Set) causal.Set {
 	others := copies.Book{Peers: c.r.firstHand()}
 	var handed causal.Set

@@ -27,7 +27,9 @@ func (r *Replica) Depart() *Departure {
 	}
 	r.peers.departures++
 	r.committer.tell(nil, r.book.Content)
-	return &Departure{r, r.peers.ping()}
+	d := &Departure{r, r.peers.ping()}
+	r.peers.askAfarAfresh()
+	return d
 }
 
 // End has the device vouch for its copies again, if it is still a member.
@@ -36,6 +38,9 @@ func (d *Departure) End() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.peers.departures--
+	for f := range r.peers.flows() { // A holder that has not answered must not be waited for again.
+		clear(f.afar.heldIn)
+	}
 	r.committer.tell(nil, r.book.Content)
 }
 
@@ -72,18 +77,22 @@ func (d *Departure) confirmed() bool {
 		}
 	}
 	silent := func(id circle.DeviceID) bool { return r.peers.owesAnswer(id, d.ping) }
-	return sure.Includes(r.archive.owed().Intersect(stale)) && len(r.unpassed(silent)) == 0
+	afar := r.vouchedAfar(d.ping)
+	return sure.Union(afar).Includes(r.archive.owed().Intersect(stale)) && r.handedOverWith(silent, afar)
 }
 
 // handedOver reports whether other members are known to have all that this device answers for.
-func (r *Replica) handedOver() bool {
-	return len(r.attic.dirs)+len(r.archive.unsynced(r.archive.owed()))+len(r.unpassed(nil)) == 0
+func (r *Replica) handedOver() bool { return r.handedOverWith(nil, r.vouchedAfar(0)) }
+
+func (r *Replica) handedOverWith(doubted func(circle.DeviceID) bool, afar causal.Set) bool {
+	unsynced := r.archive.unsynced(r.archive.owed().Minus(afar.Minus(r.archive.firm.Pending())))
+	return len(r.attic.dirs)+len(unsynced) == 0 && afar.Includes(r.unpassedNear(doubted))
 }
 
-// unpassed returns what this device holds, some member lacks, and only members out of reach have
+// unpassedNear returns what this device holds, some member lacks, and only members out of reach have
 // too. They may be leaving as well. One in reach does not count either, if doubted says so.
 // Nor does a report that has come by way of a depot.
-func (r *Replica) unpassed(doubted func(circle.DeviceID) bool) causal.Set {
+func (r *Replica) unpassedNear(doubted func(circle.DeviceID) bool) causal.Set {
 	held, online := r.archive.owed().Intersect(r.book.Content), r.peers.onlineIDs()
 	var lacked, elsewhere, near causal.Set
 	for _, p := range r.book.Peers {
@@ -101,17 +110,19 @@ func (r *Replica) unpassed(doubted func(circle.DeviceID) bool) causal.Set {
 func (r *Replica) Unpassed() (count int, paths []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	dots := r.unpassed(nil)
+	dots := r.unpassedNear(nil).Minus(r.vouchedAfar(0))
 	return dots.Len(), somePaths(r.archive.tree, dots)
 }
 
-// AskToTakeOver has the caches in reach fetch those, until end is called.
+// AskToTakeOver has the caches in reach fetch those, or ask the holders that they reach, until end is called.
 func (r *Replica) AskToTakeOver() (end func()) {
 	say := func(change int) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.peers.handovers += change
-		r.peers.sayHello()
+		if r.peers.sayHello(); change > 0 {
+			r.peers.askAfarAfresh()
+		}
 	}
 	say(1)
 	return func() { say(-1) }

@@ -15,7 +15,7 @@ would have it download whatever a new member is still fetching from elsewhere.
 **Cost.** A new message, which 0.2.0 skips, so both ends need this release. A file comes some 4 s later than through a full member, and a read fails until it has.
 
 **Word of the copies.** Once the cache had dropped a file, the laptop knew of no second copy, and its `sync` did not end. Now the cache carries its query, and the holders' signed statements, which quote its nonce.
-They count for waits and `status`, and never for a drop or a leave. They end with the flow, so `status` errs on the safe side again while the cache is away.
+They count for waits and `status`, and never for a drop. They end with the flow, so `status` errs on the safe side again while the cache is away.
 The firm mark would not do: it stays when the copies are lost. Nor would the carried questions, whose answers are unsigned and do not say who holds what.
 
 **A holder that comes back with less.** Its statement stood until the next query, up to a minute later. On real processes `status` said "safe" while the laptop had the only copy.
@@ -25,7 +25,9 @@ So the cache keeps each peer's latest query, and puts it to a member as soon as 
 Now a read that has begun asks again for up to 3 s a chunk, and none broke off in 6 runs. A read that has got nothing still fails at once.
 Having the cache hold the request back was not taken: answers go in order, so it would hold up all others.
 
-**What is left.** `leave` is refused behind a cache that reaches the holders: the cache sees no need to take the files, and statements do not count. With the holders gone it takes them, and the device leaves.
-No file is passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
+**Leaving.** `leave` was refused behind a cache that reached the holders: the cache saw no need to take the files, and statements did not count. Making the cache take them fails when they do not fit.
+Now a departure sends a new query once it has stopped vouching, and counts only the answers to that. A holder that is leaving too states nothing, so [the argument for members in reach](two-leave-at-once.md) holds.
 
-**Tests.** `TestACachePassesOnWhatItDoesNotKeep`, `TestAReadThatOvertakesACacheWaitsAWhile`, `TestCopiesBehindACacheEndASyncAndAllowNoLeave` and `TestACacheFetchesNothingForAMemberThatReachesAHolder`.
+**What is left.** No file is passed along two caches in a row, or to a cache that only reads it, if that cache remembers two other holders.
+
+**Tests.** `TestACachePassesOnWhatItDoesNotKeep`, `TestAReadThatOvertakesACacheWaitsAWhile`, `TestLeaveBehindACacheNeedsAFreshStatement`, `TestCopiesBehindACacheEndASyncAndAllowNoLeave` and `TestACacheFetchesNothingForAMemberThatReachesAHolder`.
