@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -187,6 +188,23 @@ func (w *wants) reconnecting() bool {
 		}
 	}
 	return false
+}
+
+// CutOffFrom reports whether a reader waits for a peer, and nothing has come for so long from any
+// holder of some entries. Each link adds its own round trips, so one that is only slow does not count.
+func (r *Replica) CutOffFrom(entries []folder.Entry, quiet time.Duration) (cut bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	holds := func(dots causal.Set) bool {
+		return slices.ContainsFunc(entries, func(e folder.Entry) bool { return dots.Has(e.Dot) })
+	}
+	for f := range r.peers.flows() {
+		if holds(f.report.Content) && f.session.link.Busy(quiet) {
+			return false
+		}
+		cut = cut || f.source.Waiting() && !f.session.link.Busy(quiet)
+	}
+	return cut && !holds(r.peers.depot.offered())
 }
 
 // explain says why some content is not here.

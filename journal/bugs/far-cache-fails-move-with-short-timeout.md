@@ -9,6 +9,6 @@
 
 **Fix.** The bound is undone. A higher floor would only move the fault to a slower link.
 
-**Cost.** The timeout is late again when the holders have just gone silent.
+**Cost.** The timeout was late again, until [a bound on the links' silence](move-on-cache-ignores-timeout.md) took its place.
 
 **Test.** None in Go, since the mechanism is gone. The tester's script no longer shows it.

@@ -55,6 +55,7 @@ var causes = []struct {
 }{
 	{replica.ErrCatchingUp, http.StatusServiceUnavailable, CodeCatchingUp, ""},
 	{replica.ErrRemoved, http.StatusForbidden, "removed", ""},
+	{files.ErrFetchStalled, http.StatusServiceUnavailable, "not-here", ""},
 	{replica.ErrNotHere, http.StatusServiceUnavailable, "not-here", ""},
 	{replica.ErrLost, http.StatusInternalServerError, "damaged", ""},
 	{replica.ErrUnheld, http.StatusInternalServerError, "damaged", ""},

@@ -53,6 +53,8 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 		wait, err := parseWait(r)
 		if err != nil {
 			return err
+		} else if wait.Timeout != nil {
+			r = r.WithContext(files.WithPatience(r.Context(), *wait.Timeout))
 		}
 		result, err := change(r)
 		if err != nil {

@@ -267,3 +267,20 @@ func TestNameOfAHalfSentFileThatOutlivedItsDeletionGoesOrGivesAnError(t *testing
 		d.sh(`test ! -e one`)
 	}
 }
+
+func TestTimeoutBoundsTheFetchBeforeAMove(t *testing.T) {
+	a, b, c, content := withoutContent(t, "f", "g")
+	a.Pause()
+	b.Pause()
+	// With no bound, the fetch ends once the members count as offline, and with another message.
+	r := c.Try(nil, "mv", "f", "g", "--timeout", "1s")
+	if r.Status != 1 || !strings.Contains(r.Stderr, "stopped answering") {
+		t.Errorf("the move ended with %+v", r)
+	}
+	a.Resume()
+	b.Resume()
+	a.world.Settle(a.Node, b.Node, c.Node)
+	c.expect("g", "g"+content)
+	c.Run("mv", "f", "g", "--timeout", "5m")
+	c.expect("g", "f"+content)
+}

@@ -3,15 +3,57 @@ package files
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/fetch"
 )
 
 // maxFetchRounds bounds how often a change is planned again because it has come to reuse
 // other content that is not here.
 const maxFetchRounds = 4
+
+// ErrFetchStalled means that a change was not made for want of the content that it reuses.
+var ErrFetchStalled = errors.New("the file is not on this device, and its holders have stopped answering: try again, or give a longer --timeout")
+
+type patienceKey struct{}
+
+// WithPatience returns a context for a change that gives up, with ErrFetchStalled, if the holders
+// of what it must fetch first are cut off for so long. A second is the least.
+func WithPatience(ctx context.Context, idle time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, max(idle, time.Second))
+}
+
+// whileHeard returns a context that ends with ctx's patience, if that has any. The caller calls stop.
+func (l *layer) whileHeard(ctx context.Context, wanted []folder.Entry) (_ context.Context, stop func()) {
+	const checks = 8
+	idle, ok := ctx.Value(patienceKey{}).(time.Duration)
+	if !ok {
+		return ctx, func() {}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for still := 0; still < checks; still++ {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(idle / checks):
+			}
+			if !l.r.CutOffFrom(wanted, fetch.StallTime) {
+				still = -1
+			}
+		}
+		cancel(ErrFetchStalled)
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
+}
 
 // fetchingFirst runs a change, after fetching whatever it turns out to reuse.
 func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)) (Result, error) {
@@ -20,6 +62,8 @@ func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)
 	if !ok {
 		return res, err
 	}
+	ctx, stop := l.whileHeard(ctx, absent.Entries)
+	defer stop()
 	lease := l.lease().Until(ctx)
 	defer lease.Release()
 	for round := 0; ok && round < maxFetchRounds; round++ {
