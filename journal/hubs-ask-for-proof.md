@@ -29,7 +29,10 @@ A test tries all eight ways to cut three keepers' links, with the eviction at ea
 
 **Costs.** While a keeper is down, each device of its circles dials it about every 3 s. An old device whose circle has two keepers down changes hubs every few seconds, if there are others. Neither was measured at scale.
 
-**Left.** A device of 0.1.0 gets no beats, and stays. Any old device with no new one in its circle still misses a `pending` eviction that only a cut-off keeper has.
+A device of 0.1.0 takes no beats. It tries another hub only with no connection, once its first has taken 2.5 s to answer. So a lapsed hub hangs up on it within 6 s, and answers it after 3.5 s.
+A refusal would have left it with no hub while two keepers are down. It then reconnects every few seconds.
+
+**A limit.** An old device with no new one in its circle misses a `pending` eviction that only a cut-off keeper has. It cannot be told which keeper to ask, and settles on the first that answers. A second reading agreed.
 
 An admin's command had the same fault in small: it chose one hub to fetch from, and failed with it. A hub that fails at any step now counts as one that never answered.
 A hub that was stopping also called that a denial, so `evict` exited 1 for a record that the ledger went on to deliver.
@@ -51,9 +54,9 @@ A refusal can be undone, and a leave cannot. So an order closes only a circle wh
 
 After the hubs lose everything, an owner's evicted laptop and a member look alike to hubs and admins. They differ in who knows the phrase. So a piece that the root key remakes for a lost share leaves only against the owner's signature.
 
-The ticket says whether a home can give that, and not the caller's version, since a thief could run an old program. Homes that last ran 0.2.1 are therefore as exposed as before. Refusing them would lock out every laptop in a drawer.
+Homes that last ran 0.2.1 were at first exempt, for fear of locking out every laptop in a drawer. But consent needs nothing from the ticket, so such a home can give it as soon as its program is upgraded. The hub's refusal tells an old program so.
 
-**Cost.** After such a loss, a server that was off needs someone to type the phrase.
+**Cost.** After such a loss, a server that was off needs someone to type the phrase, and to upgrade it if it is old.
 
 ## Commitments to pieces
 
@@ -86,7 +89,8 @@ So a home notes on its disk that it asks, and tells the keepers so. Only such a 
 A hub dated each message when it read it. The session allowed for a pause, but a device's last report and a deposit did not. One watch for pauses now dates them all.
 
 Contacts merge by maximum, so a wrong clock stayed for a year. A date that is five minutes ahead now counts as none. Rewriting such dates in a hub's accounts as it reads them was rejected: a hub whose clock is *behind* would move true unlocks into the past.
-A clock that was only hours ahead is believed again once those hours have passed, if its entry is still in the hub's log at a restart.
+A clock that was only hours ahead was believed again at a restart after those hours, since its entry was still in the hub's log. A hub now rewrites its log when it finds such a date: at a start, in a merge, or when its clock steps back.
+A hub that stays off from the wrong time until it has passed sees nothing that a right clock would not have written.
 
 ## A share is reserved before its device is a member
 

@@ -17,8 +17,6 @@ Losses:
 Leaks:
 
 - [The phrase](phrase-in-a-process.md): it stays in the memory of `lockbox ui`, and of a device to which a program sends it in the clear. The signer's freed pages are not zeroed.
-- [Hubs](hubs-ask-for-proof.md#a-hubs-word-is-a-lease): a device of 0.1.0 stays on a hub that is cut off. Any old device with no new one in its circle misses a `pending` eviction that only a cut-off keeper has.
-- [Hubs](hubs-ask-for-proof.md#a-restored-share-needs-the-phrase): a restored share needs no phrase if its home last ran 0.2.1.
 
 Wrong answers:
 
@@ -28,7 +26,6 @@ Wrong answers:
 - [Restore](what-was-meant.md#what-is-left): without `--at`, `restore DIR` leaves out what a program deleted within a minute after it saved there.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
 - [`put`](what-was-meant.md#what-is-left): a new file of a renamed directory is saved under the old name. A disk that respells names gives it another name.
-- [Hubs](hubs-ask-for-proof.md#dates): a contact that was dated hours ahead is believed once they have passed, if a hub restarts with it in its log.
 - [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): with an older hub or sponsor, or `--keep-key`, a failed `init` or `join` can leave a member that never ran.
 
 ## The record of clients' requests

@@ -93,5 +93,5 @@ Four faults in what a returning or upgraded device brings along were closed with
 |---|---|---|
 | A file that came back stayed as a conflict copy of its own descendant, once history had lost the original. | The carrier names its original's file and dot in a field. It is struck when a checkpoint has forgotten that dot and a later edit of that file can be read. | If the file was deleted the copy stays, since it may be the last. |
 | A desktop showed a conflict while an edit from format 1 was on its way. | A carrier replaces nothing by name, so it passed for a new file and was listed early. One that follows another carrier now waits for its content, as any edit does. | |
-| A device of 0.2.0 brought back a deleted large file. | Only format 2 forgot saves that it had given up, and no upgrade removes that format's marker. A store without it has no such saves. | A store that once had format 2 still brings such a file back. |
+| A device of 0.2.0 brought back a deleted large file. | Only format 2 forgot saves that it had given up, and no upgrade removes that format's marker. A store without it has no such saves. | A store that once had format 2 still brings back such a file from before its upgrade. A second reading agreed that nothing on any disk tells the two apart, so it is [a limit](../docs/limits.md#files). |
 | A file that only two evicted devices of 0.1.1 had did not come back with the one that had received it. | In such a store, a large forgotten file also comes back if its author is no member. | So does one that was deleted. Nothing tells the two apart, and a spare file is the safe error. |

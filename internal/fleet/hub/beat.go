@@ -17,12 +17,18 @@ func (s *store) beat(ctx context.Context) {
 	frame := wire.Encode(0, &wire.Beat{})
 	ticker := time.NewTicker(wire.BeatEvery / beatGroups)
 	defer ticker.Stop()
+	last := time.Now()
 	for group := 0; ; group = (group + 1) % beatGroups {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
+		now := time.Now()
+		if now.Unix() < last.Unix() {
+			s.undate(now)
+		}
+		last = now
 		for bucket := group; bucket < wire.Buckets; bucket += beatGroups {
 			for _, r := range s.rooms(bucket) {
 				r.beat(frame)

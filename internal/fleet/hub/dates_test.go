@@ -1,14 +1,17 @@
 package hub_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/hub/wal"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/unlock"
 	"lockbox/test/hubtest"
 )
@@ -71,6 +74,30 @@ func TestAContactFromTheFutureHidesNoTrueOne(t *testing.T) {
 		d, _, _ = d.Merge(root, future.AsOf(now))
 		if c := d.Contact(device.ID); c.Time != now.Unix() || c.Condition.Version != "new" {
 			t.Errorf("the contact is %+v", c)
+		}
+	})
+}
+
+func TestADateFromTheFutureIsNotBelievedAfterItsTime(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		device, hub, future := o.Circle("ann", "laptop")[0], o.Hubs[0], time.Now().Add(10*time.Minute)
+		device.Stop()
+		hub.Stop()
+		log, _, err := wal.Open(hub.Disk, func([]byte, bool) error { return nil })
+		o.Check(err)
+		wrong := dossier.Update{Circle: device.Log().ID(), Contacts: []dossier.Contact{{Device: device.ID, Time: future.Unix()}}}
+		log.Append(wire.Encode(0, &wire.Push{Update: wrong}))
+		ended, end := context.WithCancel(t.Context())
+		end()
+		o.Check(log.Run(ended, nil))
+
+		hub.Start()
+		o.Pass(11 * time.Minute)
+		hub.Stop()
+		hub.Start()
+		o.Pass(time.Minute)
+		if heard := must.Get(o.Admin.Fleet.Devices(t.Context(), "ann"))[0].LastContact; heard.Unix() >= future.Unix() {
+			t.Errorf("the laptop, which stayed off, was last heard at %v", heard)
 		}
 	})
 }

@@ -21,6 +21,8 @@ const (
 	leaseTime = 4 * time.Second
 	// skippedBeats makes a gap that is longer than wire.Quiet, and shorter than wire.Silence.
 	skippedBeats = 2
+	// giveWayTime is a little longer than a device of version 1 waits before it tries the next hub.
+	giveWayTime = 3500 * time.Millisecond
 )
 
 // renew makes another hub speak, on the connection that brings its news, until ctx ends.
@@ -59,18 +61,32 @@ func (s *session) tellLease(lease *wire.Lease) {
 }
 
 // beat sends the lease and a heartbeat. A device that knows no leases tries the other
-// hubs whenever its own goes quiet, so a lapse is shown to it by gaps.
+// hubs whenever its own goes quiet, so a lapse is shown to it by gaps. One of version 1 knows no
+// beats either, and is hung up on.
 func (s *session) beat(frame []byte, lease *wire.Lease) {
 	s.tellLease(lease)
 	switch {
-	case s.conn.Version1():
+	case s.conn.Version1() && !lease.Lapsed():
 	case s.conn.Before4() && lease.Lapsed() && s.skipped < skippedBeats:
 		s.skipped++
+	case s.conn.Version1():
+		s.conn.Close()
 	default:
 		for range 1 + s.skipped { // It answers only every second one.
 			s.conn.SendFrame(frame)
 		}
 		s.skipped = 0
+	}
+}
+
+// giveWay has a device of version 1 try the other hubs first, if the lease has lapsed. A refusal
+// would leave it with no hub while those are down.
+func (s *server) giveWay(ctx context.Context, c *wire.Conn, id circle.ID) {
+	if !c.Version1() {
+		return
+	}
+	if r := s.store.find(id); r != nil && r.placement().lease().Lapsed() {
+		pace.Sleep(ctx, giveWayTime)
 	}
 }
 

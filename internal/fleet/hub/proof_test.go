@@ -56,12 +56,15 @@ func TestNoPhraseIsNeededForAShareThatWasNeverLost(t *testing.T) {
 	})
 }
 
-func TestAReleasedHomeIsAskedForNoPhrase(t *testing.T) {
+func TestAReleasedHomeNeedsThePhraseToo(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		g := guard(t, o, o.Circle("ann", "laptop")...)
+		owner := g.request.Owner
 		g.released, g.request.Owner = true, nil
 		g.renew(0)
 		g.loseAndRestore()
+		g.expectOpens(false)
+		g.request.Owner = owner
 		g.expectOpens(true)
 	})
 }

@@ -50,7 +50,7 @@ func (r *room) merge(u dossier.Update, from *peerLink) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	r.current.Store(r.dossier().AsOf(now)) // This hub's own clock may have been put right.
+	r.undate(now) // This hub's own clock may have been put right.
 	next, news, err := r.dossier().Merge(r.store.root, u.AsOf(now))
 	r.commit(next, news, from)
 	return err

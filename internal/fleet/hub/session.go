@@ -142,6 +142,7 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	if refusal := s.unlisted(); refusal != nil {
 		return refusal
 	}
+	s.giveWay(ctx, c, hello.Circle)
 	defer s.devices.Add(-1)
 	full := s.devices.Add(1) > int64(s.limits.Devices) || s.outOfFiles()
 	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}

@@ -116,6 +116,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case offline > 0 && s.passedOver(r.placement(), ticket): // Two keepers must know of each allowance.
 			refusal = errNotKeeper
 			return false
+		case e.Unproven && c.Before4():
+			refusal = wire.Refuse(wire.Unproven, "its piece has been restored: upgrade Lockbox on this device, and give it the owner phrase")
+			return false
 		case e.Unproven && m.Consent == nil:
 			refusal = wire.Refuse(wire.Unproven, "its piece has been restored, and needs the owner phrase")
 			return false

@@ -90,7 +90,7 @@ func (s *shares) restore(ctx context.Context, admin *org.Cert, m *wire.Restore) 
 	for _, d := range r.Deposits {
 		deposits.Go(func() error {
 			t, _ := d.Ticket.Peek() // The deposit checks it.
-			mark := func(e *vault.Entry) { e.Unproven = t.CanConsent() && slices.Contains(r.Lost, t.Home) }
+			mark := func(e *vault.Entry) { e.Unproven = slices.Contains(r.Lost, t.Home) }
 			if home, refusal := s.deposit(ctx, d, r.Once, mark); refusal == nil {
 				mu.Lock()
 				defer mu.Unlock()

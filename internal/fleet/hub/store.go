@@ -36,6 +36,8 @@ type store struct {
 	awaited awaited
 	orphans orphans
 	intact  bool // the disk had a store, and no damage in it
+
+	misdated bool // the disk had dates that had yet to come
 }
 
 type bucket struct {
@@ -53,6 +55,8 @@ func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logge
 	if s.intact = found.Segments > 0 && found.Skipped == 0; found.Skipped > 0 {
 		log.Warn("skipped torn or damaged bytes in the store", "bytes", found.Skipped)
 		s.wal.Compact() // or each start would find them again
+	} else if s.misdated {
+		s.wal.Compact() // or a later start would believe them
 	}
 	return s, nil
 }
@@ -73,7 +77,9 @@ func (s *store) replay(entry []byte, afterDamage bool) error {
 	if afterDamage || call == unverified {
 		merge = r.dossier().Merge
 	}
-	next, news, err := merge(s.root, push.Update.AsOf(time.Now()))
+	believed := push.Update.AsOf(time.Now())
+	s.misdated = s.misdated || !slices.Equal(believed.Contacts, push.Update.Contacts)
+	next, news, err := merge(s.root, believed)
 	next, news = s.orphans.rejoin(s.root, next, news)
 	if errors.Is(err, circle.ErrMissingParent) {
 		s.orphans.add(r.id, push.Update.Records)

@@ -43,10 +43,6 @@ func (t Ticket) Identity() []byte {
 	return must.Get(t.MarshalCBOR())
 }
 
-// CanConsent reports whether the home last ran a release that can give a Consent. The ticket
-// decides that, and not the caller's version, since a thief could run an old program.
-func (t Ticket) CanConsent() bool { return len(t.Pieces) > 0 }
-
 // KnowsSites reports whether the home last ran a release that finds its keepers by their sites.
 func (t Ticket) KnowsSites() bool { return len(t.Pieces) > 0 }
 
