@@ -16,7 +16,6 @@ Losses:
 
 Leaks:
 
-- [The phrase](phrase-in-a-process.md): it stays in the memory of `lockbox ui`, and of a device to which a program sends it in the clear. The signer's freed pages are not zeroed.
 
 Wrong answers:
 

@@ -13,7 +13,11 @@
 
 A new phrase is made in that process too, and comes back sealed. The device used to make it, so `lockbox phrase` left the new one in memory.
 
-**Left.** A program may still send the phrase in the clear, as the API has always allowed. `lockbox ui` reads it from a form, so that process has it until it is stopped. The signer's freed pages are not zeroed.
+**The page.** `lockbox ui` read the phrase from a form, and kept it until it was stopped. The browser now seals it to the signer, with its own cryptography. Restarting `ui` after each form would have worked only on Linux, and cut off downloads.
+
+**Freed pages.** The signer, and each command that has had a phrase, ends as [a device locks](locking.md): a new image zeroes the old one from outside. That needs Linux.
+
+**A limit.** Whoever is handed the phrase in the clear has it: a device that a program calls so, or `ui` from a browser with no scripts. Refusing it comes too late, as it has been read by then. A second reading agreed.
 
 ## Rival phrases are still open
 

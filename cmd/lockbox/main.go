@@ -4,10 +4,12 @@ package main
 import (
 	"os"
 
+	"lockbox/internal/base/wipe"
 	"lockbox/internal/front/cli"
 )
 
 func main() {
+	wipe.FinishExit()
 	cli.ForbidCoreDumps()
 	os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }

@@ -9,3 +9,9 @@ func Hold() (pid int, err error) { return 0, errors.ErrUnsupported }
 
 // Erase fails likewise.
 func Erase(int) error { return errors.ErrUnsupported }
+
+// Exit returns, since it needs Hold.
+func Exit(int) {}
+
+// FinishExit has nothing to finish.
+func FinishExit() {}

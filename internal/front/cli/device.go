@@ -56,6 +56,7 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run(e *env) error {
+	e.hadPhrase = true
 	cfg, err := e.deviceConfig()
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ type env struct {
 	homeFlag       string
 	json           bool
 	daemon         bool  // the command runs a device
+	hadPhrase      bool  // the owner phrase may be in this memory
 	unwritten      error // why part of the result could not be written
 }
 

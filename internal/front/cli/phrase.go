@@ -67,6 +67,7 @@ func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 }
 
 func requestPhrase(ctx context.Context, e *env, client *api.Client) error {
+	e.hadPhrase = true
 	change, err := client.ForgotPhrase(ctx)
 	if err != nil {
 		return err

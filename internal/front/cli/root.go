@@ -18,6 +18,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"lockbox/internal/base/wipe"
 	"lockbox/internal/front/api"
 )
 
@@ -112,15 +113,24 @@ func exactString(ctx *kong.DecodeContext, target reflect.Value) error {
 	return err
 }
 
-// Main runs one command and returns the exit status.
+// Main runs one command and returns the exit status. One that has had the owner phrase
+// ends the process itself, by wipe.Exit.
 func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
+	e := &env{stdin: stdin, stdout: stdout, stderr: stderr}
+	status := e.runCommand(args)
+	if e.hadPhrase {
+		wipe.Exit(status)
+	}
+	return status
+}
+
+func (e *env) runCommand(args []string) int {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
 	honourZone()
 	grammar, common := grammarFor(args[0])
-	e := &env{stdin: stdin, stdout: stdout, stderr: stderr}
-	parsed, err := newParser(grammar, kong.Writers(stdout, stderr)).Parse(args)
+	parsed, err := newParser(grammar, kong.Writers(e.stdout, e.stderr)).Parse(args)
 	if err != nil {
 		e.notef("lockbox: %v\nRun `lockbox --help` or `lockbox COMMAND --help` to see the usage.", err)
 		return exitUsage

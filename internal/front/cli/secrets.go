@@ -42,6 +42,7 @@ func (e *env) inviteCode() (string, error) {
 
 // ownerPhrase returns the phrase that authorises a change of membership.
 func (e *env) ownerPhrase() (string, error) {
+	e.hadPhrase = true
 	if name := os.Getenv(phraseFileVar); name != "" {
 		phrase, err := os.ReadFile(name)
 		if err != nil {

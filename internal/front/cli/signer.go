@@ -12,6 +12,7 @@ type signerCmd struct{}
 
 func (signerCmd) Run(e *env) error {
 	_ = wipe.KeepOutOfSwap() // The device has the same limits, and reports them where that matters.
+	e.hadPhrase = true
 	return signer.Serve(e.stdin, e.stdout)
 }
 

@@ -31,6 +31,7 @@ func (f pageFlags) serve(ctx context.Context, e *env, site http.Handler) error {
 type uiCmd struct{ pageFlags }
 
 func (c *uiCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	e.hadPhrase = true // A browser with no scripts sends it unsealed.
 	if _, err := client.Status(ctx); err != nil {
 		return err
 	}

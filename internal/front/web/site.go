@@ -82,7 +82,7 @@ func newSite(name string, funcs template.FuncMap) *site {
 	for _, file := range append(files, "pages/error.html") {
 		s.pages[strings.TrimSuffix(path.Base(file), ".html")] = template.Must(template.Must(frame.Clone()).ParseFS(assets, file))
 	}
-	for file, kind := range map[string]string{"page.css": "text/css", "page.js": "text/javascript", "morph.js": "text/javascript", "icon.svg": "image/svg+xml"} {
+	for file, kind := range map[string]string{"page.css": "text/css", "page.js": "text/javascript", "morph.js": "text/javascript", "seal.js": "text/javascript", "icon.svg": "image/svg+xml"} {
 		s.HandleFunc("GET /"+file, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", kind)
 			http.ServeFileFS(w, r, assets, "static/"+file)

@@ -22,6 +22,7 @@ func UI(client *api.Client) http.Handler {
 	s.page("/{$}", u.overview)
 	s.page("/log", u.log)
 	s.HandleFunc("GET /unlocked", u.unlocked)
+	s.HandleFunc("POST /signer", u.signer)
 	s.form("/add", u.invitation, u.invite)
 	s.form("/remove", u.removal, u.remove)
 	s.form("/undo", u.undoing, u.undo)
@@ -102,6 +103,17 @@ func (u ui) device(ctx context.Context, id string) (api.Device, []api.Device, er
 		return api.Device{}, nil, errors.New("this circle has no such device")
 	}
 	return devices[i], devices, nil
+}
+
+// signer gives seal.js the key to which it seals a phrase.
+func (u ui) signer(w http.ResponseWriter, r *http.Request) {
+	key, err := u.client.StartSigner(r.Context())
+	if err != nil {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = w.Write(key) // The browser has left.
 }
 
 func (u ui) invite(r *http.Request) (string, error) {

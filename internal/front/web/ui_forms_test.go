@@ -142,6 +142,21 @@ func TestUIRemovesAndUndoesOnlyWhatWasShown(t *testing.T) {
 	wantContent(t, laptop, "two", "x")
 }
 
+func TestUISendsThePhraseOnlySealed(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Add a device")
+	b.fill("Owner phrase", laptop.Phrase)
+	b.eval(`addEventListener("formdata", (e) => sessionStorage.setItem("sent", [...e.formData.values()].join())) ?? ""`)
+	b.enter()
+	b.reach("Invite code")
+	if sent := b.eval(`sessionStorage.getItem("sent")`); !strings.HasPrefix(sent, "sealed:") || strings.Contains(sent, laptop.Phrase) {
+		t.Errorf("the browser sent %q", sent)
+	}
+}
+
 func TestUIFollowsAnInvite(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)

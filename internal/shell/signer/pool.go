@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -56,7 +55,7 @@ func (o *Pool) take(key []byte) (p *process) {
 
 // Authority returns the one for a phrase, which is plain or as Seal gave it. The caller closes it.
 func (o *Pool) Authority(phrase string, rand io.Reader) (Authority, error) {
-	if !strings.HasPrefix(phrase, sealedPrefix) {
+	if !IsSealed(phrase) {
 		return Plain(phrase, rand), nil
 	}
 	s, _ := parseSealed(phrase) // One that is malformed names no signer.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"time"
 
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
@@ -88,6 +89,9 @@ type process struct {
 	end      func()
 }
 
+// wipeTime is how long a signer is given to zero its memory and end.
+const wipeTime = 10 * time.Second
+
 // start runs a command that calls Serve. With no command, a goroutine stands in for it.
 func start(command []string) (*process, error) {
 	var p process
@@ -105,7 +109,11 @@ func start(command []string) (*process, error) {
 		} else if err := cmd.Start(); err != nil {
 			return nil, err
 		}
-		end := sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() }) // How it ended is of no interest.
+		end := sync.OnceFunc(func() { // How it ends is of no interest.
+			_ = requests.Close()
+			defer time.AfterFunc(wipeTime, func() { _ = cmd.Process.Kill() }).Stop()
+			_ = cmd.Wait()
+		})
 		p = process{nil, gob.NewEncoder(requests), gob.NewDecoder(replies), end}
 	}
 	if err := p.replies.Decode(&p.key); err != nil {

@@ -23,6 +23,9 @@ var (
 
 type sealed struct{ reader, answerTo, box []byte }
 
+// IsSealed tells a sealed phrase from a plain one.
+func IsSealed(phrase string) bool { return strings.HasPrefix(phrase, sealedPrefix) }
+
 func newKey() hpke.PrivateKey { return must.Get(kem.GenerateKey()) }
 
 func seal(phrase string, reader []byte, own hpke.PrivateKey) (string, error) {

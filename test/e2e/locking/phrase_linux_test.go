@@ -52,3 +52,20 @@ func TestTheSignerKeepsItsMemoryOutOfSwapAsADeviceDoes(t *testing.T) {
 		t.Error("only the device's memory is locked")
 	}
 }
+
+func TestAProcessThatHadThePhraseZeroesItsMemory(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	a := w.Circle("laptop")[0]
+	for command, status := range map[string]int{"invite": 0, "signer": 1} { // The signer's input ends at once.
+		traced := w.Node(command)
+		traced.Wrapper = []string{"strace", "-f", "-e", "trace=openat", "-o", w.Path("trace")}
+		traced.UsePhrase(a.Phrase)
+		if r := traced.Try(nil, command, "--home", a.Home); r.Status != status {
+			t.Errorf("%s ended with %+v", command, r)
+		}
+		if !regexp.MustCompile(`"/proc/\d+/mem", O_WRONLY`).Match(w.ReadFile("trace")) {
+			t.Errorf("%s has not overwritten its memory", command)
+		}
+	}
+}

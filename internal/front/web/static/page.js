@@ -3,6 +3,7 @@
 // emptied once that address refuses, as it does when the device locks.
 
 import { morph } from "./morph.js";
+import { submitSealed } from "./seal.js";
 
 const refreshEvery = 2000;
 /** An answer older than this is shown as old. */
@@ -126,6 +127,13 @@ document.addEventListener("click", (event) => {
   const submits =
     event.target instanceof Element && event.target.closest("form button, button[form]");
   if (submits && (again || event.detail > 1)) event.preventDefault();
+});
+
+document.addEventListener("submit", (event) => {
+  const field = document.getElementById("phrase");
+  if (!(field instanceof HTMLInputElement && field.form && field.form === event.target)) return;
+  event.preventDefault();
+  submitSealed(field.form, field);
 });
 
 /** Selects the invite code, so that the keyboard can copy it. */
