@@ -19,7 +19,20 @@ A new phrase is made in that process too, and comes back sealed. The device used
 
 **A limit.** Whoever is handed the phrase in the clear has it: a device that a program calls so, or `ui` from a browser with no scripts. Refusing it comes too late, as it has been read by then. A second reading agreed.
 
-## Rival phrases are still open
+## Rival phrases work together
 
-After two changes of phrase made apart, no phrase works. The proposed cure is a record that proves the old phrase and each void successor. Under today's rules no such record is valid, since its signers are not live in its past.
-So a device that has not been upgraded would refuse it, and with it every later eviction that cites it. It can be written safely only once every member and keeper is known to take it, and nothing records that yet.
+A change of phrase that crosses another, or its device's eviction, leaves no phrase that works. Letting any one of them work would hand the circle to a thief who has that one, and change what stored logs mean.
+So there is a new record, which a member signs with the last good phrase and each void successor. Whoever has them all was on both sides. A concurrent change of phrase voids it, or a thief could race two phrases of their own and prove those.
+
+0.2.1 refuses that record, and so every eviction that follows it. These keep it from an old reader:
+
+| Reader | Why it is not old |
+|---|---|
+| A hub | The record is invalid in an enrolled circle, where an admin can approve a phrase. Personal hubs are new. |
+| A known member | The device writes it only if it has met each member on a later release. `contacts` remembers that, so a member that is lost is no obstacle. |
+| A newcomer | It is offered a draft that 0.2.1 takes for a later version's. At first it failed only on the log, and left a member that never ran. |
+| An unknown member | There is none. With no live phrase, every join outside the log is void. A test checks this on random histories. |
+
+Asking every member for a signature would prove more, but the usual reason to want a phrase is that one is lost.
+
+**Left.** With a member that is old and lost, or a phrase that is not the owner's, the way out is still a new circle. A member that is later put back to 0.2.1, home and program, stops at the record. The exhaustive model in `test/model` does not have it.

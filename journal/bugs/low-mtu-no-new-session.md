@@ -10,5 +10,6 @@
 connection with the smallest segments runs beside it. Dialling again on any slow handshake would have doubled the load on a hub in a storm.
 
 **What is left.** Only Linux tells this, and only there are segments limited. [A script](../../test/known/testdata/narrow-path-outside-linux.py) runs the other systems' code on Linux, where it fails. Their own kernels may find the smaller size, which has not been tried.
+This is no limit of design. But only a socket option makes the other end send small segments, and each system has its own, so a fix needs a Mac and a Windows machine to run on.
 
 **Test.** `TestAHandshakePassesAPathThatWasNarrowFromTheStart`.

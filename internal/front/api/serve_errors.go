@@ -63,6 +63,7 @@ var causes = []struct {
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
 	{device.ErrNoProposal, http.StatusPreconditionFailed, "changed", ""},
+	{device.ErrMayBeOld, http.StatusConflict, CodeIncomplete, "upgrade it and let it meet this device, or run `lockbox init --new-circle`, which keeps the files"},
 	{device.ErrUnheard, http.StatusConflict, CodeIncomplete, "bring one in reach, or propose the phrase and confirm it"},
 	{device.ErrMayHaveReturned, http.StatusConflict, CodeIncomplete, ""},
 	{errLocked, http.StatusLocked, "locked", ""},

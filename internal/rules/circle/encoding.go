@@ -35,7 +35,15 @@ func (b *Body) encode() []byte {
 	out = append(out, b.Owner[:]...)
 	out = appendField(out, []byte(b.Name))
 	out = appendField(out, b.KEM)
-	return appendField(out, b.Cert.Marshal())
+	out = appendField(out, b.Cert.Marshal())
+	if b.Rivals != nil {
+		out[1] = byte(byRivals)
+		out = append(out, byte(len(b.Rivals)))
+		for _, key := range b.Rivals {
+			out = append(out, key[:]...)
+		}
+	}
+	return out
 }
 
 func appendField(out, field []byte) []byte {
@@ -64,6 +72,14 @@ func decode(data []byte, check func(*Body) error) (*Record, error) {
 	var name, kem, cert cryptobyte.String
 	ok = ok && s.ReadUint64(&time) && s.CopyBytes(r.Subject[:]) && s.CopyBytes(r.Member[:]) && s.CopyBytes(r.Owner[:]) &&
 		s.ReadUint16LengthPrefixed(&name) && s.ReadUint16LengthPrefixed(&kem) && s.ReadUint16LengthPrefixed(&cert)
+	if r.Kind == byRivals {
+		var rivals uint8
+		ok = ok && s.ReadUint8(&rivals)
+		r.Kind, r.Rivals = Phrase, make([]org.Key, rivals)
+		for i := range r.Rivals {
+			ok = ok && s.CopyBytes(r.Rivals[i][:])
+		}
+	}
 	if !ok {
 		return nil, errMalformed
 	}

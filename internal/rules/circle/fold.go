@@ -71,6 +71,9 @@ func (f *fold) voiders(grant int) []int {
 	if found == nil && n.ownerVia != nil {
 		found = f.undermined(grant, ownerKey(n.Owner), n.ownerVia)
 	}
+	if found == nil && n.Rivals != nil {
+		found = f.unproved(grant)
+	}
 	f.voiding[grant] = found
 	return found
 }

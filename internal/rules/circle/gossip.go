@@ -104,7 +104,7 @@ func (f *fold) essential(ours *Log) set {
 		}
 		target, counts, first := device(n.Subject), false, false
 		if n.Kind == Phrase {
-			target, counts = ownerKey(n.Owner), ours.IsOwner(n.Owner) || n.Cert != nil
+			target, counts = ownerKey(n.Owner), ours.IsOwner(n.Owner) || n.Cert != nil || n.Rivals != nil && !ours.HasOwner()
 		} else if d, known := ours.Device(n.Subject); n.Kind == Evict && known {
 			pair := [2]DeviceID{n.Member, n.Subject}
 			counts, first = d.State != Evicted, !evicted[pair]

@@ -125,6 +125,8 @@ func (g *graph) authorise(n *node, past set) error {
 		}
 	}
 	switch {
+	case n.Rivals != nil && !slices.Equal(n.Rivals, then.rivals()):
+		return ErrWrongPhrase
 	case n.Kind == Leave && then.standing(device(n.Subject)) == nil:
 		return fmt.Errorf("its signer %.8s was not a member", n.Subject)
 	case n.Kind == Evict && !g.grantedIn(past, device(n.Subject)):

@@ -49,13 +49,29 @@ func NewPhrase(rand io.Reader) (string, error) {
 // OwnerKey derives the owner key from a phrase. Case, spacing and punctuation
 // do not matter. The phrase is random enough to need no stretching.
 func OwnerKey(phrase string) (ed25519.PrivateKey, error) {
-	words := strings.FieldsFunc(strings.ToLower(phrase), func(r rune) bool { return !unicode.IsLetter(r) })
+	words := phraseFields(phrase)
 	secret := decodePhrase([]byte(strings.Join(words, "")))
 	if secret == nil {
 		return nil, fmt.Errorf("%w: %s", ErrMistyped, findTypo(words))
 	}
 	seed := sha256.Sum256(append([]byte("lockbox owner key\x00"), secret...))
 	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+// SplitPhrases parts several phrases that were given one after another. Any other text is one phrase.
+func SplitPhrases(text string) (phrases []string) {
+	words := phraseFields(text)
+	if len(words) == 0 || len(words)%phraseWords != 0 {
+		return []string{text}
+	}
+	for one := range slices.Chunk(words, phraseWords) {
+		phrases = append(phrases, strings.Join(one, " "))
+	}
+	return phrases
+}
+
+func phraseFields(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
 }
 
 // decodePhrase returns the secret that the letters spell, or nil if they spell none.

@@ -55,6 +55,8 @@ type Body struct {
 	Name    string     // of the device granted
 	KEM     []byte     // of the device granted
 	Cert    *org.Cert  // the signing admin's, or in a found record the enrolled user's
+	// Rivals, ascending, sign a phrase record in place of an owner key when none is live.
+	Rivals []org.Key
 }
 
 // A Record is a body with all its signatures. It is immutable.
@@ -83,7 +85,7 @@ func (b *Body) signers() []org.Key {
 	if b.Cert != nil {
 		keys = append(keys, b.Cert.Key)
 	}
-	return keys
+	return append(keys, b.Rivals...)
 }
 
 func (b *Body) hasMember() bool { return b.Member != DeviceID{} }
@@ -92,7 +94,9 @@ func (b *Body) hasOwner() bool  { return b.Owner != org.Key{} }
 func (b *Body) grantsDevice() bool { return b.Kind == Found || b.Kind == Join }
 
 // isRequest reports whether b is a phrase record that no admin has approved yet.
-func (b *Body) isRequest() bool { return b.Kind == Phrase && !b.hasOwner() && b.Cert == nil }
+func (b *Body) isRequest() bool {
+	return b.Kind == Phrase && !b.hasOwner() && b.Cert == nil && b.Rivals == nil
+}
 
 // checkDraft is checkShape for a record that may yet gain an admin.
 func (b *Body) checkDraft() error {
@@ -120,6 +124,9 @@ func (b *Body) checkShape() error {
 		signed = member && owner && !cert || !member && !owner && admin
 	case Phrase:
 		signed = member && (owner && !cert || !owner && admin)
+	}
+	if b.Rivals != nil {
+		signed = b.Kind == Phrase && member && !owner && !cert && len(b.Rivals) > 1 && len(b.Rivals) <= maxRivals
 	}
 	first := b.Kind == Found
 	switch {

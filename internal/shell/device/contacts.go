@@ -32,6 +32,8 @@ type contact struct {
 	Heads []circle.RecordID `json:"heads"`
 	// Ignored counts the files that it keeps to itself.
 	Ignored int `json:"ignored,omitempty"`
+	// Upgraded says that it last ran a release after 0.2.1.
+	Upgraded bool `json:"upgraded,omitempty"`
 
 	online     bool
 	savedHeard time.Time
@@ -129,6 +131,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 			if p.Agreed {
 				k.Ignored = p.Ignored
 			}
+			k.Upgraded = (k.Upgraded || p.Agreed) && !slices.Contains(s.Outdated, m.ID)
 			if p.DiskFull {
 				k.fullAt = now
 			}
@@ -140,7 +143,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 	}
 	for id, k := range next {
 		old := c.of[id]
-		c.dirty = c.dirty || k.Ignored != old.Ignored || !slices.Equal(k.Heads, old.Heads)
+		c.dirty = c.dirty || k.Ignored != old.Ignored || k.Upgraded != old.Upgraded || !slices.Equal(k.Heads, old.Heads)
 	}
 	c.of = next
 	return next

@@ -9,8 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/signer"
 )
 
 // ErrNoProposal reports a new phrase that can no longer be confirmed.
@@ -18,6 +21,9 @@ var ErrNoProposal = errors.New("no such phrase is waiting to be confirmed: propo
 
 // ErrUnheard refuses a change of phrase that would be signed on a log which nobody has confirmed.
 var ErrUnheard = errors.New("no other member or hub is in reach, and a change of phrase made apart can put a device out of the circle, or leave no phrase that works")
+
+// ErrMayBeOld refuses a record that a member might not be able to read.
+var ErrMayBeOld = errors.New("may run Lockbox 0.2.1 or earlier, and would then hear of no further eviction")
 
 // A Proposal is a new owner phrase that has yet to replace the old one.
 type Proposal struct {
@@ -41,7 +47,11 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 	}
 	o.gather(ctx)
 	heard, log := o.spread(ctx), o.d.Log()
-	member, owner, err := o.authority(log, by)
+	member, err := o.signingKey(log)
+	if err != nil {
+		return Proposal{}, err
+	}
+	drafter, err := o.phraseDrafter(log, by)
 	if err != nil {
 		return Proposal{}, err
 	}
@@ -55,7 +65,7 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 			return Proposal{}, err
 		}
 	}
-	draft, err := log.Phrase(next, o.d.id, owner)
+	draft, err := drafter(next)
 	if err == nil {
 		err = o.sign(draft, member, by)
 	}
@@ -70,6 +80,30 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 			"and if the phrase was changed there too, no phrase would work."
 	}
 	return p, nil
+}
+
+// phraseDrafter returns what drafts a change of phrase: on the owner's word, or if changes
+// have crossed and left no owner, on that of all their phrases.
+func (o *Owner) phraseDrafter(log *circle.Log, by signer.Authority) (func(next org.Key) (*circle.Draft, error), error) {
+	needed := log.Rivals()
+	if needed == 0 {
+		_, owner, err := o.authority(log, by)
+		return func(next org.Key) (*circle.Draft, error) { return log.Phrase(next, o.d.id, owner) }, err
+	}
+	known := o.d.observe(o.d.replicaStatus())
+	for _, m := range log.Members() {
+		if m.ID != o.d.id && !known[m.ID.String()].Upgraded {
+			return nil, fmt.Errorf("%s %w", text.Safe(log.Label(m.ID)), ErrMayBeOld)
+		}
+	}
+	rivals, err := by.Keys()
+	return func(next org.Key) (*circle.Draft, error) {
+		draft, err := log.RivalPhrase(next, o.d.id, rivals)
+		if errors.Is(err, circle.ErrWrongPhrase) {
+			err = fmt.Errorf("%w: give the last one that worked and each that was made since, %d in all, one after another", err, needed)
+		}
+		return draft, err
+	}, err
 }
 
 // A pendingPhrase is a signed change of phrase, and the log that it follows.

@@ -123,6 +123,9 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 			o.Terms = d.Terms(peer)
 			o.Pass = o.Terms.Pass
 		}
+		if d.Log().HasRivalPhrase() {
+			o.Draft, o.NewDraft = []byte(tooNew), o.Draft
+		}
 	}
 	if err = errors.Join(err, send(c, o)); err != nil {
 		return err

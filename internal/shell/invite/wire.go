@@ -50,6 +50,18 @@ type offer struct {
 	Pass  []byte
 	// Adoption is the Welcome's.
 	Adoption []byte
+	// NewDraft takes the place of Draft if 0.2.1 could not read the log. Draft is then tooNew.
+	NewDraft []byte
+}
+
+// tooNew is a record of a later version. An earlier release refuses it, before it is admitted.
+const tooNew = "\x02"
+
+func (o offer) draft() []byte {
+	if len(o.NewDraft) > 0 {
+		return o.NewDraft
+	}
+	return o.Draft
 }
 
 func (o offer) MarshalCBOR() ([]byte, error)     { return tuple.Marshal(&o, 2) }

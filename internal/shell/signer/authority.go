@@ -17,11 +17,13 @@ import (
 type Authority interface {
 	// Key returns the owner key that the phrase gives.
 	Key() (org.Key, error)
+	// Keys is Key for several phrases that were given one after another.
+	Keys() ([]org.Key, error)
 	// Successor makes a new phrase, and returns it in the form in which the first was given.
 	Successor() (key org.Key, phrase string, err error)
 	// Adopt signs a choice of hub with the key that was returned last. It must come before Sign.
 	Adopt(adoption.Choice) (*adoption.Adoption, error)
-	// Sign adds the signatures of the keys that Key and Successor have returned.
+	// Sign adds the signatures of the keys that Key, Keys and Successor have returned.
 	Sign(*circle.Draft) error
 	// Close forgets the keys. It may be called again.
 	Close()
@@ -38,6 +40,17 @@ type plain struct {
 func Plain(phrase string, rand io.Reader) Authority { return &plain{phrase: phrase, rand: rand} }
 
 func (p *plain) Key() (org.Key, error) { return p.take(p.phrase) }
+
+func (p *plain) Keys() (keys []org.Key, _ error) {
+	for _, phrase := range circle.SplitPhrases(p.phrase) {
+		key, err := p.take(phrase)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
 
 func (p *plain) Successor() (key org.Key, phrase string, err error) {
 	if phrase, err = circle.NewPhrase(p.rand); err == nil {

@@ -18,14 +18,15 @@ import (
 
 // A request is one call of an Authority, or the sealed phrase that comes before them.
 type request struct {
-	Sealed         string
-	Key, Successor bool
-	Adopt          *adoption.Choice
-	Sign           []byte
+	Sealed               string
+	Key, Keys, Successor bool
+	Adopt                *adoption.Choice
+	Sign                 []byte
 }
 
 type reply struct {
 	Key    org.Key
+	Keys   []org.Key
 	Phrase string
 	Signed []byte
 	Err    string
@@ -52,6 +53,8 @@ func Serve(in io.Reader, out io.Writer) error {
 			return err
 		case q.Key:
 			a.Key, err = authority.Key()
+		case q.Keys:
+			a.Keys, err = authority.Keys()
 		case q.Successor:
 			if a.Key, phrase, err = authority.Successor(); err == nil {
 				a.Phrase, err = seal(phrase, answerTo, own)
@@ -138,6 +141,11 @@ func (p *process) ask(q request) (a reply, err error) {
 func (p *process) Key() (org.Key, error) {
 	a, err := p.ask(request{Key: true})
 	return a.Key, err
+}
+
+func (p *process) Keys() ([]org.Key, error) {
+	a, err := p.ask(request{Keys: true})
+	return a.Keys, err
 }
 
 func (p *process) Successor() (org.Key, string, error) {
