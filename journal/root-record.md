@@ -83,6 +83,7 @@ On a btrfs that another program had filled no deletion fitted, and while it kept
 |---|---|---|
 | The reserve | It was one extent, so cutting it freed nothing. | It is allocated 8 KiB at a time. |
 | Emptying a pack from its end | Each cut frees nothing until a whole extent has moved. With small extents in the reserve alone, a hundred deletions fitted and freed no pack. | The reserve also holds one pack, at most 64 MiB. |
+| The membership log | Freed room comes at the next commit, and a program that is waiting for it gets it first. In 1 run of 6 that took the whole reserve, and the device stopped at a second eviction. | Twelve spare files are allocated ahead. One is written in place and renamed, so its room is never free. |
 | Blanking wraps, and the root record | A write in place needed room. | Segments and the record are made with the no-copy flag. |
 
 The flag turns off btrfs's own checksums, and so its repair from a mirror. Segments have their own sums and can be written again from the index, but packs cannot, so the flag is not set on the whole store.

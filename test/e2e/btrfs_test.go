@@ -5,17 +5,24 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"syscall"
 	"testing"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
+	"lockbox/internal/storage/store"
 	"lockbox/test/proctest"
 )
 
-// onBtrfs joins a device whose home has a btrfs to itself.
-func onBtrfs(t *testing.T, w *proctest.World, sponsor *node) (*node, *proctest.Disk) {
+func needRoot(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("mounting an image needs root")
 	}
+}
+
+// onBtrfs joins a device whose home has a btrfs to itself.
+func onBtrfs(t *testing.T, w *proctest.World, sponsor *node) (*node, *proctest.Disk) {
+	needRoot(t)
 	n := w.Node("btrfs")
 	disk := w.Btrfs(n.Home)
 	n.Join(sponsor)
@@ -70,5 +77,26 @@ func TestWrapsGoFromABtrfsThatIsKeptFull(t *testing.T) {
 		lost.Stop()
 		a.Run("evict", lost.Name, "--yes")
 		full.Await("the wraps are gone", func(s api.Status) bool { return len(s.Members) == 3-i && s.StaleEnvelopes == 0 })
+	}
+}
+
+// That program can take all that the reserve gives up.
+func TestALogIsWrittenOnAFullBtrfsWithNoReserveLeft(t *testing.T) {
+	t.Parallel()
+	needRoot(t)
+	w := proctest.New(t)
+	full, home := w.Btrfs(w.Path("home")), disk.Dir(w.Path("home"))
+	must(t, store.Prepare(home, [8]byte{}))
+	reserve, err := store.OpenReserve(home)
+	must(t, err)
+	must(t, reserve.Refill(0, 30_000))
+	_ = reserve.ForEviction(func() error { return syscall.ENOSPC }) // This spends all of it.
+	full.Fill()
+	defer full.KeepFull()()
+	for i := range 12 {
+		log := proctest.Random(20_000 + 500*i)
+		if must(t, reserve.WriteForEviction("log", []byte(log))); string(w.ReadFile("home/log")) != log {
+			t.Fatalf("write %d has left other bytes", i)
+		}
 	}
 }

@@ -117,7 +117,7 @@ func readLogs(fsys disk.FS, tenure [8]byte, id circle.ID, verified *circle.Log) 
 
 // WriteLogs replaces the copies of a running device's log. On a full disk it uses the reserve.
 func WriteLogs(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
-	if err := keepRemovals(fsys, tenure, log, reserve.ForEviction); err != nil {
+	if err := keepRemovals(fsys, tenure, log, reserve.WriteForEviction); err != nil {
 		return err
 	}
 	return writeBoth(fsys, tenure, reserve, log)
@@ -126,7 +126,7 @@ func WriteLogs(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle
 func writeBoth(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
 	data := log.Marshal()
 	for _, name := range []string{LogName, logCopyName(tenure)} {
-		if err := reserve.ForEviction(func() error { return disk.WriteFile(fsys, name, data) }); err != nil {
+		if err := reserve.WriteForEviction(name, data); err != nil {
 			return fmt.Errorf("write the membership log: %w", err)
 		}
 	}

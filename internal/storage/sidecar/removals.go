@@ -56,18 +56,18 @@ func AdoptRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
 	if store.HasOldIndex(fsys, tenure) { // A backup in format 1 leaves the second copy alone.
 		return nil
 	}
-	return keepRemovals(fsys, tenure, log, func(write func() error) error { return write() })
+	return keepRemovals(fsys, tenure, log, func(name string, data []byte) error { return disk.WriteFile(fsys, name, data) })
 }
 
 // keepRemovals makes sure of a sound third copy for the log's removals, and deletes
-// those that it replaces. It has run call its write.
-func keepRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log, run func(write func() error) error) error {
+// those that it replaces.
+func keepRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log, write func(name string, data []byte) error) error {
 	name := removalsName(tenure, log)
 	if name == "" {
 		return nil
 	}
 	if kept, err := readLog(fsys, name, log.ID(), log); err != nil || kept.Len() == 0 {
-		if err := run(func() error { return disk.WriteFile(fsys, name, log.Marshal()) }); err != nil {
+		if err := write(name, log.Marshal()); err != nil {
 			return fmt.Errorf("write the membership log: %w", err)
 		}
 	}

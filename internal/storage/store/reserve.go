@@ -90,10 +90,14 @@ func (r *Reserve) Refill(indexBytes, logBytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	known := r.copiesOnWrite
-	if err := r.refill(indexBytes, logBytes); err != nil || known == r.copiesOnWrite {
+	err := r.refill(indexBytes, logBytes)
+	if err == nil && known != r.copiesOnWrite { // The file is new, and has told what disk this is.
+		err = r.refill(indexBytes, logBytes)
+	}
+	if err != nil {
 		return err
 	}
-	return r.refill(indexBytes, logBytes) // The file is new, and has told what disk this is.
+	return r.stockSpares(logBytes + slack)
 }
 
 func (r *Reserve) refill(indexBytes, logBytes int64) error {
