@@ -112,9 +112,9 @@ All on real processes.
 | An upgrade from formats 1 to 3, killed after each fsync, rename and unlink | No file was wrong in 151 runs. Killed while it removes a store of format 1, a home fails `export` until it has run again, though every file is written. |
 | A kill during an eviction, on a disk that another program keeps full | Every file was whole on tmpfs and btrfs. |
 
-The first of those failed its run, most likely by a fault of the checker. It spares a disk only for writes that were acknowledged as synced, but at the end wants every listed file to be readable.
-A write that was acknowledged as saved can reach a second member unseen, and the checker may then destroy both copies. Staged so, the file stays listed, `evict` names it, and `sync` says that every copy is lost, which is right.
-The failed run's record was not kept, so it is not known how its three writes were acknowledged.
+The first of those failed its run, and a later run failed likewise with its record kept. The fault is the checker's: it spares a disk only for writes that were acknowledged as synced, but at the end wants every listed file to be readable.
+Two writes were acknowledged as saved, and reached a second member. Their author had just been emptied, so its `sync` timed out, and they never counted as synced. The checker then erased the holder's packs, and evicted the author.
+The files stayed listed, and with all members in reach `sync` said that every copy was lost, which is right. A sound checker would also spare whatever it has seen on two disks.
 
 Two simulated schedules failed by a fault of the check, which has been left as it is:
 
