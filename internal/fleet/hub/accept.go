@@ -2,7 +2,6 @@ package hub
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 	"time"
@@ -26,7 +25,15 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var conns sync.WaitGroup
 	defer conns.Wait()
-	turns := newTurns(&s.store.awaited)
+	resumer := link.NewResumer(s.key, wire.Protocols...)
+	turns := newTurns(s, func(raw net.Conn) {
+		if c, key, hello := s.handshake(ctx, resumer, raw); hello == nil {
+			_ = raw.Close()
+		} else { // A new goroutine leaves behind the deep stack of the handshake.
+			conns.Go(func() { s.attend(ctx, c, key, hello) })
+		}
+	})
+	defer turns.close()
 	for {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -38,44 +45,37 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 			continue
 		}
 		conns.Go(func() {
-			c, key, hello := s.handshake(ctx, raw, turns)
-			if hello == nil {
+			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+			if turns.join(raw) != nil {
 				_ = raw.Close()
-				return
 			}
-			// A new goroutine leaves behind the deep stack of the handshake.
-			conns.Go(func() {
-				defer context.AfterFunc(ctx, c.Close)()
-				if err := s.serve(ctx, c, key, hello); err != nil {
-					s.metrics.refusals[err.Code].Add(1)
-					s.log.Debug("refused", "from", c.RemoteAddr().String(), "reason", err.Reason)
-					if c.Before4() {
-						err = wire.Refuse(err.Code, err.Reason)
-					}
-					c.Finish(err)
-					return
-				}
-				c.Close()
-			})
 		})
 	}
 }
 
-// handshake returns the caller's key and hello, or a nil hello.
-func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wire.Conn, [32]byte, wire.Message) {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	paced, endTurn, err := turns.take(raw)
-	if err != nil {
-		if errors.Is(err, errNoTurn) {
-			s.metrics.shed.Add(1)
-		}
-		return nil, [32]byte{}, nil
+// attend serves a connection, and closes it.
+func (s *server) attend(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) {
+	defer context.AfterFunc(ctx, c.Close)()
+	err := s.serve(ctx, c, key, hello)
+	if err == nil {
+		c.Close()
+		return
 	}
-	defer endTurn()
+	s.metrics.refusals[err.Code].Add(1)
+	s.log.Debug("refused", "from", c.RemoteAddr().String(), "reason", err.Reason)
+	if c.Before4() {
+		err = wire.Refuse(err.Code, err.Reason)
+	}
+	c.Finish(err)
+}
+
+// handshake returns the caller's key and hello, or a nil hello.
+func (s *server) handshake(ctx context.Context, resumer link.Resumer, raw net.Conn) (*wire.Conn, [32]byte, wire.Message) {
+	hangUp := func() { _ = raw.Close() }
+	defer context.AfterFunc(ctx, hangUp)()
+	defer time.AfterFunc(helloTimeout, hangUp).Stop()
 	s.metrics.handshakes.Add(1)
-	secure, key, err := link.Server(ctx, paced, s.key, wire.Protocols...)
+	secure, key, err := resumer.Server(context.WithoutCancel(ctx), raw)
 	if err != nil {
 		return nil, key, nil
 	}
@@ -88,6 +88,11 @@ func (s *server) handshake(ctx context.Context, raw net.Conn, turns *turns) (*wi
 
 // serve runs one connection to its end, and returns its last word, if any.
 func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) *wire.Refusal {
+	if c.Resumed() {
+		if s.metrics.resumed.Add(1); !wire.Resumable(hello) {
+			return wire.Refuse(wire.Denied, "that needs a full handshake")
+		}
+	}
 	if s.personal != nil && !s.personal.allows(hello) {
 		return errPersonal
 	}

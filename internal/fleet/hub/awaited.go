@@ -17,11 +17,13 @@ const maxAwaited = 1024
 type awaited struct {
 	mu      sync.RWMutex
 	members []awaitedMember // the oldest first
+	added   uint64          // ever
 }
 
 type awaitedMember struct {
 	circle circle.ID
 	alias  wire.Alias
+	number uint64
 }
 
 // follow replaces one circle's members.
@@ -31,15 +33,19 @@ func (a *awaited) follow(d *dossier.Dossier) {
 	defer a.mu.Unlock()
 	a.members = slices.DeleteFunc(a.members, func(m awaitedMember) bool { return m.circle == id })
 	for _, device := range unaware {
-		a.members = append(a.members, awaitedMember{id, wire.AliasOf(id, device)})
+		a.added++
+		a.members = append(a.members, awaitedMember{id, wire.AliasOf(id, device), a.added})
 	}
 	a.members = a.members[max(0, len(a.members)-maxAwaited):]
 }
 
-// sent reports whether a client's first TLS record is from one of them.
-func (a *awaited) sent(record []byte) bool {
+// sent reports whether a client's first TLS record is from one of them. It tries only
+// those that have been added since it last set known, which starts at zero.
+func (a *awaited) sent(record []byte, known *uint64) bool {
 	hint, ok := wire.FindHint(record)
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return ok && slices.ContainsFunc(a.members, func(m awaitedMember) bool { return hint.From(m.alias) })
+	tried := *known
+	*known = a.added
+	return ok && slices.ContainsFunc(a.members, func(m awaitedMember) bool { return m.number > tried && hint.From(m.alias) })
 }

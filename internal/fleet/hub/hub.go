@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,8 @@ type Limits struct {
 	RelayMbit      int // relayed in all, shared equally among busy circles
 	// Stripes is how many relayed streams there may be beyond the first two of each pair.
 	Stripes int
+	// Handshakes is how many devices shake hands at once.
+	Handshakes int
 }
 
 func (l Limits) withDefaults() Limits {
@@ -69,6 +72,7 @@ func (l Limits) withDefaults() Limits {
 		AdminPerMinute: cmp.Or(l.AdminPerMinute, 3000),
 		RelayMbit:      cmp.Or(l.RelayMbit, 1000),
 		Stripes:        cmp.Or(l.Stripes, min(4000, descriptors()/40)),
+		Handshakes:     cmp.Or(l.Handshakes, turnsPerCore*runtime.GOMAXPROCS(0)),
 	}
 }
 

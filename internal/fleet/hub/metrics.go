@@ -16,7 +16,7 @@ import (
 type metrics struct {
 	records, rejected, pulled, submissions, relayed, shed, streams, unsure, handshakes atomic.Int64
 
-	pieceReads, pieceCalls atomic.Int64
+	pieceReads, pieceCalls, resumed, held atomic.Int64
 
 	refusals [wire.Unproven + 1]atomic.Int64 // by code
 }
@@ -60,6 +60,8 @@ func (s *server) exposition() (out []byte) {
 		{"piece_reads_total", m.pieceReads.Load(), "Readings of the files that hold pieces of unlock shares."},
 		{"piece_calls_total", m.pieceCalls.Load(), "Other hubs' calls about such pieces."},
 		{"handshakes_total", m.handshakes.Load(), "TLS handshakes begun."},
+		{"resumed_total", m.resumed.Load(), "TLS handshakes completed with a ticket."},
+		{"held_total", m.held.Load(), "Times that a device was told to go on waiting for its handshake."},
 		{"shed_total", m.shed.Load(), "Connections dropped before their handshake, under load."},
 	} {
 		describe(metric.name, metric.help)

@@ -2,24 +2,26 @@ package hub
 
 import (
 	"bytes"
+	"container/list"
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/bits"
 	"net"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 )
 
 // In a reconnect storm a bounded number of handshakes run at once, so that evictions
-// and heartbeats do not queue for a core behind thousands of them. Whoever
-// cannot have a turn soon is dropped before any work is done for it.
+// and heartbeats do not queue for a core behind thousands of them. Whoever waits has
+// no goroutine, whose stack the collector would scan, and no work is done for it yet.
 const (
 	turnsPerCore = 64
-	turnWait     = 2 * time.Second
+	// After each turnWait, a patient client is told that it is still in line. Any other is dropped.
+	turnWait = 2 * time.Second
 	// turnLength ends the turn, though not the handshake, of a client that stalls.
 	turnLength = 500 * time.Millisecond
 	// A hub that starts into a crowd takes only firstDevices until headStart is
@@ -32,73 +34,201 @@ const (
 	tlsRecord = 16 << 10
 )
 
-var errNoTurn = errors.New("too many handshakes are waiting")
-
-// turns holds a token for each handshake under way. Hubs and admins, which bring
-// evictions, have a queue of their own, and share it with the members that have
-// missed one. Anyone can claim a place in it, and at worst makes it as slow as the other.
+// turns decides when each handshake runs. Hubs and admins, which bring evictions, have
+// a queue of their own, and share it with the members that have missed one. Anyone
+// can claim a place in it, and at worst makes it as slow as the other.
 type turns struct {
-	usual, express chan struct{}
-	awaited        *awaited
-	opens          time.Time
-	arrivals       atomic.Int64 // in the usual queue
+	*server
+	shake   func(net.Conn) // runs a handshake
+	opens   time.Time
+	opening *time.Timer
+	running sync.WaitGroup
+
+	mu             sync.Mutex
+	usual, express queue
+	closed         bool
 }
 
-func newTurns(a *awaited) *turns {
-	n := turnsPerCore * runtime.GOMAXPROCS(0)
-	return &turns{usual: make(chan struct{}, n), express: make(chan struct{}, n), awaited: a, opens: time.Now().Add(headStart)}
+// A queue takes from its two lines in turn, so that those who will soon be dropped
+// do not stand behind all who can wait. They are unlocks, relays and older devices.
+type queue struct {
+	hasty, patient list.List // of *waiter
+	active, begun  int       // turns
 }
 
-// crowded reports whether a device might have to wait for its turn.
-func (t *turns) crowded() bool { return len(t.usual) > cap(t.usual)/2 || time.Now().Before(t.opens) }
-
-// A replayConn yields some bytes that have been read from it already.
-type replayConn struct {
+// A waiter is a client whose first TLS record has been read. It yields that again.
+type waiter struct {
 	net.Conn
-	first []byte
+	first   []byte
+	patient bool
+	holds   uint
+	known   uint64 // for awaited.sent
+
+	// The turns' lock guards these.
+	line    *list.List // nil once it has left
+	place   *list.Element
+	timer   *time.Timer
+	holding bool // it is being written to, so can have no turn
+}
+
+func newTurns(s *server, shake func(net.Conn)) *turns {
+	t := &turns{server: s, shake: shake, opens: time.Now().Add(headStart)}
+	t.opening = time.AfterFunc(headStart, func() { t.change(func() {}) })
+	return t
+}
+
+// close drops whoever waits, and returns once the handshakes have.
+func (t *turns) close() {
+	t.opening.Stop()
+	t.change(func() { t.closed = true })
+	t.running.Wait()
+}
+
+// change calls f under the lock, and then gives out the turns that are free.
+func (t *turns) change(f func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f()
+	for _, q := range []*queue{&t.express, &t.usual} {
+		for w := t.next(q); w != nil; w = t.next(q) {
+			if t.closed {
+				_ = w.Close()
+			} else {
+				t.running.Go(func() { t.work(q, w) })
+			}
+		}
+	}
+}
+
+// next takes a turn for the first in line, or returns nil. The caller holds the lock.
+func (t *turns) next(q *queue) *waiter {
+	if !t.closed && (q.active >= t.limits.Handshakes || q == &t.usual && q.begun >= firstDevices && time.Now().Before(t.opens)) {
+		return nil
+	}
+	lines := [...]*list.List{&q.hasty, &q.patient}
+	for i := range lines {
+		for place := lines[(q.begun+i)%len(lines)].Front(); place != nil; place = place.Next() {
+			if w := place.Value.(*waiter); !w.holding {
+				w.leave()
+				q.active, q.begun = q.active+1, q.begun+1
+				return w
+			}
+		}
+	}
+	return nil
+}
+
+// work runs one turn after another, on a stack that has grown for the first.
+func (t *turns) work(q *queue, w *waiter) {
+	for w != nil {
+		expiry := time.AfterFunc(turnLength, func() { t.change(func() { q.active-- }) })
+		if link.HungUp(w) { // It has found another hub.
+			_ = w.Close()
+		} else {
+			t.shake(w)
+		}
+		if !expiry.Stop() {
+			return
+		}
+		t.mu.Lock()
+		q.active--
+		w = t.next(q)
+		t.mu.Unlock()
+	}
+}
+
+// join waits for a client's first TLS record, so that a silent one holds no turn, and puts it in line.
+func (t *turns) join(raw net.Conn) error {
+	first, err := readRecord(raw)
+	if err != nil {
+		return err
+	}
+	w, q := &waiter{Conn: raw, first: first, patient: bytes.Contains(first, []byte(link.Patient))}, &t.usual
+	if bytes.Contains(first, []byte(wire.Express)) || t.mayWait() && t.store.awaited.sent(first, &w.known) {
+		q = &t.express
+	}
+	t.change(func() {
+		w.timer = time.AfterFunc(turnWait, func() { t.hold(w) })
+		w.enter(q)
+	})
+	return nil
+}
+
+// mayWait reports whether a device might have to wait for its turn.
+func (t *turns) mayWait() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.usual.active > t.limits.Handshakes/2 || time.Now().Before(t.opens)
+}
+
+// hold keeps a client in line for another turnWait, or drops it.
+func (t *turns) hold(w *waiter) {
+	waits, waiting := false, 0
+	t.change(func() { waits, w.holding, waiting = w.line != nil, true, t.usual.patient.Len() })
+	if !waits {
+		return
+	}
+	w.holds++
+	files := int64(waiting) + t.devices.Load() + t.watchers.Load() + t.pipes.Load()
+	if !w.patient || w.holds > link.MaxHolds || files > int64(descriptors()*9/10) || link.Hold(w.Conn) != nil {
+		t.change(w.leave)
+		t.metrics.shed.Add(1)
+		_ = w.Close()
+		return
+	}
+	t.metrics.held.Add(1)
+	// An eviction may have come meanwhile. Looking is dear when there are many, so it is done ever more seldom.
+	missed := bits.OnesCount(w.holds) == 1 && t.store.awaited.sent(w.first, &w.known)
+	t.change(func() {
+		if missed {
+			w.leave()
+			w.enter(&t.express)
+		}
+		w.holding = false
+		w.timer.Reset(turnWait)
+	})
+}
+
+func (w *waiter) enter(q *queue) {
+	if w.line = &q.hasty; w.patient {
+		w.line = &q.patient
+	}
+	w.place = w.line.PushBack(w)
+}
+
+func (w *waiter) leave() {
+	w.timer.Stop()
+	w.line.Remove(w.place)
+	w.line, w.place = nil, nil
+}
+
+func readRecord(raw net.Conn) ([]byte, error) {
+	_ = raw.SetReadDeadline(time.Now().Add(helloTimeout)) // A closed connection fails the read too.
+	record := make([]byte, tlsHeader)
+	if _, err := io.ReadFull(raw, record); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint16(record[tlsHeader-2:]))
+	if size > tlsRecord {
+		return nil, errors.New("not TLS")
+	}
+	record = append(record, make([]byte, size)...)
+	if _, err := io.ReadFull(raw, record[tlsHeader:]); err != nil {
+		return nil, err
+	}
+	return record, raw.SetReadDeadline(time.Time{})
 }
 
 // NetConn returns the connection underneath.
-func (c *replayConn) NetConn() net.Conn { return c.Conn }
+func (w *waiter) NetConn() net.Conn { return w.Conn }
 
-// take waits for the client's first TLS record, so that a silent client
-// holds no turn, and then for a turn. The caller must end it.
-func (t *turns) take(raw net.Conn) (c net.Conn, end func(), err error) {
-	first := make([]byte, tlsHeader)
-	if _, err := io.ReadFull(raw, first); err != nil {
-		return nil, nil, err
+func (w *waiter) Read(p []byte) (int, error) {
+	if w.first == nil {
+		return w.Conn.Read(p)
 	}
-	size := int(binary.BigEndian.Uint16(first[tlsHeader-2:]))
-	if size > tlsRecord {
-		return nil, nil, errors.New("not TLS")
-	}
-	first = append(first, make([]byte, size)...)
-	if _, err := io.ReadFull(raw, first[tlsHeader:]); err != nil {
-		return nil, nil, err
-	}
-	queue := t.usual
-	if bytes.Contains(first, []byte(wire.Express)) || t.crowded() && t.awaited.sent(first) {
-		queue = t.express
-	} else if t.arrivals.Add(1) > firstDevices {
-		time.Sleep(time.Until(t.opens))
-	}
-	select {
-	case queue <- struct{}{}:
-		release := sync.OnceFunc(func() { <-queue })
-		expiry := time.AfterFunc(turnLength, release)
-		return &replayConn{raw, first}, func() { expiry.Stop(); release() }, nil
-	case <-time.After(turnWait):
-		return nil, nil, errNoTurn
-	}
-}
-
-func (c *replayConn) Read(p []byte) (int, error) {
-	if c.first == nil {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.first)
-	if c.first = c.first[n:]; len(c.first) == 0 {
-		c.first = nil
+	n := copy(p, w.first)
+	if w.first = w.first[n:]; len(w.first) == 0 {
+		w.first = nil
 	}
 	return n, nil
 }

@@ -1,12 +1,28 @@
 package hub_test
 
 import (
+	"io"
 	"runtime"
 	"testing"
 	"time"
 
+	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/link"
 	"lockbox/test/hubtest"
 )
+
+// stall sends the first hub some clients that begin a handshake, and hold a turn for as long as they may.
+func stall(t *testing.T, o *hubtest.Org, clients int, offering ...byte) {
+	for range clients {
+		c, err := o.Host("crowd").Dial(t.Context(), o.Hubs[0].Addr)
+		o.Check(err)
+		t.Cleanup(func() { _ = c.Close() })
+		_, err = c.Write(append([]byte{22, 3, 1, 0, byte(4 + len(offering)), 1, 0, 1, 0}, offering...))
+		o.Check(err)
+		go func() { _, _ = io.ReadAll(c) }()
+	}
+	o.Pass(100 * time.Millisecond)
+}
 
 func TestAMemberThatMissedAnEvictionOvertakesACrowd(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
@@ -14,15 +30,7 @@ func TestAMemberThatMissedAnEvictionOvertakesACrowd(t *testing.T) {
 		current.Stop()
 		stale, stolen := missedEviction(o)
 		o.Pass(time.Minute)
-		// Each of these begins a handshake, and holds a turn for as long as it may.
-		for range 3 * 64 * runtime.GOMAXPROCS(0) {
-			c, err := o.Host("crowd").Dial(t.Context(), o.Hubs[0].Addr)
-			o.Check(err)
-			defer c.Close()
-			_, err = c.Write([]byte{22, 3, 1, 0, 4, 1, 0, 1, 0})
-			o.Check(err)
-		}
-		o.Pass(100 * time.Millisecond)
+		stall(t, o, 3*64*runtime.GOMAXPROCS(0))
 		o.Start(current)
 		o.Start(stale)
 		if o.Pass(300 * time.Millisecond); stale.Log().Live(stolen.ID) {
@@ -30,6 +38,43 @@ func TestAMemberThatMissedAnEvictionOvertakesACrowd(t *testing.T) {
 		}
 		if current.Connected() {
 			t.Error("a device that had missed nothing overtook the crowd too")
+		}
+	})
+}
+
+func TestADeviceKeepsItsPlaceInALongLine(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("bob", "current")[0]
+		d.Stop()
+		o.Hubs = o.Ranked(d)
+		o.Limits.Handshakes = 4
+		restart(o, o.Hubs[0])
+		o.Pass(time.Minute)
+		elsewhere := counted(o, o.Hubs[1], "handshakes_total")
+		stall(t, o, 6*4, []byte(link.Patient)...)
+		o.Start(d)
+		o.Check(client.Probe(t.Context(), o.Host("monitor"), o.Admin.Hubs(), o.Hubs[0].Addr)) // It cannot wait, so need not.
+		if o.Pass(2 * time.Second); d.Connected() {
+			t.Fatal("the device did not have to wait")
+		}
+		o.Pass(time.Second)
+		if d.Attached() != o.Hubs[0].Addr || counted(o, o.Hubs[0], "shed_total") != 0 || counted(o, o.Hubs[1], "handshakes_total") != elsewhere {
+			t.Fatalf("it was dropped, or looked further: %+v", d.Status())
+		}
+	})
+}
+
+func TestAnEvictionFetchesAMemberOutOfTheLine(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "stolen")
+		d[0].Stop()
+		o.Limits.Handshakes = 4
+		restart(o, o.Hubs[0])
+		stall(t, o, 6*4, []byte(link.Patient)...)
+		o.Start(d[0])
+		o.Evict("ann", "stolen")
+		if o.Pass(2100 * time.Millisecond); d[0].Log().Live(d[1].ID) {
+			t.Fatal("the member has not heard")
 		}
 	})
 }

@@ -80,4 +80,5 @@ type tcpState struct {
 	quiet    time.Duration // since any packet came
 	// headless says that some bytes have come, but not the first.
 	headless bool
+	over     bool // either end has closed it
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -14,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"lockbox/internal/base/pace"
 )
 
 // The protocols, by their ALPN names. The number is the protocol's version.
@@ -57,8 +60,17 @@ func Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, proto str
 // ClientOf is Client for a server with a public name, which is sent in the
 // clear so that a firewall can allow it. The server picks one of protos.
 func ClientOf(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, host string, protos ...string) (*tls.Conn, [32]byte, error) {
-	cfg := config(key, protos...)
-	cfg.ServerName, cfg.NextProtos = host, slices.Concat(protos, webProtos)
+	return client(ctx, raw, config(key, protos...), host, nil)
+}
+
+// client heeds Hold, unless held is nil.
+func client(ctx context.Context, raw net.Conn, cfg *tls.Config, host string, held func()) (*tls.Conn, [32]byte, error) {
+	ctx, renew, cancel := pace.WithPatience(ctx, handshakeTimeout)
+	defer cancel()
+	if held != nil {
+		raw = &heldConn{raw, func() { renew(); held() }}
+	}
+	cfg.ServerName, cfg.NextProtos = host, slices.Concat(cfg.NextProtos, webProtos)
 	c, peer, err := handshake(ctx, tls.Client(raw, cfg))
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		err = fmt.Errorf("%w: it does not speak TLS", ErrNotLockbox)
@@ -75,14 +87,16 @@ func Server(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, protos ..
 	if slices.Contains(protos, ProtoSync) {
 		raw = &socket{Conn: raw}
 	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	return handshake(ctx, tls.Server(raw, config(key, protos...)))
 }
 
 func handshake(ctx context.Context, c *tls.Conn) (*tls.Conn, [32]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
 	if err := c.HandshakeContext(ctx); err != nil {
-		_ = c.NetConn().Close()
+		if _ = c.NetConn().Close(); errors.Is(err, context.Canceled) {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
 		return nil, [32]byte{}, fmt.Errorf("TLS handshake: %w", explain(err))
 	}
 	return c, peerKey(c.ConnectionState()), nil
@@ -120,6 +134,9 @@ func config(key ed25519.PrivateKey, protos ...string) *tls.Config {
 			if !slices.Contains(protos, s.NegotiatedProtocol) {
 				return ErrProtocol
 			}
+			if s.CurveID != tls.X25519MLKEM768 && !s.DidResume {
+				return errClassical
+			}
 			if len(s.PeerCertificates) != 1 {
 				return errors.New("the peer must show exactly one certificate")
 			}
@@ -145,6 +162,7 @@ func certificate(key ed25519.PrivateKey) (*tls.Certificate, error) {
 var blankKey = ed25519.PublicKey(bytes.Repeat([]byte{'k'}, ed25519.PublicKeySize))
 
 var blankCertificate = sync.OnceValues(func() ([]byte, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	// crypto/tls resumes no session whose certificate has expired.
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
 	return x509.CreateCertificate(nil, template, template, blankKey, ed25519.NewKeyFromSeed(blankKey))
 })

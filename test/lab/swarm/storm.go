@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -34,6 +35,7 @@ type Storm struct {
 	Sites   bool          `help:"Put each hub in a site of its own, so that each device also watches a second."`
 	Depot   bool          `help:"Have each device also greet a depot."`
 	Empty   bool          `help:"Start each round with empty disks, while the devices are already dialling."`
+	Waking  bool          `help:"Play each round again, with devices that wake and so have TLS tickets."`
 	Idle    time.Duration `default:"4s" help:"How long to measure the hubs once all are connected."`
 	Port    int           `default:"7400" help:"The first of the hubs' ports, of which each has two."`
 	Lockbox []string      `default:"lockbox" help:"The programs that run the hubs. Each plays every round."`
@@ -99,8 +101,9 @@ func (s *Storm) found(ctx context.Context) error {
 		return nil
 	}
 	for batch := range slices.Chunk(s.members, foundAtOnce) {
-		_, leave, err := s.connect(ctx, batch, func() error { return nil })
-		if leave(); err != nil {
+		c := s.start(ctx, batch)
+		err := c.await(ctx)
+		if c.leave(); err != nil {
 			return err
 		}
 	}
@@ -164,34 +167,72 @@ func (s *Storm) metric(name string) float64 {
 	return s.sum(func(h *hubProcess) float64 { return h.metric(name) })
 }
 
-// connect starts some devices, calls meanwhile, and returns how long it took until each had been welcomed.
-func (s *Storm) connect(ctx context.Context, members []*member, meanwhile func() error) (took time.Duration, leave func(), err error) {
+// A crowd is some running devices, and their network.
+type crowd struct {
+	link.TCP
+	members []*member
+	asleep  atomic.Bool
+	visits  sync.WaitGroup
+	cancel  func()
+
+	mu      sync.Mutex
+	arrived map[*member]bool
+}
+
+// Dial fails while the devices sleep.
+func (c *crowd) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if c.asleep.Load() {
+		return nil, net.ErrClosed
+	}
+	return c.TCP.Dial(ctx, addr)
+}
+
+func (s *Storm) start(ctx context.Context, members []*member) *crowd {
 	ctx, cancel := context.WithCancel(ctx)
-	var in atomic.Int64
-	var visits sync.WaitGroup
-	began := time.Now()
+	c := &crowd{members: members, cancel: cancel, arrived: map[*member]bool{}}
 	for _, m := range members {
-		arrived := sync.OnceFunc(func() { in.Add(1) })
-		if m.Welcomed = arrived; s.Depot {
-			m.Welcomed = sync.OnceFunc(func() { visits.Go(func() { m.visitDepot(ctx, arrived) }) })
+		arrive := func() { c.mu.Lock(); defer c.mu.Unlock(); c.arrived[m] = true }
+		if m.Welcomed = arrive; s.Depot {
+			welcomed := make(chan struct{}, 1)
+			m.Welcomed = func() { pace.Poke(welcomed) }
+			c.visits.Go(func() { m.visitDepot(ctx, welcomed, arrive) })
 		}
-		m.Start(ctx, link.TCP{})
+		m.Start(ctx, c)
 	}
-	if err = meanwhile(); err == nil {
-		err = await(ctx, "every device to connect", func() bool { return int(in.Load()) == len(members) })
+	return c
+}
+
+func (c *crowd) wake() {
+	c.mu.Lock()
+	clear(c.arrived)
+	c.mu.Unlock()
+	c.asleep.Store(false)
+}
+
+func (c *crowd) await(ctx context.Context) error {
+	return await(ctx, "every device to connect", func() bool { c.mu.Lock(); defer c.mu.Unlock(); return len(c.arrived) == len(c.members) })
+}
+
+func (c *crowd) leave() {
+	c.cancel()
+	for _, m := range c.members {
+		m.Stop()
 	}
-	return time.Since(began), func() {
-		cancel()
-		for _, m := range members {
-			m.Stop()
-		}
-		visits.Wait()
-	}, err
+	c.visits.Wait()
 }
 
 // visitDepot keeps a conversation with the nearest depot until ctx ends, and says when that has sent its listing.
-func (m *member) visitDepot(ctx context.Context, listed func()) {
-	for again := true; again; again = pace.Sleep(ctx, pace.Jitter(time.Second)) {
+func (m *member) visitDepot(ctx context.Context, welcomed <-chan struct{}, listed func()) {
+	for retry := (<-chan time.Time)(nil); ; retry = time.After(pace.Jitter(time.Second)) {
+		select {
+		case <-welcomed:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		if !m.Connected() {
+			continue
+		}
 		pipe, err := m.DialDepot(ctx, m.Keepers()[0])
 		if err != nil {
 			continue
@@ -212,29 +253,50 @@ func (m *member) visitDepot(ctx context.Context, listed func()) {
 	}
 }
 
+// awaitWatches returns once each device has its second connection, if there are sites.
+func (s *Storm) awaitWatches(ctx context.Context, c *crowd) error {
+	return await(ctx, "every device to watch a second hub", func() bool { return !s.Sites || s.Hubs == 1 || int(s.metric("watchers")) >= len(c.members) })
+}
+
 func (s *Storm) round(ctx context.Context, w io.Writer, members []*member) error {
-	s.stopHubs()
-	meanwhile := func() error { return s.startHubs(ctx, true) }
-	if !s.Empty {
+	var c *crowd
+	defer func() {
+		if s.stopHubs(); c != nil { // In this order the devices' ports are free for the next round.
+			c.leave()
+		}
+	}()
+	if err := s.measure(ctx, w, "start", func() *crowd { c = s.start(ctx, members); return c }); err != nil || !s.Waking {
+		return err
+	}
+	c.asleep.Store(true)
+	return s.measure(ctx, w, "wake", func() *crowd { c.wake(); return c })
+}
+
+// measure restarts the hubs, and has begin let a crowd loose on them.
+func (s *Storm) measure(ctx context.Context, w io.Writer, scene string, begin func() *crowd) error {
+	var cpu, memory float64
+	if s.stopHubs(); !s.Empty {
 		if err := s.startHubs(ctx, false); err != nil {
 			return err
 		}
 		pace.Sleep(ctx, settleTime)
-		meanwhile = func() error { return nil }
+		cpu, memory = s.sum((*hubProcess).cpu), s.sum((*hubProcess).residentMiB)
 	}
-	n, cpu, memory := float64(len(members)), s.sum((*hubProcess).cpu), s.sum((*hubProcess).residentMiB)
-	took, leave, err := s.connect(ctx, members, meanwhile)
-	defer leave()
-	defer s.stopHubs() // First, so that the devices' ports are free for the next round.
-	if err == nil && s.Sites && s.Hubs > 1 {
-		err = await(ctx, "every device to watch a second hub", func() bool { return s.metric("watchers") >= n })
+	began, c := time.Now(), begin()
+	if s.Empty {
+		if err := s.startHubs(ctx, true); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	err := c.await(ctx)
+	n, took := float64(len(c.members)), time.Since(began)
+	if err := errors.Join(err, s.awaitWatches(ctx, c)); err != nil {
 		return err
 	}
 	busy := s.sum((*hubProcess).cpu)
-	fmt.Fprintf(w, "%s: %.0f devices in %.1f s. Each: %.0f µs of CPU (%.0f a core-second), %.2f handshakes, %.2f shed, %.2f unsure",
-		s.run.Lockbox, n, took.Seconds(), (busy-cpu)/n*1e6, n/(busy-cpu), s.metric("handshakes_total")/n, s.metric("shed_total")/n, s.metric("unsure_total")/n)
+	fmt.Fprintf(w, "%s: %.0f devices %s in %.1f s. Each: %.0f µs of CPU (%.0f a core-second), %.2f handshakes, %.2f resumed, %.2f held, %.2f shed, %.2f unsure",
+		s.run.Lockbox, n, scene, took.Seconds(), (busy-cpu)/n*1e6, n/(busy-cpu), s.metric("handshakes_total")/n,
+		s.metric("resumed_total")/n, s.metric("held_total")/n, s.metric("shed_total")/n, s.metric("unsure_total")/n)
 	if s.Idle > 0 && pace.Sleep(ctx, s.Idle) {
 		fmt.Fprintf(w, "; idle, %.0f µs a second and %.0f KiB", (s.sum((*hubProcess).cpu)-busy)/n/s.Idle.Seconds()*1e6, (s.sum((*hubProcess).residentMiB)-memory)*1024/n)
 	}

@@ -73,6 +73,7 @@ type Config struct {
 // safe for concurrent use.
 type Client struct {
 	cfg       Config
+	regular   wire.Regular
 	changed   chan struct{}
 	redial    chan struct{}
 	hurry     chan struct{}
@@ -114,7 +115,7 @@ type Status struct {
 func New(cfg Config) *Client {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	return &Client{
-		cfg: cfg, hubs: cfg.Hubs, progress: make(chan struct{}),
+		cfg: cfg, regular: wire.Regular{Network: cfg.Network, Key: cfg.Key}, hubs: cfg.Hubs, progress: make(chan struct{}),
 		changed: make(chan struct{}, 1), redial: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 		resurvey: make(chan struct{}, 1), nearer: make(chan struct{}, 1),
 	}

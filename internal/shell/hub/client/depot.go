@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -10,7 +11,7 @@ import (
 // DialDepot opens one lane to the depot of one of the Keepers. ctx bounds only the dialling.
 // For a hub that is too old to have a depot, the error is a *parcel.Refusal.
 func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
-	ctx, cancel := context.WithTimeout(ctx, wire.Silence)
+	ctx, renew, cancel := pace.WithPatience(ctx, wire.Silence)
 	defer cancel()
-	return wire.DialPipe(ctx, c.cfg.Network, c.cfg.Key, keeper, &wire.Depot{Circle: c.cfg.Circle})
+	return c.regular.DialPipe(ctx, keeper, renew, &wire.Depot{Circle: c.cfg.Circle})
 }

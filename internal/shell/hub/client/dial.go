@@ -66,11 +66,12 @@ type attempt struct {
 	abandon   context.CancelFunc
 }
 
-// An outcome is news of an attempt: that it has reached the hub, or its end.
+// An outcome is news of an attempt: that it has reached the hub, that it is in line there, or its end.
 type outcome struct {
 	attempt    *attempt
 	attachment *attachment
 	err        error
+	held       bool
 }
 
 // attach returns the first hub to answer. If persistent, it goes round the hubs
@@ -101,6 +102,9 @@ func (c *Client) attach(ctx context.Context, hubs func() []org.Hub, silent org.H
 				return o.attachment, nil
 			}
 			if !s.running[o.attempt] {
+				continue
+			} else if o.held {
+				s.hold(o.attempt)
 				continue
 			}
 			if s.note(o); o.err == nil {
@@ -197,6 +201,15 @@ func (s *search) reach(a *attempt) {
 	s.next.Reset(s.stagger(a))
 }
 
+// hold gives a hub more time, since it is alive and the others are probably as busy.
+// After a few times the device looks further, and keeps its place meanwhile.
+func (s *search) hold(a *attempt) {
+	if a == s.latest && s.requeued < requeues {
+		s.requeued, s.storm = s.requeued+1, true
+		s.next.Reset(s.stagger(a))
+	}
+}
+
 func (s *search) note(o outcome) {
 	if o.err == nil {
 		s.reach(o.attempt)
@@ -271,8 +284,9 @@ func (c *Client) try(ctx context.Context, at *attempt, outcomes chan<- outcome) 
 		case <-ctx.Done():
 		}
 	}
+	held := func() { send(outcome{held: true}) }
 	var err error
-	if a.conn, a.first, err = wire.Open[wire.Log](ctx, c.cfg.Network, c.cfg.Key, at.hub, reached, hello, learn); err != nil {
+	if a.conn, a.first, err = c.regular.Open(ctx, at.hub, reached, held, hello, learn); err != nil {
 		a = nil
 	}
 	send(outcome{attachment: a, err: err})

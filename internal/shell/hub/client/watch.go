@@ -110,8 +110,8 @@ func (c *Client) watch(ctx context.Context, hub org.Hub, w *watch) {
 	heads := c.cfg.Log().Heads()
 	heads = heads[:min(len(heads), circle.MaxParents)]
 	hello := &wire.Watch{Hubs: wire.ListDigest(c.Hubs()), Circle: c.cfg.Circle, Heads: heads}
-	dialling, cancel := context.WithTimeout(ctx, watchTimeout)
-	conn, first, err := wire.Open[wire.Log](dialling, c.cfg.Network, c.cfg.Key, hub, nil, hello, c.Learn)
+	dialling, renew, cancel := pace.WithPatience(ctx, watchTimeout)
+	conn, first, err := c.regular.Open(dialling, hub, nil, renew, hello, c.Learn)
 	cancel()
 	if err != nil {
 		return

@@ -64,44 +64,62 @@ func NewConn(c *tls.Conn, backlog int) *Conn {
 	return &Conn{tls: c, protocol: c.ConnectionState().NegotiatedProtocol, ReadLimit: MaxFrame, Patience: Silence, backlog: backlog}
 }
 
-// connect dials a hub and checks its key, unless that is zero. It calls reached
-// before and after each TLS handshake. From a server with another key it asks for a
-// newer hub list, since a list proves itself. Either function may be nil, and no two
-// calls of them overlap.
-func connect(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), learn func([]byte), hints ...string) (*Conn, error) {
+// A dial is how to connect to a hub. Any of its functions may be nil, and no two calls of them overlap.
+type dial struct {
+	network link.Network
+	key     ed25519.PrivateKey
+	hub     org.Hub
+	tickets *link.Tickets // nil unless a Regular dials
+	reached func()        // is called before and after each TLS handshake
+	held    func()
+	learn   func([]byte)
+}
+
+// connect dials the hub and checks its key, unless that is zero. From a server
+// with another key it asks for a newer hub list, since a list proves itself.
+func (d dial) connect(ctx context.Context, hints ...string) (*Conn, error) {
 	var calling sync.Mutex
-	note := func() {
+	call := func(f func()) {
 		calling.Lock()
 		defer calling.Unlock()
-		if reached != nil {
-			reached()
+		if f != nil {
+			f()
 		}
 	}
-	host, _, _ := net.SplitHostPort(hub.Addr) // The dial reports a bad address.
-	secure, err := link.Reach(ctx, network, hub.Addr, func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
-		if note(); ctx.Err() != nil {
+	prove := func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+		if call(d.reached); ctx.Err() != nil {
 			return nil, errors.Join(ctx.Err(), raw.Close())
 		}
-		secure, theirs, err := link.ClientOf(ctx, raw, key, host, slices.Concat(Protocols, hints)...)
+		secure, theirs, err := d.handshake(ctx, raw, func() { call(d.held) }, slices.Concat(Protocols, hints))
 		if err != nil {
 			return nil, err
 		}
-		if note(); hub.Key == (org.Key{}) || hub.Key == theirs {
+		if call(d.reached); d.hub.Key == (org.Key{}) || d.hub.Key == theirs {
 			return secure, nil
 		}
 		other := NewConn(secure, MaxHello)
 		defer other.Close()
-		if health, err := Greet[Health](ctx, other, &Probe{}, nil); err == nil && learn != nil {
-			calling.Lock()
-			defer calling.Unlock()
-			learn(health.Hubs)
+		if health, err := Greet[Health](ctx, other, &Probe{}, nil); err == nil && d.learn != nil {
+			call(func() { d.learn(health.Hubs) })
 		}
 		return nil, ErrWrongKey
-	})
+	}
+	secure, err := link.Reach(ctx, d.network, d.hub.Addr, prove)
+	if errors.Is(err, link.ErrStaleTicket) {
+		secure, err = link.Reach(ctx, d.network, d.hub.Addr, prove)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return NewConn(secure, 2*MaxFrame), nil
+}
+
+func (d dial) handshake(ctx context.Context, raw net.Conn, held func(), protos []string) (*tls.Conn, [32]byte, error) {
+	host, _, _ := net.SplitHostPort(d.hub.Addr) // The dial reports a bad address.
+	if d.tickets == nil {
+		return link.ClientOf(ctx, raw, d.key, host, protos...)
+	}
+	return d.tickets.Client(ctx, raw, d.key, host, d.hub.Key, held, protos...)
 }
 
 // Greet sends a hello and returns the answer. A hub list that comes first goes
@@ -127,23 +145,27 @@ func Greet[T any](ctx context.Context, c *Conn, hello Message, learn func([]byte
 // Open connects to a hub, and greets it once it has proved its key. It calls
 // reached, if not nil, before and after each TLS handshake.
 func Open[T any](ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, reached func(), hello Message, learn func([]byte)) (*Conn, *T, error) {
+	return open[T](ctx, dial{network: network, key: key, hub: hub, reached: reached, learn: learn}, hello)
+}
+
+func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) {
 	var hints []string
 	switch hello := hello.(type) {
 	case *Peer, *Admin:
 		hints = []string{Express}
 	case *Attach:
-		hints = []string{AliasOf(hello.Circle, circle.IDOf(key)).hint()}
+		hints = []string{AliasOf(hello.Circle, circle.IDOf(d.key)).hint()}
 	}
-	c, err := connect(ctx, network, key, hub, reached, learn, hints...)
+	c, err := d.connect(ctx, hints...)
 	var answer *T
 	if _, reserve := hello.(*Reserve); reserve && err == nil && c.Before4() {
 		c.Close()
 		err = Refuse(Denied, "it runs an older Lockbox")
 	} else if err == nil {
-		answer, err = Greet[T](ctx, c, hello, learn)
+		answer, err = Greet[T](ctx, c, hello, d.learn)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("hub %s: %w", hub.Addr, err)
+		return nil, nil, fmt.Errorf("hub %s: %w", d.hub.Addr, err)
 	}
 	return c, answer, nil
 }
@@ -268,6 +290,9 @@ func (c *Conn) Version2() bool { return c.protocol == link.ProtoHub2 }
 
 // Before4 reports whether the other end lacks the messages of the fourth version.
 func (c *Conn) Before4() bool { return c.protocol != link.ProtoHub }
+
+// Resumed reports whether the handshake rested on a ticket.
+func (c *Conn) Resumed() bool { return c.tls.ConnectionState().DidResume }
 
 // Secret returns 32 bytes that only the two ends can work out, and that differ with the context.
 func (c *Conn) Secret(context []byte) ([]byte, error) {

@@ -30,7 +30,7 @@ func TestAWebServerIsNotTakenForAnOldHub(t *testing.T) {
 			} else {
 				web.StartTLS()
 			}
-			_, err := connect(t.Context(), link.TCP{}, org.NewKey(), org.Hub{Addr: web.Listener.Addr().String()}, nil, nil)
+			_, err := dial{network: link.TCP{}, key: org.NewKey(), hub: org.Hub{Addr: web.Listener.Addr().String()}}.connect(t.Context())
 			if !errors.Is(err, link.ErrNotLockbox) {
 				t.Fatal(err)
 			}
@@ -49,7 +49,7 @@ func TestAFirewallSeesTheHubsName(t *testing.T) {
 	}}
 	web.StartTLS()
 	_, port, _ := net.SplitHostPort(web.Listener.Addr().String())
-	_, err := connect(t.Context(), link.TCP{}, org.NewKey(), org.Hub{Addr: "localhost:" + port}, nil, nil)
+	_, err := dial{network: link.TCP{}, key: org.NewKey(), hub: org.Hub{Addr: "localhost:" + port}}.connect(t.Context())
 	if name := <-names; name != "localhost" {
 		t.Fatalf("the server was asked for %q: %v", name, err)
 	}

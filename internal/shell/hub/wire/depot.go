@@ -54,16 +54,20 @@ type Pipe struct {
 
 // DialPipe connects to a hub and sends a hello, without waiting for anything more.
 func DialPipe(ctx context.Context, network link.Network, key ed25519.PrivateKey, hub org.Hub, hello Message) (*Pipe, error) {
-	c, err := connect(ctx, network, key, hub, nil, nil)
+	return dial{network: network, key: key, hub: hub}.pipe(ctx, hello)
+}
+
+func (d dial) pipe(ctx context.Context, hello Message) (*Pipe, error) {
+	c, err := d.connect(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("hub %s: %w", hub.Addr, err)
+		return nil, fmt.Errorf("hub %s: %w", d.hub.Addr, err)
 	} else if c.Before4() {
 		c.Close()
-		return nil, fmt.Errorf("hub %s: %w", hub.Addr, &parcel.Refusal{Code: parcel.Unavailable})
+		return nil, fmt.Errorf("hub %s: %w", d.hub.Addr, &parcel.Refusal{Code: parcel.Unavailable})
 	}
 	c.Write(0, hello)
 	p := c.Pipe()
-	p.Hub, p.dialled = hub, true
+	p.Hub, p.dialled = d.hub, true
 	go p.beat()
 	return p, nil
 }

@@ -1,0 +1,14 @@
+package pace
+
+import (
+	"context"
+	"time"
+)
+
+// WithPatience is context.WithTimeout, but each call of renew starts the time again.
+// Once that is over, the context's cause is context.DeadlineExceeded.
+func WithPatience(ctx context.Context, d time.Duration) (_ context.Context, renew, cancel func()) {
+	ctx, end := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(d, func() { end(context.DeadlineExceeded) })
+	return ctx, func() { timer.Reset(d) }, func() { timer.Stop(); end(nil) }
+}

@@ -1,0 +1,107 @@
+package link
+
+// A device that has shaken hands with a hub is given a ticket. With that, its next handshake needs no
+// signature, and only a P-256 exchange: the ticket's secret comes from the first, hybrid one, and is mixed
+// into the new keys. A ticket stands for its device's key and no more, so the hub judges it as it would that key.
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+
+	"lockbox/internal/base/must"
+)
+
+// ticketsKept is for each server. A device opens up to three connections to one at a time.
+const ticketsKept = 4
+
+// ErrStaleTicket means that a server would not resume. Its tickets are forgotten, so another dial may succeed.
+var ErrStaleTicket = errors.New("the server no longer takes this client's tickets")
+
+var errClassical = errors.New("a first handshake needs the hybrid key exchange")
+
+// Tickets holds one client's tickets, in memory only. The zero value is ready, and it is safe for concurrent use.
+type Tickets struct {
+	mu   sync.Mutex
+	from map[[32]byte][]*tls.ClientSessionState // the newest last
+}
+
+func (t *Tickets) change(server [32]byte, f func([]*tls.ClientSessionState) []*tls.ClientSessionState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.from == nil {
+		t.from = map[[32]byte][]*tls.ClientSessionState{}
+	}
+	t.from[server] = f(t.from[server])
+}
+
+// A ticketUse is the session cache of one connection. A ticket travels in the clear, so none is used twice.
+type ticketUse struct {
+	tickets *Tickets
+	server  [32]byte
+	taken   *tls.ClientSessionState
+	proved  bool // the server is the one that was expected
+}
+
+func (u *ticketUse) Get(string) (*tls.ClientSessionState, bool) { return u.taken, u.taken != nil }
+
+func (u *ticketUse) Put(_ string, ticket *tls.ClientSessionState) {
+	if ticket != nil && u.proved {
+		u.tickets.change(u.server, func(kept []*tls.ClientSessionState) []*tls.ClientSessionState {
+			return append(kept[max(0, len(kept)+1-ticketsKept):], ticket)
+		})
+	}
+}
+
+// Client is ClientOf for one that comes often, and is Patient. It resumes if it has a ticket from the
+// server that it expects. The caller must still check the key. It calls held at each Hold.
+func (t *Tickets) Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, host string, server [32]byte, held func(), protos ...string) (*tls.Conn, [32]byte, error) {
+	use := &ticketUse{tickets: t, server: server}
+	t.change(server, func(kept []*tls.ClientSessionState) []*tls.ClientSessionState {
+		if last := len(kept) - 1; last >= 0 {
+			use.taken, kept = kept[last], kept[:last]
+		}
+		return kept
+	})
+	cfg := config(key, append(slices.Clip(protos), Patient)...)
+	cfg.SessionTicketsDisabled, cfg.ClientSessionCache = false, use
+	if use.taken != nil {
+		cfg.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	}
+	c, peer, err := client(ctx, raw, cfg, host, held)
+	use.proved = err == nil && peer == server // Tickets come with later reads.
+	if use.taken != nil && (errors.Is(err, ErrNotLockbox) || errors.Is(err, errClassical)) {
+		t.change(server, func([]*tls.ClientSessionState) []*tls.ClientSessionState { return nil })
+		err = ErrStaleTicket
+	}
+	return c, peer, err
+}
+
+// A Resumer is the accepting side of Tickets.Client, and of ClientOf. It is safe for concurrent use.
+type Resumer struct{ cfg *tls.Config }
+
+// NewResumer derives the tickets' key from the server's, so they outlast its restarts and its disk, and end with that key.
+func NewResumer(key ed25519.PrivateKey, protos ...string) Resumer {
+	cfg := config(key, protos...)
+	cfg.SessionTicketsDisabled, cfg.CurvePreferences = false, append(cfg.CurvePreferences, tls.CurveP256)
+	cfg.SetSessionTicketKeys([][32]byte{[32]byte(must.Get(hkdf.Key(sha256.New, key.Seed(), nil, "lockbox tickets 1", 32)))})
+	cfg.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) { // A resumption needs none.
+		if !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) {
+			return nil, errClassical
+		}
+		return certificate(key)
+	}
+	return Resumer{cfg}
+}
+
+// Server is the function of that name, with no timeout but ctx. The connection's ConnectionState().DidResume says
+// that the client's key rests on a ticket, which anyone with the server's key could have made.
+func (r Resumer) Server(ctx context.Context, raw net.Conn) (*tls.Conn, [32]byte, error) {
+	return handshake(ctx, tls.Server(raw, r.cfg))
+}
