@@ -39,13 +39,13 @@ func (a *awaited) follow(d *dossier.Dossier) {
 	a.members = a.members[max(0, len(a.members)-maxAwaited):]
 }
 
-// sent reports whether a client's first TLS record is from one of them. It tries only
+// sent reports whether a client's first TLS record is from one of the latest most. It tries only
 // those that have been added since it last set known, which starts at zero.
-func (a *awaited) sent(record []byte, known *uint64) bool {
+func (a *awaited) sent(record []byte, known *uint64, most int) bool {
 	hint, ok := wire.FindHint(record)
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	tried := *known
 	*known = a.added
-	return ok && slices.ContainsFunc(a.members, func(m awaitedMember) bool { return m.number > tried && hint.From(m.alias) })
+	return ok && slices.ContainsFunc(a.members[max(0, len(a.members)-most):], func(m awaitedMember) bool { return m.number > tried && hint.From(m.alias) })
 }

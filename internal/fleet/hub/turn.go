@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"math/bits"
 	"net"
 	"sync"
 	"time"
@@ -20,8 +19,11 @@ import (
 // no goroutine, whose stack the collector would scan, and no work is done for it yet.
 const (
 	turnsPerCore = 64
-	// After each turnWait, a patient client is told that it is still in line. Any other is dropped.
+	// After turnWait, a patient client is told that it is still in line, and any other is dropped.
+	// Telling costs a tenth of a handshake, so each pause before the next time is twice the last.
 	turnWait = 2 * time.Second
+	// recentAwaited is how many newly awaited members a waiter is compared with, at each turnWait.
+	recentAwaited = 128
 	// turnLength ends the turn, though not the handshake, of a client that stalls.
 	turnLength = 500 * time.Millisecond
 	// A hub that starts into a crowd takes only firstDevices until headStart is
@@ -61,8 +63,9 @@ type waiter struct {
 	net.Conn
 	first   []byte
 	patient bool
-	holds   uint
-	known   uint64 // for awaited.sent
+	holds   int
+	untold  time.Duration // until its next hold
+	known   uint64        // for awaited.sent
 
 	// The turns' lock guards these.
 	line    *list.List // nil once it has left
@@ -144,7 +147,7 @@ func (t *turns) join(raw net.Conn) error {
 		return err
 	}
 	w, q := &waiter{Conn: raw, first: first, patient: bytes.Contains(first, []byte(link.Patient))}, &t.usual
-	if bytes.Contains(first, []byte(wire.Express)) || t.mayWait() && t.store.awaited.sent(first, &w.known) {
+	if bytes.Contains(first, []byte(wire.Express)) || t.mayWait() && t.store.awaited.sent(first, &w.known, maxAwaited) {
 		q = &t.express
 	}
 	t.change(func() {
@@ -168,17 +171,19 @@ func (t *turns) hold(w *waiter) {
 	if !waits {
 		return
 	}
-	w.holds++
-	files := int64(waiting) + t.devices.Load() + t.watchers.Load() + t.pipes.Load()
-	if !w.patient || w.holds > link.MaxHolds || files > int64(descriptors()*9/10) || link.Hold(w.Conn) != nil {
-		t.change(w.leave)
-		t.metrics.shed.Add(1)
-		_ = w.Close()
-		return
+	if w.untold -= turnWait; w.untold <= 0 {
+		w.holds++
+		w.untold = min(turnWait<<w.holds, link.LongestHold)
+		files := int64(waiting) + t.devices.Load() + t.watchers.Load() + t.pipes.Load()
+		if !w.patient || w.holds > link.MaxHolds || files > int64(descriptors()*9/10) || link.Hold(w.Conn) != nil {
+			t.change(w.leave)
+			t.metrics.shed.Add(1)
+			_ = w.Close()
+			return
+		}
+		t.metrics.held.Add(1)
 	}
-	t.metrics.held.Add(1)
-	// An eviction may have come meanwhile. Looking is dear when there are many, so it is done ever more seldom.
-	missed := bits.OnesCount(w.holds) == 1 && t.store.awaited.sent(w.first, &w.known)
+	missed := t.store.awaited.sent(w.first, &w.known, recentAwaited) // An eviction may have come meanwhile.
 	t.change(func() {
 		if missed {
 			w.leave()

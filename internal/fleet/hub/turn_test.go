@@ -51,7 +51,8 @@ func TestADeviceKeepsItsPlaceInALongLine(t *testing.T) {
 		restart(o, o.Hubs[0])
 		o.Pass(time.Minute)
 		elsewhere := counted(o, o.Hubs[1], "handshakes_total")
-		stall(t, o, 6*4, []byte(link.Patient)...)
+		stall(t, o, 4)
+		stall(t, o, 5*4, []byte(link.Patient)...)
 		o.Start(d)
 		o.Check(client.Probe(t.Context(), o.Host("monitor"), o.Admin.Hubs(), o.Hubs[0].Addr)) // It cannot wait, so need not.
 		if o.Pass(2 * time.Second); d.Connected() {
@@ -70,7 +71,8 @@ func TestAnEvictionFetchesAMemberOutOfTheLine(t *testing.T) {
 		d[0].Stop()
 		o.Limits.Handshakes = 4
 		restart(o, o.Hubs[0])
-		stall(t, o, 6*4, []byte(link.Patient)...)
+		stall(t, o, 4)
+		stall(t, o, 5*4, []byte(link.Patient)...)
 		o.Start(d[0])
 		o.Evict("ann", "stolen")
 		if o.Pass(2100 * time.Millisecond); d[0].Log().Live(d[1].ID) {

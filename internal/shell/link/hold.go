@@ -9,8 +9,13 @@ import (
 // Patient is offered among the protocols, and never chosen. It says that the client heeds Hold.
 const Patient = "lockbox-patient"
 
-// MaxHolds is the most times that one client may be put on Hold. crypto/tls ignores no more alerts.
-const MaxHolds = 15
+const (
+	// MaxHolds is the most times that one client may be put on Hold. crypto/tls ignores no more alerts.
+	MaxHolds = 15
+	// LongestHold is the most that a server lets pass after one, and HoldPatience how long the client waits.
+	LongestHold  = 16 * time.Second
+	HoldPatience = LongestHold + handshakeTimeout
+)
 
 // holdRecord is the warning "unrecognized name". Servers send that before their hello, so
 // whatever inspects TLS on the way lets it pass, and a client ignores it.

@@ -68,7 +68,7 @@ func client(ctx context.Context, raw net.Conn, cfg *tls.Config, host string, hel
 	ctx, renew, cancel := pace.WithPatience(ctx, handshakeTimeout)
 	defer cancel()
 	if held != nil {
-		raw = &heldConn{raw, func() { renew(); held() }}
+		raw = &heldConn{raw, func() { renew(HoldPatience); held() }}
 	}
 	cfg.ServerName, cfg.NextProtos = host, slices.Concat(cfg.NextProtos, webProtos)
 	c, peer, err := handshake(ctx, tls.Client(raw, cfg))

@@ -37,6 +37,9 @@ const (
 	// device joins that again, a few times, before it looks further.
 	queuedFor = 1500 * time.Millisecond
 	requeues  = 5
+	// A hub that says that the device is still in line gets heldStagger more, the first heededHolds times.
+	heldStagger = 6 * time.Second
+	heededHolds = 2
 )
 
 // A search is the attempts to find one hub that answers. They start one after
@@ -61,6 +64,7 @@ type attempt struct {
 	reached   bool          // its connection has been accepted
 	since     time.Time     // when it last made progress
 	trip      time.Duration // how long its connection took
+	holds     int
 	preferred bool
 	noted     chan struct{} // the search has heard of its progress
 	abandon   context.CancelFunc
@@ -204,9 +208,9 @@ func (s *search) reach(a *attempt) {
 // hold gives a hub more time, since it is alive and the others are probably as busy.
 // After a few times the device looks further, and keeps its place meanwhile.
 func (s *search) hold(a *attempt) {
-	if a == s.latest && s.requeued < requeues {
-		s.requeued, s.storm = s.requeued+1, true
-		s.next.Reset(s.stagger(a))
+	if a.holds++; a == s.latest && a.holds <= heededHolds {
+		s.storm = true
+		s.next.Reset(heldStagger)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
 )
 
 const (
@@ -111,7 +112,7 @@ func (c *Client) watch(ctx context.Context, hub org.Hub, w *watch) {
 	heads = heads[:min(len(heads), circle.MaxParents)]
 	hello := &wire.Watch{Hubs: wire.ListDigest(c.Hubs()), Circle: c.cfg.Circle, Heads: heads}
 	dialling, renew, cancel := pace.WithPatience(ctx, watchTimeout)
-	conn, first, err := c.regular.Open(dialling, hub, nil, renew, hello, c.Learn)
+	conn, first, err := c.regular.Open(dialling, hub, nil, func() { renew(link.HoldPatience) }, hello, c.Learn)
 	cancel()
 	if err != nil {
 		return
