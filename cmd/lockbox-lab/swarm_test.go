@@ -31,4 +31,8 @@ func TestASmallSwarmSeesEveryEviction(t *testing.T) {
 			t.Errorf("no row is like %q in\n%s", row, report)
 		}
 	}
+	storm := run(command(t, "swarm", "storm", "--lockbox", lockbox, "--host", host, "--devices", "20", "--depot", "--waking", "--idle", "0"))
+	if !regexp.MustCompile(`20 devices start .*\n.*20 devices wake `).Match(storm) {
+		t.Errorf("the storm lacks a round:\n%s", storm)
+	}
 }

@@ -37,6 +37,7 @@ type Storm struct {
 	Empty   bool          `help:"Start each round with empty disks, while the devices are already dialling."`
 	Waking  bool          `help:"Play each round again, with devices that wake and so have TLS tickets."`
 	Idle    time.Duration `default:"4s" help:"How long to measure the hubs once all are connected."`
+	Host    string        `default:"127.0.0.1" help:"The loopback address of the hubs."`
 	Port    int           `default:"7400" help:"The first of the hubs' ports, of which each has two."`
 	Lockbox []string      `default:"lockbox" help:"The programs that run the hubs. Each plays every round."`
 
@@ -56,7 +57,7 @@ func (s *Storm) Play(ctx context.Context, w io.Writer) error {
 	}
 	defer os.RemoveAll(dir)
 	defer s.stopHubs()
-	s.run = Run{Setting: Setting{Hosts: []string{"127.0.0.1"}, Hubs: s.Hubs, HubCores: 4, Port: s.Port, Dir: dir}, Homes: dir, Lockbox: s.Lockbox[0]}
+	s.run = Run{Setting: Setting{Hosts: []string{s.Host}, Hubs: s.Hubs, HubCores: 4, Port: s.Port, Dir: dir}, Homes: dir, Lockbox: s.Lockbox[0]}
 	if err := s.found(ctx); err != nil {
 		return err
 	}
