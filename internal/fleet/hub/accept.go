@@ -27,10 +27,17 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer conns.Wait()
 	resumer := link.NewResumer(s.key, wire.Protocols...)
 	turns := newTurns(s, func(raw net.Conn) {
-		if c, key, hello := s.handshake(ctx, resumer, raw); hello == nil {
+		c, key, hello := s.handshake(ctx, resumer, raw)
+		if hello == nil {
 			_ = raw.Close()
-		} else { // A new goroutine leaves behind the deep stack of the handshake.
-			conns.Go(func() { s.attend(ctx, c, key, hello) })
+			return
+		}
+		// A new goroutine leaves behind the deep stack of the handshake.
+		settled := make(chan struct{}, 1)
+		conns.Go(func() { defer pace.Poke(settled); s.attend(ctx, c, key, hello, settled) })
+		// Checking a log costs several handshakes. Left to pile up, that would starve the links between hubs.
+		if m, ok := hello.(*wire.Attach); ok && s.store.dossier(m.Circle).Log.Len() == 0 {
+			<-settled
 		}
 	})
 	defer turns.close()
@@ -54,9 +61,9 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 }
 
 // attend serves a connection, and closes it.
-func (s *server) attend(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) {
+func (s *server) attend(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message, seated chan<- struct{}) {
 	defer context.AfterFunc(ctx, c.Close)()
-	err := s.serve(ctx, c, key, hello)
+	err := s.serve(ctx, c, key, hello, seated)
 	if err == nil {
 		c.Close()
 		return
@@ -86,8 +93,8 @@ func (s *server) handshake(ctx context.Context, resumer link.Resumer, raw net.Co
 	return c, key, hello
 }
 
-// serve runs one connection to its end, and returns its last word, if any.
-func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) *wire.Refusal {
+// serve runs one connection to its end, and returns its last word, if any. It pokes seated once a device is attached.
+func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message, seated chan<- struct{}) *wire.Refusal {
 	if c.Resumed() {
 		if s.metrics.resumed.Add(1); !wire.Resumable(hello) {
 			return wire.Refuse(wire.Denied, "that needs a full handshake")
@@ -103,7 +110,7 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 		return s.swapAdoptions(c, circle.DeviceID(key), hello)
 	case *wire.Attach:
 		s.exchangeLists(c, hello.Hubs)
-		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)
+		return s.serveDevice(ctx, c, circle.DeviceID(key), hello, seated)
 	case *wire.Watch:
 		s.exchangeLists(c, hello.Hubs)
 		return s.serveWatcher(ctx, c, circle.DeviceID(key), hello)
