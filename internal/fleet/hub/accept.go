@@ -27,17 +27,10 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer conns.Wait()
 	resumer := link.NewResumer(s.key, wire.Protocols...)
 	turns := newTurns(s, func(raw net.Conn) {
-		c, key, hello := s.handshake(ctx, resumer, raw)
-		if hello == nil {
+		if c, key, hello := s.handshake(ctx, resumer, raw); hello == nil {
 			_ = raw.Close()
-			return
-		}
-		// A new goroutine leaves behind the deep stack of the handshake.
-		settled := make(chan struct{}, 1)
-		conns.Go(func() { defer pace.Poke(settled); s.attend(ctx, c, key, hello, settled) })
-		// Checking a log costs several handshakes. Left to pile up, that would starve the links between hubs.
-		if m, ok := hello.(*wire.Attach); ok && s.store.dossier(m.Circle).Log.Len() == 0 {
-			<-settled
+		} else { // A new goroutine leaves behind the deep stack of the handshake.
+			conns.Go(func() { s.attend(ctx, c, key, hello) })
 		}
 	})
 	defer turns.close()
@@ -61,9 +54,9 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 }
 
 // attend serves a connection, and closes it.
-func (s *server) attend(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message, seated chan<- struct{}) {
+func (s *server) attend(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) {
 	defer context.AfterFunc(ctx, c.Close)()
-	err := s.serve(ctx, c, key, hello, seated)
+	err := s.serve(ctx, c, key, hello)
 	if err == nil {
 		c.Close()
 		return
@@ -93,8 +86,8 @@ func (s *server) handshake(ctx context.Context, resumer link.Resumer, raw net.Co
 	return c, key, hello
 }
 
-// serve runs one connection to its end, and returns its last word, if any. It pokes seated once a device is attached.
-func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message, seated chan<- struct{}) *wire.Refusal {
+// serve runs one connection to its end, and returns its last word, if any.
+func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wire.Message) *wire.Refusal {
 	if c.Resumed() {
 		if s.metrics.resumed.Add(1); !wire.Resumable(hello) {
 			return wire.Refuse(wire.Denied, "that needs a full handshake")
@@ -110,7 +103,7 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 		return s.swapAdoptions(c, circle.DeviceID(key), hello)
 	case *wire.Attach:
 		s.exchangeLists(c, hello.Hubs)
-		return s.serveDevice(ctx, c, circle.DeviceID(key), hello, seated)
+		return s.serveDevice(ctx, c, circle.DeviceID(key), hello)
 	case *wire.Watch:
 		s.exchangeLists(c, hello.Hubs)
 		return s.serveWatcher(ctx, c, circle.DeviceID(key), hello)

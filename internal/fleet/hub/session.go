@@ -56,7 +56,6 @@ type session struct {
 	guarded atomic.Bool  // its keys need its share
 	asking  atomic.Int32 // vouchers that it waits for
 
-	admitted chan<- struct{} // if not nil, is poked when it is seated
 	watching bool            // it is attached to another hub
 	skipped  int             // beats in a row; only the store's beat uses it
 	heard    dossier.Contact // its last message whose date is known; only its reader uses it
@@ -139,14 +138,14 @@ func reachable(announced []string, seen net.Addr) (addrs []string) {
 	return addrs
 }
 
-func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.DeviceID, hello *wire.Attach, seated chan<- struct{}) *wire.Refusal {
+func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.DeviceID, hello *wire.Attach) *wire.Refusal {
 	if refusal := s.unlisted(); refusal != nil {
 		return refusal
 	}
 	s.giveWay(ctx, c, hello.Circle)
 	defer s.devices.Add(-1)
 	full := s.devices.Add(1) > int64(s.limits.Devices) || s.outOfFiles()
-	d := &session{conn: c, device: device, heads: hello.Heads, admitted: seated, addrs: reachable(hello.Addrs, c.RemoteAddr())}
+	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
 	return s.serveSession(ctx, d, hello.Circle, full)
 }
 
@@ -166,7 +165,6 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	if refusal := s.admit(ctx, d, verdict); refusal != nil {
 		return refusal
 	}
-	pace.Poke(d.admitted)
 	// A message is a contact, and so is a member's hanging up. The hub's own wait is none, and nor
 	// is what answers a removal, which may be the kernel of a device that has died.
 	d.heard = d.room.contactNow(device)
