@@ -14,9 +14,6 @@ Losses:
 - [Databases](databases.md#what-is-left): a version in history from before the upgrade may lack its log's commits.
 - [The mount](mount-core.md#what-syncfs-cannot-do): a bare `sync` misses a rapid run of writes to an open file, and `syncfs` does not reach the disk that has the drafts ([script](../test/known/testdata/sync-misses-rapid-writes.py)).
 
-Leaks:
-
-
 Wrong answers:
 
 - [Databases](databases.md#a-full-disk): by reading, with exclusive locking a commit whose fsync met a full disk may still appear.
