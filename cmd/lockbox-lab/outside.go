@@ -16,6 +16,7 @@ import (
 
 type outsideCommand struct {
 	Lockbox string        `required:"" xor:"source" type:"existingfile" help:"The program to check."`
+	Clocks  string        `required:"" xor:"source" type:"existingdir" placeholder:"CHECKOUT" help:"Check a program built from this checkout, with each machine's clock set wrong."`
 	Record  string        `required:"" xor:"source" type:"existingfile" help:"Judge an earlier run's trace.json again."`
 	Seed    uint64        `default:"1" help:"The first seed. Every third seed runs with no hubs."`
 	Seeds   uint64        `default:"1" help:"How many seeds to run."`
@@ -25,7 +26,9 @@ type outsideCommand struct {
 	Mount   bool          `default:"true" negatable:"" help:"Use the mount too, which needs root."`
 	Loss    float64       `help:"The share of packets that each device loses, such as 0.02. It needs nftables."`
 	Rough   bool          `help:"Give each device a link whose delay, jitter, loss and MTU keep changing. It needs root."`
-	Disks   bool          `help:"Give each device a disk that is filled and loses power. It needs root."`
+	Disks   bool          `help:"Give each device and hub a disk that is filled and loses power. It needs root."`
+	Shifts  bool          `help:"Add rounds in which the devices are never on together. Every seed then has hubs."`
+	Bucket  bool          `help:"Keep the depots in a SeaweedFS that is slow, full and unreachable. It needs root and weed."`
 	Caches  bool          `help:"Play the drawn rounds with small caches, where they cost no file both of its copies."`
 	From    string        `type:"existingfile" help:"An earlier release, from which hubs and devices upgrade in the first round."`
 	Locks   bool          `help:"Lock and unlock devices, as one of the lesser faults."`
@@ -38,12 +41,17 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 		return c.rejudge()
 	}
 	var liar string
-	if c.Liar != "" {
-		dir, err := os.MkdirTemp("", "lockbox-liar-")
-		if err != nil {
+	dir, err := os.MkdirTemp("", "lockbox-altered-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if c.Clocks != "" {
+		if c.Lockbox, err = outside.BuildSkewed(ctx, c.Clocks, dir); err != nil {
 			return err
 		}
-		defer os.RemoveAll(dir)
+	}
+	if c.Liar != "" {
 		if liar, err = mutate.Liar().Build(ctx, c.Liar, "./cmd/lockbox", dir); err != nil {
 			return err
 		}
@@ -53,8 +61,9 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 		o := outside.Options{
 			Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step,
 			Mount: c.Mount, Loss: c.Loss, Rough: c.Rough, Disks: c.Disks, Locks: c.Locks, From: c.From, Liar: liar,
+			Bucket: c.Bucket, Clocks: c.Clocks != "",
 		}
-		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 {
+		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 || c.Shifts {
 			o.Hubs = 3
 		}
 		if o.Events == nil {
@@ -64,6 +73,9 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 			}
 			if liar != "" {
 				o.Events = outside.WithLiar(seed, o.Events)
+			}
+			if c.Shifts {
+				o.Events = outside.WithShifts(o, o.Events)
 			}
 			if c.From != "" {
 				o.Events = append([]string{[]string{"upgrade", "upgrade-evict"}[seed%2]}, o.Events...)

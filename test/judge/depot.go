@@ -24,10 +24,10 @@ func (j *judge) mayCarry(node, peer string, s trace.Span) bool {
 	return true
 }
 
-// inDepot reports whether a depot still owed the members a change at an audit, whatever had
+// inDepot reports whether a depot still owed the members a change at some time, whatever had
 // become of its author.
-func (j *judge) inDepot(c *trace.Change, a *trace.Audit) bool {
-	if c.DepositedAt == 0 || !j.Depots || j.depotsLost(c, a.End) {
+func (j *judge) inDepot(c *trace.Change, until time.Duration) bool {
+	if c.DepositedAt == 0 || !j.Depots || j.depotsLost(c, until) {
 		return false
 	}
 	// A lost member may have had what the parcel built on, or may have been the second copy.
@@ -36,16 +36,16 @@ func (j *judge) inDepot(c *trace.Change, a *trace.Audit) bool {
 	})
 	if slices.ContainsFunc(others, func(node string) bool {
 		m := j.standing(node, c.Start)
-		return j.lostAt(node, c.Start) <= a.End && (!out(m) || !j.hadSeen(c.Node, m, c.Start, c.DepositedAt))
+		return j.lostAt(node, c.Start) <= until && (!out(m) || !j.hadSeen(c.Node, m, c.Start, c.DepositedAt))
 	}) {
 		return false
 	}
 	removal := j.removal(c.Node, c.Start)
 	return slices.ContainsFunc(others, func(node string) bool {
 		asked := func(r trace.Recovery) bool {
-			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= a.End
+			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= until
 		}
-		return j.counted(c.Node, node, c.Start) && (removal == nil || removal.Start > a.End || slices.ContainsFunc(j.Recoveries, asked))
+		return j.counted(c.Node, node, c.Start) && (removal == nil || removal.Start > until || slices.ContainsFunc(j.Recoveries, asked))
 	})
 }
 
@@ -70,9 +70,47 @@ func (j *judge) depotsLost(c *trace.Change, until time.Duration) bool {
 		}
 		return len(others) == 0 || slices.ContainsFunc(others, func(hub string) bool {
 			took := c.Start <= l.Start+hearing // or else it was down already
-			return j.wiped(hub, c.Start, until) != nil || took && j.met(l.Node, hub, c.DepositedAt, hearing) > l.Start
+			alongside := func(m trace.Loss) bool {
+				return m.Node == hub && m.Overlaps(c.Start, until) && m.Start < j.refilled(l) && l.Start < j.refilled(m)
+			}
+			return slices.ContainsFunc(j.Losses, alongside) || took && j.met(l.Node, hub, c.DepositedAt, hearing) > l.Start
 		})
 	})
+}
+
+// refilled returns when a hub that lost its disk had to have all its parcels again. That may be Forever.
+func (j *judge) refilled(l trace.Loss) time.Duration {
+	if l.Rot { // Damage is found only when it is read.
+		return trace.Forever
+	}
+	return j.metHubs(l.Node, l.End, copyWithin)
+}
+
+// metHubs returns when, from time t on, a hub had reached each of the others for a while.
+func (j *judge) metHubs(hub string, t, while time.Duration) time.Duration {
+	at := t
+	for _, other := range j.Hubs {
+		if other != hub {
+			at = max(at, j.met(hub, other, t, while))
+		}
+	}
+	return at
+}
+
+// collected reports whether, before a read, its device had said that it had collected from a depot
+// which had to hold a change. One that may have gone straight to a member need be in none.
+func (j *judge) collected(r trace.Read, c *trace.Change) bool {
+	asked := func(s trace.Collection) bool {
+		return s.Node == r.Node && s.Outcome == trace.OK && s.Round == c.Round && c.DepositedAt < s.Start && s.End < r.Start &&
+			slices.ContainsFunc(s.Hubs, func(hub string) bool { return j.metHubs(hub, c.DepositedAt, hearing) < s.Start })
+	}
+	if c.DepositedAt == 0 || c.Node == r.Node || !slices.ContainsFunc(j.Collections, asked) {
+		return false
+	}
+	waiting := trace.Span{Round: c.Round, Start: c.Start, End: c.DepositedAt}
+	recovered := func(s trace.Recovery) bool { return s.Node == r.Node && s.Of == c.Node && s.End < r.Start }
+	return j.inDepot(c, r.End) && (j.member(c.Node, r.End) || slices.ContainsFunc(j.Recoveries, recovered)) &&
+		!slices.ContainsFunc(j.peers(c.Call), func(peer string) bool { return j.mayReach(c.Node, peer, waiting) })
 }
 
 // told returns when a hub surely knew of an eviction, if it could not have forgotten by time t.

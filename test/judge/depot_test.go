@@ -17,7 +17,11 @@ var (
 	authorEmptied = all(withDepots, changes(2100, "b", trace.Saved, none, draft), deposited, emptied(2200, "b"))
 	// a and b never meet between a's save and its being called synced.
 	neverMet = all(cut(2000, 2800, "a", "b", "c"), changes(2100, "a", trace.Synced, none, draft), last(func(c *trace.Change) { c.SyncedAt = 2700 * second }))
-	stray    = all(lastWork, admits(1600, "b"))
+	// a has deposited a draft. b syncs, and does not find it.
+	uncollected = all(withDepots, cut(2000, 2800, "a", "b", "c"), changes(2100, "a", trace.Saved, none, draft), deposited,
+		collects(2200, "hub1"), reads(2300, "b", missing, draft))
+	hubsInTurn = all(unrecovered, emptied(1560, "hub1"), emptied(1620, "hub2"))
+	stray      = all(lastWork, admits(1600, "b"))
 )
 
 func withDepots(t *trace.Trace) { t.Depots = true }
@@ -32,6 +36,10 @@ func recovers(at time.Duration, node string, before time.Duration) doctor {
 	return func(t *trace.Trace) {
 		t.Recoveries = []trace.Recovery{{Call: call(at, node, ok), Of: "c", Before: before * second}}
 	}
+}
+
+func collects(at time.Duration, from ...string) doctor {
+	return func(t *trace.Trace) { t.Collections = []trace.Collection{{Call: call(at, "b", ok), Hubs: from}} }
 }
 
 func admits(at time.Duration, node string) doctor {
@@ -53,6 +61,8 @@ var depotFaults = []fault{
 	{"a deposit goes with its author's disk", depositLost, authorEmptied},
 	{"and with one hub's, a minute after it was made", depositLost, all(authorEmptied, emptied(2160, "hub1"))},
 	{"or with one site's", depositLost, all(authorEmptied, inTwoSites, emptied(2160, "hub1"), emptied(2160, "hub2"))},
+	{"or with every hub's, a minute apart", depositLost, hubsInTurn},
+	{"a sync has not brought a deposit", stale, uncollected},
 	{"a depot counts as the second member", syncedAlone, all(neverMet, withDepots, paused(2000, 2800, "b"))},
 	{"the second member came before the deposit", syncedAlone, all(neverMet, withDepots, cut(2000, 2400, "a", hubs...), paused(2300, 2800, "b"))},
 	{"its word cannot have come back", syncedAlone, all(neverMet, withDepots, paused(2000, 2400, "b"), cut(2300, 2800, "a", hubs...))},
@@ -72,6 +82,9 @@ var depotExcuses = []excuse{
 	{"its depot was emptied at once", depositLost, unrecovered, emptied(1493, "hub1")},
 	{"its depot had been cut off", depositLost, all(unrecovered, emptied(1600, "hub1")), cut(1400, 1650, "hub1", "hub2")},
 	{"every depot was emptied", depositLost, all(unrecovered, emptied(1600, "hub1")), emptied(1600, "hub2")},
+	{"the first had not refilled", depositLost, hubsInTurn, cut(1550, 1650, "hub1", "hub2")},
+	{"it said that no depot had answered", stale, uncollected, collects(2200)},
+	{"that depot had not been passed it", stale, uncollected, cut(2000, 2800, "hub1", "hub2")},
 	{"the other member was lost too", depositLost, authorEmptied, emptied(2200, "a")},
 	{"a depot went between them", syncedAlone, neverMet, all(withDepots, paused(2000, 2400, "b"), paused(2200, 2600, "a"))},
 	{"its ten minutes are not over", slipKept, keepsSlip(2160, "c"), keepsSlip(2090, "c")},

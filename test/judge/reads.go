@@ -94,6 +94,9 @@ func (j *judge) knows(r trace.Read, c *trace.Change, others []trace.Read) string
 	}) {
 		return "it had already shown the change"
 	}
+	if j.collected(r, c) {
+		return "it had collected from a depot since the change was deposited"
+	}
 	loss := j.wiped(r.Node, -trace.Forever, r.End)
 	refilled := loss != nil && loss.Round == r.Round
 	if !refilled && c.Round >= r.Round || j.outBefore(r.Call) || !j.binding(c) {

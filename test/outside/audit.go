@@ -284,5 +284,6 @@ func (r *run) plaintext() (found []string) {
 	if r.org != nil {
 		r.org.Admin.ReadDisk(search)
 	}
+	r.bucket.read(search)
 	return found
 }

@@ -56,21 +56,28 @@ func (l *load) repeat(rest time.Duration, step func()) {
 
 func (r *run) addClients(m *machine) {
 	rest := r.Step / 4
+	repeat := func(rest time.Duration, step func()) {
+		r.load.repeat(rest, func() {
+			if !m.asleep.Load() {
+				step()
+			}
+		})
+	}
 	if m.raiding {
-		r.load.repeat(rest, r.newClient(m, 8).vandalise)
+		repeat(rest, r.newClient(m, 8).vandalise)
 		return
 	}
 	for i := range 2 {
-		r.load.repeat(rest, r.newClient(m, i).change)
+		repeat(rest, r.newClient(m, i).change)
 	}
-	r.load.repeat(rest/4, r.newClient(m, 2).read)
-	r.load.repeat(2*rest, r.newClient(m, 4).list)
+	repeat(rest/4, r.newClient(m, 2).read)
+	repeat(2*rest, r.newClient(m, 4).list)
 	if r.ruled() && r.mayIgnore(m) {
-		r.load.repeat(2*rest, r.newClient(m, 6).saveIgnored)
+		repeat(2*rest, r.newClient(m, 6).saveIgnored)
 	}
 	if m.mount != "" {
-		r.load.repeat(rest, r.newClient(m, 5).editSlowly)
-		r.load.repeat(2*rest, r.newClient(m, 7).writeBlindly)
+		repeat(rest, r.newClient(m, 5).editSlowly)
+		repeat(2*rest, r.newClient(m, 7).writeBlindly)
 	}
 }
 
@@ -131,6 +138,9 @@ func (c *client) change() {
 // send makes a change at a random level of waiting, and records it.
 func (c *client) send(via string, change trace.Change, do func(level string) answer) trace.Outcome {
 	level := pick(c.rng, []string{"saved", "synced", "synced", "all"})
+	if c.r.inShifts.Load() && c.rng.IntN(4) > 0 {
+		level = "deposited"
+	}
 	starts := c.m.starts.Load()
 	a := do(level)
 	if a.outcome == trace.OK && via == "mount" && level != "saved" {
@@ -142,12 +152,17 @@ func (c *client) send(via string, change trace.Change, do func(level string) ans
 	if a.outcome == trace.OK {
 		if a.outcome = trace.Synced; level == "saved" {
 			a.outcome = trace.Saved
+		} else if level == "deposited" {
+			a.outcome, change.DepositedAt = trace.Saved, c.r.now()
 		}
 	}
 	change.Call = c.call(via, a)
 	note(c.r, &c.r.trace.Changes, change)
 	if change.New.Path != change.Old.Path && change.New.Path != "" {
 		note(c.r, &c.r.paths, change.New)
+	}
+	if change.DepositedAt != 0 && strings.HasPrefix(change.New.Path, ownDir) {
+		note(c.r, &c.r.pool, change.New)
 	}
 	return a.outcome
 }

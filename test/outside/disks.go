@@ -21,6 +21,12 @@ func (r *run) giveDisk(m *machine) {
 	m.API = api.NewClient(m.Home)
 }
 
+func (r *run) syncDisk(m *machine) {
+	if m.disk != nil {
+		r.check(exec.Command("sync", "-f", filepath.Dir(m.Home)).Run())
+	}
+}
+
 // fill leaves a machine's disk no room, until the fault is ended.
 func (r *run) fill(m *machine) {
 	r.restore(m)
@@ -46,7 +52,7 @@ func (r *run) backUp(m *machine) {
 	if r.rotten(m) {
 		state = damaged
 	}
-	to := r.world.Path(fmt.Sprintf("%s.%sbackup-of-round-%d", m.Name, state, r.round))
+	to := r.world.Path(fmt.Sprintf("%s.%sbackup-%d-of-round-%d", m.Name, state, len(r.trace.Outages), r.round))
 	r.copyHome(m.Home, to)
 	m.backups = append(m.backups, to)
 }
@@ -75,9 +81,7 @@ func (r *run) loseDisk(m *machine, old bool) {
 }
 
 func (r *run) noteLoss(m *machine, loss trace.Loss) {
-	if m.disk != nil { // or a power cut would undo the loss
-		r.check(exec.Command("sync", "-f", filepath.Dir(m.Home)).Run())
-	}
+	r.syncDisk(m) // or a power cut would undo the loss
 	m.endEditor()
 	loss.Node = m.Name
 	r.trace.Losses = append(r.trace.Losses, loss)
@@ -167,10 +171,12 @@ func (r *run) rotten(m *machine) bool {
 }
 
 // rot alters a few bytes in a stopped member's store.
-func (r *run) rot() {
-	m := pick(r.rng, r.members)
+func (r *run) rot() { r.alter(pick(r.rng, r.members), "store") }
+
+// alter restarts a machine with a few bytes changed in a directory of its home.
+func (r *run) alter(m *machine, dir string) {
 	defer r.end(r.kill(m))
-	start, store := r.now(), filepath.Join(m.Home, "store")
+	start, store := r.now(), filepath.Join(m.Home, dir)
 	var files, what []string
 	r.check(fs.WalkDir(os.DirFS(store), ".", func(name string, d fs.DirEntry, err error) error {
 		if err == nil && !d.IsDir() {

@@ -108,6 +108,8 @@ func (r *run) stir() {
 		r.end(pick(r.rng, r.outages))
 	case r.Disks && r.rng.IntN(4) == 0 && !a.outdated.Load(): // The first release loses saves there.
 		r.fill(a)
+	case r.bucket != nil && r.rng.IntN(3) == 0:
+		r.spoilBucket()
 	case r.Locks && r.seizure == nil && r.rng.IntN(3) == 0 && !a.outdated.Load() && !r.mayBeFull(a):
 		r.lock(a)
 	case n < 3:

@@ -86,9 +86,7 @@ func (r *run) adminEvictAmid(target *machine, faults func()) (accepted bool) {
 		faults = func() {}
 		err := <-result
 		if err != nil {
-			for _, m := range append([]*machine{nil}, r.hubs...) {
-				r.restore(m) // It is right to refuse with no hub in reach.
-			}
+			r.restoreHubs() // It is right to refuse with no hub in reach.
 		}
 		return err
 	})
@@ -214,6 +212,11 @@ func (r *run) resubmit() {
 	}
 }
 
+// hubAt returns the name of the hub at an address.
+func (r *run) hubAt(addr string) string {
+	return r.hubs[slices.IndexFunc(r.hubs, func(hub *machine) bool { return hub.Addr == addr })].Name
+}
+
 // hubsLost counts the times that a hub has lost its disk in this round.
 func (r *run) hubsLost() int {
 	return len(slices.DeleteFunc(slices.Clone(r.trace.Losses), func(l trace.Loss) bool {
@@ -221,7 +224,7 @@ func (r *run) hubsLost() int {
 	}))
 }
 
-// auditHubs waits for the hubs to list the members, and to call every eviction complete.
+// auditHubs waits for the hubs to list the members, to call every eviction complete, and to erase its slips.
 func (r *run) auditHubs(a *trace.Audit) {
 	r.setAdminAway(false)
 	start := r.now()
@@ -234,6 +237,9 @@ func (r *run) auditHubs(a *trace.Audit) {
 			return m.Kind == trace.Evict && states[m.Device] != "complete"
 		})
 	})
+	for _, m := range r.removed {
+		r.awaitErasure(m)
+	}
 }
 
 func (r *run) awaitStates(what, list string, holds func(map[string]string) bool) (states map[string]string) {

@@ -31,11 +31,13 @@ type machine struct {
 	disk            *proctest.Disk // nil without Options.Disks
 	cache           []string       // the flags that limit it
 	outdated        atomic.Bool    // it runs the first release, which has no links, locks or ignored files
+	asleep          atomic.Bool    // between its shifts
 	running, paused bool
 	locked          bool
-	raiding         bool     // a thief has it
-	flags           []string // for its next start
-	backups         []string // copies of its home under its present key
+	raiding         bool            // a thief has it
+	flags           []string        // for its next start
+	backups         []string        // copies of its home under its present key
+	slips           map[needle]bool // some that hubs had for it, before it was evicted
 	starts, losses  atomic.Int64
 	http            *http.Client
 	// Programs on one machine that edit one file through the mount would overwrite
@@ -55,6 +57,7 @@ func (r *run) newMachine() *machine {
 	if r.Disks {
 		r.giveDisk(m)
 	}
+	r.setClock(m)
 	if r.Rough {
 		r.roughen(m)
 	}
@@ -73,7 +76,9 @@ func (r *run) newMachine() *machine {
 }
 
 func (r *run) start(m *machine) {
-	m.starts.Add(1)
+	if m.starts.Add(1); m.hub { // A device has clients, which share its environment.
+		r.setClock(m)
+	}
 	m.Up(m.upFlags()...)
 	m.running = true
 }

@@ -36,9 +36,13 @@ type Options struct {
 	Loss float64
 	// Rough gives each device a link whose delay, loss and MTU keep changing. It needs root.
 	Rough bool
-	// Disks gives each device a disk of its own, which needs root. Most kills are
+	// Disks gives each device and hub a disk of its own, which needs root. Most kills are
 	// then power cuts, and one of the lesser faults is a full disk.
 	Disks bool
+	// Bucket has the hubs keep their depots in a SeaweedFS that fails. It needs root, and weed on PATH.
+	Bucket bool
+	// Clocks sets each machine's clock wrong. Binary must come from BuildSkewed.
+	Clocks bool
 	// Locks makes locking a device one of the lesser faults.
 	Locks bool
 	// Liar is a program that lies about its copies, which the liar's events need.
@@ -66,6 +70,7 @@ type run struct {
 	raid    *raid    // in its round
 	seizure *seizure // while the hub policy holds
 	hubs    []*machine
+	bucket  *bucket // nil without Options.Bucket
 	all     []*machine
 	outages []*outage
 	load    *load
@@ -75,22 +80,25 @@ type run struct {
 	admin     sync.Mutex // the admin's home takes one command at a time
 	adminAway bool       // it runs no command, so its ledger refills no hub
 
+	inShifts    atomic.Bool
+	authorsLost uint64 // at the end of such rounds
+
 	marks atomic.Int64 // counts the changes to unread files
 
 	mu    sync.Mutex
 	trace trace.Trace
-	pool  []trace.Item // synced files that no client is changing
+	pool  []trace.Item // synced or deposited files that no client is changing
 	paths []trace.Item // every path that was ever written, with its first content
 }
 
 // Run plays one run and returns its record.
 func Run(o Options) *trace.Trace {
 	r := &run{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), program: cmp.Or(o.From, o.Binary)}
-	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed, Upgraded: o.From != ""}
+	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed, Upgraded: o.From != "", Depots: o.Hubs > 0}
 	if err := proctest.Do(r.play); err != nil {
 		r.trace.Stuck, _, _ = strings.Cut(err.Error(), " logged:\n")
-	} else if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Outcome == trace.Synced }) {
-		r.trace.Stuck = "nothing was synced"
+	} else if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Outcome == trace.Synced || c.DepositedAt != 0 }) {
+		r.trace.Stuck = "nothing was synced or deposited"
 	}
 	return &r.trace
 }
@@ -114,6 +122,9 @@ func (r *run) found() {
 		for _, n := range r.org.Hubs {
 			r.hubs = append(r.hubs, &machine{Node: n, hub: true, running: true})
 			r.trace.Hubs = append(r.trace.Hubs, n.Name)
+		}
+		if r.Disks || r.Bucket || r.Clocks {
+			r.equipHubs()
 		}
 		r.org.Admin.Run("admin", "enrol", user, "--out", r.world.Path("enrolment"))
 		flags = append(flags, "--enrol", r.world.Path("enrolment"))

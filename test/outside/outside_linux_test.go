@@ -1,11 +1,14 @@
 package outside
 
 import (
+	"encoding/json"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/test/judge"
 	"lockbox/test/proctest"
 	"lockbox/test/trace"
@@ -46,5 +49,47 @@ func TestPromisesHoldFromOutside(t *testing.T) {
 	}
 	if !slices.ContainsFunc(judge.Judge(record), func(v judge.Violation) bool { return v.Rule.Check() == judge.Kept }) {
 		t.Error("the judge passed a record in which every file was lost")
+	}
+}
+
+// With one hub, no verdict turns on how quickly keepers pass a parcel on.
+func TestDepositsHoldFromOutside(t *testing.T) {
+	record := Run(Options{Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Hubs: 1, Step: 100 * time.Millisecond, Events: []string{"depot"}})
+	for _, v := range judge.Judge(record) {
+		t.Error(v)
+	}
+	if t.Failed() {
+		return
+	}
+
+	// The same record must fail if it is falsified.
+	recovery, end := record.Recoveries[0], record.Audits[1].End
+	evicted := record.Memberships[len(record.Memberships)-1]
+	work := record.Changes[slices.IndexFunc(record.Changes, func(c trace.Change) bool { return strings.HasPrefix(c.New.Path, lastWork) })].New
+	late := trace.Span{Round: 1, Start: end + time.Hour, End: end + time.Hour}
+	for rule, falsify := range map[judge.Rule]func(*trace.Trace){
+		"a deposited write is lost": func(f *trace.Trace) {
+			view := &f.Audits[1].Views[0]
+			view.Files = slices.DeleteFunc(view.Files, func(file trace.File) bool { return file.Item == work })
+		},
+		"an answer older than the device knew": func(f *trace.Trace) {
+			f.Collections = append(f.Collections, trace.Collection{Call: recovery.Call, Hubs: f.Hubs})
+			f.Reads = append(f.Reads, trace.Read{Call: trace.Call{Span: late, Node: recovery.Node, Outcome: trace.Missing}, Item: trace.Item{Path: work.Path}})
+		},
+		"a depot keeps a slip for an evicted device": func(f *trace.Trace) {
+			f.Slips = append(f.Slips, trace.Slip{Span: late, Hub: f.Hubs[0], Key: evicted.Device})
+		},
+		"a depot answers an evicted device": func(f *trace.Trace) {
+			f.Handouts = append(f.Handouts, trace.Handout{Span: late, Hub: f.Hubs[0], Node: evicted.Node})
+		},
+	} {
+		var falsified trace.Trace
+		if err := json.Unmarshal(must.Get(json.Marshal(record)), &falsified); err != nil {
+			t.Fatal(err)
+		}
+		falsify(&falsified)
+		if found := judge.Judge(&falsified); !slices.ContainsFunc(found, func(v judge.Violation) bool { return v.Rule == rule }) {
+			t.Errorf("the judge finds %v, and not that %s", found, rule)
+		}
 	}
 }

@@ -35,6 +35,8 @@ type event struct {
 	hubDisks bool
 	// manyDisks says that it takes the disks of two or more devices.
 	manyDisks bool
+	// shifts has it run the whole round, which starts with every member asleep.
+	shifts bool
 	// byName leaves it out of the draw, so that recorded seeds keep their events.
 	byName bool
 }
@@ -67,6 +69,18 @@ var events = map[string]event{
 	"evict-absent":     {do: (*run).evictAbsent},
 	"evict-unheard":    {do: (*run).evictUnheard, hubDisks: true},
 
+	"depot":          inShifts(func(*run) {}, 0),
+	"depot-blackout": inShifts((*run).restartHubs, 0),
+	"depot-empty":    inShifts(func(r *run) { r.replaceDisks(false, pick(r.rng, r.hubs)) }, longerThanPassing),
+	"depot-rollback": inShifts(func(r *run) { r.replaceDisks(true, pick(r.rng, r.hubs)) }, longerThanPassing),
+	"depot-rot":      inShifts((*run).rotDepot, longerThanPassing),
+	"depot-rekey":    inShifts((*run).rekeyHub, longerThanPassing),
+	"depot-site":     inShifts((*run).loseSite, longerThanPassing),
+	"depot-in-turn":  inShifts((*run).loseHubsInTurn, longerThanPassing),
+	"depot-quota":    inShifts((*run).fillQuota, 0),
+	"depot-full":     inShifts((*run).fillHubs, 0),
+	"depot-bucket":   inShifts((*run).strandInBucket, 0),
+
 	"evict":          {do: (*run).evict},
 	"evict-blackout": {do: func(r *run) { r.evict(); r.blackout() }},
 	"join":           {do: func(r *run) { r.join(r.newMachine(), pick(r.rng, r.members)) }},
@@ -90,6 +104,18 @@ func Draw(seed uint64, rounds int) (names []string) {
 		names = append(names, pick(rng, []string{"", "", "", relayed})+pick(rng, weighted))
 	}
 	return names
+}
+
+// WithShifts puts a round in shifts before each of some rounds.
+func WithShifts(o Options, names []string) (all []string) {
+	rng := rand.New(rand.NewPCG(o.Seed, 3))
+	choice := slices.DeleteFunc(Events(), func(name string) bool {
+		return !events[name].shifts || name == "depot-full" && !o.Disks || name == "depot-bucket" && !o.Bucket
+	})
+	for _, name := range names {
+		all = append(all, pick(rng, choice), name)
+	}
+	return all
 }
 
 // playRound plays one round, and audits it.
@@ -120,13 +146,20 @@ func (r *run) playRound(name string) {
 		e.do(r)
 	}
 	for _, m := range r.members {
+		if e.shifts {
+			r.sleep(m)
+		}
 		r.addClients(m)
 	}
 	if r.org != nil {
 		r.load.repeat(r.Step, r.noteRoster)
 		r.load.repeat(2*r.Step, r.noteProgress)
 	}
-	r.makeFaults(e)
+	if e.shifts {
+		e.do(r)
+	} else {
+		r.makeFaults(e)
+	}
 	time.Sleep(r.Step)
 	r.restoreAll()
 	r.audit()

@@ -32,6 +32,7 @@ func (r *run) upgradeHubs() {
 	for _, hub := range r.hubs {
 		down := r.kill(hub)
 		hub.Program = r.Binary
+		r.useBucket(hub)
 		r.end(down)
 	}
 	r.admin.Lock()

@@ -11,7 +11,8 @@ import (
 // A Node is a machine whose failures end the test.
 type Node struct {
 	*machine.Machine
-	world *World
+	world  *World
+	holder string // the pid that keeps its network namespace, in an isolated world
 }
 
 // Result is how a command ended.

@@ -71,12 +71,11 @@ func (nw *network) ip(enter []string, commands ...string) {
 }
 
 func (nw *network) attach(n *Node) {
-	var pid string
-	pid, n.Wrapper = nw.hold(slices.Concat(nw.enter, []string{"unshare", "--net"}))
+	n.holder, n.Wrapper = nw.hold(slices.Concat(nw.enter, []string{"unshare", "--net"}))
 	port := fmt.Sprint("port", len(nw.macs))
 	nw.macs[n] = fmt.Sprintf("02:00:00:00:01:%02x", len(nw.macs))
 	nw.ip(nw.enter,
-		fmt.Sprintf("link add %s type veth peer name eth0 address %s netns %s", port, nw.macs[n], pid),
+		fmt.Sprintf("link add %s type veth peer name eth0 address %s netns %s", port, nw.macs[n], n.holder),
 		fmt.Sprintf("link set %s master switch up", port))
 	nw.ip(n.Wrapper, "link set lo up", "link set eth0 addrgenmode none", "link set eth0 up")
 	n.Move()

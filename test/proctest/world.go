@@ -82,7 +82,7 @@ func (w *World) WriteFile(name, content string) string {
 // Node returns a machine with an address and an empty home.
 func (w *World) Node(name string) *Node {
 	w.t.Helper()
-	n := &Node{machine.New(w.Binary, w.Dir, name), w}
+	n := &Node{Machine: machine.New(w.Binary, w.Dir, name), world: w}
 	if w.network != nil {
 		w.network.attach(n)
 	} else {

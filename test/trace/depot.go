@@ -6,12 +6,19 @@ import "time"
 type Slip struct {
 	Span
 	Hub, Key string
+	File     string `json:",omitempty"`
 }
 
 // A Handout is a depot's answering a node with more than a refusal.
 type Handout struct {
 	Span
 	Hub, Node string
+}
+
+// A Collection is a run of `sync`, with the hubs from whose depots it said that it had collected.
+type Collection struct {
+	Call
+	Hubs []string
 }
 
 // A Recovery is a member's being asked to take what a removed node had saved before some time.

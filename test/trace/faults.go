@@ -15,7 +15,7 @@ type Wall struct {
 type Outage struct {
 	Span
 	From, To time.Duration
-	Kind     string // kill, stop, PowerCut, Lock, pause, cut or drop
+	Kind     string // kill, stop, PowerCut, Lock, pause, cut or drop; any other is never in full force
 	// Nodes are those affected. A cut parts them from Others; a drop loses only
 	// what they send to Others.
 	Nodes, Others []string

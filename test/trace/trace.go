@@ -63,9 +63,10 @@ type Trace struct {
 	// Syncs are the audits' runs of `sync --wait all`.
 	Syncs []Call `json:",omitempty"`
 
-	Slips      []Slip     `json:",omitempty"`
-	Handouts   []Handout  `json:",omitempty"`
-	Recoveries []Recovery `json:",omitempty"`
+	Slips       []Slip       `json:",omitempty"`
+	Handouts    []Handout    `json:",omitempty"`
+	Collections []Collection `json:",omitempty"`
+	Recoveries  []Recovery   `json:",omitempty"`
 
 	Undos []Undo `json:",omitempty"`
 	// Policies are the rounds in which unlocking needed the hubs.

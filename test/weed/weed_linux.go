@@ -18,6 +18,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
+	"lockbox/test/proctest"
 )
 
 const (
@@ -36,7 +37,7 @@ type Cluster struct {
 	Env     map[string]string // AWS's variables
 	Gateway *os.Process
 
-	t       testing.TB
+	t       proctest.T
 	dir, ip string
 }
 
@@ -45,8 +46,13 @@ func Start(t testing.TB) *Cluster {
 	if _, err := exec.LookPath("weed"); err != nil {
 		t.Skip(err)
 	}
+	return StartIn(t, t.TempDir())
+}
+
+// StartIn is Start for a program that is no test, with the cluster's files in dir.
+func StartIn(t proctest.T, dir string) *Cluster {
 	// An address of its own leaves all the usual ports free.
-	c := &Cluster{t: t, dir: t.TempDir(), ip: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))}
+	c := &Cluster{t: t, dir: dir, ip: fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250))}
 	c.Env = map[string]string{
 		"AWS_ENDPOINT_URL": "http://" + c.ip + ":8333", "AWS_ENDPOINT_URL_S3": "", "AWS_REGION": region,
 		"AWS_ACCESS_KEY_ID": "hub", "AWS_SECRET_ACCESS_KEY": "hub-secret", "AWS_SESSION_TOKEN": "",
@@ -65,12 +71,12 @@ func Start(t testing.TB) *Cluster {
 
 func (c *Cluster) check(err error) {
 	if c.t.Helper(); err != nil {
-		c.t.Fatal(err)
+		c.t.Fatalf("%v", err)
 	}
 }
 
 func (c *Cluster) node(name string, args ...string) *os.Process {
-	cmd := exec.CommandContext(c.t.Context(), "weed", append(args, "-ip="+c.ip, "-ip.bind="+c.ip)...)
+	cmd := exec.Command("weed", append(args, "-ip="+c.ip, "-ip.bind="+c.ip)...)
 	cmd.Dir = filepath.Join(c.dir, name)
 	cmd.Env = []string{"HOME=" + cmd.Dir, "TMPDIR=" + cmd.Dir, "GOMAXPROCS=2"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -79,6 +85,7 @@ func (c *Cluster) node(name string, args ...string) *os.Process {
 	c.check(os.Mkdir(cmd.Dir, 0o700))
 	c.check(cmd.Start())
 	c.t.Cleanup(func() {
+		_ = cmd.Process.Kill() // It may have ended.
 		if _ = cmd.Wait(); c.t.Failed() {
 			c.t.Logf("%s: %s", name, log.String()[max(0, log.Len()-1000):])
 		}
@@ -87,7 +94,7 @@ func (c *Cluster) node(name string, args ...string) *os.Process {
 }
 
 func (c *Cluster) awaitBucket() {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	admin := must.Get(minio.New(c.ip+":8333", &minio.Options{Creds: credentials.NewStaticV4("admin", "admin-secret", ""), Region: region, MaxRetries: 1}))
 	for {
