@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"lockbox/test/judge"
@@ -122,8 +123,10 @@ func (c *outsideCommand) rejudge() error {
 func passes(t *trace.Trace) bool {
 	const shown = 8
 	violations := judge.Judge(t)
-	fmt.Printf("seed %d: %d changes, %d reads, %d outages, %d disks lost, %d membership changes: %d violations\n",
-		t.Seed, len(t.Changes), len(t.Reads), len(t.Outages), len(t.Losses), len(t.Memberships), len(violations))
+	deposited := slices.DeleteFunc(slices.Clone(t.Changes), func(c trace.Change) bool { return c.DepositedAt == 0 })
+	collected := slices.DeleteFunc(slices.Clone(t.Collections), func(c trace.Collection) bool { return c.Hubs == nil })
+	fmt.Printf("seed %d: %d changes, %d deposits, %d collections, %d reads, %d outages, %d disks lost, %d membership changes: %d violations\n",
+		t.Seed, len(t.Changes), len(deposited), len(collected), len(t.Reads), len(t.Outages), len(t.Losses), len(t.Memberships), len(violations))
 	counts := map[judge.Rule]int{}
 	for _, v := range violations {
 		if counts[v.Rule]++; counts[v.Rule] <= shown {

@@ -27,6 +27,8 @@ const (
 	brokenBucket = "broken bucket"
 )
 
+var bucketFaults = []string{slowBucket, fullBucket, silentBucket, brokenBucket}
+
 // A bucket stands between the hubs and a SeaweedFS. It keeps all that it is sent, and can be made to fail.
 type bucket struct {
 	name  string
@@ -99,10 +101,10 @@ func (b *bucket) read(visit func(name string, data []byte)) {
 	}
 }
 
-// spoilBucket has the bucket fail, in place of any fault of the network.
-func (r *run) spoilBucket() {
+// spoilBucket has the bucket fail in one of some ways, in place of any fault of the network.
+func (r *run) spoilBucket(kinds ...string) {
 	r.restore(nil)
-	kind := pick(r.rng, []string{slowBucket, fullBucket, silentBucket, brokenBucket})
+	kind := pick(r.rng, kinds)
 	r.hamper(trace.Outage{Kind: kind, Nodes: r.trace.Hubs, Others: r.trace.Hubs}, nil,
 		func() { r.bucket.fault.Store(kind) }, func() { r.bucket.fault.Store("") })
 }
@@ -116,6 +118,10 @@ func (r *run) strandInBucket() {
 	r.restoreHubs()
 	r.restartHubs()
 	time.Sleep(longerThanARefill)
-	r.spoilBucket()
+	r.spoilBucket(silentBucket, brokenBucket)
+	if m := r.awake(); m != nil {
+		r.end(r.kill(m))
+		r.awaitDeposit()
+	}
 	time.AfterFunc(while, func() { r.bucket.fault.Store("") })
 }

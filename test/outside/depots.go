@@ -51,7 +51,7 @@ func (r *run) stirHubs() {
 	}
 	switch hub, n := pick(r.rng, r.hubs), r.rng.IntN(6); {
 	case r.bucket != nil && r.rng.IntN(2) == 0:
-		r.spoilBucket()
+		r.spoilBucket(bucketFaults...)
 	case n < 2:
 		r.end(r.kill(hub))
 	case n == 2:
@@ -99,6 +99,7 @@ func (r *run) loseSite() {
 		r.kill(hub)
 		r.loseDisk(hub, false)
 	}
+	r.awaitDeposit()
 }
 
 // loseHubsInTurn takes every hub's disk, one at a time.

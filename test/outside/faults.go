@@ -109,7 +109,7 @@ func (r *run) stir() {
 	case r.Disks && r.rng.IntN(4) == 0 && !a.outdated.Load(): // The first release loses saves there.
 		r.fill(a)
 	case r.bucket != nil && r.rng.IntN(3) == 0:
-		r.spoilBucket()
+		r.spoilBucket(bucketFaults...)
 	case r.Locks && r.seizure == nil && r.rng.IntN(3) == 0 && !a.outdated.Load() && !r.mayBeFull(a):
 		r.lock(a)
 	case n < 3:

@@ -85,7 +85,7 @@ func (r *run) collect(m *machine) {
 	const sample = 40
 	var said struct{ Depots []string }
 	c := r.newClient(m, 13)
-	a := m.command(nil, "sync", "--wait", "saved", "--timeout", "20s", "--json")
+	a := m.command(nil, "sync", "--wait", "deposited", "--timeout", "5s", "--json")
 	_ = json.Unmarshal(a.body, &said) // It then names no depot.
 	collection := trace.Collection{Call: c.call("cli", a)}
 	for _, addr := range said.Depots {
@@ -107,12 +107,16 @@ func (r *run) collect(m *machine) {
 	}
 }
 
-// closeLid warns a device of a sleep. If it says that this is safe, it has called the shift's changes deposited.
+// closeLid warns a device of a sleep. Its answer may call all the shift's changes deposited.
 func (r *run) closeLid(m *machine, began time.Duration) error {
-	var status struct{ Safe bool }
+	var status struct {
+		Safe      bool
+		Unsynced  int `json:"unsynced_changes"`
+		Deposited int `json:"deposited_changes"`
+	}
 	warned := r.now()
 	a := m.request(http.MethodPost, "sleep", "within=2s", "", nil)
-	if json.Unmarshal(a.body, &status) != nil || !status.Safe {
+	if json.Unmarshal(a.body, &status) != nil || !status.Safe && (status.Deposited == 0 || status.Deposited != status.Unsynced) {
 		return fmt.Errorf("it says %s%s", a.body, a.detail)
 	}
 	r.mu.Lock()
@@ -123,6 +127,22 @@ func (r *run) closeLid(m *machine, began time.Duration) error {
 		}
 	}
 	return nil
+}
+
+// awaitDeposit waits until the member that is awake, if one is, gets a new file deposited.
+func (r *run) awaitDeposit() {
+	m, since := r.awake(), r.now()
+	if m == nil {
+		return
+	}
+	r.world.Eventually(m.Name+" deposits again", func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Start > since && c.DepositedAt != 0 }) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
 }
 
 // finishWork has a device save a large file, and waits until it is safe to close its lid.
