@@ -87,7 +87,7 @@ func (c *Cluster) node(name string, args ...string) *os.Process {
 	c.t.Cleanup(func() {
 		_ = cmd.Process.Kill() // It may have ended.
 		if _ = cmd.Wait(); c.t.Failed() {
-			c.t.Logf("%s: %s", name, log.String()[max(0, log.Len()-1000):])
+			c.t.Logf("%s logged:\n%s", name, log.String()[max(0, log.Len()-1000):])
 		}
 	})
 	return cmd.Process
