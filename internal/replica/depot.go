@@ -63,6 +63,8 @@ type DepotStatus struct {
 	Absent bool
 	// Overdue says that it has long said nothing, though it owes an answer.
 	Overdue bool
+	// Partial says that it cannot give all that has been deposited, or does not know of it all.
+	Partial bool
 	// Refusal says why the depot does not take what is due, if it does not.
 	Refusal error
 	// Undeposited counts the changes that a member out of reach lacks, and that the depot lacks too.
@@ -128,8 +130,16 @@ func (d *depot) notePing() {
 	}
 }
 
-// open returns the session, if the depot has said in it what it holds.
+// open is taking, if the device can also collect.
 func (d *depot) open() *DepotSession {
+	if s := d.taking(); s != nil && !s.oneWay {
+		return s
+	}
+	return nil
+}
+
+// taking returns the session, if the depot has said in it what it holds.
+func (d *depot) taking() *DepotSession {
 	if s := d.session; s != nil && s.listed {
 		return s
 	}
@@ -137,7 +147,7 @@ func (d *depot) open() *DepotSession {
 }
 
 // collected reports whether there is a session, and the device has had the headers that waited as it began.
-func (d *depot) collected() bool { return d.session != nil && d.session.collected }
+func (d *depot) collected() bool { return d.open() != nil && d.session.collected }
 
 // standsIn reports whether that is as good as having met the members. It is not if the depot is turned off.
 func (d *depot) standsIn() bool { return d.collected() && d.listing.Quota > 0 }
@@ -208,7 +218,7 @@ func (r *Replica) DepositAll(ctx context.Context) error {
 	})
 	defer r.mu.Do(func() { d.hurrying-- })
 	return r.clock.Await(ctx, func() (bool, error) {
-		if s := d.open(); s != nil {
+		if s := d.taking(); s != nil {
 			if !s.atRest() {
 				return false, nil
 			}
@@ -228,7 +238,11 @@ func (r *Replica) Depot() DepotStatus {
 }
 
 func (d *depot) status() DepotStatus {
-	return DepotStatus{Expected: d.expected, Open: btoi(d.open() != nil), Overdue: d.open() != nil && d.session.overdue(), Absent: d.absent, Refusal: d.refusal}
+	s := d.taking()
+	if s == nil {
+		return DepotStatus{Expected: d.expected, Absent: d.absent, Refusal: d.refusal}
+	}
+	return DepotStatus{Expected: d.expected, Open: 1, Overdue: s.overdue(), Partial: s.oneWay || d.listing.Partial || len(s.withheld) > 0, Refusal: d.refusal}
 }
 
 func (r *Replica) depotStatus() DepotStatus {

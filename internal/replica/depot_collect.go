@@ -38,6 +38,8 @@ type collecting struct {
 	// tried has all that this session has queued, and pressing counts those that a start or a sync waits for.
 	tried    map[*deposit.Item]bool
 	pressing int
+	// withheld has those that the depot has failed to supply. Each is asked for again once it is listed as sound.
+	withheld map[*deposit.Item]bool
 	// collected is set once none of those was left, and labelled once none at all was.
 	collected, labelled bool
 	// stinted is set once the depot has failed to supply a parcel that it lists.
@@ -80,6 +82,7 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 		it.Voucher = cmp.Or(vouchers[it.ID], it.Voucher)
 	}
 	for _, it := range gone {
+		delete(s.withheld, it)
 		if delete(s.tried, it); it.Label != nil {
 			if again := it.Label.Whole.Intersect(s.gone); len(again) > 0 { // A member takes it, and goes on lacking it.
 				s.shun(deposit.Goods{Content: again}, maxShun)
@@ -97,12 +100,16 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 		return
 	} else if !s.listed {
 		s.listed, s.tried, changed = true, map[*deposit.Item]bool{}, d.listing.Items()
-		d.absent, d.refusal, s.stirred = false, nil, false // Nothing has acted on an earlier stir.
-		r.wants.fetcher.AddSource(s.source)
-		r.wants.flows++
+		s.withheld = map[*deposit.Item]bool{}
+		d.absent, d.refusal, s.stirred = s.oneWay, nil, false // Nothing has acted on an earlier stir.
+		if !s.oneWay {
+			r.wants.fetcher.AddSource(s.source)
+			r.wants.flows++
+		}
 		r.peers.wakeFlows()
 	}
 	for _, it := range changed {
+		s.noteMended(it)
 		s.consider(it)
 	}
 	s.offer()
@@ -111,10 +118,24 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 	}
 }
 
+// noteMended lets what the depot has lacked of a parcel be asked for again, once another keeper has given it back.
+func (s *DepotSession) noteMended(it *deposit.Item) {
+	if it.Damaged {
+		if it.Depositor != s.r.self && it.Verdict(s.r.self) == 0 && !it.Note {
+			s.withheld[it] = true
+		}
+	} else if s.withheld[it] {
+		delete(s.withheld, it)
+		if delete(s.tried, it); it.Label != nil {
+			s.failed.RemoveAll(it.Label.Whole)
+		}
+	}
+}
+
 // consider asks for a parcel, or for its label, if there is need.
 func (s *DepotSession) consider(it *deposit.Item) {
 	r := s.r
-	if r.noteStored(it); s.tried[it] || it.Garbage || it.Gone || !slices.Contains(it.Slips, r.self) {
+	if r.noteStored(it); s.oneWay || s.tried[it] || it.Garbage || it.Gone || !slices.Contains(it.Slips, r.self) {
 		return
 	}
 	news := it.Depositor != r.self && it.Verdict(r.self) != parcel.Stored || r.record.found.Copy || !r.catchUp.Filled
@@ -240,7 +261,9 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 	if len(s.ordered) == maxOrdered/2 {
 		s.link.Wake(lane.Urgent)
 	}
-	if d != nil {
+	if d == nil && !q.Gone {
+		s.withheld[q.Item] = true
+	} else if d != nil {
 		if d.item, q.Depositor, q.Heads = q.Item, d.depositor, d.heads; d.label == nil || !d.known(r.log) {
 			r.depot.listing.Read(q.Item, nil)
 			s.offer()
@@ -302,6 +325,9 @@ func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {
 
 // offer works out afresh which content can be fetched from the depot.
 func (s *DepotSession) offer() {
+	if s.oneWay {
+		return
+	}
 	s.report.Content = s.r.depot.listing.For(s.r.self).Content.Union(s.recovering).Minus(s.failed)
 	for _, it := range s.r.depot.listing.Items() {
 		if it.Damaged && it.Label != nil && s.r.depot.listing.ByMember(it) { // Some of its files may be whole.
@@ -388,11 +414,16 @@ func (s *DepotSession) settle() {
 	r.catchUp.review()
 }
 
+// pastHope reports whether no keeper is going to mend a parcel. Its age alone does not show that, since either clock may be wrong.
+func (s *DepotSession) pastHope(it *deposit.Item) bool {
+	return !s.r.depot.listing.Partial && s.r.cfg.Now().Sub(time.Unix(0, it.Time)) > orphanTime
+}
+
 // orphaned reports whether a parcel has long followed headers that nobody supplies, as after its depositor
 // has lost its disk. Such a parcel was never called deposited, and one who still has it deposits it again.
 func (s *DepotSession) orphaned(it *deposit.Item) bool {
 	r := s.r
-	return !it.Taken && r.cfg.Now().Sub(time.Unix(0, it.Time)) > orphanTime && s.pressing == 0 && !r.catchUp.behind() && !r.space.Full() &&
+	return !it.Taken && s.pastHope(it) && s.pressing == 0 && !r.catchUp.behind() && !r.space.Full() &&
 		slices.ContainsFunc(s.stalled, func(d *delivery) bool { return d.item == it })
 }
 
@@ -414,7 +445,7 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 		return parcel.Stored
 	case !r.depot.listing.ByMember(it) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
 		return parcel.Refused // Another member has that history.
-	case it.Damaged && s.failed.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > orphanTime:
+	case it.Damaged && s.failed.Includes(lacking) && s.pastHope(it):
 		return parcel.Refused // This device has all that is left of it.
 	case r.cache.parked.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > cacheReadTime:
 		if len(r.book.Thin(lacking)) == 0 { // Caches can have two copies of each between them, and none of them all.

@@ -35,6 +35,8 @@ type DepotSession struct {
 	lanes  [lane.Count]depotLane
 
 	closed, cleared bool
+	// oneWay says that it only deposits.
+	oneWay bool
 	// listed is set once the depot has said all that it holds, which also shows that it has this epoch.
 	listed bool
 	// askedAt is when the depot last came to owe an answer on the urgent lane.
@@ -69,11 +71,21 @@ type depotLane struct {
 
 // ConnectDepot starts a session with a keeper's depot, in place of any other.
 func (r *Replica) ConnectDepot(name string, link DepotLink) *DepotSession {
+	return r.connectDepot(name, link, false)
+}
+
+// ConnectToDeposit is ConnectDepot for a depot that cannot read its store. The session asks
+// for nothing, and to all that rests on collecting, the depot stays out of reach.
+func (r *Replica) ConnectToDeposit(name string, link DepotLink) *DepotSession {
+	return r.connectDepot(name, link, true)
+}
+
+func (r *Replica) connectDepot(name string, link DepotLink, oneWay bool) *DepotSession {
 	sealer, err := parcel.NewSealer(r.Log(), r.cfg.Sign)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	d, now := &r.depot, r.cfg.Now()
-	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
+	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, oneWay: oneWay, began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
 	if d.end(); err != nil || sealer.Epoch() != r.log.Epoch() || r.health.usable() != nil {
 		s.closed = true
 		link.Reset()
@@ -217,6 +229,9 @@ func (s *DepotSession) atRest() bool {
 }
 
 func (s *DepotSession) askForChunks(l lane.Lane) {
+	if s.oneWay {
+		return
+	}
 	r, fetcher, now := s.r, &s.r.wants.fetcher, s.r.cfg.Now()
 	ids := fetcher.Demands(s.source, l, now)
 	if l == lane.Bulk && !r.wants.paused() {

@@ -73,7 +73,7 @@ func (r *Replica) reviewDeadlines() {
 		r.releaseBurst()
 	}
 	r.sender.review()
-	if s := r.depot.open(); s != nil {
+	if s := r.depot.taking(); s != nil {
 		s.reviewDeadlines()
 	}
 	r.wants.tick()

@@ -83,13 +83,18 @@ func (r *run) wake(m *machine) time.Duration {
 // collect runs sync once, and then reads the newest files that were called deposited.
 func (r *run) collect(m *machine) {
 	const sample = 40
-	var said struct{ Depots []string }
+	var said struct {
+		Depots  []string
+		Partial bool `json:"partial_depot"`
+	}
 	c := r.newClient(m, 13)
 	a := m.command(nil, "sync", "--wait", "deposited", "--timeout", "5s", "--json")
 	_ = json.Unmarshal(a.body, &said) // It then names no depot.
 	collection := trace.Collection{Call: c.call("cli", a)}
 	for _, addr := range said.Depots {
-		collection.Hubs = append(collection.Hubs, r.hubAt(addr))
+		if !said.Partial {
+			collection.Hubs = append(collection.Hubs, r.hubAt(addr))
+		}
 	}
 	r.trace.Collections = append(r.trace.Collections, collection)
 	paths := map[string]bool{}

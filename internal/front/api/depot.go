@@ -80,9 +80,11 @@ func leftWork(known device.Safety) (problems []string) {
 	return problems
 }
 
-// uncollected warns, before an act that rests on knowing all that the members have saved, if no depot has answered.
+// uncollected warns, before an act that rests on knowing all that the members have saved, if no depot has answered in full.
 func uncollected(d *device.Device, consequence string) []string {
-	if depotState(d.Status()) != DepotUnreachable {
+	if s := d.Status(); s.Depot.Partial && s.PeersOnline < len(s.Log.Members())-1 {
+		return []string{"The depot cannot give all that the others may have left there just now, so this device may lack some. " + consequence}
+	} else if depotState(s) != DepotUnreachable {
 		return []string{}
 	}
 	return []string{"No depot answers, so this device may lack what the others have left there. " + consequence}

@@ -16,6 +16,8 @@ type Poll struct {
 	// Depots has the addresses of the hubs that a sync has collected from. NoDepot says that it tried, and none answered.
 	Depots  []string `json:"depots,omitempty"`
 	NoDepot bool     `json:"no_depot,omitempty"`
+	// PartialDepot says that the depot in reach may not have given all that was deposited.
+	PartialDepot bool `json:"partial_depot,omitempty"`
 }
 
 func pollOf(log *circle.Log, self circle.DeviceID, asked []circle.DeviceID) *Poll {

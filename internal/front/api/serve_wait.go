@@ -221,6 +221,7 @@ func (s *writer) collect(ctx context.Context, wait Wait) (depots []string, err e
 func (s *writer) poll(asked []circle.DeviceID, depots []string) *Poll {
 	p := pollOf(s.device.Log(), s.device.Replica().Self(), asked)
 	p.Depots, p.NoDepot = depots, len(depots) == 0 && len(p.NotAsked) > 0 && depotState(s.device.Status()) == DepotUnreachable
+	p.PartialDepot = len(p.NotAsked) > 0 && s.device.Replica().Depot().Partial
 	return p
 }
 

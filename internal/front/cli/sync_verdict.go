@@ -27,7 +27,7 @@ func syncVerdict(change api.Change, reservation func() string) string {
 }
 
 func unknownChanges(poll *api.Poll) string {
-	if len(poll.Depots) > 0 {
+	if len(poll.Depots) > 0 && !poll.PartialDepot {
 		return "Any changes made there and not deposited are unknown."
 	}
 	return "Any changes made there are unknown."
@@ -39,7 +39,9 @@ func pollInWords(poll *api.Poll, unknown string) string {
 	if len(poll.Asked) == 0 {
 		words = "No other member was asked."
 	}
-	if len(poll.Depots) > 0 {
+	if poll.PartialDepot {
+		words += " The depot cannot give all that may have been deposited just now."
+	} else if len(poll.Depots) > 0 {
 		words += " Collected from the depot at " + strings.Join(poll.Depots, ", ") + "."
 	} else if poll.NoDepot {
 		words += " No depot answered."

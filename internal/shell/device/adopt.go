@@ -107,7 +107,7 @@ func (d *Device) emptyDepot(ctx context.Context) bool {
 	defer gauge.Close()
 	for moved := time.Now(); time.Since(moved) < claimWait && pace.Sleep(ctx, 100*time.Millisecond); {
 		if s := r.Status(); s.Incoming == 0 || s.Depot.Open == 0 {
-			return s.Depot.Open > 0 && s.AbsentThin == 0
+			return s.Depot.Open > 0 && !s.Depot.Partial && s.AbsentThin == 0
 		} else if gauge.Moved() {
 			moved = time.Now()
 		}

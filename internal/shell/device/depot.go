@@ -28,6 +28,8 @@ const (
 	steadyDepot = time.Second
 	// firstWordWait is how long a keeper has to answer, if another is left to try. One that is cut off from the rest may be slow to refuse.
 	firstWordWait = 2500 * time.Millisecond
+	// oneWayTime is how long a device only deposits, before it tries to collect again.
+	oneWayTime = 20 * time.Second
 	// lastDepositWait bounds what a device that is stopping spends on its depot.
 	lastDepositWait = 2 * time.Second
 )
@@ -97,12 +99,15 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	if i := slices.IndexFunc(keepers, c.isAttached); i > 0 {
 		keepers = slices.Concat(keepers[i:i+1], keepers[:i], keepers[i+1:])
 	}
+	var failing []org.Hub
 	for i, keeper := range keepers {
 		epoch := c.replica.Log().Epoch()
-		lasted, err := c.call(ctx, keeper, keepers[i+1:])
+		lasted, err := c.call(ctx, keeper, keepers[i+1:], c.replica.ConnectDepot)
 		var refusal *parcel.Refusal
 		if errors.As(err, &refusal) && refusal.Code == parcel.Stale {
 			stale = true
+		} else if refusal != nil && refusal.Code == parcel.Unavailable && lasted > 0 {
+			failing = append(failing, keeper)
 		}
 		if ctx.Err() != nil || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil && !errors.Is(err, os.ErrDeadlineExceeded) || epoch != c.replica.Log().Epoch() {
 			return true
@@ -114,7 +119,15 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		c.watch.ReachedDepot(false)
 		c.replica.DepotUnreachable()
 	}
-	return false
+	return !stale && slices.ContainsFunc(failing, func(keeper org.Hub) bool { return c.onlyDeposit(ctx, keeper) })
+}
+
+// onlyDeposit uses a keeper that may be unable to read its bucket, since deposits go to its own disk. It reports whether that has worked.
+func (c *depotCaller) onlyDeposit(ctx context.Context, keeper org.Hub) bool {
+	ctx, cancel := context.WithTimeout(ctx, oneWayTime)
+	defer cancel()
+	_, _ = c.call(ctx, keeper, nil, c.replica.ConnectToDeposit) // Only a failure ends it sooner.
+	return ctx.Err() != nil
 }
 
 func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.hub.Attached() }
@@ -122,7 +135,7 @@ func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.
 var errNearerDepot = errors.New("the device has moved to another keeper")
 
 // call runs one session, and returns how long it was connected and why it ended.
-func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub) (time.Duration, error) {
+func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub, connect func(string, replica.DepotLink) *replica.DepotSession) (time.Duration, error) {
 	l := &depotLink{up: c.up, down: c.down, wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	ctx, l.end = context.WithCancelCause(ctx)
 	defer l.running.Wait()
@@ -149,7 +162,7 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub
 	began := time.Now()
 	l.held.Store(true)
 	c.watch.ReachedDepot(true)
-	l.session = c.replica.ConnectDepot(keeper.Addr, l)
+	l.session = connect(keeper.Addr, l)
 	defer l.session.Close()
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Urgent, urgent)) })
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Bulk, nil)) })
