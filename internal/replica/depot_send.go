@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
@@ -402,6 +403,9 @@ func (s *DepotSession) giveUp(x *load, why error) {
 	var refusal *parcel.Refusal
 	if passing := errors.As(why, &refusal) && refusal.Code == parcel.Missing && s.shunFor == 0; !passing && !x.spare {
 		s.refuse(why)
+	}
+	if errors.Is(why, ErrDepotFull) && s.fits(x.size, false) {
+		pace.Poke(s.cramped)
 	}
 	s.drop(x)
 	s.later, s.shunFor = nil, min(max(2*s.shunFor, minShun), maxShun)

@@ -36,7 +36,8 @@ type DepotSession struct {
 
 	closed, cleared bool
 	// oneWay says that it only deposits.
-	oneWay bool
+	oneWay  bool
+	cramped chan struct{}
 	// listed is set once the depot has said all that it holds, which also shows that it has this epoch.
 	listed bool
 	// askedAt is when the depot last came to owe an answer on the urgent lane.
@@ -85,7 +86,7 @@ func (r *Replica) connectDepot(name string, link DepotLink, oneWay bool) *DepotS
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	d, now := &r.depot, r.cfg.Now()
-	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, oneWay: oneWay, began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
+	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, oneWay: oneWay, cramped: make(chan struct{}, 1), began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
 	if d.end(); err != nil || sealer.Epoch() != r.log.Epoch() || r.health.usable() != nil {
 		s.closed = true
 		link.Reset()
@@ -110,6 +111,9 @@ func (r *Replica) connectDepot(name string, link DepotLink, oneWay bool) *DepotS
 	s.greet(lane.Urgent)
 	return s
 }
+
+// Cramped is poked when the depot says that it is full, though the quota has room. Another keeper's disk may have more.
+func (s *DepotSession) Cramped() <-chan struct{} { return s.cramped }
 
 // greet opens a lane, unless it is open.
 func (s *DepotSession) greet(l lane.Lane) {

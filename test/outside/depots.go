@@ -130,17 +130,22 @@ func (r *run) fillHubs() {
 		r.t.Fatalf("only a hub with a disk of its own can be filled: add --disks")
 	}
 	r.restoreHubs()
-	for i, hub := range some(r.rng, r.hubs, 1+r.rng.IntN(len(r.hubs))) {
+	full := some(r.rng, r.hubs, max(1, len(r.hubs)-r.rng.IntN(2)))
+	if len(full) < len(r.hubs) {
+		defer r.awaitDeposit()
+	}
+	for _, hub := range full {
 		var free func()
+		left := r.rng.IntN(3) << 22
 		r.hamper(trace.Outage{Kind: "full disk", Nodes: []string{hub.Name}}, hub, func() {
 			spare := hub.Home + ".spare"
-			r.check(os.WriteFile(spare, make([]byte, i<<22), 0o600))
+			r.check(os.WriteFile(spare, make([]byte, left), 0o600))
 			r.syncDisk(hub)
 			free = hub.disk.Fill()
 			r.check(os.Remove(spare))
 			r.syncDisk(hub)
 		}, func() {
-			if free(); i == 0 {
+			if free(); left == 0 {
 				hub.Close()
 				r.start(hub)
 			}

@@ -134,7 +134,7 @@ func (r *run) closeLid(m *machine, began time.Duration) error {
 	return nil
 }
 
-// awaitDeposit waits until the member that is awake, if one is, gets a new file deposited.
+// awaitDeposit waits until the member that is awake, if one is, gets another change deposited.
 func (r *run) awaitDeposit() {
 	m, since := r.awake(), r.now()
 	if m == nil {

@@ -115,6 +115,12 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 		cursors[key] = cursor
 		a.mu.Unlock()
 		a.exhausted(!collector.Partial, from)
+	} else if code == parcel.Full { // The other holds more, and members must be told.
+		a.mu.Lock()
+		a.sources = nil
+		a.whole.Store(false)
+		a.mu.Unlock()
+		a.eachTalk((*talk).wake)
 	}
 	return code, nil
 }

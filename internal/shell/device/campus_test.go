@@ -40,6 +40,9 @@ type campus struct {
 
 	// fsync is how long one takes on a hub, or on a device that has been given a slowDisk.
 	fsync atomic.Int64
+	// cramped has the hubs whose disks are nearly full. With packsAway, none can read a sealed pack.
+	cramped   atomic.Pointer[[]string]
+	packsAway atomic.Bool
 
 	mu     sync.Mutex
 	hosts  int
@@ -70,7 +73,7 @@ func onCampus(t *testing.T, devices int, test func(*campus)) {
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		for i, h := range hubs {
-			cfg := hub.Config{File: must.Get(c.helpdesk.Operator.HubConfig(addrs[i])), Disk: slowDisk{disk.Dir(t.TempDir()), &c.fsync}, Listen: addrs[i], Network: h}
+			cfg := hub.Config{File: must.Get(c.helpdesk.Operator.HubConfig(addrs[i])), Disk: slowDisk{hubDisk{disk.Dir(t.TempDir()), c, addrs[i]}, &c.fsync}, Listen: addrs[i], Network: h}
 			running.Go(func() {
 				if err := hub.Run(t.Context(), cfg); err != nil {
 					t.Error(err)

@@ -100,9 +100,13 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		keepers = slices.Concat(keepers[i:i+1], keepers[:i], keepers[i+1:])
 	}
 	var failing []org.Hub
-	for i, keeper := range keepers {
-		epoch := c.replica.Log().Epoch()
-		lasted, err := c.call(ctx, keeper, keepers[i+1:], c.replica.ConnectDepot)
+	for i, all := 0, len(keepers); i < len(keepers); i++ {
+		keeper, epoch := keepers[i], c.replica.Log().Epoch()
+		lasted, err := c.call(ctx, keeper, keepers[min(i+1, all):all], c.replica.ConnectDepot)
+		if errors.Is(err, errCramped) {
+			keepers = append(slices.Clip(keepers), keeper) // If no other will serve, it can still be collected from.
+			continue
+		}
 		var refusal *parcel.Refusal
 		if errors.As(err, &refusal) && refusal.Code == parcel.Stale {
 			stale = true
@@ -132,7 +136,10 @@ func (c *depotCaller) onlyDeposit(ctx context.Context, keeper org.Hub) bool {
 
 func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.hub.Attached() }
 
-var errNearerDepot = errors.New("the device has moved to another keeper")
+var (
+	errNearerDepot = errors.New("the device has moved to another keeper")
+	errCramped     = errors.New("the keeper's disk has no room")
+)
 
 // call runs one session, and returns how long it was connected and why it ended.
 func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub, connect func(string, replica.DepotLink) *replica.DepotSession) (time.Duration, error) {
@@ -166,7 +173,15 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub
 	defer l.session.Close()
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Urgent, urgent)) })
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Bulk, nil)) })
-	<-ctx.Done()
+	for ctx.Err() == nil {
+		select {
+		case <-l.session.Cramped():
+			if len(rivals) > 0 {
+				l.end(errCramped)
+			}
+		case <-ctx.Done():
+		}
+	}
 	l.Reset() // before the replica stops answering for what is unsent
 	return time.Since(began), context.Cause(ctx)
 }

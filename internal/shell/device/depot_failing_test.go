@@ -1,0 +1,63 @@
+package device
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
+)
+
+// A hubDisk has the faults that its campus says.
+type hubDisk struct {
+	disk.FS
+	campus *campus
+	addr   string
+}
+
+func (d hubDisk) Space() (free, total int64, err error) {
+	if cramped := d.campus.cramped.Load(); cramped != nil && slices.Contains(*cramped, d.addr) {
+		return 1 << 20, 1 << 30, nil
+	}
+	return d.FS.Space()
+}
+
+func (d hubDisk) Open(name string) (disk.File, error) {
+	if strings.HasPrefix(name, "depot/packs/") && d.campus.packsAway.Load() {
+		return nil, errors.New("the store does not answer")
+	}
+	return d.FS.Open(name)
+}
+
+func TestADeviceGoesToAKeeperThatHasRoom(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _, keepers := c.nodes[0], c.nodes[1].down(), c.keepers()
+		c.deposit(a, noteSize)
+		c.cramped.Store(&[]string{keepers[0].Addr, keepers[1].Addr})
+		c.atMost("a deposit", c.deposit(a, noteSize), 5*time.Second)
+	})
+}
+
+func TestDepositsGoOnWhileNoKeeperCanReadItsStore(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0], c.nodes[1]
+		b.put("ours", "0", replica.Synced) // A new file would wait for the ignore rules that may be in the depot.
+		b.down()
+		a.put("theirs", "1", replica.Deposited)
+		a.down()
+		time.Sleep(12 * time.Minute) // The packs are sealed.
+		c.packsAway.Store(true)
+		b.up().put("ours", "2", replica.Deposited)
+		if !b.Replica().Depot().Partial {
+			c.t.Error("the depot passes for whole")
+		}
+		c.packsAway.Store(false)
+		time.Sleep(oneWayTime + 5*time.Second)
+		b.reads("theirs", "1")
+		b.down()
+		a.up().reads("ours", "2")
+	})
+}
