@@ -65,7 +65,9 @@ func TestDepositsHoldFromOutside(t *testing.T) {
 	// The same record must fail if it is falsified.
 	recovery, end := record.Recoveries[0], record.Audits[1].End
 	evicted := record.Memberships[len(record.Memberships)-1]
-	work := record.Changes[slices.IndexFunc(record.Changes, func(c trace.Change) bool { return strings.HasPrefix(c.New.Path, lastWork) })].New
+	work := record.Changes[slices.IndexFunc(record.Changes, func(c trace.Change) bool {
+		return c.DepositedAt != 0 && strings.HasPrefix(c.New.Path, lastWork)
+	})].New
 	late := trace.Span{Round: 1, Start: end + time.Hour, End: end + time.Hour}
 	for rule, falsify := range map[judge.Rule]func(*trace.Trace){
 		"a deposited write is lost": func(f *trace.Trace) {

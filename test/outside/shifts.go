@@ -154,8 +154,13 @@ func (r *run) awaitDeposit() {
 func (r *run) finishWork(m *machine, began time.Duration) {
 	m.asleep.Store(true)
 	c := r.newClient(m, 14)
-	token := c.token()
-	c.put("api", trace.Item{}, lastWork+token, c.content(token, 3<<20), "")
+	r.world.Eventually(m.Name+" has saved its last work", func() error {
+		token := c.token()
+		if outcome := c.put("api", trace.Item{}, lastWork+token, c.content(token, 3<<20), ""); outcome != trace.Saved {
+			return fmt.Errorf("it answers %s", outcome)
+		}
+		return nil
+	})
 	r.world.Eventually("it is safe to close the lid of "+m.Name, func() error { return r.closeLid(m, began) })
 }
 
