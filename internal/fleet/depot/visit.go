@@ -110,12 +110,13 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 		}
 	}
 	cursor, code := collector.Result()
-	if code == 0 {
+	switch code {
+	case 0:
 		a.mu.Lock()
 		cursors[key] = cursor
 		a.mu.Unlock()
 		a.exhausted(!collector.Partial, from)
-	} else if code == parcel.Full { // The other holds more, and members must be told.
+	case parcel.Full: // The other holds more, and members must be told.
 		a.mu.Lock()
 		a.sources = nil
 		a.whole.Store(false)
