@@ -17,7 +17,7 @@ Losses:
 Wrong answers:
 
 - [Databases](databases.md#a-full-disk): by reading, with exclusive locking a commit whose fsync met a full disk may still appear.
-- [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade can bring back a repository whose deletion came after the other's upgrade, or only by a checkpoint.
+- [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade brings back a deleted repository ([script](../test/known/testdata/upgrade-brings-back-a-deleted-unit.py)).
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Restore](what-was-meant.md#what-is-left): without `--at`, `restore DIR` leaves out what a program deleted within a minute after it saved there.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.

@@ -103,9 +103,13 @@ an open database and ignored files in a unit that forks; homes of each older for
 
 ## A deletion that an upgrade had yet to hear of
 
-A device copies its units as it is upgraded, and an older deletion names only the originals. Each original remembers what else has replaced it. So the copy now goes if it is unchanged, the old directory has been deleted,
-and versions with no stamp have replaced all that it was made from. Format 3 would have kept none of it either. It goes as a spare copy does, so work in it on another device makes a fork, and stays.
-Its parent can stay, empty. The copy stays if the deletion comes only by a checkpoint, or was made after the deleter's own upgrade from a later state. That has a stamp, as do the notes by which two devices end one unit for each other's copies.
+A device copies its units as it is upgraded, and an older deletion names only the originals. So the repository comes back.
+
+de1434db dropped the copy if it was unchanged, the old directory had been deleted, and versions with no stamp had replaced all that it was made from. A tester then deleted repositories on 0.2.1, and restored them or put the same files back.
+In two of four runs, every one of those vanished from both devices. Such a repository has the state of the other device's copy, so only one of the two is kept, and that one was dropped.
+
+Looking for such a twin first would not do: the deletion can come before it, or a third device can be ending it for the copy's sake at that moment. So the mechanism was taken out, and the fault that keeps data is back.
+`TestAnUpgradeLosesNoUnitToAnEarlierDeletion` has the case, in place of the one that wanted the copy gone.
 
 ## What is left
 
@@ -127,4 +131,3 @@ Its parent can stay, empty. The copy stays if the deletion comes only by a check
 A second reader agreed on both, and they are in the manual's limits. That does not cover a device that has the marker and then gets a plain change, which is open.
 Forking at every change with no stamp would be wrong: a third device can get the files of a `cp -r` after their marker, and would copy a repository that lacks them. Only the unit's maker knows which it had,
 and by the time that it forks, the other has merged and no longer has its own side. So the first stamp must say what it was made from, and a device must wait for just that. It has not been built.
-  reach the copy. Dropping an untouched copy once deletions have come for all that it was made from would close it. That has not been built: the fault keeps data, and a wrong fix would delete a repository.

@@ -110,7 +110,6 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 				t.file(old, old.at, removal, by)
 			default:
 				t.noteReplacer(old, by.Dot)
-				t.noteLateReplacer(old, by)
 			}
 		}
 	}

@@ -78,8 +78,6 @@ type unitDir struct {
 	inGap, hasBroken bool
 	// bare has the skipped versions that a checkpoint vouches for. Only their headers may be here.
 	bare causal.Set
-	// overtaken is set on an older one when a change comes for what it had, until dropIfDeleted has looked.
-	overtaken bool
 	// parked has what is kept out of the view, by its encoded stamp.
 	parked map[string]*lot
 
@@ -308,7 +306,7 @@ func appendByline(b []byte, by byline) []byte {
 func readByline(r *compact.Reader) byline { return byline{readDevice(r), r.Varint()} }
 
 func (u *unitDir) encode(kept causal.Set) []byte {
-	b := compact.AppendFlags([]byte{byte(u.kind), byte(u.was)}, u.unfinished, u.ended, u.older, u.inGap, u.hasBroken, u.overtaken)
+	b := compact.AppendFlags([]byte{byte(u.kind), byte(u.was)}, u.unfinished, u.ended, u.older, u.inGap, u.hasBroken)
 	b = appendByline(causal.AppendDot(compact.AppendBytes(b, u.tip.Encode()), u.last), u.by)
 	b = causal.AppendSet(compact.AppendList(b, u.looks, causal.AppendDot), u.bare)
 	return compact.AppendList(b, slices.Sorted(maps.Keys(u.parked)), func(b []byte, stamp string) []byte {
@@ -322,7 +320,7 @@ func (t *Tree) loadUnits() {
 	for k, value := range t.rows.Scan(string(unitRows), "") {
 		u, r := t.unitIn(t.dir(DirID([]byte(k[1:])))), compact.NewReader(value)
 		u.kind, u.was = unit.Kind(r.Byte()), unit.Kind(r.Byte())
-		r.Flags(&u.unfinished, &u.ended, &u.older, &u.inGap, &u.hasBroken, &u.overtaken)
+		r.Flags(&u.unfinished, &u.ended, &u.older, &u.inGap, &u.hasBroken)
 		if u.inGap {
 			t.units.gaps = append(t.units.gaps, u)
 		}

@@ -84,9 +84,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 			}
 		}
 	case !u.top.visible():
-		if later, err = p.clearParked(u, c); err == nil && p.Drafts == nil {
-			p.dropIfDeleted(u)
-		}
+		later, err = p.clearParked(u, c)
 	case u.heir != nil: // A program holds it.
 	case u.forked() || c.hasAbandoned(u):
 		if later = u.awaitsPause(c.Now); !later {

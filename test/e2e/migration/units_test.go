@@ -124,8 +124,8 @@ func TestACrashAtAnyStepOfTheUpgradeLeavesEachUnitOnce(t *testing.T) {
 	})
 }
 
-// b is upgraded before it hears that a has worked in some repositories, and then deleted them.
-func TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork(t *testing.T) {
+// b is upgraded before it hears that a has worked in some repositories, deleted them, and made one again as it was.
+func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 	for _, days := range []string{"30", "0"} {
 		t.Run(days, func(t *testing.T) {
 			w, a, b := oldUnits(t)
@@ -133,7 +133,7 @@ func TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork(t *testing.T) {
 			put := func(n *node, path string) { locally(n, "put", "--replace", w.WriteFile(n.Name+".text", n.Name), path) }
 			a.Up("--history-days", days)
 			b.Up("--history-days", days)
-			all := []string{"gone", "before", "after"}
+			all := []string{"again", "before", "after"}
 			for _, dir := range all {
 				put(a, dir+"/.git/HEAD")
 				put(b, dir+"/.git/refs/main")
@@ -148,6 +148,8 @@ func TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork(t *testing.T) {
 				put(a, dir+"/.git/objects/new")
 				locally(a, "rm", "-r", dir)
 			}
+			put(a, "again/.git/HEAD")
+			locally(a, "put", w.Path("b.text"), "again/.git/refs/main")
 			a.Stop()
 			b.Up()
 			put(b, "before/.git/HEAD")
@@ -161,13 +163,14 @@ func TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork(t *testing.T) {
 			for _, n := range []*node{a, b, a} {
 				n.Run("sync", "--wait=all")
 			}
-			want := []string{"after/.git/HEAD=b", "after/.git/refs/main=b", "before/.git/HEAD=b", "before/.git/refs/main=b"}
+			want := []string{
+				"after/.git/HEAD=b", "after/.git/refs/main=b", "again/.git/HEAD=a", "again/.git/refs/main=b",
+				"before/.git/HEAD=b", "before/.git/refs/main=b",
+			}
 			for _, n := range []*node{a, b} {
 				var got []string
 				for _, e := range list(n) {
-					if top, _, inside := strings.Cut(e.Path, "/"); top == "gone" && inside { // Its parent may stay, empty.
-						got = append(got, e.Path)
-					} else if e.Size > 0 && slices.Contains(all, top) {
+					if top, _, _ := strings.Cut(e.Path, "/"); e.Size > 0 && slices.Contains(all, top) {
 						got = append(got, e.Path+"="+n.Cat(e.Path))
 					}
 				}
