@@ -65,6 +65,14 @@ Where the option is permitted, this has three costs:
 - It no longer tells of `chdir`, and `getcwd` failed again at once. The mount now looks in `/proc` for a process in the directory, if some program has looked that up.
 - By reading, the helper can no longer play an event that needs a write to a read-only file or directory, unless it is root.
 
+A tester had another account try 16 calls in directories of 16 modes: new, listed, after `cp -a` and after a `chmod`, in the owner's group and out of it. It got no name, size or target.
+It can `stat` the mount point and its own working directory, as on any disk. The kernel answers that from its cache if asked to, so only dropping the option would hide it. Two faults were mended:
+
+- **A handed file could not be read to its end,** as in `sudo -u postgres psql < dump`. The kernel asks for the size in the reader's name. Such a request has the open file's handle, and now passes.
+- **We parsed `/etc/fuse.conf` ourselves.** By its source, `fusermount3` ignores a last line with no newline, and would have refused the whole mount. Now it is asked for the option, and then without.
+
+The mount's tests run as root, so all their devices but the desktop get a `fusermount3` that refuses the option. No mount by an ordinary user was run, since `/dev/fuse` was closed to them, and `TestUnprivilegedUser` then skips.
+
 ## What held
 
 Each of 14 kills during appends and updates left a state that the file had been in. Below 1,000 writes a second it had every answered write.

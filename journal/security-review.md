@@ -18,7 +18,7 @@ ledger, links), `api` (socket, server, membership), `transfer` (extraction, tar)
 | BLAKE3's inner routines | Existing tests | They compare our tree walk, plain and keyed, with the library's own hasher. |
 | The keyring | Its source | The secret goes to macOS's `security` on standard input. On Linux it crosses the user's session bus unencrypted. |
 | fsync and rename | `disk` | File, rename, directory, in that order. A failed sync is never retried. |
-| FUSE | `mount` | No `allow_other`, `suid` or `dev`. Only `user.` attributes reach the kernel. Of go-fuse only the logging was read: it prints requests only in debug mode, which is off, or if the kernel sends one cut short. |
+| FUSE | `mount` | No `suid` or `dev`, and at that time no [`allow_other`](mount-core.md#letting-set-gid-programs-in). Only `user.` attributes reach the kernel. Of go-fuse only the logging was read: it prints requests only in debug mode, which is off, or if the kernel sends one cut short. |
 
 No mismatch was found. The multiplexer and the store are the project's own.
 

@@ -33,13 +33,16 @@ func serve(fs *adapter, dir string, host mount.Host) (*conn, error) {
 	}
 	defer unix.Close(pair[0])
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
-	options := mountOptions
-	if fs.allowsOthers = mayAllowOthers(); fs.allowsOthers {
-		options += forOtherGroups
+	attach := func(options string) error {
+		cmd := exec.Command("fusermount3", "-o", options, "--", dir)
+		cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
+		return runHelper(cmd)
 	}
-	cmd := exec.Command("fusermount3", "-o", options, "--", dir)
-	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
-	if err := errors.Join(runHelper(cmd), theirs.Close()); err != nil {
+	// Only fusermount3 knows whether this user may.
+	if fs.allowsOthers = attach(mountOptions+forOtherGroups) == nil; !fs.allowsOthers {
+		err = attach(mountOptions)
+	}
+	if err := errors.Join(err, theirs.Close()); err != nil {
 		return nil, err
 	}
 	fd, err := receiveDescriptor(pair[0])

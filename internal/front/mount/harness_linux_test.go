@@ -66,8 +66,15 @@ func serialPair(t *testing.T, programs ...string) (a, b *device) {
 	return a, b
 }
 
+// newDevice gives all but the desktop the mount that most users get. Root's has allow_other.
 func newDevice(t *testing.T, w *proctest.World, name string) *device {
-	return &device{Node: w.Node(name), t: t, world: w, dir: w.Path(name + " files")}
+	d := &device{Node: w.Node(name), t: t, world: w, dir: w.Path(name + " files")}
+	if name != "desktop" {
+		ordinary, err := filepath.Abs("testdata/ordinary")
+		must(t, err)
+		d.Env = append(d.Env, "PATH="+ordinary+":"+os.Getenv("PATH"))
+	}
+	return d
 }
 
 // kill leaves a dead mount behind, until the next start or the end of the test.

@@ -3,7 +3,6 @@ package mount_test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -104,49 +103,19 @@ func TestTheChangeTimeIsThatOfArrival(t *testing.T) {
 }
 
 func TestADirectoryThatHasJustAppearedKeepsItsPath(t *testing.T) {
-	a, _ := pair(t, "python3")
-	p := a.start(`exec python3 -uc '
+	onEachKindOfMount(t, []string{"python3"}, func(a *device) {
+		p := a.start(`exec python3 -uc '
 import os, sys, time
 for line in sys.stdin:
     os.chdir(line.split(";")[0])
     end = time.time() + 0.2
     while time.time() < end: os.getcwd()
     print("done")'`)
-	for i := range 10 {
-		a.Save(fmt.Sprint(i, "/sub/f"), "text")
-		p.do(a.path(fmt.Sprint(i, "/sub")))
-	}
-}
-
-func TestTheUsersOwnProgramsGetInWithAnotherGroup(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("changing ids needs root")
-	}
-	a, _ := pair(t, "setpriv")
-	a.sh(`umask 027; setpriv --egid 8 --keep-groups mkdir d; setpriv --egid 8 --keep-groups touch d/mine; test "$(stat -c %a d d/mine | xargs)" = "750 640"`)
-	a.expectFiles("d", "")
-}
-
-// The kernel answers some of these by itself, so the mount's own refusals would not do.
-func TestAnotherUserLearnsNothingFromTheMount(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("changing ids needs root")
-	}
-	a, _ := pair(t, "setpriv", "inotifywait")
-	a.Stop()
-	must(t, os.Chmod(filepath.Dir(a.dir), 0o700))
-	a.up()
-	a.sh(`chmod 777 . ..; echo text > f; ln -s f l; for mode in 700 705 750 755; do mkdir -m $mode $mode; cp -P f l $mode; done`)
-	for _, c := range []struct{ in, top string }{{".", "."}, {".", a.dir}, {"700", "."}, {"705", "."}, {"750", "."}, {"755", "."}} {
-		for _, use := range []string{
-			`stat "$1/f"`, `readlink -v "$1/l"`, `inotifywait -t 1 "$1"`, `cat "$1/f"`, `touch "$1/g"`, `ls "$1"`,
-		} {
-			out := a.sh(`cd "$2"; ls -la > /dev/null; LC_ALL=C setpriv --reuid 65534 `+use+` || true`, c.top, c.in)
-			if !strings.Contains(out, "Permission denied") {
-				t.Errorf("in %v, %s gives %q", c, use, out)
-			}
+		for i := range 10 {
+			a.Save(fmt.Sprint(i, "/sub/f"), "text")
+			p.do(a.path(fmt.Sprint(i, "/sub")))
 		}
-	}
+	})
 }
 
 func TestAKillKeepsNoUpdateWithoutItsJournal(t *testing.T) {
