@@ -14,6 +14,10 @@ Losses:
 - [Databases](databases.md#what-is-left): a version in history from before the upgrade may lack its log's commits.
 - [The mount](mount-core.md#what-syncfs-cannot-do): a bare `sync` misses a rapid run of writes to an open file, and `syncfs` does not reach the disk that has the drafts ([script](../test/known/testdata/sync-misses-rapid-writes.py)).
 
+Leaks:
+
+- [`put`](what-was-meant.md#what-is-left): a new file of a directory that has been deleted from the folder is sent, though the copy's rules there cover it ([script](../test/known/testdata/put-misses-deleted-rules.py)).
+
 Wrong answers:
 
 - [Databases](databases.md#a-full-disk): by reading, with exclusive locking a commit whose fsync met a full disk may still appear.
@@ -21,7 +25,7 @@ Wrong answers:
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Restore](what-was-meant.md#what-is-left): without `--at`, `restore DIR` leaves out what a program deleted within a minute after it saved there.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
-- [`put`](what-was-meant.md#what-is-left): a new file of a renamed directory is saved under the old name. A disk that respells names gives it another name.
+- [`put`](what-was-meant.md#what-is-left): a renamed unit that was never got can be saved under its old name too. A disk that respells names, as HFS+ does, gives a file a second name.
 - [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): with an older hub or sponsor, or `--keep-key`, a failed `init` or `join` can leave a member that never ran.
 
 ## The record of clients' requests

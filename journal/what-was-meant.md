@@ -62,6 +62,19 @@ overwrite yesterday's, wherever it had been filed. So a copy that was never got 
 `x (2)` cannot be turned back. Private-use characters, as Cygwin has, cover forbidden characters but not case. A table beside the copy is lost when a part is copied on.
 An alias with a checksum of its name needs neither.
 
+## A renamed directory
+
+`put` saved a new file of a renamed directory under the old name. That was listed as a wrong answer, but its test showed a leak: the directory's rules had gone to the new name, so the copy's ignored files were sent.
+
+| Tried | Outcome |
+|---|---|
+| Remember where each directory's item went | Rules and large files come in requests of their own, with no directories. So each item asks the notes on those above it, once for each. |
+| Keep under the old name what a rule covers there, such as `/dir/key` | That makes the old directory again, and the next request sends secrets into it. |
+| Save all under the new name, and ignore what the rules of either name cover | Chosen. Units go along, and are weighed by their old notes. A copy that has a unit under both names is refused it. |
+
+Where the copy follows no rename, because it was never got or the old name is taken, its rules are saved there again. That can leave a spare rules file.
+Doing so for a deleted directory was not built: each `put` would bring that back, with nothing in it but the rules.
+
 ## What a second reader found
 
 | Fault | How it showed | Fix |
@@ -81,4 +94,5 @@ on a device that had been off, and on a cache with and without its holders; and 
 - Taking a file out of the trash again makes a spare conflict copy if another device has edited it meanwhile.
 - `--at` cannot name a deleted file of which history has dropped everything for want of room.
 - A disk that respells names, as HFS+ does, still gives `put` another name.
-- `put` saves a new file of a renamed directory under the old name.
+- `put` sends a new file of a deleted directory, whatever the copy's untouched rules there say. The device would have to be told the copy's rules with each request.
+- A unit that was only ever put whole has no id in the notes. If it is renamed itself, `put` saves it under the old name too.

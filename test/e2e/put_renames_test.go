@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"maps"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -41,5 +43,178 @@ func TestPutFollowsARename(t *testing.T) {
 			delete(got, path)
 		}
 		wantVersions(t, got, "my clash", "my clash2", "theirs")
+	}
+}
+
+func TestPutTakesNewFilesToARenamedDirectory(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("got/dir/old", "old")
+	a.Run("get", "got", w.Path("got"))
+	must(t, os.MkdirAll(w.Path("sent/dir"), 0o700))
+	w.WriteFile("sent/dir/old", "old")
+	a.Run("put", w.Path("sent"), "sent")
+	w.Settle(a, b)
+	b.Run("mv", "got", "got2")
+	b.Run("mv", "sent/dir", "sent/dir2")
+	w.Settle(a, b)
+	for top, there := range map[string]string{"got": "got2/dir/", "sent": "sent/dir2/"} {
+		put := func(want map[string]string) {
+			t.Helper()
+			a.Run("put", w.Path(top), top)
+			w.Settle(a, b)
+			got := agreed(t, a, b)
+			maps.DeleteFunc(got, func(path, _ string) bool { return !strings.HasPrefix(path, top) })
+			for name, text := range want {
+				if got[there+name] != text {
+					t.Errorf("%s has %q, want %q", there+name, got[there+name], text)
+				}
+				delete(got, there+name)
+			}
+			wantVersions(t, got, "in the folder", "in the copy")
+			if a.Try(nil, "ls", top+"/dir").Status == 0 {
+				t.Errorf("%s/dir has come back", top)
+			}
+		}
+		a.Put(there+"clash", "in the folder")
+		must(t, os.Mkdir(w.Path(top+"/dir/sub"), 0o700))
+		w.WriteFile(top+"/dir/clash", "in the copy")
+		w.WriteFile(top+"/dir/sub/deep", "deep")
+		must(t, os.Link(w.WriteFile(top+"/dir/new", "new"), w.Path(top+"/dir/link")))
+		for range 2 {
+			put(map[string]string{"old": "old", "new": "new", "link": "new", "sub/deep": "deep"})
+		}
+		b.Run("rm", there+"sub/deep")
+		w.Settle(a, b)
+		w.WriteFile(top+"/dir/new", "edited")
+		put(map[string]string{"old": "old", "new": "edited", "link": "edited"})
+	}
+}
+
+func TestPutToARenamedDirectoryObeysTheRulesOfBothNames(t *testing.T) {
+	w, a, b := pair(t)
+	must(t, os.MkdirAll(w.Path("t/dir"), 0o700))
+	w.WriteFile("t/dir/.lockboxignore", "*.env\n")
+	w.WriteFile("t/dir/old.env", "secret")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	b.Run("mv", "t/dir", "t/dir2")
+	w.Settle(a, b)
+	w.WriteFile("t/dir/new.env", "secret")
+	w.WriteFile("t/dir/large.env", strings.Repeat("secret", 1<<19)) // It has a request of its own.
+	for _, rules := range []string{"", "/dir/key\n", ""} {
+		if rules != "" {
+			w.WriteFile("t/.lockboxignore", rules)
+			w.WriteFile("t/dir/key", "secret")
+		}
+		a.Run("put", w.Path("t"), "t")
+		w.Settle(a, b)
+		wantNoSecret(t, b)
+	}
+	a.Run("cat", "t/dir2/new.env")
+}
+
+func TestPutLeavesRulesWithACopyThatFollowsNoRename(t *testing.T) {
+	w, a, b := pair(t)
+	tops := []string{"plain", "linked", "retaken"}
+	for _, top := range tops {
+		must(t, os.Mkdir(w.Path(top), 0o700))
+		w.WriteFile(top+"/old.env", "secret")
+		if top == "linked" {
+			w.WriteFile("linked/.gitignore", "*.env\n")
+			must(t, os.Symlink(".gitignore", w.Path("linked/.lockboxignore")))
+		} else {
+			w.WriteFile(top+"/.lockboxignore", "*.env\n")
+		}
+		a.Run("put", w.Path(top), top)
+	}
+	a.Run("get", "retaken", w.Path("retaken"))
+	w.Settle(a, b)
+	for _, top := range tops {
+		b.Run("mv", top, top+"2")
+	}
+	b.Put("retaken/other", "other")
+	w.Settle(a, b)
+	for _, top := range tops {
+		w.WriteFile(top+"/new.env", "secret")
+		a.Run("put", w.Path(top), top)
+		a.Run("cat", top+"/new.env")
+	}
+	w.Settle(a, b)
+	wantNoSecret(t, b)
+}
+
+func wantNoSecret(t *testing.T, n *node) {
+	t.Helper()
+	for path, text := range contents(t, n) {
+		if strings.HasPrefix(text, "secret") {
+			t.Errorf("%s has been sent", path)
+		}
+	}
+}
+
+func TestPutTakesUnitsToARenamedDirectory(t *testing.T) {
+	w, a, b := pair(t)
+	write := func(unit, text string) {
+		must(t, os.MkdirAll(w.Path("t/dir/"+unit), 0o700))
+		w.WriteFile("t/dir/"+unit+"/.lockboxunit", "")
+		w.WriteFile("t/dir/"+unit+"/f", text)
+	}
+	for _, unit := range []string{"mine", "theirs", "both"} {
+		write(unit, "old")
+	}
+	write("private", "secret")
+	write("anchored", "secret")
+	w.WriteFile("t/dir/.lockboxignore", "private/\n")
+	w.WriteFile("t/.lockboxignore", "/dir/anchored/\n")
+	w.WriteFile("t/dir/mine/.lockboxignore", "key\n")
+	w.WriteFile("t/dir/mine/key", "secret")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	b.Run("mv", "t/dir", "t/dir2")
+	b.Put("t/dir2/theirs/f", "theirs")
+	b.Put("t/dir2/both/f", "their side")
+	w.Settle(a, b)
+	for _, unit := range []string{"mine", "both", "new"} {
+		write(unit, "my "+unit)
+	}
+	w.WriteFile("t/.lockboxignore", "/dir/anchored/\n/dir/mine/token\n")
+	w.WriteFile("t/dir/mine/token", "secret")
+	for range 2 {
+		a.Run("put", w.Path("t"), "t")
+		w.Settle(a, b)
+		wantNoSecret(t, b)
+		got := contents(t, b)
+		maps.DeleteFunc(got, func(path, _ string) bool { return !strings.HasSuffix(path, "/f") })
+		wantVersions(t, got, "my mine", "theirs", "their side", "my both", "my new")
+		if b.Try(nil, "ls", "t/dir").Status == 0 {
+			t.Error("t/dir has come back")
+		}
+	}
+	before := contents(t, b)
+	write("../dir2/mine", "a second one")
+	if a.Try(nil, "put", w.Path("t"), "t").Status == 0 {
+		t.Error("two units have been put at one path")
+	}
+	w.Settle(a, b)
+	wantFiles(t, before, b)
+}
+
+func TestPutFollowsARenamedUnitThatWasGot(t *testing.T) {
+	w, a, b := pair(t)
+	want := map[string]string{"new/.lockboxunit": "", "new/.lockboxignore": "key\n", "new/f": "old", "new/g": "old"}
+	for path, text := range want {
+		a.Put("old"+path[3:], text)
+	}
+	a.Run("get", "old", w.Path("unit"))
+	w.Settle(a, b)
+	b.Run("mv", "old", "new")
+	w.Settle(a, b)
+	w.WriteFile("unit/key", "secret")
+	for _, text := range []string{"old", "edited", "edited again"} {
+		w.WriteFile("unit/f", text)
+		a.Run("put", w.Path("unit"), "old")
+		w.Settle(a, b)
+		want["new/f"] = text
+		wantFiles(t, want, b)
 	}
 }

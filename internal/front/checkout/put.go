@@ -30,7 +30,10 @@ type Put struct {
 	// followed has the paths to which items have been sent after a rename.
 	followed map[string]bool
 
-	units map[string]bool // by their paths in the folder
+	// moved has the answers of movedTo for directories.
+	moved map[string]string
+
+	units map[string]*unitMerge // by their paths in the folder, before and after any rename
 
 	mu   sync.Mutex // for all that changes, since items are saved on other goroutines than Admit's
 	done []sighting
@@ -64,9 +67,15 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 			now = m.followRename(name, item)
 			at = clean(item.Path)
 		}
-		if m.base.unsynced && item.Kind != folder.Dir && m.doubt == nil {
-			m.lost, m.doubt = p.lacks(ctx, at, &now, m.base.state)
+	}
+	// A directory's old name still shows if ignored files are under it.
+	if isDir := item.Kind == folder.Dir; now.Kind == folder.Stub || isDir {
+		if to := p.movedTo(name, at, isDir); to != "" {
+			at, now = to, m.divert(ctx, item, to)
 		}
+	}
+	if m.own && !p.Replace && m.base.unsynced && item.Kind != folder.Dir && m.doubt == nil {
+		m.lost, m.doubt = p.lacks(ctx, at, &now, m.base.state)
 	}
 	var (
 		s      state

@@ -2,11 +2,13 @@ package checkout
 
 import (
 	"cmp"
+	"context"
 	"path"
 	"strings"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -44,35 +46,113 @@ func (p *Put) whereIs(id folder.FileID, kind folder.Kind) (e files.Entry) {
 	return e
 }
 
-// followRename is called with an item whose path in the folder is empty. If its file has been
-// renamed, it sends the item there, and returns what is there.
+// follows reports whether a copy's file or directory goes after a rename from at, and whether that is within its tree.
 //
 // A path that was only ever put to may be an inbox, from which each file is moved away as it comes.
 // The next is no edit of that one. So such a copy follows only the renames within its own tree.
+func (p *Put) follows(name, at, to string, got bool) (follows, inTree bool) {
+	newName, inTree := strings.CutPrefix(to, strings.TrimSuffix(at, name))
+	if !inTree || name == "." {
+		return got, false
+	}
+	// A copy that has been got again has both names.
+	k := p.Ledger.key(path.Join(p.Local, newName), to)
+	_, both, _, err := p.Ledger.find(keys{k, k})
+	p.fail(err)
+	return !both, true
+}
+
+// followRename is called with an item whose path in the folder is empty. If its file has been
+// renamed, it sends the item there, and returns what is there.
 func (m *merge) followRename(name string, item *files.Item) (now files.Entry) {
 	if m.base.file == (folder.FileID{}) {
 		return now
 	}
-	there := m.whereIs(m.base.file, item.Kind)
+	at, there := clean(item.Path), m.whereIs(m.base.file, item.Kind)
 	if there.Kind == folder.Stub {
 		return now
 	}
-	top := strings.TrimSuffix(clean(item.Path), name)
-	newName, inTree := strings.CutPrefix(there.Path, top)
-	inTree = inTree && !m.lone
-	m.gone = m.gone || inTree || there.Author != m.Self
-	setAside := folder.IsBackupOf(folder.Link{Name: there.Name}, folder.Link{Name: path.Base(item.Path)})
-	if item.Kind == folder.Dir || setAside || !m.base.got && !inTree {
+	if !m.lone && there.Name == path.Base(at) && m.holdsRules(&there) && m.movedTo(name, at, false) == "" {
+		m.gone = false // What they cover still comes to the old directory, and would be sent.
 		return now
 	}
-	k := m.Ledger.key(path.Join(m.Local, newName), there.Path)
-	if _, both, _, _ := m.Ledger.find(keys{k, k}); both && inTree { // Admit has just loaded the notes.
-		return now // The copy has been got again, and has the file under both names.
+	follows, inTree := m.follows(name, at, there.Path, m.base.got)
+	m.gone = m.gone || inTree || there.Author != m.Self
+	setAside := folder.IsBackupOf(folder.Link{Name: there.Name}, folder.Link{Name: path.Base(item.Path)})
+	if item.Kind == folder.Dir || setAside || !follows {
+		return now
 	}
-	if m.followed == nil {
-		m.followed = map[string]bool{}
-	}
-	item.Path, item.Alone, m.followed[there.Path] = there.Path, true, true
-	m.renamed = true
+	item.Path, item.Was, m.renamed = there.Path, at, true
+	m.reserve(item, there.Path)
 	return there
+}
+
+// holdsRules reports whether e is its directory's ignore rules, or what they are a link to.
+func (p *Put) holdsRules(e *files.Entry) bool {
+	var rules files.Entry
+	p.view(func(t *folder.Tree) { rules, _ = t.Lookup(path.Join(path.Dir(e.Path), ignore.FileName)) }) // There may be none.
+	return !e.IsDir() && (e.Name == ignore.FileName || e.Name == path.Clean(rules.Target()))
+}
+
+// reserve notes that an item is going to a path that another may have.
+func (p *Put) reserve(item *files.Item, at string) {
+	if p.followed == nil {
+		p.followed = map[string]bool{}
+	}
+	item.Alone, p.followed[at] = true, true
+}
+
+// divert sends an item after a rename of a directory that it is, or is in. It returns
+// what is there, if the copy has a note to weigh that by.
+func (m *merge) divert(ctx context.Context, item *files.Item, to string) (now files.Entry) {
+	isDir := item.Kind == folder.Dir
+	if item.Path, item.Was = to, clean(item.Path); !isDir {
+		m.reserve(item, to)
+	}
+	if m.own {
+		there, gone, doubt := m.lookAt(ctx, to, m.base.got)
+		now, m.gone, m.doubt = there, m.gone || gone, cmp.Or(m.doubt, doubt)
+	} else if !isDir { // Nobody has named that path, so nothing there is replaced.
+		m.base, m.own, m.known = note{}, true, false
+	}
+	return now
+}
+
+// movedTo returns the path to which renames of directories have taken at, or "" if the copy stays with at.
+// It goes by the notes and not by earlier items, since a large put comes in several parts.
+func (p *Put) movedTo(name, at string, isDir bool) (to string) {
+	if p.Replace {
+		return ""
+	} else if isDir {
+		if to, known := p.moved[at]; known {
+			return to
+		} else if p.moved == nil {
+			p.moved = map[string]string{}
+		}
+		defer func() { p.moved[at] = to }()
+		to = p.renamedDir(name, at)
+	}
+	if to == "" && name != "." {
+		if parent := p.movedTo(path.Dir(name), clean(path.Dir(at)), true); parent != "" {
+			return path.Join(parent, path.Base(at))
+		}
+	}
+	return to
+}
+
+func (p *Put) renamedDir(name, at string) string {
+	k := p.Ledger.key(path.Join(p.Local, name), at)
+	base, _, _, err := p.Ledger.find(keys{k, k})
+	if p.fail(err); base.file == (folder.FileID{}) {
+		return ""
+	}
+	var now files.Entry
+	if p.view(func(t *folder.Tree) { now, _ = t.Lookup(at) }); now.Kind != folder.Stub { // The save meets any failure.
+		return ""
+	}
+	there := p.whereIs(base.file, folder.Dir)
+	if follows, _ := p.follows(name, at, there.Path, base.got); !follows || !there.IsDir() {
+		return ""
+	}
+	return there.Path
 }

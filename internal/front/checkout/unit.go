@@ -3,6 +3,7 @@ package checkout
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"path"
 	"strings"
 
@@ -15,6 +16,8 @@ import (
 type unitMerge struct {
 	*Put
 	name, top string
+	was       string // the top that the notes have, which differs after a rename
+	twice     bool   // The copy has it under both names, whose entries would be mixed.
 	unit      *files.WholeUnit
 	choice    files.Choice
 	seen      []sighting
@@ -24,17 +27,29 @@ type unitMerge struct {
 func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bool {
 	at := clean(item.Path)
 	for dir := at; len(p.units) > 0 && dir != "."; dir = path.Dir(dir) {
-		if p.units[dir] {
+		if m := p.units[dir]; m != nil {
+			if m.top != dir {
+				item.Path, item.Was = m.top+at[len(dir):], at
+			} else if m.was != dir {
+				m.twice = true
+			}
 			return true
 		}
 	}
 	if item.Unit == nil {
 		return false
 	} else if p.units == nil {
-		p.units = map[string]bool{}
+		p.units = map[string]*unitMerge{}
 	}
-	m := &unitMerge{Put: p, name: name, top: at, unit: item.Unit}
-	p.units[at] = true
+	m := &unitMerge{Put: p, name: name, top: at, was: at, unit: item.Unit}
+	if to := p.movedTo(name, at, true); to != "" && !p.followed[to] && p.Folder.TakesWhole(to) {
+		m.top, item.Path, item.Was = to, to, at
+	}
+	if first := p.units[m.top]; first != nil {
+		first.twice, p.units[at] = true, first
+		return true
+	}
+	p.units[at], p.units[m.top] = m, m
 	item.Unit.Done = func() { p.note(m.choice, m.seen...) }
 	item.Unit.Choose = func(now, next map[string]*files.Entry) files.Choice {
 		if m.choice = m.choose(ctx, now, next); m.choice == files.Drop {
@@ -47,10 +62,13 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 
 func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entry) files.Choice {
 	var edited, overtaken, differ, got bool
-	m.seen = nil
+	if m.seen = nil; m.twice {
+		m.fail(fmt.Errorf("%s is left out, since the copy also has it under a former name: move one away", m.top))
+		return files.Drop
+	}
 	weigh := func(at string) {
 		within := strings.TrimPrefix(at, m.top+"/")
-		k := m.Ledger.keys(path.Join(m.Local, m.name, within), at)
+		k := m.Ledger.keys(path.Join(m.Local, m.name, within), m.was+at[len(m.top):])
 		base, _, _, err := m.Ledger.find(keys{k[0], k[0]})
 		m.fail(err)
 		ours, theirs := m.stateOrZero(next[at]), m.stateOrZero(now[at])

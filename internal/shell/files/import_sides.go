@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -17,10 +18,12 @@ type splitImport struct {
 	shares  *importer
 	ignores *importer // nil until it is needed
 	current bool      // The device has been found to have caught up.
+	// renamed has the paths of items by their Was.
+	renamed map[string]string
 }
 
 func newSplitImport(ctx context.Context, f *Folder, shares *importer) *splitImport {
-	s := &splitImport{ctx: ctx, f: f, shares: shares}
+	s := &splitImport{ctx: ctx, f: f, shares: shares, renamed: map[string]string{}}
 	s.sorter = f.ignored.NewSorter(s.drain)
 	return s
 }
@@ -31,11 +34,14 @@ func (s *splitImport) add(item Item) error {
 			return err
 		}
 	}
+	if item.CopyOf = cmp.Or(s.renamed[item.CopyOf], item.CopyOf); item.Was != "" {
+		s.renamed[item.Was] = item.Path
+	}
 	units := &s.shares.units
 	if u := units.find(item.Path); u != nil && u.Kind.Use(u.within(item.Path)).Scratch {
 		return nil
 	}
-	on, err := s.sorter.Sort(s.ctx, item.Path, item.Kind == folder.Dir)
+	on, err := s.sorter.Sort(s.ctx, item.Path, item.Was, item.Kind == folder.Dir)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,8 @@ type sortedDir struct {
 func (s *Store) NewSorter(drain func()) *Sorter { return &Sorter{store: s, drain: drain} }
 
 // Sort returns the side that takes the next item, once that side has its parents.
-func (s *Sorter) Sort(ctx context.Context, name string, isDir bool) (Side, error) {
+// was is a former name of the item, whose rules count too, or "".
+func (s *Sorter) Sort(ctx context.Context, name, was string, isDir bool) (Side, error) {
 	if s.stale {
 		s.drain()
 		s.dirs, s.stale = nil, false
@@ -55,7 +56,15 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool) (Side, error
 		s.dirs = nil
 		dir = s.dir(parentOf(name))
 	}
-	if covered := s.store.covers(dir.rules, name, isDir); covered || dir.mixed || dir.unruled != nil {
+	covered := s.store.covers(dir.rules, name, isDir)
+	if was != "" && !covered {
+		rules, err := s.store.rules.arrived(parentOf(was))
+		if err != nil {
+			return on, err
+		}
+		covered = s.store.covers(rules, was, isDir)
+	}
+	if covered || dir.mixed || dir.unruled != nil {
 		at, err := s.store.sides.find(folder.DirID{}, name)
 		if err != nil {
 			return on, err
