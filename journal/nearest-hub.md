@@ -35,6 +35,7 @@ The nearest keeper still had to ask another before it vouched for a log, and all
 An acknowledgement now costs a round trip to the furthest keeper, and once up to 1.2 s when one is lost. Members hear before that wait. Unlocks always ask.
 At first only a submission waited. But a listing calls an eviction accepted once two hubs show it, so listings must wait too.
 Making all of them wait took the p99 below to 3.7 s, since each eviction begins with one. Now only those wait that show an open eviction.
+A promise was also broken when a new list took the other hub off a circle's keepers: it was sent no fence, and vouched for a second more. So a hub waits out all promises after a change of list, as after a start.
 
 ## Evictions past a frozen hub
 

@@ -136,3 +136,33 @@ func TestAStreamThroughTheStandbyOutlivesTheDevicesHubButNotAnEviction(t *testin
 		}
 	})
 }
+
+func TestAPromiseIsKeptToAHubThatHasJustStoppedBeingAKeeper(t *testing.T) {
+	hubtest.Run(t, 4, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "laptop", "lost")
+		d[1].Stop()
+		hubs := o.Ranked(d[0])
+		travel(o, hubs[1], d[0])
+		o.Check(o.Admin.Operator.SetSite(t.Context(), hubs[0].Addr, "a"))
+		o.Cut("admin")
+		o.Pass(time.Minute)
+		expectAt(t, hubs[1], d[0])
+		if err := o.Admin.Operator.SetSite(t.Context(), hubs[1].Addr, "a"); !errors.Is(err, admin.ErrUnpublished) {
+			t.Fatal(err)
+		}
+		o.Check(o.Admin.Close())
+		o.Cut("laptop", hubs[0].Host, hubs[2].Host, hubs[3].Host)
+		o.Cut(hubs[1].Host, hubs[0].Host, hubs[2].Host, hubs[3].Host, "office")
+		cfg := o.Config(o.Home)
+		cfg.Network = o.Host("office")
+		o.Admin = o.Keep(admin.Open(cfg))
+		if e := o.Evict("ann", "lost"); e.State == admin.Pending { // The list goes out with it.
+			t.Fatalf("the eviction is %+v", e)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if v, err := d[0].Ask(ctx, &wire.Ask{Asker: d[0].ID}); err == nil {
+			t.Errorf("the hub vouches for %v", v.Heads)
+		}
+	})
+}

@@ -97,7 +97,7 @@ func (p *peers) follow() *roster {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old, list := p.roster.Load(), p.list.get()
-	ro := &roster{list: list, digest: wire.RosterOf(list), links: make([]*peerLink, len(list.Hubs))}
+	ro := &roster{list: list, digest: wire.RosterOf(list), links: make([]*peerLink, len(list.Hubs)), owed: owedAfter(old, list)}
 	if old != nil && old.digest == ro.digest {
 		return old
 	}
@@ -112,7 +112,7 @@ func (p *peers) follow() *roster {
 		hub.Site = "" // A link outlasts a change of site.
 		if ro.links[i] = left[hub]; ro.links[i] == nil && hub.Key != org.KeyOf(p.key) {
 			ctx, stop := context.WithCancel(p.ctx)
-			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1), pledge: p.newPledge(ro)}
+			l := &peerLink{hub: hub, stop: stop, nudge: make(chan struct{}, 1), relist: make(chan struct{}, 1), pledge: &pledge{echo: make(chan struct{})}}
 			l.silentSince.Store(new(time.Now()))
 			ro.links[i], fresh = l, append(fresh, func() { p.keep(ctx, l) })
 		}

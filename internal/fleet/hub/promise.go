@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -63,14 +64,13 @@ type pledge struct {
 	echo         chan struct{} // closed when echoed grows
 }
 
-// newPledge allows for a promise that this hub gave just before it started.
-func (p *peers) newPledge(ro *roster) *pledge {
-	g := &pledge{echo: make(chan struct{})}
-	if ro.list.HasSites() {
-		g.until = p.began.Add(promiseTime)
-		g.sent, g.owed = 1, g.until
+// owedAfter returns when the promises end that this hub gave under the last roster, whose keepers
+// may get no more news. If there was none, they are those from just before it started.
+func owedAfter(last *roster, list *org.HubList) time.Time {
+	if list.HasSites() || last != nil && (last.list.HasSites() || time.Now().Before(last.owed)) {
+		return time.Now().Add(promiseTime)
 	}
-	return g
+	return time.Time{}
 }
 
 // promise answers another hub.
@@ -100,13 +100,17 @@ func (g *pledge) fence(news *wire.Conn) {
 // or can rely on no promise from before those.
 func (p *peers) keepPromises(ctx context.Context) error {
 	var fences sync.WaitGroup
-	for l := range p.roster.Load().others {
+	ro := p.roster.Load()
+	for l := range ro.others {
 		g := l.pledge
 		g.mu.Lock()
 		if fence, owed := g.sent, g.owed; g.echoed < fence && time.Now().Before(owed) {
 			fences.Go(func() { g.await(ctx, fence, owed) })
 		}
 		g.mu.Unlock()
+	}
+	if wait := time.Until(ro.owed); wait > 0 {
+		pace.Sleep(ctx, wait)
 	}
 	fences.Wait()
 	return ctx.Err()

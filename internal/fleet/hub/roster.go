@@ -2,6 +2,7 @@ package hub
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
@@ -15,6 +16,7 @@ type roster struct {
 	list   *org.HubList
 	digest dossier.Digest
 	links  []*peerLink // by place in the list; nil in this hub's own
+	owed   time.Time   // when the promises from before it end
 }
 
 // link returns the link with the hub that has a key, or nil.
