@@ -46,6 +46,21 @@ And with three hubs in a site, `offboard` still exited 1, because any three abse
 | Each of those sites is then cut off in turn, and one emptied | All 20 unlocks of homes that had slept, and all 8 offboardings, went through |
 | Six hubs, 80 to 250 ms apart, get sites under 600 clients and 200 evictions | each command 5.1 to 5.5 s; seen at p99 in 0.67 s |
 
+## What a second reading broke
+
+| Tried | Happened | Now |
+|---|---|---|
+| Rename a hub of a site that is down | It became a second dead keeper, and the home was locked out. Only a second change waited for absent hubs, and an admin with no network could queue any number. | Each is refused while two hubs are absent. |
+| Two keepers accept an old home's eviction and are lost. The root key, which has not heard, removes or replaces one. | A passed-over hub became a keeper, or gave the new one a part. The evicted home unlocked. | The piece is marked spare on the disk, and is doubted if its hub becomes a keeper. |
+| An old home deposits while its site is cut off. The other two keepers accept its eviction, and one is emptied. | It unlocked, since those keepers were not known to have had pieces. | A spare needs two keepers that have pieces, or have forgotten nothing since the deposit. That replaces the first rule above. |
+| An old home leaves the policy or uses a release, and its site is lost | The other keepers had not been told, and called it sealed. | That is passed on too. |
+| An admin of 0.2.1 evicts with only one site in reach | `evict` said `pending`, but listings said `accepted` and `sealed`, while the home unlocked elsewhere. | Passed-over hubs leave that circle out for such an admin. Refusing old admins altogether is simpler, but stops their evictions. |
+
+The common mistake was to judge a piece by today's list, and by what keepers were last seen to have. Neither says whether an eviction has been accepted without it.
+
+These held, on six real hubs: two sites, a rename and a reshuffle in 13 commands, while devices of both releases unlocked and deposited. A site then lost its disks, and all 40 parcels were collected.
+A hub of 0.2.1 that slept through the naming stays `refilling` until it is upgraded, and locked nobody out.
+
 ## What is left
 
 - With two sites, one has two keepers. No placement of three can help that.

@@ -165,24 +165,16 @@ type lodged struct {
 // eviction leaves one piece at most, so remaking the others cannot undo one.
 func (l *lodged) standing() bool { return l.pieces >= 2 }
 
-// count notes the first ticket that a hub has of a home.
+// count notes the first ticket that a hub has of a home. An accepted eviction may leave spare pieces, so those do not count.
 func (l *lodged) count(g *generation, held wire.Testimony) {
 	if l.generation == nil || g.ticket.Generation > l.ticket.Generation {
 		l.generation, l.pieces, l.whole = g, 0, false
 	}
-	if g == l.generation && held.Sound {
+	if g == l.generation && held.Sound && !held.Spare {
 		if l.pieces++; held.Whole {
 			l.pieces, l.whole = l.pieces+1, true
 		}
 	}
-}
-
-// weigh discounts a piece that a hub keeps for a home that knows no sites. An accepted eviction may leave it.
-func (r *restorer) weigh(hub org.Key, t share.Ticket, held wire.Testimony) wire.Testimony {
-	if !t.KnowsSites() && slices.ContainsFunc(keepers.PassedOver(r.list, t.Home.Circle), func(h org.Hub) bool { return h.Key == hub }) {
-		return wire.Testimony{}
-	}
-	return held
 }
 
 // tickets gathers the tickets that a question asks for.
@@ -210,7 +202,7 @@ func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[sh
 			}
 			holders := &g.beside
 			if l.all[t.Generation] = g; !counted[t.Home] {
-				l.count(g, r.weigh(key, t, held.Testimony))
+				l.count(g, held.Testimony)
 				holders, counted[t.Home] = &g.sound, true
 			}
 			if told := held.Testimony; (told.Sound || told.Unproven) && !told.Unchecked && told.Whole == share.Unsplit(r.list) {

@@ -34,16 +34,22 @@ func (op *Operator) SetSite(ctx context.Context, addr, site string) error {
 	})
 }
 
-// awaitSteady returns once every hub that answers has its whole share under the newest list.
+// awaitSteady returns once all hubs but one at most have their whole shares under the newest list.
+// With two absent, a change could make both of them keepers of a circle that has only one now.
 func (op *Operator) awaitSteady(ctx context.Context) error {
 	for deadline := time.Now().Add(settleWait); ; {
 		replies, _ := listedRound(ctx, op.pool, everyHub, fullQuorum, op.lists.askStanding)
-		i := slices.IndexFunc(replies, func(r reply[standing]) bool { return !r.value.steady })
-		if i < 0 {
+		down := len(op.lists.Hubs().Hubs) - len(replies)
+		switch i := slices.IndexFunc(replies, func(r reply[standing]) bool { return !r.value.steady }); {
+		case down > 1 && (len(replies) > 0 || op.locking.HasPolicy()): // A new organisation may name its sites before it starts a hub.
+			return fmt.Errorf("%d hubs do not answer, and moving keepers now could lock people out: check the network, start them, or remove those that are gone for good", down)
+		case i < 0:
 			return nil
-		} else if down := len(op.lists.Hubs().Hubs) - len(replies); down > 1 || time.Now().After(deadline) {
+		case replies[i].caller.Before4():
+			return knowsNoSites(replies[i].addr)
+		case time.Now().After(deadline):
 			return fmt.Errorf("%s has yet to copy the circles that the last change gave it: wait, start the hubs that are down, or remove those that are gone for good", replies[i].addr)
-		} else if !pace.Sleep(ctx, redialPause) {
+		case !pace.Sleep(ctx, redialPause):
 			return ctx.Err()
 		}
 	}
@@ -55,7 +61,11 @@ func readSites(last, next *org.HubList, running []reply[standing]) error {
 	if i >= 0 && slices.ContainsFunc(next.Hubs, func(h org.Hub) bool {
 		return h.Site != "" && !slices.ContainsFunc(last.Hubs, func(old org.Hub) bool { return old.Addr == h.Addr && old.Site == h.Site })
 	}) {
-		return fmt.Errorf("%s runs an older Lockbox, which knows no sites: upgrade the hubs first", running[i].addr)
+		return knowsNoSites(running[i].addr)
 	}
 	return nil
+}
+
+func knowsNoSites(addr string) error {
+	return fmt.Errorf("%s runs an older Lockbox, which knows no sites: upgrade the hubs first", addr)
 }

@@ -95,7 +95,11 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 			}
 		}
 		calls.Go(func() error {
-			c.Write(call, answer(d.handle(ctx, c, cert, m)))
+			reply := answer(d.handle(ctx, c, cert, m))
+			if c.Before4() {
+				reply = d.shares.forOldAdmin(m, reply)
+			}
+			c.Write(call, reply)
 			return nil
 		})
 	}
@@ -131,9 +135,6 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
-		if c.Before4() && d.shares.misleads(m.Updates) {
-			return errOldAdmin, d.submit(ctx, admin, m.Updates)
-		}
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)

@@ -66,7 +66,8 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 		if foreign {
 			e.DropPiece()
 		}
-		return change(e, known) || foreign
+		recast := s.recast(e)
+		return change(e, known) || foreign || recast
 	})
 }
 
@@ -113,7 +114,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
 			return false
-		case offline > 0 && s.passedOver(r.placement(), ticket): // Two keepers must know of each allowance.
+		case offline > 0 && e.Spare: // Two keepers must know of each allowance.
 			refusal = errNotKeeper
 			return false
 		case e.Unproven && c.Before4():
@@ -142,6 +143,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		}
 		if offline > 0 || release.Once { // The home keeps either on its disk.
 			e.Account.Seal = e.Account.Seal.Break(ticket.Generation)
+		}
+		if release.Once {
+			s.passOn(ticket, e.Account.Seal)
 		}
 		if offline > 0 && m.Noted {
 			e.Noted = e.Account.Seal.Broken
@@ -252,6 +256,9 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	running := func(e *vault.Entry) {
 		s.noteOpening(&e.Account, &e.Account.Running, m.Spell)
 		noteSeal(e, m.Seal)
+		if e.Spare {
+			e.Heirs = keysOf(keepers.Of(s.list.get(), m.Home.Circle))
+		}
 	}
 	if m.Deposit != nil {
 		t, err := m.Deposit.Ticket.Peek()
@@ -262,7 +269,14 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 			return refusal
 		}
 		s.passOn(t, m.Seal)
-	} else if err := s.update(m.Home, func(e *vault.Entry, known bool) bool { e.Erase(); running(e); return known }); err != nil {
+	} else if err := s.update(m.Home, func(e *vault.Entry, known bool) bool {
+		running(e)
+		if t, err := e.Ticket.Peek(); err == nil {
+			s.passOn(t, e.Account.Seal)
+		}
+		e.Erase()
+		return known
+	}); err != nil {
 		return s.failed(err)
 	}
 	c.Write(0, &wire.Done{})
@@ -341,6 +355,7 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 		if e.Keep(d); !live {
 			e.Once, e.Displaced = share.At(time.Now().Add(share.ReleaseLasts)), nil
 		}
+		s.recast(e)
 		also(e)
 		return true
 	})

@@ -2,7 +2,8 @@ package hub
 
 // A home of 0.2.1 or earlier knows no sites. It leaves its pieces with the hubs that would be its
 // keepers without them, and asks those first. So the hubs that sites have passed over hold such a
-// home's pieces too, and give them out as any former keeper does: on the keepers' word.
+// home's pieces too. Those are spare: an eviction is accepted without them, so they are given out
+// only on the word of two keepers.
 
 import (
 	"context"
@@ -11,6 +12,7 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/hub/vault"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
@@ -28,6 +30,52 @@ func (s *shares) passedOver(pl *placement, t share.Ticket) bool {
 	return !pl.keeps(nil) && slices.Contains(keysOf(t.Holders(pl.list)), org.KeyOf(s.key))
 }
 
+// recast fits an entry to this hub's part in the list, and reports whether that changed it.
+// A spare piece does not become a keeper's until the others or the root key have vouched for it.
+func (s *shares) recast(e *vault.Entry) bool {
+	list, self := s.list.get(), org.KeyOf(s.key)
+	if e.Piece == nil || e.Once != 0 || !e.Spare && !list.HasSites() {
+		return false
+	}
+	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
+	if ticket.KnowsSites() {
+		return false
+	}
+	holders := keysOf(ticket.Holders(list))
+	switch kept := slices.Contains(keepers.First(holders), self); {
+	case e.Spare && kept:
+		e.Spare, e.Heirs, e.Doubted = false, nil, true
+	case !e.Spare && !kept && slices.Contains(holders, self):
+		e.Spare, e.Account.Keepers = true, holders
+	default:
+		return false
+	}
+	return true
+}
+
+// dated adds to a keeper's testimony how long it would remember an eviction for.
+func (s *shares) dated(home share.Home, t wire.Testimony) wire.Testimony {
+	if !t.Sound && s.list.get().HasSites() {
+		since, _ := s.memory.Since()
+		if t.Since = share.At(time.Unix(since, 0)); s.knowsRemoved(home) {
+			t.Since = now()
+		}
+	}
+	return t
+}
+
+// vouchForSpare reports whether two keepers cannot have accepted the device's eviction. Each has a
+// sound piece, or has been a keeper and forgotten nothing since the device deposited this one.
+func vouchForSpare(e *vault.Entry, answers map[org.Key]*wire.Testimony) bool {
+	witnesses := 0
+	for hub, answer := range answers {
+		if answer != nil && (answer.Sound || slices.Contains(e.Heirs, hub) && answer.Since < e.Account.Running.Time) {
+			witnesses++
+		}
+	}
+	return witnesses > keepers.Count/2
+}
+
 func keysOf(hubs []org.Hub) (keys []org.Key) {
 	for _, hub := range hubs {
 		keys = append(keys, hub.Key)
@@ -35,7 +83,7 @@ func keysOf(hubs []org.Hub) (keys []org.Key) {
 	return keys
 }
 
-// passOn tells the keepers of a deposit, if its home does not know them all.
+// passOn tells the keepers of a deposit or a broken seal, if its home does not know them all. It does not wait.
 func (s *shares) passOn(t share.Ticket, seal share.Seal) {
 	if len(t.Holders(s.list.get())) <= keepers.Count {
 		return
@@ -55,10 +103,10 @@ func (s *shares) hearSeal(m *wire.Mend) error {
 	if m.Seal == (share.Seal{}) {
 		return nil
 	}
-	return s.update(m.Home, func(e *vault.Entry, _ bool) bool {
-		held, err := e.Ticket.Peek()
+	return s.update(m.Home, func(e *vault.Entry, known bool) bool {
+		held, _ := e.Ticket.Peek() // A removed home has none.
 		before := e.Account.Seal
-		if err == nil && !held.KnowsSites() {
+		if known && !held.KnowsSites() {
 			noteSeal(e, m.Seal)
 		}
 		return e.Account.Seal != before
@@ -69,30 +117,41 @@ func (s *shares) hearSeal(m *wire.Mend) error {
 func (s *shares) tendPassedOver(ctx context.Context, t share.Ticket) error {
 	s.clearDoubt(ctx, t.Home)
 	s.offerMend(ctx, &wire.Mend{Home: t.Home, Generation: t.Generation})
-	list, answers := s.poll(ctx, t.Home)
-	upgraded := true
+	_, answers := s.poll(ctx, t.Home)
 	for _, answer := range answers {
-		if answer == nil || !answer.Sound {
+		if answer == nil || !answer.Sound || !answer.KnowsSites {
 			return nil
 		}
-		upgraded = upgraded && answer.KnowsSites
 	}
-	if upgraded {
-		return s.erase(t.Home)
-	}
-	// From now on a keeper that has no piece may have erased it: see keepersVouch.
-	holders := keysOf(t.Holders(list))
-	return s.update(t.Home, func(e *vault.Entry, known bool) bool {
-		news := known && !slices.Equal(e.Account.Keepers, holders)
-		e.Account.Keepers = holders
-		return news
-	})
+	return s.erase(t.Home)
 }
 
-// misleads reports whether an admin who knows no sites would take this hub's word for a keeper's,
-// under the policy that counts only those.
-func (s *shares) misleads(updates []dossier.Update) bool {
-	return s.register.Policy().NeedsHub() && slices.ContainsFunc(updates, func(u dossier.Update) bool {
-		return slices.Contains(keysOf(keepers.PassedOver(s.list.get(), u.Circle)), org.KeyOf(s.key))
-	})
+// misleads reports whether an admin who knows no sites would take this hub's word on a circle
+// for a keeper's, under the policy that counts only those.
+func (s *shares) misleads(id circle.ID) bool {
+	return s.register.Policy().NeedsHub() && slices.Contains(keysOf(keepers.PassedOver(s.list.get(), id)), org.KeyOf(s.key))
+}
+
+// forOldAdmin keeps from such an admin the parts of a reply by which they would call an eviction
+// accepted, a disk sealed, or a share standing.
+func (s *shares) forOldAdmin(call, reply wire.Message) wire.Message {
+	switch m := reply.(type) {
+	case *wire.Done:
+		if submit, ok := call.(*wire.Submit); ok && slices.ContainsFunc(submit.Updates, func(u dossier.Update) bool { return s.misleads(u.Circle) }) {
+			return errOldAdmin
+		}
+	case *wire.Index:
+		m.Entries = slices.DeleteFunc(m.Entries, func(e wire.Entry) bool { return len(e.Evictions) > 0 && s.misleads(e.Circle) })
+	case *wire.Seals:
+		m.Homes = slices.DeleteFunc(m.Homes, func(h wire.HomeSeal) bool { return s.misleads(h.Home.Circle) })
+	case *wire.Shares:
+		m.Held = slices.DeleteFunc(m.Held, func(h wire.Held) bool {
+			if ticket, err := h.Ticket.Peek(); err == nil {
+				return s.misleads(ticket.Home.Circle)
+			}
+			account, _ := h.Account.Peek() // This hub has just signed it.
+			return s.misleads(account.Home.Circle)
+		})
+	}
+	return reply
 }

@@ -31,14 +31,14 @@ func testimony(e *vault.Entry) wire.Testimony {
 	return wire.Testimony{
 		Sound: e.Sound(), Whole: e.Piece.Whole, Generation: ticket.Generation,
 		Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken,
-		Unchecked: e.Unchecked, Unproven: e.Unproven, Noted: e.Noted, KnowsSites: ticket.KnowsSites(),
+		Unchecked: e.Unchecked, Unproven: e.Unproven, Noted: e.Noted, KnowsSites: ticket.KnowsSites(), Spare: e.Spare,
 	}
 }
 
 // testify answers another hub.
 func (s *shares) testify(home share.Home) (*wire.Testimony, error) {
 	e, err := s.get(home)
-	return new(testimony(e)), err
+	return new(s.dated(home, testimony(e))), err
 }
 
 // poll asks each of a home's keepers, this hub among them. An absent one's answer is nil.
@@ -76,6 +76,9 @@ func (s *shares) othersHold(ctx context.Context, home share.Home) bool {
 func (s *shares) keepersVouch(ctx context.Context, home share.Home) (held bool) {
 	e, _ := s.get(home) // Without an entry there is nothing to vouch for.
 	_, answers := s.poll(ctx, home)
+	if e != nil && e.Spare {
+		return vouchForSpare(e, answers)
+	}
 	for hub, answer := range answers {
 		if answer == nil || e == nil {
 			continue

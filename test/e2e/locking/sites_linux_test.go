@@ -31,6 +31,36 @@ func TestSitesWaitForEveryHubToBeUpgraded(t *testing.T) {
 	refuses(t, org.Admin, "upgrade the hubs first", "admin", "hubs", "site", org.Hubs[0].Addr, "eu")
 }
 
+// crowdKeepers puts all the hubs that 0.2.1 takes for the keepers in one site, and returns them.
+func (o *office) crowdKeepers() (site []*node) {
+	list, err := admin.ReadHubs(o.Admin.Home)
+	must(o.t, err)
+	for _, keeper := range keepers.Of(list, o.home.Circle) {
+		o.Admin.Run("admin", "hubs", "site", keeper.Addr, "eu-west")
+		site = append(site, o.Hubs[slices.IndexFunc(o.Hubs, func(n *node) bool { return n.Addr == keeper.Addr })])
+	}
+	return site
+}
+
+func TestAnAdminWhoKnowsNoSitesTakesNoOtherHubsWordForAKeepers(t *testing.T) {
+	released := lastRelease(t)
+	o := newOffice(t, 5)
+	sam := o.Node("sam")
+	sam.Program = released
+	o.Admin.Run("admin", "add", "sam", "--out", o.Path("sam.key"))
+	sam.Run("admin", "accept", o.Path("sam.key"))
+	site := o.crowdKeepers()
+	o.stop(o.laptop, o.desktop)
+	o.stop(slices.DeleteFunc(slices.Clone(o.Hubs), func(n *node) bool { return slices.Contains(site, n) })...)
+	sam.Try(nil, "admin", "evict", "ana", "laptop", "--yes")
+	if listed := sam.Try(nil, "admin", "evictions", "ana"); !strings.Contains(listed.Stdout, admin.Pending) {
+		t.Errorf("one keeper has the eviction, which is listed as %+v", listed)
+	}
+	if listed := sam.Try(nil, "admin", "devices", "ana"); strings.Count(listed.Stdout, "not known to be sealed") != 2 {
+		t.Errorf("one keeper answers, and the devices are listed as %+v", listed)
+	}
+}
+
 func TestDevicesThatKnowNoSitesFollowThePolicyAndAreEvicted(t *testing.T) {
 	released := lastRelease(t)
 	w := proctest.New(t)
@@ -38,14 +68,7 @@ func TestDevicesThatKnowNoSitesFollowThePolicyAndAreEvicted(t *testing.T) {
 	w.Binary = released
 	o.hire()
 
-	// All the hubs that the devices take for keepers are in one site.
-	list, err := admin.ReadHubs(o.Admin.Home)
-	must(t, err)
-	var site []*node
-	for _, keeper := range keepers.Of(list, o.home.Circle) {
-		o.Admin.Run("admin", "hubs", "site", keeper.Addr, "eu-west")
-		site = append(site, o.Hubs[slices.IndexFunc(o.Hubs, func(n *node) bool { return n.Addr == keeper.Addr })])
-	}
+	site := o.crowdKeepers()
 	if listed := o.Admin.Run("admin", "hubs"); strings.Count(listed, "eu-west") != len(site) {
 		t.Errorf("the hubs are listed as %s", listed)
 	}

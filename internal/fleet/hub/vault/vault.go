@@ -54,6 +54,10 @@ type Entry struct {
 	Reserved share.Time
 	// Noted is the latest generation broken by a home that will remember having asked for the allowance.
 	Noted share.Generation
+	// Spare says that the hub has held the piece while sites passed it over. An accepted eviction may leave such a piece.
+	Spare bool
+	// Heirs were the keepers when the device itself deposited a spare piece.
+	Heirs []org.Key
 }
 
 // MarshalCBOR leaves out an empty list of displaced pieces.
@@ -69,6 +73,7 @@ func (e *Entry) Erase() { e.Ticket = nil; e.DropPiece() }
 func (e *Entry) DropPiece() {
 	e.Piece, e.Once, e.Displaced, e.Reserved = nil, 0, nil, 0
 	e.Doubted, e.Unproven, e.Unchecked = false, false, false
+	e.Spare, e.Heirs = false, nil
 }
 
 // MadeFor reports whether the last deposit was with a hub that has some key. A hub of

@@ -136,6 +136,8 @@ type Testimony struct {
 	Unproven   bool             // it would be sound, but awaits the owner's consent
 	Noted      share.Generation // as in Policy
 	KnowsSites bool             // as the ticket says
+	Spare      bool             // the hub is no keeper, and has the piece for a home that knows no sites
+	Since      share.Time       // if there are sites and it has no sound piece: it has lost or erased none since then
 }
 
 // MarshalCBOR leaves out a generation of zero.
