@@ -47,6 +47,9 @@ With six hubs, 600 clients and the admin in Sydney, and 200 evictions in the 6 s
 | One Sydney hub frozen | 2.88 s | 0.78, 0.80, 0.82 s |
 | Both cut off | 4.59 s | 1.27, 0.88, 0.91 s |
 
+In 42 further rounds on six real hubs, one keeper stayed in reach, and the others and their links were killed, frozen or cut one way at random. The member that was awake had each eviction within 2.4 s of the command's end.
+In 15 of them another member woke from a sleep of over 13 s beside the thief, and took nothing from it. An unannounced pause of about 6 s is no sleep: the session outlives it, and in 3 of 9 rounds the thief's save came before the eviction did.
+
 ## A relay that is lost
 
 The kernel shows a stall after about 0.75 s. The detour (7e8c3bea, removed in cc77ec3e) then dialled through the second site without waiting to attach there. That took 960 ms for the stream and 320 each for the

@@ -93,13 +93,17 @@ func TestCrowdedRelayRefusesStripesButNotSessions(t *testing.T) {
 			stream(t, o, d[1], d[2])
 			stream(t, o, d[0], d[1])
 		}
-		for range o.Limits.Stripes {
+		for range o.Limits.Stripes - 1 {
 			stream(t, o, d[0], d[1])
 		}
+		near, far := stream(t, o, d[0], d[1])
 		if _, err := d[0].DialRelay(t.Context(), d[1].ID); !wire.Refused(err, wire.Full) {
 			t.Errorf("one stripe too many ended with %v", err)
 		}
 		stream(t, o, d[0], d[2])
+		_, _ = near.Close(), far.Close()
+		o.Pass(time.Minute)
+		stream(t, o, d[0], d[1]) // Its place is free again.
 	})
 }
 
