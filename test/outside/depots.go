@@ -74,10 +74,14 @@ func (r *run) hamper(o trace.Outage, m *machine, do, undo func()) {
 	r.trace.Outages[active.index].From = trace.Forever
 }
 
-// restartHubs takes all hubs down before any comes back.
+// restartHubs takes all hubs down before any comes back. Those with disks of their own lose power.
 func (r *run) restartHubs() {
 	for _, hub := range r.hubs {
-		r.kill(hub)
+		if r.restore(hub); hub.disk != nil {
+			r.cutPower(hub)
+		} else {
+			r.kill(hub)
+		}
 	}
 	r.restoreHubs()
 }
@@ -110,6 +114,17 @@ func (r *run) loseHubsInTurn() {
 			time.Sleep(longerThanACopy)
 		}
 		r.replaceDisks(r.rng.IntN(3) == 0, hub)
+	}
+}
+
+// doWithoutHubs has members sync while every hub is frozen or dead.
+func (r *run) doWithoutHubs() {
+	r.restoreAll()
+	for _, hub := range r.hubs {
+		pick(r.rng, []func(*machine) *outage{r.pause, r.kill})(hub)
+	}
+	for _, m := range r.members {
+		r.awaitChange(m, "synced", func(c trace.Change) bool { return c.Outcome == trace.Synced })
 	}
 }
 
@@ -158,7 +173,7 @@ func (r *run) fillQuota() {
 	r.restoreHubs()
 	r.hamper(trace.Outage{Kind: "full quota", Nodes: r.trace.Hubs, Others: r.trace.Hubs}, nil,
 		func() { r.adminDoes("policy", "--depot-size", "1MB") },
-		func() { r.adminDoes("policy", "--depot-size", "10GB") })
+		func() { r.restoreHubs(); r.adminDoes("policy", "--depot-size", "10GB") }) // It fails while a hub is down.
 	m := r.awake()
 	if m == nil {
 		return

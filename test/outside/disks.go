@@ -179,7 +179,7 @@ func (r *run) alter(m *machine, dir string) {
 	start, store := r.now(), filepath.Join(m.Home, dir)
 	var files, what []string
 	r.check(fs.WalkDir(os.DirFS(store), ".", func(name string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() {
+		if err == nil && !d.IsDir() && name != "store" { // A hub rightly refuses to start on another bucket than that file names.
 			files = append(files, name)
 		}
 		return err

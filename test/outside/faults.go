@@ -63,12 +63,19 @@ func (r *run) mayBeFull(m *machine) bool {
 
 func (r *run) kill(m *machine) *outage {
 	r.restore(m)
-	kind, halt := "kill", m.Kill
 	if r.rng.IntN(4) == 0 && !r.mayBeFull(m) {
-		kind, halt = "stop", m.Stop
+		return r.halt(m, "stop", m.Stop)
 	} else if m.disk != nil && r.rng.IntN(3) > 0 {
-		kind, halt = trace.PowerCut, func() { m.disk.CutPower(m.Node); m.endEditor() }
+		return r.cutPower(m)
 	}
+	return r.halt(m, "kill", m.Kill)
+}
+
+func (r *run) cutPower(m *machine) *outage {
+	return r.halt(m, trace.PowerCut, func() { m.disk.CutPower(m.Node); m.endEditor() })
+}
+
+func (r *run) halt(m *machine, kind string, halt func()) *outage {
 	m.running = false
 	return r.begin(trace.Outage{Kind: kind, Nodes: []string{m.Name}}, m, halt, func() { r.start(m) })
 }

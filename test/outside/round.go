@@ -61,6 +61,7 @@ var events = map[string]event{
 	"liar-evict": withLiar((*run).evictByAnother),
 
 	"empty-hubs":       {do: func(r *run) { r.replaceDisks(false, r.hubs...) }},
+	"no-hubs":          {do: (*run).doWithoutHubs, byName: true},
 	"lone-hub":         {do: (*run).loneHub, hubDisks: true},
 	"empty-other-hubs": {do: (*run).emptyOtherHubs, hubDisks: true, byName: true},
 	"rekey-hub":        {do: (*run).rekeyHub, hubDisks: true},

@@ -136,15 +136,19 @@ func (r *run) closeLid(m *machine, began time.Duration) error {
 
 // awaitDeposit waits until the member that is awake, if one is, gets another change deposited.
 func (r *run) awaitDeposit() {
-	m, since := r.awake(), r.now()
-	if m == nil {
-		return
+	if m := r.awake(); m != nil {
+		r.awaitChange(m, "deposited", func(c trace.Change) bool { return c.DepositedAt != 0 })
 	}
-	r.world.Eventually(m.Name+" deposits again", func() error {
+}
+
+// awaitChange waits until a change that a device's clients have yet to begin is called something.
+func (r *run) awaitChange(m *machine, called string, is func(trace.Change) bool) {
+	since := r.now()
+	r.world.Eventually("a change of "+m.Name+" is called "+called, func() error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Start > since && c.DepositedAt != 0 }) {
-			return errors.New("it has not")
+		if !slices.ContainsFunc(r.trace.Changes, func(c trace.Change) bool { return c.Node == m.Name && c.Start > since && is(c) }) {
+			return errors.New("none is")
 		}
 		return nil
 	})
