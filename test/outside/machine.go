@@ -57,7 +57,9 @@ func (r *run) newMachine() *machine {
 	if r.Disks {
 		r.giveDisk(m)
 	}
-	r.setClock(m)
+	if len(r.all) > 0 { // The founder would find that its enrolment has expired.
+		r.setClock(m)
+	}
 	if r.Rough {
 		r.roughen(m)
 	}

@@ -133,6 +133,7 @@ func (r *run) found() {
 	var founded struct{ Device, Phrase string }
 	first.JSON(&founded, flags...)
 	first.id = founded.Device
+	r.setClock(first)
 	r.usePhrase(founded.Phrase)
 	r.noteMembership(trace.Membership{Span: r.since(0), Kind: trace.Join, By: first.Name}, first)
 	r.members = append(r.members, first)
