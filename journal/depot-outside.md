@@ -40,7 +40,7 @@ Three builds were broken on purpose, to see each caught on real processes.
 |---|---|
 | Serves any key | Caught: three hubs answered. |
 | Never syncs | **Passed** at first. A blackout drew each hub's fate, and one that is only killed keeps its page cache. With all losing power, five deposits were lost. |
-| Never erases | SLIPS |
+| Never erases | Caught on all three hubs, once the ten minutes were over. |
 
 The rule for the next device at first judged nothing: `sync --wait saved` names no depot. The verdict now counts deposits and collections, so that an idle rule shows.
 A test falsifies a real record in four ways.
