@@ -69,6 +69,8 @@ type DepotStatus struct {
 	Refusal error
 	// Undeposited counts the changes that a member out of reach lacks, and that the depot lacks too.
 	Undeposited int
+	// Lacking counts the changes that such a member is known to have, and that collecting has not brought.
+	Lacking int
 }
 
 // ExpectDepot says whether the shell is about to dial a depot. What an earlier one held is forgotten.
@@ -230,7 +232,7 @@ func (r *Replica) DepositAll(ctx context.Context) error {
 	})
 }
 
-// Depot is Status.Depot without Undeposited, for callers that ask often.
+// Depot is Status.Depot without its counts, for callers that ask often.
 func (r *Replica) Depot() DepotStatus {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -256,5 +258,22 @@ func (r *Replica) depotStatus() DepotStatus {
 	}
 	status := d.status()
 	status.Undeposited = lacked.Headers.Union(lacked.Content).Len()
+	status.Lacking = r.onlyAway().Len()
 	return status
+}
+
+// onlyAway returns the headers that members out of reach have reported or deposited, and that are not here. After
+// a restore from a backup, the depot has dropped what was collected before, and what follows that cannot be admitted.
+func (r *Replica) onlyAway() causal.Set {
+	if !r.depot.collected() || r.depot.session.pressing > 0 {
+		return nil
+	}
+	known := r.depot.listing.For(r.self).Headers
+	for _, p := range r.away() {
+		known = known.Union(r.member(p.ID).Likely(p).Headers)
+	}
+	for f := range r.peers.flows() {
+		known = known.Minus(f.report.Headers)
+	}
+	return known.Minus(r.archive.log.Frontier.Dots()).Minus(r.archive.forked())
 }

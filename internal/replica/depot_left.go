@@ -85,6 +85,24 @@ func (r *Replica) leftWork() (list []LeftWork) {
 	return list
 }
 
+// LeftOnlyFor returns the removed devices that have left work which no member but this one can open. Its
+// removal would erase the last slip.
+func (r *Replica) LeftOnlyFor(member circle.DeviceID) (authors []circle.DeviceID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, it := range r.depot.listing.Items() {
+		another := func(id circle.DeviceID) bool { return id != member && r.log.Live(id) }
+		if !slices.Contains(it.Slips, member) || slices.ContainsFunc(it.Slips, another) || slices.Contains(authors, it.Depositor) {
+			continue
+		}
+		unread := it.Label == nil && !it.Note && !it.Garbage && it.Verdict(member) == 0 && it.Depositor != member
+		if unread || len(r.leftIn(it)) > 0 {
+			authors = append(authors, it.Depositor)
+		}
+	}
+	return authors
+}
+
 // withLeft collects, and then calls f under the lock with a removed device's parcels.
 func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*DepotSession, []*deposit.Item, causal.Set)) error {
 	var returned []*deposit.Item // A device that has joined again with its key may have left some before.

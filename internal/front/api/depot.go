@@ -72,6 +72,11 @@ func (s *Status) depotObstacles(known device.Safety) []string {
 	return nil
 }
 
+// NotHereYet words a count of changes that a device knows of only by way of the depot.
+func NotHereYet(changes int) string {
+	return "Not here yet: " + text.Count(changes, "change") + ", which the depot cannot supply until another device has been on."
+}
+
 func leftWork(known device.Safety) (problems []string) {
 	for _, left := range known.Left {
 		problems = append(problems, label(known, left.Device)+" left "+text.Count(left.Changes, "change")+" in the depot, which no member had taken when it was removed. "+

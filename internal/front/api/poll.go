@@ -18,6 +18,8 @@ type Poll struct {
 	NoDepot bool     `json:"no_depot,omitempty"`
 	// PartialDepot says that the depot in reach may not have given all that was deposited.
 	PartialDepot bool `json:"partial_depot,omitempty"`
+	// Lacking counts the changes of which those depots have told, and that this device cannot show yet.
+	Lacking int `json:"lacking,omitempty"`
 }
 
 func pollOf(log *circle.Log, self circle.DeviceID, asked []circle.DeviceID) *Poll {

@@ -220,8 +220,12 @@ func (s *writer) collect(ctx context.Context, wait Wait) (depots []string, err e
 
 func (s *writer) poll(asked []circle.DeviceID, depots []string) *Poll {
 	p := pollOf(s.device.Log(), s.device.Replica().Self(), asked)
-	p.Depots, p.NoDepot = depots, len(depots) == 0 && len(p.NotAsked) > 0 && depotState(s.device.Status()) == DepotUnreachable
 	p.PartialDepot = len(p.NotAsked) > 0 && s.device.Replica().Depot().Partial
+	now := s.device.Status()
+	p.Depots, p.NoDepot = depots, len(depots) == 0 && len(p.NotAsked) > 0 && depotState(now) == DepotUnreachable
+	if len(depots) > 0 && len(p.NotAsked) > 0 {
+		p.Lacking = now.Depot.Lacking + now.Held
+	}
 	return p
 }
 

@@ -51,6 +51,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Notes = append(s.Notes, "Not shown yet: "+text.Count(known.HeldBack, "save")+" by other devices. "+
 			"A save shows once it is here or on two devices, and after the saves that it follows.")
 	}
+	if n := known.Depot.Lacking; n > 0 {
+		s.Notes = append(s.Notes, NotHereYet(n))
+	}
 	if known.Forgone > 0 {
 		s.Notes = append(s.Notes, "Lost with this device's earlier store: "+text.Count(known.Forgone, "unsynced change")+".")
 	}

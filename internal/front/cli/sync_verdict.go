@@ -49,5 +49,8 @@ func pollInWords(poll *api.Poll, unknown string) string {
 	if len(poll.NotAsked) > 0 {
 		words += " Out of reach: " + strings.Join(poll.NotAsked, ", ") + ". " + unknown
 	}
+	if poll.Lacking > 0 {
+		words += " " + api.NotHereYet(poll.Lacking)
+	}
 	return words
 }

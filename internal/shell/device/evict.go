@@ -78,6 +78,10 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	if count, paths := o.d.replica.MaybeOnlyOn(target); count > 0 {
 		p.add("No member is known to hold %s, which may be on %s alone.", text.Files(count, paths), text.Safe(s.Log.Label(target)))
 	}
+	for _, id := range o.d.replica.LeftOnlyFor(target) {
+		p.add("Only %s can open the last work of %s, which is lost with it. If you still have it, run `lockbox recover %s` there first.",
+			text.Safe(s.Log.Label(target)), text.Safe(s.Log.Label(id)), text.ShortID(id.String()))
+	}
 	if s.State == replica.CatchingUp && target != o.d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
 	}

@@ -75,6 +75,10 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	if _, err := o.d.replica.Collect(ctx); err != nil { // A parcel may build on what only this device has.
 		return err
 	}
+	if lost := o.d.replica.LeftOnlyFor(o.d.id); lost != nil {
+		return fmt.Errorf("this device has not left, because no other can open the last work of %s: run `lockbox recover %s` first, with --discard to drop it",
+			text.Safe(o.d.Log().Label(lost[0])), text.ShortID(lost[0].String()))
+	}
 	if err := o.d.files.SendMoved(ctx); err != nil {
 		return err
 	}

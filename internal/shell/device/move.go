@@ -54,6 +54,9 @@ func (h *home) confirmLacks(keys *identity.Keys) error {
 	if err := r.ShowEarlierTenures(); err != nil {
 		h.Logger.Debug("cannot read the files from before this device last joined", "error", err) // They count as not caught up.
 	}
+	if err := h.confirmUncollected(r.Log(), keys.ID); err != nil {
+		return err
+	}
 	if n := r.Status().Absent; n > 0 {
 		return h.Confirm("This device lacks the content of " + text.Count(n, "file") + ", which will be lost to the new circle." + advice + otherMembers(r.Log(), keys.ID))
 	} else if r.Incomplete() {
@@ -65,6 +68,16 @@ func (h *home) confirmLacks(keys *identity.Keys) error {
 			" A pin fetches no history, so to keep that use a member that has no cache size." + otherMembers(r.Log(), keys.ID))
 	}
 	return nil
+}
+
+// confirmUncollected speaks for the depot, which a stopped device cannot ask.
+func (h *home) confirmUncollected(log *circle.Log, self circle.DeviceID) error {
+	adopted, _ := Adoption(h.Disk) // One that does not parse names no hub to collect from.
+	if log.Enrolment() == nil && (adopted == nil || adopted.Hub.Addr == "") || !log.Live(self) || len(log.Devices()) < 2 {
+		return nil
+	}
+	return h.Confirm("Changes that wait for this device in the depot will be lost to the new circle. " +
+		"Unless you just have, start it and run `lockbox sync` first, and `lockbox recover` if `lockbox status` says so.")
 }
 
 func otherMembers(log *circle.Log, self circle.DeviceID) string {

@@ -1,0 +1,72 @@
+package depot
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+func TestTheLastDeviceThatCanRecoverDoesNotLeave(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	o := w.Org(1)
+	devices := o.Circle("ada", "laptop", "desktop")
+	laptop, desktop, spare := devices[0], devices[1], w.Node("spare")
+	desktop.Stop()
+	laptop.Deposit("thesis", "finished")
+	laptop.Kill()
+	o.Admin.Run("admin", "evict", "ada", "laptop", "--yes")
+	desktop.Up()
+	desktop.Await("has found what is left", func(s api.Status) bool { return s.LeftBy(laptop.ID) == 1 })
+	spare.Join(desktop)
+	arrive(spare)
+
+	says(t, spare.Try(nil, "evict", "desktop"), 2, "Only desktop can open the last work of laptop")
+	says(t, desktop.Try(nil, "leave", "--yes"), 1, "has not left", "lockbox recover")
+	desktop.Await("has reached the depot", func(s api.Status) bool { return s.Depot == api.DepotReady })
+	desktop.Run("recover", "laptop", "--yes")
+	w.Settle(desktop, spare)
+	desktop.Run("leave", "--yes")
+	reads(t, spare, "thesis", "finished")
+}
+
+func TestANewCircleWarnsOfWhatIsUncollected(t *testing.T) {
+	h := newHome(t)
+	h.laptop.Deposit("thesis", "finished")
+	says(t, h.desktop.Try(nil, "init", "--new-circle", "--name=desktop"), 0, "in the depot will be lost", "lockbox sync")
+}
+
+func TestARestoredDeviceSaysWhatTheDepotCannotSupply(t *testing.T) {
+	h := newHome(t)
+	backup := h.Path("backup")
+	if out, err := exec.Command("cp", "-a", h.desktop.Home, backup).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	h.desktop.Up()
+	h.Settle(h.laptop, h.desktop)
+	h.hub.Stop()
+	h.laptop.Put("thesis", "draft")
+	h.desktop.Stop()
+	h.hub.Up()
+	h.laptop.Await("is alone with the depot", alone)
+	h.laptop.Deposit("thesis", "finished")
+	h.laptop.Stop()
+	if err := errors.Join(os.RemoveAll(h.desktop.Home), os.Rename(backup, h.desktop.Home)); err != nil {
+		t.Fatal(err)
+	}
+
+	arrive(h.desktop)
+	says(t, h.desktop.Try(nil, "sync", "--wait=deposited", patience), 0, "Not here yet: 2 changes")
+	says(t, h.desktop.Try(nil, "status"), 0, "Not here yet: 2 changes")
+	h.laptop.Up()
+	h.Settle(h.laptop, h.desktop)
+	h.laptop.Stop()
+	if out := h.desktop.Run("status"); strings.Contains(out, "Not here yet") {
+		t.Error(out)
+	}
+}
