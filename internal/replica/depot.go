@@ -96,6 +96,14 @@ func (r *Replica) DepotUnreachable() {
 	r.clock.Signal(Progress)
 }
 
+// DepotMayAnswer says that the device has woken or changed its network, so that earlier dials show nothing.
+func (r *Replica) DepotMayAnswer() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.depot.absent = false
+	r.depot.awaitDial(r.cfg.Now())
+}
+
 func (d *depot) awaitDial(now time.Time) {
 	if d.expected && !d.absent {
 		d.dialUntil = clock.Latest(d.dialUntil, now.Add(depotDialTime))

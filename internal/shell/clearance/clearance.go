@@ -80,12 +80,13 @@ type Core interface {
 
 // A Watch follows one device's contact with its hub and its circle.
 type Watch struct {
-	self  circle.DeviceID
-	core  Core
-	look  chan struct{}
-	inbox chan letter
-	tasks sync.WaitGroup
-	pairs pairs
+	self   circle.DeviceID
+	core   Core
+	look   chan struct{}
+	lapsed chan struct{}
+	inbox  chan letter
+	tasks  sync.WaitGroup
+	pairs  pairs
 	// Hold, ReachedDepot, Prompt and Want set these.
 	lostAt, depotAt          atomic.Pointer[time.Time]
 	cutOff, prompted, wanted atomic.Bool
@@ -118,7 +119,8 @@ func New(self circle.DeviceID, core Core) *Watch {
 	core.TalkFor(0)
 	return &Watch{
 		self: self, core: core, pairs: pairs{of: map[circle.DeviceID]*pair{}},
-		look: make(chan struct{}, 1), inbox: make(chan letter, circle.MaxMembers), errands: map[circle.DeviceID]*errand{},
+		look: make(chan struct{}, 1), lapsed: make(chan struct{}, 1),
+		inbox: make(chan letter, circle.MaxMembers), errands: map[circle.DeviceID]*errand{},
 	}
 }
 
@@ -229,7 +231,10 @@ func (w *Watch) held() bool { return w.queries != nil }
 
 // hold starts afresh, so no answer to an earlier question counts.
 func (w *Watch) hold(ctx context.Context) {
-	w.free()
+	if w.free(); !w.heldAt.IsZero() {
+		w.depotAt.Store(nil) // Or the wait could run out in the gap.
+		pace.Poke(w.lapsed)
+	}
 	w.queries, w.probed, w.heldAt = &queries{}, time.Time{}, time.Now()
 	w.queries.ctx, w.queries.stop = context.WithCancel(ctx)
 	w.queries.prompt()

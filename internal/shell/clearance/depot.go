@@ -16,6 +16,9 @@ func (w *Watch) ReachedDepot(reached bool) {
 	}
 }
 
+// Lapsed yields once the device has lost contact. A depot then counts only if it is reached afresh.
+func (w *Watch) Lapsed() <-chan struct{} { return w.lapsed }
+
 // freeDepot gives a held device that leave, or returns how long it has yet to wait for it.
 func (w *Watch) freeDepot() (wait time.Duration) {
 	at := w.depotAt.Load()

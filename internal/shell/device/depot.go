@@ -88,6 +88,8 @@ func (c *depotCaller) run(ctx context.Context) {
 		case <-time.After(pace.Jitter(pause)):
 		case <-c.attached:
 			pause = minDepotPause / 2
+		case <-c.watch.Lapsed():
+			pause = minDepotPause / 2
 		case <-ctx.Done():
 		}
 	}
@@ -147,17 +149,7 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub
 	ctx, l.end = context.WithCancelCause(ctx)
 	defer l.running.Wait()
 	defer l.Reset()
-	l.running.Go(func() {
-		for ctx.Err() == nil {
-			select {
-			case <-c.attached:
-				if !c.isAttached(keeper) && slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {
-					l.end(errNearerDepot)
-				}
-			case <-ctx.Done():
-			}
-		}
-	})
+	l.running.Go(func() { c.follow(ctx, l, keeper) })
 	for _, rival := range rivals {
 		l.running.Go(func() { c.overtake(ctx, l, rival) })
 	}
@@ -209,6 +201,8 @@ type depotLink struct {
 	running  sync.WaitGroup
 	// held is set while the device has no leave to send its first frame, and heard once the depot has sent one.
 	held, heard atomic.Bool
+	// lively is when it last did, or accepted a connection.
+	lively atomic.Int64
 
 	mu    sync.Mutex
 	pipes []*wire.Pipe
@@ -239,6 +233,7 @@ func (l *depotLink) open() (*wire.Pipe, error) {
 		return nil, replica.ErrClosed
 	}
 	l.pipes = append(l.pipes, p)
+	l.lively.Store(time.Now().UnixNano())
 	return p, nil
 }
 
@@ -274,6 +269,7 @@ func (l *depotLink) listen(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (
 	for frame := []byte(nil); err == nil; {
 		if frame, err = pipe.Receive(frame); err == nil {
 			l.heard.Store(true)
+			l.lively.Store(time.Now().UnixNano())
 			err = l.session.Receive(on, frame)
 			l.down.Pay(ctx, on, len(frame))
 		}

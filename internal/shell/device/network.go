@@ -86,7 +86,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			watch.Hear(peer, message)
 			n.herald.hear(peer, message)
 		},
-		Moved: watch.Hold, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
+		Moved: func() { watch.Hold(); r.DepotMayAnswer() }, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
 		Datagram: func(b []byte) {
 			if n.hub != nil {
 				n.hub.HearDatagram(b)

@@ -1,0 +1,36 @@
+package device
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/org"
+)
+
+// A keeper is left for a nearer one once it has said nothing for quietDepot, or else after handOverTime.
+const quietDepot, handOverTime = time.Second, 5 * time.Second
+
+// follow ends a call when the device has lost contact, or has moved to another keeper. A device that wakes far
+// from home moves once or twice in its first seconds, and would otherwise start collecting afresh each time.
+func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) {
+	var movedAt time.Time
+	var again <-chan time.Time
+	for ctx.Err() == nil {
+		select {
+		case <-c.attached:
+			movedAt = time.Now()
+		case <-again:
+		case <-c.watch.Lapsed():
+			l.end(errNearerDepot)
+		case <-ctx.Done():
+		}
+		if c.isAttached(keeper) || !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {
+			continue
+		}
+		wait := min(quietDepot-time.Since(time.Unix(0, l.lively.Load())), handOverTime-time.Since(movedAt))
+		if again = time.After(wait); wait <= 0 {
+			l.end(errNearerDepot)
+		}
+	}
+}
