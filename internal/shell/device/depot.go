@@ -68,6 +68,8 @@ type depotCaller struct {
 	watch    *clearance.Watch
 	// attached is poked when the device has reached a hub, which may be a nearer one.
 	attached chan struct{}
+	// moved is poked when it has woken or changed its network.
+	moved chan struct{}
 }
 
 func (c *depotCaller) run(ctx context.Context) {
@@ -88,7 +90,7 @@ func (c *depotCaller) run(ctx context.Context) {
 		case <-time.After(pace.Jitter(pause)):
 		case <-c.attached:
 			pause = minDepotPause / 2
-		case <-c.watch.Lapsed():
+		case <-c.moved:
 			pause = minDepotPause / 2
 		case <-ctx.Done():
 		}

@@ -11,7 +11,7 @@ import (
 // A keeper is left for a nearer one once it has said nothing for quietDepot, or else after handOverTime.
 const quietDepot, handOverTime = time.Second, 5 * time.Second
 
-// follow ends a call when the device has lost contact, or has moved to another keeper. A device that wakes far
+// follow ends a call when the device has woken, lost contact, or moved to another keeper. A device that wakes far
 // from home moves once or twice in its first seconds, and would otherwise start collecting afresh each time.
 func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) {
 	var movedAt time.Time
@@ -21,8 +21,12 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		case <-c.attached:
 			movedAt = time.Now()
 		case <-again:
-		case <-c.watch.Lapsed():
+		case <-c.moved:
 			l.end(errNearerDepot)
+		case <-c.watch.Lapsed():
+			if l.lively.Load() != 0 { // A dial goes on, or the round might never get past a dead keeper.
+				l.end(errNearerDepot)
+			}
 		case <-ctx.Done():
 		}
 		if c.isAttached(keeper) || !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {

@@ -41,6 +41,7 @@ type network struct {
 
 func (d *Device) connect(keys *identity.Keys) error {
 	h, r, n := d.home, d.replica, &network{}
+	moved := make(chan struct{}, 1)
 	hubs, err := Hubs(h.Disk)
 	if err == nil {
 		err = checkHubs(hubs, r.Log())
@@ -86,7 +87,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 			watch.Hear(peer, message)
 			n.herald.hear(peer, message)
 		},
-		Moved: func() { watch.Hold(); r.DepotMayAnswer() }, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
+		Moved: func() { watch.Hold(); r.DepotMayAnswer(); pace.Poke(moved) }, Reached: watch.Prompt, DialAnswered: r.DialAnswered,
 		Datagram: func(b []byte) {
 			if n.hub != nil {
 				n.hub.HearDatagram(b)
@@ -124,7 +125,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 		n.running.Go(func() { watch.Run(ctx, n.mesh, nil) })
 	} else {
 		n.hub = d.newHubClient(n, watch, keys, hubs)
-		n.depot = depotCaller{replica: r, hub: n.hub, watch: watch, attached: make(chan struct{}, 1)}
+		n.depot = depotCaller{replica: r, hub: n.hub, watch: watch, attached: make(chan struct{}, 1), moved: moved}
 		n.depot.up, n.depot.down = n.mesh.Limits()
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
