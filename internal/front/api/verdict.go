@@ -59,7 +59,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	}
 	if len(known.Unasked) > 0 {
 		s.Notes = append(s.Notes, "This device may lack some changes, and has yet to ask "+labels(known.Log, known.Unasked)+
-			". They need not be on at the same time.")
+			". Another member can carry the question, but a depot cannot.")
 	}
 	s.judgeSpace(known)
 	s.judgeUndos(known)

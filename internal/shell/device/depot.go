@@ -203,8 +203,8 @@ type depotLink struct {
 	running  sync.WaitGroup
 	// held is set while the device has no leave to send its first frame, and heard once the depot has sent one.
 	held, heard atomic.Bool
-	// lively is when it last did, or accepted a connection.
-	lively atomic.Int64
+	// stayUntil is how long its next frame is worth waiting for. It is zero until a connection is made.
+	stayUntil atomic.Int64
 
 	mu    sync.Mutex
 	pipes []*wire.Pipe
@@ -235,7 +235,7 @@ func (l *depotLink) open() (*wire.Pipe, error) {
 		return nil, replica.ErrClosed
 	}
 	l.pipes = append(l.pipes, p)
-	l.lively.Store(time.Now().UnixNano())
+	l.stayUntil.Store(time.Now().Add(firstWordWait).UnixNano())
 	return p, nil
 }
 
@@ -271,7 +271,7 @@ func (l *depotLink) listen(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (
 	for frame := []byte(nil); err == nil; {
 		if frame, err = pipe.Receive(frame); err == nil {
 			l.heard.Store(true)
-			l.lively.Store(time.Now().UnixNano())
+			l.stayUntil.Store(time.Now().Add(quietDepot).UnixNano())
 			err = l.session.Receive(on, frame)
 			l.down.Pay(ctx, on, len(frame))
 		}

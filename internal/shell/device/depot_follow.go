@@ -8,7 +8,7 @@ import (
 	"lockbox/internal/rules/org"
 )
 
-// A keeper is left for a nearer one once it has said nothing for quietDepot, or else after handOverTime.
+// A keeper is left for a nearer one once it has paused for quietDepot, or else after handOverTime.
 const quietDepot, handOverTime = time.Second, 5 * time.Second
 
 // follow ends a call when the device has woken, lost contact, or moved to another keeper. A device that wakes far
@@ -24,7 +24,7 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		case <-c.moved:
 			l.end(errNearerDepot)
 		case <-c.watch.Lapsed():
-			if l.lively.Load() != 0 { // A dial goes on, or the round might never get past a dead keeper.
+			if l.stayUntil.Load() != 0 { // A dial goes on, or the round might never get past a dead keeper.
 				l.end(errNearerDepot)
 			}
 		case <-ctx.Done():
@@ -32,7 +32,7 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		if c.isAttached(keeper) || !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {
 			continue
 		}
-		wait := min(quietDepot-time.Since(time.Unix(0, l.lively.Load())), handOverTime-time.Since(movedAt))
+		wait := min(time.Until(time.Unix(0, l.stayUntil.Load())), handOverTime-time.Since(movedAt))
 		if again = time.After(wait); wait <= 0 {
 			l.end(errNearerDepot)
 		}
