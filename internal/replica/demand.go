@@ -46,7 +46,9 @@ func (l *Lease) Get(id content.ChunkID, buf []byte) (_ []byte, err error) {
 	var first error
 	for range maxTries {
 		if buf, err = (local{l}).Get(id, buf); !errors.Is(err, ErrNotHere) && !errors.Is(err, ErrDamaged) {
-			l.begun.Store(true)
+			if l.begun.Store(true); l.unserved.CompareAndSwap(true, false) {
+				l.noteServed()
+			}
 			if l.horizon.Load() > 0 {
 				l.r.leases.NoteRead(&l.holder, id)
 			}
@@ -212,6 +214,7 @@ func (l *Lease) explain(err error) error {
 	r, d := l.r, l.r.leases.File(&l.holder).Dot
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.served.Remove(d)
 	if stopped := r.health.check(); stopped != nil {
 		return stopped
 	} else if r.committer.has(d) {

@@ -76,5 +76,15 @@ func (r *Replica) stepsBack(old *folder.Version, edits []*folder.Version) bool {
 // mayHaveServed reports whether an edit may once have been whole here.
 func (r *Replica) mayHaveServed(v *folder.Version) bool {
 	_, author, _ := v.Byline()
-	return author == r.self && v.Author == r.self || r.wants.damaged.Has(v.Dot) || r.catchUp.Before.Has(v.Dot)
+	return author == r.self && v.Author == r.self || r.wants.damaged.Has(v.Dot) || r.catchUp.Before.Has(v.Dot) || r.served.Has(v.Dot)
+}
+
+// noteServed keeps an earlier version from standing in for the lease's file, until a read of that fails. A
+// reader can have had all of a file well before its chunks are counted.
+func (l *Lease) noteServed() {
+	r, d := l.r, l.r.leases.File(&l.holder).Dot
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.served = r.served.Minus(r.book.Content)
+	r.served.Add(d)
 }

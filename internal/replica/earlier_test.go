@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 )
@@ -42,6 +43,24 @@ func TestLastWholeVersionStandsInOnceTheHoldersAreEvicted(t *testing.T) {
 	n[2].evict(n[1])
 	w.run(10 * time.Second)
 	n[2].wantStandIn("f", old)
+}
+
+func TestNothingStandsInForAVersionThatHasBeenReadUntilThatFails(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	c, old := n[2], n[0].put("f", random(4<<10)).Versions[0]
+	halfSent(w, n, func() { n[0].put("f", random(3<<20)) })
+	e, lease := must.Get(c.archive.tree.Lookup("f")), c.Lease(lane.Urgent)
+	defer lease.Release()
+	lease.PinEntry(&e)
+	must.Get(putChunks(c.Replica, lane.Urgent, [][]byte{must.Get(n[0].stock.Append(nil, e.Content.ID))})) // as a demand would
+	must.Get(lease.Get(e.Content.ID, nil))
+	if c.Earlier(&e); e.Content == old.Content {
+		t.Fatal("the file has stepped back")
+	}
+	if err := lease.explain(ErrNotHere); !errors.Is(err, ErrNotHere) {
+		t.Fatal(err)
+	}
+	c.wantStandIn("f", old)
 }
 
 func TestLastWholeVersionStandsInHoweverTheFileWasSaved(t *testing.T) {

@@ -21,6 +21,9 @@ import (
 // Lease is a content.Store whose chunks are safe from collection until
 // Release. It is safe for concurrent use.
 type Lease struct {
+	// unserved is set from opening a file that is not all here until some of it has been read.
+	unserved atomic.Bool
+
 	r      *Replica
 	lane   lane.Lane
 	hold   store.Hold
@@ -107,6 +110,7 @@ func (l *Lease) Pin(ref content.Ref) { l.r.leases.Add(&l.holder, ref, causal.Dot
 func (l *Lease) PinEntry(e *folder.Entry) {
 	l.r.leases.Add(&l.holder, e.Content, e.Dot)
 	l.r.cache.opened(e.Version)
+	l.unserved.Store(!l.r.committer.has(e.Dot))
 }
 
 // Release lets go of all that the lease put or pinned.

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
 	"lockbox/internal/replica/fence"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/copies"
@@ -136,6 +137,7 @@ type Replica struct {
 	puller      puller
 	catchUp     catchUp
 	earlier     fallback.Keeper
+	served      causal.Set // see noteServed
 	checkpoints checkpoints
 	reconciler  reconciler
 	historian   historian
