@@ -93,10 +93,11 @@ func Open(cfg Config) (*Admin, error) {
 	return a, nil
 }
 
-// Connect starts to keep the hubs stocked from the ledger, and to enforce offboardings, until Close.
+// Connect starts to keep the hubs and the ledger stocked from each other, and to enforce offboardings, until Close.
 func (a *Admin) Connect() {
 	a.pool.connect()
 	a.pool.tasks.Go(func() { a.Staff.keepEnforcing(a.pool.ctx) })
+	a.pool.tasks.Go(func() { a.logs.keepCopying(a.pool.ctx) })
 }
 
 // Close drops the connections.

@@ -18,35 +18,6 @@ func (lib *library) unsettled(c *org.Cert) bool {
 	return !lib.self.register.IsAdmin(c) && !lib.self.ledger.inherited(c.Key)
 }
 
-// keepEvictions fails unless the ledger holds the evictions of some views. Fetching them only tries.
-func (lib *library) keepEvictions(views []*view) error {
-	for _, v := range views {
-		if err := lib.self.ledger.keep(v.Log, lib.self.register.IsAdmin); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copyEvictions enters the hubs' evictions in the ledger, and returns the answers of those that listed theirs.
-func (lib *library) copyEvictions(ctx context.Context) ([]reply[wire.Index], error) {
-	replies, err := each(ctx, lib.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-		index, err := readIndex(ctx, hub, "")
-		if wire.Refused(err, wire.Denied) { // It has none, and cannot vouch for the other hubs.
-			return &wire.Index{}, nil
-		}
-		return index, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	views, replies, err := lib.views(ctx, "", replies)
-	if err != nil {
-		return nil, err
-	}
-	return replies, lib.keepEvictions(views)
-}
-
 // inherit enters in the root home's ledger every eviction that the hubs have, unless it has those of
 // all revoked admins already. They are settled if every hub answers, and the hubs have lost nothing
 // that could reopen a device. If before is not nil, it is what the hubs said just before a revocation.
@@ -55,14 +26,14 @@ func (lib *library) inherit(ctx context.Context, before *memory) error {
 	if !lib.self.hasRoot || len(revoked) == 0 {
 		return nil
 	}
-	views, partial, err := lib.gather(ctx, "", everyHub)
+	hubs, err := ask[wire.Index](ctx, lib.pool, &wire.Find{}, everyHub)
+	if err == nil {
+		hubs, err = lib.copyFrom(ctx, hubs, func(wire.Entry) bool { return true }) // Those that it has are stamped anew.
+	}
 	if err != nil {
 		return fmt.Errorf("run `lockbox admin refill` when every hub answers: %w", err)
 	}
-	if err := lib.keepEvictions(views); err != nil {
-		return err
-	}
-	if partial != nil { // They can still act through those. The next call settles it.
+	if absent(lib.lists.Hubs(), hubs) != nil { // They can still act through those. The next call settles it.
 		return nil
 	}
 	m, err := lib.pool.recall(ctx)

@@ -144,12 +144,16 @@ func (l ledger) newestFirst(refs []wire.Ref) []wire.Ref {
 	return refs
 }
 
-func (l ledger) read(ref wire.Ref) (dossier.Update, error) {
+func (l ledger) load(ref wire.Ref) (*circle.Log, error) {
 	data, err := disk.ReadFile(l.fsys, entryName(ref))
 	if err != nil {
-		return dossier.Update{}, err
+		return nil, err
 	}
-	log, err := circle.Load(data)
+	return circle.Load(data)
+}
+
+func (l ledger) read(ref wire.Ref) (dossier.Update, error) {
+	log, err := l.load(ref)
 	if err != nil {
 		return dossier.Update{}, err
 	}
