@@ -87,6 +87,21 @@ A stand-in used to be called after half a second without two answers. With sites
 
 A new layout, circle by circle, would stream with no temporary file, and break every program that reads reports. Spooling the sections keeps the layout, and lets the hubs that failed on the way still be named at the top.
 
+## Checked on real processes
+
+Six hubs, 14 circles and two admins, with and without the hub policy. `status`, `evictions --open`, `devices`, the console and the audit were compared with what had really been done, while hubs were killed, frozen, split,
+emptied, restored, put back to 0.2.1 and given sites. Counts of users, circles and members, and the open evictions, were right each time, and each absence gave exit 3. The exception is the loss of every disk: a sleeping circle with no eviction
+is then unknown until a member connects, and no listing says so. `check-audit` refused all of 341 altered reports, and passed those of 0.2.1. Three faults turned up:
+
+- `--since` went by the logs alone, so it left out a laptop that was evicted earlier and unlocked since. Under a policy a hub now reads each evicted device's account for it.
+- After one admin's list of 150, another's `status` copied 80, and a console's page uses the same code. The rest were in one ledger only. A console now copies all in the background. Having `status` do it would make a question cost the news, about 5 ms of CPU for each eviction.
+- `refill` and `revoke` still held every log. They now take a page at a time, and `refill` fetches only what the ledger lacks.
+
+| `refill`, 10,000 users, two runs | Before | After |
+|---|---|---|
+| The ledger has all | 4.9–5.4 s, 471–477 MiB | 1.8–2.0 s, 90–91 MiB |
+| It is empty | 18–20 s, 455–461 MiB | 21 s, 122 MiB; 32 s in the first run, which cut the batches before it left out what was done |
+
 ## Not done
 
 - One user is still looked up on every hub, at once. Keepers for names would be a second replicated table, and one that is stale hides a circle from an offboarding.

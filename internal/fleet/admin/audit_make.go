@@ -205,7 +205,7 @@ func (a *auditor) fetch(ctx context.Context, batch []*heldCircle) (dossiers []*d
 		_, _ = a.working(lib.fetchAll(ctx, wants))
 	}
 	for _, c := range batch {
-		if d := lib.dossier(c.Circle); d.User() == c.User && d.Log.Len() > 0 && d.Summary().Changed >= a.since {
+		if d := lib.dossier(c.Circle); d.User() == c.User && d.Log.Len() > 0 {
 			dossiers = append(dossiers, d)
 		}
 	}
@@ -214,17 +214,37 @@ func (a *auditor) fetch(ctx context.Context, batch []*heldCircle) (dossiers []*d
 
 func (a *auditor) describe(ctx context.Context, batch []*heldCircle) (rows sectionRows) {
 	dossiers := a.fetch(ctx, batch)
-	var evicted []Row
+	heard := a.hear(ctx, dossiers)
+	active := func(bare Row) bool {
+		return slices.ContainsFunc(heard.accounts[bare.home()], func(signed share.Signed[share.Account]) bool {
+			account, _ := signed.Peek() // The testimony has checked it.
+			return account.ActiveSince(time.Unix(a.since, 0))
+		})
+	}
 	for _, d := range dossiers {
-		rows.addCircle(auditFormat, d)
-		evicted = append(evicted, bareLockRows(d)...)
+		evicted := bareLockRows(d)
+		if d.Summary().Changed < a.since && !slices.ContainsFunc(evicted, active) {
+			continue
+		}
+		if rows.addCircle(auditFormat, d); a.locks {
+			for _, row := range evicted {
+				rows[inLocks] = append(append(rows[inLocks], row), heard.accountRows(row)...)
+			}
+		}
 	}
-	if !a.locks || len(evicted) == 0 {
-		return rows
-	}
+	return rows
+}
+
+// hear gets the hubs' accounts of some circles' evicted devices.
+func (a *auditor) hear(ctx context.Context, dossiers []*dossier.Dossier) *testimony {
 	var homes []share.Home
-	for _, row := range evicted {
-		homes = append(homes, row.home())
+	for _, d := range dossiers {
+		for _, row := range bareLockRows(d) {
+			homes = append(homes, row.home())
+		}
+	}
+	if !a.locks || len(homes) == 0 {
+		return &testimony{}
 	}
 	hubs, _ := a.working(nil)
 	replies, failures := round(ctx, a.pool.present(absent(a.list, hubs)), everyHub, fullQuorum, listAccounts(homes))
@@ -235,11 +255,7 @@ func (a *auditor) describe(ctx context.Context, batch []*heldCircle) (rows secti
 		}
 	}
 	_, _ = a.working(failed)
-	heard := testimonyOf(a.list, replies)
-	for _, row := range evicted {
-		rows[inLocks] = append(append(rows[inLocks], row), heard.accountRows(row)...)
-	}
-	return rows
+	return testimonyOf(a.list, replies)
 }
 
 // finish adds all that depends on which hubs have lasted, and signs.

@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -188,11 +189,22 @@ func (d *desk) changed(m *wire.FindChanged) *wire.Changed {
 	page := &wire.Changed{}
 	var g glance
 	page.Next = d.store.page(m.From, func(r *room) bool {
-		wanted := g.take(r, false) && g.summary.Changed >= m.Since
+		wanted := g.take(r, false) && (g.summary.Changed >= m.Since || d.evictedActive(g.Log, time.Unix(m.Since, 0)))
 		if wanted {
 			page.Circles = append(page.Circles, wire.Named{Circle: r.id, User: g.User()})
 		}
 		return wanted
 	})
 	return page
+}
+
+// evictedActive reports whether this hub may have news, since some time, of an evicted device's lock.
+func (d *desk) evictedActive(log *circle.Log, since time.Time) bool {
+	return d.register.Policy() != nil && slices.ContainsFunc(log.Devices(), func(device circle.Device) bool {
+		if device.State != circle.Evicted {
+			return false
+		}
+		e, err := d.shares.get(share.HomeOf(log.ID(), device.ID))
+		return err != nil || e != nil && e.Account.ActiveSince(since) // The call for its account reports an error.
+	})
 }

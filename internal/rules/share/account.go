@@ -106,6 +106,11 @@ func (a Account) Last() Opening {
 	return a.Released
 }
 
+// ActiveSince reports whether the home has been opened, refused or locked at some time or later.
+func (a Account) ActiveSince(t time.Time) bool {
+	return max(a.Last().Time, a.Refused, a.Heard) >= At(t)
+}
+
 // A Finding is what the hubs' accounts of one home add up to.
 type Finding struct {
 	Released Time // the last release of a piece
