@@ -63,6 +63,9 @@ func (b batch) run(ctx context.Context, e *env) error {
 	printErr := e.result(plan.Outcomes, func() {
 		var rows [][]string
 		for _, o := range plan.Outcomes {
+			if o.Result == admin.Bad { // A cell of any length would widen every row.
+				o.User, o.Device = fmt.Sprintf("%.80s", o.User), fmt.Sprintf("%.80s", o.Device)
+			}
 			rows = append(rows, append([]string{fmt.Sprint(o.Line), o.User}, b.row(o)...))
 		}
 		e.table(append([]string{"LINE", "USER"}, b.columns...), rows)
