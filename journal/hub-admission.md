@@ -16,6 +16,9 @@ The old sweep did two things by accident, which now have rules:
 - A piece is made from two others over their holders' connection. When those two meet they agree, and the third still lacks its piece. So a failed offer is refused, and remembered.
 - A hub learns that its disk was rolled back when another connects. All its pieces are then in doubt, so it still sweeps them all.
 
+A failed offer was repeated only when a hub connected, or after an hour. But a stall of a few seconds fails an offer and breaks no link. That left an emptied hub without its piece in 1 of 160 random schedules
+of cuts, freezes and restarts. Offers are now repeated, ever more seldom, and none of 600 schedules did so.
+
 Homes that are at all unusual are attended to one by one, if the hub that connected is one of theirs. That includes a mended piece until its device has run.
 
 ## What a device costs

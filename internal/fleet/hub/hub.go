@@ -178,6 +178,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.followRegister(ctx) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.adviseAll) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.sweep) })
+		parts.Go(func() { s.shares.reoffer(ctx) })
 		parts.Go(func() { s.shares.makeMarks(ctx) })
 		parts.Go(func() { depotHost{s}.follow(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })

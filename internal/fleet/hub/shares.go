@@ -36,6 +36,8 @@ type shares struct {
 	reserving sync.Map
 	// unmended has the homes of which another keeper was offered a piece, and may not have made it.
 	unmended sync.Map
+	// reoffers has, for those whose offer is known to have failed, the rounds that have passed since.
+	reoffers sync.Map
 }
 
 func now() share.Time { return share.At(time.Now()) }

@@ -88,3 +88,19 @@ func TestADeviceIsToldOfKeepersThatReturnEmpty(t *testing.T) {
 		}
 	})
 }
+
+func TestAPieceIsMendedAfterAStallThatBreaksNoLink(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		o.Cut(o.Hubs[0].Host, o.Hubs[2].Host)
+		empty(o, o.Hubs[2])
+		o.Pass(5 * time.Second)
+		o.Heal()
+		o.Cut(o.Hubs[1].Host, o.Hubs[2].Host) // So each offer comes while the other part cannot.
+		o.Pass(3500 * time.Millisecond)
+		o.Heal()
+		o.Pass(3 * time.Minute)
+		o.Hubs[0].Stop()
+		g.expectOpens(true)
+	})
+}

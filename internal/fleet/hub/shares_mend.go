@@ -5,13 +5,24 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"math/bits"
 	"slices"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/hub/vault"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
+)
+
+// After so many rounds a failed offer is left to the hourly sweep.
+const (
+	reofferEvery  = 15 * time.Second
+	reofferRounds = 16
 )
 
 var errNoPart = errors.New("it has no part of that piece to give")
@@ -32,10 +43,39 @@ func (s *shares) offerMend(ctx context.Context, m *wire.Mend) {
 	defer cancel()
 	kept, _ := s.partners(m.Home)
 	for _, l := range kept {
-		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() && (!peer.Before4() || m.Seal == share.Seal{}) {
-			if _, err := wire.Call[wire.Done](ctx, peer, m); err != nil || peer.Before4() { // Which is Done even if it has failed.
-				s.unmended.Store(m.Home, true)
+		peer := l.out.Load()
+		if peer == nil || peer.Version2() || peer.Before4() && m.Seal != (share.Seal{}) {
+			continue
+		}
+		failed := peer.Overdue()
+		if !failed {
+			_, err := wire.Call[wire.Done](ctx, peer, m)
+			failed = err != nil
+		}
+		if failed || peer.Before4() { // Which is Done even if it has failed.
+			s.unmended.Store(m.Home, true)
+		}
+		if failed {
+			s.reoffers.LoadOrStore(m.Home, 0)
+		}
+	}
+}
+
+// reoffer repeats failed offers ever more seldom, until ctx ends. A keeper that has only stalled gives no other occasion.
+func (s *shares) reoffer(ctx context.Context) {
+	for pace.Sleep(ctx, reofferEvery) {
+		var homes errgroup.Group
+		homes.SetLimit(homesAtOnce)
+		for home, passed := range s.reoffers.Range {
+			rounds := passed.(int) + 1
+			if _, unmended := s.unmended.Load(home); !unmended || rounds > reofferRounds {
+				s.reoffers.Delete(home)
+			} else if s.reoffers.Store(home, rounds); bits.OnesCount(uint(rounds)) == 1 {
+				homes.Go(func() error { return s.tend(ctx, home.(share.Home)) })
 			}
+		}
+		if err := homes.Wait(); err != nil {
+			_ = s.failed(err)
 		}
 	}
 }
