@@ -92,6 +92,8 @@ A write-ahead log lives in memory and took no room, so SQLite confirmed unsynced
 
 After a failed fsync the log is cut back to the last frame that its `-shm` has, which is all that SQLite has confirmed. Dropping the last commit would be wrong, since a checkpoint syncs too.
 Only the last writer's fsync counts, or another connection's commit in progress would go. With exclusive locking there is no `-shm`, and the frames stay, as after a failed fsync on a plain disk.
+With that pragma added, the test of a full disk finds one commit too many under `synchronous=FULL`. Cutting the last commit would lose a confirmed one under `NORMAL`, whose checkpoint makes the same calls.
+The fsync could succeed instead, by trading the held room for a draft. That was not built: whatever is filling the disk may take the room in between, and confirmed commits would go with it.
 
 ## A torn database that comes ahead of its log
 
@@ -110,7 +112,7 @@ The mount now also reads the writer's `fdinfo`, where each file's locks come in 
 
 ## What is left
 
-- Beyond 1,000 writes a second, an unsynced commit waits in memory for the next tick.
+- Beyond 1,000 writes or 4 MiB a second, or while an earlier change is not yet on the disk, an unsynced commit waits in memory for the next tick.
 - With `journal_mode=MEMORY` or `OFF`, a program that dies in a transaction leaves a torn version, as on a plain disk. So may `sync` or a stop, if unsynced commits come before
   a long transaction, or the device cannot see locks, as on macOS.
 - A kill may leave a super-journal in the folder.

@@ -25,6 +25,10 @@ We first meant to write the operation's start time, and have the writer end it a
 Two times remain, in `rules/sweep`: a minute's pause ends an operation, since a file manager lives for weeks, and separate operations join within ten seconds.
 Either error gives a state that existed, the command lists it, and a second `restore` goes further back. A deletion from before format 4 has only the times.
 
+A script that writes a report and deletes last week's makes the same calls as `git commit`, which writes a commit and deletes `MERGE_HEAD`: one process saves, and then deletes another's file.
+Taking back the first is wanted, and the second starts a merge again. No rule on calls and times parts them, and one on names knows only some programs. A second reading agreed, so it is [a limit](../docs/limits.md#files).
+The command says that it has left files out.
+
 The random test found a fault that was older: when a restore's step ended between a file and the directory of which it was a conflict copy, the directory stayed deleted.
 
 Git's lock came back once more, by another way. A version that is deleted while it is parked or waiting was filed under the name that it was saved with, such as `HEAD.lock`,
@@ -39,7 +43,7 @@ With four edits by turns, neither order worked. So an undo ends with an empty st
 
 A thief can write such a record too. It counts for nothing if its author is evicted, or is the device being undone, and it touches only files that this device has changed.
 The simulator's seed 5833 showed a further case: an undo that had itself been undone still made a third take a current file. Now a record ends when its author is undone, and never condemns a version that shows.
-The record is a row of the index. After a rebuild it may be gone, and undoing the first device again then finishes the job.
+The record is a row of the index. After a rebuild it may be gone, and undoing the first device again then finishes the job. Checkpoints would have to carry it.
 
 An undo after a dry run deletes only the versions that were listed, and one that goes on by itself deletes nothing. Paths would not do as the key, since the undo changes them as it goes.
 For the same reason it now lists its deletions before it writes. Listed as it went, the dry run and the real one differed, or hid a loss, in 17 of 500 random histories.
@@ -72,8 +76,9 @@ An alias with a checksum of its name needs neither.
 | Keep under the old name what a rule covers there, such as `/dir/key` | That makes the old directory again, and the next request sends secrets into it. |
 | Save all under the new name, and ignore what the rules of either name cover | Chosen. Units go along, and are weighed by their old notes. A copy that has a unit under both names is refused it. |
 
-Where the copy follows no rename, because it was never got or the old name is taken, its rules are saved there again. That can leave a spare rules file.
-Doing so for a deleted directory was not built: each `put` would bring that back, with nothing in it but the rules.
+The rules are also missing where the copy follows no rename, and where another device has deleted the directory. Saving them again was built first, for renames. It is gone, since an untouched copy
+brought back a directory with nothing in it but rules. Now the command matches the copy's rules as it scans, and marks each item with the file that covers it. The device heeds that only if it lacks that file,
+so another device's edit of the rules still counts.
 
 ## What a second reader found
 
@@ -90,9 +95,6 @@ on a device that had been off, and on a cache with and without its holders; and 
 
 ## What is left
 
-- A program that deletes files within a minute after it has saved in the same directory is taken to have tidied up. `restore DIR` then needs `--at`.
 - Taking a file out of the trash again makes a spare conflict copy if another device has edited it meanwhile.
 - `--at` cannot name a deleted file of which history has dropped everything for want of room.
-- A disk that respells names, as HFS+ does, still gives `put` another name.
-- `put` sends a new file of a deleted directory, whatever the copy's untouched rules there say. The device would have to be told the copy's rules with each request.
-- A unit that was only ever put whole has no id in the notes. If it is renamed itself, `put` saves it under the old name too.
+- A disk that respells names, as HFS+ does, still gives `put` another name. `get` could note the spelling that the disk gave back.

@@ -113,7 +113,7 @@ func TestPutToARenamedDirectoryObeysTheRulesOfBothNames(t *testing.T) {
 	a.Run("cat", "t/dir2/new.env")
 }
 
-func TestPutLeavesRulesWithACopyThatFollowsNoRename(t *testing.T) {
+func TestPutObeysTheRulesOfACopyThatFollowsNoRename(t *testing.T) {
 	w, a, b := pair(t)
 	tops := []string{"plain", "linked", "retaken"}
 	for _, top := range tops {
@@ -217,4 +217,74 @@ func TestPutFollowsARenamedUnitThatWasGot(t *testing.T) {
 		want["new/f"] = text
 		wantFiles(t, want, b)
 	}
+}
+
+func TestPutObeysACopysRulesThatTheFolderHasLost(t *testing.T) {
+	w, a, b := pair(t)
+	for _, dir := range []string{"plain", "linked", "changed"} {
+		must(t, os.MkdirAll(w.Path("t/"+dir+"/sub"), 0o700))
+	}
+	w.WriteFile("t/.lockboxignore", "*.log\n")
+	w.WriteFile("t/plain/.lockboxignore", strings.Repeat("# It is not read ahead.\n", 12000)+"*.env\n/sub/\n")
+	w.WriteFile("t/linked/.gitignore", "*.env\n")
+	must(t, os.Symlink(".gitignore", w.Path("t/linked/.lockboxignore")))
+	w.WriteFile("t/changed/.lockboxignore", "*.env\n")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	b.Run("rm", "-r", "t/plain")
+	b.Run("rm", "-r", "t/linked")
+	b.Put("t/changed/.lockboxignore", "other\n")
+	w.Settle(a, b)
+	for _, name := range []string{"plain/a.env", "plain/a.env~", "plain/sub/key", "linked/sub/a.env"} {
+		w.WriteFile("t/"+name, "secret")
+	}
+	w.WriteFile("t/plain/large.env", strings.Repeat("secret", 1<<19))
+	w.WriteFile("t/plain/notes", "notes")
+	w.WriteFile("t/changed/a.env", "by the new rules")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	wantFiles(t, map[string]string{
+		"t/.lockboxignore": "*.log\n", "t/plain/notes": "notes",
+		"t/changed/.lockboxignore": "other\n", "t/changed/a.env": "by the new rules",
+	}, b)
+	a.Run("cat", "t/plain/a.env")
+}
+
+func TestPutObeysACopysRulesInAFolderThatHasNoneLeft(t *testing.T) {
+	w, a, b := pair(t)
+	must(t, os.Mkdir(w.Path("t"), 0o700))
+	w.WriteFile("t/.lockboxignore", "*.env\n")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	b.Run("rm", "-r", "t")
+	w.Settle(a, b)
+	a.Stop()
+	a.Up()
+	w.Settle(a, b)
+	w.WriteFile("t/a.env", "secret")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	wantNoSecret(t, b)
+}
+
+func TestPutFollowsAUnitThatWasRenamedInItsTree(t *testing.T) {
+	w, a, b := pair(t)
+	must(t, os.MkdirAll(w.Path("t/old"), 0o700))
+	w.WriteFile("t/old/.lockboxunit", "")
+	w.WriteFile("t/old/f", "first")
+	a.Run("put", w.Path("t"), "t")
+	w.Settle(a, b)
+	b.Run("mv", "t/old", "t/new")
+	w.Settle(a, b)
+	for _, text := range []string{"first", "second", "third"} {
+		w.WriteFile("t/old/f", text)
+		a.Run("put", w.Path("t"), "t")
+		w.Settle(a, b)
+		wantFiles(t, map[string]string{"t/new/.lockboxunit": "", "t/new/f": text}, a, b)
+	}
+	b.Run("rm", "-r", "t/new")
+	w.Settle(a, b)
+	w.WriteFile("t/old/f", "last")
+	a.Run("put", w.Path("t"), "t")
+	wantFiles(t, map[string]string{"t/old/.lockboxunit": "", "t/old/f": "last"}, a)
 }

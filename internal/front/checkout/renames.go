@@ -8,7 +8,6 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -72,10 +71,6 @@ func (m *merge) followRename(name string, item *files.Item) (now files.Entry) {
 	if there.Kind == folder.Stub {
 		return now
 	}
-	if !m.lone && there.Name == path.Base(at) && m.holdsRules(&there) && m.movedTo(name, at, false) == "" {
-		m.gone = false // What they cover still comes to the old directory, and would be sent.
-		return now
-	}
 	follows, inTree := m.follows(name, at, there.Path, m.base.got)
 	m.gone = m.gone || inTree || there.Author != m.Self
 	setAside := folder.IsBackupOf(folder.Link{Name: there.Name}, folder.Link{Name: path.Base(item.Path)})
@@ -85,13 +80,6 @@ func (m *merge) followRename(name string, item *files.Item) (now files.Entry) {
 	item.Path, item.Was, m.renamed = there.Path, at, true
 	m.reserve(item, there.Path)
 	return there
-}
-
-// holdsRules reports whether e is its directory's ignore rules, or what they are a link to.
-func (p *Put) holdsRules(e *files.Entry) bool {
-	var rules files.Entry
-	p.view(func(t *folder.Tree) { rules, _ = t.Lookup(path.Join(path.Dir(e.Path), ignore.FileName)) }) // There may be none.
-	return !e.IsDir() && (e.Name == ignore.FileName || e.Name == path.Clean(rules.Target()))
 }
 
 // reserve notes that an item is going to a path that another may have.

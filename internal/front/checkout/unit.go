@@ -50,7 +50,7 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 		return true
 	}
 	p.units[at], p.units[m.top] = m, m
-	item.Unit.Done = func() { p.note(m.choice, m.seen...) }
+	item.Unit.Done = m.done
 	item.Unit.Choose = func(now, next map[string]*files.Entry) files.Choice {
 		if m.choice = m.choose(ctx, now, next); m.choice == files.Drop {
 			m.seen = nil
@@ -58,6 +58,18 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 		return m.choice
 	}
 	return true
+}
+
+// done also notes the unit's directory, which may be a new one, so that a rename of it can be followed.
+func (m *unitMerge) done() {
+	var top files.Entry
+	m.view(func(t *folder.Tree) { top, _ = t.Lookup(m.top) }) // It may have gone already.
+	if m.choice != files.Drop && top.IsDir() {
+		k := m.Ledger.keys(path.Join(m.Local, m.name), m.was)
+		attrs := m.Ledger.outlineOf(top.Mode, top.Xattrs())
+		m.seen = append(m.seen, sighting{keys: k, state: m.Ledger.stateOf(&top), file: idOf(&top), outline: attrs})
+	}
+	m.note(m.choice, m.seen...)
 }
 
 func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entry) files.Choice {

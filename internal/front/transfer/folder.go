@@ -271,6 +271,9 @@ func (it *Item) forImport(top string, body io.Reader) files.Item {
 	if item.Path == "." {
 		item.Path = ""
 	}
+	if it.CoveredBy != "" {
+		item.CoveredBy = path.Join(top, it.CoveredBy)
+	}
 	switch {
 	case it.Mode.IsDir():
 		if item.Kind = folder.Dir; it.Unit != unit.None {

@@ -45,6 +45,8 @@ type Item struct {
 	CopyOf string
 	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.
 	Rules bool
+	// CoveredBy is the path of a rules file of the tree that ignores it, if there is one.
+	CoveredBy string
 	// Unit is set on a directory that is a unit, and InUnit on all that is in one. The tree has all of that.
 	Unit   unit.Kind
 	InUnit bool

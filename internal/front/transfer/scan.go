@@ -42,9 +42,10 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 		}
 		early := map[string]bool{} // the items that have gone ahead, as rules
 		var whole *Item            // the unit that is being visited
+		var inForce *localRules
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			inUnit := whole != nil
+			inUnit, ruled := whole != nil, inForce
 			if inUnit && whole.Unit.Use(strings.TrimPrefix(name, whole.Path+"/")).Scratch {
 				return nil
 			} else if early[name] && !inUnit || !kind.IsDir() && tempName.MatchString(path.Base(name)) {
@@ -53,12 +54,15 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 				return later(func() *Item {
 					it := scanLeaf(local, name, kind)
 					it.InUnit = inUnit && !errors.Is(it.Err, errUnsupported)
+					it.CoveredBy = ruled.covering(name, false)
 					return it
 				})
 			} else if why := refuse(local); why != nil && name != "." {
 				return now(&Item{Path: name, Err: fmt.Errorf("%s is left out: %w", local, why)})
 			}
 			it, children := scanDir(local, name)
+			it.CoveredBy = ruled.covering(name, true)
+			defer func() { inForce = ruled }()
 			if it.InUnit = inUnit; !inUnit {
 				it.Unit = kindOf(local, children)
 			}
@@ -70,6 +74,7 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 			// The rules go first, and nothing that they may match overtakes them.
 			if slices.ContainsFunc(children, isRules) {
 				for _, rules := range scanRules(top, path.Join(name, ignore.FileName), 0) {
+					rules.CoveredBy, inForce = ruled.covering(rules.Path, false), inForce.with(name, rules)
 					if rules.InUnit = whole != nil; rules.Err != nil {
 						children, rules.Err = nil, fmt.Errorf("%w, so the rest of that directory is left out", rules.Err)
 					}

@@ -28,6 +28,8 @@ const (
 	stateRecord = "LOCKBOX.state"
 	// unitRecord holds Item.Unit, as a number.
 	unitRecord = "LOCKBOX.unit"
+	// coveredRecord holds Item.CoveredBy.
+	coveredRecord = "LOCKBOX.covered"
 )
 
 const tarBlock = 512
@@ -61,6 +63,9 @@ func (it *Item) header() *tar.Header {
 	}
 	if it.Unit != 0 {
 		h.PAXRecords[unitRecord] = strconv.Itoa(int(it.Unit))
+	}
+	if it.CoveredBy != "" {
+		h.PAXRecords[coveredRecord] = it.CoveredBy
 	}
 	if it.State != "" {
 		h.PAXRecords[stateRecord] = it.State

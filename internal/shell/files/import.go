@@ -31,6 +31,8 @@ type Item struct {
 	Review Reviewer // optional; for a file with a Body
 	// Was is the path that it had, if it follows a rename. What the rules cover there is ignored too.
 	Was string
+	// CoveredBy is the path of a rules file that covers it at its source. It is ignored if the folder lacks that file.
+	CoveredBy string
 	// Alone says that another item may have its path. Each is then weighed against what the earlier has saved.
 	Alone bool
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.

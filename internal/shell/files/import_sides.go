@@ -41,7 +41,12 @@ func (s *splitImport) add(item Item) error {
 	if u := units.find(item.Path); u != nil && u.Kind.Use(u.within(item.Path)).Scratch {
 		return nil
 	}
-	on, err := s.sorter.Sort(s.ctx, item.Path, item.Was, item.Kind == folder.Dir)
+	from := ignored.Source{Was: item.Was}
+	if item.CoveredBy != "" {
+		_, err := s.f.shared.stat(item.CoveredBy)
+		from.Ignored = err != nil
+	}
+	on, err := s.sorter.Sort(s.ctx, item.Path, item.Kind == folder.Dir, from)
 	if err != nil {
 		return err
 	}

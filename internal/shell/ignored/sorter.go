@@ -33,14 +33,21 @@ type sortedDir struct {
 // NewSorter returns a Sorter. drain must return once the items so far are in the folder.
 func (s *Store) NewSorter(drain func()) *Sorter { return &Sorter{store: s, drain: drain} }
 
+// A Source has the reasons to ignore a new item that its name does not give.
+type Source struct {
+	// Was is a former name, whose rules count too.
+	Was string
+	// Ignored says that rules cover it which the folder lacks.
+	Ignored bool
+}
+
 // Sort returns the side that takes the next item, once that side has its parents.
-// was is a former name of the item, whose rules count too, or "".
-func (s *Sorter) Sort(ctx context.Context, name, was string, isDir bool) (Side, error) {
+func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source) (Side, error) {
 	if s.stale {
 		s.drain()
 		s.dirs, s.stale = nil, false
 	}
-	if s.store.idle() && (path.Base(name) != ignore.FileName || s.store.start == nil) {
+	if s.store.idle() && (path.Base(name) != ignore.FileName && !from.Ignored || s.store.start == nil) {
 		return Shared, nil
 	}
 	name, err := folder.CleanPath(name)
@@ -56,13 +63,13 @@ func (s *Sorter) Sort(ctx context.Context, name, was string, isDir bool) (Side, 
 		s.dirs = nil
 		dir = s.dir(parentOf(name))
 	}
-	covered := s.store.covers(dir.rules, name, isDir)
-	if was != "" && !covered {
-		rules, err := s.store.rules.arrived(parentOf(was))
+	covered := from.Ignored || s.store.covers(dir.rules, name, isDir)
+	if from.Was != "" && !covered {
+		rules, err := s.store.rules.arrived(parentOf(from.Was))
 		if err != nil {
 			return on, err
 		}
-		covered = s.store.covers(rules, was, isDir)
+		covered = s.store.covers(rules, from.Was, isDir)
 	}
 	if covered || dir.mixed || dir.unruled != nil {
 		at, err := s.store.sides.find(folder.DirID{}, name)
