@@ -16,7 +16,7 @@ Losses:
 
 Wrong answers:
 
-- [Databases](databases.md#a-full-disk): with a write-ahead log, exclusive locking and `synchronous=FULL`, a commit that failed at its fsync on a full disk can still appear.
+- [Databases](databases.md#a-full-disk): with a write-ahead log, exclusive locking and `synchronous=FULL`, a commit that failed at its fsync on a full disk can still appear ([script](../test/known/testdata/failed-exclusive-commit-appears.py)).
 - [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade brings back a deleted repository ([script](../test/known/testdata/upgrade-brings-back-a-deleted-unit.py)).
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
