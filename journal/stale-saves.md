@@ -97,3 +97,5 @@ and 145 to 165 with no presumption. Those are three runs of each by turns, at a 
 | Do so for newly written bytes, if the file is under ten minutes old and nobody here has read it or listed its directory since it came | Chosen. The age is from the save, since every file arrives just as its user sits down at a device that has slept. |
 
 Eleven tests made another device's edit by such an overwrite, and now list the directory first. An indexer's listing excuses a save too.
+
+A tester found that `install`, and `mv` from another disk, still replaced such a file, since they delete it first. A deletion now leaves the same doubt for the save that follows. `rsync` opens the file, which counts as a read.

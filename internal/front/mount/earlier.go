@@ -34,12 +34,15 @@ const newFor = 10 * time.Minute
 
 // isUnheardOf reports whether n, which nobody here has read, has just been made elsewhere and has been in no listing.
 // A program that saves under its name may then mean to make a new file, as it would have a moment earlier.
-func (s *seen) isUnheardOf(n *node) bool {
+// e is its entry, if the caller has that.
+func (s *seen) isUnheardOf(n *node, e *folder.Entry) bool {
 	if n.kind != folder.File || !n.foreign || !n.attached() {
 		return false
+	} else if e == nil {
+		found, err := n.parent.dir.view.Stat(s.ctx, n.name)
+		return err == nil && s.isUnheardOf(n, &found)
 	}
-	e, err := n.parent.dir.view.Stat(s.ctx, n.name)
-	if err != nil || !n.is(&e) || e.Version == nil || n.parent.dir.listedAt >= e.Arrived() {
+	if !n.is(e) || e.Version == nil || n.parent.dir.listedAt >= e.Arrived() {
 		return false
 	}
 	_, _, made := e.Version.Byline()

@@ -198,7 +198,7 @@ func (s *seen) hasMissed(by life, known []sighting, current version) bool {
 func (s *seen) spares(next *save, n *node) bool {
 	s.presumeRead(n)
 	known := s.sightingsFor(next.writer, n)
-	if len(known) == 0 && next.writer != 0 && s.isUnheardOf(n) {
+	if len(known) == 0 && next.writer != 0 && s.isUnheardOf(n, nil) {
 		known = []sighting{{behind: true}}
 	}
 	return anyBehind(known) && !s.replaces(next, n.spot, n.stored, known)

@@ -96,6 +96,9 @@ func TestABlindSaveSparesAFileThatHasJustBeenMade(t *testing.T) {
 	}{
 		"redirect": {`printf A > f`, both},
 		"rename":   {`printf A > new; mv new f`, both},
+		"install":  {`printf A > new; install new f; rm new`, both},
+		"delete":   {`rm f; printf A > f`, both},
+		"known":    {`cat f; rm f; printf A > f`, ours},
 		"same":     {`printf B > f`, []string{"B"}},
 		"append":   {`printf A >> f`, []string{"BA"}},
 		"read":     {`cat f; printf A > f`, ours},

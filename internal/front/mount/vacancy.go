@@ -45,7 +45,11 @@ func (s *seen) vacateForGood(by life, n *node, e *folder.Entry) vacancy {
 	if v.unseen != nil || e.Version == nil {
 		return v
 	}
-	if earlier, ok := s.presumed(n); ok {
+	earlier, ok := s.presumed(n)
+	if !ok && s.isUnheardOf(n, e) && len(s.recordedOf(n)) == 0 { // install, tar and mv from another disk delete first.
+		earlier, ok = version{}, true
+	}
+	if ok {
 		known := append([]sighting{{version: earlier, behind: true}}, s.recordedOf(n)...)
 		if !anyBehind(known[1:]) && s.hasMissed(by, known, n.stored) {
 			v.unseen, v.known = new(*e), known
