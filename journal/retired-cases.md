@@ -44,5 +44,19 @@ Each script or test below was replaced by one that is as strict about the user's
 | `TestLogsThatAreCopiedInFirstEachKeepTheirDatabase`, for `tar` | That the database which `tar` has deleted unread is gone | The same test, which wants it whole beside both copies | yes |
 | The comparison of a call's result in `test/foldersim`, in part | That no placeholder goes during a call | The same. `dropLost` excuses one only if its content never came, and its device lost power before the save was known to be durable. | yes |
 | A spare copy of a unit, until 27822e7b. No test changed. | That an edit is missing from a unit's heir, though a conflict copy there has its bytes | `TestEditFromBeforeADirectoryWasAUnitOutlastsItsConflict`, which wants those bytes on every device | yes |
-| The set-up of eleven tests of the mount, which now call `overwrite` or `ls` | That an overwrite with no look replaces a file which another device has just made | The same tests with no check changed, and `TestABlindSaveSparesAFileThatHasJustBeenMade` | no |
-| The saves of `TestCopiesUnderFaults` | That a device which is being refilled takes a save at once | The same saves. One that is refused for that waits as a mount does, and must then succeed. | no |
+| The set-up of eleven tests of the mount, which now call `overwrite` or `ls` | That an overwrite with no look replaces a file which another device has just made | The same tests with no check changed, and `TestABlindSaveSparesAFileThatHasJustBeenMade` | yes |
+| The saves of `TestCopiesUnderFaults` | That a device which is being refilled takes a save at once | The same saves. One that is refused for that waits as a mount does, and must then succeed. | yes |
+| The repository "gone" in `TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork` | That an upgrade's copy of a deleted unit goes. [That lost repositories](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of). | `TestAnUpgradeLosesNoUnitToAnEarlierDeletion`, and the open `upgrade-brings-back-a-deleted-unit` | no |
+
+## The simulator's checks in 64e1b3fd and 31be52b1
+
+A model that did not write them has read each. None changes what the ledger demands for a save that was called synced or deposited.
+
+| Change | Verdict |
+|---|---|
+| A version of which the survivors had only the header need not show | Wider than the excuse that it replaces, which also wanted the successor absent, and no longer counted. But no survivor could show it, and a new check wants something to have replaced it. |
+| A write to a linked name is no edit of the renamed file | As strict. It passes over only another file that the same save replaced. |
+| A returning device is not owed what it saw deleted or replaced | As strict. The deletion must have taken effect on its disk, or the successor be accounted for. What still shows at the later join is owed again. |
+| A former member's save may be called lost with no waiver | As strict. The device must still have lost its copy, with no holder in reach. |
+| A link that replaces nothing may name bytes that are not here | A wider excuse, for what the product now allows. Such a link takes no version away. It had no case in `TestEachExcuseIsNarrow`, and now has one. |
+| The owner discards left work after four failed recoveries | As strict about what was called deposited. Weaker otherwise: a `recover` that can never take other work no longer fails a schedule, and is not counted. That was 1 schedule of 300 (9100000173), in which the error said that the work follows changes which are not here. |

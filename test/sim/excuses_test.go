@@ -303,6 +303,13 @@ var doctorings = []doctoring{
 	{standsForAMove, "it is no link", namedUnfetched(func(s *save, _ *folder.Version) { s.what = "put" })},
 	{standsForAMove, "the linked bytes were never on two devices", namedUnfetched(func(s *save, _ *folder.Version) { clear(s.text.beenOn) })},
 	{standsForAMove, "the link replaces a file", namedUnfetched(func(_ *save, victim *folder.Version) { victim.Kind = folder.File })},
+	{standsForAMove, "what takes a free name is no link", func(r *record, explained bool) excuse {
+		link, edit := r.add(links, "other", r.saved.text)
+		if clear(link.text.beenOn); !explained {
+			link.what = "put"
+		}
+		return link.whyUnfetched(&edit.Meta, nil)
+	}},
 	{followsALostSave, "another save was the one that was lost", func(r *record, explained bool) excuse {
 		lost, _ := r.put("other")
 		if explained {

@@ -158,7 +158,7 @@ func noOwner(log *circle.Log) []string {
 	case log.Enrolment() != nil:
 		return []string{problem + "Run `lockbox phrase --forgotten`, and call your helpdesk."}
 	}
-	return []string{problem + "Run `lockbox phrase`, and give the last one that worked and each that was made since, one after another. " +
+	return []string{problem + "Run `lockbox phrase`, and give the last one that worked and each that was made since, all on one line. " +
 		"If you lack one, run `lockbox sync`, stop this device and run `lockbox init --new-circle`, which keeps its files. Then join the others to it."}
 }
 

@@ -100,7 +100,7 @@ func (o *Owner) phraseDrafter(log *circle.Log, by signer.Authority) (func(next o
 	return func(next org.Key) (*circle.Draft, error) {
 		draft, err := log.RivalPhrase(next, o.d.id, rivals)
 		if errors.Is(err, circle.ErrWrongPhrase) {
-			err = fmt.Errorf("%w: give the last one that worked and each that was made since, %d in all, one after another", err, needed)
+			err = fmt.Errorf("%w: give the last one that worked and each that was made since, %d in all, on one line", err, needed)
 		}
 		return draft, err
 	}, err
