@@ -37,6 +37,7 @@ Asking every member for a signature would prove more, but the usual reason to wa
 
 A second reader found nothing that one phrase gains. The set always has the newest key in the record's past, and a past that leaves out a change makes the record void. Validity depends on that past alone, so holders of one log agree.
 A thief with a phrase and a member can write the record past a device of 0.2.1, but could as well evict that device. `TestNoMemberOfAnEarlierReleaseMeetsRivalPhrases` runs a member, a held device and a newcomer of 0.2.1.
+The twin and the vectors have the record. In 1,400 fuzzed histories, with records on any parents, the twin agreed, and no owner was made without the newest phrase.
 A personal hub passed on the record and a later eviction. It must be adopted again, and `status` says so.
 
 **Left.** With a member that is old and lost, or a phrase that is not the owner's, the way out is still a new circle. A member that is later put back to 0.2.1, home and program, stops at the record. The exhaustive model in `test/model` does not have it.

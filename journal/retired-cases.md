@@ -46,6 +46,8 @@ Each script or test below was replaced by one that is as strict about the user's
 | A spare copy of a unit, until 27822e7b. No test changed. | That an edit is missing from a unit's heir, though a conflict copy there has its bytes | `TestEditFromBeforeADirectoryWasAUnitOutlastsItsConflict`, which wants those bytes on every device | yes |
 | The set-up of eleven tests of the mount, which now call `overwrite` or `ls` | That an overwrite with no look replaces a file which another device has just made | The same tests with no check changed, and `TestABlindSaveSparesAFileThatHasJustBeenMade` | yes |
 | The saves of `TestCopiesUnderFaults` | That a device which is being refilled takes a save at once | The same saves. One that is refused for that waits as a mount does, and must then succeed. | yes |
+| `TestAReleasedHomeIsAskedForNoPhrase` | That a restored share of 0.2.1 opens with no phrase | `TestAReleasedHomeNeedsThePhraseToo`, which is stricter, and still wants the owner to open it | yes |
+| `racing-phrase-changes-leave-no-owner`, `stale-eviction-leaves-no-owner` | That one of the phrases works alone. It may be a thief's, so both scripts would still fail. | `TestPhrasesThatRacedWorkTogether`, `TestAPhraseThatCrossedAnEvictionWorksWithTheOldOne`: the same histories, which end with an eviction and a join | yes |
 | The repository "gone" in `TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork` | That an upgrade's copy of a deleted unit goes. [That lost repositories](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of). | `TestAnUpgradeLosesNoUnitToAnEarlierDeletion`, and the open `upgrade-brings-back-a-deleted-unit` | no |
 
 ## The simulator's checks in 64e1b3fd and 31be52b1

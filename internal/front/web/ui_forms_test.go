@@ -155,6 +155,13 @@ func TestUISendsThePhraseOnlySealed(t *testing.T) {
 	if sent := b.eval(`sessionStorage.getItem("sent")`); !strings.HasPrefix(sent, "sealed:") || strings.Contains(sent, laptop.Phrase) {
 		t.Errorf("the browser sent %q", sent)
 	}
+
+	b.press("Overview") // A browser that cannot seal must still be of use.
+	b.press("Add a device")
+	b.eval(`Object.defineProperty(crypto, "subtle", { value: undefined }) && ""`)
+	b.fill("Owner phrase", laptop.Phrase)
+	b.enter()
+	b.reach("Invite code")
 }
 
 func TestUIFollowsAnInvite(t *testing.T) {

@@ -28,6 +28,9 @@ func parseStep(line string) step {
 	return s
 }
 
+// byRivals reports whether a member and several phrases sign s.
+func (s step) byRivals() bool { return len(s.signers) > 2 }
+
 func isPhrase(name string) bool { return strings.HasPrefix(name, "phrase") }
 func isAdmin(name string) bool  { return name == "admin" || name == "outsider" }
 
@@ -60,6 +63,8 @@ type history struct {
 	circle ID
 	ids    map[string]RecordID
 	raw    map[string][]byte
+	// unenrolled is set, before the first step, for a circle that is in no organisation.
+	unenrolled bool
 }
 
 func newHistory(lines ...string) *history {
@@ -102,11 +107,13 @@ func (h *history) add(s step) {
 	if d.grantsDevice() {
 		d.Name, d.KEM = s.subject, testKEM
 	}
-	if d.Kind == Found {
+	if d.Kind == Found && !h.unenrolled {
 		d.Cert, keys = enrolment.Cert, append(keys, enrolment.Key)
 	}
 	for _, name := range s.signers {
 		switch {
+		case isPhrase(name) && s.byRivals():
+			d.Rivals = sortedKeys(append(d.Rivals, pub(name)))
 		case isPhrase(name):
 			d.Owner = pub(name)
 		case isAdmin(name):

@@ -69,6 +69,10 @@ func causalShuffle(rng *rand.Rand, w twin) (order []string) {
 func checkProperties(t *testing.T, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	h, w, order := randomHistory(t, rng)
+	checkHistory(t, rng, h, w, order)
+}
+
+func checkHistory(t *testing.T, rng *rand.Rand, h *history, w twin, order []string) {
 	whole := must.Get(Empty(h.circle).Restore(h.records(order...)))
 	for _, name := range someDevices {
 		if whole.Live(id(name)) != w.live(name) {

@@ -54,6 +54,10 @@ func (w twin) void(g step) bool {
 	return g.kind != "found" && slices.ContainsFunc(g.signers, func(key string) bool {
 		if isAdmin(key) {
 			return false
+		} else if isPhrase(key) && g.byRivals() {
+			return w.any(func(r step) bool {
+				return r.kind == "phrase" && r.id != g.id && !then.has(r.id) && !w.past(r).has(g.id)
+			})
 		}
 		raced := w.any(func(r step) bool {
 			return r.kind != "leave" && r.id != g.id && w.revokes(r, key) && !then.has(r.id) && !w.past(r).has(g.id)
@@ -62,10 +66,25 @@ func (w twin) void(g step) bool {
 	})
 }
 
+// rivals returns the phrases of the void changes that precede no sound one.
+func (w twin) rivals() (keys []string) {
+	for _, p := range w {
+		settles := func(q step) bool { return q.kind == "phrase" && w.past(q).has(p.id) && !w.void(q) }
+		if p.kind == "phrase" && w.void(p) && !w.any(settles) {
+			keys = append(append(keys, p.subject), p.signers[1:]...)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
 // valid judges a step that has the right sorts of signer for its kind.
 func (w twin) valid(s step) bool {
 	then := w.past(s)
 	switch {
+	case s.byRivals():
+		return then.live(s.signers[0]) && !then.knows(s.subject) && slices.Equal(s.signers[1:], then.rivals()) &&
+			!then.any(func(g step) bool { return g.kind == "phrase" && then.live(g.subject) })
 	case slices.ContainsFunc(s.signers, func(key string) bool { return !isAdmin(key) && !then.live(key) }):
 		return false
 	case s.kind == "evict":

@@ -24,6 +24,8 @@ type vectors struct {
 	OwnerKey     string         `json:"owner_key"`
 	Circle       string         `json:"circle"`
 	Records      []recordVector `json:"records"`
+	// RivalRecords are offered to another log, of a circle that is not enrolled.
+	RivalRecords []recordVector `json:"rival_records"`
 }
 
 type recordVector struct {
@@ -45,11 +47,31 @@ func offer(l *Log, about string, raw []byte) (*Log, recordVector) {
 	return l, v
 }
 
+func makeRivalVectors(t *testing.T) (all []recordVector) {
+	h := unenrolledHistory()
+	lines := []string{
+		"p phrase phrase2 after r4 by A,phrase1", "q phrase phrase3 after r4 by B,phrase1",
+		"!1 phrase phrase4 after p by A,phrase1,phrase2", "!2 phrase phrase4 after p,q by A,phrase1,phrase2",
+		"r phrase phrase4 after p,q by A,phrase1,phrase2,phrase3", "t join T after r by A,phrase4",
+		"s phrase phrase5 after r4 by C,phrase1",
+	}
+	h.write(lines...)
+	l := Empty(h.circle)
+	for _, line := range append(strings.Split(base, "\n"), lines...) {
+		var r recordVector
+		if l, r = offer(l, line, h.raw[parseStep(line).id]); r.Valid != (line[0] != '!') {
+			t.Errorf("%s: valid = %v", line, r.Valid)
+		}
+		all = append(all, r)
+	}
+	return all
+}
+
 func makeVectors(t *testing.T) vectors {
 	const secret = "0123456789abcdef"
 	phrase := must.Get(NewPhrase(strings.NewReader(secret)))
 	h := baseHistory()
-	v := vectors{hex.EncodeToString([]byte(secret)), phrase, IDOf(must.Get(OwnerKey(phrase))).String(), h.circle.String(), nil}
+	v := vectors{hex.EncodeToString([]byte(secret)), phrase, IDOf(must.Get(OwnerKey(phrase))).String(), h.circle.String(), nil, makeRivalVectors(t)}
 	l := Empty(h.circle)
 	add := func(about string, valid bool, raw []byte) {
 		var r recordVector
