@@ -262,7 +262,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		a.written.Add(v.Dot)
 		r.cache.worked(v)
 		a.record(&placings[i], v)
-		receipt.add(v.Dot, made[i].Borrowed || !v.Content.Stored())
+		receipt.add(v, made[i].Borrowed || !v.Content.Stored())
 		if v.Young {
 			receipt.young.Add(v.Dot)
 		}
@@ -272,7 +272,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		r.depot.stir()
 		r.sender.review()
 	}
-	receipt.last = versions[asked-1].Dot
+	receipt.last, receipt.file = versions[asked-1].Dot, versions[asked-1].File
 	r.historian.wrote(versions)
 	r.clock.Signal(Progress)
 	return nil

@@ -38,8 +38,10 @@ type Receipt struct {
 	// left has, for each level but InEffect, the versions that are not known to have reached it.
 	left [levelCount]causal.Set
 	// bare has those that brought no content, and so are saved once their headers are.
-	bare    causal.Set
+	bare causal.Set
+	// last is the version whose holders are named, and file is its file.
 	last    causal.Dot
+	file    folder.FileID
 	barrier *barrier
 	// unfollowed is for the author, while it writes the versions.
 	unfollowed causal.Set
@@ -49,10 +51,10 @@ type Receipt struct {
 	lost bool
 }
 
-func (t *Receipt) add(d causal.Dot, bare bool) {
-	t.addAll(causal.SetOf(d))
-	if t.last = d; bare {
-		t.bare.Add(d)
+func (t *Receipt) add(v *folder.Version, bare bool) {
+	t.addAll(causal.SetOf(v.Dot))
+	if t.last, t.file = v.Dot, v.File; bare {
+		t.bare.Add(v.Dot)
 	}
 }
 
@@ -66,7 +68,7 @@ func (t *Receipt) addAll(dots causal.Set) {
 func (r *Replica) ReceiptFor(versions ...*folder.Version) *Receipt {
 	receipt := &Receipt{Versions: versions}
 	for _, v := range versions {
-		receipt.add(v.Dot, false)
+		receipt.add(v, false)
 	}
 	return receipt
 }
@@ -268,7 +270,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			continue
 		}
 		// A deletion is held along with its header. So is whatever a checkpoint removes.
-		knowers := slices.DeleteFunc(informed(r.book.Knowers(d)), func(id circle.DeviceID) bool { return r.archive.lacksFate(id, d) })
+		knowers := slices.DeleteFunc(informed(r.book.Knowers(d)), func(id circle.DeviceID) bool { return t.lacksFate(r, id, d) })
 		if r.archive.stranded.Has(d) {
 			return nil, false
 		} else if !r.archive.log.Frontier.Has(d) && v != nil { // It has been said again.
@@ -279,15 +281,36 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 }
 
 // lacksFate reports whether a checkpoint has removed a version, and a peer may have neither that
-// nor what replaced it. Which did is forgotten, so the peer must have all that the checkpoint covers.
-func (a *archive) lacksFate(id circle.DeviceID, d causal.Dot) bool {
-	p := a.r.book.Peer(id)
+// nor what replaced it. Which did is forgotten, so the peer must have all that the checkpoint vouches
+// for. Failing that it must have the checkpoint itself, and what is left of the version's file.
+func (t *Receipt) lacksFate(r *Replica, id circle.DeviceID, d causal.Dot) bool {
+	a, p := &r.archive, r.book.Peer(id)
 	if p == nil || p.Content.Has(d) || !a.log.Dead().Has(d) {
 		return false
 	}
+	var heirs []*folder.Version
+	if d == t.last && t.file != (folder.FileID{}) { // No other's holders are named.
+		heirs = a.editsUnder(&folder.Meta{File: t.file})
+	}
+	held := p.Content.Minus(p.Blocked)
+	hasFile := len(heirs) == 0 || slices.ContainsFunc(heirs, func(v *folder.Version) bool { return held.Has(v.Dot) })
 	return !slices.ContainsFunc(a.log.Checkpoints(), func(k *causal.Checkpoint) bool {
-		return k.Frontier.Has(d) && !k.Live.Has(d) && p.Headers.Includes(k.Frontier.Dots())
+		return k.Frontier.Has(d) && !k.Live.Has(d) && p.Headers.Includes(k.Frontier.Dots()) &&
+			(hasFile && slices.Contains(r.checkpointsOf(id), k.ID) || held.Includes(k.Live.Minus(k.Pending)))
 	})
+}
+
+// checkpointsOf returns those that a peer is known to have.
+func (r *Replica) checkpointsOf(id circle.DeviceID) []causal.ID {
+	for f := range r.peers.flows() {
+		if f.session.peer == id {
+			return f.pulling.Checkpoints
+		}
+	}
+	if m := r.depot.members[id]; m != nil {
+		return m.Checkpoints
+	}
+	return nil
 }
 
 // restatedAt is atLevel for a deletion that has been said again, by whichever of this
