@@ -47,14 +47,10 @@ Nine are in `test/mutate/depot.go`. Eight were caught at once, the slowest at se
 | 31be52b1 | 5,000 | 3 |
 | 76ebb874 | 6,019 | 5 |
 | 2447ecb0 | 12,500 | 0 |
-| 1cad4e2e | 11,250 | 2, the first two below |
+| 1cad4e2e | 11,250 | 2, [since fixed](answers-by-note.md) |
 
 ## What is left
 
-- Seed 7800000352: a power cut during a device's first save leaves no pack, which looks like an erasure. That doubt ends on every member's answer, and parcels carry none. So the save is not waived until devices meet.
-  A member's note is no answer, since it may be older than a copy that the member has made. Notes should carry the questions, as flows do.
-- Seed 7800009390, with no depot: a checkpoint removed a replaced save, and its receipt then named each member that had all the checkpoint's headers. On one of them the successor would not have shown after a power cut.
-  The successor was firm, so nothing was lost. By reading, `lacksFate` should also ask whether that member has the checkpoint.
 - The end owes a deposited save only if every other member has kept its disk, since the ledger does not know which copies the save built on. The promise needs fewer.
 - A damaged parcel is not passed between keepers. It stays until members come to its own, and the simulator sends them there.
 - The thief runs the real replica, so its parcels are well formed. Garbage is left to the replica's tests.

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/storage/fetch"
@@ -50,6 +51,7 @@ func (c *catchUp) do(due catchup.Due) {
 		for f := range r.peers.flows() {
 			f.wake(lane.Urgent)
 		}
+		r.depot.stir()
 	}
 	if due&catchup.Install != 0 {
 		r.checkpoints.spareDoomed()
@@ -181,6 +183,7 @@ func (c *catchUp) review() {
 	c.hearQuestions()
 	scene := catchup.Scene{
 		Member: r.health.usable() == nil, Pulling: r.puller.from != nil, Checking: r.wants.checking(), Waits: c,
+		Depot: c.Filled && r.depot.standsIn(),
 	}
 	if c.Listening(r.holdings()) {
 		scene.Sources, scene.Online = c.sources(), r.peers.onlineIDs()
@@ -241,16 +244,23 @@ func (c *catchUp) hearQuestions() {
 		if f.carried == nil || !f.caughtUp() || !r.holdings().LevelWith(f.report) {
 			continue
 		}
-		denials, due := c.HearQuestions(r.holdings(), f.carried)
-		for _, d := range denials {
-			if !slices.Contains(r.peers.inReach(), d.By) {
-				r.book.Peer(d.By).Content.RemoveAll(d.Versions)
-				due |= c.CopiesGone(r.holdings(), d.Versions) | catchup.SaveIndex
-			}
-		}
+		c.takeQuestions(f.carried, r.peers.inReach())
 		f.carried = nil
-		c.do(due)
 	}
+	c.hearNotes()
+}
+
+// takeQuestions strikes from the members' reports what they have denied, except for those that report for themselves.
+func (c *catchUp) takeQuestions(list []catchup.Question, reporting []circle.DeviceID) {
+	r := c.r
+	denials, due := c.HearQuestions(r.holdings(), list)
+	for _, d := range denials {
+		if !slices.Contains(reporting, d.By) {
+			r.book.Peer(d.By).Content.RemoveAll(d.Versions)
+			due |= c.CopiesGone(r.holdings(), d.Versions) | catchup.SaveIndex
+		}
+	}
+	c.do(due)
 }
 
 // sources returns the peers that have no more headers for this device, and notes those that have news.

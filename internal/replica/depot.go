@@ -41,8 +41,10 @@ type depot struct {
 	members map[circle.DeviceID]*deposit.Member
 	// unheard has the parcels whose labels have yet to be applied to their depositors' reports.
 	unheard []*deposit.Item
-	stamp   deposit.Stamp
-	traces  map[circle.DeviceID]Trace
+	// carrying has the notes whose answers have yet to be taken.
+	carrying []*deposit.Item
+	stamp    deposit.Stamp
+	traces   map[circle.DeviceID]Trace
 
 	// sound has the headers that another member has or can collect, each with all of its past.
 	sound causal.Set

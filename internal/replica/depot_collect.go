@@ -315,6 +315,9 @@ func (s *DepotSession) takeLabel(it *deposit.Item, l *deposit.Label) {
 	if r.noteStored(it); r.book.Peer(it.Depositor) != nil && r.depot.listing.ByMember(it) {
 		r.depot.unheard = append(r.depot.unheard, it)
 		r.depot.noteTrace(it)
+		if l.Report != nil && len(l.Report.Carried.Questions) > 0 {
+			r.depot.carrying = append(r.depot.carrying, it)
+		}
 	}
 	if r.depot.listing.ByMember(it) && len(l.Whole) > 0 {
 		s.failed.RemoveAll(l.Whole)

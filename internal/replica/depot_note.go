@@ -51,7 +51,9 @@ func (s *DepotSession) tend() (worked bool) {
 	}
 	if s.tendAt = (time.Time{}); s.pressing == 0 {
 		s.retryStalled()
-		r.hearLabels()
+		if r.hearLabels(); len(r.depot.carrying) > 0 {
+			r.catchUp.review()
+		}
 		r.closeCheckpoints()
 	}
 	if s.closed || slices.ContainsFunc(s.loads, func(x *load) bool { return x.Report != nil }) {
@@ -103,7 +105,7 @@ func (s *DepotSession) beginNote(awaited bool) bool {
 	report := s.ownReport()
 	news := report.News.Append(nil)
 	last := r.depot.listing.Newest(func(it *deposit.Item) bool { return it.Note && it.Depositor == r.self })
-	if last == nil || !slices.Equal(last.Label.Greetings, greetings) || !bytes.Equal(last.Label.Report.Asks.Append(nil), report.Asks.Append(nil)) {
+	if last == nil || !slices.Equal(last.Label.Greetings, greetings) || !report.SameAsks(last.Label.Report) {
 		awaited = true
 	} else if bytes.Equal(last.Label.Report.News.Append(nil), news) {
 		s.noteAt = time.Time{}
@@ -139,6 +141,9 @@ func (s *DepotSession) ownReport() *deposit.Report {
 			Envelopes: slices.Clone(r.archive.missing.Head(mostAsked)), Content: s.failed.Intersect(r.wants.lacking()).Head(mostAsked),
 			Checkpoints: r.checkpoints.ids, Limited: r.limited(), Filling: !r.catchUp.Filled,
 		},
+	}
+	if r.catchUp.MayTellQuestions() {
+		report.Carried = r.catchUp.Carried.Clone()
 	}
 	report.Fit(parcel.MaxLabel/2, func() causal.Set {
 		return r.depot.listing.For(r.self).Headers.Union(s.report.Content).Union(s.gone).Union(r.archive.firm.Pending())

@@ -165,7 +165,7 @@ func (s *DepotSession) picks(dots causal.Set, withHeaders causal.Set) (picks []p
 	for v := range tree.Each(dots) {
 		p := pick{Version: v}
 		needers := slices.DeleteFunc(slices.Clone(away), func(p *copies.Report) bool { return r.member(p.ID).Likely(p).Content.Has(v.Dot) })
-		asked := slices.ContainsFunc(needers, func(p *copies.Report) bool { return r.member(p.ID).Content.Has(v.Dot) })
+		asked := slices.ContainsFunc(away, func(p *copies.Report) bool { return r.member(p.ID).Content.Has(v.Dot) })
 		switch {
 		case !v.Content.Stored() && !withHeaders.Has(v.Dot), v.Content.Stored() && !r.archive.live(v.Dot) && !r.brings(v):
 			s.bare.Add(v.Dot)

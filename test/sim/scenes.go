@@ -18,7 +18,8 @@ var scenes = map[string]scene{
 	"three-caches":  {devices: 3, takes: 60, script: playCaches},
 	"four-caches":   {devices: 4, takes: 40, stall: 50, script: playCaches},
 
-	// The first of these is a random script too.
+	// The first two of these are random scripts too.
+	"lossy-shifts":        {devices: 3, takes: 20, depot: true, script: playLossyShifts},
 	"returning":           {devices: 4, takes: 40, script: playReturns},
 	"last-holder-returns": {devices: 4, takes: 20, script: playLastHolder},
 

@@ -16,34 +16,14 @@ const shiftTime = 45 * time.Second
 // and a laptop may be lost with its last work. They must then agree with no two ever in reach.
 func playShifts(s stage) {
 	w := s.w
-	w.climate.gap, w.climate.large, w.climate.checkpointAfter = 300*time.Millisecond, w.oneIn(3), pick(w, []int{0, 1, 1, 4})
-	w.climate.latency = pick(w, []time.Duration{1, 10, 60}) * time.Millisecond
-	w.keepApart()
-	for _, d := range w.devices {
-		w.endShift(d)
-	}
+	w.beginShifts()
 	faults := []func(){w.tendDepots, w.sleep}
 	for _, fault := range []func(){w.spoilDepot, w.corruptKeeper, w.setQuota, w.loseLaptop} {
 		if w.oneIn(3) {
 			faults = append(faults, fault)
 		}
 	}
-	deck := []func(*world){
-		(*world).put, (*world).put, (*world).put, (*world).putMany, (*world).edit, (*world).autosave, (*world).rename, (*world).remove,
-		(*world).link, (*world).touch, (*world).resolve, (*world).restore, (*world).read,
-	}
-	for range 3 + w.rng.IntN(8) {
-		d := pick(w, w.devices)
-		w.wakeUp(d)
-		w.run(w.upTo(10 * time.Second))
-		for range w.rng.IntN(6) {
-			pick(w, deck)(w)
-			w.run(w.upTo(w.climate.gap))
-		}
-		if w.endShift(d); w.oneIn(2) {
-			pick(w, faults)()
-		}
-	}
+	w.workShifts(3+w.rng.IntN(8), faults)
 	w.mendDepots()
 	w.takeTurns(nil)
 	w.drainDepots(func() {
@@ -54,6 +34,42 @@ func playShifts(s stage) {
 	})
 	if w.climate.checkpointAfter == 1 && w.failure == nil {
 		w.forgetApart()
+	}
+}
+
+// playLossyShifts has such devices lose power and disks, so that notes must answer their doubts.
+func playLossyShifts(s stage) {
+	w := s.w
+	w.beginShifts()
+	w.workShifts(8+w.rng.IntN(12), []func(){w.tendDepots, w.backUp, w.crashAtWrite, w.loseDisks})
+}
+
+func (w *world) beginShifts() {
+	w.climate.gap, w.climate.large, w.climate.checkpointAfter = 300*time.Millisecond, w.oneIn(3), pick(w, []int{0, 1, 1, 4})
+	w.climate.latency = pick(w, []time.Duration{1, 10, 60}) * time.Millisecond
+	w.keepApart()
+	for _, d := range w.devices {
+		w.endShift(d)
+	}
+}
+
+// workShifts has one of some faults follow every other shift.
+func (w *world) workShifts(shifts int, faults []func()) {
+	deck := []func(*world){
+		(*world).put, (*world).put, (*world).put, (*world).putMany, (*world).edit, (*world).autosave, (*world).rename, (*world).remove,
+		(*world).link, (*world).touch, (*world).resolve, (*world).restore, (*world).read,
+	}
+	for range shifts {
+		d := pick(w, w.devices)
+		w.wakeUp(d)
+		w.run(w.upTo(10 * time.Second))
+		for range w.rng.IntN(6) {
+			pick(w, deck)(w)
+			w.run(w.upTo(w.climate.gap))
+		}
+		if w.endShift(d); w.oneIn(2) {
+			pick(w, faults)()
+		}
 	}
 }
 

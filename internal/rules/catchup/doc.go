@@ -11,7 +11,7 @@
 //	in doubt (doubt.go)         a lost disk may hide a save     the save shows, or all have answered
 //	maybe lost (loss.go)        a save has no known copy        each member that could have it has denied it
 //
-// Members that are never met answer by way of the others (question.go).
+// Members that are never met answer by way of the others, or of a depot (question.go).
 // What must outlast a run is the Memory, which the store's root record holds.
 //
 // The package has no clock, disk or peer. It is shown the Holdings, which it does not change, and

@@ -53,6 +53,18 @@ type Carried struct {
 	Questions []Question
 }
 
+// Clone returns a copy that later questions and answers leave alone.
+func (c *Carried) Clone() Carried { return Carried{c.Epoch, slices.Clone(c.Questions)} }
+
+// Unanswered returns the questions without their answers. Those can be taken from any member.
+func (c *Carried) Unanswered() []Question {
+	list := slices.Clone(c.Questions)
+	for i := range list {
+		list[i].Held, list[i].Answered = nil, nil
+	}
+	return list
+}
+
 // of returns a member's question, or the zero one.
 func (c *Carried) of(id circle.DeviceID) Question {
 	for _, q := range c.Questions {
@@ -155,7 +167,9 @@ func (m *Machine) answeredAfar(h *Holdings) []circle.DeviceID {
 func (m *Machine) reviewQuestions(h *Holdings, s *Scene) (due Due) {
 	if len(m.unreported) > 0 {
 		m.unreported = m.unreported.Intersect(h.Log.Frontier.Dots()).Minus(h.Copies.Frontier.Dots())
-		due = Tell
+		if m.MayTellQuestions() {
+			due = Tell
+		}
 	}
 	self := h.Copies.Self
 	for _, q := range slices.Clone(m.Carried.Questions) {
@@ -173,7 +187,7 @@ func (m *Machine) reviewQuestions(h *Holdings, s *Scene) (due Due) {
 		}
 		return due
 	}
-	if len(s.Sources) == 0 || len(s.Online) == len(h.Copies.Peers) || m.Starting || s.Pulling || s.Checking {
+	if len(s.Sources) == 0 && !s.Depot || len(s.Online) == len(h.Copies.Peers) || m.Starting || s.Pulling || s.Checking {
 		return due
 	}
 	own, sought := m.ownQuestion(h), m.sought(h)

@@ -1,11 +1,13 @@
 package deposit
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
@@ -55,6 +57,27 @@ type Report struct {
 	// News clears every bucket, unless the whole would not fit a label.
 	copies.News
 	Asks
+	// Carried has the members' questions that it knows of, with their answers.
+	Carried catchup.Carried
+}
+
+// SameAsks reports whether two reports differ in their News at most.
+func (r *Report) SameAsks(other *Report) bool {
+	return bytes.Equal(r.appendAsks(nil), other.appendAsks(nil))
+}
+
+func (r *Report) appendAsks(b []byte) []byte {
+	if b = catchup.AppendQuestions(r.Asks.Append(b), r.Carried.Questions); len(r.Carried.Questions) > 0 {
+		b = appendID(b, r.Carried.Epoch)
+	}
+	return b
+}
+
+func readCarried(r *compact.Reader) (c catchup.Carried) {
+	if list := catchup.ReadQuestions(r); len(list) > 0 {
+		c = catchup.Carried{Epoch: readID[circle.Epoch](r), Questions: list}
+	}
+	return c
 }
 
 // Asks is the part of a Report that steers what is deposited for a member.
@@ -81,7 +104,7 @@ func (l *Label) Append(b []byte) []byte {
 	checkpoint := l.Checkpoint != causal.ID{}
 	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early); {
 	case l.Report != nil:
-		return l.Report.Asks.Append(l.Report.News.Append(b))
+		return l.Report.appendAsks(l.Report.News.Append(b))
 	case checkpoint:
 		return appendID(b, l.Checkpoint)
 	}
@@ -101,7 +124,7 @@ func ParseLabel(b []byte) (*Label, error) {
 	var note, checkpoint bool
 	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early); {
 	case note:
-		l.Report = &Report{copies.ReadNews(r), readAsks(r)}
+		l.Report = &Report{copies.ReadNews(r), readAsks(r), readCarried(r)}
 	case checkpoint:
 		l.Checkpoint = readID[causal.ID](r)
 	default:
@@ -127,9 +150,13 @@ func readAsks(r *compact.Reader) Asks {
 }
 
 // Fit cuts down a report whose News has more than so many bytes, to some of the chains that matter most.
-// It then says nothing of the others.
+// It then says nothing of the others. The questions go first, since an answer counts only with a whole report.
 func (r *Report) Fit(most int, matter func() causal.Set) {
-	if len(r.News.Append(nil)) <= most {
+	news := r.News.Append(nil)
+	if len(catchup.AppendQuestions(news, r.Carried.Questions)) > most {
+		r.Carried = catchup.Carried{}
+	}
+	if len(news) <= most {
 		return
 	}
 	whole := r.News
