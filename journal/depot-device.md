@@ -65,3 +65,8 @@ A device out of a drawer then stalled all the same. A checkpoint is installed on
 - An edit rests on chunks that the collector was known to have. If it has freed them meanwhile, it asks for the whole file, which takes one more waking of each device.
 - A large file's chunks go to a peer while it is being written, but to a depot only once it is saved.
 - A keeper that freezes in the middle of a session costs about 4 s.
+
+## What a save between two awake devices pays
+
+Three alternating runs on a quiet machine, of 4 KiB to synced on loopback, 300 ms apart. Release 0.2.1 took 2.73 to 2.81 ms at the median, and 013de50e took 2.94 to 3.05. At p99 it was 6.1 to 6.5 ms against 4.9 to 6.4.
+That 7% is of all format 4, and the pair has no hub. The same with a depot and a sleeping third member has not been timed against the release.

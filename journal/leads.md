@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-The first section has the losses, leaks and wrong answers that format 4's changes leave open. The rest is what the testers of January 2027 suspected or had no time for, by the part tested.
+The first two sections have what format 4's changes, the depot and sites leave open. The rest is what the testers of January 2027 suspected or had no time for, by the part tested.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone.
 
 ## Left open by format 4
@@ -22,6 +22,31 @@ Wrong answers:
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
 - [`put`](what-was-meant.md#what-is-left): a disk that respells names, as HFS+ does, gives a file a second name.
 - [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): with an older hub or sponsor, or `--keep-key`, a failed `init` or `join` can leave a member that never ran.
+
+## Left open by the depot and sites
+
+None has a script.
+
+Losses and leaks:
+
+- [Keepers](depot-keepers.md#open): a large file is passed to the other keepers only once all of it is deposited, and damage in a pack is found only when it is read.
+- [Keepers](depot-outside.md): `/healthz` does not wait for a depot to refill, so emptying hubs in quick succession could lose a lost laptop's work. It has not been reproduced.
+- [Pauses](nearest-hub.md): an unannounced pause of about 6 s does not count as a sleep. In 3 rounds of 9, the paused member took a thief's save before it heard of an accepted eviction.
+- [Ledgers](admin-questions.md#not-done): `admin status` copies only open and recent evictions into the ledger, where 0.2.1 copied all. `refill` and an open console copy the rest.
+- [Blind saves](stale-saves.md): `rsync` still replaces a file that another device has just made, since its opening counts as a read.
+
+Wrong answers:
+
+- [Counts](admin-questions.md#not-done): after every hub has lost its disk, a sleeping circle with no eviction is missing from counts and audits, with exit status 0.
+
+Stalls and nuisances:
+
+- [Restored stores](depot-as-a-user.md#what-did-not): a device whose `store/` alone was emptied or rolled back collects every file, but lists nothing until its members have answered.
+- [Cuts](depot-as-a-user.md): for some seconds after a cut between sites heals, a keeper seems to serve without the other site's parcels.
+- [`recover`](depot-keepers.md#open) can go on saying "try again" while one keeper stays down. In the simulator it goes on failing in about one schedule of 300.
+- A first fill that is cut short is finished only by a member.
+- Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
+- One device stayed locked with two keepers in reach. The link between them was probably cut.
 
 ## The record of clients' requests
 
