@@ -31,7 +31,7 @@ A member that holds all that the checkpoint vouches for needs neither, so a rece
 
 ## Fresh schedules
 
-With both fixes, and before those for takes 97 and 285, 3 of 26,000 failed. None is fixed.
+With both fixes, and before those for takes 97 and 285, 3 of 26,000 failed. With all four, 18,000 more passed, and those three still fail.
 
 - 9200022108: a parcel stays for good. It is a difference, and its version is waived on every member.
 - 9200016805: a parcel stays for good, whose headers no member has. Take 165 is like it, with content alone.
