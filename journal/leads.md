@@ -41,9 +41,11 @@ Wrong answers:
 
 Stalls and nuisances:
 
-- [Restored stores](depot-as-a-user.md#what-did-not): a device whose `store/` alone was emptied or rolled back collects every file, but lists nothing until its members have answered.
+- [Restored stores](depot-as-a-user.md#what-did-not): a device whose `store/` alone was emptied or rolled back collects every file, but lists nothing until it meets a member.
 - [Cuts](depot-as-a-user.md): for some seconds after a cut between sites heals, a keeper seems to serve without the other site's parcels.
 - [`recover`](depot-keepers.md#open) can go on saying "try again" while one keeper stays down. In the simulator it goes on failing in about one schedule of 300.
+- [Simulator seed 9200021394](answers-by-note.md): a device that returned with its old key can neither recover nor discard its own left parcel.
+- [Seeds 9200022108 and 9200016805](answers-by-note.md): a parcel never leaves the depot, since its version is waived or no member has its headers.
 - A first fill that is cut short is finished only by a member.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.
