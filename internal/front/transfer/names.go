@@ -39,7 +39,7 @@ func probe(root *os.Root) localname.Disk {
 		return root.Remove(stem+end) == nil && dropped != nil
 	}
 	if runtime.GOOS == "windows" {
-		return localname.Strictest
+		return localname.Windows
 	}
 	return localname.Disk{Windows: !holds(".") || !holds(`:?`), Unicode: !holds("\xff")}
 }

@@ -32,7 +32,7 @@ var (
 	reserved  = regexp.MustCompile(`(?i)^(con|prn|aux|nul|conin\$|conout\$|(com|lpt)[0-9¹²³]) *(\.|$)`)
 )
 
-// ErrCut means that an alias has only the start of its name. Disk.Names still tells which that is.
+// ErrCut means that an alias has only the start of its name. Dir.Find still tells which that is.
 var ErrCut = errors.New("it stands for a name that is too long to be spelt on this disk")
 
 // A Disk says which names a file system cannot hold. The zero Disk holds all.
@@ -43,10 +43,24 @@ type Disk struct {
 	Unicode bool
 	// Folds takes names for one that differ only by case, or by Unicode form.
 	Folds bool
+	// Respells lists a name in one Unicode form, whichever it was given, as HFS+ does.
+	// No way leads back from that to a name that mixes forms.
+	Respells bool
 }
 
-// Strictest is a disk that forbids all that any does.
-var Strictest = Disk{true, true, true}
+var (
+	// Windows is any disk, or a mount, as programs on Windows see it.
+	Windows = Disk{Windows: true, Unicode: true, Folds: true}
+	// Strictest is a disk that forbids all that any does.
+	Strictest = Disk{true, true, true, true}
+)
+
+// Forms returns a name in each Unicode form, the composed one first.
+func Forms(name string) []string { return []string{norm.NFC.String(name), norm.NFD.String(name)} }
+
+func mixesForms(name string) bool {
+	return !norm.NFC.IsNormalString(name) && !norm.NFD.IsNormalString(name)
+}
 
 func forbidden(r rune) bool { return r < ' ' || strings.ContainsRune(`"*:<>?\|`, r) }
 
@@ -56,7 +70,7 @@ func (d Disk) Holds(name string) bool {
 	if d.Windows && (strings.ContainsFunc(name, forbidden) || badEnd || reserved.MatchString(name)) {
 		return false
 	}
-	return !d.Unicode || utf8.ValidString(name)
+	return (!d.Unicode || utf8.ValidString(name)) && (!d.Respells || !mixesForms(name))
 }
 
 // Name returns what a name is called on d, unless that folds it into another. Its Alias is then free.
@@ -65,24 +79,6 @@ func (d Disk) Name(name string) string {
 		return Alias(name)
 	}
 	return name
-}
-
-// Names is Name for all the names of a directory. Of those that d takes for one, the lowest keeps its own.
-func (d Disk) Names(names []string) []string {
-	local, lowest := make([]string, len(names)), map[string]string{}
-	for i, name := range names {
-		local[i] = d.Name(name)
-		if other, met := lowest[d.Key(name)]; local[i] == name && (!met || name < other) {
-			lowest[d.Key(name)] = name
-		}
-	}
-	for i, name := range names {
-		// One that has the marker could be folded into another's alias.
-		if key := d.Key(name); lowest[key] != name || d.Folds && strings.Contains(key, marker) {
-			local[i] = Alias(name)
-		}
-	}
-	return local
 }
 
 // Key is the same for local names that d may take for one.
@@ -96,15 +92,18 @@ func (d Disk) Key(local string) string {
 // Alias returns a name's other name, which every disk can hold.
 func Alias(name string) string {
 	var escaped strings.Builder
-	for i := 0; i < len(name); {
-		r, size := utf8.DecodeRuneInString(name[i:])
-		if r == '%' || forbidden(r) || r == utf8.RuneError && size == 1 ||
-			i == 0 && reserved.MatchString(name) || i == len(name)-1 && (r == '.' || r == ' ') {
-			fmt.Fprintf(&escaped, "%%%02X", name[i])
-		} else {
-			escaped.WriteString(name[i : i+size])
+	onlyASCII, escapes := !utf8.ValidString(name) || mixesForms(name), false
+	for i, c := range []byte(name) {
+		if c < utf8.RuneSelf {
+			escapes = c == '%' || forbidden(rune(c)) || i == 0 && reserved.MatchString(name) || i == len(name)-1 && (c == '.' || c == ' ')
+		} else if onlyASCII || utf8.RuneStart(c) { // A disk could join an accent to the last digit of an escape.
+			escapes = onlyASCII || escapes && !norm.NFC.PropertiesString(name[i:]).BoundaryBefore()
 		}
-		i += size
+		if escapes {
+			fmt.Fprintf(&escaped, "%%%02X", c)
+		} else {
+			escaped.WriteByte(c)
+		}
 	}
 	stem := escaped.String()
 	extension := path.Ext(stem)
@@ -121,7 +120,7 @@ func Alias(name string) string {
 	return stem + marker + tail
 }
 
-// Original returns the name that a local one stands for, which is mostly itself.
+// Original returns the name that a local one stands for, which is mostly itself. An alias may be in any Unicode form.
 func Original(local string) (string, error) {
 	if !strings.Contains(local, marker) {
 		return local, nil
@@ -129,13 +128,15 @@ func Original(local string) (string, error) {
 	parts := aliasForm.FindStringSubmatch(local)
 	if parts == nil {
 		return local, nil
-	} else if parts[2] == cutMark && len(local) > maxName-utf8.UTFMax {
+	} else if parts[2] == cutMark && max(len(local), len(norm.NFD.String(local))) > maxName-utf8.UTFMax {
 		return "", ErrCut
 	}
 	name, err := url.PathUnescape(parts[1] + parts[3])
 	isName := !strings.ContainsAny(name, "/\x00") && name != "" && name != "." && name != ".."
-	if err == nil && isName && Alias(name) == local {
-		return name, nil
+	for _, name := range append(Forms(name), name) {
+		if err == nil && isName && norm.NFD.String(Alias(name)) == norm.NFD.String(local) {
+			return name, nil
+		}
 	}
 	return local, nil
 }

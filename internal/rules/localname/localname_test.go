@@ -2,6 +2,7 @@ package localname
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -23,9 +24,6 @@ func TestOnlyWhatADiskCannotHoldGetsAnAlias(t *testing.T) {
 			t.Errorf("%q is called %q", name, got)
 		}
 	}
-	if got := Strictest.Names([]string{"readme", "README"}); !slices.Equal(got, []string{Alias("readme"), "README"}) {
-		t.Errorf("the names are %q", got)
-	}
 }
 
 func TestNoAliasLeadsOutOfItsDirectory(t *testing.T) {
@@ -36,25 +34,105 @@ func TestNoAliasLeadsOutOfItsDirectory(t *testing.T) {
 	}
 }
 
+func TestLookupFoldsCaseAndForm(t *testing.T) {
+	dir := Windows.Dir([]string{"readme", "README", "caf\u00e9", "a?"})
+	for local, want := range map[string]string{
+		"ReadMe": "README", "readme": "README", Alias("readme"): "readme", strings.ToUpper(Alias("readme")): "readme",
+		Alias("README"): "README", "CAFE\u0301": "caf\u00e9", Alias("a?"): "a?",
+	} {
+		if got, found := dir.Find(local); got != want || !found {
+			t.Errorf("%q leads to %q, %v", local, got, found)
+		}
+	}
+	for local, want := range map[string]string{"New": "New", Alias("b?"): "b?"} {
+		if got, found := dir.Find(local); got != want || found {
+			t.Errorf("%q would make %q, %v", local, got, found)
+		}
+	}
+}
+
+func TestASaveByRenameNeverHitsATwin(t *testing.T) {
+	dir := Windows.Dir([]string{"readme"})
+	dir.Add("README")
+	dir.Remove("readme")
+	for _, local := range []string{"readme", "README"} {
+		if got, found := dir.Find(local); got != "readme" || found {
+			t.Errorf("%q leads to %q, %v", local, got, found)
+		}
+	}
+}
+
+func TestRenameChangesASpellingButReplacesNoTwin(t *testing.T) {
+	dir := Windows.Dir([]string{"A", "a", "b"})
+	for _, c := range [][3]string{{"b", "B", "B"}, {"b", "a", "A"}, {"b", "c", "c"}, {"A", "a", "A"}, {"b", Alias("a"), "a"}, {"a", strings.ToUpper(Alias("a")), "a"}} {
+		if got := dir.Target(c[0], c[1]); got != c[2] {
+			t.Errorf("a rename of %q to %q goes to %q", c[0], c[1], got)
+		}
+	}
+}
+
+// kin returns names that a disk may confuse.
+func kin(a, b string) []string {
+	names := append(Forms(a), a, b, a+".", a+" ", strings.ToUpper(a), Alias(a), norm.NFD.String(Alias(a)), strings.ToUpper(Alias(a+".")))
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !valid(name) })
+}
+
+var disks = []Disk{{}, {Folds: true, Unicode: true}, Windows, Strictest}
+
+func TestANameKeepsItsLocalOneWhateverComesAndGoes(t *testing.T) {
+	names := kin("caf\u00e9", "Caf\u00e9")
+	for seed := range uint64(40) {
+		rng, dir, shown := rand.New(rand.NewPCG(seed, 0)), disks[seed%4].Dir(nil), map[string]string{}
+		for range 50 {
+			if name := names[rng.IntN(len(names))]; rng.IntN(2) == 0 {
+				dir.Remove(name)
+				delete(shown, name)
+			} else if dir.Add(name); shown[name] == "" {
+				shown[name] = dir.Local(name)
+			}
+			for name, local := range shown {
+				if got, found := dir.Find(local); got != name || !found || dir.Local(name) != local {
+					t.Fatalf("seed %d: %q was %q, which leads to %q, and is now %q", seed, name, local, got, dir.Local(name))
+				}
+			}
+			for _, local := range names {
+				if got, found := dir.Find(local); found != (shown[got] != "") {
+					t.Fatalf("seed %d: among %q, %q leads to %q, %v", seed, shown, local, got, found)
+				}
+			}
+		}
+	}
+}
+
 func FuzzNames(f *testing.F) {
-	for _, name := range []string{"note", "é.txt", "a:b", "con", ".x", "%41", "\xff.", "ß", strings.Repeat("?", 200), Alias("a.b?") + ".c"} {
+	for _, name := range []string{
+		"note", "\u00e9.txt", "\u00e9e\u0301", "?\u0307", "a:b", "con", ".x", "%41", "\xff.", "ß", strings.Repeat("?", 200), Alias("a.b?") + ".c",
+	} {
 		f.Add(name, "other")
 	}
 	f.Fuzz(func(t *testing.T, a, b string) {
-		names := []string{a, b, a + ".", a + " ", strings.ToUpper(a), norm.NFD.String(a), Alias(a), strings.ToUpper(Alias(a + "."))}
-		slices.Sort(names)
-		names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !valid(name) })
-		for _, d := range []Disk{{}, {Folds: true, Unicode: true}, Strictest} {
-			taken := map[string]string{}
-			for i, local := range d.Names(names) {
-				back, err := Original(local)
-				if back != names[i] && (!errors.Is(err, ErrCut) || len(names[i]) < maxName/4) || !valid(local) || !d.Holds(local) {
-					t.Fatalf("on %v, %q is called %q, which stands for %q, %v", d, names[i], local, back, err)
+		names := kin(a, b)
+		for _, d := range disks {
+			dir, taken := d.Dir(names), map[string]string{}
+			for _, name := range names {
+				local := dir.Local(name)
+				if back, found := dir.Find(local); back != name || !found || !valid(local) || !d.Holds(local) {
+					t.Fatalf("on %v, %q is called %q, which leads to %q", d, name, local, back)
+				}
+				spellings := []string{local}
+				if d.Respells && local != name {
+					spellings = Forms(local)
+				}
+				for _, local := range spellings {
+					if back, err := Original(local); back != name && (!errors.Is(err, ErrCut) || len(name) < maxName/4) {
+						t.Fatalf("on %v, %+q is called %+q, which stands for %+q, %v", d, name, local, back, err)
+					}
 				}
 				if other, met := taken[d.Key(local)]; met {
-					t.Fatalf("on %v, %q and %q are one file", d, other, names[i])
+					t.Fatalf("on %v, %q and %q are one file", d, other, name)
 				}
-				taken[d.Key(local)] = names[i]
+				taken[d.Key(local)] = name
 			}
 		}
 	})
