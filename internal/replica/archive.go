@@ -353,18 +353,21 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 func (a *archive) lose(dots causal.Set) {
 	// A rewrite may have outlived the index that knew a version to have expired. It leaves a stub,
 	// or under a checkpoint nothing, which is no damage if the last run was killed while freeing.
-	var expired causal.Set
+	var expired, repeated causal.Set
 	for v := range a.tree.Each(dots.Intersect(a.tree.Past)) {
 		if it, _, err := a.shelf.Read(v.Segment, v.Dot); err == nil && it.Envelope.IsStub() || err != nil && a.freedAhead && a.log.Dead().Has(v.Dot) {
 			a.r.historian.expire(v)
 			expired.Add(v.Dot)
+		} else if v.Echoed() { // Its echo has all that it said, and may be the repair of this very damage.
+			repeated.Add(v.Dot)
 		}
 	}
-	if dots = dots.Minus(a.missing).Minus(expired); len(dots) == 0 {
+	// One that has been cut off its chain since it was read is to be said again, or has been.
+	if dots = a.log.Frontier.Within(dots).Minus(a.missing).Minus(expired); len(dots) == 0 {
 		return
 	}
 	a.missing.AddAll(dots)
-	a.r.wants.noteDamaged(dots.Intersect(a.bodies()))
+	a.r.wants.noteDamaged(dots.Intersect(a.bodies()).Minus(repeated))
 	a.r.committer.disown(dots)
 	a.r.clock.WakeAt(a.r.cfg.Now())
 	a.r.alarms[Reconcile].Soon()

@@ -199,9 +199,9 @@ func TestSyncWaitsForAMemberWhoseConnectionIsReplaced(t *testing.T) {
 	w.isolate(a)
 	a.wantLevel(barrier, Synced, false)
 	w.connect(a, b).urgentOnly = true
-	for w.step() {
+	w.settleChecking(func() {
 		a.wantLevel(barrier, Synced, false)
-	}
+	})
 	w.isolate(a)
 	w.run(2 * reconnectTime)
 	a.wantLevel(barrier, Synced, true) // It is away after all.

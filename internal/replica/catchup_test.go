@@ -122,11 +122,11 @@ func TestDeviceReachedLateStillCatchesUpFirst(t *testing.T) {
 	n[1].restart(func() {})
 	w.run(3 * time.Second)
 	w.connect(n[0], n[1])
-	for w.step() {
+	w.settleChecking(func() {
 		if s := n[1].Status(); (s.Incoming > 0 || s.Files > 0) && s.Files < 100 && s.State != CatchingUp {
 			t.Fatalf("with versions on their way, the status is %+v", s)
 		}
-	}
+	})
 	if s := n[1].Status(); s.State != "member" || s.Files != 100 {
 		t.Errorf("status %+v", s)
 	}

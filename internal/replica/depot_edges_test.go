@@ -71,7 +71,7 @@ func TestLeftWorkThatACheckpointListsIsNotCalledStored(t *testing.T) {
 	w.remove(desktop, laptop)
 	w.visit(desktop)
 	w.visit(desktop, func() {
-		must.Get(0, w.during(func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop.self, time.Time{}); return err }))
+		must.Get(0, desktop.during(func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop.self, time.Time{}); return err }))
 	})
 	w.remove(desktop, other)
 	w.visit(desktop)

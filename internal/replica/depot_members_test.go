@@ -37,7 +37,7 @@ func TestARemovedDevicesWorkIsTakenOnlyWhenAskedFor(t *testing.T) {
 	laptop, desktop := n[0].self, n[1]
 	take := func(before time.Time) func() {
 		return func() {
-			must.Get(0, w.during(func(ctx context.Context) error {
+			must.Get(0, desktop.during(func(ctx context.Context) error {
 				taken, err := desktop.TakeLeft(ctx, laptop, before)
 				if taken != 1 {
 					t.Errorf("took %d changes", taken)
@@ -47,7 +47,7 @@ func TestARemovedDevicesWorkIsTakenOnlyWhenAskedFor(t *testing.T) {
 		}
 	}
 	w.visit(desktop, func() {
-		must.Get(0, w.during(func(ctx context.Context) error {
+		must.Get(0, desktop.during(func(ctx context.Context) error {
 			list, err := desktop.LeftBy(ctx, laptop)
 			if len(list) != 2 || list[0].Path != "early" || list[0].Size != 2<<20 || list[1].Path != "late" || desktop.Status().Files != 0 {
 				t.Errorf("listed %+v", list)
@@ -74,7 +74,7 @@ func TestARemovedDevicesWorkIsDiscardedForAll(t *testing.T) {
 		t.Fatal("a member's parcels were discarded")
 	}
 	w.visit(n[1], func() {
-		must.Get(0, w.during(func(ctx context.Context) error { _, err := n[1].DiscardLeft(ctx, n[0].self); return err }))
+		must.Get(0, n[1].during(func(ctx context.Context) error { _, err := n[1].DiscardLeft(ctx, n[0].self); return err }))
 	})
 	w.visit(n[2])
 	if w.wantParcels(0); n[2].Status().Left != nil || n[2].Status().Files != 0 {

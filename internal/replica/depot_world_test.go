@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -96,27 +95,11 @@ func (w *town) visit(n *node, things ...func()) *line {
 		do()
 		w.run(time.Second)
 	}
-	_ = w.during(func(ctx context.Context) error { return n.DepositAll(ctx) }) // The status tells of a refusal too.
+	_ = n.during(n.DepositAll) // The status tells of a refusal too.
 	if l.hangUp(); l.err != nil {
 		w.t.Fatalf("%s: %v", n.name, l.err)
 	}
 	return l
-}
-
-// during runs the world, with its clock stopped, until a call has returned.
-func (w *town) during(call func(context.Context) error) error {
-	done := make(chan error)
-	go func() { done <- call(w.t.Context()) }()
-	for {
-		select {
-		case err := <-done:
-			return err
-		default:
-			if !w.step() {
-				time.Sleep(time.Millisecond)
-			}
-		}
-	}
 }
 
 // reboot is restart for a device with hubs.

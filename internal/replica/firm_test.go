@@ -280,11 +280,11 @@ func TestFileIsNeverMissingWhileSavesByRenameArrive(t *testing.T) {
 		}
 		w.connect(n[0], behind).urgentOnly = seed%5 == 0
 		w.connect(n[1], behind)
-		for w.step() {
+		w.settleChecking(func() {
 			if _, err := behind.archive.tree.Lookup("f"); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
-		}
+		})
 	}
 }
 
@@ -343,11 +343,11 @@ func TestFileIsNeverMissingWhileACheckpointArrives(t *testing.T) {
 		w.checkpoint(n[0])
 		w.connect(n[0], behind)
 		for end := w.now.Add(5 * time.Second); w.now.Before(end); w.now = w.now.Add(50 * time.Millisecond) {
-			for w.step() {
+			w.settleChecking(func() {
 				if _, err := behind.archive.tree.Lookup("f"); err != nil {
 					t.Fatalf("with history %v: %v", history, err)
 				}
-			}
+			})
 		}
 		w.run(time.Second)
 		behind.wantFile("f", []byte("f4"))

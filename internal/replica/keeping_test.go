@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"runtime"
 	"slices"
 	"strings"
@@ -112,15 +113,13 @@ func TestContentThatComesWithAnotherVersionIsNoticed(t *testing.T) {
 }
 
 // verify runs the world while the device verifies.
-func (n *node) verify() Report {
-	done := make(chan Report, 1)
-	go func() { done <- must.Get(n.Verify(n.w.t.Context())) }()
-	for begun := false; len(done) == 0; runtime.Gosched() {
-		if n.mu.Do(func() { begun = begun || len(n.wants.watching) > 0 }); begun {
-			n.w.step()
-		}
-	}
-	return <-done
+func (n *node) verify() (report Report) {
+	n.w.t.Helper()
+	must.Get(0, n.during(func(ctx context.Context) (err error) {
+		report, err = n.Verify(ctx)
+		return err
+	}))
+	return report
 }
 
 func TestEarlierVersionCanBeRestoredAfterBothHoldersOfItsSuccessorAreLost(t *testing.T) {

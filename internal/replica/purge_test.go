@@ -17,12 +17,13 @@ func TestPurgeCountsOnlyWhatItHasForgotten(t *testing.T) {
 	w.isolate(a)
 	a.write("f2") // Until this is synced, f1 must stay.
 	w.run(time.Second)
-	past, done := slices.Clone(a.archive.tree.Past), make(chan Purged, 1)
-	go func() { done <- must.Get(a.Purge(context.Background(), past)) }()
-	for len(done) == 0 {
-		w.step()
-	}
-	if p, gone := <-done, past.Minus(a.archive.tree.Past).Len(); p.Versions != gone || gone != 1 {
+	past := slices.Clone(a.archive.tree.Past)
+	var p Purged
+	must.Get(0, a.during(func(ctx context.Context) (err error) {
+		p, err = a.Purge(ctx, past)
+		return err
+	}))
+	if gone := past.Minus(a.archive.tree.Past).Len(); p.Versions != gone || gone != 1 {
 		t.Errorf("it says that %d versions have gone, and %d have", p.Versions, gone)
 	}
 }

@@ -53,7 +53,7 @@ func (rc *reconciler) giveUpMissing() {
 		switch {
 		case !a.missing.Has(d) || v == nil:
 		case v.Kind == folder.Stub && !v.Strike && a.tree.Waiting.Has(d):
-		case a.log.Covered().Has(d):
+		case a.log.Covered().Has(d), !a.log.Frontier.Has(d): // There is nothing to cut.
 			if a.missing.Remove(d); a.tree.Shown.Has(d) {
 				a.stranded.Add(d)
 			}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"time"
 
@@ -17,8 +18,10 @@ func (n *node) fetch(path string) error {
 	lease, done := n.Lease(lane.Urgent).Until(context.Background()), make(chan error, 1)
 	n.w.t.Cleanup(lease.Release)
 	go func() { done <- lease.Fetch(&e) }()
-	for len(done) == 0 {
-		n.w.step()
+	for began := time.Now(); len(done) == 0; runtime.Gosched() {
+		if n.w.step(); time.Since(began) > 3*time.Minute {
+			n.w.fatal("the fetch never ends")
+		}
 	}
 	return <-done
 }

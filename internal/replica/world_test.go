@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"crypto/rand"
@@ -189,13 +190,56 @@ func (w *world) step() (busy bool) {
 	return busy
 }
 
+// maxSteps is more than any test takes at one instant.
+const maxSteps = 100_000
+
 // settle runs until nothing is left to do at this instant.
-func (w *world) settle() {
+func (w *world) settle() { w.settleChecking(func() {}) }
+
+// settleChecking is settle with a check after each step.
+func (w *world) settleChecking(check func()) {
 	for steps := 0; w.step(); steps++ {
-		if steps > 100_000 {
-			w.t.Fatal("the devices never go quiet")
+		if check(); steps > maxSteps {
+			w.fatal("the devices never go quiet")
 		}
 	}
+}
+
+// during makes a call, and runs the world, with its clock stopped, whenever that waits for a change
+// of the device. The two take turns, so no result depends on the scheduler.
+func (n *node) during(call func(context.Context) error) error {
+	return call(&takingTurns{Context: n.w.t.Context(), n: n})
+}
+
+type takingTurns struct {
+	context.Context
+	n     *node
+	steps int
+}
+
+// Done is called as Clock.Await is about to block.
+func (c *takingTurns) Done() <-chan struct{} {
+	changed := c.n.Changed(Progress)
+	for busy := true; busy && c.steps < maxSteps; {
+		busy = c.n.w.step()
+		c.steps++
+		select {
+		case <-changed:
+			return c.Context.Done()
+		default:
+		}
+	}
+	c.n.w.fatal("the call never returns")
+	return nil
+}
+
+// fatal ends the test with the state of each device.
+func (w *world) fatal(why string) {
+	w.t.Helper()
+	for _, n := range w.nodes {
+		w.t.Log(n.name, Describe(n.Replica))
+	}
+	w.t.Fatal(why)
 }
 
 func (w *world) run(d time.Duration) {
