@@ -26,6 +26,8 @@ type env struct {
 	daemon         bool  // the command runs a device
 	hadPhrase      bool  // the owner phrase may be in this memory
 	unwritten      error // why part of the result could not be written
+	// answer, if set, stands in for the terminal when a secret is asked for.
+	answer func(question string) ([]byte, error)
 }
 
 // A role is the kind of home that a command works on.

@@ -40,6 +40,9 @@ func (e *env) ask(question string, read func() (string, error)) (string, error) 
 
 // askHidden asks for a secret without showing it.
 func (e *env) askHidden(question string) ([]byte, error) {
+	if e.answer != nil {
+		return e.answer(question)
+	}
 	answer, err := e.ask(question, func() (string, error) {
 		answer, err := term.ReadPassword(int(e.stdin.Fd()))
 		e.notef("")

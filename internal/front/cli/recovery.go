@@ -31,14 +31,19 @@ func (recoveryKeyCmd) Run(e *env) error {
 	})
 }
 
+// describeSeal names what seals a home, and says whether that must be typed.
+func describeSeal(inKeyring bool) (seal string, typed bool) {
+	if inKeyring {
+		return "a secret in this machine's keyring", false
+	} else if file := os.Getenv(identity.UnlockFileVar); file != "" {
+		return "the secret in " + file, false
+	}
+	return "the passphrase that you chose", true
+}
+
 // showSeal says what a backup of a new home will need.
 func (e *env) showSeal(m device.Membership, secret identity.Secret) {
-	seal := "the passphrase that you chose"
-	if identity.InKeyring(secret) {
-		seal = "a secret in this machine's keyring"
-	} else if file := os.Getenv(identity.UnlockFileVar); file != "" {
-		seal = "the secret in " + file
-	}
+	seal, _ := describeSeal(identity.InKeyring(secret))
 	if m.Guarded {
 		e.printf("This home is sealed by %s, and by your organisation's hubs. A backup of it needs both.", seal)
 		return

@@ -32,6 +32,7 @@ type commonFlags struct {
 type root struct {
 	Common commonFlags `embed:""`
 
+	Open    openCmd    `cmd:"" group:"Setting up" help:"Open Lockbox in a browser, to set it up, start it, unlock it or use it."`
 	Init    initCmd    `cmd:"" group:"Setting up" help:"Found a circle, with this as its first device."`
 	Up      upCmd      `cmd:"" group:"Setting up" help:"Run the device until it is told to stop."`
 	Invite  inviteCmd  `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
@@ -81,6 +82,7 @@ type root struct {
 	Complete   completeCmd   `cmd:"" hidden:""`
 	Manual     manualCmd     `cmd:"" hidden:""`
 
+	Errand      errandCmd      `cmd:"" hidden:""`
 	Signer      signerCmd      `cmd:"" hidden:""`
 	MountHelper mountHelperCmd `cmd:"" hidden:""`
 }

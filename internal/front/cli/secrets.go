@@ -12,7 +12,10 @@ import (
 	"lockbox/internal/storage/identity"
 )
 
-const phraseFileVar = "LOCKBOX_PHRASE_FILE"
+const (
+	phraseFileVar  = "LOCKBOX_PHRASE_FILE"
+	phraseQuestion = "Owner phrase: "
+)
 
 // secret returns what seals and unlocks the home's keys.
 func (e *env) secret() identity.Secret {
@@ -50,7 +53,7 @@ func (e *env) ownerPhrase() (string, error) {
 		}
 		return string(phrase), nil
 	}
-	phrase, err := e.askHidden("Owner phrase: ")
+	phrase, err := e.askHidden(phraseQuestion)
 	if err != nil {
 		return "", fmt.Errorf("this needs the owner phrase: set %s to a file that holds it (%w)", phraseFileVar, err)
 	}

@@ -35,7 +35,11 @@ func (c *uiCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if _, err := client.Status(ctx); err != nil {
 		return err
 	}
-	return c.serve(ctx, e, web.UI(client))
+	_, home, err := e.homes(upFlags{})
+	if err != nil {
+		return err
+	}
+	return c.serve(ctx, e, web.UI(home))
 }
 
 type adminConsoleCmd struct{ pageFlags }

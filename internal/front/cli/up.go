@@ -79,6 +79,9 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
+	if cfg, err = withHandedKey(cfg, e.stdin); err != nil {
+		return err
+	}
 	var log upLog
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e)
 	cfg.Advertise, cfg.Signer = c.Advertise, signerCommand()

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	maxForm = 16 << 10
 	// actWait bounds a change, which goes on if its browser leaves.
 	actWait = 5 * time.Minute
 	// repeatWithin is how long the same form, sent again, is taken for a double click.
@@ -32,21 +33,38 @@ type action func(*http.Request) (next string, err error)
 //
 // A form's address holds "once", a random word, and "for", the mark of what the
 // page showed. act must refuse if that is not the mark of what is there now.
-func (s *site) form(path string, draw drawer, act action) {
+func (s *site) form(path string, draw drawer, act action) { s.formOf(maxForm, path, draw, act) }
+
+// formOf is form for one that may have up to size bytes.
+func (s *site) formOf(size int64, path string, draw drawer, act action) {
 	s.page(path, draw)
 	s.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, size)
 		next, err := s.forms.submit(r, act)
 		if err != nil {
-			p := draw.orError(r)
+			p := s.draw(draw, r)
 			if p.Refusal = err; p.Problem != nil && p.Problem.Error() == err.Error() {
 				p.Problem = nil
 			}
 			s.render(w, p)
 			return
 		}
-		w.Header().Set("Location", next) // http.Redirect would lose the token
-		w.WriteHeader(http.StatusSeeOther)
+		seeOther(w, next)
 	})
+}
+
+// answer serves a page whose form changes nothing, and is answered by the page itself.
+func (s *site) answer(path string, draw drawer) {
+	s.page(path, draw)
+	s.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
+		s.render(w, s.draw(draw, r))
+	})
+}
+
+func seeOther(w http.ResponseWriter, relative string) {
+	w.Header().Set("Location", relative) // http.Redirect would lose the token
+	w.WriteHeader(http.StatusSeeOther)
 }
 
 // forms runs the actions of one page one at a time, so that no other tab comes between an

@@ -13,13 +13,17 @@ import (
 	"lockbox/test/proctest"
 )
 
-func TestUIResolvesTheNameOfALinkedFileThatWasPressed(t *testing.T) {
-	t.Parallel()
+func needMount(t *testing.T) {
 	_, missing := exec.LookPath("fusermount3")
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err = errors.Join(missing, err, device.Close()); err != nil {
 		t.Skip(err)
 	}
+}
+
+func TestUIResolvesTheNameOfALinkedFileThatWasPressed(t *testing.T) {
+	t.Parallel()
+	needMount(t)
 	w := proctest.New(t)
 	devices := w.Circle("laptop", "desktop")
 	laptop := devices[0]

@@ -19,11 +19,8 @@ import (
 	"time"
 )
 
-const (
-	policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-		"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
-	maxForm = 16 << 10
-)
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
 // Server serves one site to this machine.
 type Server struct {
@@ -89,7 +86,6 @@ func (s *Server) screen(w http.ResponseWriter, r *http.Request) {
 	case !slash:
 		http.Redirect(w, r, "/"+s.token+"/", http.StatusFound)
 	default:
-		r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 		s.site.ServeHTTP(w, r)
 	}
 }

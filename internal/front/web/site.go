@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"embed"
+	"errors"
 	"fmt"
 	"html/template"
 	"io"
@@ -34,6 +35,8 @@ type site struct {
 	*http.ServeMux
 	pages map[string]*template.Template
 	forms forms
+	// instead, if set, may have a better page than an error for one that cannot be drawn.
+	instead func(*http.Request) (page, bool)
 }
 
 // A page is what a handler wants shown.
@@ -45,6 +48,8 @@ type page struct {
 	// Live pages are fetched again for as long as they are open. One with a form
 	// that names what it was drawn for must not be.
 	Live bool
+	// Keyless pages show nothing that a lock must hide.
+	Keyless bool
 
 	// Refusal is why the form that led here did not do what was asked.
 	Refusal error
@@ -55,6 +60,12 @@ type page struct {
 // WrongPhrase reports whether the refusal belongs beside the phrase's field.
 func (p page) WrongPhrase() bool {
 	return p.Template != "error" && api.HasCode(p.Refusal, api.CodeWrongPhrase)
+}
+
+// Asked says which secrets the refused form must now ask for.
+func (p page) Asked() Outcome {
+	outcome, _ := errors.AsType[Outcome](p.Refusal)
+	return outcome
 }
 
 // A drawer makes a page, and changes nothing.
@@ -82,7 +93,7 @@ func newSite(name string, funcs template.FuncMap) *site {
 	for _, file := range append(files, "pages/error.html") {
 		s.pages[strings.TrimSuffix(path.Base(file), ".html")] = template.Must(template.Must(frame.Clone()).ParseFS(assets, file))
 	}
-	for file, kind := range map[string]string{"page.css": "text/css", "page.js": "text/javascript", "morph.js": "text/javascript", "seal.js": "text/javascript", "icon.svg": "image/svg+xml"} {
+	for file, kind := range map[string]string{"page.css": "text/css", "page.js": "text/javascript", "morph.js": "text/javascript", "seal.js": "text/javascript", "send.js": "text/javascript", "icon.svg": "image/svg+xml"} {
 		s.HandleFunc("GET /"+file, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", kind)
 			http.ServeFileFS(w, r, assets, "static/"+file)
@@ -94,14 +105,14 @@ func newSite(name string, funcs template.FuncMap) *site {
 // page serves what draw makes at a path.
 func (s *site) page(path string, draw drawer) {
 	s.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
-		p := draw.orError(r)
+		p := s.draw(draw, r)
 		p.Done = r.URL.Query().Get("done")
 		s.render(w, p)
 	})
 }
 
-// orError stands an error in for a page, until the page can be drawn again.
-func (draw drawer) orError(r *http.Request) page {
+// draw stands an error in for a page, until the page can be drawn again.
+func (s *site) draw(draw drawer, r *http.Request) page {
 	ctx, cancel := context.WithTimeout(r.Context(), drawWait)
 	defer cancel()
 	p, err := draw(r.WithContext(ctx))
@@ -110,6 +121,10 @@ func (draw drawer) orError(r *http.Request) page {
 	}
 	if ctx.Err() != nil {
 		err = fmt.Errorf("no answer came in %v", drawWait)
+	} else if s.instead != nil {
+		if p, ok := s.instead(r.WithContext(ctx)); ok {
+			return p
+		}
 	}
 	return page{Template: "error", Problem: err, Live: true}
 }

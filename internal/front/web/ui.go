@@ -6,19 +6,33 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"math"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"time"
 
 	"lockbox/internal/front/api"
 )
 
-// UI returns the site for the user of the device that client calls.
-func UI(client *api.Client) http.Handler {
-	u := ui{client, newVeil()}
-	s := newSite("ui", template.FuncMap{"hide": u.hide, "sentence": sentence})
+// UI returns the site for the user of a home.
+func UI(home Home) http.Handler { return userSite(home, false) }
+
+func userSite(home Home, onDesk bool) *site {
+	u, setup := ui{home.Client(), newVeil()}, &setup{home: home}
+	label := home.Facts().Label
+	s := newSite("ui", template.FuncMap{
+		"hide": u.hide, "sentence": newWording(), "plainly": plainly, "whyNotAtLogin": setup.whyNotAtLogin,
+		"label": func() string { return label }, "onDesk": func() bool { return onDesk },
+	})
+	s.instead = setup.closed
+	s.page("/phrase", setup.phrase)
+	s.formOf(maxEnrolment, "/found", setup.first("first"), setup.found)
+	s.form("/join", setup.first("join"), setup.does(Join, "./ready"))
+	s.form("/start", u.overview, setup.does(Start, "./"))
+	s.form("/unlock", u.overview, setup.does(Unlock, "./"))
+	s.answer("/ready", setup.keeping("ready"))
+	s.answer("/backup", setup.keeping("backup"))
 	s.page("/{$}", u.overview)
 	s.page("/log", u.log)
 	s.HandleFunc("GET /unlocked", u.unlocked)
@@ -30,6 +44,9 @@ func UI(client *api.Client) http.Handler {
 	s.form("/files", u.files, u.search)
 	s.form("/pin", u.files, u.pin)
 	s.form("/unignore", u.files, u.unignore)
+	s.form("/rewind", u.rewinding, u.rewind)
+	s.formOf(math.MaxInt64, "/upload", u.files, u.upload)
+	s.formOf(math.MaxInt64, "/replace", u.history, u.replace)
 	s.page("/deleted", u.deleted)
 	s.download("/download", u.download)
 	s.form("/history", u.history, u.restore)
@@ -42,20 +59,14 @@ type ui struct {
 	veil
 }
 
-// command finds what the device's sentences quote for typing.
-var command = regexp.MustCompile("`(lockbox [^`]*|--[a-z-]+)`")
-
-// sentence sets one of the device's sentences for a page.
-func sentence(s string) template.HTML {
-	return template.HTML(command.ReplaceAllString(template.HTMLEscapeString(s), "<code>$1</code>"))
-}
+var errLocked = errors.New("this device is locked")
 
 // saved is how long the page waits for a change. The overview tells the rest.
 var saved = api.Wait{Level: api.Saved}
 
 // unlocked tells page.js whether the device still has its keys, without which no name may stay on a page.
 func (u ui) unlocked(w http.ResponseWriter, r *http.Request) {
-	if s, err := u.client.Status(r.Context()); err != nil || s.State == api.StateLocked || s.State == api.StateLocking {
+	if s, err := u.client.Status(r.Context()); err != nil || isLocked(s) {
 		w.WriteHeader(http.StatusLocked)
 	}
 }
@@ -64,6 +75,8 @@ func (u ui) overview(r *http.Request) (page, error) {
 	status, err := u.client.Status(r.Context())
 	if err != nil {
 		return page{}, err
+	} else if isLocked(status) {
+		return page{}, errLocked
 	}
 	devices, err := u.client.Devices(r.Context())
 	slices.SortStableFunc(devices, func(a, b api.Device) int {
@@ -188,67 +201,44 @@ func (u ui) remove(r *http.Request) (string, error) {
 
 // parseLocalTime reads the value of a datetime-local input.
 func parseLocalTime(value string) (time.Time, error) {
-	t, err := time.ParseInLocation("2006-01-02T15:04", value, time.Local)
-	if err != nil {
-		return t, errors.New("give both a date and a time")
+	for _, layout := range []string{"2006-01-02T15:04", "2006-01-02T15:04:05"} {
+		if t, err := time.ParseInLocation(layout, value, time.Local); err == nil && !t.IsZero() {
+			return t, nil
+		}
 	}
-	return t, nil
+	return time.Time{}, errors.New("give both a date and a time")
 }
 
-// planUndo returns what undoing would do, with an error too if that is not enough.
-func (u ui) planUndo(r *http.Request) (since time.Time, change api.Change, marked string, err error) {
-	query := r.URL.Query()
-	if since, err = parseLocalTime(r.FormValue("since")); err != nil {
-		return since, change, "", err
+// undoSince undoes from the time on the screen, or lists what that would do.
+func (u ui) undoSince(r *http.Request, dryRun bool) (api.Change, error) {
+	since, err := parseLocalTime(r.FormValue("since"))
+	if err != nil {
+		return api.Change{}, err
 	}
-	change, err = u.client.Change(saved).Undo(r.Context(), query.Get("device"), since, true)
-	facts := make([]string, len(change.Undone))
-	for i, step := range change.Undone {
-		facts[i] = step.Action + " " + step.Path + "\x00" + step.From
-	}
-	slices.Sort(facts)
-	return since, change, mark(facts...), err
+	return u.client.Change(saved).Undo(r.Context(), r.URL.Query().Get("device"), since, dryRun)
 }
 
 // undoing asks for a time, and then shows what would change.
 func (u ui) undoing(r *http.Request) (page, error) {
-	query := r.URL.Query()
-	device, _, err := u.device(r.Context(), query.Get("device"))
+	device, _, err := u.device(r.Context(), r.URL.Query().Get("device"))
 	data := struct {
-		Device             api.Device
-		Since, Zone, For   string
-		Changes, Deletions int
-		Planned            bool
-		Steps              window[api.Undone]
+		Device      api.Device
+		Since, Zone string
+		plan
 	}{Device: device, Since: r.FormValue("since"), Zone: time.Now().Format("MST")}
 	if err != nil || data.Since == "" {
 		return show("undo", data), err
 	}
-	_, change, marked, problem := u.planUndo(r)
-	steps, deletions := change.Undone, change.Removals()
-	for _, path := range change.Unsure {
-		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
-	}
-	// What needs a look comes first, and not on a later page.
-	slices.SortStableFunc(steps, func(a, b api.Undone) int {
-		return cmp.Or(trueFirst(a.Removes(), b.Removes()), trueFirst(a.Action != "restore", b.Action != "restore"))
-	})
-	data.Changes, data.Deletions = len(change.Undone), deletions
-	// After a refusal the address has the time of the earlier list, and the pager must not lead back to that.
-	r = r.Clone(r.Context())
-	r.URL.RawQuery = url.Values{"device": {device.ID}, "since": {data.Since}, "from": query["from"]}.Encode()
-	data.Planned, data.Steps, data.For = problem == nil, windowOf(r, "from", steps), marked
+	change, problem := u.undoSince(r, true)
+	data.plan = planOf(r, url.Values{"device": {device.ID}, "since": {data.Since}}, change, problem)
 	return page{Template: "undo", Data: data, Problem: problem}, nil
 }
 
-// undo goes by the time on the screen, and acts only if that gives the list on the page.
+// undo acts only if the time on the screen gives the list on the page.
 func (u ui) undo(r *http.Request) (string, error) {
-	since, _, marked, err := u.planUndo(r)
-	if api.HasCode(err, api.CodeIncomplete) {
-		err = nil
-	}
-	if err = cmp.Or(err, drawnFor(r, marked)); err == nil {
-		_, err = u.client.Change(saved).Undo(r.Context(), r.URL.Query().Get("device"), since, false)
+	change, err := u.undoSince(r, true)
+	if err = stillPlanned(r, change, err); err == nil {
+		_, err = u.undoSince(r, false)
 	}
 	return address("", "done", "undone"), err
 }

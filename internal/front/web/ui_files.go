@@ -52,12 +52,18 @@ func (u ui) files(r *http.Request) (page, error) {
 	entries, err := u.client.List(r.Context(), dir, false)
 	text.SortNaturally(entries, (*api.Entry).ExactPath)
 	slices.SortStableFunc(entries, func(a, b api.Entry) int { return trueFirst(a.Type == "dir", b.Type == "dir") })
+	listed := windowOf(r, "from", entries)
+	rows := make([]row, len(listed.Rows))
+	for i, e := range listed.Rows {
+		rows[i].Entry = e
+	}
+	u.survey(r.Context(), status, rows)
 	return show("files", struct {
 		Path    string
 		Trail   []string
-		Entries window[api.Entry]
+		Entries window[row]
 		Awaited string
-	}{dir, trail(dir), windowOf(r, "from", entries), status.AwaitedPins()}), err
+	}{dir, trail(dir), windowAt(r, "from", rows, listed.From, listed.Total), status.AwaitedPins()}), err
 }
 
 // pin does not wait for the content. The pages say what has yet to arrive.

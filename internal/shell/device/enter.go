@@ -42,16 +42,25 @@ type Membership struct {
 // enrolment is nil outside an organisation. A removed device's home keeps its
 // files. A member's home is refused: see Refound.
 func Init(cfg Config, name string, enrolment []byte) (Membership, string, error) {
-	return found(cfg, name, enrolment, false)
+	return found(cfg, name, enrolment, "", false)
+}
+
+// InitWith is Init with a phrase from circle.NewPhrase, which its owner has written down already.
+func InitWith(cfg Config, name string, enrolment []byte, phrase string) (Membership, error) {
+	if phrase == "" {
+		return Membership{}, circle.ErrMistyped
+	}
+	m, _, err := found(cfg, name, enrolment, phrase, false)
+	return m, err
 }
 
 // Refound is Init for any home, even a member's. It is the way out when the
 // phrase is lost and no admin can help. The old circle is not told.
 func Refound(cfg Config, name string, enrolment []byte) (Membership, string, error) {
-	return found(cfg, name, enrolment, true)
+	return found(cfg, name, enrolment, "", true)
 }
 
-func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m Membership, phrase string, err error) {
+func found(cfg Config, name string, enrolmentFile []byte, chosen string, evenIfMember bool) (m Membership, phrase string, err error) {
 	if err := org.CheckName(name); err != nil {
 		return m, "", err
 	}
@@ -92,6 +101,10 @@ func found(cfg Config, name string, enrolmentFile []byte, evenIfMember bool) (m 
 	}
 	keys, keysErr := identity.Generate(h.Rand, name)
 	phrase, owner, ownerErr := newOwner(h.Rand)
+	if chosen != "" {
+		phrase = chosen
+		owner, ownerErr = circle.OwnerKey(chosen)
+	}
 	if err := errors.Join(keysErr, ownerErr); err != nil {
 		return m, "", err
 	}

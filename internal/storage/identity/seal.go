@@ -181,6 +181,16 @@ func InKeyring(with Secret) bool {
 	return m == byKeyring
 }
 
+// KeysInKeyring reports whether the system keyring has the secret of a home's keys. It opens nothing.
+func KeysInKeyring(home disk.FS) (bool, error) {
+	sealed, err := disk.ReadFile(home, KeysFile)
+	if err != nil {
+		return false, err
+	}
+	m, _, err := parseHeader(sealed)
+	return m == byKeyring, err
+}
+
 func parseHeader(sealed []byte) (method, []byte, error) {
 	rest, ok := bytes.CutPrefix(sealed, []byte(sealMagic))
 	if ok && len(rest) > 0 && rest[0] > sealVersion {

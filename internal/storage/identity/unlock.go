@@ -11,6 +11,9 @@ import (
 // UnlockFileVar is the environment variable that names a file with the secret.
 const UnlockFileVar = "LOCKBOX_UNLOCK_FILE"
 
+// ErrKeyring reports that the keyring did not give a home's secret, and that no recovery key stood in.
+var ErrKeyring = errors.New("this home's secret is in the system keyring")
+
 // A User is the person, or the lack of one, behind a command.
 type User struct {
 	// Ask gets a hidden answer.
@@ -80,8 +83,8 @@ func (u user) recall(m method, salt []byte) ([]byte, error) {
 		if errors.Is(err, errInterrupted) {
 			return nil, err
 		} else if err != nil {
-			return u.askRecovery(fmt.Errorf("this home's secret is in the system keyring: log in to the desktop that made it and unlock the keyring, "+
-				"or set %s to a file with the home's recovery key (%s)", UnlockFileVar, err.Error()))
+			return u.askRecovery(fmt.Errorf("%w: log in to the desktop that made it and unlock the keyring, "+
+				"or set %s to a file with the home's recovery key (%s)", ErrKeyring, UnlockFileVar, err.Error()))
 		}
 		return []byte(key), nil
 	case u.file != "":

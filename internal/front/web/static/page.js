@@ -4,6 +4,7 @@
 
 import { morph } from "./morph.js";
 import { submitSealed } from "./seal.js";
+import { send } from "./send.js";
 
 const refreshEvery = 2000;
 /** An answer older than this is shown as old. */
@@ -72,12 +73,13 @@ async function guard() {
     (response) => response.ok,
     () => false,
   );
-  if (!allowed && !emptied) {
+  const hides = !allowed && !content.hasAttribute("data-keyless");
+  if (hides && !emptied) {
     document.querySelector("main > #refusal")?.remove();
     content.replaceChildren();
     content.toggleAttribute("data-live", true);
   }
-  emptied = !allowed;
+  emptied = hides;
   if (emptied) await refresh();
   setTimeout(guard, refreshEvery);
 }
@@ -134,6 +136,14 @@ document.addEventListener("submit", (event) => {
   if (!(field instanceof HTMLInputElement && field.form && field.form === event.target)) return;
   event.preventDefault();
   submitSealed(field.form, field);
+});
+
+document.addEventListener("submit", (event) => {
+  if (!(event.target instanceof HTMLFormElement && event.target.dataset.busy)) return;
+  event.preventDefault();
+  latest.abort();
+  content.removeAttribute("data-live");
+  send(event.target);
 });
 
 /** Selects the invite code, so that the keyboard can copy it. */

@@ -1,0 +1,71 @@
+package web
+
+import (
+	"context"
+
+	"lockbox/internal/front/api"
+)
+
+// A Home is a device's home on this machine, with or without a device that runs.
+type Home interface {
+	Client() *api.Client
+	// Facts needs no secret.
+	Facts() HomeFacts
+	// Do runs an errand in another process, so that the page's never has a key.
+	Do(context.Context, Errand) Outcome
+}
+
+// HomeFacts is what anyone who can read a home knows of it.
+type HomeFacts struct {
+	Dir string
+	// Label tells it from the machine's other homes. The default home has none.
+	Label     string
+	HasDevice bool
+	// Seal names what seals its keys. Typed says that this is a passphrase.
+	Seal  string
+	Typed bool
+	// Folder is where its device is to show the folder, if anywhere.
+	Folder  string
+	AtLogin bool
+}
+
+// A Task is a kind of errand.
+type Task string
+
+// The tasks. Found and Join go on as Start does.
+const (
+	Found       Task = "found"
+	Join        Task = "join"
+	Start       Task = "start"
+	Unlock      Task = "unlock"
+	RecoveryKey Task = "recovery-key"
+)
+
+// An Errand is work that needs a home's keys.
+type Errand struct {
+	Task               Task
+	Name, Code, Folder string
+	Enrolment          []byte
+	AtLogin            bool
+	// Passphrase may be a recovery key. Phrase is the owner's.
+	Passphrase, Phrase string
+}
+
+// An Outcome is how an errand went. It is an error if it has a Failure.
+type Outcome struct {
+	Failure string
+	// These say what it has asked for, whether or not that was given.
+	AskedPassphrase, AskedPhrase bool
+	// NotAtLogin is why a device that now runs will not start at login.
+	NotAtLogin  string
+	RecoveryKey string
+}
+
+func (o Outcome) Error() string { return o.Failure }
+
+func (o Outcome) err() error {
+	if o.Failure == "" {
+		return nil
+	}
+	return o
+}

@@ -1,0 +1,85 @@
+package web
+
+import (
+	"errors"
+	"html/template"
+	"regexp"
+	"strings"
+
+	"lockbox/internal/front/api"
+)
+
+// advice has the device's words for someone at a terminal, and the page's for the same.
+// A * stands for an argument. What only a command can do is still said as that command.
+var advice = [][2]string{
+	{"Add a second with `lockbox invite`", "Add a second with “Add a device”"},
+	{"add one with `lockbox invite`", "choose “Add a device” on the overview"},
+	{"run `lockbox invite` there again", "choose “Add a device” there again"},
+	{"run `lockbox invite` on a member", "choose “Add a device” on one of your devices"},
+	{"on a member, evict any device in `lockbox devices` that is not yours, and run `lockbox invite`", "on your other device, remove any device that is not yours, and choose “Add a device”"},
+	{"copy all that `lockbox invite` printed", "choose “Copy the code” on your other device, and paste all of it"},
+	{"check that `lockbox up` is running there", "check that Lockbox is running there"},
+	{"ask an admin for the file from `lockbox admin enrol`", "choose the one that your organisation gave you, or ask your helpdesk for another"},
+	{"read the enrolment: ", "that file cannot be used: "},
+	{"Nothing syncs until `lockbox unlock`", "Nothing syncs until you unlock it"},
+	{"run `lockbox unlock`", "choose “Unlock”"},
+	{"start it with `lockbox up`, or name another home with --home", "choose “Start”"},
+	{"see its log, and start it with `lockbox up`", "choose “Start” on the overview"},
+	{"stop `lockbox up` and start it again, or restart its service", "restart the computer, and open Lockbox again"},
+	{"run without --mount, and use put, get and cat", "leave “Where to show the folder” empty, and use this page's Files"},
+	{"No other is reachable: `lockbox doctor` says why", "No other is reachable: check that one is switched on, and that both are on a network"},
+	{": `lockbox doctor` says why", ": check this machine's network"},
+	{"; `lockbox doctor` says why", "; check this machine's network"},
+	{"`lockbox sync` waits until that is done", "This page says when that is done"},
+	{"`lockbox sync --wait deposited` waits for it", "this page says when it has everything"},
+	{"close it, or run `lockbox sync`", "close it"},
+	{"see `lockbox conflicts`", "see “Conflicts”"},
+	{"`lockbox devices` lists them", "the overview lists them"},
+	{"`lockbox ls -lR` shows which", "“Files” shows which"},
+	{"`lockbox ls -lR` shows them with 0 copies", "“Files” marks them “no copy”"},
+	{"`lockbox ls -l` shows where to", "“Files” shows where to"},
+	{"`lockbox restore PATH` brings back", "a file's “History” brings back"},
+	{"run `lockbox unignore PATH`", "choose “Unignore” beside it, under “Files”"},
+	{"`lockbox recover *` lists what it left", "“Recover changes” lists what it left"},
+	{"run `lockbox recover *` there first", "choose “Recover changes” there first"},
+	{"`lockbox recover` can take", "“Recover changes” can take"},
+	{": `lockbox sync` waits for them", ""},
+	{"`lockbox restore --device * --since TIME` undoes it", "choose “Undo changes” once it is removed"},
+	{"Run `*lockbox restore --device * --since *`, first with `--dry-run`", "Choose “Undo changes” beside that device"},
+	{"compare `lockbox log` on both", "compare “Circle” on both"},
+}
+
+func advicePatterns() (patterns []*regexp.Regexp) {
+	for _, pair := range advice {
+		patterns = append(patterns, regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(pair[0]), `\*`, "[^ `]*")))
+	}
+	return patterns
+}
+
+// failures has sentences for the errors that the device words as a file system does.
+var failures = map[string]string{
+	api.CodeNotFound:    "That is not in the folder any more. It may have been moved: search for it under “Files”, or look under “Deleted”",
+	api.CodeIsDirectory: "A directory has that name now. Open it under “Files”",
+	"not-directory":     "A file has taken the name of a directory on that path. Rename that file first",
+	"no-space":          "This device's disk is full. Free some space, or choose “Unpin” under “Files”, and try again",
+}
+
+// plainly words an error as a sentence. The style capitalises it.
+func plainly(err error) string {
+	s := err.Error()
+	if failure, ok := errors.AsType[*api.Error](err); ok && failures[failure.Code] != "" {
+		s = strings.Replace(s, failure.Message, failures[failure.Code], 1)
+	}
+	return strings.TrimSuffix(s, ".") + "."
+}
+
+// newWording returns a function that sets one of the device's sentences for a page.
+func newWording() func(string) template.HTML {
+	patterns, command := advicePatterns(), regexp.MustCompile("`(lockbox [^`]*|--[a-z-]+)`")
+	return func(s string) template.HTML {
+		for i, pattern := range patterns {
+			s = pattern.ReplaceAllLiteralString(s, advice[i][1])
+		}
+		return template.HTML(command.ReplaceAllString(template.HTMLEscapeString(s), "<code>$1</code>"))
+	}
+}

@@ -1,0 +1,172 @@
+package web
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+
+	"lockbox/internal/front/api"
+	"lockbox/internal/rules/circle"
+)
+
+// maxEnrolment bounds the form that has an enrolment file.
+const maxEnrolment = 1 << 20
+
+// setup serves the pages of a home whose device is missing, stopped or locked.
+type setup struct {
+	home Home
+	// offered has the public key of each phrase that was shown. A circle is founded only once
+	// its phrase has been typed back, so a closed tab cannot leave one whose phrase nobody has.
+	offered sync.Map
+
+	mu         sync.Mutex
+	notAtLogin string
+}
+
+// A setupForm is a home, and what its form was last sent with. It has no secret.
+type setupForm struct {
+	HomeFacts
+	Name, Verdict string
+	Choosing      bool // a passphrase
+}
+
+func (s *setup) form(template string, r *http.Request, verdict string) page {
+	f := setupForm{HomeFacts: s.home.Facts(), Verdict: verdict, Choosing: r.PostForm.Has("again")}
+	if f.Name, _ = os.Hostname(); r.PostForm.Has("folder") { // Without one, the user types a name.
+		e := errandOf("", r)
+		f.Name, f.Folder = e.Name, e.Folder
+	}
+	return page{Template: template, Data: f, Keyless: true}
+}
+
+// closed returns the page that stands for all others while the device does not serve them.
+func (s *setup) closed(r *http.Request) (p page, ok bool) {
+	switch status, err := s.home.Client().Status(r.Context()); {
+	case errors.Is(err, api.ErrNotRunning) && s.home.Facts().HasDevice:
+		p = s.form("stopped", r, "")
+	case errors.Is(err, api.ErrNotRunning):
+		p = s.form("welcome", r, "")
+	case err == nil && isLocked(status):
+		p = s.form("locked", r, status.Verdict)
+	default:
+		return p, false
+	}
+	// A form that was refused may have asked for more than a fresh one would.
+	p.Live = !r.PostForm.Has("setup")
+	return p, true
+}
+
+func isLocked(s api.Status) bool { return s.State == api.StateLocked || s.State == api.StateLocking }
+
+// first draws a form for a home that has no device.
+func (s *setup) first(template string) drawer {
+	return func(r *http.Request) (page, error) {
+		if s.home.Facts().HasDevice {
+			return page{}, errors.New("this folder is set up already")
+		}
+		return s.form(template, r, ""), nil
+	}
+}
+
+func ownerOf(phrase string) (string, error) {
+	key, err := circle.OwnerKey(phrase)
+	if err != nil {
+		return "", err
+	}
+	defer clear(key)
+	return string(key.Public().(ed25519.PublicKey)), nil
+}
+
+func (s *setup) phrase(r *http.Request) (page, error) {
+	p, err := s.first("phrase")(r)
+	if err != nil {
+		return p, err
+	}
+	phrase, err := circle.NewPhrase(rand.Reader)
+	if err != nil {
+		return p, err
+	}
+	owner, err := ownerOf(phrase)
+	s.offered.Store(owner, true)
+	p.Data = strings.Fields(phrase)
+	return p, err
+}
+
+func errandOf(task Task, r *http.Request) Errand {
+	field := r.PostForm.Get
+	return Errand{
+		Task: task, Name: strings.TrimSpace(field("name")), Code: field("code"), Folder: strings.TrimSpace(field("folder")),
+		AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"),
+	}
+}
+
+func (s *setup) found(r *http.Request) (string, error) {
+	if err := r.ParseMultipartForm(maxEnrolment); errors.As(err, new(*http.MaxBytesError)) {
+		return "", errors.New("that file is too large to be an enrolment: choose the one that your organisation gave you")
+	} else if err != nil {
+		return "", err
+	}
+	e := errandOf(Found, r)
+	if owner, err := ownerOf(e.Phrase); err != nil {
+		return "", err
+	} else if _, shown := s.offered.Load(owner); !shown {
+		return "", errors.New("this page has not shown that phrase: choose “Show another phrase”, and write that one down")
+	}
+	if file, _, err := r.FormFile("enrolment"); err == nil {
+		defer file.Close()
+		if e.Enrolment, err = io.ReadAll(file); err != nil {
+			return "", err
+		}
+	}
+	return "./ready", s.run(r, e)
+}
+
+// does returns the action of a form that only runs an errand.
+func (s *setup) does(task Task, next string) action {
+	return func(r *http.Request) (string, error) { return next, s.run(r, errandOf(task, r)) }
+}
+
+func (s *setup) run(r *http.Request, e Errand) error {
+	if r.PostForm.Has("again") && r.PostForm.Get("again") != e.Passphrase {
+		return Outcome{Failure: "the two passphrases differ: type both again", AskedPassphrase: true}
+	}
+	outcome := s.home.Do(r.Context(), e)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notAtLogin = outcome.NotAtLogin
+	return outcome.err()
+}
+
+// whyNotAtLogin is empty unless the last start was to be at each login too, and is not.
+func (s *setup) whyNotAtLogin() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.notAtLogin
+}
+
+// keeping says what a backup needs. A recovery key is the answer to a form, and has no address.
+func (s *setup) keeping(template string) drawer {
+	return func(r *http.Request) (page, error) {
+		status, err := s.home.Client().Status(r.Context())
+		if err == nil && isLocked(status) {
+			err = errLocked
+		}
+		if err = errors.Join(err, r.ParseForm()); err != nil {
+			return page{}, err
+		}
+		var outcome Outcome
+		if r.Method == http.MethodPost {
+			outcome = s.home.Do(r.Context(), errandOf(RecoveryKey, r))
+		}
+		return page{Template: template, Refusal: outcome.err(), Data: struct {
+			HomeFacts
+			Status      api.Status
+			RecoveryKey string
+		}{s.home.Facts(), status, outcome.RecoveryKey}}, nil
+	}
+}

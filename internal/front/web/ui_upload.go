@@ -1,0 +1,106 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+)
+
+// unescapeName undoes what the HTML standard has a browser do to a file's name.
+var unescapeName = strings.NewReplacer("%22", `"`, "%0D", "\r", "%0A", "\n").Replace
+
+// eachUpload streams a form's files, since no plaintext may wait on the disk. It reads
+// to the end even after a failure, because a browser hears no answer until it has sent all.
+func eachUpload(r *http.Request, save func(name string, content io.Reader) error) error {
+	defer func() { _, _ = io.Copy(io.Discard, r.Body) }() // It fails only if the browser has gone.
+	parts, err := r.MultipartReader()
+	if err != nil {
+		return err
+	}
+	for none := errors.New("choose a file first"); ; none = nil {
+		part, err := parts.NextPart()
+		if err == io.EOF || err == nil && part.FileName() == "" { //nolint:errorlint // A wrapped one is a form that was cut short.
+			return none
+		} else if err != nil {
+			return err
+		}
+		name := unescapeName(part.FileName())
+		if name == "." || name == ".." || strings.Contains(name, "/") {
+			return fmt.Errorf("a file cannot be called %s", name)
+		} else if err := save(name, part); err != nil {
+			return err
+		}
+	}
+}
+
+// put saves over one version, or over nothing if that is empty. Unlike the client, it has finished with content when it returns.
+func (u ui) put(ctx context.Context, file, over string, content io.Reader) error {
+	body, feed := io.Pipe()
+	fed := make(chan struct{})
+	go func() {
+		defer close(fed)
+		_, err := io.Copy(feed, content)
+		feed.CloseWithError(err)
+	}()
+	_, err := u.client.Change(saved).If(over).Put(ctx, file, body)
+	body.CloseWithError(err)
+	<-fed
+	return err
+}
+
+// upload adds files to a directory, and replaces nothing.
+func (u ui) upload(r *http.Request) (string, error) {
+	dir, err := u.at(r)
+	if err != nil {
+		return "", err
+	}
+	var taken []string
+	added := 0
+	err = eachUpload(r, func(name string, content io.Reader) error {
+		switch err := u.put(r.Context(), path.Join(dir, name), "", content); {
+		case api.IsStale(err) || api.HasCode(err, api.CodeIsDirectory):
+			taken = append(taken, name)
+		case err != nil:
+			return fmt.Errorf("the upload stopped at %s: %w", name, err)
+		default:
+			added++
+		}
+		return nil
+	})
+	if err == nil && taken != nil {
+		const named = 5
+		err = fmt.Errorf("the name is taken for %s, and nothing was replaced. To replace a file, open its “History” and choose “Upload a new version”",
+			text.Files(len(taken), taken[:min(len(taken), named)]))
+	}
+	if err != nil && added > 0 {
+		err = fmt.Errorf("uploaded %s, but %w", text.Count(added, "file"), err)
+	}
+	return address("files", "at", u.hide(dir), "done", "uploaded"), err
+}
+
+// replace saves a file over the version that its history showed.
+func (u ui) replace(r *http.Request) (string, error) {
+	p, stale := u.pastAt(r)
+	stale = cmp.Or(stale, drawnFor(r, p.For))
+	err := eachUpload(r, func(_ string, content io.Reader) error {
+		if stale != nil {
+			return stale
+		}
+		stale = errors.New("only the first of those files was uploaded")
+		return u.put(r.Context(), p.Path, p.Now.Version, content)
+	})
+	done := "uploaded"
+	if now, _ := u.pastAt(r); slices.ContainsFunc(now.Revisions, func(v api.Revision) bool { return v.Current && v.ConflictOf != "" }) {
+		done = "uploaded-beside"
+	}
+	return address("history", "at", u.hide(p.Path), "done", done), asStale(err)
+}

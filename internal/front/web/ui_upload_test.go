@@ -1,0 +1,136 @@
+package web
+
+import (
+	"bytes"
+	"mime/multipart"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+// choose picks files for the page's file field.
+func (b *browser) choose(files ...string) {
+	b.t.Helper()
+	b.do(chromedp.SetUploadFiles(chromedp.CSS(`input[type=file]`), files))
+}
+
+func TestUIUploadsOverNothingUnseen(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	large := proctest.Random(3 << 20)
+	laptop.Save("d/sub/x", "x")
+	url := serve(t, laptop, "ui")
+	b := browse(t, w, url)
+	b.press("Files")
+	b.press("d/")
+	b.choose(w.WriteFile("up/"+hostile, large), w.WriteFile("up/empty", ""))
+	b.press("Upload")
+	b.sees("Uploaded to this device", hostile)
+	b.inspect("uploaded")
+	wantContent(t, laptop, "d/"+hostile, large)
+	wantContent(t, laptop, "d/empty", "")
+
+	laptop.Save("d/report", "unseen")
+	b.choose(w.WriteFile("up/report", large), w.WriteFile("up/sub", "a file"), w.WriteFile("up/after", "new"))
+	b.press("Upload")
+	b.sees("Uploaded 1 file", "the name is taken", "report, sub")
+	b.inspect("taken")
+	wantContent(t, laptop, "d/report", "unseen")
+	wantContent(t, laptop, "d/after", "new")
+
+	b.press("History of report")
+	laptop.Save("d/report", "unseen too")
+	b.choose(w.Path("up/report"))
+	b.press("Upload a new version")
+	b.sees("has changed since the page was drawn")
+	wantContent(t, laptop, "d/report", "unseen too")
+	b.choose(w.Path("up/report"))
+	b.press("Upload a new version")
+	b.sees("Uploaded to this device")
+	b.inspect("replaced")
+	wantContent(t, laptop, "d/report", large)
+
+	var cut bytes.Buffer
+	form := multipart.NewWriter(&cut)
+	_, err := form.CreateFormFile("file", "half")
+	check(t, err)
+	cut.WriteString(large)
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"upload", &cut)
+	check(t, err)
+	req.Header = http.Header{"Origin": {"http://" + req.Host}, "Content-Type": {form.FormDataContentType()}}
+	resp, err := (&http.Client{Timeout: proctest.Patience}).Do(req)
+	check(t, err)
+	check(t, resp.Body.Close())
+	if _, err := laptop.API.List(t.Context(), "half", false); !api.HasCode(err, api.CodeNotFound) || resp.StatusCode != http.StatusUnprocessableEntity {
+		t.Errorf("an upload that was cut short gave %s, and a listing of it %v", resp.Status, err)
+	}
+}
+
+func TestUIRestoresADirectoryToADate(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	laptop.Save("d/edited", "good")
+	laptop.Save("d/deleted", "good")
+	// The field holds whole seconds, so one must lie between the two states.
+	then := time.Now().Truncate(time.Second).Add(time.Second)
+	b := browse(t, w, serve(t, laptop, "ui"))
+	time.Sleep(time.Until(then))
+	laptop.Save("d/edited", "bad")
+	laptop.Save("outside", "stays")
+	laptop.Run("rm", "d/deleted", "--wait", "saved")
+	plan := func(at time.Time) {
+		b.eval(`document.getElementById("time").value = "` + at.Format("2006-01-02T15:04:05") + `"`)
+		b.press("Show what would change")
+	}
+	b.press("Files")
+	b.press("d/")
+	b.press("Restore to a date")
+	plan(then.Add(24 * time.Hour))
+	b.sees("is in the future")
+	plan(then)
+	b.sees("2 changes", "d/edited", "d/deleted")
+	laptop.Save("d/"+hostile, "unseen")
+	b.press("Restore it")
+	b.sees("has changed since the page was drawn", "3 changes, with 1 deletion")
+	b.inspect("rewind")
+	wantContent(t, laptop, "d/edited", "bad")
+	b.press("Restore it")
+	b.until(rowNames, "[deleted,edited]")
+	wantContent(t, laptop, "d/edited", "good")
+	wantContent(t, laptop, "outside", "stays")
+
+	b.press("Files")
+	b.press("Restore to a date")
+	plan(then)
+	b.press("Restore it")
+	b.until(rowNames, "[d/]")
+	laptop.Run("rm", "-r", "d", "--wait", "saved")
+	b.press("d/")
+	b.sees("That is not in the folder any more", "“Deleted”")
+	b.inspect("gone")
+}
+
+func TestUISaysWhetherADirectoryIsHere(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	homes := w.Circle("desktop", "server")
+	for _, name := range []string{"away/deep/film", "mixed/film"} {
+		homes[0].Put(name, proctest.Random(2<<20))
+	}
+	laptop := w.Node("laptop")
+	laptop.Join(homes[0])
+	laptop.Up("--cache-size", "1MB")
+	laptop.Put("mixed/note", "small")
+	laptop.Put("notes/note", "small")
+	laptop.Await("lacks both films", func(s api.Status) bool { return s.Safe && s.Absent == 2 })
+	b := browse(t, w, serve(t, laptop, "ui")+"files")
+	b.sees("away/\nnot on this device", "mixed/\npartly on this device", "notes/\non this device")
+	b.inspect("presence")
+}
