@@ -104,7 +104,7 @@ func (r *errand) start(ctx context.Context) error {
 }
 
 func (r *errand) install(spec service.Spec) error {
-	const notAtLogin = "Lockbox will not start by itself when you log in, because %s. Open it after each login, and choose “Start”."
+	const notAtLogin = "Lockbox will not start by itself when you log in, because %s. Open it after each login, and choose “Start it”."
 	err := r.env.unlockUnattended(disk.Dir(r.cfg.Home), false)
 	if err != nil {
 		r.outcome.NotAtLogin = fmt.Sprintf(notAtLogin, "no keyring on this machine keeps its secret")

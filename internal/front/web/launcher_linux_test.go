@@ -206,13 +206,13 @@ func TestAFirstDayWithNoTerminal(t *testing.T) {
 	second.sees("This device is not running")
 	second.inspect("stopped")
 	second.retype("Passphrase", passphrase)
-	second.press("Start")
+	second.press("Start it")
 	hasNote()
 
 	unit := string(w.ReadFile("ada/.config/systemd/user/lockbox.service"))
 	shutDown(t, w, laptop)
 	b.sees("This device is not running")
-	b.press("Start")
+	b.press("Start it")
 	b.sees("Your devices")
 	w.ReadFile("ada/Lockbox/note")
 
@@ -240,7 +240,7 @@ func TestASecondFolderIsEnrolledBesideTheFirst(t *testing.T) {
 	own, work := newUser(t, w, "ada"), homeOf(t, w, "ada", "device-Work")
 	own.Init()
 	first := launch(t, w, "ada", own)
-	first.press("Start")
+	first.press("Start it")
 	first.sees("Your devices")
 	w.WriteFile("ada/Lockbox/holiday", "own")
 

@@ -1,9 +1,10 @@
 package web
 
 import (
-	"bytes"
+	"io"
 	"mime/multipart"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,19 +57,36 @@ func TestUIUploadsOverNothingUnseen(t *testing.T) {
 	b.inspect("replaced")
 	wantContent(t, laptop, "d/report", large)
 
-	var cut bytes.Buffer
-	form := multipart.NewWriter(&cut)
-	_, err := form.CreateFormFile("file", "half")
-	check(t, err)
-	cut.WriteString(large)
-	req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"upload", &cut)
-	check(t, err)
-	req.Header = http.Header{"Origin": {"http://" + req.Host}, "Content-Type": {form.FormDataContentType()}}
-	resp, err := (&http.Client{Timeout: proctest.Patience}).Do(req)
-	check(t, err)
-	check(t, resp.Body.Close())
-	if _, err := laptop.API.List(t.Context(), "half", false); !api.HasCode(err, api.CodeNotFound) || resp.StatusCode != http.StatusUnprocessableEntity {
-		t.Errorf("an upload that was cut short gave %s, and a listing of it %v", resp.Status, err)
+	// More is sent than sockets hold, so the device has begun to save it.
+	refusedAfter := func(name string, meanwhile func(*multipart.Writer)) {
+		t.Helper()
+		body, feed := io.Pipe()
+		form, status := multipart.NewWriter(feed), make(chan int, 1)
+		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"upload", body)
+		check(t, err)
+		req.Header = http.Header{"Origin": {"http://" + req.Host}, "Content-Type": {form.FormDataContentType()}}
+		go func() {
+			defer close(status)
+			if resp, err := (&http.Client{Timeout: proctest.Patience}).Do(req); err == nil {
+				resp.Body.Close()
+				status <- resp.StatusCode
+			}
+		}()
+		file, err := form.CreateFormFile("file", name)
+		check(t, err)
+		_, err = io.WriteString(file, strings.Repeat(large, 6))
+		check(t, err)
+		meanwhile(form)
+		check(t, feed.Close())
+		if got := <-status; got != http.StatusUnprocessableEntity {
+			t.Fatalf("the upload of %s gave status %d", name, got)
+		}
+	}
+	refusedAfter("raced", func(form *multipart.Writer) { laptop.Save("raced", "unseen"); check(t, form.Close()) })
+	wantContent(t, laptop, "raced", "unseen")
+	refusedAfter("half", func(*multipart.Writer) {})
+	if _, err := laptop.API.List(t.Context(), "half", false); !api.HasCode(err, api.CodeNotFound) {
+		t.Errorf("listing an upload that was cut short gave %v", err)
 	}
 }
 

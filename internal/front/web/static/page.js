@@ -80,7 +80,11 @@ async function guard() {
     content.toggleAttribute("data-live", true);
   }
   emptied = hides;
-  if (emptied) await refresh();
+  // A form that was refused stays as it is, unless the device is opened in some other way.
+  const overtaken =
+    allowed && !isLive() && content.querySelector(":is(#start, #unlock) output:empty");
+  if (overtaken) document.querySelector("main > #refusal")?.remove();
+  if (emptied || overtaken) await refresh();
   setTimeout(guard, refreshEvery);
 }
 
@@ -95,6 +99,13 @@ answered();
 setTimeout(poll, refreshEvery);
 setTimeout(guard, refreshEvery);
 document.addEventListener("visibilitychange", () => isLive() && !document.hidden && refresh());
+
+// Going back must not show a phrase, a code or a key that the browser has kept in memory.
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted || !document.querySelector("[data-keyless], #code")) return;
+  content.replaceChildren();
+  location.reload();
+});
 
 // A reload should neither send a form again nor repeat that something was done.
 const here = new URL(location.href);
