@@ -28,7 +28,7 @@ func eachUpload(r *http.Request, save func(name string, content io.Reader) error
 	}
 	for none := errors.New("choose a file first"); ; none = nil {
 		part, err := parts.NextPart()
-		if err == io.EOF || err == nil && part.FileName() == "" { //nolint:errorlint // A wrapped one is a form that was cut short.
+		if err == io.EOF || err == nil && part.FileName() == "" { // A wrapped one is a form that was cut short.
 			return none
 		} else if err != nil {
 			return err
