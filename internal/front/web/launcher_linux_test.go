@@ -194,7 +194,7 @@ func TestAFirstDayWithNoTerminal(t *testing.T) {
 	hasNote()
 
 	desktop.Run("lock")
-	second.sees("This device is locked", "Passphrase")
+	second.sees("Locked. Nothing syncs until you unlock it")
 	second.retype("Passphrase", "not it")
 	second.refused("does not open this device")
 	second.inspect("locked")
@@ -260,7 +260,7 @@ func TestASecondFolderIsEnrolledBesideTheFirst(t *testing.T) {
 	b.choose(w.Path("ada.enrol"))
 	b.press("Set up")
 	b.sees("is ready", w.Path("ada/Lockbox-Work"))
-	work.Await("is on its hub", func(s api.Status) bool { return s.HubConnected })
+	work.Await("is on its hub", func(s api.Status) bool { return s.HubConnected && s.State == "member" })
 	w.WriteFile("ada/Lockbox-Work/budget", "work")
 	wantContent(t, work, "budget", "work")
 	wantContent(t, own, "holiday", "own")
