@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// birth returns when the file system made a file, in nanoseconds, or 0 if it does
-// not say. No program can set it, so a copy or a restored file has another.
+// birth returns a number that the file system gave a file as it made it, such as the time, or 0 if
+// there is none. No program can set it, so a copy or a restored file has another.
 func birth(f File) int64 {
 	if born, ok := f.(interface{ birth() int64 }); ok {
 		return born.birth()
@@ -22,8 +22,11 @@ func Restored(fsys FS, name string) bool {
 		return false
 	}
 	defer f.Close()
-	file, ok := f.(interface{ Stat() (fs.FileInfo, error) })
-	if !ok || birth(f) == 0 {
+	file, ok := f.(interface {
+		Stat() (fs.FileInfo, error)
+		made() int64 // in nanoseconds, or 0
+	})
+	if !ok || file.made() == 0 {
 		return false
 	}
 	info, err := file.Stat()
@@ -34,7 +37,7 @@ func Restored(fsys FS, name string) bool {
 	if info.ModTime().Nanosecond() == 0 {
 		rounding = 2 * time.Second // on FAT
 	}
-	return time.Unix(0, birth(f)).Sub(info.ModTime()) > rounding
+	return time.Unix(0, file.made()).Sub(info.ModTime()) > rounding
 }
 
 // WriteNewborn is WriteFile for content that names the birth of its own file.

@@ -18,7 +18,7 @@ type Dir string
 func (d Dir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
 
 func (d Dir) open(name string, flag int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
+	f, err := openFile(d.path(name), os.O_RDWR|flag)
 	if err != nil {
 		return nil, portable(err)
 	}
@@ -50,10 +50,10 @@ func (d Dir) Mkdir(dir string) error {
 }
 
 // Rename implements FS.
-func (d Dir) Rename(from, to string) error { return portable(os.Rename(d.path(from), d.path(to))) }
+func (d Dir) Rename(from, to string) error { return portable(rename(d.path(from), d.path(to))) }
 
 // Remove implements FS.
-func (d Dir) Remove(name string) error { return portable(os.Remove(d.path(name))) }
+func (d Dir) Remove(name string) error { return portable(remove(d.path(name))) }
 
 // SyncDir implements FS.
 func (d Dir) SyncDir(dir string) error { return portable(syncDir(d.path(dir))) }
@@ -89,7 +89,7 @@ func (f osFile) WriteAt(p []byte, off int64) (int, error) {
 	return n, portable(err)
 }
 
-func (f osFile) Truncate(size int64) error { return portable(f.File.Truncate(size)) }
+func (f osFile) Truncate(size int64) error { return portable(truncate(f.File, size)) }
 
 // fill is Allocate for a file system that can only be made to set space aside
 // by writing to it.
@@ -101,9 +101,13 @@ func (f osFile) fill(size int64) error {
 	return err
 }
 
+func isAny(err error, kinds []error) bool {
+	return err != nil && slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
 // portable makes each of the system's ways to say "no room" match ENOSPC.
 func portable(err error) error {
-	if err != nil && slices.ContainsFunc(noRoom, func(full error) bool { return errors.Is(err, full) }) {
+	if isAny(err, noRoom) {
 		return fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 	}
 	return err

@@ -104,5 +104,5 @@ const vainPasses = 3
 type span struct{ from, to int }
 
 func unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || isAny(err, badBlock)
 }

@@ -16,7 +16,7 @@ type failingReader struct {
 
 func (r *failingReader) ReadAt(b []byte, off int64) (int, error) {
 	if r.calls++; r.fails(r.calls, off, off+int64(len(b))) {
-		return 0, syscall.EIO
+		return 0, append([]error{syscall.EIO}, badBlock...)[r.calls%(1+len(badBlock))]
 	}
 	return r.Reader.ReadAt(b, off)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -70,7 +69,7 @@ func (h home) locked(f func() error) error {
 
 // create writes the keys last: a home without them can be made again.
 func (h home) create(k *keys, list *org.HubList) error {
-	if err := os.MkdirAll(string(h.dir), 0o700); err != nil {
+	if err := disk.MakePrivate(string(h.dir)); err != nil {
 		return err
 	}
 	return h.locked(func() error {

@@ -54,7 +54,7 @@ func (c *hubCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(home, 0o700); err != nil {
+	if err := disk.MakePrivate(home); err != nil {
 		return err
 	}
 	lock := flock.New(filepath.Join(home, "lock"))

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"runtime"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
@@ -21,7 +22,9 @@ func birthRecord(id circle.DeviceID, born int64) []byte {
 // that was written. One that cannot be read counts as a copy.
 func (h *home) readBirth(id circle.DeviceID) (noted, original bool) {
 	data, born, err := disk.ReadWithBirth(h.Disk, birthFile)
-	return bytes.HasPrefix(data, id[:]) || err != nil && !errors.Is(err, fs.ErrNotExist), bytes.Equal(data, birthRecord(id, born))
+	original = bytes.Equal(data, birthRecord(id, born)) ||
+		runtime.GOOS != "linux" && bytes.Equal(data, birthRecord(id, 0)) // Release 0.2.1 read births only on Linux.
+	return bytes.HasPrefix(data, id[:]) || err != nil && !errors.Is(err, fs.ErrNotExist), original
 }
 
 // isCopy reports whether the device was made in another home, where it may still be running.

@@ -61,8 +61,16 @@ func lockHome(cfg Config) (*home, error) {
 	return h, nil
 }
 
+// InUse reports whether a process has a home.
+func InUse(home string) bool {
+	lock := flock.New(filepath.Join(home, lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return err == nil && !free
+}
+
 func makeHome(cfg Config) (*home, error) {
-	if err := os.MkdirAll(cfg.Home, 0o700); err != nil {
+	if err := disk.MakePrivate(cfg.Home); err != nil {
 		return nil, fmt.Errorf("make the home: %w", err)
 	}
 	return lockHome(cfg)
