@@ -14,6 +14,9 @@ import (
 	"net/url"
 )
 
+// SocketName is the API socket's name in a home. On Windows it is a file that names a pipe.
+const SocketName = "api.sock"
+
 // ErrNotRunning reports that nothing listens on a home's API socket.
 var ErrNotRunning = errors.New("the device is not running")
 

@@ -70,13 +70,14 @@ func LockedStatus(log *circle.Log, id circle.DeviceID, state, verdict string) St
 
 // ServeLocked answers for a locked device until ctx ends, and then lets the calls
 // under way finish. lock must end any try at unlocking, and unlock returns once the device runs.
-func ServeLocked(ctx context.Context, l net.Listener, release string, status func() Status, lock func(), unlock func(*device.Key) error) {
+func ServeLocked(ctx context.Context, l net.Listener, release string, status func() Status, lock, stop func(), unlock func(*device.Key) error) {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", answer(func(*http.Request) (Status, error) { return status(), nil }).taking())
 	mux.Handle("POST /v1/lock", handler(func(w http.ResponseWriter, _ *http.Request) error {
 		lock()
 		return accepted(w)
 	}).taking())
+	mux.Handle("POST /v1/down", down(noMount{}, stop))
 	mux.Handle("POST /v1/unlock", answer(func(r *http.Request) (struct{}, error) {
 		key, err := readJSON[device.Key](r)
 		if err == nil {

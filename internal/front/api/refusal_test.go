@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,8 +12,8 @@ import (
 )
 
 func TestARefusalReachesAClientWhateverItStillSends(t *testing.T) {
-	t.Chdir(t.TempDir()) // A socket's path must be short.
-	l := must.Get(net.Listen("unix", "socket"))
+	home := t.TempDir()
+	l := must.Get(Listen(home))
 	server := &http.Server{Handler: handler(func(http.ResponseWriter, *http.Request) error { return badRequest("no") })}
 	go func() { _ = server.Serve(l) }()
 	defer server.Close()
@@ -23,7 +22,7 @@ func TestARefusalReachesAClientWhateverItStillSends(t *testing.T) {
 		header string
 		sends  int
 	}{{"Connection: close", size}, {"Connection: keep-alive", size}, {"Connection: close", 10}, {"Expect: 100-continue", 0}} {
-		conn := must.Get(net.Dial("unix", l.Addr().String()))
+		conn := must.Get(dial(t.Context(), home))
 		_, err := fmt.Fprintf(conn, "PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n%s\r\n\r\n%s", size, c.header, make([]byte, c.sends))
 		if err != nil {
 			t.Fatalf("%+v: %v", c, err)

@@ -48,8 +48,8 @@ func (m withDrafts) Flush(ctx context.Context) error {
 	return errors.Join(m.Mount.Flush(ctx), m.left.Save(ctx))
 }
 
-// Serve answers calls on l until ctx ends. When it returns, no call is using the
-// device any more. The mount may be nil.
+// Serve answers calls on l until ctx ends, or one tells the device to stop. When it returns, no call
+// is using the device any more. The mount may be nil.
 func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, log *slog.Logger) error {
 	if mount == nil {
 		mount = noMount{}
@@ -58,7 +58,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 	door := newDoor(ctx, l)
 	httpServer := &http.Server{
 		ConnState:   door.track,
-		Handler:     asRelease(d.Version(), routes(d, withDrafts{mount, d.Drafts()}, log)),
+		Handler:     asRelease(d.Version(), routes(d, withDrafts{mount, d.Drafts()}, down(mount, stop), log)),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
@@ -71,7 +71,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 	return nil
 }
 
-func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
+func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.Handler {
 	chunkSecrets, era := d.ChunkSecrets()
 	checkouts := checkout.Open(d.Disk(), d.LastingKey("checkouts"), chunkSecrets, era)
 	checkouts.AlsoUnder(d.TenureKey("checkouts"))
@@ -88,6 +88,7 @@ func routes(d *device.Device, mount Mount, log *slog.Logger) http.Handler {
 		"POST /v1/evict":    answer(circle.evict).taking(jsonBody),
 		"GET /v1/rewrapped": answer(circle.rewrapped).taking(),
 		"POST /v1/lock":     handler(circle.lock).taking(),
+		"POST /v1/down":     down,
 		"POST /v1/sleep":    answer(circle.sleep).taking("within"),
 		"POST /v1/wake":     answer(circle.wake).taking(),
 		"POST /v1/unlock":   answer(circle.unlock).taking(jsonBody),

@@ -1,3 +1,5 @@
+//go:build unix
+
 package api
 
 import (
@@ -8,9 +10,6 @@ import (
 	"os"
 	"path/filepath"
 )
-
-// SocketName is the API socket's name in a home.
-const SocketName = "api.sock"
 
 // maxSocketPath is the longest socket address that every platform takes.
 const maxSocketPath = 103

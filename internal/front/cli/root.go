@@ -35,6 +35,7 @@ type root struct {
 	Open    openCmd    `cmd:"" group:"Setting up" help:"Open Lockbox in a browser, to set it up, start it, unlock it or use it."`
 	Init    initCmd    `cmd:"" group:"Setting up" help:"Found a circle, with this as its first device."`
 	Up      upCmd      `cmd:"" group:"Setting up" help:"Run the device until it is told to stop."`
+	Down    downCmd    `cmd:"" group:"Setting up" help:"Save what is open, and stop the device."`
 	Invite  inviteCmd  `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
 	Join    joinCmd    `cmd:"" group:"Setting up" help:"Join a circle with an invite code."`
 	Adopt   adoptCmd   `cmd:"" group:"Setting up" help:"Have the circle use a personal hub, or none."`

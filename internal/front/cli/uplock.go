@@ -76,6 +76,9 @@ type serveFunc func(ctx context.Context, cfg device.Config, ready func(*device.D
 // unlocked at most once. To lock, it replaces itself with a fresh image.
 type lifetime struct {
 	cfg device.Config
+	// running ends when the device is to stop.
+	running context.Context
+	stop    context.CancelFunc
 	// open ends when the device is to lock or stop.
 	open        context.Context
 	lock        context.CancelFunc
@@ -93,7 +96,9 @@ type lifetime struct {
 
 // serveLockable runs a device, and returns when it stops. Locking does not return.
 func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err error) {
-	l := &lifetime{cfg: cfg}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	l := &lifetime{cfg: cfg, running: ctx, stop: stop}
 	l.open, l.lock = context.WithCancel(ctx)
 	defer l.lock()
 	l.watching, l.stopWatching = context.WithCancel(context.Background())
@@ -190,6 +195,9 @@ func (l *lifetime) restart() error {
 	socket, _ := api.Bequeath(l.cfg.Home) // Without it the device only seems to be down for a moment.
 	l.stopWatching()
 	l.watcher.Wait()
+	if l.running.Err() != nil {
+		return nil
+	}
 	var err error
 	if note.Holder, err = wipe.Hold(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		l.cfg.Logger.Warn("the memory that holds the keys will be freed without being zeroed", "error", err)
@@ -223,7 +231,7 @@ func (l *lifetime) watch(ctx context.Context, d *device.Device) {
 		}
 		if err == nil {
 			status := api.LockedStatus(d.Log(), d.ID(), api.StateLocking, "Saving what is open, and locking.")
-			api.ServeLocked(ctx, listener, l.cfg.Version, func() api.Status { return status }, func() {}, func(*device.Key) error { return errLocking })
+			api.ServeLocked(ctx, listener, l.cfg.Version, func() api.Status { return status }, func() {}, l.stop, func(*device.Key) error { return errLocking })
 		}
 	case <-ctx.Done():
 	}
@@ -291,7 +299,7 @@ func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
 		return s
 	}
 	l.cfg.Logger.Info("locked", "verdict", strings.TrimSuffix(status().Verdict, "."))
-	tasks.Go(func() { api.ServeLocked(locked, listener, l.cfg.Version, status, lock, offer) })
+	tasks.Go(func() { api.ServeLocked(locked, listener, l.cfg.Version, status, lock, l.stop, offer) })
 	tasks.Go(func() { tendLocked(locked, home, note.Unsent) })
 
 	select {
