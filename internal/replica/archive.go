@@ -197,7 +197,7 @@ func (in *intake) offer(x *arrival) bool {
 			a.hearFirm(causal.SetOf(h.Dot))
 		}
 		if a.live(h.Dot) && !a.r.Has(old) && !a.r.cache.parked.Has(h.Dot) {
-			a.r.wants.requeue(causal.SetOf(h.Dot)) // Its chunks may have come again with it.
+			a.r.wants.cameAgain(old)
 		}
 	}
 	return true

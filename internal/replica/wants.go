@@ -144,6 +144,15 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	w.poke()
 }
 
+// cameAgain is called when a version that lacks its content has arrived once more, perhaps with
+// its chunks. A fetch would go on waiting for whoever it has asked.
+func (w *wants) cameAgain(v *folder.Version) {
+	if _, found := w.fetcher.Try(v.Content); found == fetch.Whole {
+		w.fetcher.Stop(v.Dot)
+	}
+	w.requeue(causal.SetOf(v.Dot))
+}
+
 // recheckMoves looks again at the provisional moves of a version that has come, since they
 // have its bytes, and no peer need offer them.
 func (w *wants) recheckMoves(of *folder.Version) {

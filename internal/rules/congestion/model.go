@@ -184,7 +184,7 @@ func (m *Model) ProbeAt() time.Duration {
 	// A vanished peer is common, and worth little trouble unless someone is waiting.
 	pause := min(max(silence/10, 250*ms), time.Second)
 	if m.pressing > 0 || m.pressed >= m.lastHeard-2*rtt {
-		pause = min(max(silence/100, AckDelay), 250*ms)
+		pause = min(max(silence/250, AckDelay), 250*ms)
 	}
 	return max(m.lastSent+max(pause, rtt/2), m.lastHeard+rtt*3/2+AckDelay)
 }

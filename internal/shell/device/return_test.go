@@ -60,6 +60,28 @@ func TestSaveThatWaitsThroughAGap(t *testing.T) {
 	})
 }
 
+// In the test above, the phase of the hub's beats decides when the device is held.
+func TestSaveThatIsHeldAsAGapEnds(t *testing.T) {
+	onCampus(t, 3, func(c *campus) {
+		const gap, early = 900 * time.Millisecond, 600 * time.Millisecond
+		a := c.nodes[0]
+		for _, hold := range []struct {
+			what  string
+			after time.Duration // the end of the gap
+		}{
+			{"a handshake is sent again before the next ping", -199500 * time.Microsecond},
+			{"the members have begun to fetch it from the depot", 25 * time.Millisecond},
+		} {
+			c.cut(a)
+			time.AfterFunc(gap, func() { c.drop(nil) })
+			time.AfterFunc(gap+hold.after, a.Woke)
+			time.Sleep(gap - early)
+			c.within(3.7, hold.what, noteSize, c.save(a, noteSize)-early)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestSavesWhileAnotherDeviceIsEvicted(t *testing.T) {
 	onCampus(t, 8, func(c *campus) {
 		const size = 90_000

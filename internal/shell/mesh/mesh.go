@@ -56,7 +56,7 @@ type Config struct {
 	// before any new one starts.
 	Moved func()
 	// Reached, if set, is called at a sign that a time alone is over: a new address, or
-	// the first pong. It must not block.
+	// the first pong or handshake. It must not block.
 	Reached func()
 	// Datagram, if set, takes what a hub answers to SendDatagram. It must neither block
 	// nor keep the bytes.

@@ -170,6 +170,9 @@ func (m *Mesh) admit(id circle.DeviceID, s *session, n *note) error {
 }
 
 func (m *Mesh) adopt(p *peer, s *session) {
+	if m.roster.alone() && len(p.ponged) == 0 { // A handshake that was sent again can beat the first pong.
+		m.reached()
+	}
 	m.rota.askAround(p)
 	if p.session != nil {
 		p.session.conn.Reset()
