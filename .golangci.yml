@@ -5,12 +5,21 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - misspell
     - nolintlint
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: use bubble.Test, which cannot crash the race detector
   exclusions:
+    rules:
+      - path: ^test/bubble/
+        linters: [forbidigo]
     presets:
       - std-error-handling
 formatters:

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/test/bubble"
 )
 
 // behindACache returns a laptop that is off, while a cache has the headers of some files that two others hold.
@@ -90,7 +91,7 @@ func (n *node) beginRead(path string, want []byte) <-chan error {
 
 func TestAReadThatOvertakesACacheWaitsAWhile(t *testing.T) {
 	for _, want := range []error{nil, ErrNotHere} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w, cache, laptop, files := behindACache(t)
 			ends := func(read <-chan error, within time.Duration) bool {
 				for ; within > 0 && len(read) == 0; within -= passingGap {

@@ -7,12 +7,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/windows"
 
 	"lockbox/internal/base/must"
+	"lockbox/test/bubble"
 )
 
 // hold opens a new file as the strictest scanner does, and lets go after a time.
@@ -34,7 +34,7 @@ func TestAFileThatIsHeldIsWaitedFor(t *testing.T) {
 		"remove":  func(d Dir) error { return Remove(d, "f") },
 	} {
 		dir := Dir(t.TempDir())
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			const span = 2 * deniedPatience
 			start := time.Now()
 			hold(t, dir, "f", span)
@@ -46,7 +46,7 @@ func TestAFileThatIsHeldIsWaitedFor(t *testing.T) {
 }
 
 func TestWaitingForAFileHasAnEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for refusal, blamed := range map[error]bool{windows.ERROR_SHARING_VIOLATION: true, windows.ERROR_ACCESS_DENIED: false} {
 			err := outlast(deniedPatience, func() error { return refusal })
 			if !errors.Is(err, refusal) || strings.Contains(err.Error(), "virus scanner") != blamed {

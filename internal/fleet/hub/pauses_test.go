@@ -2,12 +2,13 @@ package hub
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"lockbox/test/bubble"
 )
 
 func TestWhatIsReadAfterAPauseIsDatedBeforeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var p pauses
 		stopped := p.sentAt()
 		for range 2 { // The second pause comes before the first one's messages have been read.

@@ -3,12 +3,13 @@ package web
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"lockbox/test/bubble"
 )
 
 func TestASiteIsQuietOnlyAfterItsLastRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		takes, start := time.Duration(0), time.Now()
 		v := Watch(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(takes) }))
 		go func() {
