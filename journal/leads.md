@@ -33,7 +33,6 @@ Losses and leaks:
 - [Keepers](depot-outside.md): `/healthz` does not wait for a depot to refill, so emptying hubs in quick succession could lose a lost laptop's work. It has not been reproduced.
 - [Pauses](nearest-hub.md): an unannounced pause of about 6 s does not count as a sleep. In 3 rounds of 9, the paused member took a thief's save before it heard of an accepted eviction.
 - [Ledgers](admin-questions.md#not-done): `admin status` copies only open and recent evictions into the ledger, where 0.2.1 copied all. `refill` and an open console copy the rest.
-- [Blind saves](stale-saves.md): `rsync` still replaces a file that another device has just made, since its opening counts as a read.
 
 Wrong answers:
 

@@ -31,7 +31,7 @@ Going by the writer, and not by who renames, is what lets `sed f > new; mv new f
   All other opens count at once, and cost what they did.
 - **Small files.** A sniff of 4 KiB takes in all of one. So one block, with no second read to find the end, does not count for a process that holds an earlier version.
 - **Two halves.** `rm f; cp x f`, which is also `mv` from another disk, was judged when the new file was made. It is now judged at that file's first save, when there are bytes.
-- **Version control.** `git status` reads a file, and a later `git checkout` replaces it by its index. Three programs are named for that. It is the one guess left.
+- **Version control.** `git status` reads a file, and a later `git checkout` replaces it by its index. Three programs are named for that.
 - **Lock owners** could say which caller in a container has read a file. They were dropped: a new process may get a dead one's, and that would now excuse a save.
 
 ## Two bugs of names
@@ -98,4 +98,16 @@ and 145 to 165 with no presumption. Those are three runs of each by turns, at a 
 
 Eleven tests made another device's edit by such an overwrite, and now list the directory first. An indexer's listing excuses a save too.
 
-A tester found that `install`, and `mv` from another disk, still replaced such a file, since they delete it first. A deletion now leaves the same doubt for the save that follows. `rsync` opens the file, which counts as a read.
+A tester found that `install`, and `mv` from another disk, still replaced such a file, since they delete it first. A deletion now leaves the same doubt for the save that follows.
+
+## rsync
+
+`rsync` replaced such a file too, and we blamed its opening the old one. That was half of it. Between machines it also reads the old file, to send only the difference.
+The process that writes has then read all of the version, so a stale copy replaced *any* edit, however old. A test with `--no-whole-file` and a file of 80 kB showed that.
+
+| Option | Outcome |
+|---|---|
+| The first open of another device's file counts only once it reads | Chosen. Nothing of that file is in the page cache, so seeing the read is free. Alone it cannot help with `-c`, a delta transfer, or the listing of `--delete`. |
+| Tell by the calls | Read the old file, write a temporary one, rename: `sed -i` does the same. |
+| Never count what `rsync` reads | Fetching a new file with it, editing that and sending it back would make a copy. |
+| When `rsync` saves, leave out what running `rsync` processes have read, and never count its listings | Chosen. It is a second guess by a program's name, but a wrong one costs only a spare copy. |

@@ -78,7 +78,9 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 		if err := b.snapshot(l, in.Pid); err != nil {
 			return err
 		}
-		l.outdated, dir.dir.listedAt = outdated, began
+		if l.outdated = outdated; !b.seen.onlyCompares(life(in.Pid)) {
+			dir.dir.listedAt = began
+		}
 	}
 	for i := in.Offset; i < uint64(len(l.names)); i++ {
 		e := DirEntry{Name: l.names[i], Next: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}

@@ -1,6 +1,10 @@
 package mount
 
-import "lockbox/internal/rules/folder"
+import (
+	"slices"
+
+	"lockbox/internal/rules/folder"
+)
 
 // An editor that is started on a new name finds nothing there. If another device then makes that
 // file, the editor's first save is a stale one, made from no bytes.
@@ -33,8 +37,12 @@ func (s *seen) fills(by life, at spot) {
 }
 
 // sightingsFor is sightingsOf, with one more if all that a process knows of n is that it was not there.
+// For one that only compares, it leaves out what the processes of its run have read.
 func (s *seen) sightingsFor(by life, n *node) []sighting {
 	known, missed := s.sightingsOf(n), miss{n.slot(), by.id()}
+	if n.foreign && s.onlyCompares(by) {
+		known = slices.DeleteFunc(known, func(k sighting) bool { return k.same(n.stored) && s.onlyCompares(k.by) && !k.by.exited() })
+	}
 	if n.foreign && n.kind == folder.File && (s.misses.recent[missed] || s.misses.older[missed]) && !anyBy(by, known) {
 		known = append(known, sighting{by: by, behind: true})
 	}

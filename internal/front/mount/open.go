@@ -24,6 +24,8 @@ type handle struct {
 
 	// reading, under the table's lock, follows its reads while it matters whether its process has read the file.
 	reading *stale.Reading
+	// first, under that lock too, says that nobody here had read the file, and that it has not yet.
+	first bool
 	// unread says that it was opened to write a version that its process had missed.
 	unread bool
 
@@ -108,7 +110,7 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 		o.seen.presumeRead(n)
 	}
 	if flags&accessMode != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
-		h.reading = o.seen.opens(h.by[0], n, flags&accessMode == syscall.O_RDWR)
+		o.seen.opens(h, n, flags&accessMode == syscall.O_RDWR)
 	} else {
 		h.unread = o.seen.hasMissed(h.by[0], o.seen.sightingsOf(n), n.stored)
 	}
@@ -186,7 +188,7 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *Opened) *h
 	if h.reading != nil && !h.writes && f.writers == 0 && f.node.size <= maxReadAhead {
 		out.Direct = o.coherentDirectIO
 	}
-	if h.reading == nil && !f.node.refused { // A read from the cache would go unnoticed.
+	if h.reading == nil && !h.first && !f.node.refused { // A read from the cache would go unnoticed.
 		out.KeepCache = true
 	}
 	if f.handles++; h.writes {

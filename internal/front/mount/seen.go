@@ -67,18 +67,30 @@ func (s *seen) saw(by life, n *node) {
 }
 
 // opens is told of an open for reading. If a save could hang on whether the process reads the
-// file, it returns the means to tell. Otherwise the open counts, and the kernel may answer the reads.
-func (s *seen) opens(by life, n *node, writes bool) *stale.Reading {
-	known := s.sightingsFor(by, n)
-	if s.hasMissed(by, known, n.stored) {
-		return stale.NewReading(n.stored.size, !writes && anyBy(by, known)) // Nothing opens a file for writing to sniff it.
+// file, it gives h the means to tell. Otherwise the open counts, and the kernel may answer the reads.
+func (s *seen) opens(h *handle, n *node, writes bool) {
+	by := h.by[0]
+	switch known := s.sightingsFor(by, n); {
+	case s.hasMissed(by, known, n.stored):
+		h.reading = stale.NewReading(n.stored.size, !writes && anyBy(by, known)) // Nothing opens a file for writing to sniff it.
+	case n.foreign && len(known) == 0 && !writes && n.stored.size > 0:
+		h.first = true
+	case n.foreign && len(known) > 0 && s.onlyCompares(by): // Its sighting would displace a real reader's.
+	default:
+		s.saw(by, n)
 	}
-	s.saw(by, n)
-	return nil
+}
+
+func (s *seen) onlyCompares(by life) bool {
+	return by != 0 && stale.OnlyCompares(s.programs.process(by.id()).name)
 }
 
 // reads is told of each read that reaches the mount.
 func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
+	if h.first {
+		h.first = false
+		s.saw(h.by[0], h.file.node)
+	}
 	if h.reading != nil && !h.file.dirty && h.reading.Add(off, int64(size)) {
 		h.reading = nil
 		s.saw(s.programs.of(thread)[0], h.file.node)

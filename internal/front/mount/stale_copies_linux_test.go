@@ -19,10 +19,11 @@ for at in reversed(range(0, len(data), 20000)): os.pwrite(f, data[at:at+20000], 
 		"later":     `rm f`,
 		"synced":    `dd if="$2" of=f bs=20000 conv=notrunc oflag=sync`,
 		"backwards": backwards,
+		"delta":     `rsync --no-whole-file "$2" f`,
 	}
 	for _, days := range []string{"0", "30"} {
 		t.Run(days+" days of history", func(t *testing.T) {
-			a, b := pair(t, "dd", "python3")
+			a, b := pair(t, "dd", "python3", "rsync")
 			restart := func() {
 				for _, d := range []*device{a, b} {
 					d.Stop()
@@ -88,7 +89,9 @@ func TestSyncedUpdatesToPartsMakeNoCopy(t *testing.T) {
 }
 
 func TestABlindSaveSparesAFileThatHasJustBeenMade(t *testing.T) {
-	a, b := pair(t)
+	a, b := pair(t, "rsync")
+	source := t.TempDir()
+	a.sh(`printf A > "$1/f"; touch -d 2001-01-01 "$1/f"`, source) // rsync skips a file of the same size and time.
 	both, ours := []string{"A", "B"}, []string{"A"}
 	cases := map[string]struct {
 		save string
@@ -103,13 +106,21 @@ func TestABlindSaveSparesAFileThatHasJustBeenMade(t *testing.T) {
 		"append":   {`printf A >> f`, []string{"BA"}},
 		"read":     {`cat f; printf A > f`, ours},
 		"listed":   {`ls; printf A > f`, ours},
+		"opened":   {`: < f; printf A > f`, both},
+		"rsync":    {`rsync -a "$2/" .`, both},
+		"delta":    {`rsync -a --no-whole-file "$2/" .`, both},
+		"sums":     {`rsync -ac "$2/" .`, both},
+		"mirror":   {`rsync -a --delete "$2/" .`, both},
+		"in place": {`rsync -a --inplace --no-whole-file "$2/" .`, both},
+		"meant":    {`cat f; rsync -ac "$2/" .`, ours},
+		"fetched":  {`rsync -a ./ "$2.copy"; rsync -ac "$2/" .`, ours},
 	}
 	for dir := range cases {
 		b.sh(`mkdir "$1"; printf B > "$1/f"`, dir)
 	}
 	sync(b, a)
 	for dir, c := range cases {
-		a.sh(`cd "$1"; `+c.save, dir)
+		a.sh(`cd "$1"; `+c.save, dir, source)
 	}
 	sync(a, b)
 	for dir, c := range cases {

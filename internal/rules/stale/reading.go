@@ -42,3 +42,7 @@ func (r *Reading) Add(off, asked int64) bool {
 	sniff := r.calls == 1 && asked > r.size+1 && asked <= maxSniff
 	return len(r.unread) == 0 && (!r.again || !sniff)
 }
+
+// OnlyCompares reports whether a command reads what it is about to replace only to copy less.
+// What it saves is not made from that, and its user is shown nothing.
+func OnlyCompares(command string) bool { return command == "rsync" || command == "openrsync" }
