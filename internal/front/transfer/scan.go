@@ -143,6 +143,10 @@ func scanDir(local, name string) (*Item, []fs.DirEntry) {
 		it.Err = err
 		return it, nil
 	}
+	// A repository goes ahead of its working tree, in which nothing counts as litter.
+	if i := slices.IndexFunc(children, func(e fs.DirEntry) bool { return slices.Contains(unit.Trackers(), e.Name()) }); i > 0 {
+		children[0], children[i] = children[i], children[0]
+	}
 	return it, children
 }
 

@@ -41,7 +41,7 @@ func (s *splitImport) add(item Item) error {
 	if u := units.find(item.Path); u != nil && u.Kind.Use(u.within(item.Path)).Scratch {
 		return nil
 	}
-	from := ignored.Source{Was: item.Was}
+	from := ignored.Source{Was: item.Was, InRepository: units.surround(item.Path)}
 	if item.CoveredBy != "" {
 		_, err := s.f.shared.stat(item.CoveredBy)
 		from.Ignored = err != nil

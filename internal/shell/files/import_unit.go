@@ -57,6 +57,20 @@ func (us *unitImports) find(at string) *unitImport {
 	return nil
 }
 
+// surround reports whether litter at a path is in one of the units, or in the working tree of one.
+func (us *unitImports) surround(at string) bool {
+	if len(us.tops) == 0 || !ignore.IsLitter(at) {
+		return false
+	}
+	for dir := at; dir != path.Dir(dir); {
+		dir = path.Dir(dir)
+		if slices.ContainsFunc(unit.Trackers(), func(name string) bool { return us.tops[path.Join(dir, name)] != nil }) {
+			return true
+		}
+	}
+	return us.find(at) != nil
+}
+
 // claim returns the unit that an item is in or begins, or nil.
 func (us *unitImports) claim(item *Item) *unitImport {
 	u := us.find(item.Path)

@@ -21,10 +21,11 @@ func (m *mirrors) align(at slot) error {
 		dir, shown, _ := t.private.DirPath(at.dir)
 		if !shown {
 			return nil
-		} else if s.private, err = t.private.At(at.dir).Lookup(at.name); err != nil {
-			return nil //nolint:nilerr // Nothing is ignored there.
 		}
 		s.path = path.Join(dir, at.name)
+		if s.private, err = t.private.At(at.dir).Lookup(at.name); err != nil {
+			return nil //nolint:nilerr // Nothing is ignored there.
+		}
 		s.private.Path = s.path
 		s.shared, _ = t.shared.Lookup(s.path)
 		if id, ok := mirrored(&s.private); ok {
@@ -35,6 +36,10 @@ func (m *mirrors) align(at slot) error {
 		}
 		return nil
 	})
+	m.sweeper.meet(at, &s.private)
+	for _, litter := range m.sweeper.around(s.path) {
+		err = errors.Join(err, m.align(litter))
+	}
 	switch e := &s.private; {
 	case err != nil || !exists(e):
 		return err
@@ -55,10 +60,18 @@ func (m *mirrors) align(at slot) error {
 	} else if !wasShared {
 		return nil
 	}
-	m.orphans[slot{s.private.Parent, s.private.Name}] = [2]folder.DirID{cmp.Or(id, s.private.Dir), s.private.Dir}
+	orphan := slot{s.private.Parent, s.private.Name}
+	m.orphans[orphan] = [2]folder.DirID{cmp.Or(id, s.private.Dir), s.private.Dir}
 	m.hasOrphans.Store(true)
 	m.pending.Store(true) // It may be back already.
-	return m.alignIn(s.private.Dir)
+	if err := m.alignIn(s.private.Dir); err != nil || !mirror {
+		return err
+	}
+	swept, err := m.sweeper.sweep(&s.private)
+	if swept {
+		delete(m.orphans, orphan)
+	}
+	return err
 }
 
 // pair makes a private directory the mirror of the shared one at its path.

@@ -61,6 +61,7 @@ func (s *Store) overdue(p *gap) bool {
 // AwaitHeld waits for the gaps that hold files, and are not overdue.
 func (s *Store) AwaitHeld(ctx context.Context) error {
 	s.upgrade()
+	s.enter()() // Litter may have come into a repository.
 	return s.awaitGaps(ctx, s.rules.gaps.holds)
 }
 

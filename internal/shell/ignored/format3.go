@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 )
 
 // heldAttr marks a private entry of format 3 that was only waiting for the end of a copy. Its value is
@@ -14,7 +15,7 @@ const heldAttr = "lockbox.held"
 
 func isHeld(e *Entry) bool { return len(e.Xattrs()[heldAttr]) > 0 }
 
-// findHeld returns such entries, parents first, and reports whether any file is ignored.
+// findHeld returns such entries, parents first, and reports whether any file but litter is ignored.
 func findHeld(s *sides, dir folder.DirID, at string) (held []Entry, ignores bool) {
 	entries, _ := s.list(Private, dir) // A replica that has stopped stops the device.
 	for _, e := range entries {
@@ -26,7 +27,7 @@ func findHeld(s *sides, dir folder.DirID, at string) (held []Entry, ignores bool
 			below, some := findHeld(s, e.Dir, e.Path)
 			held, ignores = append(held, below...), ignores || some
 		} else {
-			ignores = ignores || !isHeld(&e)
+			ignores = ignores || !isHeld(&e) && !ignore.IsLitter(e.Name)
 		}
 	}
 	return held, ignores

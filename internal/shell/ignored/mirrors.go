@@ -41,7 +41,7 @@ func (a slot) compare(b slot) int {
 // mirrors keeps the private side in step with the shared one. The private side has a
 // mirror of each shared directory above its files, and these hold:
 //
-//   - a mirror is where its directory is, and goes with it if it holds nothing;
+//   - a mirror is where its directory is, and goes with it if it holds nothing but litter;
 //   - a private directory at the path of a shared one is its mirror;
 //   - nothing else is at the path of a shared entry.
 //
@@ -49,6 +49,7 @@ func (a slot) compare(b slot) int {
 // Changes are noted under the replicas' locks, and catchUp then aligns those slots.
 type mirrors struct {
 	sides               *sides
+	sweeper             *sweeper
 	wake                chan struct{}
 	pending, hasOrphans atomic.Bool
 	// aligning says that what was pending is still being worked on.
@@ -71,9 +72,9 @@ const (
 	retryDelay = 15 * time.Second
 )
 
-func newMirrors(s *sides) *mirrors {
+func newMirrors(s *sides, w *sweeper) *mirrors {
 	return &mirrors{
-		sides: s, wake: make(chan struct{}, 1), orphans: map[slot][2]folder.DirID{},
+		sides: s, sweeper: w, wake: make(chan struct{}, 1), orphans: map[slot][2]folder.DirID{},
 		mirrors: map[folder.DirID]folder.DirID{}, shown: map[folder.DirID]folder.DirID{},
 	}
 }

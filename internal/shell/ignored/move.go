@@ -52,7 +52,10 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	if m.ByProgram {
 		s.rules.programTakes(m.From, 0)
 	}
-	if s.idle() && !s.isScratch(m.ToDir, m.To) {
+	if s.start != nil && ignore.IsLitter(m.To) { // rsync makes it under another name, and the judge then takes it.
+		s.minder.ignores.Store(true)
+	}
+	if s.shares(m.ToDir, m.To) {
 		return send, rename(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir})
 	}
 	defer s.enter()()

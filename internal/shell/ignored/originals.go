@@ -51,8 +51,12 @@ func (s *Store) sideOfAny(originals []string, rules ruling) (_ Side, known bool)
 	return Shared, known
 }
 
-// covers reports whether rules cover an entry, or the file that it is a working copy of.
+// covers reports whether rules cover an entry, or the file that it is a working copy of, or whether it is litter.
 func (s *Store) covers(rules ruling, name string, isDir bool) bool {
+	return s.rulesCover(rules, name, isDir) || s.sides.isLitter(rules.Rules, name, isDir)
+}
+
+func (s *Store) rulesCover(rules ruling, name string, isDir bool) bool {
 	return rules.Cover(name, isDir) || !isDir && s.sides.coversOriginal(rules.Rules, s.originals(name))
 }
 

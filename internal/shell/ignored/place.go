@@ -2,6 +2,7 @@ package ignored
 
 import (
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
 )
 
@@ -97,6 +98,7 @@ func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 		}
 	}
 	rules, err := s.rules.arrived(parentOf(at.path))
+	litter := !exists(&at.shared) && !rules.Cover(at.path, to.Dir) && s.sweeper.takes(rules.Rules, at.path, to.Dir)
 	if !exists(&at.shared) {
 		said, waits := s.minder.about(name)
 		of := Shared
@@ -110,7 +112,7 @@ func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 		}
 	}
 	s.rules.gaps.dispute(rules, at.path, to.Dir)
-	return Side(rules.Cover(at.path, to.Dir)), err
+	return Side(rules.Cover(at.path, to.Dir) || litter), err
 }
 
 // orphaned reports whether dir is or lies in a directory that another device has deleted, whose
@@ -132,7 +134,7 @@ func (s *Store) orphaned(dir string) (orphaned, stranded bool) {
 
 // Guess returns the place that would take a write now.
 func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
-	if s.idle() && !s.isScratch(dir, name) {
+	if s.shares(dir, name) {
 		return Place{Side: Shared, Dir: dir}, nil
 	}
 	defer s.enter()()
@@ -149,7 +151,7 @@ func (s *Store) Guess(dir folder.DirID, name string, to Intent) (Place, error) {
 
 // Write calls write with the place that is to take a change, once that has the parents.
 func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place) error) error {
-	if s.idle() && !s.isScratch(dir, name) {
+	if s.shares(dir, name) {
 		return write(Place{Side: Shared, Dir: dir})
 	}
 	defer s.enter()()
@@ -242,7 +244,7 @@ func (s *Store) Remove(r Removal, remove func(Place) error) error {
 			return err
 		}
 	}
-	if r.ByProgram && at.holder() == Private && !at.private.IsDir() { // git and tar save by deleting a file and making it again.
+	if r.ByProgram && at.holder() == Private && !at.private.IsDir() && !ignore.IsLitter(r.Name) { // git and tar save by deleting a file and making it again.
 		s.vacancies.vacate(at.path, Private)
 	}
 	for _, place := range places {

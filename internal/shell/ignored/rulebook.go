@@ -184,23 +184,27 @@ func (b *rulebook) read(from *source, patience time.Duration) (text []byte, flaw
 	} else if from.Content.Size > ignore.MaxSize {
 		return nil, "", ignore.ErrTooLarge
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	r := b.sides.replica(Side(from.Ignored))
-	lease := r.Lease(lane.Urgent).Until(ctx)
-	defer lease.Release()
-	var data []byte
-	if err = r.View(func(*folder.Tree) { lease.PinEntry(&from.Entry) }); err == nil {
-		reader := content.NewReader(lease, from.Content)
-		defer reader.Close()
-		data, err = io.ReadAll(io.NewSectionReader(reader, 0, from.Content.Size))
-	}
+	data, err := b.sides.head(Side(from.Ignored), &from.Entry, from.Content.Size, patience)
 	if err == nil {
 		return ignore.Decode(data)
 	} else if !from.Ignored && mayArrive(err) {
 		return nil, "", errAwaited
 	}
 	return nil, "", errDamaged
+}
+
+// head reads up to size bytes from the start of a file.
+func (s *sides) head(on Side, e *Entry, size int64, patience time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	lease := s.replica(on).Lease(lane.Urgent).Until(ctx)
+	defer lease.Release()
+	if err := s.replica(on).View(func(*folder.Tree) { lease.PinEntry(e) }); err != nil {
+		return nil, err
+	}
+	reader := content.NewReader(lease, e.Content)
+	defer reader.Close()
+	return io.ReadAll(io.NewSectionReader(reader, 0, min(size, e.Content.Size)))
 }
 
 // mayArrive reports whether a read failed only since the content has yet to be fetched.

@@ -39,6 +39,8 @@ type Source struct {
 	Was string
 	// Ignored says that rules cover it which the folder lacks.
 	Ignored bool
+	// InRepository says that it is in a unit or a working tree that the import brings.
+	InRepository bool
 }
 
 // Sort returns the side that takes the next item, once that side has its parents.
@@ -47,7 +49,7 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 		s.drain()
 		s.dirs, s.stale = nil, false
 	}
-	if s.store.idle() && (path.Base(name) != ignore.FileName && !from.Ignored || s.store.start == nil) {
+	if s.store.idle() && (path.Base(name) != ignore.FileName && !from.Ignored && !ignore.IsLitter(name) || s.store.start == nil) {
 		return Shared, nil
 	}
 	name, err := folder.CleanPath(name)
@@ -63,14 +65,15 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 		s.dirs = nil
 		dir = s.dir(parentOf(name))
 	}
-	covered := from.Ignored || s.store.covers(dir.rules, name, isDir)
+	covered := from.Ignored || s.store.rulesCover(dir.rules, name, isDir)
 	if from.Was != "" && !covered {
 		rules, err := s.store.rules.arrived(parentOf(from.Was))
 		if err != nil {
 			return on, err
 		}
-		covered = s.store.covers(rules, from.Was, isDir)
+		covered = s.store.rulesCover(rules, from.Was, isDir)
 	}
+	covered = covered || !from.InRepository && s.store.sweeper.takes(dir.rules.Rules, name, isDir)
 	if covered || dir.mixed || dir.unruled != nil {
 		at, err := s.store.sides.find(folder.DirID{}, name)
 		if err != nil {

@@ -34,6 +34,7 @@ type Store struct {
 	mu        sync.RWMutex
 	mirrors   *mirrors
 	rules     *rulebook
+	sweeper   *sweeper
 	review    *review
 	vacancies vacancies
 	// removals has who has lately deleted which name, by its directory.
@@ -53,7 +54,10 @@ type watcher = func(dir folder.DirID, name string)
 // called when the first file is ignored. With neither, nothing ever is.
 func New(shared, private *replica.Replica, start func() (*replica.Replica, error)) *Store {
 	s := &Store{sides: &sides{shared: shared}, start: start, watchers: map[*watcher]struct{}{}}
-	s.mirrors, s.rules = newMirrors(s.sides), newRulebook(s.sides, func(held Selection) { s.release(held) })
+	release := func(held Selection) { s.release(held) }
+	s.rules = newRulebook(s.sides, release)
+	s.sweeper = &sweeper{sides: s.sides, rules: s.rules, release: release, loose: map[slot]string{}}
+	s.mirrors = newMirrors(s.sides, s.sweeper)
 	s.vacancies.sides, s.vacancies.rules = s.sides, s.rules
 	s.minder = newMinder(s.rules)
 	s.rules.onChange = s.minder.Wake
@@ -185,6 +189,11 @@ func (s *Store) enter() (leave func()) {
 // takes its lock several times, and a save may wait behind an import for each.
 func (s *Store) idle() bool {
 	return (s.start == nil || s.rules.none()) && !s.minder.ignores.Load() && s.hasNothingPrivate()
+}
+
+// shares is idle for a change at a name, which may be ignored with no rule.
+func (s *Store) shares(dir folder.DirID, name string) bool {
+	return s.idle() && !s.isScratch(dir, name) && (s.start == nil || !ignore.IsLitter(name))
 }
 
 // hasNothingPrivate reports whether the private side is missing or empty.

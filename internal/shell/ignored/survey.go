@@ -109,7 +109,7 @@ func (s *survey) look(id folder.DirID, fn func(folder.View)) (dir string, rules 
 func (s *survey) atOdds(rules ignore.Rules, name string, isDir bool) bool {
 	if s.on == Private {
 		return !rules.Cover(name, isDir) && (isDir || !s.sides.coversOriginal(rules, rules.Originals(name))) &&
-			!s.sides.isScratch(folder.DirID{}, name)
+			!s.sides.isScratch(folder.DirID{}, name) && !s.sides.isLitter(rules, name, isDir)
 	}
 	return rules.Match(name, isDir)
 }

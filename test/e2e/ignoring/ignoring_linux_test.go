@@ -82,11 +82,11 @@ func says(t *testing.T, got, want string) {
 	}
 }
 
-func TestNothingIsIgnoredByDefault(t *testing.T) {
+func TestNothingButLitterIsIgnoredByDefault(t *testing.T) {
 	w, a, b := pair(t, "")
-	a.Put("node_modules/.DS_Store", "1")
+	a.Put("node_modules/.env", "1")
 	w.Settle(a, b)
-	lists(t, b, "node_modules", "node_modules/.DS_Store")
+	lists(t, b, "node_modules", "node_modules/.env")
 	if _, err := os.Stat(filepath.Join(a.Home, "ignored")); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the home has a store for ignored files: %v", err)
 	}
