@@ -97,4 +97,3 @@ on a device that had been off, and on a cache with and without its holders; and 
 
 - Taking a file out of the trash again makes a spare conflict copy if another device has edited it meanwhile.
 - `--at` cannot name a deleted file of which history has dropped everything for want of room.
-- A disk that respells names, as HFS+ does, still gives `put` another name. `get` could note the spelling that the disk gave back.

@@ -68,8 +68,17 @@ func (c *Client) Untouched(ctx context.Context, top, local string, entries []tra
 		}
 		body.WriteString(" " + e.Path + "\x00")
 	}
+	return c.untouched(ctx, top, local, body.String())
+}
+
+// Had reports whether an entry has been got to a local path, or put from there.
+func (c *Client) Had(ctx context.Context, top, local, name string) (bool, error) {
+	return c.untouched(ctx, top, local, " "+name+"\x00") // With no time, any will do.
+}
+
+func (c *Client) untouched(ctx context.Context, top, local, body string) (bool, error) {
 	query := url.Values{"local": {local}}
-	reply, err := call[untouched](c, request(ctx, http.MethodPost, at("untouched", top), query, strings.NewReader(body.String())))
+	reply, err := call[untouched](c, request(ctx, http.MethodPost, at("untouched", top), query, strings.NewReader(body)))
 	return reply.Untouched, err
 }
 

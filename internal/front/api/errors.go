@@ -22,12 +22,13 @@ const (
 	// CodeIgnored is CodeWaiting for files that never will, since they are ignored.
 	CodeIgnored = "ignored"
 	// CodeIncomplete says that an undo, or the restore of a tree, did what it could, and that this is not all.
-	CodeIncomplete  = "incomplete"
-	CodeCatchingUp  = "catching-up"
-	CodeBadRequest  = "bad-request"
-	CodeWrongPhrase = "wrong-phrase"
-	CodeNotFound    = "not-found"
-	CodeIsDirectory = "is-directory"
+	CodeIncomplete   = "incomplete"
+	CodeCatchingUp   = "catching-up"
+	CodeBadRequest   = "bad-request"
+	CodeWrongPhrase  = "wrong-phrase"
+	CodeNotFound     = "not-found"
+	CodeIsDirectory  = "is-directory"
+	CodeNotDirectory = "not-directory"
 )
 
 // HasCode reports whether err is the device's answer with that code.

@@ -88,7 +88,7 @@ var causes = []struct {
 	{syscall.ENOSPC, http.StatusInsufficientStorage, "no-space", ""},
 	{syscall.ENOTEMPTY, http.StatusConflict, "not-empty", ""},
 	{syscall.EISDIR, http.StatusConflict, CodeIsDirectory, ""},
-	{syscall.ENOTDIR, http.StatusConflict, "not-directory", ""},
+	{syscall.ENOTDIR, http.StatusConflict, CodeNotDirectory, ""},
 	{syscall.EINVAL, http.StatusBadRequest, CodeBadRequest, ""},
 	{folder.ErrPathTooLong, http.StatusBadRequest, CodeBadRequest, ""},
 	{syscall.ENAMETOOLONG, http.StatusBadRequest, CodeBadRequest, "a name holds 255 bytes at most"},

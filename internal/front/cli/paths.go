@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"path/filepath"
 	"reflect"
 	"strings"
 
@@ -37,7 +38,7 @@ func (e *env) resolvePaths(ctx context.Context, command *kong.Node) error {
 		}
 	}
 	for _, v := range paths {
-		resolved, err := e.folderPath(ctx, v.String())
+		resolved, err := e.folderPath(ctx, filepath.ToSlash(v.String()))
 		if err != nil {
 			return err
 		}

@@ -55,6 +55,7 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 			states[it.Path] = checkout.WithOtherAttrs(it.State, uint32(mode), xattrs)
 		}
 	}
+	x.Origin = originOf(ctx, client, from, local)
 	x.Removed = func(name string) { states[name] = checkout.GoneToken }
 	x.Untouched = func(entries []transfer.LocalEntry) bool {
 		same, err := client.Untouched(ctx, from, checkoutName(local), entries)

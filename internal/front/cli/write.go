@@ -106,9 +106,13 @@ func (c *putCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 
 // putLocal saves the file or tree.
 func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progress *transfer.Progress) (api.Change, error) {
-	local, target := orDatabase(c.Local, c.target())
+	local, target, err := c.ends(ctx, client)
+	if err != nil {
+		return api.Change{}, err
+	}
+	local, target = orDatabase(local, target)
 	from := api.Checkout{Local: checkoutName(local), Replace: c.Replace}
-	return client.Change(c.wait()).PutTree(ctx, target, transfer.ScanExcept(local, e.ownDirectory), from, progress)
+	return client.Change(c.wait()).PutTree(ctx, target, transfer.ScanExcept(local, originOf(ctx, client, target, local), e.ownDirectory), from, progress)
 }
 
 // ownDirectory refuses the device's mount and its home, which grow with what is put.
@@ -141,12 +145,17 @@ var levelInWords = map[string]string{
 	api.All:       "on every online device",
 }
 
-func (c *putCmd) target() string {
-	if strings.HasSuffix(c.Path, "/") && !isDir(c.Local) {
-		name, _ := localname.Original(filepath.Base(c.Local)) // An alias that is cut short stays as it is.
-		return c.Path + cmp.Or(name, filepath.Base(c.Local))
+// ends returns the local path, spelt as get wrote it, and the path in the folder.
+func (c *putCmd) ends(ctx context.Context, client *api.Client) (local, target string, err error) {
+	if !strings.HasSuffix(c.Path, "/") || isDir(c.Local) {
+		return c.Local, c.Path, nil
 	}
-	return c.Path
+	dir, base := filepath.Split(c.Local)
+	name, err := transfer.OwnName(originOf(ctx, client, c.Path, cmp.Or(dir, ".")), c.Local)
+	if !localname.MayBeAlias(base) && base != "" {
+		base = name
+	}
+	return dir + base, c.Path + name, err
 }
 
 // size estimates the bytes to be saved. What it cannot read, put reports.

@@ -31,6 +31,8 @@ type Extraction struct {
 	// Removed, if set, is told of each entry that is then taken from such a unit.
 	Untouched func([]LocalEntry) bool
 	Removed   func(path string)
+	// Origin, if set, helps to tell what the target's names stand for.
+	Origin Origin
 
 	stale    []LocalEntry // see makeWayForUnit
 	root     *os.Root
@@ -41,10 +43,11 @@ type Extraction struct {
 // A directory is one that the extraction has made or checked.
 type directory struct {
 	path   string          // below the root
+	own    string          // as in Item
 	before map[string]bool // the names that it held already
 	item   *Item           // nil if its attributes are not ours to set
-	// hasAliases says that some of those names stand for others.
-	hasAliases bool
+	// called has those names by the folder's, for which they stand.
+	called map[string]string
 
 	mu     sync.Mutex // held while a name is claimed, too
 	placed []*Item    // for Wrote, once the directory is durable
@@ -178,7 +181,7 @@ func (x *Extraction) openTarget(top *Item, target, fallbackName string) (leaf, e
 	if x.root, err = os.OpenRoot(rootPath); err != nil {
 		return leaf{}, err
 	}
-	dir := &directory{path: "."}
+	dir := &directory{path: ".", own: "."}
 	switch {
 	case rootPath != target:
 		dir.before = map[string]bool{name: true} // The user chose this name.
@@ -208,16 +211,21 @@ func (x *Extraction) list(dir *directory) error {
 	}
 	defer f.Close()
 	names, err := f.Readdirnames(-1)
-	dir.before = make(map[string]bool, len(names))
+	if err != nil {
+		return err
+	}
+	n, err := newNaming(x.Origin, filepath.Join(x.root.Name(), dir.path), dir.own, names)
+	dir.before, dir.called = n.listed, make(map[string]string, len(names))
 	for _, name := range names {
-		own, _ := localname.Original(name) // One that is cut short is an alias too.
-		dir.before[name], dir.hasAliases = true, dir.hasAliases || own != name
+		if own, unknown := n.own(name); unknown == nil { // Nothing replaces the others.
+			dir.called[own] = name
+		}
 	}
 	return err
 }
 
 func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
-	dir := &directory{path: filepath.Join(l.dir.path, l.name), item: l.item}
+	dir := &directory{path: filepath.Join(l.dir.path, l.name), own: l.item.Path, item: l.item}
 	if l.dir.before[l.name] {
 		info, err := x.root.Lstat(dir.path)
 		if err != nil {

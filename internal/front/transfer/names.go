@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"lockbox/internal/rules/localname"
 )
@@ -17,8 +15,10 @@ import (
 // localName returns what a name of the folder is to be called in a directory, unless the disk
 // folds that into another: see claim.
 func (x *Extraction) localName(dir *directory, name string) string {
-	if dir.hasAliases && !dir.before[name] && dir.before[localname.Alias(name)] {
-		return localname.Alias(name)
+	if local, ok := dir.called[name]; ok {
+		return local
+	} else if dir.before[name] || len(dir.before) > len(dir.called) && dir.before[localname.Alias(name)] {
+		return localname.Alias(name) // The entry of that name stands for another, or the alias was cut short.
 	} else if localname.Strictest.Holds(name) {
 		return localname.Disk{}.Name(name)
 	}
@@ -29,19 +29,20 @@ func (x *Extraction) localName(dir *directory, name string) string {
 }
 
 // probe asks a disk which names it forbids. The system does not say: FAT is the same everywhere.
+// One that takes two Unicode forms for one may also list a name in the other.
 func probe(root *os.Root) localname.Disk {
-	holds := func(end string) bool {
+	holds := func(end, mistaken string) bool {
 		stem := ".lockbox-" + rand.Text()
 		if root.WriteFile(stem+end, nil, 0o600) != nil {
 			return false
 		}
-		_, dropped := root.Lstat(stem)
+		_, dropped := root.Lstat(stem + mistaken)
 		return root.Remove(stem+end) == nil && dropped != nil
 	}
 	if runtime.GOOS == "windows" {
 		return localname.Windows
 	}
-	return localname.Disk{Windows: !holds(".") || !holds(`:?`), Unicode: !holds("\xff")}
+	return localname.Disk{Windows: !holds(".", "") || !holds(`:?`, ""), Unicode: !holds("\xff", ""), Respells: !holds("\u00e9", "e\u0301")}
 }
 
 // claim calls create, which must not replace anything, with the leaf's name and, if the disk takes that
@@ -60,13 +61,4 @@ func (x *Extraction) claim(l leaf, create func(name string) error) (string, erro
 			filepath.Join(l.dir.path, l.own), name))
 	}
 	return name, err
-}
-
-// ownName returns the name in the folder of one of a local directory's entries.
-func ownName(e fs.DirEntry, all []fs.DirEntry) (string, error) {
-	name, err := localname.Original(e.Name())
-	if name != e.Name() && slices.ContainsFunc(all, func(other fs.DirEntry) bool { return other.Name() == name }) {
-		err = fmt.Errorf("it stands for %s, which is there too", name)
-	}
-	return cmp.Or(name, e.Name()), err
 }

@@ -27,10 +27,11 @@ const readTries = 3
 
 // Scan returns the file or tree at a local path. It follows a link at the top,
 // and none below.
-func Scan(top string) Tree { return ScanExcept(top, func(string) error { return nil }) }
+func Scan(top string) Tree { return ScanExcept(top, nil, func(string) error { return nil }) }
 
 // ScanExcept is Scan, but leaves out each directory below the top for which refuse gives a reason.
-func ScanExcept(top string, refuse func(local string) error) Tree {
+// origin, if set, helps to tell what the names stand for.
+func ScanExcept(top string, origin Origin, refuse func(local string) error) Tree {
 	return readAhead(func(now func(*Item) error, later func(func() *Item) error) error {
 		top, err := disk.Physical(top)
 		if err != nil {
@@ -61,6 +62,10 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 				return now(&Item{Path: name, Err: fmt.Errorf("%s is left out: %w", local, why)})
 			}
 			it, children := scanDir(local, name)
+			names, err := newNaming(origin, local, name, namesOf(children))
+			if err != nil {
+				return err
+			}
 			it.CoveredBy = ruled.covering(name, true)
 			defer func() { inForce = ruled }()
 			if it.InUnit = inUnit; !inUnit {
@@ -70,7 +75,7 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 				whole, it.Verify = it, watchUnit(local, it.Unit)
 				defer func() { whole = nil }()
 			}
-			err := now(it)
+			err = now(it)
 			// The rules go first, and nothing that they may match overtakes them.
 			if slices.ContainsFunc(children, isRules) {
 				for _, rules := range scanRules(top, path.Join(name, ignore.FileName), 0) {
@@ -84,7 +89,7 @@ func ScanExcept(top string, refuse func(local string) error) Tree {
 				}
 			}
 			for _, child := range children {
-				own, unnamed := ownName(child, children)
+				own, unnamed := names.own(child.Name())
 				local, name := filepath.Join(local, child.Name()), path.Join(name, own)
 				switch {
 				case err != nil:

@@ -31,35 +31,42 @@ func IsUnder(name string, dirs []string) bool {
 type LocalEntry struct {
 	Path string // as in Item
 	fs.FileInfo
+	local string // the same, as the disk spells it
 }
 
-// listUnit returns what is in a local unit, whose path in its tree is name, apart from scratch.
-func listUnit(local, name string, kind unit.Kind) (entries []LocalEntry, err error) {
-	var visit func(dir string) error
-	visit = func(dir string) error {
-		children, err := os.ReadDir(filepath.Join(local, filepath.FromSlash(dir)))
+// listUnit returns what is in a local unit, which is top in its tree, apart from scratch.
+func listUnit(origin Origin, local string, top LocalEntry, kind unit.Kind) (entries []LocalEntry, err error) {
+	var visit func(dir, own string) error
+	visit = func(dir, own string) error {
+		local := filepath.Join(local, filepath.FromSlash(dir))
+		children, err := os.ReadDir(local)
+		if err != nil {
+			return err
+		}
+		names, err := newNaming(origin, local, own, namesOf(children))
 		for i := 0; i < len(children) && err == nil; i++ {
 			within := path.Join(dir, children[i].Name())
 			if kind.Use(within).Scratch || children[i].Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 				continue
 			}
-			e := LocalEntry{Path: path.Join(name, within)}
+			name, _ := names.own(children[i].Name()) // One that is unknown counts as a change.
+			e := LocalEntry{Path: path.Join(own, name), local: path.Join(top.local, within)}
 			if e.FileInfo, err = children[i].Info(); err == nil {
 				if entries = append(entries, e); e.IsDir() {
-					err = visit(within)
+					err = visit(within, e.Path)
 				}
 			}
 		}
 		return err
 	}
-	err = visit("")
+	err = visit("", top.Path)
 	return entries, err
 }
 
 // watchUnit returns a function that fails if a local unit has changed since.
 func watchUnit(local string, kind unit.Kind) (verify func() error) {
 	describe := func() ([]byte, error) {
-		entries, err := listUnit(local, "", kind)
+		entries, err := listUnit(nil, local, LocalEntry{}, kind)
 		sum := sha256.New()
 		for _, e := range entries {
 			if fmt.Fprintf(sum, "%q", e.Path); !e.IsDir() && !kind.Use(e.Path).Look {
@@ -90,7 +97,7 @@ func (x *Extraction) makeWayForUnit(dir *directory, kind unit.Kind) error {
 	if err != nil {
 		return err
 	}
-	old, err := listUnit(local, filepath.ToSlash(dir.path), kind)
+	old, err := listUnit(x.Origin, local, LocalEntry{Path: dir.own, local: filepath.ToSlash(dir.path)}, kind)
 	if err != nil || old == nil {
 		return err
 	}
@@ -108,7 +115,7 @@ func (x *Extraction) makeWayForUnit(dir *directory, kind unit.Kind) error {
 	if err != nil {
 		return fmt.Errorf("%s has changes that the folder lacks, and they cannot be moved aside: %w", local, err)
 	}
-	if dir.before = nil; x.Warn != nil {
+	if dir.before, dir.called = nil, nil; x.Warn != nil {
 		x.Warn(fmt.Sprintf("%s had changes that the folder lacks, and is now %s", local, aside))
 	}
 	for _, e := range old {
@@ -120,10 +127,10 @@ func (x *Extraction) makeWayForUnit(dir *directory, kind unit.Kind) error {
 // removeStale deletes what the units had, and the tree has not.
 func (x *Extraction) removeStale(listed map[string]bool) {
 	for _, e := range slices.Backward(x.stale) {
-		if listed[e.Path] {
+		if listed[e.local] {
 			continue
 		}
-		if err := x.root.RemoveAll(filepath.FromSlash(e.Path)); err != nil {
+		if err := x.root.RemoveAll(filepath.FromSlash(e.local)); err != nil {
 			x.failures.Add(err)
 		} else {
 			x.noteRemoved(e.Path)

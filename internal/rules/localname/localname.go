@@ -120,9 +120,12 @@ func Alias(name string) string {
 	return stem + marker + tail
 }
 
+// MayBeAlias reports whether a local name has the mark of one.
+func MayBeAlias(local string) bool { return strings.Contains(local, marker) }
+
 // Original returns the name that a local one stands for, which is mostly itself. An alias may be in any Unicode form.
 func Original(local string) (string, error) {
-	if !strings.Contains(local, marker) {
+	if !MayBeAlias(local) {
 		return local, nil
 	}
 	parts := aliasForm.FindStringSubmatch(local)
