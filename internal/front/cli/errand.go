@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"lockbox/internal/base/disk"
@@ -37,6 +38,7 @@ func (c *errandCmd) Run(ctx context.Context, e *env, client *api.Client) (err er
 	} else if r.cfg, err = e.deviceConfig(); err != nil {
 		return err
 	}
+	r.cfg.Confirm = r.confirm
 	if err := r.do(ctx); err != nil {
 		r.outcome.Failure = r.explain(err)
 	}
@@ -65,9 +67,20 @@ func (r *errand) do(ctx context.Context) (err error) {
 		if r.running(ctx) {
 			return nil
 		}
-	case web.Found, web.Join:
+	case web.Stop:
+		_, err = stopDevice(ctx, r.cfg.Home)
+		return err
+	case web.Found:
 		if _, err := identity.KeysInKeyring(disk.Dir(r.cfg.Home)); !errors.Is(err, fs.ErrNotExist) {
-			return errors.New("this folder is set up already")
+			return web.ErrSetUp
+		}
+	case web.Join:
+		if s, err := r.client.Status(ctx); s.Serving() {
+			return web.ErrSetUp
+		} else if err == nil { // It is out of its circle.
+			if _, err := stopDevice(ctx, r.cfg.Home); err != nil {
+				return err
+			}
 		}
 	default:
 		return fmt.Errorf("there is no task %q", r.Task)
@@ -81,10 +94,19 @@ func (r *errand) do(ctx context.Context) (err error) {
 	}
 	if err != nil {
 		return err
-	} else if err = r.start(ctx); err != nil && r.Task != web.Start {
+	}
+	r.outcome.Entered = r.Task != web.Start
+	if err = r.start(ctx); err != nil && r.outcome.Entered {
 		return fmt.Errorf("this device is set up, but it has not started: %w", err)
 	}
 	return err
+}
+
+func (r *errand) confirm(warning string) error {
+	if r.outcome.Warnings = append(r.outcome.Warnings, warning); !slices.Contains(r.Accepted, warning) {
+		return errors.New("this device has not joined yet, because something would be lost: read the warning below")
+	}
+	return nil
 }
 
 // explain words what concerns a secret, where a command would speak of files and variables.

@@ -87,31 +87,27 @@ func (r *errand) start(ctx context.Context) error {
 	if installed != nil {
 		spec.Command = slices.Concat(spec.Command[:1], slices.DeleteFunc(slices.Clone(installed[1:]), isMountArg), upFlags{Mount: mountIn(spec.Command)}.args())
 	}
+	obstacle := "this system's service manager did not take it"
 	switch {
 	case installed != nil && mountIn(installed) == mountIn(spec.Command):
 		err = service.Start(r.cfg.Home)
 	case installed != nil || r.AtLogin:
-		err = r.install(spec)
+		if err = r.env.unlockUnattended(disk.Dir(r.cfg.Home), false); err == nil {
+			_, err = service.Install(spec)
+		} else {
+			obstacle = "no keyring on this machine keeps its secret"
+		}
 	default:
 		return r.spawn(ctx, spec)
 	}
 	patience, cancel := context.WithTimeout(ctx, serviceWait)
 	defer cancel()
-	if err == nil && r.awaitDevice(patience) {
+	if err != nil {
+		r.outcome.NotAtLogin = "Lockbox will not start by itself when you log in, because " + obstacle + ". Open it after each login, and choose “Start it”."
+	} else if r.awaitDevice(patience) {
 		return nil
 	}
 	return r.spawn(ctx, spec)
-}
-
-func (r *errand) install(spec service.Spec) error {
-	const notAtLogin = "Lockbox will not start by itself when you log in, because %s. Open it after each login, and choose “Start it”."
-	err := r.env.unlockUnattended(disk.Dir(r.cfg.Home), false)
-	if err != nil {
-		r.outcome.NotAtLogin = fmt.Sprintf(notAtLogin, "no keyring on this machine keeps its secret")
-	} else if _, err = service.Install(spec); err != nil {
-		r.outcome.NotAtLogin = fmt.Sprintf(notAtLogin, "this system's service manager did not take it")
-	}
-	return err
 }
 
 // spawn starts a device that outlives this process, and hands it its key.

@@ -37,6 +37,7 @@ const (
 	Found       Task = "found"
 	Join        Task = "join"
 	Start       Task = "start"
+	Stop        Task = "stop"
 	Unlock      Task = "unlock"
 	RecoveryKey Task = "recovery-key"
 )
@@ -49,6 +50,8 @@ type Errand struct {
 	AtLogin            bool
 	// Passphrase may be a recovery key. Phrase is the owner's.
 	Passphrase, Phrase string
+	// Accepted has the Warnings of an earlier outcome that the user has agreed to.
+	Accepted []string
 }
 
 // An Outcome is how an errand went. It is an error if it has a Failure.
@@ -56,6 +59,10 @@ type Outcome struct {
 	Failure string
 	// These say what it has asked for, whether or not that was given.
 	AskedPassphrase, AskedPhrase bool
+	// Warnings say what a join would lose. Nothing is done until all are accepted.
+	Warnings []string
+	// Entered says that a circle was founded or joined, even if the start then failed.
+	Entered bool
 	// NotAtLogin is why a device that now runs will not start at login.
 	NotAtLogin  string
 	RecoveryKey string

@@ -4,13 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/url"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/chromedp/cdproto/cdp"
@@ -18,7 +15,6 @@ import (
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
-	"github.com/gofrs/flock"
 
 	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
@@ -48,31 +44,8 @@ func homeOf(t *testing.T, w *proctest.World, user, home string) *proctest.Node {
 	n.API = api.NewClient(n.Home)
 	n.Env = append(n.Env, "HOME="+w.Path(user), "XDG_CONFIG_HOME=", "XDG_DATA_HOME=",
 		"DBUS_SESSION_BUS_ADDRESS=unix:path="+w.Path("no-bus"), "PATH="+w.Path(user+"/bin")+":"+os.Getenv("PATH"))
-	t.Cleanup(func() { shutDown(t, w, n) })
+	t.Cleanup(func() { n.Run("down") })
 	return n
-}
-
-// shutDown stops a device that the page has started, if one runs.
-func shutDown(t *testing.T, w *proctest.World, n *proctest.Node) {
-	conn, err := net.Dial("unix", filepath.Join(n.Home, api.SocketName))
-	if err != nil {
-		return
-	}
-	defer conn.Close()
-	file, err := conn.(*net.UnixConn).File()
-	check(t, err)
-	defer file.Close()
-	peer, err := syscall.GetsockoptUcred(int(file.Fd()), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
-	check(t, err)
-	check(t, syscall.Kill(int(peer.Pid), syscall.SIGTERM))
-	lock := flock.New(filepath.Join(n.Home, "lock"))
-	defer lock.Close()
-	w.Eventually("the device has stopped", func() error {
-		if free, _ := lock.TryLock(); !free {
-			return errors.New("it has its home")
-		}
-		return nil
-	})
 }
 
 // launch runs the launcher as a desktop does, and returns a browser that has opened what it was given.
@@ -202,7 +175,7 @@ func TestAFirstDayWithNoTerminal(t *testing.T) {
 	second.press("Unlock")
 	hasNote()
 
-	shutDown(t, w, desktop)
+	desktop.Run("down")
 	second.sees("This device is not running")
 	second.inspect("stopped")
 	second.retype("Passphrase", passphrase)
@@ -210,7 +183,8 @@ func TestAFirstDayWithNoTerminal(t *testing.T) {
 	hasNote()
 
 	unit := string(w.ReadFile("ada/.config/systemd/user/lockbox.service"))
-	shutDown(t, w, laptop)
+	b.press("Done")
+	b.press("Stop it")
 	b.sees("This device is not running")
 	b.press("Start it")
 	b.sees("Your devices")
@@ -236,6 +210,7 @@ func TestASecondFolderIsEnrolledBesideTheFirst(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
 	o := w.Org(1)
+	o.Admin.Run("admin", "policy", "--unlock", "hub")
 	o.Admin.Run("admin", "enrol", "ada", "--out", w.Path("ada.enrol"))
 	own, work := newUser(t, w, "ada"), homeOf(t, w, "ada", "device-Work")
 	own.Init()
@@ -259,7 +234,11 @@ func TestASecondFolderIsEnrolledBesideTheFirst(t *testing.T) {
 	b.refused("ask your helpdesk")
 	b.choose(w.Path("ada.enrol"))
 	b.press("Set up")
-	b.sees("is ready", w.Path("ada/Lockbox-Work"))
+	b.sees("is ready", w.Path("ada/Lockbox-Work"), "there is no recovery key")
+	b.press("Go to the overview")
+	work.Run("lock")
+	b.sees("Locked. Nothing syncs until you unlock it")
+	b.press("Unlock")
 	work.Await("is on its hub", func(s api.Status) bool { return s.HubConnected && s.State == "member" })
 	w.WriteFile("ada/Lockbox-Work/budget", "work")
 	wantContent(t, work, "budget", "work")
@@ -274,4 +253,35 @@ func TestASecondFolderIsEnrolledBesideTheFirst(t *testing.T) {
 	check(t, err)
 	first.press("Files")
 	first.until(rowNames, "[holiday]")
+}
+
+func TestARemovedDeviceJoinsAgainOnceItHasSeenWhatIsLost(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	old, fresh := w.Circle("desktop", "server"), w.Circle("tablet")[0]
+	old[0].Put("film", proctest.Random(2<<20))
+	laptop := newUser(t, w, "ada")
+	laptop.Join(old[0])
+	laptop.Up("--cache-size", "1MB")
+	laptop.Put("note", "mine")
+	laptop.Await("lacks the film", func(s api.Status) bool { return s.Safe && s.Absent == 1 })
+	old[0].Run("evict", laptop.ID, "--yes")
+	laptop.Await("has heard", func(s api.Status) bool { return s.State == "evicted" })
+
+	b := launch(t, w, "ada", laptop)
+	b.sees("choose “Join again”")
+	b.inspect("evicted")
+	b.press("Join again")
+	b.retype("Invite code", fresh.Invite())
+	b.do(chromedp.KeyEvent(kb.Enter))
+	b.sees("has not joined yet", "lacks the content of 1 file")
+	if status := laptop.Exited(); status != 0 {
+		t.Errorf("the device stopped with status %d", status)
+	}
+	b.inspect("join-again")
+	b.fill("Join all the same", " ")
+	b.enter()
+	b.sees("is ready")
+	w.Settle(laptop, fresh)
+	wantContent(t, fresh, "note", "mine")
 }

@@ -28,8 +28,9 @@ func userSite(home Home, onDesk bool) *site {
 	s.instead = setup.closed
 	s.page("/phrase", setup.phrase)
 	s.formOf(maxEnrolment, "/found", setup.first("first"), setup.found)
-	s.form("/join", setup.first("join"), setup.does(Join, "./ready"))
+	s.form("/join", setup.joining, setup.does(Join, "./ready"))
 	s.form("/start", u.overview, setup.does(Start, "./"))
+	s.form("/stop", u.overview, setup.does(Stop, "./"))
 	s.form("/unlock", u.overview, setup.does(Unlock, "./"))
 	s.answer("/ready", setup.keeping("ready"))
 	s.answer("/backup", setup.keeping("backup"))

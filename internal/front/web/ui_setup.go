@@ -17,6 +17,9 @@ import (
 // maxEnrolment bounds the form that has an enrolment file.
 const maxEnrolment = 1 << 20
 
+// ErrSetUp refuses to found or join over a device.
+var ErrSetUp = errors.New("this folder is set up already")
+
 // setup serves the pages of a home whose device is missing, stopped or locked.
 type setup struct {
 	home Home
@@ -24,8 +27,8 @@ type setup struct {
 	// its phrase has been typed back, so a closed tab cannot leave one whose phrase nobody has.
 	offered sync.Map
 
-	mu         sync.Mutex
-	notAtLogin string
+	mu   sync.Mutex
+	last Outcome // of an errand that changes the home
 }
 
 // A setupForm is a home, and what its form was last sent with. It has no secret.
@@ -67,10 +70,23 @@ func isLocked(s api.Status) bool { return s.State == api.StateLocked || s.State 
 func (s *setup) first(template string) drawer {
 	return func(r *http.Request) (page, error) {
 		if s.home.Facts().HasDevice {
-			return page{}, errors.New("this folder is set up already")
+			return page{}, ErrSetUp
 		}
 		return s.form(template, r, ""), nil
 	}
+}
+
+// joining is also for a device that is out of its circle.
+func (s *setup) joining(r *http.Request) (page, error) {
+	if status, _ := s.home.Client().Status(r.Context()); status.Serving() || isLocked(status) {
+		return page{}, ErrSetUp
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last.Entered && s.last.Failure != "" { // It has only to be started.
+		return page{}, ErrSetUp
+	}
+	return s.form("join", r, ""), nil
 }
 
 func ownerOf(phrase string) (string, error) {
@@ -101,7 +117,7 @@ func errandOf(task Task, r *http.Request) Errand {
 	field := r.PostForm.Get
 	return Errand{
 		Task: task, Name: strings.TrimSpace(field("name")), Code: field("code"), Folder: strings.TrimSpace(field("folder")),
-		AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"),
+		AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"), Accepted: r.PostForm["accept"],
 	}
 }
 
@@ -138,7 +154,7 @@ func (s *setup) run(r *http.Request, e Errand) error {
 	outcome := s.home.Do(r.Context(), e)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notAtLogin = outcome.NotAtLogin
+	s.last = outcome
 	return outcome.err()
 }
 
@@ -146,7 +162,7 @@ func (s *setup) run(r *http.Request, e Errand) error {
 func (s *setup) whyNotAtLogin() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.notAtLogin
+	return s.last.NotAtLogin
 }
 
 // keeping says what a backup needs. A recovery key is the answer to a form, and has no address.
