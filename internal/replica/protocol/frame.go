@@ -149,3 +149,6 @@ func Parse(b []byte) (Frame, error) {
 	}
 	return f, nil
 }
+
+// IsData reports whether a frame says that it is a Data frame.
+func IsData(frame []byte) bool { return len(frame) > countsSize+1 && frame[countsSize+1] == kindData }

@@ -58,6 +58,9 @@ type Hub interface {
 	// CheckedAt returns when the hub that now keeps the log current was first
 	// asked, or zero if none does.
 	CheckedAt() time.Time
+	Connected() bool
+	// AwaitBacklog returns once the records that have come from hubs are merged, or after about that long.
+	AwaitBacklog(time.Duration)
 	Ask(context.Context, *wire.Ask) (*wire.Voucher, error)
 	// Query asks the nth keeper by datagram, and returns the heads that it has checked.
 	Query(ctx context.Context, nth int) ([]circle.RecordID, error)
@@ -87,22 +90,24 @@ type Watch struct {
 	inbox  chan letter
 	tasks  sync.WaitGroup
 	pairs  pairs
+	pause  pause
 	// Hold, ReachedDepot, Prompt and Want set these.
 	lostAt, depotAt          atomic.Pointer[time.Time]
 	cutOff, prompted, wanted atomic.Bool
 
 	// Only Run's goroutine uses these.
-	members  Members
-	hub      Hub
-	looked   time.Time
-	hadHub   bool      // at the last look
-	probed   time.Time // since when it has waited for a sign of life, or zero
-	askAt    time.Time // when it will ask for one, or zero once it has
-	wantedAt time.Time
-	heldAt   time.Time
-	queries  *queries                    // nil unless it is held
-	inquiry  *inquiry                    // nil unless it is held and has met a member
-	errands  map[circle.DeviceID]*errand // members' questions that are with the hub
+	members   Members
+	hub       Hub
+	looked    time.Time
+	hadHub    bool      // at the last look
+	connected bool      // likewise, to any hub
+	probed    time.Time // since when it has waited for a sign of life, or zero
+	askAt     time.Time // when it will ask for one, or zero once it has
+	wantedAt  time.Time
+	heldAt    time.Time
+	queries   *queries                    // nil unless it is held
+	inquiry   *inquiry                    // nil unless it is held and has met a member
+	errands   map[circle.DeviceID]*errand // members' questions that are with the hub
 }
 
 // An inquiry is a held device's wait for a hub's answer.
@@ -151,6 +156,7 @@ func (w *Watch) Want() {
 // Run watches until ctx ends. hub is nil outside an organisation.
 func (w *Watch) Run(ctx context.Context, members Members, hub Hub) {
 	defer w.tasks.Wait()
+	defer w.reviewPause(true)
 	w.members, w.hub, w.looked = members, hub, time.Now()
 	w.hold(ctx)
 	for {
@@ -201,6 +207,7 @@ func (w *Watch) decide(ctx context.Context) (wait time.Duration) {
 			w.Look() // It may have neither a hub nor a member.
 		}
 	}
+	w.reviewPause(w.held())
 	if w.hadHub = !checked.IsZero(); !w.held() {
 		w.core.TalkFor(leave)
 		return wait
@@ -239,6 +246,7 @@ func (w *Watch) hold(ctx context.Context) {
 	w.queries.ctx, w.queries.stop = context.WithCancel(ctx)
 	w.queries.prompt()
 	w.core.TalkFor(0)
+	w.reviewPause(true)
 }
 
 func (w *Watch) free() {
@@ -308,8 +316,7 @@ func (w *Watch) inquire(ctx context.Context, checked time.Time) (wait time.Durat
 		if len(members) == 0 || silence > time.Since(w.heldAt) {
 			return 0
 		}
-		q = &inquiry{ask: &wire.Ask{Asker: w.self}, began: time.Now(), vouchers: map[circle.DeviceID]*wire.Voucher{}}
-		_, _ = rand.Read(q.ask.Nonce[:]) // It never fails.
+		q = &inquiry{ask: w.newAsk(), began: time.Now(), vouchers: map[circle.DeviceID]*wire.Voucher{}}
 		w.inquiry = q
 	}
 	since := time.Since(q.began)
@@ -325,6 +332,12 @@ func (w *Watch) inquire(ctx context.Context, checked time.Time) (wait time.Durat
 	}
 	w.spread(ctx, q, members)
 	return Patience - since
+}
+
+func (w *Watch) newAsk() *wire.Ask {
+	ask := &wire.Ask{Asker: w.self}
+	_, _ = rand.Read(ask.Nonce[:]) // It never fails.
+	return ask
 }
 
 // spread puts the question to the device's own hub and to each member, once.

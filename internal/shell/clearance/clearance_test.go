@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/contact"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
@@ -25,6 +26,8 @@ type scene struct {
 	hubs   *org.HubList
 	device *hubtest.Device
 	peer   *hubtest.Device
+	// vouchers has the answers of its own hub.
+	vouchers chan *wire.Voucher
 
 	mu        sync.Mutex
 	met       bool
@@ -73,9 +76,16 @@ func (s *scene) CheckedAt() time.Time {
 }
 
 func (s *scene) Ask(ctx context.Context, _ *wire.Ask) (*wire.Voucher, error) {
-	<-ctx.Done()
-	return nil, ctx.Err()
+	select {
+	case v := <-s.vouchers:
+		return v, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
+
+func (s *scene) Connected() bool          { return !s.CheckedAt().IsZero() }
+func (*scene) AwaitBacklog(time.Duration) {}
 
 func (s *scene) Query(ctx context.Context, nth int) ([]circle.RecordID, error) {
 	reply := make(chan []circle.RecordID, 1)
@@ -152,7 +162,7 @@ func (s *scene) attach() { s.set(func() { s.checked = time.Now() }) }
 func play(t *testing.T, test func(*scene)) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "a", "b")
-		s := &scene{t: t, hubKey: org.NewKey(), device: d[0], peer: d[1]}
+		s := &scene{t: t, hubKey: org.NewKey(), device: d[0], peer: d[1], vouchers: make(chan *wire.Voucher, 1)}
 		d[0].Stop()
 		d[1].Stop()
 		s.hubs = must.Get(org.HubList{Org: "Example", Hubs: []org.Hub{{Addr: "hub:1", Key: org.KeyOf(s.hubKey)}}}.Sign(org.NewKey()))
@@ -320,4 +330,41 @@ func TestAnAnswerFromTheLastNetworkDoesNotEndAHold(t *testing.T) {
 		s.attach()
 		s.want(true, "with a new one")
 	})
+}
+
+func TestAShortPauseDelaysFileDataAndEndsNoSession(t *testing.T) {
+	const trip = 40 * time.Millisecond
+	vouch := func(s *scene, log *circle.Log) {
+		time.AfterFunc(lateLook+trip, func() { s.vouchers <- wire.Vouch(s.hubKey, log, &wire.Ask{}) })
+	}
+	for name, c := range map[string]struct {
+		before func(*scene)
+		want   time.Duration
+	}{
+		"a hub vouches":        {func(s *scene) { vouch(s, s.Log()) }, trip},
+		"a record has to come": {func(s *scene) { vouch(s, must.Get(s.peer.Admit("c")).Log()) }, Patience},
+		"the hub is silent":    {func(*scene) {}, Patience},
+		"it had no hub": {func(s *scene) {
+			s.set(func() { s.checked = time.Time{} })
+			s.pass(2 * probeTime)
+		}, contact.AskTime},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *scene) {
+				s.meet()
+				s.attach()
+				c.before(s)
+				time.Sleep(lateLook)
+				for _, want := range []time.Duration{c.want, 0} {
+					began := time.Now()
+					tick := time.AfterFunc(4*time.Second, s.Look)
+					if s.Heed(); time.Since(began) != want {
+						s.t.Fatalf("a frame waited %v, want %v", time.Since(began), want)
+					}
+					tick.Stop()
+					s.want(true, "after the pause")
+				}
+			})
+		})
+	}
 }

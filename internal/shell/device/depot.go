@@ -147,7 +147,7 @@ var (
 
 // call runs one session, and returns how long it was connected and why it ended.
 func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub, connect func(string, replica.DepotLink) *replica.DepotSession) (time.Duration, error) {
-	l := &depotLink{up: c.up, down: c.down, wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
+	l := &depotLink{heed: c.watch.Heed, up: c.up, down: c.down, wake: [lane.Count]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}}
 	ctx, l.end = context.WithCancelCause(ctx)
 	defer l.running.Wait()
 	defer l.Reset()
@@ -197,6 +197,7 @@ func (c *depotCaller) overtake(ctx context.Context, l *depotLink, rival org.Hub)
 type depotLink struct {
 	session  *replica.DepotSession
 	up, down *link.Limit
+	heed     func()
 	dial     func() (*wire.Pipe, error)
 	wake     [lane.Count]chan struct{}
 	end      context.CancelCauseFunc
@@ -260,6 +261,7 @@ func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (e
 			}
 			listen()
 		}
+		l.heed()
 		if l.up.Pay(ctx, on, len(frame)); pipe.Send(frame) != nil {
 			<-ctx.Done() // The reader ends too, perhaps with the depot's reason.
 		}
@@ -272,6 +274,7 @@ func (l *depotLink) listen(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (
 		if frame, err = pipe.Receive(frame); err == nil {
 			l.heard.Store(true)
 			l.stayUntil.Store(time.Now().Add(quietDepot).UnixNano())
+			l.heed()
 			err = l.session.Receive(on, frame)
 			l.down.Pay(ctx, on, len(frame))
 		}

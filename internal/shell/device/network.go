@@ -81,7 +81,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
 			defer watch.Look()
 			n.herald.told.Delete(peer)
-			return r.Connect(peer, c)
+			return watch.Guard(r.Connect(peer, c))
 		},
 		Hear: func(peer circle.DeviceID, message []byte) {
 			watch.Hear(peer, message)

@@ -45,7 +45,11 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		}
 		return limitSegments(socket, usualSegment)
 	}}
-	return dialTCP(ctx, d, addr)
+	conn, err := dialTCP(ctx, d, addr)
+	if err == nil && ctx.Value(backlogKey{}) != nil {
+		conn = withBacklog(conn)
+	}
+	return conn, err
 }
 
 // Listen accepts connections on addr.

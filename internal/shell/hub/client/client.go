@@ -80,6 +80,7 @@ type Client struct {
 	resurvey  chan struct{}
 	nearer    chan struct{} // says that the nearest site has changed
 	queries   sync.Map      // from wire.QueryID to *query
+	reading   sync.Map      // its keys are of type *wire.Conn
 	lastQuery [keepers.Count]atomic.Pointer[query]
 	tasks     sync.WaitGroup
 

@@ -134,10 +134,11 @@ func (c *Client) serve(ctx context.Context, a *attachment, watching watches) (*a
 	a.serving, a.events, a.silence = notices, make(chan wire.Message), time.NewTimer(time.Hour)
 	a.recount = make(chan struct{}, 1)
 	a.silence.Stop() // Beats begin with the welcome.
-	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
-	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
+	defer c.follow(a.conn)()
 	c.take(a, a.first)
 	a.first = nil
+	a.caller = wire.NewCaller(a.conn, func(m wire.Message) error { return c.notice(ctx, notices, a, m) })
+	defer func() { stop(); a.caller.Stop(); a.silence.Stop() }()
 
 	var other move
 	defer other.abandon()
@@ -284,10 +285,14 @@ func (c *Client) notice(run, serving context.Context, a *attachment, m wire.Mess
 	return nil
 }
 
+// pass hands on a message. Records stay part of the reader's backlog until they are merged.
 func (a *attachment) pass(ctx context.Context, m wire.Message) {
 	select {
 	case a.events <- m:
 	case <-ctx.Done():
+	}
+	if _, records := m.(*wire.Log); records {
+		a.pass(ctx, nil)
 	}
 }
 

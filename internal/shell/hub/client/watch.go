@@ -119,13 +119,14 @@ func (c *Client) watch(ctx context.Context, hub org.Hub, w *watch) {
 	}
 	ctx, cancel = context.WithCancel(ctx)
 	a := &attachment{hub: hub, conn: conn, events: make(chan wire.Message)}
+	defer c.follow(conn)()
+	c.takeLog(a, first)
 	caller := wire.NewCaller(conn, func(m wire.Message) error {
 		a.pass(ctx, m)
 		return nil
 	})
 	defer caller.Stop()
 	defer cancel()
-	c.takeLog(a, first)
 	for {
 		c.reportLog(a)
 		select {

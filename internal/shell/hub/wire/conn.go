@@ -187,6 +187,9 @@ func (c *Conn) Read() (call uint64, m Message, err error) {
 	return Decode(frame)
 }
 
+// AwaitBacklog is link.AwaitBacklog, for a connection that a Regular has opened.
+func (c *Conn) AwaitBacklog(limit time.Duration) { link.AwaitBacklog(c.tls, limit) }
+
 // Send queues a message and never blocks. Failure shows as a failed Read.
 func (c *Conn) Send(m Message) { c.SendFrame(Encode(0, m)) }
 

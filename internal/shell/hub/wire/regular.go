@@ -29,7 +29,7 @@ func Resumable(hello Message) bool {
 
 // Open is the function of that name, for an Attach or a Watch. It calls held whenever the hub says that the device is still in line.
 func (r *Regular) Open(ctx context.Context, hub org.Hub, reached, held func(), hello Message, learn func([]byte)) (*Conn, *Log, error) {
-	return open[Log](ctx, dial{network: r.Network, key: r.Key, hub: hub, tickets: &r.tickets, reached: reached, held: held, learn: learn}, hello)
+	return open[Log](link.WithBacklog(ctx), dial{network: r.Network, key: r.Key, hub: hub, tickets: &r.tickets, reached: reached, held: held, learn: learn}, hello)
 }
 
 // DialPipe is the function of that name, with held as in Open.

@@ -1,0 +1,7 @@
+//go:build !unix
+
+package link
+
+const canPoll = false
+
+func readable(uintptr) bool { return false }
