@@ -39,5 +39,6 @@ With both fixes, and before those for takes 97 and 285, 3 of 26,000 failed. With
 
 ## What is left
 
-- A device that is not filled, or wants an envelope that is lost, takes no answers from notes. It must meet a member.
+- The schedules above have [since been mended](parcels-that-stayed.md).
+- A device that wants an envelope that is lost takes no answers from notes. It must meet a member.
 - By reading, a lost save that borrowed its content in this run is still asked about only over flows.

@@ -30,8 +30,8 @@ Losses and leaks:
 
 - [Keepers](depot-keepers.md#open): a large file is passed to the other keepers only once all of it is deposited, and damage in a pack is found only when it is read.
 - [Keepers](depot-outside.md): `/healthz` does not wait for a depot to refill, so emptying hubs in quick succession could lose a lost laptop's work. It has not been reproduced.
-- [Pauses](nearest-hub.md): an unannounced pause of about 6 s does not count as a sleep. In 3 rounds of 9, the paused member took a thief's save before it heard of an accepted eviction.
 - [Ledgers](admin-questions.md#not-done): `admin status` copies only open and recent evictions into the ledger, where 0.2.1 copied all. `refill` and an open console copy the rest.
+- [Pauses](pauses.md#what-is-left): in a circle with no hub, a member that was paused for under 4.5 s may read a thief's save before an eviction that is also waiting.
 
 Wrong answers:
 
@@ -39,12 +39,8 @@ Wrong answers:
 
 Stalls and nuisances:
 
-- [Restored stores](depot-as-a-user.md#what-did-not): a device whose `store/` alone was emptied or rolled back collects every file, but lists nothing until it meets a member.
 - [Cuts](depot-as-a-user.md): for some seconds after a cut between sites heals, a keeper seems to serve without the other site's parcels.
-- [`recover`](depot-keepers.md#open) can go on saying "try again" while one keeper stays down. In the simulator it goes on failing in about one schedule of 300.
-- [Simulator seed 9200021394](answers-by-note.md): a device that returned with its old key can neither recover nor discard its own left parcel.
-- [Seeds 9200022108 and 9200016805](answers-by-note.md): a parcel never leaves the depot, since its version is waived or no member has its headers.
-- A first fill that is cut short is finished only by a member.
+- [`recover`](depot-keepers.md#open) can go on saying "try again" while one keeper stays down.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.
 

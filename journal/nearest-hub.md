@@ -48,7 +48,7 @@ With six hubs, 600 clients and the admin in Sydney, and 200 evictions in the 6 s
 | Both cut off | 4.59 s | 1.27, 0.88, 0.91 s |
 
 In 42 further rounds on six real hubs, one keeper stayed in reach, and the others and their links were killed, frozen or cut one way at random. The member that was awake had each eviction within 2.4 s of the command's end.
-In 15 of them another member woke from a sleep of over 13 s beside the thief, and took nothing from it. An unannounced pause of about 6 s is no sleep: the session outlives it, and in 3 of 9 rounds the thief's save came before the eviction did.
+In 15 of them another member woke from a sleep of over 13 s beside the thief, and took nothing from it. An unannounced pause of about 6 s is no sleep: the session outlives it, and in 3 of 9 rounds the thief's save came before the eviction did. That is [since mended](pauses.md).
 
 ## A relay that is lost
 

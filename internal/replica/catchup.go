@@ -183,7 +183,7 @@ func (c *catchUp) review() {
 	c.hearQuestions()
 	scene := catchup.Scene{
 		Member: r.health.usable() == nil, Pulling: r.puller.from != nil, Checking: r.wants.checking(), Waits: c,
-		Depot: c.Filled && r.depot.standsIn(),
+		Depot: r.depot.standsIn(),
 	}
 	if c.Listening(r.holdings()) {
 		scene.Sources, scene.Online = c.sources(), r.peers.onlineIDs()

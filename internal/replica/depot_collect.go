@@ -144,8 +144,14 @@ func (s *DepotSession) consider(it *deposit.Item) {
 	} else if s.wants(it) {
 		s.request(request{Item: it, whole: true, pressing: true})
 	} else {
-		it.Taken = true
+		s.passOver(it)
 	}
+}
+
+// passOver is called with a parcel that is not wanted. A checkpoint may yet forget some of it, and that is no
+// reason to want it again. One that may not be admitted stays open, since a void join can be made good.
+func (s *DepotSession) passOver(it *deposit.Item) {
+	it.Taken = it.Taken || s.r.depot.listing.ByMember(it)
 }
 
 // wants reports whether a parcel's body may have something for this device, and may be admitted.
@@ -277,7 +283,7 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 		q.deliver(d)
 	case d == nil:
 	case !s.wants(q.Item):
-		q.Taken = true // A checkpoint may yet forget some of it, and that is no reason to want it again.
+		s.passOver(q.Item)
 	case !d.whole && !q.whole:
 		s.request(request{Item: q.Item, whole: true, pressing: true})
 	case d.whole:
@@ -425,9 +431,29 @@ func (s *DepotSession) pastHope(it *deposit.Item) bool {
 // orphaned reports whether a parcel has long followed headers that nobody supplies, as after its depositor
 // has lost its disk. Such a parcel was never called deposited, and one who still has it deposits it again.
 func (s *DepotSession) orphaned(it *deposit.Item) bool {
-	r := s.r
-	return !it.Taken && s.pastHope(it) && s.pressing == 0 && !r.catchUp.behind() && !r.space.Full() &&
-		slices.ContainsFunc(s.stalled, func(d *delivery) bool { return d.item == it })
+	return !it.Taken && s.pastHope(it) && s.hasAllHeaders() && slices.ContainsFunc(s.stalled, func(d *delivery) bool { return d.item == it })
+}
+
+// hasAllHeaders reports whether none is on its way, or kept out for want of room.
+func (s *DepotSession) hasAllHeaders() bool {
+	return s.pressing == 0 && !s.r.catchUp.behind() && !s.r.space.Full()
+}
+
+// unusable returns the contents in a parcel that lack something which is lost: a chunk, their header, or the file that they are a change of.
+func (s *DepotSession) unusable(it *deposit.Item) (dots causal.Set) {
+	r, l := s.r, it.Label
+	if it.Damaged {
+		dots = l.Whole.Intersect(s.failed)
+	}
+	if !s.hasAllHeaders() || len(r.leftIn(it)) > 0 {
+		return dots
+	}
+	baseless := l.Partial.Intersect(s.failed)
+	if len(r.away()) > 0 { // One of them may have the rest.
+		baseless = baseless.Intersect(r.archive.firm.Waived())
+	}
+	headless := l.Whole.Minus(r.archive.log.Frontier.Within(l.Whole)).Minus(r.depot.listing.For(r.self).Headers)
+	return dots.Union(baseless).Union(headless)
 }
 
 // verdictOn returns what this device has to say of a parcel, or zero if it is not done with it.
@@ -448,8 +474,8 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 		return parcel.Stored
 	case !r.depot.listing.ByMember(it) && r.archive.tree.Past.Includes(lacking) && len(r.leftIn(it)) == 0:
 		return parcel.Refused // Another member has that history.
-	case it.Damaged && s.failed.Includes(lacking) && s.pastHope(it):
-		return parcel.Refused // This device has all that is left of it.
+	case s.pastHope(it) && s.unusable(it).Includes(lacking):
+		return parcel.Refused // This device has all that it can take.
 	case r.cache.parked.Includes(lacking) && r.cfg.Now().Sub(time.Unix(0, it.Time)) > cacheReadTime:
 		if len(r.book.Thin(lacking)) == 0 { // Caches can have two copies of each between them, and none of them all.
 			return parcel.Refused

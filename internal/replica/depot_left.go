@@ -23,6 +23,9 @@ var (
 	errLeftWithheld  = errors.New("the depot has not supplied all that it lists of that device's work: try again")
 )
 
+// ErrLeftIncomplete says that TakeLeft has taken all that it can until another device supplies more.
+var ErrLeftIncomplete = errors.New("that device's whole changes were taken, but others need something that neither the depot nor this device has")
+
 // LeftWork counts the changes that a removed device has left in the depot, and that are not here.
 type LeftWork struct {
 	Device  circle.DeviceID
@@ -63,7 +66,7 @@ func (r *Replica) awaitedIn(l *deposit.Label) causal.Set {
 
 func (r *Replica) leftBy(id circle.DeviceID) (items []*deposit.Item, dots causal.Set) {
 	for _, it := range r.depot.listing.Items() {
-		if it.Depositor != id {
+		if it.Depositor != id || !slices.Contains(it.Slips, r.self) { // It may have read the label before its own removal.
 			continue
 		} else if left := r.leftIn(it); len(left) > 0 {
 			items = append(items, it)
@@ -139,7 +142,7 @@ func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *De
 		for _, it := range items {
 			s.request(request{Item: it, whole: true, deliver: func(d *delivery) {
 				if awaited--; d == nil || !d.whole {
-					if !it.Garbage {
+					if !it.Garbage && !it.Damaged { // One that is lost must not keep the rest out.
 						failure = errLeftWithheld
 					}
 					return
@@ -181,7 +184,15 @@ func (r *Replica) LeftBy(ctx context.Context, id circle.DeviceID) (changes []Lef
 		}
 		for _, v := range slices.AppendSeq(versions, r.each(left)) { // Of these, only the content is left.
 			changes = append(changes, names.describe(v))
+			left.Remove(v.Dot)
 			r.mu.Pace()
+		}
+		items, _ := r.leftBy(id)
+		for _, it := range items { // Of a damaged parcel, only the label may be known.
+			if lost := left.Intersect(it.Label.Dots); len(lost) > 0 {
+				changes = append(changes, LeftChange{Time: time.Unix(0, it.Time)})
+				left.RemoveAll(lost)
+			}
 		}
 	})
 	slices.SortStableFunc(changes, func(a, b LeftChange) int { return a.Time.Compare(b.Time) })
@@ -225,6 +236,10 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 	late := func(h *causal.Header) bool { return !before.IsZero() && !time.Unix(0, h.Time).Before(before) }
 	err := r.openLeft(ctx, id, func(s *DepotSession, versions []*arrival, left causal.Set) {
 		items, _ := r.leftBy(id)
+		unsupplied := slices.Clone(left).Minus(a.kept())
+		for _, x := range versions {
+			unsupplied.Remove(x.Header.Dot)
+		}
 		d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(versions, func(x *arrival) bool { return late(&x.Header.Header) })}
 		for _, x := range d.versions {
 			x.Firm, x.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
@@ -242,28 +257,29 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 		}
 		s.failed.RemoveAll(taken)
 		s.offer()
-		session, stalled, partial = s, len(d.versions) > 0, r.depot.listing.Partial
+		session, stalled, partial = s, len(d.versions)+len(unsupplied) > 0, r.depot.listing.Partial
 	})
 	if err == nil {
 		err = r.clock.Await(ctx, func() (bool, error) {
 			lacking := taken.Intersect(session.recovering).Intersect(a.bodies()).Minus(r.book.Content).Minus(r.cache.parked)
-			switch {
-			case len(lacking) == 0 && len(a.uncommitted(a.log.Frontier.Within(taken))) == 0:
+			switch durable := len(a.uncommitted(a.log.Frontier.Within(taken))) == 0; {
+			case len(lacking) == 0 && durable:
 				return true, nil
 			case session.closed:
 				return true, cmp.Or(r.health.usable(), ErrNoDepot)
 			case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
 				return true, errNoRoom
-			case len(lacking) > 0 && session.failed.Union(r.wants.Unfit).Includes(lacking):
-				return true, errLeftWithheld
+			case durable && session.failed.Union(r.wants.Unfit).Includes(lacking):
+				stalled = true
+				return true, nil
 			}
 			return false, nil
 		})
 	}
-	if err == nil && stalled {
-		err = errors.New("some of that device's changes follow others that are not here: bring the other members online and try again, or discard them")
-	} else if err == nil && partial {
+	if err == nil && partial {
 		err = errLeftElsewhere
+	} else if err == nil && stalled {
+		err = ErrLeftIncomplete
 	}
 	return taken.Len(), err
 }

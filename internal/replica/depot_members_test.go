@@ -9,7 +9,6 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -128,13 +127,7 @@ func TestANewcomerIsDepositedForButNotFilled(t *testing.T) {
 	data := random(5000)
 	w.visit(a, func() { a.put("new", data) })
 
-	c, log := w.newNode(), b.Log()
-	log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(c.cfg.Sign), "c", c.cfg.KEM[0].PublicKey().Bytes(), b.self, w.ownerKey())), c.cfg.Sign, b.cfg.Sign, w.owner))
-	c.name, c.cfg.Circle, c.cfg.CacheSize = "c", log.ID(), 1<<20
-	must.Get(0, errors.Join(Join(c.cfg.Disk, c.cfg.Tenure, log), b.Admit(log.Since(nil))))
-	c.open()
-	c.ExpectDepot(true)
-	w.depot.SetLog(log)
+	c := w.newcomer(b, 1<<20)
 	w.connect(b, c)
 	w.run(depotDialTime + time.Second)
 	w.isolate(c)
@@ -262,5 +255,53 @@ func TestDevicesThatNeverMeetForgetOldHeaders(t *testing.T) {
 	w.visit(n[2], func() {})
 	if n[2].wantFile("f", data); n[2].catchUp.Partial || n[2].Status().Conflicts != 0 || n[2].DoubtHistory() != nil {
 		t.Fatalf("%+v, %v", n[2].Status(), n[2].DoubtHistory())
+	}
+}
+
+func TestAFirstFillThatIsCutShortIsFinishedByWayOfTheDepot(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a, data := n[0], random(2<<20)
+	w.connect(a, n[1])
+	a.put("old", data)
+	w.run(time.Second)
+	w.isolate(a)
+	c := w.newcomer(a, 0)
+	w.connect(a, c)
+	w.stepUntil(func() bool { return len(c.book.Frontier) > 0 })
+	w.isolate(c)
+	if w.shift(c); len(c.wants.lacking()) == 0 {
+		t.Fatal("the fill was not cut short")
+	}
+	w.shift(a, c, a)
+	c.wantFile("old", data)
+	if l := w.visit(a); l.up > 100<<10 {
+		t.Fatalf("%d bytes were deposited again", l.up)
+	}
+}
+
+func TestALostParcelKeepsNoOtherFromBeingRecovered(t *testing.T) {
+	w, n, early, _, _ := lostLaptop(t)
+	laptop, desktop := n[0].self, n[1]
+	items, _ := desktop.leftBy(laptop)
+	for _, sealed := range w.depot.Parcels() {
+		if sealed.ID == items[len(items)-1].ID {
+			w.depot.Lose(func(data []byte) bool { return slices.Equal(data, sealed.Data) })
+		}
+	}
+	list := func(ctx context.Context) error { _, err := desktop.LeftBy(ctx, laptop); return err }
+	l := w.dial(desktop)
+	w.run(time.Second)
+	_ = desktop.during(list) // The depot finds the damage.
+	l.hangUp()
+	w.visit(desktop, func() {
+		must.Get(0, desktop.during(list))
+		err := desktop.during(func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop, time.Time{}); return err })
+		if !errors.Is(err, ErrLeftIncomplete) {
+			t.Fatal(err)
+		}
+		must.Get(0, desktop.during(func(ctx context.Context) error { _, err := desktop.DiscardLeft(ctx, laptop); return err }))
+	})
+	if desktop.wantFile("early", early); desktop.Status().Left != nil {
+		t.Fatal("the lost parcel still counts as left")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/base/clock"
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/pull"
+	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/deposit"
@@ -132,18 +133,24 @@ func (s *DepotSession) beginNote(awaited bool) bool {
 func (s *DepotSession) ownReport() *deposit.Report {
 	r, book := s.r, s.r.told()
 	const all, mostAsked = math.MaxUint32, pull.MaxWanted / 16
+	lacking := r.wants.lacking()
 	report := &deposit.Report{
 		News: copies.News{
 			Cleared: copies.Ask{Tips: all, Content: all, Firm: all},
 			Tips:    slices.Clone(book.Frontier), Gained: slices.Clone(book.Content), Firm: slices.Clone(book.Firm), Blocked: slices.Clone(book.Blocked),
 		},
 		Asks: deposit.Asks{
-			Envelopes: slices.Clone(r.archive.missing.Head(mostAsked)), Content: s.failed.Intersect(r.wants.lacking()).Head(mostAsked),
+			Envelopes: slices.Clone(r.archive.missing.Head(mostAsked)), Content: s.failed.Intersect(lacking).Head(mostAsked),
 			Checkpoints: r.checkpoints.ids, Limited: r.limited(), Filling: !r.catchUp.Filled,
 		},
 	}
+	if !report.Limited && !r.peers.anyFlow() {
+		report.CutShort = report.Filling || len(lacking.Minus(r.archive.firm.Pending()).Minus(s.report.Content)) > 0
+	}
 	if r.catchUp.MayTellQuestions() {
 		report.Carried = r.catchUp.Carried.Clone()
+		// Only while someone asks, or each change of the claim would cost a note.
+		report.Current = r.catchUp.Claim.Whole() && slices.ContainsFunc(report.Carried.Questions, func(q catchup.Question) bool { return q.Open && q.By != r.self })
 	}
 	report.Fit(parcel.MaxLabel/2, func() causal.Set {
 		return r.depot.listing.For(r.self).Headers.Union(s.report.Content).Union(s.gone).Union(r.archive.firm.Pending())

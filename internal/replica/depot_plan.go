@@ -154,7 +154,7 @@ type pick struct {
 	// base, if not nil, is a version whose chunks need not go. holder is the parcel that has them, if the members do not.
 	base   *folder.Version
 	holder *deposit.Item
-	// spare says that it is old, and that two members have it.
+	// spare says that it is old or part of a first fill, and that two members have it.
 	spare bool
 }
 
@@ -186,7 +186,8 @@ func (s *DepotSession) picks(dots causal.Set, withHeaders causal.Set) (picks []p
 			}
 		}
 		const recent = 24 * time.Hour
-		p.spare = len(r.book.Holders(v.Dot)) > 1 && (s.gone.Has(v.Dot) || r.cfg.Now().Sub(time.Unix(0, v.Time)) > recent)
+		fills := slices.ContainsFunc(needers, func(p *copies.Report) bool { m := r.member(p.ID); return m.CutShort && m.Before.Has(v.Dot) })
+		p.spare = len(r.book.Holders(v.Dot)) > 1 && (fills || s.gone.Has(v.Dot) || r.cfg.Now().Sub(time.Unix(0, v.Time)) > recent)
 		picks = append(picks, p)
 	}
 	s.due.Content = s.due.Content.Minus(s.bare)

@@ -28,6 +28,9 @@ func (c *catchUp) hearNotes() {
 			return false
 		}
 		c.takeQuestions(report.Carried.Questions, append(d.noters(), r.peers.inReach()...))
+		if report.Current {
+			c.HearWitness(r.holdings(), note.Depositor, &report.Carried)
+		}
 		return true
 	})
 }
@@ -36,7 +39,7 @@ func (c *catchUp) hearNotes() {
 // lacks. A note does not say which envelopes it had, so none may be wanted.
 func (c *catchUp) levelWithNote(note *deposit.Report) bool {
 	h := c.r.holdings()
-	return c.Filled && !c.Partial && len(h.Missing)+len(h.Skipped) == 0 &&
+	return !c.Partial && len(h.Missing)+len(h.Skipped) == 0 &&
 		h.LevelWith(&copies.Report{Headers: note.Tips.Dots(), Firm: note.Firm})
 }
 

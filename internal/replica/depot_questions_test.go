@@ -97,3 +97,41 @@ func TestContentAskedForWholeIsDepositedOnceThoughAGuessSaysItIsThere(t *testing
 	}
 	w.wantParcels(2) // its header, and its content
 }
+
+func TestAnEmptiedStoreIsRefilledByOneMemberThatItNeverMeets(t *testing.T) {
+	w, n := newTown(t, "emptied", "b", "drawer")
+	a, b, first, second := n[0], n[1], random(5000), random(5000)
+	w.connectAll()
+	a.put("first", first)
+	w.run(5 * time.Second)
+	w.isolate(a)
+	w.isolate(b)
+	w.shift(b) // This note is older than the loss, and than the next save.
+	b.put("second", second)
+	a.erase("store")
+	a.ExpectDepot(true)
+	w.shift(a, a)
+	a.wantDoubt("second")
+	w.shift(b)
+	a.reboot()
+	w.shift(a)
+	a.wantCurrent()
+	a.wantFile("first", first)
+	a.wantFile("second", second)
+}
+
+func TestTheNoteOfAnotherEmptiedStoreEndsNoRefill(t *testing.T) {
+	w, n := newTown(t, "emptied", "emptied too", "holder")
+	n[2].put("f", random(5000))
+	for _, n := range n[:2] {
+		n.put(n.name, nil)
+		n.erase("store")
+		n.erase("root-record")
+		n.ExpectDepot(true)
+	}
+	w.shift(n[0], n[1], n[0], n[1], n[0])
+	n[0].wantDoubt("f")
+	w.shift(n[2], n[0])
+	n[0].wantCurrent()
+	n[0].wantNames(1)
+}

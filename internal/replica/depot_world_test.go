@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/circle"
 	hub "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
 )
@@ -133,4 +136,16 @@ func (w *town) wantParcels(want int) {
 func (w *town) remove(by, target *node) {
 	by.evict(target)
 	w.depot.SetLog(by.Log())
+}
+
+// newcomer has a device join, and meet nobody yet.
+func (w *town) newcomer(sponsor *node, cacheSize int64) *node {
+	c, log := w.newNode(), sponsor.Log()
+	log = must.Get(log.Add(must.Get(log.Join(circle.IDOf(c.cfg.Sign), "c", c.cfg.KEM[0].PublicKey().Bytes(), sponsor.self, w.ownerKey())), c.cfg.Sign, sponsor.cfg.Sign, w.owner))
+	c.name, c.cfg.Circle, c.cfg.CacheSize = "c", log.ID(), cacheSize
+	must.Get(0, errors.Join(Join(c.cfg.Disk, c.cfg.Tenure, log), sponsor.Admit(log.Since(nil))))
+	c.open()
+	c.ExpectDepot(true)
+	w.depot.SetLog(log)
+	return c
 }

@@ -183,7 +183,7 @@ func (p *process) recoverLeft() bool {
 	}
 	id, discard := pick(w, left).Device, w.oneIn(8)
 	w.depots.discarded = w.depots.discarded || discard
-	// What cannot be taken is discarded too. That excuses the loss of nothing that was called deposited.
+	// What stays incomplete is discarded too. That excuses the loss of nothing that was called deposited.
 	p.recovering, discard = true, discard || p.failedRecoveries > 3
 	p.block(steadyFor, func(ctx context.Context) (err error) {
 		if discard {
@@ -194,7 +194,9 @@ func (p *process) recoverLeft() bool {
 		return err
 	}, func(err error) {
 		if p.recovering = false; err != nil && w.depots.mended {
-			p.failedRecoveries++
+			if p.failedRecoveries++; p.failedRecoveries > 3 && !errors.Is(err, replica.ErrLeftIncomplete) {
+				w.fail(Durable, "%v goes on failing to recover: %v", p.device, err)
+			}
 		} else {
 			p.failedRecoveries = 0
 		}

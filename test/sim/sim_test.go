@@ -38,6 +38,12 @@ func TestScenes(t *testing.T) {
 	}
 }
 
+func TestSchedulesInWhichAParcelStayed(t *testing.T) {
+	for _, s := range []Schedule{{Seed: 9200021394}, {Seed: 9200022108}, {Seed: 9200016805}, {Seed: 165, Scene: "lossy-shifts"}} {
+		sweep(t, Sweep{Scene: s.Scene, First: s.Seed, Seeds: 1})
+	}
+}
+
 func TestReplayIsExact(t *testing.T) {
 	for seed := range uint64(12) {
 		first, again := Run(Schedule{Seed: seed}, nil), Run(Schedule{Seed: seed}, io.Discard)

@@ -69,6 +69,7 @@ var causes = []struct {
 	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errRelisted, http.StatusPreconditionFailed, "changed", ""},
+	{replica.ErrLeftIncomplete, http.StatusConflict, CodeIncomplete, "switch the other members on, recover any other removed device, and run this again; if none has it, `--discard` drops the rest"},
 	{replica.ErrNoDepot, http.StatusServiceUnavailable, "no-depot", "`lockbox doctor` says why"},
 	{errTaken, http.StatusPreconditionFailed, "exists", ""},
 	{errBusy, http.StatusServiceUnavailable, "busy", ""},

@@ -59,7 +59,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	}
 	if len(known.Unasked) > 0 {
 		s.Notes = append(s.Notes, "This device may lack some changes, and has yet to ask "+labels(known.Log, known.Unasked)+
-			". Another member can carry the question, but a depot cannot.")
+			". They need not be on together: another member or a depot can carry the question.")
 	}
 	s.judgeSpace(known)
 	s.judgeUndos(known)

@@ -27,6 +27,8 @@ type Machine struct {
 	asked []circle.DeviceID
 	// askedAfar says that this run has put a Question.
 	askedAfar bool
+	// witnessed is the serial of the last of its own that a member has answered by note, while it lacked nothing.
+	witnessed uint64
 	// owed has the headers that the device's report must have before it can claim anything.
 	owed causal.Set
 	// unreported has those that it must have before the questions are told.

@@ -124,6 +124,14 @@ func (m *Machine) HearQuestions(h *Holdings, list []Question) (denials []Denial,
 	return denials, due
 }
 
+// HearWitness is called after HearQuestions, if those came in the note of a member whose Claim was Whole.
+// Its answer shows that the note is newer than the question, so it is as good as a Source for a refill.
+func (m *Machine) HearWitness(h *Holdings, member circle.DeviceID, carried *Carried) {
+	if q := carried.of(h.Copies.Self); q.Serial == m.Answers.Serial && slices.Contains(q.Answered, member) {
+		m.witnessed = q.Serial
+	}
+}
+
 // ask replaces this device's question with one that comes after a serial.
 func (m *Machine) ask(h *Holdings, after uint64, open bool, versions causal.Set) Due {
 	const spread = 1 << 30

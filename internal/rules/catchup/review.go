@@ -142,7 +142,8 @@ func (m *Machine) endRefill(h *Holdings, s *Scene, unasked []circle.DeviceID) Du
 // vouchedFor reports whether one source is enough to end a refill.
 func (m *Machine) vouchedFor(h *Holdings, s *Scene, unasked []circle.DeviceID) bool {
 	witness := func(s Source) bool { return s.Sound && !s.Doubts && len(s.Awaits.Intersect(h.Missing)) == 0 }
-	if m.Partial || len(h.Headless) > 0 || !slices.ContainsFunc(s.Sources, witness) || m.LacksShared(h) {
+	witnessed := m.witnessed != 0 && m.witnessed == m.Answers.Serial || slices.ContainsFunc(s.Sources, witness)
+	if m.Partial || len(h.Headless) > 0 || !witnessed || m.LacksShared(h) {
 		return false
 	}
 	have := h.headers()

@@ -59,6 +59,8 @@ type Report struct {
 	Asks
 	// Carried has the members' questions that it knows of, with their answers.
 	Carried catchup.Carried
+	// Current says that it knew of nothing that it lacked. It is told only along with questions.
+	Current bool
 }
 
 // SameAsks reports whether two reports differ in their News at most.
@@ -68,16 +70,18 @@ func (r *Report) SameAsks(other *Report) bool {
 
 func (r *Report) appendAsks(b []byte) []byte {
 	if b = catchup.AppendQuestions(r.Asks.Append(b), r.Carried.Questions); len(r.Carried.Questions) > 0 {
-		b = appendID(b, r.Carried.Epoch)
+		b = compact.AppendFlags(appendID(b, r.Carried.Epoch), r.Current)
 	}
 	return b
 }
 
-func readCarried(r *compact.Reader) (c catchup.Carried) {
+func readReport(r *compact.Reader) *Report {
+	report := &Report{News: copies.ReadNews(r), Asks: readAsks(r)}
 	if list := catchup.ReadQuestions(r); len(list) > 0 {
-		c = catchup.Carried{Epoch: readID[circle.Epoch](r), Questions: list}
+		report.Carried = catchup.Carried{Epoch: readID[circle.Epoch](r), Questions: list}
+		r.Flags(&report.Current)
 	}
-	return c
+	return report
 }
 
 // Asks is the part of a Report that steers what is deposited for a member.
@@ -89,6 +93,8 @@ type Asks struct {
 	Checkpoints []causal.ID
 	// Limited says that it is a cache or is short of room, and Filling that it is not filled.
 	Limited, Filling bool
+	// CutShort says that it may lack synced content, which neither the depot nor a member in reach offers.
+	CutShort bool
 }
 
 func appendID[ID ~[32]byte](b []byte, id ID) []byte { return append(b, id[:]...) }
@@ -124,7 +130,7 @@ func ParseLabel(b []byte) (*Label, error) {
 	var note, checkpoint bool
 	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early); {
 	case note:
-		l.Report = &Report{copies.ReadNews(r), readAsks(r), readCarried(r)}
+		l.Report = readReport(r)
 	case checkpoint:
 		l.Checkpoint = readID[causal.ID](r)
 	default:
@@ -140,12 +146,12 @@ func ParseLabel(b []byte) (*Label, error) {
 // Append encodes a.
 func (a *Asks) Append(b []byte) []byte {
 	b = causal.AppendSet(causal.AppendSet(b, a.Envelopes), a.Content)
-	return compact.AppendFlags(compact.AppendList(b, a.Checkpoints, appendID), a.Limited, a.Filling)
+	return compact.AppendFlags(compact.AppendList(b, a.Checkpoints, appendID), a.Limited, a.Filling, a.CutShort)
 }
 
 func readAsks(r *compact.Reader) Asks {
 	a := Asks{Envelopes: causal.ReadSet(r), Content: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
-	r.Flags(&a.Limited, &a.Filling)
+	r.Flags(&a.Limited, &a.Filling, &a.CutShort)
 	return a
 }
 

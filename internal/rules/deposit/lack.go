@@ -65,7 +65,9 @@ func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	}
 	g.Headers.AddAll(m.Envelopes.Intersect(s.Headers).Intersect(s.Bodies))
 	if len(report.Headers) > 0 && !m.forgotten || m.Filling || len(s.Lone) > 0 {
-		g.Content = g.Content.Minus(m.Before.Minus(s.Thin))
+		if !m.CutShort {
+			g.Content = g.Content.Minus(m.Before.Minus(s.Thin))
+		}
 	} else { // Nothing is known of it, as after a rebuild of the index, and the whole folder may look thin.
 		g = g.Minus(Goods{m.Before, m.Before, g.Checkpoints})
 	}

@@ -19,7 +19,7 @@ import (
 // renews the nonce when it takes the word of a new run, and when the two meet.
 type Member struct {
 	Asks
-	// Before has the versions of its first fill, which stays between members.
+	// Before has the versions of its first fill, which stays between members unless it is cut short.
 	Before causal.Set
 	// Hearsay is the part of its report's content that rests on labels alone.
 	Hearsay causal.Set
@@ -42,7 +42,7 @@ func (m *Member) Greeting(to circle.DeviceID) Greeting { return Greeting{to, m.n
 // Meet is called as a flow begins, with a fresh nonce. No earlier label counts from then on.
 func (m *Member) Meet(nonce copies.Nonce) {
 	m.nonce, m.run, m.guess, m.Envelopes, m.Content = nonce, 0, nil, nil, nil
-	m.forgotten = false
+	m.forgotten, m.CutShort = false, false
 }
 
 // Forget is called when the member's copies have been struck from its report, until it tells of them
