@@ -3,7 +3,7 @@
 ## The problem
 
 A device counted as asleep after a gap of 8 s. [Six real hubs](nearest-hub.md) showed what a shorter pause does: the thief's save and the hub's news are both in the member's sockets when it goes on,
-and the news loses, since it needs an fsync first. With `SIGSTOP` on real processes, the member took the save in all of 8 tries, half of them with no more pause than three commands take.
+and the news loses, since it needs an fsync first. With `SIGSTOP` on real processes, the member took the save in all of 10 tries, half of them with no more pause than three commands take.
 
 ## Options
 
@@ -27,4 +27,4 @@ A frame that is to be sent is made first, and then waits. Checking first would l
 
 - A pause under 4.5 s goes unnoticed if no tick falls in it. If the device's hub died in just that time, it hears of the eviction as late as one that was awake, which needs 3.3 s to miss its hub.
 - Members' sockets are not read first. Most are QUIC streams, whose queue is inside the library. So with no hub, a member's eviction and a thief's save still race after such a pause.
-- Windows has only the second rule. It would need `WSAPoll`, which was not tried.
+- On Windows only the socket's own test has run, under Wine.

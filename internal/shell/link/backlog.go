@@ -37,7 +37,7 @@ type backlogConn struct {
 }
 
 func withBacklog(c net.Conn) net.Conn {
-	if tcp, ok := c.(*net.TCPConn); ok && canPoll {
+	if tcp, ok := c.(*net.TCPConn); ok {
 		if socket, err := tcp.SyscallConn(); err == nil {
 			return &backlogConn{TCPConn: tcp, socket: socket}
 		}

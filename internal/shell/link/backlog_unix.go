@@ -8,8 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const canPoll = true
-
 // readable reports whether a read of the socket would return at once.
 func readable(fd uintptr) bool {
 	for {

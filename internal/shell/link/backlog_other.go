@@ -1,7 +1,0 @@
-//go:build !unix
-
-package link
-
-const canPoll = false
-
-func readable(uintptr) bool { return false }
