@@ -132,7 +132,7 @@ func remove(f *files.Folder, r *http.Request) (files.Result, error) {
 		if e, err := f.Stat(ctx, name); err == nil && e.IsDir() && !recursive {
 			return files.Result{}, fmt.Errorf("%s: %w: delete it recursively, with `lockbox rm -r`", name, syscall.EISDIR)
 		} else if err == nil && !e.IsDir() && dirOnly {
-			return files.Result{}, fmt.Errorf("%s: %w", name, syscall.ENOTDIR)
+			return files.Result{}, fmt.Errorf("%s: %w", name, folder.ErrNotDir)
 		}
 	}
 	res, err := f.Remove(ctx, name, recursive)
@@ -191,7 +191,7 @@ func move(f *files.Folder, r *http.Request) (files.Result, error) {
 	case errors.Is(err, replica.ErrCatchingUp):
 		return files.Result{}, err // It may be a directory.
 	case strings.HasSuffix(to, "/."), strings.HasSuffix(to, "/") && (err == nil || source.Kind != folder.Dir):
-		return files.Result{}, fmt.Errorf("%s: %w", to, syscall.ENOTDIR)
+		return files.Result{}, fmt.Errorf("%s: %w", to, folder.ErrNotDir)
 	}
 	var options files.RenameOptions
 	if id := r.URL.Query().Get("replaces"); id != "" {

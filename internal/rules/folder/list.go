@@ -3,7 +3,6 @@ package folder
 import (
 	"slices"
 	"strings"
-	"syscall"
 )
 
 // List is View.List from the root.
@@ -21,7 +20,7 @@ func (w View) EachEntry(path string, emit func(Entry)) error {
 	if err != nil {
 		return err
 	} else if n.sub == nil {
-		return syscall.ENOTDIR
+		return ErrNotDir
 	}
 	g, path := slices.Clone(n.sub), n.path()
 	for name := range w.subdirs(g, false) {

@@ -65,13 +65,13 @@ func (p *Plan) makeParent(g group, name string) (group, error) {
 		return d.self[:], nil
 	}
 	if _, ok := p.written[Link{g[0].id, name}]; ok {
-		return nil, syscall.ENOTDIR
+		return nil, ErrNotDir
 	}
 	if sub := g.sub(name); sub != nil {
 		return sub, nil
 	}
 	if n := p.t.child(g, name); n.isFile() {
-		return nil, syscall.ENOTDIR
+		return nil, ErrNotDir
 	}
 	return p.makeDir(g, name, Attrs{}, g.deletedDir(name))
 }

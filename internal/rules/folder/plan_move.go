@@ -135,7 +135,7 @@ func refusesDir(src, dst *node) error {
 	}
 	switch {
 	case dst.isFile():
-		return syscall.ENOTDIR
+		return ErrNotDir
 	case !dst.sub.empty():
 		return syscall.ENOTEMPTY
 	}

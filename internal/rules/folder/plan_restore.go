@@ -27,7 +27,7 @@ func (p *Plan) Restore(path, id string) error {
 	}
 	dirOnly := strings.HasSuffix(path, "/")
 	if _, err := p.Lookup(path); errors.Is(err, syscall.ENOTDIR) || dirOnly && n.isFile() {
-		return syscall.ENOTDIR
+		return ErrNotDir
 	}
 	history := slices.DeleteFunc(p.t.history(&n), func(r Revision) bool { return r.Kind == Deleted })
 	last := slices.IndexFunc(history, func(r Revision) bool { return !r.Current })

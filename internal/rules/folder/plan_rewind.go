@@ -41,7 +41,7 @@ func (p *Plan) RestoreAt(path string, at int64) error {
 	if n, err = p.resolve(path, p.makeParent); err != nil {
 		return err
 	} else if n.isFile() {
-		return syscall.ENOTDIR
+		return ErrNotDir
 	}
 	r := rewinding{Plan: p, then: then, used: map[object]bool{}, entered: map[DirID]bool{}}
 	r.unknownAt = map[DirID][]string{}

@@ -154,7 +154,7 @@ func (t *naming) enterDir(g group, name string) (group, error) {
 		return sub, nil
 	}
 	if n := t.child(g, name); n.isFile() {
-		return nil, syscall.ENOTDIR
+		return nil, ErrNotDir
 	}
 	return nil, syscall.ENOENT
 }

@@ -237,7 +237,7 @@ func (m *mirrors) makeWay(on Side, dir string) error {
 				return err
 			}
 		case exists(s.shown()):
-			return syscall.ENOTDIR
+			return folder.ErrNotDir
 		}
 	}
 	return nil

@@ -176,7 +176,7 @@ func (s *Store) clearTarget(src, dst *spot) error {
 	case !exists(old):
 		return nil
 	case !old.IsDir():
-		return syscall.ENOTDIR
+		return folder.ErrNotDir
 	}
 	err := s.sides.view(func(t trees) error {
 		if entries, _ := t.shared.List(dst.path); len(entries) > 0 || dst.private.IsDir() && !hollow(t.private.At(folder.DirID{}), dst.path) {
