@@ -48,10 +48,13 @@ type ProxyNetwork interface {
 	Proxy(addr string) (*url.URL, error)
 }
 
-// Proxy follows HTTPS_PROXY and NO_PROXY.
+// Proxy follows HTTPS_PROXY and NO_PROXY, or without the first the settings of Windows.
 func (Internet) Proxy(addr string) (*url.URL, error) {
 	settings := httpproxy.FromEnvironment()
 	setting := settings.HTTPSProxy
+	if setting == "" {
+		setting = systemProxy(addr)
+	}
 	if setting == "" {
 		return nil, nil
 	}

@@ -1,0 +1,5 @@
+//go:build !windows
+
+package link
+
+func systemProxy(string) string { return "" }
