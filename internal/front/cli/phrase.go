@@ -104,5 +104,6 @@ func (e *env) discards() bool {
 	}
 	out, outErr := file.Stat()
 	null, nullErr := os.Stat(os.DevNull)
-	return errors.Join(outErr, nullErr) == nil && os.SameFile(out, null)
+	// On Windows, pipes and consoles are the same file as NUL too.
+	return errors.Join(outErr, nullErr) == nil && os.SameFile(out, null) && out.Mode()&os.ModeCharDevice != 0 && !term.IsTerminal(int(file.Fd()))
 }
