@@ -1,4 +1,4 @@
-// Package proc asks the system about running processes.
+// Package proc asks the system about running processes, and ties children to their parent or frees them.
 package proc
 
 // Info is what the system says of a process. Only Linux fills in all of it.

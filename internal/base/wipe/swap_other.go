@@ -1,6 +1,6 @@
-//go:build !linux
+//go:build !linux && !windows
 
 package wipe
 
-// KeepOutOfSwap does nothing. macOS encrypts its swap, and Windows does so under BitLocker.
+// KeepOutOfSwap does nothing. macOS encrypts its swap.
 func KeepOutOfSwap() error { return nil }

@@ -46,7 +46,7 @@ func stopDevice(ctx context.Context, home string) (stopped bool, _ error) {
 		err := client.Down(ctx)
 		if _, refused := errors.AsType[*api.Error](err); refused && !stopped || errors.Is(err, fs.ErrPermission) {
 			return false, err
-		} else if errors.Is(err, api.ErrNotRunning) && !device.InUse(home) {
+		} else if errors.Is(err, api.ErrNotRunning) && !device.InUse(home) && !betweenImages(home) {
 			return stopped, nil
 		} else if err != nil && time.Since(start) > downPatience {
 			return false, fmt.Errorf("a lockbox that does not answer still has %s: end its process", home)

@@ -19,6 +19,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
+	"lockbox/internal/base/proc"
 	"lockbox/internal/front/fusefs"
 	"lockbox/internal/front/service"
 	"lockbox/internal/shell/device"
@@ -118,7 +119,7 @@ func (r *errand) spawn(ctx context.Context, spec service.Spec) error {
 	}
 	cmd := exec.Command(spec.Command[0], spec.Command[1:]...)
 	cmd.Dir, cmd.Env = filepath.Dir(r.cfg.Home), slices.Concat(os.Environ(), spec.Env, []string{handedKeyVar + "=1"})
-	cmd.Stdin, cmd.SysProcAttr = bytes.NewReader(must.Get(json.Marshal(key))), detached()
+	cmd.Stdin, cmd.SysProcAttr = bytes.NewReader(must.Get(json.Marshal(key))), proc.Detached()
 	log, err := cmd.StderrPipe()
 	if err == nil {
 		err = cmd.Start()

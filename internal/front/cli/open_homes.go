@@ -15,6 +15,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/base/proc"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/service"
 	"lockbox/internal/front/web"
@@ -123,7 +124,7 @@ func (h pageHome) Do(ctx context.Context, errand web.Errand) (outcome web.Outcom
 	program, err := service.Program()
 	if err == nil {
 		cmd := exec.CommandContext(ctx, program, append([]string{"errand", service.HomeArg + h.dir}, h.flags.args()...)...)
-		cmd.Stdin, cmd.SysProcAttr = bytes.NewReader(must.Get(json.Marshal(errand))), detached()
+		cmd.Stdin, cmd.SysProcAttr = bytes.NewReader(must.Get(json.Marshal(errand))), proc.Detached()
 		var answer []byte
 		if answer, err = cmd.Output(); err == nil {
 			err = json.Unmarshal(answer, &outcome)

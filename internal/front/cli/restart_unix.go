@@ -25,3 +25,9 @@ func restart(note lockNote, socket *os.File) error {
 	}
 	return syscall.Exec(program, os.Args, note.environ())
 }
+
+// hostImages has nothing to do, since one process has them all.
+func hostImages(*env, string) (hosted bool, _ error) { return false, nil }
+
+// betweenImages is never seen, since calls wait on the socket meanwhile.
+func betweenImages(string) bool { return false }

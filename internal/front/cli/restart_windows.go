@@ -1,17 +1,98 @@
 package cli
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sys/windows"
+
+	"lockbox/internal/base/proc"
+	"lockbox/internal/base/wipe"
 )
 
-// restart starts the same command again. The caller must then exit.
-func restart(note lockNote, _ *os.File) error {
+// Windows cannot replace a process's image. So the `up` that was started stays, with no
+// keys, for a shell or a service to wait on, and each image is a child that ends with it.
+const (
+	// imageVar gives an image the handle to which it writes its lockNote.
+	imageVar = "LOCKBOX_IMAGE"
+	// hostFile is locked by the process that stays, so that the home is in use between two images too.
+	hostFile = "lock.up"
+)
+
+// hostImages returns false in an image. In their host, it ends as the last image does.
+func hostImages(e *env, home string) (hosted bool, _ error) {
+	if os.Getenv(imageVar) != "" {
+		return false, nil
+	} else if err := proc.BindChildren(); err != nil {
+		return true, err
+	}
+	host := flock.New(filepath.Join(home, hostFile))
+	defer host.Close()
+	_, _ = host.TryRLock() // The image says what is wrong with the home.
+	environ := os.Environ()
+	_ = os.Unsetenv(handedKeyVar) // Only the first image gets a key.
+	for {
+		note, err := runImage(e, environ)
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+			os.Exit(exit.ExitCode()) // The image has said why.
+		} else if note == nil {
+			return true, err
+		}
+		environ = note.environ()
+	}
+}
+
+// runImage returns a note if the image ended in order to lock.
+func runImage(e *env, environ []string) (note *lockNote, _ error) {
 	program, err := os.Executable()
 	if err != nil {
+		return nil, err
+	}
+	notes, theirs, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer notes.Close()
+	image := exec.Command(program, os.Args[1:]...)
+	image.Stdin, image.Stdout, image.Stderr = os.Stdin, os.Stdout, os.Stderr
+	image.Env = append(environ, fmt.Sprint(imageVar, "=", theirs.Fd()))
+	image.SysProcAttr = &syscall.SysProcAttr{AdditionalInheritedHandles: []syscall.Handle{syscall.Handle(theirs.Fd())}}
+	if err := errors.Join(image.Start(), theirs.Close()); err != nil {
+		return nil, err
+	}
+	if json.NewDecoder(notes).Decode(&note) != nil {
+		return nil, image.Wait()
+	}
+	if err := wipe.Zero(image.Process.Pid); err != nil {
+		e.notef("Warning: the memory that held the keys was freed without being zeroed: %v", err)
+	}
+	_, _ = image.Process.Kill(), image.Wait() // It may have ended already.
+	return note, nil
+}
+
+// restart has the host zero and end this image, and start another. It returns only if it fails.
+func restart(note lockNote, _ *os.File) error {
+	var handle uintptr
+	if _, err := fmt.Sscan(os.Getenv(imageVar), &handle); err != nil {
+		return err
+	} else if err := json.NewEncoder(os.NewFile(handle, "host")).Encode(note); err != nil {
 		return err
 	}
-	next := exec.Command(program, os.Args[1:]...)
-	next.Stdin, next.Stdout, next.Stderr, next.Env = os.Stdin, os.Stdout, os.Stderr, note.environ()
-	return next.Start()
+	for {
+		windows.SleepEx(windows.INFINITE, false)
+	}
+}
+
+// betweenImages reports whether an `up` may be about to take a home again.
+func betweenImages(home string) bool {
+	host := flock.New(filepath.Join(home, hostFile), flock.SetFlag(os.O_RDONLY))
+	defer host.Close()
+	free, err := host.TryLock()
+	return err == nil && !free
 }

@@ -18,6 +18,23 @@ import (
 type serviceCmd struct {
 	Install   serviceInstallCmd   `cmd:"" help:"Start the device now and at each login, with the flags of 'up'."`
 	Uninstall serviceUninstallCmd `cmd:"" help:"Stop the device, and no longer start it at login."`
+
+	Launch    serviceLaunchCmd    `cmd:"" hidden:""`
+	Supervise serviceSuperviseCmd `cmd:"" hidden:""`
+}
+
+// serviceLaunchCmd is what a login runs on Windows.
+type serviceLaunchCmd struct {
+	Name string `arg:""`
+}
+
+func (c serviceLaunchCmd) Run() error { return service.Launch(c.Name) }
+
+// serviceSuperviseCmd is the process that it starts.
+type serviceSuperviseCmd serviceLaunchCmd
+
+func (c serviceSuperviseCmd) Run(ctx context.Context) error {
+	return service.Supervise(ctx, c.Name, func(ctx context.Context, home string) { _, _ = stopDevice(ctx, home) }) // It asks again.
 }
 
 type serviceInstallCmd struct {

@@ -78,6 +78,8 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	cfg, err := e.deviceConfig()
 	if err != nil {
 		return err
+	} else if hosted, err := hostImages(e, cfg.Home); hosted {
+		return err
 	}
 	if cfg, err = withHandedKey(cfg, e.stdin); err != nil {
 		return err

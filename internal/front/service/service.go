@@ -1,5 +1,5 @@
 // Package service has the system start a command when its user logs in, through
-// systemd on Linux and launchd on macOS.
+// systemd on Linux, launchd on macOS, and a supervisor of its own on Windows.
 package service
 
 import (
@@ -30,7 +30,7 @@ type manager struct {
 	file        string
 	render      func(Spec) string
 	command     func(rendered string) []string
-	start, stop [][]string
+	start, stop func() error
 }
 
 // managerOf returns the system's manager for the service of a name.
@@ -43,8 +43,8 @@ func managerOf(name string) (*manager, error) {
 			file:    filepath.Join(config, "systemd", "user", name+".service"),
 			render:  systemdUnit,
 			command: systemdCommand,
-			start:   [][]string{systemctl("daemon-reload"), systemctl("enable", name+".service"), systemctl("restart", name+".service")},
-			stop:    [][]string{systemctl("disable", "--now", name+".service")},
+			start:   commands{systemctl("daemon-reload"), systemctl("enable", name+".service"), systemctl("restart", name+".service")}.run,
+			stop:    commands{systemctl("disable", "--now", name+".service")}.run,
 		}, err
 	case "darwin":
 		home, err := os.UserHomeDir()
@@ -55,11 +55,11 @@ func managerOf(name string) (*manager, error) {
 				return launchdAgent(spec, name, filepath.Join(home, "Library", "Logs", name+".log"))
 			},
 			command: launchdCommand,
-			start:   [][]string{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}},
-			stop:    [][]string{{"launchctl", "unload", "-w", file}},
+			start:   commands{{"launchctl", "unload", file}, {"launchctl", "load", "-w", file}}.run,
+			stop:    commands{{"launchctl", "unload", "-w", file}}.run,
 		}, err
 	}
-	return nil, errors.New("only systemd and launchd are supported: have this system's own scheduler run `lockbox up` at login")
+	return loginManager(name)
 }
 
 // Install starts the command now and at each login, in place of any installed
@@ -76,7 +76,7 @@ func Install(spec Spec) (file string, err error) {
 	if err := disk.WriteFile(disk.Dir(dir), name, []byte(m.render(spec))); err != nil {
 		return "", err
 	}
-	if err := run(m.start); err != nil {
+	if err := m.start(); err != nil {
 		return "", fmt.Errorf("wrote %s, but could not start it: run this again in a login session (%w)", m.file, err)
 	}
 	return m.file, nil
@@ -94,14 +94,16 @@ func Uninstall(home string) (file string, err error) {
 	if !sameHome(m.home(), home) {
 		return "", ErrNotInstalled
 	}
-	if err := run(m.stop); err != nil {
+	if err := m.stop(); err != nil {
 		return "", err
 	}
 	return m.file, os.Remove(m.file)
 }
 
-func run(commands [][]string) error {
-	for _, command := range commands {
+type commands [][]string
+
+func (all commands) run() error {
+	for _, command := range all {
 		if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, strings.TrimSpace(string(out)))
 		}

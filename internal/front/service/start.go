@@ -18,5 +18,5 @@ func Start(home string) error {
 	if err != nil {
 		return err
 	}
-	return run(m.start)
+	return m.start()
 }

@@ -1,4 +1,4 @@
-//go:build !linux
+//go:build !linux && !windows
 
 package logind
 
@@ -7,5 +7,5 @@ import (
 	"errors"
 )
 
-// Check fails, since only Linux has logind.
+// Check fails, since this system gives no warning.
 func Check(context.Context) error { return errors.New("this system gives it no warning of one") }

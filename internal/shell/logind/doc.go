@@ -1,5 +1,5 @@
-// Package logind hears from systemd's login manager that the machine is about to
-// sleep, and holds that up for the few seconds that it allows.
+// Package logind hears from systemd's login manager, or from Windows, that the machine is
+// about to sleep, and holds that up for the few seconds that it allows.
 package logind
 
 // Hooks are what Follow calls, one at a time.

@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !linux && !windows
 
 package logind
 
 import "context"
 
-// Follow returns at once, since only Linux has logind.
+// Follow returns at once, since this system gives no warning.
 func Follow(_ context.Context, _ string, _ Hooks) {}

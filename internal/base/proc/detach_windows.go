@@ -1,4 +1,4 @@
-package cli
+package proc
 
 import (
 	"syscall"
@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// detached keeps a child apart from its parent's console, and shows none for it.
-func detached() *syscall.SysProcAttr {
+// Detached keeps a child apart from its parent's console, and shows none for it.
+func Detached() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{CreationFlags: windows.CREATE_NO_WINDOW | windows.CREATE_NEW_PROCESS_GROUP}
 }
