@@ -1,5 +1,6 @@
 // Packaging builds a release into dist/: an archive for each platform, .deb and
-// .rpm packages for Linux, and their checksums. Run it from the repository's top:
+// .rpm packages for Linux, an MSI for Windows, and their checksums. Run it from the
+// repository's top:
 //
 //	go run ./packaging [-version 1.2.3] [-only linux/amd64]
 package main
@@ -87,8 +88,10 @@ func (r *release) gatherCommon() error {
 			return err
 		}
 	}
-	if contents["../after-install"], err = os.ReadFile("packaging/after-install"); err != nil {
-		return err
+	for _, path := range []string{"packaging/after-install", "packaging/lockbox.desktop", "internal/front/web/static/icon.svg"} {
+		if contents["../"+filepath.Base(path)], err = os.ReadFile(path); err != nil {
+			return err
+		}
 	}
 	for name, command := range map[string]string{
 		"completions/lockbox.bash": "completion bash",
@@ -126,6 +129,9 @@ func (r *release) buildFor(goos, arch string) error {
 	} else {
 		err = os.RemoveAll(filepath.Join(stage, "systemd"))
 	}
+	if goos == "windows" && err == nil {
+		err = r.buildInstaller(stage, arch, name+".msi")
+	}
 	if err != nil {
 		return err
 	}
@@ -154,6 +160,20 @@ func (r *release) buildPackages(stage, arch string) error {
 		}
 	}
 	return err
+}
+
+func (r *release) buildInstaller(stage, arch, name string) error {
+	_, err := goCommand("", []string{"CGO_ENABLED=0", "GOOS=windows", "GOARCH=" + arch},
+		"build", "-trimpath", "-ldflags=-s -w -H windowsgui", "-o", stage, "./packaging/windows/lockboxw")
+	if err != nil || arch != "amd64" { // wixl knows no arm64.
+		return err
+	} else if _, err := exec.LookPath("wixl"); err != nil {
+		log.Printf("%s is left out, since wixl is not installed", name)
+		return nil
+	}
+	cmd := exec.Command("packaging/windows/msi", r.version, stage, filepath.Join(r.out, name))
+	cmd.Stderr = os.Stderr
+	return cmd.Run()
 }
 
 func (r *release) writeChecksums() error {

@@ -1,5 +1,5 @@
 # Sources are relative to the directory that main.go stages for one platform.
-# The script is two levels up, so that it is not in the archive.
+# What is not in the archive is two levels up.
 name: lockbox
 version: ${VERSION}
 arch: ${ARCH}
@@ -16,6 +16,8 @@ scripts:
   postinstall: ../../after-install
 contents:
   - {src: lockbox, dst: /usr/bin/lockbox}
+  - {src: ../../lockbox.desktop, dst: /usr/share/applications/lockbox.desktop}
+  - {src: ../../icon.svg, dst: /usr/share/icons/hicolor/scalable/apps/lockbox.svg}
   - {src: man/lockbox.1, dst: /usr/share/man/man1/lockbox.1}
   - {src: completions/lockbox.bash, dst: /usr/share/bash-completion/completions/lockbox}
   - {src: completions/lockbox.fish, dst: /usr/share/fish/vendor_completions.d/lockbox.fish}
