@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path"
+	"runtime"
 
 	"golang.org/x/term"
 
@@ -33,12 +34,19 @@ type joined struct {
 	Phrase string `json:"phrase,omitempty"`
 }
 
+// canMount says whether a mount is worth suggesting on this system.
+const canMount = runtime.GOOS != "windows"
+
 func (e *env) showNextStep(m device.Membership, cfg device.Config) {
 	e.showSeal(m, cfg.Secret)
 	if m.Kept {
 		e.printf("The files whose content was in this home are kept.")
 	}
-	e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
+	if canMount {
+		e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
+	} else {
+		e.printf("Start the device with `lockbox up`.")
+	}
 }
 
 // confirmLoss warns, and asks if there is a terminal. Without one it goes on, since
