@@ -23,7 +23,7 @@ func hold(t *testing.T, dir Dir, name string, span time.Duration) {
 	handle := must.Get(windows.CreateFile(windows.StringToUTF16Ptr(dir.path(name)), windows.GENERIC_READ, windows.FILE_SHARE_READ, nil, windows.OPEN_EXISTING, 0, 0))
 	closed := make(chan error)
 	time.AfterFunc(span, func() { closed <- windows.Close(handle) })
-	t.Cleanup(func() { <-closed })
+	t.Cleanup(func() { must.Get(0, <-closed) })
 }
 
 func TestAFileThatIsHeldIsWaitedFor(t *testing.T) {

@@ -78,7 +78,7 @@ func TestAnothersPipeIsRefused(t *testing.T) {
 
 func TestADamagedNameIsNotFollowed(t *testing.T) {
 	dir := disk.Dir(t.TempDir())
-	for _, name := range []string{"", string(dir) + `\name`, prefix + `A\..\other`} {
+	for _, name := range []string{"", string(dir) + `\name`, prefix + `A\..\B`} {
 		if err := disk.WriteFile(dir, "name", []byte(name)); err != nil {
 			t.Fatal(err)
 		}

@@ -202,10 +202,7 @@ func (l *lifetime) restart() error {
 	if note.Holder, err = wipe.Hold(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		l.cfg.Logger.Warn("the memory that holds the keys will be freed without being zeroed", "error", err)
 	}
-	if err := restart(note, socket); err != nil {
-		return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", err)
-	}
-	return nil
+	return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", restart(note, socket))
 }
 
 // serve runs the device, and ends it when its latch says so.

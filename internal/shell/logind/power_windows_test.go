@@ -5,13 +5,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"lockbox/test/bubble"
 )
 
 func TestASleepWaitsForAllItsFollowersAtOnce(t *testing.T) {
 	if err := Check(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var heard [2]string
 		for i := range heard {
