@@ -46,7 +46,7 @@ func installedLaptop(t *testing.T, w *proctest.World, name string) laptop {
 // It is one test, since a prefix has one registry.
 func TestTwoServicesOutlastAnUpgradeAndTheirHomesAnUninstall(t *testing.T) {
 	w := newWorld(t)
-	program, link := onC("Program Files/Lockbox/lockbox.exe"), onC("ProgramData/Microsoft/Windows/Start Menu/Programs/Lockbox.lnk")
+	program := onC("Program Files/Lockbox/lockbox.exe")
 	isNew := func() bool {
 		installed, err := os.ReadFile(program)
 		released, unread := os.ReadFile(filepath.Join(built, "lockbox.exe"))
@@ -76,7 +76,11 @@ func TestTwoServicesOutlastAnUpgradeAndTheirHomesAnUninstall(t *testing.T) {
 	if msiexec(t, "/i", "old.msi") == nil || !isNew() || onPath() != 1 {
 		t.Fatalf("after an upgrade and a downgrade, the program is new: %v, and on PATH %d times", isNew(), onPath())
 	}
-	shortcut, err := os.ReadFile(link)
+	links, _ := filepath.Glob(onC("users/*/AppData/Roaming/Microsoft/Windows/Start Menu/Programs/Lockbox.lnk")) // Windows would use all users' menu.
+	if len(links) != 1 {
+		t.Fatalf("the Start menu has %q", links)
+	}
+	shortcut, err := os.ReadFile(links[0])
 	must(t, err)
 	for _, want := range []string{`Lockbox\lockboxw.exe`, "open"} {
 		contains(t, strings.ReplaceAll(string(shortcut), "\x00", ""), want)
@@ -92,7 +96,7 @@ func TestTwoServicesOutlastAnUpgradeAndTheirHomesAnUninstall(t *testing.T) {
 	retries(t, w, homes[0])
 
 	must(t, msiexec(t, "/x", "new.msi"))
-	for _, path := range []string{program, link} {
+	for _, path := range []string{program, links[0]} {
 		if _, err := os.Stat(path); err == nil {
 			t.Errorf("%s is left", path)
 		}
