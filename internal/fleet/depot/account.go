@@ -26,9 +26,11 @@ type account struct {
 	empty      atomic.Bool // it is known to have no pages
 	laden      atomic.Bool // it holds some bytes, or has yet to be read
 	bulkTurn   chan struct{}
-	refilled   atomic.Bool // the other keepers have been asked in this run
-	whole      atomic.Bool // and enough of them have given all that they hold
-	collecting atomic.Bool // from another keeper, in bulk
+	refilled   atomic.Bool  // the other keepers have been asked in this run
+	whole      atomic.Bool  // and enough of them have given all that they hold
+	collecting atomic.Bool  // from another keeper, in bulk
+	unpassed   atomic.Int64 // bytes of members' chunks since the other keepers were last offered any
+	shown      sync.Map     // for each of those, the mark of rules.ServeKeeper
 
 	mu       sync.Mutex
 	book     *rules.Book  // nil if it is not in memory

@@ -58,12 +58,14 @@ type Depot struct {
 	options Options
 	log     *slog.Logger
 	run     uint64
+	fsys    disk.FS
 
 	books        *books.Books
 	packs        *packs.Packs
 	urgent, bulk *packs.Writer
 	cache        cache
 	passer       passer
+	refill       refill
 	bulkTurns    chan struct{}
 	removals     chan struct{}
 	losses       atomic.Bool // a pack has been missed
@@ -77,7 +79,8 @@ type Depot struct {
 // Open reads what a depot needs to start from a hub's home. The caller must then call Run.
 func Open(ctx context.Context, home disk.FS, hub Hub, options Options, log *slog.Logger) (*Depot, error) {
 	d := &Depot{
-		hub: hub, options: options, log: log, run: rand.Uint64() | 1,
+		hub: hub, options: options, log: log, run: rand.Uint64() | 1, fsys: disk.Sub(home, dir),
+		refill:    refill{added: make(chan struct{}, 1), awaited: map[source]bool{}},
 		bulkTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), removals: make(chan struct{}, 1),
 		circles: map[circle.ID]*account{}, unerased: map[*account]bool{},
 	}
@@ -95,15 +98,14 @@ func Open(ctx context.Context, home disk.FS, hub Hub, options Options, log *slog
 }
 
 func (d *Depot) open(ctx context.Context, home disk.FS) (err error) {
-	fsys := disk.Sub(home, dir)
-	if err := errors.Join(home.Mkdir(dir), home.SyncDir("."), d.checkStore(fsys)); err != nil {
+	if err := errors.Join(home.Mkdir(dir), home.SyncDir("."), d.checkStore(d.fsys)); err != nil {
 		return err
 	}
-	if d.packs, err = packs.Open(ctx, fsys, d.options.Store); err != nil {
+	if d.packs, err = packs.Open(ctx, d.fsys, d.options.Store); err != nil {
 		return err
 	}
 	d.urgent, d.bulk = d.packs.NewWriter(), d.packs.NewWriter()
-	d.books, err = books.Open(fsys, d.packs, d.urgent)
+	d.books, err = books.Open(d.fsys, d.packs, d.urgent)
 	return err
 }
 
@@ -119,6 +121,8 @@ func (d *Depot) Run(ctx context.Context) error {
 			return d.repeat(ctx, "shorten its journal", d.books.Long, func(context.Context) error { return d.books.Checkpoint() })
 		})
 		tasks.Go(func() error { return d.repeat(ctx, "tidy up", nil, (&tidier{Depot: d}).tidy) })
+		tasks.Go(func() error { return d.repeat(ctx, "refill", d.refill.added, d.awaitSources) })
+		tasks.Go(func() error { d.keepScrubbing(ctx); return nil })
 		for range uploadsAtOnce {
 			tasks.Go(func() error { return d.repeat(ctx, "move a pack to its store", d.packs.Sealed, d.upload) })
 		}

@@ -17,6 +17,8 @@ const (
 	// Chunks of the bulk lane are synced when they are this many bytes, or this old.
 	bulkBytes = 32 << 20
 	bulkAge   = 250 * time.Millisecond
+	// aheadStep is how much of them is worth a visit to the other keepers, before their parcel has come.
+	aheadStep = 4 << 20
 )
 
 // intake is a talk's state for what it reads.
@@ -137,7 +139,7 @@ func (t *talk) flush() error {
 }
 
 func (t *talk) flushLocked() error {
-	d, pending := t.account.depot, t.intake.pending
+	d, pending, size := t.account.depot, t.intake.pending, int64(t.intake.bytes)
 	if len(pending) == 0 {
 		return nil
 	}
@@ -156,6 +158,8 @@ func (t *talk) flushLocked() error {
 		for _, c := range pending {
 			d.packs.Free(c.place)
 		}
+	} else if !t.withKeeper() && t.account.unpassed.Add(size) >= aheadStep {
+		d.passer.passAhead(t.account)
 	}
 	return err
 }

@@ -50,6 +50,7 @@ func (d *Depot) Metrics() []Metric {
 		{"depot_home_bytes", usage.Home, "The part of those that is in the hub's home."},
 		{"depot_book_bytes", d.cache.size(), "Memory taken by circles' books."},
 		{"depot_owed_visits", d.passer.owed(), "Circles that have yet to be brought level with another keeper."},
+		{"depot_refilling_circles", int64(d.Refilling()), "Circles whose parcels it has yet to copy since it started."},
 		{"depot_deposits_total", c.deposits.Load(), "Parcels taken from devices."},
 		{"depot_full_total", c.refusals[parcel.Full].Load(), "Refusals for want of quota or disk."},
 		{"depot_bad_total", c.refusals[parcel.Bad].Load() + c.refusals[parcel.TooLarge].Load() + c.refusals[parcel.Broken].Load(), "Refusals of what is malformed or too large."},

@@ -85,6 +85,7 @@ func (d *Depot) Meet(hub org.Key) {
 	p := &d.passer
 	for _, a := range d.accounts() {
 		if others, _ := d.hub.Keepers(a.id); slices.Contains(others, hub) && !a.empty.Load() {
+			a.shown.Delete(hub)
 			p.mu.Lock()
 			delete(p.passed[a], hub)
 			p.order(routeKey{hub: hub, bulk: true}, a, 0)
@@ -118,6 +119,12 @@ func (p *passer) changed(a *account, from origin) {
 	} else {
 		p.orderAll(routeKey{}, a, relayDelay, nil)
 	}
+}
+
+// passAhead offers the chunks whose parcel has yet to come.
+func (p *passer) passAhead(a *account) {
+	a.unpassed.Store(0)
+	p.orderAll(routeKey{bulk: true}, a, 0, nil)
 }
 
 func (p *passer) refill(a *account) { p.orderAll(routeKey{pull: true}, a, 0, nil) }

@@ -37,7 +37,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		}
 		s := scratches.Get().(*scratch) // Only now, or every talk that waits for a commit would hold one.
 		if err == nil {
-			err = t.fill(ctx, outs, s)
+			err = t.account.fill(ctx, outs, s)
 		}
 		if err != nil {
 			t.fail(ctx, err)
@@ -94,9 +94,9 @@ func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
 	return outs, true
 }
 
-// fill reads the frames' bytes. Those in the store come side by side, since each may cost a round trip.
-func (t *talk) fill(ctx context.Context, outs []rules.Output, s *scratch) error {
-	d, errs := t.account.depot, make([]error, len(outs))
+// fill reads the frames' bytes, and writes off any that are damaged. Those in the store come side by side, since each may cost a round trip.
+func (a *account) fill(ctx context.Context, outs []rules.Output, s *scratch) error {
+	d, errs := a.depot, make([]error, len(outs))
 	read := func(i int, data []byte) {
 		if errs[i] = d.packs.Read(ctx, outs[i].Place, data); errs[i] == nil && !outs[i].Fill(data) {
 			errs[i] = errDamaged
@@ -128,5 +128,5 @@ func (t *talk) fill(ctx context.Context, outs []rules.Output, s *scratch) error 
 			return err
 		}
 	}
-	return t.account.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
+	return a.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
 }

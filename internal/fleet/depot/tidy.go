@@ -120,15 +120,20 @@ func (a *account) writeOff(lost func(rules.Place) bool) error {
 	return err
 }
 
-// vacate copies what the circle has in some packs to new ones, where it lies together.
-func (a *account) vacate(ctx context.Context, packs map[uint64]bool) error {
-	var places []rules.Place
-	_, err := a.use(secondHand, func(b *rules.Book) {
-		places = slices.DeleteFunc(slices.Collect(b.Places), func(p rules.Place) bool { return !packs[p.Pack] })
+// places returns some of those that the circle uses, in the order in which they lie.
+func (a *account) places(wanted func(rules.Place) bool) (places []rules.Place, err error) {
+	_, err = a.use(secondHand, func(b *rules.Book) {
+		places = slices.DeleteFunc(slices.Collect(b.Places), func(p rules.Place) bool { return !wanted(p) })
 	})
 	slices.SortFunc(places, func(x, y rules.Place) int {
 		return cmp.Or(cmp.Compare(x.Pack, y.Pack), cmp.Compare(x.Offset, y.Offset))
 	})
+	return places, err
+}
+
+// vacate copies what the circle has in some packs to new ones, where it lies together.
+func (a *account) vacate(ctx context.Context, packs map[uint64]bool) error {
+	places, err := a.places(func(p rules.Place) bool { return packs[p.Pack] })
 	for step := range slices.Chunk(places, movesInStep) {
 		if err == nil {
 			err = a.move(ctx, step)

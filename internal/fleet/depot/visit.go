@@ -29,7 +29,7 @@ func (d *Depot) Host(ctx context.Context, pipe *wire.Pipe, caller org.Key, liste
 		case code != 0:
 			d.Refuse(pipe, code)
 		case v.Pull:
-			code, err = d.account(v.Circle).show(ctx, pipe)
+			code, err = d.account(v.Circle).show(ctx, pipe, caller)
 		default:
 			code, err = d.account(v.Circle).collect(ctx, pipe, caller, v.Bulk)
 		}
@@ -65,12 +65,21 @@ func (a *account) visit(ctx context.Context, pipe *wire.Pipe, route routeKey) (p
 	} else if route.pull {
 		return a.collect(ctx, pipe, route.hub, route.bulk)
 	}
-	return a.show(ctx, pipe)
+	return a.show(ctx, pipe, route.hub)
 }
 
 // show lets another keeper collect.
-func (a *account) show(ctx context.Context, pipe *wire.Pipe) (parcel.Code, error) {
-	return (&talk{account: a, pipe: pipe, party: rules.ServeKeeper()}).serve(ctx)
+func (a *account) show(ctx context.Context, pipe *wire.Pipe, to org.Key) (parcel.Code, error) {
+	shown, _ := a.shown.Load(to)
+	before, _ := shown.(int64)
+	conversation := rules.ServeKeeper(before)
+	code, err := (&talk{account: a, pipe: pipe, party: conversation}).serve(ctx)
+	if mark, more := conversation.Ahead(); code == 0 && err == nil && mark > before {
+		if a.shown.Store(to, mark); more {
+			a.depot.passer.passAhead(a)
+		}
+	}
+	return code, err
 }
 
 // collect takes what another keeper has and this one lacks.

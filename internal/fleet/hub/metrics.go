@@ -89,6 +89,9 @@ func (s *server) serveStatus(ctx context.Context, listener net.Listener) error {
 		if refusal := s.unready(); refusal != nil {
 			http.Error(w, refusal.Reason, http.StatusServiceUnavailable)
 			return
+		} else if n := s.depot.Refilling(); n > 0 {
+			http.Error(w, fmt.Sprintf("its depot is refilling from the other hubs (circles to go: %d)", n), http.StatusServiceUnavailable)
+			return
 		}
 		_, _ = fmt.Fprintln(w, "ready")
 	})

@@ -65,6 +65,7 @@ type peerLink struct {
 	silentSince atomic.Pointer[time.Time]
 	relied      atomic.Pointer[reliance]
 	pledge      *pledge
+	depotAsked  atomic.Bool
 
 	// The peers' lock guards these.
 	failed   bool    // its last connection or attempt did

@@ -75,6 +75,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		reply(p.store.fetch(m.Have))
 	case *wire.Share:
 		reply(p.share(l, m))
+	case *wire.Laden:
+		p.running.Go(func() { reply(&wire.Laden{Circles: p.depot.HeldFor(l.hub.Key)}) })
 	case *wire.Marks:
 		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:

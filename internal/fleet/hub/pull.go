@@ -74,7 +74,23 @@ func (p *peers) pullShare(ctx context.Context, l *peerLink, peer *wire.Caller, r
 	if err := p.pull(ctx, l, peer, open); err != nil {
 		return false, err
 	}
-	return whole, p.pullInTurn(ctx, l, peer, rest)
+	if err := p.pullInTurn(ctx, l, peer, rest); err != nil {
+		return false, err
+	}
+	return whole, p.askDepot(ctx, l, peer)
+}
+
+// askDepot tells the depot, once in a run, what it is to expect from another hub.
+func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller) error {
+	if peer.Before4() || l.depotAsked.Load() {
+		return nil
+	}
+	laden, err := wire.Call[wire.Laden](ctx, peer, &wire.Laden{})
+	if err == nil {
+		p.depot.Expect(l.hub.Key, laden.Circles, p.ready.Load())
+		l.depotAsked.Store(true)
+	}
+	return err
 }
 
 // pullInTurn is pull for circles that can wait.

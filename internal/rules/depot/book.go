@@ -77,6 +77,8 @@ type Book struct {
 	runs   []parcel.Cursor // where each began
 	latest int64           // the time of the last deposit
 
+	brought int64 // the latest of any chunk
+
 	used, weight int64
 	damaged      bool   // some entry may be
 	squeezed     uint64 // one more than the seq at which nothing could go to make room
@@ -118,6 +120,8 @@ type chunk struct {
 	place Place
 	time  int64 // when it was last offered
 	users int
+	// brought orders the chunks that members have sent or asked about since the book was loaded. It is zero for the rest.
+	brought int64
 }
 
 // A Tenure is a device with the key for which its slips are made.

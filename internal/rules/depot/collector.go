@@ -39,6 +39,8 @@ type Collector struct {
 	arrived  []*arrival
 	lacking  []content.ChunkID // of those, and not yet asked for
 	awaited  int               // chunks that have been
+	ahead    []content.ChunkID // offered, and in no parcel yet
+	spare    bool              // only those are left, and they may be done without
 }
 
 // Collect starts a visit. The cursor is from the last whole one on that lane, or zero.
@@ -98,7 +100,7 @@ func (c *Collector) Receive(b *Book, in Input, put Put) {
 			return
 		}
 		c.admit(b, put)
-		c.ask()
+		c.ask(b)
 	}
 }
 
@@ -110,6 +112,11 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 			return false
 		}
 		c.read(b, f)
+	case *parcel.Ask:
+		if c.listed || !c.bulk {
+			return false
+		}
+		c.ahead = f.Chunks
 	case *parcel.List:
 		c.gatherer.add(b, f.Chunks)
 	case *parcel.Deposit:
@@ -124,8 +131,9 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 		if c.awaited < 0 {
 			return false
 		} else if code := b.addChunk(f, c.bulk, put); code != 0 {
-			c.fail(code)
-			c.lacking = nil
+			if c.lacking = nil; !c.spare {
+				c.fail(code)
+			}
 		}
 	case *parcel.Refusal:
 		c.End(min(max(f.Code, parcel.Stale), parcel.Broken))
@@ -178,7 +186,12 @@ func (b *Book) needs(theirs *parcel.Entry) bool {
 }
 
 // ask starts the next round, or ends the visit.
-func (c *Collector) ask() {
+func (c *Collector) ask(b *Book) {
+	if len(c.wanted) == 0 && len(c.ahead) > 0 {
+		c.lacking = slices.DeleteFunc(c.ahead, func(id content.ChunkID) bool { return !b.lacks(id) })
+		c.ahead, c.spare = nil, true
+		return
+	}
 	n := 0
 	for total := int64(0); n < min(len(c.wanted), parcel.MaxIDs) && total < roundBytes; n++ {
 		total += min(c.wanted[n].Size, roundBytes)

@@ -42,6 +42,9 @@ type Conversation struct {
 	resetAt uint64 // the book's seq at the last reset
 	quota   int64  // as last told
 	partial bool
+
+	mark      int64 // of the chunks that a keeper has been offered ahead
+	moreAhead bool
 }
 
 type want struct {
@@ -53,8 +56,8 @@ type want struct {
 func Serve(device circle.DeviceID) *Conversation { return &Conversation{device: device} }
 
 // ServeKeeper starts one with another of the circle's keepers, which runs a Collector.
-// It gets one listing, and every member's slips.
-func ServeKeeper() *Conversation { return &Conversation{keeper: true} }
+// It gets one listing, and every member's slips. The mark is zero, or from Ahead.
+func ServeKeeper(mark int64) *Conversation { return &Conversation{keeper: true, mark: mark} }
 
 // Over reports whether the conversation's last frame has been returned.
 func (c *Conversation) Over() bool { return c.over }
@@ -115,12 +118,14 @@ func (c *Conversation) want(f *parcel.Get) {
 func (c *Conversation) take(b *Book, in Input, put Put) bool {
 	switch f := in.Frame.(type) {
 	case *parcel.Ask:
+		b.bring(f.Chunks...)
 		c.reply(&parcel.Lacks{Chunks: b.offer(f.Chunks...)})
 	case *parcel.Chunk:
 		if code := b.addChunk(f, c.hello.Bulk, put); code != 0 && c.dropping == 0 {
 			c.dropping = code
 			c.reply(&parcel.Refusal{Code: code})
 		}
+		b.bring(f.ID)
 	case *parcel.List:
 		c.gatherer.add(b, f.Chunks)
 	case *parcel.Deposit:
@@ -194,7 +199,7 @@ func (c *Conversation) Next(b *Book) []Output {
 	}
 	switch {
 	case c.owesListing(b):
-		return []Output{{Frame: c.list(b)}}
+		return append(c.offerAhead(b), Output{Frame: c.list(b)})
 	case len(c.replies) > 0:
 		f := c.replies[0]
 		c.replies[0], c.replies, c.owed = nil, c.replies[1:], c.owed-cost(f)

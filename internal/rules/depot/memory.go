@@ -160,7 +160,7 @@ func (c *Conn) Over() (over bool) {
 // CollectFrom is a whole visit to another keeper. It returns the code of its Done.
 func (m *Memory) CollectFrom(other *Memory, bulk bool) parcel.Code {
 	collector := Collect(parcel.Cursor{}, bulk)
-	ours, theirs := &Conn{memory: m, party: collector}, &Conn{memory: other, party: ServeKeeper()}
+	ours, theirs := &Conn{memory: m, party: collector}, &Conn{memory: other, party: ServeKeeper(0)}
 	for !collector.Over() {
 		if frame := ours.Pull(); frame != nil {
 			theirs.Push(frame)

@@ -55,6 +55,7 @@ var kinds = []Message{
 	&ListLeft{}, &Left{},
 	&Outline{}, &Cells{}, &Itemise{}, &Count{}, &Counts{}, &FindChanged{}, &Changed{}, &Bookmark{}, &FindUsers{},
 	&ComparePieces{}, &Testimonies{},
+	&Laden{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

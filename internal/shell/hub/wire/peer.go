@@ -54,6 +54,12 @@ type Holdings struct {
 	Whole bool   // the sender has refilled its own share
 }
 
+// Laden is a call, and its answer: the circles that the caller keeps, and of which the other's depot holds something.
+type Laden struct {
+	_       struct{} `cbor:",toarray"`
+	Circles IDs
+}
+
 // Whole tells the other hubs that the sender has refilled its share.
 type Whole struct {
 	_ struct{} `cbor:",toarray"`

@@ -1,0 +1,110 @@
+package depot_test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/depot/blob"
+	"lockbox/test/hubtest"
+	"lockbox/test/parceltest"
+)
+
+func TestALargeFileIsPassedOnAsItComes(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		c := must.Get(w.dial(w.Hubs[0], w.a, true))
+		s := c.NewSave(4*large, chunkSize)
+		for i, chunk := range s.Content {
+			if c.Send(chunk); (i+1)%(2*large) != 0 {
+				continue
+			}
+			w.Pass(5 * time.Second)
+			for _, h := range w.Hubs {
+				if got, want := w.size(home(h)+"/depot/packs"), (i+1)*chunkSize; got != want {
+					t.Fatalf("%s has %d bytes of the first %d", h.Host, got, want)
+				}
+			}
+		}
+		w.Check(c.Deposit(parceltest.Save{Sealed: s.Sealed}))
+		w.Pass(0)
+		w.Hubs[0].Stop()
+		w.holds(w.Hubs[1], s)
+	})
+}
+
+func TestDamageThatNobodyReadsIsMended(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		saves := []parceltest.Save{w.save(w.Hubs[0], 1), w.save(w.Hubs[0], large)}
+		w.Pass(time.Second)
+		for _, h := range w.Hubs { // Without a scrub, the last sound copy would go.
+			w.restart(h, func() {
+				for path, data := range w.files(home(h) + "/depot/packs") {
+					for i := 0; i < len(data); i += chunkSize / 2 {
+						data[i]++
+					}
+					w.Check(os.WriteFile(path, data, 0o600))
+				}
+			})
+			w.Pass(2 * time.Minute)
+		}
+		for _, h := range w.Hubs {
+			w.holds(h, saves...)
+		}
+	})
+}
+
+// An unreadableStore fails its reads while it is shut.
+type unreadableStore struct {
+	blob.Store
+	shut atomic.Bool
+}
+
+func (s *unreadableStore) Read(ctx context.Context, name string, b []byte, offset int64) error {
+	if s.shut.Load() {
+		return errors.New("the store is down")
+	}
+	return s.Store.Read(ctx, name, b, offset)
+}
+
+func (w *world) healthy(h *hubtest.Hub) bool {
+	conn := must.Get(w.Host("monitor").Dial(w.t.Context(), h.Host+":9400"))
+	defer conn.Close()
+	must.Get(io.WriteString(conn, "GET /healthz HTTP/1.0\r\n\r\n"))
+	answer := must.Get(http.ReadResponse(bufio.NewReader(conn), nil))
+	defer answer.Body.Close()
+	return answer.StatusCode == http.StatusOK
+}
+
+func TestAHubIsNotHealthyUntilItsDepotHasRefilled(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		first, second := w.Hubs[0], w.Hubs[1]
+		store := &unreadableStore{Store: blob.Dir(disk.Dir(t.TempDir()), "packs")}
+		s := w.save(second, large)
+		w.restart(second, func() { second.Depot.Store = store })
+		store.shut.Store(true)
+		if w.restart(first, first.Empty); w.healthy(first) || !w.healthy(second) {
+			t.Fatalf("healthy: the hub without the parcel %v, the one with it %v", w.healthy(first), w.healthy(second))
+		}
+		second.Stop()
+		if w.Pass(time.Minute); w.healthy(first) {
+			t.Fatal("it is healthy because the hub with the only copy has stopped")
+		}
+		store.shut.Store(false)
+		second.Start()
+		for deadline := time.Now().Add(10 * time.Minute); !w.healthy(first); w.Pass(time.Second) {
+			if time.Now().After(deadline) {
+				t.Fatal("it never becomes healthy")
+			}
+		}
+		w.restart(second, second.Empty)
+		w.holds(first, s)
+	})
+}
