@@ -32,13 +32,14 @@ const (
 
 // The kinds of row in a report.
 const (
-	rowReport    = "report"   // first: who made it and when, with their certificate
-	rowAbsent    = "absent"   // a hub that did not answer, which makes the report partial
-	rowSince     = "since"    // the report leaves out what has not changed since a time
-	rowRemoved   = "removed"  // the progress of a device that has since stopped being a member
-	rowEviction  = "eviction" // who evicted what
-	rowMember    = "member"   // one member's progress, with its signature
-	rowJoin      = "join"     // a device founded or joined a circle
+	rowReport    = "report"    // first: who made it and when, with their certificate
+	rowAbsent    = "absent"    // a hub that did not answer, which makes the report partial
+	rowForgotten = "forgotten" // the hubs may have lost circles, which does too
+	rowSince     = "since"     // the report leaves out what has not changed since a time
+	rowRemoved   = "removed"   // the progress of a device that has since stopped being a member
+	rowEviction  = "eviction"  // who evicted what
+	rowMember    = "member"    // one member's progress, with its signature
+	rowJoin      = "join"      // a device founded or joined a circle
 	rowLeave     = "leave"
 	rowPhrase    = "phrase"  // the owner phrase was replaced
 	rowRequest   = "request" // a device asks for that, and no admin has approved
@@ -78,10 +79,13 @@ func (r *Row) fields() []*string {
 	return []*string{&r.Kind, &r.User, &r.Device, &r.By, &r.Member, &r.State, &r.Time, &r.Circle, &r.Eviction, &r.DeviceID, &r.MemberID, &r.Evidence}
 }
 
-func headRows(admin *org.Cert, format int, made string, absent []string, since string) []Row {
+func headRows(admin *org.Cert, format int, made string, absent []string, forgotten, since string) []Row {
 	rows := []Row{{Kind: rowReport, By: "admin " + admin.Name, State: fmt.Sprint("format ", format), Time: made, Evidence: encode(admin.Marshal())}}
 	for _, hub := range absent {
 		rows = append(rows, Row{Kind: rowAbsent, By: "hub " + hub, State: "partial"})
+	}
+	if forgotten != "" {
+		rows = append(rows, Row{Kind: rowForgotten, State: "partial", Time: forgotten})
 	}
 	if since != "" {
 		rows = append(rows, Row{Kind: rowSince, State: "only what has changed", Time: since})

@@ -31,6 +31,8 @@ type Verdict struct {
 	Confirmations int    `json:"confirmations"` // of having rewrapped
 	// Absent are the hubs without which the report was made.
 	Absent []string `json:"absent,omitempty"`
+	// Forgotten is when the hubs lost their records, if some users had not been back since.
+	Forgotten string `json:"records_lost,omitempty"`
 	// Since is set if the report has only what has changed since then.
 	Since string `json:"since,omitempty"`
 }
@@ -135,18 +137,21 @@ func (c *checker) checkHead(head passage, verdict *Verdict) (*org.Cert, error) {
 		return nil, fmt.Errorf("the report was %w", org.ErrNewer)
 	}
 	admin, err := org.ParseCert(decode(first.Evidence))
-	if err != nil || admin.Root != c.root || admin.Role != org.Admin || first != headRows(admin, max(c.format, 1), first.Time, nil, "")[0] {
+	if err != nil || admin.Root != c.root || admin.Role != org.Admin || first != headRows(admin, max(c.format, 1), first.Time, nil, "", "")[0] {
 		return nil, errors.New("the report was not made by an admin of the organisation with that root key")
 	}
 	verdict.By, verdict.Time = first.By, first.Time
 	for _, row := range head.rows[1:] { // These are the admin's word alone.
-		if row.Kind == rowAbsent {
+		switch row.Kind {
+		case rowAbsent:
 			verdict.Absent = append(verdict.Absent, strings.TrimPrefix(row.By, "hub "))
-		} else {
+		case rowForgotten:
+			verdict.Forgotten = row.Time
+		default:
 			verdict.Since = row.Time
 		}
 	}
-	return admin, head.match(headRows(admin, c.format, first.Time, verdict.Absent, verdict.Since))
+	return admin, head.match(headRows(admin, c.format, first.Time, verdict.Absent, verdict.Forgotten, verdict.Since))
 }
 
 func (c *checker) checkNotices() error {

@@ -78,6 +78,7 @@ type auditor struct {
 	since    int64
 	list     *org.HubList
 	locks    bool // there has been an unlock policy
+	unheard  *Partial
 	out      *sections
 	accounts spool // a bare lock row for each evicted device, and then its accounts
 
@@ -94,10 +95,12 @@ type heldCircle struct {
 
 // listCircles returns them in the report's order.
 func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err error) {
-	if _, err := a.pool.consult(ctx); err != nil {
+	partial, err := a.pool.consult(ctx)
+	if err != nil {
 		return nil, err
 	}
-	listed := map[wire.Named]*heldCircle{} // A hub that gives a circle the wrong user cannot hide it.
+	a.unheard = a.logs.askUnheard(ctx, partial) // First, or a circle that comes back meanwhile would pass for listed.
+	listed := map[wire.Named]*heldCircle{}      // A hub that gives a circle the wrong user cannot hide it.
 	a.hubs, err = each(ctx, a.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
 		return &wire.Done{}, eachPage(func(from uint16) (uint16, error) {
 			page, err := findChanged(ctx, hub, a.since, from)
@@ -115,6 +118,9 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 			return page.Next, nil
 		})
 	})
+	if absent(a.lists.Hubs(), a.hubs) == nil && a.unheard != nil && a.unheard.Unheard == 0 { // A hub has come back.
+		a.unheard = a.logs.askUnheard(ctx, nil)
+	}
 	a.list, a.locks = a.lists.Hubs(), a.locking.HasPolicy()
 	return slices.SortedFunc(maps.Values(listed), func(x, y *heldCircle) int { return compareNamed(x.Named, y.Named) }), err
 }
@@ -265,7 +271,12 @@ func (a *auditor) finish() *Partial {
 	if partial != nil {
 		without = partial.Absent
 	}
-	a.out[inHead].add(headRows(a.self.cert, auditFormat, stamp(now), without, stamp(a.since))...)
+	var forgotten string
+	if u := a.unheard; u != nil && u.Unheard > 0 {
+		partial = partial.withUnheard(a.list, u.Forgotten, u.Unheard)
+		forgotten = stamp(u.Forgotten.Unix())
+	}
+	a.out[inHead].add(headRows(a.self.cert, auditFormat, stamp(now), without, forgotten, stamp(a.since))...)
 	notices := slices.DeleteFunc(a.self.register.Notices(), func(n *org.Notice) bool {
 		return (n.Kind == org.Enrolled || n.Kind == org.Ended || n.Kind == org.Offboarded) && n.Time > 0 && n.Time < a.since
 	})

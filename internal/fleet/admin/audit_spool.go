@@ -129,7 +129,7 @@ const (
 
 // sectionOf says where each kind of row belongs.
 var sectionOf = map[string]int{
-	rowReport: inHead, rowAbsent: inHead, rowSince: inHead,
+	rowReport: inHead, rowAbsent: inHead, rowForgotten: inHead, rowSince: inHead,
 	rowEviction: inEvictions, rowMember: inEvictions, rowRemoved: inEvictions,
 	rowJoin: inChanges, rowLeave: inChanges, rowPhrase: inChanges, rowRequest: inChanges,
 	rowAdmin: inRegister, rowEnrolment: inRegister, rowEnding: inRegister, rowPolicy: inRegister, rowRelease: inRegister,

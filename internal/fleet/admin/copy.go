@@ -7,33 +7,19 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
-const (
-	// copyBatch bounds the logs that are in memory.
-	copyBatch = fetchBatch * fetchesAtOnce
-	// A console's first pages go before its first copying.
-	firstCopyAfter = time.Minute
-	copyEvery      = time.Hour
-)
-
-// keepCopying enters the hubs' evictions in the ledger until ctx ends.
-func (lib *library) keepCopying(ctx context.Context) {
-	for pause := firstCopyAfter; pace.Sleep(ctx, pause); pause = copyEvery {
-		_, _ = lib.copyEvictions(ctx) // The next time makes up for it.
-	}
-}
+// copyBatch bounds the logs that are in memory.
+const copyBatch = fetchBatch * fetchesAtOnce
 
 // copyEvictions enters in the ledger those that it lacks, and returns a reply for each hub that has given all of its own.
 func (lib *library) copyEvictions(ctx context.Context) ([]indexReply, error) {
 	firstPages, err := each(ctx, lib.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-		page, err := wire.Call[wire.Index](ctx, hub, &wire.Find{})
+		page, err := findEvicted(ctx, hub, 0)
 		if wire.Refused(err, wire.Denied) { // It has none, and cannot vouch for the other hubs.
 			return &wire.Index{}, nil
 		}
@@ -47,7 +33,7 @@ func (lib *library) copyEvictions(ctx context.Context) ([]indexReply, error) {
 
 // copyFrom is copyEvictions for the circles that are wanted, given the start of each hub's index.
 func (lib *library) copyFrom(ctx context.Context, firstPages []indexReply, wanted func(wire.Entry) bool) (lasted []indexReply, err error) {
-	c := copier{pool: lib.pool, wanted: wanted, done: map[dossier.Digest]bool{}}
+	c := copier{pool: lib.pool, wanted: wanted, page: findEvicted, done: map[dossier.Digest]bool{}}
 	var failure error
 	for _, r := range firstPages { // In turn, so that no log is fetched from three.
 		if failure = c.readHub(ctx, r.caller, r.value); cmp.Or(c.unwritten, ctx.Err()) != nil {
@@ -62,11 +48,17 @@ func (lib *library) copyFrom(ctx context.Context, firstPages []indexReply, wante
 	return lasted, nil
 }
 
+func findEvicted(ctx context.Context, hub *wire.Caller, from uint16) (*wire.Index, error) {
+	return wire.Call[wire.Index](ctx, hub, &wire.Find{From: from})
+}
+
 // A copier goes once through the hubs' evictions.
 type copier struct {
 	pool      *hubPool
 	wanted    func(wire.Entry) bool
 	done      map[dossier.Digest]bool
+	page      func(ctx context.Context, hub *wire.Caller, from uint16) (*wire.Index, error)
+	missed    bool  // a hub has listed one that it did not give
 	unwritten error // why the ledger did not take one
 }
 
@@ -75,7 +67,7 @@ func (c *copier) readHub(ctx context.Context, hub *wire.Caller, page *wire.Index
 		if from > 0 {
 			asking, cancel := context.WithTimeout(ctx, shelfWait)
 			defer cancel()
-			if page, err = wire.Call[wire.Index](asking, hub, &wire.Find{From: from}); err != nil {
+			if page, err = c.page(asking, hub, from); err != nil {
 				return 0, err
 			}
 		}
@@ -109,6 +101,7 @@ func (c *copier) copy(ctx context.Context, hub *wire.Caller, entries []wire.Entr
 		}
 		// The hub may have handed the circle over since it listed it.
 		c.done[e.Digest] = !slices.ContainsFunc(e.Evictions, func(id circle.RecordID) bool { return !log.Has(id) })
+		c.missed = c.missed || !c.done[e.Digest]
 	}
 	return nil
 }

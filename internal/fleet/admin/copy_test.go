@@ -66,3 +66,31 @@ func TestRefillCopiesAnEvictionMadeApartFromOneThatItHas(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusCopiesEveryEviction(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		users := 0
+		for round, more := range []int{70, 2, 1} {
+			if round == 2 { // The feed starts again.
+				o.Hubs[0].Stop()
+				o.Hubs[0].Start()
+				o.Pass(5 * time.Second)
+			}
+			for range more {
+				users++
+				desk := o.Circle(fmt.Sprint("user", users), "desk")[0]
+				o.Check(desk.Evict(must.Get(desk.Admit("lost"))))
+				o.Pass(time.Second)
+				desk.Stop()
+			}
+			a := o.Keep(admin.Open(o.Config(o.Home)))
+			if open := must.Get(a.Fleet.Glance(t.Context(), 0)).OpenCount; open != 0 {
+				t.Fatalf("%d are open, and would be copied for that", open)
+			}
+			o.Check(a.Close())
+		}
+		if got := afterBlackout(t, o); len(got) != users {
+			t.Fatalf("the ledger brought back %d evictions of %d", len(got), users)
+		}
+	})
+}

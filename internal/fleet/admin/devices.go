@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 )
 
 // A Device is one that a circle's log knows, in any state.
@@ -68,7 +69,7 @@ func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 		for _, one := range c.circles {
 			devices = append(devices, describe(one.Listing, seals)...)
 		}
-		return sortedDevices(devices), c.partial.Err()
+		return sortedDevices(devices), fl.logs.addUnheard(ctx, c.partial, func() []*wire.Counts { return []*wire.Counts{c.counts(nil)} }).Err()
 	}
 	views, partial, err := fl.logs.gather(ctx, user, everyHub)
 	if err != nil {

@@ -21,8 +21,7 @@ type division struct {
 	absent []uint8 // places in the list
 	apart  map[*wire.Caller]*wire.Apart
 	asked  map[circle.ID][]time.Time // some hub says that the question is about these, once for each time
-	latest map[circle.ID]bool
-	passed int // how many of those times are in circles that are not set apart
+	passed int                       // how many of those times are in circles that are not set apart
 
 	list     *org.HubList
 	at       map[uint8]reply[outline] // by place
@@ -33,7 +32,7 @@ type division struct {
 // accepted. Of what was asked for, and is not in dispute, it sets apart only the newest.
 func divide(list *org.HubList, outlines []reply[outline], needQuorum bool, newest int) *division {
 	d := &division{
-		apart: map[*wire.Caller]*wire.Apart{}, asked: map[circle.ID][]time.Time{}, latest: map[circle.ID]bool{},
+		apart: map[*wire.Caller]*wire.Apart{}, asked: map[circle.ID][]time.Time{},
 		list: list, at: map[uint8]reply[outline]{}, disputed: map[keepers.Cell]bool{},
 	}
 	roster := wire.RosterOf(list)
@@ -48,9 +47,6 @@ func divide(list *org.HubList, outlines []reply[outline], needQuorum bool, newes
 	for place, r := range d.at {
 		d.compare(r.value.Digests, needQuorum)
 		d.noteAsked(r.value.Cells)
-		for id := range r.value.Latest.All {
-			chosen[id], d.latest[id] = append(chosen[id], place), true
-		}
 		for id := range r.value.Strays.All {
 			chosen[id] = append(chosen[id], place)
 		}

@@ -54,16 +54,20 @@ func (lib *library) takeHeadcount(ctx context.Context, sieves []dossier.Sieve, f
 	if err != nil {
 		return nil, err
 	}
+	h.parts, h.partial = append(h.parts, h.apart.counts(sieves)), h.apart.partial
+	return h, nil
+}
+
+func (c *census) counts(sieves []dossier.Sieve) *wire.Counts {
 	own := &wire.Counts{Versions: map[string]int{}, Sifted: make([]wire.Sifted, len(sieves))}
-	for _, one := range h.apart.circles {
+	for _, one := range c.circles {
 		var joined int64
 		for _, d := range one.Devices {
 			joined = max(joined, d.Joined)
 		}
 		own.Add(one.Listing, dossier.NamePrint(one.User), joined, sieves)
 	}
-	h.parts, h.partial = append(h.parts, own), h.apart.partial
-	return h, nil
+	return own
 }
 
 func itemise(ctx context.Context, hub *wire.Caller, apart wire.Apart) (listings []dossier.Listing, err error) {
@@ -173,7 +177,7 @@ func (fl *Fleet) Select(ctx context.Context, rows int, selections ...*Selection)
 		}
 		s.Devices = sortedDevices(devices)[min(skipped[i], len(devices)):min(skipped[i]+rows, len(devices))]
 	}
-	return versions, shown.partial.Err()
+	return versions, fl.logs.askUnheard(ctx, shown.partial).Err()
 }
 
 // page counts one selection. It returns the circles on its page, and how many members of the first are before that.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,8 @@ type library struct {
 	lists   *hubLists
 	pool    *hubPool
 	submits chan struct{}
+	copyDue chan struct{}
+	copying atomic.Bool // keepCopying runs
 
 	mu       sync.Mutex
 	dossiers map[circle.ID]*dossier.Dossier
@@ -59,6 +62,7 @@ type library struct {
 func newLibrary(pool *hubPool) *library {
 	return &library{
 		self: pool.self, lists: pool.lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{},
+		copyDue: make(chan struct{}, 1),
 		submits: make(chan struct{}, submitsForEachHub*len(pool.lists.Hubs().Hubs)),
 	}
 }

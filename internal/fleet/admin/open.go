@@ -3,17 +3,11 @@ package admin
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/keepers"
 	"lockbox/internal/shell/hub/wire"
 )
-
-// latestCopied is about how many of the fleet's latest evictions a listing of the open ones
-// enters in the ledger besides. Many are complete before anyone looks.
-const latestCopied = 64
 
 // Open is Evictions for those that still wait for a hub or a member.
 func (ev *Evictor) Open(ctx context.Context, user string) ([]Eviction, error) {
@@ -35,8 +29,7 @@ func (ev *Evictor) newestOpen(ctx context.Context, user string, newest int) (evi
 // mayBeOpen leaves out a circle only if a quorum has its log, and every hub that holds it has
 // the same one and has verified that no member is awaited.
 func (ev *Evictor) mayBeOpen(ctx context.Context, newest int) ([]Eviction, int, error) {
-	question := wire.Outline{Evictions: true, Latest: uint8(1 + latestCopied*keepers.Count/max(len(ev.lists.Hubs().Hubs), keepers.Count))}
-	replies, div, err := inquire(ctx, ev.pool, question, newest, func(ctx context.Context, hub *wire.Caller, div *division) (*wire.Index, error) {
+	replies, div, err := inquire(ctx, ev.pool, wire.Outline{Evictions: true}, newest, func(ctx context.Context, hub *wire.Caller, div *division) (*wire.Index, error) {
 		return readPages(ctx, hub, func(from uint16) wire.Message {
 			return &wire.Itemise{Apart: *div.apart[hub], Evictions: true, From: from}
 		})
@@ -57,20 +50,18 @@ func (ev *Evictor) mayBeOpen(ctx context.Context, newest int) ([]Eviction, int, 
 			}
 		}
 	}
-	maps.DeleteFunc(div.latest, func(id circle.ID, _ bool) bool {
-		evictions := first[id].Evictions
-		return len(evictions) > 0 && ev.self.ledger.has(wire.Ref{Circle: id, Record: evictions[len(evictions)-1]})
-	})
 	need := quorum(ev.lists.Hubs())
 	for _, r := range replies {
 		r.value.Entries = slices.DeleteFunc(r.value.Entries, func(e wire.Entry) bool {
 			id := e.Circle
-			return div.asked[id] == nil && !unlike[id] && (len(e.Evictions) == 0 || copies[id] >= need && !div.latest[id])
+			return div.asked[id] == nil && !unlike[id] && (len(e.Evictions) == 0 || copies[id] >= need)
 		})
 	}
 	views, replies, err := ev.logs.views(ctx, "", replies)
 	if err != nil {
 		return nil, 0, err
 	}
-	return ev.sorted(views), div.passed, absent(ev.lists.Hubs(), replies).Err()
+	partial := absent(ev.lists.Hubs(), replies)
+	ev.logs.copyNews(ctx, partial) // Many are complete before anyone looks.
+	return ev.sorted(views), div.passed, partial.Err()
 }

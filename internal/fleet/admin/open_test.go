@@ -12,7 +12,7 @@ import (
 
 func TestAGlanceCountsTheOpenEvictionsThatItDoesNotShow(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
-		const users = 80 // more than are copied as the latest
+		const users = 80
 		for i := range users {
 			d := o.Circle(fmt.Sprint("user", i), "away")[0]
 			must.Get(d.Admit("lost"))

@@ -122,6 +122,7 @@ func (fl *Fleet) overview(ctx context.Context, newest int) (*Overview, error) {
 		}
 	}
 	o.Disagreeing, o.Partial = sortedRefs(o.Disagreeing), cmp.Or(c.partial, o.Partial, absent(fl.lists.Hubs(), surveys))
+	o.Partial = fl.logs.addUnheard(ctx, o.Partial, func() []*wire.Counts { return c.parts })
 	return o, nil
 }
 

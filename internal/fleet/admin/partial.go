@@ -5,25 +5,38 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 )
 
 // A Partial says that an answer was built without some of the hubs, any of
 // which may know of a circle, a join or an eviction that the others do not.
+// Or it says that the hubs have lost their records, and some users have not been back.
 //
 // A method that returns one as its error returns what the other hubs know with it.
 type Partial struct {
 	Absent []string `json:"absent"` // addresses of the hubs that did not answer, or could not vouch for their answer
 	Hubs   int      `json:"hubs"`   // in the list
+	// Unheard counts the users who were enrolled before Forgotten, and of whom the hubs have had no circle since.
+	Unheard   int       `json:"unheard_users,omitempty"`
+	Forgotten time.Time `json:"records_lost,omitzero"`
 
 	confined bool // to too few sites to have all of a circle's keepers
 }
 
 func (p *Partial) Error() string {
-	return fmt.Sprintf("this answer is partial, from %d of %d hubs: it lacks whatever only %s may know",
-		p.Hubs-len(p.Absent), p.Hubs, strings.Join(p.Absent, ", "))
+	var reasons []string
+	if len(p.Absent) > 0 {
+		reasons = append(reasons, fmt.Sprintf("it lacks whatever only %s may know", strings.Join(p.Absent, ", ")))
+	}
+	if p.Unheard > 0 {
+		reasons = append(reasons, fmt.Sprintf("%v of before %s, so the devices of %s are unknown until one connects, or the enrolment is ended: see `lockbox admin enrolments`",
+			ErrForgotten, spell(p.Forgotten), text.Count(p.Unheard, "user")))
+	}
+	return fmt.Sprintf("this answer is partial, from %d of %d hubs: %s", p.Hubs-len(p.Absent), p.Hubs, strings.Join(reasons, "; "))
 }
 
 // Err returns p as an error, which is nil if p is.

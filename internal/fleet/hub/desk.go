@@ -151,6 +151,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.FindChanged:
 		doubt := d.doubt(true) // First, since the hub may become whole meanwhile.
 		return d.changed(m), doubt
+	case *wire.Feed:
+		return d.feed(m), nil
 	case *wire.FindClosed:
 		return d.findClosed(), nil
 	case *wire.Fetch:

@@ -30,14 +30,22 @@ func TestOnlyAnExpectedDeviceReservesAndNotForEver(t *testing.T) {
 			return err
 		}
 		for who, err := range map[string]error{
-			"an evicted device's guest": reserve(newcomer, d[1].Key, newcomer),
-			"one with another's pass":   reserve(newcomer, d[0].Key, org.NewKey()),
-			"its own sponsor":           reserve(newcomer, newcomer, newcomer),
-			"an evicted device":         reserve(d[1].Key, d[0].Key, d[1].Key),
-			"a member":                  reserve(g.Key, d[0].Key, g.Key),
+			"an evicted device's guest":    reserve(newcomer, d[1].Key, newcomer),
+			"one with another's pass":      reserve(newcomer, d[0].Key, org.NewKey()),
+			"its own sponsor":              reserve(newcomer, newcomer, newcomer),
+			"an evicted device, uninvited": reserve(d[1].Key, d[1].Key, d[1].Key),
 		} {
 			if !errors.Is(err, unlock.ErrUnreserved) {
 				t.Errorf("%s gets %v", who, err)
+			}
+		}
+		if reserve(g.Key, d[0].Key, g.Key) == nil {
+			t.Error("a member reserves")
+		}
+		o.Check(reserve(d[1].Key, d[0].Key, d[1].Key))
+		for _, h := range o.Hubs {
+			if e := must.Get(vault.New(h.Disk, func() int64 { return 0 }).Get(homeOf(d[1].Key))); e.Piece != nil || e.Account.Running.Time != 0 {
+				t.Errorf("an evicted device that has only been invited has %+v", e)
 			}
 		}
 		g.expectOpens(true)

@@ -26,6 +26,7 @@ type room struct {
 
 	mu         sync.Mutex
 	summary    dossier.Summary
+	fed        uint64              // the store's, when its evictions last changed
 	sessions   []*session          // of members only, one each
 	registered []*wire.Conn        // the hubs that have been told of the sessions
 	hosts      []host              // hubs that have told this one of theirs

@@ -68,8 +68,9 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 		if foreign {
 			e.DropPiece()
 		}
+		returned := s.settleReturn(e)
 		recast := s.recast(e)
-		return change(e, known) || foreign || recast
+		return change(e, known) || foreign || returned || recast
 	})
 }
 

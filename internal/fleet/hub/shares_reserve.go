@@ -5,6 +5,7 @@ package hub
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,7 +45,15 @@ func (s *shares) reserve(ctx context.Context, c *wire.Conn, device circle.Device
 	}
 	turns, _ := s.reserving.LoadOrStore(dossier.Fold(user), rate.NewLimiter(rate.Every(reservationEvery), reservationBurst))
 	err = s.update(t.Home, func(e *vault.Entry, known bool) bool {
-		if known && e.Reserved == 0 || s.inLog(t.Home) || !known && !turns.(*rate.Limiter).Allow() {
+		log := d.room.dossier().Log
+		switch _, former := log.Device(device); {
+		case log.Live(device):
+			refusal = wire.Refuse(wire.Refilling, "it has yet to hear that this device was removed")
+			return false
+		case former && turns.(*rate.Limiter).Allow():
+			e.Return = &vault.Return{Deposit: m.Deposit, Seal: m.Seal, Opening: share.Opening{Spell: m.Spell.Name(), Time: now()}, Heads: log.Heads()}
+			return true
+		case former || known && e.Reserved == 0 || !known && !turns.(*rate.Limiter).Allow():
 			refusal = wire.Refuse(wire.Denied, "it can reserve no place for this device")
 			return false
 		}
@@ -78,6 +87,29 @@ func (s *shares) expected(d *session, m *wire.Reserve, v verdict) (user string, 
 		return "", errStranger
 	}
 	return first.User(), nil
+}
+
+// settleReturn takes up a former member's reservation once it is back, and drops one that is out of date. It reports a change.
+func (s *shares) settleReturn(e *vault.Entry) bool {
+	r, home := e.Return, e.Account.Home
+	if r == nil {
+		return false
+	}
+	switch log := s.store.dossier(home.Circle).Log; {
+	case time.Since(r.Opening.Time.Time()) > reservationLasts:
+	case !wire.Have{Heads: r.Heads}.Within(log): // An older log has the device as a member still.
+		return false
+	case slices.Contains(log.RemovedSince(r.Heads), home.Device):
+	case !log.Live(home.Device):
+		return false
+	default:
+		e.Keep(r.Deposit)
+		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), r.Deposit.Keepers
+		e.Account.Running = share.Opening{Spell: r.Opening.Spell, Time: now()}
+		noteSeal(e, r.Seal)
+	}
+	e.Return = nil
+	return true
 }
 
 func (s *shares) inLog(home share.Home) bool {

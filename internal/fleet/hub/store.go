@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type store struct {
 	buckets [wire.Buckets]bucket
 	circles atomic.Int64
 	drops   atomic.Int64 // circles forgotten in this run
+	run     uint64
+	fed     atomic.Uint64 // times in it that a circle's evictions have changed
 	users   directory
 	awaited awaited
 	orphans orphans
@@ -46,7 +49,7 @@ type bucket struct {
 }
 
 func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logger) (*store, error) {
-	s := &store{root: root, peers: p, metrics: m, log: log}
+	s := &store{root: root, run: rand.Uint64(), peers: p, metrics: m, log: log}
 	var found wal.Found
 	var err error
 	if s.wal, found, err = wal.Open(fsys, s.replay); err != nil {
@@ -188,7 +191,11 @@ func (s *store) adopt(r *room, next *dossier.Dossier, news dossier.Update) {
 	if len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0 {
 		r.summary = next.Summary()
 	}
-	if old := r.current.Swap(next); old.Log.Len() == 0 && next.Log.Len() > 0 {
+	old := r.current.Swap(next)
+	if !slices.Equal(old.Evictions, next.Evictions) {
+		r.fed = s.fed.Add(1)
+	}
+	if old.Log.Len() == 0 && next.Log.Len() > 0 {
 		s.circles.Add(1)
 		s.users.add(next.User(), r)
 	}

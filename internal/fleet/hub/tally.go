@@ -76,11 +76,6 @@ func (d *desk) outline(ctx context.Context, m *wire.Outline) (wire.Message, erro
 	} else if len(m.Sieves) > maxSieves {
 		return nil, wire.ErrUnexpected
 	}
-	type dated struct {
-		time int64
-		room *room
-	}
-	var evicted []dated
 	var g glance
 	answer, cells, doubt := &wire.Cells{Digests: map[keepers.Cell]uint64{}}, map[keepers.Cell][]byte{}, d.doubt(true)
 	for r := range d.store.all {
@@ -91,7 +86,7 @@ func (d *desk) outline(ctx context.Context, m *wire.Outline) (wire.Message, erro
 			answer.Asked.Add(r.id)
 		}
 		if m.Evictions && len(g.Evictions) > 0 {
-			evicted, doubt = append(evicted, dated{g.summary.Evicted, r}), nil
+			doubt = nil
 			for _, date := range g.summary.Waiting {
 				answer.Asked.Add(r.id)
 				answer.Dates = binary.BigEndian.AppendUint64(answer.Dates, uint64(date))
@@ -111,10 +106,6 @@ func (d *desk) outline(ctx context.Context, m *wire.Outline) (wire.Message, erro
 	for cell, covered := range cells {
 		sum := dossier.Sum(covered)
 		answer.Digests[cell] = binary.BigEndian.Uint64(sum[:])
-	}
-	slices.SortFunc(evicted, func(a, b dated) int { return cmp.Compare(b.time, a.time) })
-	for _, e := range evicted[:min(len(evicted), int(m.Latest))] {
-		answer.Latest.Add(e.room.id)
 	}
 	return answer, cmp.Or(doubt, d.durable(ctx))
 }
@@ -196,6 +187,21 @@ func (d *desk) changed(m *wire.FindChanged) *wire.Changed {
 		return wanted
 	})
 	return page
+}
+
+func (d *desk) feed(m *wire.Feed) *wire.Fed {
+	fed, after := &wire.Fed{Mark: wire.FeedMark{Run: d.store.run, Count: d.store.fed.Load()}}, uint64(0)
+	if i := slices.IndexFunc(m.After, func(mark wire.FeedMark) bool { return mark.Run == d.store.run }); i >= 0 {
+		after = m.After[i].Count
+	}
+	if after != fed.Mark.Count {
+		fed.Index = *d.index(m.From, func(r *room) bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return r.fed > after
+		})
+	}
+	return fed
 }
 
 // evictedActive reports whether this hub may have news, since some time, of an evicted device's lock.

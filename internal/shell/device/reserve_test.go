@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/link"
 )
@@ -114,4 +116,17 @@ func TestTheSameCodeFinishesAJoinWhoseNetworkFailed(t *testing.T) {
 		_, err = Unlock(n.ctx(), n.cfg, nil)
 		n.check(err)
 	}
+}
+
+// onlyToHubs is a network whose other connections are plain ones.
+type onlyToHubs struct {
+	link.Network
+	hubs *org.HubList
+}
+
+func (n onlyToHubs) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if slices.ContainsFunc(n.hubs.Hubs, func(h org.Hub) bool { return h.Addr == addr }) {
+		return n.Network.Dial(ctx, addr)
+	}
+	return link.TCP{}.Dial(ctx, addr)
 }

@@ -149,6 +149,13 @@ func (r *Register) EntriesWhere(user string, wanted func(Entry) bool) (entries [
 	return entries
 }
 
+// EnrolledBefore reports whether any enrolment is older than some time.
+func (r *Register) EnrolledBefore(unix int64) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.ContainsFunc(r.roll.notices, func(n held) bool { return n.Time < unix })
+}
+
 // Endings returns the notices that have ended enrolments of a user, oldest first.
 func (r *Register) Endings(user string) []*org.Notice {
 	r.mu.RLock()

@@ -23,6 +23,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/tuple"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 )
@@ -58,6 +59,17 @@ type Entry struct {
 	Spare bool
 	// Heirs were the keepers when the device itself deposited a spare piece.
 	Heirs []org.Key
+	// Return is the reservation of a removed device that means to join again with its key.
+	Return *Return
+}
+
+// A Return is kept apart from the rest of an Entry, which stays that of a removed device until a log has it back.
+type Return struct {
+	_       struct{} `cbor:",toarray"`
+	Deposit share.Deposit
+	Seal    share.Seal
+	Opening share.Opening
+	Heads   []circle.RecordID // at which the device was no member
 }
 
 // MarshalCBOR leaves out an empty list of displaced pieces.
@@ -148,6 +160,7 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 		e.Account.Since, e.Doubted = share.At(time.Now()), e.Piece != nil
 		e.Account.Seal.Closed = 0 // The copy may be from before an allowance.
 		e.Account.Open = nil      // The device may have told of their end, and will not again.
+		e.Return = nil
 	}
 	if copied && e.Once != 0 {
 		e.Erase()

@@ -15,7 +15,6 @@ type Summary struct {
 	Name    uint64  // see NamePrint
 	Waiting []int64 // the evictions that wait for a member to rewrap
 	Joined  int64   // when the newest device first joined
-	Evicted int64   // the latest eviction
 	Changed int64   // the latest record, confirmation or request; the end of time if one has no date
 }
 
@@ -32,7 +31,7 @@ func (d *Dossier) Summary() Summary {
 	}
 	for _, r := range d.Log.Records() {
 		if changed(r.Time); r.Kind == circle.Evict {
-			if s.Evicted = max(s.Evicted, r.Time); d.Waits(r.ID) {
+			if d.Waits(r.ID) {
 				s.Waiting = append(s.Waiting, r.Time)
 			}
 		}

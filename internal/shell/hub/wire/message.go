@@ -55,7 +55,7 @@ var kinds = []Message{
 	&ListLeft{}, &Left{},
 	&Outline{}, &Cells{}, &Itemise{}, &Count{}, &Counts{}, &FindChanged{}, &Changed{}, &Bookmark{}, &FindUsers{},
 	&ComparePieces{}, &Testimonies{},
-	&Laden{},
+	&Laden{}, &Feed{}, &Fed{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -44,10 +44,9 @@ func (s IDs) All(yield func(circle.ID) bool) {
 type Outline struct {
 	_      struct{} `cbor:",toarray"`
 	Roster dossier.Digest
-	// Evictions asks for the circles in which one waits, and for those of the Latest few. Otherwise
+	// Evictions asks for the circles in which one waits. Otherwise
 	// it asks for those with a phrase request, and the digests also cover who is online.
 	Evictions bool
-	Latest    uint8
 	// With Sieves the digests also cover each member's version, and which of them it passes.
 	Sieves []dossier.Sieve
 }
@@ -58,8 +57,7 @@ type Cells struct {
 	Digests map[keepers.Cell]uint64 // of the circles that the hub keeps
 	Asked   IDs                     // for evictions, once for each that waits
 	Dates   []byte                  // of those evictions, in 8 bytes each
-	Latest  IDs
-	Strays  IDs // circles that it holds, and does not keep
+	Strays  IDs                     // circles that it holds, and does not keep
 }
 
 // Apart is the circles that an admin looks at one by one.
@@ -197,6 +195,27 @@ type Changed struct {
 	_       struct{} `cbor:",toarray"`
 	Circles []Named
 	Next    uint16
+}
+
+// A FeedMark says how often, in one run of a hub, some circle's evictions had changed.
+type FeedMark struct {
+	_          struct{} `cbor:",toarray"`
+	Run, Count uint64
+}
+
+// Feed asks for a page of the circles whose evictions have changed after a mark. If none
+// is of the hub's present run, it asks for all that have any.
+type Feed struct {
+	_     struct{} `cbor:",toarray"`
+	After []FeedMark
+	From  uint16
+}
+
+// Fed answers Feed. Whoever has read every page has all up to the first one's Mark.
+type Fed struct {
+	_     struct{} `cbor:",toarray"`
+	Index Index
+	Mark  FeedMark
 }
 
 // A Bookmark says how much of an admin's ledger a hub is known to hold its part of. As a call it

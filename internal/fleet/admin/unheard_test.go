@@ -1,0 +1,73 @@
+package admin_test
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
+	"lockbox/test/hubtest"
+)
+
+func TestCountsSayWhenTheHubsMayHaveLostACircle(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		expect := func(unheard int) {
+			t.Helper()
+			_, devices := o.Admin.Fleet.Devices(t.Context(), "")
+			_, page := o.Admin.Fleet.Select(t.Context(), 10, &admin.Selection{})
+			report, audit := o.Admin.Fleet.Audit(t.Context())
+			status := must.Get(o.Admin.Fleet.Overview(t.Context())).Partial.Err()
+			for what, err := range map[string]error{"devices": devices, "a page": page, "audit": audit, "status": status} {
+				if p, failure := admin.SplitPartial(err); failure != nil || (p != nil) != (unheard > 0) || p != nil && p.Unheard != unheard {
+					t.Errorf("%s gives %v, with %d users unheard", what, err, unheard)
+				}
+			}
+			if v := must.Get(report.Check(o.Admin.Hubs().Root)); (v.Forgotten != "") != (unheard > 0) {
+				t.Errorf("the report's verdict is %+v", v)
+			}
+		}
+		empty := func(hubs ...*hubtest.Hub) {
+			o.Pass(10 * time.Second)
+			for _, h := range hubs {
+				h.Stop()
+				h.Empty()
+			}
+			for _, h := range hubs {
+				h.Start()
+			}
+			o.Pass(time.Minute)
+		}
+		o.Circle("ann", "desk")
+		asleep, second := o.Circle("bob", "laptop")[0], o.Circle("ann", "tablet")[0]
+		must.Get(o.Admin.Staff.Enrol("cy"))
+		o.Pass(time.Second)
+		asleep.Stop()
+		second.Stop()
+		empty(o.Hubs[:2]...)
+		expect(0)
+		empty(o.Hubs...)
+		expect(3)
+		o.Start(asleep)
+		o.Start(second)
+		o.Pass(10 * time.Second)
+		expect(1)
+		_, _ = o.Admin.Staff.EndEnrolments(t.Context(), "cy", "") // It too says that the hubs may have lost a circle.
+		expect(0)
+	})
+}
+
+func TestHubsThatFirstStartAfterAnEnrolmentHaveLostNothing(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		h := o.Hubs[0]
+		h.Stop()
+		o.Check(o.Admin.Close())
+		o.Admin = o.Keep(admin.Init(o.Config(t.TempDir()), "other", []string{h.Addr}))
+		if file, err := o.Admin.Staff.Enrol("ann"); file == nil {
+			t.Fatal(err)
+		}
+		o.Pass(time.Minute)
+		o.AddHub(h.Addr)
+		o.Pass(time.Minute)
+		o.Check(must.Get(o.Admin.Fleet.Overview(t.Context())).Partial.Err())
+	})
+}
