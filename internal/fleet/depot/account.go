@@ -28,9 +28,12 @@ type account struct {
 	bulkTurn   chan struct{}
 	refilled   atomic.Bool  // the other keepers have been asked in this run
 	whole      atomic.Bool  // and enough of them have given all that they hold
+	cutOff     atomic.Bool  // all of them have been unheard, and none has given anything since
+	setBack    atomic.Bool  // it has lost or refused something in this run
 	collecting atomic.Bool  // from another keeper, in bulk
 	unpassed   atomic.Int64 // bytes of members' chunks since the other keepers were last offered any
-	shown      sync.Map     // for each of those, the mark of rules.ServeKeeper
+	namedBy    sync.Map     // the keepers that held something of it when they were first asked
+	shown      sync.Map     // for each keeper, the mark of rules.ServeKeeper
 
 	mu       sync.Mutex
 	book     *rules.Book  // nil if it is not in memory
@@ -74,7 +77,7 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 	}
 	seq := a.book.Seq()
 	a.book.Follow(d.hub.Log(a.id), d.hub.Quota(), time.Now())
-	a.book.Partial = !a.whole.Load()
+	a.book.Partial = a.partial()
 	f(a.book)
 	if changes := a.book.Changes(); changes.Size() > 0 {
 		a.stored += changes.Size()
@@ -122,8 +125,8 @@ func (a *account) load() error {
 
 // lose has the circle's other keepers asked for all that they hold. The caller holds the lock.
 func (a *account) lose() {
-	a.cursors, a.sources = nil, nil
-	a.whole.Store(false)
+	a.cursors = nil
+	a.doubt()
 	a.depot.counts.losses.Add(1)
 	a.depot.passer.refill(a)
 }
@@ -163,8 +166,8 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 		return err
 	}
 	places := slices.Collect(a.book.Places)
-	a.book, a.cursors, a.sources = nil, nil, nil
-	a.whole.Store(false)
+	a.book, a.cursors = nil, nil
+	a.doubt()
 	a.refilled.Store(false)
 	a.run(false)
 	if err := a.depot.books.Replace(a.id, rules.Pages{}); err != nil {

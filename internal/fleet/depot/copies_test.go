@@ -108,3 +108,37 @@ func TestAHubIsNotHealthyUntilItsDepotHasRefilled(t *testing.T) {
 		w.holds(first, s)
 	})
 }
+
+func TestACircleThatIsNewerThanAKeepersDeathIsNotPartial(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		w.Pass(5 * time.Second)
+		w.Hubs[2].Stop()
+		w.Pass(10 * time.Second)
+		w.save(w.Hubs[0], 1)
+		w.Pass(time.Second)
+		c := w.call(w.Hubs[1], w.b)
+		if listed, err := c.Listed(); err != nil || len(listed) != 1 || c.Partial.Load() {
+			t.Fatalf("it lists %d parcels, as partial: %v, %v", len(listed), c.Partial.Load(), err)
+		}
+	})
+}
+
+func TestAKeeperThatWasCutOffSaysSoUntilItHasCaughtUp(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		c := w.call(w.Hubs[2], w.b)
+		w.Pass(5 * time.Second)
+		w.Cut("hub3", "hub1", "hub2")
+		w.save(w.Hubs[0], 1)
+		w.Pass(2 * time.Minute)
+		w.Heal()
+		for healed := time.Now(); ; w.Pass(100 * time.Millisecond) {
+			partial := c.Partial.Load() // First, since a listing may come between the two.
+			listed := must.Get(c.Listed())
+			if len(listed) == 1 && !partial {
+				break
+			} else if !partial || time.Since(healed) > time.Minute {
+				t.Fatalf("after %v it lists %d parcels, as partial: %v", time.Since(healed), len(listed), partial)
+			}
+		}
+	})
+}

@@ -46,6 +46,8 @@ type Hub interface {
 	CaughtUp(context.Context, circle.ID) bool
 	// Keepers returns the circle's other keepers, and whether this hub is one.
 	Keepers(circle.ID) (others []org.Key, self bool)
+	// HasTold reports whether Expect has had another hub's circles, under the present list of hubs.
+	HasTold(org.Key) bool
 	// Quota returns the bytes that each circle may hold.
 	Quota() int64
 	// Dial opens a pipe that another hub passes to its depot's Host.

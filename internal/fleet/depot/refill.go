@@ -47,7 +47,9 @@ func (d *Depot) Expect(hub org.Key, circles wire.IDs, late bool) {
 	for id := range circles.All {
 		if _, keeps := d.hub.Keepers(id); d.options.Off || !keeps || d.hub.Log(id).Len() == 0 {
 			continue
-		} else if a := d.account(id); !late || !a.whole.Load() {
+		}
+		a := d.account(id)
+		if a.namedBy.Store(hub, true); !late || !a.whole.Load() {
 			d.refill.awaited[source{a, hub}] = true
 		}
 	}

@@ -127,25 +127,9 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 		a.exhausted(!collector.Partial, from)
 	case parcel.Full: // The other holds more, and members must be told.
 		a.mu.Lock()
-		a.sources = nil
-		a.whole.Store(false)
+		a.doubt()
 		a.mu.Unlock()
 		a.eachTalk((*talk).wake)
 	}
 	return code, nil
-}
-
-// exhausted notes that some keepers have nothing more. The book is whole once that is so of one that is whole itself, or of all.
-func (a *account) exhausted(whole bool, keepers ...org.Key) {
-	if a.whole.Load() {
-		return
-	}
-	others, _ := a.depot.hub.Keepers(a.id)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.sources = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool { return !slices.Contains(a.sources, k) && !slices.Contains(keepers, k) })
-	if whole || len(a.sources) == len(others) {
-		a.whole.Store(true)
-		a.eachTalk((*talk).wake)
-	}
 }

@@ -52,6 +52,12 @@ func (h depotHost) Keepers(id circle.ID) (others []org.Key, self bool) {
 	return others, pl.keeps(nil)
 }
 
+func (h depotHost) HasTold(key org.Key) bool {
+	ro := h.peers.roster.Load()
+	l := ro.link(key)
+	return l != nil && l.depotAsked.Load() == ro
+}
+
 func (h depotHost) Quota() int64 {
 	if h.personal != nil {
 		return personalQuota
@@ -92,9 +98,10 @@ func (h depotHost) serveHub(ctx context.Context, c *wire.Conn, key org.Key) {
 	h.depot.Host(ctx, c.Pipe(), key, func() bool { return h.list.get().IsHub(key) })
 }
 
-// follow tells the depot of each new list, quota and connection to a hub, until ctx ends.
+// follow tells the depot of each new list, quota, connection to a hub and silence of one, until ctx ends.
 func (h depotHost) follow(ctx context.Context) {
 	var ro *roster
+	silent := map[org.Key]bool{}
 	quota, met := h.Quota(), map[*peerLink]*wire.Caller{}
 	for pace.Sleep(ctx, lookEvery) {
 		if latest := h.peers.roster.Load(); latest != ro || quota != h.Quota() {
@@ -102,11 +109,17 @@ func (h depotHost) follow(ctx context.Context) {
 			clear(met)
 			h.depot.Regroup()
 		}
+		missed := false
 		for l := range ro.others {
+			heard := l.heard()
+			missed, silent[l.hub.Key] = missed || !heard && !silent[l.hub.Key], !heard
 			if c := l.out.Load(); c != nil && c != met[l] {
 				met[l] = c
 				h.depot.Meet(l.hub.Key)
 			}
+		}
+		if missed {
+			h.depot.Miss(silent)
 		}
 	}
 }

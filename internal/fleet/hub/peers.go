@@ -65,7 +65,7 @@ type peerLink struct {
 	silentSince atomic.Pointer[time.Time]
 	relied      atomic.Pointer[reliance]
 	pledge      *pledge
-	depotAsked  atomic.Bool
+	depotAsked  atomic.Pointer[roster] // under which its depot said what it holds
 
 	// The peers' lock guards these.
 	failed   bool    // its last connection or attempt did

@@ -77,18 +77,18 @@ func (p *peers) pullShare(ctx context.Context, l *peerLink, peer *wire.Caller, r
 	if err := p.pullInTurn(ctx, l, peer, rest); err != nil {
 		return false, err
 	}
-	return whole, p.askDepot(ctx, l, peer)
+	return whole, p.askDepot(ctx, l, peer, ro)
 }
 
 // askDepot tells the depot, once in a run, what it is to expect from another hub.
-func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller) error {
-	if peer.Before4() || l.depotAsked.Load() {
+func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller, ro *roster) error {
+	if peer.Before4() || l.depotAsked.Load() != nil {
 		return nil
 	}
 	laden, err := wire.Call[wire.Laden](ctx, peer, &wire.Laden{})
 	if err == nil {
 		p.depot.Expect(l.hub.Key, laden.Circles, p.ready.Load())
-		l.depotAsked.Store(true)
+		l.depotAsked.Store(ro)
 	}
 	return err
 }

@@ -49,6 +49,14 @@ func TestOnlyAnExpectedDeviceReservesAndNotForEver(t *testing.T) {
 			}
 		}
 		g.expectOpens(true)
+		for i := range 17 { // Guests of an earlier release have no pass, and few turns.
+			key, hubs := org.NewKey(), g.hubs
+			hubs.Home = homeOf(key)
+			_, err := hubs.Reserve(t.Context(), unlock.Depositor{Key: key, Share: share.Derive(key), Ticket: share.Sign(share.Ticket{Home: hubs.Home}, key)}, nil)
+			if (err == nil) != (i < 16) {
+				t.Errorf("guest %d with no pass gets %v", i, err)
+			}
+		}
 		o.Check(reserve(newcomer, d[0].Key, newcomer))
 		for i, age := range []time.Duration{89 * 24 * time.Hour, 91 * 24 * time.Hour} {
 			h := o.Hubs[i]

@@ -32,7 +32,7 @@ type shares struct {
 	marks *vault.Marks
 	// wanted has the share.Generation that each home of version 2 has just pleaded for.
 	wanted sync.Map
-	// reserving has a *rate.Limiter for each user's folded name.
+	// reserving has the limiters of turnsOf.
 	reserving sync.Map
 	// unmended has the homes of which another keeper was offered a piece, and may not have made it.
 	unmended sync.Map

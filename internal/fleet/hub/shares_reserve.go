@@ -24,6 +24,9 @@ const (
 	reservationLasts = 90 * 24 * time.Hour
 	reservationEvery = 10 * time.Minute
 	reservationBurst = 256
+	// A sponsor of an earlier release gives no pass, so its guest looks like anyone who knows the circle's id. Those have turns of their own.
+	unprovenEvery = 24 * time.Hour
+	unprovenBurst = 16
 )
 
 var errStranger = wire.Refuse(wire.Denied, "nobody whom the hub knows has let this device in")
@@ -43,17 +46,17 @@ func (s *shares) reserve(ctx context.Context, c *wire.Conn, device circle.Device
 	if refusal != nil {
 		return refusal
 	}
-	turns, _ := s.reserving.LoadOrStore(dossier.Fold(user), rate.NewLimiter(rate.Every(reservationEvery), reservationBurst))
+	turns := s.turnsOf(user, len(m.Pass) > 0 || d.room.dossier().Log.Len() == 0)
 	err = s.update(t.Home, func(e *vault.Entry, known bool) bool {
 		log := d.room.dossier().Log
 		switch _, former := log.Device(device); {
 		case log.Live(device):
 			refusal = wire.Refuse(wire.Refilling, "it has yet to hear that this device was removed")
 			return false
-		case former && turns.(*rate.Limiter).Allow():
+		case former && turns.Allow():
 			e.Return = &vault.Return{Deposit: m.Deposit, Seal: m.Seal, Opening: share.Opening{Spell: m.Spell.Name(), Time: now()}, Heads: log.Heads()}
 			return true
-		case former || known && e.Reserved == 0 || !known && !turns.(*rate.Limiter).Allow():
+		case former || known && e.Reserved == 0 || !known && !turns.Allow():
 			refusal = wire.Refuse(wire.Denied, "it can reserve no place for this device")
 			return false
 		}
@@ -71,9 +74,25 @@ func (s *shares) reserve(ctx context.Context, c *wire.Conn, device circle.Device
 	return refusal
 }
 
-// expected returns the user of a device that may found its circle, or that a member has invited.
+func (s *shares) turnsOf(user string, proven bool) *rate.Limiter {
+	type key struct {
+		user   string
+		proven bool
+	}
+	fresh := rate.NewLimiter(rate.Every(unprovenEvery), unprovenBurst)
+	if proven {
+		fresh = rate.NewLimiter(rate.Every(reservationEvery), reservationBurst)
+	}
+	turns, _ := s.reserving.LoadOrStore(key{dossier.Fold(user), proven}, fresh)
+	return turns.(*rate.Limiter)
+}
+
+// expected returns the user of a device that may found its circle, or that a member may have invited.
 func (s *shares) expected(d *session, m *wire.Reserve, v verdict) (user string, _ *wire.Refusal) {
 	if known := d.room.dossier(); known.Log.Len() > 0 {
+		if members := known.Log.Members(); len(m.Pass) == 0 && len(members) > 0 {
+			return known.User(), s.barred(&session{device: members[0].ID, room: d.room})
+		}
 		pass, err := m.Pass.Open()
 		if err != nil || pass.Home != share.HomeOf(d.room.id, d.device) || !known.Log.Live(pass.Sponsor) {
 			return "", errStranger

@@ -215,7 +215,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 			if e, err = h.consider(ctx, keys, old, terms); err == nil {
 				err = h.checkDeparture(old, oldLog, *e)
 			}
-			if err != nil || e.policy.NeedsHub() && keepKey {
+			if err != nil {
 				return err
 			} else if e.policy.NeedsHub() {
 				return h.keepGuarded(ctx, join, keys, old, e, terms.Pass)
@@ -285,7 +285,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 func (h *home) keepGuarded(ctx context.Context, join *circle.Draft, keys, old *identity.Keys, e *entrance, pass []byte) error {
 	if err := h.prepare(keys, old, e); err != nil {
 		return err
-	} else if err := e.reserve(ctx, nil, pass); err != nil {
+	} else if err := e.reserve(ctx, nil, pass); err != nil || old != nil && old.ID == keys.ID { // A kept key is on the disk already.
 		return err
 	} else if err := h.saveRetraction(join, keys); err != nil || e.reserved == nil || old != nil {
 		return err

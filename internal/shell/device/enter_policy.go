@@ -89,9 +89,9 @@ func passFor(newcomer circle.DeviceID, sponsor *identity.Keys) []byte {
 }
 
 // reserve leaves the share with the keepers while the device is in no log, so that a network
-// which fails leaves either no member or a whole home. It needs a new circle's records, or a pass.
+// which fails leaves either no member or a whole home. A sponsor of an earlier release gives no pass.
 func (e *entrance) reserve(ctx context.Context, founding [][]byte, pass []byte) error {
-	if !e.policy.NeedsHub() || founding == nil && pass == nil {
+	if !e.policy.NeedsHub() {
 		return nil
 	}
 	e.depositor.Records = founding
@@ -101,7 +101,7 @@ func (e *entrance) reserve(ctx context.Context, founding [][]byte, pass []byte) 
 	})
 }
 
-// deposit leaves a share that could not be reserved, as with a hub or a sponsor of an earlier release.
+// deposit leaves a share that could not be reserved, as with a hub of an earlier release.
 func (e *entrance) deposit(ctx context.Context, log *circle.Log) error {
 	if !e.policy.NeedsHub() || e.reserved != nil {
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/link"
@@ -129,4 +130,24 @@ func (n onlyToHubs) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return n.Network.Dial(ctx, addr)
 	}
 	return link.TCP{}.Dial(ctx, addr)
+}
+
+func TestHubsThatFailAJoinWithAKeptKeyLeaveNoMember(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	id := b.ID()
+	b.put("note", "kept", replica.Synced)
+	a.evict(b)
+	b.awaitState(circle.Evicted)
+	b.down()
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	for writes := 1; !a.Log().Live(id); writes++ {
+		cfg, failed := unplugged(b.cfg, writes)
+		cfg.Network = onlyToHubs{cfg.Network, helpdesk.Hubs()}
+		if _, err := Join(b.ctx(), cfg, a.invite(), "b", true); (err == nil) != a.Log().Live(id) || err != nil && !failed() {
+			t.Fatalf("after %d writes join gives %v, and the device is a member: %v", writes, err, a.Log().Live(id))
+		}
+	}
+	b.up().reads("note", "kept")
+	b.awaitSealed()
 }

@@ -47,8 +47,8 @@ func (h Hubs) Deposit(ctx context.Context, d Depositor, want func(org.Key) bool)
 // ErrUnreserved means that enough keepers answer, but some take a share only from a member.
 var ErrUnreserved = errors.New("the keepers take no share before its device is a member")
 
-// Reserve gives the keepers their pieces before the device is a member. It has a sponsor's pass, or else
-// its records found a circle. Reserve returns the keepers that took theirs, and fails unless they are enough.
+// Reserve gives the keepers their pieces before the device is a member. It may have a sponsor's pass, or
+// records that found a circle. Reserve returns the keepers that took theirs, and fails unless they are enough.
 func (h Hubs) Reserve(ctx context.Context, d Depositor, pass share.Signed[share.Pass]) (took []org.Key, err error) {
 	list, denied := h.List(), 0
 	kept := keepers.Of(list, h.Home.Circle)
