@@ -53,7 +53,7 @@ One other, a contact a second apart on a page of devices, was not traced. The te
 What it costs:
 
 - A count is one keeper's word, where three listings were merged. To hide an open eviction or a request still takes all of a circle's keepers.
-- `status` used to copy every eviction into the ledger by accident. It now copies the open ones and about the latest 60. That is all there is of a feed of changes, with `audit --since`.
+- `status` used to copy every eviction into the ledger by accident. At first it then copied only the open ones and about the latest 60, until there was [a feed](#a-feed-of-evictions).
 - Distinct users need 8 bytes for each circle, since one user's circles are in unrelated cells.
 
 ## The ledger
@@ -101,6 +101,30 @@ is then unknown until a member connects, and no listing says so. `check-audit` r
 |---|---|---|
 | The ledger has all | 4.9–5.4 s, 471–477 MiB | 1.8–2.0 s, 90–91 MiB |
 | It is empty | 18–20 s, 455–461 MiB | 21 s, 122 MiB; 32 s in the first run, which cut the batches before it left out what was done |
+
+## A feed of evictions
+
+With 73 evictions that were complete before anyone looked, `status` copied 67, and a loss of the hubs took the rest. A hub now numbers each change of a circle's evictions, and the ledger remembers how far it has read.
+That replaced the "latest few" in `Outline`, and the console's hourly pass. With no news it costs one round trip.
+
+| Option | Result |
+|---|---|
+| A cursor by the evictions' dates | Not built. One that was signed offline arrives with an old date. |
+| A cursor at the hub, like the bookmark | Not built. An admin's home that is restored from a backup would be taken to have what it has lost. |
+| Numbers that outlast a restart | Not built. A restored hub would use them twice. |
+| **Numbers for one run of the hub, with the cursor in the ledger** | Chosen. After a restart the hub's whole index is listed once, and only what the ledger lacks is fetched. |
+
+A new admin's first `status` copies everything, as it did in 0.2.1. The tables above are from before this, and before the next section's round trip.
+
+## Circles that the hubs have lost
+
+Hubs know when they last lost their logs, and the register knows who was enrolled before that. So an answer about the whole fleet is partial while such a user has fewer circles than enrolments.
+The first draft asked only whether the user had any circle, which missed a second one. Someone who never started looks the same as someone asleep, until their enrolment is ended.
+
+To a hub its first start looks like a loss, which would give exit 3 to anyone who enrols people before starting the hubs. So the founding admin's home notes when it first reached a hub, and takes hubs that old for new.
+That is wrong if they had run and lost everything before it ever reached one.
+
+One enrolment can found any number of circles, and nothing outside the hubs records how many. A second one stays unnoticed. The only remedy found is to call every answer partial for ever after a loss.
 
 ## Not done
 

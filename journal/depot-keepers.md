@@ -32,8 +32,42 @@ So it serves, as a device would, if it has had its whole share in this run. One 
 Two more came from testing and reading. The S3 library reports any bare 404 as a missing object, so a broken proxy would have written off every pack that was read: a listing now confirms a loss.
 And `admin hubs remove` waited for a hub's logs, but not for its parcels.
 
-## Open
+## A large file crosses as it comes
 
-- A large file is passed on only once all of it is deposited, so 30 GB has one copy for as long as it takes between sites.
-- No scrub reads packs. Rot is found when a member or keeper asks for those bytes.
-- While one keeper stays down, a circle that neither of the others has yet heard about from it stays partial.
+Keepers collected parcels, and a parcel comes after its chunks. So when 30 GB was called deposited, none of it had left the first site. In the test, the other keepers had 0 of the first 4.8 MB. They now have all of it.
+
+| Option | Result |
+|---|---|
+| Count a chunk as a change of the book | Not built. Every member would be sent a listing for each chunk. |
+| List every loose chunk in each visit | Not built. That is quadratic, and keepers would hand abandoned chunks back to each other as each let them expire. |
+| A queue of chunks for each other keeper | Not built. It grows for as long as that keeper is down. |
+| **Number the chunks that members bring, and remember how far each keeper has got** | Chosen. It needs no new frame and nothing on disk, since whatever it misses goes with the parcel. |
+
+An abandoned transfer now takes room at three keepers for its week, where it took one. A link between sites that is slower than the depositor's still falls behind.
+
+## The scrub
+
+It uses the code that serves a member, so damage is written off and asked for again in the same way. It goes by circle and not by pack, since only the books have the checksums.
+That is one request to a bucket for each chunk, and was not measured at scale. Its place is kept on disk, or a hub that restarts weekly would never read the last circles.
+
+## Health waits for the depot
+
+`/healthz` said 200 once the logs were back. A test reproduced that with the only copy in a store that could not be read.
+
+| Option | Result |
+|---|---|
+| Wait until the others owe no visits | What the manual told operators to do. A busy hub always owes some. |
+| Pull every circle at each start | Not built. Most hold nothing, and each would cost two visits and an account in memory. |
+| **Ask each hub once which circles it holds, and wait until those have come** | Chosen. The others push them anyway, so the hub pulls only when that stalls. |
+
+A hub that stops in the middle of the refill is still awaited, unless another keeper has vouched for the circle. One that was never in reach is not, as with logs, or no hub could be healthy beside a dead one.
+
+## When a listing is partial
+
+A keeper that is silent may be dead, or cut off and taking deposits. Calling every listing partial meanwhile would keep `recover` from ever saying "nothing is left" while one hub is down. So a circle does without one keeper, and not without two.
+
+- A keeper that was cut off from both others said that it had everything, during the cut and for 3.5 s after it in the test, until the hubs had met again. It now says partial until one has given all.
+- A circle that was first used after one keeper had died stayed partial until that came back. But that keeper had said at the start that it held nothing of it, which now counts.
+- If both others have restarted since it died, they cannot tell what it had, and the circle stays partial until it returns or is removed. A mark on disk that a depot once finished its refill could end that, and was not built.
+
+The first draft had a depot that is off name no circles. An older test caught that: it may still hold the only copy.

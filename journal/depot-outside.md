@@ -49,7 +49,7 @@ Linux has one time of day, and Go does not ask libc for it. So `--clocks` builds
 
 ## Not checked
 
-- More than three hubs, one circle, or a few megabytes. `/healthz` does not wait for a depot to refill, which could take hours for a large one.
+- More than three hubs, one circle, or a few megabytes.
 - A bucket that loses or rolls back its objects.
 - Slips in a disk's free blocks. Only files are searched.
 - A clock that jumps under a running process.

@@ -103,7 +103,15 @@ A hub that stays off from the wrong time until it has passed sees nothing that a
 | **Keepers take the pieces while the device is in no log** | Chosen. After that, nothing is needed from the hubs: the first unlock's plea brings the log. |
 
 A stranger must not fill a hub's disk, so a founder shows its first record and a newcomer its sponsor's pass. Each user has a rate, and an unclaimed piece goes after 90 days.
-The cost is one more round to the keepers. With an older hub or sponsor, or `--keep-key`, the old order stays.
+The cost is one more round to the keepers.
+
+At first the old order stayed for `--keep-key`, an older sponsor and older hubs.
+
+- **A kept key** is in the log as removed, so its piece would be erased at once, and its account is evidence about a lost laptop. Its reservation is kept beside the entry, and takes effect when a later log has the device as a member.
+- **An older sponsor** gives no pass. The pass only protected the hub's disk, since no piece leaves before a log has its device. A small allowance does that too: 16, and one a day, so about 106 files for each user at most.
+  It is apart from the other, so that a thief who knows the circle's id cannot use up the turns of guests with a pass. Past it, the old order applies.
+- **Older hubs** take a piece only from a member, so the log must reach them first, and the network can fail between the first keeper and the second. The first two options above fail here as they did before.
+  Sending the log last is refused by those hubs. Refusing to enter would stop every `init` and `join` that works today. Upgrading the hubs ends it.
 
 ## What a second reading found
 

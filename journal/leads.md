@@ -20,7 +20,7 @@ Wrong answers:
 - [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade brings back a deleted repository ([script](../test/known/testdata/upgrade-brings-back-a-deleted-unit.py)).
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
-- [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): with an older hub or sponsor, or `--keep-key`, a failed `init` or `join` can leave a member that never ran.
+- [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): while a circle's keepers run 0.2.1 or earlier, a failed `init` or `join` can leave a member that never ran.
 
 ## Left open by the depot and sites
 
@@ -28,18 +28,15 @@ None has a script.
 
 Losses and leaks:
 
-- [Keepers](depot-keepers.md#open): a large file is passed to the other keepers only once all of it is deposited, and damage in a pack is found only when it is read.
-- [Keepers](depot-outside.md): `/healthz` does not wait for a depot to refill, so emptying hubs in quick succession could lose a lost laptop's work. It has not been reproduced.
-- [Ledgers](admin-questions.md#not-done): `admin status` copies only open and recent evictions into the ledger, where 0.2.1 copied all. `refill` and an open console copy the rest.
 - [Pauses](pauses.md#what-is-left): in a circle with no hub, a member that was paused for under 4.5 s may read a thief's save before an eviction that is also waiting.
 
 Wrong answers:
 
-- [Counts](admin-questions.md#not-done): after every hub has lost its disk, a sleeping circle with no eviction is missing from counts and audits, with exit status 0.
+- [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss.
 
 Stalls and nuisances:
 
-- [Cuts](depot-as-a-user.md): for some seconds after a cut between sites heals, a keeper seems to serve without the other site's parcels.
+- [Cuts](depot-keepers.md#when-a-listing-is-partial): during a cut and for about 3.5 s after it, the two keepers that stayed together do not say that they may lack the third's parcels.
 - [`recover`](depot-keepers.md#open) can go on saying "try again" while one keeper stays down.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.

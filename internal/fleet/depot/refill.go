@@ -33,7 +33,7 @@ type refill struct {
 // HeldFor returns the circles of which this depot may have bytes that another of their keepers should have too.
 func (d *Depot) HeldFor(hub org.Key) (circles wire.IDs) {
 	for _, a := range d.accounts() {
-		if others, _ := d.hub.Keepers(a.id); !d.options.Off && a.laden.Load() && slices.Contains(others, hub) && d.hub.Log(a.id).Len() > 0 {
+		if others, _ := d.hub.Keepers(a.id); a.laden.Load() && slices.Contains(others, hub) && d.hub.Log(a.id).Len() > 0 {
 			circles.Add(a.id)
 		}
 	}
