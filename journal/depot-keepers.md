@@ -70,4 +70,4 @@ A keeper that is silent may be dead, or cut off and taking deposits. Calling eve
 - A circle that was first used after one keeper had died stayed partial until that came back. But that keeper had said at the start that it held nothing of it, which now counts.
 - If both others have restarted since it died, they cannot tell what it had, and the circle stays partial until it returns or is removed. A mark on disk that a depot once finished its refill could end that, and was not built.
 
-The first draft had a depot that is off name no circles. An older test caught that: it may still hold the only copy.
+The first draft believed a depot that is off when it named no circles. An older test caught that: it may still hold the only copy.

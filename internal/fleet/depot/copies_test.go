@@ -78,7 +78,8 @@ func (w *world) healthy(h *hubtest.Hub) bool {
 	conn := must.Get(w.Host("monitor").Dial(w.t.Context(), h.Host+":9400"))
 	defer conn.Close()
 	must.Get(io.WriteString(conn, "GET /healthz HTTP/1.0\r\n\r\n"))
-	answer := must.Get(http.ReadResponse(bufio.NewReader(conn), nil))
+	answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	w.Check(err)
 	defer answer.Body.Close()
 	return answer.StatusCode == http.StatusOK
 }

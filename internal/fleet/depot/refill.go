@@ -30,14 +30,15 @@ type refill struct {
 	awaited map[source]bool
 }
 
-// HeldFor returns the circles of which this depot may have bytes that another of their keepers should have too.
-func (d *Depot) HeldFor(hub org.Key) (circles wire.IDs) {
+// HeldFor names the circles of which this depot may have bytes that another of their keepers should have too.
+func (d *Depot) HeldFor(hub org.Key) *wire.Laden {
+	held := &wire.Laden{Off: d.options.Off}
 	for _, a := range d.accounts() {
-		if others, _ := d.hub.Keepers(a.id); a.laden.Load() && slices.Contains(others, hub) && d.hub.Log(a.id).Len() > 0 {
-			circles.Add(a.id)
+		if others, _ := d.hub.Keepers(a.id); !held.Off && a.laden.Load() && slices.Contains(others, hub) && d.hub.Log(a.id).Len() > 0 {
+			held.Circles.Add(a.id)
 		}
 	}
-	return circles
+	return held
 }
 
 // Expect takes another hub's HeldFor. One that was out of reach at the start is not awaited for what others have vouched for since.

@@ -76,7 +76,7 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	case *wire.Share:
 		reply(p.share(l, m))
 	case *wire.Laden:
-		p.running.Go(func() { reply(&wire.Laden{Circles: p.depot.HeldFor(l.hub.Key)}) })
+		p.running.Go(func() { reply(p.depot.HeldFor(l.hub.Key)) })
 	case *wire.Marks:
 		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:

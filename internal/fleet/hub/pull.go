@@ -86,7 +86,7 @@ func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller, ro
 		return nil
 	}
 	laden, err := wire.Call[wire.Laden](ctx, peer, &wire.Laden{})
-	if err == nil {
+	if err == nil && !laden.Off {
 		p.depot.Expect(l.hub.Key, laden.Circles, p.ready.Load())
 		l.depotAsked.Store(ro)
 	}

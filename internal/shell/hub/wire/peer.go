@@ -58,6 +58,7 @@ type Holdings struct {
 type Laden struct {
 	_       struct{} `cbor:",toarray"`
 	Circles IDs
+	Off     bool // so it names none, whatever it holds
 }
 
 // Whole tells the other hubs that the sender has refilled its share.
