@@ -121,6 +121,8 @@ A new admin's first `status` copies everything, as it did in 0.2.1. The tables a
 Hubs know when they last lost their logs, and the register knows who was enrolled before that. So an answer about the whole fleet is partial while such a user has fewer circles than enrolments.
 The first draft asked only whether the user had any circle, which missed a second one. Someone who never started looks the same as someone asleep, until their enrolment is ended.
 
+Disks that were replaced in turn looked like the loss of all, unless an admin had run `refill` between. So a hub that has refilled from every other now takes over the age of their logs.
+
 To a hub its first start looks like a loss, which would give exit 3 to anyone who enrols people before starting the hubs. So the founding admin's home notes when it first reached a hub, and takes hubs that old for new.
 That is wrong if they had run and lost everything before it ever reached one.
 

@@ -44,6 +44,7 @@ func TestCountsSayWhenTheHubsMayHaveLostACircle(t *testing.T) {
 		asleep.Stop()
 		second.Stop()
 		empty(o.Hubs[:2]...)
+		empty(o.Hubs[2])
 		expect(0)
 		empty(o.Hubs...)
 		expect(3)

@@ -68,11 +68,13 @@ type peerLink struct {
 	depotAsked  atomic.Pointer[roster] // under which its depot said what it holds
 
 	// The peers' lock guards these.
-	failed   bool    // its last connection or attempt did
-	reached  bool    // its last attempt found something listening
-	pulled   *roster // under which all that it held of our share was last taken
-	vouched  bool    // it was whole then
-	caughtUp bool    // that was over the present connection
+	failed    bool    // its last connection or attempt did
+	reached   bool    // its last attempt found something listening
+	pulled    *roster // under which all that it held of our share was last taken
+	vouched   bool    // it was whole then
+	caughtUp  bool    // that was over the present connection
+	logs      int64   // how far back its logs went, after a pull under logsUnder
+	logsUnder *roster
 }
 
 func (l *peerLink) answers() bool { return l.out.Load() != nil }

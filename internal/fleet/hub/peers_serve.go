@@ -76,7 +76,7 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	case *wire.Share:
 		reply(p.share(l, m))
 	case *wire.Laden:
-		p.running.Go(func() { reply(p.depot.HeldFor(l.hub.Key)) })
+		p.running.Go(func() { reply(p.laden(l)) })
 	case *wire.Marks:
 		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:
@@ -95,6 +95,12 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		return false
 	}
 	return true
+}
+
+func (p *peers) laden(l *peerLink) *wire.Laden {
+	laden := p.depot.HeldFor(l.hub.Key)
+	_, laden.Logs = p.memory.Since()
+	return laden
 }
 
 func (p *peers) share(l *peerLink, m *wire.Share) wire.Message {

@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -86,11 +87,35 @@ func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller, ro
 		return nil
 	}
 	laden, err := wire.Call[wire.Laden](ctx, peer, &wire.Laden{})
-	if err == nil && !laden.Off {
+	if err != nil {
+		return err
+	} else if !laden.Off {
 		p.depot.Expect(l.hub.Key, laden.Circles, p.ready.Load())
 		l.depotAsked.Store(ro)
 	}
-	return err
+	if since, ok := p.noteLogs(l, ro, laden.Logs); ok && p.store.wal.Wait(ctx) == nil {
+		_ = p.memory.ExtendLogs(since) // The next Save reports a failure.
+	}
+	return nil
+}
+
+// noteLogs takes the age of the logs that have just been pulled from a hub. After the last hub, it says if this one's now go
+// further back: to before any three were lost. Otherwise disks that are replaced in turn would pass for the loss of all.
+func (p *peers) noteLogs(from *peerLink, ro *roster, logs int64) (since int64, earlier bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from.logs, from.logsUnder = logs, ro
+	_, own := p.memory.Since()
+	times := []int64{own}
+	for l := range ro.others {
+		if l.logsUnder != ro {
+			return 0, false
+		}
+		times = append(times, l.logs)
+	}
+	slices.Sort(times)
+	since = times[max(0, len(times)-keepers.Count)]
+	return since, since < own
 }
 
 // pullInTurn is pull for circles that can wait.

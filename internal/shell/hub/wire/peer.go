@@ -58,7 +58,8 @@ type Holdings struct {
 type Laden struct {
 	_       struct{} `cbor:",toarray"`
 	Circles IDs
-	Off     bool // so it names none, whatever it holds
+	Off     bool  // so it names none, whatever it holds
+	Logs    int64 // as in Memory
 }
 
 // Whole tells the other hubs that the sender has refilled its share.
