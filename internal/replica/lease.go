@@ -130,3 +130,15 @@ func (l *Lease) Release() {
 
 // Stride returns how many files an import should save in its next Change.
 func (l *Lease) Stride() int { return l.r.stride.Versions(l.r.cfg.Now(), 2*tempo.ShortStep) }
+
+// Sync returns once the chunks that the lease has put are on the disk, though no version has them.
+func (l *Lease) Sync() error { return l.r.store.Commit(lane.Bulk) }
+
+// Holds reports whether all the content under ref is on this disk.
+func (l *Lease) Holds(ref content.Ref) bool {
+	impatient := l.r.Lease(l.lane).Until(l.ctx)
+	defer impatient.Release()
+	impatient.Interrupt()
+	lacking, _, err := l.r.stock.Absent(ref, impatient)
+	return err == nil && len(lacking) == 0
+}

@@ -28,7 +28,8 @@ type changes struct {
 	draftedTorn   bool      // see mayBeTorn
 	tornSince     time.Time // see awaitsLog
 	burst         int64     // bytes added to its end since the last look
-	through       int       // written since then, as maxThrough counts it
+	behind        bool      // the draft has refused a write, and is left to the keeper
+	awaited       bool      // see saveBetweenTransactions
 }
 
 type span = drafts.Span

@@ -111,8 +111,7 @@ func (o *opener) sync(h *handle) error {
 	h.file.synced = true
 	o.mu.Unlock()
 	if err := o.saver.save(h.file); err != nil {
-		o.saver.dropFailedCommit(h)
-		return err
+		return o.saver.syncUnfolded(h.file, err)
 	}
 	return o.awaitSaved(h.file.node.id)
 }

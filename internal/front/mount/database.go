@@ -24,11 +24,9 @@ type database struct {
 	unfolded bool
 	// synced says that a program has synced it since its last transaction ended.
 	synced bool
-	// keepsLock, under the file's lock, says that it has been saved while locked, and not for an fsync.
-	keepsLock bool
-	// Under that lock too are the content of its last save, and how much of its log is in its draft.
+	// Under the file's lock are the content of its last save, and where SQLite was last seen to have locked it.
 	lastSaved content.Ref
-	drafted   sqlite.Tail
+	reader    lockHolder
 }
 
 // A dbLog is what an open file has while it is a log, or may be about to become one.
@@ -49,6 +47,10 @@ type dbLog struct {
 	dropped         bool
 
 	last lastFold
+	// drafted is how much of it is in its database's draft, if that has any. rewound says that
+	// SQLite has taken back a commit which is in that draft or in the version.
+	drafted sqlite.Tail
+	rewound bool
 }
 
 // lastFold is what a log has last been folded into. It is forgotten when a copy overwrites the log.
@@ -130,7 +132,7 @@ func (t *table) unbind(f *openFile) {
 	if db == nil {
 		return
 	}
-	f.log.db, f.log.applies, f.log.last.tail = nil, false, sqlite.Tail{}
+	f.log.db, f.log.applies, f.log.last.tail, f.log.drafted = nil, false, sqlite.Tail{}, sqlite.Tail{}
 	db.logs = slices.DeleteFunc(slices.Clone(db.logs), func(log *openFile) bool { return log == f })
 	db.handles--
 	t.hold(db) // The keeper closes it.

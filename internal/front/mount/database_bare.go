@@ -2,19 +2,22 @@ package mount
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"lockbox/internal/rules/sqlite"
 )
 
 // With journal_mode=MEMORY or OFF a database is bare: SQLite changes it with no log beside it.
-// Only its lock shows a transaction, and nothing could take back a part of one.
+// Nothing could take back a part of a transaction. So it is saved only when it is known to have none: at an
+// fsync or a close, while it has no writer's lock, or as SQLite looks for a journal before the next one.
 
 // commitPatience is how long a save waits for a commit to end. The kernel does not tell the mount of locks.
 const commitPatience = 500 * time.Millisecond
 
 var errInTransaction = errors.New("a database with no journal is in a transaction: wait for that, or close it")
+
+// A lockHolder is the system's name for a program's open file.
+type lockHolder string
 
 // isBare is called with f's lock.
 func (t *table) isBare(f *openFile) bool {
@@ -24,11 +27,7 @@ func (t *table) isBare(f *openFile) bool {
 	t.mu.Lock()
 	may := f.writer != nil && f.writer.mappable && !f.savedByFolding()
 	t.mu.Unlock()
-	if !may {
-		return false
-	}
-	is, _ := sqlite.IsDatabase(f.contents()) // The save meets any failure.
-	return is
+	return may && (f.reader != "" || f.isDatabase()) // An encrypted one shows only by its locks.
 }
 
 // mayBeTorn reports whether f is a bare database that may have a part of a transaction. It is called with f's lock.
@@ -37,51 +36,63 @@ func (t *table) mayBeTorn(f *openFile) bool {
 		return false
 	}
 	t.mu.Lock()
-	writer, ino := f.node.lastWriter.id(), f.node.ino
+	writer, ino, open := f.node.lastWriter.id(), f.node.ino, f.writers > 0
 	t.mu.Unlock()
-	return f.changes.cutOff || isLockedForWriting(writer, ino, sqlite.LockOffset)
+	return f.changes.cutOff || open && len(f.changes.written) > 0 && isLockedForWriting(writer, ino, sqlite.LockOffset)
+}
+
+// Lookup is how SQLite looks for a journal, each time that it takes a reader's lock.
+func (fs *fileSystem) Lookup(in Call, name string, out *Entry) error {
+	if db, suffix := sqlite.SplitName(name); suffix == sqlite.Journal {
+		fs.saver.beforeTransaction(in, db)
+	}
+	return fs.browser.Lookup(in, name, out)
+}
+
+// beforeTransaction keeps the commits of a bare database apart from what follows. It is called with no lock.
+func (sv *saver) beforeTransaction(in Call, name string) {
+	sv.mu.Lock()
+	n := sv.childOf(in.Node, name)
+	if n == nil || n.file == nil || n.file.mappers == 0 || n.withheld() {
+		sv.mu.Unlock()
+		return
+	}
+	f, ino, dirty := n.file, n.ino, n.file.dirty && n.size > 0
+	due := !n.stored.exists() || time.Since(f.dirtySince) >= keepAfter
+	sv.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed || !dirty && f.reader != "" || !f.reader.findReader(in.Pid, ino, sqlite.ReaderLockOffset) || !dirty || !sv.isBare(f) {
+		return
+	}
+	if c := &f.changes; !c.cutOff && (!due && !c.awaited && !c.rewrite || sv.saveLocked(f) != nil) { // The file keeps the failure, for status.
+		sv.drafter.appendDraft(f, false)
+	}
 }
 
 // saveBetweenTransactions is save, at a moment that f's program has not chosen.
 func (sv *saver) saveBetweenTransactions(f *openFile) error {
-	for deadline := time.Now().Add(commitPatience); ; time.Sleep(commitPatience / 100) {
-		again := false
-		err := sv.locked(f, func(f *openFile) (err error) {
-			again, err = sv.saveUnlessTorn(f, time.Now().Before(deadline))
-			return err
-		})
-		if !again {
-			return err
+	asked := false
+	attempt := func(f *openFile) error {
+		switch c := &f.changes; {
+		case asked && !c.awaited: // It has been saved meanwhile.
+			return nil
+		case !sv.mayBeTorn(f):
+			return sv.saveLocked(f)
+		case c.cutOff: // Its draft goes beside it.
+			return nil
+		default:
+			asked, c.awaited = true, true
+			return errInTransaction
 		}
 	}
-}
-
-// saveUnlessTorn leaves a locked database alone unless it is known to have a commit.
-func (sv *saver) saveUnlessTorn(f *openFile, patient bool) (again bool, err error) {
-	sv.mu.Lock()
-	dirty, synced := f.dirty, f.synced
-	sv.mu.Unlock()
-	if !dirty || !sv.mayBeTorn(f) {
-		return false, sv.saveLocked(f)
+	err := sv.locked(f, attempt)
+	for deadline := time.Now().Add(commitPatience); errors.Is(err, errInTransaction) && time.Now().Before(deadline); {
+		time.Sleep(commitPatience / 100)
+		err = sv.locked(f, attempt)
 	}
-	// The first commit under each lock writes the header.
-	committed := f.keepsLock || slices.ContainsFunc(f.changes.written, func(s span) bool { return s.From == 0 })
-	switch {
-	case f.changes.cutOff, sv.closing.Load() && !committed: // Its draft goes beside it.
-		return false, nil
-	case patient && (synced || !f.keepsLock):
-		return true, nil
-	case !committed:
-		return false, errInTransaction
+	if errors.Is(err, errInTransaction) && sv.closing.Load() { // as above
+		return nil
 	}
-	return false, sv.saveLocked(f)
-}
-
-// checkBare is called with f's lock, before any save of it.
-func (t *table) checkBare(f *openFile, synced bool) error {
-	if f.changes.cutOff && t.isBare(f) {
-		return errStopped
-	}
-	f.keepsLock = f.keepsLock || !synced && t.mayBeTorn(f)
-	return nil
+	return err
 }

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -94,13 +93,63 @@ func TestDatabaseWithNoLogIsNotSavedInATransaction(t *testing.T) {
 	}
 }
 
-func TestSyncSavesADatabaseWithNoLogThatStaysLocked(t *testing.T) {
+func TestUnsyncedCommitsWithNoLogAreKeptApartFromTheNextTransaction(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"kill", "stop"} {
+		t.Run(end, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, "delete")
+			a.session(`pragma journal_mode=off; pragma synchronous=off; pragma cache_size=5; update t set v = 1; begin; update t set v = 2`)
+			if a.Try(nil, "sync").Status == 0 {
+				t.Error("sync has not refused to save a part of a transaction")
+			}
+			if end == "kill" {
+				a.kill()
+			} else {
+				a.Stop()
+			}
+			a.up()
+			a.world.Settle(a.Node, b.Node)
+			sync(a, b)
+			wantLocalValues(b, "n.db", "1")
+		})
+	}
+}
+
+// Its commits and the pages that overflow its cache make the same calls.
+func TestDatabaseWithNoLogThatStaysLockedIsSavedWhenItIsSyncedOrClosed(t *testing.T) {
 	a, b, _ := copyOfDatabase(t, "delete")
-	s := a.session(`pragma journal_mode=off; pragma synchronous=off; pragma locking_mode=exclusive`)
-	for v := range 3 {
-		s.run(fmt.Sprint(`update t set v = 2 + `, v))
-		sync(a, b)
-		b.expectDatabases(values, fmt.Sprint(2+v))
+	s := a.session(`pragma journal_mode=off; pragma locking_mode=exclusive; pragma cache_size=5; update t set v = 1`)
+	sync(a, b)
+	s.run(`pragma synchronous=off; update t set v = 2; begin; update t set v = 3`)
+	if a.Try(nil, "sync").Status == 0 {
+		t.Error("sync has not refused to save a part of a transaction")
+	}
+	b.expectDatabases(values, "1")
+	s.run(`commit`)
+	s.finish()
+	sync(a, b)
+	b.expectDatabases(values, "3")
+}
+
+func TestARapidRunOfUnsyncedCommitsOutlastsAKill(t *testing.T) {
+	t.Parallel()
+	for _, before := range []string{"pass", `i % 100 == 99 and os.mkdir(str(i))`} {
+		t.Run(before, func(t *testing.T) {
+			a, _ := pair(t, "python3", "sqlite3")
+			a.start(`exec python3 -uc '
+import os, sqlite3, sys
+db = sqlite3.connect("n.db", isolation_level=None)
+db.executescript("pragma journal_mode=wal; pragma synchronous=off; pragma wal_autocheckpoint=0; create table t(v)")
+for i in range(500):
+    exec(sys.argv[1])
+    db.execute("insert into t values(randomblob(9000))")
+print("done")
+input()' "$1"`, before).await("done")
+			a.kill()
+			a.up()
+			a.awaitDrafts(0)
+			a.expectDatabases(`select count(*) from t`, "500")
+		})
 	}
 }
 
@@ -121,7 +170,7 @@ func TestUnsyncedCommitsOutlastAKillOrAnEviction(t *testing.T) {
 					b.expectDatabases(values, "1,0")
 					return
 				}
-				s.run(`update t set v = 2, pad = randomblob(3000) where id > 10`) // too much to be drafted at once
+				s.run(`update t set v = 2, pad = randomblob(3000) where id > 10`)
 				b.Run("evict", a.Name, "--yes")
 				a.world.Eventually("the mount ends", func() error {
 					_, err := os.Stat(a.path("n.db"))

@@ -118,7 +118,7 @@ func (fo *folding) end(err error, why occasion) error {
 		fo.setDirty(db, !db.node.unlinked)
 	} else if l != nil && l.db == db {
 		*l = fo.state
-		l.pending = !l.proved
+		l.pending, l.drafted, l.rewound = !l.proved, sqlite.Tail{}, false
 		if why == forEnd {
 			l.last.tail = sqlite.Tail{}
 		}

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -15,7 +16,7 @@ import (
 const commitUntilFull = `exec python3 -uc '
 import sqlite3, sys
 db = sqlite3.connect("n.db", isolation_level=None)
-db.executescript("pragma journal_mode=wal; create table t(v); pragma synchronous=" + sys.argv[1])
+db.executescript("pragma locking_mode=%s; pragma journal_mode=wal; create table t(v); pragma synchronous=%s" % (sys.argv[2], sys.argv[1]))
 print("ready")
 input()
 done = 0
@@ -25,14 +26,15 @@ try:
         done += 1
 except sqlite3.OperationalError:
     print(done, "full", sep="\n")
-input()' "$1"`
+input()' "$1" "$2"`
 
 func TestAFullDiskKeepsJustTheCommitsThatSucceeded(t *testing.T) {
 	t.Parallel()
-	for _, c := range []string{"off stop", "normal stop", "full stop", "off room", "normal room", "full room"} {
+	for _, c := range []string{"off stop", "normal stop", "full stop", "off room", "normal room", "full room", "full room exclusive", "full stop exclusive"} {
 		t.Run(c, func(t *testing.T) {
 			t.Parallel()
 			synchronous, first, _ := strings.Cut(c, " ")
+			first, locking, _ := strings.Cut(first, " ")
 			need(t, "sqlite3", "python3")
 			disk := t.TempDir()
 			if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=200m,mode=700"); err != nil {
@@ -43,7 +45,7 @@ func TestAFullDiskKeepsJustTheCommitsThatSucceeded(t *testing.T) {
 			must(t, os.Symlink(disk, a.Home))
 			a.Init()
 			a.up()
-			p := a.start(commitUntilFull, synchronous)
+			p := a.start(commitUntilFull, synchronous, cmp.Or(locking, "normal"))
 			p.await("ready")
 			a.world.Eventually("the disk is full", func() error {
 				var space unix.Statfs_t

@@ -28,14 +28,14 @@ func (sv *saver) saveDatabase(f *openFile) (done bool, err error) {
 	n := f.node
 	_, suffix := sqlite.SplitName(n.name)
 	arrives := sqlite.MayBeDatabase(n.size) && (!n.stored.exists() || f.changes.rewrite)
-	hasLogs, synced, owner := f.logs != nil, f.synced, sv.overtakenOwner(n.spot)
+	hasLogs, owner := f.logs != nil, sv.overtakenOwner(n.spot)
 	sv.mu.Unlock()
 	if owner != nil {
 		err = sv.reclaim(func() *node { return sv.overtakenOwner(n.spot) })
 		return err != nil, err
 	}
-	if err := sv.checkBare(f, synced); err != nil {
-		return true, err
+	if f.changes.cutOff && sv.isBare(f) {
+		return true, errStopped
 	}
 	if suffix != "" {
 		if done, err = sv.saveLog(f, forLog); done || err != nil {
@@ -244,8 +244,12 @@ func (sv *saver) startAgain(f *openFile) error {
 
 // forgetTail is called before a log changes at an offset, as it does after a commit that has failed.
 func (f *openFile) forgetTail(off int64) {
-	if f.log != nil && off < f.log.last.tail.End() {
-		f.log.last.tail = sqlite.Tail{}
+	l := f.log
+	if l == nil || off >= max(l.last.tail.End(), l.drafted.End()) {
+		return
+	}
+	if l.rewound = true; off < l.last.tail.End() {
+		l.last.tail = sqlite.Tail{}
 	}
 }
 

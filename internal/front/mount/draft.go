@@ -9,16 +9,14 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/files"
 )
 
 // A program that adds more than bulkBurst to a file between two ticks is copying. Its
-// draft waits for a pause, or every byte would be written to the disk twice.
+// draft is not synced until a pause, and gives way to the store whenever it has that size.
 const bulkBurst = 64 << 20
-
-// maxThrough bounds what is drafted at once between two ticks. Each write counts as a page at least.
-const maxThrough = 4 << 20
 
 // A file that is saved within briefDraft of its first write was not being kept open. Its save does not wait for the disk.
 const briefDraft = 20 * time.Millisecond
@@ -71,12 +69,12 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	if f.draft.Whole() && c.draftedAt == changedAt && c.draftedTorn == torn {
 		return nil
 	}
-	state.Rewrite = state.Rewrite || torn
+	state.Early = torn
 	c.written = mergeSpans(c.written)
 	err := f.draft.Write(state, f.editor, drafts.Changes{Clears: c.clears, Written: c.written}, c.undrafted())
 	if err == nil {
 		c.fresh, c.draftedClears, c.draftedAt = nil, len(c.clears), changedAt
-		c.draftedTorn = torn
+		c.draftedTorn, c.behind = torn, false
 		dr.recorded(f, changedAt)
 	}
 	return err
@@ -87,52 +85,65 @@ func (c *changes) undrafted() drafts.Changes {
 	return drafts.Changes{Clears: c.clears[c.draftedClears:], Written: c.fresh}
 }
 
-func (c *changes) undraftedBytes() (bytes int64) {
-	for _, s := range c.fresh {
-		bytes += s.To - s.From
-	}
-	return bytes
-}
-
 // writeThrough adds a write to f's draft before its program has the answer. The kernel never tells
 // the mount of sync(2), but it then writes out the draft. It is called with no lock.
-func (dr *drafter) writeThrough(f *openFile, size int) {
+func (dr *drafter) writeThrough(f *openFile) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	dr.appendDraft(f, dr.isBare(f))
+}
+
+// appendDraft is called with f's lock. torn says that it may have a part of a transaction.
+func (dr *drafter) appendDraft(f *openFile, torn bool) {
 	c := &f.changes
-	c.through += max(size, 4096)
-	if dr.sealer == nil || f.editor == nil || c.through > maxThrough || len(f.backlog) > 0 {
+	if dr.sealer == nil || f.editor == nil || c.behind || len(f.backlog) > 0 {
 		return
 	}
+	durable := f.draft != nil && f.draft.Durable()
 	dr.mu.Lock()
-	withheld, aside, inUnit := f.node.withheld(), c.rewrite || !f.node.stored.exists(), f.unitHold != nil
+	// aside says that the draft would be recovered under another name.
+	needless, aside, inUnit := !f.dirty || f.node.withheld(), c.rewrite || !f.node.stored.exists() && !durable, f.unitHold != nil
 	dr.mu.Unlock()
 	// A unit's program syncs what it needs, and would trip over its own half-made files.
-	if withheld || aside && (inUnit || c.undraftedBytes() > maxThrough) || !dr.mayWriteThrough(f, aside) || dr.isBare(f) {
+	if needless || aside && inUnit && !durable {
 		return
 	}
 	dr.begin(f)
 	state, changedAt := dr.stateOf(f)
-	if f.draft.Append(state, f.editor, c.undrafted()) == nil { // Otherwise the keeper meets the failure.
-		if c.fresh, c.draftedClears = nil, len(c.clears); !aside {
-			dr.recorded(f, changedAt)
-		}
+	state.Early = torn || !aside && dr.isAhead(f)
+	if c.behind = f.draft.Append(state, f.editor, c.undrafted()) != nil; c.behind {
+		return
+	}
+	if c.fresh, c.draftedClears = nil, len(c.clears); !state.Early && (!aside || durable) {
+		dr.recorded(f, changedAt)
+	}
+	if !durable && !state.Early && f.draft.Size() > bulkBurst {
+		c.behind = f.restartDraft(state) != nil
 	}
 }
 
-// mayWriteThrough leaves out a write that would outlast an earlier change, after a kill. So a rapid
-// run of saves pays nothing. aside says that its draft would be recovered under another name.
-func (dr *drafter) mayWriteThrough(f *openFile, aside bool) bool {
+// restartDraft keeps a long copy from taking twice its room.
+func (f *openFile) restartDraft(state *drafts.State) error {
+	stored, _, err := f.seal()
+	if err != nil {
+		return err
+	} else if err := f.lease.Sync(); err != nil {
+		return err
+	}
+	return f.draft.Restart(state, stored)
+}
+
+// isAhead reports whether a kill could keep f's draft, and lose an earlier change.
+func (dr *drafter) isAhead(f *openFile) bool {
 	dr.mu.Lock()
-	may := f.dirty && time.Since(dr.latestAt) > runGap
-	may = may && (aside || f.node.stored.exists() && !dr.overtakes(f))
+	ahead := time.Since(dr.latestAt) <= runGap || dr.overtakes(f)
 	latest := slices.Clone(dr.latest)
 	dr.mu.Unlock()
-	if !may {
-		return false
+	if ahead {
+		return true
 	}
 	_, err := dr.folder.Wait(dr.noWait, files.Result{Receipts: latest}, replica.Saved, 0)
-	return err == nil
+	return err != nil
 }
 
 // overtakes reports whether f's writer has an earlier write to another open file, which is in no draft.
@@ -158,9 +169,12 @@ func (dr *drafter) dropDraft(f *openFile) {
 		return
 	}
 	dr.mu.Lock()
-	receipts := f.node.receipts
+	receipts, hasCommits := f.node.receipts, f.logs != nil
+	for _, log := range f.logs {
+		log.log.drafted = sqlite.Tail{}
+	}
 	dr.mu.Unlock()
-	if brief := !f.draft.Durable() && time.Since(f.draftSince) < briefDraft; brief || dr.awaitDisk(receipts) == nil {
+	if brief := !hasCommits && !f.draft.Durable() && time.Since(f.draftSince) < briefDraft; brief || dr.awaitDisk(receipts) == nil {
 		f.draft.Remove()
 	}
 	f.draft = nil

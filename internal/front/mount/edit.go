@@ -93,9 +93,6 @@ func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) er
 		if err := e.Truncate(size); err != nil {
 			return err
 		}
-		if size == 0 {
-			f.room.Free()
-		}
 		if size == 0 && f.source != nil && !f.source.Local { // What follows must share no chunk that is not here.
 			e.Close()
 			f.editor, f.whole = ch.folder.NewEditor(f.lease, content.Ref{}), true

@@ -57,7 +57,6 @@ type openFile struct {
 	changes    changes
 	draft      *drafts.Draft
 	draftSince time.Time
-	room       drafts.Room
 	// backlog holds, by offset, pages of a mapping that the editor had no room for.
 	// The kernel offers each only once, and has nobody to tell of a failure.
 	backlog map[int64][]byte
@@ -65,7 +64,6 @@ type openFile struct {
 
 func (f *openFile) close() {
 	f.drop()
-	f.room.Free()
 	f.closed = true
 }
 
@@ -202,8 +200,6 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 			return 0, err
 		} else if err := fi.saver.beforeLogWrite(h.file, off, parts[0]); err != nil {
 			return 0, err
-		} else if err := fi.saver.drafter.holdRoom(h.file, off+int64(in.Size)); err != nil {
-			return 0, err
 		}
 	} else if err := fi.saver.beforeCheckpoint(h); err != nil {
 		return 0, err
@@ -231,11 +227,12 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	})
 	if done > 0 {
 		err = nil // a short write; the next one meets the error
-		if !in.Mapped {
-			fi.saver.drafter.writeThrough(h.file, done)
-		}
-		if db != nil {
-			fi.saver.drafter.commitThrough(h.file, off+int64(done))
+		if db == nil && !in.Mapped {
+			fi.saver.drafter.writeThrough(h.file)
+		} else if db != nil {
+			if err := fi.saver.commitThrough(h.file, span{From: off, To: off + int64(done)}); err != nil {
+				return 0, err
+			}
 		}
 	}
 	if err == nil && h.direct && in.Sync { // For other handles the kernel sends an fsync.

@@ -103,8 +103,8 @@ func (k *keeper) draftFile(f *openFile) error {
 	withheld := f.node.withheld()
 	k.mu.Unlock()
 	if withheld {
-		f.room.Free()
-		return k.drafter.draftCommits(f, true)
+		_, err := k.drafter.syncCommits(f)
+		return err
 	}
 	return k.drafter.writeDraft(f)
 }
@@ -120,7 +120,7 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 	folds := f.awaitsFold()
 	k.mu.Unlock()
 	burst := f.changes.burst
-	f.changes.burst, f.changes.through = 0, 0
+	f.changes.burst = 0
 	if dirty && due {
 		k.saver.judgeUnfinished(f)
 	}
@@ -154,8 +154,5 @@ func (fs *fileSystem) beforeOpen(in Call) {
 	}
 	_ = fs.keeper.collectMapped() // Each file keeps its failure, for status.
 	fs.keeper.keepAll(0)
-	fs.mu.Lock()
-	latest := slices.Clone(fs.latest)
-	fs.mu.Unlock()
-	_ = fs.awaitDisk(latest) // A disk that fails stops the device.
+	_ = fs.awaitLatest() // A disk that fails stops the device.
 }

@@ -29,7 +29,10 @@ func cachedInode(string) (device, ino uint64) { return 0, 0 }
 // mapsForWriting cannot tell, as pathsOpenIn cannot.
 func mapsForWriting(uint32, uint64) bool { return false }
 
-// isLockedForWriting cannot tell either.
-func isLockedForWriting(uint32, uint64, int64) bool { return false }
+// isLockedForWriting cannot tell either, and so assumes it.
+func isLockedForWriting(uint32, uint64, int64) bool { return true }
+
+// findReader takes whoever looks for a journal to be SQLite, which has the lock then.
+func (*lockHolder) findReader(uint32, uint64, int64) bool { return true }
 
 func anyProcessIn(string) bool { return false }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,21 +58,44 @@ func mapsForWriting(id uint32, ino uint64) bool {
 // The system's list comes in pieces, and loses lines if other locks go meanwhile. That of each of the
 // writer's files is exact, but a process may hide those.
 func isLockedForWriting(writer uint32, ino uint64, from int64) bool {
-	inode, start := ":"+strconv.FormatUint(ino, 10), strconv.FormatInt(from, 10)
-	hasLock := func(list string) bool {
-		locks, _ := os.ReadFile(list) // Without it, none is known.
-		for line := range strings.Lines(string(locks)) {
-			f := strings.Fields(strings.TrimPrefix(line, "lock:"))
-			if len(f) == 8 && f[3] == "WRITE" && strings.HasSuffix(f[5], inode) && f[6] == start {
-				return true
+	has := func(list string) bool { return listsLock(list, "WRITE", ino, from) }
+	return inTime(func() bool { return slices.ContainsFunc(lockListsOf(writer), has) }) || has("/proc/locks")
+}
+
+// findReader reports whether a thread's process has a POSIX read lock on an inode, which starts
+// at an offset. It looks first at h, and leaves there the file that has it.
+func (h *lockHolder) findReader(thread uint32, ino uint64, from int64) bool {
+	last := *h
+	found := inTime(func() lockHolder {
+		if last != "" && listsLock(string(last), "READ", ino, from) {
+			return last
+		}
+		for _, list := range lockListsOf(thread) {
+			if listsLock(list, "READ", ino, from) {
+				return lockHolder(list)
 			}
 		}
-		return false
-	}
-	return hasLock("/proc/locks") || inTime(func() bool {
-		own, _ := filepath.Glob("/proc/" + strconv.FormatUint(uint64(writer), 10) + "/fdinfo/*") // The pattern is sound.
-		return slices.ContainsFunc(own, hasLock)
+		return ""
 	})
+	*h = cmp.Or(found, last)
+	return found != ""
+}
+
+func lockListsOf(id uint32) []string {
+	lists, _ := filepath.Glob("/proc/" + strconv.FormatUint(uint64(id), 10) + "/fdinfo/*") // The pattern is sound.
+	return lists
+}
+
+func listsLock(list, kind string, ino uint64, from int64) bool {
+	inode, start := ":"+strconv.FormatUint(ino, 10), strconv.FormatInt(from, 10)
+	locks, _ := os.ReadFile(list) // Without it, none is known.
+	for line := range strings.Lines(string(locks)) {
+		f := strings.Fields(strings.TrimPrefix(line, "lock:"))
+		if len(f) == 8 && f[3] == kind && strings.HasSuffix(f[5], inode) && f[6] == start {
+			return true
+		}
+	}
+	return false
 }
 
 func findLife(id uint32) life {

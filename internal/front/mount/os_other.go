@@ -13,3 +13,5 @@ func mapsForWriting(uint32, uint64) bool            { return false }
 func isFull(string) bool                            { return false }
 func isLockedForWriting(uint32, uint64, int64) bool { return false }
 func anyProcessIn(string) bool                      { return false }
+
+func (*lockHolder) findReader(uint32, uint64, int64) bool { return false }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
 )
 
 func TestAKillKeepsWritesToOpenFiles(t *testing.T) {
@@ -131,4 +132,40 @@ sys.stdin.read()'`).await("done")
 	a.up()
 	a.Run("sync")
 	a.sh(`grep -q old f || grep -q old undo`)
+}
+
+// The last has more than a draft holds before it gives way to the store.
+func TestAKillKeepsEveryAnsweredWrite(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ first, writes, size string }{
+		"one large":          {"pass", "1", "5100000"},
+		"many small":         {"pass", "3000", "10"},
+		"after a change":     {`os.mkdir("d"); f = os.open("old", os.O_WRONLY)`, "1", "10"},
+		"after another file": {`os.write(f, b"undo"); f = os.open("old", os.O_WRONLY)`, "1", "10"},
+		"a long copy":        {"pass", "70", "1000000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			need(t, "python3")
+			a := newDevice(t, proctest.New(t), "laptop")
+			a.Init()
+			a.up()
+			a.Put("old", "old")
+			sum := a.start(`exec python3 -uc '
+import hashlib, os, sys
+f, sum = os.open("new", os.O_WRONLY | os.O_CREAT), hashlib.sha256()
+exec(sys.argv[1])
+for _ in range(int(sys.argv[2])):
+    data = os.urandom(int(sys.argv[3]))
+    sum.update(data[:os.write(f, data)])
+print(sum.hexdigest(), "done", sep="\n")
+input()' "$@"`, c.first, c.writes, c.size).await("done")[0]
+			a.kill()
+			a.up()
+			a.awaitDrafts(0)
+			if sums := a.sh(`sha256sum *`); !strings.Contains(sums, sum) {
+				t.Errorf("no file has all the writes:\n%s", a.sh(`ls -l`))
+			}
+		})
+	}
 }

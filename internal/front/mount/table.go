@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -343,4 +344,12 @@ func (t *table) made(r files.Result, err error) (*folder.Entry, error) {
 		t.latest, t.latestAt = files.Latest(t.latest, r.Receipts), time.Now()
 	}
 	return &r.Entry, err
+}
+
+// awaitLatest waits until all changes so far are on the disk. It takes the lock.
+func (t *table) awaitLatest() error {
+	t.mu.Lock()
+	latest := slices.Clone(t.latest)
+	t.mu.Unlock()
+	return t.awaitDisk(latest)
 }

@@ -42,6 +42,8 @@ const (
 	maxPage = 64 << 10
 	// LockOffset is where the lock of a writer starts, in the one page that SQLite never uses.
 	LockOffset = 1 << 30
+	// ReaderLockOffset is where that of a reader starts. While anyone has it, nobody is writing to the database.
+	ReaderLockOffset = LockOffset + 2
 )
 
 // A File is a database or a log.

@@ -46,13 +46,15 @@ type record struct {
 const (
 	kindClear = 1 + iota // with an empty range, its tail is details
 	kindWrite
-	kindEnd // the records so far make a state that the file was in, with size To; From has its flags
+	kindEnd    // the records so far make a state that the file was in, with size To; From has its flags
+	kindStored // its tail refers to content in the store, which stands for the base and all earlier changes
 )
 
 // The flags of an end.
 const (
 	endIgnored  = 1 << iota
 	endUnsynced // what follows it was written without waiting for the disk
+	endEarly
 )
 
 // A State is all that a draft says of its file, besides the changes to its bytes.
@@ -71,6 +73,9 @@ type State struct {
 	ModeSet, XattrsSet bool
 	// Rewrite says that the changes must not take the file's name.
 	Rewrite, Ignored bool
+	// Early says that this state must not either, though the last one that is not early may.
+	// It may have overtaken another change, or have a part of a transaction.
+	Early bool
 	// Unless, if set, names a file whose deletion commits the changes: they are void while it exists.
 	// The path is from the folder's root, or else is absolute and leads outside the folder.
 	Unless string
@@ -109,6 +114,9 @@ func (s *State) records(flags int64, add func(record, []byte) error) error {
 	if s.Ignored {
 		end.From |= endIgnored
 	}
+	if s.Early {
+		end.From |= endEarly
+	}
 	tail := must.Get(binary.Append(nil, binary.BigEndian, summary{s.Dir, s.Base.Sum, s.Base.Size, s.MTime, s.Mode, s.Rewrite}))
 	return add(end, append(tail, s.Name...))
 }
@@ -138,7 +146,7 @@ func parseState(end record, tail, detailed []byte) (State, error) {
 	n, err := binary.Decode(tail, binary.BigEndian, &sum)
 	s := State{
 		Dir: sum.Dir, Name: string(tail[n:]), Size: end.To, MTime: sum.MTime, Mode: sum.Mode,
-		ModeSet: true, Rewrite: sum.Rewrite, Ignored: end.From&endIgnored != 0,
+		ModeSet: true, Rewrite: sum.Rewrite, Ignored: end.From&endIgnored != 0, Early: end.From&endEarly != 0,
 	}
 	if err == nil && detailed != nil {
 		var more details

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"lockbox/internal/base/compact"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
@@ -28,11 +29,11 @@ type leftover struct {
 	pastDamage bool
 
 	// These are set once it has been read.
-	sealer  cipher.AEAD
-	state   State // the last that is whole
-	ends    int   // how many states lead to that one
-	blank   bool  // it can be read, and has no whole state
-	cleared bool  // nothing of the base is left
+	sealer cipher.AEAD
+	point              // the last that is whole
+	timely point       // the last that is not early
+	stored content.Ref // see kindStored
+	blank  bool        // it can be read, and has no whole state
 	// pin keeps the base from being collected, since history may not.
 	pin *replica.Lease
 	// saved says that the last whole state is in a version on the disk.
@@ -41,6 +42,13 @@ type leftover struct {
 	// that only that sends this one beside its file.
 	mate    *leftover
 	follows bool
+}
+
+// A point is one of a draft's states.
+type point struct {
+	state   State
+	ends    int  // how many lead to it
+	cleared bool // nothing of the base is left
 }
 
 func (d *leftover) label() string {
@@ -72,18 +80,26 @@ func (d *leftover) load() error {
 			return err
 		}
 		if i > 0 && !d.state.Ignored { // RekeyBeside has yet to succeed.
-			d.state.Rewrite = true
+			d.state.Rewrite, d.timely.state.Rewrite = true, true
 		}
 	}
 	if d.blank = d.ends == 0; d.blank {
 		return fmt.Errorf("%s in the home is damaged, or was sealed with a key that is gone: delete it to give those writes up", path.Join(dirName, d.name))
 	}
-	if d.pin == nil && d.state.Base.Stored() {
+	if under := d.under(); d.pin == nil && under.Stored() {
 		if d.pin = d.folder.LeaseOn(d.state.Ignored); d.pin != nil {
-			d.pin.Pin(d.state.Base)
+			d.pin.Pin(under)
 		}
 	}
 	return nil
+}
+
+// under returns the content that the records change.
+func (d *leftover) under() content.Ref {
+	if d.stored.Stored() {
+		return d.stored
+	}
+	return d.state.Base
 }
 
 func (d *leftover) loadWith(sealer cipher.AEAD) error {
@@ -94,7 +110,11 @@ func (d *leftover) loadWith(sealer cipher.AEAD) error {
 		switch {
 		case r.Kind == kindEnd:
 			d.state, err = parseState(r, tail, detailed)
-			d.ends, d.cleared = d.ends+1, cleared
+			if d.ends, d.cleared = d.ends+1, cleared; !d.state.Early {
+				d.timely = d.point
+			}
+		case r.Kind == kindStored:
+			d.stored, err = content.ReadRef(compact.NewReader(tail))
 		case r.Kind == kindClear && len(tail) > 0:
 			detailed = slices.Clone(tail)
 		case r.Kind == kindClear:
@@ -141,7 +161,7 @@ func (d *leftover) replay(e *content.Editor, store content.Store) error {
 	ends := d.ends
 	return d.each(func(r record, tail []byte) (err error) {
 		switch {
-		case ends == 0, r.Kind == kindClear && r.From == r.To:
+		case ends == 0, r.Kind == kindStored, r.Kind == kindClear && r.From == r.To:
 		case r.Kind == kindClear:
 			err = e.Clear(store, r.From, r.To)
 		case r.Kind == kindWrite:
@@ -180,7 +200,7 @@ func (r *Recovered) Close() { r.Lease.Release() }
 func (d *leftover) leaseBase(ctx context.Context, at *site) (lease *replica.Lease, base content.Ref, whole bool, err error) {
 	s := &d.state
 	var source *files.File
-	if !d.cleared && s.Base.Size > 0 {
+	if !d.cleared && s.Base.Size > 0 && !d.stored.Stored() {
 		if source, err = at.dir.OpenBytes(ctx, at.name, s.Base.Sum); err == nil {
 			defer source.Close()
 		} else if !files.HasNoPlace(err) {
@@ -198,13 +218,13 @@ func (d *leftover) leaseBase(ctx context.Context, at *site) (lease *replica.Leas
 		lease = d.folder.LeaseOn(false)
 	}
 	if lease.Until(ctx); d.cleared || d.pin == nil {
-		return lease, base, d.cleared || s.Base.Size == 0 || s.Path != "" && !s.Base.Stored(), nil
+		return lease, base, d.cleared || d.under().Size == 0 || s.Path != "" && !d.under().Stored(), nil
 	}
-	err = lease.Fetch(&files.Entry{Meta: folder.Meta{Content: s.Base}})
+	err = lease.Fetch(&files.Entry{Meta: folder.Meta{Content: d.under()}})
 	if errors.Is(err, replica.ErrNotHere) || errors.Is(err, replica.ErrDamaged) {
 		return lease, base, false, nil
 	}
-	return lease, s.Base, true, err
+	return lease, d.under(), true, err
 }
 
 // build makes the file of the last whole state. An update takes its file's name, as after
@@ -236,7 +256,7 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 	}
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
 	justBegun := r.isNew && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
-	r.beside = d.pastDamage || justBegun || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
+	r.beside = d.pastDamage || s.Early || justBegun || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
 	r.beside = r.beside && !hasBytes(&at.now, r.Content)
 	return r, nil
 }
@@ -255,8 +275,43 @@ func (d *leftover) besideName(r *Recovered, name string) string {
 	return name
 }
 
-// recover returns the draft's file, after the copy of a database that it needs, if any.
+// recover returns the draft's files. An early state comes after the last one that is not.
 func (d *leftover) recover(ctx context.Context) ([]*Recovered, error) {
+	if err := d.load(); err != nil || d.followsLostSave(ctx) {
+		return nil, err
+	}
+	last, err := d.recoverState(ctx)
+	if len(last) == 0 || !d.state.Early || d.timely.ends == 0 {
+		return last, err
+	}
+	earlier := *d
+	earlier.point = d.timely
+	first, err := earlier.recoverState(ctx)
+	if err != nil || len(first) > 0 && first[0].Content.Sum == last[0].Content.Sum {
+		closeAll(last)
+		return first, err
+	}
+	return append(first, last...), nil
+}
+
+// followsLostSave reports whether all the changes are to a version that had not reached the disk, and went with the crash.
+func (d *leftover) followsLostSave(ctx context.Context) bool {
+	if d.timely.ends > 0 || d.cleared || d.pin == nil || !strings.HasSuffix(d.name, unsyncedSuffix) || d.pin.Holds(d.under()) {
+		return false
+	}
+	at, err := d.locate(ctx)
+	if err != nil {
+		return false
+	}
+	source, err := at.dir.OpenBytes(ctx, at.name, d.state.Base.Sum)
+	if err == nil {
+		_ = source.Close() // It only releases.
+	}
+	return files.HasNoPlace(err)
+}
+
+// recoverState returns the file of d's state, after the copy of a database that it needs, if any.
+func (d *leftover) recoverState(ctx context.Context) ([]*Recovered, error) {
 	if void, err := d.isVoid(ctx); void || err != nil {
 		return nil, err
 	}

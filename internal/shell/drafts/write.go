@@ -8,12 +8,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"path"
 	"strings"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pool"
+	"lockbox/internal/rules/content"
 )
 
 // A draft is begun again once it has spare more than twice what it needs.
@@ -33,12 +35,15 @@ type Draft struct {
 	size    int64
 	records uint64
 	damaged bool // a write failed part of the way
+	synced  bool
+	timely  bool        // it has a state that is not early
+	stored  content.Ref // see Restart
 }
 
 // New returns a draft that has no file yet.
 func New(home disk.FS, sealer cipher.AEAD) *Draft { return &Draft{home: home, sealer: sealer} }
 
-// Durable reports whether any of its states has been synced.
+// Durable reports whether Write has made any of its states.
 func (d *Draft) Durable() bool { return d.name != "" && !strings.HasSuffix(d.name, unsyncedSuffix) }
 
 // Append is Write without the wait for the disk. The state outlasts this process, and is durable
@@ -48,13 +53,53 @@ func (d *Draft) Append(s *State, file io.ReaderAt, fresh Changes) error {
 	if d.damaged {
 		return errors.New("the draft must be written anew")
 	} else if d.size == 0 {
-		if err := d.home.Mkdir(dirName); err != nil {
-			return err
-		}
-		d.name = rand.Text() + unsyncedSuffix
-		next.name, open = d.name, d.home.Create
+		next.name, open = rand.Text()+unsyncedSuffix, d.create
 	}
-	err := next.append(open, path.Join(dirName, d.name), s, file, fresh, endUnsynced)
+	if err := next.append(open, path.Join(dirName, next.name), s, file, fresh, endUnsynced); err != nil {
+		if d.size == 0 {
+			next.Remove()
+		} else {
+			d.damaged = d.use(func(f disk.File) error { return f.Truncate(d.size) }) != nil
+		}
+		return err
+	}
+	*d = next
+	return nil
+}
+
+func (d *Draft) create(name string) (disk.File, error) {
+	file, err := d.home.Create(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.home.Mkdir(dirName); err == nil {
+			return d.home.Create(name)
+		}
+	}
+	return file, err
+}
+
+func (d *Draft) use(do func(disk.File) error) error {
+	file, err := d.home.Open(path.Join(dirName, d.name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(do(file), file.Close())
+}
+
+// Sync makes durable what has been appended. It needs no more room.
+func (d *Draft) Sync() error {
+	d.synced = true
+	err := d.use(func(f disk.File) error { return d.home.Sync(f) })
+	return errors.Join(err, d.home.SyncDir(dirName), d.home.SyncDir("."))
+}
+
+// Size is what it takes on the disk.
+func (d *Draft) Size() int64 { return d.size }
+
+// Restart frees the room of a draft that has only been appended to. The file's bytes
+// in that state must be durable in the store.
+func (d *Draft) Restart(s *State, stored content.Ref) error {
+	next := Draft{home: d.home, sealer: d.sealer, name: d.name, synced: true, stored: stored}
+	err := replace(d.home, d.name, func(temp string) error { return next.append(d.home.Create, temp, s, nil, Changes{}, 0) })
 	if d.damaged = err != nil; err == nil {
 		*d = next
 	}
@@ -73,8 +118,14 @@ func (d *Draft) Write(s *State, file io.ReaderAt, all, fresh Changes) (err error
 	next := *d
 	if d.Whole() && d.Durable() && d.size < 2*needed+spare {
 		err = next.append(d.home.Open, path.Join(dirName, d.name), s, file, fresh, 0)
+	} else if d.Whole() && d.timely && s.Early { // To begin again would lose the state that takes the name.
+		if err = next.Append(s, file, fresh); err == nil {
+			err = next.Sync()
+		}
+		*d = next
+		return err
 	} else {
-		next.size, next.records, next.damaged = 0, 0, false
+		next = Draft{home: d.home, sealer: d.sealer, name: d.name, synced: true}
 		if !d.Durable() {
 			next.name = cmp.Or(strings.TrimSuffix(d.name, unsyncedSuffix), rand.Text())
 		}
@@ -113,6 +164,7 @@ func replace(home disk.FS, name string, fill func(temp string) error) error {
 var buffers pool.Pool[struct {
 	read          [maxWrite]byte
 	plain, sealed [maxRecord]byte
+	out           *bufio.Writer
 }]
 
 // append writes the clears, and then the bytes that the written ranges have now.
@@ -124,12 +176,21 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 	defer file.Close()
 	b := buffers.Get()
 	defer buffers.Put(b)
-	out := bufio.NewWriterSize(io.NewOffsetWriter(file, d.size), 32<<10)
+	if b.out == nil {
+		b.out = bufio.NewWriterSize(nil, 32<<10)
+	}
+	out := b.out
+	out.Reset(io.NewOffsetWriter(file, d.size))
 	add := func(r record, tail []byte) error {
 		plain := append(must.Get(binary.Append(b.plain[:0], binary.BigEndian, r)), tail...)
 		n, err := out.Write(appendSealed(b.sealed[:0], d.sealer, plain, d.name, d.records))
 		d.size, d.records = d.size+int64(n), d.records+1
 		return err
+	}
+	if d.timely = d.timely || !s.Early; d.size == 0 && d.stored.Stored() {
+		if err := add(record{Kind: kindStored}, content.AppendRef(nil, d.stored)); err != nil {
+			return err
+		}
 	}
 	for _, cleared := range c.Clears {
 		if err := add(record{kindClear, cleared.From, cleared.To}, nil); err != nil {
@@ -159,7 +220,7 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 
 // Remove is for a draft whose changes are in a version on the disk, or whose file is deleted.
 func (d *Draft) Remove() {
-	if !d.Durable() {
+	if !d.synced {
 		if d.name != "" {
 			_ = d.home.Remove(path.Join(dirName, d.name)) // as below
 		}
