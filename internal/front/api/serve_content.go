@@ -100,7 +100,7 @@ func (s *reader) getFile(w http.ResponseWriter, r *http.Request) error {
 	}
 	var file *files.File
 	if version := r.URL.Query().Get("version"); version != "" {
-		file, err = s.files.History().Open(r.Context(), r.PathValue("path"), version)
+		file, err = s.files.History().OpenWhole(r.Context(), r.PathValue("path"), version)
 	} else {
 		file, err = s.files.Open(r.Context(), r.PathValue("path"))
 	}

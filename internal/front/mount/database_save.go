@@ -42,8 +42,8 @@ func (sv *saver) saveDatabase(f *openFile) (done bool, err error) {
 			return true, err
 		}
 	}
-	if arrives {
-		arrives, _ = sqlite.IsDatabase(f.contents()) // The save meets any failure.
+	if arrives && !f.isDatabase() {
+		arrives, _ = sqlite.MayBeEncrypted(f.contents()) // The save meets any failure.
 	}
 	if !arrives && !hasLogs {
 		return false, nil
@@ -150,7 +150,7 @@ func (sv *saver) recognize(f *openFile) (look sqlite.Look, isLog bool, err error
 	isDatabase := false
 	if db != nil {
 		db.mu.RLock()
-		isDatabase, _ = sqlite.IsDatabase(db.contents()) // A copied log is then kept as a plain file.
+		isDatabase, _ = sqlite.IsPair(db.contents(), suffix, f.contents()) // A copied log is then kept as a plain file.
 		db.mu.RUnlock()
 	}
 

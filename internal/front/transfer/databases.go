@@ -46,7 +46,27 @@ func isLog(lstat func(string) (fs.FileInfo, error), open func(string) (*os.File,
 
 // HasLog reports whether a local file is a SQLite database, and has the log with a suffix.
 func HasLog(local, suffix string) bool {
-	return isLog(os.Lstat, os.Open, local+suffix, suffix) && isDatabaseAt(local)
+	open := func(name string) (*os.File, error) { return os.OpenFile(name, os.O_RDONLY|neverBlock, 0) }
+	return isLog(os.Lstat, open, local+suffix, suffix) && takesLog(open, local, local+suffix, suffix)
+}
+
+// takesLog reports whether a local file is a database, given that it has a log.
+func takesLog(open func(string) (*os.File, error), db, log, suffix string) bool {
+	var both [2]sqlite.File
+	for i, name := range [...]string{db, log} {
+		f, err := open(name)
+		if err != nil {
+			return false
+		}
+		defer f.Close()
+		info, err := f.Stat()
+		if err != nil || name == db && isDatabase(f) { // even if its log cannot be read
+			return err == nil
+		}
+		both[i] = io.NewSectionReader(f, 0, info.Size())
+	}
+	is, _ := sqlite.IsPair(both[0], suffix, both[1]) // Whoever reads them meets the failure.
+	return is
 }
 
 func isDatabaseAt(local string) bool {
@@ -148,8 +168,12 @@ func (it *Item) foldLogs(local string, began time.Time) error {
 }
 
 func (it *Item) isDatabase(local string) bool {
-	if it.WriteData != nil {
-		return sqlite.MayBeDatabase(it.Size) && isDatabaseAt(local)
+	if !sqlite.MayBeDatabase(it.Size) {
+		return false
+	} else if HasLog(local, sqlite.WAL) || HasLog(local, sqlite.Journal) {
+		return true
+	} else if it.WriteData != nil {
+		return isDatabaseAt(local)
 	}
 	is, _ := sqlite.IsDatabase(bytes.NewReader(it.Data)) // It cannot fail.
 	return is
@@ -206,18 +230,10 @@ func makeWay(dir *os.Root, l leaf, temp string) error {
 	for _, suffix := range sqlite.Logs {
 		log := l.name + suffix
 		if !l.dir.before[log] || slices.Contains(l.dir.logs, log) || !l.item.Mode.IsRegular() ||
-			!isLog(dir.Lstat, dir.Open, log, suffix) {
+			!isLog(dir.Lstat, dir.Open, log, suffix) || !takesLog(dir.Open, temp, log, suffix) {
 			continue
 		}
-		f, err := dir.Open(temp)
-		if err != nil {
-			return err
-		}
-		replaces := isDatabase(f)
-		if err = f.Close(); err == nil && replaces {
-			err = dir.Remove(log)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := dir.Remove(log); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

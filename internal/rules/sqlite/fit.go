@@ -9,7 +9,7 @@ import (
 // evidence is whether folding it in gives a sound one.
 
 // Fits reports whether the patch makes a sound database of db: each page is used once, rows are in
-// order, and each index is as long as its table. It reads all of the database.
+// order, and each index is as long as its table. It reads all of the database, unless that is encrypted.
 func (p Patch) Fits(db File) (bool, error) {
 	err := p.checkFit(db)
 	if errors.Is(err, errUnsound) {
@@ -34,6 +34,11 @@ func (p Patch) checkFit(db File) error {
 		return nil
 	} else if p.size > db.Size()+p.log.Size()+maxPage {
 		return errUnsound
+	}
+	if encrypted, err := MayBeEncrypted(db); err != nil {
+		return err
+	} else if encrypted {
+		return p.checkEncryptedFit(db)
 	}
 	before, err := readHeader(db)
 	if err != nil {

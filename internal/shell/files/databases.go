@@ -39,10 +39,26 @@ func (f *Folder) IsLooseLog(ctx context.Context, at string) (bool, error) {
 		return false, nil
 	}
 	isDatabase, err := f.IsDatabase(ctx, name)
-	if !isDatabase {
+	if isDatabase {
+		return unreadLog == nil, unreadLog
+	} else if err != nil || look != sqlite.Begun {
 		return false, err
 	}
-	return unreadLog == nil, unreadLog
+	return f.isPair(ctx, name, suffix)
+}
+
+func (f *Folder) isPair(ctx context.Context, at, suffix string) (bool, error) {
+	db, err := f.Open(ctx, at)
+	if err != nil {
+		return false, err
+	}
+	defer db.Close()
+	log, err := f.Open(ctx, at+suffix)
+	if err != nil {
+		return false, err
+	}
+	defer log.Close()
+	return sqlite.IsPair(db, suffix, log)
 }
 
 // IsDatabase is sqlite.IsDatabase for the file at a path.
@@ -216,18 +232,10 @@ func (f *Folder) saveFolded(ctx context.Context, log *storedLog, to Match, upgra
 		return Result{}, err
 	}
 	defer db.Close()
-	if err := db.Keep()(ctx); err != nil {
-		return Result{}, err
-	}
 	lease := f.LeaseFor(to.Path, db).Until(ctx)
 	defer lease.Release()
-	editor := f.NewEditor(lease, db.Content)
-	defer editor.Close()
-	if err := log.patch.Apply(editor); err != nil {
-		return Result{}, err
-	}
 	w := folder.Write{Attrs: Attrs{MTime: new(max(db.MTime, log.MTime))}, Base: &to.replaces}
-	if w.Content, w.Key, err = editor.Commit(); err != nil {
+	if w.Content, w.Key, err = f.storeFolded(ctx, lease, db, log); err != nil {
 		return Result{}, err
 	}
 	now, _ := f.Stat(ctx, log.database) // as above
@@ -244,4 +252,16 @@ func (f *Folder) saveFolded(ctx context.Context, log *storedLog, to Match, upgra
 		}
 		return p.Put(to.Path, w)
 	})
+}
+
+func (f *Folder) storeFolded(ctx context.Context, lease *replica.Lease, db *File, log *storedLog) (content.Ref, content.Key, error) {
+	if err := db.Keep()(ctx); err != nil {
+		return content.Ref{}, content.Key{}, err
+	}
+	editor := f.NewEditor(lease, db.Content)
+	defer editor.Close()
+	if err := log.patch.Apply(editor); err != nil {
+		return content.Ref{}, content.Key{}, err
+	}
+	return editor.Commit()
 }

@@ -93,67 +93,6 @@ func (f *Folder) outgrownLogs(ctx context.Context, db *Entry) (cuts []folder.Cut
 	return cuts
 }
 
-// foldLastLog is for a file that has just been restored, perhaps as it was at a time. If that is a database
-// which lost its name before the upgrade, it gets the commits that were then only in its log.
-func (f *Folder) foldLastLog(ctx context.Context, at string, asOf time.Time, res *Result) error {
-	now, _ := f.Stat(ctx, at) // With none, there is nothing to fold.
-	if now.Kind != folder.File || !sqlite.MayBeDatabase(now.Size()) {
-		return nil
-	}
-	logs, _ := f.History().Of(ctx, at+sqlite.WAL) // as above
-	i := slices.IndexFunc(logs, func(r folder.Revision) bool { return r.Kind == folder.File })
-	if i < 0 || logs[i].Ignored && !now.Ignored || !asOf.IsZero() && logs[i].Time > unixNano(asOf) {
-		return nil
-	}
-	base, next := f.around(ctx, at, &logs[i].Entry)
-	if base != now.Content.Sum {
-		return nil
-	}
-	file, err := f.OpenEntry(ctx, &logs[i].Entry)
-	if err == nil {
-		defer file.Close()
-		err = f.foldUnlessSpent(ctx, &storedLog{File: file, database: at}, &now, next, res)
-	}
-	if err != nil {
-		return fmt.Errorf("it is restored, but without the commits in %s: %w", at+sqlite.WAL, err)
-	}
-	return nil
-}
-
-// around returns the sum of the database that a log was written for, and the next version that has other bytes, if any.
-func (f *Folder) around(ctx context.Context, database string, log *Entry) (base [16]byte, next *Entry) {
-	base, tied := tiedTo(log.Version)
-	history, _ := f.History().Of(ctx, database) // With none, only the tie says.
-	history = slices.DeleteFunc(history, func(r folder.Revision) bool { return r.Kind != folder.File })
-	if i := slices.IndexFunc(history, func(r folder.Revision) bool { return r.Time < log.Time }); !tied && i >= 0 {
-		base = history[i].Content.Sum
-	}
-	for _, r := range history {
-		if r.Time >= log.Time && r.Content.Sum != base { // What the upgrade has folded has its log's time.
-			next = &r.Entry
-		}
-	}
-	return base, next
-}
-
-// foldUnlessSpent leaves out a log that the next version has taken in. To go back from that one is to do without it.
-func (f *Folder) foldUnlessSpent(ctx context.Context, log *storedLog, db, next *Entry, res *Result) (err error) {
-	if log.patch, err = sqlite.Read(sqlite.WAL, log); err != nil || log.patch.Empty() {
-		return err
-	}
-	if next != nil {
-		if spent, err := f.isCheckpoint(ctx, log, db, next); spent || err != nil {
-			return err
-		}
-	}
-	if fit, err := f.firstFit(ctx, log, []*Entry{db}); fit == nil || err != nil {
-		return err
-	}
-	kept, err := f.saveFolded(ctx, log, Match{Database: db, Path: log.database, replaces: *db}, false)
-	res.Receipts = append(res.Receipts, kept.Receipts...)
-	return err
-}
-
 // A Match says what becomes of a log that the folder has.
 type Match struct {
 	// Database is the version that the log is for, or nil if none is known to be.

@@ -29,7 +29,7 @@ func (h History) restore(ctx context.Context, path, id string, at time.Time) (Re
 			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, id, at))
 			res.Undone = folder.SortUndone(report)
 			if err == nil {
-				err = h.f.folding().foldLastLog(ctx, path, at, &res)
+				err = h.f.folding().foldLastLogs(ctx, path, at, &res)
 			}
 			return res, err
 		})

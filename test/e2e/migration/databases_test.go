@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"lockbox/test/proctest"
 )
@@ -220,6 +221,30 @@ func TestLogFromBeforeTheUpgradeIsFoldedWhenItIsRestored(t *testing.T) {
 	wantFolded(t, b, map[string]string{
 		"whole": "1", "named": "1", "alone": "1", "replaced": "1", "spent": "0", "upgraded": "0",
 	})
+}
+
+func TestEachVersionFromBeforeTheUpgradeHasItsOwnLog(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `for d in read restored timed; do make $d; log $d 1; done`)
+	versions := map[string]string{}
+	for _, e := range list(a) {
+		versions[e.Path] = e.Version
+	}
+	then := time.Now().Format(time.RFC3339Nano)
+	onMount(t, w, a, `for d in read restored; do rm $d/*; make new; cp new/n.db $d; rm -r new; log $d 2; done
+		rewrite timed 2; log timed 3`)
+	stop(a, b)
+
+	upgrade()
+	a.Up()
+	b.Up()
+	w.Settle(a, b)
+	must(t, os.MkdirAll(w.Path("out/read"), 0o700))
+	must(t, os.WriteFile(w.Path("out/read/n.db"), []byte(a.Run("cat", "read/n.db", "--version", versions["read/n.db"])), 0o600))
+	wantDatabases(t, w.Path("out"), map[string]string{"read": "1"})
+	a.Run("restore", "restored/n.db", "--version", versions["restored/n.db"])
+	a.Run("restore", "timed/n.db", "--at", then)
+	wantFolded(t, a, map[string]string{"read": "2", "restored": "1", "timed": "1"})
 }
 
 func TestCacheThatUpgradesFirstGetsTheFoldedDatabase(t *testing.T) {
