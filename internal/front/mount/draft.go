@@ -27,7 +27,8 @@ const runGap = 2 * time.Millisecond
 // A drafter keeps the drafts of the files that cannot be shown to other devices yet.
 type drafter struct {
 	*table
-	sealer cipher.AEAD // nil if nothing outlasts the mount
+	sealer cipher.AEAD   // nil if nothing outlasts the mount
+	spare  *drafts.Draft // an empty one, under the table's lock
 }
 
 // stateOf describes f, and returns its changedAt.
@@ -49,8 +50,27 @@ func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 }
 
 func (dr *drafter) begin(f *openFile) {
-	if f.draft == nil {
-		f.draft, f.draftSince = drafts.New(disk.Dir(dr.home), dr.sealer), time.Now()
+	if f.draft != nil {
+		return
+	}
+	if f.draft, f.draftSince = dr.swapSpare(nil), time.Now(); f.draft == nil {
+		f.draft = drafts.New(disk.Dir(dr.home), dr.sealer)
+	}
+}
+
+func (dr *drafter) swapSpare(next *drafts.Draft) (last *drafts.Draft) {
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	if last, dr.spare = dr.spare, next; next != nil {
+		dr.wake() // The keeper removes it.
+	}
+	return last
+}
+
+// setSpare takes an empty draft, or nil.
+func (dr *drafter) setSpare(next *drafts.Draft) {
+	if last := dr.swapSpare(next); last != nil {
+		last.Remove()
 	}
 }
 
@@ -175,7 +195,9 @@ func (dr *drafter) dropDraft(f *openFile) {
 	}
 	dr.mu.Unlock()
 	if brief := !hasCommits && !f.draft.Durable() && time.Since(f.draftSince) < briefDraft; brief || dr.awaitDisk(receipts) == nil {
-		f.draft.Remove()
+		dr.setSpare(f.draft.Recycle())
+	} else {
+		f.draft.Close()
 	}
 	f.draft = nil
 }

@@ -63,7 +63,9 @@ type openFile struct {
 }
 
 func (f *openFile) close() {
-	f.drop()
+	if f.drop(); f.draft != nil {
+		f.draft.Close()
+	}
 	f.closed = true
 }
 

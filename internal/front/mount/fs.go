@@ -74,6 +74,7 @@ func (fs *fileSystem) stop(server Conn) {
 		f.close()
 		f.mu.Unlock()
 	}
+	fs.drafter.setSpare(nil)
 	// One program that stays inside keeps all the kernel's pages, even of closed files.
 	for _, n := range cached {
 		n.send(server)

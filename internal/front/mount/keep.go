@@ -29,7 +29,7 @@ func (k *keeper) keep(ctx context.Context) {
 		k.mu.Lock()
 		k.dropStaleLocks()
 		k.endRests(unitRest)
-		k.keeping = len(k.held)+len(k.locks)+len(k.resting) > 0
+		k.keeping = len(k.held)+len(k.locks)+len(k.resting) > 0 || k.drafter.spare != nil
 		idle := !k.keeping
 		k.mu.Unlock()
 		if idle {
@@ -47,6 +47,7 @@ func (k *keeper) keep(ctx context.Context) {
 			k.inotify.writeBack()
 		}
 		k.keepAll(keepAfter)
+		k.drafter.setSpare(nil)
 	}
 }
 

@@ -82,7 +82,16 @@ func (l *Left) Unsaved() (paths []string, why error) {
 // Count returns how many drafts a home has, those of files that are open now too.
 func Count(home disk.FS) int {
 	names, _ := home.List(dirName) // There is no directory until the first.
-	return len(slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) }))
+	return len(slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) || isEmpty(home, name) }))
+}
+
+// isEmpty is true of a draft that has been recycled.
+func isEmpty(home disk.FS, name string) (empty bool) {
+	_ = withReader(home, name, nil, func(r *reader) error { // One that cannot be read may have writes.
+		empty = r.size == 0
+		return nil
+	})
+	return empty && strings.HasSuffix(name, unsyncedSuffix)
 }
 
 // Try saves the drafts that it can without waiting for the device to catch up.

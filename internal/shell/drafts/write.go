@@ -32,6 +32,7 @@ type Draft struct {
 	home    disk.FS
 	sealer  cipher.AEAD
 	name    string
+	file    disk.File // kept open from one Append to the next
 	size    int64
 	records uint64
 	damaged bool // a write failed part of the way
@@ -49,22 +50,51 @@ func (d *Draft) Durable() bool { return d.name != "" && !strings.HasSuffix(d.nam
 // Append is Write without the wait for the disk. The state outlasts this process, and is durable
 // once the system writes it out.
 func (d *Draft) Append(s *State, file io.ReaderAt, fresh Changes) error {
-	next, open := *d, d.home.Open
 	if d.damaged {
 		return errors.New("the draft must be written anew")
-	} else if d.size == 0 {
-		next.name, open = rand.Text()+unsyncedSuffix, d.create
+	} else if err := d.open(); err != nil {
+		return err
 	}
-	if err := next.append(open, path.Join(dirName, next.name), s, file, fresh, endUnsynced); err != nil {
-		if d.size == 0 {
-			next.Remove()
-		} else {
-			d.damaged = d.use(func(f disk.File) error { return f.Truncate(d.size) }) != nil
-		}
+	next := *d
+	if err := next.appendTo(d.file, s, file, fresh, endUnsynced); err != nil {
+		d.damaged = d.file.Truncate(d.size) != nil
 		return err
 	}
 	*d = next
 	return nil
+}
+
+func (d *Draft) open() error {
+	if d.file != nil {
+		return nil
+	}
+	name, open := d.name, d.home.Open
+	if name == "" {
+		name, open = rand.Text()+unsyncedSuffix, d.create
+	}
+	file, err := open(path.Join(dirName, name))
+	if err == nil {
+		d.name, d.file = name, file
+	}
+	return err
+}
+
+// Close leaves the draft in the home. It may still be used.
+func (d *Draft) Close() {
+	if d.file != nil {
+		_ = d.file.Close() // Only a sync promises anything.
+		d.file = nil
+	}
+}
+
+// Recycle is Remove, but may keep the file, emptied, for a new draft that it returns.
+// To make and remove a file costs as much as the rest of a small save.
+func (d *Draft) Recycle() *Draft {
+	if d.synced || d.file == nil || d.file.Truncate(0) != nil {
+		d.Remove()
+		return nil
+	}
+	return &Draft{home: d.home, sealer: d.sealer, name: d.name, file: d.file}
 }
 
 func (d *Draft) create(name string) (disk.File, error) {
@@ -77,19 +107,13 @@ func (d *Draft) create(name string) (disk.File, error) {
 	return file, err
 }
 
-func (d *Draft) use(do func(disk.File) error) error {
-	file, err := d.home.Open(path.Join(dirName, d.name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(do(file), file.Close())
-}
-
 // Sync makes durable what has been appended. It needs no more room.
 func (d *Draft) Sync() error {
 	d.synced = true
-	err := d.use(func(f disk.File) error { return d.home.Sync(f) })
-	return errors.Join(err, d.home.SyncDir(dirName), d.home.SyncDir("."))
+	if err := d.open(); err != nil {
+		return err
+	}
+	return errors.Join(d.home.Sync(d.file), d.home.SyncDir(dirName), d.home.SyncDir("."))
 }
 
 // Size is what it takes on the disk.
@@ -98,6 +122,7 @@ func (d *Draft) Size() int64 { return d.size }
 // Restart frees the room of a draft that has only been appended to. The file's bytes
 // in that state must be durable in the store.
 func (d *Draft) Restart(s *State, stored content.Ref) error {
+	d.Close()
 	next := Draft{home: d.home, sealer: d.sealer, name: d.name, synced: true, stored: stored}
 	err := replace(d.home, d.name, func(temp string) error { return next.append(d.home.Create, temp, s, nil, Changes{}, 0) })
 	if d.damaged = err != nil; err == nil {
@@ -115,6 +140,7 @@ func (d *Draft) Write(s *State, file io.ReaderAt, all, fresh Changes) (err error
 	for _, w := range all.Written {
 		needed += w.To - w.From
 	}
+	d.Close()
 	next := *d
 	if d.Whole() && d.Durable() && d.size < 2*needed+spare {
 		err = next.append(d.home.Open, path.Join(dirName, d.name), s, file, fresh, 0)
@@ -167,13 +193,17 @@ var buffers pool.Pool[struct {
 	out           *bufio.Writer
 }]
 
-// append writes the clears, and then the bytes that the written ranges have now.
 func (d *Draft) append(open func(string) (disk.File, error), name string, s *State, from io.ReaderAt, c Changes, flags int64) error {
 	file, err := open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	return d.appendTo(file, s, from, c, flags)
+}
+
+// appendTo writes the clears, and then the bytes that the written ranges have now.
+func (d *Draft) appendTo(file disk.File, s *State, from io.ReaderAt, c Changes, flags int64) error {
 	b := buffers.Get()
 	defer buffers.Put(b)
 	if b.out == nil {
@@ -220,7 +250,7 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 
 // Remove is for a draft whose changes are in a version on the disk, or whose file is deleted.
 func (d *Draft) Remove() {
-	if !d.synced {
+	if d.Close(); !d.synced {
 		if d.name != "" {
 			_ = d.home.Remove(path.Join(dirName, d.name)) // as below
 		}

@@ -60,3 +60,18 @@ func TestATornUnsyncedTailIsNoDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestARecycledDraftHasNothingOfTheLast(t *testing.T) {
+	home, sealer := disk.Dir(t.TempDir()), NewSealer(make([]byte, 32))
+	d, file, all := New(home, sealer), strings.NewReader("text"), Changes{Written: []Span{{0, 4}}}
+	err := errors.Join(d.Append(&State{Name: "f", Size: 4}, file, all), d.Append(&State{Name: "f", Size: 4}, file, all))
+	if d = d.Recycle(); err != nil || Count(home) != 0 {
+		t.Fatalf("%d drafts count: %v", Count(home), err)
+	}
+	defer d.Remove()
+	left := &leftover{Left: &Left{home: home}, name: d.name}
+	err = errors.Join(d.Append(&State{Name: "g", Size: 4}, file, all), left.loadWith(sealer))
+	if err != nil || left.ends != 1 || left.state.Name != "g" {
+		t.Errorf("it has %d states, the last of %q: %v", left.ends, left.state.Name, err)
+	}
+}
