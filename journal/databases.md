@@ -95,6 +95,10 @@ Only the last writer's fsync counts, or another connection's commit in progress 
 With that pragma added, the test of a full disk finds one commit too many under `synchronous=FULL`. Cutting the last commit would lose a confirmed one under `NORMAL`, whose checkpoint makes the same calls.
 The fsync could succeed instead, by trading the held room for a draft. That was not built: whatever is filling the disk may take the room in between, and confirmed commits would go with it.
 
+Both mechanisms have since gone, because [every commit is now drafted](every-write-is-drafted.md), which made the first option possible. The write that ends a commit fails if neither a draft nor a fold has room, and is cut from the log.
+An fsync whose fold fails syncs that draft, which takes no room, and succeeds. That needs no `-shm`. With `strace` failing an fsync on a plain disk, SQLite confirmed 7 commits and later found 8,
+but a plain disk that is full fails the write, and so that was no excuse.
+
 ## A torn database that comes ahead of its log
 
 A copied database now waits in a durable draft if it fails the structural check, or if its copier has a file open with a hot journal beside it. The second sign is needed because an update in place leaves a sound structure.
@@ -110,14 +114,36 @@ At a load of 100, `sync` once saved half a transaction of a database with no jou
 another. With one other process that takes and drops 40 locks, the test failed at its first run. A larger buffer does not help, since a read gives a page at most, and reading twice only makes it rarer.
 The mount now also reads the writer's `fdinfo`, where each file's locks come in one piece. The long list stays, for a process that hides its files.
 
+## Where a transaction ends, with no journal
+
+The mount took a write to the header as proof of a commit, and so saved an unsynced commit together with half of the next transaction.
+
+| Option | Outcome |
+|---|---|
+| Go by the order of writes | A commit's pages ascend, but those that the next transaction spills may go on ascending. |
+| Have the kernel pass locks on | Not built. The mount would have to implement them for all programs, and each would cost a request. |
+| Never save while the lock is held | Right, but a busy writer nearly always holds it. |
+| The same, and also save when SQLite looks for a hot journal | Chosen. It does so on taking a reader's lock, in every mode, and the kernel caches no missing name. On Linux the mount checks that the caller has that lock. |
+
+Writes go into the draft as early states, and each such lookup adds a timely one. So a kill or a stop gives the name to the last known commit.
+With exclusive locking, no journal and no fsync, a commit and a spill make the same calls. `sync` used to guess, and now fails until the file is closed. macOS shows no locks, so there the lock is assumed. That has not been run.
+
+## Encrypted databases
+
+SQLCipher's checksums cover the ciphertext, so a fold needs no key. A file counts as such a database if it starts with noise and has beside it a log with valid frames.
+The fit is checked by the page size, by no page being missing, and by the salt if the log has the first page. Leaving the two as plain files was no safer, since SQLite replays the log on every device.
+
+## Versions from before the upgrade
+
+Only the newest log in history was considered, and only by `restore` of a file. Now each version finds the last log that was written for it, in `restore`, with `--at`, and when it is read by its id.
+Folding all history during the upgrade would have had to fetch all of it. A log that the next version took in is still left out, unless a time is given: that version has its commits, and going back from it would otherwise do nothing.
+
 ## What is left
 
-- Beyond 1,000 writes or 4 MiB a second, or while an earlier change is not yet on the disk, an unsynced commit waits in memory for the next tick.
-- With `journal_mode=MEMORY` or `OFF`, a program that dies in a transaction leaves a torn version, as on a plain disk. So may `sync` or a stop, if unsynced commits come before
-  a long transaction, or the device cannot see locks, as on macOS.
+- With `journal_mode=MEMORY` or `OFF`, a program that dies in a transaction leaves a torn version, as on a plain disk. One that takes no POSIX locks shows no transactions.
 - A kill may leave a super-journal in the folder.
 - An upgrade from format 1 or 2 may leave a device's older state as a spare conflict copy. From format 2 with history off it also left `fragments` beside the whole database.
 - The structural check cannot tell two databases of one shape apart. A log that SQLite wrote here, or that one process copied with its database, is never folded into another.
   Any other that fits is, as on a plain disk, and history has the database without it.
-- Versions in history from before the upgrade are not folded, but for the last write-ahead log of a database that is restored by name. Restoring any other log after its database folds it.
-- An encrypted database cannot be checked, so a pair that is copied in stays two plain files. One that SQLCipher writes on the mount is folded.
+- A version from before the upgrade is not rolled back by its hot journal, unless that is restored after it.
+- An encrypted database takes a copied log of another of its versions, or any that lacks the first page, as on a plain disk.

@@ -8,15 +8,10 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 Losses:
 
 - [Units](units.md#which-of-those-a-design-could-close): a plain change merges file by file into a unit that another device has made meanwhile ([script](../test/known/testdata/plain-change-merges-into-a-new-unit.py)).
-- [Databases](databases.md#what-is-left): beyond 1,000 writes or 4 MiB a second, or while an earlier change is not yet on the disk, an unsynced commit is only in memory until the next tick.
-- [Databases](databases.md#what-is-left): with `journal_mode=MEMORY` or `OFF`, `sync` or a stop may leave a torn version, after unsynced commits or on macOS.
-- [Databases](databases.md#what-is-left): an encrypted database that is copied in with its log stays two plain files.
-- [Databases](databases.md#what-is-left): a version in history from before the upgrade may lack its log's commits.
-- [The mount](mount-core.md#what-syncfs-cannot-do): a bare `sync` misses a rapid run of writes to an open file, and `syncfs` does not reach the disk that has the drafts ([script](../test/known/testdata/sync-misses-rapid-writes.py)).
+- [The mount](every-write-is-drafted.md#what-is-left): `syncfs` does not reach the disk that has the drafts. A bare `sync` misses a new or rewritten file that is open in a unit, mapped pages, and what was closed in the last 10 ms ([script](../test/known/testdata/sync-misses-a-new-file-in-a-unit.py)).
 
 Wrong answers:
 
-- [Databases](databases.md#a-full-disk): with a write-ahead log, exclusive locking and `synchronous=FULL`, a commit that failed at its fsync on a full disk can still appear ([script](../test/known/testdata/failed-exclusive-commit-appears.py)).
 - [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade brings back a deleted repository ([script](../test/known/testdata/upgrade-brings-back-a-deleted-unit.py)).
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.

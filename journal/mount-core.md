@@ -20,6 +20,8 @@ Requests fail during the gap. Making them wait would leave programs that cannot 
 
 ## Writes to open files, and `sync`
 
+The bounds that are described here and below [have since gone](every-write-is-drafted.md).
+
 The kernel passes `syncfs` only to virtiofs and `fuseblk`. A dirty page as a tripwire would not do either, since the call [does not wait for it](bugs/sync-misses-mapped-writes.md).
 So a write is appended to its file's draft before it is answered, without waiting for the disk. Three kinds are left out on purpose:
 

@@ -219,6 +219,8 @@ func FuzzFold(f *testing.F) {
 			if check(t, err); look != sqlite.Begun && !patch.Empty() {
 				t.Fatal("a file that is no log changes its database")
 			}
+			_, err = sqlite.IsPair(bytes.NewReader(db), suffix, bytes.NewReader(log))
+			check(t, err)
 			fits, err := patch.Fits(bytes.NewReader(db))
 			if check(t, err); fits || patch.Over(bytes.NewReader(db)).Size() < 1<<20 {
 				fold(t, patch, db)
