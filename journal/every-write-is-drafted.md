@@ -19,6 +19,7 @@ An early update to a version that the kill took is dropped with that version. Ot
 ## A long copy
 
 Its draft would double the room that it needs. So at 64 MiB the editor's chunks are synced, and the draft starts again from a reference to them.
+At first that committed the editor, which would have made it forget the version whose chunks a rewrite shares.
 
 ## What it costs
 

@@ -144,7 +144,7 @@ func (dr *drafter) appendDraft(f *openFile, torn bool) {
 
 // restartDraft keeps a long copy from taking twice its room.
 func (f *openFile) restartDraft(state *drafts.State) error {
-	stored, _, err := f.seal()
+	stored, err := f.editor.Snapshot()
 	if err != nil {
 		return err
 	} else if err := f.lease.Sync(); err != nil {

@@ -141,16 +141,22 @@ func checkSize(off, n int64) error {
 	return nil
 }
 
+// Snapshot stores the present bytes. Unlike Commit it leaves the Editor as it is, so that
+// later changes keep its Key, and still share chunks with its first base and its model.
+func (e *Editor) Snapshot() (Ref, error) {
+	if err := e.settle(); err != nil {
+		return Ref{}, err
+	}
+	if err := e.needKeys(); err != nil {
+		return Ref{}, err
+	}
+	return foldEdits(e.writer(), e.edits, e.base)
+}
+
 // Commit stores the present bytes, and returns their Ref and the Key that the
 // new chunks derive from. Later changes build on that Ref, under another Key.
 func (e *Editor) Commit() (Ref, Key, error) {
-	if err := e.settle(); err != nil {
-		return Ref{}, Key{}, err
-	}
-	if err := e.needKeys(); err != nil {
-		return Ref{}, Key{}, err
-	}
-	root, err := foldEdits(e.writer(), e.edits, e.base)
+	root, err := e.Snapshot()
 	if err != nil {
 		return Ref{}, Key{}, err
 	}

@@ -186,6 +186,23 @@ func TestRewriteReusesMovedChunks(t *testing.T) {
 	}
 }
 
+func TestRewriteReusesChunksAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	data := randomBytes(1, 12<<20)
+	w := newTwin(t, bytes.Clone(data))
+	w.store.traffic()
+	w.truncate(0)
+	w.write(data[:5<<20], 0)
+	if ref, err := w.editor.Snapshot(); err != nil || ref.Size != 5<<20 {
+		t.Fatalf("the snapshot has %d bytes: %v", ref.Size, err)
+	}
+	w.write(data[5<<20:], 5<<20)
+	w.commit()
+	if put, _ := w.store.traffic(); put > 2<<20 {
+		t.Errorf("rewriting the same bytes stored %d", put)
+	}
+}
+
 func TestHugeHolesAreFree(t *testing.T) {
 	w := newTwin(t, nil)
 	e, p := w.editor, make([]byte, 3)
