@@ -150,7 +150,8 @@ func TestAKillKeepsEveryAnsweredWrite(t *testing.T) {
 			a := newDevice(t, proctest.New(t), "laptop")
 			a.Init()
 			a.up()
-			a.Put("old", "old")
+			a.write("old", "old")
+			a.Run("sync", "--wait", "saved")
 			sum := a.start(`exec python3 -uc '
 import hashlib, os, sys
 f, sum = os.open("new", os.O_WRONLY | os.O_CREAT), hashlib.sha256()
@@ -163,7 +164,7 @@ input()' "$@"`, c.first, c.writes, c.size).await("done")[0]
 			a.kill()
 			a.up()
 			a.awaitDrafts(0)
-			if sums := a.sh(`sha256sum *`); !strings.Contains(sums, sum) {
+			if sums := a.sh(`find . -type f -exec sha256sum {} +`); !strings.Contains(sums, sum) {
 				t.Errorf("no file has all the writes:\n%s", a.sh(`ls -l`))
 			}
 		})

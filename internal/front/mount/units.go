@@ -21,6 +21,7 @@ const unitRest = time.Second
 // A unitLock is a lock that a program has made, and its hold.
 type unitLock struct {
 	path string
+	at   spot
 	by   life
 	hold *replica.UnitHold
 }
@@ -75,7 +76,7 @@ func (t *table) noteLock(by life, at spot) {
 		return
 	}
 	if hold := view.HoldUnit(); hold != nil {
-		t.locks = append(t.locks, unitLock{at.parent.path() + "/" + at.name, by, hold})
+		t.locks = append(t.locks, unitLock{at.parent.path() + "/" + at.name, at, by, hold})
 		t.wake()
 	}
 }
@@ -92,7 +93,8 @@ func (t *table) noteUnlock(at spot) {
 func (t *table) dropStaleLocks() {
 	t.dropLocks(func(l unitLock) bool {
 		_, err := t.folder.Stat(t.ctx, l.path)
-		return err != nil || l.by != 0 && (program{l.by}).exited()
+		n := l.at.occupant() // The folder has no lock that is still being written.
+		return err != nil && (n == nil || !n.held()) || l.by != 0 && (program{l.by}).exited()
 	})
 }
 
