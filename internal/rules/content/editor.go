@@ -141,7 +141,7 @@ func checkSize(off, n int64) error {
 	return nil
 }
 
-// Snapshot stores the present bytes. Unlike Commit it leaves the Editor as it is, so that
+// Snapshot stores the present bytes. Unlike Commit, it leaves the Editor as it is, so that
 // later changes keep its Key, and still share chunks with its first base and its model.
 func (e *Editor) Snapshot() (Ref, error) {
 	if err := e.settle(); err != nil {
