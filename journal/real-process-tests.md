@@ -49,7 +49,7 @@ A later round of repeats ran the tests on made-up clocks 50 to 800 times each. T
 
 | Test | How often | Cause | Whose fault |
 |---|---|---|---|
-| `TestPoorPathIsNotStalled` | 49 of 1,600 | QUIC drops a packet of the handshake without a word, and the next save inherited its wait. A change to the control was suspected, since 100 runs of the older build had passed. | The product. 8 of 2,480 still fail, when nothing is acknowledged for 1.3 s after the path has slowed. That is not traced. |
+| `TestPoorPathIsNotStalled` | 49 of 1,600 | QUIC drops a packet of the handshake without a word, and the next save inherited its wait. A change to the control was suspected, since 100 runs of the older build had passed. | The product. 8 of 2,480 still failed. A trace showed the last packet lost behind a queue of 1.2 s. Its resend made the model forget that queue, and the silence was then judged by a round trip of 43 ms. A wait now keeps the round trip with which it began. |
 | `TestSavesOnWiFi`, `TestSavesOnASlowLongPathAreRepaired` | 1 of 20, 1 of 60 | They bound a quantile of 15 and of 40 saves. | The tests. They hold the same share of 90 and of 160. |
 | `TestLargeSaveLeavesOnceAndIsPassedOn` | 1 of 40 | The author sent half of a 1.5 MB save again. The cause was not found. | Not known. The test is looser: it allows that for one of five small saves. |
 | `TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare` | once | The running device erased the temporary file of an allowance that `unlock` was writing. | The product. They share a file lock. |

@@ -137,8 +137,8 @@ func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, numbe
 		c.sent = append(c.sent, congestion.Packet{})
 	}
 	c.sent, c.count, c.flight, c.datagrams = append(c.sent, p), c.count+1, flight, max(c.datagrams-1, 0)
-	c.backlog.sent(p.Sent, p.Size)
-	if c.model.Sent(p, int(flight)); !c.armed {
+	c.model.Sent(p, int(flight))
+	if c.backlog.sent(p.Sent, p.Size, c.model.RTT()); !c.armed {
 		c.armed = true
 		c.prober.Reset(c.model.ProbeAt() - p.Sent)
 	}

@@ -69,15 +69,18 @@ type backlog struct {
 	size, tries int
 	heard       bool          // a smaller packet has been acknowledged meanwhile
 	since, last time.Duration // when the first and the latest of them left
+	// rtt is the round trip as the first left. The path's model forgets its queue after a silence,
+	// and the wait for one lost packet would then be judged by too short a trip.
+	rtt time.Duration
 }
 
 // alike is how much a resent packet's size may differ from the first's.
 const alike = 64
 
-func (b *backlog) sent(now time.Duration, size int) {
+func (b *backlog) sent(now time.Duration, size int, rtt time.Duration) {
 	const forget = 3 * time.Second // a lost datagram is never resent
 	if b.size == 0 || now-b.last > forget && size < b.size-alike {
-		*b = backlog{since: now}
+		*b = backlog{since: now, rtt: rtt}
 	}
 	if size >= b.size-alike {
 		b.size, b.tries, b.last = max(b.size, size), b.tries+1, now
@@ -93,6 +96,6 @@ func (b *backlog) acked(size int) {
 // stalled needs silence, or that large packets have been sent again in vain: one that was a
 // repair shard is not missed.
 func (b *backlog) stalled(now, rtt time.Duration) bool {
-	patience := 600*time.Millisecond + 3*rtt
+	patience := 600*time.Millisecond + 3*max(rtt, b.rtt)
 	return b.size > 0 && now-b.since > patience && (!b.heard || b.last-b.since > patience*2/3 && b.tries >= 5)
 }

@@ -42,3 +42,14 @@ func TestPoorPathIsNotStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestLostPacketBehindALongQueueIsNoStall(t *testing.T) {
+	const queued, empty = 1200 * time.Millisecond, 40 * time.Millisecond
+	var b backlog
+	b.sent(0, 84, queued)
+	if b.sent(queued*3/2, 84, empty); b.stalled(2*queued, empty) {
+		t.Error("it is stalled as soon as the packet has been sent again")
+	} else if !b.stalled(4*queued, empty) {
+		t.Error("it is never stalled")
+	}
+}
