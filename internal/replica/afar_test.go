@@ -59,6 +59,7 @@ func readyBehindACache(t *testing.T) (*world, *node) {
 }
 
 func TestLeaveBehindACacheNeedsAFreshStatement(t *testing.T) {
+	t.Parallel()
 	for _, holders := range []string{"stay", "leave too", "have gone off"} {
 		t.Run("the holders "+holders, func(t *testing.T) {
 			w, laptop := readyBehindACache(t)

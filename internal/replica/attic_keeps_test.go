@@ -130,6 +130,7 @@ func (n *node) wantMany() {
 }
 
 func TestFilesOutlastACatchingUpThatIsCutShort(t *testing.T) {
+	t.Parallel()
 	for _, rewritten := range []bool{false, true} {
 		w, n := newWorld(t, "a", "laptop")
 		a, laptop := n[0], n[1]
@@ -152,6 +153,7 @@ func TestFilesOutlastACatchingUpThatIsCutShort(t *testing.T) {
 }
 
 func TestNewCircleKeepsWhatAHalfTakenCheckpointDooms(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "a", "b", "laptop")
 	a, laptop := n[0], n[2]
 	a.putMany("first")

@@ -87,6 +87,7 @@ func (n *node) wantAtMost(versions int) {
 }
 
 func TestAutosaveLeavesLittleBehind(t *testing.T) {
+	t.Parallel()
 	const saves = 600
 	for name, save := range editors {
 		t.Run(name, func(t *testing.T) {

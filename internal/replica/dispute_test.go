@@ -150,6 +150,7 @@ func TestDuplicatesAreStillFreedAfterAFullDisk(t *testing.T) {
 }
 
 func TestVersionThatNobodyHasDelaysNoCheckpointForGood(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"a bare header", "a listed dot", "a give-up", "a save from a drawer", "a save by a thief"} {
 		t.Run(kind, func(t *testing.T) {
 			w, n := newWorld(t, "a", "b", "new", "away", "author")

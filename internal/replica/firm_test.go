@@ -260,6 +260,7 @@ func TestDeletionFollowsAnImportOfAnySize(t *testing.T) {
 }
 
 func TestFileIsNeverMissingWhileSavesByRenameArrive(t *testing.T) {
+	t.Parallel()
 	for seed := range 40 {
 		w, n := newWorld(t, "a", "b", "behind")
 		behind := n[2]
@@ -319,6 +320,7 @@ func TestWaitToSaveWhatNobodyHasEnds(t *testing.T) {
 }
 
 func TestFileIsNeverMissingWhileACheckpointArrives(t *testing.T) {
+	t.Parallel()
 	for _, history := range []bool{true, false} {
 		w, n := newWorld(t, "a", "b", "behind")
 		behind := n[2]

@@ -104,6 +104,7 @@ func (n *node) flood(to *node, count int, nth func(i, n int) folder.Meta) (send 
 }
 
 func TestFloodsArePutOffAndThenUndone(t *testing.T) {
+	t.Parallel()
 	const count = folder.MaxCrowd + 2*step
 	for kind, files := range map[string]int{"files of one name": count, "versions of one file": count, "directories of one name": count / 2} {
 		t.Run(kind, func(t *testing.T) {

@@ -76,6 +76,7 @@ func (n *node) clone() *node {
 }
 
 func TestForkedChainKeepsBothBranches(t *testing.T) {
+	t.Parallel()
 	for _, extra := range []int{0, 1, 3} {
 		for _, checkpoint := range []bool{false, true} {
 			t.Run(fmt.Sprint(extra, checkpoint), func(t *testing.T) {

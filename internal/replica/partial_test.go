@@ -87,6 +87,7 @@ func TestFileSurvivesACheckpointWhoseVersionsAreLost(t *testing.T) {
 }
 
 func TestCheckpointTakesEffectWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"running", "restart", "kill", "rebuild"} {
 		t.Run(how, func(t *testing.T) {
 			w, n := newWorld(t, "a", "b", "away")

@@ -97,6 +97,7 @@ func robbed(t *testing.T, text string) (w *world, a, b, thief *node, theft time.
 
 // Walking the 80 million versions that it lists would outlast the test.
 func TestCheckpointOfInventedChainsWedgesNobody(t *testing.T) {
+	t.Parallel()
 	w, a, b, thief, _ := robbed(t, "f0")
 	thief.claim(a, 20_000)
 	a.evict(thief)
@@ -123,6 +124,7 @@ func TestOneMembersCheckpointsAreFew(t *testing.T) {
 }
 
 func TestReportOfInventedForksIsBounded(t *testing.T) {
+	t.Parallel()
 	w, a, b, thief, _ := robbed(t, "f0")
 	report := func(chains int) error {
 		tips := inventedChains(chains)
@@ -174,6 +176,7 @@ func TestThiefsDuplicateDoesNotTakeTheOriginalWithIt(t *testing.T) {
 func must2[A, B any](a A, b B, err error) (A, B) { return must.Get(a, err), b }
 
 func TestRepetitiveContentIsNotComparedToItsEnd(t *testing.T) {
+	t.Parallel()
 	w, n := newWorld(t, "a")
 	lease, block := n[0].Lease(lane.Bulk), bytes.Repeat([]byte{1}, 256<<10)
 	defer lease.Release()

@@ -174,6 +174,7 @@ func TestRewrittenLargeFileLeavesTheUrgentLaneFree(t *testing.T) {
 
 // A peer has the chunks that left during the write, though its report cannot say so.
 func TestLargeSaveResumesOnANewFlow(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"during the write", "before the version leaves", "after a restart"} {
 		t.Run(when, func(t *testing.T) {
 			w, nodes := newWorld(t, "a", "b")

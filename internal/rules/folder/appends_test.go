@@ -34,6 +34,7 @@ func (d *device) save(name, text string, open *Entry) *Entry {
 var appendSeeds = flag.Int("append-seeds", 500, "how many schedules of appends to try")
 
 func TestRenameStandsWhileOthersWriteTheOpenFile(t *testing.T) {
+	t.Parallel()
 	seeds := []uint64{17263} // The end of a hold overtakes the end of a copy.
 	for seed := range uint64(*appendSeeds) {
 		seeds = append(seeds, seed)

@@ -362,6 +362,7 @@ func TestRestoreAtATimeKeepsAFileThatHistoryHasLost(t *testing.T) {
 }
 
 func TestUndoDoesWhatItListed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(500) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		a, thief := pair(t, "d/a", "d/b", "d/c/a")

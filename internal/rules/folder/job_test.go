@@ -57,12 +57,14 @@ func TestRemovalOfALargeTreeLetsOtherChangesThrough(t *testing.T) {
 }
 
 func TestLongWorkGoesInShortSteps(t *testing.T) {
+	t.Parallel()
 	const n = 3000
 	for shape, path := range map[string]func(int) string{
 		"one directory":    func(i int) string { return fmt.Sprint("t/f", i) },
 		"many directories": func(i int) string { return fmt.Sprintf("t/%d/f", i) },
 	} {
 		t.Run(shape, func(t *testing.T) {
+			t.Parallel()
 			a, b := pair(t)
 			a.putMany(n, path, "a")
 			a.link(path(0), "t/link")
@@ -115,6 +117,7 @@ func TestStoppedJobGoesNoFurther(t *testing.T) {
 }
 
 func TestFolderIsCountedAfreshWhileItChanges(t *testing.T) {
+	t.Parallel()
 	const n = 1500
 	a, b := pair(t)
 	a.putMany(n, func(i int) string { return fmt.Sprintf("a/%d/f%d", i%3, i) }, "a")

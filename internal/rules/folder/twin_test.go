@@ -187,6 +187,7 @@ func wildVersions(data []byte) (all []Version) {
 }
 
 func TestWildVersionsInAnyOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range byte(250) {
 		source := rand.NewChaCha8([32]byte{seed})
 		data := make([]byte, 50+2*int(seed))
@@ -278,6 +279,7 @@ func randomStep(d *device, rng *rand.Rand, text string) {
 }
 
 func TestUndoOfRandomChanges(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 2))
@@ -312,6 +314,7 @@ func TestUndoOfRandomChanges(t *testing.T) {
 }
 
 func TestHonestDevicesInAnyOrder(t *testing.T) {
+	t.Parallel()
 	all := []uint64{5842} // An edit replaces the move that keeps another side a copy.
 	for seed := range uint64(*seeds) {
 		all = append(all, seed)
