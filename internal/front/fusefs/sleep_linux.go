@@ -2,7 +2,6 @@ package fusefs
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -24,8 +23,8 @@ const (
 	// A request that still waits for another device after waitLimit is interrupted. That may take
 	// two rounds of interruptGrace, since the kernel asks again for what it failed to read ahead.
 	waitLimit = 1500 * time.Millisecond
-	// After a waking, the parents that are busy are looked at this often, for this long.
-	abovePoll, aboveLimit = 20 * time.Millisecond, 10 * time.Second
+	// After a waking, the parents are looked at every abovePoll: for aboveLimit, and then while they are busy, up to busyLimit.
+	abovePoll, aboveLimit, busyLimit = 20 * time.Millisecond, 10 * time.Second, 2 * time.Minute
 )
 
 // A pauser stops the programs that use the mount while the machine falls asleep.
@@ -46,10 +45,12 @@ type pauser struct {
 	active  map[uint64]uint32 // the threads of the requests that have no answer yet
 	last    time.Time         // when one was last answered, while on
 	stopped []uint32          // parents first
-	// above are their parents. Some, such as script, stop when their child does.
-	above  []uint32
+	// above has them with their parents. Some, such as script, stop when their child does.
+	above  []family
 	helper *helper
 }
+
+type family struct{ parent, child uint32 }
 
 // admit is called with each request, and answered afterwards. While the machine falls asleep it
 // stops the process behind it, which takes effect once its system call has been answered.
@@ -111,7 +112,7 @@ func (p *pauser) stop(who proc.Info) {
 	if p.entrust(who.ID); unix.Kill(int(who.ID), unix.SIGSTOP) == nil {
 		p.stopped = append(p.stopped, who.ID)
 		if parent.ID > 1 && !parent.Stopped {
-			p.above = append(p.above, parent.ID)
+			p.above = append(p.above, family{parent.ID, who.ID})
 		}
 	}
 }
@@ -152,32 +153,27 @@ func (p *pauser) resume() {
 	if p.helper != nil {
 		defer p.helper.Kill()
 	}
-	if p.stopped, p.helper = nil, nil; p.continueAbove() {
+	if p.stopped, p.helper = nil, nil; p.continueAbove(0) {
 		go func() {
 			for start, waiting := time.Now(), true; waiting; {
 				time.Sleep(abovePoll)
 				p.mu.Lock()
-				if !p.on && time.Since(start) > aboveLimit {
-					p.above = nil
-				}
-				waiting = !p.on && p.continueAbove() // The next waking takes over.
+				waiting = !p.on && p.continueAbove(time.Since(start)) // The next waking takes over.
 				p.mu.Unlock()
 			}
 		}()
 	}
 }
 
-// continueAbove continues the parents that have stopped. It reports whether any is
-// still running, and so may have yet to hear of its child's stop.
-func (p *pauser) continueAbove() bool {
-	p.above = slices.DeleteFunc(p.above, func(id uint32) bool {
-		// One that is only asking after its children is shown as asleep, but waits on nothing.
-		waitsOn, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", id))
-		parent := proc.Describe(id)
-		if parent.Stopped {
-			_ = unix.Kill(int(id), unix.SIGCONT) // fails if it has been killed
+// continueAbove continues the parents that have stopped, unless their children have too, as at a Ctrl-Z.
+// It reports whether any may yet stop. The kernel can show a busy process as asleep, so one look proves nothing.
+func (p *pauser) continueAbove(awake time.Duration) bool {
+	p.above = slices.DeleteFunc(p.above, func(f family) bool {
+		parent := proc.Describe(f.parent)
+		if parent.Stopped && !proc.Describe(f.child).Stopped {
+			_ = unix.Kill(int(f.parent), unix.SIGCONT) // fails if it has been killed
 		}
-		return !parent.Running && string(waitsOn) != "0"
+		return parent.Stopped || parent.ID == 0 || awake > aboveLimit && !parent.Running || awake > busyLimit
 	})
 	return len(p.above) > 0
 }
