@@ -14,7 +14,6 @@ Wrong answers:
 
 - [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade brings back a deleted repository ([script](../test/known/testdata/upgrade-brings-back-a-deleted-unit.py)).
 - [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
-- [Undo](what-was-meant.md#undoing-two-devices): after a rebuild of the index, undoing a second device can bring back the first one's bytes, until that is undone again.
 - [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): while a circle's keepers run 0.2.1 or earlier, a failed `init` or `join` can leave a member that never ran.
 
 ## Left open by the depot and sites

@@ -43,7 +43,8 @@ With four edits by turns, neither order worked. So an undo ends with an empty st
 
 A thief can write such a record too. It counts for nothing if its author is evicted, or is the device being undone, and it touches only files that this device has changed.
 The simulator's seed 5833 showed a further case: an undo that had itself been undone still made a third take a current file. Now a record ends when its author is undone, and never condemns a version that shows.
-The record is a row of the index. After a rebuild it may be gone, and undoing the first device again then finishes the job. Checkpoints would have to carry it.
+At first a checkpoint forgot the strike, and only a row of the index kept the record. A rebuild lost it, and a device that was away until after the checkpoint never had it.
+So checkpoints now list the last such strike for each pair of devices, as they list waivers. Signers must agree on that one, so its writer merges overlapping dates, where each reader used to.
 
 An undo after a dry run deletes only the versions that were listed, and one that goes on by itself deletes nothing. Paths would not do as the key, since the undo changes them as it goes.
 For the same reason it now lists its deletions before it writes. Listed as it went, the dry run and the real one differed, or hid a loss, in 17 of 500 random histories.

@@ -14,7 +14,7 @@ func (c *checkpoints) compute() *causal.Checkpoint {
 	if r.catchUp.behind() || a.firm.Busy() || a.firm.Tangled() || len(a.stranded)+len(r.committer.behind)+len(a.doomed()) > 0 {
 		return nil
 	}
-	return c.local().Propose(a.waivers(), pull.MaxWanted)
+	return c.local().Propose(a.waivers().Union(a.undoRecords()), pull.MaxWanted)
 }
 
 // waivers returns those that still speak of a pending version, and forgets the rest.
@@ -27,7 +27,10 @@ func (a *archive) waivers() causal.Set {
 	return a.tree.Waivers
 }
 
+func (a *archive) undoRecords() causal.Set { return a.tree.UndoRecords(a.r.log.Devices()) }
+
 func (c *checkpoints) needless() int {
 	a := &c.r.archive
-	return a.tree.Stubs.Minus(a.log.Dead()).Minus(a.firm.Pending()).Minus(a.firm.Spared()).Minus(a.tree.Waivers).Len()
+	needed := a.tree.Waivers.Union(a.undoRecords())
+	return a.tree.Stubs.Minus(a.log.Dead()).Minus(a.firm.Pending()).Minus(a.firm.Spared()).Minus(needed).Len()
 }

@@ -36,11 +36,11 @@ type Local struct {
 }
 
 // Propose returns a checkpoint of what the device has, or nil if it cannot make one. It forgets
-// only what is dead. What is pending is listed as such, with the waivers that speak of it and all
-// that it may yet replace, so a lost save holds up no checkpoint. maxSpans bounds that list.
-func (l Local) Propose(waivers causal.Set, maxSpans int) *causal.Checkpoint {
+// only what is dead. What is pending is listed as such, with all that it may yet replace, so a lost save
+// holds up no checkpoint. So are some strikes that are still needed. maxSpans bounds that list.
+func (l Local) Propose(strikes causal.Set, maxSpans int) *causal.Checkpoint {
 	frontier, dead := l.Log.Frontier.Dots(), l.Log.Dead()
-	pending := l.Firm.Pending().Union(l.Missing.Minus(l.Kept)).Union(waivers).Intersect(frontier).Minus(dead)
+	pending := l.Firm.Pending().Union(l.Missing.Minus(l.Kept)).Union(strikes).Intersect(frontier).Minus(dead)
 	if pending.CountSpans() > maxSpans || !pending.Includes(l.Missing) {
 		return nil
 	}

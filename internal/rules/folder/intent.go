@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -20,35 +21,49 @@ func (p *Plan) begin(cause causal.Cause) {
 type pastUndo struct {
 	by circle.DeviceID
 	*causal.Undoing
-	at int64
+	at     int64
+	record causal.Dot
 }
 
-// noteUndo is called with each strike. Its row outlasts the header, and there is one for each
-// pair of devices: a thief can add any number of undos, but no more that matter.
+func readPastUndo(k string, b []byte) pastUndo {
+	r := compact.NewReader(b)
+	return pastUndo{circle.DeviceID([]byte(k[1+len(circle.DeviceID{}):])), causal.ReadUndoing(r), r.Varint(), causal.ReadDot(r)}
+}
+
+// noteUndo is called with each strike. There is one row for each pair of devices: a thief can add any number
+// of undos, but no more that matter. Devices keep the same one, in whatever order they have heard of them.
 func (t *records) noteUndo(v *Version) {
-	if v.Undoes == nil {
+	span := v.Undoes
+	if span == nil {
 		return
 	}
-	k, span := key(undoRows, v.Undoes.Device[:], string(v.Author[:])), *v.Undoes
+	k := key(undoRows, span.Device[:], string(v.Author[:]))
 	if b := t.rows.Get(k); b != nil {
-		switch old := causal.ReadUndoing(compact.NewReader(b)); {
-		case span.Until < old.Since:
+		old := readPastUndo(k, b)
+		wider := cmp.Or(cmp.Compare(span.Until, old.Until), cmp.Compare(old.Since, span.Since))
+		if cmp.Or(wider, cmp.Compare(v.Time, old.at), v.Compare(old.record)) < 0 {
 			return
-		case span.Since <= old.Until:
-			span.Since, span.Until = min(span.Since, old.Since), max(span.Until, old.Until)
 		}
 	}
-	t.rows.Put(k, binary.AppendVarint(causal.AppendUndoing(nil, &span), v.Time))
+	t.rows.Put(k, causal.AppendDot(binary.AppendVarint(causal.AppendUndoing(nil, span), v.Time), v.Dot))
 }
 
 // undosOf returns the last undo of a device's changes that each device has made.
 func (t *records) undosOf(device circle.DeviceID) (undos []pastUndo) {
-	prefix := key(undoRows, device[:])
-	for k, b := range t.rows.Scan(prefix, "") {
-		r := compact.NewReader(b)
-		undos = append(undos, pastUndo{circle.DeviceID([]byte(k[len(prefix):])), causal.ReadUndoing(r), r.Varint()})
+	for k, b := range t.rows.Scan(key(undoRows, device[:]), "") {
+		undos = append(undos, readPastUndo(k, b))
 	}
 	return undos
+}
+
+// UndoRecords returns the strikes that tell of those, for some devices. Checkpoints must keep them.
+func (t *records) UndoRecords(devices []circle.Device) (dots causal.Set) {
+	for i := range devices {
+		for _, undo := range t.undosOf(devices[i].ID) {
+			dots.Add(undo.record)
+		}
+	}
+	return dots
 }
 
 // takenBack reports whether an undo has been undone itself.

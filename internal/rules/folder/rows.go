@@ -30,7 +30,7 @@ const (
 	broughtRows   = 'R' // file id: the carriers by which its versions have been brought back
 	endedRows     = 'E' // the original's dot and check: what has replaced it, while it has echoes
 	heirRows      = 'H' // file id: the dot of a version that has absorbed it
-	undoRows      = 'z' // dot: the author of an undo, and its causal.Undoing
+	undoRows      = 'z' // device id, that of an undo's author: its pastUndo
 )
 
 var nothing = []byte{0}

@@ -102,12 +102,20 @@ type comeback struct {
 
 // record tells all devices of this undo, unless an earlier one says as much.
 func (u *undo) record() {
-	if u.until != 0 && !slices.ContainsFunc(u.t.undosOf(u.device), func(old pastUndo) bool {
-		return old.by == u.terms.Self && old.Since <= u.since && old.Until >= u.until
-	}) {
-		undoes := &causal.Undoing{Device: u.device, Since: u.since, Until: u.until}
-		u.Drafts = append(u.Drafts, Draft{Intent: u.intent, Undoes: undoes})
+	if u.until == 0 {
+		return
 	}
+	span := &causal.Undoing{Device: u.device, Since: u.since, Until: u.until}
+	for _, old := range u.t.undosOf(u.device) {
+		switch {
+		case old.by != u.terms.Self:
+		case old.Since <= span.Since && old.Until >= span.Until:
+			return
+		case old.Since <= span.Until && span.Since <= old.Until: // This record takes that one's place.
+			span.Since, span.Until = min(span.Since, old.Since), max(span.Until, old.Until)
+		}
+	}
+	u.Drafts = append(u.Drafts, Draft{Intent: u.intent, Undoes: span})
 }
 
 // isOwnUndo keeps a device that undoes itself from finding something to record at each run.
