@@ -87,6 +87,7 @@ func (a *archive) hooks() folder.Hooks {
 			c := &r.checkpoints
 			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!a.replaying || !c.Doomed.Has(d))
 		},
+		Covered: func(d causal.Dot) bool { return a.log.Covered().Has(d) },
 		Vouched: func(d causal.Dot) bool {
 			return a.log.Covered().Has(d) && !a.log.Pending().Has(d) && !a.r.checkpoints.Disputed.Has(d)
 		},

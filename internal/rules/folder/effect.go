@@ -42,6 +42,8 @@ func (t *records) takeExpected(ref causal.Ref) (by Removal, ok bool) {
 
 func (t *records) doomed(d causal.Dot) bool { return t.hooks.Doomed != nil && t.hooks.Doomed(d) }
 
+func (t *records) covered(d causal.Dot) bool { return t.hooks.Covered != nil && t.hooks.Covered(d) }
+
 func (t *records) forgotten(d causal.Dot) bool {
 	return t.hooks.Forgotten != nil && t.hooks.Forgotten(d)
 }

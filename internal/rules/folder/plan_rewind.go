@@ -135,7 +135,7 @@ func (r *rewinding) rewind(path string, now group, home DirID, was []Meta) (stay
 		r.rewind(at, sub, r.putDir(at, now, Link{home, name}, dirs[name][0]), dirs[name])
 	}
 	for name := range r.namesIn(now, nameRows) {
-		if files[name] == nil && (unknown[name] || !r.removeFiles(path, now, name)) {
+		if files[name] == nil && name != basisName && (unknown[name] || !r.removeFiles(path, now, name)) {
 			stays = true
 		}
 	}

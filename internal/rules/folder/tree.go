@@ -20,6 +20,8 @@ type Hooks struct {
 	Forgotten func(causal.Dot) bool
 	// Doomed reports whether a checkpoint that has yet to take effect replaces a version.
 	Doomed func(causal.Dot) bool
+	// Covered reports whether the signers of a checkpoint had a version.
+	Covered func(causal.Dot) bool
 	// Vouched reports whether a checkpoint says that a version is firm or replaced.
 	Vouched func(causal.Dot) bool
 	// Held reports whether some member is known to have a version's content.

@@ -34,8 +34,8 @@ func (m *Meta) InUnit() bool { return m.Field(stampTag) != "" }
 // the stamp for a strike, which has no room for one, and completes a change that has many parts.
 const noteName = ".lockbox-state"
 
-// IsNote reports whether m is the note of a unit.
-func (m *Meta) IsNote() bool { return m.Kind == Deleted && m.Name == noteName }
+// IsNote reports whether m is a note of a unit.
+func (m *Meta) IsNote() bool { return m.Kind == Deleted && m.Name == noteName || m.isBasis() }
 
 // endsUnit reports whether m deletes versions whose files live on in another directory.
 func (m *Meta) endsUnit() bool {
@@ -51,6 +51,8 @@ type units struct {
 	// unarranged says that some unit may have to change its name, and unreviewed that one may have chores.
 	unarranged, unreviewed bool
 	copies                 int // how many are shown as conflict copies
+	// founded says that some unit has had a founding.
+	founded bool
 	// gaps has the units that are in one. leaps counts the calls of Leap that are under way.
 	gaps  []*unitDir
 	leaps int
@@ -80,8 +82,11 @@ type unitDir struct {
 	bare causal.Set
 	// parked has what is kept out of the view, by its encoded stamp.
 	parked map[string]*lot
+	// foundings is as in unit_basis.go.
+	foundings []*founding
 
 	// The rest is not saved.
+	late    bool     // as in unit_apart.go
 	tag     [6]byte  // of this run
 	writing string   // the stamp of this run's latest change
 	filling unit.Run // the change that makes it, while it is unfinished
@@ -309,6 +314,7 @@ func (u *unitDir) encode(kept causal.Set) []byte {
 	b := compact.AppendFlags([]byte{byte(u.kind), byte(u.was)}, u.unfinished, u.ended, u.older, u.inGap, u.hasBroken)
 	b = appendByline(causal.AppendDot(compact.AppendBytes(b, u.tip.Encode()), u.last), u.by)
 	b = causal.AppendSet(compact.AppendList(b, u.looks, causal.AppendDot), u.bare)
+	b = compact.AppendList(b, u.foundings, appendFounding)
 	return compact.AppendList(b, slices.Sorted(maps.Keys(u.parked)), func(b []byte, stamp string) []byte {
 		p := u.parked[stamp]
 		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken)
@@ -326,7 +332,8 @@ func (t *Tree) loadUnits() {
 		}
 		u.tip, _ = unit.ParseStamp(string(r.Bytes()))
 		u.last, u.by, u.looks = causal.ReadDot(r), readByline(r), compact.ReadList(r, causal.ReadDot)
-		u.bare = causal.ReadSet(r)
+		u.bare, u.foundings = causal.ReadSet(r), compact.ReadList(r, readFounding)
+		t.units.founded = t.units.founded || len(u.foundings) > 0
 		for n := r.Uvarint(); n > 0 && r.OK(); n-- {
 			p := u.lot(string(r.Bytes()))
 			p.by = readByline(r)

@@ -103,7 +103,7 @@ func (t *Tree) arrange() {
 		switch at := t.placeOf(u); {
 		case u.unfinished || u.top.visible() && (u.ended || u.yields()):
 			hidden = append(hidden, u)
-		case !u.top.visible() || !u.stamped() || at.Name == "":
+		case !u.top.visible() || !u.stamped() && !u.apart() || at.Name == "":
 			t.show(u, false, "")
 		default:
 			if rivals[at] = append(rivals[at], u); len(rivals[at]) == 1 {
@@ -156,7 +156,7 @@ func (t *Tree) findHeirs() {
 	for _, u := range t.units.all {
 		u.heir, u.rivals, u.related = nil, nil, false
 		for _, other := range families[u.family()] {
-			if u.related = u.related || other != u; other != u && other.succeeds(cmp.Or(u.heir, u)) {
+			if u.related = u.related || other != u; other != u && !u.apart() && other.succeeds(cmp.Or(u.heir, u)) {
 				u.heir = other
 			}
 		}
@@ -283,12 +283,13 @@ func (t *Tree) aliasFor(u *unitDir, at Link, given []string) string {
 }
 
 // stand orders u among its rivals. It stays as it is when u is changed, since a program may do that
-// merely to read a conflict copy. Of the sides of a fork, the one that was changed last comes first.
+// merely to read a conflict copy. Of the sides of a fork, the one that was changed last comes first,
+// unless it has no marker.
 func (u *unitDir) stand() (s Stand) {
 	if bodies := u.top.heads.bodies(); bodies != nil {
 		s = slices.MinFunc(bodies, timeOrder).stand()
 	}
-	if u.alias == "" && u.tip.Size == 0 && u.forked() {
+	if u.alias == "" && u.tip.Size == 0 && u.kind != unit.None && (u.late || u.forked()) {
 		s.Time = max(s.Time, u.by.time)
 	}
 	return s

@@ -57,7 +57,7 @@ func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
 func (t *Tree) UnitsToReview() (ids []DirID) {
 	t.units.unreviewed = false
 	for _, u := range t.units.all {
-		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil {
+		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil || len(t.spentBasis(u)) > 0 {
 			ids = append(ids, u.top.id)
 		}
 	}
@@ -73,6 +73,8 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 	u, p := t.dirs[id].unit, View{t: t, pacer: c.Pause}.Plan(c.Rand, 0)
 	t.tidy(u)
 	switch {
+	case len(t.spentBasis(u)) > 0:
+		p.strike(slices.Collect(t.Each(t.spentBasis(u))))
 	case u.unfinished:
 		if h := u.top.heads; len(h) > 0 && c.abandoned(h[0].Author, h[0].Dot) {
 			p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
@@ -84,9 +86,15 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 			}
 		}
 	case !u.top.visible():
-		later, err = p.clearParked(u, c)
+		if later, err = p.copyLate(u, c); err == nil && !later && p.Drafts == nil {
+			later, err = p.clearParked(u, c)
+		}
+	case u.apart():
+		err = p.stampShown(u)
 	case u.heir != nil: // A program holds it.
-	case u.forked() || c.hasAbandoned(u):
+	case u.late && !u.forked() && t.awaitsBasis(u, c):
+		later = true
+	case u.late || u.forked() || c.hasAbandoned(u):
 		if later = u.awaitsPause(c.Now); !later {
 			err = p.copyShown(u)
 		}

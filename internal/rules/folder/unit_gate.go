@@ -58,7 +58,7 @@ func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 		return unit.Show
 	case s.Role == unit.End && u.heir != nil: // A program still holds it.
 		return unit.Wait
-	case s.Role == unit.End, u.ended && s.Family != u.nextFamily(), u.lacksFiles(s.Line):
+	case s.Role == unit.End, u.ended && s.Family != u.nextFamily(), u.lacksFiles(s.Line), u.isApartFrom(s.Line):
 		return unit.Fork
 	case u.inGap && text != u.writing && !u.tip.Line.Includes(s.Line):
 		return max(unit.Wait, unit.Judge(s, u.tip.Line, true))
@@ -79,6 +79,11 @@ type effect struct {
 func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	defer t.settleUnits()
 	cause, kept := e.cause, e.kept
+	if entered := v != nil; t.units.founded {
+		if v, victims = t.parkLate(v, victims); entered && v == nil {
+			return
+		}
+	}
 	if cause == nil || cause.Kind == Stub || cause.Kind == Cuts {
 		t.exchange(v, t.parkRemovals(victims))
 		return
@@ -92,6 +97,8 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		t.exchange(v, victims)
 		return
 	}
+	t.noteBasis(u, &s, v)
+	t.weigh(u)
 	begins := v != nil && v.Dir == u.top.id && s.Role == unit.Part
 	if begins && !u.stamped() && !u.ended && !u.unfinished && !u.top.visible() {
 		u.unfinished, u.filling = true, s.Line.End()
@@ -166,7 +173,8 @@ func (t *Tree) park(u *unitDir, stamp string, v *Version, victims []removed) *lo
 	if v == nil {
 		return p
 	}
-	if p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) {
+	staysIn := p.stamp.Role == unit.Part || stamp == "" && u.late && !u.hidden && !u.ended
+	if !staysIn && t.isOutside(u.top.id, v) {
 		t.exchange(v, nil)
 		return p
 	}
@@ -255,15 +263,23 @@ func (t *Tree) advance(u *unitDir, s *unit.Stamp, v *Version) bool {
 
 // thaw lets into the view whatever need be parked no longer.
 func (t *Tree) thaw(u *unitDir) {
+	t.weigh(u)
+	var late *lot
 	for again := len(u.parked) > 0; again; {
 		again = false
 		for _, text := range u.parkedStamps() {
 			if p := u.parked[text]; u.judge(text, &p.stamp) == unit.Show {
-				delete(u.parked, text)
+				if delete(u.parked, text); text == "" {
+					late = t.takeLate(u, p)
+					u.late = late != nil
+				}
 				t.unpack(u, p, text != "")
 				again, t.units.unreviewed = true, true
 			}
 		}
+	}
+	if late != nil {
+		u.parked[""] = late
 	}
 	t.units.unreviewed = t.units.unreviewed || len(u.parked) > 0
 }

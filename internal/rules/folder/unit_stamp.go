@@ -23,6 +23,7 @@ type stamping struct {
 	t *Tree
 	Author
 	drafts   []Draft
+	bases    []Draft // They come first.
 	changes  []*unitChange
 	dirs     map[DirID]Link // where the drafts put directories
 	replaced causal.Set
@@ -64,6 +65,7 @@ func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
 			return nil, fmt.Errorf("choosing a tag: %w", err)
 		}
 	}
+	s.drafts = slices.Insert(s.drafts, 0, s.bases...)
 	for i := range s.drafts {
 		if s.drafts[i].Added {
 			s.drafts[i].Intent = drafts[0].Intent
@@ -277,7 +279,9 @@ func (s *stamping) finish(c *unitChange) error {
 		if c.ended {
 			stamp.Family, stamp.Copies = c.nextFamily(), 0
 		}
-		s.restateLooks(c)
+		if s.restateLooks(c); c.needsBasis() {
+			s.bases = append(s.bases, s.t.basisNotes(c.unitDir, stamp)...)
+		}
 	}
 	c.writing = stamp.Encode()
 	part, first := c.writing, c.drafts[0]

@@ -176,6 +176,11 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 	}
 	// Whatever is not on the way to the state gives way to what it has replaced.
 	var found, met, unknown causal.Set
+	f := t.foundingOf(u, line)
+	if f != nil {
+		here := t.basisOf(f).Intersect(t.Shown.Union(t.Past))
+		work, unknown = slices.AppendSeq(work, t.Each(here)), t.basisOf(f).Minus(here)
+	}
 	var stubs []*Version
 	forkedAt := uint64(math.MaxUint64)
 	unwind := func(v *Version) {
@@ -197,6 +202,7 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 			case s.Unit == u.top.id && (s.Role >= unit.End || !line.Includes(s.Line)):
 				forkedAt = min(forkedAt, work[0].Order)
 				unwind(work[0])
+			case f != nil && t.isNewTo(u, f, work[0]):
 			default:
 				found.Add(work[0].Dot)
 			}

@@ -1,0 +1,276 @@
+package folder
+
+import (
+	"fmt"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/unit"
+)
+
+// A plain change and a founding that were made apart do not merge, whichever a device has first.
+//
+//   - If the change shows, the directory is apart. The unit's versions are parked, and the device gives
+//     its own state a stamp, which makes an ordinary fork.
+//   - If the unit shows, the change is late. It is parked, and the device copies the unit.
+
+// isApartFrom reports whether a state rests on a basis that u's directory does not have.
+func (u *unitDir) isApartFrom(line unit.Line) bool {
+	return slices.ContainsFunc(u.foundings, func(f *founding) bool { return u.refuses(f) && line.Includes(f.line) })
+}
+
+func (u *unitDir) apart() bool { return slices.ContainsFunc(u.foundings, u.refuses) }
+
+func (u *unitDir) refuses(f *founding) bool { return f.odd != (causal.Dot{}) && u.awaits(f) }
+
+// awaits reports whether f goes on from the state that shows.
+func (u *unitDir) awaits(f *founding) bool {
+	return !u.ended && !u.older && f.line.Includes(u.tip.Line) && !u.tip.Line.Includes(f.line)
+}
+
+// weigh compares u's directory with the bases that it has yet to show.
+func (t *Tree) weigh(u *unitDir) {
+	for _, f := range u.foundings {
+		if !u.awaits(f) || f.weighed && (f.odd == causal.Dot{} || t.isOdd(u, f, f.odd)) {
+			continue
+		}
+		was := u.apart()
+		f.weighed, f.odd = true, causal.Dot{}
+		basis, here := t.basisOf(f), dotsOf(View{t: t}.versionsIn(u.top.self[:]))
+		for d := range here.Minus(basis).Union(basis.Minus(here)).All() {
+			if t.isOdd(u, f, d) {
+				f.odd = d
+				break
+			}
+		}
+		t.units.unarranged = t.units.unarranged || was != u.apart()
+		t.touch(u.top)
+	}
+}
+
+// isOdd reports whether a version, which only one of the directory and the basis has, shows that they were
+// made apart. Otherwise this device is only behind.
+func (t *Tree) isOdd(u *unitDir, f *founding, d causal.Dot) bool {
+	switch v := t.Get(d); {
+	case t.isRevoked(f):
+		return false
+	case v == nil:
+		return t.forgotten(d) && !t.covered(f.notes.First())
+	case !t.basisOf(f).Has(d):
+		return t.inView(d) && t.isNewTo(u, f, v) && !t.isOutside(u.top.id, t.placer(v)) && !u.drops(f, d)
+	case t.Shown.Has(d):
+		return t.isNewTo(u, f, t.placer(v))
+	default:
+		return !t.Waiting.Has(d) && !t.Kept.Has(d) && t.wentApart(u, f, v, v.by)
+	}
+}
+
+// drops reports whether something parked on the way to f's state, or after it, replaces a version.
+func (u *unitDir) drops(f *founding, d causal.Dot) bool {
+	for text, p := range u.parked {
+		if p.leaving.Has(d) && (text == "" || p.stamp.Role < unit.End && p.stamp.Line.Includes(f.line)) {
+			return true
+		}
+	}
+	return false
+}
+
+// headsLike returns the heads of v's file or directory.
+func (t *naming) headsLike(v *Version) heads {
+	if v.Kind != Dir {
+		return t.headsOf(v.File)
+	} else if d := t.dirs[v.Dir]; d != nil {
+		return d.heads
+	}
+	return nil
+}
+
+// placer returns the head that gives v's file or directory its name, or else v.
+func (t *naming) placer(v *Version) *Version {
+	if h := t.headsLike(v); len(h) > 0 {
+		return h.most(moves)
+	}
+	return v
+}
+
+// ignores reports whether v was written, other than by a repair, with no knowledge of f.
+func (u *unitDir) ignores(f *founding, v *Version) bool {
+	s, stamped := v.stamp()
+	for d, depth := u.top, 0; stamped && d != nil && depth <= MaxDepth; d, depth = d.parent, depth+1 {
+		if d.id == s.Unit {
+			return false
+		}
+	}
+	return v.Author != f.author && s.Role != unit.Look && v.Repeats == nil && v.carried() == nil && v.Dir != u.top.id
+}
+
+// isNewTo reports whether v makes a change that f's author did not have.
+func (t *Tree) isNewTo(u *unitDir, f *founding, v *Version) bool {
+	if !u.ignores(f, v) {
+		return false
+	}
+	switch basis := t.basisOf(f); {
+	case basis.Has(v.Dot), v.Superseded && t.Ancestors(basis.Intersect(t.Waiting)).Has(v.Dot):
+		return false
+	case v.Kind == Deleted:
+		return slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return basis.Has(ref.Dot) })
+	case v.Role == Touch: // A new time alone is a look.
+		return !slices.ContainsFunc(t.headsLike(v), func(h *Version) bool { return h.Dot != v.Dot && h.Touches >= v.Touches })
+	}
+	return true
+}
+
+// wentApart reports whether what has replaced one of f's basis knew nothing of f.
+func (t *Tree) wentApart(u *unitDir, f *founding, old *Version, by Removal) bool {
+	if old.Kind == Deleted || old.Role == Touch || old.Dir == u.top.id {
+		return false
+	}
+	for range maxTrail {
+		next := t.Get(by.Dot)
+		if next == nil {
+			break
+		} else if next.Strike || next.Kind != Stub {
+			return u.ignores(f, next)
+		}
+		by = next.by
+	}
+	return !t.covered(f.notes.First())
+}
+
+// guard returns the founding by which late changes to u are known, or nil.
+func (t *Tree) guard(u *unitDir) *founding {
+	if u == nil || u.kind == unit.None {
+		return nil
+	}
+	return t.foundingOf(u, u.tip.Line)
+}
+
+// parkLate parks what is late of a change, and returns the rest.
+func (t *Tree) parkLate(v *Version, victims []removed) (*Version, []removed) {
+	if v == nil {
+		return nil, slices.DeleteFunc(victims, func(old removed) bool {
+			u := t.unitOf(old.Version)
+			if f := t.guard(u); f == nil || !t.basisOf(f).Has(old.Dot) || !t.wentApart(u, f, old.Version, old.by) {
+				return false
+			}
+			u.late = true
+			t.park(u, "", nil, []removed{old})
+			return true
+		})
+	} else if u := t.lateIn(v, victims); u != nil {
+		t.park(u, "", v, victims)
+		return nil, nil
+	}
+	return v, victims
+}
+
+// lateIn returns the unit in which v is late, or in which it builds on a parked plain change, or else nil.
+func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
+	places := []DirID{v.Parent}
+	if v.Role == Move && !t.isCrowded(key(fileRows, v.File[:])) {
+		places = append(places, t.placer(v).Parent)
+	} else if len(victims) > 0 {
+		places = append(places, victims[0].Parent)
+	}
+	for _, at := range slices.Compact(places) {
+		u, _ := t.locate(at, "")
+		if f := t.guard(u); f != nil && t.isNewTo(u, f, v) {
+			u.late = true
+			return u
+		}
+	}
+	if d := t.dirs[v.Parent]; d != nil && (d == t.root || d.exists() || d.ghost != nil) {
+		return nil
+	}
+	for _, u := range t.units.all { // Its directory may be parked.
+		p := u.parked[""]
+		if s, _ := v.stamp(); p == nil || u.foundings == nil || s.Unit == u.top.id {
+			continue
+		}
+		if slices.ContainsFunc(v.Needs, p.entering.Has) ||
+			slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return p.entering.Has(ref.Dot) }) {
+			return u
+		}
+	}
+	return nil
+}
+
+// takeLate is called as u's plain changes are about to show. It moves the late ones from their lot to a new one, or returns nil.
+func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
+	if slices.Contains(t.units.changed, u.top) {
+		t.recognize(u.top)
+	}
+	f, late := t.guard(u), new(lot)
+	if f == nil {
+		return nil
+	}
+	for v := range t.Each(p.entering.Intersect(t.Shown.Union(t.Kept))) {
+		// What has been moved out may go once the unit is copied.
+		if t.isNewTo(u, f, v) && !p.leaving.Has(v.Dot) && (!u.hidden || !t.isOutside(u.top.id, v)) {
+			late.entering.Add(v.Dot)
+		}
+	}
+	for old := range t.Each(p.leaving.Intersect(t.basisOf(f)).Intersect(t.Kept)) {
+		if t.wentApart(u, f, old, old.by) {
+			late.leaving.Add(old.Dot)
+		}
+	}
+	if len(late.entering)+len(late.leaving) == 0 {
+		return nil
+	}
+	p.entering, p.leaving = p.entering.Minus(late.entering), p.leaving.Minus(late.leaving)
+	return late
+}
+
+// awaitsBasis reports whether some of the state that u shows is yet to come.
+func (t *Tree) awaitsBasis(u *unitDir, c Caretaker) bool {
+	f := t.foundingOf(u, u.tip.Line)
+	if f == nil || c.Presence(f.author) == Gone {
+		return false
+	}
+	for d := range t.basisOf(f).Minus(t.Shown).All() {
+		if !t.Replaced(d) {
+			return true
+		}
+	}
+	return false
+}
+
+// stampShown drafts a change that gives a name to the state that a directory shows, and alters nothing.
+func (p *Plan) stampShown(u *unitDir) error {
+	s := &stamping{t: p.t, Author: Author{Device: p.t.hooks.Self, Rand: p.rand}}
+	s.add(Draft{Meta: noteOf(u.top.id)}, u, true)
+	err := s.finish(s.changes[0])
+	p.Drafts = slices.Concat(s.bases, s.drafts)
+	return err
+}
+
+// copyLate drafts a conflict copy for the late changes to a unit that has been ended, unless their authors are here
+// to do so. It has what history has of the basis, and stands for no state.
+func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
+	t := p.t
+	f := t.foundingOf(u, u.tip.Line)
+	if f == nil || len(u.parked) != 1 || u.parked[""] == nil {
+		return false, nil
+	}
+	dots := u.parked[""].entering.Intersect(t.Shown).Minus(t.basisOf(f))
+	late := slices.Collect(t.Each(dots))
+	if late == nil || slices.ContainsFunc(late, func(v *Version) bool { return c.Presence(v.Author) == Present }) {
+		return late != nil, nil
+	}
+	all := slices.Clone(late)
+	for old := range t.Each(t.basisOf(f).Intersect(t.Past).Minus(t.Ancestors(dots))) {
+		if !t.wentApart(u, f, old, old.by) && !slices.ContainsFunc(old.alsoBy, t.Strikes.Has) {
+			all = append(all, old)
+		}
+		p.pause()
+	}
+	s := t.stateOf(u, u.top.self[:], all)
+	if line := lineOf(s); len(s.members) > 0 {
+		if err := p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: late[0].Author})); err != nil {
+			return false, err
+		}
+	}
+	p.end(u, unit.End, late, nil)
+	return false, nil
+}

@@ -1,0 +1,140 @@
+package folder
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
+)
+
+// The change that makes a unit of a plain directory lists the versions that its author had there, which are the
+// unit's basis. Any other version from before it was made apart: see unit_apart.go.
+
+const (
+	basisTag Tag = 29
+	// basisName is that of the notes which have the list. Later changes leave them standing.
+	basisName = ".lockbox-basis"
+	// basisSpans is how many spans surely fit in one field.
+	basisSpans = 4096
+)
+
+// A founding is such a change.
+type founding struct {
+	line   unit.Line
+	author circle.DeviceID
+	notes  causal.Set
+	// weighed says that the directory has been compared with the basis. odd, if set, is where they differ.
+	weighed bool
+	odd     causal.Dot
+	// dots is the basis, once it has been read from the notes.
+	dots causal.Set
+}
+
+func (m *Meta) isBasis() bool { return m.Kind == Deleted && m.Name == basisName }
+
+func appendFounding(b []byte, f *founding) []byte {
+	b = append(compact.AppendBytes(b, (&unit.Stamp{Line: f.line}).Encode()), f.author[:]...)
+	return causal.AppendDot(compact.AppendFlags(causal.AppendSet(b, f.notes), f.weighed), f.odd)
+}
+
+func readFounding(r *compact.Reader) *founding {
+	s, _ := unit.ParseStamp(string(r.Bytes()))
+	f := &founding{line: s.Line, author: readDevice(r), notes: causal.ReadSet(r)}
+	r.Flags(&f.weighed)
+	f.odd = causal.ReadDot(r)
+	return f
+}
+
+func dotsOf(versions []*Version) (dots causal.Set) {
+	for _, v := range versions {
+		dots.Add(v.Dot)
+	}
+	return dots
+}
+
+// needsBasis reports whether u's next change is a founding. What has had a unit's name from the start was never plain.
+func (u *unitDir) needsBasis() bool {
+	return !u.active() || u.apart() || !u.stamped() && unit.Named(u.top.name) == unit.None
+}
+
+// basisNotes returns the drafts that list what u has now, as parts of the change with a stamp.
+func (t *Tree) basisNotes(u *unitDir, stamp unit.Stamp) (drafts []Draft) {
+	var basis causal.Set
+	var earlier heads
+	for _, v := range (View{t: t}).versionsIn(u.top.self[:]) {
+		if v.isBasis() && v.Parent == u.top.id {
+			earlier = append(earlier, v)
+		} else {
+			basis.Add(v.Dot)
+		}
+	}
+	for stamp.Role = unit.Part; len(basis) > 0; earlier = nil {
+		some, id := basis.Head(basisSpans), sha256.Sum256(fmt.Append(u.top.id[:], basisName, len(drafts)))
+		d := Draft{Meta: Meta{Kind: Deleted, Parent: u.top.id, Name: basisName, File: FileID(id[:])}, Added: true}
+		d.SetField(stampTag, stamp.Encode())
+		d.SetField(basisTag, string(causal.AppendSet(nil, some)))
+		d.replace(earlier)
+		drafts, basis = append(drafts, d), basis.Minus(some)
+	}
+	return drafts
+}
+
+// noteBasis is called with each version of u that takes effect.
+func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
+	if v == nil || !v.isBasis() || s.Role != unit.Part || v.extra().Origin != nil { // A carrier's dots are of another log.
+		return
+	}
+	i := slices.IndexFunc(u.foundings, func(f *founding) bool { return f.line.End() == s.Line.End() })
+	if i < 0 && len(u.foundings) == MaxCrowd {
+		return
+	} else if i < 0 {
+		i, u.foundings = len(u.foundings), append(u.foundings, &founding{line: s.Line, author: v.Author})
+	}
+	f := u.foundings[i]
+	f.notes.Add(v.Dot)
+	f.weighed, f.odd, f.dots = v.Author == t.hooks.Self, causal.Dot{}, nil
+	t.units.founded = true
+	t.touch(u.top)
+}
+
+func (t *records) basisOf(f *founding) causal.Set {
+	if f.dots == nil {
+		for note := range t.Each(f.notes) {
+			f.dots.AddAll(causal.ReadSet(compact.NewReader([]byte(note.Field(basisTag)))))
+		}
+	}
+	return f.dots
+}
+
+// isRevoked reports whether a founding's notes have been deleted, other than by the end of its unit.
+func (t *records) isRevoked(f *founding) bool {
+	if t.Shown.Has(f.notes.First()) {
+		return false
+	}
+	note := t.Get(f.notes.First())
+	return note != nil && note.by.Deleted
+}
+
+// foundingOf returns the last founding on the way to a state of u, or nil.
+func (t *records) foundingOf(u *unitDir, line unit.Line) (last *founding) {
+	for _, f := range u.foundings {
+		if line.Includes(f.line) && (last == nil || f.line.Includes(last.line)) && !t.isRevoked(f) {
+			last = f
+		}
+	}
+	return last
+}
+
+// spentBasis returns the notes to strike once this device has taken away a unit's marker. Plain changes are then in order.
+func (t *Tree) spentBasis(u *unitDir) (notes causal.Set) {
+	if u.by.author == t.hooks.Self && !u.active() {
+		for _, f := range u.foundings {
+			notes.AddAll(f.notes.Intersect(t.Shown))
+		}
+	}
+	return notes
+}
