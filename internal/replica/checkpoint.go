@@ -187,6 +187,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 		f.wake(lane.Urgent)
 	}
 	c.Adopted()
+	tree.NoteOvertaken()
 	r.depot.stir()
 	r.index.soon()
 	if r.alarms[Reconcile].Soon(); !a.staging() {

@@ -51,6 +51,9 @@ func (rc *reconciler) work() time.Time {
 			err = cmp.Or(rc.restate(), r.catchUp.reviewLosses())
 			a.relist()
 		}
+		if err == nil && a.tree.HasChores() && !r.catchUp.Partial && a.tree.HasDeletedCopy() {
+			err = rc.tendUnits()
+		}
 		var later folder.Draft
 		for err == nil && a.tree.HasChores() && !r.catchUp.Partial {
 			drafts, putOff := repair.PutOff(a.tree, a.firm.Pending(), a.tree.Chores())

@@ -88,6 +88,14 @@ func (r *Replica) caretaker() folder.Caretaker {
 		Now:     r.cfg.Now().UnixNano(),
 		Pause:   func() { r.mu.Pace() },
 		Writing: func(d causal.Dot) bool { return r.author.written.Has(d) },
+		HasHeard: func(id circle.DeviceID) bool {
+			for f := range r.peers.flows() {
+				if f.session.peer == id && f.reported() && r.archive.log.Frontier.Dots().Includes(f.report.Headers) {
+					return true
+				}
+			}
+			return false
+		},
 		Presence: func(id circle.DeviceID) folder.Presence {
 			switch {
 			case id == r.self || !r.log.Live(id) || r.cfg.Salvage:

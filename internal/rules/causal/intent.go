@@ -25,6 +25,8 @@ const (
 	ByUser Cause = iota
 	ByRestore
 	ByUndo
+	// BySplit makes a file of each name of a hard link from before format 4.
+	BySplit
 )
 
 // Undoing says that the changes which a device dated from Since to Until have been undone.

@@ -122,7 +122,7 @@ func (t *placing) brokenChild(d *dir) *dir {
 
 // HasChores reports whether Chores may return drafts. They wait for any backlog.
 func (t *Tree) HasChores() bool {
-	return len(t.chores)+len(t.unnamed)+len(t.revivable)+len(t.cleared) > 0 && t.Backlog() == 0
+	return len(t.chores)+len(t.unnamed)+len(t.revivable)+len(t.cleared)+btoi(t.splitsDue) > 0 && t.Backlog() == 0
 }
 
 // Chores returns some of the drafts that tidy up, and takes them as done.
@@ -148,6 +148,7 @@ func (t *Tree) Chores() (drafts []Draft) {
 		}
 	}
 	t.revivable = nil
+	t.reviewSplits()
 	var needless Draft
 	var holds Plan // A carrier of one is cut, or a late twin would hold the name again.
 	for _, dot := range t.chores.Take(choresAtOnce) {
@@ -166,7 +167,8 @@ func (t *Tree) Chores() (drafts []Draft) {
 			drafts = append(drafts, outdated...)
 		} else if v.Kind == Deleted && !LooksLikeCopy(v.Name) && empty(v.link()) {
 			holds.strike([]*Version{v})
-		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) {
+		} else if t.outlived(v) || v.carried() == nil && headsOf(v).bodies() == nil || t.onlyRepeats(v, headsOf(v)) ||
+			t.isSpare(v, headsOf(v)) {
 			needless.Replaces = append(needless.Replaces, v.Ref())
 		} else if kept := t.keptTwin(v, headsOf(v)); kept != v && !rescues(v, headsOf(v).bodies()) {
 			// A device that heard of the strike first would have neither.
@@ -196,11 +198,12 @@ func (t *Tree) KeepChores(drafts []Draft) {
 }
 
 // keptTwin returns the lowest of v and its twins. They show as one, so those in a crowd can all stay.
+// So do those with givers, since the one that is kept might prove a spare.
 func (t *Tree) keptTwin(v *Version, h heads) *Version {
 	kept := v
 	if len(h) < t.crowd {
 		for _, twin := range h {
-			if twin.Compare(kept.Dot) < 0 && twins(&twin.Meta, &v.Meta) {
+			if _, given := twin.givers(); !given && twin.Compare(kept.Dot) < 0 && twins(&twin.Meta, &v.Meta) {
 				kept = twin
 			}
 		}

@@ -67,6 +67,12 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 // in turn. v enters the view, unless it is a strike or has been replaced by gone.
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	t.noteOldNames(v)
+	if _, ok := v.givers(); ok {
+		t.rows.Put(key(givenRows, nil, dotKey(v.Dot)), nothing)
+	}
+	if v.Intent.Cause == causal.BySplit || hasOldNames(v) {
+		t.noteSplits()
+	}
 	var victims []removed
 	e := effect{cause: v}
 	taken := map[causal.Dot]bool{}
@@ -89,7 +95,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			if old != nil && t.Kept.Has(ref.Dot) {
 				e.kept = append(e.kept, old)
 			}
-			t.noteReplaced(ref, old, by)
+			if t.noteReplaced(ref, old, by); old != nil && hasOldNames(old) {
+				t.noteSplits()
+			}
 			switch removal := by.removal(ref, old); {
 			case old == nil:
 			case t.Waiting.Remove(ref.Dot):
@@ -112,6 +120,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 				t.file(old, old.at, removal, by)
 			default:
 				t.noteReplacer(old, by.Dot)
+				t.NoteOvertaken()
 			}
 		}
 	}
@@ -146,6 +155,12 @@ func (t *lineage) noteReplacer(old *Version, by causal.Dot) {
 		old.alsoBy = append(old.alsoBy, by)
 		t.Update(old)
 	}
+}
+
+// NoteOvertaken is called when versions may have been replaced elsewhere, of which an upgrade has made copies.
+func (t *Tree) NoteOvertaken() {
+	t.noteSplits()
+	t.units.unreviewed = t.units.unreviewed || slices.ContainsFunc(t.units.all, (*unitDir).isAsUpgraded)
 }
 
 // exchange shows v, which may be nil, in place of the victims. It changes each

@@ -75,7 +75,7 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 	}
 	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.oldRank(m.name), face.MTime, m.moves, attrs.Touches
 	meta.setName(m.name)
-	for _, own := range [...]Tag{inodeTag, forebearsTag, originalTag} { // No later version inherits these.
+	for _, own := range [...]Tag{inodeTag, forebearsTag, giversTag, originalTag} { // No later version inherits these.
 		meta.SetField(own, "")
 	}
 	if m.several {

@@ -74,12 +74,13 @@ type placing struct {
 // date.
 type Tree struct {
 	placing
-	backlog backlog
-	order   uint64
-	chores  causal.Set
-	unnamed causal.Set // see noteUnnamed
-	returns returns
-	unsplit map[FileID]bool
-	vacated map[Link]vacancy
-	ids     idSource
+	backlog   backlog
+	order     uint64
+	chores    causal.Set
+	unnamed   causal.Set // see noteUnnamed
+	returns   returns
+	unsplit   map[FileID]bool
+	splitsDue bool // as in split_late.go
+	vacated   map[Link]vacancy
+	ids       idSource
 }

@@ -59,6 +59,9 @@ func (m *moment) standing(all []*Version) (live heads, nearest *Version) {
 		return nil, nil
 	}
 	all = m.t.byAge(all)
+	if namer := m.t.namer(all[0]); namer != nil && namer.Time > m.at {
+		return nil, nil
+	}
 	made := slices.DeleteFunc(slices.Clone(all), func(v *Version) bool {
 		_, _, at := v.Byline()
 		return at > m.at

@@ -160,6 +160,7 @@ func (m *Meta) gist() gist {
 	said.SetOrigin(&o)
 	said.SetField(originalTag, "")
 	said.SetField(forebearsTag, "")
+	said.SetField(giversTag, "")
 	sum := sha256.Sum256(AppendMeta(nil, &said))
 	return gist(sum[:])
 }

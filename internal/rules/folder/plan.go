@@ -295,7 +295,7 @@ func (p *Plan) alsoReplace(base *Entry) {
 	if base == nil || !base.Kind.hasBody() || p.t.Shown.Has(base.Dot) || p.t.Waiting.Has(base.Dot) {
 		return
 	}
-	if v := p.t.Get(base.Dot); v != nil {
+	if v := p.t.Get(base.Dot); v != nil && v.by.intent.Cause != causal.BySplit { // That stands for other names too.
 		d := &p.Drafts[p.Subject]
 		d.Replaces, p.Replaced = append(d.Replaces, v.Ref()), append(p.Replaced, v.ID)
 	}

@@ -23,6 +23,7 @@ const (
 	tweakRows     = 't' // file id, dot: nothing, for a past move or touch
 	inodeRows     = 'l' // device id, inode: the ids of the files whose edits name it
 	unsplitRow    = 'L' // nothing: a zero, and the ids of the files that are to be split
+	givenRows     = 'G' // dot: nothing, for a carrier that has givers
 	cutRows       = 'c' // line: its cutMarks
 	carrierRows   = 'o' // line, number, dot: nothing
 	echoRows      = 'e' // the original's dot and check, dot: nothing
@@ -171,6 +172,7 @@ func (t *Tree) Load(r *compact.Reader) {
 	t.loadUnits()
 	t.loadReturns()
 	t.loadUnsplit()
+	t.noteSplits()
 	t.hasInodes = t.hasRows(string(inodeRows))
 	t.order = r.Uvarint()
 	t.tally = tally{counts: counts{int(r.Uvarint()), int(r.Uvarint())}}

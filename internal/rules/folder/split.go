@@ -131,14 +131,16 @@ func (t *Tree) ChangesUnsplit(drafts []Draft) bool {
 // splitHeads carries each side of a file under each name. The last carrier replaces the heads. It has the
 // first name, under which history files those.
 func (t *Tree) splitHeads(h heads) []Draft {
-	var p Plan
-	for i, name := range slices.Backward(h.names()) {
+	p := Plan{intent: causal.Intent{Cause: causal.BySplit}}
+	names := h.names()
+	for i, name := range slices.Backward(names) {
 		sides := new(slot).addParts(nil, h, name)
 		slices.SortFunc(sides, partOrder)
 		for j, side := range slices.Backward(sides) {
 			m := splitCarrier(side.bodies[0], side.meta)
 			m.Extra.Origin.Stand.Time = side.face.stand().Time
 			m.SetField(forebearsTag, t.forebears(side.bodies[0]))
+			m.SetField(giversTag, giversOf(&side, names))
 			var victims heads
 			if i+j == 0 {
 				victims = h

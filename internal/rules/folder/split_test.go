@@ -60,6 +60,17 @@ func TestOldLinksBecomeSeparateFiles(t *testing.T) {
 		"a split, b oldwrite g 1, b forget, b split":                      "f=1 g=1",
 		"a write f 1, b oldwrite g 2, b split":                            "f=2 f~A=1 g=2",
 		"a oldln f h, b oldln f i":                                        "f=old g=old h=old i=old",
+		"a split, b oldrm g":                                              "f=old",
+		"a split, b oldrm f":                                              "g=old",
+		"a split, b oldrm f g":                                            "",
+		"a split, a forget, b oldrm f, b oldrm g, b forget":               "",
+		"a split, b oldwrite f 1, b oldrm g":                              "f=1",
+		"a split, b oldln f h, b oldrm g":                                 "f=old h=old",
+		"a split, b oldln f h, b oldrm f, b split, b forget":              "g=old h=old",
+		"a split, b oldrm g, b oldln f g, b split":                        "f=old g=old",
+		"a split, b split, b rm f, b forget":                              "g=old",
+		"a write g 1, b oldrm f g":                                        "g=1",
+		"a mv g h, b oldrm f g":                                           "h=old",
 		"a split, b oldln f h":                                            "f=old g=old h=old",
 		"a oldwrite f 1, a oldrm g, meet, a mv f h":                       "h=1",
 		"a oldrm f, a oldwrite g 1, meet, a mv g h":                       "h=1",
@@ -130,6 +141,39 @@ func TestTimeBeforeTheUpgradeHasEveryOldName(t *testing.T) {
 				}
 				play(a, b, "meet")
 				a.want("f=old", "g=old")
+			})
+		}
+	}
+}
+
+func TestTimeBeforeTheUpgradeHasNoLaterName(t *testing.T) {
+	for _, c := range []struct{ before, after, want string }{
+		{"meet", "b oldln f g", "f=old"},
+		{"meet", "b oldln f g, b oldln f h, b oldrm f", "f=old"},
+		{"meet", "b oldln f g, b oldwrite f junk", "f=old"},
+		{"a oldln f g", "b oldln f h", "f=old g=old"},
+		{"a oldln f g", "b oldln f h, b oldrm g", "f=old g=old"},
+		{"a oldln f g", "b oldln f h, b oldrm f", "f=old g=old"},
+	} {
+		for _, how := range []string{"restore, a split", "restore, b split", "undo, a split", "undo, b split"} {
+			t.Run(c.before+", "+c.after+", "+how, func(t *testing.T) {
+				a, b := pair(t, "f")
+				play(a, b, c.before)
+				b.pull(a)
+				then := max(a.clock, b.clock)
+				play(a, b, c.after)
+				a.pull(b)
+				how, split, _ := strings.Cut(how, ", ")
+				if play(a, b, split+", meet"); how == "restore" {
+					a.do(func(p *Plan) error { return p.RestoreAt("/", then) })
+				} else {
+					before := walk(t, a.Tree, "")
+					if err := CheckReport(a.undo(b, then+1), before, walk(t, a.Tree, "")); err != nil {
+						t.Error(err)
+					}
+				}
+				play(a, b, "meet")
+				a.want(strings.Fields(c.want)...)
 			})
 		}
 	}

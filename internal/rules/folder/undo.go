@@ -188,7 +188,9 @@ func (u *undo) original(v *Version) *Version {
 }
 
 // itWrote reports whether v is one of the device's changes, or repeats one.
-func (u *undo) itWrote(v *Version) bool { return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) }
+func (u *undo) itWrote(v *Version) bool {
+	return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) || u.itNamed(v)
+}
 
 // wrote and removed also cover the past changes that earlier undos were meant for.
 func (u *undo) wrote(v *Version) bool {
@@ -209,7 +211,7 @@ func (u *undo) unsure(v *Version) bool { return !u.wrote(v) && u.suspect.unsure(
 
 // itRemoved is the suspect's removed, and covers an echo that was struck because of a change.
 func (u *undo) itRemoved(v *Version) bool {
-	return u.suspect.removed(v) || v.by.Deleted && slices.ContainsFunc(u.t.enders(v), func(by Removal) bool {
+	return u.suspect.removed(v) || u.itUnnamed(v) || v.by.Deleted && slices.ContainsFunc(u.t.enders(v), func(by Removal) bool {
 		return slices.Contains(by.Authors, u.device) && u.dated(by.Time, v.went)
 	})
 }

@@ -37,7 +37,7 @@ func (t *Tree) weigh(u *unitDir) {
 		was := u.apart()
 		f.weighed, f.odd = true, causal.Dot{}
 		basis, here := t.basisOf(f), dotsOf(View{t: t}.versionsIn(u.top.self[:]))
-		for d := range here.Minus(basis).Union(basis.Minus(here)).All() {
+		for _, d := range slices.AppendSeq(slices.Collect(basis.Minus(here).All()), here.Minus(basis).All()) {
 			if t.isOdd(u, f, d) {
 				f.odd = d
 				break
@@ -59,7 +59,8 @@ func (t *Tree) isOdd(u *unitDir, f *founding, d causal.Dot) bool {
 	case !t.basisOf(f).Has(d):
 		return t.inView(d) && t.isNewTo(u, f, v) && !t.isOutside(u.top.id, t.placer(v)) && !u.drops(f, d)
 	case t.Shown.Has(d):
-		return t.isNewTo(u, f, t.placer(v))
+		move := t.placer(v)
+		return move.Role == Move && t.isShown(move) && !move.Superseded && t.isOutside(u.top.id, move) && t.isNewTo(u, f, move)
 	default:
 		return !t.Waiting.Has(d) && !t.Kept.Has(d) && t.wentApart(u, f, v, v.by)
 	}
@@ -222,18 +223,20 @@ func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 	return late
 }
 
-// awaitsBasis reports whether some of the state that u shows is yet to come.
-func (t *Tree) awaitsBasis(u *unitDir, c Caretaker) bool {
+// mayBeBehind reports whether u is apart only by something that its founder may have had, and seen replaced.
+func (t *Tree) mayBeBehind(u *unitDir, c Caretaker) bool {
+	return !slices.ContainsFunc(u.foundings, func(f *founding) bool {
+		v := t.Get(f.odd)
+		going := v != nil && v.Superseded && t.isShown(v) && !u.related
+		stands := !going && c.HasHeard(f.author)
+		return u.refuses(f) && (stands || t.basisOf(f).Has(f.odd) || c.Presence(f.author) == Gone)
+	})
+}
+
+// leavesToFounder reports whether another member has made u a unit. Only that is sure to have all the basis.
+func (t *Tree) leavesToFounder(u *unitDir, c Caretaker) bool {
 	f := t.foundingOf(u, u.tip.Line)
-	if f == nil || c.Presence(f.author) == Gone {
-		return false
-	}
-	for d := range t.basisOf(f).Minus(t.Shown).All() {
-		if !t.Replaced(d) {
-			return true
-		}
-	}
-	return false
+	return f != nil && c.Presence(f.author) != Gone
 }
 
 // stampShown drafts a change that gives a name to the state that a directory shows, and alters nothing.
@@ -246,7 +249,7 @@ func (p *Plan) stampShown(u *unitDir) error {
 }
 
 // copyLate drafts a conflict copy for the late changes to a unit that has been ended, unless their authors are here
-// to do so. It has what history has of the basis, and stands for no state.
+// to do so. It stands for no state. If history lacks some of the basis, it waits for as long as they are members.
 func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 	t := p.t
 	f := t.foundingOf(u, u.tip.Line)
@@ -255,11 +258,15 @@ func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 	}
 	dots := u.parked[""].entering.Intersect(t.Shown).Minus(t.basisOf(f))
 	late := slices.Collect(t.Each(dots))
-	if late == nil || slices.ContainsFunc(late, func(v *Version) bool { return c.Presence(v.Author) == Present }) {
-		return late != nil, nil
+	nearest, common := Gone, t.basisOf(f).Minus(t.Ancestors(dots))
+	for _, v := range late {
+		nearest = min(nearest, c.Presence(v.Author))
+	}
+	if late == nil || nearest == Present || nearest == Away && (len(common) == 0 || !t.Past.Includes(common)) {
+		return nearest == Present, nil
 	}
 	all := slices.Clone(late)
-	for old := range t.Each(t.basisOf(f).Intersect(t.Past).Minus(t.Ancestors(dots))) {
+	for old := range t.Each(common.Intersect(t.Past)) {
 		if !t.wentApart(u, f, old, old.by) && !slices.ContainsFunc(old.alsoBy, t.Strikes.Has) {
 			all = append(all, old)
 		}

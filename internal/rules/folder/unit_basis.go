@@ -85,6 +85,11 @@ func (t *Tree) basisNotes(u *unitDir, stamp unit.Stamp) (drafts []Draft) {
 
 // noteBasis is called with each version of u that takes effect.
 func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
+	for _, f := range u.foundings {
+		if v != nil && s.Role == unit.End && v.Author == t.hooks.Self { // A replay may not show that this device has copied it.
+			f.weighed, f.odd = true, causal.Dot{}
+		}
+	}
 	if v == nil || !v.isBasis() || s.Role != unit.Part || v.extra().Origin != nil { // A carrier's dots are of another log.
 		return
 	}

@@ -31,6 +31,8 @@ type Caretaker struct {
 	Rand     io.Reader
 	Now      int64
 	Presence func(circle.DeviceID) Presence
+	// HasHeard reports whether this device has the headers of one that is in reach.
+	HasHeard func(circle.DeviceID) bool
 	// Writing reports whether this run has written a version, and so may be about to write more.
 	Writing func(causal.Dot) bool
 	// Pause, which may change the Tree, is called every so often.
@@ -57,7 +59,7 @@ func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
 func (t *Tree) UnitsToReview() (ids []DirID) {
 	t.units.unreviewed = false
 	for _, u := range t.units.all {
-		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil || len(t.spentBasis(u)) > 0 {
+		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil || len(t.spentBasis(u)) > 0 || u.isAsUpgraded() && !u.ended {
 			ids = append(ids, u.top.id)
 		}
 	}
@@ -90,9 +92,13 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 			later, err = p.clearParked(u, c)
 		}
 	case u.apart():
-		err = p.stampShown(u)
+		if later = t.mayBeBehind(u, c); !later {
+			err = p.stampShown(u)
+		}
 	case u.heir != nil: // A program holds it.
-	case u.late && !u.forked() && t.awaitsBasis(u, c):
+	case len(u.holds) == 0 && t.wasDeleted(u):
+		p.afterUpgrade(u, deletedTag, p.versionsIn(u.top.self[:]))
+	case u.late && !u.forked() && t.leavesToFounder(u, c):
 		later = true
 	case u.late || u.forked() || c.hasAbandoned(u):
 		if later = u.awaitsPause(c.Now); !later {
@@ -134,7 +140,7 @@ func (t *Tree) tidy(u *unitDir) {
 		}
 		for _, v := range slices.Collect(t.Each(p.entering.Intersect(t.Shown).Minus(p.inside))) {
 			p.inside.Add(v.Dot)
-			if p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) { // Its directory has come since.
+			if v.isBasis() || p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) { // Its directory has come since.
 				p.entering.Remove(v.Dot)
 				t.change(v.object(), []*Version{v})
 			}
@@ -163,7 +169,16 @@ func (p *Plan) copyShown(u *unitDir) error {
 	if u.tip.Size == 0 {
 		stand = standOf(fmt.Sprint(stamp.Line.End()), byline{u.by.author, stand.Time})
 	}
-	return p.copyState(s, stamp, stand)
+	if err := p.copyState(s, stamp, stand); err != nil {
+		return err
+	}
+	last := &p.Drafts[len(p.Drafts)-1]
+	if f := p.t.foundingOf(u, stamp.Line); f != nil { // Until those come, the copy would merge with the plain directory.
+		last.Follows = slices.Collect(f.notes.All())
+	} else if u.older {
+		last.SetField(sourcesTag, sourcesOf(u, s))
+	}
+	return nil
 }
 
 // copyMissed drafts a conflict copy of the files that were saved in a unit before their author knew it
@@ -178,6 +193,8 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	}
 	if u.older || !slices.ContainsFunc(left, doubtful) {
 		return false, nil
+	} else if heir != nil {
+		p.afterUpgrade(heir, keptTag, nil)
 	}
 	var missed []*Version
 	for _, m := range p.t.stateOf(u, u.top.self[:], left).members {
@@ -211,6 +228,8 @@ func (t *Tree) hasBody(u *unitDir, path string, b body) bool {
 func (p *Plan) end(u *unitDir, role unit.Role, versions []*Version, other *unitDir) {
 	stamp := u.tip
 	stamp.Role = role
+	// A device that comes back later still needs the basis.
+	versions = slices.DeleteFunc(slices.Clone(versions), func(v *Version) bool { return v.isBasis() })
 	for some := range slices.Chunk(versions, strikeSize/4) {
 		d := Draft{Meta: noteOf(u.top.id)}
 		d.SetField(stampTag, stamp.Encode())
@@ -245,7 +264,8 @@ func (p *Plan) dropIfSpare(u *unitDir) {
 			continue
 		}
 		versions := p.versionsIn(u.top.self[:])
-		if u.last == ours && rival.last == theirs && len(u.holds) == 0 && !rival.hidden {
+		if u.last == ours && rival.last == theirs && len(u.holds) == 0 && !rival.hidden && !p.t.wasDeleted(rival) {
+			p.afterUpgrade(rival, keptTag, nil)
 			p.end(u, unit.Spare, versions, rival)
 		}
 		return
@@ -382,7 +402,7 @@ func lineOf(s *state) unit.Line {
 }
 
 func (t *Tree) adopt(u *unitDir, s *state) {
-	u.tip.Line, u.by, u.older = lineOf(s), s.latest(), true
+	u.tip.Line, u.by, u.older = upgradeLine(u, s), s.latest(), true
 	t.touch(u.top)
 	t.units.unarranged = true
 }

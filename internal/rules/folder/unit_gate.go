@@ -150,7 +150,7 @@ func (t *Tree) parkRemovals(victims []removed) []removed {
 	}
 	return slices.DeleteFunc(victims, func(old removed) bool {
 		u := t.unitOf(old.Version)
-		if u == nil || u.ended || u.judge("", &unit.Stamp{}) == unit.Show {
+		if t.units.unreviewed = t.units.unreviewed || u != nil && u.ended; u == nil || u.ended || u.judge("", &unit.Stamp{}) == unit.Show {
 			return false
 		}
 		t.park(u, "", nil, []removed{old})

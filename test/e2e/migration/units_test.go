@@ -133,7 +133,7 @@ func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 			put := func(n *node, path string) { locally(n, "put", "--replace", w.WriteFile(n.Name+".text", n.Name), path) }
 			a.Up("--history-days", days)
 			b.Up("--history-days", days)
-			all := []string{"again", "before", "after"}
+			all := []string{"again", "before", "after", "gone"}
 			for _, dir := range all {
 				put(a, dir+"/.git/HEAD")
 				put(b, dir+"/.git/refs/main")
@@ -172,6 +172,8 @@ func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 				for _, e := range list(n) {
 					if top, _, _ := strings.Cut(e.Path, "/"); e.Size > 0 && slices.Contains(all, top) {
 						got = append(got, e.Path+"="+n.Cat(e.Path))
+					} else if strings.HasPrefix(e.Path, "gone/") {
+						got = append(got, e.Path)
 					}
 				}
 				if slices.Sort(got); !slices.Equal(got, want) {
