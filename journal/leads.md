@@ -7,13 +7,11 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Losses:
 
-- [Units](units.md#which-of-those-a-design-could-close): a plain change merges file by file into a unit that another device has made meanwhile ([script](../test/known/testdata/plain-change-merges-into-a-new-unit.py)).
+- [Units](units.md#what-is-left): by reading, a new plain directory still merges with a unit that another device has made apart under the same name.
 - [The mount](every-write-is-drafted.md#what-is-left): `syncfs` does not reach the disk that has the drafts. A bare `sync` misses a new or rewritten file that is open in a unit, mapped pages, and what was closed in the last 10 ms ([script](../test/known/testdata/sync-misses-a-new-file-in-a-unit.py)).
 
 Wrong answers:
 
-- [Units](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of): a device that is behind at its upgrade brings back a deleted repository ([script](../test/known/testdata/upgrade-brings-back-a-deleted-unit.py)).
-- [Links](local-links.md#what-it-costs): a name of an old hard link can stay as a spare, through an undo, `restore --at`, or an old device's deletion.
 - [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): while a circle's keepers run 0.2.1 or earlier, a failed `init` or `join` can leave a member that never ran.
 
 ## Left open by the depot and sites

@@ -60,6 +60,18 @@ A file with several names is split into carriers, one for each name and side, be
 Carriers already had the needed rules: devices that split apart write twins, and a cut outlasts history. A carrier lists its origin's forebears, so that an edit from a device that upgrades later replaces the earlier split and makes no conflict.
 Reasoning found one loss before any test did: splitting a carrier again put the new one at the place that was being cut.
 
+### Spare names
+
+An old device's deletion names the versions that were split, and not their carriers. And a carrier has its edit's date, so an undo or `restore --at` took a later name to be as old as the bytes.
+Now a carrier lists its file, and the versions that gave it its name. It is struck if those have been replaced by anything but a split, and history says which move first had the name.
+
+| Option or guess | Outcome |
+|---|---|
+| The deleting device cuts the lost names as it upgrades | Not built. It needs history for a deleted file, and a cut would also take a name that a third device had linked again. |
+| Tell a split by its carrier | With no history that is a stub, and a later deletion of one name would pass for that of all. So a split has a cause in its header. |
+| Only old devices replace what has been split | An existing test lost a name at once: a save also replaces the version that it began from. It no longer does if that was split. |
+| Keep one of two twins | The one that is kept may be the spare. Those that list their givers all stay, and show as one. |
+
 ## The checks
 
 The simulator's excuses for links and the random test's allowances are gone, and the simulator's edits now go through links. Seed 7410039742 passes, though its schedule has shifted.
@@ -81,9 +93,7 @@ and a local clone's repository forked soundly.
 - git and mail programs rename by a link and an unlink, which is now a new file and a deletion. History lists the temporary name, but counts no room for it.
 - A device with a cache fetches a file before it links it, since the new name is a save. With no holder in reach, the name rests on the synced version, as a copy in the trash does.
   A half-sent file has none, and `ln` at first failed there. A link replaces nothing, so it is now written without its bytes, and is pending until they come, as its source is.
-- A further name that was made or renamed before the upgrade can stay, as a spare, through an undo or `restore --at`.
 - Joining again parts links, because the device has a new id.
-- A name that an old device deletes or renames after another has split the file stays, as a spare.
 
 ## Returns and upgrades
 

@@ -108,8 +108,16 @@ A device copies its units as it is upgraded, and an older deletion names only th
 de1434db dropped the copy if it was unchanged, the old directory had been deleted, and versions with no stamp had replaced all that it was made from. A tester then deleted repositories on 0.2.1, and restored them or put the same files back.
 In two of four runs, every one of those vanished from both devices. Such a repository has the state of the other device's copy, so only one of the two is kept, and that one was dropped.
 
-Looking for such a twin first would not do: the deletion can come before it, or a third device can be ending it for the copy's sake at that moment. So the mechanism was taken out, and the fault that keeps data is back.
-`TestAnUpgradeLosesNoUnitToAnEarlierDeletion` has the case, in place of the one that wanted the copy gone.
+Looking for such a twin first would not do: the deletion can come before it, or a third device can be ending it for the copy's sake at that moment. So nothing may depend on the state that is deleted:
+
+- An upgrade's line covers the version that made the directory. One that was deleted and made again is then no twin, but a rival with the same files.
+- A device that drops anything for an unchanged copy first moves that copy to a further state. A deletion of the earlier state then forks, as against any commit.
+- The copy lists its sources, and goes by an ordinary deletion once each has led to a strike, or has been forgotten by a checkpoint that knows of no copy. That needs only headers.
+
+Both changes have lines that any device computes alike, so two that make one at once do not fork.
+
+`TestAnUpgradeLosesNoUnitToAnEarlierDeletion` had a second reading. It was right in what it asked, but two things were weak. Random ids decide which twin is kept, so it would miss the loss in about one run of four.
+And it no longer asked that anything stay deleted. It now makes two repositories again, and leaves one deleted. No test forces the race with a third device.
 
 ## What is left
 
@@ -118,7 +126,8 @@ Looking for such a twin first would not do: the deletion can come before it, or 
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
 - An index that is over 64 MiB, of Mercurial's second format, or not on a cache's disk still goes by its size. A change to that alone can then pass for a look.
-- Changes made before a device has heard that a directory is a unit have no stamps, and merge file by file, even in a repository inside it. If the unit has forked meanwhile, they get a conflict copy of their own.
+- A plain directory that is new, and has the name of a unit that was made apart, is another directory and in no basis. By reading, the two still merge.
+- A plain change that only adds files gets its conflict copy once the unit's maker has been met or evicted.
 - A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.
 
@@ -128,6 +137,24 @@ Looking for such a twin first would not do: the deletion can come before it, or 
   means that it then lets them go. So those bytes are on no member. Keeping them until every member has been heard is history by another name. Sending whole states would make each commit cost the unit, and can be cut short too.
 - **Changes from before a directory is known as a unit.** If both devices work apart while neither knows, each change is a plain save, and may have merged as one on a third device before any marker exists.
 
-A second reader agreed on both, and they are in the manual's limits. That does not cover a device that has the marker and then gets a plain change, which is open.
-Forking at every change with no stamp would be wrong: a third device can get the files of a `cp -r` after their marker, and would copy a repository that lacks them. Only the unit's maker knows which it had,
-and by the time that it forks, the other has merged and no longer has its own side. So the first stamp must say what it was made from, and a device must wait for just that. It has not been built.
+A second reader agreed on both, and they are in the manual's limits.
+
+## A plain change and a unit that were made apart
+
+Forking at every change with no stamp would be wrong: a third device can get the files of a `cp -r` after their marker. Only the unit's maker knows which it had.
+
+| Option | Outcome |
+|---|---|
+| Copy the directory as it becomes a unit, as an upgrade does | Not built. Adding a marker would cost a version for each file, and end their histories. |
+| List the maker's versions in the first stamp | Not built. That version is often replaced before it is sent, and in every stamp the list would cost too much. |
+| **List them in a note of its own, the basis** | A device whose directory differs stamps its own state, which makes an ordinary fork. The maker parks what is not in the list, and copies its side. |
+
+A directory that has a unit's name from the start, such as `.git`, needs none. `founding_test.go` has both halves: each side stays whole at every step, and a device that is only behind makes no conflict.
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| A device that has all that its peers can give is not behind. | So has one that is cut off. Ten of 30 schedules made a needless copy, by this fault or the next. | A missing version proves a fork. An extra one does so only once the maker's headers are here. |
+| A file of the basis that has another head was moved out. | That head was its own earlier version, kept while the later one was parked. | It takes a move that shows, to a place outside. |
+| The basis can end with its directory. | Notes stayed parked for good, and with no history a late device would get only a stub. | It stays, like the note of the end. |
+| The basis comes before the maker's copy. | In 2 of 120 schedules the copy merged with the plain directory. | The copy follows it. |
+| A deletion names the version of the basis. | In 1 of 200 it named a later edit, which had been skipped. | Any deletion that the maker lacked counts. |

@@ -47,7 +47,7 @@ var plainFiles = []string{"m/a", "m/b", "m/c", "m/d/e", "m/d/f", "m/.git/HEAD"}
 func (s *unitSchedule) alter(d *device) {
 	for before := s.states(d)["m"]; s.states(d)["m"] == before; {
 		name, dice := plainFiles[s.IntN(len(plainFiles))], s.IntN(6)
-		fresh := fmt.Sprintf("%x", s.noise(4))
+		fresh, body := fmt.Sprintf("%x", s.noise(4)), s.body()
 		err := s.call(func() (err error) {
 			var res files.Result
 			switch dice {
@@ -58,9 +58,9 @@ func (s *unitSchedule) alter(d *device) {
 			case 2:
 				res, err = d.files.Rename(s.ctx, name, name+fresh, files.RenameOptions{})
 			case 3:
-				res, err = d.files.Put(s.ctx, "m/"+fresh+"/new", s.body(), files.PutOptions{})
+				res, err = d.files.Put(s.ctx, "m/"+fresh+"/new", body, files.PutOptions{})
 			default:
-				res, err = d.files.Put(s.ctx, name, s.body(), files.PutOptions{})
+				res, err = d.files.Put(s.ctx, name, body, files.PutOptions{})
 			}
 			if err == nil {
 				_, err = d.files.Wait(s.ctx, res, replica.Saved, 0)
@@ -147,5 +147,32 @@ func TestBeingBehindAtAFoundingMakesNoConflict(t *testing.T) {
 		if states := s.states(maker); len(states) != 1 || states["m"] != made {
 			s.fail("there is %q", states)
 		}
+	})
+}
+
+// The author of the plain change is lost as soon as that has arrived.
+func TestThePlainChangeOfALostDeviceGetsAWholeCopy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := &unitSchedule{schedule: &schedule{world: newWorldOf(t, 1, 2, func(int, *replica.Config) {}), ctx: t.Context()}}
+		defer s.end()
+		maker, other := s.devices[0], s.devices[1]
+		s.settle()
+		for _, name := range plainFiles {
+			s.put(maker, name, name, true)
+		}
+		s.settle()
+		s.isolate(maker)
+		for range 4 {
+			s.alter(other)
+		}
+		want := []string{s.found(maker), s.states(other)["m"]}
+		s.meetAndLose(other)
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+			s.step()
+		}
+		if slices.Sort(want); !slices.Equal(slices.Sorted(maps.Values(s.states(maker))), want) {
+			s.fail("there is %q, and not %q", s.states(maker), want)
+		}
+		s.judge(maker)
 	})
 }

@@ -299,6 +299,18 @@ func (s *unitSchedule) change(d *device, name string, wait bool, call func() (fi
 	}
 }
 
+// meetAndLose connects all, and cuts a device off before it has done any chore.
+func (s *unitSchedule) meetAndLose(d *device) {
+	s.connectAll()
+	for range 2000 {
+		d.shared.mu.Lock()
+		d.shared.due[replica.Reconcile], d.shared.again[replica.Reconcile] = false, time.Time{}
+		d.shared.mu.Unlock()
+		s.step()
+	}
+	s.isolate(d)
+}
+
 // The device that has made one side is lost as soon as that has arrived, and before it has copied it.
 func TestTheUnitOfALostDeviceIsCopied(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -311,14 +323,7 @@ func TestTheUnitOfALostDeviceIsCopied(t *testing.T) {
 				return d.files.Put(s.ctx, unitName+"/"+strings.ToLower(d.name), s.body(), files.PutOptions{})
 			})
 		}
-		s.connectAll()
-		for range 2000 {
-			b.shared.mu.Lock()
-			b.shared.due[replica.Reconcile], b.shared.again[replica.Reconcile] = false, time.Time{}
-			b.shared.mu.Unlock()
-			s.step()
-		}
-		s.isolate(b)
+		s.meetAndLose(b)
 		s.rest(time.Minute)
 		s.judge(a)
 	})

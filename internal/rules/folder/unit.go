@@ -17,6 +17,7 @@ import (
 // The files of a unit are ordinary versions. Each has a stamp, which names the state that it leads to.
 //
 //	unit_stamp.go    An author stamps its drafts.
+//	unit_basis.go    The first stamp lists what the directory had, and unit_apart.go keeps all else out.
 //	unit_gate.go     A version enters the view only if it continues the state that shows. Others are parked.
 //	unit_copy.go     After a fork, a device copies its state to a new directory, and ends the old one.
 //	unit_arrange.go  Units with one name do not merge. A state that a copy has, or has gone on from, is hidden.

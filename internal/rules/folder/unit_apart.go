@@ -113,8 +113,6 @@ func (t *Tree) isNewTo(u *unitDir, f *founding, v *Version) bool {
 	switch basis := t.basisOf(f); {
 	case basis.Has(v.Dot), v.Superseded && t.Ancestors(basis.Intersect(t.Waiting)).Has(v.Dot):
 		return false
-	case v.Kind == Deleted:
-		return slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return basis.Has(ref.Dot) })
 	case v.Role == Touch: // A new time alone is a look.
 		return !slices.ContainsFunc(t.headsLike(v), func(h *Version) bool { return h.Dot != v.Dot && h.Touches >= v.Touches })
 	}

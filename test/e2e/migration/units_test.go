@@ -124,7 +124,7 @@ func TestACrashAtAnyStepOfTheUpgradeLeavesEachUnitOnce(t *testing.T) {
 	})
 }
 
-// b is upgraded before it hears that a has worked in some repositories, deleted them, and made one again as it was.
+// b is upgraded before it hears that a has worked in some repositories, deleted them, and made two again as they were.
 func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 	for _, days := range []string{"30", "0"} {
 		t.Run(days, func(t *testing.T) {
@@ -133,7 +133,7 @@ func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 			put := func(n *node, path string) { locally(n, "put", "--replace", w.WriteFile(n.Name+".text", n.Name), path) }
 			a.Up("--history-days", days)
 			b.Up("--history-days", days)
-			all := []string{"again", "before", "after", "gone"}
+			all := []string{"again", "anew", "before", "after", "gone"}
 			for _, dir := range all {
 				put(a, dir+"/.git/HEAD")
 				put(b, dir+"/.git/refs/main")
@@ -148,8 +148,10 @@ func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 				put(a, dir+"/.git/objects/new")
 				locally(a, "rm", "-r", dir)
 			}
-			put(a, "again/.git/HEAD")
-			locally(a, "put", w.Path("b.text"), "again/.git/refs/main")
+			for _, dir := range all[:2] { // Random ids decide whose copy of each is kept.
+				put(a, dir+"/.git/HEAD")
+				locally(a, "put", w.Path("b.text"), dir+"/.git/refs/main")
+			}
 			a.Stop()
 			b.Up()
 			put(b, "before/.git/HEAD")
@@ -165,7 +167,7 @@ func TestAnUpgradeLosesNoUnitToAnEarlierDeletion(t *testing.T) {
 			}
 			want := []string{
 				"after/.git/HEAD=b", "after/.git/refs/main=b", "again/.git/HEAD=a", "again/.git/refs/main=b",
-				"before/.git/HEAD=b", "before/.git/refs/main=b",
+				"anew/.git/HEAD=a", "anew/.git/refs/main=b", "before/.git/HEAD=b", "before/.git/refs/main=b",
 			}
 			for _, n := range []*node{a, b} {
 				var got []string
