@@ -158,3 +158,4 @@ A directory that has a unit's name from the start, such as `.git`, needs none. `
 | The basis can end with its directory. | Notes stayed parked for good, and with no history a late device would get only a stub. | It stays, like the note of the end. |
 | The basis comes before the maker's copy. | In 2 of 120 schedules the copy merged with the plain directory. | The copy follows it. |
 | A deletion names the version of the basis. | In 1 of 200 it named a later edit, which had been skipped. | Any deletion that the maker lacked counts. |
+| Whatever shows in the unit is in its directory. | Another directory of its name merges with it until its own stamp comes, and that stamp was parked as late. | Only the unit's own directory counts. |

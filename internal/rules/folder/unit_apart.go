@@ -94,13 +94,19 @@ func (t *naming) placer(v *Version) *Version {
 	return v
 }
 
+// descendsFrom reports whether d is a directory or is in it, and not just in one that has merged with it.
+func (d *dir) descendsFrom(top DirID) bool {
+	for depth := 0; d != nil && d.id != top && depth < MaxDepth; depth++ {
+		d = d.parent
+	}
+	return d != nil && d.id == top
+}
+
 // ignores reports whether v was written, other than by a repair, with no knowledge of f.
 func (u *unitDir) ignores(f *founding, v *Version) bool {
 	s, stamped := v.stamp()
-	for d, depth := u.top, 0; stamped && d != nil && depth <= MaxDepth; d, depth = d.parent, depth+1 {
-		if d.id == s.Unit {
-			return false
-		}
+	if stamped && u.top.descendsFrom(s.Unit) {
+		return false
 	}
 	return v.Author != f.author && s.Role != unit.Look && v.Repeats == nil && v.carried() == nil && v.Dir != u.top.id
 }
@@ -173,7 +179,7 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 	}
 	for _, at := range slices.Compact(places) {
 		u, _ := t.locate(at, "")
-		if f := t.guard(u); f != nil && t.isNewTo(u, f, v) {
+		if f := t.guard(u); f != nil && t.dirs[at].descendsFrom(u.top.id) && t.isNewTo(u, f, v) {
 			u.late = true
 			return u
 		}
