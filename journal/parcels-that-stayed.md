@@ -23,6 +23,9 @@ The simulated owner discarded after four failures of any kind, which hid them. W
 
 Dropping such a change unasked was weighed. Another removed device's parcels may have what it needs, as in seed 9400002628, so the owner decides. The simulator now fails on any other error that lasts.
 
+Fresh seed 9500003660 then failed by a fault of the simulated owner. The depot had lost the only chunks of a stolen laptop's saves, and `recover` said so each time. But the count of failures
+began again at each start, so an owner who worked in shifts never discarded. It is now kept with the device, which also lets any other lasting error show there.
+
 ## Fills by note
 
 A store that was emptied took no answers from notes, only because that was asked of filled devices alone. Flows never had that condition. Without it, a refill ends once every member has answered.

@@ -46,6 +46,8 @@ type device struct {
 	stolen                     *theft
 	// damagedAt is that clock when content was last erased or damaged on its disk.
 	damagedAt int
+	// failedRecoveries counts those in a row, which its owner remembers across restarts.
+	failedRecoveries int
 	caching
 	// indexed are synced saves that its index is known to name: see takeStock.
 	indexed []*save
@@ -107,7 +109,6 @@ type process struct {
 	catchingUp  bool // after a loss
 	// collecting is set during a call of the depot's session, and recovering while a removed device's work is taken.
 	collecting, recovering bool
-	failedRecoveries       int
 }
 
 func (p *process) alive() bool { return p.proc == p }
