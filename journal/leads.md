@@ -20,6 +20,7 @@ None has a script.
 
 Losses and leaks:
 
+- [Simulator seed 9500005493](parcels-that-stayed.md#fresh-schedules), with no depot: a cache drops a file that it has just restored, and in the end no member holds it.
 - [Pauses](pauses.md#what-is-left): in a circle with no hub, a member that was paused for under 4.5 s may read a thief's save before an eviction that is also waiting.
 
 Wrong answers:

@@ -47,3 +47,10 @@ and every header that came ahead of its difference would have asked. A note now 
 |---|---|
 | f6a149bf | Agreed, but for the condition above. `status` still said that a depot cannot carry a question. |
 | 39469627 | Agreed, by reading. It only adds conditions to naming a holder. |
+
+## Fresh schedules
+
+Of 10,000 from seed 9500000000, two failed. One is the simulated owner's fault above. A core played about 300 a minute, on a busy machine. 500 takes of `lossy-shifts` passed.
+
+Seed 9500005493 is open, and looks like a loss. It has no depot. A cache restores a file while it is apart, meets the others, and drops the restored version together with an old one that has the same bytes.
+No other device is ever seen to hold the restored one, though the check of the drop passes. Why the drop was granted has not been traced.
