@@ -16,3 +16,8 @@ program here has read still survives a rename as a conflict copy.
 **Again, for the source.** The fix left out the file that is moved, so `mv a b` failed in the same way while others edited
 `a`. The rename now moves the version that is there, and has the kernel drop the older inode from the new name.
 `TestRenameOfAFileThatKeepsArriving` failed within seconds before.
+
+**The test then grew slow:** 103 s, and over eight minutes on a loaded machine. We suspected the reading of the name's history. A profile showed half of
+both devices' time in `folder.records.slot`: most renames leave a conflict copy, and each use of a name reads all of its copies. The test now moves to a new name
+after 25 renames. With the fix taken out, 1,000 such renames failed 3 runs of 5, so it makes 3,000, which failed 6 of 6. The old test failed 2 of 2.
+The cost itself is still there: a name with hundreds of conflict copies takes tens of milliseconds to change.

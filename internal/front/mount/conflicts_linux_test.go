@@ -10,11 +10,14 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
 )
 
 func TestEditArrivesWhileOpen(t *testing.T) {
@@ -276,46 +279,57 @@ func TestOpenWhileRenamedOver(t *testing.T) {
 	}
 }
 
-// keepsArriving returns a device whose file "f" another saves over and over.
-func keepsArriving(t *testing.T) *device {
+// keepsArriving returns a device whose file "f" another saves over and over, until turnTo names the next.
+func keepsArriving(t *testing.T) (a *device, turnTo func(name string)) {
 	a, b := pair(t)
 	a.write("f", "0")
 	sync(a, b)
+	var busy atomic.Pointer[string]
+	busy.Store(new("f"))
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		for i := 0; ctx.Err() == nil; i++ {
-			if _, err := b.API.Change(api.Wait{Level: api.Saved}).Put(context.WithoutCancel(ctx), "f", strings.NewReader(fmt.Sprint("B", i))); err != nil {
+			if _, err := b.API.Change(api.Wait{Level: api.Saved}).Put(context.WithoutCancel(ctx), *busy.Load(), strings.NewReader(fmt.Sprint("B", i))); err != nil {
 				t.Error(err)
 			}
 		}
 	}()
 	t.Cleanup(func() { stop(); <-done })
-	return a
+	return a, func(name string) {
+		busy.Store(&name)
+		a.world.Eventually(name+" arrives", func() error { _, err := os.Stat(a.path(name)); return err })
+	}
 }
 
 func TestRenameOfAFileThatKeepsArriving(t *testing.T) {
-	a := keepsArriving(t)
-	for moved := 0; moved < 200; {
+	a, _ := keepsArriving(t)
+	for moved, last := 0, time.Now(); moved < 200; {
 		to := fmt.Sprint("moved", moved)
 		if err := syscall.Rename(a.path("f"), a.path(to)); !errors.Is(err, fs.ErrNotExist) {
 			must(t, err)
 			if got := a.read(to); got != "0" && !strings.HasPrefix(got, "B") {
 				t.Fatalf("%s holds %q", to, got)
 			}
-			moved++
+			moved, last = moved+1, time.Now()
+		} else if time.Since(last) > proctest.Patience {
+			t.Fatalf("after %d moves, the file no longer arrives", moved)
 		}
 	}
 }
 
 func TestRenameOverAFileThatKeepsArriving(t *testing.T) {
-	a := keepsArriving(t)
-	for i := range 1000 {
-		must(t, os.WriteFile(a.path("new"), fmt.Append(nil, "A", i), 0o644))
-		must(t, syscall.Rename(a.path("new"), a.path("f")))
-		if err := syscall.Unlink(a.path("f")); !errors.Is(err, fs.ErrNotExist) {
-			must(t, err)
+	a, turnTo := keepsArriving(t)
+	for round := range 120 { // Most renames leave a conflict copy, and each use of a name reads all of its copies.
+		name := fmt.Sprint("f", round)
+		turnTo(name)
+		for i := range 25 {
+			must(t, os.WriteFile(a.path("new"), fmt.Append(nil, "A", round, i), 0o644))
+			must(t, syscall.Rename(a.path("new"), a.path(name)))
+			if err := syscall.Unlink(a.path(name)); !errors.Is(err, fs.ErrNotExist) {
+				must(t, err)
+			}
 		}
 	}
 }
