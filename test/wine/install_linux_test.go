@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"lockbox/internal/front/demo/machine"
 	"lockbox/test/proctest"
 )
 
@@ -18,7 +19,17 @@ const runKey = `HKCU\Software\Microsoft\Windows\CurrentVersion\Run`
 
 func onC(path string) string { return filepath.Join(os.Getenv("WINEPREFIX"), "drive_c", path) }
 
+// msiexec first waits until the installed programs have ended. Otherwise it would ask for a restart.
 func msiexec(t *testing.T, action, installer string) error {
+	must(t, machine.Poll("no installed program runs", func() error {
+		processes, err := filepath.Glob("/proc/*/cmdline")
+		for _, process := range processes {
+			if line, _ := os.ReadFile(process); bytes.Contains(line, []byte(`Program Files\Lockbox`)) {
+				return fmt.Errorf("%q does", line)
+			}
+		}
+		return err
+	}))
 	_, err := wine(t, "msiexec", action, dos(filepath.Join(built, installer)), "/qn")
 	return err
 }

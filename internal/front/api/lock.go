@@ -20,11 +20,7 @@ const (
 	StateLocking = "locking"
 )
 
-const (
-	lockPoll = 10 * time.Millisecond
-	// lockGap is the longest that a device which is locking may leave its socket unanswered.
-	lockGap = 10 * time.Second
-)
+const lockPoll = 10 * time.Millisecond
 
 var errLocked = errors.New("this device is locked: run `lockbox unlock`")
 

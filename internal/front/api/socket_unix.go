@@ -9,10 +9,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // maxSocketPath is the longest socket address that every platform takes.
 const maxSocketPath = 103
+
+// lockGap is the longest that a device which is locking may leave its socket unanswered.
+const lockGap = 10 * time.Second
 
 const newSocketName = "api.new"
 

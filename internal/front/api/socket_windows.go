@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pipe"
 )
+
+// lockGap is the longest that a device which is locking may have no pipe. A new process
+// starts meanwhile, which a virus scanner may hold up.
+const lockGap = 2 * time.Minute
 
 // Listen opens the API's pipe for a home that the caller has locked.
 func Listen(home string) (l net.Listener, err error) {

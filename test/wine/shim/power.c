@@ -9,10 +9,12 @@ struct subscriber {
 
 static WCHAR file[MAX_PATH];
 
+static BOOL sleeps(void) { return GetFileAttributesW(file) != INVALID_FILE_ATTRIBUTES; }
+
 static DWORD WINAPI watch(void *subscriber) {
 	struct subscriber *s = subscriber;
-	for (BOOL asleep = FALSE;; Sleep(20))
-		if (asleep != (GetFileAttributesW(file) != INVALID_FILE_ATTRIBUTES)) {
+	for (BOOL asleep = sleeps();; Sleep(20))
+		if (asleep != sleeps()) {
 			asleep = !asleep;
 			s->callback(s->context, asleep ? PBT_APMSUSPEND : PBT_APMRESUMEAUTOMATIC, NULL);
 		}

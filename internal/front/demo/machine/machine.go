@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"lockbox/internal/front/api"
@@ -61,11 +62,17 @@ func New(program, dir, name string) *Machine {
 	}
 }
 
+// given has the addresses that FreeAddr has tried. One is free until its machine starts, but not for another.
+var given sync.Map
+
 // FreeAddr returns an unused loopback address, below the ports that the system
 // hands out by itself.
 func FreeAddr() (addr string, err error) {
 	for range 100 {
 		addr = net.JoinHostPort(loopbackHost(), strconv.Itoa(20000+rand.IntN(12000)))
+		if _, taken := given.LoadOrStore(addr, nil); taken {
+			continue
+		}
 		var l net.Listener
 		if l, err = net.Listen("tcp", addr); err == nil {
 			return addr, l.Close()
