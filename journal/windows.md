@@ -52,6 +52,16 @@ wixl 0.101 rejects `<Environment>`, so `msibuild` adds that table. It ignores `A
 - It gives a pipe's first client the instance that should only hold the name. The listener dials itself once.
 - It merges the parent's access list into a protected one, and keeps only Unix modes. The home's list is tested under a private parent.
 - `GetFileInformationByHandle` fails on a Unix file that is inherited as standard output, so `init >file` fails from a Unix shell.
-- `link`'s `TestResetDiscardsWhatTheKernelHolds` sees an orderly end where it wants a reset. That was not traced, and should be the first test to run on Windows, since evictions rely on it.
+- `link`'s `TestResetDiscardsWhatTheKernelHolds` passed 20 of 20 alone, and saw an orderly end under load or `strace`. The trace shows that `SO_LINGER` is set and the queue dropped, so Wine seems to lose the reader's error. It should be among the first tests to run on Windows, since evictions rely on it.
+
+## Making the run repeatable
+
+| Seen | Cause | Remedy | After |
+|---|---|---|---|
+| 2 of 11 whole runs had a process exit 1 in silence. In a loop, 2 of about 35,000 starts did. | The kernel puts the heap anywhere in a gigabyte, now and then on the page that Wine needs at `0x7ffe0000`. | Debian's `wine64-preloader` | 0 of 51,000 |
+| 2 of 2,786 runs of `lockbox version` were killed, and dozens printed `wine client error`. | Wine's orderly exit races with Go's threads. | The prefix makes an exit immediate. | 0 of 3,720, and no such line |
+| A test's directory could sometimes not be removed. | It left a file open, which a finalizer usually closed. | Close it. The packages' tests now run with little garbage collection, so that such a leak fails every time. | |
+
+The first 14,000 starts of the loop showed nothing, which nearly ruled the right guess out. `WINEDEBUG=-all` had hidden the message.
 
 CI leaves out the slow packages that have no code for Windows. Run once, `mesh`, `invite`, `lan`, `clearance`, `table` and the rest of `link` passed. In `files` one test failed, which takes the local file system for its model.

@@ -38,6 +38,7 @@ func TestATornUnsyncedTailIsNoDamage(t *testing.T) {
 	d, state, file := New(home, sealer), &State{Name: "f", Size: 4}, strings.NewReader("text")
 	all := Changes{Written: []Span{{0, 4}}}
 	err := errors.Join(d.Append(state, file, all), d.Write(state, file, all, Changes{}))
+	defer d.Close()
 	synced := d.size
 	for range 3 {
 		err = errors.Join(err, d.Append(state, file, all))
