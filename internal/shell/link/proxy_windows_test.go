@@ -39,7 +39,9 @@ func TestTheProxyComesFromWindowsSettings(t *testing.T) {
 		t.Errorf("while the script does not come, the proxy is %q, %v", got, err)
 	}
 	close(asked)
-	defer func() { <-scriptRuns.DoChan("hub.test:443 "+server.URL+"/proxy.pac", func() (any, error) { return nil, nil }) }() // The last run ends first.
+	defer func() {
+		<-scriptRuns.DoChan("hub.test:443 "+server.URL+"/proxy.pac", func() (any, error) { return nil, nil })
+	}() // The last run ends first.
 	for end := time.Now().Add(time.Minute); proxyUnder(settings, "hub.test:443") != "scripted:8080"; {
 		if time.Now().After(end) {
 			t.Fatal("the script's answer is never used")
