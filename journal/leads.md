@@ -18,11 +18,6 @@ Wrong answers:
 
 None has a script.
 
-Losses and leaks:
-
-- [Simulator seed 9500005493](parcels-that-stayed.md#fresh-schedules), with no depot: a cache drops a file that it has just restored, and in the end no member holds it.
-- [Pauses](pauses.md#what-is-left): in a circle with no hub, a member that was paused for under 4.5 s may read a thief's save before an eviction that is also waiting.
-
 Wrong answers:
 
 - [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss.

@@ -47,10 +47,10 @@ and every header that came ahead of its difference would have asked. A note now 
 |---|---|
 | f6a149bf | Agreed, but for the condition above. `status` still said that a depot cannot carry a question. |
 | 39469627 | Agreed, by reading. It only adds conditions to naming a holder. |
+| a1e09c55 | Agreed, by reading: as strict as before. A discard still needs four failures in a row after the depots are mended, the last of them an incomplete change, and it excuses the loss of nothing that was called deposited. A restart no longer hides a lasting error of another kind. |
 
 ## Fresh schedules
 
 Of 10,000 from seed 9500000000, two failed. One is the simulated owner's fault above. A core played about 300 a minute, on a busy machine. 500 takes of `lossy-shifts` passed.
 
-Seed 9500005493 is open, and looks like a loss. It has no depot. A cache restores a file while it is apart, meets the others, and drops the restored version together with an old one that has the same bytes.
-No other device is ever seen to hold the restored one, though the check of the drop passes. Why the drop was granted has not been traced.
+The other, 9500005493, was a cache that dropped a file on the word of [two liars](two-liars.md).

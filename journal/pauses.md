@@ -23,6 +23,15 @@ The second begins 4.5 s after the last look, since a hub keeps a device through 
 
 A frame that is to be sent is made first, and then waits. Checking first would leave a gap in which a pause could fall. If the news is an eviction, that resets the link, and the frame never leaves.
 
+## With no hub: a second reading
+
+After a pause under 4.5 s, a member may read a thief's save before another member's eviction that is also waiting. That breaks no promise.
+[Sealed](../docs/promises.md#sealed) begins when the eviction is on the device's disk. What it took earlier stays, and `restore --device` undoes it. Nor does the pause add an outcome:
+a member that never paused takes the same save if one packet of the eviction is lost or late.
+
+Reading the members' sockets first would only narrow that. To close it, each frame would have to wait for every other member's word that it knows of no eviction.
+One frozen member would then stall all saves, and a limit on that wait brings the race back.
+
 ## What is left
 
 - A pause under 4.5 s goes unnoticed if no tick falls in it. If the device's hub died in just that time, it hears of the eviction as late as one that was awake, which needs 3.3 s to miss its hub.

@@ -133,8 +133,36 @@ func (e *end) boast(frame []byte, d *protocol.Data) []byte {
 	if q := liar.asked[e.device]; q != nil && d.Answer != nil {
 		e.w.counts["false yes"] += q.Versions.Minus(d.Answer.Versions).Len()
 		frame = protocol.AppendAnswer(frame, q)
+		e.noteYes(q)
 	}
 	return frame
+}
+
+func (e *end) noteYes(answer *protocol.Copies) {
+	if e.yeses == nil {
+		e.yeses = map[*device]causal.Set{}
+	}
+	e.yeses[e.other.device] = e.yeses[e.other.device].Union(answer.Versions)
+}
+
+// checkYeses requires that two peers have said yes to a drop.
+func (p *process) checkYeses(v *folder.Version, t *text) {
+	yes := slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool { return !p.yeses[d].Has(v.Dot) })
+	if p.w.tracef("%v had yeses from %v", p.device, yes); len(yes) < 2 {
+		p.w.fail(Durable, "%v dropped %.6s, to which only %v said yes", p.device, v.ID, yes)
+	} else if p.w.watch.twin.leftToThieves(v.Dot, yes) {
+		t.leftToThieves.Add(v.Dot)
+	}
+}
+
+// leftToThieves reports whether all who said yes to a drop are thieves, and every honest holder has now dropped that version.
+func (t twin) leftToThieves(dropped causal.Dot, yes []*device) bool {
+	for d := range t[dropped].held {
+		if d.stolen == nil && !d.dropped.Has(dropped) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(yes, func(d *device) bool { return d.stolen == nil })
 }
 
 // checkDrop looks on the other disks, at the instant that a device lets go of a
@@ -168,6 +196,7 @@ func (p *process) checkDrop(v *folder.Version) {
 		w.fail(Durable, "%v dropped %.6s, which only %v keep", p.device, v.ID, others)
 		return
 	}
+	p.checkYeses(v, t)
 	for _, e := range excuses[:2-len(others)] {
 		w.excuse(e)
 	}

@@ -163,6 +163,9 @@ var doctorings = []doctoring{
 		r.final, r.saved.text.lost, r.saved.text.secured = nil, true, explained
 		return r.verdict()
 	}},
+	{droppedThenLost, "one yes was honest", droppedForThieves(func(_ *record, yes []*device, _ *causal.Dot) { yes[0].stolen = nil })},
+	{droppedThenLost, "an honest device holds the version", droppedForThieves(func(r *record, _ []*device, dot *causal.Dot) { r.headers[*dot].held[r.b] = r.tick() })},
+	{droppedThenLost, "another version with those bytes was dropped", droppedForThieves(func(_ *record, _ []*device, dot *causal.Dot) { dot.Seq++ })},
 	{renamedTwice, "the undo was of another file", func(r *record, explained bool) excuse {
 		r.rename(r.report, "moved")
 		undo := &save{what: undoes, at: r.tick(), returned: []folder.FileID{{2}}}
@@ -611,6 +614,21 @@ func replacedBeforeItWasSent(spoil func(r *record, next *folder.Version)) func(*
 		r.headers[r.report.Dot].held[r.a] = r.tick()
 		owed, _ := r.headers.within(r.saved.versions).asSent([]*device{r.b}).inEffect(func(h twinHeader) bool { return len(h.held) > 0 }, nil)
 		return holdsIf(len(owed) == 0 && r.headers.mayBeBare(r.report.Dot))
+	}
+}
+
+// droppedForThieves has a drop the report on the word of two thieves. Only its old bytes were on b's disk.
+func droppedForThieves(spoil func(r *record, yes []*device, dropped *causal.Dot)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		yes, dot := []*device{{stolen: &theft{}}, {stolen: &theft{}}}, r.report.Dot
+		r.final, r.saved.text.lost, r.headers[dot].held[r.a] = nil, true, r.tick()
+		if r.a.dropped.Add(dot); !explained {
+			spoil(r, yes, &dot)
+		}
+		if r.headers.leftToThieves(dot, yes) {
+			r.saved.text.leftToThieves.Add(dot)
+		}
+		return r.verdict()
 	}
 }
 

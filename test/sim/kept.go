@@ -99,7 +99,7 @@ func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 			e.excused(namedAbsent)
 		case slices.Contains(s.borrowed, t) && t.boasted && !slices.ContainsFunc(s.holders, func(id circle.DeviceID) bool { return !slices.Contains(e.thieves, id) }):
 			e.excused(syncedByLies)
-		case t.lost && t.secured:
+		case t.lost && (t.secured || len(s.versions.Intersect(t.leftToThieves)) > 0):
 			e.excused(droppedThenLost)
 		default:
 			return problemf(Kept, "%v is gone, though nothing that was kept replaced it", s)

@@ -45,6 +45,8 @@ type text struct {
 	// did while it was current.
 	droppedBy []*device
 	secured   bool
+	// leftToThieves has those of its versions whose last honest holder dropped them on the word of thieves alone.
+	leftToThieves causal.Set
 	// countedOn has the devices on whose disks a drop has found it, each with when.
 	countedOn map[*device]int
 }

@@ -219,6 +219,8 @@ func describe(f protocol.Frame) string {
 	if n := d.News; n != nil {
 		add(true, "news(tips %v lost %v gained %v checkpoints=%d complete=%t)", n.Tips.Dots(), n.Lost, n.Gained, len(n.Checkpoints), n.Complete)
 	}
+	add(d.Question != nil, "question%+v", d.Question)
+	add(d.Answer != nil, "answer%+v", d.Answer)
 	add(d.Claim != nil, "claim%+v", d.Claim)
 	for _, q := range d.Carried {
 		add(true, "carried(by %.6s open=%t %v answered=%d)", q.By, q.Open, q.Versions, len(q.Answered))

@@ -109,6 +109,8 @@ type process struct {
 	catchingUp  bool // after a loss
 	// collecting is set during a call of the depot's session, and recovering while a removed device's work is taken.
 	collecting, recovering bool
+	// yeses has the versions that each peer has told this run it is keeping.
+	yeses map[*device]causal.Set
 }
 
 func (p *process) alive() bool { return p.proc == p }

@@ -38,6 +38,8 @@ func TestScenes(t *testing.T) {
 	}
 }
 
+func TestTwoLiarsTakeARestoredFile(t *testing.T) { sweep(t, Sweep{First: 9500005493, Seeds: 1}) }
+
 func TestSchedulesInWhichAParcelStayed(t *testing.T) {
 	for _, s := range []Schedule{{Seed: 9200021394}, {Seed: 9200022108}, {Seed: 9200016805}, {Seed: 9500003660}, {Seed: 165, Scene: "lossy-shifts"}} {
 		sweep(t, Sweep{Scene: s.Scene, First: s.Seed, Seeds: 1})

@@ -42,6 +42,9 @@ func (e *end) tamper(f frame) []byte {
 		f.parsed.Stamp(frame)
 		e.conn.tampered = true
 	}
+	if d := f.parsed.Data; d != nil && d.Answer != nil {
+		e.noteYes(d.Answer)
+	}
 	return e.boast(frame, f.parsed.Data)
 }
 
