@@ -13,7 +13,7 @@ import (
 func (r *Replica) DialAnswered(member circle.DeviceID, trip time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.catchUp.DialAnswered(member, trip, r.cfg.Now()) && r.book.Peer(member) != nil && !slices.Contains(r.peers.onlineIDs(), member) {
+	if r.catchUp.DialAnswered(member, trip, r.cfg.Now()) && r.book.Peer(member) != nil && !slices.Contains(r.peers.connectedIDs(), member) {
 		r.catchUp.noteNews()
 	}
 }

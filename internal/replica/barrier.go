@@ -142,7 +142,7 @@ func (p *peers) owesAnswer(id circle.DeviceID, ping uint64) bool {
 }
 
 func (s *Session) owesAnswer(ping uint64) bool {
-	return s.member && (s.flow == nil || !s.flow.reported() || s.flow.pong < ping || s.flow.meeting.theirs)
+	return s.online() && (s.flow == nil || !s.flow.reported() || s.flow.pong < ping || s.flow.meeting.theirs)
 }
 
 // whole reports whether nothing is lost. If something is, it fails the barrier, but only once no

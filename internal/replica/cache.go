@@ -224,11 +224,14 @@ func (c *cacher) work() time.Time {
 	defer r.mu.Unlock()
 	if r.alarms[Cache].Rung(r.cfg.Now()) && r.health.usable() == nil && !r.cfg.Salvage {
 		r.pins.Sort()
+		r.askForUpdates()
 		r.wants.poke()
 		c.answer()
 		if c.on() {
 			c.rewant()
 			c.dropGranted()
+		}
+		if c.on() && (!r.meter.on || r.wants.short()) { // What it dropped might have to be paid for again.
 			c.trim()
 		}
 		r.clock.Signal(Progress)

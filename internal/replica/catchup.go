@@ -115,9 +115,9 @@ func (c *catchUp) Probing() bool {
 
 // dialsUntil returns how long a member that has no session may yet be met, or zero.
 func (c *catchUp) dialsUntil() time.Time {
-	r, met := c.r, c.r.peers.onlineIDs()
+	r, met := c.r, c.r.peers.connectedIDs()
 	reach := catchup.Reach{
-		Online: len(met), Listed: r.peers.present, HasLog: r.log.Len() > 0, Enrolled: r.hasHubs(), Settled: !r.contact.SettledAt.IsZero(),
+		Online: len(r.peers.onlineIDs()), Listed: r.peers.present, HasLog: r.log.Len() > 0, Enrolled: r.hasHubs(), Settled: !r.contact.SettledAt.IsZero(),
 	}
 	for _, p := range r.book.Peers {
 		if !slices.Contains(met, p.ID) {
@@ -131,14 +131,16 @@ func (c *catchUp) dialsUntil() time.Time {
 // awaitsOthers reports whether a member may yet be met, or has a session that is pending.
 func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 	r, p := c.r, &c.r.peers
-	if !r.clock.Passed(c.dialsUntil()) {
+	if r.contact.Paused {
+		return false
+	} else if !r.clock.Passed(c.dialsUntil()) {
 		return true
 	}
 	return slices.ContainsFunc(p.sessions, func(s *Session) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && c.Recent(r.cfg.Now())
-		return mayBeMember && pending(s) && (s.flow != nil && s.flow.owes() || !r.clock.Passed(s.heard.Add(s.patience())))
+		return mayBeMember && !s.paused() && pending(s) && (s.flow != nil && s.flow.owes() || !r.clock.Passed(s.heard.Add(s.patience())))
 	})
 }
 
@@ -304,7 +306,7 @@ func (c *catchUp) starting() bool {
 // expectsCall reports whether a device that has just started may yet be dialled.
 func (c *catchUp) expectsCall() bool {
 	r, until := c.r, c.CallsUntil()
-	if !r.cfg.Now().Before(until) || r.health.usable() != nil {
+	if !r.cfg.Now().Before(until) || r.health.usable() != nil || r.contact.Paused {
 		return false
 	}
 	r.clock.SignalAt(until)

@@ -183,8 +183,8 @@ func (w *wants) reconnecting() bool {
 	r := w.r
 	for _, p := range r.book.Peers {
 		until := w.endedAt[p.ID].Add(reconnectTime)
-		flowing := func(s *Session) bool { return s.peer == p.ID && s.flow != nil }
-		if r.cfg.Now().Before(until) && !slices.ContainsFunc(r.peers.sessions, flowing) && r.health.usable() == nil {
+		back := func(s *Session) bool { return s.peer == p.ID && (s.flow != nil || s.paused()) }
+		if r.cfg.Now().Before(until) && !slices.ContainsFunc(r.peers.sessions, back) && r.health.usable() == nil && !r.contact.Paused {
 			r.clock.SignalAt(until)
 			return true
 		}
@@ -232,8 +232,14 @@ func (l *Lease) explain(err error) error {
 
 // whoHas returns ErrNotHere, with the names of a version's holders.
 func (w *wants) whoHas(d causal.Dot) error {
+	if w.r.contact.Paused {
+		return fmt.Errorf("%w: %w", ErrNotHere, ErrPaused)
+	}
 	var names []string
 	for _, id := range w.r.book.Holders(d) {
+		if slices.Contains(w.r.peers.membersWith((*Session).paused), id) {
+			return fmt.Errorf("%w: %q has it, and is paused", ErrNotHere, w.r.log.Label(id))
+		}
 		names = append(names, fmt.Sprintf("%q", w.r.log.Label(id)))
 	}
 	if names == nil {

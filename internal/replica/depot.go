@@ -187,7 +187,7 @@ func (r *Replica) awaitsDepotPing(ping uint64) bool {
 		}
 		until = clock.Latest(s.heard, s.askedAt).Add(depotPatience)
 	}
-	if !r.cfg.Now().Before(until) || r.health.usable() != nil {
+	if !r.cfg.Now().Before(until) || r.health.usable() != nil || r.contact.Paused {
 		return false
 	}
 	r.clock.SignalAt(until)

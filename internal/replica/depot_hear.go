@@ -245,7 +245,7 @@ func (f *flow) takeGreeting(g *protocol.Greeting) {
 func (f *flow) endGreeting() {
 	r, h := f.r, f.session.theirs
 	if m := r.depot.members[f.session.peer]; m != nil && h != nil && f.reported() {
-		m.Checkpoints, m.Limited, m.Filling = f.pulling.Checkpoints, h.Caches || h.Full, false
+		m.Checkpoints, m.Limited, m.Filling = f.pulling.Checkpoints, h.Caches || h.Full || h.Metered, false
 		r.index.soon()
 	}
 	r.depot.stir()

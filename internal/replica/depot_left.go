@@ -119,7 +119,7 @@ func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*Depo
 	case cmp.Or(err, r.health.writable()) != nil:
 		return cmp.Or(err, r.health.writable())
 	case asked == nil || s == nil:
-		return ErrNoDepot
+		return cmp.Or(r.pausedErr(), ErrNoDepot)
 	default:
 		items, dots := r.leftBy(id)
 		if len(items) == 0 && r.depot.listing.Partial {
@@ -161,7 +161,7 @@ func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *De
 	}
 	return r.clock.Await(ctx, func() (bool, error) {
 		if session.closed {
-			return true, ErrNoDepot
+			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
 		} else if awaited == 0 && failure == nil {
 			slices.SortStableFunc(versions, func(a, b *arrival) int { return cmp.Compare(a.Header.Time, b.Header.Time) })
 			f(session, versions, left)
@@ -256,6 +256,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 			s.recovering.AddAll(it.Label.Whole.Intersect(taken))
 		}
 		s.failed.RemoveAll(taken)
+		r.askFor(taken)
 		s.offer()
 		session, stalled, partial = s, len(d.versions)+len(unsupplied) > 0, r.depot.listing.Partial
 	})
@@ -266,7 +267,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 			case len(lacking) == 0 && durable:
 				return true, nil
 			case session.closed:
-				return true, cmp.Or(r.health.usable(), ErrNoDepot)
+				return true, cmp.Or(r.health.usable(), r.pausedErr(), ErrNoDepot)
 			case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
 				return true, errNoRoom
 			case durable && session.failed.Union(r.wants.Unfit).Includes(lacking):
@@ -301,7 +302,7 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 		if !slices.ContainsFunc(discarded, func(it *deposit.Item) bool { return !it.Gone }) {
 			return true, nil
 		} else if session.closed {
-			return true, ErrNoDepot
+			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
 		}
 		return false, nil
 	})

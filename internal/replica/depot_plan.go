@@ -20,7 +20,7 @@ import (
 func (r *Replica) away() []*copies.Report {
 	reports := slices.Clone(r.book.Peers)
 	for f := range r.peers.flows() {
-		if h := f.session.theirs; !r.depot.peersAsleep() && (h == nil || !h.Full) {
+		if h := f.session.theirs; !r.depot.peersAsleep() && (h == nil || !h.Full && !h.Metered) {
 			reports = slices.DeleteFunc(reports, func(p *copies.Report) bool { return p == f.report })
 		}
 	}
@@ -146,7 +146,7 @@ func (r *Replica) deposits() bool {
 	return r.depot.open() != nil && r.depot.refusal == nil && !r.limited()
 }
 
-func (r *Replica) limited() bool { return r.cache.on() || r.wants.short() }
+func (r *Replica) limited() bool { return r.cache.on() || r.wants.short() || r.meter.on }
 
 // A pick is a version whose content is to go with a parcel.
 type pick struct {

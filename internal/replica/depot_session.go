@@ -87,7 +87,7 @@ func (r *Replica) connectDepot(name string, link DepotLink, oneWay bool) *DepotS
 	defer r.mu.Unlock()
 	d, now := &r.depot, r.cfg.Now()
 	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, oneWay: oneWay, cramped: make(chan struct{}, 1), began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
-	if d.end(); err != nil || sealer.Epoch() != r.log.Epoch() || r.health.usable() != nil {
+	if d.end(); err != nil || sealer.Epoch() != r.log.Epoch() || r.health.usable() != nil || r.contact.Paused {
 		s.closed = true
 		link.Reset()
 		return s
@@ -238,7 +238,7 @@ func (s *DepotSession) askForChunks(l lane.Lane) {
 	}
 	r, fetcher, now := s.r, &s.r.wants.fetcher, s.r.cfg.Now()
 	ids := fetcher.Demands(s.source, l, now)
-	if l == lane.Bulk && !r.wants.paused() {
+	if l == lane.Bulk && !r.wants.putOff() {
 		r.wants.fill(&s.supplier)
 		ids = append(ids, fetcher.Requests(s.source, fetch.Spare, now)...)
 	}

@@ -211,7 +211,7 @@ func (a *archive) noteFirm(dots causal.Set) {
 	r.index.touch()
 	for f := range r.peers.flows() {
 		// A writer who waits for all members waits to hear this from a cache.
-		if news := dots.Minus(f.report.Firm); len(news) > 0 || r.cache.on() {
+		if news := dots.Minus(f.report.Firm); len(news) > 0 || r.cache.on() || r.meter.on {
 			f.untold.NoteFirm(dots)
 			f.wake(lane.Urgent)
 		}

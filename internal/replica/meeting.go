@@ -97,7 +97,7 @@ func (r *Replica) reviewMeetings() {
 		f.answerPing()
 	}
 	awaited := func(s *Session) bool {
-		return s.member && (s.flow == nil || !s.flow.meeting.learnt) && !r.clock.Passed(s.heard.Add(silenceTime))
+		return s.online() && (s.flow == nil || !s.flow.meeting.learnt) && !r.clock.Passed(s.heard.Add(silenceTime))
 	}
 	was := w.informed
 	w.informed = len(r.book.Peers) == 0 || some && (was || !slices.ContainsFunc(r.peers.sessions, awaited))

@@ -20,7 +20,9 @@ func (w *wants) rank(v *folder.Version) fetch.Rank {
 // mostPressing returns the queued, current versions that a peer should supply next.
 func (w *wants) mostPressing(f *supplier) (causal.Set, fetch.Rank) {
 	r := w.r
-	if edits := w.Edits(f.report, r.archive.tree.Waiting); len(edits) > 0 {
+	if r.meter.on {
+		return r.affordable(w.Current.Union(w.Large)).Intersect(f.report.Content), fetch.Needed
+	} else if edits := w.Edits(f.report, r.archive.tree.Waiting); len(edits) > 0 {
 		return edits, fetch.Needed
 	} else if r.cache.unsure() {
 		return nil, fetch.Spare
@@ -50,15 +52,15 @@ func (w *wants) take(queue *causal.Set, among causal.Set, n int) (versions []*fo
 	return versions, any
 }
 
-// paused reports whether content that nobody waits for is put off: the disk is full, or the
+// putOff reports whether content that nobody waits for is put off: the disk is full, or the
 // names have yet to come.
-func (w *wants) paused() bool {
+func (w *wants) putOff() bool {
 	return w.r.space.Full() || !w.r.catchUp.Filled && w.r.puller.from != nil
 }
 
 // fill starts fetches of what a peer has.
 func (w *wants) fill(f *supplier) {
-	if !f.mayOffer || w.paused() {
+	if !f.mayOffer || w.putOff() {
 		return
 	}
 	w.guess(f)
@@ -70,7 +72,7 @@ func (w *wants) fill(f *supplier) {
 	case len(dots) > 0:
 		f.mayOffer = w.fillSmall(dots) || w.fillLarge(dots, maxLarge-large)
 	default:
-		f.mayOffer = large == 0 && all < step && !w.r.catchUp.Starting && w.fillHistory(f)
+		f.mayOffer = large == 0 && all < step && !w.r.catchUp.Starting && !w.r.meter.on && w.fillHistory(f)
 	}
 	if f.mayOffer {
 		f.source.Wake()
@@ -132,7 +134,7 @@ func (w *wants) guess(f *supplier) {
 	r, waiting := w.r, w.r.archive.firm.Waiting()
 	f.guessed = f.guessed.Intersect(waiting)
 	unheld, _ := r.book.Count(waiting.Intersect(w.Current).Union(waiting.Intersect(w.Large)).Minus(f.guessed).Minus(w.Expected))
-	for _, d := range r.archive.own(unheld).Take(step) {
+	for _, d := range r.archive.own(r.affordable(unheld)).Take(step) {
 		if all, _ := w.fetcher.Active(fetch.Spare); all > maxFetches {
 			return
 		} else if v := r.archive.tree.Get(d); v != nil && v.Content.Level > 0 {

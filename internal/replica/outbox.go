@@ -88,7 +88,9 @@ func (b *outbox) promises(v *folder.Version) bool {
 func (b *outbox) add(item uplink.Item, turn uplink.Turn, ship *shipment) {
 	r, f := b.r, b.flow
 	if item.Step == uplink.Piece {
-		ship.addChunk(item.Chunk.ID, int(item.Chunk.Size))
+		if !f.session.metered() {
+			ship.addChunk(item.Chunk.ID, int(item.Chunk.Size))
+		}
 		return
 	}
 	v := ship.get(r, item.Dot)

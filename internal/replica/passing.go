@@ -77,7 +77,7 @@ func (w *wants) reviewStranded() {
 		return
 	}
 	w.strandedAt = time.Time{}
-	lacking := w.lacking()
+	lacking := r.affordable(w.lacking())
 	unoffered := lacking.Minus(r.peers.offered(lacking))
 	stranded := unoffered.Intersect(w.unoffered)
 	if w.unoffered = unoffered; !stranded.Includes(unoffered) {

@@ -53,10 +53,17 @@ func (p *peers) anySupplier() bool { return p.anyFlow() || p.depot.standsIn() }
 // stranded reports whether there are members but no flow, and a shell to tell.
 func (p *peers) stranded() bool { return p.wanted != nil && len(p.book.Peers) > 0 && !p.anyFlow() }
 
-// onlineIDs returns the members that have a session.
-func (p *peers) onlineIDs() (ids []circle.DeviceID) {
+// connectedIDs returns the members that have a session.
+func (p *peers) connectedIDs() []circle.DeviceID {
+	return p.membersWith(func(*Session) bool { return true })
+}
+
+// onlineIDs returns those of them with which files may pass.
+func (p *peers) onlineIDs() []circle.DeviceID { return p.membersWith((*Session).online) }
+
+func (p *peers) membersWith(is func(*Session) bool) (ids []circle.DeviceID) {
 	for _, s := range p.sessions {
-		if s.member {
+		if s.member && is(s) {
 			ids = append(ids, s.peer)
 		}
 	}

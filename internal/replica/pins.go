@@ -36,7 +36,8 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 			return false, err
 		}
 		w := &r.wants
-		switch left := dots.Intersect(r.pins.Versions()).Intersect(r.archive.tree.Shown).Minus(r.book.Content); {
+		left := dots.Intersect(r.pins.Versions()).Intersect(r.archive.tree.Shown).Minus(r.book.Content)
+		switch r.askFor(left); {
 		case len(left) == 0:
 			return true, nil
 		case r.space.Full():

@@ -123,10 +123,10 @@ func (a *archive) voidCuts() causal.Set { return a.firm.Waived().Intersect(a.fir
 // isTweak reports whether a shown version gives no file its bytes.
 func (a *archive) isTweak(d causal.Dot) bool { return a.tree.Shown.Has(d) && !a.tree.Files.Has(d) }
 
-// showsWithout reports whether the peer keeps a cache, and has all that it needs to show a version.
+// showsWithout reports whether the peer keeps a cache or is metered, and has all that it needs to show a version.
 func (s *Session) showsWithout(d causal.Dot) bool {
 	r, p := s.r, s.r.book.Peer(s.peer)
-	return s.caches() && p.Headers.Has(d) && (p.Firm.Has(d) || !r.book.Firm.Has(d))
+	return (s.caches() || s.metered()) && p.Headers.Has(d) && (p.Firm.Has(d) || !r.book.Firm.Has(d))
 }
 
 // Wait blocks until all of a receipt has reached a level. It returns the
@@ -137,6 +137,9 @@ func (r *Replica) Wait(ctx context.Context, receipt *Receipt, level Level) (hold
 			err = cmp.Or(r.health.usable(), receipt.Err())
 		} else if level >= Deposited && len(receipt.young.Intersect(r.withheld.taken)) > 0 {
 			err = ErrTaken
+		}
+		if err == nil && receipt.needsTransfers(level, ok) {
+			err = r.pausedErr()
 		}
 		return ok, err
 	})
@@ -235,7 +238,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 			return len(ids) > 1
 		}
 		return len(ids) > 1 && here && !slices.ContainsFunc(r.peers.sessions, func(s *Session) bool {
-			return s.member && !slices.Contains(ids, s.peer) && !s.showsWithout(d)
+			return s.online() && !slices.Contains(ids, s.peer) && !s.showsWithout(d)
 		})
 	}
 	var followed causal.Set // A thief can write two versions that replace each other.

@@ -130,6 +130,7 @@ type Replica struct {
 	committer   committer
 	wants       wants
 	cache       cacher
+	meter       meter
 	fence       fence.Fence
 	pins        pins.Keeper
 	peers       peers
@@ -200,7 +201,7 @@ func (r *Replica) useStore(st *store.Store) {
 		r.clock.Signal(Membership)
 	}}
 	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
-	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits}
+	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits, Barred: r.tooCostly}
 }
 
 // Open loads a home, whose store and log may be old or missing, or in format 1.

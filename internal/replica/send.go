@@ -198,7 +198,7 @@ func (f *flow) appendAsks(frame []byte) []byte {
 		requests = append(requests, fetcher.Requests(f.source, fetch.Awaited, now)...)
 	}
 	awaited := len(requests) > 0
-	if !r.wants.paused() {
+	if !r.wants.putOff() {
 		requests = append(requests, fetcher.Requests(f.source, fetch.Spare, now)...)
 	}
 	if needed, _ := fetcher.Active(fetch.Needed); len(requests) > 0 && (awaited || needed > 0) {

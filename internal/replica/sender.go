@@ -34,7 +34,8 @@ type sender struct {
 func (s *sender) refresh() {
 	for f := range s.r.peers.flows() {
 		h := f.session.theirs
-		f.peer.Limited, f.peer.Asked = h != nil && (h.Full || h.Caches), f.requested.class()
+		f.peer.Metered = f.session.metered()
+		f.peer.Limited, f.peer.Asked = h != nil && (h.Full || h.Caches || h.Metered), f.requested.class()
 		if f.declined = f.declined.Intersect(s.queue.Queued()); len(f.declined) > 0 {
 			f.peer.Limited = true
 		}
@@ -154,7 +155,7 @@ type opening struct {
 func (s *sender) open(f *flow, v *folder.Version, job *uplink.Job, l lane.Lane) *opening {
 	o := &opening{job: job, small: l == lane.Urgent}
 	// A push would start from its first chunk again at each break. The peer asks only for what it lacks.
-	if s.r.brings(v) && !f.careful() && (o.small || !f.peer.Limited || v.Content.Size <= uplink.Small) {
+	if s.r.brings(v) && !f.careful() && !f.session.metered() && (o.small || !f.peer.Limited || v.Content.Size <= uplink.Small) {
 		o.content, o.bases = v.Content, f.bases(v)
 	}
 	return o

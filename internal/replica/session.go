@@ -192,7 +192,7 @@ func (s *Session) hello() *protocol.Hello {
 		h.Epoch, h.Heads = r.log.Epoch(), r.log.Heads()
 		h.Ready, h.Rewrapped, h.Full = s.cleared, r.rewrapper.stale() == 0, r.wants.short()
 		h.Caches, h.Ignored, h.Leaving = r.cache.on(), r.peers.ignored, r.peers.handovers > 0
-		h.Rules = r.rulesDigest()
+		h.Rules, h.Paused, h.Metered = r.rulesDigest(), r.contact.Paused, r.meter.on
 		if s.sent[lane.Urgent] == 0 && r.catchUp.Claim.Whole() {
 			h.Summary = r.catchUp.summary()
 		}

@@ -109,7 +109,7 @@ func (p *shipment) addContent(f *flow, v *folder.Version) {
 }
 
 func (p *shipment) load(f *flow, v *folder.Version, into *shipped) {
-	if !f.r.brings(v) || f.careful() && v.Content.Size > carefulTarget { // The peer asks for it.
+	if !f.r.brings(v) || f.session.metered() || f.careful() && v.Content.Size > carefulTarget { // The peer asks for it.
 		return
 	} else if bases := f.bases(v); v.Content.Size <= fetch.Small || bases != nil {
 		into.content, into.bases, p.bytes = v.Content, bases, p.bytes+int(min(v.Content.Size, fetch.Small))

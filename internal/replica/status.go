@@ -19,9 +19,10 @@ const smallFile = 1 << 20
 // Status is a summary of the replica at one instant.
 type Status struct {
 	// State is CatchingUp, or what the log says of this device.
-	State string
-	Epoch circle.Epoch
-	Files int
+	State  string
+	Epoch  circle.Epoch
+	Paused bool
+	Files  int
 	// Unsynced counts files with fewer than two copies. UnsyncedChanges counts
 	// deletions and directories too.
 	Unsynced, UnsyncedChanges int
@@ -90,6 +91,8 @@ type PeerStatus struct {
 	// Agreed says that the peer's log is ours, with no record more.
 	Agreed   bool
 	DiskFull bool
+	// Paused and Metered are what it has last given to SetPaused and SetMetered.
+	Paused, Metered bool
 	// Ignored is what it has last given to SetIgnored.
 	Ignored int
 	// Heard is when it last sent a frame.
@@ -109,7 +112,7 @@ func (r *Replica) Status() Status {
 		incoming = incoming.Union(f.pulling.Lead).Union(f.unasked())
 	}
 	s := Status{
-		State: CatchingUp, Epoch: r.log.Epoch(),
+		State: CatchingUp, Epoch: r.log.Epoch(), Paused: r.contact.Paused,
 		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: r.attic.any(), Foreign: r.attic.foreign,
@@ -168,20 +171,34 @@ func (r *Replica) Status() Status {
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !c.CatchingUp(h) && !r.attic.unreturned()) {
 		s.State = device.State.String()
 	}
+	s.Peers = r.peerStatuses()
+	return s
+}
+
+// Peers is Status.Peers, for callers that ask often.
+func (r *Replica) Peers() []PeerStatus {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.peerStatuses()
+}
+
+func (r *Replica) peerStatuses() (peers []PeerStatus) {
+	epoch := r.log.Epoch()
 	for _, session := range r.peers.sessions {
 		if !session.member {
 			continue
 		}
 		peer := PeerStatus{ID: session.peer, Heard: session.heard}
 		if h := session.theirs; h != nil {
-			peer.Agreed, peer.DiskFull, peer.Ignored = h.Epoch == s.Epoch, h.Full, int(h.Ignored)
-			if peer.Epoch, peer.Rewrapped = h.Epoch, h.Rewrapped; h.Ack == s.Epoch {
-				peer.Epoch = s.Epoch
+			peer.Agreed, peer.DiskFull, peer.Ignored = h.Epoch == epoch, h.Full, int(h.Ignored)
+			peer.Paused, peer.Metered = h.Paused, h.Metered
+			if peer.Epoch, peer.Rewrapped = h.Epoch, h.Rewrapped; h.Ack == epoch {
+				peer.Epoch = epoch
 			}
 		}
-		s.Peers = append(s.Peers, peer)
+		peers = append(peers, peer)
 	}
-	return s
+	return peers
 }
 
 // Holders returns the members with a durable copy of v. Call it inside View.

@@ -119,6 +119,7 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 	var ping uint64
 	var askedAt time.Time
 	err = r.clock.Await(ctx, func() (bool, error) {
+		r.askFor(*found)
 		if repairing := r.wants.repairing(*found); repairing || len(found.Intersect(r.wants.damaged)) == 0 {
 			return !repairing, r.health.usable()
 		} else if ping == 0 {
@@ -128,7 +129,7 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 		for _, s := range r.peers.sessions {
 			if f := s.flow; f != nil && f.reported() && f.pong >= ping {
 				answers++
-			} else if until := clock.Earliest(clock.Latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(fence.AnswerTime)); s.member && r.cfg.Now().Before(until) {
+			} else if until := clock.Earliest(clock.Latest(s.heard, askedAt).Add(silenceTime), askedAt.Add(fence.AnswerTime)); s.online() && r.cfg.Now().Before(until) {
 				r.clock.SignalAt(until)
 				return false, r.health.usable()
 			}

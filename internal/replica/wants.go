@@ -234,7 +234,7 @@ func (w *wants) lacking() causal.Set {
 
 // coming returns those of them that a peer in reach can supply.
 func (w *wants) coming() causal.Set {
-	lacking := w.lacking()
+	lacking := w.r.affordable(w.lacking())
 	return w.r.peers.offered(lacking).Union(lacking.Intersect(w.fetcher.Dots()))
 }
 

@@ -52,6 +52,7 @@ type Status struct {
 	CacheSize int64 `json:"cache_size,omitempty"`
 
 	Ignoring
+	Transfers
 
 	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
 	PhraseRequests []string `json:"phrase_requests,omitempty"`
@@ -82,6 +83,9 @@ type Device struct {
 	Online  bool   `json:"online"`
 	Self    bool   `json:"self"`
 	Relayed bool   `json:"relayed"`
+	// Paused and Metered are known of this device, and of those that are online.
+	Paused  bool `json:"paused,omitempty"`
+	Metered bool `json:"metered,omitempty"`
 	// Path is "direct" or "relay" for another member that is online.
 	Path    string `json:"path,omitempty"`
 	Sponsor string `json:"sponsor,omitempty"`

@@ -13,6 +13,7 @@ const (
 	DepotReady       = "ready"
 	DepotUnreachable = "unreachable"
 	DepotFull        = "full"
+	DepotPaused      = "paused"
 	DepotOff         = "off"
 	DepotRefusing    = "refusing"
 )
@@ -29,6 +30,8 @@ func depotState(s device.Status) string {
 	switch depot := s.Depot; {
 	case !depot.Expected || len(s.Log.Members()) < 2:
 		return ""
+	case s.Paused:
+		return DepotPaused
 	case errors.Is(depot.Refusal, replica.ErrDepotOff):
 		return DepotOff
 	case errors.Is(depot.Refusal, replica.ErrDepotFull):
@@ -89,6 +92,8 @@ func leftWork(known device.Safety) (problems []string) {
 func uncollected(d *device.Device, consequence string) []string {
 	if s := d.Status(); s.Depot.Partial && s.PeersOnline < len(s.Log.Members())-1 {
 		return []string{"The depot cannot give all that the others may have left there just now, so this device may lack some. " + consequence}
+	} else if depotState(s) == DepotPaused {
+		return []string{"This device is paused, so it may lack what the others have left in the depot. " + consequence}
 	} else if depotState(s) != DepotUnreachable {
 		return []string{}
 	}

@@ -17,6 +17,8 @@ func (s Status) Serving() bool { return s.State == "member" || s.State == "catch
 // Headline and Reason give the verdict as a title and the sentences under it.
 func (s Status) Headline() string {
 	switch {
+	case s.Paused && s.Serving():
+		return "Paused"
 	case s.Safe:
 		return "Safe to close the lid"
 	case s.State == "catching-up":
@@ -49,7 +51,9 @@ func (s Status) Facts(now time.Time) [][]string {
 		return [][]string{{"Device", fmt.Sprintf("%s (%s)", s.Name, text.ShortID(s.Device))}, {"Epoch", s.Epoch}}
 	}
 	peers := fmt.Sprintf("%d, with %d of the others online", len(s.Members), s.PeersOnline)
-	if s.PeersOnline == 0 && !s.LastHeard.IsZero() {
+	if s.Paused {
+		peers = strconv.Itoa(len(s.Members))
+	} else if s.PeersOnline == 0 && !s.LastHeard.IsZero() {
 		peers += "; last heard from one " + text.Ago(s.LastHeard, now)
 	}
 	rows := [][]string{
@@ -59,6 +63,9 @@ func (s Status) Facts(now time.Time) [][]string {
 		{"Here", s.whatIsHere()},
 		{"Traffic", fmt.Sprintf("%s sent, %s received", text.Bytes(s.BytesSent), text.Bytes(s.BytesReceived))},
 		{"Epoch", s.Epoch},
+	}
+	if s.UploadLimit > 0 || s.DownloadLimit > 0 {
+		rows = append(rows, []string{"Limits", s.Limits()})
 	}
 	if s.HubConnected {
 		rows = append(rows, []string{"Hub", "connected"})

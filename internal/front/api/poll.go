@@ -13,6 +13,9 @@ type Poll struct {
 	Asked []string `json:"asked"`
 	// NotAsked has those that were out of reach. What they have is unknown.
 	NotAsked []string `json:"not_asked"`
+	// Paused has those of them that are paused. Metered says that this device has fetched only names.
+	Paused  []string `json:"paused,omitempty"`
+	Metered bool     `json:"metered,omitempty"`
 	// Depots has the addresses of the hubs that a sync has collected from. NoDepot says that it tried, and none answered.
 	Depots  []string `json:"depots,omitempty"`
 	NoDepot bool     `json:"no_depot,omitempty"`

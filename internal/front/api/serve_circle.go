@@ -30,7 +30,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
 		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
 		Absent: now.Absent, AbsentUnsynced: now.AbsentThin, Unheld: now.Unheld, Stored: now.Stored, CacheSize: now.CacheSize,
-		Unfit: now.Unfit, PinnedAbsent: now.PinnedAbsent,
+		Unfit: now.Unfit, PinnedAbsent: now.PinnedAbsent, Transfers: Transfers(s.device.Transfers()),
 		LastHeard: now.LastHeard, Addresses: append([]string{}, now.Addrs...),
 	}
 	for _, member := range now.Log.Members() {
@@ -81,6 +81,10 @@ func (s *circleServer) devices(*http.Request) ([]Device, error) {
 			paths[peer.ID] = "relay"
 		}
 	}
+	transfers := map[circle.DeviceID]device.Transfers{s.device.ID(): s.device.Transfers()}
+	for _, peer := range s.device.Replica().Peers() {
+		transfers[peer.ID] = device.Transfers{Paused: peer.Paused, Metered: peer.Metered}
+	}
 	infos, log := s.device.Devices(), s.device.Log()
 	for _, info := range infos {
 		d := describeDevice(info.Device)
@@ -88,7 +92,7 @@ func (s *circleServer) devices(*http.Request) ([]Device, error) {
 			d.Path, d.Relayed = paths[info.ID], paths[info.ID] == "relay"
 		}
 		d.Label, d.Joined = log.Label(info.ID), log.Joined(info.ID)
-		d.LastHeard = info.Heard
+		d.LastHeard, d.Paused, d.Metered = info.Heard, transfers[info.ID].Paused, transfers[info.ID].Metered
 		devices = append(devices, d)
 	}
 	return devices, nil

@@ -77,7 +77,7 @@ func (c company) await(ctx context.Context, done Change, wait Wait, run waiter) 
 		return done, err
 	}
 	where := "saved on this device"
-	if depot := c.device.Replica().Depot(); errors.Is(gaveUp, errUnreachable) && depot.Open > 0 && run(ctx, replica.Deposited, time.Nanosecond) == nil {
+	if depot := c.device.Replica().Depot(); (errors.Is(gaveUp, errUnreachable) || errors.Is(gaveUp, errNoTaker)) && depot.Open > 0 && run(ctx, replica.Deposited, time.Nanosecond) == nil {
 		where = inDepot
 	}
 	return done, &Error{Code: CodeWaiting, Message: where + ", but " + gaveUp.Error(), Saved: &done}
@@ -89,6 +89,9 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 	if wait.Timeout != nil {
 		idle = max(*wait.Timeout, time.Nanosecond)
 	} else {
+		if levels[wait.Level] >= replica.Synced && c.onlyMetered() {
+			idle = meteredTimeout
+		}
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
 		defer cancel(nil)
@@ -98,10 +101,14 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 	err = run(ctx, levels[wait.Level], idle)
 	switch cause := context.Cause(ctx); {
 	case err == nil:
-	case errors.Is(cause, errOnlyMember), errors.Is(cause, errUnreachable), errors.Is(cause, errUndeposited):
+	case errors.Is(err, replica.ErrPaused), errors.Is(cause, replica.ErrPaused):
+		return replica.ErrPaused, nil
+	case errors.Is(cause, errOnlyMember), errors.Is(cause, errNoTaker), errors.Is(cause, errUnreachable), errors.Is(cause, errUndeposited):
 		return cause, nil
 	case errors.Is(err, files.ErrStalled) && c.device.Replica().Status().Refusing:
 		return fmt.Errorf("its disk is full, and the wait for other members made no progress for %v: free some space", idle.Round(time.Millisecond)), nil
+	case errors.Is(err, files.ErrStalled) && c.onlyMetered():
+		return cmp.Or(c.whyNoTaker(), errNoTaker), nil
 	case errors.Is(err, files.ErrStalled):
 		return fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond)), nil
 	}
@@ -118,6 +125,8 @@ func (c company) untilAlone(ctx context.Context, depotWillDo bool) error {
 			depot = c.device.Replica().Depot()
 		}
 		switch {
+		case c.device.Replica().Paused():
+			return replica.ErrPaused
 		case len(c.device.Online()) > 0:
 			connected = time.Now()
 		case len(c.device.Log().Members()) == 1:
@@ -129,9 +138,9 @@ func (c company) untilAlone(ctx context.Context, depotWillDo bool) error {
 			return fmt.Errorf("%w: %w", errUndeposited, depot.Refusal)
 		case depot.Expected && !depot.Absent: // It is being dialled.
 		case depot.Expected:
-			return fmt.Errorf("%w: `lockbox doctor` says why", errUndeposited)
+			return cmp.Or(c.whyNoTaker(), fmt.Errorf("%w: `lockbox doctor` says why", errUndeposited))
 		default:
-			return errUnreachable
+			return cmp.Or(c.whyNoTaker(), errUnreachable)
 		}
 		select {
 		case <-ctx.Done():
@@ -148,7 +157,7 @@ func (c company) gather(ctx context.Context) {
 	defer cancel()
 	for {
 		changed := c.device.Replica().Changed(replica.Membership)
-		if len(c.device.Online()) > 0 || len(c.device.Log().Members()) == 1 {
+		if len(c.device.Online()) > 0 || len(c.device.Log().Members()) == 1 || c.device.Replica().Paused() {
 			return
 		}
 		select {
@@ -183,8 +192,8 @@ func (s *writer) sync(r *http.Request) (Change, error) {
 	} else if HasCode(err, CodeWaiting) {
 		if waiting, _ := errors.AsType[*Error](err); len(depots) > 0 {
 			waiting.Saved.Poll = s.poll(s.device.Online(), depots)
-			if now := s.device.Status(); now.PeersOnline == 0 && now.DepositedChanges > 0 && now.DepositedChanges == now.UnsyncedChanges {
-				waiting.Message = inDepot + ", but " + errUnreachable.Error()
+			if now := s.device.Status(); !now.Paused && now.PeersOnline == 0 && now.DepositedChanges > 0 && now.DepositedChanges == now.UnsyncedChanges {
+				waiting.Message = inDepot + ", but " + cmp.Or(s.company.whyNoTaker(), errUnreachable).Error()
 			}
 		}
 		err = cmp.Or(s.imperilled(), err)
@@ -222,6 +231,7 @@ func (s *writer) poll(asked []circle.DeviceID, depots []string) *Poll {
 	p := pollOf(s.device.Log(), s.device.Replica().Self(), asked)
 	p.PartialDepot = len(p.NotAsked) > 0 && s.device.Replica().Depot().Partial
 	now := s.device.Status()
+	p.noteTransfers(now, s.device.Transfers())
 	p.Depots, p.NoDepot = depots, len(depots) == 0 && len(p.NotAsked) > 0 && depotState(now) == DepotUnreachable
 	if len(depots) > 0 && len(p.NotAsked) > 0 {
 		p.Lacking = now.Depot.Lacking + now.Held

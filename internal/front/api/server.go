@@ -97,6 +97,8 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/adopt":    answer(circle.adopt).taking(jsonBody),
 		"POST /v1/phrase":   answer(circle.phrase).taking(jsonBody),
 
+		"POST /v1/transfers": answer(circle.changeTransfers).taking(jsonBody),
+
 		"GET /v1/files/{path...}":   handler(reads.getFile).taking("version"),
 		"GET /v1/tree/{path...}":    handler(reads.getTree).taking("stubs"),
 		"GET /v1/list/{path...}":    handler(reads.list).taking("recursive", "outdated"),

@@ -75,6 +75,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	for _, id := range known.HistoryFull {
 		s.Notes = append(s.Notes, "History is at its bound for what "+label(known, id)+" wrote and then replaced: it keeps the earlier versions, and only some of the later.")
 	}
+	sending, fetching := s.restraints(known)
+	obstacles, s.Notes = slices.Concat(obstacles, sending), append(s.Notes, slices.Concat(sending, fetching)...)
 	switch {
 	case untold != nil:
 		s.Verdict = "Not safe to close the lid: " + untold[0]
@@ -85,7 +87,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	case s.UnsyncedChanges > s.DepositedChanges:
 		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges-s.DepositedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
 	case s.AbsentUnsynced > 0:
-		s.Verdict = "Not synced: " + s.whyAbsent(append(unfitFiles(known), obstacles...))
+		s.Verdict = "Not synced: " + s.whyAbsent(slices.Concat(unfitFiles(known), fetching, obstacles))
 	case known.LostSaves > 0:
 		s.Verdict = "Not synced: " + text.Count(known.LostSaves, "save") + " lost on this device. `lockbox verify` says which."
 	case doubts != nil:
@@ -94,6 +96,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not ready to go offline: " + s.AwaitedPins()
 	default:
 		s.Safe, s.Verdict = true, strings.Join(append([]string{"Safe to close the lid: " + s.whySafe()}, reliance...), " ")
+	}
+	if s.Paused && !strings.Contains(s.Verdict, pausedHere) {
+		s.Verdict += " " + pausedHere
 	}
 	s.Notes = append(s.Notes, reliance...)
 }

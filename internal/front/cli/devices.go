@@ -33,6 +33,11 @@ func (devicesCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			case d.State == "member":
 				note = "offline"
 			}
+			if d.Paused {
+				note += ", paused"
+			} else if d.Metered {
+				note += ", metered"
+			}
 			rows[i] = []string{d.Name, text.ShortID(d.ID), d.State, note}
 		}
 		e.table([]string{"NAME", "ID", "STATE"}, rows)

@@ -64,6 +64,11 @@ type root struct {
 	Verify  verifyCmd  `cmd:"" whole:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
 	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached."`
 
+	Pause   pauseCmd   `cmd:"" group:"Transfers" help:"Stop all transfers, and keep the folder open."`
+	Resume  resumeCmd  `cmd:"" group:"Transfers" help:"Let transfers go on."`
+	Metered meteredCmd `cmd:"" group:"Transfers" help:"Say whether to fetch only what is read."`
+	Limit   limitCmd   `cmd:"" group:"Transfers" help:"Show or change the limits on upload and download."`
+
 	Devices devicesCmd `cmd:"" group:"Devices" help:"List the circle's devices."`
 	Lock    lockCmd    `cmd:"" group:"Devices" help:"Save what is open, and clear this device's keys and files from memory."`
 	Unlock  unlockCmd  `cmd:"" group:"Devices" help:"Bring a locked device back."`

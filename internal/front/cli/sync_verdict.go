@@ -20,7 +20,7 @@ func syncVerdict(change api.Change, reservation func() string) string {
 			". Its other changes are " + level + "."
 	} else if amiss := reservation(); amiss != "" {
 		sentences = append(sentences, amiss)
-	} else if len(poll.NotAsked) == 0 && len(poll.Asked) > 0 {
+	} else if len(poll.NotAsked) == 0 && len(poll.Asked) > 0 && !poll.Metered {
 		sentences[0] = "Everything is " + level + "."
 	}
 	return strings.Join(append(sentences, pollInWords(poll, unknownChanges(poll))), " ")
@@ -48,6 +48,12 @@ func pollInWords(poll *api.Poll, unknown string) string {
 	}
 	if len(poll.NotAsked) > 0 {
 		words += " Out of reach: " + strings.Join(poll.NotAsked, ", ") + ". " + unknown
+	}
+	if len(poll.Paused) > 0 {
+		words += " Paused: " + strings.Join(poll.Paused, ", ") + "."
+	}
+	if poll.Metered {
+		words += " The link is metered, so content is fetched only when it is read."
 	}
 	if poll.Lacking > 0 {
 		words += " " + api.NotHereYet(poll.Lacking)

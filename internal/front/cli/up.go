@@ -21,6 +21,7 @@ import (
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/mesh"
+	"lockbox/internal/shell/metered"
 )
 
 // upFlags say how a device runs.
@@ -86,7 +87,7 @@ func (c *upCmd) Run(ctx context.Context, e *env) error {
 	}
 	var log upLog
 	cfg.Listen, cfg.LAN, cfg.Logger = c.Listen, !c.NoLAN, log.logger(e)
-	cfg.Advertise, cfg.Signer = c.Advertise, signerCommand()
+	cfg.Advertise, cfg.Signer, cfg.FollowMetered = c.Advertise, signerCommand(), metered.Follow
 	cfg.UploadLimit, cfg.DownloadLimit = int64(c.UploadLimit), int64(c.DownloadLimit)
 	if cfg.Retention = c.retention(); c.CacheSize != nil {
 		cfg.CacheSize = cmp.Or(int64(*c.CacheSize), device.NoCache)

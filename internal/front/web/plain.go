@@ -28,6 +28,8 @@ var advice = [][2]string{
 	{"knows: start it with `lockbox up`", "knows: choose “Cancel”, and then “Start it”"},
 	{"read the enrolment: ", "that file cannot be used: "},
 	{"Nothing syncs until `lockbox unlock`", "Nothing syncs until you unlock it"},
+	{"run `lockbox resume`", "choose “Resume” on the overview"},
+	{"`lockbox metered no` fetches", "“Not metered” fetches"},
 	{"run `lockbox unlock`", "choose “Unlock”"},
 	{"start it with `lockbox up`, or name another home with --home", "choose “Start it”"},
 	{"see its log, and start it with `lockbox up`", "choose “Start it” on the overview"},

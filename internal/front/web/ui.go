@@ -38,6 +38,7 @@ func userSite(home Home, onDesk bool) *site {
 	s.page("/log", u.log)
 	s.HandleFunc("GET /unlocked", u.unlocked)
 	s.HandleFunc("POST /signer", u.signer)
+	s.form("/transfers", u.overview, u.changeTransfers)
 	s.form("/add", u.invitation, u.invite)
 	s.form("/remove", u.removal, u.remove)
 	s.form("/undo", u.undoing, u.undo)

@@ -78,6 +78,10 @@ type Hello struct {
 	Summary []byte `cbor:"20,keyasint,omitempty"`
 	// Rules is a digest of the versions of the sender's ignore rules, if it knows them.
 	Rules []byte `cbor:"30,keyasint,omitempty"`
+	// Paused says that the sender will not be Ready until its user says so.
+	Paused bool `cbor:"31,keyasint,omitempty"`
+	// Metered asks to be sent no content that the sender has not asked for.
+	Metered bool `cbor:"32,keyasint,omitempty"`
 	// Outdated is set by Parse if the sender speaks an earlier protocol, and First if that is protocol 1.
 	Outdated, First bool `cbor:"-"`
 }

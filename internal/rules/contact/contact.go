@@ -23,6 +23,8 @@ type State struct {
 	Hub bool
 	// Adopted is set while the circle has a personal hub.
 	Adopted bool
+	// Paused withdraws all leave while it is set.
+	Paused bool
 	// VouchedAt is when a hub last vouched for the log, and SettledAt when a round of dials last ended.
 	VouchedAt, SettledAt time.Time
 
@@ -69,11 +71,13 @@ func (s *State) TalkTo(member circle.DeviceID, d time.Duration, now time.Time) {
 }
 
 // MayTalk reports whether the device has leave.
-func (s *State) MayTalk(now time.Time) bool { return s.talkUntil.IsZero() || Before(now, s.talkUntil) }
+func (s *State) MayTalk(now time.Time) bool {
+	return !s.Paused && (s.talkUntil.IsZero() || Before(now, s.talkUntil))
+}
 
 // Exempt reports whether a member may be talked to with no leave, and with no asking.
 func (s *State) Exempt(member circle.DeviceID, now time.Time) bool {
-	return Before(now, s.talkTo[member])
+	return !s.Paused && Before(now, s.talkTo[member])
 }
 
 // Reach is whom a device is in touch with.

@@ -49,6 +49,8 @@ type Peer struct {
 	Report *copies.Report
 	// Limited says that it keeps only some content, by choice or for lack of room.
 	Limited bool
+	// Metered says that it takes no content unasked, so that it is the last choice for a first copy.
+	Metered bool
 	// Asked is the class of what it has asked for and is yet to be sent.
 	Asked Class
 
@@ -235,7 +237,9 @@ func (p *Peer) expectedWait(size int64, now time.Time) time.Duration {
 
 // standing orders the peers before their speed does. The lowest is best.
 func (p *Peer) standing(size int64) int {
-	if !p.fit() {
+	if p.Metered {
+		return 3
+	} else if !p.fit() {
 		return 2
 	} else if p.Limited && size > tinySave {
 		return 1

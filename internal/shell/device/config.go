@@ -9,6 +9,7 @@ package device
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"io"
 	"log/slog"
@@ -47,8 +48,10 @@ type Config struct {
 	// Confirm, if set, is told what a home cannot take into another circle, in a sentence
 	// that is safe to print. An error from it leaves the home as it is.
 	Confirm func(warning string) error
-	// UploadLimit and DownloadLimit are in bytes a second. 0 is no limit.
+	// UploadLimit and DownloadLimit are in bytes a second. See rateChoice for when they hold.
 	UploadLimit, DownloadLimit int64
+	// FollowMetered, if set, is as metered.Follow.
+	FollowMetered func(ctx context.Context, tell func(bool))
 	// CacheSize lets the device drop content that two others have. Where it or a field
 	// of Retention is zero, the last run's holds.
 	Retention folder.Retention

@@ -75,11 +75,12 @@ type depotCaller struct {
 func (c *depotCaller) run(ctx context.Context) {
 	r := c.replica
 	for pause := minDepotPause; ctx.Err() == nil; pause = min(2*pause, maxDepotPause) {
-		if changed := r.Changed(replica.Membership); !r.Log().Live(r.Self()) {
+		if changed := r.Changed(replica.Membership); !r.Log().Live(r.Self()) || r.Paused() {
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
+			pause = minDepotPause / 2
 			continue
 		}
 		if c.round(ctx, pause) {
@@ -117,7 +118,7 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		} else if refusal != nil && refusal.Code == parcel.Unavailable && lasted > 0 {
 			failing = append(failing, keeper)
 		}
-		if ctx.Err() != nil || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil && !errors.Is(err, os.ErrDeadlineExceeded) || epoch != c.replica.Log().Epoch() {
+		if ctx.Err() != nil || c.replica.Paused() || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil && !errors.Is(err, os.ErrDeadlineExceeded) || epoch != c.replica.Log().Epoch() {
 			return true
 		} else if stale && paused < steadyDepot/4 { // The hub client is exchanging logs already, and a keeper further away would be no quicker.
 			break

@@ -36,6 +36,7 @@ type Device struct {
 	ignored  ignoredFiles
 	contacts contacts
 	adopter  adopter
+	throttle throttle
 	undoer   *Undoer
 	drafts   *drafts.Left
 	// underOldKey says that some local files are still under an earlier key, which must then stay.
@@ -163,6 +164,9 @@ func (d *Device) open(m mode) error {
 		return err
 	}
 	d.foldOldLogs()
+	if m == online {
+		d.startThrottle()
+	}
 	if m == online && keys.Sign != nil {
 		if err := d.connect(keys); err != nil {
 			return err

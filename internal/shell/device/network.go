@@ -75,7 +75,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 	n.desk.Admitted = func(newcomer circle.DeviceID) { watch.Joined(newcomer, time.Now()) }
 	n.mesh, err = mesh.Listen(mesh.Config{
 		Key: keys.Sign, Listen: h.Listen, Network: h.Network, Disk: h.Disk, LAN: h.LAN, Logger: h.Logger,
-		Upload: h.UploadLimit, Download: h.DownloadLimit, Advertise: h.Advertise,
+		Upload: &d.throttle.up, Download: &d.throttle.down, Advertise: h.Advertise,
 		Log:     r.Log,
 		Changed: func() <-chan struct{} { return r.Changed(replica.Membership) },
 		Connect: func(peer circle.DeviceID, c *link.Conn) link.Session {
@@ -126,7 +126,7 @@ func (d *Device) connect(keys *identity.Keys) error {
 	} else {
 		n.hub = d.newHubClient(n, watch, keys, hubs)
 		n.depot = depotCaller{replica: r, hub: n.hub, watch: watch, attached: make(chan struct{}, 1), moved: moved}
-		n.depot.up, n.depot.down = n.mesh.Limits()
+		n.depot.up, n.depot.down = &d.throttle.up, &d.throttle.down
 		n.mesh.Start(n.hub)
 		n.running.Go(func() { watch.Run(ctx, n.mesh, n.hub) })
 		n.running.Go(func() { n.hub.Run(ctx) })
@@ -225,7 +225,8 @@ func (d *Device) ExpectsMember() bool {
 	if hub == nil {
 		return d.replica.ExpectsMember()
 	}
-	listed := func(m circle.Device) bool { return m.ID != d.id && hub.Online(m.ID) }
+	met := d.connected()
+	listed := func(m circle.Device) bool { return m.ID != d.id && hub.Online(m.ID) && !slices.Contains(met, m.ID) }
 	status := hub.Status()
 	dialling := status.Hub == "" && status.Err == nil
 	return dialling || slices.ContainsFunc(d.Log().Members(), listed) || d.replica.ExpectsMember()

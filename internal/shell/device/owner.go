@@ -164,7 +164,7 @@ func (o *Owner) record(draft *circle.Draft, member ed25519.PrivateKey, by signer
 	if err := o.sign(draft, member, by); err != nil {
 		return err
 	}
-	o.company.Store(&company{o.d.Online(), time.Now().Add(returnWait)})
+	o.company.Store(&company{o.d.connected(), time.Now().Add(returnWait)})
 	return o.d.replica.Merge([][]byte{draft.Marshal()})
 }
 

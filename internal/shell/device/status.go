@@ -47,10 +47,16 @@ func (d *Device) replicaStatus() (log *circle.Log, s replica.Status) {
 	return log, s
 }
 
-// Online returns the other members that this device has a session with. Its
+// Online returns the connected members, apart from those with which a pause lets no files pass.
+func (d *Device) Online() []circle.DeviceID {
+	paused := d.replica.PausedWith()
+	return slices.DeleteFunc(d.connected(), func(id circle.DeviceID) bool { return slices.Contains(paused, id) })
+}
+
+// connected returns the other members that this device has a session with. Its
 // cost does not depend on the folder. A removed device has none: members
 // talk to it only to say so.
-func (d *Device) Online() (ids []circle.DeviceID) {
+func (d *Device) connected() (ids []circle.DeviceID) {
 	log := d.Log()
 	for _, p := range d.Peers() {
 		if p.Online && log.Live(p.ID) && log.Live(d.id) {

@@ -219,7 +219,7 @@ func (c *Conn) Beat(now time.Time) (silence time.Duration) {
 		p.beat, c.inbox.due = now, true
 		c.start(&c.confirm)
 	}
-	if s, ok := c.carrier.(*stream); ok && c.down != nil {
+	if s, ok := c.carrier.(*stream); ok && c.down.on() {
 		// Under a limit the reader may still be at what came long ago.
 		if kernel := askKernel(s.Conn); kernel.progress == stalled {
 			return max(now.Sub(p.heard), kernel.quiet)

@@ -197,7 +197,7 @@ func TestLimits(t *testing.T) {
 		for l, laneName := range []string{"urgent", "bulk"} {
 			t.Run(direction+"/"+laneName, func(t *testing.T) {
 				bubble.Test(t, func(t *testing.T) {
-					up, down := NewLimit(rate), (*Limit)(nil)
+					up, down := newLimit(rate), (*Limit)(nil)
 					if direction == "download" {
 						up, down = down, up
 					}

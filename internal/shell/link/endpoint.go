@@ -32,7 +32,6 @@ type Endpoint struct {
 	socket    net.PacketConn
 	transport *quic.Transport
 	tls       *tls.Config
-	config    *quic.Config
 	uplink    congestion.Uplink
 	zero      monotime.Time // of the uplink's clock
 	up, down  *Limit
@@ -51,23 +50,28 @@ func NewEndpoint(socket net.PacketConn, key ed25519.PrivateKey, up, down *Limit)
 		transport: &quic.Transport{Conn: socket, StatelessResetKey: &resets, VerifySourceAddress: func(net.Addr) bool { return !unproven.Allow() }},
 	}
 	e.transport.ConnContext = e.noteCaller
+	return e
+}
+
+// config suits the limit of the moment.
+func (e *Endpoint) config() *quic.Config {
 	// A save must fit the first window. Under a limit, a larger one would only be a burst.
-	first, most := uint64(down.within(MaxFrame)), uint64(down.within(2*credit))
-	e.config = &quic.Config{
+	first, most := uint64(e.down.within(MaxFrame)), uint64(e.down.within(2*credit))
+	return &quic.Config{
 		InitialPacketSize: maxPacket, DisablePathMTUDiscovery: true,
 		MaxIdleTimeout:             time.Minute,
 		InitialStreamReceiveWindow: first, InitialConnectionReceiveWindow: first * uint64(lane.Count),
 		MaxStreamReceiveWindow: most, MaxConnectionReceiveWindow: most * uint64(lane.Count),
 		MaxIncomingStreams: -1, MaxIncomingUniStreams: int64(lane.Count),
-		EnableDatagrams: true,
+		EnableDatagrams:    true,
+		GetConfigForClient: func(*quic.ClientInfo) (*quic.Config, error) { return e.config(), nil },
 	}
-	return e
 }
 
 // Dial returns a connection to addr, and the key that the other end proved it holds. The
 // caller must call the connection's Serve or Reset. ctx covers the handshake only.
 func (e *Endpoint) Dial(ctx context.Context, addr netip.AddrPort) (*Conn, [32]byte, error) {
-	conn, err := e.transport.Dial(ctx, net.UDPAddrFromAddrPort(addr), e.tls, e.config)
+	conn, err := e.transport.Dial(ctx, net.UDPAddrFromAddrPort(addr), e.tls, e.config())
 	if err != nil {
 		return nil, [32]byte{}, fmt.Errorf("QUIC handshake: %w", explain(err))
 	}
@@ -77,7 +81,7 @@ func (e *Endpoint) Dial(ctx context.Context, addr netip.AddrPort) (*Conn, [32]by
 // Serve answers pings, and passes on pongs and incoming connections, until ctx
 // ends. accept must call the connection's Serve or Reset, or see that they are.
 func (e *Endpoint) Serve(ctx context.Context, pong func(Pong), accept func(*Conn, [32]byte)) {
-	listener, err := e.transport.Listen(e.tls, e.config)
+	listener, err := e.transport.Listen(e.tls, e.config())
 	if err != nil {
 		return // it has been closed
 	}

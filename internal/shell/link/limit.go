@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,33 +21,45 @@ const urgentLead = 500 * time.Millisecond
 const receiptSize = 2 << 10
 
 // A Limit caps the bytes a second of all the connections that share it, in one
-// direction. A nil *Limit is no limit.
-type Limit struct{ bucket *rate.Limiter }
+// direction. A nil or zero Limit is no limit.
+type Limit struct{ bucket atomic.Pointer[rate.Limiter] }
 
-// NewLimit returns a limit, or nil if bytesPerSecond is not positive.
-func NewLimit(bytesPerSecond int64) *Limit {
-	if bytesPerSecond <= 0 {
+// Set changes the limit, or with 0 lifts it. A connection keeps the windows that it began with, so the caller replaces those in use.
+func (l *Limit) Set(bytesPerSecond int64) {
+	var bucket *rate.Limiter
+	if bytesPerSecond > 0 {
+		bucket = rate.NewLimiter(rate.Limit(bytesPerSecond), int(min(max(bytesPerSecond/20, 256), credit)))
+	}
+	l.bucket.Store(bucket)
+}
+
+// current returns nil while there is no limit.
+func (l *Limit) current() *rate.Limiter {
+	if l == nil {
 		return nil
 	}
-	burst := min(max(bytesPerSecond/20, 256), credit)
-	return &Limit{rate.NewLimiter(rate.Limit(bytesPerSecond), int(burst))}
+	return l.bucket.Load()
 }
+
+func (l *Limit) on() bool { return l.current() != nil }
 
 // step returns how many of n bytes to pay for at once.
 func (l *Limit) step(n int) int {
-	if l == nil {
+	bucket := l.current()
+	if bucket == nil {
 		return n
 	}
-	return min(n, l.bucket.Burst())
+	return min(n, bucket.Burst())
 }
 
 // within returns n, or if that is less, what passes in the time that urgent
 // traffic may run ahead.
 func (l *Limit) within(n int) int {
-	if l == nil {
+	bucket := l.current()
+	if bucket == nil {
 		return n
 	}
-	return min(n, max(int(float64(l.bucket.Limit())*urgentLead.Seconds()), 32<<10))
+	return min(n, max(int(float64(bucket.Limit())*urgentLead.Seconds()), 32<<10))
 }
 
 // confine keeps the kernel from taking in far more for c than the limit lets it read. Left
@@ -68,9 +81,9 @@ func (l *Limit) Pay(ctx context.Context, on lane.Lane, n int) {
 			lead *= 2
 		}
 	}
-	for l != nil && n > 0 && ctx.Err() == nil {
-		step := l.step(n)
+	for bucket := l.current(); bucket != nil && n > 0 && ctx.Err() == nil; bucket = l.current() {
+		step := min(n, bucket.Burst())
 		n -= step
-		pace.Sleep(ctx, l.bucket.ReserveN(time.Now(), step).Delay()-lead)
+		pace.Sleep(ctx, bucket.ReserveN(time.Now(), step).Delay()-lead)
 	}
 }

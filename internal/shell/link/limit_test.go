@@ -32,7 +32,7 @@ func TestALimitKeepsNoDeadPeerAliveAndKillsNoLiveOne(t *testing.T) {
 func TestALongUrgentFrameIsReadAtTheLimitAndShowsItsProgress(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rate = 20_000
-		a, b := overPipe(t, nil, NewLimit(rate))
+		a, b := overPipe(t, nil, newLimit(rate))
 		a.push(lane.Urgent, make([]byte, 250_000))
 		for s := uint64(1); s <= 10; s++ {
 			time.Sleep(time.Second)
@@ -47,7 +47,7 @@ func TestALongUrgentFrameIsReadAtTheLimitAndShowsItsProgress(t *testing.T) {
 func TestAFirstTransferStaysNearALowLimit(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const rate = 20_000
-		a, b := overPipe(t, nil, NewLimit(rate))
+		a, b := overPipe(t, nil, newLimit(rate))
 		a.push(lane.Bulk, make([]byte, 300_000))
 		for s := int64(1); s <= 10; s++ {
 			time.Sleep(time.Second)
@@ -70,4 +70,10 @@ func TestOneWholePieceConfirmedOpensTheWindow(t *testing.T) {
 	if w.ack(piece, 0, now.Add(30*time.Millisecond)); w.size < firstWindow {
 		t.Errorf("the window is %d", w.size)
 	}
+}
+
+func newLimit(bytesPerSecond int64) *Limit {
+	l := new(Limit)
+	l.Set(bytesPerSecond)
+	return l
 }

@@ -32,10 +32,11 @@ func (c *Conn) Rate() int {
 
 // Cap returns the bytes a second to which the user has limited uploads, or 0.
 func (c *Conn) Cap() int {
-	if c.up == nil {
+	bucket := c.up.current()
+	if bucket == nil {
 		return 0
 	}
-	return int(c.up.bucket.Limit())
+	return int(bucket.Limit())
 }
 
 // Policed reports whether a QUIC sender is held back by losses with no queue, as at a policer.

@@ -59,8 +59,8 @@ func overQUIC(t *testing.T, shape wan.Shape, up, down int64, test func(*testing.
 			}
 			return !p.cut.Load()
 		}
-		x := p.endpoint(t, here, 1, NewLimit(up), nil)
-		p.endpoint(t, there, 2, nil, NewLimit(down))
+		x := p.endpoint(t, here, 1, newLimit(up), nil)
+		p.endpoint(t, there, 2, nil, newLimit(down))
 		for len(p.pongs) == 0 {
 			x.Ping(there)
 			time.Sleep(time.Second)

@@ -124,7 +124,7 @@ func (c *Conn) readPiece(r io.Reader, h header, p *partial) (whole *[]byte, unpa
 // paidByReader reports whether a piece is held to the download limit by reading it slowly. Where
 // the lanes are joined, sendAcks does that for the bulk lane.
 func (c *Conn) paidByReader(h header) bool {
-	return c.down != nil && (h.kind == kindUrgent || h.kind == kindBulk && !c.joined)
+	return c.down.on() && (h.kind == kindUrgent || h.kind == kindBulk && !c.joined)
 }
 
 func (c *Conn) payForReading(h header, n int) {

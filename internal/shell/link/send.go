@@ -153,7 +153,7 @@ func (c *Conn) sendAcks() {
 		in := &c.inbox
 		fresh := limit.step(int(in.arrived - in.toldArrived))
 		c.mu.Unlock()
-		if limit != nil {
+		if limit.on() {
 			limit.Pay(c.ctx, lane.Bulk, fresh)
 			c.taken[lane.Bulk].Add(uint64(fresh)) // The sender is waiting for this.
 		}

@@ -38,8 +38,8 @@ type Config struct {
 	LAN     bool    // find and announce devices by mDNS
 	Logger  *slog.Logger
 
-	// Upload and Download limit all sessions together, in bytes a second. 0 is no limit.
-	Upload, Download int64
+	// Upload and Download limit all sessions together. They may be nil.
+	Upload, Download *link.Limit
 
 	Log func() *circle.Log
 	// Changed returns a channel that is closed when Log may have changed.

@@ -34,7 +34,7 @@ type port struct {
 }
 
 func openPort(cfg *Config, last uint16) (_ *port, err error) {
-	o := &port{up: link.NewLimit(cfg.Upload), down: link.NewLimit(cfg.Download), advertised: cfg.Advertise}
+	o := &port{up: cfg.Upload, down: cfg.Download, advertised: cfg.Advertise}
 	addr := cfg.Listen
 	if addr == "" {
 		addr = ":0"
@@ -192,6 +192,3 @@ func announced(local []netip.Addr, port uint16) []string {
 	}
 	return addrs
 }
-
-// Limits returns those that all sessions share, for other traffic that is to count too.
-func (m *Mesh) Limits() (up, down *link.Limit) { return m.port.up, m.port.down }

@@ -63,6 +63,8 @@ type Fetcher struct {
 	Fits func(int64) bool
 	// Mends, if set, reports whether a version is a repair that may take so many bytes all the same.
 	Mends func(causal.Dot, int64) bool
+	// Barred, if set, reports whether a version's fetch may only walk, and ask for nothing.
+	Barred func(causal.Dot) bool
 
 	fetches []*fetch // oldest first, with some that have ended
 	byDot   map[causal.Dot]*fetch
@@ -84,6 +86,7 @@ type fetch struct {
 	lacked, inFlight int
 	generation       uint64
 	commit           lane.Lane
+	barred           func(causal.Dot) bool
 	// offered is a source that has the content, whatever its report says.
 	offered *Source
 	failed  []*Source
@@ -132,7 +135,7 @@ func (x *Fetcher) Start(d causal.Dot, ref content.Ref, rank Rank, offered *Sourc
 		if x.byDot == nil {
 			x.byDot, x.asked = map[causal.Dot]*fetch{}, map[content.ChunkID]*request{}
 		}
-		t = &fetch{dot: d, rank: rank}
+		t = &fetch{dot: d, rank: rank, barred: x.Barred}
 		if ref.Size > Small {
 			t.measuring = !x.reserve(t, ref.Size)
 		}
@@ -267,7 +270,7 @@ func (x *Fetcher) Sweep() (unserved, hopeless []causal.Dot) {
 }
 
 func (t *fetch) servedBy(s *Source) bool {
-	return (s == t.offered || s.Holds(t.dot)) && !slices.Contains(t.failed, s)
+	return (s == t.offered || s.Holds(t.dot)) && !slices.Contains(t.failed, s) && (t.barred == nil || !t.barred(t.dot))
 }
 
 // advance walks on until enough is known to be missing, or nothing is.

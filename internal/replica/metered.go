@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// meter decides what a device on a metered link fetches besides the chunks that readers demand. The
+// rest stays in the queues of wants, as if its holders were away, so it is in no report and comes later.
+type meter struct {
+	on bool
+	// asked has the versions that the user has asked for.
+	asked causal.Set
+	// opened has the files that have been read since the last look for their updates.
+	opened map[folder.FileID]bool
+}
+
+// SetMetered says whether to fetch only what is read. A change replaces the connections, so that nothing queued on them comes.
+func (r *Replica) SetMetered(on bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.meter.on != on {
+		r.meter = meter{on: on}
+		r.reconnect()
+		r.cache.soon()
+		r.clock.Signal(Membership)
+	}
+}
+
+// metered reports whether the peer is to be sent only the content that it asks for.
+func (s *Session) metered() bool { return s.theirs != nil && s.theirs.Metered }
+
+// OnlyMetered reports whether some members are online, and all of them are metered.
+func (r *Replica) OnlyMetered() (only bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.peers.sessions {
+		if s.online() && !s.metered() {
+			return false
+		}
+		only = only || s.online()
+	}
+	return only
+}
+
+// affordable returns those of some versions that may be fetched. On a metered link they are the ones that
+// were asked for, and those without which a change made here, a damaged file or a name in doubt would not work.
+func (r *Replica) affordable(among causal.Set) causal.Set {
+	if !r.meter.on {
+		return among
+	}
+	dots := among.Intersect(r.wants.damaged).Minus(r.catchUp.Refetching())
+	for _, more := range []causal.Set{r.meter.asked, r.author.written, r.catchUp.hidden().Versions} {
+		dots = dots.Union(among.Intersect(more))
+	}
+	return dots
+}
+
+// tooCostly is the opposite of affordable, for one version.
+func (r *Replica) tooCostly(d causal.Dot) bool {
+	return r.meter.on && len(r.affordable(causal.SetOf(d))) == 0
+}
+
+// askFor has some versions fetched, even on a metered link.
+func (r *Replica) askFor(dots causal.Set) {
+	if r.meter.on && !r.meter.asked.Includes(dots) {
+		r.meter.asked.AddAll(dots)
+		r.wants.poke()
+	}
+}
+
+// noteOpened is called when a version is opened for reading.
+func (r *Replica) noteOpened(v *folder.Version) {
+	if r.cache.opened(v); !r.meter.on || v == nil || len(r.archive.tree.Waiting) == 0 {
+		return
+	} else if r.meter.opened == nil {
+		r.meter.opened = map[folder.FileID]bool{}
+	}
+	r.meter.opened[v.File] = true
+	r.alarms[Cache].Within(reviewDelay)
+}
+
+// askForUpdates asks for the edits of the files that have been read. One that has a single copy
+// shows only once it is here, so no reader could demand it. It lets go of the lock meanwhile.
+func (r *Replica) askForUpdates() {
+	opened := r.meter.opened
+	if r.meter.opened = nil; opened == nil {
+		return
+	}
+	var updates causal.Set
+	for v := range r.each(r.archive.tree.Waiting.Minus(r.book.Content)) {
+		if opened[v.File] {
+			updates.AddAll(causal.SetOf(append(r.archive.firm.Awaited(v.Dot, maxFollowed), v.Dot)...))
+		}
+	}
+	r.askFor(updates)
+}
