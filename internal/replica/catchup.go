@@ -306,7 +306,7 @@ func (c *catchUp) starting() bool {
 // expectsCall reports whether a device that has just started may yet be dialled.
 func (c *catchUp) expectsCall() bool {
 	r, until := c.r, c.CallsUntil()
-	if !r.cfg.Now().Before(until) || r.health.usable() != nil || r.contact.Paused {
+	if !r.cfg.Now().Before(until) || r.health.usable() != nil || r.pausedWithAll() {
 		return false
 	}
 	r.clock.SignalAt(until)

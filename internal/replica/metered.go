@@ -69,6 +69,13 @@ func (r *Replica) askFor(dots causal.Set) {
 	}
 }
 
+// askForFollowed is called with a change made here, which cannot be synced before those that it follows.
+func (r *Replica) askForFollowed(v *folder.Version) {
+	if r.meter.on {
+		r.askFor(causal.SetOf(r.archive.firm.Awaited(v.Dot, maxFollowed)...))
+	}
+}
+
 // noteOpened is called when a version is opened for reading.
 func (r *Replica) noteOpened(v *folder.Version) {
 	if r.cache.opened(v); !r.meter.on || v == nil || len(r.archive.tree.Waiting) == 0 {

@@ -62,6 +62,11 @@ func (s *Session) paused() bool { return s.r.contact.Paused || s.peerPaused() }
 // online reports whether the session carries file data, or may be about to.
 func (s *Session) online() bool { return s.member && !s.paused() }
 
+// pausedWithAll reports whether pauses leave no member to wait for.
+func (r *Replica) pausedWithAll() bool {
+	return r.contact.Paused || len(r.peers.membersWith((*Session).paused)) >= max(1, len(r.book.Peers))
+}
+
 // pausedErr returns ErrPaused, or nil.
 func (r *Replica) pausedErr() error {
 	if r.contact.Paused {

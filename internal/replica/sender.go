@@ -68,7 +68,7 @@ func (s *sender) saveOf(v *folder.Version, fresh bool) uplink.Save {
 // push queues a new version, without waiting for the local commit.
 func (s *sender) push(v *folder.Version, l lane.Lane) {
 	r := s.r
-	if r.Withholds(v.Dot) {
+	if r.askForFollowed(v); r.Withholds(v.Dot) {
 		return
 	}
 	if l == lane.Urgent && v.Content.Stored() && v.Content.Size <= uplink.Small {

@@ -144,3 +144,17 @@ func TestUIBringsBackTheRestOfADirectory(t *testing.T) {
 		b.until(rowNames, "[v1.0,v1.1,v1.10]")
 	}
 }
+
+func TestUIPausesAndResumes(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop", "desktop")[0]
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.press("Pause")
+	b.sees("Paused", "choose “Resume”")
+	b.inspect("paused")
+	b.press("Resume")
+	b.lacks("Paused")
+	b.press("This link is metered")
+	b.sees("fetches only what is read")
+}

@@ -93,7 +93,11 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 		if left, err := o.tryLeave(ctx, draft.Marshal()); left || err != nil {
 			return err
 		}
-		if len(o.d.Online()) == 0 {
+		if paused := o.d.replica.PausedWith(); o.d.replica.Paused() {
+			return fmt.Errorf("it cannot hand its files over, because %w", replica.ErrPaused)
+		} else if len(o.d.Online()) == 0 && paused != nil {
+			return fmt.Errorf("%w (%s is paused)", ErrAlone, text.Safe(o.d.Log().Label(paused[0])))
+		} else if len(o.d.Online()) == 0 {
 			return ErrAlone
 		}
 		if err := o.d.files.Sync(ctx, replica.Synced, stall); err != nil {

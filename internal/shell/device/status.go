@@ -76,7 +76,7 @@ type Info struct {
 
 // Devices returns every device in the log, members first and then by name.
 func (d *Device) Devices() []Info {
-	log, online := d.Log(), d.Online()
+	log, online := d.Log(), d.connected()
 	known := d.observe(d.replicaStatus())
 	var all []Info
 	for _, dev := range log.Devices() {

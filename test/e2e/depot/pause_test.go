@@ -27,7 +27,7 @@ func TestAPausedDeviceIsAsleepToTheOthers(t *testing.T) {
 	says(t, h.laptop.Try(nil, "status"), 0, "Not synced", "This device is paused")
 
 	h.desktop.Await("knows of the pause", noting("laptop is paused"))
-	says(t, h.desktop.Try(nil, "devices"), 0, "paused")
+	says(t, h.desktop.Try(nil, "devices"), 0, "online", ", paused")
 	says(t, h.desktop.Try(nil, "sync", "--wait=deposited", patience), 0, "Paused: laptop")
 	report := proctest.Random(300_000)
 	h.desktop.Deposit("report", report)
@@ -109,6 +109,10 @@ func TestAMeteredDeviceFetchesOnlyWhatIsRead(t *testing.T) {
 			files["small"] = proctest.Random(40_000)
 			h.laptop.Deposit("small", files["small"])
 			h.desktop.Await("shows the edit of a file that is read", func(api.Status) bool { return h.desktop.Cat("small") == files["small"] })
+
+			h.laptop.Deposit("draft", proctest.Random(40_000))
+			h.desktop.Run("sync", patience)
+			h.desktop.Run("mv", "draft", "final", patience)
 
 			h.desktop.Run("metered", "no")
 			h.laptop.Run("sync", patience)
