@@ -37,9 +37,39 @@ Processor time of the device in microseconds, for each call. The programs ran by
 
 Sealing was expected to be the cost. For small files it was making and removing the draft's file.
 
+## Units, mappings and rapid runs
+
+| Case | Outcome |
+|---|---|
+| A new or rewritten file in a unit had no draft | Under its own name it would be half made, and beside that its program might read it. It is now drafted, and recovered beside the whole unit. Locks and temporary files still have none at first. |
+| Mapped pages waited for the keeper | They are now drafted as the kernel hands them over. |
+| A file closed in the last 10 ms of a rapid run was thought to be lost | A wrong guess. Only the fsync is put off: the store has written the version, so a kill keeps it and `sync` reaches it. `TestAKillKeepsTheLastFilesOfARapidRun` passed with no change. No power was cut. |
+
+Thirty kills at random or staggered moments, in append loops, copies, git and five modes of SQLite, lost nothing that was checked against its program's answers. No half file took a name, and no ignored one reached the peer.
+Apart from the three cut copies, three kills left an `unfinished` file. With no journal and no fsync, one left the database a commit short, with such a file beside it.
+
+## Which mounts hear of `sync`
+
+This is from the kernel's patches "fuse: allow FUSE_SYNCFS for privileged userspace servers" and "writeback: don't block sync(2) for filesystems with no data integrity guarantees".
+
+| Mount | Gets `FUSE_SYNCFS` | Needs |
+|---|---|---|
+| `virtiofs`, `fuseblk` | Yes | `CAP_SYS_ADMIN` in the first user namespace |
+| `fuse` with `FUSE_HAS_SYNCFS` | Yes | The same, in whoever opened `/dev/fuse`. Not built. |
+| Any other | No | |
+
+That is deliberate: no user's server may stall the machine's `sync`. For the same reason `SB_I_NO_DATA_INTEGRITY` has `sync` start FUSE's write-back without waiting for it. So a page that is kept dirty as a bell would ring too late.
+
+## A second reading of the test of a locked database
+
+`TestSyncSavesADatabaseWithNoLogThatStaysLocked` expected `lockbox sync` to succeed with no journal, no fsync and exclusive locking. A model that did not write the change compared it with its replacement, and accepts that.
+In this mode a commit and a spill from the cache are the same writes under the same lock, so the old test could pass only by a guess that also sent half transactions to other devices.
+The new test is stricter about data: the peer keeps the last whole state, `sync` fails instead of claiming success, and a close brings every commit. It still wants success where SQLite calls fsync.
+The price is real: in that one mode, `sync` fails while an idle program keeps the database open.
+
 ## What is left
 
-- `syncfs` does not reach the home's disk, so it protects from a kill but not from a power cut. The one design that an ordinary user's mount allows is an fsync before each answer. It was not built.
-- A new or rewritten file in a unit has no draft for its first seconds. Under its own name it would be half made, and beside it a stray file that its program may read.
-- Mapped pages wait for the keeper, and a closed file for up to 10 ms in a rapid run.
+- `syncfs` does not reach the home's disk, so it protects from a kill but not from a power cut. A user's mount never learns of the call. The one design left is an fsync before each answer, which makes every file `O_SYNC`. It was not built.
+- A bare `sync` may return before mapped pages have reached the mount. A store to memory makes no request that could be held back, so no design closes this.
+- `ftruncate` and `fallocate` are drafted with the next write, or by the keeper.
 - If the disk has no room for a draft, a plain write still succeeds. Its `close` or `fsync` reports any failure.

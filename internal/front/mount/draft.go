@@ -122,10 +122,10 @@ func (dr *drafter) appendDraft(f *openFile, torn bool) {
 	durable := f.draft != nil && f.draft.Durable()
 	dr.mu.Lock()
 	// aside says that the draft would be recovered under another name.
-	needless, aside, inUnit := !f.dirty || f.node.withheld(), c.rewrite || !f.node.stored.exists() && !durable, f.unitHold != nil
+	aside := c.rewrite || !f.node.stored.exists() && !durable
+	needless := !f.dirty || f.node.withheld() || aside && !durable && f.unitHold != nil && f.node.isScratch()
 	dr.mu.Unlock()
-	// A unit's program syncs what it needs, and would trip over its own half-made files.
-	if needless || aside && inUnit && !durable {
+	if needless {
 		return
 	}
 	dr.begin(f)

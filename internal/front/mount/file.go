@@ -229,12 +229,10 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	})
 	if done > 0 {
 		err = nil // a short write; the next one meets the error
-		if db == nil && !in.Mapped {
+		if db == nil {
 			fi.saver.drafter.writeThrough(h.file)
-		} else if db != nil {
-			if err := fi.saver.commitThrough(h.file, span{From: off, To: off + int64(done)}); err != nil {
-				return 0, err
-			}
+		} else if err := fi.saver.commitThrough(h.file, span{From: off, To: off + int64(done)}); err != nil {
+			return 0, err
 		}
 	}
 	if err == nil && h.direct && in.Sync { // For other handles the kernel sends an fsync.

@@ -170,3 +170,62 @@ input()' "$@"`, c.first, c.writes, c.size).await("done")[0]
 		})
 	}
 }
+
+func TestAKillKeepsHalfAFileOutsideItsUnit(t *testing.T) {
+	t.Parallel()
+	for name, kept := range map[string]string{"old": "old", "new": "new", "new.secret": "ignored-here"} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			a.sh(`echo '*.secret' > .lockboxignore; mkdir -p unit/sub; echo > unit/.lockboxunit; printf old > unit/sub/old`)
+			sync(a, b)
+			const write = `import os, sys; os.write(3, b"half"); print("done", flush=True); sys.stdin.read()`
+			a.start(`exec python3 -c "$1" 3> "unit/sub/$2"`, write, name).await("done")
+			a.kill()
+			a.up()
+			a.awaitDrafts(0)
+			// A new file takes its name, if the kill came seconds late.
+			a.sh(`grep -s half unit/sub/new unit/sub/new.secret *"$1"* -q; ! ls -R unit | grep unfinished`, kept)
+			sync(a, b)
+			b.expect("unit/sub/old", "old")
+			if sent := b.sh(`grep -rl half . || true`); (sent == "") != (name == "new.secret") {
+				t.Errorf("the other device has the writes in %q", sent)
+			}
+		})
+	}
+}
+
+// killAfter runs some Python, which then freezes the device itself, so that no time passes before the kill.
+func (d *device) killAfter(code string) {
+	d.t.Helper()
+	d.start(`exec python3 -uc "$1" "$2"`, "import os, signal, sys\n"+code+`
+os.kill(int(sys.argv[1]), signal.SIGSTOP)
+print("done")
+input()`, fmt.Sprint(d.PID())).await("done")
+	d.kill()
+	d.up()
+	d.awaitDrafts(0)
+}
+
+func TestAKillKeepsTheLastFilesOfARapidRun(t *testing.T) {
+	a, _ := pair(t, "python3")
+	a.killAfter(`
+for i in range(100):
+    with open(str(i), "w") as f: f.write(str(i) * (1 + i % 2 * 50000))`)
+	for i := range 100 {
+		a.eventually(fmt.Sprint(i), strings.Repeat(fmt.Sprint(i), 1+i%2*50000))
+	}
+}
+
+// sync(2) hands the pages over in the same way, but does not wait for that.
+func TestAKillKeepsMappedPagesThatTheKernelHasHandedOver(t *testing.T) {
+	a, _ := pair(t, "python3")
+	a.Put("f", "old old")
+	a.killAfter(`
+import ctypes, mmap
+f = os.open("f", os.O_RDWR)
+pages = mmap.mmap(f, 0)
+pages[:3] = b"new"
+assert ctypes.CDLL(None).sync_file_range(f, ctypes.c_int64(0), ctypes.c_int64(0), 7) == 0
+pages[:3] = b"new" # Older kernels wait for a page only when it is written again.`)
+	a.eventually("f", "new old")
+}

@@ -140,3 +140,9 @@ func (at spot) owned() bool {
 	use, _ := at.parent.dir.view.Use(at.name)
 	return use.Owned
 }
+
+// isScratch reports whether a name is that of a unit's lock or temporary file.
+func (at spot) isScratch() bool {
+	use, _ := at.parent.dir.view.Use(at.name)
+	return use.Scratch
+}

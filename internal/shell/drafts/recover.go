@@ -332,6 +332,9 @@ func (d *leftover) recoverState(ctx context.Context) ([]*Recovered, error) {
 		return nil, err
 	}
 	for _, r := range all {
+		if r.beside { // A unit's program may read every file that it finds there.
+			r.at.leaveUnit(ctx)
+		}
 		r.Path = r.at.path(ctx)
 	}
 	return all, nil

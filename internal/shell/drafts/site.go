@@ -104,6 +104,17 @@ func (d *leftover) search(ctx context.Context, own site) (site, error) {
 	return named[0], nil
 }
 
+// leaveUnit moves at up to the nearest directory that is in no unit.
+func (at *site) leaveUnit(ctx context.Context) {
+	for range folder.MaxDepth {
+		e, err := at.dir.Stat(ctx, "")
+		if _, inUnit := at.dir.Use(at.name); !inUnit || err != nil || e.Dir == (folder.DirID{}) {
+			return
+		}
+		at.dir = at.dir.In(e.Parent)
+	}
+}
+
 // path goes from the root, which stands in for a directory that is gone.
 func (at *site) path(ctx context.Context) string {
 	name := at.name
