@@ -8,7 +8,7 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 Losses:
 
 - [Units](units.md#what-is-left): by reading, a new plain directory still merges with a unit that another device has made apart under the same name.
-- [The mount](every-write-is-drafted.md#what-is-left): `syncfs` does not reach the disk that has the drafts, and a bare `sync` does not wait for mapped pages. By reading, `ftruncate` or `fallocate` with no later write is drafted only at the keeper's tick.
+- [The mount](every-write-is-drafted.md#what-is-left): `syncfs` does not reach the disk that has the drafts, and a bare `sync` does not wait for mapped pages. By reading, `ftruncate` or `fallocate` with no later write is drafted only at the keeper's tick. A copy needs up to 64 MiB more room for its draft, and fails without it.
 
 Wrong answers:
 
