@@ -34,18 +34,15 @@ type joined struct {
 	Phrase string `json:"phrase,omitempty"`
 }
 
-// canMount says whether a mount is worth suggesting on this system.
-const canMount = runtime.GOOS != "windows"
-
 func (e *env) showNextStep(m device.Membership, cfg device.Config) {
 	e.showSeal(m, cfg.Secret)
 	if m.Kept {
 		e.printf("The files whose content was in this home are kept.")
 	}
-	if canMount {
-		e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
+	if runtime.GOOS == "windows" {
+		e.printf("Start the device with `lockbox up --mount L:`.")
 	} else {
-		e.printf("Start the device with `lockbox up`.")
+		e.printf("Start the device with `lockbox up --mount ~/Lockbox`.")
 	}
 }
 

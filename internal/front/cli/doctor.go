@@ -22,9 +22,14 @@ import (
 	"lockbox/internal/storage/identity"
 )
 
-type doctorCmd struct{}
+type doctorCmd struct {
+	Mount *string `placeholder:"DIR" help:"Instead, try real work on the mounted folder, in a new directory here that is then removed."`
+}
 
-func (doctorCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+func (c doctorCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if c.Mount != nil {
+		return tryMount(ctx, e, *c.Mount)
+	}
 	home, err := e.home(deviceRole)
 	if err != nil {
 		return err

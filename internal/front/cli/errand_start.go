@@ -20,7 +20,6 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/base/proc"
-	"lockbox/internal/front/fusefs"
 	"lockbox/internal/front/service"
 	"lockbox/internal/shell/device"
 )
@@ -38,7 +37,7 @@ func emptyFolder(typed, home string) (string, error) {
 	if typed == "" {
 		return "", nil
 	}
-	dir := filepath.Clean(typed)
+	dir := filepath.Clean(typed + string(filepath.Separator)) // A bare drive letter means its root.
 	if !filepath.IsAbs(dir) {
 		user, err := os.UserHomeDir()
 		if err != nil {
@@ -51,7 +50,7 @@ func emptyFolder(typed, home string) (string, error) {
 			return "", fmt.Errorf("the device keeps its own data in %s: choose another place to show the folder", home)
 		}
 	}
-	if err := (fusefs.Driver{}).ClearDead(dir); err != nil {
+	if err := mountDriver.ClearDead(dir); err != nil {
 		return "", err
 	}
 	if entries, err := os.ReadDir(dir); len(entries) > 0 {

@@ -104,7 +104,7 @@ func (h pageHome) Facts() web.HomeFacts {
 		f.Folder = string(last)
 	} else if f.Folder = h.flags.Mount; f.Folder != "" {
 		f.Folder, _ = disk.Abs(f.Folder) // Without it the user types one.
-	} else if user, err := os.UserHomeDir(); err == nil && canMount {
+	} else if user, err := os.UserHomeDir(); err == nil {
 		f.Folder = filepath.Join(user, strings.TrimSuffix("Lockbox-"+h.label, "-"))
 	}
 	return f

@@ -62,7 +62,7 @@ type root struct {
 	Sync    syncCmd    `cmd:"" whole:"" group:"Checking" help:"Collect from the depot, and wait until this device and those online hold the same files."`
 	Inspect inspectCmd `cmd:"" group:"Checking" help:"Show who can read a file and who holds it."`
 	Verify  verifyCmd  `cmd:"" whole:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
-	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached."`
+	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached, or check a mount."`
 
 	Pause   pauseCmd   `cmd:"" group:"Transfers" help:"Stop all transfers, and keep the folder open."`
 	Resume  resumeCmd  `cmd:"" group:"Transfers" help:"Let transfers go on."`

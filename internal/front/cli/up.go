@@ -134,7 +134,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	if c.Mount != "" {
 		m, startErr := mount.Start(c.Mount, d.Files(), mount.Options{
 			Home: cfg.Home, Key: d.LocalKey(drafts.KeyUse), Logger: cfg.Logger, After: c.suspended,
-			Driver: fusefs.Driver{Helper: []string{"/proc/self/exe", "mount-helper"}, FollowSleep: true},
+			Driver: mountDriver,
 		})
 		if c.suspended = nil; startErr != nil {
 			return errors.Join(startErr, l.Close())

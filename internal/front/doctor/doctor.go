@@ -1,5 +1,5 @@
 // Package doctor tries every way to a device's peers and hubs, and explains in
-// plain words why those that fail do so. It needs none of the device's keys.
+// plain words why those that fail do so. It also tries real work on a mount. It needs none of the device's keys.
 package doctor
 
 import (

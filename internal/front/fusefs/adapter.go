@@ -75,15 +75,6 @@ func (a *adapter) status(err error) fuse.Status {
 	return fuse.Status(a.core.Errno(err))
 }
 
-// ioStatus is status for a read or write, which never gives EAGAIN. Programs take that for "no bytes
-// just now" and not for a failure: Python ends a copy there, and Go waits for a poll.
-func (a *adapter) ioStatus(err error) fuse.Status {
-	if status := a.status(err); status != fuse.EAGAIN {
-		return status
-	}
-	return fuse.Status(syscall.EHOSTDOWN)
-}
-
 func (a *adapter) putAttr(out *fuse.Attr, attr *mount.Attr) {
 	*out = fuse.Attr{
 		Ino: attr.Ino, Mode: attr.Mode, Owner: a.owner, Nlink: attr.Links,

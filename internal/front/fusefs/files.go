@@ -27,7 +27,7 @@ func (a *adapter) Create(c cancel, in *fuse.CreateIn, name string, out *fuse.Cre
 func (a *adapter) Read(c cancel, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, err := a.core.Read(call(c, &in.InHeader), in.Fh, buf[:in.Size], int64(in.Offset))
 	if err != nil {
-		return nil, a.ioStatus(err)
+		return nil, fuse.Status(a.core.IOErrno(err))
 	}
 	return fuse.ReadResultData(buf[:n]), fuse.OK
 }
@@ -37,7 +37,7 @@ func (a *adapter) Writev(c cancel, in *fuse.WriteIn, parts [][]byte) (uint32, fu
 		Call: call(c, &in.InHeader), Handle: in.Fh, Offset: int64(in.Offset), Size: int(in.Size),
 		Mapped: in.WriteFlags&fuse.WRITE_CACHE != 0, Sync: in.Flags&syscall.O_DSYNC != 0,
 	}, parts)
-	return uint32(n), a.ioStatus(err)
+	return uint32(n), fuse.Status(a.core.IOErrno(err))
 }
 
 func (a *adapter) Fallocate(c cancel, in *fuse.FallocateIn) fuse.Status {

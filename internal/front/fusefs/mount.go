@@ -14,7 +14,7 @@ import (
 // Mount serves core on dir, which must be empty.
 func (d Driver) Mount(core *mount.FS, dir string) (mount.Conn, error) {
 	m := &mounted{followsSleep: d.FollowSleep}
-	err := coverEmpty(dir, func() (err error) {
+	err := CoverEmpty(dir, func() (err error) {
 		if m.where, m.unfollow, err = follow(dir); err != nil {
 			return err
 		}

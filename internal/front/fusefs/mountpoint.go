@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"syscall"
 
 	"lockbox/internal/front/mount"
@@ -22,8 +21,10 @@ func (d Driver) Prepare(dir, home string) (string, error) {
 	if err := d.ClearDead(dir); err != nil {
 		return "", err
 	}
-	if home, err := mount.Resolve(home); err == nil && strings.HasPrefix(dir+"/", home+"/") {
-		return "", fmt.Errorf("%s is inside the device's home: choose a directory outside it", dir)
+	if home, err := mount.Resolve(home); err == nil {
+		if err := mount.CheckOutside(dir, home); err != nil {
+			return "", err
+		}
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", fmt.Errorf("cannot mount: %w", err)
@@ -50,9 +51,9 @@ func (Driver) ClearDead(dir string) error {
 // gives the first, and macFUSE the second.
 func isDead(err error) bool { return errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ENXIO) }
 
-// coverEmpty mounts, and leaves the directory under the mount read-only. A program
+// CoverEmpty mounts, and leaves the directory under the mount read-only. A program
 // that saves there while the device is down then fails, and leaves no plaintext.
-func coverEmpty(dir string, serve func() error) error {
+func CoverEmpty(dir string, serve func() error) error {
 	bare, err := os.Open(dir)
 	if err != nil {
 		return fmt.Errorf("cannot mount: %w", err)
@@ -64,7 +65,7 @@ func coverEmpty(dir string, serve func() error) error {
 		_ = bare.Chmod(info.Mode() | 0o200)
 	}
 	if _, err := bare.Readdirnames(1); err != io.EOF {
-		return fmt.Errorf("%s is not empty, and %w: move them away, and the folder appears there", dir, mount.ErrNotEmpty)
+		return mount.NotEmpty(dir)
 	}
 	defer func() { _ = bare.Chmod(0o500) }()
 	return serve()

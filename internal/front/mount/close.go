@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"syscall"
+
+	"lockbox/internal/base/disk"
 )
 
 // Flush is close(2), of one of the descriptors that may share a handle. A shell
@@ -46,6 +48,12 @@ func (o *opener) checkRoomForMapping(h *handle, thread uint32) error {
 		return syscall.ENOSPC
 	}
 	return nil
+}
+
+// isFull reports whether a directory's disk is known to have no room for a large write.
+func isFull(dir string) bool {
+	free, total, err := disk.Dir(dir).Space()
+	return err == nil && total > 0 && free < 1<<20
 }
 
 // endsSave reports whether the file is whole when a program closes its copy of h.

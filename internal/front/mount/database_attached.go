@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"path/filepath"
 	"strings"
 
 	"lockbox/internal/rules/sqlite"
@@ -22,7 +23,7 @@ func (fo *folding) awaitCommit() error {
 		return fo.withhold()
 	}
 	// Only the next start looks outside the folder. That path might lead back here, to a call that is waiting.
-	super, inFolder := strings.CutPrefix(super, fo.mountPoint()+"/")
+	super, inFolder := strings.CutPrefix(filepath.ToSlash(super), filepath.ToSlash(fo.mountPoint())+"/")
 	if inFolder {
 		if _, err := fo.folder.Stat(fo.ctx, super); files.HasNoPlace(err) {
 			return fo.foldAll(sqlite.Patch{})

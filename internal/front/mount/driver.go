@@ -3,14 +3,33 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 
 	"lockbox/internal/rules/folder"
 )
 
-// ErrNotEmpty is a Driver's refusal of a directory that has files in it.
-var ErrNotEmpty = errors.New("a mount would hide the files in it, which are not encrypted")
+// An Obstacle is a Driver's refusal to mount until the user has done what it says. The device runs meanwhile.
+type Obstacle string
+
+func (o Obstacle) Error() string { return string(o) }
+
+func isObstacle(err error) bool { return errors.As(err, new(Obstacle)) }
+
+// NotEmpty is the Obstacle of a directory that has files in it.
+func NotEmpty(dir string) error {
+	return Obstacle(dir + " is not empty, and a mount would hide the files in it, which are not encrypted: move them away, and the folder appears there")
+}
+
+// CheckOutside refuses to mount in a home. Neither path may lead through a link.
+func CheckOutside(dir, home string) error {
+	if rel, err := filepath.Rel(home, dir); err == nil && filepath.IsLocal(rel) {
+		return fmt.Errorf("%s is inside the device's home: choose a directory outside it", dir)
+	}
+	return nil
+}
 
 // A Driver connects an FS to one system's interface for file systems.
 type Driver interface {
@@ -58,6 +77,9 @@ type Host struct {
 	// AnswerEarly tells the kernel that a request has succeeded. It ignores the answer that follows.
 	AnswerEarly func(unique uint64)
 	StartHelper func() (Helper, error)
+	// Notify tells watchers of a change made elsewhere, on a system that needs no Helper
+	// for that. The path is of local names. A move comes as a removal and a creation.
+	Notify func(op EventOp, path string, isDir bool)
 	// SyncImages writes out the file systems that are mounted from disk images on the mount.
 	SyncImages func() error
 	// Resumable says that the Driver calls Admit, so that the mount can be suspended.
@@ -68,7 +90,7 @@ type Host struct {
 func (fs *FS) Attach(host Host) {
 	fs.checksModes = host.ChecksModes
 	fs.mountPoint, fs.coherentDirectIO, fs.inotify.start = host.MountPoint, host.CoherentDirectIO, host.StartHelper
-	fs.host, fs.syncImages = host, host.SyncImages
+	fs.host, fs.syncImages, fs.inotify.notify = host, host.SyncImages, host.Notify
 	if host.AnswerEarly != nil {
 		fs.answerEarly = host.AnswerEarly
 	}

@@ -78,11 +78,22 @@ func (env *env) Errno(err error) syscall.Errno {
 			env.log.Warn("a program cannot read a file on the mount", "error", withoutName(err))
 		}
 		return syscall.EHOSTDOWN
+	case errors.Is(err, folder.ErrNotDir):
+		return syscall.ENOTDIR
 	case errors.As(err, &errno):
 		return errno
 	}
 	env.log.Error("a request on the mount failed", "error", withoutName(err))
 	return syscall.EIO
+}
+
+// IOErrno is Errno for a read or write, which never gives EAGAIN. Programs take that for "no bytes
+// just now" and not for a failure: Python ends a copy there, and Go waits for a poll.
+func (env *env) IOErrno(err error) syscall.Errno {
+	if errno := env.Errno(err); errno != syscall.EAGAIN {
+		return errno
+	}
+	return syscall.EHOSTDOWN
 }
 
 // withoutName keeps file names out of the log.

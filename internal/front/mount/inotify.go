@@ -29,8 +29,9 @@ const (
 // It must be another process. A thread of this one that is killed while it waits
 // for its own mount would keep /dev/fuse open, and so wait for ever.
 type inotifier struct {
-	table *table
-	start func() (Helper, error) // nil if there is none
+	table  *table
+	start  func() (Helper, error)      // nil if there is none
+	notify func(EventOp, string, bool) // see Host
 	// attic names a directory in the root that only the helper can find. In it
 	// files go by their numbers, since they may have no name left.
 	attic  string
@@ -66,7 +67,7 @@ func newInotifier(t *table) *inotifier {
 // add is called with the table's lock.
 func (in *inotifier) add(events ...event) {
 	for _, ev := range events {
-		if in.start != nil && !in.queued[ev] {
+		if (in.start != nil || in.notify != nil) && !in.queued[ev] {
 			in.queue, in.queued[ev] = append(in.queue, ev), true
 			if pace.Poke(in.wake); ev.moved != nil {
 				ev.moved.lookups++ // The kernel forgets it with its old name.
@@ -133,8 +134,12 @@ func (in *inotifier) tell(ev event) {
 	in.mu.Lock()
 	in.table.mu.Lock()
 	s, staged := in.stage(ev)
+	play := in.play
+	if staged && in.notify != nil {
+		play = in.direct()
+	}
 	in.table.mu.Unlock()
-	told := staged && in.play(s)
+	told := staged && play(s)
 
 	var halves []event
 	in.table.mu.Lock()
@@ -148,6 +153,18 @@ func (in *inotifier) tell(ev event) {
 	in.mu.Unlock()
 	for _, half := range halves {
 		in.tell(half)
+	}
+}
+
+// direct returns what tells of the staged event without a helper.
+func (in *inotifier) direct() func(Step) bool {
+	path := localPath(in.scene.path, in.scene.name)
+	return func(s Step) bool {
+		if s.Op == EventMove || s.Op == EventRetire {
+			return false
+		}
+		in.notify(s.Op, path, s.Kind == folder.Dir)
+		return true
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 	"lockbox/internal/shell/files"
 )
 
-// emptyPoll is how often a directory with files in it is looked at again.
-const emptyPoll = time.Second
+// obstaclePoll is how often an Obstacle is looked at again.
+const obstaclePoll = time.Second
 
 // Mount is a mounted folder. Its methods are safe for concurrent use.
 type Mount struct {
@@ -35,8 +35,8 @@ type Mount struct {
 }
 
 // Start mounts f on dir, which is made if need be. A mount that a killed daemon
-// left there is cleared first. If dir has files in it, mounting waits until they
-// are gone. The folder stays mounted until Close, or until the device is no
+// left there is cleared first. If there is an Obstacle, mounting waits until it
+// is gone. The folder stays mounted until Close, or until the device is no
 // longer a member.
 func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
@@ -75,7 +75,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		m.front = &FS{inotifyFS: newInotifyFS(fs)}
 		server, err = m.mount()
 	}
-	if err != nil && !errors.Is(err, ErrNotEmpty) {
+	if err != nil && !isObstacle(err) {
 		fs.seen.opened.close()
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 	m.cancel = cancel
 	go func() {
 		defer close(m.stopped)
-		if server = cmp.Or(server, m.awaitEmpty(ctx, err)); server != nil {
+		if server = cmp.Or(server, m.awaitWay(ctx, err)); server != nil {
 			m.err = m.run(ctx, server)
 		} else {
 			fs.seen.opened.close()
@@ -100,19 +100,19 @@ func (m *Mount) mount() (server Conn, err error) {
 	if err == nil {
 		m.absent.Store(nil)
 		m.fs.log.Info("mounted", "dir", m.dir)
-	} else if was := m.absent.Swap(&err); errors.Is(err, ErrNotEmpty) && was == nil {
+	} else if was := m.absent.Swap(&err); isObstacle(err) && was == nil {
 		m.fs.log.Error("the folder is not mounted, but goes on syncing", "error", err)
 	}
 	return server, err
 }
 
-// awaitEmpty tries to mount for as long as files are in the way.
-func (m *Mount) awaitEmpty(ctx context.Context, err error) (server Conn) {
-	for errors.Is(err, ErrNotEmpty) && isMember(m.fs.folder) {
+// awaitWay tries to mount for as long as an Obstacle is in the way.
+func (m *Mount) awaitWay(ctx context.Context, err error) (server Conn) {
+	for isObstacle(err) && isMember(m.fs.folder) {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(emptyPoll):
+		case <-time.After(obstaclePoll):
 			server, err = m.mount()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/localname"
 	"lockbox/internal/shell/files"
 )
 
@@ -87,7 +88,8 @@ type directory struct {
 	entered bool
 	// listedAt is when a program last began to list it.
 	listedAt int64
-	model    string // the name of a large file that a new one may be a copy of
+	local    *localname.Dir // nil until a Driver asks for local names
+	model    string         // the name of a large file that a new one may be a copy of
 }
 
 // A version is as much of an Entry as says what a save replaces.

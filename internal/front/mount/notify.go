@@ -26,7 +26,8 @@ type notices struct {
 	wake  chan struct{}
 	clock *atomic.Uint64
 	// changes counts the folder's reports, even of the mount's own changes.
-	changes atomic.Uint64
+	changes  atomic.Uint64
+	followed followed
 
 	mu       sync.Mutex
 	names    map[slot]report // changed in the folder, and not yet looked at
@@ -72,6 +73,7 @@ func (q *notices) add(n notice) {
 // changed is called by the folder, under its lock.
 func (q *notices) changed(dir folder.DirID, name string) {
 	q.changes.Add(1)
+	q.followed.note(slot{dir, name})
 	q.mu.Lock()
 	own := slices.Contains(q.own, slot{dir, name})
 	q.mu.Unlock()
@@ -93,6 +95,7 @@ func (q *notices) changed(dir folder.DirID, name string) {
 // any other change that was muted too.
 func (t *table) own(at spot) (done func()) {
 	q, spots := t.notices, []spot{at}
+	q.followed.note(at.slot())
 	if n := at.occupant(); n != nil {
 		spots = n.spots()
 	}

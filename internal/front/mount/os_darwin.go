@@ -19,20 +19,3 @@ func findLife(id uint32) life {
 	}
 	return lifeOf(id, uint64(info.Proc.P_starttime.Nano()/1e6))
 }
-
-// pathsOpenIn finds none, since macOS tells only a C library.
-func pathsOpenIn(uint32) []string { return nil }
-
-// cachedInode finds none. It is only asked about what pathsOpenIn finds.
-func cachedInode(string) (device, ino uint64) { return 0, 0 }
-
-// mapsForWriting cannot tell, as pathsOpenIn cannot.
-func mapsForWriting(uint32, uint64) bool { return false }
-
-// isLockedForWriting cannot tell either, and so assumes it.
-func isLockedForWriting(uint32, uint64, int64) bool { return true }
-
-// findReader takes whoever looks for a journal to be SQLite, which has the lock then.
-func (*lockHolder) findReader(uint32, uint64, int64) bool { return true }
-
-func anyProcessIn(string) bool { return false }

@@ -1,17 +1,20 @@
-//go:build !linux && !darwin
+//go:build !linux
 
 package mount
 
-// Here the mount sees no process, so nothing asks about one.
+// pathsOpenIn finds none, since only Linux lists them.
+func pathsOpenIn(uint32) []string { return nil }
 
-func argumentsOf(uint32) []string                   { return nil }
-func findLife(id uint32) life                       { return life(id) }
-func hasExited(uint32) bool                         { return true }
-func pathsOpenIn(uint32) []string                   { return nil }
-func cachedInode(string) (device, ino uint64)       { return 0, 0 }
-func mapsForWriting(uint32, uint64) bool            { return false }
-func isFull(string) bool                            { return false }
-func isLockedForWriting(uint32, uint64, int64) bool { return false }
-func anyProcessIn(string) bool                      { return false }
+// cachedInode finds none. It is only asked about what pathsOpenIn finds.
+func cachedInode(string) (device, ino uint64) { return 0, 0 }
 
-func (*lockHolder) findReader(uint32, uint64, int64) bool { return false }
+// mapsForWriting cannot tell, as pathsOpenIn cannot.
+func mapsForWriting(uint32, uint64) bool { return false }
+
+// isLockedForWriting cannot tell either, and so assumes it.
+func isLockedForWriting(uint32, uint64, int64) bool { return true }
+
+// findReader takes whoever looks for a journal to be SQLite, which has the lock then.
+func (*lockHolder) findReader(uint32, uint64, int64) bool { return true }
+
+func anyProcessIn(string) bool { return false }

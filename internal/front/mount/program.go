@@ -18,6 +18,11 @@ type life uint32
 
 const idBits = 22
 
+func lifeOf(id uint32, started uint64) life {
+	const digests = 1<<(32-idBits) - 1
+	return life(id) | life(1+started%digests)<<idBits
+}
+
 func (l life) id() uint32 { return uint32(l) & (1<<idBits - 1) }
 
 func (l life) is(other life) bool {

@@ -165,6 +165,7 @@ func (t *table) unlink(n *node) {
 	n.parent.dir.view.Unmade(n.name, n.dir != nil)
 	if n.dir != nil && t.dirs[n.dir.id] == n {
 		n.dir.view.RemovedDir()
+		t.notices.followed.drop(n.dir.id)
 		delete(t.dirs, n.dir.id) // the id may return, but the kernel has marked this inode dead
 	}
 }

@@ -15,6 +15,9 @@ import (
 // Attr names the attribute. It is in no namespace, so that a disk cannot store it.
 const Attr = "lockbox.place"
 
+// File holds the same on Windows, where only attributes that are listed can be read. It is in no listing.
+const File = Attr + "\uf03f"
+
 // A Place is a path in the folder of one home.
 type Place struct {
 	Home string

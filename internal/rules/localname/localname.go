@@ -62,12 +62,13 @@ func mixesForms(name string) bool {
 	return !norm.NFC.IsNormalString(name) && !norm.NFD.IsNormalString(name)
 }
 
-func forbidden(r rune) bool { return r < ' ' || strings.ContainsRune(`"*:<>?\|`, r) }
+// Forbidden reports whether Windows allows a character in no name.
+func Forbidden(r rune) bool { return r < ' ' || strings.ContainsRune(`"*:<>?\|`, r) }
 
 // Holds reports whether d can hold a name, if nothing else is in its directory.
 func (d Disk) Holds(name string) bool {
 	badEnd := strings.TrimRight(name, ". ") != name
-	if d.Windows && (strings.ContainsFunc(name, forbidden) || badEnd || reserved.MatchString(name)) {
+	if d.Windows && (strings.ContainsFunc(name, Forbidden) || badEnd || reserved.MatchString(name)) {
 		return false
 	}
 	return (!d.Unicode || utf8.ValidString(name)) && (!d.Respells || !mixesForms(name))
@@ -95,7 +96,7 @@ func Alias(name string) string {
 	onlyASCII, escapes := !utf8.ValidString(name) || mixesForms(name), false
 	for i, c := range []byte(name) {
 		if c < utf8.RuneSelf {
-			escapes = c == '%' || forbidden(rune(c)) || i == 0 && reserved.MatchString(name) || i == len(name)-1 && (c == '.' || c == ' ')
+			escapes = c == '%' || Forbidden(rune(c)) || i == 0 && reserved.MatchString(name) || i == len(name)-1 && (c == '.' || c == ' ')
 		} else if onlyASCII || utf8.RuneStart(c) { // A disk could join an accent to the last digit of an escape.
 			escapes = onlyASCII || escapes && !norm.NFC.PropertiesString(name[i:]).BoundaryBefore()
 		}

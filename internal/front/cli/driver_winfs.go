@@ -1,0 +1,7 @@
+//go:build windows || libfuse
+
+package cli
+
+import "lockbox/internal/front/winfs"
+
+var mountDriver = winfs.Driver{}
