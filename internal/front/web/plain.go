@@ -34,7 +34,6 @@ var advice = [][2]string{
 	{"start it with `lockbox up`, or name another home with --home", "choose “Start it”"},
 	{"see its log, and start it with `lockbox up`", "choose “Start it” on the overview"},
 	{"stop `lockbox up` and start it again, or restart its service", "restart the computer, and open Lockbox again"},
-	{"run without --mount, and use put, get and cat", "leave “Where to show the folder” empty, and use this page's Files"},
 	{"No other is reachable: `lockbox doctor` says why", "No other is reachable: check that one is switched on, and that both are on a network"},
 	{": `lockbox doctor` says why", ": check this machine's network"},
 	{"; `lockbox doctor` says why", "; check this machine's network"},
