@@ -154,9 +154,19 @@ type pick struct {
 	// base, if not nil, is a version whose chunks need not go. holder is the parcel that has them, if the members do not.
 	base   *folder.Version
 	holder *deposit.Item
-	// spare says that it is old or part of a first fill, and that two members have it.
-	spare bool
+	worth  worth
 }
+
+// A worth says how much of a depot's quota some content may take.
+type worth int
+
+const (
+	// worthNews is recent, or has one copy.
+	worthNews worth = iota
+	// The others have two. One is part of a first fill that was cut short, and one is old or has been deposited before.
+	worthFill
+	worthSpare
+)
 
 // picks returns those of some versions whose content is worth depositing now, the smallest first.
 func (s *DepotSession) picks(dots causal.Set, withHeaders causal.Set) (picks []pick) {
@@ -187,7 +197,13 @@ func (s *DepotSession) picks(dots causal.Set, withHeaders causal.Set) (picks []p
 		}
 		const recent = 24 * time.Hour
 		fills := slices.ContainsFunc(needers, func(p *copies.Report) bool { m := r.member(p.ID); return m.CutShort && m.Before.Has(v.Dot) })
-		p.spare = len(r.book.Holders(v.Dot)) > 1 && (fills || s.gone.Has(v.Dot) || r.cfg.Now().Sub(time.Unix(0, v.Time)) > recent)
+		switch {
+		case len(r.book.Holders(v.Dot)) < 2:
+		case fills:
+			p.worth = worthFill
+		case s.gone.Has(v.Dot) || r.cfg.Now().Sub(time.Unix(0, v.Time)) > recent:
+			p.worth = worthSpare
+		}
 		picks = append(picks, p)
 	}
 	s.due.Content = s.due.Content.Minus(s.bare)

@@ -65,9 +65,10 @@ type load struct {
 	size                    int64
 	// drops is the store's count of damaged chunks when those were listed.
 	drops uint64
-	// large is set if the depot is first asked which chunks it lacks. spare is as in pick.
-	large, spare bool
-	id           parcel.ID // zero until it is sealed
+	// large is set if the depot is first asked which chunks it lacks.
+	large bool
+	worth worth
+	id    parcel.ID // zero until it is sealed
 }
 
 // busy returns what is on its way by a lane, or a quicker one.
@@ -145,7 +146,7 @@ func (s *DepotSession) beginLarge(current *load) bool {
 	if len(picks) == 0 || current != nil && picks[0].Content.Size > current.bytesIn(len(current.unasked)+len(current.unsent))/2 {
 		return current == nil && len(dots) > 0
 	}
-	s.list(&load{lane: lane.Bulk, large: true, spare: picks[0].spare}, picks[:1])
+	s.list(&load{lane: lane.Bulk, large: true, worth: picks[0].worth}, picks[:1])
 	return true
 }
 
@@ -154,23 +155,46 @@ func (x *load) bytesIn(chunks int) int64 {
 	return x.size / int64(max(1, len(x.chunks))) * int64(chunks)
 }
 
-// fits reports whether the depot has room for so much more. Some is kept for small saves, and
-// half for what is not spare, or the depot would drop one old parcel to take another for ever.
-func (s *DepotSession) fits(size int64, spare bool) bool {
-	listing := &s.r.depot.listing
-	if spare {
-		return listing.Used+size <= listing.Quota/2
+// room returns how much more the depot has room for. Some is kept for small saves, and
+// half for news, or the depot would drop one old parcel to take another for ever.
+func (s *DepotSession) room(x *load, w worth) int64 {
+	r, listing := s.r, &s.r.depot.listing
+	if w == worthNews {
+		return listing.Room() - listing.Quota/32
 	}
-	return size <= listing.Room()-listing.Quota/32
+	var lacked causal.Set
+	for _, p := range r.book.Peers {
+		if m := r.member(p.ID); m.CutShort || w == worthSpare { // A fill does not wait for a laptop in a drawer.
+			lacked.AddAll(r.archive.log.Frontier.Dots().Minus(m.Likely(p).Content))
+		}
+	}
+	room := listing.SpareRoom(lacked)
+	for _, other := range s.loads {
+		if other != x {
+			room -= other.size
+		}
+	}
+	return room
 }
 
 // list gives a load the chunks of as many picks as fit, and starts it. It lets go of the lock meanwhile.
 func (s *DepotSession) list(x *load, picks []pick) {
-	r := s.r
+	r, room, taken := s.r, map[worth]int64{}, int64(0)
 	picks = slices.DeleteFunc(picks, func(p pick) bool {
-		unfit := p.spare && p.Content.Stored() && !s.fits(0, true)
+		if p.worth == worthNews || !p.Content.Stored() {
+			return false
+		} else if _, known := room[p.worth]; !known {
+			room[p.worth] = s.room(x, p.worth)
+		}
+		size := p.Content.Size
+		if x.large || p.base != nil || size > parcelTarget { // It is not yet known how much of it must go.
+			size = 0
+		}
+		unfit := taken+size > room[p.worth]
 		if unfit {
 			s.shun(deposit.Goods{Content: causal.SetOf(p.Dot)}, maxShun)
+		} else {
+			taken += size
 		}
 		return unfit
 	})
@@ -292,7 +316,7 @@ func (s *DepotSession) takeLacks(chunks []content.ChunkID) error {
 			lacked[id] = true
 		}
 		x.unsent = slices.DeleteFunc(slices.Clone(x.chunks), func(id content.ChunkID) bool { return !lacked[id] })
-		if len(x.unsent) > 0 && !s.fits(x.bytesIn(len(x.unsent)), x.spare) {
+		if len(x.unsent) > 0 && x.bytesIn(len(x.unsent)) > s.room(x, x.worth) {
 			s.giveUp(x, ErrDepotFull)
 		}
 	}
@@ -371,7 +395,7 @@ func (s *DepotSession) answered(l lane.Lane, id parcel.ID, refusal error) error 
 		return errUnasked
 	}
 	x := s.loads[i]
-	if r.depot.listing.Answered(id, refusal == nil); refusal != nil {
+	if r.depot.listing.Answered(id, x.size, refusal == nil); refusal != nil {
 		s.giveUp(x, refusal)
 		return nil
 	}
@@ -401,10 +425,10 @@ func (s *DepotSession) refused(l lane.Lane, f *parcel.Refusal) error {
 // giveUp puts off what a load was to bring.
 func (s *DepotSession) giveUp(x *load, why error) {
 	var refusal *parcel.Refusal
-	if passing := errors.As(why, &refusal) && refusal.Code == parcel.Missing && s.shunFor == 0; !passing && !x.spare {
+	if passing := errors.As(why, &refusal) && refusal.Code == parcel.Missing && s.shunFor == 0; !passing && x.worth == worthNews {
 		s.refuse(why)
 	}
-	if errors.Is(why, ErrDepotFull) && s.fits(x.size, false) {
+	if errors.Is(why, ErrDepotFull) && x.size <= s.room(x, worthNews) {
 		pace.Poke(s.cramped)
 	}
 	s.drop(x)

@@ -170,9 +170,10 @@ func (l *Listing) Sent(self circle.DeviceID, sealed *parcel.Sealed, label *Label
 	l.sent[it.ID] = it
 }
 
-// Answered is called when the depot has taken or refused such a parcel.
-func (l *Listing) Answered(id parcel.ID, held bool) {
+// Answered is called when the depot has taken or refused such a parcel. Its size stands until the depot lists it.
+func (l *Listing) Answered(id parcel.ID, size int64, held bool) {
 	if it := l.sent[id]; it != nil && held {
+		it.Size, l.Used = size, l.Used+size
 		l.put(it.Entry)
 	}
 	delete(l.sent, id)
@@ -220,9 +221,25 @@ func (l *Listing) Newest(test func(*Item) bool) *Item {
 func (l *Listing) Room() int64 {
 	room := l.Quota - l.Used
 	for _, it := range l.items {
-		if slices.ContainsFunc(it.Receipts, func(r parcel.Receipt) bool { return r.Verdict == parcel.Stored && r.Device != it.Depositor }) {
+		if it.collected() {
 			room += it.Size
 		}
 	}
 	return min(room, l.Quota)
+}
+
+// SpareRoom is Room for content that two members have, which gets half the quota. A parcel that has been
+// collected takes none of that, unless it brings some of the contents that a member lacks.
+func (l *Listing) SpareRoom(lacked causal.Set) int64 {
+	room := l.Quota/2 - l.Used
+	for _, it := range l.items {
+		if it.Label != nil && it.collected() && len(it.Label.Whole.Intersect(lacked)) == 0 {
+			room += it.Size
+		}
+	}
+	return min(room, l.Quota/2)
+}
+
+func (it *Item) collected() bool {
+	return slices.ContainsFunc(it.Receipts, func(r parcel.Receipt) bool { return r.Verdict == parcel.Stored && r.Device != it.Depositor })
 }

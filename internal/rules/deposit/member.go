@@ -26,6 +26,8 @@ type Member struct {
 
 	nonce  copies.Nonce
 	quotes [2]copies.Nonce
+	// quoted is the time of the label whose nonce it quotes. It is not saved.
+	quoted int64
 	// run is the one whose word was last taken. count and noted are those of its last label and note.
 	run, count, noted uint64
 	// time is that of its last word, by its own clock. It only decides what is worth depositing.
@@ -62,8 +64,8 @@ func (m *Member) Hear(self circle.DeviceID, report *copies.Report, labels []*Lab
 	nonce, direct := m.nonce, report.Content.Minus(m.Hearsay)
 	for _, l := range labels {
 		i := slices.IndexFunc(l.Greetings, func(g Greeting) bool { return g.To == self })
-		if i >= 0 && (l.Run != m.run || l.Count > m.count) {
-			m.quotes[1] = l.Greetings[i].Nonce
+		if i >= 0 && m.hasLaterNonce(l) {
+			m.quotes[1], m.quoted = l.Greetings[i].Nonce, l.Time
 		}
 		if i >= 0 && l.Run != m.run && slices.Contains(l.Greetings[i].Quotes[:], nonce) {
 			m.nonce, m.run, m.count, m.noted = fresh, l.Run, 0, 0
@@ -76,6 +78,15 @@ func (m *Member) Hear(self circle.DeviceID, report *copies.Report, labels []*Lab
 		}
 	}
 	m.Hearsay = report.Content.Minus(direct)
+}
+
+// hasLaterNonce reports whether a label's nonce is the one to quote. A parcel that stays for a third member
+// is read again at each start, and after the note, long after its nonce was spent.
+func (m *Member) hasLaterNonce(l *Label) bool {
+	if l.Run == m.run {
+		return l.Count > m.count && (l.Report != nil || l.Time > m.quoted)
+	}
+	return l.Report != nil || l.Time > max(m.time, m.quoted)
 }
 
 // believe takes a label of the run that counts, unless a later one has said more.
