@@ -26,6 +26,7 @@ Stalls and nuisances:
 
 - [Cuts](depot-keepers.md#when-a-listing-is-partial): during a cut and for about 3.5 s after it, the two keepers that stayed together do not say that they may lack the third's parcels.
 - [`recover`](depot-keepers.md#when-a-listing-is-partial) can go on saying "try again" while one keeper stays down, if both others have restarted since, or the hub list has changed.
+- [`recover`](fills-on-real-processes.md#what-is-left) can say "no depot is in reach" when the only hub has a damaged parcel.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.
 
