@@ -219,12 +219,12 @@ func (p *player) reportSetup(ctx context.Context, actors []*actor) {
 	p.tell(stage.Status{})
 }
 
-// reportStandings lists every folder twice a second. That costs more than the
-// return of the offline devices, whose waits are timed, so it gives them a start.
+// reportStandings lists every folder again and again, for at most a fifth of its time. That costs
+// more than the return of the offline devices, whose waits are timed, so it gives them a start.
 func (p *player) reportStandings(ctx context.Context, actors []*actor) {
 	end := p.Workload.Duration.Time()
 	for p.clock.Until(ctx, end+min(end/10, p.Workload.Settle.Time()/2)) {
-		status := stage.Status{Over: true}
+		began, status := time.Now(), stage.Status{Over: true}
 		for _, a := range actors {
 			status.Standings = append(status.Standings, a.standing())
 		}
@@ -232,7 +232,7 @@ func (p *player) reportStandings(ctx context.Context, actors []*actor) {
 		select {
 		case <-p.finish:
 			return
-		case <-time.After(2 * poll):
+		case <-time.After(max(2*poll, 4*time.Since(began))):
 		}
 	}
 }
