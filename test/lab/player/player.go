@@ -194,8 +194,8 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 	}
 	p.reportSetup(ctx, actors)
 	all.Wait()
-	p.reportStandings(ctx, actors)
 	dormant.Wait()
+	p.reportStandings(ctx, actors)
 	for _, a := range actors {
 		all.Go(func() { a.end(ctx) })
 	}
@@ -219,11 +219,16 @@ func (p *player) reportSetup(ctx context.Context, actors []*actor) {
 	p.tell(stage.Status{})
 }
 
-// reportStandings lists every folder again and again, for at most a fifth of its time. That costs
-// more than the return of the offline devices, whose waits are timed, so it gives them a start.
-func (p *player) reportStandings(ctx context.Context, actors []*actor) {
+// afterReturn is when the lab's own work after the load may begin. That costs more than the
+// return of the offline devices, whose waits are timed, so it gives them a start.
+func (p *player) afterReturn() time.Duration {
 	end := p.Workload.Duration.Time()
-	for p.clock.Until(ctx, end+min(end/10, p.Workload.Settle.Time()/2)) {
+	return end + min(end/10, p.Workload.Settle.Time()/2)
+}
+
+// reportStandings lists every folder again and again, for at most a fifth of its time.
+func (p *player) reportStandings(ctx context.Context, actors []*actor) {
+	for p.clock.Until(ctx, p.afterReturn()) {
 		began, status := time.Now(), stage.Status{Over: true}
 		for _, a := range actors {
 			status.Standings = append(status.Standings, a.standing())

@@ -37,7 +37,8 @@ const (
 	// turnsAtOnce is how many of a process's devices are set up together in a workload with
 	// days, and how many dormant ones return together.
 	turnsAtOnce = plan.MaxDevices
-	// longestTurn is how long a circle that does not settle holds up the next.
+	// longestTurn is how long a circle that does not settle holds up the next, unless a tenth of
+	// the time to settle is longer. Were a busy machine's turns to run out, all would run at once.
 	longestTurn = 15 * time.Second
 )
 
@@ -88,14 +89,14 @@ func (a *actor) hibernate(ctx context.Context, back *turn) error {
 	<-l.shelved
 	l.stop()
 	a.record(record.Event{Kind: record.Down, Disk: plan.Kept})
-	if !a.clock.Until(ctx, a.circle.End) || !back.await(ctx) {
+	if !a.clock.Until(ctx, a.afterReturn()) || !back.await(ctx) {
 		return nil
 	}
-	overdue := time.AfterFunc(longestTurn, back.end)
+	overdue := time.AfterFunc(max(longestTurn, a.Workload.Settle.Time()/10), back.end)
 	if err := a.Start(); err != nil {
 		return err
 	}
-	for pace.Sleep(ctx, 2*poll) {
+	for began := time.Now(); pace.Sleep(ctx, min(2*poll+time.Since(began)/2, 16*poll)); {
 		if own := a.standing(); a.settled(ctx, own) {
 			a.rested.Store(&own)
 			a.end(a.ctx)
