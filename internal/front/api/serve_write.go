@@ -76,7 +76,7 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 		}
 		if err == nil && staysHere(result.Result) {
 			if done.Level = Saved; wait.Level != Saved && r.URL.Query().Has("wait") && done.Ignored > 0 {
-				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: it is ignored, by a " + ignore.FileName + " file or an earlier one", Saved: &done}
+				err = &Error{Code: CodeIgnored, Message: "saved on this device, where it stays: it is ignored, for having the name of a program's litter, or by a " + ignore.FileName + " file or an earlier one", Saved: &done}
 			}
 		}
 		if err == nil || HasCode(err, CodeWaiting) {

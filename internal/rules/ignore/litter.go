@@ -1,7 +1,6 @@
 package ignore
 
 import (
-	"bytes"
 	"path"
 	"regexp"
 	"strings"
@@ -27,20 +26,31 @@ func IsLitter(name string) bool {
 // Litter is IsLitter, unless a pattern with ! asks for the file.
 func (r Rules) Litter(name string) bool { return IsLitter(name) && !r.AsksFor(name, false) }
 
-// appleDouble starts each file in which macOS keeps another's attributes.
-const appleDouble = "\x00\x05\x16\x07"
-
 // HeadSize is how much of a file Disposable needs.
-const HeadSize = len(appleDouble)
+const HeadSize = 1 << 10
 
-// Disposable reports whether litter may be deleted. A user's own file may happen to start with ._ or ~$.
+var (
+	explorerView = regexp.MustCompile(`^\s*\[(?:\.ShellClassInfo|ViewState|LocalizedFileNames)\]`)
+	libreLock    = regexp.MustCompile(`,\d\d\.\d\d\.\d{4} \d\d:\d\d,.*;$`)
+)
+
+// Disposable reports whether litter may be deleted: it is empty, or starts as its program writes it.
+// A user's own file may happen to have such a name, and has no other copy.
 func Disposable(name string, size int64, head []byte) bool {
-	const largestLock = 1 << 10
+	start, small := string(head), size <= HeadSize
 	switch name = path.Base(name); {
+	case size == 0:
+		return true
 	case strings.HasPrefix(name, "._"):
-		return size == 0 || bytes.HasPrefix(head, []byte(appleDouble))
-	case strings.HasPrefix(name, "~$"), strings.HasPrefix(name, ".~"):
-		return size <= largestLock
+		return strings.HasPrefix(start, "\x00\x05\x16\x07")
+	case strings.HasPrefix(name, ".DS_Store"):
+		return strings.HasPrefix(start, "\x00\x00\x00\x01Bud1")
+	case strings.HasPrefix(name, "~$"): // It has its owner's name in UTF-16. A document is a zip file, or text.
+		return small && strings.Contains(start, "\x00") && !strings.HasPrefix(start, "PK")
+	case strings.HasPrefix(name, ".~"):
+		return small && libreLock.MatchString(start)
+	case strings.HasSuffix(name, ".ini"): // It may be in UTF-16.
+		return explorerView.MatchString(strings.ReplaceAll(strings.TrimPrefix(start, "\xff\xfe"), "\x00", ""))
 	}
-	return true
+	return strings.HasPrefix(start, "\xd0\xcf\x11\xe0") // Thumbnails are in a compound file.
 }

@@ -100,7 +100,7 @@ func (w *sweeper) sweep(mirror *Entry) (bool, error) {
 		if e.Kind != folder.File || !ignore.IsLitter(name) || !w.rules.within(mirror.Path, 0).Litter(name) {
 			return true
 		}
-		head, err := w.sides.head(Private, &e, int64(ignore.HeadSize), fetchPatience)
+		head, err := w.sides.head(Private, &e, ignore.HeadSize, fetchPatience)
 		return err != nil || !ignore.Disposable(name, e.Content.Size, head)
 	}
 	if err != nil || slices.ContainsFunc(entries, stays) || w.sides.doubt("") != nil {

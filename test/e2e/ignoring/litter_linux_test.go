@@ -26,9 +26,9 @@ func unruled(t *testing.T) (w *proctest.World, a, b *node, sh func(string) strin
 
 func TestLitterStaysOnItsDeviceAndGoesWithItsDirectory(t *testing.T) {
 	w, a, b, sh, sync := unruled(t)
-	sh(`mkdir -p d/sub kept; echo 1 > d/x.docx; echo mine > kept/._notes; printf '\0\5\26\7' > d/._x.docx
-		for name in .DS_Store sub/Thumbs.db '~$x.docx'; do echo 1 > "d/$name"; done`)
-	w.WriteFile("tree/desktop.ini", "1")
+	sh(`mkdir -p d/sub kept; echo 1 > d/x.docx; echo mine > kept/desktop.ini; printf '\0\5\26\7' > d/._x.docx
+		printf '\0\0\0\1Bud1' > d/.DS_Store; : > d/sub/Thumbs.db; printf '\1A\1\0A\0' > 'd/~$x.docx'`)
+	w.WriteFile("tree/desktop.ini", "[ViewState]")
 	a.Run("put", w.Path("tree"), "d/put")
 	sync()
 	lists(t, b, "d", "d/put", "d/sub", "d/x.docx", "kept")
@@ -37,7 +37,7 @@ func TestLitterStaysOnItsDeviceAndGoesWithItsDirectory(t *testing.T) {
 	}
 	b.Run("rm", "-r", "d", "kept")
 	sync()
-	if got := sh(`find . -mindepth 1 | sort`); got != "./kept\n./kept/._notes\n" {
+	if got := sh(`find . -mindepth 1 | sort`); got != "./kept\n./kept/desktop.ini\n" {
 		t.Errorf("these are left: %s", got)
 	}
 }
