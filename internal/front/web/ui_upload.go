@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime/multipart"
 	"net/http"
 	"path"
 	"slices"
@@ -18,6 +19,13 @@ import (
 // unescapeName undoes what the HTML standard has a browser do to a file's name.
 var unescapeName = strings.NewReplacer("%22", `"`, "%0D", "\r", "%0A", "\n").Replace
 
+// nameOf returns a part's file name. Part.FileName takes a backslash for an escape, and a browser escapes none.
+func nameOf(part *multipart.Part) string {
+	_, quoted, _ := strings.Cut(part.Header.Get("Content-Disposition"), `; filename="`)
+	name, _, _ := strings.Cut(quoted, `"`)
+	return unescapeName(name)
+}
+
 // eachUpload streams a form's files, since no plaintext may wait on the disk. It reads
 // to the end even after a failure, because a browser hears no answer until it has sent all.
 func eachUpload(r *http.Request, save func(name string, content io.Reader) error) error {
@@ -28,13 +36,15 @@ func eachUpload(r *http.Request, save func(name string, content io.Reader) error
 	}
 	for none := errors.New("choose a file first"); ; none = nil {
 		part, err := parts.NextPart()
-		if err == io.EOF || err == nil && part.FileName() == "" { // A wrapped one is a form that was cut short.
+		if err == io.EOF { // A wrapped one is a form that was cut short.
 			return none
 		} else if err != nil {
 			return err
 		}
-		name := unescapeName(part.FileName())
-		if name == "." || name == ".." || strings.Contains(name, "/") {
+		name := nameOf(part)
+		if name == "" {
+			return cmp.Or(none, errors.New("the next file has no name"))
+		} else if name == "." || name == ".." || strings.Contains(name, "/") {
 			return fmt.Errorf("a file cannot be called %s", name)
 		} else if err := save(name, part); err != nil {
 			return err

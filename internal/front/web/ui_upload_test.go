@@ -30,11 +30,12 @@ func TestUIUploadsOverNothingUnseen(t *testing.T) {
 	b := browse(t, w, url)
 	b.press("Files")
 	b.press("d/")
-	b.choose(w.WriteFile("up/"+hostile, large), w.WriteFile("up/empty", ""))
+	b.choose(w.WriteFile("up/"+hostile, large), w.WriteFile(`up/a\\b\`, "slanted"), w.WriteFile("up/empty", ""))
 	b.press("Upload")
 	b.sees("Uploaded to this device", hostile)
 	b.inspect("uploaded")
 	wantContent(t, laptop, "d/"+hostile, large)
+	wantContent(t, laptop, `d/a\\b\`, "slanted")
 	wantContent(t, laptop, "d/empty", "")
 
 	laptop.Save("d/report", "unseen")
@@ -151,4 +152,15 @@ func TestUISaysWhetherADirectoryIsHere(t *testing.T) {
 	b := browse(t, w, serve(t, laptop, "ui")+"files")
 	b.sees("away/\nnot on this device", "mixed/\npartly on this device", "notes/\non this device")
 	b.inspect("presence")
+}
+
+func FuzzAnUploadKeepsItsName(f *testing.F) {
+	f.Add("a\\\\b\r\n\"; filename=\"c\\")
+	f.Fuzz(func(t *testing.T, name string) {
+		sent := strings.NewReplacer(`"`, "%22", "\r", "%0D", "\n", "%0A").Replace(name)
+		part := multipart.Part{Header: map[string][]string{"Content-Disposition": {`form-data; name="file"; filename="` + sent + `"`}}}
+		if got := nameOf(&part); got != unescapeName(name) { // A browser does not escape a %.
+			t.Errorf("%q became %q", name, got)
+		}
+	})
 }
