@@ -20,6 +20,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/base/proc"
+	"lockbox/internal/front/place"
 	"lockbox/internal/front/service"
 	"lockbox/internal/shell/device"
 )
@@ -52,6 +53,10 @@ func emptyFolder(typed, home string) (string, error) {
 	}
 	if err := mountDriver.ClearDead(dir); err != nil {
 		return "", err
+	}
+	// While this device is stopped, what is saved there would go to the other's circle. ReadDir reports a failure.
+	if in, _ := place.Find(filepath.Join(dir, "file")); in != nil {
+		return "", fmt.Errorf("the directory %s is part of another Lockbox folder: choose a place outside it", dir)
 	}
 	if entries, err := os.ReadDir(dir); len(entries) > 0 {
 		return "", fmt.Errorf("there are files in %s, which the folder would hide: choose an empty or new directory, and move them in afterwards", dir)
