@@ -15,6 +15,18 @@ type Home interface {
 	Do(context.Context, Errand) Outcome
 }
 
+// A printedHome is behind an address that may be in a log, or have been passed on.
+// It gives no recovery key, enters no circle and shows the folder in no new place, such as ~/.ssh.
+// Each would give access that outlasts the address.
+type printedHome struct{ Home }
+
+func (h printedHome) Do(ctx context.Context, e Errand) Outcome {
+	if allowed := e.Task == Stop || e.Task == Unlock || e.Task == Start && (e.Folder == "" || e.Folder == h.Facts().Folder); !allowed {
+		return Outcome{Failure: "only the launcher's page can do that: open Lockbox from the applications menu, or run `lockbox open`"}
+	}
+	return h.Home.Do(ctx, e)
+}
+
 // HomeFacts is what anyone who can read a home knows of it.
 type HomeFacts struct {
 	Dir string

@@ -15,8 +15,8 @@ import (
 	"lockbox/internal/front/api"
 )
 
-// UI returns the site for the user of a home.
-func UI(home Home) http.Handler { return userSite(home, false) }
+// UI returns the site for the user of a home, at an address that is printed.
+func UI(home Home) http.Handler { return userSite(printedHome{home}, false) }
 
 func userSite(home Home, onDesk bool) *site {
 	u, setup := ui{home.Client(), newVeil()}, &setup{home: home}
