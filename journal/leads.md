@@ -50,6 +50,14 @@ Stalls and nuisances:
 
 - A renewal resets the times of directories that hold ignored files, on the other device too (one run). It did not repeat in two tries without a mount, with the times set and unset.
 
+## The launcher and litter
+
+- `front/web` failed once, just after an offboarding. By its logs the test was `TestConsoleShowsRisksAndOffboards`. The cause is not traced.
+- An uploaded name that has `%22`, `%0A` or `%0D` gets a quote or a line end there, since a browser sends both alike.
+- By reading, `actWait` ends an upload after five minutes, and one folder can still be shown inside another with `up --mount`, or while the other is stopped.
+- A synced file that is moved over litter becomes ignored, and the other devices delete it.
+- `rsync` over a fresh file, while another device overwrites it unread, leaves the first version as a second conflict copy.
+
 ## The fixes to joining again
 
 - A `returned` attic and a second join, through a member that never had the file. My set-up did not reach that state.
