@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,5 +175,45 @@ func TestThePlainChangeOfALostDeviceGetsAWholeCopy(t *testing.T) {
 			s.fail("there is %q, and not %q", s.states(maker), want)
 		}
 		s.judge(maker)
+	})
+}
+
+func TestANewDirectoryStaysOutOfAUnitOfItsName(t *testing.T) {
+	eachFounding(t, func(s *unitSchedule, maker, other *device) {
+		s.isolate(maker)
+		s.isolate(other)
+		for _, dir := range []string{"n/", "p/n/"} {
+			for _, name := range []string{"a", "d/e", unit.MarkerName, "b"} {
+				s.put(maker, dir+name, "unit", true)
+			}
+			for _, name := range []string{"a", "d/f", ".git/HEAD"} {
+				s.put(other, dir+name, "plain", true)
+			}
+		}
+		made, plain := s.states(maker)["n"], s.states(other)["n"]
+		s.stir(func() {
+			if states := s.states(maker); states["n"] != made || !strings.Contains(states["p"], "("+made+")") {
+				s.fail("the maker has %q", states)
+			}
+		})
+		states := s.states(other)
+		if !slices.Contains(slices.Collect(maps.Values(states)), plain) || !strings.Contains(states["p"], "("+plain+")") {
+			s.fail("the plain side is not whole: %q", states)
+		}
+	})
+}
+
+func TestAUnitThatIsMadeOfMergedDirectoriesKeepsBoth(t *testing.T) {
+	eachFounding(t, func(s *unitSchedule, maker, other *device) {
+		s.isolate(maker)
+		s.put(maker, "n/a", "a", true)
+		s.put(other, "n/b", "b", true)
+		s.settle()
+		s.put(maker, "n/"+unit.MarkerName, "", true)
+		want := s.states(maker)
+		s.stir(func() {})
+		if got := s.states(other); len(got) != 2 || !maps.Equal(got, want) {
+			s.fail("there is %q", got)
+		}
 	})
 }

@@ -101,6 +101,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			switch removal := by.removal(ref, old); {
 			case old == nil:
 			case t.Waiting.Remove(ref.Dot):
+				e.overtaken = append(e.overtaken, old.Field(stampTag))
 				t.retire(old, old.link(), removal, by)
 				t.notePassing(old)
 				t.noteOldNames(old)

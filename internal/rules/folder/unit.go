@@ -155,7 +155,8 @@ func (t *naming) noteEntry(d *dir, name string, isDir bool) {
 // noteSubdir is called when d has been listed or unlisted.
 func (t *naming) noteSubdir(d *dir) {
 	t.noteEntry(d.parent, d.name, true)
-	if d.unit != nil && (d.unit.related || t.twins > 0) || t.units.copies > 0 && len(d.subs) > 0 {
+	if d.unit != nil && (d.unit.related || t.twins > 0) || t.units.copies > 0 && len(d.subs) > 0 ||
+		t.twins > 0 && t.HasUnits() && t.handy(d).unit() != nil {
 		t.units.unarranged = true
 	}
 }
@@ -165,7 +166,7 @@ func (t *placing) recognize(d *dir) {
 	if d == t.root || t.dirs[d.id] != d {
 		return
 	}
-	if d.unit != nil && d.unit.related { // It may have been renamed.
+	if d.unit != nil && (d.unit.related || d.unit.alias != "") { // It may have been renamed.
 		t.units.unarranged = true
 	}
 	own, _ := d.own()
@@ -178,6 +179,7 @@ func (t *placing) recognize(d *dir) {
 	}
 	if u := t.unitIn(d); u.kind != kind {
 		u.kind, u.was = kind, cmp.Or(kind, u.was)
+		t.units.unarranged = t.units.unarranged || t.twins > 0
 		t.touch(d)
 	}
 }

@@ -96,13 +96,15 @@ func (t *Tree) settleUnits() {
 // arrange hides the units whose states others have, and gives those that share a name each its own.
 func (t *Tree) arrange() {
 	t.findHeirs()
-	var hidden []*unitDir
+	var hidden, aside []*unitDir
 	var places []Link
 	rivals := map[Link][]*unitDir{}
 	for _, u := range t.units.all {
 		switch at := t.placeOf(u); {
 		case u.unfinished || u.top.visible() && (u.ended || u.yields()):
 			hidden = append(hidden, u)
+		case u.alias != "" && u.top.isPlain() && u.top.visible():
+			aside = append(aside, u)
 		case !u.top.visible() || !u.stamped() && !u.apart() || at.Name == "":
 			t.show(u, false, "")
 		default:
@@ -128,6 +130,10 @@ func (t *Tree) arrange() {
 	t.units.copies = 0
 	for _, at := range places {
 		t.nameRivals(at, rivals[at])
+	}
+	if t.nameNamesakes(places, rivals, aside) { // The units in them have other places now.
+		t.arrange()
+		return
 	}
 	t.units.unarranged, t.units.unreviewed = false, len(t.units.all) > 0
 	for _, u := range hidden {

@@ -73,14 +73,22 @@ func (t *Tree) basisNotes(u *unitDir, stamp unit.Stamp) (drafts []Draft) {
 		}
 	}
 	for stamp.Role = unit.Part; len(basis) > 0; earlier = nil {
-		some, id := basis.Head(basisSpans), sha256.Sum256(fmt.Append(u.top.id[:], basisName, len(drafts)))
-		d := Draft{Meta: Meta{Kind: Deleted, Parent: u.top.id, Name: basisName, File: FileID(id[:])}, Added: true}
+		some := basis.Head(basisSpans)
+		d := Draft{Meta: Meta{Kind: Deleted, Parent: u.top.id, Name: basisName, File: u.basisFile(len(drafts))}, Added: true}
+		if drafts == nil {
+			d.SetField(mergedTag, t.mergedWith(u))
+		}
 		d.SetField(stampTag, stamp.Encode())
 		d.SetField(basisTag, string(causal.AppendSet(nil, some)))
 		d.replace(earlier)
 		drafts, basis = append(drafts, d), basis.Minus(some)
 	}
 	return drafts
+}
+
+func (u *unitDir) basisFile(n int) FileID {
+	id := sha256.Sum256(fmt.Append(u.top.id[:], basisName, n))
+	return FileID(id[:])
 }
 
 // noteBasis is called with each version of u that takes effect.
@@ -102,7 +110,7 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 	f := u.foundings[i]
 	f.notes.Add(v.Dot)
 	f.weighed, f.odd, f.dots = v.Author == t.hooks.Self, causal.Dot{}, nil
-	t.units.founded = true
+	t.units.founded, t.units.unarranged = true, t.units.unarranged || u.related
 	t.touch(u.top)
 }
 

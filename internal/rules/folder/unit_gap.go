@@ -96,6 +96,17 @@ func (t *Tree) openGap(u *unitDir, skipped causal.Set) {
 	}
 }
 
+// skipStates opens a gap for what a part has overtaken. A part follows no earlier change, so those that
+// were made in between may yet come, and would find nothing to wait for.
+func (t *Tree) skipStates(u *unitDir, stamps []string) {
+	t.openGap(u, nil)
+	for _, text := range stamps {
+		if s, _ := unit.ParseStamp(text); s.Unit == u.top.id && !u.tip.Line.Includes(s.Line) {
+			u.lot(text).inGap = true
+		}
+	}
+}
+
 // missingParts returns those of some waiting versions that are parts of a change. A power cut may have
 // torn them, and left the note that completes it.
 func (t *records) missingParts(s *unit.Stamp, among causal.Set) (parts causal.Set) {

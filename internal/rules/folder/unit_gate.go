@@ -73,6 +73,8 @@ type effect struct {
 	cause   *Version   // nil for a checkpoint
 	kept    []*Version // those of the Kept that it replaces
 	skipped causal.Set
+	// overtaken has the stamps of the versions that it replaces before they have taken effect. A stub's is empty.
+	overtaken []string
 }
 
 // pass is exchange, unless the change has to be parked.
@@ -114,6 +116,9 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	skipped := e.skipped.Intersect(t.Waiting)
 	if text != "" && text != u.writing && (len(skipped) > 0 || t.units.leaps > 0) {
 		t.openGap(u, skipped)
+	}
+	if s.Role == unit.Part && len(e.overtaken) > 0 {
+		t.skipStates(u, e.overtaken)
 	}
 	if !t.fills(u, &s, cause) && u.judge(text, &s) != unit.Show {
 		p := t.park(u, text, v, victims)
