@@ -193,7 +193,7 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	}
 	if u.older || !slices.ContainsFunc(left, doubtful) {
 		return false, nil
-	} else if heir != nil {
+	} else if heir != nil && !p.t.haveSameSources(u, heir) {
 		p.afterUpgrade(heir, keptTag, nil)
 	}
 	var missed []*Version

@@ -14,7 +14,7 @@ import (
 // the old versions. So the copy lists those, and is deleted if they all prove to have been replaced.
 //
 // No unit may have gone for that copy's sake. One that was made again has another line, and a device that
-// drops anything for such a copy first moves it to a state of its own, which the deletion does not include.
+// drops anything with other sources for it first moves it to a state of its own, which the deletion does not include.
 
 const sourcesTag Tag = 30
 
@@ -63,16 +63,30 @@ func sourcesOf(u *unitDir, s *state) string {
 	return string(b)
 }
 
-// wasDeleted reports whether u is an upgrade's copy of what another device had deleted.
-func (t *Tree) wasDeleted(u *unitDir) bool {
-	if !u.isAsUpgraded() || u.older || u.hidden || !u.top.visible() {
-		return false
+// sources returns that field of u, if it is an upgrade's copy and has not changed.
+func (t *Tree) sources(u *unitDir) string {
+	if !u.isAsUpgraded() || u.older {
+		return ""
 	}
 	note := t.Get(u.last)
-	if note == nil || note.Field(sourcesTag) == "" || note.extra().Origin != nil { // A carrier's dots are of another log.
+	if note == nil || note.extra().Origin != nil { // A carrier's dots are of another log.
+		return ""
+	}
+	return note.Field(sourcesTag)
+}
+
+// haveSameSources reports whether any deletion that reaches one of two copies would reach the other.
+func (t *Tree) haveSameSources(u, other *unitDir) bool {
+	return t.sources(u) != "" && t.sources(u) == t.sources(other)
+}
+
+// wasDeleted reports whether u is an upgrade's copy of what another device had deleted.
+func (t *Tree) wasDeleted(u *unitDir) bool {
+	sources := t.sources(u)
+	if sources == "" || u.hidden || !u.top.visible() {
 		return false
 	}
-	r := compact.NewReader([]byte(note.Field(sourcesTag)))
+	r := compact.NewReader([]byte(sources))
 	if len(t.Uncut(compact.ReadList(r, readCut))) > 0 { // A carrier is also struck for having a twin.
 		return false
 	}
