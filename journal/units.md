@@ -121,12 +121,12 @@ And it no longer asked that anything stay deleted. It now makes two repositories
 
 ## What is left
 
+- About one fresh schedule of `TestUnits` in 100 still shows a state that no device had. [The leads](leads.md) have the seeds.
 - Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
 - `borg list` during another device's backup made a conflict. Both sides are kept.
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
 - If a device is lost between sending its side and copying it, another rebuilds that side from history. With no history, only the changed files appear, after the eviction.
 - An index that is over 64 MiB, of Mercurial's second format, or not on a cache's disk still goes by its size. A change to that alone can then pass for a look.
-- A plain directory that is new, and has the name of a unit that was made apart, is another directory and in no basis. By reading, the two still merge.
 - A plain change that only adds files gets its conflict copy once the unit's maker has been met or evicted.
 - A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.
@@ -159,3 +159,26 @@ A directory that has a unit's name from the start, such as `.git`, needs none. `
 | The basis comes before the maker's copy. | In 2 of 120 schedules the copy merged with the plain directory. | The copy follows it. |
 | A deletion names the version of the basis. | In 1 of 200 it named a later edit, which had been skipped. | Any deletion that the maker lacked counts. |
 | Whatever shows in the unit is in its directory. | Another directory of its name merges with it until its own stamp comes, and that stamp was parked as late. | Only the unit's own directory counts. |
+
+## A new directory with a unit's name
+
+It is another directory, and in no basis, so the two merged. It now shows as a conflict copy, in the view alone. Two other ways were weighed. Stamping it would let it take the unit's name.
+Renaming it would be for good, even on a device that had only yet to hear that it was moved away. A unit that is made of directories which had merged lists them in a note, and keeps them.
+
+| Wrong guess | What happened on two mounts | Now |
+|---|---|---|
+| A directory that has lost its marker may merge again. | `rm -r` of the unit let the copy slip into its place. | Whatever has a stamp stays apart. |
+| A plain change belongs to the unit at its path. | In a rebuild of the index the two merge for a while. The copy's files were parked as late, for good. | Only a unit's own directory parks them. |
+
+## What fresh schedules and a third device found
+
+Five of 560 fresh schedules of `TestUnits` failed.
+
+| Case | Cause | Now |
+|---|---|---|
+| 7041 | A part of a `put` follows no earlier change. It replaced a version that was still waiting, so the change after that one found nothing skipped. | Such a part opens a gap. |
+| 8123 | A file came after a checkpoint had forgotten it, and before even the header of its successor. | A gap stays open while the checkpoint has more to bring. |
+| A deleted repository came back if two upgraded devices met before either heard of the deletion. | One copy was dropped for the other, which so moved to a further state. | It does not if both have the same sources. |
+
+These held on real processes from 0.2.1: three devices that restore, remake or commit to a deleted repository before or after the upgrade, with twelve kills at each start;
+a deletion that came after a checkpoint, or from the depot; and undoing two devices across a checkpoint, with a rebuilt index or a member on 0.2.1.

@@ -91,6 +91,12 @@ func (a *archive) hooks() folder.Hooks {
 		Vouched: func(d causal.Dot) bool {
 			return a.log.Covered().Has(d) && !a.log.Pending().Has(d) && !a.r.checkpoints.Disputed.Has(d)
 		},
+		Owed: func() causal.Set {
+			if !r.catchUp.Partial {
+				return nil
+			}
+			return a.tree.Waiting.Union(a.missing).Intersect(a.log.Covered()).Minus(a.log.Pending()).Minus(a.log.Dead())
+		},
 		Doomed: func(d causal.Dot) bool {
 			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.Disputed.Has(d) && !a.stranded.Has(d)
 		},

@@ -196,6 +196,9 @@ func TestANewDirectoryStaysOutOfAUnitOfItsName(t *testing.T) {
 				s.fail("the maker has %q", states)
 			}
 		})
+		s.cutPower(other)
+		s.start(other)
+		s.settle()
 		states := s.states(other)
 		if !slices.Contains(slices.Collect(maps.Values(states)), plain) || !strings.Contains(states["p"], "("+plain+")") {
 			s.fail("the plain side is not whole: %q", states)

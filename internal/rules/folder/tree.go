@@ -24,6 +24,8 @@ type Hooks struct {
 	Covered func(causal.Dot) bool
 	// Vouched reports whether a checkpoint says that a version is firm or replaced.
 	Vouched func(causal.Dot) bool
+	// Owed returns the versions that a checkpoint, which is being fetched, vouches for and has yet to bring.
+	Owed func() causal.Set
 	// Held reports whether some member is known to have a version's content.
 	Held func(causal.Dot) bool
 	// Returned reports whether a version in this device's name was written with another copy of its home.

@@ -75,15 +75,12 @@ func (t *Tree) basisNotes(u *unitDir, stamp unit.Stamp) (drafts []Draft) {
 	for stamp.Role = unit.Part; len(basis) > 0; earlier = nil {
 		some := basis.Head(basisSpans)
 		d := Draft{Meta: Meta{Kind: Deleted, Parent: u.top.id, Name: basisName, File: u.basisFile(len(drafts))}, Added: true}
-		if drafts == nil {
-			d.SetField(mergedTag, t.mergedWith(u))
-		}
 		d.SetField(stampTag, stamp.Encode())
 		d.SetField(basisTag, string(causal.AppendSet(nil, some)))
 		d.replace(earlier)
 		drafts, basis = append(drafts, d), basis.Minus(some)
 	}
-	return drafts
+	return append(drafts, t.mergedNote(u, stamp)...)
 }
 
 func (u *unitDir) basisFile(n int) FileID {
@@ -98,7 +95,7 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 			f.weighed, f.odd = true, causal.Dot{}
 		}
 	}
-	if v == nil || !v.isBasis() || s.Role != unit.Part || v.extra().Origin != nil { // A carrier's dots are of another log.
+	if v == nil || !v.isBasis() || v.Field(basisTag) == "" || s.Role != unit.Part || v.extra().Origin != nil { // A carrier's dots are of another log.
 		return
 	}
 	i := slices.IndexFunc(u.foundings, func(f *founding) bool { return f.line.End() == s.Line.End() })

@@ -96,6 +96,22 @@ func (t *Tree) openGap(u *unitDir, skipped causal.Set) {
 	}
 }
 
+// owedWith returns what a checkpoint that covers v has yet to bring. It may have forgotten files of v's state,
+// and headers do not say in which unit their successors are.
+func (t *Tree) owedWith(v *Version) causal.Set {
+	if t.units.replaying != nil || !t.covered(v.Dot) {
+		return nil
+	}
+	return t.owed()
+}
+
+func (t *records) owed() causal.Set {
+	if t.hooks.Owed == nil {
+		return nil
+	}
+	return t.hooks.Owed()
+}
+
 // skipStates opens a gap for what a part has overtaken. A part follows no earlier change, so those that
 // were made in between may yet come, and would find nothing to wait for.
 func (t *Tree) skipStates(u *unitDir, stamps []string) {
@@ -143,7 +159,9 @@ func (t *Tree) closeGaps() {
 // that ends with a whole change.
 func (t *Tree) surveyGap(u *unitDir) (linear, complete bool) {
 	last, complete := u.tip.Line, true
-	u.bare = u.bare.Intersect(t.Waiting)
+	if len(u.bare) > 0 {
+		u.bare = u.bare.Intersect(t.Waiting.Union(t.owed()))
+	}
 	awaits := len(u.bare) > 0
 	for _, p := range u.parked {
 		p.awaits = p.awaits.Intersect(t.Waiting)

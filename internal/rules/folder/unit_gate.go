@@ -95,7 +95,7 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	s, ok := cause.stamp()
 	if ok && s.Unit != (DirID{}) {
 		u, text = t.unitIn(t.dir(s.Unit)), cause.Field(stampTag)
-	} else if u, _ = t.locate(cause.Parent, ""); u == nil {
+	} else if u, _ = t.locate(cause.Parent, ""); u == nil || !u.older && !t.dirs[cause.Parent].descendsFrom(u.top.id) {
 		t.exchange(v, victims)
 		return
 	}
@@ -114,6 +114,9 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		t.noteReplayed(u, text, cause.Author == *self)
 	}
 	skipped := e.skipped.Intersect(t.Waiting)
+	if text != "" && !u.inGap {
+		skipped.AddAll(t.owedWith(cause))
+	}
 	if text != "" && text != u.writing && (len(skipped) > 0 || t.units.leaps > 0) {
 		t.openGap(u, skipped)
 	}

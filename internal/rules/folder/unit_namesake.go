@@ -10,24 +10,34 @@ import (
 // A plain directory does not merge with a unit of its name, unless the unit was made of both. It shows as
 // a conflict copy, and stays plain. Nothing is written for that, so a device that is behind does no harm.
 
-const mergedTag Tag = 32
+const (
+	mergedTag Tag = 32
+	// mergedFile numbers the note with that field among those of the basis.
+	mergedFile = -1
+)
 
 func (d *dir) isPlain() bool { return d.unit == nil || !d.unit.stamped() && !d.unit.apart() }
 
-// mergedWith returns the field that lists the other directories of u's group.
-func (t *Tree) mergedWith(u *unitDir) string {
+// mergedNote returns a draft that lists the other directories of u's group, if it has any. It outlives the marker.
+func (t *Tree) mergedNote(u *unitDir, stamp unit.Stamp) []Draft {
 	var ids []byte
 	for _, d := range t.handy(u.top) {
 		if d != u.top {
 			ids = append(ids, d.id[:]...)
 		}
 	}
-	return string(ids)
+	if ids == nil {
+		return nil
+	}
+	d := Draft{Meta: Meta{Kind: Deleted, Parent: u.top.id, Name: basisName, File: u.basisFile(mergedFile)}, Added: true}
+	d.SetField(stampTag, stamp.Encode())
+	d.SetField(mergedTag, string(ids))
+	return []Draft{d}
 }
 
 // mayBeMadeOf reports whether a plain directory of u's name may have some of its files.
 func (t *Tree) mayBeMadeOf(u *unitDir, d *dir) bool {
-	return u.older || !u.stamped() || slices.ContainsFunc(t.headsOf(u.basisFile(0)), func(note *Version) bool {
+	return u.older || !u.stamped() || slices.ContainsFunc(t.headsOf(u.basisFile(mergedFile)), func(note *Version) bool {
 		return strings.Contains(note.Field(mergedTag), string(d.id[:]))
 	})
 }
@@ -42,8 +52,7 @@ func (t *Tree) nameNamesakes(places []Link, rivals map[Link][]*unitDir, aside []
 	}
 	for _, at := range places {
 		all, here := rivals[at], slices.Concat(before[at], t.handy(t.dirs[at.Parent]).sub(at.Name))
-		if len(here) > maxTwins || unit.Named(at.Name) != unit.None ||
-			!slices.ContainsFunc(all, func(u *unitDir) bool { return u.kind != unit.None }) {
+		if len(here) > maxTwins || unit.Named(at.Name) != unit.None {
 			continue
 		}
 		var given []string
