@@ -17,13 +17,18 @@ import (
 )
 
 // firstMetFile is in the home that founded the organisation. It is empty until that reaches a hub, and then has the time.
+// Admins who are added after that get a copy.
 const firstMetFile = "first-met"
 
 func (h home) noteMeeting() {
 	if data, err := disk.ReadFile(h.dir, firstMetFile); err == nil && len(data) == 0 {
-		// Without the time, a first start counts as a loss.
-		_ = disk.WriteFileVia(h.dir, rand.Text(), firstMetFile, strconv.AppendInt(nil, time.Now().Unix(), 10))
+		h.saveFirstMet(time.Now().Unix())
 	}
+}
+
+func (h home) saveFirstMet(unix int64) {
+	// Without the time, a first start counts as a loss.
+	_ = disk.WriteFileVia(h.dir, rand.Text(), firstMetFile, strconv.AppendInt(nil, unix, 10))
 }
 
 func (h home) firstMet() int64 {

@@ -70,5 +70,9 @@ func TestHubsThatFirstStartAfterAnEnrolmentHaveLostNothing(t *testing.T) {
 		o.AddHub(h.Addr)
 		o.Pass(time.Minute)
 		o.Check(must.Get(o.Admin.Fleet.Overview(t.Context())).Partial.Err())
+		var file []byte
+		o.Check(o.Admin.Colleagues.Add("sam", func(f []byte) error { file = f; return nil }))
+		sam := o.Keep(admin.Accept(o.Config(t.TempDir()), file))
+		o.Check(must.Get(sam.Fleet.Overview(t.Context())).Partial.Err())
 	})
 }
