@@ -74,3 +74,33 @@ func TestOnlyAnExpectedDeviceReservesAndNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestAReservationWithNoPassOpensNothing(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desktop", "stolen")
+		stolen, owner := guard(t, o, d...), guard(t, o, d[0])
+		reserve := func(g *guarded) error {
+			s := share.Derive([]byte{byte(g.generation)})
+			_, err := g.hubs.Reserve(t.Context(), unlock.Depositor{Key: g.Key, Share: s, Ticket: g.request.Plea.Ticket}, nil)
+			return err
+		}
+		stolen.expectOpens(true)
+		o.Evict("ann", "stolen")
+		o.Pass(time.Second)
+		for range 16 { // all of the user's turns
+			o.Check(reserve(stolen))
+		}
+		stolen.expectOpens(false)
+		owner.expectOpens(true)
+		restart(o, o.Hubs...)
+		stolen.expectOpens(false)
+		owner.expectOpens(true)
+
+		o.Check(o.Admin.Staff.Offboard(t.Context(), must.Get(o.Admin.Staff.PreviewOffboarding(t.Context(), "ann"))))
+		o.Pass(time.Second)
+		if reserve(owner) == nil {
+			t.Error("an offboarded device reserves")
+		}
+		owner.expectOpens(false)
+	})
+}
