@@ -128,6 +128,15 @@ That is wrong if they had run and lost everything before it ever reached one.
 
 One enrolment can found any number of circles, and nothing outside the hubs records how many. A second one stays unnoticed. The only remedy found is to call every answer partial for ever after a loss.
 
+On real processes, a second admin still got exit 3 after an ordinary first start, since only the founder's home had the time. `admin add` now passes it on.
+An admin who was added before the founder reached a hub gets exit 3 until the early enrolments are used or ended.
+
+**Second reading: designs can fix both wrong answers, so they stay open.** Neither is built.
+
+- The count of circles is unknown only because an enrolment may found any number. If a new one could found just one, the register would bound the count. Hubs would have to agree on its first use, and `init --new-circle` would need a new enrolment.
+  Short of that, the admin's home could note the most circles that it has seen for each user. That leaves only circles founded since it last looked.
+- Exit 0 after a first start is a guess, and the admin knows the fact. Answer 3 until they say once that the hubs are new, and keep that in the register, where every admin has it. That would replace `first-met`.
+
 ## Not done
 
 - One user is still looked up on every hub, at once. Keepers for names would be a second replicated table, and one that is stale hides a circle from an offboarding.

@@ -113,6 +113,15 @@ At first the old order stayed for `--keep-key`, an older sponsor and older hubs.
 - **Older hubs** take a piece only from a member, so the log must reach them first, and the network can fail between the first keeper and the second. The first two options above fail here as they did before.
   Sending the log last is refused by those hubs. Refusing to enter would stop every `init` and `join` that works today. Upgrading the hubs ends it.
 
+**Second reading: a design can fix that, so it stays open.** Writing the keys first fails only if nobody holds the share, and the home can hold it, as it does after `admin release`.
+Where the keepers cannot reserve, write a whole home with its share on the disk and its seal broken, and let the running device renew. A failed network then leaves a member that runs, and that admins see as unsealed.
+The cost is that an eviction seals nothing until the renewal, as with any home from before the policy. It is not built.
+
+The old order is also reached with present hubs. An evicted device knows the circle's id, so it can use up the 16 turns, after which an older sponsor's guest cannot reserve. That guest still joins.
+
+Reserving without a pass gives no more than that. A piece leaves only for a live member or after `admin release`, a removed device's reservation replaces nothing, and a member's key cannot reserve.
+On three real hubs, a copy of an evicted home stayed shut before and after its owner's `join --keep-key`, and a second eviction shut both. `TestAReservationWithNoPassOpensNothing` has the evicted and the offboarded device.
+
 ## What a second reading found
 
 - A keeper that restarted beside two frozen ones refused devices for up to 30 s, without a word of an eviction that it had. It now exchanges logs first, as a full hub does.

@@ -12,7 +12,7 @@ Losses:
 
 Wrong answers:
 
-- [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): while a circle's keepers run 0.2.1 or earlier, a failed `init` or `join` can leave a member that never ran.
+- [Hubs](hubs-ask-for-proof.md#a-share-is-reserved-before-its-device-is-a-member): while a circle's keepers run 0.2.1 or earlier, a failed `init` or `join` can leave a member that never ran. So can a join through such a sponsor, once the 16 reservations with no pass are used up. The entry has a design.
 
 ## Left open by the depot and sites
 
@@ -20,10 +20,11 @@ None has a script.
 
 Wrong answers:
 
-- [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss.
+- [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss. The entry has designs for both.
 
 Stalls and nuisances:
 
+- [An admin who was added before the founder first reached a hub](admin-questions.md#circles-that-the-hubs-have-lost) gets exit status 3 from `status`, `devices` and `audit`, until the enrolments from before the hubs' first start are used or ended.
 - [Cuts](depot-keepers.md#when-a-listing-is-partial): during a cut and for about 3.5 s after it, the two keepers that stayed together do not say that they may lack the third's parcels.
 - [`recover`](depot-keepers.md#when-a-listing-is-partial) can go on saying "try again" while one keeper stays down, if both others have restarted since, or the hub list has changed.
 - [`recover`](fills-on-real-processes.md#what-is-left) can say "no depot is in reach" when the only hub has a damaged parcel.

@@ -21,3 +21,12 @@ program here has read still survives a rename as a conflict copy.
 both devices' time in `folder.records.slot`: most renames leave a conflict copy, and each use of a name reads all of its copies. The test now moves to a new name
 after 25 renames. With the fix taken out, 1,000 such renames failed 3 runs of 5, so it makes 3,000, which failed 6 of 6. The old test failed 2 of 2.
 The cost itself is still there: a name with hundreds of conflict copies takes tens of milliseconds to change.
+
+**Second reading: it is as strict.** The calls and the assertions are the same. Each half of the fix was taken out by itself, and both tests ran five times on a busy machine.
+
+| Taken out | Old test fails | New test fails |
+|---|---|---|
+| For the rename | 5 of 5, in 0.8–2.0 s | 5 of 5, in 0.9–1.8 s |
+| For the unlink | 5 of 5, in 2.4–13 s | 5 of 5, in 3.0–18 s |
+
+It no longer reaches a name with hundreds of conflict copies, of which the old test asserted only that the calls succeed.
