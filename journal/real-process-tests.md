@@ -33,7 +33,8 @@ was dismissed as too unlikely shortly before it happened. Repeating them found e
 | `TestZeroDaysKeepsNoHistory` | 2 of 3 whole runs before its fix | It listed history and then read each version, while waiting for those to go. | The test. It waits on the listing, and then reads. |
 | `TestADayOnASmallDisk` | 5 of 70 | Writers outran the cache's dropping. See [Dropping a copy](dropping.md). | The product |
 | `TestLargeTransferResumesInBoundedMemory` | 1 of 15 | After a crash each 64 MB pack was read whole, into a buffer that then grew. The first guess, a late change of the collector's pace, was wrong: its trace showed 145 MB live a second after the start. | The product. It reads 4 MiB at a time. |
-| `TestParentThatStopsLateIsContinued` | once | The kernel shows a process as asleep inside a `waitpid` that will not block: 55 of 80,000 looks at a spinning shell. The mount then stopped watching it. | The product. It also asked what the process waits on, and failed once more on starved cores. Either a look misled it or the ten seconds ran out: 125,000 looks repeated neither. It now watches every parent for ten seconds, and a busy one for two minutes. |
+| `TestParentThatStopsLateIsContinued` | once | The kernel shows a process as asleep inside a `waitpid` that will not block: 55 of 80,000 looks at a spinning shell. The mount then stopped watching it. | The product. It also asked what the process waits on, and failed once more on starved cores. The guess was that a look had misled it or the ten seconds had run out, though 125,000 looks repeated neither. It now watches every parent for ten seconds, and a busy one for two minutes. That did not end the failures: see the next row. |
+| The same, on starved cores | 2 of 60, with 12 spinners on 4 cores | The thread that had answered the parent's `cd` had yet to strike that request off when the sleep came. So the parent was paused before its child, was taken for one that its user had stopped, and was never watched. A log line at each stop showed it in both failures. | The product. It also watches a parent that it paused itself. The test now forces that order too. |
 | `internal/mesh`, with `-race` | 3 of 208 | Go's runtime runs a fake clock's timers on several threads in one race context, and the detector crashed. | The runtime. `test/bubble` keeps to one processor, which makes the hub's tests three times slower under `-race`. |
 | `TestStaleWriter` | 2 of 17 | A late pong put the session on QUIC, and its fault is built for TCP. | The test. It drops UDP first. |
 | `TestOldFramesDoNotExcuseAMovedDeviceFromAsking` | 1 of 15 | `SIGSTOP` goes to one thread, and the others finished a handshake before that one ran. | The harness. `Pause` waits for every thread. |

@@ -111,7 +111,8 @@ func (p *pauser) stop(who proc.Info) {
 	}
 	if p.entrust(who.ID); unix.Kill(int(who.ID), unix.SIGSTOP) == nil {
 		p.stopped = append(p.stopped, who.ID)
-		if parent.ID > 1 && !parent.Stopped {
+		// A parent that was paused first can still follow suit, once it has been continued.
+		if parent.ID > 1 && (!parent.Stopped || slices.Contains(p.stopped, parent.ID)) {
 			p.above = append(p.above, family{parent.ID, who.ID})
 		}
 	}

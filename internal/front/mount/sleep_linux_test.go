@@ -55,17 +55,29 @@ func TestProgramsPauseForSleep(t *testing.T) {
 // A parent such as script stops when it learns that its child has. On a busy machine
 // that can be after the waking.
 func TestParentThatStopsLateIsContinued(t *testing.T) {
+	t.Run("left running", func(t *testing.T) { parentStopsLate(t, false) })
+	t.Run("paused first", func(t *testing.T) { parentStopsLate(t, true) })
+}
+
+func parentStopsLate(t *testing.T, pausedFirst bool) {
 	need(t, "dbus-daemon")
 	w := proctest.New(t)
 	a, logind := newDevice(t, w, "laptop"), w.Logind()
 	a.Env = append(a.Env, logind.Env)
 	a.Init()
 	a.up()
-	job := a.start(`sh -c 'echo began; until [ -e "$0" ]; do : > busy; done; : > "$1"' "$1" "$2" &
-		until [ -e "$2" ]; do :; done; kill -STOP $$; echo ended`, w.Path("enough"), w.Path("child has ended"))
+	parentWrites := os.DevNull
+	if pausedFirst {
+		parentWrites = "busy too"
+	}
+	job := a.start(`sh -c 'echo began; until [ -e "$2" ]; do :; done; until [ -e "$0" ]; do : > busy; done; : > "$1"' "$1" "$2" "$3" &
+		until [ -e "$2" ]; do : > "$4"; done; kill -STOP $$; echo ended`, w.Path("enough"), w.Path("child has ended"), w.Path("go"), parentWrites)
 	job.await("began")
 	released := logind.Inhibited("Pausing the programs that use the folder")
-	logind.Announce(true)
+	if logind.Announce(true); pausedFirst {
+		job.awaitStopped(w, true)
+	}
+	w.WriteFile("go", "")
 	w.Eventually("the child is paused", func() error {
 		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", job.Process.Pid))
 		status, err := os.ReadFile("/proc/" + strings.TrimSpace(string(children)) + "/status")
