@@ -137,7 +137,7 @@ func (c *checker) checkHead(head passage, verdict *Verdict) (*org.Cert, error) {
 		return nil, fmt.Errorf("the report was %w", org.ErrNewer)
 	}
 	admin, err := org.ParseCert(decode(first.Evidence))
-	if err != nil || admin.Root != c.root || admin.Role != org.Admin || first != headRows(admin, max(c.format, 1), first.Time, nil, "", "")[0] {
+	if err != nil || admin.Root != c.root || !admin.Role.Covers(org.Auditor) || first != headRows(admin, max(c.format, 1), first.Time, nil, "", "")[0] {
 		return nil, errors.New("the report was not made by an admin of the organisation with that root key")
 	}
 	verdict.By, verdict.Time = first.By, first.Time

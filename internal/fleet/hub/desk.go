@@ -106,6 +106,9 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 }
 
 func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire.Message) (wire.Message, error) {
+	if err := d.forbidden(admin, m); err != nil {
+		return nil, err
+	}
 	switch m.(type) {
 	case *wire.Submit, *wire.Notices:
 		if !d.peers.awaitRevocations(ctx) {

@@ -111,11 +111,11 @@ func (b *Body) checkDraft() error {
 // checkShape holds a body to the fields and signers that its kind calls for.
 func (b *Body) checkShape() error {
 	member, owner, cert := b.hasMember(), b.hasOwner(), b.Cert != nil
-	admin := cert && b.Cert.Role == org.Admin
+	admin := cert && b.Cert.Role.Covers(org.Helpdesk) // Every release must agree, and 0.2.1 takes a helpdesk for an admin.
 	var signed bool
 	switch b.Kind {
 	case Found:
-		signed = !member && owner && !admin
+		signed = !member && owner && (!cert || b.Cert.Role == org.User)
 	case Join:
 		signed = member && owner && !cert && b.Member != b.Subject
 	case Leave:

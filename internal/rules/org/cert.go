@@ -11,16 +11,6 @@ import (
 
 const certDomain = "lockbox certificate\x00"
 
-// Role is what a certificate lets its key do.
-type Role uint8
-
-const (
-	// Admin may evict devices, co-sign a new owner phrase and enrol users.
-	Admin Role = 1 + iota
-	// User may found a circle in that user's name.
-	User
-)
-
 // A Cert binds a key to a name and a role. It is immutable.
 type Cert struct {
 	Role   Role
@@ -28,6 +18,8 @@ type Cert struct {
 	Key    Key
 	Root   Key
 	Issuer *Cert // the admin who enrolled a user; nil for an admin
+	// Expires is when hubs stop serving the key unless it is renewed, or 0. What it has signed stays valid.
+	Expires int64
 
 	raw []byte
 }
@@ -37,16 +29,24 @@ func CertifyAdmin(root ed25519.PrivateKey, name string, key Key) (*Cert, error) 
 	return issue(root, &Cert{Role: Admin, Name: name, Key: key, Root: KeyOf(root)})
 }
 
+// Appoint makes key an auditor, a helpdesk or an admin, until some time.
+func Appoint(root ed25519.PrivateKey, name string, key Key, role Role, expires int64) (*Cert, error) {
+	return issue(root, &Cert{Role: role, Name: name, Key: key, Root: KeyOf(root), Expires: expires})
+}
+
 func issue(signer ed25519.PrivateKey, c *Cert) (*Cert, error) {
+	role, name := c.signedAs()
 	if err := CheckName(c.Name); err != nil {
 		return nil, err
+	} else if over := len(name) - MaxName; over > 0 {
+		return nil, fmt.Errorf("with that role a name has at most %d bytes", len(c.Name)-over)
 	}
 	var b cryptobyte.Builder
 	b.AddUint8(formatVersion)
-	b.AddUint8(uint8(c.Role))
+	b.AddUint8(uint8(role))
 	b.AddBytes(c.Root[:])
 	b.AddBytes(c.Key[:])
-	addName(&b, c.Name)
+	addName(&b, name)
 	addNested(&b, c.Issuer.Marshal())
 	return ParseCert(sign(signer, certDomain, b.BytesOrPanic()))
 }
@@ -99,9 +99,10 @@ func decodeLink(data []byte) (c *Cert, issuer cryptobyte.String, err error) {
 	c = &Cert{raw: data}
 	ok := s.ReadUint8((*uint8)(&c.Role)) && s.CopyBytes(c.Root[:]) && s.CopyBytes(c.Key[:]) &&
 		readName(&s, &c.Name) && s.ReadUint16LengthPrefixed(&issuer) && len(s) == ed25519.SignatureSize
-	if !ok || c.Role != Admin && c.Role != User {
+	if !ok || c.Role < Admin || c.Role > Auditor {
 		return nil, nil, errMalformed
 	}
+	c.readTag()
 	return c, issuer, nil
 }
 

@@ -133,7 +133,7 @@ func (l *HubList) IsHub(key Key) bool {
 }
 
 // IsAdmin reports whether a verified certificate names an admin of this
-// organisation who has not been revoked.
+// organisation, in any role, who has not been revoked.
 func (l *HubList) IsAdmin(c *Cert) bool {
-	return c.Role == Admin && c.Root == l.Root && !slices.Contains(l.Revoked, c.Key)
+	return c.Role.Covers(Auditor) && c.Root == l.Root && !slices.Contains(l.Revoked, c.Key)
 }

@@ -157,7 +157,7 @@ func (n *Notice) wellFormed(signature []byte) bool {
 	byAdmin, signed := n.Admin != nil && n.Admin.Role == Admin, len(signature) == ed25519.SignatureSize
 	switch n.Kind {
 	case Certified:
-		return byAdmin && bytes.Equal(n.raw, CertNotice(n.Admin))
+		return n.Admin != nil && n.Admin.Role.Covers(Auditor) && bytes.Equal(n.raw, CertNotice(n.Admin))
 	case Listed:
 		return n.List != nil && bytes.Equal(n.raw, ListNotice(n.List))
 	case Released:

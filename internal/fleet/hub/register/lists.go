@@ -72,11 +72,11 @@ func (l *lists) missed() (newest *org.HubList) {
 	return newest
 }
 
-// IsAdmin reports whether a verified certificate names an admin whom no list has revoked.
+// IsAdmin reports whether a verified certificate names an admin, in any role, whom no list has revoked.
 func (r *Register) IsAdmin(c *org.Cert) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return c.Role == org.Admin && c.Root == r.root && !r.lists.revoked[c.Key]
+	return c.Role.Covers(org.Auditor) && c.Root == r.root && !r.lists.revoked[c.Key]
 }
 
 // Policy returns the newest unlock policy, or nil if none has been set.

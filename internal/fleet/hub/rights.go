@@ -1,0 +1,32 @@
+package hub
+
+import (
+	"fmt"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// roleFor returns the least role that may make a request. One that is not listed needs an admin.
+func roleFor(m wire.Message) org.Role {
+	switch m.(type) {
+	case *wire.Find, *wire.FindUsers, *wire.FindChanged, *wire.FindClosed, *wire.Fetch, *wire.Feed, *wire.Search,
+		*wire.Outline, *wire.Itemise, *wire.Count, *wire.List, *wire.Survey,
+		*wire.ListShares, *wire.ListLeft, *wire.ListSeals,
+		*wire.Probe, *wire.Whole, *wire.Steady, *wire.Bookmark, *wire.Check,
+		*wire.CompareNotices, *wire.FetchNotices,
+		*wire.Hubs, *wire.Notices: // What these two carry has its own signer.
+		return org.Auditor
+	case *wire.Submit:
+		return org.Helpdesk
+	}
+	return org.Admin
+}
+
+// forbidden refuses a request that a certificate gives no right to make.
+func (d *desk) forbidden(admin *org.Cert, m wire.Message) error {
+	if need := roleFor(m); !admin.Role.Covers(need) {
+		return fmt.Errorf("that needs the role %v, and %q has the role %v", need, admin.Name, admin.Role)
+	}
+	return nil
+}
