@@ -31,6 +31,7 @@ type Admin struct {
 	Fleet      *Fleet
 	Locking    *Locking
 	Colleagues *Colleagues
+	Approvals  *Approvals
 	Operator   *Operator
 	base
 }
@@ -89,6 +90,7 @@ func Open(cfg Config) (*Admin, error) {
 	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
 	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
 	a.Staff = &Staff{base: b, evictor: a.Evictor}
+	a.Approvals = &Approvals{b, a.Staff}
 	a.Operator = &Operator{b, a.Locking}
 	return a, nil
 }

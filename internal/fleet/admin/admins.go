@@ -34,6 +34,10 @@ type Colleagues struct{ base }
 // Add certifies another admin, and passes deliver the file for Accept, which
 // holds their private key. If deliver fails, the name stays free.
 func (co *Colleagues) Add(name string, deliver func(file []byte) error) error {
+	return co.add(name, org.Admin, 0, deliver)
+}
+
+func (co *Colleagues) add(name string, role org.Role, expires int64, deliver func(file []byte) error) error {
 	return co.self.home.locked(func() error {
 		k, err := co.self.rootKeys()
 		if err != nil {
@@ -50,7 +54,7 @@ func (co *Colleagues) Add(name string, deliver func(file []byte) error) error {
 			return fmt.Errorf("there is an admin called %q already: choose another name, or revoke that one first", name)
 		}
 		key := org.NewKey()
-		cert, err := org.CertifyAdmin(k.Root, name, org.KeyOf(key))
+		cert, err := org.Appoint(k.Root, name, org.KeyOf(key), role, expires)
 		if err != nil {
 			return err
 		}
@@ -143,10 +147,13 @@ func (co *Colleagues) certified(name string) []*org.Cert {
 
 // A Colleague is an admin, past or present.
 type Colleague struct {
-	Name    string `json:"admin"`
-	Key     string `json:"key"`
-	Revoked bool   `json:"revoked"`
-	Self    bool   `json:"self"`
+	Name    string    `json:"admin"`
+	Key     string    `json:"key"`
+	Revoked bool      `json:"revoked"`
+	Self    bool      `json:"self"`
+	Role    string    `json:"role"`
+	Expires time.Time `json:"expires,omitzero"` // zero for an admin with no limit
+	Expired bool      `json:"expired,omitempty"`
 }
 
 // Admins lists the organisation's admins. The error may be a *Partial.
@@ -157,7 +164,11 @@ func (co *Colleagues) Admins(ctx context.Context) ([]Colleague, error) {
 	}
 	var admins []Colleague
 	for _, c := range co.self.register.Admins() {
-		admins = append(admins, Colleague{c.Name, c.Key.String(), !co.self.register.IsAdmin(c), c.Key == co.self.cert.Key})
+		expires, _ := co.self.register.Expiry(c)
+		admins = append(admins, Colleague{
+			c.Name, c.Key.String(), !co.self.register.IsAdmin(c), c.Key == co.self.cert.Key,
+			c.Role.String(), when(expires), co.self.register.Expired(c, time.Now()),
+		})
 	}
 	return admins, partial.Err()
 }

@@ -34,7 +34,11 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
-	return p, p.eachUser(ctx, ev.logs, p.byUser, func(ctx context.Context, rows []*Outcome, found lookup) error {
+	return p, ev.plan(ctx, p)
+}
+
+func (ev *Evictor) plan(ctx context.Context, p *Plan) error {
+	return p.eachUser(ctx, ev.logs, p.byUser, func(ctx context.Context, rows []*Outcome, found lookup) error {
 		if found.err == nil {
 			ev.planRows(ctx, rows, found.views, found.partial)
 			return nil
@@ -130,6 +134,9 @@ func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
 // EvictAll carries out a plan, and updates its outcomes. It also sends again
 // what an earlier run signed, in case that is still pending.
 func (ev *Evictor) EvictAll(ctx context.Context, p *Plan) error {
+	if err := ev.reserve(ctx, p.rows()); err != nil {
+		return err
+	}
 	return inBatches(ctx, ev.logs, p.with(Planned, Already), userOf, func(ctx context.Context, batch [][]*Outcome, found []lookup) error {
 		var users errgroup.Group
 		evicted := make([]map[*Outcome]target, len(batch))

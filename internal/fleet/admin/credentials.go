@@ -31,6 +31,7 @@ func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
 	if me.cert, err = org.ParseCert(k.Cert); err != nil {
 		return nil, nil, err
 	}
+	me.ledger.limited, me.ledger.ownOnly = me.cert.Limited(), me.cert.Role != org.Admin
 	list, err := ReadHubs(cfg.Home)
 	if err != nil {
 		return nil, nil, err
@@ -47,6 +48,7 @@ func (me *credentials) openRegister(k *keys, list *org.HubList) (err error) {
 	if me.register, err = register.Open(me.home.dir, me.cert.Root); err != nil {
 		return err
 	}
+	me.register.Offering = me.ledger.showReceipts
 	notices := [][]byte{org.CertNotice(me.cert)}
 	for _, data := range k.Certified {
 		if cert, err := org.DecodeCert(data); err == nil {

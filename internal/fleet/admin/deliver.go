@@ -26,7 +26,7 @@ const (
 
 // deliver calls the first three hubs in a circle's order that can be reached,
 // until as many have answered as make a record accepted.
-func (p *hubPool) deliver(ctx context.Context, id circle.ID, send func(context.Context, string, *wire.Caller) (*wire.Done, error)) (replies []reply[wire.Done], failures []error) {
+func (p *hubPool) deliver(ctx context.Context, id circle.ID, send func(context.Context, string, *wire.Caller) (*wire.Done, error), counts func(addr string) bool) (replies []reply[wire.Done], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	list, links := p.roster()
@@ -68,7 +68,7 @@ func (p *hubPool) deliver(ctx context.Context, id circle.ID, send func(context.C
 				if failures = append(failures, r.err); ctx.Err() == nil {
 					callNext()
 				}
-			} else if !p.lists.accepts(id, r.addr) {
+			} else if !counts(r.addr) {
 				defer time.AfterFunc(secondWait, cancel).Stop()
 			} else if replies = append(replies, r); len(replies) >= quorum(list) {
 				cancel()
@@ -104,6 +104,7 @@ func (p *hubPool) stock(ctx context.Context, l *hubLink, hub *wire.Caller) error
 }
 
 func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, thorough bool) error {
+	p.self.showRenewal(ctx, hub)
 	ledger, done := context.WithTimeout(ctx, ledgerLead)
 	notices := make(chan error)
 	go func() {

@@ -57,6 +57,9 @@ func (st *Staff) EnrolEach(users []string, lifetime time.Duration) (files [][]by
 	if !st.self.register.IsAdmin(st.self.cert) {
 		return nil, errors.New("this admin has been revoked")
 	}
+	if err := st.self.may(org.Admin); err != nil {
+		return nil, err
+	}
 	notice := org.Statement{Kind: org.Enrolled, Time: time.Now().Unix(), Expires: time.Now().Add(lifetime).Unix()}
 	for _, user := range users {
 		e, err := org.Enrol(rand.Reader, st.self.cert, st.self.key, user, st.lists.Hubs())
@@ -180,6 +183,11 @@ func (st *Staff) EndEnrolments(ctx context.Context, user, id string) (Ending, er
 		if len(notice.Keys) != 1 {
 			return Ending{}, fmt.Errorf("%q is not the id of one enrolment of %q: `lockbox admin enrolments` lists them", id, user)
 		}
+	}
+	if err := st.self.may(org.Admin); err != nil {
+		return Ending{}, err
+	} else if err := st.spend(ctx, []org.Enrollee{{Name: user}}); err != nil {
+		return Ending{}, err
 	}
 	repeated := !slices.ContainsFunc(st.self.register.Entries(user), func(e register.Entry) bool {
 		return e.Ending == nil && slices.Contains(notice.Keys, e.Key)

@@ -151,6 +151,9 @@ func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, 
 	if err != nil {
 		return Eviction{}, err
 	}
+	if err := ev.reserve(ctx, t.rows()); err != nil {
+		return Eviction{}, err
+	}
 	e, err := ev.evict(ctx, t)
 	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
 		ev.logs.addSeals(ctx, partial, t.view)

@@ -36,10 +36,12 @@ type ledger struct {
 	damaged *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
 	index   *ledgerIndex
 	writes  chan struct{}
+	limited bool // hubs ask for receipts
+	ownOnly bool // hubs would count others' evictions against this key, so it keeps no copies
 }
 
 func newLedger(home disk.Dir, admin org.Key) ledger {
-	return ledger{home, admin, new(sync.Map), newLedgerIndex(string(home)), make(chan struct{}, writesAtOnce)}
+	return ledger{fsys: home, admin: admin, damaged: new(sync.Map), index: newLedgerIndex(string(home)), writes: make(chan struct{}, writesAtOnce)}
 }
 
 // damage describes the damaged entries of the circles that some test selects, or is nil.
@@ -80,7 +82,7 @@ func (l ledger) has(ref wire.Ref) bool {
 func (l ledger) keep(log *circle.Log, isAdmin func(*org.Cert) bool) error {
 	for kept := []circle.RecordID{}; ; {
 		rest := slices.DeleteFunc(log.Revocations(kept), func(r *circle.Record) bool { return r.Kind != circle.Evict })
-		if len(rest) == 0 {
+		if len(rest) == 0 || l.ownOnly {
 			return nil
 		}
 		last := rest[len(rest)-1] // Its entry covers all in its past.

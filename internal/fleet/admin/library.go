@@ -304,8 +304,11 @@ func (lib *library) submit(ctx context.Context, log *circle.Log, id circle.Recor
 					return done, err
 				}
 			}
+			if err := lib.self.ledger.showReceipts(ctx, hub, u.Records); err != nil {
+				return nil, err
+			}
 			return wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{u}})
-		})
+		}, func(addr string) bool { return lib.lists.accepts(log.ID(), addr) })
 	})
 	if wire.Refused(err, wire.Denied) {
 		return 0, err

@@ -193,6 +193,10 @@ func (p *hubPool) keep(ctx context.Context, l *hubLink) {
 // hold offers a connection for calls until it ends.
 func (p *hubPool) hold(ctx context.Context, l *hubLink, conn *wire.Conn) error {
 	caller := wire.NewCaller(conn, func(m wire.Message) error {
+		if receipts, ok := m.(*wire.Receipts); ok {
+			p.self.ledger.keepReceipts(receipts)
+			return nil
+		}
 		hubs, err := wire.As[wire.Hubs](m, nil)
 		if err == nil {
 			p.lists.learn(hubs.List)

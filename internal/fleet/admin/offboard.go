@@ -152,6 +152,9 @@ func (st *Staff) IsOffboarded(user string) bool {
 // *Partial, an *Unheard or ErrPending if all is signed but hubs are missing. The
 // notice is a standing order, which closes any other circle of theirs when it turns up.
 func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
+	if err := st.reserve(ctx, rowsOfLeavers(leavers)); err != nil {
+		return err
+	}
 	st.offboarding.Add(1)
 	defer st.offboarding.Add(-1)
 	var notices [][]byte
@@ -234,7 +237,11 @@ func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, er
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
-	return p, p.eachUser(ctx, st.logs, p.byUser, func(_ context.Context, rows []*Outcome, found lookup) error {
+	return p, st.plan(ctx, p)
+}
+
+func (st *Staff) plan(ctx context.Context, p *Plan) error {
+	return p.eachUser(ctx, st.logs, p.byUser, func(_ context.Context, rows []*Outcome, found lookup) error {
 		l, err := st.leaverOf(rows[0].User, found)
 		switch {
 		case errors.Is(err, errStranger) || IsPartial(err):

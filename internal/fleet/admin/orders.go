@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 // Enforce evicts the devices of each circle that has turned up since its user was offboarded.
 // It asks only the hubs that are connected already, and checks their word against the register.
 func (st *Staff) Enforce(ctx context.Context) (evictions []Eviction, err error) {
-	if st.offboarding.Load() > 0 || st.self.register.Offboarded() == nil {
+	if st.offboarding.Load() > 0 || st.self.register.Offboarded() == nil || st.self.may(org.Helpdesk) != nil {
 		return nil, nil
 	}
 	asking, cancel := context.WithTimeout(ctx, closedWait)

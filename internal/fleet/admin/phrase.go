@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 )
 
 // ErrWrongCode means that no waiting request has the code that a caller gave.
@@ -81,6 +82,9 @@ func (ph *Phrases) FindRequest(ctx context.Context, user, nameOrID, code string)
 func (ph *Phrases) Approve(ctx context.Context, r *Request) (accepted bool, err error) {
 	// The admin may have thought it over for a while, and the device been evicted meanwhile.
 	if r, err = ph.FindRequest(ctx, r.User, r.DeviceID, r.draft.Code()); err != nil {
+		return false, err
+	}
+	if err := ph.self.may(org.Admin); err != nil {
 		return false, err
 	}
 	log, id, err := ph.approved(r)

@@ -57,15 +57,19 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough b
 	sent := 0
 	for batch := range slices.Chunk(l.newestFirst(missing), refillBatch) {
 		submit := &wire.Submit{}
+		var records [][]byte
 		for _, ref := range batch {
 			if !p.stillHas(ref) {
 				continue
 			}
 			if u, err := l.read(ref); err == nil {
-				submit.Updates = append(submit.Updates, u)
+				submit.Updates, records = append(submit.Updates, u), append(records, u.Records...)
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				l.damaged.Store(ref, err)
 			}
+		}
+		if err := l.showReceipts(ctx, hub, records); err != nil {
+			return err
 		}
 		if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
 			return err

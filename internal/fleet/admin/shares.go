@@ -368,7 +368,7 @@ func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes 
 func (lk *Locking) awaitedAdmins(ctx context.Context, without []string) (names []string, err error) {
 	_ = lk.logs.inherit(ctx, nil) // Whoever it leaves unsettled is named.
 	others := slices.DeleteFunc(lk.self.register.Admins(), func(c *org.Cert) bool {
-		return c.Key == lk.self.cert.Key || lk.self.ledger.inherited(c.Key)
+		return c.Key == lk.self.cert.Key || c.Role == org.Auditor || lk.self.ledger.inherited(c.Key)
 	})
 	for _, name := range without {
 		named := func(c *org.Cert) bool { return dossier.Fold(c.Name) == dossier.Fold(name) }

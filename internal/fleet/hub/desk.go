@@ -34,7 +34,8 @@ var (
 // desk answers admins.
 type desk struct {
 	*server
-	ledgers ledgers
+	ledgers  ledgers
+	receipts sync.Map // the digests for which one has been shown
 
 	mu         sync.Mutex
 	allowances map[org.Key]*rate.Limiter
@@ -60,7 +61,7 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 	if refusal := d.unlisted(); refusal != nil {
 		return refusal
 	}
-	if cert.Name == d.list.get().Org { // That admin has the root key, and has just shown their list.
+	if cert.Name == d.list.get().Org && !cert.Limited() { // That admin has the root key, and has just shown their list.
 		d.peers.change(d.memory.Inform)
 	}
 	c.Patience = adminPatience
@@ -117,7 +118,18 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 			return nil, fmt.Errorf("the admin %q has been revoked", admin.Name)
 		}
 	}
+	if offered, ok := m.(*wire.Notices); ok && admin.Limited() {
+		if err := d.takeNotices(ctx, c, admin, offered.Notices); err != nil {
+			return nil, err
+		}
+		m = &wire.Notices{} // All that follows any admin's call is still to do.
+	}
 	switch m := m.(type) {
+	case *wire.Spend:
+		return &wire.Done{}, d.charge(ctx, admin, m.Removals)
+	case *wire.Receipts:
+		d.redeem(m)
+		return &wire.Done{}, nil
 	case *wire.Hubs:
 		return &wire.Done{}, d.list.save()
 	case *wire.Memory:
@@ -138,6 +150,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
+		defer d.acknowledge(c, admin, m.Updates)
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)
@@ -214,7 +227,7 @@ func (d *desk) submit(ctx context.Context, admin *org.Cert, updates []dossier.Up
 		if err := d.allowance(admin.Key).Wait(ctx); err != nil {
 			return errors.Join(err, merges.Wait())
 		}
-		merges.Go(func() error { return d.merge(admin, u) })
+		merges.Go(func() error { return d.merge(ctx, admin, u) })
 	}
 	if err := merges.Wait(); err != nil {
 		return err
@@ -241,12 +254,15 @@ func (d *desk) durable(ctx context.Context) error {
 	return d.peers.keepPromises(ctx)
 }
 
-func (d *desk) merge(admin *org.Cert, u dossier.Update) error {
+func (d *desk) merge(ctx context.Context, admin *org.Cert, u dossier.Update) error {
 	if !d.register.IsAdmin(admin) {
 		return fmt.Errorf("the admin %q has been revoked", admin.Name)
 	}
 	r := d.store.open(u.Circle)
 	defer d.store.release(r)
+	if err := d.vetRecords(ctx, admin, r, u); err != nil {
+		return err
+	}
 	err := r.merge(dossier.Update{Records: u.Records}, nil)
 	// No copy of this hub's disk from now on has a piece for an evicted device.
 	if diskErr := d.shares.eraseRemoved(r.dossier().Log); diskErr != nil {

@@ -41,6 +41,8 @@ type peers struct {
 	doubts  chan struct{} // a device is waiting for Checked
 	roster  atomic.Pointer[roster]
 
+	rations rations
+
 	noticeTurn chan struct{} // full while a link pulls notices
 
 	// whole is set once this run has taken all that the others hold of its share.

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"time"
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
@@ -57,6 +58,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		c.Send(m)
 	case *wire.Promise:
 		reply(p.promise(l, m))
+	case *wire.Spend:
+		reply(p.rations.count(m, time.Now()))
 	case *wire.Fence:
 		l.pledge.hearEcho(m)
 	case *wire.Presence:

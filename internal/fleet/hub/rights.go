@@ -1,7 +1,7 @@
 package hub
 
 import (
-	"fmt"
+	"time"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
@@ -15,9 +15,9 @@ func roleFor(m wire.Message) org.Role {
 		*wire.ListShares, *wire.ListLeft, *wire.ListSeals,
 		*wire.Probe, *wire.Whole, *wire.Steady, *wire.Bookmark, *wire.Check,
 		*wire.CompareNotices, *wire.FetchNotices,
-		*wire.Hubs, *wire.Notices: // What these two carry has its own signer.
+		*wire.Hubs, *wire.Notices, *wire.Receipts: // What these three carry has its own signer.
 		return org.Auditor
-	case *wire.Submit:
+	case *wire.Submit, *wire.Spend:
 		return org.Helpdesk
 	}
 	return org.Admin
@@ -25,8 +25,11 @@ func roleFor(m wire.Message) org.Role {
 
 // forbidden refuses a request that a certificate gives no right to make.
 func (d *desk) forbidden(admin *org.Cert, m wire.Message) error {
-	if need := roleFor(m); !admin.Role.Covers(need) {
-		return fmt.Errorf("that needs the role %v, and %q has the role %v", need, admin.Name, admin.Role)
+	switch m.(type) {
+	case *wire.Hubs, *wire.Bookmark, *wire.Check, *wire.Receipts, *wire.Submit, *wire.Notices:
+		if admin.Role.Covers(roleFor(m)) { // An expired key still refills a hub, with what has a receipt.
+			return nil
+		}
 	}
-	return nil
+	return d.register.CheckRole(admin, roleFor(m), time.Now())
 }

@@ -38,6 +38,10 @@ type adminCmd struct {
 	Release       adminReleaseCmd       `cmd:"" help:"Let a device that was evicted by mistake unlock once."`
 	RestoreShares adminRestoreSharesCmd `cmd:"" help:"Give the hubs the unlock shares that they lack."`
 
+	Approvals adminApprovalsCmd `cmd:"" help:"List the evictions and offboardings that wait for a second admin."`
+	Approve   adminSecondCmd    `cmd:"" help:"Carry out a colleague's request."`
+	Refuse    adminRefuseCmd    `cmd:"" help:"Turn down a request, or take back your own."`
+
 	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, join, phrase and enrolment, with signed evidence."`
 	CheckAudit adminCheckAuditCmd `cmd:"" help:"Check an audit report, offline."`
 
@@ -45,6 +49,7 @@ type adminCmd struct {
 	Add    adminAddCmd    `cmd:"" help:"Certify another admin."`
 	Accept adminAcceptCmd `cmd:"" help:"Become an admin, with the file from 'admin add'."`
 	Revoke adminRevokeCmd `cmd:"" help:"Revoke an admin."`
+	Renew  adminRenewCmd  `cmd:"" help:"Put off the expiry of an admin's certificate."`
 	Refill adminRefillCmd `cmd:"" help:"Give the hubs all that this admin has signed."`
 }
 
@@ -154,13 +159,15 @@ func (c *adminInitCmd) Run(e *env) error {
 }
 
 type adminAddCmd struct {
-	Name string `arg:"" help:"The new admin's name, which their evictions carry."`
-	Out  string `required:"" placeholder:"FILE" help:"Where to write their key."`
+	Name string  `arg:"" help:"The new admin's name, which their evictions carry."`
+	Out  string  `required:"" placeholder:"FILE" help:"Where to write their key."`
+	Role *string `placeholder:"ROLE" help:"auditor, helpdesk or admin. With none, the key has no limit and never expires."`
+	termFlag
 }
 
 func (c *adminAddCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		if err := a.Colleagues.Add(c.Name, func(file []byte) error { return writePrivate(c.Out, file) }); err != nil {
+		if err := c.add(ctx, e, a); err != nil {
 			return err
 		}
 		tryHubs(ctx, a) // Failing that, the hubs learn of the new admin when they first connect.
@@ -212,15 +219,21 @@ type adminAdminsCmd struct{}
 func (adminAdminsCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		admins, err := a.Colleagues.Admins(ctx)
-		return e.listing(admins, err, []string{"ADMIN", "KEY", "STATE"}, func() (rows [][]string) {
+		return e.listing(admins, err, []string{"ADMIN", "KEY", "STATE", "ROLE", "EXPIRES"}, func() (rows [][]string) {
 			for _, one := range admins {
 				state := "active"
 				if one.Revoked {
 					state = "revoked"
+				} else if one.Expired {
+					state = "expired"
 				} else if one.Self {
 					state = "active (you)"
 				}
-				rows = append(rows, []string{one.Name, one.Key[:16], state})
+				role, expires := one.Role, one.Expires.Format(time.DateOnly)
+				if one.Expires.IsZero() {
+					role, expires = "admin, no limit", "never"
+				}
+				rows = append(rows, []string{one.Name, one.Key[:16], state, role, expires})
 			}
 			return rows
 		})

@@ -44,6 +44,10 @@ func (b batch) run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
+	return b.runPlan(ctx, e, plan)
+}
+
+func (b batch) runPlan(ctx context.Context, e *env, plan *admin.Plan) (err error) {
 	warnRows(e, b.from, plan.Outcomes)
 	if err = plan.Partial.Err(); !b.dryRun {
 		if err != nil {

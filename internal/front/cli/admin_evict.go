@@ -29,7 +29,7 @@ func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
 	}
 	return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error {
 		if c.From != "" {
-			return c.evictAll(ctx, e, a)
+			return c.batch(a).run(ctx, e)
 		}
 		return c.evictOne(ctx, e, a)
 	})
@@ -111,7 +111,7 @@ func (c *adminEvictCmd) settle(ctx context.Context, a *admin.Admin, evictions []
 	return doubt
 }
 
-func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) error {
+func (c *adminEvictCmd) batch(a *admin.Admin) batch {
 	return batch{
 		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "evicted", question: admin.Uncounted + " Go ahead?",
 		columns: []string{"DEVICE", "ID", "RESULT", "STATE"},
@@ -125,7 +125,7 @@ func (c *adminEvictCmd) evictAll(ctx context.Context, e *env, a *admin.Admin) er
 			}
 			return c.settleAll(ctx, a, plan.Outcomes)
 		},
-	}.run(ctx, e)
+	}
 }
 
 func (c *adminEvictCmd) settleAll(ctx context.Context, a *admin.Admin, outcomes []admin.Outcome) error {

@@ -23,7 +23,7 @@ func (c *adminOffboardCmd) Run(ctx context.Context, e *env) error {
 	}
 	return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error {
 		if c.From != "" {
-			return c.offboardAll(ctx, e, a)
+			return c.batch(a).run(ctx, e)
 		}
 		return c.offboardOne(ctx, e, a)
 	})
@@ -66,7 +66,7 @@ func (c *adminOffboardCmd) offboardOne(ctx context.Context, e *env, a *admin.Adm
 	}), err)
 }
 
-func (c *adminOffboardCmd) offboardAll(ctx context.Context, e *env, a *admin.Admin) error {
+func (c *adminOffboardCmd) batch(a *admin.Admin) batch {
 	return batch{
 		from: c.From, yes: c.Yes, dryRun: c.DryRun, done: "offboarded", question: admin.OffboardingMany + " Go ahead?",
 		columns: []string{"DEVICES", "RESULT"},
@@ -77,5 +77,5 @@ func (c *adminOffboardCmd) offboardAll(ctx context.Context, e *env, a *admin.Adm
 			return []string{fmt.Sprint(len(o.Leaver.Devices)), o.Result}
 		},
 		plan: a.Staff.PlanOffboarding, recheck: a.Staff.RecheckAll, carryOut: a.Staff.OffboardAll,
-	}.run(ctx, e)
+	}
 }

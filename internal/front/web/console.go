@@ -37,6 +37,7 @@ func Console(a *admin.Admin) http.Handler {
 	s.page("/unlocked", c.unlocked)
 	s.page("/devices", c.devices)
 	s.page("/staff", c.staff)
+	s.page("/approvals", c.approvals)
 	s.page("/fleet", c.fleet)
 	s.download("/audit", c.audit)
 	s.page("/partial", c.partialAudit)
@@ -80,6 +81,12 @@ func (c console) fleet(r *http.Request) (page, error) {
 		p.Problem = o.Partial.Err()
 	}
 	return p, nil
+}
+
+func (c console) approvals(r *http.Request) (page, error) {
+	all, err := c.admin.Approvals.List(r.Context())
+	partial, err := admin.SplitPartial(err)
+	return page{Template: "approvals", Live: true, Problem: partial.Err(), Data: windowOf(r, "from", all)}, err
 }
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) error {

@@ -51,6 +51,8 @@ type Statement struct {
 
 	Escrow []byte `cbor:"20,keyasint,omitempty"` // the key to which devices seal their shares
 
+	Request NoticeID `cbor:"30,keyasint,omitzero"`
+
 	DepotSize int64 `cbor:"21,keyasint,omitempty"` // the bytes that each circle may hold at a depot
 }
 
@@ -168,6 +170,8 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return signed && n.List != nil
 	case Enrolled:
 		return signed && byAdmin && !slices.ContainsFunc(n.Users, func(u Enrollee) bool { return CheckName(u.Name) != nil })
+	case Renewed, Requested, Approved, Refused:
+		return signed && n.wellFormedForRoles()
 	case Ended, Offboarded:
 		return signed && byAdmin && CheckName(n.User) == nil
 	}

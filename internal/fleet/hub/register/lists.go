@@ -13,6 +13,7 @@ import (
 // lists is what the root key has said, in all the hub lists that it has signed.
 // A home that was restored from a backup signs lists that leave some of it out.
 type lists struct {
+	roles   roles
 	admins  map[org.Key]*org.Cert
 	revoked map[org.Key]bool // admins
 	retired map[org.Key]bool // hubs
@@ -27,6 +28,7 @@ func newLists() lists {
 }
 
 func (l *lists) add(n *org.Notice) {
+	l.roles.add(n)
 	if n.Admin != nil {
 		l.admins[n.Admin.Key] = n.Admin
 		return

@@ -8,6 +8,7 @@ package register
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
 )
 
 // A Register is safe for concurrent use, and several processes may share its
@@ -25,6 +27,8 @@ import (
 type Register struct {
 	// Entered, if it is set before the first use, is told of each notice that is new to the home.
 	Entered func(*org.Notice)
+	// Offering, likewise, is called before Sync hands a hub some notices.
+	Offering func(context.Context, *wire.Caller, [][]byte) error
 
 	root org.Key
 

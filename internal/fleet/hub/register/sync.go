@@ -25,6 +25,11 @@ func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
 	_ = r.Save() // What a full disk cannot take is saved with the next.
 	for err == nil && len(lacked) > 0 {
 		page := r.page(lacked)
+		if r.Offering != nil {
+			if err := r.Offering(ctx, hub, page.Notices); err != nil {
+				return err
+			}
+		}
 		_, err = wire.Call[wire.Done](ctx, hub, page)
 		lacked = lacked[len(page.Notices):]
 	}

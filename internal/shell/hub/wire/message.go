@@ -56,6 +56,7 @@ var kinds = []Message{
 	&Outline{}, &Cells{}, &Itemise{}, &Count{}, &Counts{}, &FindChanged{}, &Changed{}, &Bookmark{}, &FindUsers{},
 	&ComparePieces{}, &Testimonies{},
 	&Laden{}, &Feed{}, &Fed{},
+	&Spend{}, &Receipts{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
@@ -121,6 +122,7 @@ const (
 	Unreachable                 // the other end of a relay is not there
 	Replaced                    // a newer connection has the same key
 	Unproven                    // the piece needs the owner's consent
+	Rationed                    // the admin has reached their hourly limit; only in answer to a call
 )
 
 // Refusal answers a hello or a call that the hub will not serve.

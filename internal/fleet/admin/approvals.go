@@ -1,0 +1,250 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// requestRows fit in one notice, however long their names.
+const requestRows = 3000
+
+// The states of an Approval.
+const (
+	Awaited  = "waiting"
+	Granted  = "approved"
+	Declined = "refused"
+)
+
+// Held is the error of an eviction or an offboarding that was not made, and waits for a second admin.
+type Held struct {
+	Reason   string   `json:"reason"`
+	Requests []string `json:"requests"`
+}
+
+func (h *Held) Error() string {
+	return fmt.Sprintf("nothing is evicted yet, since %s. It waits for a second admin, who runs `lockbox admin approve %s`",
+		h.Reason, strings.Join(h.Requests, "` and `lockbox admin approve "))
+}
+
+// An Approval is a request for a second admin.
+type Approval struct {
+	ID         string    `json:"id"`
+	By         string    `json:"by"`
+	Time       time.Time `json:"time"`
+	Offboards  bool      `json:"offboards"` // people, rather than evicting devices
+	Rows       []Subject `json:"rows"`
+	State      string    `json:"state"`
+	AnsweredBy string    `json:"answered_by,omitempty"`
+
+	notice *org.Notice
+}
+
+// A Subject is a person to offboard, or one of their devices to evict.
+type Subject struct {
+	User     string `json:"user"`
+	DeviceID string `json:"device_id,omitempty"`
+}
+
+// Summary says what is asked, in a few words.
+func (a Approval) Summary() string {
+	who := a.Rows[0].User
+	if slices.ContainsFunc(a.Rows, func(s Subject) bool { return s.User != who }) {
+		who += " and others"
+	}
+	if a.Offboards {
+		return fmt.Sprintf("offboard %s: %s", text.Count(len(a.Rows), "user"), who)
+	}
+	return fmt.Sprintf("evict %s of %s", text.Count(len(a.Rows), "device"), who)
+}
+
+// Approvals lists and answers what waits for a second admin.
+type Approvals struct {
+	base
+	staff *Staff
+}
+
+// Plan is PlanEvictions or PlanOffboarding for a request.
+func (ap *Approvals) Plan(ctx context.Context, a Approval) (*Plan, error) {
+	p, byUser := &Plan{Outcomes: make([]Outcome, len(a.Rows))}, map[string][]*Outcome{}
+	for i, s := range a.Rows {
+		p.Outcomes[i] = Outcome{Line: i + 1, User: s.User, Device: s.DeviceID}
+		byUser[dossier.Fold(s.User)] = append(byUser[dossier.Fold(s.User)], &p.Outcomes[i])
+	}
+	if p.byUser = slices.Collect(maps.Values(byUser)); a.Offboards {
+		return p, ap.staff.plan(ctx, p)
+	}
+	return p, ap.staff.evictor.plan(ctx, p)
+}
+
+// List returns the last week's requests, the newest first. The error may be a *Partial.
+func (ap *Approvals) List(ctx context.Context) ([]Approval, error) {
+	partial, err := ap.pool.consult(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := []Approval{}
+	for _, r := range ap.self.register.Requests(time.Now()) {
+		n := r.Notice
+		a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n}
+		for _, row := range n.Users {
+			s := Subject{User: row.Name}
+			if !a.Offboards {
+				s.DeviceID = circle.DeviceID(row.Key).String()
+			}
+			a.Rows = append(a.Rows, s)
+		}
+		if r.Answer != nil {
+			if a.State, a.AnsweredBy = Granted, r.Answer.Admin.Name; r.Answer.Kind == org.Refused {
+				a.State = Declined
+			}
+		}
+		all = append(all, a)
+	}
+	return all, partial.Err()
+}
+
+// requestID is the whole digest, so that nobody can make two requests that pass for each other.
+func requestID(id org.NoticeID) string { return hex.EncodeToString(id[:]) }
+
+// Find returns a request, if this admin may give it some answer.
+func (ap *Approvals) Find(ctx context.Context, id string, answer org.NoticeKind) (Approval, error) {
+	all, err := ap.List(ctx)
+	if _, err := SplitPartial(err); err != nil {
+		return Approval{}, err
+	}
+	i := slices.IndexFunc(all, func(a Approval) bool { return strings.EqualFold(a.ID, id) })
+	if i < 0 {
+		return Approval{}, fmt.Errorf("no request of the last week has the id %q: `lockbox admin approvals` lists them", id)
+	}
+	switch a := all[i]; {
+	case a.State == Declined && answer == org.Approved, a.State == Granted && answer == org.Refused:
+		return a, fmt.Errorf("%s has %s that request already", a.AnsweredBy, a.State)
+	case register.MayAnswer(ap.self.cert, answer, a.notice):
+		return a, ap.self.may(org.Helpdesk)
+	case ap.self.cert.Role == org.Admin:
+		return a, errors.New("that request is your own: another admin must approve it")
+	default:
+		return a, ap.self.may(org.Admin)
+	}
+}
+
+// Answer signs the answer for which Find returned a request. An approval lifts this admin's
+// limit for its rows, and the caller then evicts or offboards them. The error may be an *Unheard.
+func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKind) error {
+	if a.AnsweredBy != ap.self.cert.Name {
+		notice := org.Statement{Kind: answer, Time: time.Now().Unix(), Request: a.notice.ID}
+		if err := ap.self.register.Take(notice.SignAsAdmin(ap.self.cert, ap.self.key)); err != nil {
+			return err
+		}
+	}
+	if unheard := ap.pool.announce(ctx); unheard != nil {
+		return unheard
+	}
+	return nil
+}
+
+// reserve comes before some removals are signed, since whatever is in the ledger will be delivered.
+// If they are beyond this admin, it asks for a second one and returns a *Held.
+func (b base) reserve(ctx context.Context, rows []org.Enrollee) error {
+	if !b.self.cert.Limited() {
+		return nil
+	} else if err := b.self.may(org.Helpdesk); err != nil || len(rows) == 0 {
+		return err
+	} else if rows[0].IsPerson() && b.self.cert.Role != org.Admin {
+		return b.request(ctx, rows, "a helpdesk cannot offboard")
+	}
+	err := b.spend(ctx, rows)
+	if wire.Refused(err, wire.Rationed) {
+		return b.request(ctx, rows, err.Error())
+	}
+	return err
+}
+
+// spend counts some removals against this admin's limit.
+func (b base) spend(ctx context.Context, rows []org.Enrollee) error {
+	if !b.self.cert.Limited() {
+		return nil
+	}
+	m := &wire.Spend{}
+	for _, row := range rows {
+		m.Removals = append(m.Removals, wire.RemovalOf(row))
+	}
+	replies, failures := b.pool.deliver(ctx, circle.ID(b.self.cert.Key), func(ctx context.Context, addr string, hub *wire.Caller) (*wire.Done, error) {
+		if hub.Before4() {
+			return nil, fmt.Errorf("the hub %s runs an older Lockbox, which knows no roles", addr)
+		}
+		return wire.Call[wire.Done](ctx, hub, m)
+	}, func(string) bool { return true })
+	if i := slices.IndexFunc(failures, func(err error) bool { return wire.Refused(err, wire.Rationed) }); i >= 0 {
+		return failures[i]
+	} else if len(replies) == 0 {
+		return fmt.Errorf("%w: %w", ErrNoHub, errors.Join(failures...))
+	}
+	return nil
+}
+
+// request files some rows for a second admin, unless they are waiting already.
+func (b base) request(ctx context.Context, rows []org.Enrollee, reason string) error {
+	held, earlier := &Held{Reason: reason}, b.self.register.Requests(time.Now())
+	for part := range slices.Chunk(rows, requestRows) {
+		notice := org.Statement{Kind: org.Requested, Time: time.Now().Unix(), Users: part}
+		for _, r := range earlier {
+			if r.Notice.Admin.Key == b.self.cert.Key && slices.Equal(r.Notice.Users, part) {
+				if notice.Time = max(notice.Time, r.Notice.Time+1); r.Answer == nil {
+					notice = r.Notice.Statement
+				}
+				break
+			}
+		}
+		signed := notice.SignAsAdmin(b.self.cert, b.self.key)
+		// It enters this home only by way of a hub, so one that they refuse is not sent for ever.
+		if _, err := ask[wire.Done](ctx, b.pool, &wire.Notices{Notices: [][]byte{signed}}, everyHub); err != nil {
+			return fmt.Errorf("nothing is evicted, since %s, and no second admin could be asked: %w", reason, err)
+		} else if err := b.self.register.Take(signed); err != nil {
+			return err
+		}
+		held.Requests = append(held.Requests, requestID(org.IDOfNotice(signed)))
+	}
+	return held
+}
+
+// rows returns the devices that a plan has yet to evict.
+func (p *Plan) rows() (rows []org.Enrollee) {
+	for _, o := range p.Outcomes {
+		if o.Result == Planned {
+			rows = append(rows, org.Enrollee{Name: o.User, Key: org.Key(decodeID(o.DeviceID))})
+		}
+	}
+	return rows
+}
+
+// rows returns the target, unless it has been evicted.
+func (t target) rows() []org.Enrollee {
+	if t.device.State == circle.Evicted {
+		return nil
+	}
+	return []org.Enrollee{{Name: t.User(), Key: org.Key(t.device.ID)}}
+}
+
+// rowsOfLeavers returns those whose enrolments have yet to be ended. Evicting the devices of the others is not counted.
+func rowsOfLeavers(leavers []*Leaver) (rows []org.Enrollee) {
+	for _, l := range leavers {
+		if !l.shutOut {
+			rows = append(rows, org.Enrollee{Name: l.User})
+		}
+	}
+	return rows
+}

@@ -1,0 +1,85 @@
+package hub
+
+// An admin's key is placed on the hubs as a circle is. The first three in reach count what it
+// removes, whichever hub it talks to. So the limit is the fleet's, and needs no majority.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// rations holds the last hour's removals, for the accounts that this hub counts.
+type rations struct {
+	mu    sync.Mutex
+	spent map[org.Key]map[wire.Removal]time.Time
+}
+
+// count takes all of some removals, or none. One that is repeated counts once.
+func (r *rations) count(m *wire.Spend, now time.Time) wire.Message {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	spent := map[wire.Removal]time.Time{}
+	maps.Copy(spent, r.spent[m.Account])
+	maps.DeleteFunc(spent, func(_ wire.Removal, at time.Time) bool { return now.Sub(at) >= time.Hour })
+	for _, removal := range m.Removals {
+		if spent[removal] = now; len(spent) > m.Limit {
+			return wire.Refuse(wire.Rationed, fmt.Sprintf("that is over this key's limit of %d in an hour", m.Limit))
+		}
+	}
+	if r.spent == nil {
+		r.spent = map[org.Key]map[wire.Removal]time.Time{}
+	}
+	r.spent[m.Account] = spent
+	return &wire.Done{}
+}
+
+// spend returns nil if one of an account's counting hubs agrees, and none refuses.
+func (p *peers) spend(ctx context.Context, m *wire.Spend) error {
+	if len(m.Removals) == 0 {
+		return nil
+	}
+	pl := p.follow().place(circle.ID(m.Account))
+	var inReach []*wire.Caller // nil for this hub
+	for _, place := range pl.order {
+		if l := pl.links[place]; l == nil {
+			inReach = append(inReach, nil)
+		} else if c := l.out.Load(); c != nil && l.heard() && !c.Before4() {
+			inReach = append(inReach, c)
+		}
+	}
+	for team := range slices.Chunk(inReach, keepers.Count) {
+		answers := make([]error, len(team))
+		var calls sync.WaitGroup
+		for i, c := range team {
+			calls.Go(func() { answers[i] = p.spendAt(ctx, c, m) })
+		}
+		calls.Wait()
+		if i := slices.IndexFunc(answers, func(err error) bool { return wire.Refused(err, wire.Rationed) }); i >= 0 {
+			return answers[i]
+		} else if slices.Contains(answers, nil) {
+			return ctx.Err() // An admin who hangs up must not cut a refusal short.
+		}
+	}
+	return errors.New("no hub in reach can count this key's removals")
+}
+
+func (p *peers) spendAt(ctx context.Context, hub *wire.Caller, m *wire.Spend) (err error) {
+	if hub == nil {
+		_, err = wire.As[wire.Done](p.rations.count(m, time.Now()), nil)
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, consultTime)
+	defer cancel()
+	_, err = wire.Call[wire.Done](ctx, hub, m)
+	return err
+}
