@@ -11,7 +11,9 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/hub"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
@@ -88,7 +90,12 @@ func (op *Operator) change(ctx context.Context, edit func(*draft) error) error {
 	before := op.locking.moveShares(ctx, nil)
 	defer op.locking.moveShares(ctx, before)
 	op.pool.passOnMemory(ctx)
-	return op.pool.publish(ctx, edit)
+	for deadline := time.Now().Add(settleWait); ; {
+		err := op.pool.publish(ctx, edit)
+		if !errors.Is(err, errPassing) || time.Now().After(deadline) || !pace.Sleep(ctx, redialPause) {
+			return err
+		}
+	}
 }
 
 // ChangeHubsIn is ChangeHubs with a site for the new hubs. Without one, those that replace one hub take its site.
@@ -127,6 +134,9 @@ type standing struct {
 	lastCopies int // circles whose parcels are in no other depot
 }
 
+// errPassing is worth waiting out: a new keeper is ready before the old one has learnt that it is.
+var errPassing = errors.New("has yet to pass some circles' work to another keeper")
+
 // keepsLogs refuses a list that drops a hub which may have some circle's last copy. Hubs
 // take nothing from one that is unlisted, so what it alone holds would go with it. Every circle
 // needs a keeper that stays and is steady, and the hub must be in touch with the others.
@@ -149,7 +159,7 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 		case r.value.Peers == 0:
 			return fmt.Errorf("%s is cut off from the other hubs, and may have circles that they lack: connect it or, to give those up, stop it first", r.addr)
 		case r.value.lastCopies > 0:
-			return fmt.Errorf("the depot of %s has yet to pass some circles' work to another keeper: wait and try again or, to give that up, stop it first", r.addr)
+			return fmt.Errorf("the depot of %s %w: wait and try again or, to give that up, stop it first", r.addr, errPassing)
 		}
 	}
 	return nil
