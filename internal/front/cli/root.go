@@ -135,6 +135,8 @@ func Main(args []string, stdin *os.File, stdout, stderr io.Writer) int {
 func (e *env) runCommand(args []string) int {
 	if len(args) == 0 {
 		args = []string{"--help"}
+	} else if args[0] == "--version" { // It cannot be a flag of the root, since cat and restore have their own.
+		args = append([]string{"version"}, args[1:]...)
 	}
 	honourZone()
 	grammar, common := grammarFor(args[0])
