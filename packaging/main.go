@@ -76,17 +76,13 @@ func (r *release) build(platforms []string) error {
 
 func (r *release) gatherCommon() error {
 	common := filepath.Join(r.work, "common")
-	for to, from := range map[string]string{"docs": "docs", "systemd": "packaging/systemd"} {
-		if err := os.CopyFS(filepath.Join(common, to), os.DirFS(from)); err != nil {
-			return err
-		}
+	err := errors.Join(copyManual(".", common), os.CopyFS(filepath.Join(common, "systemd"), os.DirFS("packaging/systemd")))
+	if err != nil {
+		return err
 	}
 	contents := map[string][]byte{}
-	var err error
-	for _, name := range []string{"README.md", "LICENSE", "CHANGELOG.md"} {
-		if contents[name], err = os.ReadFile(name); err != nil {
-			return err
-		}
+	if contents["LICENSE"], err = os.ReadFile("LICENSE"); err != nil {
+		return err
 	}
 	for _, path := range []string{"packaging/after-install", "packaging/lockbox.desktop", "internal/front/web/static/icon.svg"} {
 		if contents["../"+filepath.Base(path)], err = os.ReadFile(path); err != nil {
