@@ -76,6 +76,21 @@ func (r *Replica) leftBy(id circle.DeviceID) (items []*deposit.Item, dots causal
 	return items, dots
 }
 
+// unread reports whether a parcel may have changes for a member, though its label has not been read here.
+func unread(it *deposit.Item, member circle.DeviceID) bool {
+	return it.Label == nil && !it.Note && !it.Garbage && it.Verdict(member) == 0 && it.Depositor != member
+}
+
+// leftUnread returns a removed device's parcels whose labels have not come. Each counts as one change.
+func (r *Replica) leftUnread(id circle.DeviceID) (items []*deposit.Item) {
+	for _, it := range r.depot.listing.Items() {
+		if it.Depositor == id && slices.Contains(it.Slips, r.self) && unread(it, r.self) && !r.depot.listing.ByMember(it) {
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
 func (r *Replica) leftWork() (list []LeftWork) {
 	if len(r.depot.listing.Items()) == 0 {
 		return nil
@@ -98,8 +113,7 @@ func (r *Replica) LeftOnlyFor(member circle.DeviceID) (authors []circle.DeviceID
 		if !slices.Contains(it.Slips, member) || slices.ContainsFunc(it.Slips, another) || slices.Contains(authors, it.Depositor) {
 			continue
 		}
-		unread := it.Label == nil && !it.Note && !it.Garbage && it.Verdict(member) == 0 && it.Depositor != member
-		if unread || len(r.leftIn(it)) > 0 {
+		if unread(it, member) || len(r.leftIn(it)) > 0 {
 			authors = append(authors, it.Depositor)
 		}
 	}
@@ -194,6 +208,9 @@ func (r *Replica) LeftBy(ctx context.Context, id circle.DeviceID) (changes []Lef
 				left.RemoveAll(lost)
 			}
 		}
+		for _, it := range r.leftUnread(id) {
+			changes = append(changes, LeftChange{Time: time.Unix(0, it.Time)})
+		}
 	})
 	slices.SortStableFunc(changes, func(a, b LeftChange) int { return a.Time.Compare(b.Time) })
 	return changes, err
@@ -258,7 +275,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 		s.failed.RemoveAll(taken)
 		r.askFor(taken)
 		s.offer()
-		session, stalled, partial = s, len(d.versions)+len(unsupplied) > 0, r.depot.listing.Partial
+		session, stalled, partial = s, len(d.versions)+len(unsupplied)+len(r.leftUnread(id)) > 0, r.depot.listing.Partial
 	})
 	if err == nil {
 		err = r.clock.Await(ctx, func() (bool, error) {
@@ -290,8 +307,9 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 	var discarded []*deposit.Item
 	var session *DepotSession
 	err = r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
-		session, discarded, changes = s, items, dots.Len()
-		for _, it := range items {
+		lost := r.leftUnread(id)
+		session, discarded, changes = s, append(items, lost...), dots.Len()+len(lost)
+		for _, it := range discarded {
 			s.release(it.ID, parcel.Discarded)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/parcel"
 )
 
 // lostLaptop has a laptop save twice, a minute apart, and be evicted before anyone has collected.
@@ -304,4 +305,34 @@ func TestALostParcelKeepsNoOtherFromBeingRecovered(t *testing.T) {
 	if desktop.wantFile("early", early); desktop.Status().Left != nil {
 		t.Fatal("the lost parcel still counts as left")
 	}
+}
+
+func TestRecoveryFailsIfTheLastParcelWasLostUnread(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, early := n[0], n[1], random(100)
+	w.visit(laptop, func() { laptop.put("early", early) })
+	sound := w.depot.Parcels()
+	w.visit(laptop, func() { laptop.put("late", random(100)) })
+	w.depot.Lose(func(data []byte) bool {
+		p, err := parcel.Parse(data)
+		return err == nil && !p.IsNote() && !slices.ContainsFunc(sound, func(s *parcel.Sealed) bool { return s.ID == p.ID })
+	})
+	w.remove(desktop, laptop)
+	listed := func() (list []LeftChange) {
+		must.Get(0, desktop.during(func(ctx context.Context) (err error) { list, err = desktop.LeftBy(ctx, laptop.self); return err }))
+		return list
+	}
+	take := func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop.self, time.Time{}); return err }
+	w.visit(desktop, func() {
+		for range 2 {
+			if err := desktop.during(take); !errors.Is(err, ErrLeftIncomplete) || len(listed()) == 0 {
+				t.Fatalf("recovery says %v, and then lists %v", err, listed())
+			}
+		}
+		must.Get(0, desktop.during(func(ctx context.Context) error { _, err := desktop.DiscardLeft(ctx, laptop.self); return err }))
+		if list := listed(); len(list) > 0 {
+			t.Fatalf("%v is listed after it was discarded", list)
+		}
+	})
+	desktop.wantFile("early", early)
 }
