@@ -64,7 +64,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		return send, err
 	}
 	from, isDir := src.holder(), src.shown().IsDir()
-	to, leaves := from, false
+	to, leaves, overLitter := from, false, false
 	setsAside := m.ByProgram && (from == Private || ignore.IsBackup(src.path, dst.path) && s.sides.keeps(&src.shared))
 	if from == Private {
 		if leaves, err = s.leavesCover(&m, &src, &dst); err != nil {
@@ -83,6 +83,8 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		err = s.clearTarget(&src, &dst)
 	case old.IsDir():
 		err = syscall.EISDIR
+	case from == Shared && s.sides.keeps(&src.shared) && s.onlyLitter(&dst):
+		overLitter = true
 	default:
 		to = s.sideAfter(&m, &src, &dst, leaves)
 	}
@@ -105,9 +107,17 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		if setsAside && from == to {
 			s.vacancies.vacate(src.path, from)
 		}
-		s.vacancies.refilled(dst.path)
+		if s.vacancies.refilled(dst.path); overLitter {
+			// The move is made. Litter that stays is set aside, like any ignored file in a synced one's way.
+			_, _ = s.sides.change(Private, func(p *folder.Plan) error { return p.Remove(dst.path, false) })
+		}
 	}
 	return send, err
+}
+
+// onlyLitter reports whether a file is ignored though no rule asks for that.
+func (s *Store) onlyLitter(at *spot) bool {
+	return exists(&at.private) && at.holder() == Private && ignore.IsLitter(at.path) && !s.rulesCover(s.rules.in(parentOf(at.path)), at.path, false)
 }
 
 // leavesCover reports whether a move is its user's way to send an ignored entry. One into the trash is a deletion.

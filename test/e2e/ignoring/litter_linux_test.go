@@ -76,3 +76,15 @@ func TestWorkingTreeThatTracksLitterIsWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestASyncedFileMovedOverLitterStaysSynced(t *testing.T) {
+	_, a, b, sh, sync := unruled(t)
+	sh(`echo view > desktop.ini; : > Thumbs.db; echo 1 > one; echo 2 > two`)
+	sync()
+	sh(`mv one desktop.ini`)
+	a.Run("mv", "two", "Thumbs.db")
+	sync()
+	lists(t, b, "Thumbs.db", "desktop.ini")
+	says(t, b.Cat("desktop.ini")+b.Cat("Thumbs.db"), "1\n2\n")
+	says(t, sh(`cat desktop.ini Thumbs.db; ls -A | wc -l`), "1\n2\n2\n")
+}
