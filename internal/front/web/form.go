@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 const (
 	maxForm = 16 << 10
-	// actWait bounds a change, which goes on if its browser leaves.
+	// actWait bounds a change, which goes on if its browser leaves. It counts from the form's last byte.
 	actWait = 5 * time.Minute
 	// repeatWithin is how long the same form, sent again, is taken for a double click.
 	repeatWithin = 10 * time.Second
@@ -97,13 +98,29 @@ func (all *forms) submit(r *http.Request, act action) (string, error) {
 	if o, ok := f.done[r.RequestURI]; ok {
 		return o.next, nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), actWait)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(r.Context()))
+	defer cancel(nil)
+	limit := time.AfterFunc(actWait, func() { cancel(context.DeadlineExceeded) })
+	defer limit.Stop()
+	r.Body = arriving{r.Body, limit}
 	next, err := act(r.WithContext(ctx))
-	if err == nil && r.URL.Query().Has("once") {
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	} else if err == nil && r.URL.Query().Has("once") {
 		f.done[r.RequestURI] = outcome{next, time.Now()}
 	}
 	return next, err
+}
+
+// arriving is a form that puts off its time limit for as long as more of it comes.
+type arriving struct {
+	io.ReadCloser
+	limit *time.Timer
+}
+
+func (a arriving) Read(p []byte) (int, error) {
+	defer a.limit.Reset(actWait)
+	return a.ReadCloser.Read(p)
 }
 
 // mark sums up the facts that a form is drawn for.

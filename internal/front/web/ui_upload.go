@@ -8,6 +8,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -16,14 +17,14 @@ import (
 	"lockbox/internal/front/api"
 )
 
-// unescapeName undoes what the HTML standard has a browser do to a file's name.
-var unescapeName = strings.NewReplacer("%22", `"`, "%0D", "\r", "%0A", "\n").Replace
-
 // nameOf returns a part's file name. Part.FileName takes a backslash for an escape, and a browser escapes none.
 func nameOf(part *multipart.Part) string {
 	_, quoted, _ := strings.Cut(part.Header.Get("Content-Disposition"), `; filename="`)
 	name, _, _ := strings.Cut(quoted, `"`)
-	return unescapeName(name)
+	if exact, err := url.PathUnescape(name); err == nil && part.FormName() == "escaped-file" { // See page.js.
+		return exact
+	}
+	return name
 }
 
 // eachUpload streams a form's files, since no plaintext may wait on the disk. It reads

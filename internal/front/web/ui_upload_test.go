@@ -1,11 +1,16 @@
 package web
 
 import (
+	"context"
+	"errors"
 	"io"
 	"mime/multipart"
 	"net/http"
+	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/chromedp/chromedp"
@@ -30,13 +35,14 @@ func TestUIUploadsOverNothingUnseen(t *testing.T) {
 	b := browse(t, w, url)
 	b.press("Files")
 	b.press("d/")
-	b.choose(w.WriteFile("up/"+hostile, large), w.WriteFile(`up/a\\b\`, "slanted"), w.WriteFile("up/empty", ""))
+	b.choose(w.WriteFile("up/"+hostile, large), w.WriteFile(`up/a\\b\`, "slanted"), w.WriteFile("up/empty", ""), w.WriteFile(`up/%22%0A%0D%25"é`, "exact"))
 	b.press("Upload")
 	b.sees("Uploaded to this device", hostile)
 	b.inspect("uploaded")
 	wantContent(t, laptop, "d/"+hostile, large)
 	wantContent(t, laptop, `d/a\\b\`, "slanted")
 	wantContent(t, laptop, "d/empty", "")
+	wantContent(t, laptop, `d/%22%0A%0D%25"é`, "exact")
 
 	laptop.Save("d/report", "unseen")
 	b.choose(w.WriteFile("up/report", large), w.WriteFile("up/sub", "a file"), w.WriteFile("up/after", "new"))
@@ -157,10 +163,28 @@ func TestUISaysWhetherADirectoryIsHere(t *testing.T) {
 func FuzzAnUploadKeepsItsName(f *testing.F) {
 	f.Add("a\\\\b\r\n\"; filename=\"c\\")
 	f.Fuzz(func(t *testing.T, name string) {
-		sent := strings.NewReplacer(`"`, "%22", "\r", "%0D", "\n", "%0A").Replace(name)
-		part := multipart.Part{Header: map[string][]string{"Content-Disposition": {`form-data; name="file"; filename="` + sent + `"`}}}
-		if got := nameOf(&part); got != unescapeName(name) { // A browser does not escape a %.
+		part := multipart.Part{Header: map[string][]string{"Content-Disposition": {`form-data; name="escaped-file"; filename="` + url.PathEscape(name) + `"`}}}
+		if got := nameOf(&part); got != name {
 			t.Errorf("%q became %q", name, got)
+		}
+	})
+}
+
+func TestAFormsTimeCountsFromItsLastByte(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/upload", strings.NewReader("slow"))
+		_, err := new(forms).submit(r, func(r *http.Request) (string, error) {
+			for range "slow" {
+				time.Sleep(actWait / 2)
+				if _, err := r.Body.Read(make([]byte, 1)); err != nil || r.Context().Err() != nil {
+					t.Error("the upload was ended while it still came")
+				}
+			}
+			time.Sleep(2 * actWait)
+			return "", r.Context().Err()
+		})
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("an action that hung ended with %v", err)
 		}
 	})
 }

@@ -157,6 +157,20 @@ document.addEventListener("submit", (event) => {
   send(event.target);
 });
 
+// A browser sends a quote in a file's name as %22, and %22 as that too.
+document.addEventListener(
+  "formdata",
+  (event) => {
+    const { target, formData } = /** @type {FormDataEvent} */ (event);
+    if (!(target instanceof Element && target.hasAttribute("data-names"))) return;
+    for (const file of formData.getAll("file"))
+      if (file instanceof File)
+        formData.append("escaped-file", file, encodeURIComponent(file.name));
+    formData.delete("file");
+  },
+  { capture: true },
+);
+
 /** Selects the invite code, so that the keyboard can copy it. */
 function selectCode() {
   const code = document.getElementById("code");
