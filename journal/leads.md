@@ -20,7 +20,7 @@ None has a script.
 
 Wrong answers:
 
-- [`recover`](fills-on-real-processes.md#what-is-left) can say "no depot is in reach" when the only hub has a damaged parcel. By the code, `triesAnother` gives that hub up for `oneWayTime`. It speaks of "other hubs" because `account.lose` leaves the listing partial until a new connection. It exits with status 0 without the last change because `leftIn` passes over a parcel whose label was never read.
+- [`recover`](fills-on-real-processes.md#what-is-left) can say "no depot is in reach" when the only hub has a damaged parcel. By the code, `triesAnother` gives that hub up for `oneWayTime`. It speaks of "other hubs" because `account.lose` leaves the listing partial until a new connection.
 - [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss. The entry has designs for both.
 
 Stalls and nuisances:
@@ -55,9 +55,7 @@ Stalls and nuisances:
 ## The launcher and litter
 
 - `front/web` failed once, just after an offboarding. By its logs the test was `TestConsoleShowsRisksAndOffboards`. The cause is not traced.
-- An uploaded name that has `%22`, `%0A` or `%0D` gets a quote or a line end there, since a browser sends both alike.
-- By reading, `actWait` ends an upload after five minutes, and one folder can still be shown inside another with `up --mount`, or while the other is stopped.
-- A synced file that is moved over litter becomes ignored, and the other devices delete it.
+- By reading, one folder can still be shown inside another with `up --mount`, or while the other is stopped.
 - `rsync` over a fresh file, while another device overwrites it unread, leaves the first version as a second conflict copy.
 
 ## The fixes to joining again
