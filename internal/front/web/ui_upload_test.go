@@ -10,12 +10,12 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"lockbox/internal/front/api"
+	"lockbox/test/bubble"
 	"lockbox/test/proctest"
 )
 
@@ -171,7 +171,7 @@ func FuzzAnUploadKeepsItsName(f *testing.F) {
 }
 
 func TestAFormsTimeCountsFromItsLastByte(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/upload", strings.NewReader("slow"))
 		_, err := new(forms).submit(r, func(r *http.Request) (string, error) {
 			for range "slow" {
