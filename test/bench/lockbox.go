@@ -179,7 +179,7 @@ func (c circle) measure(work func() error) (usage, error) {
 
 func (d *device) command(args ...string) *exec.Cmd {
 	cmd := d.s.command(d.site.wrapper, append([]string{d.s.Lockbox}, args...)...)
-	cmd.Env = append(os.Environ(), "LOCKBOX_HOME="+d.home, "LOCKBOX_UNLOCK_FILE="+d.home+".unlock", "LOCKBOX_PHRASE_FILE="+d.phrase)
+	cmd.Env = append(os.Environ(), "LOCKBOX_NO_NOTIFY=1", "LOCKBOX_HOME="+d.home, "LOCKBOX_UNLOCK_FILE="+d.home+".unlock", "LOCKBOX_PHRASE_FILE="+d.phrase)
 	return cmd
 }
 

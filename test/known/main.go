@@ -97,7 +97,7 @@ func environment() ([]string, error) {
 	format1, err1 := output("test/build-release", "a2ab180")
 	format2, err2 := output("test/build-release", "eefbbbe")
 	format3, err3 := output("test/build-release", "52a241d")
-	return append(os.Environ(), "LOCKBOX_BIN="+current, "LOCKBOX_020_BIN="+format3, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
+	return append(os.Environ(), "LOCKBOX_NO_NOTIFY=1", "LOCKBOX_BIN="+current, "LOCKBOX_020_BIN="+format3, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
 		"PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1"), cmp.Or(err1, err2, err3)
 }
 

@@ -51,15 +51,8 @@ func (m manager) Inhibit(what, _, why, mode string) (dbus.UnixFD, *dbus.Error) {
 // Logind starts one. It needs dbus-daemon.
 func (w *World) Logind() *Logind {
 	w.t.Helper()
-	address := "unix:path=" + w.Path("bus")
-	daemon := exec.Command("dbus-daemon", "--nofork", "--print-address", "--config-file", w.WriteFile("bus.conf",
-		`<busconfig><listen>`+address+`</listen><policy context="default">
-		<allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`))
-	out, err := daemon.StdoutPipe()
-	w.check(err)
-	w.check(daemon.Start())
-	w.t.Cleanup(func() { _ = errors.Join(daemon.Process.Kill(), daemon.Wait()) })
-	bufio.NewScanner(out).Scan()
+	address, daemon := w.bus("bus")
+	var err error
 	l := &Logind{Env: "DBUS_SYSTEM_BUS_ADDRESS=" + address, world: w, daemon: daemon, inhibitors: make(chan inhibitor, 64)}
 	l.bus, err = dbus.Connect(address)
 	w.check(err)
@@ -107,4 +100,19 @@ func (l *Logind) Inhibited(why string) (released func()) {
 			w.t.Fatalf("nothing has delayed sleep for %q", why)
 		}
 	}
+}
+
+// bus starts a private one.
+func (w *World) bus(name string) (string, *exec.Cmd) {
+	w.t.Helper()
+	address := "unix:path=" + w.Path(name)
+	daemon := exec.Command("dbus-daemon", "--nofork", "--print-address", "--config-file", w.WriteFile(name+".conf",
+		`<busconfig><listen>`+address+`</listen><policy context="default">
+		<allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>`))
+	out, err := daemon.StdoutPipe()
+	w.check(err)
+	w.check(daemon.Start())
+	w.t.Cleanup(func() { _ = errors.Join(daemon.Process.Kill(), daemon.Wait()) })
+	bufio.NewScanner(out).Scan()
+	return address, daemon
 }

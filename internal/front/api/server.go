@@ -88,6 +88,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/evict":    answer(circle.evict).taking(jsonBody),
 		"GET /v1/rewrapped": answer(circle.rewrapped).taking(),
 		"POST /v1/lock":     handler(circle.lock).taking(),
+		"GET /v1/events":    serveEvents(d),
 		"POST /v1/down":     down,
 		"POST /v1/sleep":    answer(circle.sleep).taking("within"),
 		"POST /v1/wake":     answer(circle.wake).taking(),

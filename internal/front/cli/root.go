@@ -60,6 +60,7 @@ type root struct {
 
 	Status  statusCmd  `cmd:"" whole:"" group:"Checking" help:"Say whether it is safe to close the lid."`
 	Sync    syncCmd    `cmd:"" whole:"" group:"Checking" help:"Collect from the depot, and wait until this device and those online hold the same files."`
+	Events  eventsCmd  `cmd:"" group:"Checking" help:"Print conflicts, evictions, mass changes and work with one copy, as the desktop is told of them."`
 	Inspect inspectCmd `cmd:"" group:"Checking" help:"Show who can read a file and who holds it."`
 	Verify  verifyCmd  `cmd:"" whole:"" group:"Checking" help:"Check every stored byte, and repair damage from peers."`
 	Doctor  doctorCmd  `cmd:"" group:"Checking" help:"Explain why a member or a hub cannot be reached, or check a mount."`

@@ -96,6 +96,7 @@ func (f upFlags) args() (args []string) {
 	add("advertise", f.Advertise, f.Advertise != "")
 	add("mount", f.Mount, f.Mount != "")
 	add("no-lan", f.NoLAN, f.NoLAN)
+	add("no-notify", f.NoNotify, f.NoNotify)
 	add("upload-limit", f.UploadLimit, f.UploadLimit != 0)
 	add("download-limit", f.DownloadLimit, f.DownloadLimit != 0)
 	if f.CacheSize != nil {

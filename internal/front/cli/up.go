@@ -30,6 +30,7 @@ type upFlags struct {
 	Advertise     string    `placeholder:"HOST:PORT" help:"Tell the members that this device can also be reached here, as through a router's forwarded port. It is remembered, until you give 'none'."`
 	Mount         string    `placeholder:"DIR" help:"Show the folder in this directory."`
 	NoLAN         bool      `name:"no-lan" help:"Do not look for other devices on the local network."`
+	NoNotify      bool      `env:"LOCKBOX_NO_NOTIFY" help:"Show no notices on the desktop."`
 	UploadLimit   byteSize  `placeholder:"RATE" help:"Send at most this many bytes a second, such as 2MB."`
 	DownloadLimit byteSize  `placeholder:"RATE" help:"Receive at most this many bytes a second."`
 	CacheSize     *byteSize `placeholder:"SIZE" help:"Keep at most this much content, such as 20GB, besides what is pinned or needed as a second copy. 0 keeps all that fits, as a new device does. It is remembered."`
@@ -146,9 +147,12 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	ready(d)
 
 	go trimWhenIdle(ctx)
-	var sleeper sync.WaitGroup
-	defer func() { stop(); sleeper.Wait() }()
-	sleeper.Go(func() { followSleep(ctx, d, mounted, cfg.Logger) })
+	var followers sync.WaitGroup
+	defer func() { stop(); followers.Wait() }()
+	followers.Go(func() { followSleep(ctx, d, mounted, cfg.Logger) })
+	if !c.NoNotify {
+		followers.Go(func() { tellDesktop(ctx, d) })
+	}
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(ctx, l, d, mounted, cfg.Logger) }()
 	select {

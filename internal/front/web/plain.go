@@ -51,7 +51,7 @@ var advice = [][2]string{
 	{"run `lockbox recover *` there first", "choose “Recover changes” there first"},
 	{"`lockbox recover` can take", "“Recover changes” can take"},
 	{": `lockbox sync` waits for them", ""},
-	{"`lockbox restore --device * --since TIME` undoes it", "choose “Undo changes” once it is removed"},
+	{"`lockbox restore --device * --since TIME` undoes it", "choose “Undo changes” beside it"},
 	{"Run `*lockbox restore --device * --since *`, first with `--dry-run`", "Choose “Undo changes” beside that device"},
 	{"compare `lockbox log` on both", "compare “Circle” on both"},
 }

@@ -84,11 +84,13 @@ func (u ui) overview(r *http.Request) (page, error) {
 	slices.SortStableFunc(devices, func(a, b api.Device) int {
 		return cmp.Or(trueFirst(a.Self, b.Self), trueFirst(a.State == "member", b.State == "member"), cmp.Compare(a.Name, b.Name))
 	})
+	changes, _ := u.massChanges(r.Context()) // The rest is worth showing without them.
 	return page{Template: "overview", Live: true, Data: struct {
 		api.Status
-		Devices []api.Device
-		Now     time.Time
-	}{status, devices, time.Now()}}, err
+		Devices     []api.Device
+		Now         time.Time
+		MassChanges []api.Event
+	}{status, devices, time.Now(), changes}}, err
 }
 
 func (u ui) log(r *http.Request) (page, error) {

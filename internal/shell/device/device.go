@@ -38,6 +38,7 @@ type Device struct {
 	adopter  adopter
 	throttle throttle
 	undoer   *Undoer
+	events   *Events
 	drafts   *drafts.Left
 	// underOldKey says that some local files are still under an earlier key, which must then stay.
 	underOldKey bool
@@ -144,6 +145,7 @@ func (d *Device) open(m mode) error {
 	d.files = files.Of(d.ignored.Store, content.NewCodec(keys.ChunkSecret, h.Rand))
 	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LastingKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
 	d.undoer.load()
+	d.events = loadEvents(d)
 	if d.drafts, err = drafts.Find(h.Disk, d.files, draftKeys(keys), h.Logger); err != nil {
 		return err
 	}
@@ -178,6 +180,9 @@ func (d *Device) open(m mode) error {
 	d.watcher.Go(func() { d.undoer.follow(d.ctx) })
 	d.watcher.Go(func() { d.files.Run(d.ctx) })
 	d.watcher.Go(d.ignored.tell)
+	if m == online {
+		d.watcher.Go(d.events.run)
+	}
 	d.saveDrafts()
 	return nil
 }

@@ -91,7 +91,7 @@ type Result struct {
 func (m *Machine) Command(ctx context.Context, args ...string) *exec.Cmd {
 	line := slices.Concat(m.Wrapper, []string{m.Program}, args)
 	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
-	cmd.Env = slices.Concat(os.Environ(), []string{"LOCKBOX_HOME=" + m.Home, "LOCKBOX_PHRASE_FILE=", noSystemBus}, m.Env)
+	cmd.Env = slices.Concat(os.Environ(), []string{"LOCKBOX_HOME=" + m.Home, "LOCKBOX_PHRASE_FILE=", "LOCKBOX_NO_NOTIFY=1", noSystemBus}, m.Env)
 	return cmd
 }
 

@@ -1,0 +1,54 @@
+package folder
+
+import (
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// An Alteration is an edit, move or deletion of a file.
+type Alteration struct {
+	// By is zero if only a checkpoint tells of it.
+	By   circle.DeviceID
+	Time int64
+	// Name is zero if history has not kept it.
+	Name Link
+}
+
+// Ending says what became of a file's version that was shown. There is none if it has only
+// been said again, or has gone without being replaced, as with a store that was put back.
+func (t *Tree) Ending(d causal.Dot) (a Alteration, ok bool) {
+	v := t.Get(d)
+	if !t.Replaced(d) || v != nil && (v.by.echo || len(v.by.Authors) == 0) {
+		return a, false
+	} else if v == nil {
+		return Alteration{Time: t.now}, true
+	}
+	a = Alteration{Time: v.by.Time, Name: v.link()}
+	if v.by.Dot != (causal.Dot{}) {
+		a.By = v.by.Authors[0]
+		if next := t.Get(v.by.Dot); v.Kind == Stub && next != nil {
+			a.Name = next.link()
+		}
+	} else if v.Kind != Stub {
+		for _, next := range t.headsOf(v.File) {
+			if next.Role == Edit {
+				a.By, a.Time = next.Author, next.Time
+			}
+		}
+	}
+	return a, true
+}
+
+// Moving describes a version if it moves a file whose bytes are among some others.
+func (t *Tree) Moving(d causal.Dot, among causal.Set) (a Alteration, ok bool) {
+	v := t.Get(d)
+	if v == nil || v.Role != Move || !v.Kind.hasBody() || v.Incidental() {
+		return a, false
+	}
+	for _, edit := range t.headsOf(v.File) {
+		if edit.Role == Edit && among.Has(edit.Dot) {
+			return Alteration{v.Author, v.Time, edit.link()}, true
+		}
+	}
+	return a, false
+}
