@@ -33,7 +33,7 @@ func EventOf(d *device.Device, e news.Event) Event {
 		out.Title = cmp.Or(who, "Another device") + " changed or deleted " + text.Count(e.Count, "file") + " at once"
 		out.Advice, out.Command = "If that was not meant, open Lockbox and choose “Undo changes”.", "lockbox devices"
 		if who != "" {
-			out.Command = "lockbox restore --device " + text.ShortID(out.Device) + " --since " + e.Since.Format(time.RFC3339) + " --dry-run"
+			out.Command = "lockbox restore --device " + text.ShortID(out.Device) + " --since " + e.Since.Format(time.RFC3339Nano) + " --dry-run"
 		}
 	}
 	return out
