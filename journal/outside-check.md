@@ -618,3 +618,18 @@ One run found a plaintext marker in the homes of its two devices without a cache
 Chance is the likeliest cause, but is not proven. Three markers have five bytes. In the last rerun a full home had 194 MB, and the full homes have the same sealed chunks, so one match shows in all of
 them, and seldom in a cache of 10 MB. That is 3 × 194e6 / 2^40, or one run in 1,900, and about 1% for the 23 runs that the tester made. In that rerun no home had even the first four bytes of those markers.
 The first three were in the full homes 38 to 41 times, where chance gives 35 and the magic numbers that begin with `LBX` a few more. A marker for a search of this size needs eight bytes or more.
+
+## Release 0.3.0
+
+Seven seeds ran on ae7fdec6, which has roles, and lacks the last three fixes and the notices.
+
+| Seeds | Flags | Result |
+|---|---|---|
+| 9311 to 9313 | `--from` 0.2.1 | No violation |
+| 9321, 9322 | `--clocks --caches --locks` | No violation |
+| 9301 | `--shifts --bucket` | No violation |
+| 9302 | The same | Stopped in its round `depot-site` |
+
+In 9302, `recover` said for two minutes that the depot had yet to hear from the other hubs. By the logs, the hubs had restarted 15 s before one of them was lost.
+That fits [a partial listing that waits for the absent keeper](depot-keepers.md#when-a-listing-is-partial), which is still open. It was not traced further.
+The run's second violation, a read on a folder that was not mounted, is dated when the run gave up, and the device logged that it was unmounted from outside.
