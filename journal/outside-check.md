@@ -633,3 +633,5 @@ Seven seeds ran on ae7fdec6, which has roles, and lacks the last three fixes and
 In 9302, `recover` said for two minutes that the depot had yet to hear from the other hubs. By the logs, the hubs had restarted 15 s before one of them was lost.
 That fits [a partial listing that waits for the absent keeper](depot-keepers.md#when-a-listing-is-partial), which is still open. It was not traced further.
 The run's second violation, a read on a folder that was not mounted, is dated when the run gave up, and the device logged that it was unmounted from outside.
+
+Two more seeds ran on 90264fe8, with `--shifts`. 9331 had no violation. 9332 stopped in its seventh round, because a process that the run meant to signal had already ended. The cause is not traced.
