@@ -1,0 +1,98 @@
+// Package adminapi serves an admin's actions over HTTPS, to programs that hold a token.
+package adminapi
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const maxBody = 1 << 20
+
+// A Server routes requests, and checks their tokens. Add every route before Serve.
+type Server struct {
+	tokens *Tokens
+	mux    *http.ServeMux
+}
+
+// NewServer returns a server with no routes.
+func NewServer(tokens *Tokens) *Server { return &Server{tokens, http.NewServeMux()} }
+
+// HandlePublic adds a route that needs no token. The pattern is an http.ServeMux's.
+func (s *Server) HandlePublic(pattern string, h http.Handler) { s.mux.Handle(pattern, h) }
+
+type callerKey struct{}
+
+// Handle adds a route for the tokens whose role covers need.
+func (s *Server) Handle(pattern string, need Role, h http.Handler) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		token, err := s.tokens.Find(secret)
+		switch {
+		case errors.Is(err, ErrNoToken) || !strings.EqualFold(scheme, "Bearer"):
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			refuse(http.StatusUnauthorized, "bad_token", "send a token from `lockbox admin tokens add` as Authorization: Bearer TOKEN").write(w)
+		case err != nil:
+			refuse(http.StatusInternalServerError, "failed", "%v", err).write(w)
+		case !token.Role.Covers(need):
+			refuse(http.StatusForbidden, "wrong_role", "this takes the role %s, and the token %s has the role %s", need, token.Name, token.Role).write(w)
+		default:
+			h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, token)))
+		}
+	})
+}
+
+// Caller returns the token of a request that has come through Handle.
+func Caller(ctx context.Context) Token {
+	token, _ := ctx.Value(callerKey{}).(Token)
+	return token
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	http.MaxBytesHandler(s.mux, maxBody).ServeHTTP(w, r)
+}
+
+// Serve answers over TLS until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, cert tls.Certificate) error {
+	server := &http.Server{
+		Handler:        s,
+		TLSConfig:      &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12},
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ReadTimeout:    time.Minute,
+		MaxHeaderBytes: 64 << 10,
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// A refusal is the body of an answer that is no success.
+type refusal struct {
+	Code    string `json:"code"`
+	Message string `json:"error"`
+	status  int
+}
+
+func refuse(status int, code, format string, args ...any) *refusal {
+	return &refusal{code, fmt.Sprintf(format, args...), status}
+}
+
+func (r *refusal) Error() string { return r.Message }
+
+func (r *refusal) write(w http.ResponseWriter) { writeJSON(w, r.status, r) }
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // The caller has gone.
+}
