@@ -7,22 +7,32 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const maxBody = 1 << 20
 
-// A Server routes requests, and checks their tokens. Add every route before Serve.
+// A Server routes requests, and checks their tokens. Add every route and job before Serve.
 type Server struct {
 	tokens *Tokens
+	log    *slog.Logger
 	mux    *http.ServeMux
+	jobs   []func(context.Context) error
 }
 
 // NewServer returns a server with no routes.
-func NewServer(tokens *Tokens) *Server { return &Server{tokens, http.NewServeMux()} }
+func NewServer(tokens *Tokens, log *slog.Logger) *Server {
+	return &Server{tokens: tokens, log: log, mux: http.NewServeMux()}
+}
+
+// Background adds a job, which runs until its context ends. Serve waits for it. Its failure stops the server.
+func (s *Server) Background(job func(context.Context) error) { s.jobs = append(s.jobs, job) }
 
 // HandlePublic adds a route that needs no token. The pattern is an http.ServeMux's.
 func (s *Server) HandlePublic(pattern string, h http.Handler) { s.mux.Handle(pattern, h) }
@@ -61,16 +71,22 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // Serve answers over TLS until ctx ends.
-func (s *Server) Serve(ctx context.Context, listener net.Listener, cert tls.Certificate) error {
+func (s *Server) Serve(ctx context.Context, listener net.Listener, cert *Certificate) error {
+	group, ctx := errgroup.WithContext(ctx)
 	server := &http.Server{
 		Handler:        s,
-		TLSConfig:      &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12},
+		TLSConfig:      &tls.Config{GetCertificate: cert.get, MinVersion: tls.VersionTLS12},
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		ReadTimeout:    time.Minute,
 		MaxHeaderBytes: 64 << 10,
+		ErrorLog:       slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	for _, job := range s.jobs {
+		group.Go(func() error { return job(ctx) })
+	}
+	group.Go(func() error { return server.ServeTLS(listener, "", "") })
+	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

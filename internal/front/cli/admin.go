@@ -42,6 +42,9 @@ type adminCmd struct {
 	Approve   adminSecondCmd    `cmd:"" help:"Carry out a colleague's request."`
 	Refuse    adminRefuseCmd    `cmd:"" help:"Turn down a request, or take back your own."`
 
+	Serve  adminServeCmd  `cmd:"" help:"Serve the API for ticket systems and device managers, over HTTPS."`
+	Tokens adminTokensCmd `cmd:"" help:"List, make or revoke the API's tokens."`
+
 	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, join, phrase and enrolment, with signed evidence."`
 	CheckAudit adminCheckAuditCmd `cmd:"" help:"Check an audit report, offline."`
 
