@@ -146,6 +146,9 @@ func (p *peers) inquire(ctx context.Context, l *peerLink, question *wire.Inquire
 		p.mu.Unlock()
 		if peer != nil {
 			findings, _ := wire.Call[wire.Findings](ctx, peer, question) // The link reports its own failure.
+			if findings != nil && p.register.PullOne(ctx, peer, findings.Standing) != nil {
+				return nil
+			}
 			return findings
 		}
 		if !awaited {

@@ -57,6 +57,10 @@ func (s *server) logNotice(n *org.Notice) {
 		log.Info("admin ended enrolments", "user", n.User)
 	case org.Offboarded:
 		log.Info("admin offboarded a user", "user", n.User)
+	case org.Suspended, org.Reinstated:
+		for _, t := range n.Turns {
+			log.Info("admin ruled on a user's suspension", "user", t.Name, "suspended", n.Kind == org.Suspended)
+		}
 	case org.Ruled:
 		log.Info("the root key set the unlock policy", "needs_hubs", n.NeedsHub())
 	case org.Sized:

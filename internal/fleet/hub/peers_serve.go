@@ -73,6 +73,9 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		if d := p.store.dossier(m.Have.Circle); d.Log.Len() > 0 && d.Digest != m.Have.Digest {
 			findings.Update = d.Since(m.Have.Heads)
 		}
+		if !c.Before4() {
+			findings.Standing = p.standingNotice(p.store.dossier(m.Have.Circle).Log)
+		}
 		reply(findings)
 	case *wire.Fetch:
 		reply(p.store.fetch(m.Have))

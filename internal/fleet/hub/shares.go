@@ -102,6 +102,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	// A former keeper takes no part in accepting an eviction. If keepers lack their pieces, one may have been why.
 	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
 	release, refusal, inquire := &wire.Release{}, errNoPiece, false
+	allowed := false // a suspended home has an allowance
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		device, known := r.dossier().Log.Device(m.Home.Device)
 		release.Removed = known && (device.State != circle.Member || s.closed(r.dossier().Log) != nil)
@@ -113,6 +114,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			release.Piece, release.Once = e.Piece, true
 			e.Erase()
 		case !known || release.Removed || e.Once != 0:
+			return false
+		case s.register.StandingOf(r.dossier().Log.Enrolment()).Suspended():
+			refusal, allowed = errSuspended, offline > 0 && e.Account.Offline > now()
 			return false
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
@@ -157,6 +161,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	})
 	if err != nil {
 		return s.failed(err)
+	}
+	if refusal == errSuspended {
+		return refuseSuspended(c, allowed)
 	}
 	if c.Write(0, release); release.Piece != nil {
 		_ = s.hearPlea(c, r, asker, m.Home, verdict, !release.Once) // A home pleads even so if the pieces do not fit.

@@ -49,6 +49,8 @@ type Statement struct {
 	Earlier bool       `cbor:"12,keyasint,omitempty"` // besides Keys, all that are not known to be dated Time or later
 	Kept    [][32]byte `cbor:"13,keyasint,omitempty"` // circles that keep working
 
+	Turns []Turn `cbor:"43,keyasint,omitempty"`
+
 	Escrow []byte `cbor:"20,keyasint,omitempty"` // the key to which devices seal their shares
 
 	Request NoticeID `cbor:"30,keyasint,omitzero"`
@@ -172,6 +174,8 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return signed && byAdmin && !slices.ContainsFunc(n.Users, func(u Enrollee) bool { return CheckName(u.Name) != nil })
 	case Renewed, Requested, Approved, Refused:
 		return signed && n.wellFormedForRoles()
+	case Suspended, Reinstated:
+		return signed && byAdmin && wellFormedTurns(n.Turns)
 	case Ended, Offboarded:
 		return signed && byAdmin && CheckName(n.User) == nil
 	}

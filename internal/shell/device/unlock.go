@@ -120,7 +120,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	case err == nil:
 		err = c.allow(g.Asker, s, unlock.Allowance{Until: c.Now().Add(*offline)})
 	case allowance == nil:
-	case refusal != nil && refusal.Removed && !allowance.Released:
+	case refusal != nil && refusal.Barred() && !allowance.Released:
 		err = errors.Join(err, unlock.Disallow(c.Disk))
 	case offline == nil:
 		released = allowance.Released

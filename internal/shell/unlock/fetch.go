@@ -66,9 +66,25 @@ type Refusal struct {
 	reasons  map[string]error
 }
 
+// Suspended reports whether a keeper says that the device's user is suspended.
+func (r *Refusal) Suspended() bool {
+	for _, err := range r.reasons {
+		if wire.Refused(err, wire.Suspended) {
+			return true
+		}
+	}
+	return false
+}
+
+// Barred reports whether the hubs mean the home to stay locked, even if it has an allowance.
+func (r *Refusal) Barred() bool { return r.Removed || r.Suspended() }
+
 func (r *Refusal) Error() string {
 	if r.Removed {
 		return "this device has been removed from its circle, so the hubs do not unlock it: if that was a mistake, ask an admin for `lockbox admin release`"
+	}
+	if r.Suspended() {
+		return wire.WhySuspended
 	}
 	advice := "connect to the network and try again"
 	if r.lost {
@@ -113,7 +129,9 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 			}
 			return s, f.once, nil
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && f.refusal.Barred() { // A silent hub must not drown the others' word.
+			return s, false, &f.refusal
+		} else if ctx.Err() != nil {
 			return s, false, ctx.Err()
 		}
 		again := f.getConsent() || h.List().Replaces(list)
@@ -125,7 +143,7 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 		if again {
 			continue
 		}
-		if f.refusal.Removed || f.refusal.noPhrase != nil || time.Now().After(deadline) {
+		if f.refusal.Barred() || f.refusal.noPhrase != nil || time.Now().After(deadline) {
 			return s, false, &f.refusal
 		}
 		pace.Sleep(ctx, pace.Jitter(roundPause))

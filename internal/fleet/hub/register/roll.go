@@ -39,13 +39,15 @@ type roll struct {
 	last     map[uint32]uint32        // by the hash of a name, one more than the index of its last mention
 	endings  map[string][]*org.Notice // in order
 	orders   map[string][]held
+
+	standings standings
 }
 
 // A mention is one user in one notice. Those whose names have the same hash are chained.
 type mention struct{ notice, user, previous uint32 }
 
 func newRoll() roll {
-	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}}
+	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, standings: standings{}}
 }
 
 // entries returns the enrolments of a folded name, without their endings.
@@ -75,6 +77,8 @@ func (l *roll) add(n *org.Notice, heard int64) {
 			l.last[hash] = uint32(len(l.mentions))
 		}
 		l.notices = append(l.notices, held{n, heard})
+	case org.Suspended, org.Reinstated:
+		l.standings.add(n)
 	case org.Ended, org.Offboarded:
 		name := dossier.Fold(n.User)
 		l.endings[name] = append(l.endings[name], n)

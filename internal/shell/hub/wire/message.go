@@ -123,6 +123,7 @@ const (
 	Replaced                    // a newer connection has the same key
 	Unproven                    // the piece needs the owner's consent
 	Rationed                    // the admin has reached their hourly limit; only in answer to a call
+	Suspended                   // the user is, and so the home is given no piece
 )
 
 // Refusal answers a hello or a call that the hub will not serve.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -75,10 +77,17 @@ type Inquire struct {
 
 // Findings answers Inquire.
 type Findings struct {
-	_      struct{} `cbor:",toarray"`
 	Update dossier.Update
 	Whole  bool
+	// Standing is the last notice on whether the circle's user is suspended. Versions before 4 cannot read it.
+	Standing org.NoticeID
 }
+
+// MarshalCBOR leaves out a standing of zero.
+func (m Findings) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 2) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *Findings) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 2) }
 
 // Promise is a call. Done promises that, for a moment, the hub will acknowledge no record of a
 // circle that the caller keeps until the caller has been sent it, and has echoed a Fence.

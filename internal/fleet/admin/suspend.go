@@ -1,0 +1,215 @@
+package admin
+
+// A suspension or its end is confirmed once half of the hubs have it. An offboarding that follows
+// from one first hears from more than half, so it cannot miss an end that was confirmed.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// ErrFewHubs means that a suspension or its end is signed, but not confirmed.
+var ErrFewHubs = errors.New("that is saved here, but fewer than half of the hubs have heard of it")
+
+// ErrReprieved means that an offboarding was called off at the last moment.
+var ErrReprieved = errors.New("the suspension has ended")
+
+// Standing returns what this home knows of a user's suspensions.
+func (st *Staff) Standing(user string) register.Standing { return st.self.register.Standing(user) }
+
+// IsSuspended reports whether a user is, even one who has never enrolled or has been offboarded since.
+func (st *Staff) IsSuspended(user string) bool { return st.Standing(user).Suspended() }
+
+// IsEnrolled reports whether the register lists an enrolment of someone who has not been offboarded since.
+func (st *Staff) IsEnrolled(user string) bool {
+	return len(st.self.register.Entries(user)) > 0 && !st.IsOffboarded(user)
+}
+
+// SuspensionLocks reports whether the policy gives the hubs anything to withhold.
+func (st *Staff) SuspensionLocks() bool { return st.self.register.Policy().NeedsHub() }
+
+// MayOffboard fails unless this key may, alone, offboard so many people in an hour.
+func (st *Staff) MayOffboard(perHour int) error {
+	if err := st.self.may(org.Admin); err != nil {
+		return err
+	} else if limit := org.Admin.PerHour(); st.self.cert.Limited() && perHour > limit {
+		return fmt.Errorf("the key of %s may offboard %d people in an hour, and not %d", st.self.cert.Name, limit, perHour)
+	}
+	return nil
+}
+
+func (st *Staff) signTurns(kind org.NoticeKind, turns []org.Turn) error {
+	if err := st.self.may(org.Admin); err != nil {
+		return err
+	}
+	var notices [][]byte
+	for part := range slices.Chunk(turns, UsersInNotice) {
+		notices = append(notices, org.Statement{Kind: kind, Time: time.Now().Unix(), Turns: part}.SignAsAdmin(st.self.cert, st.self.key))
+	}
+	return st.self.register.Take(notices...)
+}
+
+// A Ruling says whether a user is to be suspended and, if so, when offboarding is due.
+type Ruling struct {
+	User    string
+	Suspend bool
+	Due     int64 // as in org.Turn
+}
+
+// turnsFor returns what must be signed for some rulings to hold.
+func (st *Staff) turnsFor(rulings []Ruling) (begun, ended []org.Turn) {
+	for _, r := range rulings {
+		switch s := st.Standing(r.User); {
+		case s.Suspended() && !r.Suspend:
+			ended = append(ended, org.Turn{Name: s.Name, Number: s.Number})
+		case !s.Suspended() && r.Suspend && s.Number < math.MaxUint32:
+			begun = append(begun, org.Turn{Name: r.User, Number: s.Number + 1, Due: r.Due})
+		}
+	}
+	return begun, ended
+}
+
+// Rule suspends and reinstates users, and returns nil once that is confirmed. It signs
+// only what does not hold already, so it is safe to repeat.
+func (st *Staff) Rule(ctx context.Context, rulings ...Ruling) error {
+	for confirmed := false; ; confirmed = true { // The hubs may know of turns that this home did not.
+		begun, ended := st.turnsFor(rulings)
+		if confirmed && len(begun)+len(ended) == 0 {
+			return nil
+		} else if err := cmp.Or(st.signTurns(org.Reinstated, ended), st.signTurns(org.Suspended, begun)); err != nil {
+			return err
+		} else if err := st.confirmTurns(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (st *Staff) confirmTurns(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	replies, failures := listedRound(ctx, st.pool, everyHub, (len(st.lists.Hubs().Hubs)+1)/2, st.lists.tell)
+	if 2*len(replies) < len(st.lists.Hubs().Hubs) {
+		return fmt.Errorf("%w (%w)", ErrFewHubs, cmp.Or(cmp.Or(failures...), ErrNoHub))
+	}
+	for _, r := range replies {
+		if r.caller.Before4() {
+			return fmt.Errorf("the hub %s runs an older Lockbox, which knows no suspensions: upgrade the hubs", r.addr)
+		}
+	}
+	return nil
+}
+
+// Reschedule publishes new dates for some turns, as Standing gave them. It brings back none that has ended.
+func (st *Staff) Reschedule(ctx context.Context, turns []org.Turn) error {
+	for i := range turns {
+		turns[i].Revision++
+	}
+	if err := st.signTurns(org.Suspended, turns); err != nil {
+		return err
+	}
+	return st.confirmTurns(ctx)
+}
+
+// HearMost brings the register up to date from more than half of the hubs. One that has
+// yet to catch up with the others does not count, since it may have lost its disk.
+func (st *Staff) HearMost(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	replies, failures := listedRound(ctx, st.pool, everyHub, len(st.lists.Hubs().Hubs)/2+1, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+		if _, err := wire.Call[wire.Done](ctx, hub, &wire.Steady{}); err != nil {
+			return nil, err
+		}
+		return st.lists.tell(ctx, hub)
+	})
+	if list := st.lists.Hubs(); 2*len(replies) <= len(list.Hubs) || absent(list, replies).couldHideACircle() {
+		return fmt.Errorf("only %d of %d hubs answer and are up to date (%w)", len(replies), len(list.Hubs), cmp.Or(cmp.Or(failures...), ErrNoHub))
+	}
+	return nil
+}
+
+// OffboardSuspended offboards the user of a turn, unless that has ended. It returns nil once nothing
+// is left to sign, which may be so from the start. Otherwise it calls lastWord just before it
+// signs, and an error from that stops it.
+func (st *Staff) OffboardSuspended(ctx context.Context, turn org.Turn, lastWord func() error) error {
+	views, partial, err := st.logs.gather(ctx, turn.Name, everyHub)
+	if partial.couldHideACircle() {
+		return partial
+	}
+	l, err := st.leaverOf(turn.Name, lookup{views: views, err: err})
+	if errors.Is(err, errStranger) || err == nil && l.shutOut { // Enforce finishes what an order has begun.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Past its limit Offboard would file a request, which could be approved after a reinstatement.
+	if err := cmp.Or(st.spend(ctx, rowsOfLeavers([]*Leaver{l})), st.HearMost(ctx)); err != nil {
+		return err
+	} else if s := st.Standing(turn.Name); !s.Suspended() || s.Number != turn.Number {
+		return ErrReprieved
+	} else if err := lastWord(); err != nil {
+		return err
+	} else if err := st.Offboard(ctx, l); !IsWaiting(err) {
+		return err
+	}
+	return nil
+}
+
+// The states of a Suspension.
+const (
+	SuspensionWaiting     = "waiting"      // for its date
+	SuspensionDue         = "due"          // the date has passed, and the server has yet to act
+	SuspensionUnplanned   = "unplanned"    // it lasts until an admin or the directory acts
+	SuspensionNotEnrolled = "not-enrolled" // likewise, and there was nothing to offboard
+	SuspensionOffboarded  = "offboarded"
+)
+
+// A Suspension is one that is in force.
+type Suspension struct {
+	User  string    `json:"user"`
+	By    string    `json:"by"`
+	Since time.Time `json:"since"`
+	Due   time.Time `json:"offboard_at,omitzero"` // at the earliest
+	State string    `json:"state"`
+}
+
+// Settled reports whether the user has nothing left to lose.
+func (s Suspension) Settled() bool {
+	return s.State == SuspensionOffboarded || s.State == SuspensionNotEnrolled
+}
+
+// Suspensions lists them, the next to be offboarded first. The error may be a *Partial.
+func (st *Staff) Suspensions(ctx context.Context) ([]Suspension, error) {
+	partial, err := st.pool.consult(ctx)
+	if err != nil {
+		return nil, err
+	}
+	standings, now := st.self.register.Suspensions(), time.Now().Unix()
+	slices.SortFunc(standings, func(a, b register.Standing) int {
+		return cmp.Or(cmp.Compare(uint64(a.Due-1), uint64(b.Due-1)), cmp.Compare(a.Name, b.Name))
+	})
+	all := make([]Suspension, len(standings))
+	for i, s := range standings {
+		state := SuspensionNotEnrolled
+		switch {
+		case st.IsOffboarded(s.Name):
+			state, s.Due = SuspensionOffboarded, 0
+		case s.Due > now:
+			state = SuspensionWaiting
+		case s.Due != 0:
+			state = SuspensionDue
+		case st.IsEnrolled(s.Name):
+			state = SuspensionUnplanned
+		}
+		all[i] = Suspension{User: s.Name, By: s.Notice.Admin.Name, Since: when(s.Since), Due: when(s.Due), State: state}
+	}
+	return all, partial.Err()
+}

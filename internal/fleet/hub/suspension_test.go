@@ -1,0 +1,65 @@
+package hub_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/shell/unlock"
+	"lockbox/test/hubtest"
+)
+
+func (g *guarded) expectSuspended(ctx context.Context) {
+	g.t.Helper()
+	_, _, err := g.hubs.Fetch(ctx, g.request)
+	if refusal, ok := errors.AsType[*unlock.Refusal](err); !ok || !refusal.Suspended() || refusal.Removed {
+		g.t.Fatalf("unlocking gives %v", err)
+	}
+}
+
+func TestASuspensionWithholdsTheShareUntilAnyAdminEndsIt(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		ann, bob := guard(t, o, o.Circle("Ann", "laptop")...), guard(t, o, o.Circle("bob", "desktop")...)
+		sam := colleague(t, o, "sam")
+		for range 2 { // Neither home has heard of the other's last word.
+			o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ANN", Suspend: true}))
+			ann.expectSuspended(t.Context())
+			bob.expectOpens(true)
+			o.Check(sam.Staff.Rule(t.Context(), admin.Ruling{User: "ann"}))
+			ann.expectOpens(true)
+		}
+	})
+}
+
+func TestASilentKeeperDoesNotHideASuspensionFromAHomeInAHurry(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ann", Suspend: true}))
+		o.Freeze(o.Ranked(g.Device)[2].Host)
+		ctx, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond)
+		defer cancel()
+		g.expectSuspended(ctx)
+	})
+}
+
+func TestKeepersThatMissedASuspensionReleaseNothingAsTheyStart(t *testing.T) {
+	hubtest.Run(t, 5, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		absent := o.Ranked(g.Device)[:2]
+		for _, h := range absent {
+			h.Stop()
+			for _, other := range o.Ranked(g.Device)[2:] {
+				o.Distance(h.Host, other.Host, 100*time.Millisecond)
+			}
+		}
+		o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ann", Suspend: true}))
+		o.Check(o.Admin.Close())
+		for _, h := range absent {
+			h.Start()
+		}
+		g.request.Patience = 5 * time.Second
+		g.expectSuspended(t.Context())
+	})
+}
