@@ -84,7 +84,7 @@ func (r *release) gatherCommon() error {
 	if contents["LICENSE"], err = os.ReadFile("LICENSE"); err != nil {
 		return err
 	}
-	for _, path := range []string{"packaging/after-install", "packaging/lockbox.desktop", "internal/front/web/static/icon.svg"} {
+	for _, path := range []string{"packaging/after-install", "packaging/tmpfiles.conf", "packaging/lockbox.desktop", "internal/front/web/static/icon.svg"} {
 		if contents["../"+filepath.Base(path)], err = os.ReadFile(path); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ contents:
   - {src: completions/_lockbox, dst: /usr/share/zsh/vendor-completions/_lockbox, packager: deb}
   - {src: completions/_lockbox, dst: /usr/share/zsh/site-functions/_lockbox, packager: rpm}
   - {src: systemd/, dst: /usr/lib/systemd/system/}
+  - {src: ../../tmpfiles.conf, dst: /usr/lib/tmpfiles.d/lockbox.conf}
   - {src: docs, dst: /usr/share/doc/lockbox/docs, type: tree}
   - {src: README.md, dst: /usr/share/doc/lockbox/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/lockbox/CHANGELOG.md}

@@ -1,6 +1,10 @@
 package proctest
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
 
 // An Org is an admin's home and its running hubs.
 type Org struct {
@@ -26,6 +30,23 @@ func (o *Org) Circle(user string, names ...string) []*Node {
 	devices := w.newNodes(names)
 	w.check(o.Admin.Enrol(user, w.Path(user+".enrol"), machines(devices)))
 	return devices
+}
+
+// GiveSerial restarts a user's device with a serial number, and waits until a hub has that.
+func (o *Org) GiveSerial(device *Node, user, serial string) {
+	device.world.t.Helper()
+	device.Stop()
+	device.Env = append(device.Env, "LOCKBOX_SERIAL="+serial)
+	device.Up()
+	device.world.Eventually("the serial number is reported", func() error {
+		listed := o.Admin.Run("admin", "devices", user)
+		for line := range strings.Lines(listed) {
+			if strings.Contains(line, device.ID[:16]) && strings.Contains(line, serial) {
+				return nil
+			}
+		}
+		return errors.New(listed)
+	})
 }
 
 // RunHub starts a node as the hub that a configuration file describes.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -86,7 +87,11 @@ func (ap *Approvals) Plan(ctx context.Context, a Approval) (*Plan, error) {
 	if p.byUser = slices.Collect(maps.Values(byUser)); a.Offboards {
 		return p, ap.staff.plan(ctx, p)
 	}
-	return p, ap.staff.evictor.plan(ctx, p)
+	err := ap.staff.evictor.plan(ctx, p)
+	for i, o := range p.Outcomes {
+		p.Outcomes[i].Device = cmp.Or(o.name, o.Device)
+	}
+	return p, err
 }
 
 // List returns the last week's requests, the newest first. The error may be a *Partial.
@@ -119,26 +124,56 @@ func (ap *Approvals) List(ctx context.Context) ([]Approval, error) {
 // requestID is the whole digest, so that nobody can make two requests that pass for each other.
 func requestID(id org.NoticeID) string { return hex.EncodeToString(id[:]) }
 
-// Find returns a request, if this admin may give it some answer.
-func (ap *Approvals) Find(ctx context.Context, id string, answer org.NoticeKind) (Approval, error) {
+// Get returns a request of the last week.
+func (ap *Approvals) Get(ctx context.Context, id string) (Approval, error) {
 	all, err := ap.List(ctx)
-	if _, err := SplitPartial(err); err != nil {
+	partial, err := SplitPartial(err)
+	if err != nil {
 		return Approval{}, err
 	}
-	i := slices.IndexFunc(all, func(a Approval) bool { return strings.EqualFold(a.ID, id) })
-	if i < 0 {
-		return Approval{}, fmt.Errorf("no request of the last week has the id %q: `lockbox admin approvals` lists them", id)
+	if i := slices.IndexFunc(all, func(a Approval) bool { return strings.EqualFold(a.ID, id) }); i >= 0 {
+		return all[i], nil
+	} else if partial != nil {
+		return Approval{}, fmt.Errorf("no request with the id %q was found, but %w", id, partial)
 	}
-	switch a := all[i]; {
+	return Approval{}, notFound{fmt.Errorf("no request of the last week has the id %q: `lockbox admin approvals` lists them", id)}
+}
+
+// Find returns a request, if this admin may give it some answer.
+func (ap *Approvals) Find(ctx context.Context, id string, answer org.NoticeKind) (Approval, error) {
+	a, err := ap.Get(ctx, id)
+	if err != nil {
+		return a, err
+	}
+	return a, ap.MayAnswer(a, answer)
+}
+
+// MayAnswer says why this admin cannot give a request some answer, or returns nil.
+func (ap *Approvals) MayAnswer(a Approval, answer org.NoticeKind) error {
+	switch {
 	case a.State == Declined && answer == org.Approved, a.State == Granted && answer == org.Refused:
-		return a, fmt.Errorf("%s has %s that request already", a.AnsweredBy, a.State)
+		return fmt.Errorf("%s has %s that request already", a.AnsweredBy, a.State)
 	case register.MayAnswer(ap.self.cert, answer, a.notice):
-		return a, ap.self.may(org.Helpdesk)
+		return ap.self.may(org.Helpdesk)
 	case ap.self.cert.Role == org.Admin:
-		return a, errors.New("that request is your own: another admin must approve it")
+		return errors.New("that request is your own: another admin must approve it")
 	default:
-		return a, ap.self.may(org.Admin)
+		return ap.self.may(org.Admin)
 	}
+}
+
+// CarryOut approves a request that Find returned, and then does what Plan planned. The error may be one of IsWaiting.
+func (ap *Approvals) CarryOut(ctx context.Context, a Approval, p *Plan) error {
+	if err := ap.Answer(ctx, a, org.Approved); err != nil && !IsWaiting(err) {
+		return err
+	} else if a.Offboards {
+		return ap.staff.OffboardAll(ctx, p)
+	}
+	err := ap.staff.evictor.EvictAll(ctx, p)
+	if err == nil && slices.ContainsFunc(p.Outcomes, func(o Outcome) bool { return o.State == Pending }) {
+		return ErrPending
+	}
+	return err
 }
 
 // Answer signs the answer for which Find returned a request. An approval lifts this admin's
@@ -159,26 +194,49 @@ func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKi
 // reserve comes before some removals are signed, since whatever is in the ledger will be delivered.
 // If they are beyond this admin, it asks for a second one and returns a *Held.
 func (b base) reserve(ctx context.Context, rows []org.Enrollee) error {
-	if !b.self.cert.Limited() {
-		return nil
-	} else if err := b.self.may(org.Helpdesk); err != nil || len(rows) == 0 {
-		return err
-	} else if rows[0].IsPerson() && b.self.cert.Role != org.Admin {
-		return b.request(ctx, rows, "a helpdesk cannot offboard")
-	}
-	err := b.spend(ctx, rows)
-	if wire.Refused(err, wire.Rationed) {
-		return b.request(ctx, rows, err.Error())
+	reason, err := b.beyond(ctx, rows, false)
+	if reason != "" {
+		return b.request(ctx, rows, reason)
 	}
 	return err
 }
 
+// foresee returns a sentence if reserve would now ask for a second admin. It counts nothing.
+func (b base) foresee(ctx context.Context, rows []org.Enrollee) string {
+	if reason, _ := b.beyond(ctx, rows, true); reason != "" { // The act reports any failure.
+		return "This needs a second admin's approval, since " + reason + ". Until then nothing is evicted."
+	}
+	return ""
+}
+
+// beyond says why some removals need a second admin, or else counts them, unless this is a trial.
+func (b base) beyond(ctx context.Context, rows []org.Enrollee, trial bool) (reason string, err error) {
+	offboards := len(rows) > 0 && rows[0].IsPerson()
+	if !b.self.cert.Limited() {
+		return "", nil
+	} else if offboards && b.self.cert.Role == org.Auditor {
+		return "", b.self.may(org.Admin)
+	} else if err := b.self.may(org.Helpdesk); err != nil || len(rows) == 0 {
+		return "", err
+	} else if offboards && b.self.cert.Role != org.Admin {
+		return "a helpdesk cannot offboard", nil
+	}
+	if err = b.spendOrTry(ctx, rows, trial); wire.Refused(err, wire.Rationed) {
+		return err.Error(), nil
+	}
+	return "", err
+}
+
 // spend counts some removals against this admin's limit.
 func (b base) spend(ctx context.Context, rows []org.Enrollee) error {
+	return b.spendOrTry(ctx, rows, false)
+}
+
+func (b base) spendOrTry(ctx context.Context, rows []org.Enrollee, trial bool) error {
 	if !b.self.cert.Limited() {
 		return nil
 	}
-	m := &wire.Spend{}
+	m := &wire.Spend{Trial: trial}
 	for _, row := range rows {
 		m.Removals = append(m.Removals, wire.RemovalOf(row))
 	}

@@ -35,7 +35,16 @@ type Outcome struct {
 	Leaver   *Leaver   `json:"leaver,omitempty"`
 
 	doubtful bool
+	name     string   // the device's own
 	grave    []string // as in Preview
+}
+
+// Grave returns the warnings on which a confirmation rests.
+func (o *Outcome) Grave() []string {
+	if o.Leaver != nil {
+		return o.Leaver.Grave()
+	}
+	return o.grave
 }
 
 func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }

@@ -22,6 +22,8 @@ type Plan struct {
 	Outcomes []Outcome
 	// Partial is set if a row was checked without some hubs.
 	Partial *Partial
+	// Wait says that the plan would wait for a second admin, and why, or is empty.
+	Wait string
 
 	mu     sync.Mutex // guards Partial while the plan is made
 	byUser [][]*Outcome
@@ -34,7 +36,10 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
-	return p, ev.plan(ctx, p)
+	if err = ev.plan(ctx, p); err == nil {
+		p.Wait = ev.foresee(ctx, p.rows())
+	}
+	return p, err
 }
 
 func (ev *Evictor) plan(ctx context.Context, p *Plan) error {
@@ -57,14 +62,14 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
 		t, err := ev.logs.pick(ctx, o.User, o.Device, views, partial)
-		if err == nil && t.device.State != circle.Evicted && t.lastEviction() != (circle.RecordID{}) {
+		if err == nil && t.rejoined() {
 			err = fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", o.Device)
 		}
 		if err != nil {
 			o.fail(err)
 			continue
 		}
-		o.doubtful = ev.logs.doubtful(ctx, t, o.Device, partial)
+		o.doubtful, o.name = ev.logs.doubtful(ctx, t, o.Device, partial), t.device.Name
 		switch o.DeviceID, o.Epoch = t.device.ID.String(), t.Log.EpochString(); {
 		case slices.Contains(going, o.DeviceID):
 			o.Result = Repeated

@@ -31,6 +31,8 @@ type Device struct {
 	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy, apart from ignored ones
 	// Ignored counts those. It is known only of one user's devices, and if neither they nor their hubs run 0.2.0.
 	Ignored int `json:"ignored,omitempty"`
+	// Serial is the serial number that it gave last. A listing of the whole fleet lacks it too.
+	Serial string `json:"serial,omitempty"`
 	// Asked is when it asked for a new owner phrase that awaits an admin, by its clock.
 	Asked time.Time `json:"phrase_asked,omitzero"`
 	Sealing
@@ -100,7 +102,7 @@ func describe(l dossier.Listing, seals *seals) (devices []Device) {
 		}
 		if c := d.Condition; c != nil {
 			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))
-			device.Ignored = int(c.Ignored)
+			device.Ignored, device.Serial = int(c.Ignored), c.Serial()
 		}
 		if d.Asked != 0 { // A thief's wild date must not hide the request.
 			device.Asked = cmp.Or(when(d.Asked), when(1))

@@ -22,6 +22,10 @@ type Preview struct {
 	Consequences []string `json:"consequences"`
 	Partial      *Partial `json:"partial,omitempty"`
 	Doubtful     bool     `json:"doubtful,omitempty"` // as in Eviction
+	// NeedsApproval says that the eviction would wait for a second admin.
+	NeedsApproval bool `json:"needs_approval,omitempty"`
+	// Earlier is the id of the target's last eviction, if it has joined again since.
+	Earlier string `json:"earlier_eviction,omitempty"`
 
 	// Grave are the warnings on which a confirmation rests: all but those of who is in reach, and without their counts.
 	Grave []string `json:"-"`
@@ -41,6 +45,12 @@ func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview
 	p := t.preview(nil)
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
+	}
+	if wait := ev.foresee(ctx, t.rows()); wait != "" {
+		p.NeedsApproval, p.Consequences = true, slices.Insert(p.Consequences, 0, wait)
+	}
+	if t.rejoined() {
+		p.Earlier = t.lastEviction().String()
 	}
 	return p, nil
 }
@@ -188,6 +198,11 @@ func (ev *Evictor) evict(ctx context.Context, t target) (Eviction, error) {
 	v.Dossier, v.holders = ev.logs.dossier(log.ID()), map[circle.RecordID]int{id: hubs}
 	evictions := ev.evictions(&v)
 	return evictions[slices.IndexFunc(evictions, func(e Eviction) bool { return e.ID == id.String() })], nil
+}
+
+// rejoined reports whether the target has been evicted, and has joined again.
+func (t target) rejoined() bool {
+	return t.device.State != circle.Evicted && t.lastEviction() != (circle.RecordID{})
 }
 
 // lastEviction returns the newest record that evicts the target, or zero.

@@ -33,6 +33,9 @@ type Leaver struct {
 	Warnings     []string   `json:"warnings"`
 	Consequences []string   `json:"consequences"`
 	Partial      *Partial   `json:"partial,omitempty"`
+	// PreviewOffboarding sets these two, which are as in Preview.
+	NeedsApproval bool   `json:"needs_approval,omitempty"`
+	Earlier       string `json:"earlier_offboarding,omitempty"`
 
 	circles  [][32]byte
 	shutOut  bool // an offboarding covers every enrolment
@@ -75,7 +78,17 @@ func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, 
 	if _, err := st.pool.consult(ctx); err != nil {
 		return nil, err
 	}
-	return st.leaver(ctx, user)
+	l, err := st.leaver(ctx, user)
+	if err != nil {
+		return nil, err
+	}
+	if wait := st.foresee(ctx, rowsOfLeavers([]*Leaver{l})); wait != "" {
+		l.NeedsApproval, l.Consequences = true, slices.Insert(l.Consequences, 0, wait)
+	}
+	if last, returned := st.lastOffboarding(user); returned {
+		l.Earlier = requestID(last.ID)
+	}
+	return l, nil
 }
 
 func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
@@ -237,7 +250,10 @@ func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, er
 		return nil, err
 	}
 	p := &Plan{Outcomes: outcomes, byUser: byUser}
-	return p, st.plan(ctx, p)
+	if err = st.plan(ctx, p); err == nil {
+		p.Wait = st.foresee(ctx, rowsOfLeavers(p.leavers()))
+	}
+	return p, err
 }
 
 func (st *Staff) plan(ctx context.Context, p *Plan) error {
@@ -262,15 +278,18 @@ func (st *Staff) plan(ctx context.Context, p *Plan) error {
 	})
 }
 
-// OffboardAll carries out a plan from PlanOffboarding, and updates its outcomes.
-func (st *Staff) OffboardAll(ctx context.Context, p *Plan) error {
-	var leavers []*Leaver
+func (p *Plan) leavers() (leavers []*Leaver) {
 	for _, o := range p.Outcomes {
 		if o.Leaver != nil {
 			leavers = append(leavers, o.Leaver)
 		}
 	}
-	err := st.Offboard(ctx, leavers...)
+	return leavers
+}
+
+// OffboardAll carries out a plan from PlanOffboarding, and updates its outcomes.
+func (st *Staff) OffboardAll(ctx context.Context, p *Plan) error {
+	err := st.Offboard(ctx, p.leavers()...)
 	for i, o := range p.Outcomes {
 		if o.Result == Planned && (err == nil || IsWaiting(err)) {
 			p.Outcomes[i].Result = Done

@@ -8,10 +8,10 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 )
 
-// minPrefix is the fewest digits of an id that name a device.
-const minPrefix = 8
+const minPrefix = wire.MinPrefix
 
 // A target is a device in the circle that knows it.
 type target struct {
@@ -67,9 +67,9 @@ func choose(user, nameOrID string, found []target, partial *Partial) (target, er
 	case len(found) == 0 && partial != nil:
 		return target{}, fmt.Errorf("no device %q of %q was found, but %w", nameOrID, user, partial)
 	case len(found) == 0:
-		return target{}, fmt.Errorf("%q has no device %q: `lockbox admin devices` lists them", user, nameOrID)
+		return target{}, notFound{fmt.Errorf("%q has no device %q: `lockbox admin devices` lists them", user, nameOrID)}
 	case slices.ContainsFunc(found, func(t target) bool { return t.device.ID != found[0].device.ID }):
-		return target{}, fmt.Errorf("%q fits %d devices of %q: give one's id, %s", nameOrID, len(found), user, ids(found))
+		return target{}, &Ambiguous{fmt.Errorf("%q fits %d devices of %q: give one's id, %s", nameOrID, len(found), user, ids(found)), describeAll(found)}
 	case found[0].siblings && !found[0].hasID(nameOrID):
 		return target{}, fmt.Errorf("%q may have another device called %q, since %w; if you mean %s, give its id", user, nameOrID, partial, ids(found[:1]))
 	}

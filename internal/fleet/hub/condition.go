@@ -9,14 +9,15 @@ import (
 )
 
 // noteCondition keeps what a device says of itself, if that is news.
-func (s *session) noteCondition(c *dossier.Condition) {
+func (s *session) noteCondition(c *dossier.Condition, serial string) {
 	old := s.room.dossier().AsOf(time.Now()).Contact(s.device).Condition
-	if !c.Valid() || c.Same(old) {
+	if !c.Valid() || c.Same(old) && (serial == "" || serial == old.Serial()) {
 		return
 	}
 	if c.Stamp = s.room.store.peers.pauses.sentAt().UnixNano(); old != nil { // Another hub's clock may be ahead.
 		c.Stamp = max(c.Stamp, old.Stamp+1)
 	}
+	c.Claims = old.Claiming(serial, c.Stamp)
 	_ = s.room.merge(dossier.Update{Contacts: []dossier.Contact{{Device: s.device, Time: s.heard.Time, Condition: c}}}, nil) // A contact is never refused.
 }
 

@@ -126,7 +126,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	}
 	switch m := m.(type) {
 	case *wire.Spend:
-		return &wire.Done{}, d.charge(ctx, admin, m.Removals)
+		return &wire.Done{}, d.chargeOrTry(ctx, admin, m.Removals, m.Trial)
 	case *wire.Receipts:
 		d.redeem(m)
 		return &wire.Done{}, nil
@@ -192,6 +192,9 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return d.shares.listSeals(m)
 	case *wire.Restore:
 		return d.shares.restore(ctx, admin, m)
+	case *wire.Locate:
+		found := d.store.devices.locate(m)
+		return found, d.doubt(len(found.Users) == 0 || m.Serial != "")
 	case *wire.Search:
 		users := d.store.users.search(m.Text, min(int(m.Limit), maxSearch))
 		return &wire.Users{Users: users}, d.doubt(len(users) == 0)

@@ -20,6 +20,10 @@ const requestsPerHour = 60
 
 // charge counts some removals against an admin's limit, but for those that two people want.
 func (d *desk) charge(ctx context.Context, admin *org.Cert, removals []wire.Removal) error {
+	return d.chargeOrTry(ctx, admin, removals, false)
+}
+
+func (d *desk) chargeOrTry(ctx context.Context, admin *org.Cert, removals []wire.Removal, trial bool) error {
 	if !admin.Limited() || len(removals) == 0 {
 		return nil
 	}
@@ -28,7 +32,7 @@ func (d *desk) charge(ctx context.Context, admin *org.Cert, removals []wire.Remo
 		return err
 	}
 	removals = slices.DeleteFunc(removals, func(r wire.Removal) bool { return d.register.Seconded(admin.Key, r, now) })
-	return d.peers.spend(ctx, &wire.Spend{Removals: removals, Account: admin.Key, Limit: admin.Role.PerHour()})
+	return d.peers.spend(ctx, &wire.Spend{Removals: removals, Account: admin.Key, Limit: admin.Role.PerHour(), Trial: trial})
 }
 
 // vetRecords refuses an update that is beyond an admin's role or limit.

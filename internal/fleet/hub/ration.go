@@ -36,7 +36,9 @@ func (r *rations) count(m *wire.Spend, now time.Time) wire.Message {
 			return wire.Refuse(wire.Rationed, fmt.Sprintf("that is over this key's limit of %d in an hour", m.Limit))
 		}
 	}
-	if r.spent == nil {
+	if m.Trial {
+		return &wire.Done{}
+	} else if r.spent == nil {
 		r.spent = map[org.Key]map[wire.Removal]time.Time{}
 	}
 	r.spent[m.Account] = spent

@@ -10,7 +10,7 @@ import (
 // roleFor returns the least role that may make a request. One that is not listed needs an admin.
 func roleFor(m wire.Message) org.Role {
 	switch m.(type) {
-	case *wire.Find, *wire.FindUsers, *wire.FindChanged, *wire.FindClosed, *wire.Fetch, *wire.Feed, *wire.Search,
+	case *wire.Find, *wire.FindUsers, *wire.FindChanged, *wire.FindClosed, *wire.Fetch, *wire.Feed, *wire.Search, *wire.Locate,
 		*wire.Outline, *wire.Itemise, *wire.Count, *wire.List, *wire.Survey,
 		*wire.ListShares, *wire.ListLeft, *wire.ListSeals,
 		*wire.Probe, *wire.Whole, *wire.Steady, *wire.Bookmark, *wire.Check,

@@ -349,7 +349,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
 	case *wire.Report:
 		m.Condition.Ignored = m.Ignored
-		if d.noteCondition(&m.Condition); call != 0 {
+		if d.noteCondition(&m.Condition, dossier.Serial(m.Serial)); call != 0 {
 			d.conn.Write(call, &wire.Done{})
 		}
 	case *wire.Guarded:

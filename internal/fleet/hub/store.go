@@ -36,6 +36,7 @@ type store struct {
 	run     uint64
 	fed     atomic.Uint64 // times in it that a circle's evictions have changed
 	users   directory
+	devices locator
 	awaited awaited
 	orphans orphans
 	intact  bool // the disk had a store, and no damage in it
@@ -49,7 +50,7 @@ type bucket struct {
 }
 
 func openStore(fsys disk.FS, root org.Key, p *peers, m *metrics, log *slog.Logger) (*store, error) {
-	s := &store{root: root, run: rand.Uint64(), peers: p, metrics: m, log: log}
+	s := &store{devices: newLocator(), root: root, run: rand.Uint64(), peers: p, metrics: m, log: log}
 	var found wal.Found
 	var err error
 	if s.wal, found, err = wal.Open(fsys, s.replay); err != nil {
@@ -142,6 +143,7 @@ func (s *store) drop(r *room, unchanged func() bool) bool {
 	b.remove(r)
 	s.circles.Add(-1)
 	s.drops.Add(1)
+	s.devices.replace(r, leadKeys(r.dossier()), nil)
 	s.users.remove(r.dossier().User(), r)
 	return true
 }
@@ -192,6 +194,7 @@ func (s *store) adopt(r *room, next *dossier.Dossier, news dossier.Update) {
 		r.summary = next.Summary()
 	}
 	old := r.current.Swap(next)
+	s.devices.follow(r, old, next, news)
 	if !slices.Equal(old.Evictions, next.Evictions) {
 		r.fed = s.fed.Add(1)
 	}

@@ -49,6 +49,9 @@ func (b batch) run(ctx context.Context, e *env) error {
 
 func (b batch) runPlan(ctx context.Context, e *env, plan *admin.Plan) (err error) {
 	warnRows(e, b.from, plan.Outcomes)
+	if plan.Wait != "" && (b.dryRun || !b.yes) {
+		e.notef("%s", plan.Wait)
+	}
 	if err = plan.Partial.Err(); !b.dryRun {
 		if err != nil {
 			e.notef("Check that these are the devices you mean: %v.", err)

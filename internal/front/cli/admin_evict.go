@@ -14,8 +14,9 @@ import (
 )
 
 type adminEvictCmd struct {
-	User    string        `arg:"" optional:"" help:"The device's owner."`
+	User    string        `arg:"" optional:"" help:"The device's owner or, alone, its id."`
 	Device  string        `arg:"" optional:"" help:"The device's name, or its id."`
+	Serial  string        `placeholder:"NUMBER" help:"Evict the device that has reported this serial number."`
 	From    string        `placeholder:"CSV" help:"Evict every row of this file, by its 'user' and 'device' columns."`
 	Yes     bool          `help:"Do not ask for confirmation."`
 	DryRun  bool          `help:"Say what would happen, and sign nothing."`
@@ -24,8 +25,13 @@ type adminEvictCmd struct {
 }
 
 func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
-	if c.From == "" && c.Device == "" || c.From != "" && c.User != "" {
-		return usageError(errors.New("give either a user and a device, or a list with --from"))
+	if c.Device == "" && c.Serial == "" && admin.IsID(c.User) {
+		c.User, c.Device = "", c.User
+	}
+	if c.From == "" && (c.Device == "") == (c.Serial == "") || c.From != "" && c.User+c.Device+c.Serial != "" {
+		return usageError(errors.New("give either a user and a device, or a list with --from, or a device's id, or --serial"))
+	} else if err := c.clue().Check(); c.From == "" && err != nil {
+		return usageError(err)
 	}
 	return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error {
 		if c.From != "" {
@@ -35,8 +41,12 @@ func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
 	})
 }
 
+func (c *adminEvictCmd) clue() admin.Clue {
+	return admin.Clue{User: c.User, Device: c.Device, Serial: c.Serial}
+}
+
 func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) error {
-	preview, err := a.Evictor.Preview(ctx, c.User, c.Device)
+	preview, err := a.Evictor.Identify(ctx, c.clue())
 	if err != nil {
 		return err
 	}
@@ -59,7 +69,7 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 			return err
 		}
 	}
-	eviction, err := a.Evictor.Evict(ctx, c.User, d.ID)
+	eviction, err := a.Evictor.Evict(ctx, d.User, d.ID)
 	if err != nil {
 		return err
 	}

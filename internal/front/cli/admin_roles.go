@@ -106,12 +106,11 @@ func (c *adminSecondCmd) Run(ctx context.Context, e *env) error {
 			b = (&adminOffboardCmd{}).batch(a)
 		}
 		b.from, b.yes, b.dryRun = "the request", c.Yes, c.DryRun
-		carryOut := b.carryOut
 		b.carryOut = func(ctx context.Context, plan *admin.Plan) error {
-			if err := a.Approvals.Answer(ctx, r, org.Approved); err != nil && !admin.IsWaiting(err) {
+			if err := a.Approvals.CarryOut(ctx, r, plan); err != nil {
 				return err
 			}
-			return carryOut(ctx, plan)
+			return new(adminEvictCmd).settleAll(ctx, a, plan.Outcomes)
 		}
 		plan, err := a.Approvals.Plan(ctx, r)
 		if err != nil {

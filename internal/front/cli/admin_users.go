@@ -55,6 +55,10 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		if policy {
 			header = append(header, "DISK")
 		}
+		serials := c.User != "" && slices.ContainsFunc(devices, func(d admin.Device) bool { return d.Serial != "" })
+		if serials {
+			header = append(header, "SERIAL")
+		}
 		return e.listing(devices, err, header, func() (rows [][]string) {
 			for _, d := range devices {
 				unsynced := "?"
@@ -70,6 +74,9 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 				}
 				if policy {
 					row = append(row, d.SealLabel())
+				}
+				if serials {
+					row = append(row, cmp.Or(d.Serial, "?"))
 				}
 				rows = append(rows, append(row, d.Reason))
 			}

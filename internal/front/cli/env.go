@@ -123,7 +123,7 @@ func safeArgs(args []any) []any {
 		case string:
 			safe[i] = text.Safe(arg)
 		case error:
-			safe[i] = text.Safe(arg.Error())
+			safe[i] = text.Safe(text.OfError(arg))
 		default:
 			safe[i] = arg
 		}

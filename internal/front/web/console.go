@@ -1,6 +1,9 @@
 package web
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"html/template"
 	"math"
 	"net/http"
@@ -9,6 +12,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
@@ -38,6 +43,8 @@ func Console(a *admin.Admin) http.Handler {
 	s.page("/devices", c.devices)
 	s.page("/staff", c.staff)
 	s.page("/approvals", c.approvals)
+	s.form("/review", c.review, c.second)
+	s.form("/refuse", c.review, c.decline)
 	s.page("/fleet", c.fleet)
 	s.download("/audit", c.audit)
 	s.page("/partial", c.partialAudit)
@@ -50,14 +57,37 @@ func (c console) search(r *http.Request) (page, error) {
 	data := struct {
 		Query        string
 		Users        []admin.User
+		Devices      []admin.Device
 		More, Nobody bool
 	}{Query: r.URL.Query().Get("q")}
 	if strings.TrimSpace(data.Query) == "" {
 		return show("search", data), nil
 	}
+	var locating errgroup.Group
+	locating.Go(func() (err error) {
+		data.Devices, err = c.locate(r.Context(), strings.TrimSpace(data.Query))
+		return err
+	})
 	users, err := c.admin.Fleet.Search(r.Context(), data.Query, searchRows+1)
-	data.Users, data.More, data.Nobody = users[:min(len(users), searchRows)], len(users) > searchRows, len(users) == 0 && err == nil
+	if failure := locating.Wait(); len(users) == 0 {
+		err = cmp.Or(err, failure)
+	}
+	data.Users, data.More, data.Nobody = users[:min(len(users), searchRows)], len(users) > searchRows, len(users)+len(data.Devices) == 0 && err == nil
 	return page{Template: "search", Live: true, Data: data, Problem: err}, nil
+}
+
+// locate returns the devices of which some text is the serial number or the id.
+func (c console) locate(ctx context.Context, typed string) (devices []admin.Device, failure error) {
+	for _, clue := range []admin.Clue{{Serial: typed}, {Device: typed}} {
+		if clue.Check() != nil {
+			continue
+		}
+		found, err := c.admin.Evictor.Locate(ctx, clue)
+		if devices = append(devices, found...); !errors.Is(err, admin.ErrOldHubs) {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return devices, failure
 }
 
 func (c console) fleet(r *http.Request) (page, error) {
@@ -81,12 +111,6 @@ func (c console) fleet(r *http.Request) (page, error) {
 		p.Problem = o.Partial.Err()
 	}
 	return p, nil
-}
-
-func (c console) approvals(r *http.Request) (page, error) {
-	all, err := c.admin.Approvals.List(r.Context())
-	partial, err := admin.SplitPartial(err)
-	return page{Template: "approvals", Live: true, Problem: partial.Err(), Data: windowOf(r, "from", all)}, err
 }
 
 func (c console) audit(w http.ResponseWriter, r *http.Request) error {

@@ -6,7 +6,7 @@ import (
 	"lockbox/test/proctest"
 )
 
-func TestConsoleShowsWhatWaitsForASecondAdmin(t *testing.T) {
+func TestASecondAdminAnswersInTheConsole(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
 	company, desk := w.Org(1), w.Node("desk")
@@ -20,4 +20,41 @@ func TestConsoleShowsWhatWaitsForASecondAdmin(t *testing.T) {
 	b.press("Requests")
 	b.sees("offboard 1 user: ana", "lockbox admin approve")
 	b.inspect("approvals")
+	b.press("Review")
+	b.sees("You cannot approve this")
+	b.lacks("Approve and")
+	b.press("Refuse")
+	b.sees("refused by desk")
+	wantEvictions(t, company, 0)
+
+	desk.Try(nil, "admin", "offboard", "ana", "--yes")
+	b = browse(t, w, serve(t, company.Admin, "admin", "console"))
+	b.press("Requests")
+	b.press("Review")
+	b.sees("desk asks to offboard 1 user: ana", "Evicts laptop")
+	b.inspect("review")
+	b.press("Approve and offboard")
+	b.sees("It was approved by", "offboarded")
+	b.lacks("Approve and")
+	wantEvictions(t, company, 1)
+}
+
+func TestConsoleEvictsByASerialNumber(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company := w.Org(1)
+	laptop := company.Circle("ana", "laptop")[0]
+	company.GiveSerial(laptop, "ana", "PF3<B>12")
+	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
+	b.fill("Any part", laptop.ID[:10])
+	b.sees("serial number PF3<B>12")
+	b.retype("Any part", "PF3<B>13")
+	b.sees("Nobody found")
+	b.retype("Any part", "pf3<b>12")
+	b.sees("serial number PF3<B>12")
+	b.inspect("serial")
+	b.press("Evict laptop of ana")
+	b.press("Evict the last device")
+	b.sees("evicted")
+	wantEvictions(t, company, 1)
 }

@@ -95,7 +95,7 @@ func TestConsoleFindsPeopleAsTheyAreTyped(t *testing.T) {
 	company.Hubs[0].Up()
 	b.sees("Jörg Müller")
 	b.lacks("hub answers")
-	b.until(focused+" + document.activeElement.value", "Any part of their namemuller")
+	b.until(focused+" + document.activeElement.value", "Any part of their name, or a device's serial number or idmuller")
 }
 
 func TestConsoleShowsTheHubsAsTheyAre(t *testing.T) {

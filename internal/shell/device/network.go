@@ -23,6 +23,7 @@ import (
 	"lockbox/internal/shell/invite"
 	"lockbox/internal/shell/link"
 	"lockbox/internal/shell/mesh"
+	"lockbox/internal/shell/serial"
 	"lockbox/internal/storage/identity"
 )
 
@@ -151,7 +152,7 @@ func (d *Device) newHubClient(n *network, watch *clearance.Watch, keys *identity
 			}
 		},
 		Rewrapped: func(epoch circle.Epoch) bool { return rewrapped(r.Status(), epoch) },
-		Condition: d.condition,
+		Condition: d.condition, Serial: serial.Read(),
 		SaveHubs: func(newer *org.HubList) {
 			if err := h.saveHubs(newer); err != nil {
 				h.Logger.Warn("cannot save the new list of hubs", "error", err)

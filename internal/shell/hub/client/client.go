@@ -48,6 +48,8 @@ type Config struct {
 	Rewrapped func(circle.Epoch) bool
 	// Condition, if set, describes the device for its admins.
 	Condition func() dossier.Condition
+	// Serial is the machine's serial number, which goes with the condition.
+	Serial string
 	// Guarded, if set, reports whether the device's keys need its share.
 	Guarded func() bool
 	// Policy, if set, takes a hub's word on that. It must not block.

@@ -24,7 +24,7 @@ func (c *Client) reportCondition(ctx context.Context, a *attachment) {
 		if now.Same(a.reported.Load()) {
 			at = time.Now()
 		} else if now.Same(seen) || time.Since(at) > restlessEvery {
-			a.conn.Send(a.reportOf(now))
+			a.conn.Send(a.reportOf(now, c.cfg.Serial))
 			at = time.Now()
 		}
 		select {
@@ -39,12 +39,14 @@ func (c *Client) reportCondition(ctx context.Context, a *attachment) {
 }
 
 // reportOf notes a condition as reported, and returns the message for it.
-func (a *attachment) reportOf(condition *dossier.Condition) *wire.Report {
+func (a *attachment) reportOf(condition *dossier.Condition, serial string) *wire.Report {
 	a.reported.Store(condition)
 	if a.conn.Version2() {
 		return &wire.Report{Condition: *condition}
+	} else if a.conn.Before4() {
+		serial = ""
 	}
-	return &wire.Report{Condition: *condition, Ignored: condition.Ignored}
+	return &wire.Report{Condition: *condition, Ignored: condition.Ignored, Serial: dossier.Serial(serial)}
 }
 
 // ReportLast gives the hub the condition in which the device stops, if that is news. It
@@ -57,7 +59,7 @@ func (c *Client) ReportLast(ctx context.Context) {
 		return
 	}
 	if now := new(c.cfg.Condition()); !now.Same(a.reported.Load()) {
-		_, _ = wire.Call[wire.Done](ctx, a.caller, a.reportOf(now)) // A hub of version 2 takes it, and does not answer.
+		_, _ = wire.Call[wire.Done](ctx, a.caller, a.reportOf(now, c.cfg.Serial)) // A hub of version 2 takes it, and does not answer.
 	}
 }
 

@@ -22,7 +22,7 @@ func TestAHubOfVersion2IsNotSentTheIgnoredCount(t *testing.T) {
 		must.Get(0, err)
 		a := &attachment{conn: wire.NewConn(secure, wire.MaxFrame)}
 		var fields, condition []cbor.RawMessage
-		must.Get(0, cbor.Unmarshal(must.Get(cbor.Marshal(a.reportOf(&dossier.Condition{Ignored: 7}))), &fields))
+		must.Get(0, cbor.Unmarshal(must.Get(cbor.Marshal(a.reportOf(&dossier.Condition{Ignored: 7}, ""))), &fields))
 		if must.Get(0, cbor.Unmarshal(fields[0], &condition)); len(fields) != want || len(condition) != 4 {
 			t.Errorf("under %s a report has %d fields, and its condition %d", protocol, len(fields), len(condition))
 		}

@@ -20,6 +20,8 @@ type Condition struct {
 	Stamp    int64  // when a hub heard this, in Unix nanoseconds; the later wins
 	// Ignored counts the files that it does not sync. It is encoded beside the rest, where 0.2.0 passes over it.
 	Ignored uint32 `cbor:"-"`
+	// Claims are encoded likewise, and outlast the condition that they came with.
+	Claims []Claim `cbor:"-"`
 }
 
 // Valid reports whether the texts are short and fit to print.
@@ -45,10 +47,12 @@ type Contact struct {
 }
 
 // MarshalCBOR writes an array, which has a third element only if there is a condition, and a
-// fourth only if that counts ignored files.
+// fourth and fifth only as far as that has ignored files and claims.
 func (c Contact) MarshalCBOR() ([]byte, error) {
 	if c.Condition == nil {
 		return cbor.Marshal([]any{c.Device, c.Time})
+	} else if len(c.Condition.Claims) > 0 {
+		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored, c.Condition.Claims})
 	} else if c.Condition.Ignored > 0 {
 		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored})
 	}
@@ -67,6 +71,9 @@ func (c *Contact) UnmarshalCBOR(data []byte) error {
 	}
 	if len(fields) > 3 && c.Condition != nil {
 		err = errors.Join(err, cbor.Unmarshal(fields[3], &c.Condition.Ignored))
+	}
+	if len(fields) > 4 && c.Condition != nil {
+		err = errors.Join(err, cbor.Unmarshal(fields[4], &c.Condition.Claims))
 	}
 	return err
 }

@@ -125,6 +125,7 @@ func (d *Dossier) takeContacts(contacts []Contact, news *Update) {
 		if c.Condition.Follows(old.Condition) && c.Condition.Valid() {
 			merged.Condition = c.Condition
 		}
+		merged.Condition = merged.Condition.withClaims(old.Condition, c.Condition)
 		if _, known := d.Log.Device(c.Device); known && merged != old {
 			d.contacts = put(d.contacts, merged, compareContacts)
 			news.Contacts = append(news.Contacts, c)

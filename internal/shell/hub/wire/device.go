@@ -155,9 +155,10 @@ type Answer struct {
 type Report struct {
 	Condition dossier.Condition
 	Ignored   uint32 // the Condition's, and zero for a hub of version 2
+	Serial    string // the machine's, and empty for a hub before version 4
 }
 
-// MarshalCBOR leaves out a count of zero.
+// MarshalCBOR leaves out the last fields if they are empty.
 func (m Report) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 1) }
 
 // UnmarshalCBOR reverses MarshalCBOR.

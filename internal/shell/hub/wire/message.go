@@ -57,6 +57,7 @@ var kinds = []Message{
 	&ComparePieces{}, &Testimonies{},
 	&Laden{}, &Feed{}, &Fed{},
 	&Spend{}, &Receipts{},
+	&Locate{}, &Located{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

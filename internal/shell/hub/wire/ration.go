@@ -18,12 +18,13 @@ func RemovalOf(row org.Enrollee) Removal {
 }
 
 // Spend counts all of some removals against an hourly limit, or none. An admin's key and role
-// settle the other fields, so only a hub sets them.
+// settle Account and Limit, so only a hub sets them.
 type Spend struct {
 	_        struct{} `cbor:",toarray"`
 	Removals []Removal
 	Account  org.Key
 	Limit    int
+	Trial    bool // the admin only asks whether they would pass
 }
 
 // A Receipt is a hub's word that it has taken a record or a notice. With it, a limited

@@ -1,0 +1,74 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/rules/org"
+)
+
+func (c console) approvals(r *http.Request) (page, error) {
+	all, err := c.admin.Approvals.List(r.Context())
+	partial, err := admin.SplitPartial(err)
+	return page{Template: "approvals", Live: true, Problem: partial.Err(), Data: windowOf(r, "from", all)}, err
+}
+
+// A review is a request for a second admin, and what approving it would do now.
+type review struct {
+	admin.Approval
+	plan     *admin.Plan
+	Outcomes window[admin.Outcome]
+	// NoApproval and NoRefusal say why this admin cannot give that answer.
+	NoApproval, NoRefusal error
+	Undone                bool // some row has yet to be carried out
+	For                   string
+}
+
+func (c console) reviewOf(r *http.Request) (v review, err error) {
+	if v.Approval, err = c.admin.Approvals.Get(r.Context(), r.URL.Query().Get("id")); err != nil {
+		return v, err
+	} else if v.plan, err = c.admin.Approvals.Plan(r.Context(), v.Approval); err != nil {
+		return v, err
+	}
+	v.NoApproval, v.NoRefusal = c.admin.Approvals.MayAnswer(v.Approval, org.Approved), c.admin.Approvals.MayAnswer(v.Approval, org.Refused)
+	facts := []string{v.ID}
+	for _, o := range v.plan.Outcomes {
+		facts, v.Undone = append(append(facts, o.Result), o.Grave()...), v.Undone || o.Result == admin.Planned
+	}
+	v.Outcomes, v.For = windowOf(r, "from", v.plan.Outcomes), mark(facts...)
+	return v, nil
+}
+
+func (c console) review(r *http.Request) (page, error) {
+	v, err := c.reviewOf(r)
+	if err != nil {
+		return page{}, err
+	}
+	return page{Template: "review", Problem: v.plan.Partial.Err(), Data: v}, nil
+}
+
+func (c console) second(r *http.Request) (string, error) {
+	v, err := c.reviewOf(r)
+	if err = cmp.Or(err, v.NoApproval, drawnFor(r, v.For)); err != nil {
+		return "", err
+	}
+	err = c.admin.Approvals.CarryOut(r.Context(), v.Approval, v.plan)
+	if errors.Is(err, admin.ErrPending) {
+		return address("review", "id", v.ID, "done", "waiting"), nil
+	} else if admin.IsWaiting(err) {
+		err = nil // The page names the absent hubs.
+	}
+	return address("review", "id", v.ID), err
+}
+
+func (c console) decline(r *http.Request) (string, error) {
+	a, err := c.admin.Approvals.Find(r.Context(), r.URL.Query().Get("id"), org.Refused)
+	if err != nil {
+		return "", err
+	} else if err = c.admin.Approvals.Answer(r.Context(), a, org.Refused); admin.IsWaiting(err) {
+		err = nil // As above.
+	}
+	return address("review", "id", a.ID), err
+}
