@@ -27,13 +27,16 @@ func (lockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 // An allowance is a duration that may also be written in days.
 type allowance time.Duration
 
-func (a *allowance) UnmarshalText(b []byte) error {
-	d, err := time.ParseDuration(string(b))
-	if days, ok := strings.CutSuffix(string(b), "d"); ok {
-		var n uint64
-		n, err = strconv.ParseUint(days, 10, 16)
-		d = time.Duration(n) * 24 * time.Hour
+func parseSpan(s string) (time.Duration, error) {
+	if days, ok := strings.CutSuffix(s, "d"); ok {
+		n, err := strconv.ParseUint(days, 10, 16)
+		return time.Duration(n) * 24 * time.Hour, err
 	}
+	return time.ParseDuration(s)
+}
+
+func (a *allowance) UnmarshalText(b []byte) error {
+	d, err := parseSpan(string(b))
 	if err != nil || d < 0 || d > share.MaxAllowance {
 		return fmt.Errorf("%q is not a time such as 36h or 14d, of %.0f days at most", b, share.MaxAllowance.Hours()/24)
 	}
