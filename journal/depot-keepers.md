@@ -71,3 +71,26 @@ A keeper that is silent may be dead, or cut off and taking deposits. Calling eve
 - If both others have restarted since it died, they cannot tell what it had, and the circle stays partial until it returns or is removed. A mark on disk that a depot once finished its refill could end that, and was not built.
 
 The first draft believed a depot that is off when it named no circles. An older test caught that: it may still hold the only copy.
+
+## Doing without one keeper
+
+**Problem.** One flag stood for two facts: "wait, more is coming" and "something cannot be known". `recover` read both as "try again", which never ended if a keeper stayed down
+after the others had restarted, or the list had changed. And where the flag was left off to avoid that, two keepers said nothing of a third that was cut off and taking deposits.
+
+| Option | Result |
+|---|---|
+| A mark on disk that a depot once finished its refill | Not built. A restored disk has the mark too, a new keeper has none, and the silent keeper may have taken more since. |
+| Partial whenever a keeper is silent | Not built. `recover` would fail through every outage, and no lost parcel would be given up meanwhile. |
+| **A second flag, *short*: only one keeper, out of reach, is unaccounted for** | Chosen. `recover` takes what is there and exits 0. It and `sync` say that a hub could not be asked. |
+
+Success is safe to report since nothing rests on it: when that hub returns with more, `status` names it. What does delete, giving up a parcel that nobody mends, still goes by *partial*.
+The cost is that two emptied keepers beside a dead one now give exit 0 and that sentence, where they gave a failure. A keeper counts as silent after 4 to 4.5 s, and until then no listing is short.
+
+A wrong guess: the first test restarted both survivors at once, and got "no depot is in reach" for ever. That is another rule. Neither can vouch for its *logs*, an eviction may be on the dead hub alone, and so both refuse.
+The rule stays, and `recover` now gives it as the reason. The endless "try again" needs them to restart in turn, so that the logs are vouched for and an idle circle's book is not.
+
+## Damage at the only hub
+
+A device gives up a keeper that does not supply a parcel. The shell took that for a hub with an unreadable bucket, and only deposited there for 20 s, so `recover` said "no depot is in reach".
+That keeper now goes to the end of the round, and `recover` asks again on the next session, which lists the parcel as damaged. Telling the replica that it has one keeper would not have covered three of which two are down.
+A loss also made the listing partial until the next connection, though there was nobody to wait for.

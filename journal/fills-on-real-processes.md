@@ -26,7 +26,6 @@ No promise rests on a first fill's staying between members. A depot is still no 
 
 ## What is left
 
-- With other bytes of the only hub's pack damaged, `recover` and `recover --discard` said "no depot is in reach", in two runs of four. The cause has not been traced.
 - A synced file of over half the quota needs a meeting.
 - Files with one copy may fill the quota, as when a circle's second device is parted from the first. A new save then waits for a turn, and `status` says so.
 - A device that fills by depot says that the files which it has yet to fetch have no second copy, if their other holder has left no note.

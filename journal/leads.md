@@ -21,15 +21,13 @@ None has a script.
 
 Wrong answers:
 
-- [`recover`](fills-on-real-processes.md#what-is-left) can say "no depot is in reach" when the only hub has a damaged parcel. By the code, `triesAnother` gives that hub up for `oneWayTime`. It speaks of "other hubs" because `account.lose` leaves the listing partial until a new connection.
 - [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss. The entry has designs for both.
 
 Stalls and nuisances:
 
 - [An admin who was added before the founder first reached a hub](admin-questions.md#circles-that-the-hubs-have-lost) gets exit status 3 from `status`, `devices` and `audit`, until the enrolments from before the hubs' first start are used or ended.
 - [The whole fleet](three-regions.md#the-answers), on overloaded machines: three rewraps took over ten minutes, 2,586 saves were never called deposited, and a hub reached its limit of open files.
-- [Cuts](depot-keepers.md#when-a-listing-is-partial): during a cut and for about 3.5 s after it, the two keepers that stayed together do not say that they may lack the third's parcels.
-- [`recover`](depot-keepers.md#when-a-listing-is-partial) can go on saying "try again" while one keeper stays down, if both others have restarted since, or the hub list has changed.
+- [Two keepers that restart together](depot-keepers.md#doing-without-one-keeper) while the third stays down serve no depot until it is started or removed. For the first 4.5 s of a cut, no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.
 

@@ -15,9 +15,10 @@ import (
 
 // Why a depot does not have what it should.
 var (
-	ErrNoDepot   = errors.New("no depot is in reach")
-	ErrDepotFull = errors.New("the depot is full: bring another member online, or ask for a larger --depot-size")
-	ErrDepotOff  = errors.New("the depot is turned off")
+	ErrNoDepot     = errors.New("no depot is in reach")
+	ErrDepotBehind = errors.New("the hubs in reach keep their depots shut until they have caught up with the circle's other hubs, which may know of an eviction")
+	ErrDepotFull   = errors.New("the depot is full: bring another member online, or ask for a larger --depot-size")
+	ErrDepotOff    = errors.New("the depot is turned off")
 )
 
 const (
@@ -33,6 +34,7 @@ type depot struct {
 	// dialUntil is how long a session is waited for, and absent is set from a failed dial until the next session.
 	dialUntil time.Time
 	absent    bool
+	behind    bool // a keeper gave that reason, when all were last tried in vain
 	session   *DepotSession
 	// passedOver counts the keepers in a row that have been given up for not supplying what they list.
 	passedOver int
@@ -67,6 +69,8 @@ type DepotStatus struct {
 	Overdue bool
 	// Partial says that it cannot give all that has been deposited, or does not know of it all.
 	Partial bool
+	// Short says that a hub which it could not ask may hold more.
+	Short bool
 	// Refusal says why the depot does not take what is due, if it does not.
 	Refusal error
 	// Undeposited counts the changes that a member out of reach lacks, and that the depot lacks too.
@@ -214,6 +218,19 @@ func (r *Replica) Collect(ctx context.Context) (asked []string, err error) {
 	return asked, err
 }
 
+// NoteDepotsBehind says whether a keeper has refused for not having caught up. Call it before DepotUnreachable.
+func (r *Replica) NoteDepotsBehind(behind bool) { r.mu.Do(func() { r.depot.behind = behind }) }
+
+// WhyNoDepot returns the error for a Collect that none has answered.
+func (r *Replica) WhyNoDepot() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.depot.absent && r.depot.behind {
+		return ErrDepotBehind
+	}
+	return ErrNoDepot
+}
+
 // FinishCollecting is Collect for what the depot has listed so far. It costs a device that is up to date no round trip.
 func (r *Replica) FinishCollecting(ctx context.Context) error {
 	return r.clock.Await(ctx, func() (bool, error) { return !r.awaitsDepot(0), nil })
@@ -254,7 +271,7 @@ func (d *depot) status() DepotStatus {
 	if s == nil {
 		return DepotStatus{Expected: d.expected, Absent: d.absent, Refusal: d.refusal}
 	}
-	return DepotStatus{Expected: d.expected, Open: 1, Overdue: s.overdue(), Partial: s.oneWay || d.listing.Partial || len(s.withheld) > 0, Refusal: d.refusal}
+	return DepotStatus{Expected: d.expected, Open: 1, Overdue: s.overdue(), Partial: s.oneWay || d.listing.Partial || len(s.withheld) > 0, Short: d.listing.Short, Refusal: d.refusal}
 }
 
 func (r *Replica) depotStatus() DepotStatus {

@@ -29,6 +29,10 @@ const (
 	orphanTime = 30 * 24 * time.Hour
 )
 
+// ErrStinted ends a session whose depot has not supplied a parcel that it lists, so that another keeper is tried.
+// Of keepers.Count such sessions in a row, the last goes on.
+var ErrStinted error = &parcel.Refusal{Code: parcel.Unavailable}
+
 // collecting is a session's part in taking parcels.
 type collecting struct {
 	opener *parcel.Opener // only the urgent lane's reader uses it
@@ -296,7 +300,7 @@ func (s *DepotSession) takeDelivery(id parcel.ID, d *delivery) error {
 	}
 	s.pressing -= btoi(q.pressing)
 	if len(s.ordered)+len(s.unordered[0])+len(s.unordered[1]) == 0 && s.triesAnother() {
-		return &parcel.Refusal{Code: parcel.Unavailable}
+		return ErrStinted
 	} else if q.pressing || len(s.ordered) == 0 {
 		s.settle()
 	}

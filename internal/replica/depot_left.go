@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -19,7 +20,7 @@ import (
 
 var (
 	errStillMember   = errors.New("that device is still a member, so its changes are collected as they come")
-	errLeftElsewhere = errors.New("the depot has yet to hear from the circle's other hubs, which may have more of that device's work: try again")
+	errLeftElsewhere = errors.New("the depot has yet to hear from the circle's other hubs, which may have more of that device's work: try again, and start them if they are down")
 	errLeftWithheld  = errors.New("the depot has not supplied all that it lists of that device's work: try again")
 )
 
@@ -120,6 +121,9 @@ func (r *Replica) LeftOnlyFor(member circle.DeviceID) (authors []circle.DeviceID
 	return authors
 }
 
+// awaitsKeepers reports whether more is missing from the listing than one keeper that is out of reach. That one may never return.
+func (d *depot) awaitsKeepers() bool { return d.listing.Partial && !d.listing.Short }
+
 // withLeft collects, and then calls f under the lock with a removed device's parcels.
 func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*DepotSession, []*deposit.Item, causal.Set)) error {
 	var returned []*deposit.Item // A device that has joined again with its key may have left some before.
@@ -136,7 +140,7 @@ func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*Depo
 		return cmp.Or(r.pausedErr(), ErrNoDepot)
 	default:
 		items, dots := r.leftBy(id)
-		if len(items) == 0 && r.depot.listing.Partial {
+		if len(items) == 0 && r.depot.awaitsKeepers() {
 			return errLeftElsewhere
 		}
 		f(s, items, dots)
@@ -145,7 +149,17 @@ func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*Depo
 }
 
 // openLeft fetches a removed device's parcels, and calls f under the lock with their versions that are not here.
+// If one is withheld, it asks again: of another keeper, or of this one, which may have found it damaged.
 func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *DepotSession, versions []*arrival, left causal.Set)) error {
+	for range keepers.Count {
+		if err := r.openLeftOnce(ctx, id, f); !errors.Is(err, errLeftWithheld) {
+			return err
+		}
+	}
+	return errLeftWithheld
+}
+
+func (r *Replica) openLeftOnce(ctx context.Context, id circle.DeviceID, f func(s *DepotSession, versions []*arrival, left causal.Set)) error {
 	var session *DepotSession
 	var versions []*arrival
 	var left, met causal.Set
@@ -174,7 +188,9 @@ func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *De
 		return err
 	}
 	return r.clock.Await(ctx, func() (bool, error) {
-		if session.closed {
+		if session.closed && session.stinted {
+			return true, errLeftWithheld
+		} else if session.closed {
 			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
 		} else if awaited == 0 && failure == nil {
 			slices.SortStableFunc(versions, func(a, b *arrival) int { return cmp.Compare(a.Header.Time, b.Header.Time) })
@@ -275,7 +291,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 		s.failed.RemoveAll(taken)
 		r.askFor(taken)
 		s.offer()
-		session, stalled, partial = s, len(d.versions)+len(unsupplied)+len(r.leftUnread(id)) > 0, r.depot.listing.Partial
+		session, stalled, partial = s, len(d.versions)+len(unsupplied)+len(r.leftUnread(id)) > 0, r.depot.awaitsKeepers()
 	})
 	if err == nil {
 		err = r.clock.Await(ctx, func() (bool, error) {

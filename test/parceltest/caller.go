@@ -16,6 +16,7 @@ import (
 type Caller struct {
 	*Member
 	Partial atomic.Bool // as the last listing said
+	Short   atomic.Bool // likewise
 
 	pipe    *wire.Pipe
 	codec   parcel.Codec
@@ -64,6 +65,7 @@ func (c *Caller) read() {
 func (c *Caller) note(l *parcel.Listing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.Short.Store(l.Short)
 	if c.Partial.Store(l.Partial); l.Reset {
 		clear(c.listed)
 	}

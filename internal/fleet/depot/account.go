@@ -29,6 +29,7 @@ type account struct {
 	refilled   atomic.Bool  // the other keepers have been asked in this run
 	whole      atomic.Bool  // and enough of them have given all that they hold
 	cutOff     atomic.Bool  // all of them have been unheard, and none has given anything since
+	short      atomic.Bool  // see reckon
 	setBack    atomic.Bool  // it has lost or refused something in this run
 	collecting atomic.Bool  // from another keeper, in bulk
 	unpassed   atomic.Int64 // bytes of members' chunks since the other keepers were last offered any
@@ -41,6 +42,7 @@ type account struct {
 	counted  bool         // the packs know its places
 	stored   int          // bytes of pages
 	sources  []org.Key    // the keepers that have given all, until it is whole
+	missed   []org.Key    // the keepers that have been silent, and have not given all since
 	setbacks uint64
 	cursors  map[routeKey]parcel.Cursor
 
@@ -77,7 +79,7 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 	}
 	seq := a.book.Seq()
 	a.book.Follow(d.hub.Log(a.id), d.hub.Quota(), time.Now())
-	a.book.Partial = a.partial()
+	a.book.Partial, a.book.Short = a.partial(), a.short.Load()
 	f(a.book)
 	if changes := a.book.Changes(); changes.Size() > 0 {
 		a.stored += changes.Size()

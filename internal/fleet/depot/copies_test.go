@@ -143,3 +143,69 @@ func TestAKeeperThatWasCutOffSaysSoUntilItHasCaughtUp(t *testing.T) {
 		}
 	})
 }
+
+func TestKeepersThatStayedTogetherSayThatTheThirdMayHaveMore(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		c := w.call(w.Hubs[0], w.b)
+		if w.Pass(5 * time.Second); c.Short.Load() {
+			t.Fatal("it is short before the cut")
+		}
+		w.Cut("hub3", "hub1", "hub2")
+		w.Pass(10 * time.Second)
+		w.save(w.Hubs[2], 1)
+		w.Pass(2 * time.Minute)
+		w.Heal()
+		for healed := time.Now(); ; w.Pass(100 * time.Millisecond) {
+			short := c.Short.Load() // First, since a listing may come between the two.
+			listed := must.Get(c.Listed())
+			if len(listed) == 1 && !short {
+				break
+			} else if !short || c.Partial.Load() || time.Since(healed) > time.Minute {
+				t.Fatalf("after %v it lists %d parcels, as short: %v", time.Since(healed), len(listed), short)
+			}
+		}
+	})
+}
+
+func TestKeepersThatRestartWithoutTheThirdAwaitNoOther(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		w.Pass(5 * time.Second)
+		w.Hubs[2].Stop()
+		for _, h := range w.Hubs[:2] {
+			h.Stop()
+			h.Start()
+			w.Pass(time.Minute)
+		}
+		w.save(w.Hubs[1], 1)
+		c := w.call(w.Hubs[0], w.b)
+		expect := func(partial, short bool) {
+			t.Helper()
+			w.Pass(time.Minute)
+			if listed := must.Get(c.Listed()); len(listed) != 1 || c.Partial.Load() != partial || c.Short.Load() != short {
+				t.Fatalf("it lists %d parcels, as partial: %v, as short: %v", len(listed), c.Partial.Load(), c.Short.Load())
+			}
+		}
+		expect(true, true)
+		w.Hubs[1].Stop()
+		expect(true, false)
+		w.Hubs[1].Start()
+		w.Hubs[2].Start()
+		expect(false, false)
+	})
+}
+
+func TestKeepersUnderANewListAwaitNoDeadOne(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		w.Pass(5 * time.Second)
+		w.Hubs[2].Stop()
+		w.Check(w.Admin.Operator.SetSite(t.Context(), w.Hubs[0].Addr, "west"))
+		_ = w.Admin.Operator.Announce(t.Context()) // The dead one does not hear.
+		w.Pass(time.Minute)
+		w.save(w.Hubs[0], 1)
+		w.Pass(time.Second)
+		c := w.call(w.Hubs[1], w.b)
+		if listed := must.Get(c.Listed()); len(listed) != 1 || !c.Short.Load() {
+			t.Fatalf("it lists %d parcels, as short: %v", len(listed), c.Short.Load())
+		}
+	})
+}

@@ -61,6 +61,7 @@ type Depot struct {
 	log     *slog.Logger
 	run     uint64
 	fsys    disk.FS
+	silent  atomic.Pointer[map[org.Key]bool] // as Miss last said
 
 	books        *books.Books
 	packs        *packs.Packs

@@ -3,6 +3,7 @@ package depot
 // A listing is partial while the circle's other keepers may hold more.
 
 import (
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/org"
@@ -12,9 +13,11 @@ func (a *account) partial() bool { return !a.whole.Load() || a.cutOff.Load() }
 
 // doubt forgets what the other keepers have given. The caller holds the lock.
 func (a *account) doubt() {
+	others, _ := a.depot.hub.Keepers(a.id)
 	a.sources = nil
-	a.whole.Store(false)
+	a.whole.Store(len(others) == 0)
 	a.setBack.Store(true)
+	a.reckon(others)
 }
 
 // exhausted notes that some keepers have nothing more. The book is whole once that is so of one
@@ -22,13 +25,13 @@ func (a *account) doubt() {
 func (a *account) exhausted(whole bool, keepers ...org.Key) {
 	if len(keepers) > 0 && a.cutOff.Swap(false) {
 		defer a.eachTalk((*talk).wake)
-	}
-	if a.whole.Load() {
+	} else if a.whole.Load() && !a.short.Load() {
 		return
 	}
 	others, _ := a.depot.hub.Keepers(a.id)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	defer a.reckon(others, keepers...)
 	given := func(k org.Key) bool { return slices.Contains(a.sources, k) || slices.Contains(keepers, k) }
 	rest := slices.DeleteFunc(slices.Clone(others), given)
 	a.sources = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool { return !given(k) })
@@ -47,16 +50,48 @@ func (a *account) hadAllOf(hub org.Key) bool {
 	return !named
 }
 
-// Miss says that another hub has fallen silent. A circle can do without one keeper, but not without both.
+// reckon works out whether the listing is short: it has all but what one keeper may hold, which is silent or has
+// given nothing since it was. The caller holds the lock, and names any keepers that have just given all.
+func (a *account) reckon(others []org.Key, given ...org.Key) {
+	a.missed = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool {
+		return !a.depot.isSilent(k) && (!slices.Contains(a.missed, k) || slices.Contains(given, k))
+	})
+	short := len(a.missed) > 0 && !a.cutOff.Load()
+	if short && !a.whole.Load() {
+		rest := slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool { return slices.Contains(a.sources, k) })
+		short = len(rest) == 1 && a.depot.isSilent(rest[0])
+	}
+	if a.short.Swap(short) != short {
+		a.eachTalk((*talk).wake)
+	}
+}
+
+func (d *Depot) isSilent(hub org.Key) bool {
+	silent := d.silent.Load()
+	return silent != nil && (*silent)[hub]
+}
+
+// Miss says which hubs are silent, whenever that or the list changes. A circle can do without one keeper, but not without both.
 func (d *Depot) Miss(silent map[org.Key]bool) {
+	d.silent.Store(new(maps.Clone(silent)))
 	for _, a := range d.accounts() {
 		others, _ := d.hub.Keepers(a.id)
-		if len(others) < 2 || slices.ContainsFunc(others, func(k org.Key) bool { return !silent[k] }) || a.cutOff.Swap(true) {
-			continue
+		if len(others) >= 2 && !slices.ContainsFunc(others, func(k org.Key) bool { return !silent[k] }) {
+			a.cutOff.Store(true)
 		}
+		a.mu.Lock()
+		a.reckon(others)
+		a.mu.Unlock()
 		served := false
-		if a.eachTalk(func(t *talk) { t.wake(); served = true }); served {
+		if a.eachTalk(func(t *talk) { t.wake(); served = true }); served && a.behind() {
 			d.passer.refill(a)
 		}
 	}
+}
+
+// behind reports whether the other keepers are worth asking: the listing is partial, or one that was missed is back.
+func (a *account) behind() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.partial() || slices.ContainsFunc(a.missed, func(k org.Key) bool { return !a.depot.isSilent(k) })
 }

@@ -133,7 +133,7 @@ func (p *passer) refill(a *account) { p.orderAll(routeKey{pull: true}, a, 0, nil
 // They offer all of theirs to a hub that starts, but may take minutes to come to this circle.
 func (p *passer) catchUp(ctx context.Context, a *account) {
 	if a.exhausted(false); a.refilled.Load() {
-		if a.partial() {
+		if a.behind() {
 			p.refill(a)
 		}
 		return

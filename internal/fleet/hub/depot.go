@@ -104,21 +104,22 @@ func (h depotHost) follow(ctx context.Context) {
 	silent := map[org.Key]bool{}
 	quota, met := h.Quota(), map[*peerLink]*wire.Caller{}
 	for pace.Sleep(ctx, lookEvery) {
+		changed := false
 		if latest := h.peers.roster.Load(); latest != ro || quota != h.Quota() {
+			changed = ro != nil && latest != ro
 			ro, quota = latest, h.Quota()
 			clear(met)
 			h.depot.Regroup()
 		}
-		missed := false
 		for l := range ro.others {
 			heard := l.heard()
-			missed, silent[l.hub.Key] = missed || !heard && !silent[l.hub.Key], !heard
+			changed, silent[l.hub.Key] = changed || heard == silent[l.hub.Key], !heard
 			if c := l.out.Load(); c != nil && c != met[l] {
 				met[l] = c
 				h.depot.Meet(l.hub.Key)
 			}
 		}
-		if missed {
+		if changed {
 			h.depot.Miss(silent)
 		}
 	}

@@ -21,6 +21,8 @@ type Poll struct {
 	NoDepot bool     `json:"no_depot,omitempty"`
 	// PartialDepot says that the depot in reach may not have given all that was deposited.
 	PartialDepot bool `json:"partial_depot,omitempty"`
+	// HubNotAsked says that it could not ask one of the circle's other hubs, which may hold more.
+	HubNotAsked bool `json:"hub_not_asked,omitempty"`
 	// Lacking counts the changes of which those depots have told, and that this device cannot show yet.
 	Lacking int `json:"lacking,omitempty"`
 }

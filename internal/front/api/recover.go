@@ -31,8 +31,18 @@ type Legacy struct {
 	// Taken and Discarded count what such a call did.
 	Taken     int `json:"taken"`
 	Discarded int `json:"discarded"`
+	// HubNotAsked says that one of the circle's hubs could not be asked, and may hold more.
+	HubNotAsked bool `json:"hub_not_asked,omitempty"`
 
 	before time.Time
+}
+
+// Caveat says in sentences what the list may lack, or is empty.
+func (l Legacy) Caveat() string {
+	if !l.HubNotAsked {
+		return ""
+	}
+	return "One of the circle's hubs could not be asked, so whether it holds more is unknown. If it does, `lockbox status` will say so once it is back."
 }
 
 // A LeftChange is one change of a Legacy.
@@ -103,14 +113,15 @@ func (s *writer) legacy(r *http.Request) (l Legacy, err error) {
 	if asked, err := core.Collect(ctx); err != nil {
 		return l, err
 	} else if len(asked) == 0 {
-		return l, replica.ErrNoDepot
+		return l, core.WhyNoDepot()
 	}
+	short := core.Depot().Short // Before too, since that hub's parcels may come just after the list is made.
 	all, err := core.LeftBy(ctx, author.ID)
 	if err != nil {
 		return l, err
 	}
 	l.Device, l.Changes = describeDevice(author), []LeftChange{}
-	l.Device.Label = core.Log().Label(author.ID)
+	l.Device.Label, l.HubNotAsked = core.Log().Label(author.ID), short || core.Depot().Short
 	for _, c := range all {
 		if l.before.IsZero() || c.Time.Before(l.before) {
 			l.Changes = append(l.Changes, describeLeft(c))

@@ -229,7 +229,9 @@ func (s *writer) collect(ctx context.Context, wait Wait) (depots []string, err e
 
 func (s *writer) poll(asked []circle.DeviceID, depots []string) *Poll {
 	p := pollOf(s.device.Log(), s.device.Replica().Self(), asked)
-	p.PartialDepot = len(p.NotAsked) > 0 && s.device.Replica().Depot().Partial
+	if depot := s.device.Replica().Depot(); len(p.NotAsked) > 0 {
+		p.PartialDepot, p.HubNotAsked = depot.Partial, depot.Short
+	}
 	now := s.device.Status()
 	p.noteTransfers(now, s.device.Transfers())
 	p.Depots, p.NoDepot = depots, len(depots) == 0 && len(p.NotAsked) > 0 && depotState(now) == DepotUnreachable

@@ -82,4 +82,7 @@ func listLegacy(e *env, left api.Legacy) {
 	if len(rows) > 0 {
 		e.printf("The times are by its own clock, which a thief can set.")
 	}
+	if left.HubNotAsked {
+		e.printf("%s", left.Caveat())
+	}
 }

@@ -27,7 +27,7 @@ func syncVerdict(change api.Change, reservation func() string) string {
 }
 
 func unknownChanges(poll *api.Poll) string {
-	if len(poll.Depots) > 0 && !poll.PartialDepot {
+	if len(poll.Depots) > 0 && !poll.PartialDepot && !poll.HubNotAsked {
 		return "Any changes made there and not deposited are unknown."
 	}
 	return "Any changes made there are unknown."
@@ -43,6 +43,9 @@ func pollInWords(poll *api.Poll, unknown string) string {
 		words += " The depot cannot give all that may have been deposited just now."
 	} else if len(poll.Depots) > 0 {
 		words += " Collected from the depot at " + strings.Join(poll.Depots, ", ") + "."
+		if poll.HubNotAsked {
+			words += " Another hub could not be asked, and may hold more."
+		}
 	} else if poll.NoDepot {
 		words += " No depot answered."
 	}

@@ -33,10 +33,11 @@ func (u ui) recovery(r *http.Request) (page, error) {
 	return page{Template: "recover", Problem: problem, Data: struct {
 		Device            api.Device
 		Before, Zone, For string
+		Caveat            string
 		Later             int
 		Listed            bool
 		Changes           window[api.LeftChange]
-	}{device, before, time.Now().Format("MST"), mark(left.Listing), left.Later, problem == nil, windowOf(r, "from", left.Changes)}}, nil
+	}{device, before, time.Now().Format("MST"), mark(left.Listing), left.Caveat(), left.Later, problem == nil, windowOf(r, "from", left.Changes)}}, nil
 }
 
 func (u ui) recover(r *http.Request) (string, error) {

@@ -58,6 +58,7 @@ type Listing struct {
 	Cursor      parcel.Cursor
 	Quota, Used int64
 	Partial     bool
+	Short       bool
 
 	log   *circle.Log
 	items []*Item // the oldest first
@@ -103,7 +104,7 @@ func (l *Listing) Items() []*Item { return l.items }
 
 // Apply takes one page, and returns the items that are new or have changed, and those that have gone.
 func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
-	if l.Quota, l.Used, l.Partial = page.Quota, page.Used, page.Partial; page.Reset {
+	if l.Quota, l.Used, l.Partial, l.Short = page.Quota, page.Used, page.Partial, page.Short; page.Reset {
 		l.Cursor = parcel.Cursor{}
 		for _, it := range l.items {
 			it.unconfirmed = true

@@ -60,6 +60,7 @@ type Put func([]byte) Place
 type Book struct {
 	// Partial is the shell's word that other keepers may hold more, and is passed on in listings.
 	Partial bool
+	Short   bool // likewise
 
 	log   *circle.Log
 	quota int64

@@ -42,6 +42,7 @@ type Conversation struct {
 	resetAt uint64 // the book's seq at the last reset
 	quota   int64  // as last told
 	partial bool
+	short   bool
 
 	mark      int64 // of the chunks that a keeper has been offered ahead
 	moreAhead bool
@@ -218,11 +219,11 @@ func (c *Conversation) owesListing(b *Book) bool {
 	if c.keeper {
 		return !c.listed
 	}
-	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota || c.partial != b.Partial)
+	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota || c.partial != b.Partial || c.short != b.Short)
 }
 
 func (c *Conversation) list(b *Book) *parcel.Listing {
-	l := &parcel.Listing{Quota: b.quota, Used: b.used, Partial: b.Partial, Reset: b.floor > max(c.seq, c.resetAt)}
+	l := &parcel.Listing{Quota: b.quota, Used: b.used, Partial: b.Partial, Short: b.Short, Reset: b.floor > max(c.seq, c.resetAt)}
 	if !c.listed && !c.paging {
 		c.seq, l.Reset = c.hello.Cursor.Seq, !b.remembers(c.hello.Cursor)
 	}
@@ -238,7 +239,7 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 		}
 		return true
 	})
-	if c.paging, c.quota, c.partial = l.More, b.quota, b.Partial; !l.More {
+	if c.paging, c.quota, c.partial, c.short = l.More, b.quota, b.Partial, b.Short; !l.More {
 		c.listed, c.seq = true, b.seq
 	}
 	l.Cursor = b.cursor(c.seq)

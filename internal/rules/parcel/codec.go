@@ -60,7 +60,7 @@ func (c *Codec) read(r *compact.Reader) Frame {
 		return f
 	case kindListing:
 		f := &Listing{Cursor: readCursor(r), Quota: readSize(r), Used: readSize(r), Entries: readUpTo(r, MaxIDs, readEntry)}
-		r.Flags(&f.Reset, &f.More, &f.Partial)
+		r.Flags(&f.Reset, &f.More, &f.Partial, &f.Short)
 		return f
 	case kindAsk:
 		return &Ask{chunks()}
@@ -102,7 +102,7 @@ func (f *Hello) append(b []byte, _ *capsules) []byte {
 
 func (f *Listing) append(b []byte, _ *capsules) []byte {
 	b = appendSize(appendSize(appendCursor(append(b, kindListing), f.Cursor), f.Quota), f.Used)
-	return compact.AppendFlags(compact.AppendList(b, f.Entries, appendEntry), f.Reset, f.More, f.Partial)
+	return compact.AppendFlags(compact.AppendList(b, f.Entries, appendEntry), f.Reset, f.More, f.Partial, f.Short)
 }
 
 func (f *Ask) append(b []byte, _ *capsules) []byte { return appendIDs(append(b, kindAsk), f.Chunks) }

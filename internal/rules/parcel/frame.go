@@ -38,6 +38,8 @@ type Listing struct {
 	More bool
 	// Partial says that the depot has yet to hear what the other keepers hold, so they may have more.
 	Partial bool
+	// Short says that a keeper which is or was out of reach may have more, and that no other is awaited.
+	Short   bool
 	Cursor  Cursor
 	Entries []Entry
 	// Quota is zero if the depot takes no deposits. Both are in bytes.

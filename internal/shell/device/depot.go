@@ -100,7 +100,7 @@ func (c *depotCaller) run(ctx context.Context) {
 
 // round tries each keeper, and first the one that is known to answer. It reports whether to start again at once.
 func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bool) {
-	keepers, stale := c.hub.Keepers(), false
+	keepers, stale, behind := c.hub.Keepers(), false, false
 	if i := slices.IndexFunc(keepers, c.isAttached); i > 0 {
 		keepers = slices.Concat(keepers[i:i+1], keepers[:i], keepers[i+1:])
 	}
@@ -108,13 +108,15 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	for i, all := 0, len(keepers); i < len(keepers); i++ {
 		keeper, epoch := keepers[i], c.replica.Log().Epoch()
 		lasted, err := c.call(ctx, keeper, keepers[min(i+1, all):all], c.replica.ConnectDepot)
-		if errors.Is(err, errCramped) {
+		if errors.Is(err, errCramped) || errors.Is(err, replica.ErrStinted) && i < 2*all {
 			keepers = append(slices.Clip(keepers), keeper) // If no other will serve, it can still be collected from.
 			continue
 		}
 		var refusal *parcel.Refusal
 		if errors.As(err, &refusal) && refusal.Code == parcel.Stale {
 			stale = true
+		} else if refusal != nil && refusal.Code == parcel.Behind {
+			behind = true
 		} else if refusal != nil && refusal.Code == parcel.Unavailable && lasted > 0 {
 			failing = append(failing, keeper)
 		}
@@ -126,6 +128,7 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	}
 	if !stale {
 		c.watch.ReachedDepot(false)
+		c.replica.NoteDepotsBehind(behind)
 		c.replica.DepotUnreachable()
 	}
 	return !stale && slices.ContainsFunc(failing, func(keeper org.Hub) bool { return c.onlyDeposit(ctx, keeper) })
