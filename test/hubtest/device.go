@@ -75,14 +75,19 @@ func FoundAt(unix int64, name string, enrolment []byte) (*Device, error) {
 // Admit returns a new member that d sponsors.
 func (d *Device) Admit(name string) (*Device, error) {
 	n := newDevice(name, d.Owner, d.SavedHubs())
-	draft, err := d.Log().Join(n.ID, name, kem(), d.ID, org.KeyOf(d.Owner))
+	return n, d.Sponsor(n)
+}
+
+// Sponsor admits a stopped device, which may have been a member before.
+func (d *Device) Sponsor(n *Device) error {
+	draft, err := d.Log().Join(n.ID, n.Name, kem(), d.ID, org.KeyOf(d.Owner))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	draft.Time = d.Log().Records()[0].Time
 	err = d.Sign(draft, n.Key, d.Key, d.Owner)
 	n.log = d.Log()
-	return n, err
+	return err
 }
 
 // Evict evicts another member, as the owner.

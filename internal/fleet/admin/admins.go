@@ -164,11 +164,15 @@ func (co *Colleagues) Admins(ctx context.Context) ([]Colleague, error) {
 	}
 	var admins []Colleague
 	for _, c := range co.self.register.Admins() {
-		expires, _ := co.self.register.Expiry(c)
-		admins = append(admins, Colleague{
-			c.Name, c.Key.String(), !co.self.register.IsAdmin(c), c.Key == co.self.cert.Key,
-			c.Role.String(), when(expires), co.self.register.Expired(c, time.Now()),
-		})
+		admins = append(admins, co.describe(c))
 	}
 	return admins, partial.Err()
+}
+
+func (co *Colleagues) describe(c *org.Cert) Colleague {
+	expires, _ := co.self.register.Expiry(c)
+	return Colleague{
+		c.Name, c.Key.String(), !co.self.register.IsAdmin(c), c.Key == co.self.cert.Key,
+		c.Role.String(), when(expires), co.self.register.Expired(c, time.Now()),
+	}
 }

@@ -19,6 +19,9 @@ import (
 // ErrPending means that a record is signed, but not yet accepted.
 var ErrPending = errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on")
 
+// ErrUnfinished means that an offboarding was cut short after it was signed.
+var ErrUnfinished = errors.New("the enrolments are ended, but some devices are NOT evicted")
+
 var errStranger = errors.New("nobody of that name has a device or a listed enrolment")
 
 // A Leaver is someone to offboard.
@@ -190,7 +193,7 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 		return work.Wait()
 	})
 	if err != nil {
-		return fmt.Errorf("the enrolments are ended, but some devices are NOT evicted; run this again: %w", err)
+		return fmt.Errorf("%w; run this again: %w", ErrUnfinished, err)
 	}
 	for _, l := range leavers {
 		if l.Partial.couldHideACircle() {

@@ -4,9 +4,7 @@ package adminapi
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,6 +22,7 @@ type Server struct {
 	log    *slog.Logger
 	mux    *http.ServeMux
 	jobs   []func(context.Context) error
+	vet    func(context.Context, Token) error // if set, says whether a token's key still serves
 }
 
 // NewServer returns a server with no routes.
@@ -44,10 +43,15 @@ func (s *Server) Handle(pattern string, need Role, h http.Handler) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		token, err := s.tokens.Find(secret)
+		var bad error
+		if errors.Is(err, ErrNoToken) || !strings.EqualFold(scheme, "Bearer") {
+			bad = errors.New("the token is missing, wrong or revoked: send one from `lockbox admin tokens add` as Authorization: Bearer TOKEN")
+		} else if token.Key != "" && s.vet != nil {
+			bad = s.vet(r.Context(), token)
+		}
 		switch {
-		case errors.Is(err, ErrNoToken) || !strings.EqualFold(scheme, "Bearer"):
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			refuse(http.StatusUnauthorized, "bad_token", "send a token from `lockbox admin tokens add` as Authorization: Bearer TOKEN").write(w)
+		case bad != nil:
+			badToken(bad).write(w)
 		case err != nil:
 			refuse(http.StatusInternalServerError, "failed", "%v", err).write(w)
 		case !token.Role.Covers(need):
@@ -67,6 +71,9 @@ func Caller(ctx context.Context) Token {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if _, pattern := s.mux.Handler(r); pattern == "" {
+		w = unrouted{w}
+	}
 	http.MaxBytesHandler(s.mux, maxBody).ServeHTTP(w, r)
 }
 
@@ -90,25 +97,4 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, cert *Certifi
 		return err
 	}
 	return nil
-}
-
-// A refusal is the body of an answer that is no success.
-type refusal struct {
-	Code    string `json:"code"`
-	Message string `json:"error"`
-	status  int
-}
-
-func refuse(status int, code, format string, args ...any) *refusal {
-	return &refusal{code, fmt.Sprintf(format, args...), status}
-}
-
-func (r *refusal) Error() string { return r.Message }
-
-func (r *refusal) write(w http.ResponseWriter) { writeJSON(w, r.status, r) }
-
-func writeJSON(w http.ResponseWriter, status int, value any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(value) // The caller has gone.
 }

@@ -36,12 +36,16 @@ func (r Role) Covers(need Role) bool {
 	return r == need || slices.Contains(ranks[:slices.Index(ranks, r)+1], need)
 }
 
+// Signs reports whether a token of this role needs a key.
+func (r Role) Signs() bool { return r.Covers(Helpdesk) }
+
 // A Token is what is known of one, apart from its secret.
 type Token struct {
 	Name    string    `json:"name"`
 	Role    Role      `json:"role"`
 	Made    time.Time `json:"made"`
 	Revoked time.Time `json:"revoked,omitzero"`
+	Key     string    `json:"key,omitempty" doc:"The admin's key with which a helpdesk's or an admin's token signs."`
 }
 
 type storedToken struct {
@@ -62,6 +66,9 @@ type Tokens struct{ home disk.Dir }
 
 // TokensIn returns the tokens of a home.
 func TokensIn(home string) *Tokens { return &Tokens{disk.Dir(home)} }
+
+// KeyHome returns the admin's home that has a token's key and ledger.
+func (t *Tokens) KeyHome(name string) string { return filepath.Join(string(t.home), "api-key-"+name) }
 
 func digest(s string) string {
 	sum := sha256.Sum256([]byte(s))
@@ -101,7 +108,8 @@ func (t *Tokens) change(f func([]storedToken) ([]storedToken, error)) error {
 
 // Add makes a token, and returns its secret, which is not kept. A name is never
 // used twice, so that it means one token wherever it is recorded.
-func (t *Tokens) Add(name string, role Role) (string, error) {
+// If the role signs, install must put a key in the token's KeyHome.
+func (t *Tokens) Add(name string, role Role, install func() (key string, err error)) (string, error) {
 	if !tokenName.MatchString(name) {
 		return "", errors.New("a token's name has up to 40 lower-case letters, digits, dots, hyphens and underscores, and starts with a letter or digit")
 	} else if role != SCIM && !role.Covers(Auditor) {
@@ -112,13 +120,18 @@ func (t *Tokens) Add(name string, role Role) (string, error) {
 		if slices.ContainsFunc(all, func(s storedToken) bool { return s.Name == name }) {
 			return nil, fmt.Errorf("there has been a token named %s: choose another name", name)
 		}
-		return append(all, storedToken{Token{Name: name, Role: role, Made: time.Now().UTC()}, digest(secret)}), nil
+		token := Token{Name: name, Role: role, Made: time.Now().UTC()}
+		var err error
+		if role.Signs() {
+			token.Key, err = install()
+		}
+		return append(all, storedToken{token, digest(secret)}), err
 	})
 }
 
 // Revoke ends a token.
-func (t *Tokens) Revoke(name string) error {
-	return t.change(func(all []storedToken) ([]storedToken, error) {
+func (t *Tokens) Revoke(name string) (token Token, err error) {
+	err = t.change(func(all []storedToken) ([]storedToken, error) {
 		i := slices.IndexFunc(all, func(s storedToken) bool { return s.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("%q: %w", name, ErrNoToken)
@@ -126,8 +139,10 @@ func (t *Tokens) Revoke(name string) error {
 		if all[i].Revoked.IsZero() {
 			all[i].Revoked = time.Now().UTC()
 		}
+		token = all[i].Token
 		return all, nil
 	})
+	return token, err
 }
 
 // List returns every token, oldest first.

@@ -59,6 +59,5 @@ func (c *adminServeCmd) Run(ctx context.Context, e *env) error {
 }
 
 func (*adminServeCmd) mountActions(_ context.Context, s serving) error {
-	s.MountActions()
-	return nil
+	return s.MountActions(s.admin)
 }

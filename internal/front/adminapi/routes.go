@@ -1,0 +1,89 @@
+package adminapi
+
+import (
+	"net/http"
+
+	"lockbox/internal/fleet/admin"
+)
+
+func routes() []route {
+	const get, post = http.MethodGet, http.MethodPost
+	var (
+		user   = param{name: "user", about: "A user's whole name, in any case."}
+		device = param{name: "device", about: "A device's id, or its first 8 or more digits. With a user, also its name."}
+		serial = param{name: "serial", about: "The machine's serial number, in place of device."}
+		limit  = param{name: "limit", about: "The most to list.", min: 1, max: 1000, usual: "100"}
+		clue   = []param{user, device, serial}
+	)
+	return []route{{
+		id: "getToken", method: get, path: "/v1/token", need: Auditor, read: (*call).token, answer: Token{},
+		about: "Show the caller's token.",
+	}, {
+		id: "getStatus", method: get, path: "/v1/status", need: Auditor, read: (*call).status, answer: status{},
+		about: "Count the fleet, and list the hubs, the requests for a new phrase, and the newest open evictions.", params: []param{limit},
+	}, {
+		id: "findUsers", method: get, path: "/v1/users", need: Auditor, read: (*call).users, answer: list[admin.User]{},
+		about: "Find users, the best match first.", params: []param{{name: "q", about: "Parts of the name."}, limit},
+	}, {
+		id: "findDevices", method: get, path: "/v1/devices", need: Auditor, read: (*call).devices, answer: list[admin.Device]{},
+		about: "List a user's devices, or those with an id or a serial number.", params: clue,
+	}, {
+		id: "listMembers", method: get, path: "/v1/members", need: Auditor, read: (*call).members, answer: members{},
+		about: "Page through the fleet's members, by user. Serial numbers are left out.",
+		params: []param{
+			{name: "unsynced", about: "Only those that have reported unsynced files.", oneOf: []string{"true"}},
+			{name: "not_seen_days", about: "Only those that no hub has heard from for so long.", max: 3650},
+			{name: "version", about: "Only those that run this version."},
+			{name: "from", about: "How many to pass over.", max: 1 << 30}, limit,
+		},
+	}, {
+		id: "listLocks", method: get, path: "/v1/locks", need: Auditor, read: (*call).locks, answer: list[admin.Lock]{},
+		about:  "Say whether a user's devices have been unlocked. It needs the hub policy.",
+		params: []param{user.needed(), device, {name: "lost", about: "When the owner last had the device.", isTime: true}},
+	}, {
+		id: "listEnrolments", method: get, path: "/v1/enrolments", need: Auditor, read: (*call).enrolments, answer: list[admin.Enrolment]{},
+		about: "List a user's enrolments or, with no user, all that have never been started.", params: []param{user},
+	}, {
+		id: "listAdmins", method: get, path: "/v1/admins", need: Auditor, read: (*call).admins, answer: list[admin.Colleague]{},
+		about: "List the admins, and the tokens that have keys.",
+	}, {
+		id: "getAudit", method: get, path: "/v1/audit", need: Auditor, read: (*call).audit, answer: media{"text/csv", "application/json"},
+		about: "Download a report for `lockbox admin check-audit`.",
+		params: []param{
+			{name: "format", oneOf: []string{"csv", "json"}, usual: "csv"},
+			{name: "since", about: "Only what has changed since then.", isTime: true},
+			{name: "partial", about: "Take a report that lacks some hubs, and says so.", oneOf: []string{"true"}},
+		},
+	}, {
+		id: "listEvictions", method: get, path: "/v1/evictions", need: Auditor, read: (*call).evictions, answer: list[admin.Eviction]{},
+		about: "List a user's evictions or, with no user, all that are open. The state is pending, accepted, complete or no-members.", params: []param{user},
+	}, {
+		id: "previewEviction", method: get, path: "/v1/evictions/preview", need: Helpdesk, read: (*call).previewEviction, answer: admin.Preview{},
+		about: "Say what evicting a device would do.", params: clue,
+	}, {
+		id: "evict", method: post, path: "/v1/evictions", need: Helpdesk, act: (*call).evict,
+		about: "Evict a device. Past the token's hourly limit, it is held for a second admin.", params: clue,
+	}, {
+		id: "previewOffboarding", method: get, path: "/v1/offboardings/preview", need: Helpdesk, read: (*call).previewOffboarding, answer: admin.Leaver{},
+		about: "Say what offboarding a user would do.", params: []param{user.needed()},
+	}, {
+		id: "offboard", method: post, path: "/v1/offboardings", need: Helpdesk, act: (*call).offboard,
+		about: "Evict all of a user's devices, and end their enrolments. From a helpdesk, it is always held for a second admin.", params: []param{user.needed()},
+	}, {
+		id: "approvePhrase", method: post, path: "/v1/phrase-approvals", need: Admin, act: (*call).approvePhrase,
+		about:  "Co-sign a request for a new owner phrase. Make sure who is asking, since a thief can ask too.",
+		params: []param{user.needed(), {name: "code", about: "The eight digits that their device showed.", required: true}, device},
+	}, {
+		id: "listRequests", method: get, path: "/v1/requests", need: Auditor, read: (*call).requests, answer: list[admin.Approval]{},
+		about: "List the last week's requests for a second admin. The state is waiting, approved or refused.",
+	}, {
+		id: "getRequest", method: get, path: "/v1/requests/{id}", need: Auditor, read: (*call).request, answer: review{},
+		about: "Show a request, and how each of its rows stands.",
+	}, {
+		id: "approveRequest", method: post, path: "/v1/requests/{id}/approve", need: Admin, act: (*call).approve,
+		about: "Carry out another's request.",
+	}, {
+		id: "refuseRequest", method: post, path: "/v1/requests/{id}/refuse", need: Helpdesk, act: (*call).decline,
+		about: "Turn a request down. A helpdesk can only take back its own.",
+	}}
+}
