@@ -50,8 +50,8 @@ func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 	if len(hubAddrs) == 0 {
 		return nil, errors.New("an organisation needs at least one hub")
 	}
-	k := &keys{Root: org.NewKey(), Admin: org.NewKey()}
-	cert, err := org.CertifyAdmin(k.Root, name, org.KeyOf(k.Admin))
+	k := &keys{First: org.NewKey(), Admin: org.NewKey()}
+	cert, err := org.CertifyAdmin(k.First, name, org.KeyOf(k.Admin))
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 		}
 		k.Hubs = append(k.Hubs, key)
 	}
-	list, err := draft.Sign(k.Root)
+	list, err := draft.Sign(k.First)
 	if err != nil {
 		return nil, err
 	}

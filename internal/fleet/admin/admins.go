@@ -54,9 +54,14 @@ func (co *Colleagues) add(name string, role org.Role, expires int64, deliver fun
 			return fmt.Errorf("there is an admin called %q already: choose another name, or revoke that one first", name)
 		}
 		key := org.NewKey()
-		cert, err := org.Appoint(k.Root, name, org.KeyOf(key), role, expires)
+		cert, err := org.Appoint(k.First, name, org.KeyOf(key), role, expires)
 		if err != nil {
 			return err
+		}
+		if k.Later != nil { // Since the rotation, a certificate counts only if a list names it.
+			if list, err = co.lists.signNext(k, func(d *draft) error { d.Admins = append(d.Admins, cert.ID()); return nil }); err != nil {
+				return err
+			}
 		}
 		body, err := cbor.Marshal(invitation{Keys: (&keys{Admin: key, Cert: cert.Marshal()}).marshal(), Hubs: list.Marshal()})
 		// Noted first, so that no admin exists who cannot be revoked by name.
@@ -127,6 +132,7 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 			}
 			if co.self.register.IsAdmin(cert) {
 				d.Revoked = append(d.Revoked, cert.Key)
+				d.Admins = slices.DeleteFunc(d.Admins, func(id org.CertID) bool { return id == cert.ID() })
 			}
 		}
 		return nil

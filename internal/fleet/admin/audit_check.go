@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -35,6 +36,8 @@ type Verdict struct {
 	Forgotten string `json:"records_lost,omitempty"`
 	// Since is set if the report has only what has changed since then.
 	Since string `json:"since,omitempty"`
+	// OldRoot is the root key on which the report rests, if that is not the newest that was given.
+	OldRoot string `json:"replaced_root,omitempty"`
 }
 
 // Check verifies a report with nothing but the organisation's root key. It
@@ -42,7 +45,7 @@ type Verdict struct {
 // again from those, and requires the same rows. So not even the admin who signs
 // a report can put in it what did not happen, though they can leave things out.
 func (r *Report) Check(root org.Key) (Verdict, error) {
-	return check(root, func(add func(Row)) error {
+	return check([]org.Key{root}, func(add func(Row)) error {
 		for _, row := range r.Rows {
 			add(row)
 		}
@@ -51,24 +54,28 @@ func (r *Report) Check(root org.Key) (Verdict, error) {
 }
 
 // CheckReport is ParseReport and Check for a file of any size. A large one needs as much room for temporary files.
-func CheckReport(file io.Reader, root org.Key) (Verdict, error) {
-	return check(root, func(add func(Row)) error { return readReport(file, add) })
+// The report may rest on any of some root keys, the first first.
+func CheckReport(file io.Reader, roots ...org.Key) (Verdict, error) {
+	return check(roots, func(add func(Row)) error { return readReport(file, add) })
 }
 
 // A checker has a cursor in each section of a report.
 type checker struct {
-	root   org.Key
-	format int
-	at     [sectionCount]*cursor
+	trusted []org.Key // the root keys that the caller gave
+	root    org.Key   // the organisation's first, once the head has been read
+	format  int
+	at      [sectionCount]*cursor
 }
 
 var errRowsChanged = errors.New("the admin's signature does not fit: rows have been changed or removed")
+
+var errForeignReport = errors.New("the report was not made by an admin of the organisation with that root key; one from before a rotation needs the key of its time")
 
 func unproven(number int, row Row) error {
 	return fmt.Errorf("row %d (%s of %q) is not what the evidence says", number, row.Kind, row.User)
 }
 
-func check(root org.Key, read func(add func(Row)) error) (Verdict, error) {
+func check(roots []org.Key, read func(add func(Row)) error) (Verdict, error) {
 	report := newSections("")
 	defer report.close()
 	var verdict Verdict
@@ -86,7 +93,7 @@ func check(root org.Key, read func(add func(Row)) error) (Verdict, error) {
 	if err := cmp.Or(err, report.err(), misplaced); err != nil {
 		return Verdict{}, err
 	}
-	c, number := &checker{root: root}, 1
+	c, number := &checker{trusted: roots}, 1
 	for i := range report {
 		c.at[i], number = newCursor(&report[i], number), number+report[i].rows
 		defer c.at[i].stop()
@@ -114,7 +121,7 @@ func (c *checker) checkAll(verdict *Verdict, signed []byte) error {
 	if heard != nil {
 		err = witnesses.match(heard.witnessRows())
 	}
-	if err := cmp.Or(err, c.checkNotices()); err != nil {
+	if err := cmp.Or(err, c.checkNotices(admin, verdict)); err != nil {
 		return err
 	} else if err := c.checkCircles(heard); err != nil {
 		return err
@@ -137,9 +144,10 @@ func (c *checker) checkHead(head passage, verdict *Verdict) (*org.Cert, error) {
 		return nil, fmt.Errorf("the report was %w", org.ErrNewer)
 	}
 	admin, err := org.ParseCert(decode(first.Evidence))
-	if err != nil || admin.Root != c.root || !admin.Role.Covers(org.Auditor) || first != headRows(admin, max(c.format, 1), first.Time, nil, "", "")[0] {
-		return nil, errors.New("the report was not made by an admin of the organisation with that root key")
+	if err != nil || !admin.Role.Covers(org.Auditor) || first != headRows(admin, max(c.format, 1), first.Time, nil, "", "")[0] {
+		return nil, errForeignReport
 	}
+	c.root = admin.Root
 	verdict.By, verdict.Time = first.By, first.Time
 	for _, row := range head.rows[1:] { // These are the admin's word alone.
 		switch row.Kind {
@@ -154,7 +162,24 @@ func (c *checker) checkHead(head passage, verdict *Verdict) (*org.Cert, error) {
 	return admin, head.match(headRows(admin, c.format, first.Time, verdict.Absent, verdict.Forgotten, verdict.Since))
 }
 
-func (c *checker) checkNotices() error {
+// checkAuthor finds the newest trusted key that vouches for a report's admin. The first root key does so
+// by the certificate, and a later one by a hub list: its own, or a successor's.
+func (c *checker) checkAuthor(admin *org.Cert, notices []*org.Notice, verdict *Verdict) error {
+	for i, key := range slices.Backward(c.trusted) {
+		names := func(n *org.Notice) bool {
+			return n.List != nil && slices.Contains(n.List.Roots(), key) && n.List.IsAdmin(admin)
+		}
+		if key == admin.Root || slices.ContainsFunc(notices, names) {
+			if i < len(c.trusted)-1 {
+				verdict.OldRoot = key.String()
+			}
+			return nil
+		}
+	}
+	return errForeignReport
+}
+
+func (c *checker) checkNotices(admin *org.Cert, verdict *Verdict) error {
 	var notices []*org.Notice
 	for evidence := c.at[inNotices]; evidence.more && c.format > 1; {
 		number := evidence.number
@@ -166,6 +191,9 @@ func (c *checker) checkNotices() error {
 			return unproven(number, row)
 		}
 		notices = append(notices, n)
+	}
+	if err := c.checkAuthor(admin, notices, verdict); err != nil {
+		return err
 	}
 	for want := range noticeRows(notices) {
 		if said := c.at[inRegister]; want.Kind != rowNotice {

@@ -24,13 +24,15 @@ const (
 	rowAccount = "account" // one hub's signed account of it, as evidence
 )
 
-// policyRow describes a notice of kind Ruled, Sized or Released.
+// policyRow describes a notice of kind Ruled, Sized or Released, or a rotation.
 func policyRow(n *org.Notice) Row {
 	row := Row{Kind: rowPolicy, By: "the root key", Time: stamp(n.Time), State: "unlock " + org.UnlockLocal}
 	if n.Kind == org.Released {
 		row.Kind, row.User, row.DeviceID, row.State = rowRelease, n.User, n.Keys[0].String(), "may unlock once"
 	} else if n.Kind == org.Sized {
 		row.State = fmt.Sprint("depot size ", n.DepotSize)
+	} else if n.Rotates() {
+		row.State, row.MemberID = "root key rotated", n.List.CurrentRoot().String()
 	} else if n.NeedsHub() {
 		row.State = "unlock " + org.UnlockHub
 	}

@@ -33,7 +33,7 @@ func (op *Operator) SetDepotSize(ctx context.Context, size int64) error {
 	}
 	_, last := op.self.register.DepotSize()
 	sized := org.Statement{Kind: org.Sized, Time: max(time.Now().Unix(), last+1), DepotSize: size}
-	if err := op.self.register.Take(sized.SignAsRoot(op.lists.Hubs(), k.Root)); err != nil {
+	if err := op.self.register.Take(sized.SignAsRoot(op.lists.Hubs(), k.roots()...)); err != nil {
 		return err
 	}
 	_, err = op.DepotSize(ctx)

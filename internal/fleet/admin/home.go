@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/gofrs/flock"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/storage/identity"
 )
@@ -21,31 +21,46 @@ const (
 	hubsFile    = "hubs"
 	lockFile    = "admin-lock"
 	keysVersion = 1
+	// rotatedVersion has release 0.2.1 ask for an upgrade, where it would call the keys damaged.
+	rotatedVersion = 2
 )
 
-// keys is the sealed part of a home. Only the first admin's has the last three.
+// keys is the sealed part of a home. Only the first admin's has more than the first two.
 type keys struct {
-	_         struct{} `cbor:",toarray"`
 	Admin     ed25519.PrivateKey
 	Cert      []byte
-	Root      ed25519.PrivateKey
+	First     ed25519.PrivateKey // the first root key, which signs certificates; lists and notices take all the roots
 	Hubs      []ed25519.PrivateKey
-	Certified [][]byte // every admin's certificate
+	Certified [][]byte             // every admin's certificate
+	Later     []ed25519.PrivateKey // the root keys that rotations have made
+	Rotation  [][]byte             // the notices of the last, until a hub has them
 }
 
+// releasedFields is how many fields the keys have until a rotation, as in release 0.2.1.
+const releasedFields = 5
+
+// roots returns every root key, the first first.
+func (k *keys) roots() []ed25519.PrivateKey { return append([]ed25519.PrivateKey{k.First}, k.Later...) }
+
+// current returns the newest root key.
+func (k *keys) current() ed25519.PrivateKey { return k.roots()[len(k.Later)] }
+
 func (k *keys) marshal() []byte {
-	body, _ := cbor.Marshal(k) // Byte strings always encode.
+	body, _ := tuple.Marshal(k, releasedFields) // Byte strings always encode.
+	if k.Later != nil {
+		return append([]byte{rotatedVersion}, body...)
+	}
 	return append([]byte{keysVersion}, body...)
 }
 
 func parseKeys(data []byte) (*keys, error) {
-	if len(data) > 0 && data[0] > keysVersion {
+	if len(data) > 0 && data[0] > rotatedVersion {
 		return nil, fmt.Errorf("admin keys: %w", org.ErrNewer)
 	}
 	k := &keys{}
 	malformed := func(key ed25519.PrivateKey) bool { return len(key) != ed25519.PrivateKeySize }
-	if len(data) == 0 || data[0] != keysVersion || cbor.Unmarshal(data[1:], k) != nil ||
-		malformed(k.Admin) || len(k.Root) > 0 && malformed(k.Root) || slices.ContainsFunc(k.Hubs, malformed) {
+	if len(data) == 0 || data[0] < keysVersion || tuple.Unmarshal(data[1:], k, releasedFields) != nil ||
+		malformed(k.Admin) || len(k.First) > 0 && malformed(k.First) || slices.ContainsFunc(slices.Concat(k.Hubs, k.Later), malformed) {
 		return nil, errors.New("these are not an admin's keys")
 	}
 	return k, nil
@@ -85,7 +100,7 @@ func (h home) create(k *keys, list *org.HubList) error {
 		if err := errors.Join(h.dir.Mkdir(ledgerDir), disk.WriteFile(h.dir, hubsFile, list.Marshal())); err != nil {
 			return err
 		}
-		if k.Root != nil {
+		if k.First != nil {
 			if err := disk.WriteFile(h.dir, firstMetFile, nil); err != nil {
 				return err
 			}

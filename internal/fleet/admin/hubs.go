@@ -29,6 +29,21 @@ func hubKey(root ed25519.PrivateKey, salt []byte, addr string) ed25519.PrivateKe
 	return ed25519.NewKeyFromSeed(mac.Sum(nil))
 }
 
+// derivedKey returns the private key of a hub that one of some root keys added, or nil.
+func (me *credentials) derivedKey(h org.Hub, roots ...ed25519.PrivateKey) ed25519.PrivateKey {
+	for _, change := range me.register.Changes() {
+		if !slices.ContainsFunc(change.Added, h.Is) {
+			continue
+		}
+		for _, root := range roots {
+			if key := hubKey(root, change.Salt, h.Addr); org.KeyOf(key) == h.Key {
+				return key
+			}
+		}
+	}
+	return nil
+}
+
 func addHub(list *org.HubList, addr string, key ed25519.PrivateKey) error {
 	host, port, err := net.SplitHostPort(addr)
 	if n, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || n == 0 || host == "" {
@@ -68,8 +83,8 @@ func (op *Operator) HubConfig(addr string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, change := range op.self.register.Changes() {
-		k.Hubs = append(k.Hubs, hubKey(k.Root, change.Salt, addr))
+	if key := op.self.derivedKey(list.Hubs[i], k.roots()...); key != nil {
+		k.Hubs = append(k.Hubs, key)
 	}
 	for _, key := range k.Hubs {
 		if org.KeyOf(key) == list.Hubs[i].Key {

@@ -53,7 +53,7 @@ func (h *hubLists) adopt(list *org.HubList) {
 	defer h.mu.Unlock()
 	if allowed && list.Replaces(h.list) {
 		h.list = list
-	} else if list.Root == h.list.Root && list.Serial >= h.list.Serial && !bytes.Equal(list.Marshal(), h.list.Marshal()) {
+	} else if list.Descends(h.list) && list.Serial >= h.list.Serial && !bytes.Equal(list.Marshal(), h.list.Marshal()) {
 		h.rival = max(h.rival, list.Serial)
 	}
 }
@@ -121,26 +121,42 @@ func (h *hubLists) draftAfter(last *org.HubList) *draft {
 // relist signs and saves the next list, with a notice of what edit changed.
 func (h *hubLists) relist(edit func(*draft) error) (next *org.HubList, err error) {
 	err = h.self.home.locked(func() error {
-		k, keysErr := h.self.rootKeys()
-		last, listErr := ReadHubs(string(h.self.home.dir))
-		if err := errors.Join(keysErr, listErr, h.self.register.Refresh()); err != nil {
-			return err
+		k, err := h.self.rootKeys()
+		if err == nil {
+			next, err = h.signNext(k, edit)
 		}
-		d := h.draftAfter(last)
-		d.root, d.change = k.Root, org.Statement{Kind: org.Relisted, Time: time.Now().Unix(), Salt: []byte(rand.Text())}
-		if err := edit(d); err != nil {
-			return err
-		}
-		if next, err = d.Sign(k.Root); err != nil {
-			return err
-		}
-		if err := h.self.register.Take(d.change.SignAsRoot(next, k.Root)); err != nil {
-			return err
-		}
-		_ = disk.WriteFile(h.self.home.dir, hubsFile, next.Marshal()) // The notice has the list, so the change stands.
-		return nil
+		return err
 	})
 	return next, err
+}
+
+// signNext is relist for a caller that has locked the home.
+func (h *hubLists) signNext(k *keys, edit func(*draft) error) (*org.HubList, error) {
+	d, err := h.newDraft(k)
+	if err != nil {
+		return nil, err
+	} else if err := edit(d); err != nil {
+		return nil, err
+	}
+	next, err := d.Sign(k.roots()...)
+	if err != nil {
+		return nil, err
+	} else if err := h.self.register.Take(d.change.SignAsRoot(next, k.roots()...)); err != nil {
+		return nil, err
+	}
+	_ = disk.WriteFile(h.self.home.dir, hubsFile, next.Marshal()) // The notice has the list, so the change stands.
+	return next, nil
+}
+
+// newDraft begins the list that follows the one in the home, which the caller has locked.
+func (h *hubLists) newDraft(k *keys) (*draft, error) {
+	last, err := ReadHubs(string(h.self.home.dir))
+	if err := errors.Join(err, h.self.register.Refresh()); err != nil {
+		return nil, err
+	}
+	d := h.draftAfter(last)
+	d.root, d.change = k.current(), org.Statement{Kind: org.Relisted, Time: time.Now().Unix(), Salt: []byte(rand.Text())}
+	return d, nil
 }
 
 // accepts reports whether a hub's copy counts towards accepting an eviction. Under

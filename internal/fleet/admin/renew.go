@@ -46,12 +46,12 @@ func (co *Colleagues) Renew(name string, until time.Time) error {
 		return fmt.Errorf("the certificate of %q lasts until %s already: to end it sooner, revoke them", name, spell(when(expires)))
 	}
 	renewal := org.Statement{Kind: org.Renewed, Time: time.Now().Unix(), Keys: []org.Key{certs[i].Key}, Expires: until.Unix()}
-	return co.self.register.Take(renewal.SignAsRoot(co.lists.Hubs(), k.Root))
+	return co.self.register.Take(renewal.SignAsRoot(co.lists.Hubs(), k.roots()...))
 }
 
 // showRenewal comes first on a connection, since a hub that has lost its disk knows only the certificate's own date.
 func (me *credentials) showRenewal(ctx context.Context, hub *wire.Caller) {
 	if _, renewal := me.register.Expiry(me.cert); renewal != nil {
-		_, _ = wire.Call[wire.Done](ctx, hub, &wire.Notices{Notices: [][]byte{renewal.Marshal()}}) // The next call reports a refusal.
+		_, _ = wire.Call[wire.Done](ctx, hub, &wire.Notices{Notices: me.register.Grounded(renewal)}) // The next call reports a refusal.
 	}
 }

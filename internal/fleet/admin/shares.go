@@ -62,9 +62,9 @@ func (lk *Locking) SetPolicy(ctx context.Context, unlock string) error {
 		policy.Time = max(policy.Time, last.Time+1)
 	}
 	if unlock == org.UnlockHub {
-		policy.Escrow = share.EscrowKey(k.Root)
+		policy.Escrow = share.EscrowKey(k.current())
 	}
-	if err := lk.self.register.Take(policy.SignAsRoot(lk.lists.Hubs(), k.Root)); err != nil {
+	if err := lk.self.register.Take(policy.SignAsRoot(lk.lists.Hubs(), k.roots()...)); err != nil {
 		return err
 	}
 	_, err = lk.Policy(ctx)
@@ -73,7 +73,7 @@ func (lk *Locking) SetPolicy(ctx context.Context, unlock string) error {
 
 // A restorer remakes pieces with the root key.
 type restorer struct {
-	root    ed25519.PrivateKey
+	roots   []ed25519.PrivateKey
 	recover func(share.Ticket) (share.Share, error)
 	list    *org.HubList
 	hubs    map[org.Key]*wire.Caller // those that answered at first
@@ -127,7 +127,7 @@ func (lk *Locking) newRestorer(ctx context.Context) (*restorer, error) {
 		}
 		return nil, errors.New("the hubs have changed: try again")
 	})
-	r := &restorer{root: k.Root, recover: share.Recoverer(k.Root), list: lk.lists.Hubs(), hubs: map[org.Key]*wire.Caller{}}
+	r := &restorer{roots: k.roots(), recover: share.Recoverer(k.roots()...), list: lk.lists.Hubs(), hubs: map[org.Key]*wire.Caller{}}
 	for _, reply := range replies {
 		if i, err := findHub(r.list, reply.addr); err == nil {
 			r.hubs[r.list.Hubs[i].Key] = reply.caller
@@ -242,7 +242,7 @@ func (r *restorer) takers(t share.Ticket, once bool) []org.Hub {
 func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, once bool) map[share.Home]bool {
 	batches, changed := map[org.Key]*share.Restoration{}, map[share.Home]bool{}
 	for hub := range r.hubs {
-		batches[hub] = &share.Restoration{Root: r.list.Root, Hub: hub, Once: once}
+		batches[hub] = &share.Restoration{Root: r.list.CurrentRoot(), Hub: hub, Once: once}
 	}
 	for home, l := range homes {
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
@@ -275,7 +275,7 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 		if batch.Deposits == nil && batch.Beside == nil {
 			continue
 		}
-		restored := callHub[wire.Restored](ctx, r, hub, &wire.Restore{Restoration: share.Sign(*batch, r.root)})
+		restored := callHub[wire.Restored](ctx, r, hub, &wire.Restore{Restoration: share.Sign(*batch, r.roots[len(r.roots)-1])})
 		if restored == nil {
 			continue
 		}
@@ -429,7 +429,7 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 		return device, fmt.Errorf("%s has not asked a hub since it was removed: have its owner run `lockbox unlock` or `lockbox up` on it, and try again", t.device.Name)
 	}
 	notice := org.Statement{Kind: org.Released, Time: time.Now().Unix(), User: t.User(), Keys: []org.Key{org.Key(t.device.ID)}}
-	if err := lk.self.register.Take(notice.SignAsRoot(r.list, r.root)); err != nil {
+	if err := lk.self.register.Take(notice.SignAsRoot(r.list, r.roots...)); err != nil {
 		return device, err
 	}
 	if _, err := lk.pool.consult(ctx); err != nil {

@@ -76,7 +76,7 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 			return nil
 		}
 		if hubs, ok := m.(*wire.Hubs); ok {
-			d.list.learn(hubs.List)
+			d.learnFromCaller(hubs.List)
 		}
 		if list := d.list.get(); list != told {
 			c.Send(&wire.Hubs{List: list.Marshal()})
@@ -109,6 +109,9 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire.Message) (wire.Message, error) {
 	if err := d.forbidden(admin, m); err != nil {
 		return nil, err
+	}
+	if offered, ok := m.(*wire.Notices); ok {
+		d.awaitRivals(ctx, offered.Notices...)
 	}
 	switch m.(type) {
 	case *wire.Submit, *wire.Notices:

@@ -101,6 +101,7 @@ func (p *peers) takeOver(ctx context.Context, l *peerLink, m *wire.Handover) wir
 	}
 	kept := &wire.Kept{}
 	for _, news := range m.Circles {
+		news.Update.Records = nil // They are fetched from the hub's address, so a copy of its key brings in none.
 		if p.store.take(l, &news) {
 			r := p.store.open(news.Have.Circle)
 			if news.Have.Within(r.queued()) {

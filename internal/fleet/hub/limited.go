@@ -91,7 +91,7 @@ func (d *desk) takeNotices(ctx context.Context, c *wire.Conn, admin *org.Cert, n
 			own, requests = append(own, data), append(requests, sha256.Sum256(data))
 		}
 	}
-	err := d.register.Take(free...)
+	err := d.register.TakeOffered(free...)
 	if err != nil || len(own)+len(endings) == 0 {
 		return err
 	}

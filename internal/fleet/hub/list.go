@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pace"
@@ -57,6 +58,8 @@ func openListFile(fsys disk.FS, configured *org.HubList, r *register.Register, l
 		return nil, fmt.Errorf("the home's %w; a hub can start from an empty home", err)
 	case f.saved.Root != configured.Root:
 		return nil, fmt.Errorf("this home belongs to a hub of another organisation, %q: choose another with --home", f.saved.Org)
+	case !configured.Descends(f.saved) && !f.saved.Descends(configured):
+		return nil, errors.New("this home has followed another rotation of the root key than the configuration has: start the hub from an empty home")
 	case !configured.Replaces(f.saved) || !r.Allows(configured):
 		f.list = f.saved
 	}
@@ -136,13 +139,34 @@ func (f *listFile) adopt(list *org.HubList) {
 	f.list, f.changed = list, make(chan struct{})
 }
 
+// awaitRivals has a hub that has just started hear the others before it takes a rotation from a
+// caller's lists or notices. It cannot go back on one, and may have been down during another.
+func (s *server) awaitRivals(ctx context.Context, signed ...[]byte) {
+	rotates := func(data []byte) bool {
+		list, _ := org.ParseHubList(data)
+		if n, err := org.DecodeNotice(data); list == nil && err == nil {
+			list = n.List
+		}
+		return list != nil && len(list.Rotations) > len(s.list.get().Rotations)
+	}
+	if time.Since(s.peers.began) < witnessWait && slices.ContainsFunc(signed, rotates) {
+		s.peers.awaitWitnesses(ctx)
+	}
+}
+
+// learnFromCaller takes a list that anyone may have sent.
+func (s *server) learnFromCaller(data []byte) {
+	s.awaitRivals(context.Background(), data)
+	s.list.learn(data)
+}
+
 // exchangeLists leaves both ends with the newer of their hub lists. A device
 // gives only a digest at first, and sends its list if it is sent another.
 func (s *server) exchangeLists(c *wire.Conn, theirs []byte) {
 	if bytes.Equal(theirs, wire.ListDigest(s.list.get())) {
 		return
 	}
-	s.list.learn(theirs)
+	s.learnFromCaller(theirs)
 	if ours := s.list.get().Marshal(); !bytes.Equal(ours, theirs) {
 		c.Write(0, &wire.Hubs{List: ours})
 	}

@@ -68,6 +68,9 @@ func (s *server) logNotice(n *org.Notice) {
 	case org.Released:
 		log.Info("the root key released a removed device", "user", n.User, "device", n.Keys[0].String())
 	case org.Listed, org.Relisted:
+		if n.Rotates() {
+			log.Info("the root key was rotated", "root", n.List.CurrentRoot().String())
+		}
 		log.Info("the root key signed a hub list", "serial", n.List.Serial, "revoked_admins", fmt.Sprint(n.List.RevokedAdmins()))
 	}
 }

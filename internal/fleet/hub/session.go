@@ -280,7 +280,7 @@ func (s *server) awaitLog(d *session) (*wire.Log, error) {
 		_, m, err := d.conn.Read()
 		switch m := m.(type) {
 		case *wire.Hubs:
-			s.list.learn(m.List)
+			s.learnFromCaller(m.List)
 		case *wire.Ping:
 			d.conn.Write(0, m)
 		default:
@@ -359,7 +359,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 	case *wire.Announce:
 		d.room.announce(d, reachable(m.Addrs, d.conn.RemoteAddr()))
 	case *wire.Hubs:
-		s.list.learn(m.List)
+		s.learnFromCaller(m.List)
 	case *wire.Invite:
 		s.relay.openInvite(d, m)
 	default:

@@ -79,7 +79,7 @@ func (s *shares) knowsRemoved(home share.Home) bool {
 // restore takes pieces that the root key has remade.
 func (s *shares) restore(ctx context.Context, admin *org.Cert, m *wire.Restore) (*wire.Restored, error) {
 	r, err := m.Restoration.Open()
-	if err != nil || r.Root != s.store.root || r.Hub != org.KeyOf(s.key) {
+	if err != nil || r.Root != s.register.CurrentRoot() || r.Hub != org.KeyOf(s.key) {
 		return nil, errors.New("only the root key can restore shares")
 	}
 	s.peers.follow() // The list may have changed a moment ago.

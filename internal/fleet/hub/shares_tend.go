@@ -38,7 +38,12 @@ func testimony(e *vault.Entry) wire.Testimony {
 // testify answers another hub.
 func (s *shares) testify(home share.Home) (*wire.Testimony, error) {
 	e, err := s.get(home)
-	return new(s.dated(home, testimony(e))), err
+	t := testimony(e)
+	if t.Sound { // A device that seals its share again to a new root key hands in the ticket only if it is asked.
+		ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
+		t.Unheard = t.Unheard || s.register.Policy().Outdates(ticket.Policy)
+	}
+	return new(s.dated(home, t)), err
 }
 
 // poll asks each of a home's keepers, this hub among them. An absent one's answer is nil.

@@ -53,6 +53,7 @@ type adminCmd struct {
 	Accept adminAcceptCmd `cmd:"" help:"Become an admin, with the file from 'admin add'."`
 	Revoke adminRevokeCmd `cmd:"" help:"Revoke an admin."`
 	Renew  adminRenewCmd  `cmd:"" help:"Put off the expiry of an admin's certificate."`
+	Root   adminRootCmd   `cmd:"" help:"Show the root key, or rotate it."`
 	Refill adminRefillCmd `cmd:"" help:"Give the hubs all that this admin has signed."`
 }
 
@@ -143,8 +144,8 @@ func streamPrivate(path string, write func(io.Writer) error) error {
 
 func describeAdmin(e *env, a *admin.Admin, next string) error {
 	list := a.Hubs()
-	return e.result(map[string]string{"organisation": list.Org, "admin": a.Name(), "root": list.Root.String()}, func() {
-		e.printf("You are the admin %q of %s, whose root key is\n  %v\n%s", a.Name(), list.Org, list.Root, next)
+	return e.result(map[string]string{"organisation": list.Org, "admin": a.Name(), "root": list.CurrentRoot().String()}, func() {
+		e.printf("You are the admin %q of %s, whose root key is\n  %v\n%s", a.Name(), list.Org, list.CurrentRoot(), next)
 	})
 }
 

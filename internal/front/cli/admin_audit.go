@@ -38,7 +38,7 @@ func (c *adminAuditCmd) Run(ctx context.Context, e *env) (err error) {
 		if report != nil {
 			defer report.Close()
 		}
-		return answered(err, func() error { return c.write(e, report, a.Hubs().Root.String()) })
+		return answered(err, func() error { return c.write(e, report, a.Hubs().CurrentRoot().String()) })
 	})
 }
 
@@ -64,7 +64,7 @@ type adminCheckAuditCmd struct {
 }
 
 func (c *adminCheckAuditCmd) Run(e *env) error {
-	root, err := c.rootKey(e)
+	roots, err := c.rootKeys(e)
 	if err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (c *adminCheckAuditCmd) Run(e *env) error {
 		return err
 	}
 	defer file.Close()
-	v, err := admin.CheckReport(file, root)
+	v, err := admin.CheckReport(file, roots...)
 	if errors.Is(err, admin.ErrNotAReport) {
 		return fmt.Errorf("%s: %w", c.File, err)
 	} else if err != nil {
@@ -85,6 +85,9 @@ func (c *adminCheckAuditCmd) Run(e *env) error {
 		if v.Since != "" {
 			e.printf("It has only the circles and enrolments that have changed since %s.", v.Since)
 		}
+		if v.OldRoot != "" {
+			e.printf("It rests on a root key that has been replaced, %s. If that was stolen, trust only a copy from before the theft.", v.OldRoot)
+		}
 	})
 	if err == nil && len(v.Absent) > 0 {
 		return waitError(fmt.Errorf("the report is partial: it was made without %s", strings.Join(v.Absent, ", ")))
@@ -94,21 +97,21 @@ func (c *adminCheckAuditCmd) Run(e *env) error {
 	return err
 }
 
-func (c *adminCheckAuditCmd) rootKey(e *env) (org.Key, error) {
+func (c *adminCheckAuditCmd) rootKeys(e *env) ([]org.Key, error) {
 	if c.Root != "" {
 		key, err := hex.DecodeString(c.Root)
 		if err != nil || len(key) != len(org.Key{}) {
-			return org.Key{}, usageError(errors.New("--root takes the 64 hexadecimal digits that `lockbox admin status` shows"))
+			return nil, usageError(errors.New("--root takes the 64 hexadecimal digits that `lockbox admin status` shows"))
 		}
-		return org.Key(key), nil
+		return []org.Key{org.Key(key)}, nil
 	}
 	home, err := e.home(adminRole)
 	if err != nil {
-		return org.Key{}, err
+		return nil, err
 	}
 	list, err := admin.ReadHubs(home)
 	if err != nil {
-		return org.Key{}, usageError(errors.New("this is not an admin's home, so give the organisation's root key with --root"))
+		return nil, usageError(errors.New("this is not an admin's home, so give the organisation's root key with --root"))
 	}
-	return list.Root, nil
+	return list.Roots(), nil
 }

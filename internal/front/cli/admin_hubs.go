@@ -173,10 +173,10 @@ func (adminStatusCmd) Run(ctx context.Context, e *env) error {
 			Organisation string `json:"organisation"`
 			Root         string `json:"root"`
 			*admin.Overview
-		}{list.Org, list.Root.String(), o}, func() {
+		}{list.Org, list.CurrentRoot().String(), o}, func() {
 			e.table(nil, [][]string{
 				{"Organisation", list.Org},
-				{"Root key", list.Root.String()},
+				{"Root key", list.CurrentRoot().String()},
 				{"Users", fmt.Sprint(o.Users)},
 				{"Devices", fmt.Sprintf("%d, of which %d online", o.Devices, o.Online)},
 				{"Open evictions", fmt.Sprint(o.OpenCount)},

@@ -29,27 +29,32 @@ type Hub struct {
 // Being listed is a hub's certificate, so dropping a hub also revokes it. A
 // list replaces any with a lower serial number. Once signed it is immutable.
 type HubList struct {
-	Root    Key
+	Root    Key    // the first root key, by which the organisation is known
 	Org     string // the organisation's name
 	Serial  uint64
 	Hubs    []Hub
 	Revoked []Key // admins from whom hubs take nothing new, and the labels that carry the hubs' sites
 
+	Rotations []Rotation // from Root to the current root key
+	RotatedAt int64      // Unix seconds; later than every policy of an earlier root key
+	Admins    []CertID   // after a rotation, the admins who are not revoked
+
 	raw []byte
 }
 
-// Sign returns a signed copy of l, with Root set.
-func (l HubList) Sign(root ed25519.PrivateKey) (*HubList, error) {
+// Sign returns a signed copy of l, with Root set. It takes the organisation's root keys, the first first.
+func (l HubList) Sign(roots ...ed25519.PrivateKey) (*HubList, error) {
 	if err := l.labelSites(); err != nil {
 		return nil, err
 	}
-	if len(l.Hubs) > MaxHubs || len(l.Revoked) > MaxRevoked {
-		return nil, fmt.Errorf("a hub list holds at most %d hubs, and %d revoked admins and hubs with a site", MaxHubs, MaxRevoked)
+	slots := l.slots()
+	if len(l.Hubs) > MaxHubs || len(slots) > MaxRevoked {
+		return nil, fmt.Errorf("a hub list holds at most %d hubs, and %d revoked admins and hubs with a site; after a rotation the other admins count too, and each root key thrice", MaxHubs, MaxRevoked)
 	}
 	if err := CheckName(l.Org); err != nil {
 		return nil, fmt.Errorf("organisation: %w", err)
 	}
-	l.Root = KeyOf(root)
+	l.Root = KeyOf(roots[0])
 	var b cryptobyte.Builder
 	b.AddUint8(formatVersion)
 	b.AddBytes(l.Root[:])
@@ -63,11 +68,11 @@ func (l HubList) Sign(root ed25519.PrivateKey) (*HubList, error) {
 		addName(&b, h.Addr)
 		b.AddBytes(h.Key[:])
 	}
-	b.AddUint16(uint16(len(l.Revoked)))
-	for _, k := range l.Revoked {
+	b.AddUint16(uint16(len(slots)))
+	for _, k := range slots {
 		b.AddBytes(k[:])
 	}
-	return ParseHubList(sign(root, hubListDomain, b.BytesOrPanic()))
+	return ParseHubList(l.signAsRoot(roots, hubListDomain, b.BytesOrPanic()))
 }
 
 // Marshal returns the signed bytes, which the caller must not change.
@@ -78,7 +83,10 @@ func ParseHubList(data []byte) (*HubList, error) {
 	l := &HubList{raw: bytes.Clone(data)}
 	err := l.decode(data)
 	if err == nil {
-		err = verify(l.Root, hubListDomain, data)
+		err = l.verifyAsRoot(hubListDomain, data)
+	}
+	if err == nil {
+		err = l.verifyRotations()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("hub list: %w", err)
@@ -109,12 +117,14 @@ func (l *HubList) decode(s cryptobyte.String) error {
 	for i := range keys {
 		s.CopyBytes(keys[i][:])
 	}
-	l.SetRevoked(keys)
-	return nil
+	return l.readSlots(keys)
 }
 
-// Replaces reports whether l is a later list of the same organisation.
-func (l *HubList) Replaces(old *HubList) bool { return l.Root == old.Root && l.Serial > old.Serial }
+// Replaces reports whether l is a later list of the same organisation. A later root key's
+// is so whatever its serial, which a thief of the earlier key could have used up.
+func (l *HubList) Replaces(old *HubList) bool {
+	return l.Descends(old) && (l.Serial > old.Serial || len(l.Rotations) > len(old.Rotations))
+}
 
 // Successor returns the signed list in data if it replaces l, and otherwise nil.
 func (l *HubList) Successor(data []byte) *HubList {
@@ -135,5 +145,5 @@ func (l *HubList) IsHub(key Key) bool {
 // IsAdmin reports whether a verified certificate names an admin of this
 // organisation, in any role, who has not been revoked.
 func (l *HubList) IsAdmin(c *Cert) bool {
-	return c.Role.Covers(Auditor) && c.Root == l.Root && !slices.Contains(l.Revoked, c.Key)
+	return l.Appointed(c) && !slices.Contains(l.Revoked, c.Key)
 }

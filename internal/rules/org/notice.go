@@ -56,6 +56,9 @@ type Statement struct {
 	Request NoticeID `cbor:"30,keyasint,omitzero"`
 
 	DepotSize int64 `cbor:"21,keyasint,omitempty"` // the bytes that each circle may hold at a depot
+
+	Rotation bool       `cbor:"49,keyasint,omitempty"` // the list is the first by its root key
+	Upheld   []NoticeID `cbor:"50,keyasint,omitempty"` // then, the notices of earlier root keys that stand
 }
 
 // An Enrollee is a user, and the key of one enrolment.
@@ -83,6 +86,8 @@ type noticeBody struct {
 	Statement
 	Admin []byte `cbor:"3,keyasint,omitempty"`
 	List  []byte `cbor:"4,keyasint,omitempty"`
+	// Countersignature must be encoded last.
+	Countersignature []byte `cbor:"51,keyasint,omitempty"`
 }
 
 func (b noticeBody) encode() []byte {
@@ -105,9 +110,14 @@ func (s Statement) SignAsAdmin(admin *Cert, key ed25519.PrivateKey) []byte {
 	return sign(key, noticeDomain, noticeBody{Statement: s, Admin: admin.Marshal()}.encode())
 }
 
-// SignAsRoot returns a notice by the root key, which goes with a list.
-func (s Statement) SignAsRoot(list *HubList, root ed25519.PrivateKey) []byte {
-	return sign(root, noticeDomain, noticeBody{Statement: s, List: list.Marshal()}.encode())
+// SignAsRoot returns a notice by the root key, which goes with a list. It takes the
+// organisation's root keys, the first first.
+func (s Statement) SignAsRoot(list *HubList, roots ...ed25519.PrivateKey) []byte {
+	body := noticeBody{Statement: s, List: list.Marshal()}
+	if list.Rotated() {
+		body.Countersignature = make([]byte, ed25519.SignatureSize)
+	}
+	return list.signAsRoot(roots, noticeDomain, body.encode())
 }
 
 // IDOfNotice returns the id that some bytes have as a notice.
@@ -123,12 +133,15 @@ func ParseNotice(data []byte) (*Notice, error) {
 	if err != nil {
 		return nil, err
 	}
-	signer := n.Root()
 	if n.Admin != nil {
-		signer, err = n.Admin.Key, n.Admin.Verify()
+		err = n.Admin.Verify()
 	}
-	if err == nil && n.Kind > Listed {
-		err = verify(signer, noticeDomain, data)
+	switch {
+	case err != nil || n.Kind <= Listed:
+	case n.Admin != nil:
+		err = verify(n.Admin.Key, noticeDomain, data)
+	default:
+		err = n.List.verifyAsRoot(noticeDomain, data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("notice: %w", err)
@@ -182,7 +195,10 @@ func (n *Notice) wellFormed(signature []byte) bool {
 	return n.Kind > Sized && signed && (byAdmin || n.List != nil)
 }
 
-// Root returns the root key of the notice's organisation.
+// Rotates reports whether the notice announces a rotation of the root key.
+func (n *Notice) Rotates() bool { return n.Kind == Relisted && n.Rotation }
+
+// Root returns the first root key of the notice's organisation.
 func (n *Notice) Root() Key {
 	if n.Admin != nil {
 		return n.Admin.Root

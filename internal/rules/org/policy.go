@@ -11,11 +11,13 @@ const (
 // NeedsHub reports whether a notice, which may be nil, is the hub policy.
 func (n *Notice) NeedsHub() bool { return n != nil && n.Kind == Ruled && len(n.Escrow) > 0 }
 
-// ParsePolicy verifies that some bytes are a root key's policy.
-func ParsePolicy(data []byte, root Key) (*Notice, error) {
+// ParsePolicy verifies that some bytes are a policy by a list's root key, or a later one.
+func ParsePolicy(data []byte, list *HubList) (*Notice, error) {
 	n, err := ParseNotice(data)
-	if err == nil && (n.Kind != Ruled || n.Root() != root) {
+	if err == nil && (n.Kind != Ruled || n.Root() != list.Root) {
 		return nil, errors.New("the notice is not this organisation's policy")
+	} else if err == nil && !list.Honours(n) {
+		return nil, ErrOldRoot
 	}
 	return n, err
 }

@@ -62,16 +62,21 @@ func (s Share) Escrow(home Home, key []byte) ([]byte, error) {
 	return hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), home.escrowInfo(), s[:])
 }
 
-// Recoverer returns a function that opens tickets' escrows. It is safe for
-// concurrent use.
-func Recoverer(root ed25519.PrivateKey) func(Ticket) (Share, error) {
-	key := escrowKey(root)
+// Recoverer returns a function that opens tickets' escrows with any of some root keys, and
+// tries the last first. It is safe for concurrent use.
+func Recoverer(roots ...ed25519.PrivateKey) func(Ticket) (Share, error) {
+	var keys []hpke.PrivateKey
+	for _, root := range slices.Backward(roots) {
+		keys = append(keys, escrowKey(root))
+	}
 	return func(t Ticket) (Share, error) {
-		plain, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), t.Home.escrowInfo(), t.Escrow)
-		if err != nil || len(plain) != len(Share{}) {
-			return Share{}, errors.New("the home's share is not sealed to this root key")
+		for _, key := range keys {
+			plain, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES256GCM(), t.Home.escrowInfo(), t.Escrow)
+			if err == nil && len(plain) == len(Share{}) {
+				return Share(plain), nil
+			}
 		}
-		return Share(plain), nil
+		return Share{}, errors.New("the home's share is not sealed to this root key")
 	}
 }
 

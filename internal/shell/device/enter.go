@@ -364,7 +364,7 @@ func (h *home) prepare(keys, old *identity.Keys, e *entrance) error {
 func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book, writeLog func() error) (Membership, error) {
 	for _, step := range []func() error{
 		func() error { return keys.Save(h.Disk, identity.JoiningFile, h.Secret) },
-		func() error { return h.saveHubs(hubs) },
+		func() error { return h.saveHubs(h.heed(hubs)) },
 		func() error { return mesh.Remember(h.Disk, book) },
 		writeLog,
 		func() error { return h.Disk.Rename(identity.JoiningFile, identity.KeysFile) },

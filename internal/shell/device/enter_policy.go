@@ -41,7 +41,7 @@ func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, 
 	if list == nil {
 		return entrance{}, nil
 	}
-	e := entrance{now: h.Now, hubs: hubsAt(h.Network, who, list, func([]byte) {})}
+	e := entrance{now: h.Now, hubs: hubsAt(h.Network, who, h.heed(list), func([]byte) {})}
 	var err error
 	switch e.policy, err = e.hubs.Policy(ctx, founding, brief && !knownOn); {
 	case wire.Refused(err, wire.Denied):

@@ -162,6 +162,15 @@ func checkHubs(hubs *org.HubList, log *circle.Log) error {
 	return nil
 }
 
+// heed returns a list from an enrolment or a sponsor, or else the home's own, if that has a
+// rotation of the same organisation's root key which the other lacks.
+func (h *home) heed(hubs *org.HubList) *org.HubList {
+	if own, _ := Hubs(h.Disk); own != nil && hubs != nil && own.Root == hubs.Root && !hubs.Descends(own) { // A damaged one is replaced.
+		return own
+	}
+	return hubs
+}
+
 func (h *home) saveHubs(hubs *org.HubList) error {
 	if hubs == nil {
 		return disk.Discard(h.Disk, hubsFile)

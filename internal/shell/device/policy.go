@@ -275,20 +275,25 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 	}
 	l.stalled.Store(nil)
 	held, _ := keys.Ticket.Peek() // Without one, any policy is newer.
-	policy, err := org.ParsePolicy(m.Notice, hubs.List().Root)
+	policy, err := org.ParsePolicy(m.Notice, hubs.List())
 	current := err == nil && policy.Time >= held.Policy
 	// The disk that the share has reached may be another home's, for which a copy's new keys would vouch.
 	anothers := l.copied || m.Noted >= m.Broken && !unlock.Asked(h.Disk)
 	broken := !l.Sealed() || m.Broken >= keys.Generation && !anothers
-	switch news := current && policy.Time > held.Policy; {
-	case current && policy.NeedsHub() && broken && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
+	news := current && policy.Time > held.Policy
+	// Whoever has an earlier root key may have kept the ticket, so sealing the same share again would not do.
+	outdated := news && policy.Outdates(held.Policy) && !l.copied && m.Broken < keys.Generation
+	switch {
+	case outdated && !broken && m.Held == 0 && m.Lacking == nil: // The keepers' word on the seal follows.
+		return nil
+	case current && policy.NeedsHub() && (broken || outdated) && l.OfflineUntil().IsZero() && l.d.Log().Live(l.d.id):
 		if err = l.renew(ctx, hubs, policy); err != nil {
 			l.stalled.Store(&err)
 		}
 		return err
 	case keys.Ticket == nil:
 		return nil
-	case news && policy.NeedsHub(): // It was off for a while, unheard.
+	case news && policy.NeedsHub(): // It was off for a while, unheard, or has another root key.
 		return l.save(func(keys *identity.Keys) error {
 			err := keys.SignTicket(policy)
 			keys.Ticket = committed(keys, hubs.List())

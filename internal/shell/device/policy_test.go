@@ -135,7 +135,7 @@ func TestAStaleHubCannotTurnThePolicyOff(t *testing.T) {
 	report, err := helpdesk.Fleet.Audit(a.ctx())
 	a.check(err)
 	for _, row := range report.Rows {
-		if n, err := org.ParsePolicy(decodeEvidence(row.Evidence), helpdesk.Hubs().Root); err == nil && !n.NeedsHub() {
+		if n, err := org.ParsePolicy(decodeEvidence(row.Evidence), helpdesk.Hubs()); err == nil && !n.NeedsHub() {
 			old = &wire.Policy{Notice: n.Marshal()}
 		}
 	}

@@ -133,7 +133,10 @@ func (h Hubs) Policy(ctx context.Context, founding *circle.Log, brief bool) (new
 			err = errors.Join(err, a.err)
 			continue
 		}
-		if policy, err := org.ParsePolicy(a.policy.Notice, list.Root); err == nil && (newest == nil || policy.Time > newest.Time) {
+		if policy, bad := org.ParsePolicy(a.policy.Notice, h.List()); errors.Is(bad, org.ErrOldRoot) {
+			err = errors.Join(err, errors.New("a hub has yet to get the new root key's policy"))
+			continue
+		} else if bad == nil && (newest == nil || policy.Time > newest.Time) {
 			newest = policy
 		}
 		if needed--; needed == 0 {

@@ -30,7 +30,7 @@ func FuzzNotice(f *testing.F) {
 			t.Fatal("a policy was forged")
 		}
 		if n, err := org.DecodeNotice(data); err == nil {
-			r := &Register{root: n.Root(), changed: make(chan struct{}, 1), notices: map[org.NoticeID]*org.Notice{}, lists: newLists(), roll: newRoll()}
+			r := &Register{root: n.Root(), changed: make(chan struct{}, 1), authority: authority{newest: &org.HubList{Root: n.Root()}}, contents: newContents()}
 			if r.add(n, 1); len(r.Notices()) != 1 {
 				t.Fatal("the notice was not kept")
 			}

@@ -21,6 +21,7 @@ type lists struct {
 	policy  *org.Notice      // the last of kind Ruled
 	sized   *org.Notice      // and of kind Sized
 	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
+	grounds []*org.Notice    // the root key's, and one under each certificate: while these count, all do
 }
 
 func newLists() lists {
@@ -29,6 +30,9 @@ func newLists() lists {
 
 func (l *lists) add(n *org.Notice) {
 	l.roles.add(n)
+	if n.Admin == nil || !bytes.Equal(l.admins[n.Admin.Key].Marshal(), n.Admin.Marshal()) {
+		l.grounds = append(l.grounds, n)
+	}
 	if n.Admin != nil {
 		l.admins[n.Admin.Key] = n.Admin
 		return
@@ -78,7 +82,7 @@ func (l *lists) missed() (newest *org.HubList) {
 func (r *Register) IsAdmin(c *org.Cert) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return c.Role.Covers(org.Auditor) && c.Root == r.root && !r.lists.revoked[c.Key]
+	return c.Role.Covers(org.Auditor) && r.authority.acknowledges(c) && !r.lists.revoked[c.Key]
 }
 
 // Policy returns the newest unlock policy, or nil if none has been set.
@@ -107,10 +111,12 @@ func (r *Register) Admins() []*org.Cert {
 	})
 }
 
-// Note enters a list's revocations, whatever its serial. Save makes them durable.
+// Note enters a list's revocations, rotations and admins, whatever its serial. Save makes them durable.
 func (r *Register) Note(list *org.HubList) {
 	r.mu.RLock()
-	news := list.Root == r.root && slices.ContainsFunc(list.Revoked, func(k org.Key) bool { return !r.lists.revoked[k] })
+	news := list.Descends(r.authority.newest) && (!r.authority.isCurrent(list) ||
+		slices.ContainsFunc(list.Revoked, func(k org.Key) bool { return !r.lists.revoked[k] }) ||
+		slices.ContainsFunc(list.Admins, func(id org.CertID) bool { return !r.authority.appointed[id] }))
 	r.mu.RUnlock()
 	if news {
 		_ = r.enter(org.ListNotice(list)) // The list has been verified.
@@ -124,11 +130,12 @@ func (r *Register) Inherit(list *org.HubList) {
 	}
 }
 
-// Allows reports whether a list brings back no hub that has been removed.
+// Allows reports whether a list brings back no root key that has been replaced, and no hub that has been removed.
 func (r *Register) Allows(list *org.HubList) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return !slices.ContainsFunc(list.Hubs, r.lists.isRetired)
+	// The removals that are known may be a thief's, and the listed hubs have the notice that voids them.
+	return list.Descends(r.authority.newest) && (r.authority.awaitsRotation() || !slices.ContainsFunc(list.Hubs, r.lists.isRetired))
 }
 
 // Changes returns the notices of kind Relisted, by serial.
@@ -143,7 +150,7 @@ func (r *Register) Changes() []*org.Notice {
 func (r *Register) Amend(list *org.HubList) (next org.HubList, differs bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	next = org.HubList{Org: list.Org, Serial: list.Serial + 1, Hubs: slices.DeleteFunc(slices.Clone(list.Hubs), r.lists.isRetired)}
+	next = org.HubList{Root: r.root, Org: list.Org, Serial: list.Serial + 1, Hubs: slices.DeleteFunc(slices.Clone(list.Hubs), r.lists.isRetired)}
 	for _, change := range slices.Backward(r.lists.changes) {
 		next.Serial = max(next.Serial, change.List.Serial+1)
 		for _, hub := range change.Added {
@@ -157,5 +164,7 @@ func (r *Register) Amend(list *org.HubList) (next org.HubList, differs bool) {
 		next.Hubs = slices.Clone(list.Hubs)
 	}
 	next.SetRevoked(slices.SortedFunc(maps.Keys(r.lists.revoked), func(a, b org.Key) int { return bytes.Compare(a[:], b[:]) }))
-	return next, !slices.Equal(next.Hubs, list.Hubs) || len(next.Revoked) > len(list.Revoked)
+	next.Rotations, next.Admins = r.authority.newest.Rotations, r.appointed()
+	unnamed := slices.ContainsFunc(next.Admins, func(id org.CertID) bool { return !slices.Contains(list.Admins, id) })
+	return next, !slices.Equal(next.Hubs, list.Hubs) || len(next.Revoked) > len(list.Revoked) || unnamed
 }

@@ -2,7 +2,8 @@
 // them and of its hubs are revoked, and who is enrolled until when.
 //
 // Every hub and every admin holds them all. They merge by union, and each answer
-// is a function of the set, so no copy that is old can undo anything.
+// is a function of the set, so no copy that is old can undo anything. A rotation of
+// the root key closes the set of what the earlier keys have signed.
 package register
 
 import (
@@ -37,20 +38,30 @@ type Register struct {
 	saving chan struct{} // full while the shelf is in use
 	shelf  shelf
 
-	mu      sync.RWMutex
-	notices map[org.NoticeID]*org.Notice
-	unsaved [][]byte
+	mu        sync.RWMutex
+	unsaved   [][]byte
+	authority authority
+	contents
+}
+
+// contents are the notices that count, and all that follows from them.
+type contents struct {
+	notices map[org.NoticeID]held
 	ids     []byte // sorted, end to end; nil when out of date
 	sum     org.NoticeID
 	lists   lists
 	roll    roll
 }
 
+func newContents() contents {
+	return contents{notices: map[org.NoticeID]held{}, lists: newLists(), roll: newRoll()}
+}
+
 // Open reads the register in a home, and makes one if there is none.
 func Open(home disk.FS, root org.Key) (*Register, error) {
 	r := &Register{
 		root: root, changed: make(chan struct{}, 1), saving: make(chan struct{}, 1), shelf: shelf{home, map[string]bool{}},
-		notices: map[org.NoticeID]*org.Notice{}, lists: newLists(), roll: newRoll(),
+		authority: authority{newest: &org.HubList{Root: root}}, contents: newContents(),
 	}
 	return r, r.Refresh()
 }
@@ -59,21 +70,36 @@ func Open(home disk.FS, root org.Key) (*Register, error) {
 func (r *Register) Refresh() error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
-	return r.shelf.read(func(n held) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if n.Root() == r.root {
+	var saved []held
+	err := r.shelf.read(func(n held) { saved = append(saved, n) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.follow(saved)
+	for _, n := range saved {
+		if r.authority.keeps(n.Notice) {
 			r.add(n.Notice, n.heard)
 		}
-	})
+	}
+	return err
 }
 
 // Take verifies some notices, and returns once the valid ones are durable. They
 // take effect even if they cannot be saved.
 func (r *Register) Take(notices ...[]byte) error { return errors.Join(r.enter(notices...), r.Save()) }
 
+// TakeOffered is Take for an admin's notices. They may have yet to hear what a rotation has
+// superseded, which must not hold up their work.
+func (r *Register) TakeOffered(notices ...[]byte) error {
+	err := r.enter(notices...)
+	if errors.Is(err, org.ErrOldRoot) {
+		err = nil
+	}
+	return errors.Join(err, r.Save())
+}
+
 // enter is Take without the wait for the disk.
 func (r *Register) enter(notices ...[]byte) (err error) {
+	var verified []held
 	for _, data := range notices {
 		if r.get(org.IDOfNotice(data)) != nil {
 			continue
@@ -83,13 +109,21 @@ func (r *Register) enter(notices ...[]byte) (err error) {
 			err = cmp.Or(bad, errors.New("a notice is another organisation's"))
 			continue
 		}
-		r.mu.Lock()
-		news := r.add(n, time.Now().Unix())
-		if news {
-			r.unsaved = append(r.unsaved, n.Marshal())
+		verified = append(verified, held{n, time.Now().Unix()})
+	}
+	var news []*org.Notice
+	r.mu.Lock()
+	r.follow(verified)
+	for _, n := range verified {
+		if !r.authority.admits(n.Notice) {
+			err = cmp.Or(err, org.ErrOldRoot)
+		} else if r.add(n.Notice, n.heard) {
+			r.unsaved, news = append(r.unsaved, n.Marshal()), append(news, n.Notice)
 		}
-		r.mu.Unlock()
-		if news && r.Entered != nil {
+	}
+	r.mu.Unlock()
+	for _, n := range news {
+		if r.Entered != nil {
 			r.Entered(n)
 		}
 	}
@@ -97,10 +131,10 @@ func (r *Register) enter(notices ...[]byte) (err error) {
 }
 
 func (r *Register) add(n *org.Notice, heard int64) (news bool) {
-	if r.notices[n.ID] != nil {
+	if r.notices[n.ID].Notice != nil {
 		return false
 	}
-	r.notices[n.ID], r.ids = n, nil
+	r.notices[n.ID], r.ids = held{n, heard}, nil
 	r.lists.add(n)
 	r.roll.add(n, heard)
 	pace.Poke(r.changed)
@@ -129,14 +163,19 @@ func (r *Register) Save() error {
 func (r *Register) get(id org.NoticeID) *org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.notices[id]
+	return r.notices[id].Notice
 }
 
 // Notices returns them all, in the order of Compare.
 func (r *Register) Notices() []*org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return slices.SortedFunc(maps.Values(r.notices), Compare)
+	notices := make([]*org.Notice, 0, len(r.notices))
+	for _, n := range r.notices {
+		notices = append(notices, n.Notice)
+	}
+	slices.SortFunc(notices, Compare)
+	return notices
 }
 
 // Compare orders notices by date, in the same way everywhere.

@@ -10,7 +10,7 @@ import (
 )
 
 func BenchmarkSecondedAmong120000Requests(b *testing.B) {
-	r, now := &Register{lists: newLists()}, time.Now()
+	r, now := &Register{contents: newContents()}, time.Now()
 	desk, sam := &org.Cert{Role: org.Helpdesk, Name: "desk"}, &org.Cert{Role: org.Admin, Name: "sam", Key: org.Key{1}}
 	for i := range int64(120_000) {
 		id := org.IDOfNotice(fmt.Append(nil, i))

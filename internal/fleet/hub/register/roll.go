@@ -180,12 +180,16 @@ func (r *Register) CheckEnded(log *circle.Log) error {
 	}
 }
 
-// CheckNew refuses a circle that is new to a hub, if its enrolment has expired.
+// CheckNew refuses a circle that is new to a hub, if its enrolment has expired, or is by an
+// admin whom only a replaced root key has appointed.
 //
 // The founder chooses the date in the first record, so that can condemn a circle
 // but not clear it. Yet a hub that has lost its disk, or is not sure of its
 // fellows, meets old circles as new ones, and has only that date to go by.
 func (r *Register) CheckNew(log *circle.Log, now time.Time, sure bool) error {
+	if user := log.Enrolment(); user != nil && !r.acknowledges(user.Issuer) {
+		return fmt.Errorf("this circle's enrolment is by %q, whom the organisation's current root key has not appointed: ask an admin to enrol you again", user.Issuer.Name)
+	}
 	e := r.Entry(log.Enrolment())
 	if !e.Expired(now) || e.Ending != nil { // The ending has named the circles that count.
 		return nil

@@ -23,7 +23,12 @@ func (r *Register) Pull(ctx context.Context, hub *wire.Caller) error {
 func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
 	lacked, err := r.pull(ctx, hub)
 	_ = r.Save() // What a full disk cannot take is saved with the next.
-	for err == nil && len(lacked) > 0 {
+	r.rotationFirst(lacked)
+	for err == nil {
+		// A rotation may have superseded some meanwhile.
+		if lacked = slices.DeleteFunc(lacked, func(id org.NoticeID) bool { return r.get(id) == nil }); len(lacked) == 0 {
+			break
+		}
 		page := r.page(lacked)
 		if r.Offering != nil {
 			if err := r.Offering(ctx, hub, page.Notices); err != nil {
@@ -61,14 +66,21 @@ func (r *Register) pull(ctx context.Context, hub *wire.Caller) (lacked []org.Not
 			lacked = append(lacked, org.NoticeID(id))
 		}
 	}
+	var early [][]byte // those that may count once a later page has come
 	for len(wanted) > 0 {
 		page, err := wire.Call[wire.Notices](ctx, hub, &wire.FetchNotices{IDs: wanted[:min(len(wanted), fetchBatch)]})
 		if err != nil {
 			return nil, err
 		}
 		_ = r.enter(page.Notices...) // A bad notice is left out.
+		for _, data := range page.Notices {
+			if r.get(org.IDOfNotice(data)) == nil {
+				early = append(early, data)
+			}
+		}
 		wanted = wanted[min(max(len(page.Notices), 1), len(wanted)):]
 	}
+	_ = r.enter(early...) // Likewise.
 	return lacked, nil
 }
 
@@ -95,7 +107,7 @@ func (r *Register) Answer(call wire.Message) (wire.Message, error) {
 	case *wire.FetchNotices:
 		return r.page(m.IDs), nil
 	case *wire.Notices:
-		return &wire.Done{}, r.Take(m.Notices...)
+		return &wire.Done{}, r.TakeOffered(m.Notices...)
 	}
 	return nil, wire.ErrUnexpected
 }

@@ -14,7 +14,7 @@ func (c *Client) heed(err error) {
 	if !ok || c.cfg.Offboarded == nil {
 		return
 	}
-	if order, err := org.ParseNotice(refusal.Order); err == nil && dossier.Closes(order, c.cfg.Log()) {
+	if order, err := org.ParseNotice(refusal.Order); err == nil && c.Hubs().Honours(order) && dossier.Closes(order, c.cfg.Log()) {
 		c.cfg.Offboarded(order.Admin.Name)
 	}
 }

@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// ErrUnrotated means that a new root key is saved, and that no hub is known to have heard of it.
+var ErrUnrotated = errors.New("the new root key is saved here, but no hub has heard of it: run `lockbox admin root rotate` again, which finishes this rotation")
+
+// A Handover is what a new root key takes on from the last.
+type Handover struct {
+	Admins    []string // besides the first
+	Strangers []string // the admins whom this home has no record of appointing, and so revokes
+	Hubs      []string
+}
+
+// A Rotation is the outcome of RotateRoot.
+type Rotation struct {
+	Root    string   `json:"root"`
+	Resumed bool     `json:"resumed"` // an earlier run had made the key
+	Revoked []string `json:"revoked,omitempty"`
+	Unheard []string `json:"unheard,omitempty"`
+}
+
+// RotateRoot gives the organisation a new root key, and a new key to the admin whose home holds it.
+// One write of the keys decides it all, and no hub hears of it before that. If an earlier call got
+// so far and no further, this one only finishes that. The error may be a *Partial.
+func RotateRoot(ctx context.Context, cfg Config, confirm func(Handover) error) (*Rotation, error) {
+	before, err := Open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	r := &Rotation{}
+	if err := errors.Join(before.beginRotation(ctx, r, confirm), before.Close()); err != nil {
+		return nil, err
+	}
+	after, err := Open(cfg)
+	if err != nil {
+		return nil, errors.Join(ErrUnrotated, err)
+	}
+	defer after.Close()
+	return r, after.finishRotation(ctx, r)
+}
+
+func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Handover) error) error {
+	k, err := b.self.rootKeys()
+	if err != nil {
+		return err
+	} else if r.Resumed = k.Rotation != nil; r.Resumed {
+		return nil
+	}
+	// What the old key has signed stands only if this home knows of it, and this may be a restored one.
+	replies, err := each(ctx, b.pool, everyHub, b.lists.tell)
+	if err != nil {
+		_, replaced := b.self.rootKeys()
+		return cmp.Or(replaced, err)
+	}
+	if i := slices.IndexFunc(replies, func(r reply[wire.Done]) bool { return r.caller.Before4() }); i >= 0 {
+		return fmt.Errorf("the hub %s runs an older Lockbox, which would go on obeying the old key: upgrade the hubs first", replies[i].addr)
+	}
+	if err := confirm(b.carryOver(b.lists.draftAfter(b.lists.Hubs()), k)); err != nil {
+		return err
+	}
+	return b.self.home.locked(func() error {
+		k, err := b.self.rootKeys()
+		if err != nil {
+			return err
+		}
+		d, err := b.lists.newDraft(k)
+		if err != nil {
+			return err
+		}
+		r.Revoked = b.carryOver(d, k).Strangers
+		if err := b.handOver(d, k); err != nil {
+			return err
+		} else if err := b.self.ledger.markInherited(b.self.cert.Key); err != nil { // The ledger stays in this home.
+			return err
+		}
+		return b.self.home.saveKeys(k)
+	})
+}
+
+// carryOver names in a draft the admins who outlast the old key, and revokes the rest. A thief may have
+// appointed those, and has the first admin's key, which shares a home with the root key.
+func (b base) carryOver(d *draft, k *keys) (h Handover) {
+	known := map[org.Key]bool{b.self.cert.Key: true}
+	d.Admins, d.Revoked = nil, append(d.Revoked, b.self.cert.Key)
+	for _, data := range k.Certified {
+		if c, err := org.DecodeCert(data); err == nil && !known[c.Key] && b.self.register.IsAdmin(c) {
+			known[c.Key], d.Admins, h.Admins = true, append(d.Admins, c.ID()), append(h.Admins, c.Name)
+		}
+	}
+	for _, c := range b.self.register.Admins() {
+		if !known[c.Key] && b.self.register.IsAdmin(c) {
+			d.Revoked, h.Strangers = append(d.Revoked, c.Key), append(h.Strangers, c.Name)
+		}
+	}
+	for _, hub := range d.Hubs {
+		h.Hubs = append(h.Hubs, hub.Addr)
+	}
+	return h
+}
+
+// handOver puts new keys in k, with the notices that announce them.
+func (b base) handOver(d *draft, k *keys) error {
+	root, policy := org.NewKey(), b.self.register.Policy()
+	at := d.change.Time
+	if policy != nil {
+		at = max(at, policy.Time+1)
+	}
+	d.Rotate(k.current(), org.KeyOf(root), at)
+	k.Later, k.Admin = append(k.Later, root), org.NewKey()
+	cert, err := org.CertifyAdmin(k.First, b.self.cert.Name, org.KeyOf(k.Admin))
+	if err != nil {
+		return err
+	}
+	k.Cert, k.Certified, d.Admins = cert.Marshal(), append(k.Certified, cert.Marshal()), append(d.Admins, cert.ID())
+	list, err := d.Sign(k.roots()...)
+	if err != nil {
+		return err
+	}
+	d.change.Rotation, d.change.Upheld = true, b.self.register.ByRoot()
+	k.Rotation = [][]byte{d.change.SignAsRoot(list, k.roots()...)}
+	if _, err := org.ParseNotice(k.Rotation[0]); err != nil {
+		return fmt.Errorf("the root key has signed %d notices, which is more than a rotation can carry over", len(d.change.Upheld))
+	}
+	if policy != nil { // Devices have no register, and so take only the current key's.
+		again := policy.Statement
+		if again.Time = at; policy.NeedsHub() {
+			again.Escrow = share.EscrowKey(root)
+		}
+		k.Rotation = append(k.Rotation, again.SignAsRoot(list, k.roots()...))
+	}
+	return nil
+}
+
+// resumeRotation enters the notices of an unfinished rotation, and returns the newer of its list and the home's.
+func (me *credentials) resumeRotation(k *keys, list *org.HubList) (*org.HubList, error) {
+	if len(k.Rotation) == 0 {
+		return list, nil
+	}
+	n, err := org.ParseNotice(k.Rotation[0])
+	if err != nil || !n.Rotates() {
+		return nil, errors.New("these are not an admin's keys")
+	}
+	_ = me.register.Take(k.Rotation...) // The keys hold them until finishRotation has saved them.
+	if n.List.Replaces(list) {
+		list = n.List
+		_ = me.home.saveHubs(list) // Likewise.
+	}
+	return list, nil
+}
+
+// finishRotation gives the rotation to the hubs in reach. They pass it on to the rest, and to the devices.
+func (b base) finishRotation(ctx context.Context, r *Rotation) error {
+	partial, err := b.pool.consult(ctx)
+	if wire.Refused(err, wire.Denied) {
+		return fmt.Errorf("the hubs refuse the new root key, as they do if another copy of this home has rotated the old one: %w", err)
+	} else if err != nil {
+		return errors.Join(ErrUnrotated, err)
+	}
+	if r.Root = b.lists.Hubs().CurrentRoot().String(); partial != nil {
+		r.Unheard = partial.Absent
+	}
+	if err := errors.Join(b.self.register.Save(), b.self.home.saveHubs(b.lists.Hubs())); err != nil {
+		return err
+	}
+	return cmp.Or(b.self.home.locked(func() error {
+		k, err := b.self.rootKeys()
+		if err != nil {
+			return err
+		}
+		k.Rotation = nil
+		return b.self.home.saveKeys(k)
+	}), partial.Err())
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/fleet/admin"
+)
+
+const replaceHubs = "If it may have been stolen, give each hub a new key, one at a time, with `lockbox admin hubs replace ADDR ADDR`."
+
+type adminRootCmd struct {
+	Show   rootShowCmd   `cmd:"" default:"1" help:"Show the root key, and what is left to do after a rotation."`
+	Rotate rootRotateCmd `cmd:"" help:"Replace the root key, or finish a rotation that was cut short."`
+}
+
+type rootShowCmd struct{}
+
+func (rootShowCmd) Run(ctx context.Context, e *env) error {
+	return e.asAdmin(func(a *admin.Admin) error {
+		roots, err := a.Operator.Roots(ctx)
+		return answered(err, func() error { return e.result(roots, func() { showRoots(e, roots) }) })
+	})
+}
+
+func showRoots(e *env, roots *admin.Roots) {
+	rows := [][]string{{"Root key", roots.Key}}
+	for _, key := range roots.Earlier {
+		rows = append(rows, []string{"Replaced", key})
+	}
+	e.table(nil, rows)
+	if roots.OldHubs != nil {
+		e.printf("A copy of this home from before the rotation has the keys of %s. %s", strings.Join(roots.OldHubs, ", "), replaceHubs)
+	}
+	if roots.OldShares > 0 {
+		e.printf("An earlier root key still opens the unlock share of %s. That ends as each runs and reaches a hub.", text.Count(roots.OldShares, "device"))
+	}
+}
+
+type rootRotateCmd struct {
+	Yes bool `short:"y" help:"Do not ask for confirmation."`
+}
+
+func (c *rootRotateCmd) Run(ctx context.Context, e *env) error {
+	cfg, err := e.adminConfig()
+	if err != nil {
+		return err
+	}
+	r, err := admin.RotateRoot(ctx, cfg, func(h admin.Handover) error {
+		e.notef("These hubs stay: %s.", strings.Join(h.Hubs, ", "))
+		if h.Admins != nil {
+			e.notef("These admins stay: %q.", h.Admins)
+		}
+		if h.Strangers != nil {
+			e.notef("These admins will be revoked, since this home has no record of appointing them: %q.", h.Strangers)
+		}
+		return e.confirm(c.Yes, "Replace the root key? Every backup of this home becomes useless.")
+	})
+	err = answered(err, func() error { return e.result(r, func() { showRotation(e, r) }) })
+	if admin.IsWaiting(err) {
+		return waitError(err)
+	}
+	return err
+}
+
+func showRotation(e *env, r *admin.Rotation) {
+	if r.Resumed {
+		e.printf("This finished a rotation that was cut short. For yet another key, run it again.")
+	}
+	e.printf("The root key is now\n  %s\nBack this home up now, and restart any console or server that runs from it.", r.Root)
+	if r.Unheard != nil {
+		e.printf("Until they reach another hub, these still obey the old key: %s.", strings.Join(r.Unheard, ", "))
+	}
+	e.printf("An earlier copy of this home also has the hubs' keys. %s", replaceHubs)
+}
