@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -82,8 +81,8 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 		s.shunned = deposit.Goods{}
 	}
 	changed, gone := d.listing.Apply(page)
-	for _, it := range changed {
-		it.Voucher = cmp.Or(vouchers[it.ID], it.Voucher)
+	for id, voucher := range vouchers {
+		d.listing.Vouch(id, voucher)
 	}
 	for _, it := range gone {
 		delete(s.withheld, it)

@@ -162,6 +162,9 @@ func (r *Replica) hearLabels() {
 				}
 				labels = append(labels, it.Label)
 			}
+			if it.Depositor == p.ID {
+				d.listing.Heard(it)
+			}
 			return it.Depositor == p.ID && (!inReach || it.Gone || !it.Note) || !r.depot.listing.ByMember(it)
 		})
 		if labels != nil {

@@ -14,7 +14,7 @@ import (
 func (r *Replica) elsewhere() (all deposit.Goods) {
 	for _, p := range r.book.Peers {
 		all.Add(deposit.Goods{Headers: p.Headers, Content: p.Content, Checkpoints: r.member(p.ID).Checkpoints})
-		all.Add(r.depot.listing.For(p.ID).Goods)
+		all.Add(r.depot.listing.KeptFor(p.ID).Goods)
 		if len(p.Headers) == 0 && !r.member(p.ID).Filling { // Its report is forgotten, but not that these were synced.
 			all.Headers.AddAll(r.member(p.ID).Before.Minus(r.catchUp.Lone.Withheld))
 		}

@@ -77,7 +77,7 @@ func (r *Replica) lackedAway() (all deposit.Goods) {
 	}
 	stock := r.depotStock()
 	for _, p := range away {
-		all.Add(r.member(p.ID).Lacks(p, stock, r.depot.listing.For(p.ID)))
+		all.Add(r.member(p.ID).Lacks(p, stock, r.depot.listing.KeptFor(p.ID)))
 	}
 	return all
 }
@@ -227,7 +227,7 @@ func (s *DepotSession) findBase(p *pick, needers []*copies.Report, busy causal.S
 			return false
 		}
 		lacking := slices.DeleteFunc(slices.Clone(needers), func(p *copies.Report) bool { return r.member(p.ID).Likely(p).Content.Has(old.Dot) })
-		if slices.ContainsFunc(lacking, func(p *copies.Report) bool { return !listing.For(p.ID).Content.Has(old.Dot) }) {
+		if slices.ContainsFunc(lacking, func(p *copies.Report) bool { return !listing.KeptFor(p.ID).Content.Has(old.Dot) }) {
 			continue
 		}
 		if p.base = old; len(lacking) > 0 {

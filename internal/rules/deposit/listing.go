@@ -18,10 +18,11 @@ type Item struct {
 	Heads []circle.RecordID
 	// Taken says that its body has nothing more for this device, and Garbage that its depositor made it wrongly.
 	Taken, Garbage bool
-	// Voucher is a device whose receipt for it has been checked.
-	Voucher circle.DeviceID
 
-	unconfirmed, revoked bool
+	// voucher is a device whose receipt for it has been checked.
+	voucher circle.DeviceID
+	// heard says that its depositor's report has taken what it can from the label.
+	heard, unconfirmed, revoked bool
 }
 
 // waitsFor reports whether a member can still collect the parcel.
@@ -30,7 +31,7 @@ func (it *Item) waitsFor(id circle.DeviceID) bool {
 }
 
 // Vouched reports whether the label says what the depositor durably had.
-func (it *Item) Vouched() bool { return !it.Label.Early || it.Voucher == it.Depositor }
+func (it *Item) Vouched() bool { return !it.Label.Early || it.voucher == it.Depositor }
 
 // Vouchers returns the depositors on a page who have signed that they have stored their own
 // parcels. It passes over those that this device is done with.
@@ -52,6 +53,12 @@ type Cover struct {
 	Complete causal.Set
 }
 
+// A claimant is the member of a Cover. kept leaves out what the depot does not keep for it.
+type claimant struct {
+	id   circle.DeviceID
+	kept bool
+}
+
 // A Listing is what a depot has last said that it holds. It is only a cache, and lasts for one run.
 // The zero Listing is empty.
 type Listing struct {
@@ -66,7 +73,7 @@ type Listing struct {
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
 	// covers is worked out on demand.
-	covers map[circle.DeviceID]*Cover
+	covers map[claimant]*Cover
 	// judged has the removals since the heads of the last parcel, which most of the next share.
 	judged struct {
 		log   *circle.Log
@@ -180,32 +187,56 @@ func (l *Listing) Answered(id parcel.ID, size int64, held bool) {
 	delete(l.sent, id)
 }
 
-func (l *Listing) count(it *Item) {
-	for id, c := range l.covers {
-		l.add(c, id, it)
+// Vouch takes one of the results of Vouchers.
+func (l *Listing) Vouch(id parcel.ID, voucher circle.DeviceID) {
+	if it := l.byID[id]; it != nil {
+		it.voucher = voucher
+		l.count(it)
 	}
 }
 
-func (l *Listing) add(c *Cover, id circle.DeviceID, it *Item) {
-	if it.Label != nil && !it.Gone && it.waitsFor(id) && l.ByMember(it) {
+// Heard is called once a parcel's label has no more to add to its depositor's report.
+func (l *Listing) Heard(it *Item) {
+	it.heard = true
+	delete(l.covers, claimant{it.Depositor, true})
+}
+
+func (l *Listing) count(it *Item) {
+	for who, c := range l.covers {
+		l.add(c, who, it)
+	}
+}
+
+func (l *Listing) add(c *Cover, who claimant, it *Item) {
+	switch {
+	case it.Label == nil || it.Gone || !it.waitsFor(who.id) || !l.ByMember(it):
+	case who.kept && who.id == it.Depositor && (it.heard || !it.Vouched()):
+		c.Add(Goods{Checkpoints: it.Label.Goods().Checkpoints}) // None is early, and only a note reports one.
+	default:
 		c.Add(it.Label.Goods())
 		c.Complete.AddAll(it.Label.Whole.Minus(it.Label.Partial))
 	}
 }
 
-// For returns what waits for a member: what it has a slip for, from a depositor that is still a
+// For returns what a member can collect now: what it has a slip for, from a depositor that is still a
 // member. The caller must not change it.
-func (l *Listing) For(id circle.DeviceID) *Cover {
+func (l *Listing) For(id circle.DeviceID) *Cover { return l.cover(claimant{id: id}) }
+
+// KeptFor returns the part of that which another member may rely on. A depot keeps no parcel for its
+// depositor. So that one counts only as its word that it has the goods, until its report can say.
+func (l *Listing) KeptFor(id circle.DeviceID) *Cover { return l.cover(claimant{id, true}) }
+
+func (l *Listing) cover(who claimant) *Cover {
 	if l.covers == nil {
-		l.covers = map[circle.DeviceID]*Cover{}
+		l.covers = map[claimant]*Cover{}
 	}
-	if l.covers[id] == nil {
-		l.covers[id] = new(Cover)
+	if l.covers[who] == nil {
+		l.covers[who] = new(Cover)
 		for _, it := range l.items {
-			l.add(l.covers[id], id, it)
+			l.add(l.covers[who], who, it)
 		}
 	}
-	return l.covers[id]
+	return l.covers[who]
 }
 
 // Newest returns the last parcel with a label that passes a test, or nil.
