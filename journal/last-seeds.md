@@ -94,7 +94,7 @@ A link of synced bytes that are out of reach had been let through uncounted. The
 
 ## What is left
 
-- Read, and not reproduced: history can list an old version ahead of a descendant that a checkpoint brought, if the headers between them are forgotten and the old one arrived after a newer edit. Going by dates alone would end that, and would let a wrong clock order all history.
+- [Since reproduced and fixed](bugs/history-mixes-arrival-and-dates.md): history could list an old version ahead of a descendant that a checkpoint brought, if the headers between them are forgotten and the old one arrived after a newer edit. Going by dates alone would end that, and would let a wrong clock order all history.
 - A program that takes every byte in the instant that it is freed, time after time, still drains the reserve. The device then stops at the next change of membership, and says why.
 - Two of 30,000 histories of `TestHonestDevicesInAnyOrder` still fail (17452 and 29493), and have not been traced. A change under one name of a linked file that is in conflict makes two sides change places under another. No bytes are lost.
 - In seed 931931 of the folder's simulation, on 90b3ba8, a placeholder left the folder during an unrelated call. It has not been traced.

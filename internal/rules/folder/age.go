@@ -12,15 +12,17 @@ import (
 // without a clock. The exceptions are what a checkpoint covers, which comes from any member at
 // any time, and what is fetched again after damage.
 
+// A dated is a version with the date that it is sorted by.
+type dated struct {
+	*Version
+	date int64
+}
+
 // byAge returns some versions oldest first. Each comes after those that it is known to replace.
 // Otherwise they are as they arrived, except that one which came late goes by its date.
 func (t *records) byAge(versions []*Version) []*Version {
 	if len(versions) < 2 {
 		return versions
-	}
-	type dated struct {
-		causal.Dot
-		date int64
 	}
 	list, latest := make([]dated, len(versions)), int64(math.MinInt64)
 	among, under := map[causal.Dot][]*Version{}, map[causal.Dot][]causal.Dot{}
@@ -28,11 +30,11 @@ func (t *records) byAge(versions []*Version) []*Version {
 		if v.carried() == nil {
 			latest = max(latest, v.Time)
 		}
-		list[i], among[v.Dot] = dated{v.Dot, latest}, append(among[v.Dot], v)
+		list[i], among[v.Dot] = dated{v, latest}, append(among[v.Dot], v)
 		for _, ref := range v.Replaces {
 			under[v.Dot] = append(under[v.Dot], ref.Dot)
 		}
-		if v.cameLate() || v.overtaken() {
+		if v.outOfTurn() {
 			next := t.heir(v)
 			list[i].date, under[next] = v.Time, append(under[next], v.Dot)
 			under[v.Dot] = t.throughStubs(under[v.Dot])
@@ -44,6 +46,7 @@ func (t *records) byAge(versions []*Version) []*Version {
 			under[next] = append(under[next], v.Dot)
 		}
 	}
+	t.yieldToLate(list, among, under)
 	slices.SortStableFunc(list, func(a, b dated) int { return cmp.Compare(a.date, b.date) })
 	sorted := make([]*Version, 0, len(list))
 	var add func(causal.Dot)
@@ -61,6 +64,39 @@ func (t *records) byAge(versions []*Version) []*Version {
 	}
 	return sorted
 }
+
+// yieldToLate takes versions in the order of their arrival. One that has been replaced may be an ancestor of
+// any that came out of turn after it, by way of forgotten headers. So it goes before those that are dated
+// later than it and all that it is known to replace, however new the versions were that arrived before it.
+func (t *records) yieldToLate(list []dated, among map[causal.Dot][]*Version, under map[causal.Dot][]causal.Dot) {
+	known := map[causal.Dot]int64{}
+	var madeAfter func(causal.Dot) int64
+	madeAfter = func(d causal.Dot) int64 {
+		if _, ok := known[d]; !ok {
+			if known[d] = math.MinInt64; among[d] != nil && among[d][0].carried() == nil {
+				known[d] = among[d][0].Time
+			}
+			for _, old := range under[d] {
+				known[d] = max(madeAfter(old), known[d])
+			}
+		}
+		return known[d]
+	}
+	var late []int64 // in order
+	for i, v := range slices.Backward(list) {
+		if v.outOfTurn() {
+			at, _ := slices.BinarySearch(late, v.date)
+			late = slices.Insert(late, at, v.date)
+		} else if late != nil && v.carried() == nil && !t.Shown.Has(v.Dot) {
+			if at, _ := slices.BinarySearch(late, madeAfter(v.Dot)); at < len(late) {
+				list[i].date = min(v.date, late[at])
+			}
+		}
+	}
+}
+
+// outOfTurn reports whether v may have arrived after its successors.
+func (v *Version) outOfTurn() bool { return v.cameLate() || v.overtaken() }
 
 // cameLate reports whether v was known to be replaced before it came.
 func (v *Version) cameLate() bool { return v.came == v.went+1 && v.carried() == nil }

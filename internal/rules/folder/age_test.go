@@ -144,3 +144,40 @@ func TestVersionThatCameBeforeItsStubsIsOlderThanWhatReplacedThem(t *testing.T) 
 		b.wantHistory("f", "last", "later", "first", "old")
 	}
 }
+
+// The first version came after the device's own, newer edit, and no header ties it to the late one.
+func TestLateVersionIsNewerThanWhatItReplacedByWayOfForgottenOnes(t *testing.T) {
+	a, b := pair(t, "f")
+	known := len(a.log)
+	for _, text := range []string{"first", "forgotten", "forgotten too", "late", "last"} {
+		a.wait(time.Minute)
+		a.put("f", text)
+	}
+	b.wait(time.Hour)
+	b.put("f", "apart")
+	b.receive(a.log[known])
+	b.hooks.Forgotten = a.Past.Has
+	b.Remove(b.Get(a.log[known].Dot), Removal{})
+	b.receive(a.log[known+3])
+	b.receive(a.log[known+4])
+	b.wantHistory("f", "apart", "last", "late", "first", "old")
+}
+
+func TestABackdatedVersionMakesNoLateOneSeemNew(t *testing.T) {
+	a, b := pair(t, "f")
+	known := len(a.log)
+	for _, text := range []string{"late", "forgotten", "forgotten too", "good"} {
+		a.wait(time.Minute)
+		a.put("f", text)
+	}
+	meet(a, b)
+	b.skew = -int64(day)
+	b.put("f", "backdated")
+	b.put("f", "last")
+	fresh := newDevice(t, "fresh")
+	fresh.clock, fresh.hooks.Forgotten = a.clock, a.Past.Has
+	for _, i := range []int{3, 4, 5, 0} {
+		fresh.receive(b.log[known+i])
+	}
+	fresh.wantHistory("f", "last", "backdated", "good", "late")
+}
