@@ -111,6 +111,7 @@ func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, tho
 		<-ledger.Done()
 		p.noticeTurns <- struct{}{} // Each holder's connection ends with ctx.
 		defer func() { <-p.noticeTurns }()
+		_ = p.unlisted.flush() // A full disk must not keep the rest from the hub.
 		notices <- p.lists.syncNotices(ctx, hub)
 	}()
 	err := p.stockLedger(ctx, l, hub, thorough)

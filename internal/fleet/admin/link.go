@@ -94,6 +94,7 @@ type hubPool struct {
 	network     link.Network
 	noticeTurns chan struct{}
 	met         sync.Once
+	unlisted    *unlisted
 
 	ctx    context.Context // ends on close
 	cancel context.CancelFunc
@@ -107,6 +108,7 @@ type hubPool struct {
 
 func newHubPool(self *credentials, lists *hubLists, network link.Network) *hubPool {
 	p := &hubPool{self: self, lists: lists, network: network, noticeTurns: make(chan struct{}, noticesAtOnce), links: map[org.Hub]*hubLink{}}
+	p.unlisted = newUnlisted(self)
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }

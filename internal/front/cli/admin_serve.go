@@ -13,6 +13,7 @@ type adminServeCmd struct {
 	Listen  string `default:"127.0.0.1:7743" placeholder:"ADDR" help:"The address to serve on. Default: 127.0.0.1:7743."`
 	TLSCert string `name:"tls-cert" required:"" placeholder:"FILE" help:"The server's certificate chain, in PEM. A renewed one is picked up without a restart."`
 	TLSKey  string `name:"tls-key" required:"" placeholder:"FILE" help:"Its private key, in PEM."`
+	signOnFlags
 }
 
 // serving is what each part of `admin serve` works with.
@@ -27,6 +28,7 @@ type serving struct {
 func (c *adminServeCmd) parts() []func(context.Context, serving) error {
 	return []func(context.Context, serving) error{
 		c.mountActions,
+		c.mountSignOn,
 	}
 }
 

@@ -54,13 +54,14 @@ func (e *env) confirmLoss(warning string) error {
 }
 
 type initCmd struct {
-	Name      string `required:"" help:"What to call this device."`
-	Enrol     string `placeholder:"FILE" xor:"enrol" help:"The enrolment that your organisation gave you."`
-	NoEnrol   bool   `xor:"enrol" help:"Found the circle outside the organisation that this home was in."`
-	NewCircle bool   `help:"Found a circle even though this home is in one, and take its files and history along. For when the phrase is lost."`
+	Name      string  `required:"" help:"What to call this device."`
+	Enrol     string  `placeholder:"FILE" xor:"enrol" help:"The enrolment that your organisation gave you."`
+	Org       *string `placeholder:"HOST" xor:"enrol" help:"Enrol by signing on, in a browser, at your organisation's server."`
+	NoEnrol   bool    `xor:"enrol" help:"Found the circle outside the organisation that this home was in."`
+	NewCircle bool    `help:"Found a circle even though this home is in one, and take its files and history along. For when the phrase is lost."`
 }
 
-func (c *initCmd) Run(e *env) error {
+func (c *initCmd) Run(ctx context.Context, e *env) error {
 	e.hadPhrase = true
 	cfg, err := e.deviceConfig()
 	if err != nil {
@@ -73,16 +74,24 @@ func (c *initCmd) Run(e *env) error {
 		}
 	}
 	cfg.LeaveOrg, cfg.Confirm = c.NoEnrol, e.confirmLoss
-	found := device.Init
-	if c.NewCircle {
-		found = device.Refound
+	var m device.Membership
+	var phrase string
+	switch {
+	case c.Org != nil:
+		m, phrase, err = device.SignOn{Host: *c.Org, Name: c.Name, EvenIfMember: c.NewCircle, Browse: e.browseOrShow}.Found(ctx, cfg)
+	case c.NewCircle:
+		m, phrase, err = device.Refound(cfg, c.Name, enrolment)
+	default:
+		m, phrase, err = device.Init(cfg, c.Name, enrolment)
 	}
-	m, phrase, err := found(cfg, c.Name, enrolment)
 	if err != nil {
 		return err
 	}
 	survivePipe()
 	err = e.result(joined{m.Circle.String(), m.Device.String(), phrase}, func() {
+		if c.Org != nil {
+			e.printf("Signed on as %s.", m.User)
+		}
 		e.printf("Founded a circle, with %s as its first device.\n", c.Name)
 		e.showPhrase(phrase)
 		e.printf("")

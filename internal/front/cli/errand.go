@@ -87,6 +87,8 @@ func (r *errand) do(ctx context.Context) (err error) {
 	}
 	if r.flags.Mount, err = emptyFolder(r.Folder, r.cfg.Home); err != nil {
 		return err
+	} else if r.Task == web.Found && r.Org != "" {
+		err = r.signOn(ctx)
 	} else if r.Task == web.Found {
 		_, err = device.InitWith(r.cfg, r.Name, r.Enrolment, r.Phrase)
 	} else if r.Task == web.Join {

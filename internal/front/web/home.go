@@ -59,6 +59,7 @@ type Errand struct {
 	Task               Task
 	Name, Code, Folder string
 	Enrolment          []byte
+	Org                string // where to sign on, in place of an enrolment
 	AtLogin            bool
 	// Passphrase may be a recovery key. Phrase is the owner's.
 	Passphrase, Phrase string

@@ -15,6 +15,7 @@ var advice = [][2]string{
 	{"Add a second with `lockbox invite`", "Add a second with “Add a device”"},
 	{"add one with `lockbox invite`", "choose “Add a device” on the overview"},
 	{"run `lockbox invite` there again", "choose “Add a device” there again"},
+	{"and `lockbox join` here", "and “Join with a code” on the first page here. Your circle keeps its own phrase, so throw the new one away"},
 	{"run `lockbox invite` on a member", "choose “Add a device” on one of your devices"},
 	{"on a member, evict any device in `lockbox devices` that is not yours, and run `lockbox invite`", "on your other device, remove any device that is not yours, and choose “Add a device”"},
 	{"copy all that `lockbox invite` printed", "choose “Copy the code” on your other device, and paste all of it"},

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/circle"
@@ -26,6 +28,8 @@ type setup struct {
 	// offered has the public key of each phrase that was shown. A circle is founded only once
 	// its phrase has been typed back, so a closed tab cannot leave one whose phrase nobody has.
 	offered sync.Map
+	// endSignOn stops the wait for a provider's tab, which may have been closed, when the form is opened again.
+	endSignOn atomic.Pointer[context.CancelFunc]
 
 	mu   sync.Mutex
 	last Outcome // of an errand that changes the home
@@ -34,15 +38,15 @@ type setup struct {
 // A setupForm is a home, and what its form was last sent with. It has no secret.
 type setupForm struct {
 	HomeFacts
-	Name, Verdict string
-	Choosing      bool // a passphrase
+	Name, Org, Verdict string
+	Choosing           bool // a passphrase
 }
 
 func (s *setup) form(template string, r *http.Request, verdict string) page {
 	f := setupForm{HomeFacts: s.home.Facts(), Verdict: verdict, Choosing: r.PostForm.Has("again")}
 	if f.Name, _ = os.Hostname(); r.PostForm.Has("folder") { // Without one, the user types a name.
 		e := errandOf("", r)
-		f.Name, f.Folder = e.Name, e.Folder
+		f.Name, f.Org, f.Folder = e.Name, e.Org, e.Folder
 	}
 	return page{Template: template, Data: f, Keyless: true}
 }
@@ -71,6 +75,8 @@ func (s *setup) first(template string) drawer {
 	return func(r *http.Request) (page, error) {
 		if s.home.Facts().HasDevice {
 			return page{}, ErrSetUp
+		} else if end := s.endSignOn.Load(); end != nil && r.Method == http.MethodGet {
+			(*end)()
 		}
 		return s.form(template, r, ""), nil
 	}
@@ -117,7 +123,7 @@ func errandOf(task Task, r *http.Request) Errand {
 	field := r.PostForm.Get
 	return Errand{
 		Task: task, Name: strings.TrimSpace(field("name")), Code: field("code"), Folder: strings.TrimSpace(field("folder")),
-		AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"), Accepted: r.PostForm["accept"],
+		Org: strings.TrimSpace(field("org")), AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"), Accepted: r.PostForm["accept"],
 	}
 }
 
@@ -138,6 +144,15 @@ func (s *setup) found(r *http.Request) (string, error) {
 		if e.Enrolment, err = io.ReadAll(file); err != nil {
 			return "", err
 		}
+	}
+	if e.Org != "" {
+		if e.Enrolment != nil {
+			return "", errors.New("give either a sign-on address or an enrolment file, and not both")
+		}
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		s.endSignOn.Store(&cancel)
+		r = r.WithContext(ctx)
 	}
 	return "./ready", s.run(r, e)
 }

@@ -24,12 +24,13 @@ func New(key ed25519.PrivateKey, name string, kem []byte, owner ed25519.PrivateK
 
 // NewAt is New with a time for the record, in Unix seconds.
 func NewAt(time int64, key ed25519.PrivateKey, name string, kem []byte, owner ed25519.PrivateKey, enrolment *org.Enrolment) (*Log, error) {
-	d := &Draft{Body: Body{Kind: Found, Time: time, Subject: IDOf(key), Owner: org.KeyOf(owner), Name: name, KEM: kem}}
+	var user *org.Cert
 	keys := []ed25519.PrivateKey{key, owner}
 	if enrolment != nil {
-		d.Cert, keys = enrolment.Cert, append(keys, enrolment.Key)
+		user, keys = enrolment.Cert, append(keys, enrolment.Key)
 	}
-	if err := d.checkShape(); err != nil {
+	d, err := Founder{IDOf(key), org.KeyOf(owner), name, kem}.Draft(time, user)
+	if err != nil {
 		return nil, err
 	}
 	return Empty(ID(d.ID())).Add(d, keys...)

@@ -2,6 +2,7 @@ package device
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net"
@@ -26,7 +27,7 @@ import (
 var ErrKeyDestroyed = errors.New("this device destroyed its key when it left: join without --keep-key")
 
 // ErrEnrolled reports that a new circle would fall out of the old one's organisation.
-var ErrEnrolled = errors.New("a new circle needs an enrolment to stay in it: add --enrol FILE, with the file that you had or a new one from your admin, or --no-enrol to leave the organisation")
+var ErrEnrolled = errors.New("a new circle needs an enrolment to stay in it: add --enrol FILE, with the file that you had or a new one from your admin, or --org HOST to sign on, or --no-enrol to leave the organisation")
 
 // Membership is the outcome of founding or joining a circle.
 type Membership struct {
@@ -36,6 +37,8 @@ type Membership struct {
 	Kept bool
 	// Guarded says that the home is under the hub policy.
 	Guarded bool
+	// User is the name under which its owner has signed on, if they have.
+	User string
 }
 
 // Init founds a circle, and returns its owner phrase, which nothing stores. The
@@ -60,12 +63,24 @@ func Refound(cfg Config, name string, enrolment []byte) (Membership, string, err
 	return found(cfg, name, enrolment, "", true)
 }
 
+// A charter is a new circle's log, with what its organisation, if any, has said.
+type charter struct {
+	log     *circle.Log
+	hubs    *org.HubList
+	guarded bool
+	known   bool // to the hubs, which reserve nothing for a member
+}
+
+// A founding is one way to start a circle.
+type founding struct {
+	name, phrase           string // a phrase is made if there is none
+	enrolled, evenIfMember bool
+	sign                   func(h *home, keys, old *identity.Keys, owner ed25519.PrivateKey) (charter, error)
+}
+
 func found(cfg Config, name string, enrolmentFile []byte, chosen string, evenIfMember bool) (m Membership, phrase string, err error) {
-	if err := org.CheckName(name); err != nil {
-		return m, "", err
-	}
 	var enrolment *org.Enrolment
-	var hubs *org.HubList
+	var c charter
 	var earliest int64
 	if enrolmentFile != nil {
 		if enrolment, err = org.ParseEnrolment(enrolmentFile); err != nil {
@@ -74,7 +89,17 @@ func found(cfg Config, name string, enrolmentFile []byte, chosen string, evenIfM
 		if end := enrolment.Expires; !end.IsZero() && cfg.withDefaults().Now().After(end) {
 			return m, "", fmt.Errorf("that enrolment expired on %s: ask an admin for a new one", end.Local().Format("2 Jan 2006 15:04 MST"))
 		}
-		hubs, earliest = enrolment.Hubs, enrolment.After.Unix()
+		c.hubs, c.guarded, earliest = enrolment.Hubs, enrolment.Guarded, enrolment.After.Unix()
+	}
+	return founding{name, chosen, enrolment != nil, evenIfMember, func(h *home, keys, _ *identity.Keys, owner ed25519.PrivateKey) (_ charter, err error) {
+		c.log, err = circle.NewAt(max(h.Now().Unix(), earliest), keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
+		return c, err
+	}}.run(cfg)
+}
+
+func (f founding) run(cfg Config) (m Membership, phrase string, err error) {
+	if err := org.CheckName(f.name); err != nil {
+		return m, "", err
 	}
 	h, err := makeHome(cfg)
 	if err != nil {
@@ -85,12 +110,12 @@ func found(cfg Config, name string, enrolmentFile []byte, chosen string, evenIfM
 	if err != nil {
 		return m, "", err
 	}
-	if mayBeMember(old, oldLog) && !evenIfMember {
+	if mayBeMember(old, oldLog) && !f.evenIfMember {
 		return m, "", fmt.Errorf("%s is already in a circle: start it with `lockbox up`, or add --new-circle to take its files into a new one", h.Home)
 	}
 	// No home keeps the enrolment's key, with which a thief could found circles in
 	// the user's name.
-	if old != nil && enrolment == nil && !h.LeaveOrg && oldLog.Enrolment() != nil {
+	if old != nil && !f.enrolled && !h.LeaveOrg && oldLog.Enrolment() != nil {
 		return m, "", fmt.Errorf("%s is enrolled in an organisation, as %s, and %w", h.Home, text.Safe(oldLog.Enrolment().Name), ErrEnrolled)
 	}
 	if err := h.confirmMove(old); err != nil {
@@ -99,30 +124,31 @@ func found(cfg Config, name string, enrolmentFile []byte, chosen string, evenIfM
 	if err := h.rehearse(); err != nil {
 		return m, "", err
 	}
-	keys, keysErr := identity.Generate(h.Rand, name)
+	keys, keysErr := identity.Generate(h.Rand, f.name)
 	phrase, owner, ownerErr := newOwner(h.Rand)
-	if chosen != "" {
-		phrase = chosen
-		owner, ownerErr = circle.OwnerKey(chosen)
+	if f.phrase != "" {
+		phrase = f.phrase
+		owner, ownerErr = circle.OwnerKey(phrase)
 	}
 	if err := errors.Join(keysErr, ownerErr); err != nil {
 		return m, "", err
 	}
 	defer clear(owner)
-	log, err := circle.NewAt(max(h.Now().Unix(), earliest), keys.Sign, name, keys.KEM.PublicKey().Bytes(), owner, enrolment)
+	c, err := f.sign(h, keys, old, owner)
 	if err != nil {
 		return m, "", err
 	}
+	log, hubs := c.log, c.hubs
 	keys.Circle = log.ID()
 	ctx := context.Background()
-	e, err := h.approach(ctx, hubs, share.HomeOf(keys.Circle, keys.ID), log, enrolment != nil && enrolment.Guarded, false)
+	e, err := h.approach(ctx, hubs, share.HomeOf(keys.Circle, keys.ID), log, c.guarded, false)
 	if err == nil {
 		err = h.checkDeparture(old, oldLog, e)
 	}
 	if err == nil {
 		err = h.prepare(keys, old, &e)
 	}
-	if err == nil {
+	if err == nil && !c.known {
 		err = e.reserve(ctx, log.Since(nil), nil)
 	}
 	if err != nil {

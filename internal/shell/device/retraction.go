@@ -13,7 +13,7 @@ import (
 
 // A retraction is a newcomer's leave, signed before its join. Under the hub policy its keys need
 // the hubs, so a join that is cut short may lose them. The next one then
-// has only this with which to remove the member that never ran.
+// has only this with which to remove the member that never ran. So does the next sign-on.
 const retractionPrefix = "retraction-"
 
 var retractionDir = path.Dir(identity.KeysFile)
@@ -23,7 +23,7 @@ func retractionFile(id circle.DeviceID) string {
 }
 
 func (h *home) saveRetraction(join *circle.Draft, keys *identity.Keys) error {
-	leave := circle.Draft{Body: circle.Body{Kind: circle.Leave, Circle: join.Circle, Parents: []circle.RecordID{join.ID()}, Time: h.Now().Unix(), Subject: keys.ID}}
+	leave := circle.Draft{Body: circle.Body{Kind: circle.Leave, Circle: keys.Circle, Parents: []circle.RecordID{join.ID()}, Time: h.Now().Unix(), Subject: keys.ID}}
 	if err := errors.Join(leave.Sign(keys.Sign), h.Disk.Mkdir(retractionDir), h.Disk.SyncDir(".")); err != nil {
 		return err
 	}

@@ -1,0 +1,207 @@
+package admin
+
+// Whether a person has a circle, has none, or may have one.
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+const (
+	// refilledFile has the time of the hubs' last loss that the admins have made good.
+	refilledFile = "refilled"
+	// refillGrace lets an admin's notices arrive, since a hub counts their refill from its first call.
+	refillGrace = 5 * time.Second
+	consultWait = 20 * time.Second
+)
+
+// checkFirst returns nil only if a user may found a circle, and is known to have none with a member.
+func (s *SignOns) checkFirst(ctx context.Context, user string, log *circle.Log) error {
+	replies, err := each(ctx, s.pool, everyHub, askMemory)
+	m := s.pool.memoryOf(replies)
+	if err := s.checkReach(absent(s.lists.Hubs(), replies), err); err != nil {
+		return err
+	} else if err := s.checkRefilled(ctx, m); err != nil {
+		return err
+	}
+	// Before the register, since an enrolment passes from here to there.
+	unlisted, err := s.pool.unlisted.read(user)
+	if err := cmp.Or(err, s.consult(), s.self.may(org.Admin), s.checkStanding(user)); err != nil {
+		return err
+	}
+	views, partial, err := s.logs.circlesOf(ctx, user)
+	if slices.ContainsFunc(views, func(v *view) bool { return v.Log.Records()[0].Subject == log.Records()[0].Subject }) {
+		return fmt.Errorf("%w: its token has been used already", ErrBadOffer)
+	} else if err := cmp.Or(s.checkNoMembers(views), s.checkReach(partial, err)); err != nil {
+		return err
+	}
+	spare := s.logs.spareEnrolments(user, views)
+	for _, other := range unlisted {
+		if !hasCircle(views, other.ID()) {
+			e := s.self.register.Entry(other.Enrolment())
+			e.Time = other.Records()[0].Time
+			spare = append(spare, e)
+		}
+	}
+	for _, e := range spare {
+		if err := checkUnused(e, views, m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAlone refuses a circle that the hubs have, if another of its user's has come meanwhile, or a bar.
+func (s *SignOns) checkAlone(ctx context.Context, user string, own circle.ID) error {
+	replies, err := each(ctx, s.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+		index, err := readIndex(ctx, hub, user)
+		if err == nil { // If it were fetched, the library would grow with every sign-on.
+			index.Entries = slices.DeleteFunc(index.Entries, func(e wire.Entry) bool { return e.Circle == own })
+		}
+		return index, err
+	})
+	var others []*view
+	if err == nil {
+		others, replies, err = s.logs.views(ctx, user, replies)
+	}
+	if s.checkNoMembers(others) != nil {
+		return fmt.Errorf("%w: another device of yours is signing on at this moment, so wait for it, and try again", ErrMayHave)
+	}
+	return cmp.Or(s.checkReach(absent(s.lists.Hubs(), replies), err), s.consult(), s.checkStanding(user))
+}
+
+// consult exchanges notices with enough hubs. Callers share a round that began after they all came.
+func (s *SignOns) consult() error {
+	begun := s.rounds.Load()
+	last := <-s.consulted
+	if s.rounds.CompareAndSwap(begun, begun+1) {
+		ctx, cancel := context.WithTimeout(s.pool.ctx, consultWait)
+		defer cancel()
+		last = s.checkReach(s.pool.consult(ctx))
+	}
+	s.consulted <- last
+	return last
+}
+
+func hasCircle(views []*view, id circle.ID) bool {
+	return slices.ContainsFunc(views, func(v *view) bool { return v.Log.ID() == id })
+}
+
+func (s *SignOns) checkStanding(user string) error {
+	if s.IsOffboarded(user) {
+		return fmt.Errorf("%w: %s has been offboarded", ErrBarred, user)
+	} else if s.IsSuspended(user) {
+		return fmt.Errorf("%w: %s is suspended, so ask your helpdesk", ErrBarred, user)
+	}
+	return nil
+}
+
+func (s *SignOns) checkNoMembers(views []*view) error {
+	var names []string
+	for _, v := range views {
+		if s.self.register.CheckEnded(v.Log) == nil {
+			for _, member := range v.Log.Members() {
+				names = append(names, member.Name)
+			}
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return fmt.Errorf("%w, with %s: run `lockbox invite` on a member, and `lockbox join` here. "+
+		"If every one of them is lost, ask your helpdesk to evict them, and then sign on again for a new, empty circle", ErrHasCircle, strings.Join(names, ", "))
+}
+
+// checkReach refuses the answer of too few hubs. Half will do for the only home that serves, since no other can be using the other half.
+func (s *SignOns) checkReach(partial *Partial, err error) error {
+	if err != nil {
+		return fmt.Errorf("%w, so try again later: %w", ErrMayHave, err)
+	} else if partial == nil {
+		return nil
+	}
+	share := keepers.CompareWithHalf(s.lists.Hubs(), func(h org.Hub) bool { return !slices.Contains(partial.Absent, h.Addr) })
+	if partial.couldHideACircle() || share < 0 || share == 0 && len(s.rivals()) > 0 {
+		return fmt.Errorf("%w, so try again later: too few hubs answer, without %s", ErrMayHave, strings.Join(partial.Absent, ", "))
+	}
+	return nil
+}
+
+// rivals returns the other admins whose homes serve sign-on, or have.
+func (s *SignOns) rivals() (admins []*org.Cert) {
+	for _, n := range s.self.register.Notices() {
+		if n.Kind == org.Serving && n.Admin != nil && s.isColleague(n.Admin) {
+			admins = append(admins, n.Admin)
+		}
+	}
+	return admins
+}
+
+// isColleague reports whether a certificate is that of another admin who can enrol people.
+func (s *SignOns) isColleague(c *org.Cert) bool {
+	return c.Key != s.self.cert.Key && s.self.register.IsAdmin(c) && s.self.register.CheckRole(c, org.Admin, time.Now()) == nil
+}
+
+// checkUnused refuses an enrolment of which the hubs show no circle, if it may have founded one all the same.
+func checkUnused(e register.Entry, views []*view, m memory) error {
+	const otherwise = "ask an admin to run `lockbox admin enrolments end` for you"
+	lost := e.Expires == 0 && e.Time != 0 || m.postdates([]register.Entry{e}) // The first is a sign-on's, which did found one.
+	if e.Ending != nil {
+		lost = e.Ending.Kind == org.Ended && slices.ContainsFunc(e.Ending.Kept, func(id [32]byte) bool { return !hasCircle(views, id) })
+	}
+	switch {
+	case e.Open(time.Now()) && (e.Expires != 0 || e.Time == 0):
+		return fmt.Errorf("%w: you have been given an enrolment file. If you have used it, start that device, and join its circle. If not, use it here, or %s", ErrMayHave, otherwise)
+	case lost:
+		return fmt.Errorf("%w: you have been enrolled before, and the hubs may have lost that circle. Switch on one of its devices, and try again. If you have none, %s", ErrMayHave, otherwise)
+	}
+	return nil
+}
+
+// checkRefilled refuses everyone after the hubs may have lost circles, until the admins have brought back what shows whose
+// those were. The other servers have their latest sign-ons. If no hub has kept the register, any admin may have a part of it.
+func (s *SignOns) checkRefilled(ctx context.Context, m memory) error {
+	if len(m.told) == 0 {
+		return fmt.Errorf("%w: the hubs run an older Lockbox, which cannot say, so ask an admin to upgrade them", ErrMayHave)
+	}
+	home := s.self.home
+	oldest := slices.MinFunc(m.told, func(a, b *wire.Memory) int { return cmp.Compare(a.Logs, b.Logs) }).Logs
+	lost := max(oldest, m.since())
+	noted, _ := disk.ReadFile(home.dir, refilledFile)
+	settled, _ := strconv.ParseInt(string(noted), 10, 64) // Without it, the admins are waited for again.
+	if settled = max(settled, home.firstMet()); lost <= settled {
+		return nil
+	}
+	admins := s.rivals()
+	if oldest > settled {
+		admins = slices.DeleteFunc(s.self.register.Admins(), func(c *org.Cert) bool { return !s.isColleague(c) })
+	}
+	var awaited []string
+	for _, c := range admins {
+		if !m.refilledBy(c.Key) {
+			awaited = append(awaited, c.Name)
+		}
+	}
+	if awaited != nil {
+		return fmt.Errorf("%w: %w of before %s, or first started then. Sign-on waits until each of these admins has run `lockbox admin refill`, or been revoked: %s",
+			ErrMayHave, ErrForgotten, spell(when(lost)), strings.Join(awaited, ", "))
+	} else if len(admins) > 0 && !pace.Sleep(ctx, refillGrace) {
+		return ctx.Err()
+	} else if err := disk.WriteFileVia(home.dir, rand.Text(), refilledFile, strconv.AppendInt(nil, lost, 10)); err != nil {
+		return fmt.Errorf("write to the server's home: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package admin
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+const (
+	unlistedDir = "unlisted"
+	// These ration the notices that are not full.
+	listEvery, listBurst = 10 * time.Minute, 16
+	listPoll             = 10 * time.Second
+)
+
+// unlisted holds the circles that sign-ons have founded, a file for each, until the register lists their enrolments.
+// Every admin command reads the whole register, and hubs compare all of it after each change, so a rollout gets many to a notice.
+type unlisted struct {
+	self    *credentials
+	sending sync.Map      // the ids of those that are on their way to the hubs
+	listing chan struct{} // full while some are being listed
+	ration  *rate.Limiter
+}
+
+func newUnlisted(self *credentials) *unlisted {
+	return &unlisted{self: self, listing: make(chan struct{}, 1), ration: rate.NewLimiter(rate.Every(listEvery), listBurst)}
+}
+
+func unlistedPrefix(user string) string { return fmt.Sprintf("%016x-", dossier.NamePrint(user)) }
+
+func unlistedFile(log *circle.Log) string {
+	return unlistedDir + "/" + unlistedPrefix(log.Enrolment().Name) + log.ID().String()
+}
+
+// add makes a new circle durable in the home, and then calls send. If that fails the
+// ledger delivers it later, or its enrolment would look like that of a circle which the hubs have lost.
+func (u *unlisted) add(log *circle.Log, send func() error) error {
+	u.sending.Store(log.ID(), true)
+	defer u.sending.Delete(log.ID())
+	if err := disk.WriteFileVia(u.self.home.dir, unlistedDir+"/"+rand.Text()+disk.TempSuffix, unlistedFile(log), log.Marshal()); err != nil {
+		return fmt.Errorf("write to the server's home: %w", err)
+	} else if err := send(); err != nil {
+		return errors.Join(err, u.self.ledger.add(log, founding(log.ID()).Record))
+	}
+	return nil
+}
+
+func (u *unlisted) names() ([]string, error) {
+	names, err := u.self.home.dir.List(unlistedDir)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) }), err
+}
+
+// read returns a user's circles, or with no user everyone's, but for those that this process is sending.
+func (u *unlisted) read(user string) (logs []*circle.Log, err error) {
+	names, err := u.names()
+	for _, name := range names {
+		if user != "" && !strings.HasPrefix(name, unlistedPrefix(user)) {
+			continue
+		}
+		var log *circle.Log
+		data, bad := disk.ReadFile(u.self.home.dir, unlistedDir+"/"+name)
+		if bad == nil {
+			log, bad = circle.Load(data)
+		}
+		if errors.Is(bad, fs.ErrNotExist) { // It has just been listed.
+			continue
+		} else if bad != nil || log.Enrolment() == nil {
+			err = fmt.Errorf("%s/%s in the server's home cannot be read: ask an admin to remove it", unlistedDir, name)
+		} else if _, unsent := u.sending.Load(log.ID()); !unsent {
+			logs = append(logs, log)
+		}
+	}
+	return logs, err
+}
+
+// list enters enrolments in the register, if that is urgent, or they fill a notice, or the ration allows.
+func (u *unlisted) list(urgent bool) error {
+	names, err := u.names()
+	sent := len(names)
+	for range u.sending.Range {
+		sent--
+	}
+	if !urgent && sent < UsersInNotice && u.ration.Tokens() < 1 {
+		return err
+	}
+	return u.eachBatch(func(batch []*circle.Log) error {
+		if len(batch) < UsersInNotice && !urgent && !u.ration.Allow() {
+			return nil
+		}
+		return u.enter(batch)
+	})
+}
+
+// flush lists them all, for a hub that may have been emptied. They also go into the ledger, since a crash may have left one unsent.
+func (u *unlisted) flush() error {
+	return u.eachBatch(func(batch []*circle.Log) error {
+		for _, log := range batch {
+			if err := u.self.ledger.add(log, founding(log.ID()).Record); err != nil {
+				return err
+			}
+		}
+		return u.enter(batch)
+	})
+}
+
+func (u *unlisted) eachBatch(f func([]*circle.Log) error) error {
+	u.listing <- struct{}{}
+	defer func() { <-u.listing }()
+	logs, _ := u.read("") // A damaged file holds up only its own user, who is told.
+	for batch := range slices.Chunk(logs, UsersInNotice) {
+		if err := f(batch); err != nil {
+			return fmt.Errorf("list enrolments in the server's home: %w", err)
+		}
+	}
+	return nil
+}
+
+// enter dates no enrolment after an ending that came later, which it would then escape.
+func (u *unlisted) enter(logs []*circle.Log) error {
+	var notices [][]byte
+	shared, staff := org.Statement{Kind: org.Enrolled, Time: math.MaxInt64}, &Staff{base: base{self: u.self}}
+	for _, log := range logs {
+		user, dated := org.Enrollee{Name: log.Enrolment().Name, Key: log.Enrolment().Key}, log.Records()[0].Time
+		endings := u.self.register.Endings(user.Name)
+		if len(endings) == 0 {
+			shared.Users, shared.Time = append(shared.Users, user), min(shared.Time, dated-1)
+			continue
+		} else if staff.IsOffboarded(user.Name) { // A notice might pass for their return.
+			continue
+		}
+		for _, n := range endings {
+			if slices.Contains(n.Kept, [32]byte(log.ID())) { // So it came later, whatever the clocks say.
+				dated = min(dated, n.Time-1)
+			}
+		}
+		notices = append(notices, org.Statement{Kind: org.Enrolled, Time: dated, Users: []org.Enrollee{user}}.SignAsAdmin(u.self.cert, u.self.key))
+	}
+	if shared.Users != nil {
+		notices = append(notices, shared.SignAsAdmin(u.self.cert, u.self.key))
+	}
+	if err := u.self.register.Take(notices...); err != nil {
+		return err
+	}
+	for _, log := range logs {
+		_ = u.self.home.dir.Remove(unlistedFile(log)) // One that stays is listed twice, which changes nothing.
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package signonapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/sync/singleflight"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/signon"
+)
+
+// EmailClaim is the usual source of a user's name.
+const EmailClaim = "email"
+
+var (
+	errToken    = errors.New("the sign-on is refused")
+	errProvider = errors.New("the sign-on server cannot reach the identity provider, so try again later")
+)
+
+// A Provider says whose word for a name is taken.
+type Provider struct {
+	Issuer, ClientID string
+	Claim            string   // that has the name
+	Domains          []string // of which a name must be an address, if there are any
+	Port             uint16   // of the redirect, or 0 for any
+}
+
+// Check refuses settings that cannot work, or that would let in anyone with an address.
+func (p Provider) Check() error {
+	switch {
+	case p.ClientID == "" || p.Claim == "":
+		return errors.New("sign-on needs a client id, and a claim that has the user's name")
+	case p.Claim == EmailClaim && len(p.Domains) == 0:
+		return errors.New("sign-on needs the domains of your people's addresses, since a provider may vouch for guests too")
+	case slices.ContainsFunc(p.Domains, func(d string) bool { return d == "" || strings.ContainsAny(d, "@*/ ") }):
+		return errors.New("a domain is what follows the @ of an address, such as example.com")
+	}
+	return signon.CheckURL(p.Issuer)
+}
+
+// tokens checks ID tokens. It first asks the provider when it gets one, so a provider that is down stops nothing else.
+type tokens struct {
+	Provider
+	asking   singleflight.Group
+	verifier atomic.Pointer[oidc.IDTokenVerifier]
+}
+
+func (t *tokens) discover(ctx context.Context) error {
+	if t.verifier.Load() != nil {
+		return nil
+	}
+	_, err, _ := t.asking.Do("", func() (any, error) {
+		provider, err := signon.Discover(context.WithoutCancel(ctx), signon.NewHTTPClient(), t.Issuer)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errProvider, err)
+		}
+		t.verifier.Store(provider.Verifier(&oidc.Config{ClientID: t.ClientID}))
+		return nil, nil
+	})
+	return err
+}
+
+// user returns the name that a token with some nonce vouches for.
+func (t *tokens) user(ctx context.Context, raw, nonce string) (string, error) {
+	if err := t.discover(ctx); err != nil {
+		return "", err
+	}
+	var claims map[string]any
+	token, err := t.verifier.Load().Verify(ctx, raw)
+	if err == nil {
+		err = token.Claims(&claims)
+	}
+	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
+	case expired:
+		return "", fmt.Errorf("%w: its token has expired, so sign on again", errToken)
+	case err != nil && strings.Contains(err.Error(), "fetching keys"): // The library has no type for it.
+		return "", fmt.Errorf("%w: %.300s", errProvider, err.Error())
+	case err != nil:
+		return "", fmt.Errorf("%w: its token is not valid here: %.300s", errToken, err.Error())
+	case claims["azp"] != nil && claims["azp"] != any(t.ClientID):
+		return "", fmt.Errorf("%w: its token was given to another program", errToken)
+	case token.Nonce != nonce:
+		return "", fmt.Errorf("%w: its token was made for another device's keys", errToken)
+	}
+	return t.name(claims)
+}
+
+func (p Provider) name(claims map[string]any) (string, error) {
+	name, _ := claims[p.Claim].(string)
+	_, domain, _ := strings.Cut(name, "@")
+	switch verified := claims["email_verified"]; {
+	case org.CheckName(name) != nil || name != strings.TrimSpace(name):
+		return "", fmt.Errorf("%w: its token has no usable name in the claim %q, so tell your helpdesk", errToken, p.Claim)
+	case p.Claim == EmailClaim && verified != any(true) && verified != any("true"):
+		return "", fmt.Errorf("%w: the identity provider has not verified the address %s", errToken, name)
+	case len(p.Domains) > 0 && !slices.ContainsFunc(p.Domains, func(d string) bool { return len(d) == len(domain) && strings.EqualFold(d, domain) }):
+		return "", fmt.Errorf("%w: %s is no address of this organisation, so sign out of that account in the browser, and use your work one", errToken, name)
+	}
+	return name, nil
+}

@@ -1,0 +1,116 @@
+package signon
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+)
+
+const (
+	redirectPath = "/signed-on"
+	// browserWait is shorter than the time that the launcher's page gives a form.
+	browserWait = 4 * time.Minute
+)
+
+// Discover reads a provider's description of itself.
+func Discover(ctx context.Context, client *http.Client, issuer string) (*oidc.Provider, error) {
+	if err := CheckURL(issuer); err != nil {
+		return nil, err
+	}
+	provider, err := oidc.NewProvider(oidc.ClientContext(ctx, client), issuer)
+	if err != nil {
+		return nil, fmt.Errorf("the identity provider %s cannot be used: %.300s", text.Safe(issuer), text.Safe(err.Error()))
+	}
+	var addresses oidc.ProviderConfig
+	err = provider.Claims(&addresses)
+	return provider, cmp.Or(err, CheckURL(addresses.AuthURL), CheckURL(addresses.TokenURL), CheckURL(addresses.JWKSURL))
+}
+
+// Prove has the user sign on, and keeps a token that is bound to a founder's keys.
+// browse shows an address. It may block for as long as the browser runs, and Prove fails if it does.
+func (s *Session) Prove(ctx context.Context, f circle.Founder, browse func(url string) error) error {
+	provider, err := Discover(ctx, s.client, s.terms.Issuer)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", s.terms.Port))
+	if err != nil {
+		return fmt.Errorf("listen for the browser: %w", err)
+	}
+	config := oauth2.Config{
+		ClientID: s.terms.ClientID, Endpoint: provider.Endpoint(), Scopes: []string{oidc.ScopeOpenID, "email", "profile"},
+		RedirectURL: "http://" + listener.Addr().String() + redirectPath,
+	}
+	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	state, verifier := rand.Text(), oauth2.GenerateVerifier()
+	address := config.AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(Nonce(org.Key(s.terms.Root), f)))
+	reply, err := awaitRedirect(ctx, listener, state, func() error { return browse(address) })
+	switch {
+	case err != nil:
+		return err
+	case reply.Has("iss") && reply.Get("iss") != s.terms.Issuer: // RFC 9207: its code must not go to this one.
+		return errors.New("the browser came back from another identity provider than your organisation's")
+	case reply.Has("error"):
+		return fmt.Errorf("the identity provider refused the sign-on: %.300s", text.Safe(cmp.Or(reply.Get("error_description"), reply.Get("error"))))
+	}
+	tokens, err := config.Exchange(oidc.ClientContext(ctx, s.client), reply.Get("code"), oauth2.VerifierOption(verifier))
+	if err != nil {
+		return fmt.Errorf("the identity provider gave no token: %.300s", text.Safe(err.Error()))
+	}
+	s.founder = f
+	s.token, _ = tokens.Extra("id_token").(string) // The server refuses an empty one.
+	return nil
+}
+
+// awaitRedirect returns the query of the first request that has the state, and closes the listener.
+func awaitRedirect(ctx context.Context, listener net.Listener, state string, browse func() error) (url.Values, error) {
+	replies, failures := make(chan url.Values, 1), make(chan error, 2)
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		if r.URL.Path != redirectPath || subtle.ConstantTimeCompare([]byte(r.URL.Query().Get("state")), []byte(state)) != 1 {
+			http.Error(w, "This is not the sign-on that Lockbox is waiting for.", http.StatusForbidden)
+			return
+		}
+		select {
+		case replies <- r.URL.Query():
+		default:
+		}
+		_, _ = io.WriteString(w, "You can close this tab. Go back to Lockbox, which says how the sign-on went.\n") // The tab may be closed already.
+	})}
+	defer func() {
+		grace, cancel := context.WithTimeout(ctx, time.Second/2) // A browser may hold a spare connection open.
+		defer cancel()
+		_, _ = server.Shutdown(grace), server.Close()
+	}()
+	go func() { failures <- server.Serve(listener) }()
+	go func() {
+		if err := browse(); err != nil {
+			failures <- err
+		}
+	}()
+	select {
+	case reply := <-replies:
+		return reply, nil
+	case err := <-failures:
+		return nil, err
+	case <-time.After(browserWait):
+		return nil, errors.New("nobody signed on in the browser within four minutes: try again")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,48 @@
+// An OpenID provider on loopback that takes any login and password. It prints its address.
+// A login that starts with "unverified" or "expired" gets a token like that.
+import { generateKeyPairSync } from "node:crypto";
+import { createServer } from "node:http";
+import Provider from "oidc-provider";
+
+const client = (id) => ({
+	client_id: id,
+	application_type: "native",
+	token_endpoint_auth_method: "none",
+	redirect_uris: ["http://127.0.0.1/signed-on"],
+});
+
+const findAccount = (_, id) => ({
+	accountId: id,
+	claims: () => ({
+		sub: id,
+		email: id,
+		email_verified: !id.startsWith("unverified"),
+		preferred_username: id.split("@")[0],
+	}),
+});
+
+const { privateKey } = generateKeyPairSync("rsa", { modulusLength: 2048 });
+
+const server = createServer().listen(0, "127.0.0.1", () => {
+	const issuer = `http://127.0.0.1:${server.address().port}`;
+	const provider = new Provider(issuer, {
+		clients: [client("lockbox"), client("other")],
+		claims: {
+			email: ["email", "email_verified"],
+			profile: ["preferred_username"],
+		},
+		conformIdTokenClaims: false,
+		findAccount,
+		jwks: { keys: [privateKey.export({ format: "jwk" })] },
+		pkce: { required: () => true },
+		ttl: {
+			IdToken: (ctx) =>
+				ctx.oidc.account.accountId.startsWith("expired") ? 1 : 3600,
+		},
+	});
+	server.on("request", provider.callback());
+	console.log(issuer);
+});
+
+// It ends with the test's process, however that ends.
+process.stdin.on("end", () => process.exit()).resume();
