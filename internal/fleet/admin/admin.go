@@ -29,6 +29,7 @@ type Admin struct {
 	Phrases    *Phrases
 	Staff      *Staff
 	Fleet      *Fleet
+	Feed       *Feed
 	Locking    *Locking
 	Colleagues *Colleagues
 	Approvals  *Approvals
@@ -89,6 +90,7 @@ func Open(cfg Config) (*Admin, error) {
 	b := base{self, lists, pool, newLibrary(pool)}
 	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
 	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
+	a.Feed = newFeed(b, cfg.Home)
 	a.Staff = &Staff{base: b, evictor: a.Evictor}
 	a.Approvals = &Approvals{b, a.Staff}
 	a.Operator = &Operator{b, a.Locking}

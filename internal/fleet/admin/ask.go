@@ -100,12 +100,17 @@ func call[T any](ctx context.Context, l *hubLink, exchange func(context.Context,
 }
 
 // round calls every hub at once.
-func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) (replies []reply[T], failures []error) {
+func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exchange func(context.Context, *wire.Caller) (*T, error)) ([]reply[T], []error) {
+	return roundOf(ctx, links, n, quorum, func(ctx context.Context, l *hubLink) reply[T] { return call(ctx, l, exchange) })
+}
+
+// roundOf is round for a call that differs from hub to hub.
+func roundOf[T any](ctx context.Context, links []*hubLink, n need, quorum int, one func(context.Context, *hubLink) reply[T]) (replies []reply[T], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, began := make(chan reply[T], len(links)), time.Now()
 	for _, l := range links {
-		go func() { results <- call(ctx, l, exchange) }()
+		go func() { results <- one(ctx, l) }()
 	}
 	limit := time.NewTimer(0) // ends the wait for more answers
 	defer func() { limit.Stop() }()

@@ -18,7 +18,11 @@ const (
 
 // Enforce evicts the devices of each circle that has turned up since its user was offboarded.
 // It asks only the hubs that are connected already, and checks their word against the register.
+// It also delivers the acts that earlier commands could not.
 func (st *Staff) Enforce(ctx context.Context) (evictions []Eviction, err error) {
+	if len(st.pool.connected()) > 0 {
+		defer st.pool.deliverActs(ctx)
+	}
 	if st.offboarding.Load() > 0 || st.self.register.Offboarded() == nil || st.self.may(org.Helpdesk) != nil {
 		return nil, nil
 	}

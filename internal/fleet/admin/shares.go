@@ -360,7 +360,11 @@ func (lk *Locking) RestoreShares(ctx context.Context, without ...string) (homes 
 		err = fmt.Errorf("%w of %s, which an admin may have evicted: have %s run `lockbox admin refill`, and run this again. To go on without an admin's evictions, give --without NAME",
 			ErrForgotten, text.Count(withheld, "device"), strings.Join(awaited, " and "))
 	}
-	return homes, cmp.Or(err, damage, r.shortfall(ctx))
+	act := Act{Action: "shares.restore", Detail: text.Count(homes, "device")}
+	if len(without) > 0 {
+		act.Detail += ", without the evictions of " + text.Count(len(without), "admin")
+	}
+	return homes, cmp.Or(err, damage, r.shortfall(ctx), lk.pool.record(ctx, act))
 }
 
 // awaitedAdmins names the other admins whose ledgers some hub has yet to be given, and the

@@ -172,6 +172,12 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return d.changed(m), doubt
 	case *wire.Feed:
 		return d.feed(m), nil
+	case *wire.ReadEvents:
+		return d.readEvents(m)
+	case *wire.ListUnsealed:
+		return d.listUnsealed(m), nil
+	case *wire.Acts:
+		return &wire.Done{}, d.recordActs(ctx, admin, m)
 	case *wire.FindClosed:
 		return d.findClosed(), nil
 	case *wire.Fetch:

@@ -94,6 +94,7 @@ type server struct {
 	shares   *shares
 	depot    *depot.Depot
 	memory   *vault.Memory
+	events   *events
 	metrics  metrics
 	pauses   pauses
 
@@ -148,6 +149,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if s.memory, err = vault.OpenMemory(cfg.Disk, marks.Era, s.store.intact); err != nil {
 		return err
 	}
+	if s.events, err = openEvents(cfg.Disk, s); err != nil {
+		return fmt.Errorf("open the record of events: %w", err)
+	}
+	defer s.events.close()
 	if s.depot, err = depot.Open(ctx, cfg.Disk, depotHost{s}, cfg.Depot, s.log); err != nil {
 		return err
 	}
@@ -182,6 +187,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.shares.makeMarks(ctx) })
 		parts.Go(func() { depotHost{s}.follow(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
+		parts.Go(func() { s.events.run(ctx, s.shares) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })
 		parts.Go(func() { s.peers.handOver(ctx) })

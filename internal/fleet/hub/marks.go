@@ -38,10 +38,11 @@ func (s *shares) showMarks(l *peerLink, m *wire.Marks) (*wire.Marks, error) {
 	reply := &wire.Marks{}
 	reply.Mine, reply.Yours = s.marks.Show(l.hub.Key)
 	if !s.marks.Check(m.Yours) {
+		s.events.witnessed(m.Yours)
 		return reply, nil
 	}
 	s.log.Warn("this hub's disk has been rolled back, so its pieces of unlock shares are in doubt", "witness", l.hub.Addr)
-	return reply, s.marks.Advance(s.list.get())
+	return reply, errors.Join(s.events.noteLoss(), s.marks.Advance(s.list.get()))
 }
 
 // swapMarks asks another hub. Only an answer's mark is kept, since only an answer

@@ -37,6 +37,7 @@ func (s *server) exposition() (out []byte) {
 	}
 	process := []runtimemetrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	runtimemetrics.Read(process)
+	alerts := s.alerts()
 	for _, metric := range []struct {
 		name  string
 		value any
@@ -47,6 +48,9 @@ func (s *server) exposition() (out []byte) {
 		{"watchers", s.watchers.Load(), "Devices of other hubs that do not hear from this one."},
 		{"devices_limit", s.limits.Devices, "Devices that this hub will take."},
 		{"circles", s.store.circles.Load(), "Circles whose logs this hub holds."},
+		{"open_evictions", alerts.openEvictions, "Evictions that wait for a member, in the circles that this hub keeps."},
+		{"unsynced_devices", alerts.unsynced, "Members of those circles that have the only copy of a file."},
+		{"unsealed_devices", alerts.unsealed, "Members of those circles that an eviction would not seal."},
 		{"peers", s.peers.connected(), "Other hubs that this one is connected to."},
 		{"list_serial", s.list.get().Serial, "Serial number of the hub list in use."},
 		{"memory_bytes", process[0].Value.Uint64() - process[1].Value.Uint64(), "Memory held from the system."},

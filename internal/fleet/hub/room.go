@@ -118,7 +118,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	next, news = r.store.orphans.rejoin(r.store.root, next, news)
 	// In this order a snapshot misses nothing that was appended before it.
 	r.store.adopt(r, next, news)
-	r.store.wal.Append(wire.Encode(0, &wire.Push{Update: news}))
+	r.store.peers.events.push(r.store.wal, next.Log, news)
 	r.spread(news, founded, from)
 	if len(news.Records)+len(news.Requests) > 0 {
 		for _, s := range r.sessions {

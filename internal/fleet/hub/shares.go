@@ -38,6 +38,7 @@ type shares struct {
 	unmended sync.Map
 	// reoffers has, for those whose offer is known to have failed, the rounds that have passed since.
 	reoffers sync.Map
+	seals    sealCache
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -70,7 +71,11 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 		}
 		returned := s.settleReturn(e)
 		recast := s.recast(e)
-		return change(e, known) || foreign || returned || recast
+		changed := change(e, known) || foreign || returned || recast
+		if known || changed {
+			s.seals.set(home, e.Account.Seal)
+		}
+		return changed
 	})
 }
 
@@ -103,7 +108,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
 	release, refusal, inquire := &wire.Release{}, errNoPiece, false
 	allowed := false // a suspended home has an allowance
+	var unrecorded error
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
+		before := e.Account
 		device, known := r.dossier().Log.Device(m.Home.Device)
 		release.Removed = known && (device.State != circle.Member || s.closed(r.dossier().Log) != nil)
 		ticket, _ := e.Ticket.Peek() // Without one, no key is the asker's.
@@ -157,9 +164,10 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		if offline > 0 && m.Noted {
 			e.Noted = e.Account.Seal.Broken
 		}
-		return true
+		unrecorded = s.events.unlocked(r.dossier().Log, before, e.Account)
+		return unrecorded == nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, unrecorded); err != nil {
 		return s.failed(err)
 	}
 	if refusal == errSuspended {

@@ -41,7 +41,8 @@ type store struct {
 	orphans orphans
 	intact  bool // the disk had a store, and no damage in it
 
-	misdated bool // the disk had dates that had yet to come
+	misdated bool        // the disk had dates that had yet to come
+	latest   []circle.ID // of the disk's last entries with records
 }
 
 type bucket struct {
@@ -88,7 +89,9 @@ func (s *store) replay(entry []byte, afterDamage bool) error {
 	if errors.Is(err, circle.ErrMissingParent) {
 		s.orphans.add(r.id, push.Update.Records)
 	}
-	s.adopt(r, next, news)
+	if s.adopt(r, next, news); len(push.Update.Records) > 0 {
+		s.latest = append(s.latest[max(0, len(s.latest)+1-pushesAhead):], r.id)
+	}
 	return nil
 }
 

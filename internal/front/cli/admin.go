@@ -45,6 +45,7 @@ type adminCmd struct {
 	Serve  adminServeCmd  `cmd:"" help:"Serve the API for ticket systems and device managers, over HTTPS."`
 	Tokens adminTokensCmd `cmd:"" help:"List, make or revoke the API's tokens."`
 
+	Events     adminEventsCmd     `cmd:"" help:"Print every join, eviction, unlock, allowance and admin's act."`
 	Audit      adminAuditCmd      `cmd:"" help:"Write a report of every eviction, join, phrase and enrolment, with signed evidence."`
 	CheckAudit adminCheckAuditCmd `cmd:"" help:"Check an audit report, offline."`
 

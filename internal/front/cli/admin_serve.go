@@ -29,6 +29,7 @@ func (c *adminServeCmd) parts() []func(context.Context, serving) error {
 	return []func(context.Context, serving) error{
 		c.mountActions,
 		c.mountSignOn,
+		mountFeed,
 	}
 }
 

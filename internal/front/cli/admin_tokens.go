@@ -75,10 +75,11 @@ func (c *adminTokensAddCmd) Run(ctx context.Context, e *env) error {
 			return err
 		}
 		tryHubs(ctx, a) // Failing that, the server tells them.
-		return e.result(map[string]string{"name": c.Name, "role": string(c.Role), "token": secret}, func() {
+		unrecorded := a.Feed.Record(ctx, admin.Act{Action: "token.add", Target: "token:" + c.Name, Detail: "role: " + string(c.Role)})
+		return cmp.Or(e.result(map[string]string{"name": c.Name, "role": string(c.Role), "token": secret}, func() {
 			e.printf("%s", secret)
 			e.notef("Keep that private. It is not shown again.")
-		})
+		}), unrecorded)
 	})
 }
 
@@ -119,6 +120,6 @@ func (c *adminTokensRevokeCmd) Run(ctx context.Context, e *env) error {
 		default:
 			e.notef("Its key stays in this home. To end that too, run `lockbox admin revoke %s` with the root key.", c.Name)
 		}
-		return cmp.Or(err, shown)
+		return cmp.Or(err, shown, a.Feed.Record(ctx, admin.Act{Action: "token.revoke", Target: "token:" + c.Name}))
 	})
 }

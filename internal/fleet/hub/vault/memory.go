@@ -22,6 +22,8 @@ var ErrReplaced = errors.New("the hub's home has been deleted or replaced while 
 // A Memory says how far back a hub's disk is known to have lost nothing. Of earlier
 // times, the hub's not having something does not show that it never was.
 type Memory struct {
+	Copied bool // the home was found to be a copy, or a restored backup
+
 	era     func() int64
 	opened  int64 // Unix seconds
 	openEra int64
@@ -67,6 +69,7 @@ func OpenMemory(fsys disk.FS, era func() int64, intact bool) (*Memory, error) {
 		m.stored = stored
 		return m, nil
 	case !intact || !absent:
+		m.Copied = ok && stored.Born != born^m.openEra
 		m.stored = storedMemory{Since: m.opened, Logs: m.opened, Uninformed: true}
 	}
 	return m, m.Save()

@@ -51,6 +51,14 @@ func appendEntry(buf, entry []byte) []byte {
 	return append(buf, entry...)
 }
 
+// wholeEntries returns the length of the fewest entries that fill size bytes, or of all.
+func wholeEntries(data []byte, size int) (n int) {
+	for n < min(size, len(data)) {
+		n += entryHeader + int(binary.BigEndian.Uint32(data[n:]))
+	}
+	return n
+}
+
 func listSegments(fsys disk.FS) ([]uint64, error) {
 	if err := errors.Join(fsys.Mkdir(dir), fsys.SyncDir(".")); err != nil {
 		return nil, err
@@ -168,7 +176,8 @@ func readEntries(r io.Reader, size int64, replay func([]byte) error) (good int64
 
 // compact replaces the segments up to and including last with a snapshot, and
 // returns its size. If ctx ends first it leaves them alone.
-func compact(ctx context.Context, fsys disk.FS, last uint64, snapshot iter.Seq[[]byte]) (int64, error) {
+func (l *Log) compact(ctx context.Context, last uint64, snapshot iter.Seq[[]byte]) (int64, error) {
+	fsys := l.fsys
 	s, err := startSegment(fsys, snapshotTmp)
 	if err != nil {
 		return 0, err
@@ -183,7 +192,7 @@ func compact(ctx context.Context, fsys disk.FS, last uint64, snapshot iter.Seq[[
 			s.file.WriteBack(from, s.size-from)
 		}
 	}
-	if err := errors.Join(out.Flush(), fsys.Sync(s.file), s.file.Close()); err != nil || ctx.Err() != nil {
+	if err := errors.Join(out.Flush(), fsys.Sync(s.file), s.file.Close(), l.Before(true)); err != nil || ctx.Err() != nil {
 		return 0, errors.Join(err, fsys.Remove(snapshotTmp))
 	}
 	if err := errors.Join(fsys.Rename(snapshotTmp, segmentName(last)), fsys.SyncDir(dir)); err != nil {

@@ -33,6 +33,10 @@ var ErrClosed = errors.New("the hub is stopping")
 
 // Log is safe for concurrent use.
 type Log struct {
+	// Before may be replaced until Run. It is called ahead of each commit, and before
+	// a snapshot replaces the entries that it covers, for what must be durable first.
+	Before func(snapshot bool) error
+
 	fsys disk.FS
 	wake chan struct{}
 
@@ -75,6 +79,7 @@ func Open(fsys disk.FS, replay Replay) (l *Log, found Found, err error) {
 		return nil, found, err
 	}
 	l = &Log{fsys: fsys, wake: make(chan struct{}, 1), open: newGroup(), compactAt: minCompact}
+	l.Before = func(bool) error { return nil }
 	next := uint64(1)
 	for i, n := range numbers {
 		good, bad, err := readSegment(fsys, n, replay)
@@ -154,7 +159,7 @@ func (l *Log) Run(ctx context.Context, snapshot iter.Seq[[]byte]) error {
 				return err
 			}
 			tasks.Go(func() error {
-				size, err := compact(ctx, l.fsys, old, snapshot)
+				size, err := l.compact(ctx, old, snapshot)
 				if compacted <- size; noDescriptors(err) {
 					return nil // The next snapshot covers these segments too.
 				}
@@ -181,7 +186,7 @@ func (l *Log) commit() error {
 	data, g := l.pending, l.open
 	l.pending, l.open = nil, newGroup()
 	l.mu.Unlock()
-	if len(data) > 0 {
+	if g.err = l.Before(false); g.err == nil && len(data) > 0 {
 		if _, g.err = l.tail.Write(data); g.err == nil {
 			g.err = l.fsys.Sync(l.tail.file)
 		}

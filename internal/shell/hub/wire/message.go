@@ -58,6 +58,7 @@ var kinds = []Message{
 	&Laden{}, &Feed{}, &Fed{},
 	&Spend{}, &Receipts{},
 	&Locate{}, &Located{},
+	&ReadEvents{}, &Events{}, &Acts{}, &ListUnsealed{}, &Unsealed{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
