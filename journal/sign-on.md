@@ -43,16 +43,15 @@ ahead of other admins' evictions, and a circle with only its first record makes 
 
 ## Numbers
 
-`BenchmarkRollout` signed on 120,000 people, 32 at a time, at six hub processes in three sites. It ran once, on a machine that was busy with other tests, and before offers read the register.
+`BenchmarkRollout` signed on 120,000 people, 32 at a time, at six hub processes in three sites. The machine was busy with other tests, and the rate followed its load: an earlier run gave 204 to 460 a second.
 It leaves out HTTPS and the provider, and lifts the hubs' limit of 50 a second.
 
 | People | A second | Median | p99 |
 |---|---|---|---|
-| The first 12,000 | 331 | 87 ms | 208 ms |
-| The slowest 12,000, up to 36,000 | 204 | 147 ms | 303 ms |
-| 96,000 to 108,000 | 276 | 103 ms | 266 ms |
-| The last 12,000, with a site killed | 347 | 85 ms | 210 ms |
+| The first 12,000, which were the slowest | 308 | 91 ms | 252 ms |
+| 96,000 to 108,000 | 431 | 68 ms | 171 ms |
+| The last 12,000, with a site killed | 373 | 81 ms | 161 ms |
 
-The register had 1,904 files. With the site still down, each of 6,000 second laptops was told to join.
+The register had 1,900 files. With the site still down, each of 6,000 second laptops was told to join.
 
 Only npm's `oidc-provider` has been tried. `--oidc-claim` and `--oidc-port` are there for providers that are said to need them.
