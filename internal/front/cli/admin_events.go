@@ -80,7 +80,7 @@ func (e *env) printAdminEvent(event admin.Event) error {
 	if event.Detail != "" {
 		words = append(words, "("+event.Detail+")")
 	}
-	e.printf("%s  %-13s  %s", text.Time(event.Time.Local()), event.Action, strings.Join(words, " "))
+	e.printf("%s  %-16s  %s", text.Time(event.Time.Local()), event.Action, strings.Join(words, " "))
 	return e.unwritten
 }
 
