@@ -22,6 +22,7 @@ require (
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/pkg/browser v0.0.0-20240102092130-5ac0b6a4141c
 	github.com/rogpeppe/go-internal v1.16.0
+	github.com/strongdm/scimsdk v1.0.9
 	github.com/tidwall/btree v1.8.2
 	github.com/winfsp/cgofuse v1.6.0
 	github.com/zalando/go-keyring v0.2.9

@@ -3,6 +3,7 @@ package hub_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,7 +60,16 @@ func TestKeepersThatMissedASuspensionReleaseNothingAsTheyStart(t *testing.T) {
 		for _, h := range absent {
 			h.Start()
 		}
-		g.request.Patience = 5 * time.Second
+		var tries sync.WaitGroup
+		for range 100 {
+			tries.Go(func() {
+				if _, _, err := g.hubs.Fetch(t.Context(), g.request); err == nil {
+					t.Error("the home has unlocked")
+				}
+			})
+			o.Pass(20 * time.Millisecond)
+		}
+		tries.Wait()
 		g.expectSuspended(t.Context())
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"lockbox/internal/front/scim"
 )
 
 const maxBody = 1 << 20
@@ -49,13 +51,17 @@ func (s *Server) Handle(pattern string, need Role, h http.Handler) {
 		} else if token.Key != "" && s.vet != nil {
 			bad = s.vet(r.Context(), token)
 		}
+		deny := func(r *refusal) { r.write(w) }
+		if need == SCIM {
+			deny = func(r *refusal) { scim.Refuse(w, r.status, r.Message) }
+		}
 		switch {
 		case bad != nil:
-			badToken(bad).write(w)
+			deny(badToken(bad))
 		case err != nil:
-			refuse(http.StatusInternalServerError, "failed", "%v", err).write(w)
+			deny(refuse(http.StatusInternalServerError, "failed", "%v", err))
 		case !token.Role.Covers(need):
-			refuse(http.StatusForbidden, "wrong_role", "this takes the role %s, and the token %s has the role %s", need, token.Name, token.Role).write(w)
+			deny(refuse(http.StatusForbidden, "wrong_role", "this takes the role %s, and the token %s has the role %s", need, token.Name, token.Role))
 		default:
 			h.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, token)))
 		}

@@ -24,6 +24,8 @@ type adminCmd struct {
 	Enrol      adminEnrolCmd      `cmd:"" aliases:"enroll" help:"Write the enrolment of one user, or of a staff list."`
 	Enrolments adminEnrolmentsCmd `cmd:"" aliases:"enrollments" help:"List enrolments and who has never started, or end a user's."`
 	Offboard   adminOffboardCmd   `cmd:"" help:"Evict all of a leaver's devices, and end their enrolments."`
+	Suspended  adminSuspendedCmd  `cmd:"" help:"List those whom the directory has suspended, and when each is offboarded."`
+	Reinstate  adminReinstateCmd  `cmd:"" help:"Take back a directory's suspension."`
 
 	Users         adminUsersCmd     `cmd:"" help:"Find users by part of their name."`
 	Devices       adminDevicesCmd   `cmd:"" help:"List devices, with their owner, last contact, version and unsynced files."`

@@ -14,6 +14,7 @@ type adminServeCmd struct {
 	TLSCert string `name:"tls-cert" required:"" placeholder:"FILE" help:"The server's certificate chain, in PEM. A renewed one is picked up without a restart."`
 	TLSKey  string `name:"tls-key" required:"" placeholder:"FILE" help:"Its private key, in PEM."`
 	signOnFlags
+	directoryFlags
 }
 
 // serving is what each part of `admin serve` works with.
@@ -30,6 +31,7 @@ func (c *adminServeCmd) parts() []func(context.Context, serving) error {
 		c.mountActions,
 		c.mountSignOn,
 		mountFeed,
+		c.mountDirectory,
 	}
 }
 

@@ -81,7 +81,11 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 			if turn.Due != 0 {
 				e.Detail = "offboarding is due at " + time.Unix(turn.Due, 0).UTC().Format(time.RFC3339)
 			}
-			add("user.suspend", e)
+			if turn.Revision == 0 {
+				add("user.suspend", e)
+			} else {
+				add("user.reschedule", e)
+			}
 		}
 	case org.Reinstated:
 		for _, turn := range n.Turns {

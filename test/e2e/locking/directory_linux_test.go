@@ -1,0 +1,134 @@
+package locking
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/strongdm/scimsdk/scimsdk"
+
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+// directoryClient goes by way of a proxy, since the library cannot be told to trust a certificate.
+func directoryClient(t *testing.T, server *proctest.Server, token string) *scimsdk.UserModule {
+	target, err := url.Parse(server.URL)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = server.Client.Transport
+	front := httptest.NewServer(proxy)
+	t.Cleanup(front.Close)
+	return scimsdk.NewClient(token, &scimsdk.ClientOptions{APIUrl: front.URL + "/scim/v2"}).Users()
+}
+
+// provision tells a server of ana, and returns her id and a way to switch her on and off.
+func (o *office) provision(users *scimsdk.UserModule) (id string, setActive func(bool)) {
+	ana, err := users.Create(o.t.Context(), scimsdk.CreateUser{UserName: "Ana", GivenName: "Ana", FamilyName: "Example", Active: true})
+	must(o.t, err)
+	return ana.ID, func(active bool) {
+		o.t.Helper()
+		_, err := users.Update(o.t.Context(), ana.ID, scimsdk.UpdateUser{Active: active})
+		must(o.t, err)
+	}
+}
+
+func (o *office) awaitSuspension(state string) {
+	o.t.Helper()
+	o.Eventually("ana is listed as "+state, func() error {
+		var list []admin.Suspension
+		r := o.Admin.Try(nil, "admin", "suspended", "--all", "--json")
+		if _ = json.Unmarshal([]byte(r.Stdout), &list); len(list) != 1 || list[0].State != state {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+}
+
+func TestADirectorysMistakeLosesNothing(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	server := o.Admin.ServeAPI()
+	id, setActive := o.provision(directoryClient(t, server, server.Token("okta", "scim")))
+	for why, token := range map[string]string{"tokens add": "lbx_wrong", "role": server.Token("siem", "auditor")} {
+		if _, err := directoryClient(t, server, token).Delete(t.Context(), id); err == nil || !strings.Contains(err.Error(), why) {
+			t.Errorf("a deletion that should be refused with %q gives %v", why, err)
+		}
+	}
+	refuses(t, o.Admin, "not suspended", "admin", "reinstate", "ana")
+
+	o.stop(o.desktop, o.Hubs[0])
+	o.laptop.Save("unsynced", "only here")
+	o.laptop.Run("unlock", "--offline-for", "7d")
+	o.laptop.Run("lock")
+	setActive(false)
+	refuses(t, o.laptop, "suspended your account", "unlock")
+	if until := o.laptop.Status().OfflineUntil; !until.IsZero() {
+		t.Errorf("the laptop unlocks offline until %v", until)
+	}
+	o.awaitSuspension(admin.SuspensionWaiting)
+	setActive(true)
+	o.laptop.Run("unlock")
+
+	setActive(false)
+	o.laptop.Stop()
+	o.laptop.Up()
+	o.laptop.Await("says why it is locked", func(s api.Status) bool { return strings.Contains(s.Verdict, "suspended your account") })
+	server.Kill()
+	o.Admin.Run("admin", "reinstate", "--since", "1h", "--yes")
+	awaitAcrossLock(o.World, o.laptop, "unlocks by itself", func(s api.Status) bool { return s.State == "member" })
+	o.Eventually("the unsynced file is there", func() error {
+		if r := o.laptop.Try(nil, "cat", "unsynced"); r.Stdout != "only here" { // It restarts once, with new keys.
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+}
+
+func TestADeletedUserIsOffboardedThoughTheServerIsKilledAndAHubIsDown(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	server := o.Admin.ServeAPI("--offboard-after", "3s")
+	users := directoryClient(t, server, server.Token("okta", "scim"))
+	o.provision(users)
+	found := users.List(t.Context(), &scimsdk.PaginationOptions{Filter: `userName eq "ana"`})
+	if !found.Next() {
+		t.Fatalf("ana is not found: %v", found.Err())
+	}
+	thief := o.steal()
+	o.stop(o.Hubs[1])
+	_, err := users.Delete(t.Context(), found.Value().ID)
+	must(t, err)
+	server.Kill()
+	server.Up()
+	o.awaitSuspension(admin.SuspensionOffboarded)
+	awaitLocked(o.World, o.desktop)
+	refuses(t, o.Admin, "too late", "admin", "reinstate", "ana")
+	o.opensNothing(thief)
+}
+
+func TestADeviceOfTheLastReleaseIsSuspendedAndReinstated(t *testing.T) {
+	released := lastRelease(t)
+	w := proctest.New(t)
+	o := &office{World: w, Org: w.Org(3), t: t}
+	server := o.Admin.ServeAPI()
+	_, setActive := o.provision(directoryClient(t, server, server.Token("okta", "scim")))
+	w.Binary = released
+	o.hire()
+	o.policy("hub", o.laptop, o.desktop)
+	o.awaitPieces(3)
+	o.awaitSeal(admin.Sealed)
+
+	o.laptop.Run("unlock", "--offline-for", "7d")
+	o.laptop.Run("lock")
+	setActive(false)
+	refuses(t, o.laptop, "", "unlock")
+	refuses(t, o.laptop, "suspended your account", "unlock")
+	setActive(true)
+	o.unlocks(o.laptop)
+}
