@@ -30,15 +30,9 @@ func (n *Node) ServeAPI(flags ...string) *Server {
 	w.t.Helper()
 	s := &Server{Node: w.Node(n.Name + "-serve-" + rand.Text()[:4])}
 	host, _, _ := net.SplitHostPort(s.Addr)
-	key := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(host)}, NotAfter: time.Now().AddDate(0, 0, 1), IsCA: true, BasicConstraintsValid: true}
-	template.Subject.CommonName = s.Name
-	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))})
-	keyFile := w.WriteFile(s.Name+".key", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))})))
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(cert)
-	s.Home, s.URL, s.CertFile = n.Home, "https://"+s.Addr, w.WriteFile(s.Name+".crt", string(cert))
-	s.Client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}, Timeout: Patience}
+	cert, key, client := SelfSigned(host)
+	keyFile := w.WriteFile(s.Name+".key", key)
+	s.Home, s.URL, s.CertFile, s.Client = n.Home, "https://"+s.Addr, w.WriteFile(s.Name+".crt", cert), client
 	s.Serve = append([]string{"admin", "serve", "--tls-cert", s.CertFile, "--tls-key", keyFile}, flags...)
 	s.Up()
 	return s
@@ -70,4 +64,16 @@ func (s *Server) Call(token, method, path, body string, headers ...string) (int,
 	answer, err := io.ReadAll(response.Body)
 	s.world.check(err)
 	return response.StatusCode, string(answer)
+}
+
+// SelfSigned returns a certificate for an IP address and its key, in PEM, and a client that trusts it.
+func SelfSigned(ip string) (cert, key string, client *http.Client) {
+	private := must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	template := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(ip)}, NotAfter: time.Now().AddDate(0, 0, 1), IsCA: true, BasicConstraintsValid: true}
+	template.Subject.CommonName = rand.Text()
+	cert = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))}))
+	key = string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(private))}))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(cert))
+	return cert, key, &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}, Timeout: Patience}
 }

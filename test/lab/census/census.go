@@ -32,8 +32,8 @@ type Run struct {
 	Sites     int           `help:"Sites among which the hubs are spread."`
 	OpenEvery int           `default:"400" help:"One circle in so many has an open eviction."`
 	Port      int           `default:"17400" help:"The first hub's port."`
-	RTT       time.Duration `help:"The round trip between any two machines. It needs root, and leaves out the console."`
-	Parts     []string      `default:"commands,console,audit" enum:"commands,console,audit,list" help:"What to time: commands, console, audit, list."`
+	RTT       time.Duration `help:"The round trip between any two machines. It needs root, and leaves out the console and the API."`
+	Parts     []string      `default:"commands,console,audit" enum:"commands,console,audit,list,api" help:"What to time: commands, console, audit, list, api."`
 	Rows      int           `default:"10000" help:"Evictions in the list, during which a hub is killed."`
 
 	out     io.Writer
@@ -128,7 +128,7 @@ func (r *Run) measure(ctx context.Context, program string) error {
 			}
 		}
 	}
-	parts := map[string]func(context.Context, string) error{"commands": r.commands, "console": r.console, "audit": r.audit, "list": r.list}
+	parts := map[string]func(context.Context, string) error{"commands": r.commands, "console": r.console, "audit": r.audit, "list": r.list, "api": r.api}
 	for _, part := range r.Parts {
 		if err := parts[part](ctx, program); err != nil {
 			return fmt.Errorf("%s: %w", part, err)

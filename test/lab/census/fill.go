@@ -121,7 +121,8 @@ func (h history) circle(n int, e *org.Enrolment) (*circle.Log, dossier.Update) {
 		}
 	}
 	for _, m := range log.Members() {
-		u.Contacts = append(u.Contacts, dossier.Contact{Device: m.ID, Time: now.Unix(), Condition: &dossier.Condition{Version: "0.2.1", System: "linux/amd64", Stamp: now.UnixNano()}})
+		claims := []dossier.Claim{{Serial: serial(n, m.Name)}}
+		u.Contacts = append(u.Contacts, dossier.Contact{Device: m.ID, Time: now.Unix(), Condition: &dossier.Condition{Version: "0.2.1", System: "linux/amd64", Stamp: now.UnixNano(), Claims: claims}})
 	}
 	if n%unsyncedEvery == 0 {
 		u.Contacts[0].Condition.Unsynced = 3

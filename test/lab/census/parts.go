@@ -1,7 +1,6 @@
 package census
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -12,7 +11,6 @@ import (
 	"net/http/cookiejar"
 	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"time"
 
@@ -88,16 +86,11 @@ func (r *Run) console(ctx context.Context, program string) error {
 		return nil
 	}
 	cmd := r.admin(ctx, program, "console")
-	lines := bufio.NewScanner(must.Get(cmd.StdoutPipe()))
-	cmd.Stderr = cmd.Stdout
-	if err := cmd.Start(); err != nil {
+	address, err := startServer(cmd)
+	if err != nil {
 		return err
 	}
 	defer kill(cmd)
-	var address string
-	for address == "" && lines.Scan() {
-		address = regexp.MustCompile(`http://\S+`).FindString(lines.Text())
-	}
 	browser := http.Client{Jar: must.Get(cookiejar.New(nil))}
 	front, err := browser.Get(address)
 	if err != nil {
