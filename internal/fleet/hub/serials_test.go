@@ -108,6 +108,22 @@ func TestASerialNumberIsOnlyAClaim(t *testing.T) {
 	})
 }
 
+func TestDossiersDifferIfAnOlderHubHasDroppedAClaim(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		d := laptops(o, 1)[0]
+		with := func(held *dossier.Dossier, claims ...dossier.Claim) *dossier.Dossier {
+			contact := dossier.Contact{Device: d.ID, Time: 1, Condition: &dossier.Condition{Version: "1", System: "linux", Stamp: 1, Claims: claims}}
+			next, _, err := held.Merge(o.Admin.Hubs().Root, dossier.Update{Circle: d.Log().ID(), Records: d.Log().Since(nil), Contacts: []dossier.Contact{contact}})
+			return must.Get(next, err)
+		}
+		claim, empty := dossier.Claim{Serial: "PF3K1"}, dossier.New(d.Log().ID())
+		bare, whole := with(empty), with(empty, claim)
+		if bare.Digest == whole.Digest || with(bare, claim).Digest != whole.Digest || with(whole).Digest != whole.Digest {
+			t.Error("the hubs would not come to agree on the claim")
+		}
+	})
+}
+
 func TestANumberThatManyClaimIsAnsweredInBrief(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		all := laptops(o, wire.MaxLocated+3)

@@ -75,6 +75,9 @@ func TestEveryRouteIsAsDescribed(t *testing.T) {
 		w.call("admin", "POST "+request+"/approve").is(200, `"by":"admin admin"`)
 		w.call("admin", "POST "+request+"/approve").is(200)
 		w.has(2, 2)
+		w.Pass(time.Minute)
+		w.call("auditor", "GET /v1/events?limit=500").is(200, "helpdesk")
+		w.call("auditor", "GET /v1/metrics").is(200, "lockbox_")
 
 		for path, item := range w.doc.Paths.Map() {
 			for method, op := range item.Operations() {

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"net/http"
+	"strconv"
 
 	"lockbox/internal/fleet/admin"
 )
@@ -85,5 +86,16 @@ func routes() []route {
 	}, {
 		id: "refuseRequest", method: post, path: "/v1/requests/{id}/refuse", need: Helpdesk, act: (*call).decline,
 		about: "Turn a request down. A helpdesk can only take back its own.",
+	}, {
+		id: "readEvents", method: get, path: "/v1/events", need: Auditor, answer: admin.EventPage{},
+		about: "Read the next part of the feed of events.",
+		params: []param{
+			{name: "cursor", about: "From the last answer. With none, the feed is read from its start."},
+			{name: "limit", about: limit.about, min: 1, max: admin.MaxEvents, usual: strconv.Itoa(usualEvents)},
+			{name: "wait", about: "How many seconds to wait for an event, if there is none.", max: longestEventsWait},
+		},
+	}, {
+		id: "getMetrics", method: get, path: "/v1/metrics", need: Auditor, answer: media{"text/plain"},
+		about: "Count what needs attention, for Prometheus.",
 	}}
 }

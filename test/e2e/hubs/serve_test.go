@@ -24,8 +24,14 @@ func TestATokenWorksUntilItIsRevoked(t *testing.T) {
 	expect(token+"A", http.StatusUnauthorized)
 	expect(server.Token("directory", "scim"), http.StatusForbidden)
 	server.Stop()
+	server.Run("admin", "root", "rotate", "--yes")
+	server.Run("admin", "enrol", "ann", "--out", server.Home+".enrol")
 	server.Up()
-	expect(token, http.StatusOK)
+	for _, token := range []string{token, server.Token("later", "helpdesk")} {
+		if status, body := server.Call(token, "POST", "/v1/offboardings", `{"user":"ann"}`); status != http.StatusAccepted {
+			t.Fatalf("after a rotation a token gets %d %s", status, body)
+		}
+	}
 	server.Run("admin", "tokens", "revoke", "tickets")
 	expect(token, http.StatusUnauthorized)
 }

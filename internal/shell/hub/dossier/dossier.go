@@ -169,6 +169,9 @@ func (d *Dossier) digest() Digest {
 		if c.Condition != nil {
 			b = binary.BigEndian.AppendUint64(append(b, 's'), uint64(c.Condition.Stamp))
 		}
+		for _, claim := range c.Condition.AllClaims() { // A hub of 0.2.1 keeps the stamp without them.
+			b = append(binary.BigEndian.AppendUint64(append(b, 'n', byte(len(claim.Serial))), uint64(claim.Last)), claim.Serial...)
+		}
 	}
 	return Sum(b)
 }
