@@ -24,7 +24,7 @@ const (
 	rowAccount = "account" // one hub's signed account of it, as evidence
 )
 
-// policyRow describes a notice of kind Ruled, Sized or Released, or a rotation.
+// policyRow describes a notice of kind Ruled, Sized, Bounded or Released, or a rotation.
 func policyRow(n *org.Notice) Row {
 	row := Row{Kind: rowPolicy, By: "the root key", Time: stamp(n.Time), State: "unlock " + org.UnlockLocal}
 	if n.Kind == org.Released {
@@ -33,6 +33,8 @@ func policyRow(n *org.Notice) Row {
 		row.State = fmt.Sprint("depot size ", n.DepotSize)
 	} else if n.Rotates() {
 		row.State, row.MemberID = "root key rotated", n.List.CurrentRoot().String()
+	} else if n.Kind == org.Bounded {
+		row.State = n.Bounds.String()
 	} else if n.NeedsHub() {
 		row.State = "unlock " + org.UnlockHub
 	}

@@ -124,7 +124,7 @@ func noticeRow(n *org.Notice) Row { return Row{Kind: rowNotice, Evidence: encode
 
 func rowsOfNotice(n *org.Notice, revoked map[org.Key]bool) []Row {
 	rows := []Row{noticeRow(n)}
-	if n.Kind == org.Ruled || n.Kind == org.Sized || n.Kind == org.Released || n.Rotates() {
+	if n.Kind == org.Ruled || n.Kind == org.Sized || n.Kind == org.Bounded || n.Kind == org.Released || n.Rotates() {
 		rows = append(rows, policyRow(n))
 	}
 	if n.Admin == nil {

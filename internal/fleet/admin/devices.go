@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -41,6 +42,11 @@ type Device struct {
 // AtRisk reports whether the device is a member that has said it has unsynced files.
 func (d Device) AtRisk() bool {
 	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
+}
+
+// Below reports whether the device is a member that has not said that it runs the least version or a later one.
+func (d Device) Below(b org.Bounds) bool {
+	return d.State == circle.Member.String() && b.Outdates(d.Version)
 }
 
 // UnseenFor reports whether the device is a member that no hub has heard from for so long.

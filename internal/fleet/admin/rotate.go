@@ -139,6 +139,11 @@ func (b base) handOver(d *draft, k *keys) error {
 		}
 		k.Rotation = append(k.Rotation, again.SignAsRoot(list, k.roots()...))
 	}
+	if bounded := b.self.register.Bounded(); bounded != nil {
+		again := bounded.Statement
+		again.Time = max(at, bounded.Time+1)
+		k.Rotation = append(k.Rotation, again.SignAsRoot(list, k.roots()...))
+	}
 	return nil
 }
 

@@ -18,7 +18,7 @@ type metrics struct {
 
 	pieceReads, pieceCalls, resumed, held atomic.Int64
 
-	refusals [wire.Suspended + 1]atomic.Int64 // by code
+	refusals [wire.OutOfBounds + 1]atomic.Int64 // by code
 }
 
 // exposition returns the metrics in Prometheus's text format. Its client library
@@ -76,7 +76,7 @@ func (s *server) exposition() (out []byte) {
 		out = fmt.Appendf(out, "lockbox_hub_%s %d\n", metric.Name, metric.Value)
 	}
 	describe("refusals_total", "Connections refused, by reason.")
-	for i, reason := range []string{"refilling", "full", "denied", "unreachable", "replaced", "unproven", "rationed", "suspended"} {
+	for i, reason := range []string{"refilling", "full", "denied", "unreachable", "replaced", "unproven", "rationed", "suspended", "policy"} {
 		out = fmt.Appendf(out, "lockbox_hub_refusals_total{reason=%q} %d\n", reason, m.refusals[int(wire.Refilling)+i].Load())
 	}
 	return out

@@ -96,9 +96,6 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		return refusal
 	}
 	offline := time.Duration(m.Offline) * time.Second
-	if offline > share.MaxAllowance {
-		return wire.Refuse(wire.Denied, "that offline allowance is too long")
-	}
 	r := s.store.open(m.Home.Circle)
 	defer s.store.release(r)
 	s.peers.awaitWitnesses(ctx)
@@ -107,6 +104,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	// A former keeper takes no part in accepting an eviction. If keepers lack their pieces, one may have been why.
 	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
 	release, refusal, inquire := &wire.Release{}, errNoPiece, false
+	bounds := s.register.Bounded().FleetBounds()
 	allowed := false // a suspended home has an allowance
 	var unrecorded error
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
@@ -124,6 +122,12 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			return false
 		case s.register.StandingOf(r.dossier().Log.Enrolment()).Suspended():
 			refusal, allowed = errSuspended, offline > 0 && e.Account.Offline > now()
+			return false
+		case bounds.Outdates(m.Version):
+			refusal = wire.Refuse(wire.OutOfBounds, outdated(bounds))
+			return false
+		case offline > bounds.MaxOffline && !restates(m, &e.Account):
+			refusal = wire.Refuse(wire.OutOfBounds, tooLong(bounds))
 			return false
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
@@ -152,7 +156,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			release.Piece = e.Piece
 		}
 		s.noteOpening(&e.Account, &e.Account.Released, m.Spell)
-		if e.Account.Offline = 0; offline > 0 {
+		if offline == 0 {
+			e.Account.Offline = 0
+		} else if offline <= bounds.MaxOffline {
 			e.Account.Offline = share.At(time.Now().Add(offline))
 		}
 		if offline > 0 || release.Once { // The home keeps either on its disk.
@@ -340,6 +346,9 @@ func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
 		if err := s.register.CheckEnded(first.Log); err != nil {
 			return wire.Refuse(wire.Denied, err.Error())
 		}
+	}
+	if bounds := s.register.Bounded().FleetBounds(); bounds.Outdates(m.Version) {
+		return wire.Refuse(wire.Denied, outdated(bounds))
 	}
 	answer := &wire.Policy{}
 	if policy := s.register.Policy(); policy != nil {

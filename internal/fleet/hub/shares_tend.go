@@ -112,6 +112,9 @@ func (s *shares) advise(ctx context.Context, d *session) {
 	if policy != nil {
 		m.Notice = policy.Marshal()
 	}
+	if bounded := s.register.Bounded(); bounded != nil && !d.conn.Before4() {
+		m.Bounds = bounded.Marshal()
+	}
 	if d.guarded.Load() {
 		list, answers := s.poll(ctx, share.HomeOf(d.room.id, d.device))
 		maps.DeleteFunc(answers, func(_ org.Key, answer *wire.Testimony) bool { return answer == nil })
@@ -133,7 +136,7 @@ func (s *shares) advise(ctx context.Context, d *session) {
 			}
 		}
 	}
-	if (policy != nil || m.Lacking != nil) && !d.conn.Version1() {
+	if (policy != nil || m.Lacking != nil || m.Bounds != nil) && !d.conn.Version1() {
 		d.conn.Send(m)
 	}
 }
@@ -142,14 +145,14 @@ func (s *shares) advise(ctx context.Context, d *session) {
 // started, the policy or the list has changed, the disk has proved to be rolled back, or an hour has passed.
 func (s *shares) follow(ctx context.Context, act func(context.Context, occasion)) {
 	type basis struct {
-		policy *org.Notice
-		roster *roster
-		era    int64
+		policy, bounded *org.Notice
+		roster          *roster
+		era             int64
 	}
 	var before basis
 	var known []*wire.Caller
 	for last := (time.Time{}); pace.Sleep(ctx, lookEvery); {
-		current := basis{s.register.Policy(), s.peers.roster.Load(), s.marks.Era()}
+		current := basis{s.register.Policy(), s.register.Bounded(), s.peers.roster.Load(), s.marks.Era()}
 		var met []*peerLink
 		var callers []*wire.Caller
 		for l := range current.roster.others {

@@ -54,7 +54,7 @@ func (g *guarded) renew(broken share.Generation) { g.o.Check(g.deposit(broken)) 
 func (g *guarded) deposit(broken share.Generation) error {
 	g.generation++
 	s := share.Derive([]byte{byte(g.generation)})
-	policy := must.Get(g.hubs.Policy(g.t.Context(), nil, false))
+	policy := must.Get(g.hubs.Policy(g.t.Context(), "", nil, false))
 	ticket := share.Ticket{Home: g.hubs.Home, Asker: org.KeyOf(g.request.Asker), Escrow: must.Get(s.Escrow(g.hubs.Home, policy.Escrow)), Generation: g.generation}
 	if !g.released {
 		ticket.Pieces = s.Commitments(g.hubs.List(), g.hubs.Home)

@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"strings"
+	"time"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
@@ -10,24 +13,49 @@ import (
 )
 
 type adminPolicyCmd struct {
-	Unlock    *string   `enum:"local,hub" placeholder:"local|hub" help:"What a device needs in order to unlock: its own secret, or that and its share from the hubs."`
-	DepotSize *byteSize `placeholder:"SIZE" help:"How much each circle may leave at the hubs for members that are asleep. 0 turns that off. At first it is 10GB."`
+	Unlock     *string    `enum:"local,hub" placeholder:"local|hub" help:"What a device needs in order to unlock: its own secret, or that and its share from the hubs."`
+	DepotSize  *byteSize  `placeholder:"SIZE" help:"How much each circle may leave at the hubs for members that are asleep. 0 turns that off. At first it is 10GB."`
+	MinVersion *string    `placeholder:"VERSION" help:"The least version of Lockbox that may enter a circle or be unlocked by the hubs, or none."`
+	MaxOffline *allowance `placeholder:"DURATION" help:"The longest offline allowance, such as 36h or 14d. 0 allows none. At first it is 90d."`
 }
 
 type policy struct {
-	Unlock    string `json:"unlock"`
-	DepotSize int64  `json:"depot_size"`
+	Unlock     string  `json:"unlock"`
+	DepotSize  int64   `json:"depot_size"`
+	MinVersion string  `json:"min_version,omitempty"`
+	MaxOffline float64 `json:"max_offline_seconds"`
 }
 
 func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
+	if asked := c.change(org.Bounds{}); asked.Check() != nil {
+		return usageError(asked.Check())
+	} else if asked.Outdates(version()) { // A slip of the finger would lock the whole fleet.
+		return usageError(fmt.Errorf("this program is Lockbox %s, so it cannot require %s: upgrade it first", version(), asked.MinVersion))
+	}
 	return e.asAdmin(func(a *admin.Admin) error {
 		err := c.apply(ctx, a)
 		return answered(err, func() error {
-			var p policy
+			bounds := a.Operator.KnownBounds()
+			p := policy{MinVersion: bounds.MinVersion, MaxOffline: bounds.MaxOffline.Seconds()}
 			p.Unlock, p.DepotSize = a.Operator.KnownPolicy()
-			return e.result(p, func() { c.show(e, p) })
+			return e.result(p, func() {
+				c.show(e, p)
+				e.printf("The organisation %s.", bounds)
+			})
 		})
 	})
+}
+
+func (c *adminPolicyCmd) change(b org.Bounds) org.Bounds {
+	if c.MinVersion != nil && strings.EqualFold(*c.MinVersion, "none") {
+		b.MinVersion = ""
+	} else if c.MinVersion != nil {
+		b.MinVersion = *c.MinVersion
+	}
+	if c.MaxOffline != nil {
+		b.MaxOffline = time.Duration(*c.MaxOffline)
+	}
+	return b
 }
 
 // apply sets what is to be set, and in any case hears the hubs. The error may be a *admin.Partial.
@@ -39,6 +67,9 @@ func (c *adminPolicyCmd) apply(ctx context.Context, a *admin.Admin) (err error) 
 	}
 	if _, failure := admin.SplitPartial(err); failure == nil && c.DepotSize != nil {
 		err = cmp.Or(a.Operator.SetDepotSize(ctx, int64(*c.DepotSize)), err)
+	}
+	if _, failure := admin.SplitPartial(err); failure == nil && (c.MinVersion != nil || c.MaxOffline != nil) {
+		err = cmp.Or(a.Operator.SetBounds(ctx, c.change), err)
 	}
 	return err
 }

@@ -36,6 +36,7 @@ type adminDevicesCmd struct {
 	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
 	Unsynced bool     `help:"Only members that have reported unsynced files. Ignored files are not counted."`
 	Unsealed bool     `help:"Only members whose files an eviction would not seal."`
+	Outdated bool     `help:"Only members that are not known to run the least version that the policy requires."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
@@ -44,8 +45,10 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
 		devices, err := a.Fleet.Devices(ctx, c.User)
+		bounds := a.Operator.KnownBounds()
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
-			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk() || c.Unsealed && !d.Exposed()
+			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk() || c.Unsealed && !d.Exposed() ||
+				c.Outdated && !d.Below(bounds)
 		})
 		if c.Unsynced {
 			e.notef("%s", admin.Uncounted)

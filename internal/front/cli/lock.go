@@ -9,7 +9,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
-	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/device"
 )
 
@@ -37,8 +37,8 @@ func parseSpan(s string) (time.Duration, error) {
 
 func (a *allowance) UnmarshalText(b []byte) error {
 	d, err := parseSpan(string(b))
-	if err != nil || d < 0 || d > share.MaxAllowance {
-		return fmt.Errorf("%q is not a time such as 36h or 14d, of %.0f days at most", b, share.MaxAllowance.Hours()/24)
+	if err != nil || d < 0 || d > org.MaxAllowance {
+		return fmt.Errorf("%q is not a time such as 36h or 14d, of %.0f days at most", b, org.MaxAllowance.Hours()/24)
 	}
 	*a = allowance(d)
 	return nil

@@ -53,6 +53,8 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 			policy = org.UnlockHub
 		}
 		add("policy.set", Event{Detail: fmt.Sprint("unlock: ", policy)})
+	case org.Bounded:
+		add("policy.set", Event{Detail: fmt.Sprint("fleet: ", n.Bounds)})
 	case org.Sized:
 		add("policy.set", Event{Detail: fmt.Sprintf("depot: %d bytes", n.DepotSize)})
 	case org.Released:

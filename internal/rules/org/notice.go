@@ -59,6 +59,8 @@ type Statement struct {
 
 	Rotation bool       `cbor:"49,keyasint,omitempty"` // the list is the first by its root key
 	Upheld   []NoticeID `cbor:"50,keyasint,omitempty"` // then, the notices of earlier root keys that stand
+
+	Bounds *Bounds `cbor:"55,keyasint,omitempty"`
 }
 
 // An Enrollee is a user, and the key of one enrolment.
@@ -179,6 +181,8 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return n.List != nil && bytes.Equal(n.raw, ListNotice(n.List))
 	case Released:
 		return signed && n.List != nil && len(n.Keys) == 1
+	case Bounded:
+		return signed && n.List != nil && n.Bounds != nil && n.Bounds.Check() == nil
 	case Sized:
 		return signed && n.List != nil && n.DepotSize >= 0
 	case Relisted, Ruled:

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// MaxAllowance is the longest that a home may keep its share on its disk.
-	MaxAllowance = 90 * 24 * time.Hour
 	// ReleaseLasts is how long a removed home has to use the root key's release.
 	ReleaseLasts = 24 * time.Hour
 )

@@ -43,7 +43,7 @@ func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, 
 	}
 	e := entrance{now: h.Now, hubs: hubsAt(h.Network, who, h.heed(list), func([]byte) {})}
 	var err error
-	switch e.policy, err = e.hubs.Policy(ctx, founding, brief && !knownOn); {
+	switch e.policy, err = e.hubs.Policy(ctx, h.Version, founding, brief && !knownOn); {
 	case wire.Refused(err, wire.Denied):
 		refusal, _ := errors.AsType[*wire.Refusal](err)
 		return e, fmt.Errorf("the organisation's hubs refuse this circle: %w", refusal)

@@ -48,6 +48,7 @@ type Latch struct {
 	copied   bool // the device may be unlocked in another home, so this one confirms no lock
 	spell    atomic.Pointer[share.Spell]
 	advice   atomic.Pointer[wire.Policy] // the newest
+	bounded  atomic.Pointer[org.Notice]
 	advised  chan struct{}
 	runs     *unlock.Runs
 	wanted   chan Reason
@@ -107,6 +108,9 @@ func (l *Latch) Cautions() (sentences []string) {
 	}
 	if err := l.stalled.Load(); err != nil {
 		sentences = append(sentences, "This device has yet to take the new keys that its organisation's policy calls for: "+text.Safe(oneLine(*err))+".")
+	}
+	if sentence := l.Outdated(); sentence != "" {
+		sentences = append(sentences, sentence)
 	}
 	slices.Sort(sentences)
 	return sentences
@@ -244,11 +248,14 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		case <-ctx.Done():
 			return
 		}
+		m := l.advice.Load()
+		if m != nil {
+			l.heed(m.Bounds, hubs.List())
+		}
 		retry = time.After(lastRetry)
 		if until := l.OfflineUntil(); !until.IsZero() { // The call erases an allowance that has ended.
 			retry = time.After(min(max(time.Until(until), firstRetry), lastRetry))
 		}
-		m := l.advice.Load()
 		if m == nil {
 			continue
 		}
@@ -256,7 +263,7 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		l.runs.Retell(m.Lacking)
 		pace.Poke(obeyed)
 		if hub.Changed(); err == nil {
-			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken, Noted: m.Noted})
+			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken, Noted: m.Noted, Bounds: m.Bounds})
 		} else if ctx.Err() == nil {
 			if pause == firstRetry {
 				l.d.home.Logger.Warn("cannot leave the unlock share with every keeper yet", "error", err)

@@ -129,7 +129,7 @@ func (n *node) askPolicy(hubs unlock.Hubs) (policy *org.Notice) {
 	n.t.Helper()
 	n.eventually("heard the policy", func() bool {
 		var err error
-		policy, err = hubs.Policy(n.ctx(), nil, false)
+		policy, err = hubs.Policy(n.ctx(), "", nil, false)
 		return err == nil
 	})
 	return policy

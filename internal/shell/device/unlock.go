@@ -89,7 +89,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 		return nil, err
 	}
 	key := &Key{Spell: share.NewSpell()}
-	r := unlock.Request{Asker: g.Asker, Spell: key.Spell, Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits, Patience: unlockPatience}
+	r := unlock.Request{Asker: g.Asker, Version: c.Version, Spell: key.Spell, Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits, Patience: unlockPatience}
 	if next := c.nextKeys(); next != nil {
 		r.Fits = func(s share.Share) bool { return g.Fits(s) || next.Fits(s) }
 	}
@@ -106,7 +106,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, allowanceWait)
 		defer cancel()
-		r.Offline, r.Patience, r.Owner = min(allowance.Until.Sub(c.Now()), share.MaxAllowance), 0, nil
+		r.Offline, r.Patience, r.Owner = min(allowance.Until.Sub(c.Now()), org.MaxAllowance), 0, nil
 	}
 	s, released, err := hubs.Fetch(ctx, r)
 	refusal, _ := errors.AsType[*unlock.Refusal](err)
@@ -191,7 +191,7 @@ func (h *home) unguardJoining(g *identity.Guarded) *identity.Keys {
 	if err != nil {
 		return nil
 	}
-	r := unlock.Request{Asker: g.Asker, Spell: share.NewSpell(), Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits}
+	r := unlock.Request{Asker: g.Asker, Version: h.Version, Spell: share.NewSpell(), Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits}
 	s, _, _ := hubs.Fetch(context.Background(), r) // Without it, the keys do not open.
 	keys, _ := g.Open(s)
 	return keys

@@ -98,7 +98,7 @@ const reachTime = 500 * time.Millisecond
 // of them answer for an unlock, and then still returns what the rest said. With the log
 // of a circle that is being founded, a keeper that would not take it gives a refusal. With
 // brief, it gives up early if no keeper even accepts a connection.
-func (h Hubs) Policy(ctx context.Context, founding *circle.Log, brief bool) (newest *org.Notice, err error) {
+func (h Hubs) Policy(ctx context.Context, version string, founding *circle.Log, brief bool) (newest *org.Notice, err error) {
 	ctx, cancel := context.WithTimeout(ctx, policyTime)
 	defer cancel()
 	var reached func()
@@ -108,7 +108,7 @@ func (h Hubs) Policy(ctx context.Context, founding *circle.Log, brief bool) (new
 		defer reached()
 	}
 	list := h.List()
-	hello := &wire.AskPolicy{Hubs: wire.ListDigest(list), Circle: h.Home.Circle}
+	hello := &wire.AskPolicy{Hubs: wire.ListDigest(list), Circle: h.Home.Circle, Version: version}
 	if founding != nil {
 		hello.Founding = founding.Since(nil)
 	}

@@ -47,7 +47,8 @@ type Request struct {
 	Asker   ed25519.PrivateKey
 	Spell   share.Spell
 	Offline time.Duration
-	Noted   bool // as in wire.Unlock
+	Noted   bool   // as in wire.Unlock
+	Version string // of this program
 	Plea    wire.Plea
 	Fits    func(share.Share) bool
 	// Owner, if set, gives the owner key. It is called only if a restored share needs that.
@@ -67,13 +68,16 @@ type Refusal struct {
 }
 
 // Suspended reports whether a keeper says that the device's user is suspended.
-func (r *Refusal) Suspended() bool {
+func (r *Refusal) Suspended() bool { return r.reason(wire.Suspended) != nil }
+
+// reason returns a keeper's refusal with a code, or nil.
+func (r *Refusal) reason(code wire.Code) *wire.Refusal {
 	for _, err := range r.reasons {
-		if wire.Refused(err, wire.Suspended) {
-			return true
+		if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Code == code {
+			return refusal
 		}
 	}
-	return false
+	return nil
 }
 
 // Barred reports whether the hubs mean the home to stay locked, even if it has an allowance.
@@ -85,6 +89,9 @@ func (r *Refusal) Error() string {
 	}
 	if r.Suspended() {
 		return wire.WhySuspended
+	}
+	if ruled := r.reason(wire.OutOfBounds); ruled != nil {
+		return ruled.Error()
 	}
 	advice := "connect to the network and try again"
 	if r.lost {
@@ -143,7 +150,7 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 		if again {
 			continue
 		}
-		if f.refusal.Barred() || f.refusal.noPhrase != nil || time.Now().After(deadline) {
+		if f.refusal.Barred() || f.refusal.reason(wire.OutOfBounds) != nil || f.refusal.noPhrase != nil || time.Now().After(deadline) {
 			return s, false, &f.refusal
 		}
 		pace.Sleep(ctx, pace.Jitter(roundPause))
@@ -241,7 +248,7 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 
 func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub) (*wire.Conn, *wire.Release, error) {
 	hello := &wire.Unlock{Hubs: wire.ListDigest(list), Home: f.Home, Spell: f.Spell, Offline: uint32((f.Offline + time.Second - 1) / time.Second)}
-	hello.Noted = f.Noted
+	hello.Noted, hello.Version = f.Noted, f.Version
 	if slices.Contains(f.consentTo, hub.Key) {
 		hello.Consent = f.consent
 	}

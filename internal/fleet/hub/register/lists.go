@@ -20,6 +20,7 @@ type lists struct {
 	changes []*org.Notice    // of kind Relisted, by serial
 	policy  *org.Notice      // the last of kind Ruled
 	sized   *org.Notice      // and of kind Sized
+	bounded *org.Notice      // and of kind Bounded
 	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
 	grounds []*org.Notice    // the root key's, and one under each certificate: while these count, all do
 }
@@ -45,6 +46,9 @@ func (l *lists) add(n *org.Notice) {
 	}
 	if n.Kind == org.Sized && (l.sized == nil || Compare(n, l.sized) > 0) {
 		l.sized = n
+	}
+	if n.Kind == org.Bounded && (l.bounded == nil || Compare(n, l.bounded) > 0) {
+		l.bounded = n
 	}
 	if n.Kind == org.Listed {
 		l.bare = append(l.bare, n.List)
@@ -90,6 +94,13 @@ func (r *Register) Policy() *org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.lists.policy
+}
+
+// Bounded returns the newest notice of the fleet's bounds, or nil if none have been set.
+func (r *Register) Bounded() *org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.lists.bounded
 }
 
 // DepotSize returns the bytes that each circle may hold at a depot, and when that was set, or 0.

@@ -162,7 +162,7 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 		c.Close()
 		err = Refuse(Denied, "it runs an older Lockbox")
 	} else if err == nil {
-		answer, err = Greet[T](ctx, c, hello, d.learn)
+		answer, err = Greet[T](ctx, c, c.fitted(hello), d.learn)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("hub %s: %w", d.hub.Addr, err)

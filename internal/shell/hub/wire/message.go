@@ -126,6 +126,7 @@ const (
 	Unproven                    // the piece needs the owner's consent
 	Rationed                    // the admin has reached their hourly limit; only in answer to a call
 	Suspended                   // the user is, and so the home is given no piece
+	OutOfBounds                 // the fleet policy forbids it
 )
 
 // Refusal answers a hello or a call that the hub will not serve.

@@ -16,6 +16,7 @@ type Unlock struct {
 	Offline uint32                      // seconds for which the home means to keep the share on its disk
 	Consent share.Signed[share.Consent] // only for a hub that has asked for it
 	Noted   bool                        // the home is no copy, and has it on its disk that it asks for this allowance
+	Version string                      // of the program that asks
 }
 
 // MarshalCBOR leaves out an empty consent.
@@ -72,12 +73,36 @@ type Reserve struct {
 
 // AskPolicy is the hello of a home that is about to enter a circle. Policy answers it.
 type AskPolicy struct {
-	_      struct{} `cbor:",toarray"`
 	Hubs   []byte
 	Circle circle.ID
 	// Founding is a new circle's log. The hub keeps none of it, and refuses if it would
 	// not take the circle.
 	Founding [][]byte
+	Version  string // of the program that asks
+}
+
+// MarshalCBOR leaves out an empty version.
+func (m AskPolicy) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 3) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (m *AskPolicy) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 3) }
+
+// fitted returns a hello without the version, if the hub is too old to expect one.
+func (c *Conn) fitted(hello Message) Message {
+	if !c.Before4() {
+		return hello
+	}
+	switch m := hello.(type) {
+	case *Unlock:
+		bare := *m
+		bare.Version = ""
+		return &bare
+	case *AskPolicy:
+		bare := *m
+		bare.Version = ""
+		return &bare
+	}
+	return hello
 }
 
 // Latched is the hello, from anyone, that says that a home has locked.
@@ -105,6 +130,8 @@ type Policy struct {
 	Held share.Generation
 	// Noted is Broken, but only for the allowances that a home has noted.
 	Noted share.Generation
+	// Bounds is the newest notice of the fleet's bounds, if there is one.
+	Bounds []byte
 }
 
 // MarshalCBOR leaves out a generation of zero.

@@ -1,0 +1,32 @@
+# A least version, and the longest allowance
+
+## The problem
+
+Any user could keep their share on the disk for 90 days, in which an eviction does not seal the laptop. Nothing could retire an old release.
+Only the chosen designs were built, and the others were turned down on paper. A hub's check is one read of its register, so nothing was timed.
+
+## Where the rule is written
+
+New fields in the unlock policy were the first plan. But a device treats a later policy as news and signs its ticket again, and an admin of 0.2.1 who set the policy would drop the fields.
+So the rule is a notice of its own, which old hubs pass on unread. Devices take only the current root key's word, so a rotation signs it again.
+
+## An allowance that is already too long
+
+A device with an allowance tells the hubs how much is left at each unlock, and unlocks by itself if they refuse.
+
+| Option | Outcome |
+|---|---|
+| Refuse it like a new one | The device unlocks anyway, and the hub has no record of that. |
+| Tell a device of 0.2.1 that it is removed, which erases the allowance | It would tell its owner so, who has done nothing wrong. |
+| Grant it without moving its end, and have the running device cut it | Chosen. A device of 0.2.1 keeps what it had. |
+
+## What an old version may not do
+
+| Option | Outcome |
+|---|---|
+| Refuse its session | It would no longer hear of evictions. |
+| Refuse it the relay and the depot | Its saves would keep one copy, and the upgrade itself begins with a sync. Devices on one network would not notice. |
+| Refuse it a share, and entry to a circle | Chosen. Someone is then at the keyboard to read why, and nothing is lost. Without the hub policy a member is only told and listed. |
+
+A build from a clone called itself `v0.0.0-…`, which is below every release. It now gives the source's release, with the commit as build metadata.
+Releases 0.2.0 and 0.2.1 look alike when they unlock, so the least version starts at 0.3.0. It cannot pass the admin's own, since `3.0` for `0.3` would lock the fleet.
