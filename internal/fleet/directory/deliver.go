@@ -31,7 +31,7 @@ type courier struct {
 	turn    sync.Mutex
 	begun   atomic.Uint64
 	failure atomic.Pointer[error] // of the last delivery
-	late    atomic.Bool           // some grace periods have begun after their dates were signed
+	late    atomic.Bool           // some dates that were just signed have proved too early
 }
 
 func (c *courier) outcome() error {
@@ -111,8 +111,7 @@ func (d *Directory) noteConfirmed(sent []*record) error {
 			if n.Pending = 0; !r.Active {
 				signed := d.staff.Standing(n.Name)
 				n.Turn, n.Since, n.Grace = signed.Number, now.ran, d.Grace
-				d.book(&d.queue, n.Name, n.Since+n.Grace)
-				if now.date(n.Since+n.Grace)-signed.Due > leastSlip {
+				if now.date(d.book(&d.queue, n.Name, n.Since+n.Grace))-signed.Due > leastSlip {
 					d.courier.late.Store(true)
 				}
 				d.Log.Info("the directory suspended a user", "user", n.Name, "unlocking_withheld", d.staff.SuspensionLocks())

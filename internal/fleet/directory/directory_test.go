@@ -140,6 +140,20 @@ func TestTheGraceAndTheCapOutlastRestarts(t *testing.T) {
 	})
 }
 
+func TestTheCapAndItsDatesCoverCirclesWithNoListedEnrolment(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		for _, user := range []string{"ann", "bob", "cy"} {
+			c.Start(must.Get(hubtest.Found(user, c.Unlisted(user))))
+			c.Check(errors.Join(c.add(user), c.setActive(false, user)))
+		}
+		c.Pass(grace + 2*time.Minute)
+		c.expect("ann:offboarded bob:offboarded cy:due")
+		must.Get(c.Admin.Staff.Enrol("cy"))
+		c.Pass(time.Minute)
+		c.expect("ann:offboarded bob:offboarded cy:waiting")
+	})
+}
+
 func TestAMistakeIsTakenBack(t *testing.T) {
 	inCompany(t, 3, "ann bob cy", func(c *company) {
 		c.Check(c.setActive(false, "ann", "bob"))

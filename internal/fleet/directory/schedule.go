@@ -104,9 +104,11 @@ const leastSlip = 60
 // corrections returns the turns whose published dates are wrong. Each costs room in
 // the register, so a date may be out by a tenth of the time that is left.
 func (p plan) corrections(slips bool) (turns []org.Turn) {
+	now := p.calendar.Unix()
 	for _, l := range slices.Concat(p.spared, p.waiting) {
 		slip := max(l.due-l.Due, l.Due-l.due)
-		if (l.due == 0) != (l.Due == 0) || slips && slip > max(leastSlip, (l.due-p.calendar.Unix())/10) {
+		lapsed := l.Due <= now && l.due > now+leastSlip
+		if (l.due == 0) != (l.Due == 0) || lapsed || slips && slip > max(leastSlip, (l.due-now)/10) {
 			l.Due = l.due
 			turns = append(turns, l.Turn)
 		}

@@ -122,7 +122,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			return false
 		case s.register.StandingOf(r.dossier().Log.Enrolment()).Suspended():
 			refusal, allowed = errSuspended, offline > 0 && e.Account.Offline > now()
-			return false
+			return noteRefusal(&e.Account)
 		case bounds.Outdates(m.Version):
 			refusal = wire.Refuse(wire.OutOfBounds, outdated(bounds))
 			return false

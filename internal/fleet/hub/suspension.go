@@ -1,8 +1,11 @@
 package hub
 
 import (
+	"time"
+
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -15,6 +18,15 @@ func (s *server) standingNotice(log *circle.Log) (id org.NoticeID) {
 		id = n.ID
 	}
 	return id
+}
+
+// noteRefusal reports whether it has changed the account.
+func noteRefusal(a *share.Account) bool {
+	if time.Since(a.Refused.Time()) < pleaEvery {
+		return false
+	}
+	a.Refused = now()
+	return true
 }
 
 // refuseSuspended turns away a suspended user's home. One of 0.2.1 falls back on its allowance

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/strongdm/scimsdk/scimsdk"
 
@@ -71,6 +72,9 @@ func TestADirectorysMistakeLosesNothing(t *testing.T) {
 	if until := o.laptop.Status().OfflineUntil; !until.IsZero() {
 		t.Errorf("the laptop unlocks offline until %v", until)
 	}
+	if l := o.lock(time.Now()); l.LastRefused.IsZero() {
+		t.Errorf("the refusal is not on record: %+v", l)
+	}
 	o.awaitSuspension(admin.SuspensionWaiting)
 	setActive(true)
 	o.laptop.Run("unlock")
@@ -110,6 +114,32 @@ func TestADeletedUserIsOffboardedThoughTheServerIsKilledAndAHubIsDown(t *testing
 	awaitLocked(o.World, o.desktop)
 	refuses(t, o.Admin, "too late", "admin", "reinstate", "ana")
 	o.opensNothing(thief)
+}
+
+func TestASuspensionOutlastsItsServerAndTheRootKey(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	o := &office{World: w, Org: w.Org(1), t: t}
+	o.Admin.Run("admin", "enrol", "ana", "--out", w.Path("ana"))
+	first := o.Admin.ServeAPI()
+	second, token := o.Admin.ServeAPI(), first.Token("okta", "scim")
+	id, _ := o.provision(directoryClient(t, first, token))
+	users := directoryClient(t, second, token)
+	if _, err := users.Delete(t.Context(), id); err == nil || !strings.Contains(err.Error(), "another") {
+		t.Fatalf("a second server of the home gives %v", err)
+	}
+	first.Kill()
+	_, err := users.Delete(t.Context(), id)
+	must(t, err)
+	second.Stop()
+
+	o.Admin.Run("admin", "root", "rotate", "--yes")
+	o.awaitSuspension(admin.SuspensionWaiting)
+	second.Up()
+	o.provision(users)
+	if listed := o.Admin.Run("admin", "suspended", "--json"); strings.TrimSpace(listed) != "[]" {
+		t.Errorf("the suspended are %s", listed)
+	}
 }
 
 func TestADeviceOfTheLastReleaseIsSuspendedAndReinstated(t *testing.T) {
