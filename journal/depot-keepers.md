@@ -72,7 +72,7 @@ A keeper that is silent may be dead, or cut off and taking deposits. Calling eve
 
 The first draft believed a depot that is off when it named no circles. An older test caught that: it may still hold the only copy.
 
-## Doing without one keeper
+## Doing without a keeper
 
 **Problem.** One flag stood for two facts: "wait, more is coming" and "something cannot be known". `recover` read both as "try again", which never ended if a keeper stayed down
 after the others had restarted, or the list had changed. And where the flag was left off to avoid that, two keepers said nothing of a third that was cut off and taking deposits.
@@ -81,13 +81,16 @@ after the others had restarted, or the list had changed. And where the flag was 
 |---|---|
 | A mark on disk that a depot once finished its refill | Not built. A restored disk has the mark too, a new keeper has none, and the silent keeper may have taken more since. |
 | Partial whenever a keeper is silent | Not built. `recover` would fail through every outage, and no lost parcel would be given up meanwhile. |
-| **A second flag, *short*: only one keeper, out of reach, is unaccounted for** | Chosen. `recover` takes what is there and exits 0. It and `sync` say that a hub could not be asked. |
+| **A second flag, *short*: only keepers that are out of reach are unaccounted for** | Chosen. `recover` takes what is there and exits 0. It and `sync` say that a hub could not be asked. |
 
 Success is safe to report since nothing rests on it: when that hub returns with more, `status` names it. What does delete, giving up a parcel that nobody mends, still goes by *partial*.
-The cost is that two emptied keepers beside a dead one now give exit 0 and that sentence, where they gave a failure. A keeper counts as silent after 4 to 4.5 s, and until then no listing is short.
+The cost is that a keeper which is cut off, or two emptied ones beside a dead one, now give exit 0 and that sentence, where they gave a failure. A keeper counts as silent after 4 to 4.5 s, and until then no listing is short.
 
 A wrong guess: the first test restarted both survivors at once, and got "no depot is in reach" for ever. That is another rule. Neither can vouch for its *logs*, an eviction may be on the dead hub alone, and so both refuse.
 The rule stays, and `recover` now gives it as the reason. The endless "try again" needs them to restart in turn, so that the logs are vouched for and an idle circle's book is not.
+
+Another: the first fix did without one keeper only, since seed 9302 of the outside check was thought to be this case. It failed again. Its trace shows that the lost site had *two* of the keepers,
+and that the third, which had everything, counted as cut off. The rule is now simpler: "try again" is said only while a keeper in reach has yet to hand over.
 
 ## Damage at the only hub
 

@@ -26,7 +26,7 @@ Stalls and nuisances:
 
 - [An admin who was added before the founder first reached a hub](admin-questions.md#circles-that-the-hubs-have-lost) gets exit status 3 from `status`, `devices` and `audit`, until the enrolments from before the hubs' first start are used or ended.
 - [The whole fleet](three-regions.md#the-answers), on overloaded machines: three rewraps took over ten minutes, 2,586 saves were never called deposited, and a hub reached its limit of open files.
-- [Two keepers that restart together](depot-keepers.md#doing-without-one-keeper) while the third stays down serve no depot until it is started or removed. For the first 4.5 s of a cut, no listing says that it is short.
+- [Two keepers that restart together](depot-keepers.md#doing-without-a-keeper) while the third stays down serve no depot until it is started or removed. For the first 4.5 s of a cut, no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.
 

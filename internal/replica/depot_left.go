@@ -20,7 +20,7 @@ import (
 
 var (
 	errStillMember   = errors.New("that device is still a member, so its changes are collected as they come")
-	errLeftElsewhere = errors.New("the depot has yet to hear from the circle's other hubs, which may have more of that device's work: try again, and start them if they are down")
+	errLeftElsewhere = errors.New("the depot has yet to hear from the circle's other hubs, which may have more of that device's work: try again")
 	errLeftWithheld  = errors.New("the depot has not supplied all that it lists of that device's work: try again")
 )
 
@@ -121,7 +121,7 @@ func (r *Replica) LeftOnlyFor(member circle.DeviceID) (authors []circle.DeviceID
 	return authors
 }
 
-// awaitsKeepers reports whether more is missing from the listing than one keeper that is out of reach. That one may never return.
+// awaitsKeepers reports whether a keeper in reach has yet to hand over to the depot. Those out of reach may never return.
 func (d *depot) awaitsKeepers() bool { return d.listing.Partial && !d.listing.Short }
 
 // withLeft collects, and then calls f under the lock with a removed device's parcels.

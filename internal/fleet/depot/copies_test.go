@@ -187,7 +187,7 @@ func TestKeepersThatRestartWithoutTheThirdAwaitNoOther(t *testing.T) {
 		}
 		expect(true, true)
 		w.Hubs[1].Stop()
-		expect(true, false)
+		expect(true, true)
 		w.Hubs[1].Start()
 		w.Hubs[2].Start()
 		expect(false, false)
@@ -206,6 +206,20 @@ func TestKeepersUnderANewListAwaitNoDeadOne(t *testing.T) {
 		c := w.call(w.Hubs[1], w.b)
 		if listed := must.Get(c.Listed()); len(listed) != 1 || !c.Short.Load() {
 			t.Fatalf("it lists %d parcels, as short: %v", len(listed), c.Short.Load())
+		}
+	})
+}
+
+func TestTheLastKeeperOfThreeAwaitsNoOther(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		w.save(w.Hubs[0], 1)
+		w.Pass(5 * time.Second)
+		w.Hubs[0].Stop()
+		w.Hubs[1].Stop()
+		w.Pass(10 * time.Second)
+		c := w.call(w.Hubs[2], w.b)
+		if listed := must.Get(c.Listed()); len(listed) != 1 || !c.Partial.Load() || !c.Short.Load() {
+			t.Fatalf("it lists %d parcels, as partial: %v, as short: %v", len(listed), c.Partial.Load(), c.Short.Load())
 		}
 	})
 }

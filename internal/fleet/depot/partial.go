@@ -50,17 +50,16 @@ func (a *account) hadAllOf(hub org.Key) bool {
 	return !named
 }
 
-// reckon works out whether the listing is short: it has all but what one keeper may hold, which is silent or has
-// given nothing since it was. The caller holds the lock, and names any keepers that have just given all.
+// reckon works out whether the listing is short: some keeper is silent or has given nothing since it was, and none
+// in reach keeps the listing partial. The caller holds the lock, and names any keepers that have just given all.
 func (a *account) reckon(others []org.Key, given ...org.Key) {
 	a.missed = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool {
 		return !a.depot.isSilent(k) && (!slices.Contains(a.missed, k) || slices.Contains(given, k))
 	})
-	short := len(a.missed) > 0 && !a.cutOff.Load()
-	if short && !a.whole.Load() {
-		rest := slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool { return slices.Contains(a.sources, k) })
-		short = len(rest) == 1 && a.depot.isSilent(rest[0])
+	awaited := func(k org.Key) bool {
+		return !a.depot.isSilent(k) && (a.cutOff.Load() || !slices.Contains(a.sources, k))
 	}
+	short := len(a.missed) > 0 && (!a.partial() || !slices.ContainsFunc(others, awaited))
 	if a.short.Swap(short) != short {
 		a.eachTalk((*talk).wake)
 	}

@@ -31,7 +31,7 @@ type Legacy struct {
 	// Taken and Discarded count what such a call did.
 	Taken     int `json:"taken"`
 	Discarded int `json:"discarded"`
-	// HubNotAsked says that one of the circle's hubs could not be asked, and may hold more.
+	// HubNotAsked says that some of the circle's hubs could not be asked, and may hold more.
 	HubNotAsked bool `json:"hub_not_asked,omitempty"`
 
 	before time.Time
@@ -42,7 +42,7 @@ func (l Legacy) Caveat() string {
 	if !l.HubNotAsked {
 		return ""
 	}
-	return "One of the circle's hubs could not be asked, so whether it holds more is unknown. If it does, `lockbox status` will say so once it is back."
+	return "Some of the circle's hubs could not be asked, so whether they hold more is unknown. If they do, `lockbox status` will say so once they are back."
 }
 
 // A LeftChange is one change of a Legacy.
