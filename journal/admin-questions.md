@@ -131,11 +131,23 @@ One enrolment can found any number of circles, and nothing outside the hubs reco
 On real processes, a second admin still got exit 3 after an ordinary first start, since only the founder's home had the time. `admin add` now passes it on.
 An admin who was added before the founder reached a hub gets exit 3 until the early enrolments are used or ended.
 
-**Second reading: designs can fix both wrong answers, so they stay open.** Neither is built.
+**Second reading: designs can fix both wrong answers, so they stayed open.**
 
 - The count of circles is unknown only because an enrolment may found any number. If a new one could found just one, the register would bound the count. Hubs would have to agree on its first use, and `init --new-circle` would need a new enrolment.
   Short of that, the admin's home could note the most circles that it has seen for each user. That leaves only circles founded since it last looked.
 - Exit 0 after a first start is a guess, and the admin knows the fact. Answer 3 until they say once that the hubs are new, and keep that in the register, where every admin has it. That would replace `first-met`.
+
+**What was built.** The second design closes both. "Partial for ever" was the only complete remedy, and an admin's word takes out the "for ever".
+
+| Option | Result |
+|---|---|
+| An enrolment founds one circle | Not built. Released enrolments found any number, so the hole would stay for all of today's users. |
+| The admin's home notes the most circles seen | Not built. It misses those founded since it looked, and each home would answer differently. |
+| Tell the hubs that their logs are old, by the call that `refill` uses | Not built. It needs no new notice, but after a true loss it would also silence the warnings of `evict` and `offboard`, and leave no record. |
+| **Partial after any loss, until `admin hubs vouch`** | Chosen. `first-met` and its header are deleted, and with them the exit 3 that only some admins got. |
+
+The notice names the time of the loss as the hubs give it, so no clocks need agree. The cost is one command after a loss, and after a first start that follows an enrolment.
+An admin who vouches too soon gets a low count with exit 0, but has been told what is unknown, and the register says who it was.
 
 ## Not done
 

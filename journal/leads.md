@@ -18,13 +18,8 @@ Wrong answers:
 
 None has a script.
 
-Wrong answers:
-
-- [Counts](admin-questions.md#circles-that-the-hubs-have-lost): after every hub has lost its disk, a sleeping circle is missed with exit status 0 if its enrolment also founded one that is back, or if the founding admin had never reached a hub before the loss. The entry has designs for both.
-
 Stalls and nuisances:
 
-- [An admin who was added before the founder first reached a hub](admin-questions.md#circles-that-the-hubs-have-lost) gets exit status 3 from `status`, `devices` and `audit`, until the enrolments from before the hubs' first start are used or ended.
 - [The whole fleet](three-regions.md#the-answers), on overloaded machines: three rewraps took over ten minutes, 2,586 saves were never called deposited, and a hub reached its limit of open files.
 - [Two keepers that restart together](depot-keepers.md#doing-without-a-keeper) while the third stays down serve no depot until it is started or removed. For the first 4.5 s of a cut, no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.

@@ -244,7 +244,10 @@ func (r *run) auditHubs(a *trace.Audit) {
 
 func (r *run) awaitStates(what, list string, holds func(map[string]string) bool) (states map[string]string) {
 	r.world.Eventually(what, func() error {
-		if states = r.states(list); states == nil || !holds(states) {
+		if states = r.states(list); states == nil { // The manual asks for this once the devices are back after a loss.
+			_, _ = r.ask(new(any), "hubs", "vouch", "--yes")
+		}
+		if states == nil || !holds(states) {
 			return fmt.Errorf("the hubs list %v", states)
 		}
 		return nil

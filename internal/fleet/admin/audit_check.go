@@ -32,7 +32,7 @@ type Verdict struct {
 	Confirmations int    `json:"confirmations"` // of having rewrapped
 	// Absent are the hubs without which the report was made.
 	Absent []string `json:"absent,omitempty"`
-	// Forgotten is when the hubs lost their records, if some users had not been back since.
+	// Forgotten is when the hubs lost their records, if no admin had vouched for them since.
 	Forgotten string `json:"records_lost,omitempty"`
 	// Since is set if the report has only what has changed since then.
 	Since string `json:"since,omitempty"`

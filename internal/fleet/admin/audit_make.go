@@ -118,7 +118,7 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 			return page.Next, nil
 		})
 	})
-	if absent(a.lists.Hubs(), a.hubs) == nil && a.unheard != nil && a.unheard.Unheard == 0 { // A hub has come back.
+	if absent(a.lists.Hubs(), a.hubs) == nil && a.unheard != nil && a.unheard.Forgotten.IsZero() { // A hub has come back.
 		a.unheard = a.logs.askUnheard(ctx, nil)
 	}
 	a.list, a.locks = a.lists.Hubs(), a.locking.HasPolicy()
@@ -272,7 +272,7 @@ func (a *auditor) finish() *Partial {
 		without = partial.Absent
 	}
 	var forgotten string
-	if u := a.unheard; u != nil && u.Unheard > 0 {
+	if u := a.unheard; u != nil && !u.Forgotten.IsZero() {
 		partial = partial.withUnheard(a.list, u.Forgotten, u.Unheard)
 		forgotten = stamp(u.Forgotten.Unix())
 	}

@@ -14,7 +14,7 @@ import (
 
 // A Partial says that an answer was built without some of the hubs, any of
 // which may know of a circle, a join or an eviction that the others do not.
-// Or it says that the hubs have lost their records, and some users have not been back.
+// Or it says that the hubs have lost their records, and no admin has vouched for them since.
 //
 // A method that returns one as its error returns what the other hubs know with it.
 type Partial struct {
@@ -32,11 +32,19 @@ func (p *Partial) Error() string {
 	if len(p.Absent) > 0 {
 		reasons = append(reasons, fmt.Sprintf("it lacks whatever only %s may know", strings.Join(p.Absent, ", ")))
 	}
-	if p.Unheard > 0 {
-		reasons = append(reasons, fmt.Sprintf("%v of before %s, so the devices of %s are unknown until one connects, or the enrolment is ended: see `lockbox admin enrolments`",
-			ErrForgotten, spell(p.Forgotten), text.Count(p.Unheard, "user")))
+	if !p.Forgotten.IsZero() {
+		reasons = append(reasons, p.Doubt()+": once all have had time to connect, or if the hubs are new, run `lockbox admin hubs vouch`")
 	}
 	return fmt.Sprintf("this answer is partial, from %d of %d hubs: %s", p.Hubs-len(p.Absent), p.Hubs, strings.Join(reasons, "; "))
+}
+
+// Doubt says what the hubs may have lost at Forgotten.
+func (p *Partial) Doubt() string {
+	doubt := fmt.Sprintf("%v of before %s, or first started then, so any circle that has been off since is unknown", ErrForgotten, spell(p.Forgotten))
+	if p.Unheard > 0 {
+		doubt += fmt.Sprintf(" (there are fewer circles than enrolments for %s: see `lockbox admin enrolments`)", text.Count(p.Unheard, "user"))
+	}
+	return doubt
 }
 
 // Err returns p as an error, which is nil if p is.

@@ -1,58 +1,44 @@
 package admin
 
 // After all of a circle's keepers have lost their disks, only the register shows that it may exist.
+// One enrolment can found any number, and to the hubs their first start looks like a loss. So only an admin's word ends the doubt.
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"strconv"
+	"fmt"
 	"time"
 
-	"lockbox/internal/base/disk"
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
-// firstMetFile is in the home that founded the organisation. It is empty until that reaches a hub, and then has the time.
-// Admins who are added after that get a copy.
-const firstMetFile = "first-met"
-
-func (h home) noteMeeting() {
-	if data, err := disk.ReadFile(h.dir, firstMetFile); err == nil && len(data) == 0 {
-		h.saveFirstMet(time.Now().Unix())
-	}
-}
-
-func (h home) saveFirstMet(unix int64) {
-	// Without the time, a first start counts as a loss.
-	_ = disk.WriteFileVia(h.dir, rand.Text(), firstMetFile, strconv.AppendInt(nil, unix, 10))
-}
-
-func (h home) firstMet() int64 {
-	data, _ := disk.ReadFile(h.dir, firstMetFile)
-	unix, _ := strconv.ParseInt(string(data), 10, 64) // Zero excuses nothing.
-	return unix
-}
-
 // addUnheard makes an answer about the whole fleet partial, if it may lack a circle of someone who was
 // enrolled before the hubs lost their records. Only after such a loss does it call count.
 func (lib *library) addUnheard(ctx context.Context, partial *Partial, count func() []*wire.Counts) *Partial {
 	replies, _ := round(ctx, lib.pool.present(partial), everyHub, fullQuorum, askMemory)
 	partial, since := absent(lib.lists.Hubs(), replies), lib.pool.memoryOf(replies).since()
-	// To the hubs, their first start looks like a loss.
-	if since <= lib.self.home.firstMet() || !lib.self.register.EnrolledBefore(since) {
+	if !lib.self.register.EnrolledBefore(since) || lib.vouched(ctx, partial, since) {
 		return partial
-	} else if n := lib.countUnheard(count(), since); n > 0 {
+	} else if n, unbounded := lib.countUnheard(count(), since); n > 0 || unbounded {
 		return partial.withUnheard(lib.lists.Hubs(), when(since), n)
 	}
 	return partial
 }
 
+// vouched reports whether an admin has vouched for a loss. If this home knows of none, it first hears the hubs' register.
+func (lib *library) vouched(ctx context.Context, partial *Partial, lost int64) bool {
+	if !lib.self.register.Vouched(lost) {
+		_, _ = round(ctx, lib.pool.present(partial), everyHub, fullQuorum, lib.lists.tell) // Without it the answer stays partial.
+	}
+	return lib.self.register.Vouched(lost)
+}
+
 // countUnheard counts the users who have an enrolment from before some time, and fewer circles than their enrolments account for.
-func (lib *library) countUnheard(parts []*wire.Counts, since int64) (n int) {
+// It also reports whether any such enrolment is unended, so that nothing bounds its circles.
+func (lib *library) countUnheard(parts []*wire.Counts, since int64) (n int, unbounded bool) {
 	type tally struct {
 		unended, kept, circles int32
 		early                  bool
@@ -63,6 +49,7 @@ func (lib *library) countUnheard(parts []*wire.Counts, since int64) (n int) {
 		t := users[name]
 		if e.Ending == nil {
 			t.unended++
+			unbounded = unbounded || e.Time < since
 		} else if t.kept = max(t.kept, int32(len(e.Ending.Kept))); len(e.Ending.Kept) == 0 {
 			return false
 		}
@@ -82,7 +69,7 @@ func (lib *library) countUnheard(parts []*wire.Counts, since int64) (n int) {
 			n++
 		}
 	}
-	return n
+	return n, unbounded
 }
 
 // withUnheard returns a copy of p, which may be nil.
@@ -101,4 +88,29 @@ func (lib *library) askUnheard(ctx context.Context, partial *Partial) *Partial {
 		}
 		return h.parts
 	})
+}
+
+// Loss returns what makes answers about the whole fleet partial though every hub answers, or nil.
+func (op *Operator) Loss(ctx context.Context) (*Partial, error) {
+	if err := op.self.may(org.Admin); err != nil {
+		return nil, err
+	}
+	partial, err := op.pool.consult(ctx)
+	if err != nil {
+		return nil, err
+	} else if partial = op.logs.askUnheard(ctx, partial); partial != nil && len(partial.Absent) > 0 {
+		return nil, fmt.Errorf("every hub must answer first: %w", partial)
+	}
+	return partial, nil
+}
+
+// Vouch signs that a Loss is to make answers partial no longer. The error may be an *Unheard.
+func (op *Operator) Vouch(ctx context.Context, loss *Partial) error {
+	notice := org.Statement{Kind: org.Vouched, Time: time.Now().Unix(), Lost: loss.Forgotten.Unix()}
+	if err := op.self.register.Take(notice.SignAsAdmin(op.self.cert, op.self.key)); err != nil {
+		return err
+	} else if unheard := op.pool.announce(ctx); unheard != nil {
+		return unheard
+	}
+	return nil
 }

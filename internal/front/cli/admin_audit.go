@@ -92,7 +92,7 @@ func (c *adminCheckAuditCmd) Run(e *env) error {
 	if err == nil && len(v.Absent) > 0 {
 		return waitError(fmt.Errorf("the report is partial: it was made without %s", strings.Join(v.Absent, ", ")))
 	} else if err == nil && v.Forgotten != "" {
-		return waitError(fmt.Errorf("the report is partial: the hubs had lost their records of before %s, and some users had not been back", v.Forgotten))
+		return waitError(fmt.Errorf("the report is partial: the hubs had lost their records of before %s, and may have lacked a circle", v.Forgotten))
 	}
 	return err
 }

@@ -38,6 +38,7 @@ type adminHubsCmd struct {
 	Remove  hubsRemoveCmd  `cmd:"" help:"Take a hub off the list, which revokes its key."`
 	Replace hubsReplaceCmd `cmd:"" help:"Swap one hub for another, or give it a new key."`
 	Site    hubsSiteCmd    `cmd:"" help:"Say which site a hub is in."`
+	Vouch   hubsVouchCmd   `cmd:"" help:"Say that hubs which lost their disks, or are new, now know the whole fleet."`
 }
 
 type hubsListCmd struct{}

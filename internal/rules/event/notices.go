@@ -75,6 +75,8 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 		add("request.approve", Event{Target: requestName(n.Request)})
 	case org.Refused:
 		add("request.refuse", Event{Target: requestName(n.Request)})
+	case org.Vouched:
+		add("hubs.vouch", Event{Detail: "records lost: " + time.Unix(n.Lost, 0).UTC().Format(time.RFC3339)})
 	case org.Serving:
 		add("sign-on.serve", Event{})
 	case org.Suspended:

@@ -32,6 +32,9 @@ const (
 	Sized                            // the root key set DepotSize
 )
 
+// Vouched says that Admin takes the hubs' circles for the whole fleet, though they lost their records at Lost.
+const Vouched NoticeKind = 40
+
 // A Statement is what a notice says. Its kind settles which fields count.
 type Statement struct {
 	Kind NoticeKind `cbor:"1,keyasint"`
@@ -50,6 +53,8 @@ type Statement struct {
 	Kept    [][32]byte `cbor:"13,keyasint,omitempty"` // circles that keep working
 
 	Turns []Turn `cbor:"43,keyasint,omitempty"`
+
+	Lost int64 `cbor:"59,keyasint,omitempty"` // Unix seconds, by the hubs' clocks
 
 	Escrow []byte `cbor:"20,keyasint,omitempty"` // the key to which devices seal their shares
 

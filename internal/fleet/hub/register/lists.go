@@ -21,6 +21,7 @@ type lists struct {
 	policy  *org.Notice      // the last of kind Ruled
 	sized   *org.Notice      // and of kind Sized
 	bounded *org.Notice      // and of kind Bounded
+	vouched []*org.Notice    // all of that kind
 	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
 	grounds []*org.Notice    // the root key's, and one under each certificate: while these count, all do
 }
@@ -33,6 +34,9 @@ func (l *lists) add(n *org.Notice) {
 	l.roles.add(n)
 	if n.Admin == nil || !bytes.Equal(l.admins[n.Admin.Key].Marshal(), n.Admin.Marshal()) {
 		l.grounds = append(l.grounds, n)
+	}
+	if n.Kind == org.Vouched {
+		l.vouched = append(l.vouched, n)
 	}
 	if n.Admin != nil {
 		l.admins[n.Admin.Key] = n.Admin
