@@ -113,9 +113,16 @@ At first the old order stayed for `--keep-key`, an older sponsor and older hubs.
 - **Older hubs** take a piece only from a member, so the log must reach them first, and the network can fail between the first keeper and the second. The first two options above fail here as they did before.
   Sending the log last is refused by those hubs. Refusing to enter would stop every `init` and `join` that works today. Upgrading the hubs ends it.
 
-**Second reading: a design can fix that, so it stays open.** Writing the keys first fails only if nobody holds the share, and the home can hold it, as it does after `admin release`.
+**Second reading: a design can fix that, so it stayed open.** Writing the keys first fails only if nobody holds the share, and the home can hold it, as it does after `admin release`.
 Where the keepers cannot reserve, write a whole home with its share on the disk and its seal broken, and let the running device renew. A failed network then leaves a member that runs, and that admins see as unsealed.
-The cost is that an eviction seals nothing until the renewal, as with any home from before the policy. It is not built.
+The cost is that an eviction seals nothing until the renewal, as with any home from before the policy.
+
+**What was built** is that design without a share on the disk. An allowance ends, and a home whose allowance ended before any keeper had the share could never be opened.
+So the home is first written as one from before the policy, with no disk key. The command then deposits, and swaps in the guarded keys with one write. Nothing is stored in between, so a run that succeeds ends as it did before.
+One that is cut short or killed leaves a state that the running device already knows how to mend, and the command says so. The first deposit claims no seal, since the keepers may have it while the home is unguarded. That costs one more round.
+
+A kept key whose guarded home was never released is refused before it signs, since its old account would go on saying "sealed". Otherwise whoever can cut the network at that moment gets an unguarded home,
+which admins see as unsealed. They need an enrolment or a running member for it, and either gives them the files already.
 
 The old order is also reached with present hubs. An evicted device knows the circle's id, so it can use up the 16 turns, after which an older sponsor's guest cannot reserve. That guest still joins.
 

@@ -39,6 +39,8 @@ type Membership struct {
 	Guarded bool
 	// User is the name under which its owner has signed on, if they have.
 	User string
+	// Unguarded says why the home is not Guarded yet, though the policy is on. The running device sees to that.
+	Unguarded error
 }
 
 // Init founds a circle, and returns its owner phrase, which nothing stores. The
@@ -155,16 +157,13 @@ func (f founding) run(cfg Config) (m Membership, phrase string, err error) {
 		return m, "", err
 	}
 	leave, err := h.depart(ctx, old, oldLog)
-	if err == nil {
-		err = e.deposit(ctx, log)
-	}
 	if err != nil {
 		return m, "", err
 	}
-	if m, err = h.enter(keys, old, hubs, nil, func() error {
+	if m, err = h.enter(e.firstKeys(keys, old), old, hubs, nil, func() error {
 		return errors.Join(h.inheritAdoption(log, nil), replica.Create(h.Disk, keys.Tenure, log))
 	}); err == nil {
-		e.claim(ctx, log)
+		e.finish(ctx, h, keys, log, &m)
 		leave()
 	}
 	return m, phrase, err
@@ -277,17 +276,15 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		if e, err = h.consider(ctx, keys, old, invite.Terms{Hubs: welcome.Hubs, Guarded: keys.Ticket != nil}); err != nil {
 			return Membership{}, err
 		}
+		e.held = old == nil && keys.Ticket != nil // They have just given it.
 	}
-	if e.reserved == nil {
+	if !e.held {
 		err = h.prepare(keys, old, e)
-	}
-	if err == nil {
-		err = e.deposit(ctx, log)
 	}
 	if err != nil {
 		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so join again in this home with a new invite, or evict that on a member", err, text.ShortID(keys.ID.String()))
 	}
-	m, err := h.enter(keys, old, hubs, welcome.Addrs, func() error {
+	m, err := h.enter(e.firstKeys(keys, old), old, hubs, welcome.Addrs, func() error {
 		if err := h.inheritAdoption(log, welcome.Adoption); err != nil {
 			return err
 		}
@@ -302,7 +299,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		return replica.Join(h.Disk, keys.Tenure, log)
 	})
 	if err == nil {
-		e.claim(ctx, log)
+		e.finish(ctx, h, keys, log, &m)
 	}
 	return m, err
 }
@@ -311,13 +308,19 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 func (h *home) keepGuarded(ctx context.Context, join *circle.Draft, keys, old *identity.Keys, e *entrance, pass []byte) error {
 	if err := h.prepare(keys, old, e); err != nil {
 		return err
-	} else if err := e.reserve(ctx, nil, pass); err != nil || old != nil && old.ID == keys.ID { // A kept key is on the disk already.
+	} else if err := e.reserve(ctx, nil, pass); err != nil {
 		return err
-	} else if err := h.saveRetraction(join, keys); err != nil || e.reserved == nil || old != nil {
+	}
+	if old != nil && old.ID == keys.ID { // A kept key is on the disk already.
+		if !e.held && old.Ticket != nil && !h.Key.Released { // Admins would go on taking it to be sealed.
+			return errKeptUnreleased
+		}
+		return nil
+	} else if err := h.saveRetraction(join, keys); err != nil || old != nil {
 		return err
 	}
 	// A new home has no list to lose. With these, the same code can finish a join whose welcome is lost.
-	return errors.Join(h.saveHubs(e.hubs.List()), keys.Save(h.Disk, identity.JoiningFile, h.Secret))
+	return errors.Join(h.saveHubs(e.hubs.List()), e.firstKeys(keys, nil).Save(h.Disk, identity.JoiningFile, h.Secret))
 }
 
 // extendKnown adds a sponsor's log to the one that the home knows, which may have evictions

@@ -16,15 +16,17 @@ import (
 	"lockbox/internal/storage/identity"
 )
 
-// depositPatience is how long a new member tries its keepers before it gives up its keys.
+// depositPatience is how long a new member tries its keepers before it gives up.
 const depositPatience = 20 * time.Second
 
 // ErrNeedsRelease reports that a home under the hub policy would take its files out of it.
 var ErrNeedsRelease = errors.New("this home is under its organisation's hub policy, and the new circle would not be: " +
 	"ask an admin to evict this device, run `lockbox unlock`, have them run `lockbox admin release`, and try again")
 
+var errKeptUnreleased = errors.New("the hubs cannot reserve a new unlock share for this key: join without --keep-key, or have an admin run `lockbox admin release` first")
+
 // An entrance is the way into one circle, as far as the unlock policy goes. Under the hub
-// policy, new keys reach the disk only once they are guarded and the keepers have the share.
+// policy, the key for the disk reaches it only once that is guarded and the keepers have the share.
 type entrance struct {
 	now    func() time.Time
 	hubs   unlock.Hubs
@@ -32,6 +34,7 @@ type entrance struct {
 
 	depositor unlock.Depositor
 	reserved  []org.Key // the keepers that took their pieces early, if enough did
+	held      bool      // enough keepers have the share
 }
 
 // approach asks a circle's keepers for the policy. list is nil outside an organisation.
@@ -97,25 +100,52 @@ func (e *entrance) reserve(ctx context.Context, founding [][]byte, pass []byte) 
 	e.depositor.Records = founding
 	return e.untilDeposited(ctx, func() (enough bool, err error) {
 		e.reserved, err = e.hubs.Reserve(ctx, e.depositor, pass)
-		return err == nil || errors.Is(err, unlock.ErrUnreserved), err
+		e.held = err == nil
+		return e.held || errors.Is(err, unlock.ErrUnreserved), err
 	})
 }
 
-// deposit leaves a share that could not be reserved, as with a hub of an earlier release.
-func (e *entrance) deposit(ctx context.Context, log *circle.Log) error {
-	if !e.policy.NeedsHub() || e.reserved != nil {
-		return nil
+// firstKeys returns the keys with which to enter. If their share could not be reserved, as with a hub of an
+// earlier release, those are as in a home from before the policy: it runs, whatever becomes of the network.
+func (e *entrance) firstKeys(keys, old *identity.Keys) *identity.Keys {
+	if keys.Ticket == nil || e.held {
+		return keys
 	}
-	e.depositor.Records = log.Since(nil)
-	return e.untilDeposited(ctx, func() (bool, error) { return e.hubs.Deposit(ctx, e.depositor, unlock.Everyone) })
+	first := *keys
+	first.Ticket, first.Own, first.Generation = nil, nil, 0
+	if old != nil && old.ID == keys.ID {
+		first.Own, first.Generation, first.OldKEM = old.Own, old.Generation, old.OldKEM
+	}
+	return &first
 }
 
-// claim shows the keepers that a reserved share is now a member's. If it fails, the first unlock does.
-func (e *entrance) claim(ctx context.Context, log *circle.Log) {
-	if e.reserved != nil {
-		e.depositor.Records = log.Since(nil)
-		_, _ = e.hubs.Deposit(ctx, e.depositor, func(hub org.Key) bool { return slices.Contains(e.reserved, hub) })
+// finish shows the keepers that a share is now a member's. If that fails, the first unlock does. A share that
+// they lack is deposited first, and if that fails, the running device takes up the policy.
+func (e *entrance) finish(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log, m *Membership) {
+	e.depositor.Records = log.Since(nil)
+	holds := func(hub org.Key) bool { return slices.Contains(e.reserved, hub) }
+	if keys.Ticket != nil && !e.held {
+		if m.Unguarded = e.guardLate(ctx, h, keys); m.Unguarded != nil {
+			return
+		}
+		m.Guarded, holds = true, unlock.Everyone
+	} else if e.reserved == nil {
+		return
 	}
+	_, _ = e.hubs.Deposit(ctx, e.depositor, holds)
+}
+
+// guardLate replaces firstKeys, under which nothing has been stored, once the keepers have the share.
+func (e *entrance) guardLate(ctx context.Context, h *home, keys *identity.Keys) error {
+	pending := e.depositor
+	pending.Seal = share.Seal{}
+	if err := e.untilDeposited(ctx, func() (bool, error) { return e.hubs.Deposit(ctx, pending, unlock.Everyone) }); err != nil {
+		return err
+	} else if err := keys.Save(h.Disk, identity.KeysFile, h.Secret); err != nil {
+		return err
+	}
+	_ = removeSpares(h.Disk, "") // Or the first start does.
+	return nil
 }
 
 func (e *entrance) untilDeposited(ctx context.Context, try func() (enough bool, err error)) error {

@@ -57,9 +57,9 @@ func (h Hubs) Reserve(ctx context.Context, d Depositor, pass share.Signed[share.
 		return &wire.Reserve{Hubs: list.Marshal(), Spell: d.Spell, Deposit: deposit, Seal: d.Seal, Founding: d.Records, Pass: pass}
 	})
 	for i, err := range errs {
-		if err == nil {
+		if refusal, _ := errors.AsType[*wire.Refusal](err); err == nil {
 			took = append(took, kept[i].Key)
-		} else if wire.Refused(err, wire.Denied) {
+		} else if wire.Refused(err, wire.Denied) && len(refusal.Order) == 0 { // An offboarded user's member gets no further.
 			denied++
 		}
 	}
