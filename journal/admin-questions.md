@@ -144,7 +144,7 @@ An admin who was added before the founder reached a hub gets exit 3 until the ea
 | An enrolment founds one circle | Not built. Released enrolments found any number, so the hole would stay for all of today's users. |
 | The admin's home notes the most circles seen | Not built. It misses those founded since it looked, and each home would answer differently. |
 | Tell the hubs that their logs are old, by the call that `refill` uses | Not built. It needs no new notice, but after a true loss it would also silence the warnings of `evict` and `offboard`, and leave no record. |
-| **Partial after any loss, until `admin hubs vouch`** | Chosen. `first-met` and its header are deleted, and with them the exit 3 that only some admins got. |
+| **Partial after any loss, until `admin hubs vouch`** | Chosen. Counts no longer read `first-met`, which ends the exit 3 that only some admins got. Only sign-on still does. |
 
 The notice names the time of the loss as the hubs give it, so no clocks need agree. The cost is one command after a loss, and after a first start that follows an enrolment.
 An admin who vouches too soon gets a low count with exit 0, but has been told what is unknown, and the register says who it was.

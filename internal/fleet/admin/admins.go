@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -14,7 +15,11 @@ import (
 	"lockbox/internal/shell/hub/dossier"
 )
 
-const adminLabel = "LOCKBOX ADMIN"
+const (
+	adminLabel = "LOCKBOX ADMIN"
+	// firstMetHeader passes on the time in firstMetFile, where earlier releases ignore it.
+	firstMetHeader = "First-Met"
+)
 
 // invitation is the content of the file that makes someone an admin.
 type invitation struct {
@@ -64,7 +69,11 @@ func (co *Colleagues) add(name string, role org.Role, expires int64, deliver fun
 		if err := errors.Join(err, co.self.home.saveKeys(k)); err != nil {
 			return err
 		}
-		if err := deliver(pem.EncodeToMemory(&pem.Block{Type: adminLabel, Bytes: body})); err != nil {
+		headers := map[string]string{}
+		if met := co.self.home.firstMet(); met > 0 {
+			headers[firstMetHeader] = strconv.FormatInt(met, 10)
+		}
+		if err := deliver(pem.EncodeToMemory(&pem.Block{Type: adminLabel, Headers: headers, Bytes: body})); err != nil {
 			k.Certified = k.Certified[:len(k.Certified)-1]
 			return errors.Join(err, co.self.home.saveKeys(k))
 		}
@@ -78,7 +87,15 @@ func Accept(cfg Config, file []byte) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	return create(cfg, k, list)
+	a, err := create(cfg, k, list)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(file)
+	if met, err := strconv.ParseInt(block.Headers[firstMetHeader], 10, 64); err == nil {
+		a.self.home.saveFirstMet(min(met, time.Now().Unix()))
+	}
+	return a, nil
 }
 
 func parseInvitation(file []byte) (*keys, *org.HubList, error) {

@@ -100,6 +100,11 @@ func (h home) create(k *keys, list *org.HubList) error {
 		if err := errors.Join(h.dir.Mkdir(ledgerDir), disk.WriteFile(h.dir, hubsFile, list.Marshal())); err != nil {
 			return err
 		}
+		if k.First != nil {
+			if err := disk.WriteFile(h.dir, firstMetFile, nil); err != nil {
+				return err
+			}
+		}
 		return h.saveKeys(k)
 	})
 }

@@ -93,6 +93,7 @@ type hubPool struct {
 	lists       *hubLists
 	network     link.Network
 	noticeTurns chan struct{}
+	met         sync.Once
 	unlisted    *unlisted
 
 	ctx    context.Context // ends on close
@@ -174,6 +175,7 @@ func (p *hubPool) keep(ctx context.Context, l *hubLink) {
 		conn, _, err := wire.Open[wire.Done](ctx, p.network, p.self.key, l.hub, nil, hello, p.lists.learn)
 		slow := time.Since(began) > lateWait
 		if err == nil {
+			p.met.Do(p.self.home.noteMeeting)
 			err, pause = p.hold(ctx, l, conn), redialPause
 			if slow = errors.Is(err, os.ErrDeadlineExceeded); errors.Is(err, errPaused) {
 				continue
