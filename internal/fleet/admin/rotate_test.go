@@ -116,6 +116,7 @@ func TestAllGoesOnAcrossRotations(t *testing.T) {
 		o.Hubs[1].Start()
 		blackout(t, o)
 		o.Pass(time.Minute)
+		vouch(t, o, o.Admin)
 		wantRows(t, o, "admin", "//admin Example/active", "//admin Example/revoked", "//admin Example/revoked", "//admin gone/revoked", "//admin kim/active", "//admin sam/active")
 	})
 }
