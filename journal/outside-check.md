@@ -631,7 +631,9 @@ Seven seeds ran on ae7fdec6, which has roles, and lacks the last three fixes and
 | 9302 | The same | Stopped in its round `depot-site` |
 
 In 9302, `recover` said for two minutes that the depot had yet to hear from the other hubs. By the logs, the hubs had restarted 15 s before one of them was lost.
-That fits [a partial listing that waits for the absent keeper](depot-keepers.md#when-a-listing-is-partial), which is still open. It was not traced further.
+In fact two were lost, and the third [waited for them](depot-keepers.md#doing-without-a-keeper). The seed was run three more times. It failed in the same way with a fix for one absent keeper.
+With the whole fix it once stopped in round 3 on a process that had ended, and left no logs. It was then in the background of a shell that exited, so a hang-up is the likely cause. Under `setsid` it played all 12 rounds with no violation.
+By then the run's admin ran `admin hubs vouch` when a listing that it waits for was refused, as the manual now asks.
 The run's second violation, a read on a folder that was not mounted, is dated when the run gave up, and the device logged that it was unmounted from outside.
 
 Two more seeds ran on 90264fe8, with `--shifts`. 9331 had no violation. 9332 stopped in its seventh round, because a process that the run meant to signal had already ended. The cause is not traced.
