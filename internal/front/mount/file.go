@@ -243,13 +243,23 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	return done, err
 }
 
+// drafted takes the result of a change that is no write, and adds the change to the draft as a write is.
+// SQLite's logs have none: their commits are drafted with their database.
+func (fi *fileIO) drafted(h *handle, err error) error {
+	if err == nil && fi.databaseFor(h) == nil {
+		fi.saver.drafter.writeThrough(h.file)
+	}
+	return err
+}
+
 // truncate is ftruncate(2), or truncate(2), which makes a version at once.
 func (fi *fileIO) truncate(in AttrCall) error {
 	if in.Handle != 0 {
-		if err := fi.saver.beforeTruncate(fi.opener.handle(in.Handle), *in.Size); err != nil {
+		h := fi.opener.handle(in.Handle)
+		if err := fi.saver.beforeTruncate(h, *in.Size); err != nil {
 			return err
 		}
-		return fi.changer.resize(in.Interrupted, fi.opener.handle(in.Handle), *in.Size)
+		return fi.drafted(h, fi.changer.resize(in.Interrupted, h, *in.Size))
 	}
 	var opened Opened
 	h, err := fi.opener.open(in.Call, syscall.O_RDWR, &opened)
@@ -287,7 +297,7 @@ func (fi *fileIO) Fallocate(in AllocateCall) error {
 	if err := fi.changer.fetch(in.Interrupted, h.file); err != nil {
 		return err
 	}
-	return fi.changer.edit(h, func(e *content.Editor) error {
+	err := fi.changer.edit(h, func(e *content.Editor) error {
 		h.written = true
 		if err := h.file.applyBacklog(); err != nil {
 			return err
@@ -304,4 +314,5 @@ func (fi *fileIO) Fallocate(in AllocateCall) error {
 		}
 		return nil
 	})
+	return fi.drafted(h, err)
 }
