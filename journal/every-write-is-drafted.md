@@ -72,7 +72,6 @@ The price is real: in that one mode, `sync` fails while an idle program keeps th
 
 ## What is left
 
-- `syncfs` does not reach the home's disk, so it protects from a kill but not from a power cut. A user's mount never learns of the call. The one design left is an fsync before each answer, which makes every file `O_SYNC`. It was not built.
 - A bare `sync` may return before mapped pages have reached the mount. A store to memory makes no request that could be held back, so no design closes this.
 - If the disk has no room for a draft, a plain write still succeeds. Its `close` or `fsync` reports any failure.
 
@@ -80,6 +79,6 @@ The price is real: in that one mode, `sync` fails while an idle program keeps th
 
 This is from the arguments above. Nothing was run.
 
-- **`syncfs` stays open.** The mount need not hear of the call if every answered write is already durable. An fsync before each answer does that, and its cost does not make it impossible.
+- **`syncfs` stayed open,** until the mount found [a way to hear it](hearing-syncfs.md). The mount need not hear of the call if every answered write is already durable. An fsync before each answer does that, and its cost does not make it impossible.
 - **A lone `ftruncate` or `fallocate`** waited for the next write or the keeper. Each is a request that the mount answers, so it is now drafted first, as a write is. `TestAKillKeepsALoneChangeOfSize` failed in all four cases before that.
 - **No design closes a bare `sync` with mapped pages**, for a user's mount that allows shared mappings. The bytes are only in the kernel, which neither waits for the mount nor tells it. Polling narrows the gap and leaves one. Refusing such mappings would break the programs in question.

@@ -8,7 +8,7 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 Losses:
 
 - [Units](units.md#what-is-left): about one fresh schedule of `TestUnits` in 100 still shows a state that no device had: seeds 9218, 11013, 11059, 11083 and 11147, of unknown cause. In 9205 a parked file shows in a `lost-…` directory after a power cut.
-- [The mount](every-write-is-drafted.md#what-is-left): `syncfs` does not reach the disk that has the drafts, and a bare `sync` does not wait for mapped pages. A copy needs up to 64 MiB more room for its draft, and fails without it.
+- [The mount](every-write-is-drafted.md#what-is-left): `sync` and `syncfs` do not wait for mapped pages. [Hearing `syncfs`](hearing-syncfs.md#what-is-left) has been tried only on Linux 7.3, as root. A copy needs up to 64 MiB more room for its draft, and fails without it.
 
 ## Left open by the depot and sites
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -49,6 +50,7 @@ type conn struct {
 	spin     time.Duration
 	pauser   pauser
 	courier  courier // the notifier's
+	bell     *bell
 	// greeted says that go-fuse's own file has served its purpose: see disablePolling.
 	greeted atomic.Bool
 	// hangUp is the write end of a pipe, which is closed to wake the reader.
@@ -82,6 +84,8 @@ func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 		return nil, errors.Join(err, c.device.Close())
 	}
 	c.courier = courier{log: fs.log, command: fs.helper, device: c.raw}
+	c.bell = newBell(c, host.MountPoint)
+	go c.bell.run()
 	b := buffers.Get().(*messageBuffers)
 	defer buffers.Put(b)
 	hello, err := c.receive(b.in[:])
@@ -92,7 +96,11 @@ func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 	}
 	// Since 7.39, a direct write drops the cached pages that it covers.
 	host.CoherentDirectIO = binary.NativeEndian.Uint32(hello[inHeaderSize+4:]) >= 39
-	host.AnswerEarly = func(request uint64) { _ = c.send(make([]byte, outHeaderSize), 0, request) } // as in answer
+	host.AnswerEarly = func(request uint64) {
+		if c.bell.set.Load() {
+			_ = c.send(make([]byte, outHeaderSize), 0, request) // as in answer
+		}
+	}
 	host.Resumable, host.ChecksModes = true, fs.allowsOthers
 	if fs.helper != nil {
 		host.SyncImages = func() error { return syncImages(fs.helper, host.MountPoint()) }
@@ -105,7 +113,7 @@ func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 		}
 	}
 	fs.core.Attach(host)
-	c.answer(hello, b.out[:])
+	c.answer(hello, b.out[:], func() {})
 	go c.read()
 	return c, nil
 }
@@ -119,12 +127,18 @@ func (c *conn) close() {
 	<-c.done
 	c.hungUp.Close()
 	c.device.Close()
+	<-c.bell.ended
 }
 
 func (c *conn) read() {
 	b := buffers.Get().(*messageBuffers)
 	defer buffers.Put(b)
 	var relief *time.Timer
+	stall := func() {
+		if relief != nil && relief.Stop() {
+			go c.read()
+		}
+	}
 	for {
 		request, err := c.receive(b.in[:])
 		if err != nil {
@@ -136,7 +150,7 @@ func (c *conn) read() {
 		}
 		if op := binary.NativeEndian.Uint32(request[4:]); op == opFsync || op == opFsyncDir {
 			go c.read()
-			c.answer(request, b.out[:])
+			c.answer(request, b.out[:], stall)
 			return
 		}
 		if relief == nil {
@@ -144,7 +158,7 @@ func (c *conn) read() {
 		} else {
 			relief.Reset(stallTime)
 		}
-		if c.answer(request, b.out[:]); !relief.Stop() {
+		if c.answer(request, b.out[:], stall); !relief.Stop() {
 			return
 		}
 	}
@@ -173,7 +187,11 @@ func (c *conn) receive(buf []byte) (request []byte, err error) {
 	return request, errors.Join(closed, err)
 }
 
-func (c *conn) answer(request, buf []byte) {
+// answer calls stall if it has to wait for later requests.
+func (c *conn) answer(request, buf []byte, stall func()) {
+	if c.bell.serve(request) { // The kernel rings it in root's name.
+		return
+	}
 	id := binary.NativeEndian.Uint64(request[8:])
 	if c.fs.allowsOthers && isFromAnotherUser(request, c.fs.owner.Uid) {
 		_ = c.send(buf[:outHeaderSize], -int32(fuse.EACCES), id) // fails if its program has gone
@@ -186,7 +204,11 @@ func (c *conn) answer(request, buf []byte) {
 	if c.greeted.Load() {
 		unreserve(request)
 	}
+	op, before := binary.NativeEndian.Uint32(request[4:]), c.fs.core.Changes()
 	n, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{buf})
+	if c.fs.core.Changes() != before && slices.Contains(changing, op) {
+		c.bell.cover(stall)
+	}
 	if !status.Ok() {
 		_ = c.send(buf[:outHeaderSize], -int32(status), id)
 	} else if n > 0 {

@@ -28,6 +28,8 @@ type step struct {
 	Paused uint32
 	// Notice, if set, is the whole step: a message for the kernel.
 	Notice []byte
+	// Bell, if it has a stage, is the whole step.
+	Bell bellStep
 }
 
 // A helper is a running process that takes steps.
@@ -79,7 +81,7 @@ func (h *helper) Kill() {
 }
 
 // RunHelper is the whole work of the process that Driver.Helper starts, with its
-// standard input and output. See mount.Helper, pauser and courier.
+// standard input and output. See mount.Helper, pauser, courier and bell.
 func RunHelper(in io.Reader, out io.Writer) error {
 	runtime.LockOSThread() // The mount knows it by its thread.
 	steps, answers := gob.NewDecoder(in), gob.NewEncoder(out)
@@ -87,6 +89,7 @@ func RunHelper(in io.Reader, out io.Writer) error {
 	// A service manager signals what is left of a service as soon as the device dies.
 	outlast := sync.OnceFunc(func() { signal.Ignore(unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE) })
 	var notice delivery
+	var ringer ringer
 	defer notice.finish()
 	for err == nil {
 		var s step
@@ -99,10 +102,13 @@ func RunHelper(in io.Reader, out io.Writer) error {
 		case s.Notice != nil:
 			outlast()
 			notice.begin(s.Notice, func() { _ = answers.Encode(true) }) // If that fails, the input ends too.
+		case s.Bell.Stage != 0:
+			err = answers.Encode(ringer.take(s.Bell) == nil)
 		case s.SyncFS != "":
 			err = answers.Encode(syncFS(s.SyncFS) == nil)
 		case s.Greet:
 			greet(s.Root)
+			_ = unix.Stat(s.Bell.Path, new(unix.Stat_t)) // Later a change may hold the lock that this lookup needs.
 			err = answers.Encode(true)
 		default:
 			err = answers.Encode(s.take() == nil)

@@ -23,7 +23,7 @@ var onOpenFiles = []uint32{2, 15, 16, 18, opFsync, 25, 26, 29, opInterrupt, 38, 
 
 // isFromAnotherUser reports whether a request must be refused, since the kernel has not done so.
 func isFromAnotherUser(request []byte, owner uint32) bool {
-	const userOffset, opGetAttr = 24, 3
+	const userOffset = 24
 	user, op := binary.NativeEndian.Uint32(request[userOffset:]), binary.NativeEndian.Uint32(request[4:])
 	if op == opGetAttr && binary.NativeEndian.Uint32(request[inHeaderSize:])&fuse.FUSE_GETATTR_FH != 0 {
 		return false // A read that reaches the end of an open file asks for its size.

@@ -57,7 +57,7 @@ func serve(fs *adapter, dir string, host mount.Host) (*conn, error) {
 	if command := fs.helper; command == nil {
 		greet(dir)
 	} else if h, err := startHelper(command); err == nil { // The first event reports a failure.
-		_, _ = h.ask(step{Step: mount.Step{Root: dir}, Greet: true})
+		_, _ = h.ask(step{Step: mount.Step{Root: dir}, Greet: true, Bell: bellStep{Path: c.bell.path()}})
 		h.Kill()
 	}
 	c.greeted.Store(true)

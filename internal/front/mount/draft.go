@@ -194,7 +194,7 @@ func (dr *drafter) dropDraft(f *openFile) {
 		log.log.drafted = sqlite.Tail{}
 	}
 	dr.mu.Unlock()
-	if brief := !hasCommits && !f.draft.Durable() && time.Since(f.draftSince) < briefDraft; brief || dr.awaitDisk(receipts) == nil {
+	if brief := !hasCommits && !f.draft.Durable() && !f.draft.Promised() && time.Since(f.draftSince) < briefDraft; brief || dr.awaitDisk(receipts) == nil {
 		dr.setSpare(f.draft.Recycle())
 	} else {
 		f.draft.Close()

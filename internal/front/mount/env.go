@@ -38,6 +38,7 @@ type env struct {
 	closing     atomic.Bool
 	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders
 	lastID      atomic.Uint64
+	changeCount atomic.Uint64
 }
 
 func newEnv(f *files.Folder, opts Options) *env {

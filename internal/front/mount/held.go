@@ -88,6 +88,7 @@ func (t *table) setDirty(f *openFile, dirty bool) {
 		f.dirty, f.failure, f.blind, f.modeSet, f.xattrsSet = false, nil, false, false, false
 		return
 	}
+	t.changeCount.Add(1)
 	if f.changedAt = t.newID(); !f.dirty {
 		f.dirty, f.dirtySince = true, time.Now()
 		t.hold(f)

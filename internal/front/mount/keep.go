@@ -145,7 +145,7 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 }
 
 // beforeOpen makes every write durable if the caller is sync(1). With -f that opens a name, and then
-// calls syncfs(2), which the kernel neither passes on nor applies to the disk that has the drafts.
+// calls syncfs(2), which by itself would leave out mapped pages, and give no new file its name.
 func (fs *fileSystem) beforeOpen(in Call) {
 	fs.mu.Lock()
 	syncs := in.Pid != 0 && fs.seen.programs.process(in.Pid).name == "sync"

@@ -343,6 +343,7 @@ func (t *table) touchDir(n *node) {
 func (t *table) made(r files.Result, err error) (*folder.Entry, error) {
 	if err == nil && len(r.Receipts) > 0 {
 		t.latest, t.latestAt = files.Latest(t.latest, r.Receipts), time.Now()
+		t.changeCount.Add(1)
 	}
 	return &r.Entry, err
 }

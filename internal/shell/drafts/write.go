@@ -29,16 +29,17 @@ type Changes struct{ Clears, Written []Span }
 
 // A Draft is one that is being written. It is not safe for concurrent use.
 type Draft struct {
-	home    disk.FS
-	sealer  cipher.AEAD
-	name    string
-	file    disk.File // kept open from one Append to the next
-	size    int64
-	records uint64
-	damaged bool // a write failed part of the way
-	synced  bool
-	timely  bool        // it has a state that is not early
-	stored  content.Ref // see Restart
+	home     disk.FS
+	sealer   cipher.AEAD
+	name     string
+	file     disk.File // kept open from one Append to the next
+	size     int64
+	records  uint64
+	damaged  bool // a write failed part of the way
+	synced   bool
+	promised bool        // see Promised
+	timely   bool        // it has a state that is not early
+	stored   content.Ref // see Restart
 }
 
 // New returns a draft that has no file yet.
@@ -107,9 +108,12 @@ func (d *Draft) create(name string) (disk.File, error) {
 	return file, err
 }
 
+// Promised reports whether Sync has been called.
+func (d *Draft) Promised() bool { return d.promised }
+
 // Sync makes durable what has been appended. It needs no more room.
 func (d *Draft) Sync() error {
-	d.synced = true
+	d.synced, d.promised = true, true
 	if err := d.open(); err != nil {
 		return err
 	}

@@ -1,0 +1,238 @@
+package fusefs
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// bellIdle is how long a bell stays set with no change, at least. Its open file keeps the mount busy.
+	bellIdle = 500 * time.Millisecond
+	// bellPatience is how long a change waits for the bell, before it goes to the disk instead.
+	// Its program may hold a lock that the helper needs.
+	bellPatience = 250 * time.Millisecond
+	// bellTimeout bounds each wait for the kernel to do as a ringer expects.
+	bellTimeout = 5 * time.Second
+	// A bell that fails maxBellFailures times in a row is given up.
+	maxBellFailures = 5
+)
+
+var (
+	errBellNotSet = errors.New("the helper could not write its file")
+	errBellSilent = errors.New("the kernel did not write out the helper's file")
+)
+
+// A bell lets the mount hear syncfs(2), which the kernel passes on to no ordinary FUSE server.
+// But the call does write out each dirty inode, with a SETATTR that it waits for. So a helper
+// keeps a hidden file dirty, and that request is answered once every change is on the disk.
+//
+// No change is answered unless the bell is set, or the change is durable.
+// journal/hearing-syncfs.md has the other designs.
+type bell struct {
+	conn   *conn
+	root   func() string
+	dir    string // the name of the file's directory, in the root
+	helper *helper
+
+	// used says that there has been a change since the last look. For shrunk, see ringer.
+	set, used, shrunk atomic.Bool
+	// run receives from wanted while the bell is not set, and sends on ready while it is.
+	wanted, ready chan struct{}
+	// held has the requests for the file whose answers must be timed.
+	held  chan heldRequest
+	ended chan struct{}
+}
+
+func newBell(c *conn, root func() string) *bell {
+	const mostHeld = 16 // One round has four.
+	return &bell{
+		conn: c, root: root, dir: "." + rand.Text(), held: make(chan heldRequest, mostHeld),
+		wanted: make(chan struct{}), ready: make(chan struct{}), ended: make(chan struct{}),
+	}
+}
+
+func (b *bell) path() string { return filepath.Join(b.root(), b.dir, "bell") }
+
+// cover is called between a change and its answer, after Admit. It calls stall before it waits.
+func (b *bell) cover(stall func()) {
+	if b.used.Store(true); b.set.Load() {
+		return
+	}
+	select {
+	case <-b.ended:
+		return
+	default:
+		stall()
+	}
+	for late := time.After(bellPatience); ; {
+		select {
+		case b.wanted <- struct{}{}:
+			continue
+		case <-late:
+			b.conn.fs.core.SyncAll()
+		case <-b.ready:
+		case <-b.ended:
+		}
+		return
+	}
+}
+
+// run sets the bell whenever it is wanted, until the mount ends.
+func (b *bell) run() {
+	defer close(b.ended)
+	if b.conn.fs.helper == nil {
+		return
+	}
+	defer b.dismiss()
+	err := b.hire()
+	for failures := 0; failures < maxBellFailures; failures++ {
+		select {
+		case <-b.conn.done:
+			return
+		case <-b.wanted:
+		}
+		if err = b.round(); err == nil {
+			failures = -1
+		} else {
+			b.dismiss()
+		}
+	}
+	b.conn.log.Warn("syncfs will not reach the disk: use fsync, or `lockbox sync`", "error", err)
+}
+
+// round sets the bell, and returns once it has rung or been taken down.
+func (b *bell) round() error {
+	if err := b.dirty(); err != nil {
+		return err
+	}
+	b.set.Store(true)
+	ring, rung := b.listen()
+	b.set.Store(false)
+	b.conn.fs.core.Admit()
+	b.conn.fs.core.SyncAll()
+	b.conn.fs.core.Dismiss()
+	if rung {
+		b.reply(ring)
+	}
+	var err error
+	if closeRang := b.answerDuring(func() { err = b.take(bellStep{Stage: bellClose}) }); err == nil && !rung && !closeRang {
+		return errBellSilent
+	}
+	return err
+}
+
+func (b *bell) listen() (ring heldRequest, rung bool) {
+	for idle := time.Tick(bellIdle); ; {
+		select {
+		case ring = <-b.held:
+			return ring, true
+		case b.ready <- struct{}{}:
+		case <-b.conn.done:
+			return ring, false
+		case <-idle:
+			if !b.used.Swap(false) {
+				return ring, false
+			}
+		}
+	}
+}
+
+// dirty is the mount's part in what a ringer does.
+func (b *bell) dirty() error {
+	if err := b.hire(); err != nil {
+		return err
+	}
+	begun := make(chan error, 1)
+	go func() { begun <- b.take(bellStep{bellWrite, b.path()}) }()
+	read, err := b.holdRead(begun)
+	if err != nil {
+		return err
+	}
+	b.shrunk.Store(true)
+	err = b.take(bellStep{Stage: bellShrink})
+	b.shrunk.Store(false)
+	if b.reply(read); err != nil {
+		return err
+	}
+	return b.take(bellStep{Stage: bellSettle})
+}
+
+// holdRead answers the reader's open once the write has come, and the write once the read has.
+// It returns after the helper's step has ended.
+func (b *bell) holdRead(begun chan error) (read heldRequest, err error) {
+	held := map[uint32]heldRequest{}
+	for late := time.After(bellTimeout); err == nil && read.op != opRead; {
+		select {
+		case r := <-b.held:
+			if r.op == opRead {
+				read = r
+			} else {
+				held[r.op] = r
+			}
+			if open, ok := held[opOpen]; ok && held[opWrite].op == opWrite {
+				delete(held, opOpen)
+				b.reply(open)
+			}
+		case err = <-begun:
+			begun = nil
+		case <-late:
+			err = errBellNotSet
+		case <-b.conn.done:
+			err = errBellNotSet
+		}
+	}
+	for _, r := range held {
+		b.reply(r)
+	}
+	if begun != nil {
+		b.answerDuring(func() { err = cmp.Or(err, <-begun) })
+	}
+	if err != nil && read.op == opRead {
+		b.reply(read)
+	}
+	return read, err
+}
+
+func (b *bell) take(s bellStep) error {
+	taken, err := b.helper.ask(step{Bell: s})
+	if err == nil && !taken {
+		return errBellNotSet
+	}
+	return err
+}
+
+// answerDuring holds no request back while it does something, and reports whether the bell rang.
+func (b *bell) answerDuring(do func()) (rung bool) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		do()
+	}()
+	for {
+		select {
+		case r := <-b.held:
+			b.reply(r)
+			rung = rung || r.op == opSetAttr
+		case <-done:
+			return rung
+		}
+	}
+}
+
+func (b *bell) hire() (err error) {
+	if b.helper == nil {
+		b.helper, err = startHelper(b.conn.fs.helper)
+	}
+	return err
+}
+
+func (b *bell) dismiss() {
+	if b.helper != nil {
+		b.answerDuring(b.helper.Kill)
+		b.helper = nil
+	}
+}
