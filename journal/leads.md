@@ -7,7 +7,7 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Losses:
 
-- [Units](units.md#what-is-left): about one fresh schedule of `TestUnits` in 100 still shows a state that no device had: seeds 9218, 11013, 11059, 11083 and 11147, of unknown cause. In 9205 a parked file shows in a `lost-…` directory after a power cut.
+- [Units](units-under-faults.md#what-is-left): a restored disk that changes a unit in three runs apart merges with the run that it has forgotten. A replay of stubs beside a parked fork may lack files.
 - [The mount](every-write-is-drafted.md#what-is-left): `sync` and `syncfs` do not wait for mapped pages. [Hearing `syncfs`](hearing-syncfs.md#what-is-left) has been tried only on Linux 7.3, as root. A copy needs up to 64 MiB more room for its draft, and fails without it.
 
 ## Left open by the depot and sites

@@ -121,7 +121,7 @@ And it no longer asked that anything stay deleted. It now makes two repositories
 
 ## What is left
 
-- About one fresh schedule of `TestUnits` in 100 still shows a state that no device had. [The leads](leads.md) have the seeds.
+- A few faults still lead to [a state that no device had](units-under-faults.md#what-is-left).
 - Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
 - `borg list` during another device's backup made a conflict. Both sides are kept.
 - An undo does not reach back beyond a conflict or the upgrade, since the copy's files have no past. It names them and fails, and `restore --at` works.
@@ -130,21 +130,6 @@ And it no longer asked that anything stay deleted. It now makes two repositories
 - A plain change that only adds files gets its conflict copy once the unit's maker has been met or evicted.
 - A device that is merely behind when it is upgraded gets a spare conflict copy. Nothing in format 3 says that its state is an earlier one.
 - A large change enters the view in one hold of the lock, as does all that has waited for a program.
-
-## The six schedules that still fail
-
-Each failed in 12 runs of 12. None has been traced: the last column is a guess from the end of its story and from the code.
-
-| Seed | What shows | Where to look first |
-|---|---|---|
-| 9205 | Straight after a power cut, a `lost-…` directory has a file that the device had moved, and later replaced by a `put`. | A replay may show the move without its directory. |
-| 9218 | A copy has a file at `d/f`, and no `a`. Its author had moved the one over the other. | A move is several versions, and `rebuild` may take only some. |
-| 11013 | After a power cut, a copy lacks `d/f`. The device had saved that again, in a state that lacked its last save from before the cut. | The device forks from itself, with no history. |
-| 11059 | After two power cuts, a copy has only the file that its device saved last. | `copyParked` makes a partial copy on purpose if the author is `Gone`, and a device counts itself as that. 11013 may be the same. |
-| 11083 | Another device's `put` shows without `d/e`. | A gap may close before all the parts have come. |
-| 11147 | A copy that is named after the device itself has only `a`, `b` and `c`. | As for 11059. |
-
-All but 9218 run with no history.
 
 ## Which of those a design could close
 

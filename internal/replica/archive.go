@@ -85,21 +85,25 @@ func (a *archive) hooks() folder.Hooks {
 		},
 		Forgotten: func(d causal.Dot) bool {
 			c := &r.checkpoints
-			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!a.replaying || !c.Doomed.Has(d))
+			return a.log.Dead().Has(d) && !c.Disputed.Has(d) && (!a.replaying || !c.Doomed.Has(d) && !r.units.relived.Has(d))
 		},
 		Covered: func(d causal.Dot) bool { return a.log.Covered().Has(d) },
 		Vouched: func(d causal.Dot) bool {
 			return a.log.Covered().Has(d) && !a.log.Pending().Has(d) && !a.r.checkpoints.Disputed.Has(d)
 		},
 		Owed: func() causal.Set {
-			if !r.catchUp.Partial {
-				return nil
+			due := a.tree.Waiting.Intersect(a.firm.Spared()) // Their successors come in their place.
+			if r.catchUp.Partial {
+				due = a.tree.Waiting.Union(a.missing)
 			}
-			return a.tree.Waiting.Union(a.missing).Intersect(a.log.Covered()).Minus(a.log.Pending()).Minus(a.log.Dead())
+			return due.Intersect(a.log.Covered()).Minus(a.log.Pending()).Minus(a.log.Dead())
 		},
 		Doomed: func(d causal.Dot) bool {
 			return a.staging() && a.log.Dead().Has(d) && !r.checkpoints.Disputed.Has(d) && !a.stranded.Has(d)
 		},
+		Missing:  func(d causal.Dot) bool { return !a.log.Frontier.Has(d) || a.missing.Has(d) },
+		Waived:   func(d causal.Dot) bool { return a.firm.Waived().Has(d) },
+		Intact:   func(d causal.Dot) bool { return r.units.intact.Has(d) },
 		Returned: func(d causal.Dot) bool { return a.returned.Has(d) },
 		Held:     func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {
@@ -335,7 +339,7 @@ func (a *archive) enter(x *arrival, segment uint32) *folder.Version {
 		}
 	}
 	whole := found == fetch.Whole && !bodiless
-	if whole {
+	if r.noteStamped(v, x, found == fetch.Unsure); whole {
 		r.committer.hold(v, commit)
 	}
 	// The writer of a large file has all of it, though that takes a long walk to see.

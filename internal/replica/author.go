@@ -60,6 +60,7 @@ func (a *author) begin() {
 	r := a.r
 	a.began = r.cfg.Now().UnixNano()
 	a.recall()
+	r.units.waiting = r.archive.own(r.archive.tree.Waiting)
 	none, _ := r.book.Count(r.archive.tree.Shown)
 	for v := range r.archive.tree.Each(none) {
 		if v.Author == r.self {
@@ -266,6 +267,7 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 		if v.Young {
 			receipt.young.Add(v.Dot)
 		}
+		r.holdUntilSaved(v, made[i].lane)
 		r.sender.push(v, made[i].lane)
 	}
 	if !r.burst.Muted() {

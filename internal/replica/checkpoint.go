@@ -71,7 +71,7 @@ func (c *checkpoints) propose() time.Time {
 		return c.Next()
 	}
 	cosigner, byDepot := r.cosigner()
-	if len(r.book.Peers) > 0 && !r.peers.anyFlow() && !byDepot || len(r.withheld.Dots()) > 0 {
+	if len(r.book.Peers) > 0 && !r.peers.anyFlow() && !byDepot || len(r.unsendable()) > 0 {
 		return time.Time{}
 	}
 	c.Tried(now)
@@ -251,6 +251,7 @@ func (a *archive) forkedOf(among causal.Set) (dots causal.Set) {
 // resume is called after a replay, which may have ended half-way through taking on a
 // checkpoint.
 func (c *checkpoints) resume() {
+	c.endRelived()
 	if c.local().LacksListed() {
 		c.r.catchUp.Partial = true
 	}

@@ -15,6 +15,9 @@ func (c *checkpoints) write(list []*causal.Checkpoint, e sidecar.Exceptions) err
 	if err := c.noteSkipped(list); err != nil {
 		return err
 	}
+	if tree := r.archive.tree; tree.HasUnits() {
+		e.Kept = tree.Kept.Union(r.archive.doomed())
+	}
 	err := lock.Without(&r.mu, func() error {
 		// A replay drops what the file calls dead, so it must find what replaced that.
 		if err := r.store.Commit(lane.Urgent); err != nil {

@@ -71,6 +71,7 @@ func (c *committer) advance(l lane.Lane, tips ...causal.Tip) {
 
 // hold is called when all of v's content is here.
 func (c *committer) hold(v *folder.Version, l lane.Lane) {
+	l = c.r.laneThatSaves(v, l)
 	c.pending[l].Add(v.Dot)
 	c.r.cache.forget(v.Dot)
 	c.r.earlier.NoteWhole(v)
@@ -153,6 +154,7 @@ func (c *committer) commit(l lane.Lane) {
 	}
 	c.publish(tips, group, verdict)
 	c.holdOver(l, group)
+	r.sendSaved()
 	for f := range r.peers.flows() {
 		f.answerPing()
 	}

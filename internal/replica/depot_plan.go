@@ -53,7 +53,7 @@ func (d *depot) peersAsleep() bool { return d.session != nil && d.session.pulse.
 // depotStock returns what may pass the gate out, and is durable or will be with the next urgent commit.
 func (r *Replica) depotStock() *deposit.Stock {
 	a, c, tree := &r.archive, &r.committer, r.archive.tree
-	headers := a.log.Frontier.Dots().Intersect(a.kept()).Minus(a.missing).Minus(r.withheld.Dots())
+	headers := a.log.Frontier.Dots().Intersect(a.kept()).Minus(a.missing).Minus(r.unsendable())
 	if !r.catchUp.Filled { // It has yet to hear who has the rest.
 		headers = headers.Intersect(r.author.written)
 	}

@@ -265,6 +265,7 @@ func (a *archive) show(dots causal.Set) causal.Set {
 	if dots = dots.Intersect(tree.Waiting); len(dots) == 0 {
 		return nil
 	}
+	dots = a.withWholeVictims(dots)
 	versions := slices.SortedFunc(tree.Each(dots), func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
 	tree.SetNow(r.cfg.Now().UnixNano())
 	tree.Batch(func() {

@@ -127,7 +127,8 @@ func (h *historian) thin() {
 			return verdict.Unshielded
 		})
 	}
-	h.spared = h.letGo(due)
+	needed := r.neededForUnits(due)
+	h.spared = h.letGo(due.Minus(needed)) || len(needed) > 0
 	for v := range r.each(heirs) {
 		if v.Content.Level > 0 {
 			h.unmeasured.Add(v.Dot)

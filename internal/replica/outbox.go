@@ -39,7 +39,7 @@ type outbox struct {
 func (b *outbox) source() feed.Source {
 	a := &b.r.archive
 	return feed.Source{
-		Log: &a.log, Tree: a.tree, Missing: a.missing, Withheld: b.r.withheld.Dots(),
+		Log: &a.log, Tree: a.tree, Missing: a.missing, Withheld: b.r.unsendable(),
 		Reported: b.flow.report.Headers, Sent: &b.sent,
 	}
 }

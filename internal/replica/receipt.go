@@ -233,7 +233,7 @@ func (t *Receipt) atLevel(r *Replica, d causal.Dot, level Level) ([]circle.Devic
 		here := slices.Contains(ids, r.self) || (bare || r.cache.excuses(d)) && r.book.Frontier.Has(d) && !r.committer.awaits(d)
 		switch level {
 		case Saved:
-			return here
+			return here && !r.committer.awaits(d)
 		case Deposited, Synced:
 			return len(ids) > 1
 		}

@@ -127,6 +127,7 @@ type Replica struct {
 	burst       tempo.Burst
 	sender      sender
 	withheld    withheld
+	units       ownUnits
 	committer   committer
 	wants       wants
 	cache       cacher

@@ -61,6 +61,10 @@ func (w *rewrapper) work() time.Time {
 		return time.Time{}
 	}
 	rewrite := a.shelf.Plan(r.log.Epoch(), r.index.position, w.thorough)
+	if rewrite != nil && rewrite.Replayed && !rewrite.Epochs && !w.thorough && a.tree.HasUnits() {
+		r.index.soon() // A stub has no stamp, so a replay could not tell which state it led to.
+		rewrite = nil
+	}
 	if rewrite == nil || !rewrite.Epochs && r.space.Full() {
 		w.thorough, w.cramped = false, false
 		r.health.diskError(w.check())

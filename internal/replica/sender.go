@@ -68,7 +68,7 @@ func (s *sender) saveOf(v *folder.Version, fresh bool) uplink.Save {
 // push queues a new version, without waiting for the local commit.
 func (s *sender) push(v *folder.Version, l lane.Lane) {
 	r := s.r
-	if r.askForFollowed(v); r.Withholds(v.Dot) {
+	if r.askForFollowed(v); r.Withholds(v.Dot) || r.units.unsaved.Has(v.Dot) {
 		return
 	}
 	if l == lane.Urgent && v.Content.Stored() && v.Content.Size <= uplink.Small {
@@ -120,7 +120,7 @@ func (s *sender) resume(f *flow) {
 	for _, p := range r.book.Peers {
 		lone = lone.Minus(p.Headers)
 	}
-	lone = lone.Minus(r.withheld.Dots())
+	lone = lone.Minus(r.unsendable())
 	for other := range r.peers.flows() {
 		lone = lone.Minus(other.outbox.sent)
 	}

@@ -20,6 +20,8 @@ type dir struct {
 	names   int // that lead to files or links
 	unsaved bool
 	unit    *unitDir // nil for most
+	// within is the unit whose stamps its children have, if a replay has found no more of it. It is not saved.
+	within *unitDir
 
 	parent *dir // nil for the root and for a hidden orphan
 	name   string
@@ -124,11 +126,15 @@ func (t *placing) wanted(d *dir) (parent *dir, name string) {
 		return t.dir(m.Parent), d.unit.alias
 	case m.Name != "":
 		return t.dir(m.Parent), m.Name
+	case t.orphans && d.within != nil:
+		return t.dir(d.within.top.id), orphanName(d.id)
 	case t.orphans:
-		return t.root, "lost-" + hex.EncodeToString(d.id[8:])
+		return t.root, orphanName(d.id)
 	}
 	return nil, ""
 }
+
+func orphanName(id DirID) string { return "lost-" + hex.EncodeToString(id[8:]) }
 
 // reseat moves d to where it now belongs. That may open a cycle which was
 // broken further up, so the directory that broke it is placed afresh too.

@@ -83,7 +83,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	}
 	for work := []*Version{v}; len(work) > 0 && !v.GivesUp; work = work[1:] {
 		by := work[0]
-		t.skipped(by, &e.skipped)
+		t.skipped(by, &e)
 		if by.isEcho() {
 			t.noteEcho(by)
 		}
@@ -191,7 +191,7 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 		}
 		at, made := t.change(o, entering)
 		for _, old := range leaving[o] {
-			if !made || at == (Link{}) && old.InUnit() && old.Role == Edit { // It may have been parked.
+			if !made || at == (Link{}) && old.InUnit() { // It may have been parked.
 				at = old.link()
 			}
 			if t.Backlog() > 0 {

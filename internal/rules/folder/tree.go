@@ -24,8 +24,14 @@ type Hooks struct {
 	Covered func(causal.Dot) bool
 	// Vouched reports whether a checkpoint says that a version is firm or replaced.
 	Vouched func(causal.Dot) bool
-	// Owed returns the versions that a checkpoint, which is being fetched, vouches for and has yet to bring.
+	// Owed returns the versions that a checkpoint vouches for and has yet to bring.
 	Owed func() causal.Set
+	// Missing reports whether a version has yet to come.
+	Missing func(causal.Dot) bool
+	// Waived reports whether a version's content has been given up for lost.
+	Waived func(causal.Dot) bool
+	// Intact reports whether this device has written a version, and no power cut can have torn it from its past.
+	Intact func(causal.Dot) bool
 	// Held reports whether some member is known to have a version's content.
 	Held func(causal.Dot) bool
 	// Returned reports whether a version in this device's name was written with another copy of its home.

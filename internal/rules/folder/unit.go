@@ -81,6 +81,8 @@ type unitDir struct {
 	inGap, hasBroken bool
 	// bare has the skipped versions that a checkpoint vouches for. Only their headers may be here.
 	bare causal.Set
+	// strides has the gaps that have closed well, and have yet to show.
+	strides []stride
 	// parked has what is kept out of the view, by its encoded stamp.
 	parked map[string]*lot
 	// foundings is as in unit_basis.go.
@@ -94,6 +96,8 @@ type unitDir struct {
 	holds   map[*UnitHold]bool
 	// replayed has the stamps of this device's own changes, during Replay.
 	replayed map[string]bool
+	// leapt says that a Replay has met one of its versions that rests on a checkpoint.
+	leapt bool
 	// heir has its state, or a later one. rivals have its name, and other states.
 	heir      *unitDir
 	rivals    []*unitDir
@@ -313,16 +317,26 @@ func appendByline(b []byte, by byline) []byte {
 
 func readByline(r *compact.Reader) byline { return byline{readDevice(r), r.Varint()} }
 
+func appendLine(b []byte, line unit.Line) []byte {
+	return compact.AppendBytes(b, (&unit.Stamp{Line: line}).Encode())
+}
+
+func readLine(r *compact.Reader) unit.Line {
+	s, _ := unit.ParseStamp(string(r.Bytes()))
+	return s.Line
+}
+
 func (u *unitDir) encode(kept causal.Set) []byte {
 	b := compact.AppendFlags([]byte{byte(u.kind), byte(u.was)}, u.unfinished, u.ended, u.older, u.inGap, u.hasBroken)
 	b = appendByline(causal.AppendDot(compact.AppendBytes(b, u.tip.Encode()), u.last), u.by)
 	b = causal.AppendSet(compact.AppendList(b, u.looks, causal.AppendDot), u.bare)
 	b = compact.AppendList(b, u.foundings, appendFounding)
-	return compact.AppendList(b, slices.Sorted(maps.Keys(u.parked)), func(b []byte, stamp string) []byte {
+	b = compact.AppendList(b, slices.Sorted(maps.Keys(u.parked)), func(b []byte, stamp string) []byte {
 		p := u.parked[stamp]
-		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken)
+		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken, p.torn)
 		return causal.AppendSet(causal.AppendSet(causal.AppendSet(b, p.entering), p.leaving.Intersect(kept)), p.awaits)
 	})
+	return compact.AppendList(b, u.strides, appendStride)
 }
 
 func (t *Tree) loadUnits() {
@@ -340,9 +354,12 @@ func (t *Tree) loadUnits() {
 		for n := r.Uvarint(); n > 0 && r.OK(); n-- {
 			p := u.lot(string(r.Bytes()))
 			p.by = readByline(r)
-			r.Flags(&p.inGap, &p.broken)
+			r.Flags(&p.inGap, &p.broken, &p.torn)
 			p.entering, p.leaving, p.awaits = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 			t.Kept.AddAll(p.leaving)
+		}
+		if r.More() {
+			u.strides = compact.ReadList(r, readStride)
 		}
 	}
 	t.arrange()

@@ -37,13 +37,12 @@ type founding struct {
 func (m *Meta) isBasis() bool { return m.Kind == Deleted && m.Name == basisName }
 
 func appendFounding(b []byte, f *founding) []byte {
-	b = append(compact.AppendBytes(b, (&unit.Stamp{Line: f.line}).Encode()), f.author[:]...)
+	b = append(appendLine(b, f.line), f.author[:]...)
 	return causal.AppendDot(compact.AppendFlags(causal.AppendSet(b, f.notes), f.weighed), f.odd)
 }
 
 func readFounding(r *compact.Reader) *founding {
-	s, _ := unit.ParseStamp(string(r.Bytes()))
-	f := &founding{line: s.Line, author: readDevice(r), notes: causal.ReadSet(r)}
+	f := &founding{line: readLine(r), author: readDevice(r), notes: causal.ReadSet(r)}
 	r.Flags(&f.weighed)
 	f.odd = causal.ReadDot(r)
 	return f

@@ -59,7 +59,7 @@ func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
 func (t *Tree) UnitsToReview() (ids []DirID) {
 	t.units.unreviewed = false
 	for _, u := range t.units.all {
-		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil || len(t.spentBasis(u)) > 0 || u.isAsUpgraded() && !u.ended {
+		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil || len(t.spentBasis(u))+len(t.spentNotes(u)) > 0 || u.isAsUpgraded() && !u.ended {
 			ids = append(ids, u.top.id)
 		}
 	}
@@ -146,6 +146,7 @@ func (t *Tree) tidy(u *unitDir) {
 			}
 		}
 		if p.entering = p.entering.Intersect(t.Shown); len(p.entering) == 0 {
+			u.bequeath(p)
 			delete(u.parked, text)
 			t.touch(u.top)
 		}
@@ -303,16 +304,23 @@ func (p *Plan) clearParked(u *unitDir, c Caretaker) (later bool, err error) {
 	var keeper *unitDir
 	for _, text := range slices.Backward(u.parkedStamps()) {
 		lot := u.parked[text]
-		if lot == nil || text == "" || len(lot.entering) == 0 || u.judge(text, &lot.stamp) != unit.Fork {
+		if lot == nil || text == "" || len(lot.entering) == 0 {
+			continue
+		}
+		homeless := (lot.stamp.Role == unit.Part || lot.torn) && !u.stamped() // A power cut has taken its directory.
+		if !homeless && u.judge(text, &lot.stamp) != unit.Fork {
 			continue
 		}
 		line, presence := lot.stamp.Line, c.Presence(lot.by.author)
+		lacks, mayCome := p.t.lacking(u, line, c)
 		switch by := p.t.keeperOf(u, line); {
 		case by != nil:
 			if keeper == nil || keeper == by {
 				keeper, spent = by, spent.Union(lot.entering)
 			}
-		case lot.stamp.Role != unit.Change || u.isTorn(line):
+		case mayCome:
+			later = true
+		case lot.stamp.Role != unit.Change:
 			if c.abandoned(lot.by.author, lot.entering.First()) && !u.awaitsCopy(line) {
 				spent.AddAll(lot.entering)
 			}
@@ -320,19 +328,28 @@ func (p *Plan) clearParked(u *unitDir, c Caretaker) (later bool, err error) {
 		case presence == Present:
 			later = true
 		case u.tries(text, presence):
-			if err := p.copyParked(u, lot, presence); err != nil || p.Drafts != nil {
+			if err := p.copyParked(u, lot, presence, lacks); err != nil || p.Drafts != nil {
 				clear(u.tried) // The drafts may fail to be written.
 				return false, err
 			}
 		}
 	}
-	for _, note := range p.t.headsOf(FileID(u.top.id)) { // Others may have ended all the rest.
-		if s, _ := note.stamp(); u.ended && s.Role < unit.End {
-			spent.Add(note.Dot)
-		}
-	}
+	spent.AddAll(p.t.spentNotes(u))
 	p.end(u, unit.End, slices.Collect(p.t.Each(causal.SetOf(spent.Intersect(p.t.Shown).Take(StepRows)...))), keeper)
 	return later, nil
+}
+
+// spentNotes returns the notes that are left of the state of an ended unit. Others may have ended all the rest.
+func (t *Tree) spentNotes(u *unitDir) (notes causal.Set) {
+	if !u.ended {
+		return nil
+	}
+	for _, note := range t.headsOf(FileID(u.top.id)) {
+		if s, _ := note.stamp(); s.Role < unit.End {
+			notes.Add(note.Dot)
+		}
+	}
+	return notes
 }
 
 // keeperOf returns a unit of u's family that has a state or has gone on from it, or nil.
@@ -345,14 +362,14 @@ func (t *Tree) keeperOf(u *unitDir, line unit.Line) *unitDir {
 	return nil
 }
 
-func (u *unitDir) leadsToState(p *lot) bool {
-	return p.stamp.Role == unit.Change && len(p.stamp.Line) > 0 && !u.isTorn(p.stamp.Line)
+func (p *lot) leadsToState() bool {
+	return p.stamp.Role == unit.Change && len(p.stamp.Line) > 0
 }
 
 // awaitsCopy reports whether a parked change leads to a state, or beyond.
 func (u *unitDir) awaitsCopy(line unit.Line) bool {
 	for _, p := range u.parked {
-		if u.leadsToState(p) && p.stamp.Line.Includes(line) {
+		if p.leadsToState() && p.stamp.Line.Includes(line) {
 			return true
 		}
 	}
@@ -362,7 +379,7 @@ func (u *unitDir) awaitsCopy(line unit.Line) bool {
 // isOvertaken reports whether a parked change leads beyond a state.
 func (u *unitDir) isOvertaken(line unit.Line) bool {
 	for _, p := range u.parked {
-		if u.leadsToState(p) && p.stamp.Line.Includes(line) && !line.Includes(p.stamp.Line) {
+		if p.leadsToState() && p.stamp.Line.Includes(line) && !line.Includes(p.stamp.Line) {
 			return true
 		}
 	}
@@ -370,17 +387,17 @@ func (u *unitDir) isOvertaken(line unit.Line) bool {
 }
 
 // copyParked drafts a copy of the state that a lot leads to. If some of that is lost, and nobody will
-// bring it, the rest becomes a conflict copy that stands for no state.
-func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence) error {
+// bring it, the rest becomes a conflict copy that stands for no state, unless it was never saved.
+func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) error {
 	line := last.stamp.Line
 	s, whole := p.rebuild(u, line)
 	stand := standOf(fmt.Sprint(line.End()), last.by)
-	if whole && !u.lacksFiles(line) && len(s.members) > 0 {
+	if whole = whole && !lacks; whole && !u.lacksFiles(line) && len(s.members) > 0 {
 		return p.copyState(s, unit.Stamp{Line: line, Family: u.family(), Copies: u.tip.Copies + 1, Size: 1}, stand)
 	} else if presence != Gone {
 		return nil
 	}
-	if stand.Time = 0; len(s.members) > 0 {
+	if stand.Time = 0; len(s.members) > 0 && (whole || !last.torn) {
 		if err := p.copyState(s, unit.Stamp{Line: line}, stand); err != nil {
 			return err
 		}

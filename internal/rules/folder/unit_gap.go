@@ -3,8 +3,8 @@ package folder
 import (
 	"slices"
 
+	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/unit"
 )
 
@@ -19,36 +19,6 @@ func (t *Tree) Leap() (land func()) {
 	return func() {
 		t.units.leaps--
 		t.settleUnits()
-	}
-}
-
-// Replay says that the changes until done is called are read from the disk of a device. Others' changes wait
-// meanwhile. One may have been parked before, and this device's own have been made apart from it.
-func (t *Tree) Replay(self circle.DeviceID) (done func()) {
-	t.units.replaying = &self
-	return func() {
-		t.units.replaying = nil
-		for _, u := range t.units.all {
-			u.replayed = nil
-			t.thaw(u)
-		}
-		t.settleUnits()
-	}
-}
-
-// maxReplayed bounds the changes to a unit that wait for the end of a Replay.
-const maxReplayed = 4096
-
-func (t *Tree) noteReplayed(u *unitDir, stamp string, own bool) {
-	if len(u.parked)%maxReplayed == 0 {
-		u.replayed = nil
-		t.thaw(u)
-	}
-	if u.replayed == nil {
-		u.replayed = map[string]bool{}
-	}
-	if own || !u.stamped() && !u.top.visible() || u.unfinished { // A new unit has no other side.
-		u.replayed[stamp] = true
 	}
 }
 
@@ -68,12 +38,21 @@ func (t *Tree) BetweenBatches(changes func()) {
 	t.tally.batching = outer
 }
 
-// skipped adds to dots the versions that v follows, and that have yet to take effect.
-func (t *records) skipped(v *Version, dots *causal.Set) {
+// skipped adds to e the versions that v follows, and that have yet to take effect.
+func (t *records) skipped(v *Version, e *effect) {
+	if !e.cause.InUnit() {
+		return
+	}
+	e.leaps = e.leaps || t.covered(v.Dot)
+	for _, d := range v.followed() {
+		if e.leaps = e.leaps || t.covered(d) && !t.inView(d) && !t.Past.Has(d); t.absent(d) {
+			e.absent.Add(d)
+		}
+	}
 	var joins causal.Set
-	for needs := slices.Clip(v.Needs); len(needs) > 0 && len(t.Waiting) > 0; needs = needs[1:] {
+	for needs := slices.Clip(v.Needs); len(needs) > 0; needs = needs[1:] {
 		if d := needs[0]; t.Waiting.Has(d) {
-			dots.Add(d)
+			e.skipped.Add(d)
 		} else if v.IsNote() && t.Strikes.Has(d) && !joins.Has(d) { // It may stand for many parts.
 			joins.Add(d)
 			if join := t.Get(d); join != nil && len(join.Replaces) == 0 {
@@ -81,6 +60,15 @@ func (t *records) skipped(v *Version, dots *causal.Set) {
 			}
 		}
 	}
+}
+
+// followed returns all that v needs or replaces.
+func (v *Version) followed() []causal.Dot {
+	dots := slices.Clip(v.Needs)
+	for _, ref := range v.Replaces {
+		dots = append(dots, ref.Dot)
+	}
+	return dots
 }
 
 // openGap is given the versions that a change has skipped. Mostly their successors take effect in the same step.
@@ -96,10 +84,24 @@ func (t *Tree) openGap(u *unitDir, skipped causal.Set) {
 	}
 }
 
-// owedWith returns what a checkpoint that covers v has yet to bring. It may have forgotten files of v's state,
+// skippedIn returns those of some versions that are still waiting and may be in u, and the ones that surely are.
+func (t *records) skippedIn(u *unitDir, dots causal.Set) (maybe causal.Set, surely []*Version) {
+	for v := range t.Each(dots.Intersect(t.Waiting)) {
+		s, stamped := v.stamp()
+		if s.Unit == u.top.id {
+			surely = append(surely, v)
+		} else if stamped {
+			continue
+		}
+		maybe.Add(v.Dot)
+	}
+	return maybe, surely
+}
+
+// owedNow returns what a checkpoint has yet to bring. It may have forgotten files of a state that it covers,
 // and headers do not say in which unit their successors are.
-func (t *Tree) owedWith(v *Version) causal.Set {
-	if t.units.replaying != nil || !t.covered(v.Dot) {
+func (t *Tree) owedNow() causal.Set {
+	if t.units.replaying != nil {
 		return nil
 	}
 	return t.owed()
@@ -123,17 +125,6 @@ func (t *Tree) skipStates(u *unitDir, stamps []string) {
 	}
 }
 
-// missingParts returns those of some waiting versions that are parts of a change. A power cut may have
-// torn them, and left the note that completes it.
-func (t *records) missingParts(s *unit.Stamp, among causal.Set) (parts causal.Set) {
-	for v := range t.Each(among) {
-		if part, _ := v.stamp(); part.Role == unit.Part && part.Unit == s.Unit && part.Line.End() == s.Line.End() {
-			parts.Add(v.Dot)
-		}
-	}
-	return parts
-}
-
 // closeGaps is called between changes.
 func (t *Tree) closeGaps() {
 	if t.tally.batching || t.units.leaps > 0 {
@@ -142,13 +133,19 @@ func (t *Tree) closeGaps() {
 	open := t.units.gaps
 	t.units.gaps = nil
 	for _, u := range open {
-		if linear, complete := t.surveyGap(u); linear && !complete {
+		awaits, hopeless := t.surveyAwaited(u)
+		landing, linear, complete := t.surveyGap(u)
+		// A replay finds only at its end what content has come since the index was saved.
+		if linear = linear && !hopeless; linear && (awaits || !complete) || awaits && t.units.replaying != nil {
 			t.units.gaps = append(t.units.gaps, u)
 		} else {
 			for _, p := range u.parked {
 				p.broken, p.inGap = p.broken || p.inGap && !linear, false
 			}
-			u.inGap, u.hasBroken = false, u.hasBroken || !linear
+			if u.inGap, u.hasBroken = false, u.hasBroken || !linear; linear {
+				u.land(landing)
+				u.tieRemovals(landing)
+			}
 			t.touch(u.top)
 			t.thaw(u)
 		}
@@ -156,54 +153,84 @@ func (t *Tree) closeGaps() {
 }
 
 // surveyGap reports whether all that is parked goes on from a unit's state in one line, and whether
-// that ends with a whole change.
-func (t *Tree) surveyGap(u *unitDir) (linear, complete bool) {
-	last, complete := u.tip.Line, true
+// that ends with a whole change. It returns the last state on that line.
+func (t *Tree) surveyGap(u *unitDir) (last unit.Line, linear, complete bool) {
+	last, complete = u.tip.Line, true
 	if len(u.bare) > 0 {
 		u.bare = u.bare.Intersect(t.Waiting.Union(t.owed()))
-	}
-	awaits := len(u.bare) > 0
-	for _, p := range u.parked {
-		p.awaits = p.awaits.Intersect(t.Waiting)
-		awaits = awaits || len(p.awaits) > 0
 	}
 	for _, text := range u.parkedStamps() {
 		p := u.parked[text]
 		switch s := &p.stamp; {
 		case s.Role >= unit.End:
-			return false, false
+			return nil, false, false
 		case u.tip.Line.Includes(s.Line):
 		case !s.Line.Includes(last):
-			return false, false
+			return nil, false, false
 		case s.Role == unit.Change:
 			last, complete = s.Line, true
 		case !last.Includes(s.Line):
 			last, complete = s.Line, s.Role == unit.Look
 		}
 	}
-	return true, complete && !awaits
+	return last, true, complete && len(u.bare) == 0
 }
 
-// isTorn reports whether a state rests on a change of which some parts are missing.
-func (u *unitDir) isTorn(line unit.Line) bool {
-	if !u.inGap && !u.hasBroken {
-		return false
+// A stride leads from one whole state to another, by way of some that may lack files.
+type stride struct{ from, to unit.Line }
+
+func appendStride(b []byte, s stride) []byte { return appendLine(appendLine(b, s.from), s.to) }
+func readStride(r *compact.Reader) stride    { return stride{readLine(r), readLine(r)} }
+
+// land notes that the states on the way to a parked one may show only along with it.
+func (u *unitDir) land(line unit.Line) {
+	if u.leavesGap(line) || !u.isAhead(line) {
+		return
 	}
-	for _, p := range u.parked {
-		if len(p.awaits) > 0 && line.Includes(p.stamp.Line) {
-			return true
+	u.strides = slices.DeleteFunc(u.strides, func(s stride) bool { return line.Includes(s.to) || !u.isAhead(s.to) })
+	u.strides = append(u.strides, stride{u.tip.Line, line})
+}
+
+// tieRemovals has what a checkpoint has removed in a gap go when the state at its end shows, whatever else is parked by then.
+func (u *unitDir) tieRemovals(landing unit.Line) {
+	removals := u.parked[""]
+	if removals == nil || len(removals.entering) > 0 || u.late || !u.stamped() {
+		return
+	}
+	for _, text := range u.parkedStamps() {
+		if p := u.parked[text]; p.leadsToState() && p.stamp.Line.End() == landing.End() {
+			p.leaving.AddAll(removals.leaving)
+			delete(u.parked, "")
+			return
 		}
 	}
-	return false
 }
 
-// lacksFiles reports whether a state comes after a gap that did not close well.
+// isAhead reports whether a state goes on from the one that shows.
+func (u *unitDir) isAhead(line unit.Line) bool {
+	return line.Includes(u.tip.Line) && !u.tip.Line.Includes(line)
+}
+
+// leavesGap reports whether a state branches off in the middle of a stride.
+func (u *unitDir) leavesGap(line unit.Line) bool {
+	return slices.ContainsFunc(u.strides, func(s stride) bool {
+		return u.isAhead(s.to) && !s.to.Includes(line) && !line.Includes(s.to) && line.SharesBeyond(s.to, s.from)
+	})
+}
+
+// isWriting reports whether a state is that of this run's latest change.
+func (u *unitDir) isWriting(line unit.Line) bool {
+	s, ok := unit.ParseStamp(u.writing)
+	return ok && s.Line.End() == line.End()
+}
+
+// lacksFiles reports whether a state comes after any part of a gap that did not close well.
 func (u *unitDir) lacksFiles(line unit.Line) bool {
 	if !u.hasBroken || u.tip.Line.Includes(line) {
 		return false
 	}
 	for _, p := range u.parked {
-		if p.broken && line.Includes(p.stamp.Line) && !u.tip.Line.Includes(p.stamp.Line) {
+		if p.broken && !u.tip.Line.Includes(p.stamp.Line) && (line.Includes(p.stamp.Line) || line.SharesBeyond(p.stamp.Line, u.tip.Line)) {
 			return true
 		}
 	}

@@ -17,9 +17,9 @@ type lot struct {
 	stamp             unit.Stamp
 	by                byline
 	entering, leaving causal.Set
-	// inGap, broken and awaits are as in unit_gap.go.
-	inGap, broken bool
-	awaits        causal.Set
+	// inGap and broken are as in unit_gap.go, and torn and awaits as in unit_torn.go.
+	inGap, broken, torn bool
+	awaits              causal.Set
 	// inside has those that tidy has looked at. It is not saved.
 	inside causal.Set
 }
@@ -48,13 +48,19 @@ func (u *unitDir) parkedStamps() []string {
 // judge decides on the versions with a stamp, which is given both encoded and not.
 func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 	ends := s.Role == unit.End || s.Role == unit.Spare
+	foreign := text != u.writing && !u.replayed[text]
 	switch {
 	case text == "":
-		if u.ended || u.older || len(u.parked) > btoi(u.parked[""] != nil) && u.top.visible() {
+		if u.ended || u.older || (u.inGap || len(u.parked) > btoi(u.parked[""] != nil)) && u.top.visible() {
 			return unit.Wait
 		}
 		return unit.Show
-	case ends && (u.hidden || u.ended || !u.top.visible()):
+	case ends && (u.unfinished || u.ended || !u.top.visible()):
+		return unit.Show
+	case ends && u.hidden && (u.heir == nil || u.heir.tip.Line.Proves(u.tip.Line)):
+		if u.replayed != nil && foreign { // It may not have been hidden before.
+			return unit.Wait
+		}
 		return unit.Show
 	case s.Role == unit.End && u.heir != nil: // A program still holds it.
 		return unit.Wait
@@ -65,14 +71,17 @@ func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 	case u.ended && s.Role == unit.Change: // Each device may have ended it in another state.
 		return unit.Show
 	}
-	return unit.Judge(s, u.tip.Line, u.busy() && text != u.writing || u.replayed != nil && !u.replayed[text])
+	return unit.Judge(s, u.tip.Line, foreign && (u.busy() || u.replayed != nil || u.leavesGap(s.Line)))
 }
 
 // An effect is what units need to know of a change, besides what enters and leaves.
 type effect struct {
-	cause   *Version   // nil for a checkpoint
-	kept    []*Version // those of the Kept that it replaces
-	skipped causal.Set
+	cause *Version   // nil for a checkpoint
+	kept  []*Version // those of the Kept that it replaces
+	// skipped has the versions that it follows and that are waiting, and absent those of which nothing is here yet.
+	skipped, absent causal.Set
+	// leaps says that a checkpoint covers it, or a version that it follows and that has never shown here.
+	leaps bool
 	// overtaken has the stamps of the versions that it replaces before they have taken effect. A stub's is empty.
 	overtaken []string
 }
@@ -111,23 +120,32 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		t.arrange()
 	}
 	if self := t.units.replaying; self != nil && text != "" {
-		t.noteReplayed(u, text, cause.Author == *self)
+		t.noteReplayed(u, text, cause.Author == *self, e.leaps)
+		if v != nil && v.Dir != u.top.id {
+			t.enclose(u, t.dir(v.Parent))
+		}
 	}
-	skipped := e.skipped.Intersect(t.Waiting)
-	if text != "" && !u.inGap {
-		skipped.AddAll(t.owedWith(cause))
+	skipped, lacked := t.skippedIn(u, e.skipped)
+	if t.intact(cause.Dot) {
+		e.absent = nil
+	} else if text != "" && !u.inGap && e.leaps {
+		skipped.AddAll(t.owedNow())
 	}
-	if text != "" && text != u.writing && (len(skipped) > 0 || t.units.leaps > 0) {
+	if text != "" && text != u.writing && (len(skipped)+len(e.absent) > 0 || t.units.leaps > 0) {
 		t.openGap(u, skipped)
 	}
 	if s.Role == unit.Part && len(e.overtaken) > 0 {
 		t.skipStates(u, e.overtaken)
 	}
-	if !t.fills(u, &s, cause) && u.judge(text, &s) != unit.Show {
+	if !t.fills(u, &s, cause) && !t.showedBefore(u, &s, cause) && u.judge(text, &s) != unit.Show {
 		p := t.park(u, text, v, victims)
-		p.by, p.inGap = byline{cause.Author, cause.Time}, u.inGap
-		if cause.IsNote() {
-			p.awaits.AddAll(t.missingParts(&s, skipped))
+		p.by, p.inGap = byline{cause.Author, cause.Time}, u.inGap && !u.isWriting(s.Line)
+		if text != "" {
+			p.awaits.AddAll(e.absent)
+			t.await(u, p, cause, lacked)
+		}
+		if len(e.overtaken) > 0 && !u.inGap && s.Role < unit.End {
+			u.land(s.Line)
 		}
 		for _, old := range kept {
 			p.leaving.Add(old.Dot)
@@ -158,6 +176,9 @@ func (t *Tree) parkRemovals(victims []removed) []removed {
 	}
 	return slices.DeleteFunc(victims, func(old removed) bool {
 		u := t.unitOf(old.Version)
+		if u != nil && u.stamped() && t.units.leaps > 0 { // What it is a part of may have yet to come.
+			t.openGap(u, nil)
+		}
 		if t.units.unreviewed = t.units.unreviewed || u != nil && u.ended; u == nil || u.ended || u.judge("", &unit.Stamp{}) == unit.Show {
 			return false
 		}
@@ -275,7 +296,12 @@ func (t *Tree) thaw(u *unitDir) {
 	var late *lot
 	for again := len(u.parked) > 0; again; {
 		again = false
-		for _, text := range u.parkedStamps() {
+		stamps := u.parkedStamps()
+		// Ends come last, since a change may lead to a state that no copy has.
+		slices.SortStableFunc(stamps, func(a, b string) int {
+			return btoi(u.parked[a].stamp.Role == unit.End) - btoi(u.parked[b].stamp.Role == unit.End)
+		})
+		for _, text := range stamps {
 			if p := u.parked[text]; u.judge(text, &p.stamp) == unit.Show {
 				if delete(u.parked, text); text == "" {
 					late = t.takeLate(u, p)

@@ -66,7 +66,13 @@ func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
 	}
 	children := map[DirID][]member{}
 	for i := 0; i < len(order); i++ {
+		if order[i].dir && slices.Contains(g, t.dirs[order[i].id]) {
+			continue
+		}
 		for _, m := range t.membersOf(order[i], objects[order[i]]) {
+			if m.meta.Kind == Dir && m.meta.Name == "" {
+				m.meta.Parent, m.meta.Name = u.top.id, orphanName(m.meta.Dir)
+			}
 			children[m.meta.Parent] = append(children[m.meta.Parent], m)
 			if _, known := objects[object{m.meta.Parent, true}]; !known {
 				objects[object{m.meta.Parent, true}], order = nil, append(order, object{m.meta.Parent, true})
@@ -75,6 +81,7 @@ func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
 	}
 	s := new(state)
 	s.top, _ = u.top.own()
+	s.top.Name = cmp.Or(s.top.Name, orphanName(u.top.id))
 	kind := unit.KindOf(s.top.Name, func(marker unit.Marker) bool {
 		return slices.ContainsFunc(children[u.top.id], func(m member) bool {
 			return marker.Matches(m.meta.Name, m.meta.Kind == Dir)
@@ -175,7 +182,7 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 		}
 	}
 	// Whatever is not on the way to the state gives way to what it has replaced.
-	var found, met, unknown causal.Set
+	var found, met, unknown, unwound causal.Set
 	f := t.foundingOf(u, line)
 	if f != nil {
 		here := t.basisOf(f).Intersect(t.Shown.Union(t.Past))
@@ -184,6 +191,7 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 	var stubs []*Version
 	forkedAt := uint64(math.MaxUint64)
 	unwind := func(v *Version) {
+		unwound.Add(v.Dot)
 		for _, ref := range v.Replaces {
 			if old := t.Named(ref); old == nil {
 				unknown.Add(ref.Dot)
@@ -200,7 +208,9 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 			case work[0].Kind == Stub:
 				stubs = append(stubs, work[0])
 			case s.Unit == u.top.id && (s.Role >= unit.End || !line.Includes(s.Line)):
-				forkedAt = min(forkedAt, work[0].Order)
+				if s.Role == unit.Change && u.tip.Line.Includes(s.Line) {
+					forkedAt = min(forkedAt, work[0].Order)
+				}
 				unwind(work[0])
 			case f != nil && t.isNewTo(u, f, work[0]):
 			default:
@@ -208,17 +218,51 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 			}
 		}
 		stubs = slices.DeleteFunc(stubs, func(v *Version) bool {
-			if v.Order > forkedAt {
+			// It has no stamp, but is too late to be common, and its author has had no hand in the rest.
+			aside := v.Order > forkedAt && !line.WrittenBeyond(unit.Writer(v.Author, u.top.id), u.tip.Line)
+			if aside {
 				unwind(v)
 			}
-			return v.Order > forkedAt
+			return aside
 		})
 	}
 	for _, v := range stubs {
 		unknown.Add(v.Dot)
 	}
 	dead := t.Ancestors(found)
-	return t.stateOf(u, u.top.self[:], slices.Collect(t.Each(found.Minus(dead)))), dead.Includes(unknown)
+	traced := dead.Includes(unknown)
+	whole = traced && w.knowsAllReplaced(u, found)
+	left := slices.DeleteFunc(slices.Collect(t.Each(found.Minus(dead))), func(v *Version) bool {
+		// A checkpoint may have forgotten the versions that lead from its successor to the state.
+		outdated := slices.ContainsFunc(append(slices.Clip(v.alsoBy), v.by.Dot), func(by causal.Dot) bool {
+			return by != causal.Dot{} && !unwound.Has(by)
+		})
+		lost := v.Role == Edit && v.Content.Stored() && t.hooks.Held != nil && !t.hooks.Held(v.Dot)
+		whole = whole && !outdated && !lost
+		return outdated && traced || lost && !t.Shown.Has(v.Dot)
+	})
+	return t.stateOf(u, u.top.self[:], left), whole
+}
+
+// knowsAllReplaced reports whether the Tree has all that some versions replace, back to states that have shown.
+// One that it lacks may have deleted a file. It pauses for a Job.
+func (w View) knowsAllReplaced(u *unitDir, dots causal.Set) bool {
+	var met causal.Set
+	for work := slices.Collect(w.t.Each(dots)); len(work) > 0; work = work[1:] {
+		w.pause()
+		if s, _ := work[0].stamp(); work[0].Kind != Stub && u.tip.Line.Includes(s.Line) {
+			continue
+		}
+		for _, ref := range work[0].Replaces {
+			if old := w.t.Named(ref); old == nil {
+				return false
+			} else if !met.Has(ref.Dot) {
+				met.Add(ref.Dot)
+				work = append(work, old)
+			}
+		}
+	}
+	return true
 }
 
 // copyState drafts a new directory with a state in it. It shows only once it is complete.

@@ -81,3 +81,22 @@ func (l Line) Next(writer [4]byte, tag [6]byte) Line {
 	slices.Reverse(next)
 	return next
 }
+
+// SharesBeyond reports whether two states have both come by way of a change that a third lacks.
+func (l Line) SharesBeyond(other, third Line) bool {
+	for _, a := range l {
+		for _, b := range other {
+			if a.Writer == b.Writer && a.Tag == b.Tag && a.Tag != [6]byte{} && !third.Includes(Line{{a.Writer, a.Tag, min(a.Last, b.Last)}}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// WrittenBeyond reports whether a writer may have made one of l's changes that another state lacks.
+func (l Line) WrittenBeyond(writer [4]byte, other Line) bool {
+	return slices.ContainsFunc(l, func(r Run) bool {
+		return (r.Writer == writer || r.Writer == [4]byte{}) && !other.Includes(Line{r})
+	})
+}

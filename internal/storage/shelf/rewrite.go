@@ -21,6 +21,8 @@ const maxSmallSegments = 8
 type Rewrite struct {
 	// Epochs says that an input is of another epoch.
 	Epochs bool
+	// Replayed says that the next run would replay an input.
+	Replayed bool
 	// Flawed says, after Read, that an input has damage.
 	Flawed bool
 
@@ -64,7 +66,7 @@ func (s *Shelf) Plan(epoch circle.Epoch, position uint32, thorough bool) *Rewrit
 			if g == s.active || !due(i, g) {
 				continue
 			}
-			w, size := &Rewrite{shelf: s, inputs: []*segment{g}, Epochs: g.epoch != epoch}, g.needed()
+			w, size := &Rewrite{shelf: s, inputs: []*segment{g}, Epochs: g.epoch != epoch, Replayed: g.num >= position}, g.needed()
 			for _, next := range s.segments[i+1:] {
 				if size += next.needed(); size > store.SegmentSize || next.num >= position || next == s.active {
 					break

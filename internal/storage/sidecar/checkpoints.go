@@ -27,10 +27,14 @@ type Exceptions struct {
 	Doomed causal.Set
 	// Unstaged has those that had taken effect by then, and so do not wait for it.
 	Unstaged causal.Set
+	// Kept has those that units may still show, since what replaces them is parked.
+	Kept causal.Set
 }
 
 func (e *Exceptions) sets() map[store.Kind]*causal.Set {
-	return map[store.Kind]*causal.Set{store.KindDisputed: &e.Disputed, store.KindDoomed: &e.Doomed, store.KindUnstaged: &e.Unstaged}
+	return map[store.Kind]*causal.Set{
+		store.KindDisputed: &e.Disputed, store.KindDoomed: &e.Doomed, store.KindUnstaged: &e.Unstaged, store.KindKept: &e.Kept,
+	}
 }
 
 // ReadCheckpoints skips any that is damaged in both its copies. Peers send it again.

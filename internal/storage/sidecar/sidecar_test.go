@@ -88,7 +88,7 @@ func TestPinsAreStaleUnlessSealedUnderTheNewestKey(t *testing.T) {
 
 func TestExceptionsSurviveAnyOneDamagedByte(t *testing.T) {
 	home, dir := newHome(t), store.IndexDir(tenure)
-	e := Exceptions{causal.SetOf(causal.Dot{Seq: 1}), causal.SetOf(causal.Dot{Seq: 2}), causal.SetOf(causal.Dot{Seq: 3})}
+	e := Exceptions{causal.SetOf(causal.Dot{Seq: 1}), causal.SetOf(causal.Dot{Seq: 2}), causal.SetOf(causal.Dot{Seq: 3}), causal.SetOf(causal.Dot{Seq: 4})}
 	must.Get(0, WriteCheckpoints(home, dir, nil, e))
 	data := must.Get(disk.ReadFile(home, checkpointsName(dir)))
 	for i := range data {

@@ -28,6 +28,7 @@ const (
 	KindDisputed   Kind = 'D'
 	KindDoomed     Kind = 'G'
 	KindUnstaged   Kind = 'U'
+	KindKept       Kind = 'V'
 	KindRoot       Kind = 'R'
 )
 

@@ -1,20 +1,27 @@
-"""Six schedules of TestUnits each show a unit in a state that no device had. They repeat, but any change to the frames, jobs or
-random draws of a replica gives a seed another schedule. So a pass does not show that the bug has gone: run some thousands of fresh seeds."""
+"""A device is put back from a backup, and changes a unit in three runs before it meets a peer. The change that it had made
+after the backup then merges with those, and the unit is in a state that no device had. With CONTROL=1 it has two runs."""
 
-# Needs luck.
+import shutil
 
-import subprocess, sys, tempfile
-from pathlib import Path
+from commands_lib import CONTROL, settle, verdict, world
 
-SEEDS = 9205, 9218, 11013, 11059, 11083, 11147
-
-with tempfile.TemporaryDirectory() as scratch:
-    program, shown, failed = Path(scratch, "foldersim.test"), False, False
-    if subprocess.run(["go", "test", "-c", "-o", program, "./test/foldersim"]).returncode:
-        sys.exit(2)
-    for seed in SEEDS:
-        run = subprocess.run([program, f"-test.run=^TestUnits$/^{seed}$", f"-seed={seed}", "-seeds=1"], capture_output=True, text=True)
-        bad = [line.strip() for line in run.stdout.splitlines() if "a state that no device has had" in line]
-        print(seed, *bad)
-        shown, failed = shown or bool(bad), failed or run.returncode != 0
-sys.exit(1 if shown else 2 if failed else 0)
+with world() as w:
+    a, b = w.circle("ab")
+    a.put("store.app/first", b"1")
+    a.put("store.app/second", b"2")
+    a.stop()
+    shutil.copytree(a.home, w.root / "backup")
+    a.up()
+    a.put("store.app/forgotten", b"3")
+    a.stop(), b.stop()
+    shutil.rmtree(a.home)
+    shutil.copytree(w.root / "backup", a.home)
+    for run in range(2 if CONTROL else 3):
+        a.up()
+        a.put("store.app/later", str(run).encode(), wait="saved")
+        a.stop()
+    a.up(), b.up()
+    settle([a, b]), settle([a, b])
+    names = sorted(a.folder())
+    top = lambda name: {p.split("/")[0] for p in names if p.endswith("/" + name)}
+    verdict(top("forgotten") & top("later") or not top("forgotten"), str(names))
