@@ -637,3 +637,8 @@ By then the run's admin ran `admin hubs vouch` when a listing that it waits for 
 The run's second violation, a read on a folder that was not mounted, is dated when the run gave up, and the device logged that it was unmounted from outside.
 
 Two more seeds ran on 90264fe8, with `--shifts`. 9331 had no violation. 9332 stopped in its seventh round, because a process that the run meant to signal had already ended. The cause is not traced.
+
+### A second reading of `hubs vouch`
+
+A model that did not write the change found it less strict than before. The admin vouched whenever any awaited listing was refused, so counts that were partial with no loss behind them would have passed, and so would a vouch that the hubs forgot.
+The admin now vouches only in the audit, if three hubs or all have lost a disk, and one has since the last vouch.

@@ -37,6 +37,16 @@ That gives no share of saves that were there, so for the waits and shares we add
 
 A next run needs fewer devices on slow machines, and room for more open files in each hub. The whole, with its false start, cost about 690 core-hours.
 
+## A second reading of the lab's changes
+
+A model that wrote none of them read them, and ran no fleet. All are as strict as before. The deadline is still `settle_s` after the load, the judge is unchanged, and a member with no final state is an error.
+
+| Change | Ruling |
+|---|---|
+| Longer turns, and a later return of dormant devices (8a8f3221) | They leave less of the same time to settle in. The crowd that overdue turns made was an accident, and no workload's. But these runs now say nothing of all dormant devices returning at once. |
+| Rarer listings (5b68ce14, 8a8f3221) | They only decide when a run may end early. A time to settle reads longer, never shorter. |
+| Six minutes without progress in setup (b8570f7a) | It comes before any load or fault, and bounds no promise. It does make room for a slowness of the product's: nearly 4 s for each hub's site. |
+
 ## The fleet run that this replaces
 
 This is one run of all of `harrowgate.json`, on the earlier 5c99697: 179,899 devices on 69 machines of 8 cores, with 16 hubs on machines of their own, and an imitated 30 ms round trip. In the peak, one machine was

@@ -28,3 +28,9 @@ The end was therefore taken for a holder's letting go of a file, which nothing e
 The excuse "dropped, and both other copies lost" now also covers a save whose own version was dropped by its last honest holder, with yeses from thieves alone.
 That is wider than before. Three doctored records hold it: one honest yes, one honest holder, or a drop of another version with the same bytes each fails.
 In return every drop of a current file by an honest device must have had two yeses on the wire, which was not checked. The trace shows questions, answers and who said yes.
+
+## A second reading
+
+A model that did not write the change accepts it, with one tightening. The old excuse already covered a current file that was dropped on two false yeses, and the threat model states that limit.
+The new one adds only the case in which an honest disk has the same bytes as history, and the check for two yeses is stricter than before.
+But its mark outlived its reason: had an honest device fetched the version again, and then lost it, that too would have been excused. Holding it again now clears the mark. The seed still passes.

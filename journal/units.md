@@ -182,3 +182,7 @@ Five of 560 fresh schedules of `TestUnits` failed.
 
 These held on real processes from 0.2.1: three devices that restore, remake or commit to a deleted repository before or after the upgrade, with twelve kills at each start;
 a deletion that came after a checkpoint, or from the depot; and undoing two devices across a checkpoint, with a rebuilt index or a member on 0.2.1.
+
+## A second reading of fewer foundings
+
+11dfa50b halved the default seeds of the tests of founding, from 16 to 8, and gave no reason. A model that did not write it ruled that less strict, and put the 16 back.

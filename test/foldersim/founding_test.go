@@ -17,7 +17,7 @@ import (
 
 // eachFounding runs a test on three devices that have the plain directory m.
 func eachFounding(t *testing.T, test func(s *unitSchedule, maker, other *device)) {
-	for seed := *firstSeed; seed < *firstSeed+(*seeds+1)/2; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {

@@ -242,10 +242,27 @@ func (r *run) auditHubs(a *trace.Audit) {
 	}
 }
 
+// vouch does what the manual asks once the devices are back, if three hubs, or all, have lost
+// their disks, and one has since the last time. Otherwise a count that stays partial is a fault.
+func (r *run) vouch() {
+	losses, hubs := 0, map[string]bool{}
+	for _, l := range r.trace.Losses {
+		if slices.Contains(r.trace.Hubs, l.Node) {
+			losses, hubs[l.Node] = losses+1, true
+		}
+	}
+	if len(hubs) < min(3, len(r.hubs)) || losses == r.vouchedFor {
+		return
+	}
+	if status, _ := r.ask(new(any), "hubs", "vouch", "--yes"); status == 0 { // Otherwise the next refusal tries again.
+		r.vouchedFor = losses
+	}
+}
+
 func (r *run) awaitStates(what, list string, holds func(map[string]string) bool) (states map[string]string) {
 	r.world.Eventually(what, func() error {
-		if states = r.states(list); states == nil { // The manual asks for this once the devices are back after a loss.
-			_, _ = r.ask(new(any), "hubs", "vouch", "--yes")
+		if states = r.states(list); states == nil && list == "devices" {
+			r.vouch()
 		}
 		if states == nil || !holds(states) {
 			return fmt.Errorf("the hubs list %v", states)

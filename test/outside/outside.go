@@ -79,6 +79,8 @@ type run struct {
 
 	admin     sync.Mutex // the admin's home takes one command at a time
 	adminAway bool       // it runs no command, so its ledger refills no hub
+	// vouchedFor is how many disks the hubs had lost when it last vouched for them.
+	vouchedFor int
 
 	inShifts    atomic.Bool
 	authorsLost uint64 // at the end of such rounds

@@ -61,6 +61,9 @@ func (p *process) tap(e replica.Event) {
 				h.held[p.device] = p.w.ledger.tick()
 			}
 			t.alone = t.alone || p.onlyMember()
+			if p.stolen == nil {
+				t.leftToThieves.Remove(e.Version.Dot)
+			}
 		}
 	case replica.HeaderEntered:
 		if v := e.Version; v.Kind == folder.Stub && !v.Strike && !p.w.watch.twin.mayBeBare(v.Dot) {
