@@ -124,6 +124,10 @@ One that is cut short or killed leaves a state that the running device already k
 A kept key whose guarded home was never released is refused before it signs, since its old account would go on saying "sealed". Otherwise whoever can cut the network at that moment gets an unguarded home,
 which admins see as unsealed. They need an enrolment or a running member for it, and either gives them the files already.
 
+**A second reading of that.** `admin devices` is truthful: the seal is claimed only after the guarded keys are written, so a failure can only make it say too little. The test of sign-on, which always takes this path, now asks it before the first start.
+The threat model was not. It said that nothing is at risk on a device that joined under the policy, which is false of what one stores before a late deposit.
+And even a run that succeeds does not end quite as before: the membership log's keys have been on the disk under the unlock secret alone. It now says both.
+
 The old order is also reached with present hubs. An evicted device knows the circle's id, so it can use up the 16 turns, after which an older sponsor's guest cannot reserve. That guest still joins.
 
 Reserving without a pass gives no more than that. A piece leaves only for a live member or after `admin release`, a removed device's reservation replaces nothing, and a member's key cannot reserve.
