@@ -5,8 +5,8 @@
 // It runs as root, from the top of a checkout. A script in testdata exits 1
 // while its bug shows, 0 if it does not, and 2 if its set-up failed. A bug that
 // no longer shows fails the run, so that its script gives way to a test in Go
-// and its line leaves the README. A script with the line "# Needs luck." is
-// played once, and cannot fail the run.
+// and its line leaves the README or docs/limits.md. A script with the line
+// "# Needs luck." is played once, and cannot fail the run.
 package main
 
 import (

@@ -9,15 +9,16 @@ import (
 	"lockbox/internal/base/must"
 )
 
-func TestTheReadmeListsExactlyTheOpenBugs(t *testing.T) {
+func TestTheReadmeAndTheLimitsListExactlyTheOpenBugs(t *testing.T) {
+	pages := slices.Concat(must.Get(os.ReadFile("../../README.md")), must.Get(os.ReadFile("../../docs/limits.md")))
 	var listed []string
-	for _, link := range regexp.MustCompile(scripts+`/(\S+)\.py`).FindAllSubmatch(must.Get(os.ReadFile("../../README.md")), -1) {
+	for _, link := range regexp.MustCompile(scripts+`/(\S+)\.py`).FindAllSubmatch(pages, -1) {
 		listed = append(listed, string(link[1]))
 	}
 	open := must.Get(openBugs("testdata"))
 	for _, name := range slices.Concat(listed, open) {
-		if inReadme, played := slices.Contains(listed, name), slices.Contains(open, name); inReadme != played {
-			t.Errorf("%s: in the README's known issues: %t; has a script: %t", name, inReadme, played)
+		if told, played := slices.Contains(listed, name), slices.Contains(open, name); told != played {
+			t.Errorf("%s: in the README or docs/limits.md: %t; has a script: %t", name, told, played)
 		}
 	}
 }
