@@ -228,3 +228,25 @@ func TestASideOutlivesTheOthersCheckpointAndAPowerCut(t *testing.T) {
 		s.meetAndJudge()
 	})
 }
+
+// Both sides have the same files, so one copy is spare. A program may hold that, while another device rebuilds its state.
+func TestCopiesDoNotBreedBesideASpareOneThatIsHeld(t *testing.T) {
+	unitScene(t, 32, withHistory, func(s *unitSchedule, a, b, c *device) {
+		s.holdOrLetGo(a)
+		s.unlink(a, "a", false)
+		s.unlink(b, "a", false)
+		s.edit(c, "c")
+		s.isolate(b)
+		s.stepWithout(100, a, replica.Reconcile)
+		s.isolate(c)
+		s.rest(20 * time.Second)
+		s.meetWithout(c)
+		s.connectAll()
+		began := time.Now()
+		if s.stepWithout(1000, a); time.Since(began) < time.Second {
+			s.fail("the devices never come to rest")
+		}
+		s.holdOrLetGo(a)
+		s.meetAndJudge()
+	})
+}

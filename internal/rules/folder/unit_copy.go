@@ -81,6 +81,8 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		if h := u.top.heads; len(h) > 0 && c.abandoned(h[0].Author, h[0].Dot) {
 			p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
 		}
+	case u.hidden && !u.ended && u.heir != nil && u.heir.isEndedElsewhere(): // They would copy it again, without end.
+		later = true
 	case u.hidden:
 		if versions := p.versionsIn(u.top.self[:]); u.hidden {
 			if later, err = p.copyMissed(u, versions, c); err == nil && !later {
@@ -108,6 +110,16 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		p.dropIfSpare(u)
 	}
 	return p.Drafts, later, err
+}
+
+// isEndedElsewhere reports whether another device has deleted u, which still shows here.
+func (u *unitDir) isEndedElsewhere() bool {
+	for _, p := range u.parked {
+		if p.stamp.Role >= unit.End {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Caretaker) abandoned(author circle.DeviceID, d causal.Dot) bool {
