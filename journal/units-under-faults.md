@@ -74,18 +74,27 @@ The commonest harsh failure was a checkpoint. The other side's versions make thi
 | Replay a unit's dead versions like any others, and remove them at the end | Fixed 3 of 4. But where a successor had been compacted away, old files came back. |
 | **That, and list in the checkpoints' file which dead versions a unit still shows** | All others are forced out. The list also tells which side had shown. |
 
+## Copies that bred
+
+In 20987 and 1020575, a program held a copy that its peers had deleted as spare. Its device ended each other copy of that state for the sake of the held one.
+To the peers that end was a fork, so they copied again, for as long as the hold lasted. Now nothing is ended for the sake of a unit that has a parked end.
+These were found last, since the sweep counted failures, and a batch that timed out showed none.
+
 ## Numbers
 
 Each row has seeds that no earlier one had.
 
 | Build | Schedules | Failed |
 |---|---|---|
-| 62e6665c | 3,000 ordinary, from 20000 | 16 |
-| After the first fixes | 3,000 harsh, from 1006000 | 9 or more |
-| Now | 3,000 ordinary, from 70000 | 0 |
-| Now | 1,500 harsh, from 1020000 | 1, by the test's own fault below |
+| 62e6665c | 3,000 ordinary, from 20000 | 16, and 1 never ended |
+| After the first fixes | 3,000 harsh, from 1006000 | 9, and 2 never ended |
+| fd291f44 | 3,000 ordinary, from 70000 | 0 |
+| fd291f44 | 1,500 harsh, from 1020000 | 1, by the test's own fault below, and 1 never ended |
+| With the fix for that | 3,000 ordinary, from 80000 | 0 |
 
-`lockbox-lab sim` passed 3,000 schedules, and 200 random git histories on two mounts left no bad state.
+One that never ended hid the results of up to 49 others in its batch.
+
+At fd291f44, `lockbox-lab sim` passed 3,000 schedules, and 200 random git histories on two mounts left no bad state.
 
 ## What is left
 
