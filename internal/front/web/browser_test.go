@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
@@ -217,4 +218,13 @@ func (b *browser) inspect(name string) {
 			check(b.t, os.WriteFile(filepath.Join(*shots, fmt.Sprintf("%s-%d.png", name, width)), png, 0o644))
 		}
 	}
+}
+
+// retype replaces what a field has.
+func (b *browser) retype(label, text string) {
+	b.t.Helper()
+	b.reach(label)
+	b.eval(`document.activeElement.select() ?? ""`)
+	_, err := chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: text})
+	check(b.t, err)
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/cdproto/cdp"
-	"github.com/chromedp/cdproto/input"
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -73,15 +72,6 @@ func launch(t *testing.T, w *proctest.World, user string, n *proctest.Node) *bro
 		return nil
 	})
 	return b
-}
-
-// retype replaces what a field has.
-func (b *browser) retype(label, text string) {
-	b.t.Helper()
-	b.reach(label)
-	b.eval(`document.activeElement.select() ?? ""`)
-	_, err := chromedp.Call(b.ctx, input.InsertText, input.InsertTextParams{Text: text})
-	check(b.t, err)
 }
 
 // refused presses Enter in a form that stays, and waits for the reason.
