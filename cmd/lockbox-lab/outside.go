@@ -35,6 +35,7 @@ type outsideCommand struct {
 	Locks   bool          `help:"Lock and unlock devices, as one of the lesser faults."`
 	Liar    string        `type:"existingdir" placeholder:"CHECKOUT" help:"Build a program that lies about its copies from this checkout, for one member to run in every other round."`
 	Dir     string        `default:"." type:"existingdir" help:"Where a failed run leaves its record and logs."`
+	Keep    bool          `help:"Leave those of a run that passes too."`
 }
 
 func (c *outsideCommand) Run(ctx context.Context) error {
@@ -85,19 +86,26 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 		if err := os.MkdirAll(o.Logs, 0o700); err != nil {
 			return err
 		}
-		t := outside.Run(o)
+		t := outside.Run(ctx, o)
 		encoded, err := json.Marshal(t)
 		if fmt.Println(o.Events); err != nil {
 			return err
 		}
-		if passes(t) {
+		passed := ctx.Err() == nil && passes(t) // A signal to the process group ends the daemons too.
+		if !passed {
+			verdict = errCheckFailed
+		}
+		if passed && !c.Keep {
 			err = os.RemoveAll(o.Logs)
 		} else {
-			verdict, err = errCheckFailed, os.WriteFile(filepath.Join(o.Logs, "trace.json"), encoded, 0o600)
+			err = os.WriteFile(filepath.Join(o.Logs, "trace.json"), encoded, 0o600)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: a seed that was under way is not judged", context.Cause(ctx))
 	}
 	return verdict
 }

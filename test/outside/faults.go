@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -52,8 +53,11 @@ func (r *run) restoreAll() {
 	}
 }
 
-// rest sleeps for a random time, up to most.
-func (r *run) rest(most time.Duration) { time.Sleep(time.Duration(r.rng.Int64N(int64(most)))) }
+// rest sleeps for a random time, up to most. An interrupted run ends here.
+func (r *run) rest(most time.Duration) {
+	time.Sleep(time.Duration(r.rng.Int64N(int64(most))))
+	r.check(context.Cause(r.ctx))
+}
 
 // mayBeFull reports whether a device may have saves that its disk has refused. It then
 // rightly fails to stop cleanly, or to lock.

@@ -6,6 +6,7 @@ package outside
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -56,6 +57,7 @@ type Options struct {
 // A run is steered by one goroutine, which owns all that no mutex guards.
 type run struct {
 	Options
+	ctx     context.Context
 	t       proctest.T
 	world   *proctest.World
 	org     *proctest.Org
@@ -93,9 +95,9 @@ type run struct {
 	paths []trace.Item // every path that was ever written, with its first content
 }
 
-// Run plays one run and returns its record.
-func Run(o Options) *trace.Trace {
-	r := &run{Options: o, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), program: cmp.Or(o.From, o.Binary)}
+// Run plays one run and returns its record. If ctx ends, it gives up at the next step.
+func Run(ctx context.Context, o Options) *trace.Trace {
+	r := &run{Options: o, ctx: ctx, rng: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), program: cmp.Or(o.From, o.Binary)}
 	r.trace = trace.Trace{Version: trace.Version, Seed: o.Seed, Upgraded: o.From != "", Depots: o.Hubs > 0}
 	if err := proctest.Do(r.play); err != nil {
 		r.trace.Stuck, _, _ = strings.Cut(err.Error(), " logged:\n")
@@ -161,9 +163,7 @@ func (r *run) found() {
 // finish leaves nothing running or mounted, however the run ended.
 func (r *run) finish() {
 	for _, m := range append(r.all, r.hubs...) {
-		if m.paused {
-			m.Resume()
-		}
+		m.Unfreeze()
 		if r.t.Failed() && m.mount != "" { // Nothing else frees a client whose call is never answered.
 			_ = exec.Command("umount", "--force", "--no-canonicalize", m.mount).Run() // It may not be mounted.
 		}

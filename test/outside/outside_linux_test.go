@@ -1,8 +1,10 @@
 package outside
 
 import (
+	"context"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +19,7 @@ import (
 func TestMain(m *testing.M) { proctest.Main(m) }
 
 func TestADamagedBackupIsMended(t *testing.T) {
-	record := Run(Options{
+	record := Run(t.Context(), Options{
 		Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Step: 100 * time.Millisecond, Events: []string{"rot", "rollback-rot"},
 	})
 	for _, v := range judge.Judge(record) {
@@ -28,9 +30,34 @@ func TestADamagedBackupIsMended(t *testing.T) {
 	}
 }
 
+func TestADeviceThatIsKilledWhileFrozenIsNamedAndLeavesItsLog(t *testing.T) {
+	events["stray-kill"] = event{first: true, do: func(r *run) {
+		frozen := r.pause(r.members[1])
+		frozen.machine.Kill()
+		r.end(frozen)
+	}}
+	defer delete(events, "stray-kill")
+	o := Options{Binary: os.Getenv(proctest.BinaryVar), Events: []string{"stray-kill"}, Logs: t.TempDir()}
+	if stuck := Run(t.Context(), o).Stuck; !strings.HasPrefix(stuck, "d1 had already ended (signal: killed)") {
+		t.Errorf("the run ends with %q", stuck)
+	}
+	if log, err := os.ReadFile(filepath.Join(o.Logs, "d1.log")); !strings.Contains(string(log), "msg=listening") {
+		t.Errorf("the log has %q: %v", log, err)
+	}
+}
+
+func TestAnInterruptedRunMakesNoMoreFaults(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	record := Run(ctx, Options{Binary: os.Getenv(proctest.BinaryVar), Step: time.Millisecond, Events: []string{"empty"}})
+	if !strings.HasPrefix(record.Stuck, ctx.Err().Error()) || len(record.Outages) > 0 {
+		t.Errorf("the run ends with %q after %d faults", record.Stuck, len(record.Outages))
+	}
+}
+
 // The events are those whose verdict cannot turn on how quickly a dial succeeds.
 func TestPromisesHoldFromOutside(t *testing.T) {
-	record := Run(Options{
+	record := Run(t.Context(), Options{
 		Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Hubs: 3, Step: 100 * time.Millisecond,
 		Events: []string{"empty-two", "admin-evict", "rejoin"}, Mount: os.Geteuid() == 0,
 	})
@@ -54,7 +81,7 @@ func TestPromisesHoldFromOutside(t *testing.T) {
 
 // With one hub, no verdict turns on how quickly keepers pass a parcel on.
 func TestDepositsHoldFromOutside(t *testing.T) {
-	record := Run(Options{Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Hubs: 1, Step: 100 * time.Millisecond, Events: []string{"depot"}})
+	record := Run(t.Context(), Options{Binary: os.Getenv(proctest.BinaryVar), Seed: 1, Hubs: 1, Step: 100 * time.Millisecond, Events: []string{"depot"}})
 	for _, v := range judge.Judge(record) {
 		t.Error(v)
 	}

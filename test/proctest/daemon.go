@@ -51,6 +51,9 @@ var awake = regexp.MustCompile(`(?m)^State:\s+[RS]`)
 // Resume undoes Pause.
 func (n *Node) Resume() { n.signal(resumeSignal) }
 
+// Unfreeze is Resume for cleaning up, when the daemon may be in any state.
+func (n *Node) Unfreeze() { _ = n.Signal(resumeSignal) }
+
 // Exited waits until the daemon ends, and returns its exit status.
 func (n *Node) Exited() int {
 	n.world.t.Helper()
@@ -66,6 +69,6 @@ func (n *Node) signal(s os.Signal) {
 
 // end stops the daemon in whatever state it is.
 func (n *Node) end() {
-	_ = n.Signal(resumeSignal) // It may not be running.
+	n.Unfreeze()
 	n.Close()
 }

@@ -14,7 +14,7 @@ import (
 type daemon struct {
 	process *os.Process
 	exited  chan struct{}
-	status  int // set before exited is closed
+	state   *os.ProcessState // set before exited is closed
 }
 
 // Up starts the machine's device or hub, and waits until it serves.
@@ -35,8 +35,8 @@ func (m *Machine) Up(flags ...string) error {
 	}
 	d := &daemon{process: cmd.Process, exited: make(chan struct{})}
 	go func() {
-		_ = cmd.Wait() // The status says how it ended.
-		d.status = cmd.ProcessState.ExitCode()
+		_ = cmd.Wait() // The state says how it ended.
+		d.state = cmd.ProcessState
 		close(d.exited)
 	}()
 	m.daemon = d
@@ -44,7 +44,7 @@ func (m *Machine) Up(flags ...string) error {
 	err = Poll(m.Name+" is up", func() error {
 		select {
 		case <-d.exited:
-			exited = fmt.Errorf("%s exited %d as it started", m.Name, d.status)
+			exited = fmt.Errorf("%s exited %d as it started", m.Name, d.state.ExitCode())
 		default:
 			if log := m.Log()[before:]; !strings.Contains(log, "msg=listening") && !strings.Contains(log, "msg=locked") {
 				return errors.New("it has not logged that it listens")
@@ -58,12 +58,17 @@ func (m *Machine) Up(flags ...string) error {
 // PID returns the daemon's process id.
 func (m *Machine) PID() int { return m.daemon.process.Pid }
 
-// Signal sends the daemon a signal, if one was ever started.
+// Signal sends the daemon a signal, if one was ever started. If it has ended, the error says how.
 func (m *Machine) Signal(s os.Signal) error {
 	if m.daemon == nil {
 		return os.ErrProcessDone
 	}
-	return m.daemon.process.Signal(s)
+	err := m.daemon.process.Signal(s)
+	if errors.Is(err, os.ErrProcessDone) {
+		<-m.daemon.exited
+		return fmt.Errorf("%s had already ended (%v)", m.Name, m.daemon.state)
+	}
+	return err
 }
 
 // Kill ends the daemon at once, as a crash would.
@@ -83,7 +88,7 @@ func (m *Machine) Exited() (int, error) {
 		return 0, fmt.Errorf("%s is still running", m.Name)
 	}
 	m.API.Close()
-	return m.daemon.status, nil
+	return m.daemon.state.ExitCode(), nil
 }
 
 // Close stops the daemon if there is one, gently first so that it unmounts.
