@@ -7,7 +7,7 @@ are those of the day; [the manual](../docs/architecture.md) describes the produc
 |---|---|
 | Membership | [The rule for forked logs](membership-rule.md), [invites and a home's keys](invites.md), [rewrapping](rewrapping.md), [short pauses](pauses.md) |
 | Files | [The causal log](causal-log.md), [checkpoints](checkpoints.md), [only a synced save retires another](firm.md), which replaced [giving up a save](giving-up.md), [the order of an import](imports-in-order.md), [saying a version again](echoes.md), [files with ids](file-identity.md), [taking the replica apart](taking-the-replica-apart.md), [the index](index-on-disk.md), [the first model of versions](version-model.md), [history and undo](history.md), [when to say "safe"](verdict.md), [saving by rename](saving-by-rename.md), [ignored files](ignored-files.md) and [why that is a fact](ignored-is-a-fact.md), [chunks](chunks.md), [small edits and compression](small-edits.md), [the envelope](envelope.md), [the store](store.md), [files on demand](on-demand.md), [dropping a copy](dropping.md), [what a cache keeps](caches-and-pins.md), [the last whole version](keeping.md), [migrating format 1](migration.md), [upgrading](upgrading.md), [what the fixes cost](cost-of-the-fixes.md) |
-| Format 4 | [The break](format-4.md), [the structure](structure.md), [databases](databases.md), [units](units.md), [young files](young-files.md), [local links](local-links.md), [stale saves](stale-saves.md), [what was meant](what-was-meant.md), [the root record](root-record.md), [hubs ask for proof](hubs-ask-for-proof.md), [the mount's core](mount-core.md), [the phrase in a process](phrase-in-a-process.md), [the recovery key](recovery-key.md), [names and far relays](finding-the-way.md), [limits](limits.md), [retired cases](retired-cases.md), [drafting every write](every-write-is-drafted.md) |
+| Format 4 | [The break](format-4.md), [the structure](structure.md), [databases](databases.md), [units](units.md) and [their faults](units-under-faults.md), [young files](young-files.md), [local links](local-links.md), [stale saves](stale-saves.md), [what was meant](what-was-meant.md), [the root record](root-record.md), [hubs ask for proof](hubs-ask-for-proof.md), [the mount's core](mount-core.md), [the phrase in a process](phrase-in-a-process.md), [the recovery key](recovery-key.md), [names and far relays](finding-the-way.md), [limits](limits.md), [retired cases](retired-cases.md), [drafting every write](every-write-is-drafted.md) |
 | The depot | [Its model](depot-model.md), [on a device](depot-device.md), [reports](depot-reports.md), [answers by note](answers-by-note.md), [a hub's storage](depot-storage.md), [between keepers](depot-keepers.md), [what users see](depot-for-users.md), [the personal hub](personal-hub.md), [in the simulator](depot-simulated.md), [days in the lab](days-in-the-lab.md), [from outside](depot-outside.md), [as a user](depot-as-a-user.md), [parcels that stayed](parcels-that-stayed.md), [fills on real processes](fills-on-real-processes.md) |
 | Regions | [Sites](sites.md), [the nearest hub](nearest-hub.md), [an admin's questions](admin-questions.md), [admitting a storm](hub-admission.md), [playing the target](three-regions.md) |
 | Syncing | [One scheduler](one-scheduler.md), [coming back](coming-back.md), [the last slow saves](slow-saves.md), [who gets a save first](sending-a-save.md), [finding what a peer lacks](catching-up.md), [bulk beside urgent data](bulk-lane.md) |
