@@ -13,7 +13,7 @@ const complaintPause = 10 * time.Second
 type counts struct {
 	deposits, bytesIn, bytesOut, visits, loads, losses, failures atomic.Int64
 
-	refusals      [parcel.Bad + 1]atomic.Int64
+	refusals      [1 << 8]atomic.Int64 // by code, with room for any
 	lastComplaint atomic.Int64
 }
 

@@ -18,7 +18,7 @@ type metrics struct {
 
 	pieceReads, pieceCalls, resumed, held atomic.Int64
 
-	refusals [wire.OutOfBounds + 1]atomic.Int64 // by code
+	refusals [1 << 8]atomic.Int64 // by code, with room for any
 }
 
 // exposition returns the metrics in Prometheus's text format. Its client library
