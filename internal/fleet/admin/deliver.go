@@ -107,16 +107,22 @@ func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, tho
 	p.self.showRenewal(ctx, hub)
 	ledger, done := context.WithTimeout(ctx, ledgerLead)
 	notices := make(chan error)
+	var unflushed error
 	go func() {
 		<-ledger.Done()
 		p.noticeTurns <- struct{}{} // Each holder's connection ends with ctx.
 		defer func() { <-p.noticeTurns }()
-		_ = p.unlisted.flush() // A full disk must not keep the rest from the hub.
+		unflushed = p.unlisted.flush() // A full disk must not keep the rest from the hub.
 		notices <- p.lists.syncNotices(ctx, hub)
 	}()
 	err := p.stockLedger(ctx, l, hub, thorough)
 	done()
-	return errors.Join(err, <-notices)
+	unsynced := <-notices
+	// An expired key can bring only its ledger.
+	if err == nil && !hub.Before4() && (unsynced == nil && unflushed == nil || p.self.may(org.Admin) != nil) {
+		_, err = wire.Call[wire.Missing](ctx, hub, &wire.Check{}) // The hub may now tell others that it has all of this home's.
+	}
+	return errors.Join(err, unsynced)
 }
 
 // stockLedger gives a hub its part of the ledger: first as a keeper, and then, once

@@ -148,7 +148,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
 		d.list.catchUp()
-		d.ledgers.note(d.peers.follow(), admin.Key, nil)
+		d.ledgers.note(d.peers.follow(), admin.Key, nil, c.Before4())
 		d.peers.change(func() {}) // A notice may show that the hub started from an old list.
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
@@ -190,8 +190,12 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Bookmark:
 		return d.ledgers.bookmark(d.peers.follow(), admin.Key, d.store.drops.Load(), m), nil
 	case *wire.Check:
+		if len(m.Records) == 0 { // It ends a refill. Older admins do not say when they have finished.
+			d.ledgers.note(d.peers.follow(), admin.Key, nil, true)
+			return &wire.Missing{}, nil
+		}
 		missing := slices.DeleteFunc(m.Records, d.store.has)
-		d.ledgers.note(d.peers.follow(), admin.Key, missing)
+		d.ledgers.note(d.peers.follow(), admin.Key, missing, c.Before4())
 		return &wire.Missing{Records: missing}, d.durable(ctx)
 	case *wire.ListShares:
 		return d.shares.listShares(m, !c.Version1() && !c.Version2())

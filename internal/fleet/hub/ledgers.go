@@ -16,6 +16,7 @@ type ledgers struct {
 	mu        sync.Mutex
 	roster    *roster
 	owed      map[org.Key]map[wire.Ref]bool // the records that each has, and this keeper lacked
+	finished  map[org.Key]bool              // those that have no more to show
 	bookmarks map[reader]*bookmark
 }
 
@@ -33,6 +34,7 @@ type bookmark struct {
 func (l *ledgers) follow(ro *roster) {
 	if l.roster != ro {
 		l.roster, l.owed, l.bookmarks = ro, map[org.Key]map[wire.Ref]bool{}, map[reader]*bookmark{}
+		l.finished = map[org.Key]bool{}
 	}
 }
 
@@ -56,11 +58,12 @@ func (l *ledgers) bookmark(ro *roster, admin org.Key, drops int64, m *wire.Bookm
 	return new(b.Bookmark)
 }
 
-// note records that an admin has called, and some records that were found missing.
-func (l *ledgers) note(ro *roster, admin org.Key, missing []wire.Ref) {
+// note records some records that an admin's call found missing, and whether that call may be their last.
+func (l *ledgers) note(ro *roster, admin org.Key, missing []wire.Ref, last bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.follow(ro)
+	l.finished[admin] = l.finished[admin] || last
 	if l.owed[admin] == nil {
 		l.owed[admin] = map[wire.Ref]bool{}
 	}
@@ -71,12 +74,12 @@ func (l *ledgers) note(ro *roster, admin org.Key, missing []wire.Ref) {
 	}
 }
 
-// refilled returns the admins that have called, and owe nothing.
+// refilled returns the admins that have finished, and owe nothing.
 func (l *ledgers) refilled(ro *roster, has func(wire.Ref) bool) (admins []org.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for admin, owed := range l.owed {
-		if maps.DeleteFunc(owed, func(ref wire.Ref, _ bool) bool { return has(ref) }); len(owed) == 0 && l.roster == ro {
+		if maps.DeleteFunc(owed, func(ref wire.Ref, _ bool) bool { return has(ref) }); len(owed) == 0 && l.finished[admin] && l.roster == ro {
 			admins = append(admins, admin)
 		}
 	}
