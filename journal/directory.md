@@ -15,7 +15,8 @@ So a deactivation does two things: a suspension at once, which destroys nothing,
 Only the last was built. Each user's suspensions are numbered, since with dates one fast clock makes a suspension that nobody can end.
 
 A notice for each request would make a bulk mistake quadratic: each comparison of registers sends every id. Batching only requests that wait together does not help a directory that sends one at a time.
-So after 100 requests the server answers from its own disk, and signs once a second. 120,000 deactivations then left about 1,000 files and 4.2 MB on each hub.
+So after 100 requests the server at first answered from its own disk, and signed once a second. 120,000 deactivations then left about 1,000 files and 4.2 MB on each hub.
+That [was withdrawn](names-and-people.md#a-flood), and the rate for deactivating them all, below, is of that design.
 
 ## What counts the grace
 

@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-The first two sections have what format 4's changes, the depot and sites leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
+The first three sections have what format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
 
 ## Left open by format 4
@@ -20,6 +20,17 @@ Stalls and nuisances:
 - For the first 4.5 s that [a keeper is cut off](depot-keepers.md#doing-without-a-keeper), no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 - One device stayed locked with two keepers in reach. The link between them was probably cut.
+
+## Sign-on and the directory
+
+[The journal](names-and-people.md) has the fixes.
+
+- A sign-on that is not yet listed is known by its account only to its own server, and is never listed if its user is offboarded first. That is a known issue. By reading, one account that signs on under two names at two servers in the same instant also gets two circles.
+- A restored home answers 404 for people who were provisioned after its backup, and a directory may take that for a deletion done.
+- A directory that gives a newcomer a leaver's `externalId`, or reuses their record without one, reinstates the leaver. Someone renamed before the directory was connected is not suspended under the old name.
+- Every comparison of registers sends all ids, and a directory that sends one change at a time adds a notice for each. The 120,000 deactivations and the rollout have not been run again.
+- After all hubs are emptied, sign-on waits for each token with the role `admin`. Only its server refills for it, and `admin refill` in that home does not.
+- Not tried: Okta or Entra, partitions between real processes, full disks and power cuts.
 
 ## Lost and restored disks
 

@@ -16,13 +16,14 @@ import (
 type Applicant struct {
 	circle.Founder
 	User       string
+	Account    org.Account
 	key, owner ed25519.PrivateKey
 }
 
 // NewApplicant makes a device's keys.
 func NewApplicant(user, device string) *Applicant {
 	keys, owner := must.Get(identity.Generate(rand.Reader, device)), org.NewKey()
-	return &Applicant{circle.Founder{Device: keys.ID, Owner: org.KeyOf(owner), Name: device, KEM: keys.KEM.PublicKey().Bytes()}, user, keys.Sign, owner}
+	return &Applicant{circle.Founder{Device: keys.ID, Owner: org.KeyOf(owner), Name: device, KEM: keys.KEM.PublicKey().Bytes()}, user, org.AccountOf("", user), keys.Sign, owner}
 }
 
 // Accept signs an offer.
@@ -43,7 +44,7 @@ func (a *Applicant) SignOn(ctx context.Context, s *admin.SignOns) error {
 	if err != nil {
 		return err
 	}
-	if _, err = s.Found(ctx, a.User, a.Founder, signed.Marshal()); err != nil {
+	if _, err = s.Found(ctx, a.User, a.Account, a.Founder, signed.Marshal()); err != nil {
 		leave := circle.Draft{Body: circle.Body{Kind: circle.Leave, Circle: circle.ID(signed.ID()), Parents: []circle.RecordID{signed.ID()}, Subject: a.Device}}
 		if leave.Sign(a.key) == nil {
 			_ = s.Retract(ctx, a.User, leave.Marshal()) // A laptop does no more.

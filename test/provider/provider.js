@@ -1,5 +1,5 @@
 // An OpenID provider on loopback that takes any login and password. It prints its address.
-// A login that starts with "unverified" or "expired" gets a token like that.
+// A login that starts with "unverified" or "expired" gets a token like that. "A as B" is the account A, renamed to B.
 import { generateKeyPairSync } from "node:crypto";
 import { createServer } from "node:http";
 import Provider from "oidc-provider";
@@ -7,6 +7,7 @@ import Provider from "oidc-provider";
 const client = (id) => ({
 	client_id: id,
 	application_type: "native",
+	subject_type: "pairwise",
 	token_endpoint_auth_method: "none",
 	redirect_uris: ["http://127.0.0.1/signed-on"],
 });
@@ -15,7 +16,7 @@ const findAccount = (_, id) => ({
 	accountId: id,
 	claims: () => ({
 		sub: id,
-		email: id,
+		email: id.split(" as ").at(-1),
 		email_verified: !id.startsWith("unverified"),
 		preferred_username: id.split("@")[0],
 	}),
@@ -34,6 +35,8 @@ const server = createServer().listen(0, "127.0.0.1", () => {
 		conformIdTokenClaims: false,
 		findAccount,
 		jwks: { keys: [privateKey.export({ format: "jwk" })] },
+		subjectTypes: ["pairwise"],
+		pairwiseIdentifier: (_, id) => id.split(" as ")[0],
 		pkce: { required: () => true },
 		ttl: {
 			IdToken: (ctx) =>

@@ -38,7 +38,7 @@ var (
 // No enrolment key leaves it, so a certificate founds only the circle that it was made for.
 type SignOns struct {
 	*Staff
-	turns     sync.Map      // from a folded name to a channel that closes when that user's turn ends
+	turns     sync.Map      // from a folded name, or an account, to a channel that closes when that user's turn ends
 	rounds    atomic.Uint64 // of consult
 	consulted chan error    // the last round's outcome, which is out during the next
 }
@@ -111,22 +111,23 @@ func (s *SignOns) complete(user string, f circle.Founder, record []byte) (*circl
 	return log, nil
 }
 
-// Found returns a signed offer's log, once most of the hubs have it, and it is the user's only circle with a member.
+// Found returns a signed offer's log, once most of the hubs have it, and it is the user's only circle with a member, under any name.
 // After an error the hubs may have it all the same, so the founder must then Retract.
-func (s *SignOns) Found(ctx context.Context, user string, f circle.Founder, record []byte) (*circle.Log, error) {
+func (s *SignOns) Found(ctx context.Context, user string, account org.Account, f circle.Founder, record []byte) (*circle.Log, error) {
 	log, err := s.complete(user, f, record)
 	if err != nil {
 		return nil, err
 	}
-	defer s.awaitTurn(user)()
-	if err := s.checkFirst(ctx, user, log); err != nil {
+	defer s.awaitTurn(account)()
+	defer s.awaitTurn(dossier.Fold(user))()
+	if err := s.checkFirst(ctx, user, newcomer{log, account}); err != nil {
 		return nil, err
 	}
 	now, dated, ended := time.Now(), log.Records()[0].Time, s.lastEnding(user)
 	if dated < max(now.Add(-offerLife).Unix(), ended) || dated > max(now.Unix(), ended) {
 		return nil, fmt.Errorf("%w: the offer is out of date, so sign on again", ErrBadOffer)
 	}
-	if err := s.pool.unlisted.add(log, func() error { return s.spread(ctx, log) }); err != nil {
+	if err := s.pool.unlisted.add(newcomer{log, account}, func() error { return s.spread(ctx, log) }); err != nil {
 		return nil, err
 	}
 	// An ending covers every enrolment that is not listed, so such a user's cannot wait.
@@ -137,8 +138,8 @@ func (s *SignOns) Found(ctx context.Context, user string, f circle.Founder, reco
 }
 
 // awaitTurn returns the function that ends the turn.
-func (s *SignOns) awaitTurn(user string) func() {
-	name, over := dossier.Fold(user), make(chan struct{})
+func (s *SignOns) awaitTurn(name any) func() {
+	over := make(chan struct{})
 	for {
 		other, taken := s.turns.LoadOrStore(name, over)
 		if !taken {
@@ -162,7 +163,7 @@ func (s *SignOns) Retract(ctx context.Context, user string, record []byte) error
 	if err != nil || leave.Kind != circle.Leave {
 		return fmt.Errorf("%w: a retraction is malformed", ErrBadOffer)
 	}
-	defer s.awaitTurn(user)()
+	defer s.awaitTurn(dossier.Fold(user))()
 	log, err := s.self.ledger.load(founding(leave.Circle))
 	if err != nil { // Another home may have founded it.
 		views, _, err := s.logs.circlesOf(ctx, user)

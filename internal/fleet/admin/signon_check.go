@@ -13,24 +13,21 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
 const (
 	// refilledFile has the time of the hubs' last loss that the admins have made good.
 	refilledFile = "refilled"
-	// refillGrace lets an admin's notices arrive, since a hub counts their refill from its first call.
-	refillGrace = 5 * time.Second
-	consultWait = 20 * time.Second
+	consultWait  = 20 * time.Second
 )
 
 // checkFirst returns nil only if a user may found a circle, and is known to have none with a member.
-func (s *SignOns) checkFirst(ctx context.Context, user string, log *circle.Log) error {
+func (s *SignOns) checkFirst(ctx context.Context, user string, log newcomer) error {
 	replies, err := each(ctx, s.pool, everyHub, askMemory)
 	m := s.pool.memoryOf(replies)
 	if err := s.checkReach(absent(s.lists.Hubs(), replies), err); err != nil {
@@ -39,10 +36,38 @@ func (s *SignOns) checkFirst(ctx context.Context, user string, log *circle.Log) 
 		return err
 	}
 	// Before the register, since an enrolment passes from here to there.
-	unlisted, err := s.pool.unlisted.read(user)
+	unlisted, err := s.pool.unlisted.read(user, log.account)
 	if err := cmp.Or(err, s.consult(), s.self.may(org.Admin), s.checkStanding(user)); err != nil {
 		return err
 	}
+	signOns := s.self.register.SignOns(log.account)
+	for _, other := range unlisted {
+		if other.account == log.account {
+			signOns = append(signOns, s.entryOf(other))
+		}
+	}
+	former, offboarded := s.formerNames(user, signOns)
+	if len(offboarded) > 0 && !s.IsEnrolled(user) {
+		return fmt.Errorf("%w: you have been offboarded as %s", ErrBarred, offboarded[0])
+	}
+	for _, name := range former {
+		unlisted, err := s.pool.unlisted.read(name, log.account)
+		if err := cmp.Or(err, s.checkStanding(name), s.checkNone(ctx, name, log, unlisted, m)); err != nil {
+			return fmt.Errorf("as %s, %w", name, err)
+		}
+	}
+	return s.checkNone(ctx, user, log, unlisted, m)
+}
+
+// entryOf returns what the register will say of a circle's enrolment.
+func (s *SignOns) entryOf(n newcomer) register.Entry {
+	e := s.self.register.Entry(n.Enrolment())
+	e.Time, e.Account = n.Records()[0].Time, n.account
+	return e
+}
+
+// checkNone returns nil only if it is known that no circle of one name has a member.
+func (s *SignOns) checkNone(ctx context.Context, user string, log newcomer, unlisted []newcomer, m memory) error {
 	views, partial, err := s.logs.circlesOf(ctx, user)
 	if slices.ContainsFunc(views, func(v *view) bool { return v.Log.Records()[0].Subject == log.Records()[0].Subject }) {
 		return fmt.Errorf("%w: its token has been used already", ErrBadOffer)
@@ -51,10 +76,8 @@ func (s *SignOns) checkFirst(ctx context.Context, user string, log *circle.Log) 
 	}
 	spare := s.logs.spareEnrolments(user, views)
 	for _, other := range unlisted {
-		if !hasCircle(views, other.ID()) {
-			e := s.self.register.Entry(other.Enrolment())
-			e.Time = other.Records()[0].Time
-			spare = append(spare, e)
+		if !hasCircle(views, other.ID()) && dossier.Fold(other.Enrolment().Name) == dossier.Fold(user) {
+			spare = append(spare, s.entryOf(other))
 		}
 	}
 	for _, e := range spare {
@@ -133,7 +156,7 @@ func (s *SignOns) checkReach(partial *Partial, err error) error {
 	} else if partial == nil {
 		return nil
 	}
-	share := keepers.CompareWithHalf(s.lists.Hubs(), func(h org.Hub) bool { return !slices.Contains(partial.Absent, h.Addr) })
+	share := compareWithHalf(s.lists.Hubs(), partial)
 	if partial.couldHideACircle() || share < 0 || share == 0 && len(s.rivals()) > 0 {
 		return fmt.Errorf("%w, so try again later: too few hubs answer, without %s", ErrMayHave, strings.Join(partial.Absent, ", "))
 	}
@@ -198,8 +221,6 @@ func (s *SignOns) checkRefilled(ctx context.Context, m memory) error {
 	if awaited != nil {
 		return fmt.Errorf("%w: %w of before %s, or first started then. Sign-on waits until each of these admins has run `lockbox admin refill`, or been revoked: %s",
 			ErrMayHave, ErrForgotten, spell(when(lost)), strings.Join(awaited, ", "))
-	} else if len(admins) > 0 && !pace.Sleep(ctx, refillGrace) {
-		return ctx.Err()
 	} else if err := disk.WriteFileVia(home.dir, rand.Text(), refilledFile, strconv.AppendInt(nil, lost, 10)); err != nil {
 		return fmt.Errorf("write to the server's home: %w", err)
 	}

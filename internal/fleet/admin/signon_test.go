@@ -199,11 +199,11 @@ func TestOnlyAFreshOfferIsSigned(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		s, ann := serveSignOn(t, o, o.Admin), hubtest.NewApplicant("ann", "laptop")
 		signed := must.Get(ann.Sign(s)).Marshal()
-		wantIs(t, errOf(s.Found(t.Context(), "bob", ann.Founder, signed)), admin.ErrBadOffer)
-		wantIs(t, errOf(s.Found(t.Context(), "ann", hubtest.NewApplicant("ann", "laptop").Founder, signed)), admin.ErrBadOffer)
-		wantIs(t, errOf(s.Found(t.Context(), "ann", ann.Founder, must.Get(s.Offer("ann", ann.Founder)).Draft.Marshal())), admin.ErrBadOffer)
+		wantIs(t, errOf(s.Found(t.Context(), "bob", ann.Account, ann.Founder, signed)), admin.ErrBadOffer)
+		wantIs(t, errOf(s.Found(t.Context(), "ann", ann.Account, hubtest.NewApplicant("ann", "laptop").Founder, signed)), admin.ErrBadOffer)
+		wantIs(t, errOf(s.Found(t.Context(), "ann", ann.Account, ann.Founder, must.Get(s.Offer("ann", ann.Founder)).Draft.Marshal())), admin.ErrBadOffer)
 		o.Pass(11 * time.Minute)
-		wantError(t, errOf(s.Found(t.Context(), "ann", ann.Founder, signed)), "out of date")
+		wantError(t, errOf(s.Found(t.Context(), "ann", ann.Account, ann.Founder, signed)), "out of date")
 		o.Check(ann.SignOn(t.Context(), s))
 		o.Evict("ann", "laptop")
 		o.Pass(time.Minute)
@@ -223,5 +223,34 @@ func TestSignOnHeedsAnotherAdminAtOnce(t *testing.T) {
 		announce(t, o)
 		o.Check(signOn(t, s, "ann", "laptop"))
 		wantIs(t, signOn(t, s, "ann", "desktop"), admin.ErrHasCircle)
+	})
+}
+
+func TestSignOnKnowsAnAccountUnderANewName(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		east, west := serveSignOn(t, o, adminOn(t, o, "east")), serveSignOn(t, o, adminOn(t, o, "west"))
+		renamed := func(s *admin.SignOns, user string) error {
+			a := hubtest.NewApplicant(user, "desktop")
+			a.User += ".new"
+			return a.SignOn(t.Context(), s)
+		}
+		for i := range 20 { // The last are not listed yet.
+			o.Check(signOn(t, east, fmt.Sprint("user", i), "laptop"))
+		}
+		wantIs(t, renamed(west, "user0"), admin.ErrHasCircle)
+		wantIs(t, renamed(east, "user19"), admin.ErrHasCircle)
+		evict := func(user string) { o.Evict(user, must.Get(o.Admin.Fleet.Devices(t.Context(), user))[0].ID) }
+		evict("user1")
+		o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "user1", Suspend: true}))
+		wantError(t, renamed(west, "user1"), "user1 is suspended")
+		must.Get(offboard(t, o, "user2"))
+		wantError(t, renamed(west, "user2"), "offboarded as user2")
+
+		evict("user3")
+		o.Pass(time.Minute)
+		namesake := hubtest.NewApplicant("someone else", "laptop")
+		namesake.User = "user3"
+		o.Check(namesake.SignOn(t.Context(), west))
+		o.Check(renamed(west, "user3"))
 	})
 }

@@ -1,6 +1,6 @@
 package admin
 
-// A suspension or its end is confirmed once half of the hubs have it. An offboarding that follows
+// A suspension or its end is confirmed once half of the hubs have it, with a vote for each site. An offboarding that follows
 // from one first hears from more than half, so it cannot miss an end that was confirmed.
 
 import (
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -32,6 +33,18 @@ func (st *Staff) IsSuspended(user string) bool { return st.Standing(user).Suspen
 // IsEnrolled reports whether the register lists an enrolment of someone who has not been offboarded since.
 func (st *Staff) IsEnrolled(user string) bool {
 	return len(st.self.register.Entries(user)) > 0 && !st.IsOffboarded(user)
+}
+
+// IsInUse is IsEnrolled, but also asks the hubs for a circle whose enrolment is not listed.
+func (st *Staff) IsInUse(ctx context.Context, user string) (bool, error) {
+	if err := st.confirmTurns(ctx); err != nil || st.IsOffboarded(user) || st.IsEnrolled(user) {
+		return st.IsEnrolled(user), err
+	}
+	views, partial, err := st.logs.circlesOf(ctx, user)
+	if len(views) == 0 && partial.couldHideACircle() {
+		err = partial
+	}
+	return len(views) > 0, err
 }
 
 // SuspensionLocks reports whether the policy gives the hubs anything to withhold.
@@ -63,12 +76,15 @@ type Ruling struct {
 	User    string
 	Suspend bool
 	Due     int64 // as in org.Turn
+	Active  bool  // the directory calls them so
 }
 
 // turnsFor returns what must be signed for some rulings to hold.
 func (st *Staff) turnsFor(rulings []Ruling) (begun, ended []org.Turn) {
 	for _, r := range rulings {
 		switch s := st.Standing(r.User); {
+		case r.Active && s.Notice != nil && !s.Activated():
+			ended = append(ended, org.Turn{Name: s.Name, Number: s.Number, Revision: 1})
 		case s.Suspended() && !r.Suspend:
 			ended = append(ended, org.Turn{Name: s.Name, Number: s.Number})
 		case !s.Suspended() && r.Suspend && s.Number < math.MaxUint32:
@@ -93,11 +109,16 @@ func (st *Staff) Rule(ctx context.Context, rulings ...Ruling) error {
 	}
 }
 
+// compareWithHalf weighs the hubs that have answered.
+func compareWithHalf(list *org.HubList, partial *Partial) int {
+	return keepers.CompareWithHalf(list, func(h org.Hub) bool { return partial == nil || !slices.Contains(partial.Absent, h.Addr) })
+}
+
 func (st *Staff) confirmTurns(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	replies, failures := listedRound(ctx, st.pool, everyHub, (len(st.lists.Hubs().Hubs)+1)/2, st.lists.tell)
-	if 2*len(replies) < len(st.lists.Hubs().Hubs) {
+	if list := st.lists.Hubs(); compareWithHalf(list, absent(list, replies)) < 0 {
 		return fmt.Errorf("%w (%w)", ErrFewHubs, cmp.Or(cmp.Or(failures...), ErrNoHub))
 	}
 	for _, r := range replies {
@@ -130,7 +151,7 @@ func (st *Staff) HearMost(ctx context.Context) error {
 		}
 		return st.lists.tell(ctx, hub)
 	})
-	if list := st.lists.Hubs(); 2*len(replies) <= len(list.Hubs) || absent(list, replies).couldHideACircle() {
+	if list := st.lists.Hubs(); compareWithHalf(list, absent(list, replies)) <= 0 || absent(list, replies).couldHideACircle() {
 		return fmt.Errorf("only %d of %d hubs answer and are up to date (%w)", len(replies), len(list.Hubs), cmp.Or(cmp.Or(failures...), ErrNoHub))
 	}
 	return nil

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -41,19 +43,25 @@ func newUnlisted(self *credentials) *unlisted {
 
 func unlistedPrefix(user string) string { return fmt.Sprintf("%016x-", dossier.NamePrint(user)) }
 
-func unlistedFile(log *circle.Log) string {
-	return unlistedDir + "/" + unlistedPrefix(log.Enrolment().Name) + log.ID().String()
+// A newcomer is a circle that a sign-on has founded.
+type newcomer struct {
+	*circle.Log
+	account org.Account
+}
+
+func unlistedFile(log newcomer) string {
+	return fmt.Sprintf("%s/%s%s.%x", unlistedDir, unlistedPrefix(log.Enrolment().Name), log.ID(), log.account)
 }
 
 // add makes a new circle durable in the home, and then calls send. If that fails the
 // ledger delivers it later, or its enrolment would look like that of a circle which the hubs have lost.
-func (u *unlisted) add(log *circle.Log, send func() error) error {
+func (u *unlisted) add(log newcomer, send func() error) error {
 	u.sending.Store(log.ID(), true)
 	defer u.sending.Delete(log.ID())
 	if err := disk.WriteFileVia(u.self.home.dir, unlistedDir+"/"+rand.Text()+disk.TempSuffix, unlistedFile(log), log.Marshal()); err != nil {
 		return fmt.Errorf("write to the server's home: %w", err)
 	} else if err := send(); err != nil {
-		return errors.Join(err, u.self.ledger.add(log, founding(log.ID()).Record))
+		return errors.Join(err, u.self.ledger.add(log.Log, founding(log.ID()).Record))
 	}
 	return nil
 }
@@ -63,11 +71,13 @@ func (u *unlisted) names() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) }), err
 }
 
-// read returns a user's circles, or with no user everyone's, but for those that this process is sending.
-func (u *unlisted) read(user string) (logs []*circle.Log, err error) {
+// read returns the circles of a user or of an account, or with no user everyone's, but for those that this process is sending.
+func (u *unlisted) read(user string, of org.Account) (logs []newcomer, err error) {
 	names, err := u.names()
 	for _, name := range names {
-		if user != "" && !strings.HasPrefix(name, unlistedPrefix(user)) {
+		var account org.Account
+		digest, _ := hex.DecodeString(strings.TrimPrefix(path.Ext(name), ".")) // Without it, the circle is known by its name alone.
+		if copy(account[:], digest); user != "" && account != of && !strings.HasPrefix(name, unlistedPrefix(user)) {
 			continue
 		}
 		var log *circle.Log
@@ -80,7 +90,7 @@ func (u *unlisted) read(user string) (logs []*circle.Log, err error) {
 		} else if bad != nil || log.Enrolment() == nil {
 			err = fmt.Errorf("%s/%s in the server's home cannot be read: ask an admin to remove it", unlistedDir, name)
 		} else if _, unsent := u.sending.Load(log.ID()); !unsent {
-			logs = append(logs, log)
+			logs = append(logs, newcomer{log, account})
 		}
 	}
 	return logs, err
@@ -96,7 +106,7 @@ func (u *unlisted) list(urgent bool) error {
 	if !urgent && sent < UsersInNotice && u.ration.Tokens() < 1 {
 		return err
 	}
-	return u.eachBatch(func(batch []*circle.Log) error {
+	return u.eachBatch(func(batch []newcomer) error {
 		if len(batch) < UsersInNotice && !urgent && !u.ration.Allow() {
 			return nil
 		}
@@ -106,9 +116,9 @@ func (u *unlisted) list(urgent bool) error {
 
 // flush lists them all, for a hub that may have been emptied. They also go into the ledger, since a crash may have left one unsent.
 func (u *unlisted) flush() error {
-	return u.eachBatch(func(batch []*circle.Log) error {
+	return u.eachBatch(func(batch []newcomer) error {
 		for _, log := range batch {
-			if err := u.self.ledger.add(log, founding(log.ID()).Record); err != nil {
+			if err := u.self.ledger.add(log.Log, founding(log.ID()).Record); err != nil {
 				return err
 			}
 		}
@@ -116,10 +126,10 @@ func (u *unlisted) flush() error {
 	})
 }
 
-func (u *unlisted) eachBatch(f func([]*circle.Log) error) error {
+func (u *unlisted) eachBatch(f func([]newcomer) error) error {
 	u.listing <- struct{}{}
 	defer func() { <-u.listing }()
-	logs, _ := u.read("") // A damaged file holds up only its own user, who is told.
+	logs, _ := u.read("", org.Account{}) // A damaged file holds up only its own user, who is told.
 	for batch := range slices.Chunk(logs, UsersInNotice) {
 		if err := f(batch); err != nil {
 			return fmt.Errorf("list enrolments in the server's home: %w", err)
@@ -129,7 +139,7 @@ func (u *unlisted) eachBatch(f func([]*circle.Log) error) error {
 }
 
 // enter dates no enrolment after an ending that came later, which it would then escape.
-func (u *unlisted) enter(logs []*circle.Log) error {
+func (u *unlisted) enter(logs []newcomer) error {
 	var notices [][]byte
 	shared, staff := org.Statement{Kind: org.Enrolled, Time: math.MaxInt64}, &Staff{base: base{self: u.self}}
 	for _, log := range logs {
@@ -137,6 +147,7 @@ func (u *unlisted) enter(logs []*circle.Log) error {
 		endings := u.self.register.Endings(user.Name)
 		if len(endings) == 0 {
 			shared.Users, shared.Time = append(shared.Users, user), min(shared.Time, dated-1)
+			shared.Accounts = append(shared.Accounts, log.account)
 			continue
 		} else if staff.IsOffboarded(user.Name) { // A notice might pass for their return.
 			continue
@@ -146,7 +157,7 @@ func (u *unlisted) enter(logs []*circle.Log) error {
 				dated = min(dated, n.Time-1)
 			}
 		}
-		notices = append(notices, org.Statement{Kind: org.Enrolled, Time: dated, Users: []org.Enrollee{user}}.SignAsAdmin(u.self.cert, u.self.key))
+		notices = append(notices, org.Statement{Kind: org.Enrolled, Time: dated, Users: []org.Enrollee{user}, Accounts: []org.Account{log.account}}.SignAsAdmin(u.self.cert, u.self.key))
 	}
 	if shared.Users != nil {
 		notices = append(notices, shared.SignAsAdmin(u.self.cert, u.self.key))

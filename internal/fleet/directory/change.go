@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/rules/org"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -23,14 +24,31 @@ var (
 	ErrUnknown = errors.New("there is no user with that id")
 	ErrTaken   = errors.New("that userName is taken")
 	ErrInvalid = errors.New("that user cannot be kept")
+	ErrUnsure  = errors.New("nothing is changed, since the hubs cannot say whether that userName is free")
 )
+
+func unsure(why error) error {
+	if errors.Is(why, admin.ErrFewHubs) { // Its text speaks of something saved.
+		return fmt.Errorf("%w: fewer than half of them answer", ErrUnsure)
+	}
+	return fmt.Errorf("%w: %w", ErrUnsure, why)
+}
+
+// current returns a record's person. The register knows better whether they are active, since this home may have been restored.
+func (d *Directory) current(r *record) Person {
+	p := r.Person
+	if s := d.staff.Standing(p.UserName); !r.pending() && (s.Suspended() || s.Activated()) {
+		p.Active = s.Activated()
+	}
+	return p
+}
 
 // Get returns the person who has an id.
 func (d *Directory) Get(id string) (Person, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if r := d.people.find(d.people.byID, id); r != nil {
-		return r.Person, nil
+		return d.current(r), nil
 	}
 	return Person{}, ErrUnknown
 }
@@ -40,7 +58,7 @@ func (d *Directory) WithUserName(name string) []Person {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if r := d.people.find(d.people.byUserName, dossier.Fold(name)); r != nil {
-		return []Person{r.Person}
+		return []Person{d.current(r)}
 	}
 	return nil
 }
@@ -50,7 +68,7 @@ func (d *Directory) WithExternalID(id string) (found []Person) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, place := range slices.Sorted(slices.Values(d.people.byExternalID[id])) {
-		found = append(found, d.people.records[place].Person)
+		found = append(found, d.current(d.people.records[place]))
 	}
 	return found
 }
@@ -65,7 +83,7 @@ func (d *Directory) List(skip, count int) (page []Person, total int) {
 		} else if r.Deleted {
 			continue
 		} else if skip--; skip < 0 {
-			page = append(page, r.Person)
+			page = append(page, d.current(r))
 		}
 	}
 	return page, len(d.people.byID)
@@ -82,26 +100,55 @@ func (d *Directory) Update(ctx context.Context, id string, edit func(*Person) er
 	return d.change(ctx, &id, func(r *record) error { return edit(&r.Person) })
 }
 
-// Delete deactivates a person, and forgets all but their user names.
+// Delete deactivates a person, and forgets all but their user names and externalId.
 func (d *Directory) Delete(ctx context.Context, id string) error {
 	_, err := d.change(ctx, &id, func(r *record) error {
 		r.Person, r.Deleted = Person{ID: r.ID, UserName: r.UserName}, true
 		return nil
 	})
+	if errors.Is(err, ErrUnknown) && d.isUnheard(id) { // A directory takes "unknown" for success.
+		return cmp.Or(d.deliver(context.WithoutCancel(ctx)), err)
+	}
 	return err
 }
 
-func (d *Directory) change(ctx context.Context, id *string, edit func(*record) error) (Person, error) {
-	r, err := d.commit(id, edit)
-	if err != nil {
-		return Person{}, err
-	} else if slices.ContainsFunc(r.Names, func(n userName) bool { return n.Pending != 0 }) {
-		err = d.confirm(ctx)
+func (d *Directory) isUnheard(id string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for place := range d.unheard {
+		if d.people.records[place].ID == id {
+			return true
+		}
 	}
-	return r.Person, err
+	return false
 }
 
-func (d *Directory) commit(id *string, edit func(*record) error) (*record, error) {
+func (d *Directory) change(ctx context.Context, id *string, edit func(*record) error) (Person, error) {
+	behind, inUse := d.catchUp(ctx), map[string]bool{}
+	if behind != nil && id == nil {
+		return Person{}, unsure(behind)
+	}
+	for {
+		r, err := d.commit(id, edit, inUse)
+		if q, asked := errors.AsType[question](err); asked {
+			if inUse[q.name], err = d.staff.IsInUse(ctx, q.name); err != nil {
+				return Person{}, unsure(err)
+			}
+			continue
+		} else if err != nil {
+			return Person{}, err
+		}
+		if r.pending() {
+			err = d.deliver(context.WithoutCancel(ctx)) // Others may be waiting for the same delivery.
+		} else if behind != nil {
+			err = fmt.Errorf("%w: %w", ErrUnheard, behind)
+		}
+		return r.Person, cmp.Or(err, d.publishNames(d.naming.Allow))
+	}
+}
+
+// commit saves a change. inUse has the answers to the questions with which it has failed so far.
+func (d *Directory) commit(id *string, edit func(*record) error, inUse map[string]bool) (*record, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.Now().UTC().Truncate(time.Second)
@@ -114,40 +161,28 @@ func (d *Directory) commit(id *string, edit func(*record) error) (*record, error
 	} else if old.place >= maxPeople {
 		return nil, fmt.Errorf("%w: there have been %d already", ErrInvalid, maxPeople)
 	}
+	old = old.clone()
+	old.Person = d.current(old)
 	r := old.clone()
 	d.people.changes++
 	if err := edit(r); err != nil {
 		return nil, err
-	} else if err := d.addName(r); err != nil {
+	} else if err := d.settleNames(old, r, inUse); err != nil {
 		return nil, err
 	}
+	_, handedOn := d.people.byClaim[dossier.Fold(r.UserName)]
 	d.markPending(old, r)
 	r.Modified = now
 	if err := d.people.save(r); err != nil {
 		return nil, err
 	}
-	d.unheard[r.place] = true // Even with nothing pending, the hubs may know of a suspension that this home does not.
+	if r.pending() {
+		d.unheard[r.place] = true
+	}
+	if (len(r.Names) > 1 || handedOn) && (len(r.Names) != len(old.Names) || r.Known != old.Known) {
+		d.renamed[r.place] = true
+	}
 	return r, nil
-}
-
-// addName makes a record's userName one of its names.
-func (d *Directory) addName(r *record) error {
-	if r.name(r.UserName) != nil {
-		return nil
-	} else if err := org.CheckName(r.UserName); err != nil {
-		return fmt.Errorf("%w: userName: %w", ErrInvalid, err)
-	} else if len(r.Names) >= maxNames {
-		return fmt.Errorf("%w: they have had %d user names already", ErrInvalid, maxNames)
-	}
-	switch holder := d.people.find(d.people.byClaim, dossier.Fold(r.UserName)); {
-	case holder == nil || holder.Deleted:
-	case dossier.Fold(holder.UserName) == dossier.Fold(r.UserName):
-		return fmt.Errorf("%w by the user %s", ErrTaken, holder.ID)
-	case d.staff.IsEnrolled(r.UserName): // Either person's leaving would otherwise evict the other's devices.
-		return fmt.Errorf("%w: %s was renamed, but is still enrolled in Lockbox as %s", ErrTaken, holder.UserName, r.UserName)
-	}
-	r.Names = append(r.Names, userName{Name: r.UserName, Claim: d.people.changes})
-	return nil
 }
 
 // markPending notes which names the hubs must hear of. To say again that someone is inactive
@@ -167,7 +202,10 @@ func (d *Directory) markPending(old, r *record) {
 			pending = pending || !reinstated
 		}
 		if pending {
-			r.Names[i] = userName{Name: n.Name, Claim: n.Claim, Pending: d.people.changes}
+			r.Names[i] = userName{Name: n.Name, Claim: n.Claim, Pending: d.people.changes, For: d.staff.Standing(n.Name).Number}
+			if !r.Active && !d.staff.IsSuspended(n.Name) {
+				r.Names[i].For++
+			}
 		}
 	}
 	if reinstated && !old.Active && !r.Active && !r.Deleted {

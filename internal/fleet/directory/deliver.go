@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +15,10 @@ import (
 )
 
 // Every hub keeps each notice for ever. So once changes come faster than
-// this, they are answered from the disk, and share their notices.
+// this, they wait for each other, and share their notices.
 const (
 	calmBurst    = 100
-	calmEvery    = 10 * time.Second
+	calmEvery    = 250 * time.Millisecond
 	deliverEvery = time.Second
 )
 
@@ -28,7 +27,8 @@ var ErrUnheard = errors.New("the change is saved and will be passed on, but the 
 
 type courier struct {
 	calm    *rate.Limiter
-	turn    sync.Mutex
+	turn    chan struct{} // full during a delivery
+	level   atomic.Bool   // the hubs have been heard since the start
 	begun   atomic.Uint64
 	failure atomic.Pointer[error] // of the last delivery
 	late    atomic.Bool           // some dates that were just signed have proved too early
@@ -41,36 +41,71 @@ func (c *courier) outcome() error {
 	return nil
 }
 
-func (d *Directory) confirm(ctx context.Context) error {
-	if !d.courier.calm.Allow() {
-		return d.courier.outcome()
+// catchUp returns nil once the register has what it may have lost with the home.
+func (d *Directory) catchUp(ctx context.Context) error {
+	if d.courier.level.Load() {
+		return nil
+	} else if err := d.staff.Rule(ctx); err != nil {
+		return err
 	}
-	return d.deliver(context.WithoutCancel(ctx)) // Others may be waiting for the same delivery.
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.courier.level.Swap(true) {
+		d.dropOvertaken()
+	}
+	return nil
+}
+
+// dropOvertaken forgets the pending changes of a backup, if the directory has since said otherwise.
+func (d *Directory) dropOvertaken() {
+	for place := range d.unheard {
+		r := d.people.records[place].clone()
+		for i, n := range r.Names {
+			s := d.staff.Standing(n.Name)
+			if n.Pending != 0 && n.Pending <= d.atStart && (r.Active && s.Suspended() && s.Number > n.For || !r.Active && s.Activated() && s.Number >= n.For) {
+				r.Names[i].Pending = 0
+			}
+		}
+		d.people.records[place] = r
+	}
 }
 
 // deliver tells the hubs of every change that was saved before the call.
 func (d *Directory) deliver(ctx context.Context) error {
 	c := &d.courier
 	before := c.begun.Load()
-	c.turn.Lock()
-	defer c.turn.Unlock()
-	if !c.begun.CompareAndSwap(before, before+1) { // One has begun and ended meanwhile.
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
+	if c.begun.Load() != before { // One has begun and ended meanwhile.
 		return c.outcome()
+	} else if err := c.calm.Wait(ctx); err != nil {
+		return err
 	}
-	sent, rulings := d.rulings()
-	if len(sent) == 0 {
+	c.begun.Add(1)
+	d.mu.Lock()
+	idle := len(d.unheard) == 0
+	d.mu.Unlock()
+	if idle {
 		return nil
 	}
-	err := d.staff.Rule(ctx, rulings...)
-	if err == nil {
-		err = d.noteConfirmed(sent)
-	}
+	err := d.send(ctx)
 	if err == nil {
 		c.failure.Store(nil)
 	} else if c.failure.Swap(&err) == nil && ctx.Err() == nil {
 		d.Log.Warn("cannot pass on the directory's changes yet", "error", err)
 	}
 	return c.outcome()
+}
+
+func (d *Directory) send(ctx context.Context) error {
+	if err := d.catchUp(ctx); err != nil {
+		return err
+	}
+	sent, rulings := d.rulings()
+	if err := d.staff.Rule(ctx, rulings...); err != nil {
+		return err
+	}
+	return d.noteConfirmed(sent)
 }
 
 func (d *Directory) rulings() (sent []*record, rulings []admin.Ruling) {
@@ -81,8 +116,8 @@ func (d *Directory) rulings() (sent []*record, rulings []admin.Ruling) {
 		r := d.people.records[place]
 		sent = append(sent, r)
 		for _, n := range r.Names {
-			if r.Active {
-				rulings = append(rulings, admin.Ruling{User: n.Name})
+			if n.Pending != 0 && r.Active {
+				rulings = append(rulings, admin.Ruling{User: n.Name, Active: true})
 			} else if n.Pending != 0 {
 				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true, Due: now.date(d.book(&q, n.Name, now.ran+d.Grace))})
 			}

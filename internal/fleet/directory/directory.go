@@ -38,9 +38,12 @@ type Directory struct {
 
 	mu      sync.Mutex
 	people  *people
+	atStart uint64 // the last change that the files had
 	watch   *stopwatch
 	queue   queue
 	unheard map[int]bool // the places of those of whom the hubs have yet to hear
+	renamed map[int]bool // and of those whose names the register may lack
+	naming  *rate.Limiter
 
 	courier courier
 	// Only the goroutine that offboards uses these.
@@ -56,7 +59,7 @@ func Open(home string, staff *admin.Staff, o Options) (_ *Directory, err error) 
 	} else if err := disk.Dir(home).SyncDir("."); err != nil {
 		return nil, err
 	}
-	d := &Directory{Options: o, staff: staff, lock: flock.New(filepath.Join(dir, "lock")), unheard: map[int]bool{}}
+	d := &Directory{Options: o, staff: staff, lock: flock.New(filepath.Join(dir, "lock")), unheard: map[int]bool{}, renamed: map[int]bool{}}
 	if locked, err := d.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -69,13 +72,16 @@ func Open(home string, staff *admin.Staff, o Options) (_ *Directory, err error) 
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), d.lock.Close())
 	}
 	for p := range d.people.all {
+		d.renamed[p.place] = true
 		for _, n := range p.Names {
 			if d.watch.Ran = max(d.watch.Ran, n.Since); n.Pending != 0 {
 				d.unheard[p.place] = true
 			}
 		}
 	}
-	d.courier.calm = rate.NewLimiter(rate.Every(calmEvery), calmBurst)
+	d.courier.calm, d.courier.turn = rate.NewLimiter(rate.Every(calmEvery), calmBurst), make(chan struct{}, 1)
+	d.naming = rate.NewLimiter(rate.Every(namingEvery), namingBurst)
+	d.atStart = d.people.changes
 	d.plan()
 	return d, nil
 }

@@ -62,12 +62,24 @@ func (c *company) start() {
 
 func (c *company) restart() { c.stop(); c.start() }
 
-func (c *company) add(user string) error {
-	p, err := c.Create(c.t.Context(), func(p *directory.Person) error { p.UserName = user; return nil })
+func (c *company) add(user string) error { return c.addAs(user, "id-"+strings.ToLower(user)) }
+
+func (c *company) addAs(user, externalID string) error {
+	p, err := c.Create(c.t.Context(), func(p *directory.Person) error { p.UserName, p.ExternalID = user, externalID; return nil })
 	if err == nil {
 		c.ids[user] = p.ID
 	}
 	return err
+}
+
+func (c *company) backUp() (restore func()) {
+	dir, backup := filepath.Join(c.home, "directory"), c.t.TempDir()
+	c.Check(os.CopyFS(backup, os.DirFS(dir)))
+	return func() {
+		c.stop()
+		c.Check(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
+		c.start()
+	}
 }
 
 func (c *company) edit(user string, edit func(*directory.Person)) error {
@@ -235,13 +247,10 @@ func TestARestoredHomeDoesNotCountAnEarlierSuspension(t *testing.T) {
 	inCompany(t, 1, "ann", func(c *company) {
 		c.Check(c.setActive(false, "ann"))
 		c.Pass(grace - time.Minute)
-		dir, backup := filepath.Join(c.home, "directory"), c.t.TempDir()
-		c.Check(os.CopyFS(backup, os.DirFS(dir)))
+		restore := c.backUp()
 		c.Check(c.setActive(true, "ann"))
 		c.Check(c.setActive(false, "ann"))
-		c.stop()
-		c.Check(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup))))
-		c.start()
+		restore()
 		c.Pass(2 * grace)
 		c.expect("ann:due")
 		c.Check(c.setActive(false, "ann"))
@@ -271,10 +280,19 @@ func TestSomeoneWhoIsRenamedKeepsTheirOldName(t *testing.T) {
 func TestAFloodSharesItsNotices(t *testing.T) {
 	inCompany(t, 1, "", func(c *company) {
 		notices := map[org.NoticeID]bool{}
+		var flood sync.WaitGroup
 		for i := range 228 {
-			c.Check(errors.Join(c.add(fmt.Sprint(i)), c.setActive(false, fmt.Sprint(i))))
+			c.Check(c.add(fmt.Sprint(i)))
 		}
-		c.Pass(2 * time.Second)
+		for i := range 228 {
+			time.Sleep(time.Millisecond)
+			flood.Go(func() {
+				if err := c.setActive(false, fmt.Sprint(i)); err != nil || !c.Admin.Staff.IsSuspended(fmt.Sprint(i)) {
+					c.t.Errorf("change %d was answered with %v, and is not in force", i, err)
+				}
+			})
+		}
+		flood.Wait()
 		list := c.listed()
 		for _, s := range list {
 			notices[c.Admin.Staff.Standing(s.User).Notice.ID] = true
@@ -315,5 +333,21 @@ func TestADamagedOrBusyHomeIsNotFollowed(t *testing.T) {
 		page := filepath.Join(c.home, "directory", "people-00000")
 		c.Check(os.WriteFile(page, []byte(strings.Replace(string(must.Get(os.ReadFile(page))), "true", "false", 1)), 0o600))
 		refused("damaged")
+	})
+}
+
+func TestItOutlivesTheLargestSite(t *testing.T) {
+	inCompany(t, 5, "", func(c *company) {
+		for i, h := range c.Hubs {
+			c.Check(c.Admin.Operator.SetSite(c.t.Context(), h.Addr, "aaabc"[i:i+1]))
+		}
+		c.Pass(10 * time.Second)
+		c.Circle("ann", "laptop")[0].Stop()
+		for _, h := range c.Hubs[:3] {
+			h.Stop()
+		}
+		c.Check(errors.Join(c.add("ann"), c.setActive(false, "ann")))
+		c.Pass(grace + time.Minute)
+		c.expect("ann:offboarded")
 	})
 }

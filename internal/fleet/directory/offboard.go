@@ -26,7 +26,7 @@ func (d *Directory) look(ctx context.Context) {
 		d.reviseAt = 0
 	}
 	complaint := ""
-	if err := d.carryOut(ctx, d.plan()); err != nil && ctx.Err() == nil {
+	if err := errors.Join(d.publishNames(func() bool { return true }), d.carryOut(ctx, d.plan())); err != nil && ctx.Err() == nil {
 		if complaint = err.Error(); complaint != d.complaint {
 			d.Log.Warn("offboarding waits", "error", err)
 		}
@@ -64,8 +64,8 @@ func (d *Directory) reinstate(ctx context.Context, leavers []leaver) error {
 	if len(leavers) == 0 {
 		return nil
 	}
-	d.courier.turn.Lock() // So that it undoes no later change.
-	defer d.courier.turn.Unlock()
+	d.courier.turn <- struct{}{} // So that it undoes no later change.
+	defer func() { <-d.courier.turn }()
 	var rulings []admin.Ruling
 	d.mu.Lock()
 	for _, l := range leavers {

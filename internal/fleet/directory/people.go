@@ -46,6 +46,8 @@ type Email struct {
 type record struct {
 	Person
 	Deleted bool `json:"deleted,omitempty"`
+	// Known is the last externalId that the person has had. It outlasts their deletion.
+	Known string `json:"known,omitempty"`
 	// Names are all that the person has had, since a circle keeps the one under which it was founded.
 	Names []userName `json:"names"`
 
@@ -57,6 +59,7 @@ type userName struct {
 	// Claim and Pending are numbers of changes. The latest claim has the name.
 	Claim   uint64 `json:"claim"`
 	Pending uint64 `json:"pending,omitempty"` // the change that the hubs have yet to confirm
+	For     uint32 `json:"for,omitempty"`     // the suspension that it was to begin or end
 
 	Turn  uint32        `json:"turn,omitempty"`  // the suspension that they confirmed
 	Since time.Duration `json:"since,omitempty"` // the stopwatch then
@@ -68,6 +71,10 @@ func (r *record) clone() *record {
 	c := *r
 	c.Emails, c.Names = slices.Clone(r.Emails), slices.Clone(r.Names)
 	return &c
+}
+
+func (r *record) pending() bool {
+	return slices.ContainsFunc(r.Names, func(n userName) bool { return n.Pending != 0 })
 }
 
 // name returns the record's entry for a name, or nil.
@@ -90,10 +97,11 @@ type people struct {
 	byID, byUserName map[string]int   // the places of those who are not deleted
 	byExternalID     map[string][]int // likewise
 	byClaim          map[string]int
+	byKnown          map[string][]int // the places of those who are deleted
 }
 
 func readPeople(dir disk.FS) (*people, error) {
-	ps := &people{dir: dir, byID: map[string]int{}, byUserName: map[string]int{}, byExternalID: map[string][]int{}, byClaim: map[string]int{}}
+	ps := &people{dir: dir, byID: map[string]int{}, byUserName: map[string]int{}, byExternalID: map[string][]int{}, byClaim: map[string]int{}, byKnown: map[string][]int{}}
 	files, err := dir.List(".")
 	for _, file := range files {
 		var number int
@@ -164,6 +172,8 @@ func (ps *people) enter(r *record) {
 		if ps.byID[r.ID], ps.byUserName[dossier.Fold(r.UserName)] = r.place, r.place; r.ExternalID != "" {
 			ps.byExternalID[r.ExternalID] = append(ps.byExternalID[r.ExternalID], r.place)
 		}
+	} else if r.Known != "" && !slices.Contains(ps.byKnown[r.Known], r.place) {
+		ps.byKnown[r.Known] = append(ps.byKnown[r.Known], r.place)
 	}
 	r.Names = slices.DeleteFunc(r.Names, func(n userName) bool { return !ps.claim(r.place, n) })
 }

@@ -61,7 +61,7 @@ func (d *Directory) plan() plan {
 
 	ended := func(n userName) bool { s := d.staff.Standing(n.Name); return !s.Suspended() || s.Number != n.Turn }
 	for _, r := range records {
-		if r.Active || slices.ContainsFunc(r.Names, func(n userName) bool { return n.Pending != 0 }) {
+		if r.Active || r.pending() {
 			continue
 		}
 		doubtful := slices.ContainsFunc(r.Names, ended)

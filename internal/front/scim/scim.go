@@ -138,7 +138,7 @@ func refusalOf(err error) *refusal {
 		return &refusal{http.StatusConflict, "uniqueness", err.Error()}
 	case errors.Is(err, directory.ErrInvalid):
 		return &refusal{http.StatusBadRequest, "invalidValue", err.Error()}
-	case errors.Is(err, directory.ErrUnheard):
+	case errors.Is(err, directory.ErrUnheard), errors.Is(err, directory.ErrUnsure):
 		return &refusal{http.StatusServiceUnavailable, "", err.Error()}
 	}
 	return &refusal{http.StatusInternalServerError, "", err.Error()}

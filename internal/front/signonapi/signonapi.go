@@ -64,6 +64,7 @@ func (s *Server) Route(handle func(pattern string, h http.Handler)) {
 // A call is a request whose token has been checked.
 type call struct {
 	user    string
+	account org.Account
 	founder circle.Founder
 	record  []byte
 }
@@ -79,7 +80,7 @@ func (s *Server) offer(_ context.Context, c call) (signon.Answer, error) {
 }
 
 func (s *Server) found(ctx context.Context, c call) (signon.Answer, error) {
-	log, err := s.signOns.Found(ctx, c.user, c.founder, c.record)
+	log, err := s.signOns.Found(ctx, c.user, c.account, c.founder, c.record)
 	if err != nil {
 		return signon.Answer{}, err
 	}
@@ -134,7 +135,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request) (c call, err error
 		return c, fmt.Errorf("%w: %w", errRequest, err)
 	}
 	c.record = request.Record
-	c.user, err = s.tokens.user(r.Context(), request.Token, signon.Nonce(s.root, c.founder))
+	c.user, c.account, err = s.tokens.user(r.Context(), request.Token, signon.Nonce(s.root, c.founder))
 	return c, err
 }
 

@@ -66,10 +66,10 @@ func (t *tokens) discover(ctx context.Context) error {
 	return err
 }
 
-// user returns the name that a token with some nonce vouches for.
-func (t *tokens) user(ctx context.Context, raw, nonce string) (string, error) {
+// user returns the name and the account that a token with some nonce vouches for.
+func (t *tokens) user(ctx context.Context, raw, nonce string) (name string, account org.Account, err error) {
 	if err := t.discover(ctx); err != nil {
-		return "", err
+		return "", account, err
 	}
 	var claims map[string]any
 	token, err := t.verifier.Load().Verify(ctx, raw)
@@ -78,17 +78,20 @@ func (t *tokens) user(ctx context.Context, raw, nonce string) (string, error) {
 	}
 	switch _, expired := errors.AsType[*oidc.TokenExpiredError](err); {
 	case expired:
-		return "", fmt.Errorf("%w: its token has expired, so sign on again", errToken)
+		return "", account, fmt.Errorf("%w: its token has expired, so sign on again", errToken)
 	case err != nil && strings.Contains(err.Error(), "fetching keys"): // The library has no type for it.
-		return "", fmt.Errorf("%w: %.300s", errProvider, err.Error())
+		return "", account, fmt.Errorf("%w: %.300s", errProvider, err.Error())
 	case err != nil:
-		return "", fmt.Errorf("%w: its token is not valid here: %.300s", errToken, err.Error())
+		return "", account, fmt.Errorf("%w: its token is not valid here: %.300s", errToken, err.Error())
 	case claims["azp"] != nil && claims["azp"] != any(t.ClientID):
-		return "", fmt.Errorf("%w: its token was given to another program", errToken)
+		return "", account, fmt.Errorf("%w: its token was given to another program", errToken)
 	case token.Nonce != nonce:
-		return "", fmt.Errorf("%w: its token was made for another device's keys", errToken)
+		return "", account, fmt.Errorf("%w: its token was made for another device's keys", errToken)
+	case token.Subject == "":
+		return "", account, fmt.Errorf("%w: its token has no subject", errToken)
 	}
-	return t.name(claims)
+	name, err = t.name(claims)
+	return name, org.AccountOf(token.Issuer, token.Subject), err
 }
 
 func (p Provider) name(claims map[string]any) (string, error) {

@@ -79,6 +79,10 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 		add("hubs.vouch", Event{Detail: "records lost: " + time.Unix(n.Lost, 0).UTC().Format(time.RFC3339)})
 	case org.Serving:
 		add("sign-on.serve", Event{})
+	case org.Named:
+		for _, u := range n.Users {
+			add("user.name", Event{User: u.Name, Detail: "a name of the person " + u.Key.String()})
+		}
 	case org.Suspended:
 		for _, turn := range n.Turns {
 			e := Event{User: turn.Name}

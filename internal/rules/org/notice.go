@@ -47,6 +47,8 @@ type Statement struct {
 	Users   []Enrollee `cbor:"8,keyasint,omitempty"`
 	Expires int64      `cbor:"9,keyasint,omitempty"` // 0 for never
 
+	Accounts []Account `cbor:"39,keyasint,omitempty"` // of Users, if they signed on
+
 	User    string     `cbor:"10,keyasint,omitempty"`
 	Keys    []Key      `cbor:"11,keyasint,omitempty"`
 	Earlier bool       `cbor:"12,keyasint,omitempty"` // besides Keys, all that are not known to be dated Time or later
@@ -192,7 +194,7 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return signed && n.List != nil && n.DepotSize >= 0
 	case Relisted, Ruled:
 		return signed && n.List != nil
-	case Enrolled:
+	case Enrolled, Named:
 		return signed && byAdmin && !slices.ContainsFunc(n.Users, func(u Enrollee) bool { return CheckName(u.Name) != nil })
 	case Renewed, Requested, Approved, Refused:
 		return signed && n.wellFormedForRoles()

@@ -13,7 +13,7 @@ type Turn struct {
 	_        struct{} `cbor:",toarray"`
 	Name     string
 	Number   uint32 // from 1, for each user
-	Revision uint32 // of Due
+	Revision uint32 // of Due; in a reinstatement, 1 if the directory calls the user active
 	Due      int64  // Unix seconds before which the user is not offboarded; 0 if that is not planned
 }
 

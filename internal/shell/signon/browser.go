@@ -50,7 +50,7 @@ func (s *Session) Prove(ctx context.Context, f circle.Founder, browse func(url s
 	}
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", s.terms.Port))
 	if err != nil {
-		return fmt.Errorf("listen for the browser: %w", err)
+		return fmt.Errorf("the browser cannot be listened for, so close the program that uses that port, such as another sign-on: %w", err)
 	}
 	config := oauth2.Config{
 		ClientID: s.terms.ClientID, Endpoint: provider.Endpoint(), Scopes: []string{oidc.ScopeOpenID, "email", "profile"},

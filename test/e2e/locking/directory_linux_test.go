@@ -3,6 +3,7 @@ package locking
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -123,7 +124,15 @@ func TestASuspensionOutlastsItsServerAndTheRootKey(t *testing.T) {
 	o.Admin.Run("admin", "enrol", "ana", "--out", w.Path("ana"))
 	first := o.Admin.ServeAPI()
 	second, token := o.Admin.ServeAPI(), first.Token("okta", "scim")
-	id, _ := o.provision(directoryClient(t, first, token))
+	create := func(s *proctest.Server) string {
+		var ana struct{ ID string }
+		status, body := s.Call(token, http.MethodPost, "/scim/v2/Users", `{"userName": "Ana", "externalId": "1"}`)
+		if json.Unmarshal([]byte(body), &ana) != nil || status != http.StatusCreated {
+			t.Fatalf("got %d %s", status, body)
+		}
+		return ana.ID
+	}
+	id := create(first)
 	users := directoryClient(t, second, token)
 	if _, err := users.Delete(t.Context(), id); err == nil || !strings.Contains(err.Error(), "another") {
 		t.Fatalf("a second server of the home gives %v", err)
@@ -136,7 +145,7 @@ func TestASuspensionOutlastsItsServerAndTheRootKey(t *testing.T) {
 	o.Admin.Run("admin", "root", "rotate", "--yes")
 	o.awaitSuspension(admin.SuspensionWaiting)
 	second.Up()
-	o.provision(users)
+	create(second)
 	if listed := o.Admin.Run("admin", "suspended", "--json"); strings.TrimSpace(listed) != "[]" {
 		t.Errorf("the suspended are %s", listed)
 	}

@@ -17,6 +17,7 @@ import (
 type Entry struct {
 	org.Enrollee
 	By            string
+	Account       org.Account // if it came from a sign-on
 	Time, Expires int64       // Unix seconds; 0 if unknown, and for never
 	Ending        *org.Notice // the last that ended it, if any
 
@@ -41,13 +42,14 @@ type roll struct {
 	orders   map[string][]held
 
 	standings standings
+	namings   map[string]naming
 }
 
 // A mention is one user in one notice. Those whose names have the same hash are chained.
 type mention struct{ notice, user, previous uint32 }
 
 func newRoll() roll {
-	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, standings: standings{}}
+	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, standings: standings{}, namings: map[string]naming{}}
 }
 
 // entries returns the enrolments of a folded name, without their endings.
@@ -58,6 +60,8 @@ func (l *roll) entries(name string) (entries []Entry) {
 		e := Entry{Enrollee: n.Users[m.user], By: n.Admin.Name, Time: n.Time, Expires: n.Expires, heard: n.heard, mention: at - 1}
 		if dossier.Fold(e.Name) != name {
 			continue
+		} else if int(m.user) < len(n.Accounts) {
+			e.Account = n.Accounts[m.user]
 		}
 		if i := slices.IndexFunc(entries, func(later Entry) bool { return later.Key == e.Key }); i < 0 {
 			entries = append(entries, e)
@@ -77,6 +81,8 @@ func (l *roll) add(n *org.Notice, heard int64) {
 			l.last[hash] = uint32(len(l.mentions))
 		}
 		l.notices = append(l.notices, held{n, heard})
+	case org.Named:
+		l.addNames(n)
 	case org.Suspended, org.Reinstated:
 		l.standings.add(n)
 	case org.Ended, org.Offboarded:

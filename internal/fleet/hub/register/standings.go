@@ -22,6 +22,9 @@ type Standing struct {
 // Suspended reports whether the suspension is in force.
 func (s Standing) Suspended() bool { return s.Notice != nil && s.Notice.Kind == org.Suspended }
 
+// Activated reports whether the directory, and not only an admin, has ended the suspension.
+func (s Standing) Activated() bool { return !s.Suspended() && s.Revision > 0 }
+
 // standings are by folded name.
 type standings map[string]Standing
 

@@ -1,0 +1,60 @@
+package admin
+
+// A circle keeps the name under which it was founded, so one person may have several.
+
+import (
+	"slices"
+	"time"
+
+	"lockbox/internal/fleet/hub/register"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// Name enters in the register whose some names are. Each of people has all the names of one, with a key that stands for that person.
+// It signs only what is news, and nothing of those who have had one name, which nobody else has had.
+func (st *Staff) Name(people ...[]org.Enrollee) error {
+	var news []org.Enrollee
+	dated := time.Now().Unix()
+	for _, names := range people {
+		for _, u := range names {
+			if bearer, since := st.self.register.Bearer(u.Name); bearer != u.Key && (since != 0 || len(names) > 1) {
+				news, dated = append(news, u), max(dated, since+1)
+			}
+		}
+	}
+	var notices [][]byte
+	for part := range slices.Chunk(news, UsersInNotice) {
+		if err := st.self.may(org.Admin); err != nil {
+			return err
+		}
+		notices = append(notices, org.Statement{Kind: org.Named, Time: dated, Users: part}.SignAsAdmin(st.self.cert, st.self.key))
+	}
+	return st.self.register.Take(notices...)
+}
+
+// formerNames returns the other names under which a user may have a circle, going by the directory and by their account's
+// sign-ons. It sets apart those under which they were offboarded, which may be someone else's by now.
+func (st *Staff) formerNames(user string, signOns []register.Entry) (names, offboarded []string) {
+	for _, name := range st.self.register.Aliases(user) {
+		if st.IsOffboarded(name) {
+			offboarded = append(offboarded, name)
+		} else {
+			names = append(names, name)
+		}
+	}
+	for _, e := range signOns {
+		name := dossier.Fold(e.Name)
+		passedOn := slices.ContainsFunc(st.self.register.Entries(name), func(later register.Entry) bool {
+			return later.Time > e.Time && later.Account != e.Account && later.Account != org.Account{}
+		})
+		switch last, _ := st.lastOffboarding(name); {
+		case name == dossier.Fold(user) || slices.Contains(names, name):
+		case last != nil && (e.Time < last.Time || slices.Contains(last.Keys, e.Key)):
+			offboarded = append(offboarded, name)
+		case !passedOn:
+			names = append(names, name)
+		}
+	}
+	return names, offboarded
+}

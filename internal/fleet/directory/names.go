@@ -1,0 +1,124 @@
+package directory
+
+// Whose a name is. Devices go by names, so whoever has one decides whether they unlock.
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+// Past this ration, changes of name wait for the next look, and share their notices.
+const namingEvery, namingBurst = time.Minute, 100
+
+// A question stops a change until the hubs have said whether a name is in use.
+type question struct{ name string }
+
+func (q question) Error() string { return "it is not known whether " + q.name + " is in use" }
+
+// checkFree returns a refusal if a name may have devices.
+func checkFree(name string, inUse map[string]bool, refusal error) error {
+	if used, known := inUse[name]; !known {
+		return question{name}
+	} else if used {
+		return refusal
+	}
+	return nil
+}
+
+func errLeavers(name string) error {
+	return fmt.Errorf("%w: %s is suspended in Lockbox, and no externalId shows that this is the same person. "+
+		"If it is, run `lockbox admin reinstate` with that name, and if not, `lockbox admin offboard`", ErrTaken, name)
+}
+
+// settleNames gives an edited record its userName, and the names that the same person had before a deletion.
+func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
+	if r.Known = cmp.Or(r.ExternalID, old.Known); r.Known != old.Known {
+		if old.Known != "" && !old.Active { // A directory may match a newcomer to a leaver by name.
+			if err := d.checkReleased(old, inUse); err != nil {
+				return err
+			}
+		}
+		for _, place := range d.people.byKnown[r.Known] {
+			for _, n := range d.people.records[place].Names {
+				d.claim(r, n.Name)
+			}
+		}
+	}
+	if r.name(r.UserName) == nil {
+		if err := org.CheckName(r.UserName); err != nil {
+			return fmt.Errorf("%w: userName: %w", ErrInvalid, err)
+		} else if err := d.checkClaim(r.UserName, inUse); err != nil {
+			return err
+		}
+	}
+	if d.claim(r, r.UserName); len(r.Names) > maxNames {
+		return fmt.Errorf("%w: they have had %d user names already", ErrInvalid, maxNames)
+	}
+	return nil
+}
+
+func (d *Directory) claim(r *record, name string) {
+	if r.name(name) == nil {
+		r.Names = append(r.Names, userName{Name: name, Claim: d.people.changes})
+	}
+}
+
+// checkClaim refuses a name that may have someone else's devices.
+func (d *Directory) checkClaim(name string, inUse map[string]bool) error {
+	switch holder := d.people.find(d.people.byClaim, dossier.Fold(name)); {
+	case holder == nil && d.staff.IsSuspended(name): // This home has lost the leaver's record.
+		return checkFree(name, inUse, errLeavers(name))
+	case holder == nil:
+		return nil
+	case holder.Deleted && dossier.Fold(holder.UserName) == dossier.Fold(name):
+		return d.checkReleased(holder, inUse) // If it is the same person, they would be offboarded under another name.
+	case holder.Deleted:
+		return d.checkReleased(&record{Names: []userName{*holder.name(name)}}, inUse)
+	case dossier.Fold(holder.UserName) == dossier.Fold(name):
+		return fmt.Errorf("%w by the user %s", ErrTaken, holder.ID)
+	default: // Either person's leaving would otherwise evict the other's devices.
+		return checkFree(name, inUse, fmt.Errorf("%w: %s was renamed, but is still enrolled in Lockbox as %s", ErrTaken, holder.UserName, name))
+	}
+}
+
+// checkReleased fails while a leaver's suspension holds devices.
+func (d *Directory) checkReleased(leaver *record, inUse map[string]bool) error {
+	for _, n := range leaver.Names {
+		if n.Pending == 0 && !d.staff.IsSuspended(n.Name) {
+			continue
+		} else if err := checkFree(n.Name, inUse, errLeavers(n.Name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishNames tells sign-on, by way of the register, of those who have been renamed, if there are any and it may.
+func (d *Directory) publishNames(may func() bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.renamed) == 0 || !may() {
+		return nil
+	}
+	var people [][]org.Enrollee
+	for _, place := range slices.Sorted(maps.Keys(d.renamed)) {
+		r := d.people.records[place]
+		var names []org.Enrollee
+		for _, n := range r.Names {
+			names = append(names, org.Enrollee{Name: n.Name, Key: sha256.Sum256([]byte("lockbox person\x00" + cmp.Or(r.Known, r.ID)))})
+		}
+		people = append(people, names)
+	}
+	err := d.staff.Name(people...)
+	if err == nil {
+		clear(d.renamed)
+	}
+	return err
+}
