@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/signal"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lockbox/internal/base/must"
@@ -79,6 +81,7 @@ type lifetime struct {
 	// running ends when the device is to stop.
 	running context.Context
 	stop    context.CancelFunc
+	signals chan os.Signal // has one before running ends
 	// open ends when the device is to lock or stop.
 	open        context.Context
 	lock        context.CancelFunc
@@ -98,7 +101,9 @@ type lifetime struct {
 func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	l := &lifetime{cfg: cfg, running: ctx, stop: stop}
+	l := &lifetime{cfg: cfg, running: ctx, stop: stop, signals: make(chan os.Signal, 1)}
+	signal.Notify(l.signals, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() { signal.Stop(l.signals) })
 	l.open, l.lock = context.WithCancel(ctx)
 	defer l.lock()
 	l.watching, l.stopWatching = context.WithCancel(context.Background())
@@ -195,7 +200,9 @@ func (l *lifetime) restart() error {
 	socket, _ := api.Bequeath(l.cfg.Home) // Without it the device only seems to be down for a moment.
 	l.stopWatching()
 	l.watcher.Wait()
-	if l.running.Err() != nil {
+	dieOfSignals()         // One that this image caught from now on would be lost with it.
+	signal.Stop(l.signals) // It waits for a signal that is being handed over.
+	if l.running.Err() != nil || len(l.signals) > 0 {
 		return nil
 	}
 	var err error
