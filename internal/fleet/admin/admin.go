@@ -99,9 +99,8 @@ func Open(cfg Config) (*Admin, error) {
 
 // Connect starts to keep the hubs and the ledger stocked from each other, and to enforce offboardings, until Close.
 func (a *Admin) Connect() {
-	a.pool.connect()
+	a.Attend()
 	a.logs.copying.Store(true)
-	a.pool.tasks.Go(func() { a.Staff.keepEnforcing(a.pool.ctx) })
 	a.pool.tasks.Go(func() { a.logs.keepCopying(a.pool.ctx) })
 }
 

@@ -16,6 +16,12 @@ func (a *Admin) ConfigFor(home string) Config {
 	return Config{Home: home, Secret: a.self.home.secret, Network: a.pool.network}
 }
 
+// Attend is Connect for a home that need not keep copies of others' evictions.
+func (a *Admin) Attend() {
+	a.pool.connect()
+	a.pool.tasks.Go(func() { a.Staff.keepEnforcing(a.pool.ctx) })
+}
+
 // AcceptInto is Accept, in a home of ConfigFor, for a file that must be from Appoint with some name and role. It returns the key.
 func (a *Admin) AcceptInto(home string, file []byte, name string, role org.Role) (string, error) {
 	k, _, err := parseInvitation(file)

@@ -46,6 +46,9 @@ func (lib *library) copyNews(ctx context.Context, partial *Partial) {
 // followFeeds copies what is new at the hubs that have just answered. The next call makes up for a failure.
 func (lib *library) followFeeds(ctx context.Context, partial *Partial) {
 	ledger, marks := lib.self.ledger, map[string]wire.FeedMark{}
+	if ledger.ownOnly {
+		return
+	}
 	before := ledger.feedMarks()
 	maps.Copy(marks, before)
 	sent := slices.Collect(maps.Values(before)) // Each hub knows its own.

@@ -32,7 +32,7 @@ func (k *keyring) of(t Token) (*admin.Admin, error) {
 		if err != nil {
 			return nil, refuse(http.StatusInternalServerError, "failed", "the key of the token %s cannot be opened: %v", t.Name, err)
 		}
-		a.Connect()
+		a.Attend()
 		k.open[t.Name] = a
 	}
 	return k.open[t.Name], nil
