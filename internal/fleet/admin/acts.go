@@ -1,8 +1,8 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -28,6 +28,8 @@ type Act struct {
 	Action string // such as "token.add"
 	Target string // empty for the fleet
 	Detail string
+	// At is when it was done, if not now. An act that is recorded again with the same time is told once.
+	At time.Time
 }
 
 // Record puts an act in the feed. It fails only if the act is malformed or cannot be saved:
@@ -35,8 +37,9 @@ type Act struct {
 func (f *Feed) Record(ctx context.Context, act Act) error { return f.pool.record(ctx, act) }
 
 func (p *hubPool) record(ctx context.Context, act Act) error {
+	at := cmp.Or(act.At, time.Now())
 	e := event.Event{
-		ID: event.IDOf(rand.Text()), Time: time.Now().Unix(),
+		ID: event.IDOf(p.self.cert.Name, at.UnixNano(), act.Action, act.Target, act.Detail), Time: at.Unix(),
 		Action: act.Action, Target: act.Target, Detail: act.Detail,
 	}
 	if err := e.CheckAct(); err != nil {

@@ -50,13 +50,18 @@ type Approval struct {
 	State      string    `json:"state"`
 	AnsweredBy string    `json:"answered_by,omitempty"`
 
-	notice *org.Notice
+	notice  *org.Notice
+	answers []*org.Notice
 }
 
 // A Subject is a person to offboard, or one of their devices to evict.
 type Subject struct {
 	User     string `json:"user"`
 	DeviceID string `json:"device_id,omitempty"`
+}
+
+func (s Subject) is(other Subject) bool {
+	return s.DeviceID == other.DeviceID && dossier.Fold(s.User) == dossier.Fold(other.User)
 }
 
 // Summary says what is asked, in a few words.
@@ -79,7 +84,10 @@ type Approvals struct {
 
 // Plan is PlanEvictions or PlanOffboarding for a request.
 func (ap *Approvals) Plan(ctx context.Context, a Approval) (*Plan, error) {
-	p, byUser := &Plan{Outcomes: make([]Outcome, len(a.Rows))}, map[string][]*Outcome{}
+	p, byUser := &Plan{Outcomes: make([]Outcome, len(a.Rows)), asked: a.notice.Time}, map[string][]*Outcome{}
+	for _, answer := range a.answers { // The author's clock may be fast.
+		p.asked = min(p.asked, answer.Time)
+	}
 	for i, s := range a.Rows {
 		p.Outcomes[i] = Outcome{Line: i + 1, User: s.User, Device: s.DeviceID}
 		byUser[dossier.Fold(s.User)] = append(byUser[dossier.Fold(s.User)], &p.Outcomes[i])
@@ -102,23 +110,50 @@ func (ap *Approvals) List(ctx context.Context) ([]Approval, error) {
 	}
 	all := []Approval{}
 	for _, r := range ap.self.register.Requests(time.Now()) {
-		n := r.Notice
-		a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n}
-		for _, row := range n.Users {
-			s := Subject{User: row.Name}
-			if !a.Offboards {
-				s.DeviceID = circle.DeviceID(row.Key).String()
-			}
-			a.Rows = append(a.Rows, s)
-		}
-		if r.Answer != nil {
-			if a.State, a.AnsweredBy = Granted, r.Answer.Admin.Name; r.Answer.Kind == org.Refused {
-				a.State = Declined
-			}
-		}
-		all = append(all, a)
+		all = append(all, approvalOf(r))
 	}
 	return all, partial.Err()
+}
+
+func approvalOf(r register.Request) Approval {
+	n := r.Notice
+	a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n, answers: r.Answers}
+	for _, row := range n.Users {
+		s := Subject{User: row.Name}
+		if !a.Offboards {
+			s.DeviceID = circle.DeviceID(row.Key).String()
+		}
+		a.Rows = append(a.Rows, s)
+	}
+	if r.Answer != nil {
+		if a.State, a.AnsweredBy = Granted, r.Answer.Admin.Name; r.Answer.Kind == org.Refused {
+			a.State = Declined
+		}
+	}
+	return a
+}
+
+// Refusal returns this admin's last request for a subject if that was refused, and otherwise the zero value.
+func (ap *Approvals) Refusal(ctx context.Context, s Subject) (Approval, error) {
+	last := func() Approval {
+		for _, r := range ap.self.register.Requests(time.Now()) {
+			if r.Notice.Admin.Key != ap.self.cert.Key {
+				continue
+			} else if a := approvalOf(r); slices.ContainsFunc(a.Rows, s.is) {
+				return a
+			}
+		}
+		return Approval{}
+	}
+	if last().State == Awaited {
+		if _, err := ap.pool.consult(ctx); err != nil {
+			return Approval{}, err
+		}
+	}
+	if a := last(); a.State == Declined {
+		return a, nil
+	}
+	return Approval{}, nil
 }
 
 // requestID is the whole digest, so that nobody can make two requests that pass for each other.
@@ -179,7 +214,8 @@ func (ap *Approvals) CarryOut(ctx context.Context, a Approval, p *Plan) error {
 // Answer signs the answer for which Find returned a request. An approval lifts this admin's
 // limit for its rows, and the caller then evicts or offboards them. The error may be an *Unheard.
 func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKind) error {
-	if a.AnsweredBy != ap.self.cert.Name {
+	own := func(n *org.Notice) bool { return n.Kind == answer && n.Admin.Key == ap.self.cert.Key }
+	if a.State != Declined && !slices.ContainsFunc(a.answers, own) {
 		notice := org.Statement{Kind: answer, Time: time.Now().Unix(), Request: a.notice.ID}
 		if err := ap.self.register.Take(notice.SignAsAdmin(ap.self.cert, ap.self.key)); err != nil {
 			return err
@@ -256,6 +292,7 @@ func (b base) spendOrTry(ctx context.Context, rows []org.Enrollee, trial bool) e
 
 // request files some rows for a second admin, unless they are waiting already.
 func (b base) request(ctx context.Context, rows []org.Enrollee, reason string) error {
+	_ = b.pool.announce(ctx) // An earlier one may just have been answered. If no hub says, none can be asked either.
 	held, earlier := &Held{Reason: reason}, b.self.register.Requests(time.Now())
 	for part := range slices.Chunk(rows, requestRows) {
 		notice := org.Statement{Kind: org.Requested, Time: time.Now().Unix(), Users: part}

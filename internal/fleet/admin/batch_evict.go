@@ -27,6 +27,8 @@ type Plan struct {
 
 	mu     sync.Mutex // guards Partial while the plan is made
 	byUser [][]*Outcome
+	// asked dates a request, which may remove again what was last removed before then. A list has no date.
+	asked int64
 }
 
 // PlanEvictions finds the device of each row of a list. It changes nothing.
@@ -45,7 +47,7 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 func (ev *Evictor) plan(ctx context.Context, p *Plan) error {
 	return p.eachUser(ctx, ev.logs, p.byUser, func(ctx context.Context, rows []*Outcome, found lookup) error {
 		if found.err == nil {
-			ev.planRows(ctx, rows, found.views, found.partial)
+			ev.planRows(ctx, rows, found.views, found.partial, p.asked)
 			return nil
 		}
 		for _, o := range rows {
@@ -56,13 +58,13 @@ func (ev *Evictor) plan(ctx context.Context, p *Plan) error {
 }
 
 // planRows plans one user's rows, and warns of what they would do together.
-func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial) {
+func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial, asked int64) {
 	ev.logs.addLoss(views...)
 	var going []string
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
 		t, err := ev.logs.pick(ctx, o.User, o.Device, views, partial)
-		if err == nil && t.rejoined() {
+		if err == nil && t.rejoined() && asked <= removedAt(t.Log, t.device.ID) {
 			err = fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", o.Device)
 		}
 		if err != nil {
@@ -124,7 +126,7 @@ func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
 		for _, o := range rows {
 			again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
 		}
-		ev.planRows(ctx, again, found.views, found.partial)
+		ev.planRows(ctx, again, found.views, found.partial, p.asked)
 		for i, o := range rows {
 			if again[i].Result == Bad {
 				o.Result, o.Error = Bad, again[i].Error

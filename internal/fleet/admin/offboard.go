@@ -40,9 +40,8 @@ type Leaver struct {
 	NeedsApproval bool   `json:"needs_approval,omitempty"`
 	Earlier       string `json:"earlier_offboarding,omitempty"`
 
-	circles  [][32]byte
-	shutOut  bool // an offboarding covers every enrolment
-	returned bool // enrolled again after one
+	circles [][32]byte
+	shutOut bool // an offboarding covers every enrolment
 }
 
 // Grave returns the warnings on which a confirmation rests.
@@ -124,7 +123,7 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 		}
 	}
 	last, returned := st.lastOffboarding(user)
-	l.returned, l.shutOut = returned, last != nil && !returned && last == endings[len(endings)-1]
+	l.shutOut = last != nil && !returned && last == endings[len(endings)-1]
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
 	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
 	l.Already = l.Signed && l.Pending == 0 && !partial.couldHideACircle()
@@ -262,12 +261,12 @@ func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, er
 func (st *Staff) plan(ctx context.Context, p *Plan) error {
 	return p.eachUser(ctx, st.logs, p.byUser, func(_ context.Context, rows []*Outcome, found lookup) error {
 		l, err := st.leaverOf(rows[0].User, found)
-		switch {
+		switch last, returned := st.lastOffboarding(rows[0].User); {
 		case errors.Is(err, errStranger) || IsPartial(err):
 			rows[0].fail(err)
 		case err != nil:
 			return err
-		case l.returned:
+		case returned && p.asked <= last.Time:
 			rows[0].fail(fmt.Errorf("%q was offboarded and has been enrolled again: if they have left again, offboard them by name", l.User))
 		default:
 			if rows[0].Result, rows[0].Leaver, rows[0].Warnings = Planned, l, l.Warnings; l.Already {

@@ -113,7 +113,7 @@ func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, par
 	case t.device.State == circle.Member:
 		return false
 	case partial != nil:
-		return byName || 2*len(partial.Absent) >= partial.Hubs
+		return byName && !lib.allInTouch(t, partial) || 2*len(partial.Absent) >= partial.Hubs
 	case !byName || len(t.online) > 0:
 		return false
 	}
@@ -123,4 +123,16 @@ func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, par
 	}
 	lost := m.since() > removedAt(t.Log, t.device.ID) || t.LastContact(t.device.ID) == 0
 	return err != nil || lost && !slices.ContainsFunc(t.Log.Members(), func(d circle.Device) bool { return t.LastContact(d.ID) >= max(m.since(), 1) })
+}
+
+// allInTouch reports whether every device that could have admitted another of the target's user is connected to a hub that has answered.
+func (lib *library) allInTouch(t target, partial *Partial) bool {
+	out, members := removedAt(t.Log, t.device.ID), t.Log.Members()
+	silent := func(d circle.Device) bool {
+		if d.State == circle.Member {
+			return !slices.Contains(t.online, d.ID)
+		}
+		return d.ID != t.device.ID && removedAt(t.Log, d.ID) >= out
+	}
+	return len(members) > 0 && !slices.ContainsFunc(t.Log.Devices(), silent) && len(lib.spareEnrolments(t.User(), []*view{t.view})) == 0 && !partial.couldHideACircle()
 }

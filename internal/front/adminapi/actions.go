@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -19,7 +21,7 @@ type route struct {
 	about            string
 	params           []param
 	answer           any // a value of the type that it answers with
-	// A GET has read, and a POST has act. One with neither is mounted elsewhere.
+	// A GET has read, and a POST has act.
 	read func(*call) (any, error)
 	act  func(*call) (*result, error)
 }
@@ -29,6 +31,7 @@ type actions struct {
 	*Server
 	keyring
 	byKey, bySubject turns
+	counting         singleflight.Group
 }
 
 // A call is one request, checked.
@@ -40,15 +43,13 @@ type call struct {
 	attempt *attempt
 }
 
-// MountActions adds the console's actions, and their description. They read as a, which is
+// MountActions adds the routes, and their description. They read as a, which is
 // connected, and sign with each token's own key.
 func (s *Server) MountActions(a *admin.Admin) error {
 	all := &actions{Server: s, keyring: keyring{own: a, store: s.tokens, open: map[string]*admin.Admin{}}}
 	s.vet = all.check
 	for _, r := range routes() {
-		if r.read != nil || r.act != nil {
-			s.Handle(r.method+" "+r.path, r.need, all.handler(r))
-		}
+		s.Handle(r.method+" "+r.path, r.need, all.handler(r))
 	}
 	description := describe(routes())
 	s.HandlePublic("GET "+descriptionPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, description) }))

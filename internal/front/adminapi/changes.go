@@ -80,14 +80,32 @@ func (c *call) identify() (*admin.Admin, *admin.Preview, error) {
 	return a, preview, err
 }
 
+// settle fixes what a request is for, and refuses one that may be a late repeat. Nothing is left to refuse if the target is out.
+func (c *call) settle(a *admin.Admin, target aim, out bool) error {
+	if out {
+		return c.attempt.take(target)
+	}
+	refused, err := a.Approvals.Refusal(c.ctx, admin.Subject{User: target.User, DeviceID: target.Device})
+	target.Refused = refused.ID
+	switch first := c.attempt.firstAim(target); {
+	case err != nil:
+		return err
+	case target.After != "" && target.After != first.After:
+		return refuse(http.StatusConflict, "returned", "that has been done before, and the device or person has since come back: to do it again, send a new %s", keyHeader)
+	case target.Refused != "" && target.Refused != first.Refused:
+		return refuse(http.StatusConflict, "refused", "%s has refused that, as request %s: to ask again, send a new %s", refused.AnsweredBy, refused.ID, keyHeader)
+	}
+	return c.attempt.take(target)
+}
+
 func (c *call) evict() (*result, error) {
 	a, p, err := c.identify()
 	if err != nil {
 		return nil, err
 	}
-	d := p.Target
-	if d.State != circle.Evicted.String() {
-		if err := c.attempt.take(aim{d.User, d.ID, p.Earlier}); err != nil {
+	d, out := p.Target, p.Target.State == circle.Evicted.String()
+	if !out || !p.Doubtful {
+		if err := c.settle(a, aim{User: d.User, Device: d.ID, After: p.Earlier}, out); err != nil {
 			return nil, err
 		}
 	}
@@ -99,8 +117,9 @@ func (c *call) evict() (*result, error) {
 		res.Evictions = nil
 	case e.State == admin.Pending:
 		err = admin.ErrPending
-	case p.Doubtful && d.State == circle.Evicted.String():
-		err = refuse(http.StatusServiceUnavailable, "no_hub", "%s's %s (%.16s) seems to be evicted already, but the hubs cannot be sure that it has not come back, or been replaced under that name: send this again when all of them answer", d.User, d.Name, d.ID)
+	case p.Doubtful && out:
+		doubt := refuse(http.StatusServiceUnavailable, "no_hub", "%s's %s (%.16s) seems to be evicted already, but the hubs cannot be sure that it has not come back, or been replaced under that name: send this again when all of them answer, or give its id", d.User, d.Name, d.ID)
+		doubt.Candidates, err = []admin.Device{d}, doubt
 	case p.Doubtful:
 		res.Outcome, res.Message = incomplete, res.Message+" It had left, and if another device has that name now, that one is NOT evicted."
 		return &res, nil
@@ -123,8 +142,8 @@ func (c *call) leaver() (*admin.Admin, *admin.Leaver, error) {
 func (c *call) offboard() (*result, error) {
 	defer c.bySubject.wait(dossier.Fold(c.in["user"]))()
 	a, l, err := c.leaver()
-	if err == nil && !a.Staff.IsOffboarded(l.User) {
-		err = c.attempt.take(aim{User: l.User, After: l.Earlier})
+	if err == nil {
+		err = c.settle(a, aim{User: l.User, After: l.Earlier}, a.Staff.IsOffboarded(l.User))
 	}
 	if err != nil {
 		return nil, err

@@ -6,26 +6,22 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"lockbox/internal/fleet/admin"
 )
 
 const countWait = time.Minute
 
-// MountMetrics adds the route of the fleet's counts, in Prometheus's text format. Callers that overlap share a count.
-func (s *Server) MountMetrics(fleet *admin.Fleet) {
-	var counting singleflight.Group
-	s.Handle("GET /v1/metrics", Auditor, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		counts, err, _ := counting.Do("", func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), countWait)
-			defer cancel()
-			return fleet.Alerts(ctx)
-		})
-		if err != nil {
-			unread(err).write(w)
-			return
-		}
+// metrics gives the fleet's counts, in Prometheus's text format. Callers that overlap share a count.
+func (c *call) metrics() (any, error) {
+	counts, err, _ := c.counting.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), countWait)
+		defer cancel()
+		return c.own.Fleet.Alerts(ctx)
+	})
+	if err != nil {
+		return nil, notTheCallers(err)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		a := counts.(*admin.Alerts)
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		for _, gauge := range []struct {
@@ -43,5 +39,5 @@ func (s *Server) MountMetrics(fleet *admin.Fleet) {
 		} {
 			_, _ = fmt.Fprintf(w, "# HELP lockbox_fleet_%[1]s %s\n# TYPE lockbox_fleet_%[1]s gauge\nlockbox_fleet_%[1]s %[3]d\n", gauge.name, gauge.help, gauge.value)
 		}
-	}))
+	}), nil
 }

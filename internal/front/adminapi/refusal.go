@@ -17,7 +17,7 @@ import (
 type refusal struct {
 	Code       string         `json:"code"`
 	Message    string         `json:"error"`
-	Candidates []admin.Device `json:"candidates,omitempty" doc:"With the code ambiguous: the devices that could be meant."`
+	Candidates []admin.Device `json:"candidates,omitempty" doc:"With the code ambiguous, and at times no_hub: the devices that could be meant."`
 	status     int
 }
 
@@ -52,6 +52,15 @@ func refusalOf(err error) *refusal {
 		r.status, r.Code = http.StatusInternalServerError, "failed"
 	default:
 		r.status, r.Code = http.StatusConflict, "refused"
+	}
+	return r
+}
+
+// notTheCallers is refusalOf for a request that cannot have been wrong.
+func notTheCallers(err error) *refusal {
+	r := refusalOf(err)
+	if r.status < http.StatusInternalServerError {
+		r.status, r.Code = http.StatusInternalServerError, "failed"
 	}
 	return r
 }

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,9 +39,10 @@ type attempt struct {
 
 // An aim is one stay of a device in its circle, or of a person in the organisation.
 type aim struct {
-	User   string `json:"user"`
-	Device string `json:"device,omitempty"`
-	After  string `json:"after,omitempty"` // the eviction or offboarding from which they have returned
+	User    string `json:"user"`
+	Device  string `json:"device,omitempty"`
+	After   string `json:"after,omitempty"`   // the eviction or offboarding from which they have returned
+	Refused string `json:"refused,omitempty"` // the token's last request for this, if that was refused
 }
 
 // attemptOf returns what earlier tries of a request have left.
@@ -68,18 +70,21 @@ func attemptOf(home disk.Dir, r *http.Request, in input) (*attempt, error) {
 	return a, nil
 }
 
-// take settles what a request is for, and refuses one that may be a late repeat.
-func (a *attempt) take(target aim) error {
-	switch {
-	case a.file == "" && target.After != "":
-		return refuse(http.StatusConflict, "returned", "that has been done before, and the device or person has since come back: to do it again, send a new %s", keyHeader)
-	case a.Aim == nil:
-		a.Aim = &target
-		return a.save()
-	case a.Aim.After != target.After:
-		return refuse(http.StatusConflict, "returned", "since this request was first sent, the device or person has been removed and has come back: to do it again, send a new %s", keyHeader)
+// firstAim returns how the target stood at the first try. A request with no key may be as old as any.
+func (a *attempt) firstAim(target aim) aim {
+	if a.file == "" {
+		return aim{}
 	}
-	return nil
+	return *cmp.Or(a.Aim, &target)
+}
+
+// take keeps the aim of the first try.
+func (a *attempt) take(target aim) error {
+	if a.Aim != nil {
+		return nil
+	}
+	a.Aim = &target
+	return a.save()
 }
 
 func (a *attempt) save() error {

@@ -87,7 +87,7 @@ func routes() []route {
 		id: "refuseRequest", method: post, path: "/v1/requests/{id}/refuse", need: Helpdesk, act: (*call).decline,
 		about: "Turn a request down. A helpdesk can only take back its own.",
 	}, {
-		id: "readEvents", method: get, path: "/v1/events", need: Auditor, answer: admin.EventPage{},
+		id: "readEvents", method: get, path: "/v1/events", need: Auditor, read: (*call).events, answer: admin.EventPage{},
 		about: "Read the next part of the feed of events.",
 		params: []param{
 			{name: "cursor", about: "From the last answer. With none, the feed is read from its start."},
@@ -95,7 +95,7 @@ func routes() []route {
 			{name: "wait", about: "How many seconds to wait for an event, if there is none.", max: longestEventsWait},
 		},
 	}, {
-		id: "getMetrics", method: get, path: "/v1/metrics", need: Auditor, answer: media{"text/plain"},
+		id: "getMetrics", method: get, path: "/v1/metrics", need: Auditor, read: (*call).metrics, answer: media{"text/plain"},
 		about: "Count what needs attention, for Prometheus.",
 	}}
 }

@@ -59,8 +59,6 @@ func (w *world) start() {
 	a.Connect()
 	w.server = NewServer(TokensIn(w.Home), slog.New(slog.DiscardHandler))
 	w.Check(w.server.MountActions(a))
-	w.server.MountEvents(a.Feed)
-	w.server.MountMetrics(a.Fleet)
 	ctx, cancel := context.WithCancel(w.t.Context())
 	var jobs sync.WaitGroup
 	for _, job := range w.server.jobs {

@@ -83,9 +83,3 @@ func (e *env) printAdminEvent(event admin.Event) error {
 	e.printf("%s  %-16s  %s", text.Time(event.Time.Local()), event.Action, strings.Join(words, " "))
 	return e.unwritten
 }
-
-func mountFeed(_ context.Context, s serving) error {
-	s.MountEvents(s.admin.Feed)
-	s.MountMetrics(s.admin.Fleet)
-	return nil
-}

@@ -30,7 +30,6 @@ func (c *adminServeCmd) parts() []func(context.Context, serving) error {
 	return []func(context.Context, serving) error{
 		c.mountActions,
 		c.mountSignOn,
-		mountFeed,
 		c.mountDirectory,
 	}
 }

@@ -120,6 +120,6 @@ func (c *adminTokensRevokeCmd) Run(ctx context.Context, e *env) error {
 		default:
 			e.notef("Its key stays in this home. To end that too, run `lockbox admin revoke %s` with the root key.", c.Name)
 		}
-		return cmp.Or(err, shown, a.Feed.Record(ctx, admin.Act{Action: "token.revoke", Target: "token:" + c.Name}))
+		return cmp.Or(err, shown, a.Feed.Record(ctx, admin.Act{Action: "token.revoke", Target: "token:" + c.Name, At: token.Revoked}))
 	})
 }

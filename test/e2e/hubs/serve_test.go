@@ -34,6 +34,10 @@ func TestATokenWorksUntilItIsRevoked(t *testing.T) {
 	}
 	server.Run("admin", "tokens", "revoke", "tickets")
 	expect(token, http.StatusUnauthorized)
+	server.Run("admin", "tokens", "revoke", "tickets")
+	if events := server.Run("admin", "events"); strings.Count(events, "token.revoke") != 1 {
+		t.Errorf("a token that was revoked twice gives:\n%s", events)
+	}
 }
 
 // The server runs in an auditor's home, and one hub is down.

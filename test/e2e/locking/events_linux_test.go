@@ -116,7 +116,7 @@ func TestTheAPIGivesEventsAndTheFleetsCounts(t *testing.T) {
 		t.Helper()
 		o.Eventually("the feed has "+action, func() error {
 			var page admin.EventPage
-			status, body := server.Call(token, "GET", "/v1/events?limit=1&wait=2&cursor="+cursor, "")
+			status, body := server.Call(token, "GET", "/v1/events?limit=1&wait=2"+strings.TrimSuffix("&cursor="+cursor, "&cursor="), "")
 			if status != http.StatusOK || json.Unmarshal([]byte(body), &page) != nil || len(page.Events) > 1 {
 				t.Fatalf("the answer is %d %s", status, body)
 			} else if cursor = page.Cursor; len(page.Events) == 0 || page.Events[0].Action != action || page.Events[0].Target != target {

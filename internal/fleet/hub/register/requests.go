@@ -73,8 +73,11 @@ func (l *lists) stands(request *org.Notice, now time.Time) bool {
 	return !l.revoked[request.Admin.Key] && now.Sub(time.Unix(request.Time, 0)).Abs() < requestLife
 }
 
-// A Request is a notice of kind Requested, with its answer or nil.
-type Request struct{ Notice, Answer *org.Notice }
+// A Request is a notice of kind Requested, with the answer that counts or nil, and all that have been given.
+type Request struct {
+	Notice, Answer *org.Notice
+	Answers        []*org.Notice
+}
 
 // Requests returns those of the last week whose authors are not revoked, the newest first.
 func (r *Register) Requests(now time.Time) (requests []Request) {
@@ -84,7 +87,7 @@ func (r *Register) Requests(now time.Time) (requests []Request) {
 		if n.Time < now.Add(-requestLife).Unix() {
 			break
 		} else if r.lists.stands(n, now) {
-			requests = append(requests, Request{n, r.lists.roles.answer(n)})
+			requests = append(requests, Request{n, r.lists.roles.answer(n), slices.Clone(r.lists.roles.answers[n.ID])})
 		}
 	}
 	return requests
