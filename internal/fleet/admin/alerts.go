@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,9 +17,10 @@ import (
 type Alerts struct {
 	Devices, Online int
 	OpenEvictions   int
-	Unsynced        int // members that have the only copy of a file
-	Unsealed        int // members that an eviction is not known to seal
-	Hubs, Absent    int // those listed, and those that are not in the counts
+	Unsynced        int       // members that have the only copy of a file
+	Unsealed        int       // members that an eviction is not known to seal
+	Hubs, Absent    int       // those listed, and those that are not in the counts
+	Forgotten       time.Time // when the hubs lost their records, if circles may still be missing
 }
 
 // Alerts counts each circle once, as far as the hubs that answer know it.
@@ -46,6 +48,9 @@ func (fl *Fleet) Alerts(ctx context.Context) (*Alerts, error) {
 	}
 	for _, part := range h.parts {
 		a.Devices, a.Online, a.Unsynced = a.Devices+part.Members, a.Online+part.Online, a.Unsynced+part.Sifted[0].Members
+	}
+	if lost := fl.logs.addUnheard(ctx, h.partial, func() []*wire.Counts { return h.parts }); lost != nil {
+		a.Forgotten = lost.Forgotten
 	}
 	a.Hubs, a.Absent = len(fl.lists.Hubs().Hubs), max(silent, len(cmp.Or(partial, &Partial{}).Absent))
 	return a, nil

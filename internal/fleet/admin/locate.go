@@ -70,7 +70,7 @@ func (ev *Evictor) Locate(ctx context.Context, c Clue) ([]Device, error) {
 	found := ev.logs.lookUp(ctx, users)
 	ev.logs.addAllSeals(ctx, found)
 	for _, l := range found {
-		if partial = cmp.Or(l.partial, partial); l.err != nil { // Leaving a claimant out would make another look like the only one.
+		if partial = partial.orWorse(l.partial); l.err != nil { // Leaving a claimant out would make another look like the only one.
 			return nil, l.err
 		} else if c.User != "" && c.Device != "" {
 			devices = append(devices, describeAll(matches(l.views, c.Device))...)
@@ -81,6 +81,17 @@ func (ev *Evictor) Locate(ctx context.Context, c Clue) ([]Device, error) {
 		}
 	}
 	return sortedDevices(devices), partial.Err()
+}
+
+// forgetful reports whether the hubs may have lost a circle.
+func (p *Partial) forgetful() bool { return p != nil && !p.Forgotten.IsZero() }
+
+// orWorse returns a later view's Partial, if there is one and p hides no circle.
+func (p *Partial) orWorse(later *Partial) *Partial {
+	if p.forgetful() || p.couldHideACircle() {
+		return p
+	}
+	return cmp.Or(later, p)
 }
 
 func describeAll(targets []target) (devices []Device) {
@@ -107,13 +118,22 @@ func (ev *Evictor) owners(ctx context.Context, m *wire.Locate) (users []string, 
 		}
 	}
 	slices.Sort(users)
-	return slices.Compact(users), absent(ev.lists.Hubs(), replies), nil
+	if partial = absent(ev.lists.Hubs(), replies); len(users) == 0 || m.Serial != "" {
+		partial = ev.logs.askUnheard(ctx, partial)
+	}
+	return slices.Compact(users), partial, nil
 }
 
 // Identify is Preview for a clue. As with names, it never chooses between two devices, even if one is out already.
 func (ev *Evictor) Identify(ctx context.Context, c Clue) (*Preview, error) {
 	if c.User != "" && c.Device != "" && c.Serial == "" {
-		return ev.Preview(ctx, c.User, c.Device)
+		p, err := ev.Preview(ctx, c.User, c.Device)
+		if IsNotFound(err) && len(ev.self.register.Entries(c.User)) > 0 {
+			if lost := ev.logs.askUnheard(ctx, nil); lost.forgetful() {
+				err = fmt.Errorf("no device %q of %q was found, but %w", c.Device, c.User, lost)
+			}
+		}
+		return p, err
 	}
 	devices, err := ev.Locate(ctx, c)
 	partial, err := SplitPartial(err)
@@ -142,7 +162,7 @@ func (c Clue) settledBy(devices []Device, partial *Partial) error {
 		return &Ambiguous{fmt.Errorf("several devices claim %s: give the user and id of %s", what, nameEach(devices)), devices}
 	case c.Serial != "" && d.Serial != dossier.Serial(c.Serial):
 		return &Ambiguous{fmt.Errorf("%s had %s, but has since reported %q, so it may be on another machine: if you mean it, give its id", nameEach(devices), what, d.Serial), devices}
-	case c.Serial != "" && partial.couldHideACircle():
+	case c.Serial != "" && (partial.couldHideACircle() || partial.forgetful()):
 		return fmt.Errorf("another device may claim %s, since %w; if you mean %s, give its id", what, partial, nameEach(devices))
 	}
 	return nil

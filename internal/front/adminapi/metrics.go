@@ -22,7 +22,10 @@ func (c *call) metrics() (any, error) {
 		return nil, notTheCallers(err)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		a := counts.(*admin.Alerts)
+		a, lost := counts.(*admin.Alerts), 0
+		if !a.Forgotten.IsZero() {
+			lost = 1
+		}
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 		for _, gauge := range []struct {
 			name  string
@@ -36,6 +39,7 @@ func (c *call) metrics() (any, error) {
 			{"unsealed_devices", a.Unsealed, "Members that an eviction is not known to seal."},
 			{"hubs", a.Hubs, "Listed hubs."},
 			{"absent_hubs", a.Absent, "Hubs that are not in these counts."},
+			{"records_lost", lost, "1 if the hubs have lost their records, so that these counts may lack sleeping circles."},
 		} {
 			_, _ = fmt.Fprintf(w, "# HELP lockbox_fleet_%[1]s %s\n# TYPE lockbox_fleet_%[1]s gauge\nlockbox_fleet_%[1]s %[3]d\n", gauge.name, gauge.help, gauge.value)
 		}

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -129,5 +130,39 @@ func TestTheFeedAndTheMetricsCheckTheirInput(t *testing.T) {
 			w.call("auditor", "GET /v1/"+path).is(400, "bad_request")
 		}
 		w.call("auditor", "GET /v1/events?cursor=00").is(400, "bad_cursor")
+	})
+}
+
+func TestEmptiedHubsDoNotDenyASleepingCircle(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		ann, bob := w.Circle("ann", "laptop")[0], w.Circle("bob", "tablet")[0]
+		w.giveSerial(ann, "PF3K1")
+		w.giveSerial(bob, "PF3K2")
+		w.call("auditor", "GET /v1/metrics").is(200, "records_lost 0\n")
+		ann.Stop()
+		w.Pass(time.Minute)
+		for _, h := range w.Hubs {
+			h.Stop()
+		}
+		for _, h := range w.Hubs {
+			h.Empty()
+			h.Start()
+		}
+		w.Pass(time.Minute)
+		w.call("auditor", "GET /v1/metrics").is(200, "records_lost 1\n")
+		w.call("auditor", "GET /v1/devices?serial=PF3K1").is(200, "records_lost")
+		for _, body := range []string{`"serial":"PF3K1"`, `"serial":"PF3K2"`, `"device":"` + ann.ID.String() + `"`, `"user":"ann","device":"laptop"`} {
+			w.call("helpdesk", "POST /v1/evictions {"+body+"}").is(503, "lost their records")
+		}
+		w.call("helpdesk", evict("eve", "laptop")).is(404)
+		w.call("helpdesk", `POST /v1/evictions {"device":"`+bob.ID.String()+`"}`).is(200)
+		w.Check(w.Admin.Operator.Vouch(t.Context(), must.Get(w.Admin.Operator.Loss(t.Context()))))
+		w.call("auditor", "GET /v1/metrics").is(200, "records_lost 0\n")
+		w.call("helpdesk", `POST /v1/evictions {"serial":"PF3K1"}`).is(404)
+
+		w.Pass(2 * time.Minute)
+		if copies := must.Get(filepath.Glob(TokensIn(w.Home).KeyHome("admin") + "/ledger/*-*")); len(copies) > 0 {
+			t.Errorf("a token that has done nothing has fetched %q", copies)
+		}
 	})
 }

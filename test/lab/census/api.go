@@ -54,6 +54,11 @@ func (r *Run) api(ctx context.Context, program string) error {
 		}
 		return err
 	}
+	began := time.Now() // A new token's home first fetches the register.
+	if err := call(http.MethodGet, "offboardings/preview?user="+user(r.evicted), "", user(r.evicted)); err != nil {
+		return err
+	}
+	fmt.Fprintf(r.out, "  %-36s %7.3f s\n", "a new token's first preview", time.Since(began).Seconds())
 	for _, state := range []string{"", ", a hub down"} {
 		for _, c := range [][3]string{
 			{http.MethodGet, "devices?serial=SERIAL"}, {http.MethodGet, "devices?user=USER"}, {http.MethodGet, "users?q=USER"},
