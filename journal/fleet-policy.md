@@ -30,3 +30,14 @@ A device with an allowance tells the hubs how much is left at each unlock, and u
 
 A build from a clone called itself `v0.0.0-…`, which is below every release. It now gives the source's release, with the commit as build metadata.
 Releases 0.2.0 and 0.2.1 look alike when they unlock, so the least version starts at 0.3.0. It cannot pass the admin's own, since `3.0` for `0.3` would lock the fleet.
+
+## What a test from the manual found
+
+| Fault | Now |
+|---|---|
+| A hub that was down while the limit rose from 0 came back alone. On its word a laptop erased a valid allowance, with too few hubs left to unlock it. | The device first asks all its keepers. Two must answer, so one of them granted the allowance. |
+| With hubs of 0.2.1 the command reported a limit of 7 days, and the hubs granted 60. | It refuses to tighten the policy. Loosening always works, since that may end a lock-out. |
+| Admins saw a cut allowance's old end until the device locked. | The device tells its keepers. |
+| An outdated device could not end its allowance, and its unlocks by it were recorded as refusals. | One rule covers both bounds: a hub grants whatever stays within an allowance that it knows. |
+
+For the first, keeping the newest notice on the device's disk was turned down. Advice lags, so a device can be granted a longer allowance before it hears that the limit has risen.

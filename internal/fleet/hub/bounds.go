@@ -17,9 +17,17 @@ func outdated(b org.Bounds) string {
 	return "your organisation " + b.VersionRule() + ": upgrade it on this device, and try again"
 }
 
-func tooLong(b org.Bounds) string { return "your organisation " + b.OfflineRule() }
+// outOfBounds returns nil if the fleet policy allows an unlock.
+func outOfBounds(b org.Bounds, m *wire.Unlock) *wire.Refusal {
+	if b.Outdates(m.Version) {
+		return wire.Refuse(wire.OutOfBounds, outdated(b))
+	} else if time.Duration(m.Offline)*time.Second > b.MaxOffline {
+		return wire.Refuse(wire.OutOfBounds, "your organisation "+b.OfflineRule())
+	}
+	return nil
+}
 
-// restates reports whether an unlock only tells of an allowance that the home was given earlier.
+// restates reports whether an unlock only tells of, shortens or ends an allowance that the home was given earlier.
 // Refusing that would not end it: the home would unlock by itself, and the hub have no record.
 func restates(m *wire.Unlock, a *share.Account) bool {
 	return !m.Noted && a.Offline > now() && time.Duration(m.Offline)*time.Second <= time.Until(a.Offline.Time())+allowanceDrift

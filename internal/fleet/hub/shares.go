@@ -104,7 +104,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	// A former keeper takes no part in accepting an eviction. If keepers lack their pieces, one may have been why.
 	vouched := r.placement().keeps(nil) || s.keepersVouch(ctx, m.Home)
 	release, refusal, inquire := &wire.Release{}, errNoPiece, false
-	bounds := s.register.Bounded().FleetBounds()
+	forbidden := outOfBounds(s.register.Bounded().FleetBounds(), m)
 	allowed := false // a suspended home has an allowance
 	var unrecorded error
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
@@ -123,11 +123,8 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case s.register.StandingOf(r.dossier().Log.Enrolment()).Suspended():
 			refusal, allowed = errSuspended, offline > 0 && e.Account.Offline > now()
 			return noteRefusal(&e.Account)
-		case bounds.Outdates(m.Version):
-			refusal = wire.Refuse(wire.OutOfBounds, outdated(bounds))
-			return false
-		case offline > bounds.MaxOffline && !restates(m, &e.Account):
-			refusal = wire.Refuse(wire.OutOfBounds, tooLong(bounds))
+		case forbidden != nil && !restates(m, &e.Account):
+			refusal = forbidden
 			return false
 		case verdict != sure || e.Doubted || !vouched:
 			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
@@ -156,10 +153,10 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 			release.Piece = e.Piece
 		}
 		s.noteOpening(&e.Account, &e.Account.Released, m.Spell)
-		if offline == 0 {
+		if end := share.At(time.Now().Add(offline)); offline == 0 {
 			e.Account.Offline = 0
-		} else if offline <= bounds.MaxOffline {
-			e.Account.Offline = share.At(time.Now().Add(offline))
+		} else if forbidden == nil || end < e.Account.Offline {
+			e.Account.Offline = end
 		}
 		if offline > 0 || release.Once { // The home keeps either on its disk.
 			e.Account.Seal = e.Account.Seal.Break(ticket.Generation)
@@ -347,10 +344,12 @@ func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
 			return wire.Refuse(wire.Denied, err.Error())
 		}
 	}
-	if bounds := s.register.Bounded().FleetBounds(); bounds.Outdates(m.Version) {
+	answer, bounded := &wire.Policy{}, s.register.Bounded()
+	if m.Bounds && bounded != nil {
+		answer.Bounds = bounded.Marshal()
+	} else if bounds := bounded.FleetBounds(); bounds.Outdates(m.Version) {
 		return wire.Refuse(wire.Denied, outdated(bounds))
 	}
-	answer := &wire.Policy{}
 	if policy := s.register.Policy(); policy != nil {
 		answer.Notice = policy.Marshal()
 	} else if !s.ready.Load() {

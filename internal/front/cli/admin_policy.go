@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -27,7 +28,9 @@ type policy struct {
 }
 
 func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
-	if asked := c.change(org.Bounds{}); asked.Check() != nil {
+	if c.MinVersion != nil && *c.MinVersion == "" { // As from a script's unset variable.
+		return usageError(errors.New("--min-version needs a version, or none"))
+	} else if asked := c.change(org.Bounds{}); asked.Check() != nil {
 		return usageError(asked.Check())
 	} else if asked.Outdates(version()) { // A slip of the finger would lock the whole fleet.
 		return usageError(fmt.Errorf("this program is Lockbox %s, so it cannot require %s: upgrade it first", version(), asked.MinVersion))
@@ -60,16 +63,16 @@ func (c *adminPolicyCmd) change(b org.Bounds) org.Bounds {
 
 // apply sets what is to be set, and in any case hears the hubs. The error may be a *admin.Partial.
 func (c *adminPolicyCmd) apply(ctx context.Context, a *admin.Admin) (err error) {
-	if c.Unlock != nil {
-		err = a.Locking.SetPolicy(ctx, *c.Unlock)
-	} else if c.DepotSize == nil {
+	if c.MinVersion != nil || c.MaxOffline != nil { // First, since older hubs get it refused.
+		err = a.Operator.SetBounds(ctx, c.change)
+	} else if c.Unlock == nil && c.DepotSize == nil {
 		_, err = a.Locking.Policy(ctx)
+	}
+	if _, failure := admin.SplitPartial(err); failure == nil && c.Unlock != nil {
+		err = cmp.Or(a.Locking.SetPolicy(ctx, *c.Unlock), err)
 	}
 	if _, failure := admin.SplitPartial(err); failure == nil && c.DepotSize != nil {
 		err = cmp.Or(a.Operator.SetDepotSize(ctx, int64(*c.DepotSize)), err)
-	}
-	if _, failure := admin.SplitPartial(err); failure == nil && (c.MinVersion != nil || c.MaxOffline != nil) {
-		err = cmp.Or(a.Operator.SetBounds(ctx, c.change), err)
 	}
 	return err
 }

@@ -61,6 +61,11 @@ func (b Bounds) Outdates(version string) bool {
 	return b.MinVersion != "" && semver.Compare(tagged(version), tagged(b.MinVersion)) < 0
 }
 
+// Tightens reports whether b forbids anything that some earlier bounds allow.
+func (b Bounds) Tightens(earlier Bounds) bool {
+	return b.MaxOffline < earlier.MaxOffline || b.Outdates(earlier.MinVersion)
+}
+
 // VersionRule words the least version, to follow "your organisation".
 func (b Bounds) VersionRule() string {
 	if b.MinVersion == "" {

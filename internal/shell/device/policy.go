@@ -248,9 +248,10 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		case <-ctx.Done():
 			return
 		}
+		var err error
 		m := l.advice.Load()
 		if m != nil {
-			l.heed(m.Bounds, hubs.List())
+			err = l.heed(ctx, hubs, m.Bounds)
 		}
 		retry = time.After(lastRetry)
 		if until := l.OfflineUntil(); !until.IsZero() { // The call erases an allowance that has ended.
@@ -259,14 +260,14 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		if m == nil {
 			continue
 		}
-		err := l.obey(ctx, hubs, m)
+		err = errors.Join(err, l.obey(ctx, hubs, m))
 		l.runs.Retell(m.Lacking)
 		pace.Poke(obeyed)
 		if hub.Changed(); err == nil {
 			l.advice.CompareAndSwap(m, &wire.Policy{Notice: m.Notice, Broken: m.Broken, Noted: m.Noted, Bounds: m.Bounds})
 		} else if ctx.Err() == nil {
 			if pause == firstRetry {
-				l.d.home.Logger.Warn("cannot leave the unlock share with every keeper yet", "error", err)
+				l.d.home.Logger.Warn("cannot yet do all that the organisation's policy calls for", "error", err)
 			}
 			retry, pause = time.After(pace.Jitter(pause)), min(2*pause, lastRetry)
 		}

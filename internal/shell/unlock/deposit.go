@@ -99,7 +99,7 @@ const reachTime = 500 * time.Millisecond
 // of a circle that is being founded, a keeper that would not take it gives a refusal. With
 // brief, it gives up early if no keeper even accepts a connection.
 func (h Hubs) Policy(ctx context.Context, version string, founding *circle.Log, brief bool) (newest *org.Notice, err error) {
-	ctx, cancel := context.WithTimeout(ctx, policyTime)
+	asking, cancel := context.WithTimeout(ctx, policyTime)
 	defer cancel()
 	var reached func()
 	if brief {
@@ -112,22 +112,8 @@ func (h Hubs) Policy(ctx context.Context, version string, founding *circle.Log, 
 	if founding != nil {
 		hello.Founding = founding.Since(nil)
 	}
-	type answer struct {
-		policy *wire.Policy
-		err    error
-	}
-	kept := keepers.Of(list, h.Home.Circle)
-	answers, needed := make(chan answer, len(kept)), share.Needed(list)
-	for _, hub := range kept {
-		go func() {
-			c, policy, err := wire.Open[wire.Policy](ctx, h.Network, org.NewKey(), hub, reached, hello, h.Learn)
-			if err == nil {
-				c.Close()
-			}
-			answers <- answer{policy, err}
-		}()
-	}
-	for range kept {
+	answers, needed := h.askKeepers(asking, list, hello, reached), share.Needed(list)
+	for range cap(answers) {
 		a := <-answers
 		if a.err != nil {
 			err = errors.Join(err, a.err)
@@ -143,7 +129,56 @@ func (h Hubs) Policy(ctx context.Context, version string, founding *circle.Log, 
 			return newest, nil
 		}
 	}
+	if h.List().Replaces(list) { // An enrolment's list may be from before the hubs had their present keys.
+		return h.Policy(ctx, version, founding, brief)
+	}
 	return newest, err
+}
+
+// Bounds returns the newest fleet policy, of one that is known and the keepers' own. It fails unless
+// enough of them answer for an unlock, and so one of three that has granted the home's allowance.
+func (h Hubs) Bounds(ctx context.Context, newest *org.Notice) (_ *org.Notice, err error) {
+	ctx, cancel := context.WithTimeout(ctx, policyTime)
+	defer cancel()
+	list := h.List()
+	hello := &wire.AskPolicy{Hubs: wire.ListDigest(list), Circle: h.Home.Circle, Bounds: true}
+	answers, needed := h.askKeepers(ctx, list, hello, nil), share.Needed(list)
+	for range cap(answers) {
+		a := <-answers
+		if a.err != nil {
+			err = errors.Join(err, a.err)
+			continue
+		}
+		if n, bad := org.ParseBounds(a.policy.Bounds, h.List()); bad == nil && n.Time > newest.Time {
+			newest = n
+		}
+		needed--
+	}
+	if needed > 0 {
+		return nil, err
+	}
+	return newest, nil
+}
+
+type policyAnswer struct {
+	policy *wire.Policy
+	err    error
+}
+
+// askKeepers returns a channel that will be filled, with an answer for each keeper.
+func (h Hubs) askKeepers(ctx context.Context, list *org.HubList, hello *wire.AskPolicy, reached func()) <-chan policyAnswer {
+	kept := keepers.Of(list, h.Home.Circle)
+	answers := make(chan policyAnswer, len(kept))
+	for _, hub := range kept {
+		go func() {
+			c, policy, err := wire.Open[wire.Policy](ctx, h.Network, org.NewKey(), hub, reached, hello, h.Learn)
+			if err == nil {
+				c.Close()
+			}
+			answers <- policyAnswer{policy, err}
+		}()
+	}
+	return answers
 }
 
 // tellRuns gives some hubs word of the device's runs, and returns those that have not taken it.

@@ -2,6 +2,7 @@ package locking
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -99,4 +100,74 @@ func TestAnOutdatedDeviceUnlocksOnceItIsUpgraded(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// awaitListedAllowance waits until admins see about so much left of the laptop's allowance.
+func (o *office) awaitListedAllowance(want time.Duration) {
+	o.t.Helper()
+	o.Eventually("the allowance is listed as "+want.String(), func() error {
+		var devices []admin.Device
+		o.Admin.JSON(&devices, "admin", "devices", "--unsealed")
+		if len(devices) != 1 || (time.Until(devices[0].OfflineUntil)-want).Abs() > time.Hour {
+			return fmt.Errorf("the unsealed devices are %+v", devices)
+		}
+		return nil
+	})
+}
+
+func TestAdminsSeeThatAnAllowanceIsCut(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	o.laptop.Run("unlock", "--offline-for", "60d")
+	o.Admin.Run("admin", "policy", "--max-offline", "48h")
+	o.awaitListedAllowance(48 * time.Hour)
+}
+
+func TestAHubThatIsBehindCutsNoAllowance(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	o.Admin.Run("admin", "policy", "--max-offline", "0")
+	o.stop(o.Hubs[0], o.desktop)
+	refuses(t, o.Admin, "partial", "admin", "policy", "--max-offline", "30d")
+	o.laptop.Run("unlock", "--offline-for", "30d")
+	o.stop(o.laptop, o.Hubs[1], o.Hubs[2])
+	o.start(o.Hubs[0], o.laptop)
+	o.Eventually("the laptop has that hub's word", func() error {
+		if o.laptop.Status().OfflineUntil.IsZero() {
+			t.Fatal("the allowance is gone")
+		} else if log := string(o.ReadFile("laptop.log")); !strings.Contains(log, "confirm the longest offline allowance") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	o.laptop.Run("lock")
+	o.unlocks(o.laptop)
+}
+
+func TestTheFleetPolicyWaitsForOldHubsAndLetsAnOldDeviceEndItsAllowance(t *testing.T) {
+	released := lastRelease(t)
+	w := proctest.New(t)
+	current := w.Binary
+	w.Binary = released
+	o := &office{World: w, Org: w.Org(1), t: t}
+	o.hire()
+	o.policy("hub", o.laptop, o.desktop)
+	o.awaitSeal(admin.Sealed)
+	o.laptop.Run("unlock", "--offline-for", "60d")
+
+	o.Admin.Program = current
+	refuses(t, o.Admin, "upgrade the hubs first", "admin", "policy", "--max-offline", "1d", "--unlock", "local")
+	o.Hubs[0].Stop()
+	o.Hubs[0].Program = current
+	o.Hubs[0].Up()
+	if said := o.Admin.Run("admin", "policy", "--max-offline", "1d", "--min-version", "0.3.0"); !strings.Contains(said, "policy is hub") {
+		t.Fatalf("a refused command has changed the policy: %s", said)
+	}
+	refuses(t, o.Admin, "needs a version", "admin", "policy", "--min-version", "")
+
+	o.laptop.Run("unlock", "--offline-for", "72h")
+	o.awaitListedAllowance(72 * time.Hour)
+	refuses(t, o.laptop, "your organisation", "unlock", "--offline-for", "50d")
+	o.laptop.Run("unlock", "--offline-for", "0")
+	o.awaitSeal(admin.Sealed)
 }

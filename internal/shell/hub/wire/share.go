@@ -79,15 +79,16 @@ type AskPolicy struct {
 	// not take the circle.
 	Founding [][]byte
 	Version  string // of the program that asks
+	Bounds   bool   // it enters no circle, and wants the fleet policy
 }
 
-// MarshalCBOR leaves out an empty version.
+// MarshalCBOR leaves out the last fields if they are empty.
 func (m AskPolicy) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 3) }
 
 // UnmarshalCBOR reverses MarshalCBOR.
 func (m *AskPolicy) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 3) }
 
-// fitted returns a hello without the version, if the hub is too old to expect one.
+// fitted returns a hello without the fleet policy's fields, if the hub is too old to expect them.
 func (c *Conn) fitted(hello Message) Message {
 	if !c.Before4() {
 		return hello
@@ -99,7 +100,7 @@ func (c *Conn) fitted(hello Message) Message {
 		return &bare
 	case *AskPolicy:
 		bare := *m
-		bare.Version = ""
+		bare.Version, bare.Bounds = "", false
 		return &bare
 	}
 	return hello
