@@ -10,6 +10,15 @@ Losses:
 - [Units](units-under-faults.md#what-is-left): a restored disk that changes a unit in three runs apart merges with the run that it has forgotten. A replay of stubs beside a parked fork may lack files.
 - [The mount](every-write-is-drafted.md#what-is-left): `sync` and `syncfs` do not wait for mapped pages. [Hearing `syncfs`](hearing-syncfs.md#what-is-left) has been tried only on Linux 7.3, as root. A copy needs up to 64 MiB more room for its draft, and fails without it.
 
+Fleet policy and rotation:
+
+- After a rotation the old home can still write enrolments, as any revoked admin can. Refusing those that the register lacks would also refuse honest ones from 0.1.0, and those written with no hub in reach.
+- `admin hubs replace ADDR ADDR` on an organisation's only hub erases every share. Sleeping devices then need `restore-shares` and the phrase.
+- A console that runs from the root's home through a rotation says that its admin has been revoked, and not that it needs a restart.
+- `admin root` goes on counting a running device of 0.2.1 until a hub next advises it, which can take an hour.
+- A device of 0.2.1 that is refused an allowance quotes the reason, but advises `restore-shares`.
+- Not tried: a rotation with thousands of devices connected, all of which renew their keys at once.
+
 ## Left open by the depot and sites
 
 None has a script.

@@ -59,6 +59,17 @@ Hubs do not get new keys by themselves. A hub could only prove a new key with th
 
 All were found by reading, before it had run. Sealing the same share again to the new key would be cheaper than a new share, but a thief may have kept the ticket.
 
+## What a test from the manual found
+
+| Fault | Cause |
+|---|---|
+| A sleeper kept a share that the old key opens, and `admin root` counted none. It took a later hub list, and then a policy. | Later lists dropped the rotation's time. |
+| Enrolment files failed once every hub had a new key. | `init` learnt the new list, and did not ask again. |
+| After the hubs lost their disks, the ledger lacked the evictions of an admin whom the rotation had revoked. | Only `admin revoke` copied them. |
+| `admin root` counted no old share when the hubs had lost the tickets. | It counted tickets, and not members. |
+| An audit by an admin of 0.2.1 failed its check as if forged. | The check expected rows that its format lacks. |
+| Found by reading: a rotation hid an earlier loss of the hubs' disks from `admin revoke`. | That compared the loss with the policy's time, which a rotation moves. |
+
 ## Cost
 
 Three hubs as processes on one busy machine, under the hub policy, with users enrolled and no devices. Five rotations in a row:

@@ -22,6 +22,8 @@ const (
 	// auditFormat is that of new reports. Format 1 has only the evictions, and
 	// calls one complete when no member is left to wait for.
 	auditFormat = 5
+	// policiesFormat is the first with rows for the depots' size, the fleet policy and rotations.
+	policiesFormat = 5
 	// sealsFormat is the first whose lock rows allow for keys that have been on the disk.
 	sealsFormat = 3
 	// unconfirmedFormat is the first that does not take a removed device's silence to mean that it never heard.

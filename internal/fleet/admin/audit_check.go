@@ -195,7 +195,7 @@ func (c *checker) checkNotices(admin *org.Cert, verdict *Verdict) error {
 	if err := c.checkAuthor(admin, notices, verdict); err != nil {
 		return err
 	}
-	for want := range noticeRows(notices) {
+	for want := range noticeRows(c.format, notices) {
 		if said := c.at[inRegister]; want.Kind != rowNotice {
 			if !said.more {
 				return errRowsChanged

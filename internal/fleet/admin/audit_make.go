@@ -280,7 +280,7 @@ func (a *auditor) finish() *Partial {
 	notices := slices.DeleteFunc(a.self.register.Notices(), func(n *org.Notice) bool {
 		return (n.Kind == org.Enrolled || n.Kind == org.Ended || n.Kind == org.Offboarded) && n.Time > 0 && n.Time < a.since
 	})
-	for row := range noticeRows(notices) {
+	for row := range noticeRows(auditFormat, notices) {
 		a.out[sectionOf[row.Kind]].add(row)
 	}
 	if a.locks {

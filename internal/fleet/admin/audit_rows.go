@@ -98,7 +98,7 @@ func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
 }
 
 // noticeRows describes the enrolments, their endings and the admins, with the evidence among them.
-func noticeRows(notices []*org.Notice) iter.Seq[Row] {
+func noticeRows(format int, notices []*org.Notice) iter.Seq[Row] {
 	slices.SortFunc(notices, register.Compare)
 	notices = slices.CompactFunc(notices, func(a, b *org.Notice) bool { return a.ID == b.ID })
 	revoked := map[org.Key]bool{}
@@ -111,7 +111,7 @@ func noticeRows(notices []*org.Notice) iter.Seq[Row] {
 	}
 	return func(yield func(Row) bool) {
 		for _, n := range notices {
-			for _, row := range rowsOfNotice(n, revoked) {
+			for _, row := range rowsOfNotice(format, n, revoked) {
 				if !yield(row) {
 					return
 				}
@@ -122,9 +122,9 @@ func noticeRows(notices []*org.Notice) iter.Seq[Row] {
 
 func noticeRow(n *org.Notice) Row { return Row{Kind: rowNotice, Evidence: encode(n.Marshal())} }
 
-func rowsOfNotice(n *org.Notice, revoked map[org.Key]bool) []Row {
+func rowsOfNotice(format int, n *org.Notice, revoked map[org.Key]bool) []Row {
 	rows := []Row{noticeRow(n)}
-	if n.Kind == org.Ruled || n.Kind == org.Sized || n.Kind == org.Bounded || n.Kind == org.Released || n.Rotates() {
+	if n.Kind == org.Ruled || n.Kind == org.Released || format >= policiesFormat && (n.Kind == org.Sized || n.Kind == org.Bounded || n.Rotates()) {
 		rows = append(rows, policyRow(n))
 	}
 	if n.Admin == nil {

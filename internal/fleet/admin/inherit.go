@@ -40,8 +40,7 @@ func (lib *library) inherit(ctx context.Context, before *memory) error {
 	if err != nil {
 		return err
 	}
-	policy := lib.self.register.Policy()
-	lost := policy != nil && m.since() > policy.Time
+	lost := lib.self.register.Policy() != nil && m.since() > lib.self.register.RuledSince()
 	for _, c := range revoked {
 		if lost && (before == nil || len(before.told) == 0 || !before.refilledBy(c.Key)) {
 			err = fmt.Errorf("%w of before %s, so check `lockbox admin evictions`, and evict again any device that is missing", ErrForgotten, spell(when(m.since())))

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -98,6 +99,9 @@ func (fl *Fleet) overview(ctx context.Context, newest int) (*Overview, error) {
 	o := &Overview{Hubs: fl.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
 	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
 		o.Partial, o.Uncounted = absent[wire.Done](fl.lists.Hubs(), nil), ErrNoHub
+		if i := slices.IndexFunc(o.Hubs, func(h HubHealth) bool { return h.State == "refused" }); i >= 0 {
+			o.Uncounted = fmt.Errorf("%w this admin (%s)", ErrNoHub, o.Hubs[i].Error)
+		}
 		return o, nil
 	}
 	var c *headcount

@@ -21,10 +21,8 @@ func (co *Colleagues) Appoint(ctx context.Context, name string, role org.Role, u
 	if err != nil {
 		return fmt.Errorf("check that the hubs know of roles: %w", err)
 	}
-	for _, r := range replies {
-		if r.caller.Before4() {
-			return fmt.Errorf("the hub %s runs an older Lockbox, which knows no roles: upgrade the hubs first", r.addr)
-		}
+	if err := refuseOlder(replies, "knows no roles"); err != nil {
+		return err
 	}
 	return co.add(name, role, until.Unix(), deliver)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
 )
 
@@ -11,53 +12,69 @@ import (
 type Roots struct {
 	Key     string   `json:"root"`
 	Earlier []string `json:"earlier_roots"`
-	// OldHubs are those whose keys an earlier root key's home holds. Only the root key's home can tell this and the next.
+	// OldHubs are those whose keys an earlier root key's home holds. Only the root key's home can tell this and the rest.
 	OldHubs []string `json:"hubs_with_old_keys,omitempty"`
-	// OldShares counts the members whose unlock share is sealed to an earlier root key.
+	// OlderHubs are those among them whose keys a home from before the last rotation but one holds too.
+	OlderHubs []string `json:"hubs_with_older_keys,omitempty"`
+	// OldShares counts the members whose unlock share is sealed to an earlier root key, or whose ticket the hubs have lost.
 	OldShares int `json:"shares_sealed_to_old_roots,omitempty"`
 }
 
 // Roots asks the hubs how far the last rotation has got. The error may be a *Partial.
-func (op *Operator) Roots(ctx context.Context) (*Roots, error) {
-	partial, err := op.pool.consult(ctx)
+func (fl *Fleet) Roots(ctx context.Context) (*Roots, error) {
+	partial, err := fl.pool.consult(ctx)
 	if err != nil {
 		return nil, err
 	}
-	list := op.lists.Hubs()
+	list := fl.lists.Hubs()
 	roots := &Roots{Key: list.CurrentRoot().String(), Earlier: []string{}}
 	for _, key := range list.Roots()[:len(list.Rotations)] {
 		roots.Earlier = append(roots.Earlier, key.String())
 	}
-	if !list.Rotated() || !op.self.hasRoot {
+	if !list.Rotated() || !fl.self.hasRoot {
 		return roots, partial.Err()
 	}
-	k, err := op.self.rootKeys()
+	k, err := fl.self.rootKeys()
 	if err != nil {
 		return nil, err
 	}
 	for _, hub := range list.Hubs {
-		if op.self.derivedKey(hub, k.current()) == nil {
+		if fl.self.derivedKey(hub, k.current()) == nil {
 			roots.OldHubs = append(roots.OldHubs, hub.Addr)
 		}
+		if n := len(k.Later); n > 1 && fl.self.derivedKey(hub, k.Later[n-2:]...) == nil {
+			roots.OlderHubs = append(roots.OlderHubs, hub.Addr)
+		}
 	}
-	roots.OldShares, err = op.locking.oldShares(ctx)
+	roots.OldShares, err = fl.oldShares(ctx)
 	return roots, cmp.Or(err, partial.Err())
 }
 
-func (lk *Locking) oldShares(ctx context.Context) (homes int, err error) {
-	policy := lk.self.register.Policy()
+func (fl *Fleet) oldShares(ctx context.Context) (homes int, err error) {
+	policy := fl.self.register.Policy()
 	if !policy.NeedsHub() {
 		return 0, nil
 	}
-	r, err := lk.newRestorer(ctx)
+	devices, err := fl.Devices(ctx, "")
+	partial, err := SplitPartial(err)
 	if err != nil {
 		return 0, err
 	}
-	r.restore(ctx, func(_ share.Home, l *lodged) bool {
-		if policy.Outdates(l.ticket.Policy) {
+	r, err := fl.locking.newRestorer(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ticketed := map[string]bool{}
+	r.restore(ctx, func(home share.Home, l *lodged) bool {
+		if ticketed[home.Circle.String()+home.Device.String()] = true; policy.Outdates(l.ticket.Policy) {
 			homes++
 		}
 		return false
 	})
-	return homes, r.shortfall(ctx)
+	for _, d := range devices {
+		if d.State == circle.Member.String() && d.Seal != Unsealed && !ticketed[d.Circle+d.ID] {
+			homes++
+		}
+	}
+	return homes, cmp.Or(r.shortfall(ctx), partial.Err())
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
@@ -47,7 +46,11 @@ func RotateRoot(ctx context.Context, cfg Config, confirm func(Handover) error) (
 		return nil, errors.Join(ErrUnrotated, err)
 	}
 	defer after.Close()
-	return r, after.finishRotation(ctx, r)
+	err = after.finishRotation(ctx, r)
+	if _, failure := SplitPartial(err); failure == nil {
+		_ = after.logs.inherit(ctx, nil) // RestoreShares names an admin whom it leaves unsettled.
+	}
+	return r, err
 }
 
 func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Handover) error) error {
@@ -63,8 +66,8 @@ func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Hando
 		_, replaced := b.self.rootKeys()
 		return cmp.Or(replaced, err)
 	}
-	if i := slices.IndexFunc(replies, func(r reply[wire.Done]) bool { return r.caller.Before4() }); i >= 0 {
-		return fmt.Errorf("the hub %s runs an older Lockbox, which would go on obeying the old key: upgrade the hubs first", replies[i].addr)
+	if err := refuseOlder(replies, "would go on obeying the old key"); err != nil {
+		return err
 	}
 	if err := confirm(b.carryOver(b.lists.draftAfter(b.lists.Hubs()), k)); err != nil {
 		return err

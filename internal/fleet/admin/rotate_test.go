@@ -252,7 +252,7 @@ func TestASecondRotationOfOneKeyIsRefused(t *testing.T) {
 		wantError(t, errOf(admin.RotateRoot(t.Context(), rival, agree)), "another copy")
 		o.Heal()
 		o.Pass(time.Minute)
-		o.Check(errOf(o.Admin.Operator.Roots(t.Context())))
+		o.Check(errOf(o.Admin.Fleet.Roots(t.Context())))
 		wantAdminsList(t, o, d...)
 	})
 }
@@ -347,8 +347,9 @@ func TestHubsKeepTheirKeysUntilTheyAreReplaced(t *testing.T) {
 		o.AddHub("hub3:7400")
 		o.AddHub("hub4:7400")
 		o.Pass(30 * time.Second)
-		state, err := o.Admin.Operator.Roots(t.Context())
-		if o.Check(err); len(state.Earlier) != 2 || !slices.Equal(state.OldHubs, []string{"hub1:7400", "hub2:7400", "hub3:7400"}) {
+		state, err := o.Admin.Fleet.Roots(t.Context())
+		if o.Check(err); len(state.Earlier) != 2 || !slices.Equal(state.OldHubs, []string{"hub1:7400", "hub2:7400", "hub3:7400"}) ||
+			!slices.Equal(state.OlderHubs, state.OldHubs[:2]) {
 			t.Fatalf("got %+v", state)
 		}
 	})

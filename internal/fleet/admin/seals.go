@@ -116,7 +116,7 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 		return &a, calls.Wait()
 	})
 	for _, r := range replies {
-		if m := r.value.memory; m != nil && m.Since >= lib.self.register.Policy().Time {
+		if m := r.value.memory; m != nil && m.Since >= lib.self.register.RuledSince() {
 			s.lost[r.addr] = m.Since
 		}
 		for _, told := range r.value.seals.Homes {

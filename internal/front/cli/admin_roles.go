@@ -34,6 +34,7 @@ func (c *adminAddCmd) add(ctx context.Context, e *env, a *admin.Admin) error {
 	if c.Role == nil && c.Days != nil {
 		return usageError(errors.New("--days needs --role"))
 	} else if c.Role == nil {
+		tryHubs(ctx, a) // A restored home may have yet to hear that its root key has been replaced.
 		err := a.Colleagues.Add(c.Name, deliver)
 		if err == nil {
 			e.notef("With no --role, this key has no limit and never expires.")

@@ -19,7 +19,7 @@ type rootShowCmd struct{}
 
 func (rootShowCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		roots, err := a.Operator.Roots(ctx)
+		roots, err := a.Fleet.Roots(ctx)
 		return answered(err, func() error { return e.result(roots, func() { showRoots(e, roots) }) })
 	})
 }
@@ -30,11 +30,18 @@ func showRoots(e *env, roots *admin.Roots) {
 		rows = append(rows, []string{"Replaced", key})
 	}
 	e.table(nil, rows)
+	age := "before the rotation"
+	if len(roots.Earlier) > 1 {
+		age = "between the last two rotations"
+	}
 	if roots.OldHubs != nil {
-		e.printf("A copy of this home from before the rotation has the keys of %s. %s", strings.Join(roots.OldHubs, ", "), replaceHubs)
+		e.printf("A copy of this home from %s has the keys of %s. %s", age, strings.Join(roots.OldHubs, ", "), replaceHubs)
+	}
+	if roots.OlderHubs != nil {
+		e.printf("An older copy may have those of %s.", strings.Join(roots.OlderHubs, ", "))
 	}
 	if roots.OldShares > 0 {
-		e.printf("An earlier root key still opens the unlock share of %s. That ends as each runs and reaches a hub.", text.Count(roots.OldShares, "device"))
+		e.printf("An earlier root key may still open the unlock share of %s. That ends as each runs and reaches a hub.", text.Count(roots.OldShares, "device"))
 	}
 }
 

@@ -146,6 +146,8 @@ func TestTheLastReleaseGoesOnAcrossRotations(t *testing.T) {
 	root := o.rotate(0)
 	sam.Run("admin", "evict", "bob", "lost", "--yes")
 	o.Admin.Run("admin", "evict", "bob", "mislaid", "--yes")
+	sam.Run("admin", "audit", "--out", o.Path("sam.csv"))
+	o.Admin.Run("admin", "check-audit", o.Path("sam.csv"), "--root", root)
 	o.rekeyHubs()
 
 	bobs[1].Program = current
@@ -221,4 +223,76 @@ func TestAKilledRotationIsFinishedByASecondRun(t *testing.T) {
 	}
 	o.evict()
 	o.desktop.Await("has heard of the eviction", func(s api.Status) bool { return len(s.Members) == 1 })
+}
+
+func TestASleeperDrawsANewShareWhateverIsSignedAfterTheRotation(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	o.Admin.Run("admin", "enrol", "bob", "--out", o.Path("bob.enrol"))
+	o.laptop.Run("lock")
+	before := o.generation()
+	o.rotate(0)
+	o.awaitOldShares(1)
+	o.desktop.Stop()
+	o.rekeyHubs()
+	o.policy("local")
+	o.policy("hub")
+	o.awaitOldShares(1)
+	o.unlocks(o.laptop)
+	if o.awaitOldShares(0); o.generation() <= before {
+		t.Error("the laptop has kept a share that the old root key opens")
+	}
+	o.Node("bob").Init("--enrol", o.Path("bob.enrol"))
+}
+
+// emptyHubs has every hub lose its disk.
+func (o *office) emptyHubs() {
+	o.stop(o.Hubs...)
+	for _, hub := range o.Hubs {
+		o.replace(hub, "")
+	}
+	nextSecond()
+	o.start(o.Hubs...)
+	o.Eventually("the hubs are ready", func() error { return o.Admin.Machine.Run("admin", "hubs") })
+}
+
+// evictAsSam has a new admin evict the laptop while no device runs.
+func (o *office) evictAsSam() {
+	sam := o.Node("sam")
+	o.Admin.Run("admin", "add", "sam", "--out", o.Path("sam.key"))
+	sam.Run("admin", "accept", o.Path("sam.key"))
+	o.stop(o.laptop, o.desktop)
+	sam.Run("admin", "evict", "ana", "laptop", "--yes")
+}
+
+func TestARotationKeepsTheEvictionsOfTheAdminsThatItRevokes(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	old := o.Node("old")
+	o.copy(o.Admin.Home, old.Home)
+	o.evictAsSam()
+	o.replace(o.Admin, old.Home)
+	o.rotate(0)
+	refuses(t, old, "has been replaced", "admin", "add", "kim", "--out", o.Path("kim.key"))
+	refuses(t, old, "revoked", "admin", "status")
+
+	o.emptyHubs()
+	o.Admin.Run("admin", "refill")
+	refuses(t, o.laptop, "has been removed", "export", o.Path("loot"))
+}
+
+func TestARotationHidesNoEarlierLoss(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	o.evictAsSam()
+	o.emptyHubs()
+	o.start(o.laptop)
+	nextSecond()
+	o.rotate(0)
+	var roots admin.Roots
+	if r := o.Admin.Try(nil, "--json", "admin", "root"); json.Unmarshal([]byte(r.Stdout), &roots) != nil || roots.OldShares != 2 {
+		t.Errorf("with the desktop's ticket lost, `admin root` gives %+v", r)
+	}
+	refuses(t, o.Admin, "may lack some of their evictions", "admin", "revoke", "sam")
+	refuses(t, o.Admin, "sam (who is revoked", "admin", "restore-shares")
 }

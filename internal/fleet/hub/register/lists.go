@@ -21,6 +21,7 @@ type lists struct {
 	policy  *org.Notice      // the last of kind Ruled
 	sized   *org.Notice      // and of kind Sized
 	bounded *org.Notice      // and of kind Bounded
+	ruled   int64            // the time of the first of kind Ruled
 	vouched []*org.Notice    // all of that kind
 	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
 	grounds []*org.Notice    // the root key's, and one under each certificate: while these count, all do
@@ -44,6 +45,9 @@ func (l *lists) add(n *org.Notice) {
 	}
 	for _, key := range n.List.Revoked {
 		l.revoked[key] = true
+	}
+	if n.Kind == org.Ruled && (l.policy == nil || n.Time < l.ruled) {
+		l.ruled = n.Time
 	}
 	if n.Kind == org.Ruled && (l.policy == nil || Compare(n, l.policy) > 0) {
 		l.policy = n
@@ -98,6 +102,14 @@ func (r *Register) Policy() *org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.lists.policy
+}
+
+// RuledSince returns when an unlock policy was first set. The newest one's time does not
+// say since when there may be shares, for a rotation signs it again.
+func (r *Register) RuledSince() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.lists.ruled
 }
 
 // Bounded returns the newest notice of the fleet's bounds, or nil if none have been set.
@@ -179,7 +191,7 @@ func (r *Register) Amend(list *org.HubList) (next org.HubList, differs bool) {
 		next.Hubs = slices.Clone(list.Hubs)
 	}
 	next.SetRevoked(slices.SortedFunc(maps.Keys(r.lists.revoked), func(a, b org.Key) int { return bytes.Compare(a[:], b[:]) }))
-	next.Rotations, next.Admins = r.authority.newest.Rotations, r.appointed()
+	next.Rotations, next.RotatedAt, next.Admins = r.authority.newest.Rotations, r.authority.newest.RotatedAt, r.appointed()
 	unnamed := slices.ContainsFunc(next.Admins, func(id org.CertID) bool { return !slices.Contains(list.Admins, id) })
 	return next, !slices.Equal(next.Hubs, list.Hubs) || len(next.Revoked) > len(list.Revoked) || unnamed
 }
