@@ -58,7 +58,10 @@ func (l onLinux) Getxattr(path, name string) (status int, value []byte) {
 // OpenEx bypasses the cache, as WinFsp does. Linux cannot map such a file, so one that is open both ways is cached.
 func (l onLinux) OpenEx(path string, info *fuse.FileInfo_t) (status int) {
 	info.DirectIo = info.Flags&fuse.O_ACCMODE != fuse.O_RDWR
-	status, info.Fh = l.Open(path, info.Flags)
+	if status, info.Fh = l.Open(path, info.Flags); status == -fuse.ENOENT {
+		// It has gone since the lookup. WinFsp goes on to create it if asked to, and this makes Linux do the same.
+		return -int(syscall.ESTALE)
+	}
 	return status
 }
 
