@@ -140,7 +140,7 @@ func (m *mirrors) follow(mirror folder.DirID, to string) error {
 	if err := m.makeWay(Private, parentOf(to)); err != nil {
 		return err
 	}
-	moved, err := m.sides.change(Private, func(p *folder.Plan) error { return p.Merge(mirror, to) })
+	moved, err := m.merge(mirror, to)
 	if err != nil {
 		return err
 	}
@@ -148,6 +148,35 @@ func (m *mirrors) follow(mirror folder.DirID, to string) error {
 		err = errors.Join(err, m.align(at))
 	}
 	return err
+}
+
+// merge moves a mirror to a path that may have a directory already. If either is a unit, as the
+// mirror of a .git is, one of them would show as a conflict copy. That one is emptied into the other.
+func (m *mirrors) merge(mirror folder.DirID, to string) (moved folder.Meta, err error) {
+	there, _, err := m.lookup(to)
+	if err == nil {
+		moved, err = m.sides.change(Private, func(p *folder.Plan) error { return p.Merge(mirror, to) })
+	}
+	if err != nil || !there.IsDir() {
+		return moved, err
+	}
+	var copied string
+	err = m.sides.view(func(t trees) error {
+		for _, id := range []folder.DirID{there.Dir, mirror} {
+			if at, shown, _ := t.private.DirPath(id); shown && at != to {
+				copied = at
+			}
+		}
+		return nil
+	})
+	if err != nil || copied == "" {
+		return moved, err
+	}
+	e, err := m.setAside(copied) // A conflict copy's name may change meanwhile.
+	if err != nil || !e.IsDir() {
+		return moved, err
+	}
+	return moved, m.empty(&e, to)
 }
 
 // makeRoom takes a private entry from the path of a shared one.
@@ -175,21 +204,30 @@ func (m *mirrors) wasHandedOver(s *spot) (same bool) {
 // dissolve moves what a mirror holds to a new, plain directory. The mirror itself would go
 // back once a save revived its directory, and that save could then overwrite its files.
 func (m *mirrors) dissolve(mirror *Entry, to string) error {
-	entries, err := m.sides.list(Private, mirror.Dir)
-	if err == nil {
-		_, err = m.sides.change(Private, func(p *folder.Plan) error { return p.Mkdir(to, AttrsOf(mirror), false) })
+	if _, err := m.sides.change(Private, func(p *folder.Plan) error { return p.Mkdir(to, AttrsOf(mirror), false) }); err != nil {
+		return err
 	}
+	return m.empty(mirror, to)
+}
+
+// empty moves what a mirror holds into a directory, where it replaces nothing, and drops the mirror.
+func (m *mirrors) empty(mirror *Entry, into string) error {
+	entries, err := m.sides.list(Private, mirror.Dir)
 	for i := 0; i < len(entries) && err == nil; i++ {
 		var e Entry
 		var belongs string
+		to := path.Join(into, entries[i].Name)
+		if taken, _, _ := m.lookup(to); exists(&taken) { // The next lookup reports any failure.
+			to = asidePath(to)
+		}
 		switch e, belongs, err = m.lookup(path.Join(mirror.Path, entries[i].Name)); {
 		case err != nil || !exists(&e):
 		case belongs != "":
 			err = m.follow(e.Dir, belongs)
 		case IsMirror(&e):
-			err = m.dissolve(&e, path.Join(to, e.Name))
+			err = m.dissolve(&e, to)
 		default:
-			err = m.rename(e.Path, path.Join(to, e.Name))
+			err = m.rename(e.Path, to)
 		}
 	}
 	if err != nil {
@@ -201,15 +239,21 @@ func (m *mirrors) dissolve(mirror *Entry, to string) error {
 // release makes a plain directory of an orphan. Otherwise a save that revived its directory,
 // somewhere else, would draw the orphan there and could overwrite its files.
 func (m *mirrors) release(dir string) error {
-	e, _, err := m.lookup(dir)
+	e, err := m.setAside(dir)
 	if err != nil || !e.IsDir() {
 		return err
 	}
-	e.Path = asidePath(dir)
-	if err := m.rename(dir, e.Path); err != nil {
-		return err
-	}
 	return m.dissolve(&e, dir)
+}
+
+// setAside gives the directory at a path, if there is one, a name of its own.
+func (m *mirrors) setAside(dir string) (Entry, error) {
+	e, _, err := m.lookup(dir)
+	if err != nil || !e.IsDir() {
+		return e, err
+	}
+	e.Path = asidePath(dir)
+	return e, m.rename(dir, e.Path)
 }
 
 func (m *mirrors) rename(from, to string) error {
