@@ -25,10 +25,22 @@ A missing WinFsp is treated like files in the way: the device runs, says so, and
 libfuse 2 has the interface that WinFsp copies. With libfuse 3, cgofuse clears `hard_remove`, and `.fuse_hidden` files would sync. With 2, an open file cannot be read once it has lost its name.
 So the adapter's own tests make WinFsp's calls directly, on Linux and under Wine.
 
-Of 321 of the mount's tests, each run once for at most 25 s at a load of 150, 227 passed. Those of sleep, inotify and hard links were not tried.
-About half of the other 94 ran out of time, and were not run again. Most of the rest need hard links, extended attributes, `fallocate` or mappings. These were not traced:
+Of 363 of the mount's tests, each run for at most 30 s at a load of 100 to 170, 272 passed and 2 were skipped. Eight more passed when given longer.
+The list's header says what the rest need. An earlier run had left five failures untraced, and none turned out to be Windows':
 
-- SQLite said "unable to open database file" in `TestLogWithoutItsDatabaseIsKept`, `TestLogThatIsLeftMeetsNoOtherDatabase` and `TestDatabaseThatIsLeftWithItsLogIsMovedAndCopiedWhole`. It may be a fault that Windows has too.
-- `TestCreateWhileTheNameComesAndGoes` got `ENOENT`, and `TestRsyncAndTar` a wrong time, probably because cgofuse does not ask libfuse for `UTIME_OMIT`.
+| Failure | Cause | Now |
+|---|---|---|
+| SQLite's "unable to open database file", in three tests | `strace` showed `open(m.db-wal, O_CREAT)` giving `ENOENT`. The core drops a stray log as it is opened, with `ESTALE`. The adapter looked again and found nothing, but Linux, which had found the name, goes on to create it only after `ESTALE`. WinFsp does so after `ENOENT` (`FileOpenIf` and `FileOverwriteIf` in `src/dll/fsop.c`). | The libfuse driver says `ESTALE`. Two pass, and the third gets as far as its `ln`. |
+| `ENOENT` in `TestCreateWhileTheNameComesAndGoes` | The same, with a deletion from elsewhere. | It passes. Linux repeats an open only once, so it could still lose the race, and is not in CI. |
+| A wrong time in `TestRsyncAndTar` | `tar` sets times with `UTIME_OMIT`. libfuse 2 drops such a call unless a flag is set, which cgofuse does not offer. WinFsp never passes that value. | Left out. |
 
+Repeating the list found a fault outside the adapter. `TestAChangeUnderALockAndOneThatWaitedAreBothKept` hung in 9 of 44 runs, with the device's stack going round `follow` and `align` in package `ignored`.
+When a `.git` became a conflict copy, a mirror below it could follow first, which made a second mirror at the new name. The ignored store took the two for rival units, so they did not merge: one showed as a conflict copy, and was sent to its place again.
+
+| Option | Outcome |
+|---|---|
+| No units in the ignored store | Simpler, but it changes how ignored repositories are stored. Not built. |
+| Empty the one that comes out as a copy into the other | Chosen. 48 of 48 runs pass. |
+
+CI runs 246 tests, each in a process of its own. In one process, those that are not parallel would run one after another: 435 s of the first run's 1,960.
 CI has a list of tests to run, and not one to skip, so that a new test of something that only Linux has cannot fail there.

@@ -52,7 +52,7 @@ wixl 0.101 rejects `<Environment>`, so `msibuild` adds that table. It ignores `A
 - It gives a pipe's first client the instance that should only hold the name. The listener dials itself once.
 - It merges the parent's access list into a protected one, and keeps only Unix modes. The home's list is tested under a private parent.
 - `GetFileInformationByHandle` fails on a Unix file that is inherited as standard output, so `init >file` fails from a Unix shell.
-- `link`'s `TestResetDiscardsWhatTheKernelHolds` passed 20 of 20 alone, and saw an orderly end under load or `strace`. The trace shows that `SO_LINGER` is set and the queue dropped, so Wine seems to lose the reader's error. It should be among the first tests to run on Windows, since evictions rely on it.
+- `link`'s `TestResetDiscardsWhatTheKernelHolds` passed 20 of 20 alone, and saw an orderly end 1,000 times in 1,000 under load. The reset does arrive: a trace of `wineserver` shows it taking `ECONNRESET` with `SO_ERROR`, which clears it, so the reader that comes later gets the end of the stream. It should be among the first tests to run on Windows, since evictions rely on it.
 
 ## Making the run repeatable
 
@@ -64,4 +64,4 @@ wixl 0.101 rejects `<Environment>`, so `msibuild` adds that table. It ignores `A
 
 The first 14,000 starts of the loop showed nothing, which nearly ruled the right guess out. `WINEDEBUG=-all` had hidden the message.
 
-CI leaves out the slow packages that have no code for Windows. Run once, `mesh`, `invite`, `lan`, `clearance`, `table` and the rest of `link` passed. In `files` one test failed, which takes the local file system for its model.
+CI leaves out the slow packages that have no code for Windows. Run once, `mesh`, `invite`, `lan`, `clearance`, `table` and the rest of `link` passed. In `files`, `TestTwoSidesActAsOneDirectory` fails every time, within seven steps. Its model is the local file system, from which it expects slashes and Unix's `ENOENT` for a missing parent.
