@@ -55,4 +55,32 @@ For 120,000 users with three devices on one hub, that is 18 MB and 5.7 µs a loo
 | Evict by number | 22 | 32 to 143 | 44 to 152 |
 
 The slowest call took 0.5 s. The growth was first put down to listing the register's 1,900 files at each request, to see a revocation at once. Two of the five runs did without that, and could not be told from the others, so it stays.
-Its cause was not found. With a hub frozen, an eviction by number took 4.3 s until the link was given up.
+With a hub frozen, an eviction by number took 4.3 s until the link was given up.
+
+Much of the growth was the server's start: the timing began at once, while a new token's home fetched the register of 120,000, which takes 0.7 to 1.7 s.
+The server's CPU time shows that where the clock could not. These are ms for each request, over three runs with 10,000 circles and 120,000 enrolled:
+
+| Build | First lookups | First evictions | Later lookups | Later evictions |
+|---|---|---|---|---|
+| As above | 22 to 27 | 54 to 67 | 4 to 6 | 16 to 18 |
+| Tokens' homes do not copy the fleet's evictions: kept | 13 to 14 | 58 to 87 | 4 to 5 | 15 to 20 |
+| The register is also listed only if its directory's date has changed: dropped | 13 to 19 | 112 to 119 | 3 to 4 | 15 to 16 |
+| That last build with 1,000 users, one run | 9 | 21 | 5 | 18 |
+
+The census now waits for the register. With 20,000 circles a first lookup then took 6 to 11 ms, against 10 to 15 for 1,000 users, at a load of about 250.
+The first evictions still took 207 to 803 ms against 67 to 83, and 51 to 189 on tmpfs. That is not explained.
+
+## Used as a pilot would
+
+Five runs had 48 devices under the hub policy and 32 tickets, each sent twice at once, while hubs were killed, frozen, emptied and restored, and the server killed and frozen.
+In four, each device got one eviction, and two readers of the feed got every join and eviction once. In the fifth the server ended early, probably of a hang-up from the test's own shell, as it did in another.
+The faults were in what comes after an answer:
+
+| Fault | Fix |
+|---|---|
+| A repeat with no key was told to wait on a request that had just been refused. Later it asked again, and nothing stopped it once the limit was free. | A key's refused request is treated as a return is: it takes a new key. The register is read before a request is filed. |
+| A request for someone hired again was marked approved and left undone, since it went through the rule for lists, which have no date. | A request has a date, so it may remove what was last removed before that. An answer's date bounds it, for a fast clock. |
+| A key that found its work pending kept no target, and offboarded the person's next stay. | It keeps one. |
+| After every hub was emptied, a sleeping laptop got 404, and the metrics left it out with no sign. | 503, and `records_lost`, until an admin vouches. |
+| With a hub down, a repeat by name got 503. | It gets 200 if every device that could have admitted a namesake is connected to a hub that answers. Trusting a recent eviction by the same token was rejected: it would report success on a guess. |
+| Two devices, stopped just after their eviction, ran on. The old image caught SIGTERM during its `execve`. | The signal is left to the kernel first. Aiming a signal at that moment did not reproduce it, so the test holds the `execve` with a lease on the program. |

@@ -93,6 +93,9 @@ Stalls and nuisances:
 
 ## Hubs and admins
 
+- With 120,000 enrolled, the first evictions after `admin serve` starts are [three to twelve times slower](admin-api.md#cost) than with 1,000. The server's first copy of the fleet's evictions is suspected.
+- Read only: an approval and a refusal that cross can leave a request `refused` and carried out.
+- Read only: a device that SIGTERM ends in the moment of locking leaves the holder of its old memory for ten seconds, and that memory is not zeroed.
 - `front/web` failed once, just after an offboarding. By its logs the test was `TestConsoleShowsRisksAndOffboards`. The cause is not traced.
 - With four hubs, all up and 300 ms away, an ordinary `evict --dry-run` once said "2 of 4" and exited 3.
 - A home that joined again under this release, and took up the hub policy under 0.2.0, keeps `index-*/key` (its KEM seed under the local secret alone) while admins are told `sealed_by_eviction: yes`. `export` was refused. Nobody tried to open anything with that file.
