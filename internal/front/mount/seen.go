@@ -92,8 +92,12 @@ func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
 		s.saw(h.by[0], h.file.node)
 	}
 	if h.reading != nil && !h.file.dirty && h.reading.Add(off, int64(size)) {
+		by := s.programs.of(thread)[0]
+		if h.reading.IsAgain() && slices.ContainsFunc(pathsOpenIn(by.id()), stale.IsBackup) { // The bytes go there, and into no buffer.
+			return
+		}
 		h.reading = nil
-		s.saw(s.programs.of(thread)[0], h.file.node)
+		s.saw(by, h.file.node)
 	}
 }
 

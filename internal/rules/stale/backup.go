@@ -15,6 +15,12 @@ func OriginalOf(backup string) (string, bool) {
 	return "", false
 }
 
+// IsBackup reports whether a path ends in such a name.
+func IsBackup(path string) bool {
+	_, ok := OriginalOf(path)
+	return ok
+}
+
 // IsLaterBackup reports whether current and save are both among a file's versions, which are given
 // newest first, and save is the later. Nobody reads a backup before replacing it, and it has no edit of its own.
 func IsLaterBackup(versions []Content, current, save Content) bool {

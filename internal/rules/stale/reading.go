@@ -24,6 +24,9 @@ func NewReading(size int64, again bool) *Reading {
 	return &Reading{unread: []span{{0, size}}, size: size, again: again}
 }
 
+// IsAgain reports whether the process may still hold an earlier version.
+func (r *Reading) IsAgain() bool { return r.again }
+
 // Add notes that some bytes were asked for, and reports whether the file has now been read.
 //
 // One block may hold all of a small file. A process that takes one, and does not go on to find the
