@@ -46,6 +46,9 @@ func (dr *drafter) stateOf(f *openFile) (*drafts.State, uint64) {
 	if folder.LooksLikeCopy(state.Name) { // It has the id of the file that it is a copy of.
 		state.File = folder.FileID{}
 	}
+	if f.unitHold != nil && !state.Ignored {
+		state.Footing = n.parent.dir.view.Footing()
+	}
 	return &state, f.changedAt
 }
 

@@ -230,7 +230,7 @@ func (sv *saver) saveLogsBefore(f *openFile) {
 	sv.mu.Lock()
 	for other := range sv.held {
 		if f.dirty && other.dirty && other.changedAt < f.changedAt && other.writer != nil && f.writer != nil &&
-			(other.writer.appends || other.node.stored.exists()) && other.writer.by[0].is(f.writer.by[0]) {
+			other.writer.by[0].is(f.writer.by[0]) && (other.writer.appends || other.node.stored.exists() || other.unitHold != nil && other.node.isUnitLog()) {
 			logs = append(logs, other)
 		}
 	}

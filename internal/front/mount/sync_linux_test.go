@@ -194,16 +194,22 @@ func TestAKillKeepsHalfAFileOutsideItsUnit(t *testing.T) {
 	}
 }
 
-// killAfter runs some Python, which then freezes the device itself, so that no time passes before the kill.
+// killAfter is dieAfter and a start.
 func (d *device) killAfter(code string) {
+	d.t.Helper()
+	d.dieAfter(code)
+	d.up()
+	d.awaitDrafts(0)
+}
+
+// dieAfter runs some Python, which then freezes the device itself, so that no time passes before the kill.
+func (d *device) dieAfter(code string) {
 	d.t.Helper()
 	d.start(`exec python3 -uc "$1" "$2"`, "import os, signal, sys\n"+code+`
 os.kill(int(sys.argv[1]), signal.SIGSTOP)
 print("done")
 input()`, fmt.Sprint(d.PID())).await("done")
 	d.kill()
-	d.up()
-	d.awaitDrafts(0)
 }
 
 func TestAKillKeepsTheLastFilesOfARapidRun(t *testing.T) {

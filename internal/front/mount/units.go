@@ -146,3 +146,9 @@ func (at spot) isScratch() bool {
 	use, _ := at.parent.dir.view.Use(at.name)
 	return use.Scratch
 }
+
+// isUnitLog reports whether a name is that of a log, which is whole at any length.
+func (at spot) isUnitLog() bool {
+	use, _ := at.parent.dir.view.Use(at.name)
+	return use.Log
+}

@@ -34,9 +34,9 @@ type row struct {
 	// of markers. A marker that ends in / is a directory, and one that ends in * starts a file's name.
 	names, extensions []string
 	markers           [][]string
-	// locks, scratch, looks and owned match paths from the top of the unit: see Use.
+	// locks, scratch, looks, owned and logs match paths from the top of the unit: see Use.
 	// Nothing that matches data is scratch or a look.
-	locks, scratch, looks, owned, data *regexp.Regexp
+	locks, scratch, looks, owned, logs, data *regexp.Regexp
 }
 
 func paths(patterns ...string) *regexp.Regexp {
@@ -64,6 +64,7 @@ var table = [...]row{
 		scratch: paths(`w?cache(?:/.+)?`, `last-message\.txt`, `blackbox\.log[^/]*`, `(?:.+/)?\.[^/]+~`, `tmp[^/]+`),
 		looks:   paths(`dirstate`),
 		owned:   paths(`.+/.+|dirstate.*|branch|bookmarks.*|undo\..+|journal\..+`),
+		logs:    paths(`store/journal(?:\.backupfiles)?`),
 	},
 	subversion: {
 		names:   []string{".svn"},
@@ -75,6 +76,7 @@ var table = [...]row{
 		markers: [][]string{{"CURRENT", "MANIFEST-*"}},
 		scratch: paths(`LOCK`, `LOG(?:\.old[.0-9]*)?`),
 		owned:   paths(`CURRENT|IDENTITY|(?:MANIFEST|OPTIONS)-\d+|\d+\.[a-z]+`),
+		logs:    paths(`MANIFEST-\d+|\d+\.log`),
 	},
 	borg: {
 		markers: [][]string{{"config", "data/", "hints.*"}},
@@ -180,6 +182,8 @@ type Use struct {
 	Look bool
 	// Owned is written only by the program, which means to replace it whether or not it has read it.
 	Owned bool
+	// Log is kept open and appended to. After a crash the program needs it, and copes with a torn end.
+	Log bool
 }
 
 // Use describes the entry at a path from the top of a unit.
@@ -195,5 +199,5 @@ func (k Kind) Use(path string) Use {
 	case is(r.scratch) && !is(r.data):
 		return Use{Scratch: true, Owned: true}
 	}
-	return Use{Look: is(r.looks) && !is(r.data), Owned: is(r.owned)}
+	return Use{Look: is(r.looks) && !is(r.data), Owned: is(r.owned), Log: is(r.logs)}
 }

@@ -24,14 +24,14 @@ func TestKindOf(t *testing.T) {
 }
 
 func TestUse(t *testing.T) {
-	lock, scratch, look, owned := Use{true, true, false, true}, Use{Scratch: true, Owned: true}, Use{Look: true, Owned: true}, Use{Owned: true}
+	lock, scratch, look, owned := Use{Scratch: true, Lock: true, Owned: true}, Use{Scratch: true, Owned: true}, Use{Look: true, Owned: true}, Use{Owned: true}
 	for kind, uses := range map[Kind]map[string]Use{
 		git: {
 			"index.lock": lock, "modules/a/b/refs/heads/x.lock": lock, "worktrees/w/COMMIT_EDITMSG": scratch, "index": look,
 			"refs/heads/index": owned, "modules/m/refs/heads/FETCH_HEAD": owned, "config": {}, "checkout/Cargo.lock": {},
 		},
 		mercurial: {"wlock": lock, "cache/tags2": scratch, ".dirstate-x1~": scratch, "dirstate": look, "store/data/cache/a.i": owned, "hgrc": {}},
-		levelDB:   {"LOG.old": scratch, "000003.log": owned},
+		levelDB:   {"LOG.old": scratch, "000003.ldb": owned, "000003.log": {Owned: true, Log: true}},
 		marked:    {"index.lock": {}},
 		200:       {"index": {}},
 	} {

@@ -16,6 +16,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
 )
 
 const (
@@ -44,7 +45,7 @@ type record struct {
 
 // The kinds of record.
 const (
-	kindClear = 1 + iota // with an empty range, its tail is details
+	kindClear = 1 + iota // with an empty range, that is at the footing, and its tail is details
 	kindWrite
 	kindEnd    // the records so far make a state that the file was in, with size To; From has its flags
 	kindStored // its tail refers to content in the store, which stands for the base and all earlier changes
@@ -79,6 +80,8 @@ type State struct {
 	// Unless, if set, names a file whose deletion commits the changes: they are void while it exists.
 	// The path is from the folder's root, or else is absolute and leads outside the folder.
 	Unless string
+	// Footing is what the changes build on, if the file is in a unit.
+	Footing unit.Footing
 }
 
 // summary starts the tail of an end, which the name follows.
@@ -107,7 +110,7 @@ func (s *State) records(flags int64, add func(record, []byte) error) error {
 	for name, value := range s.Xattrs {
 		more.Xattrs = append(more.Xattrs, [2][]byte{[]byte(name), value})
 	}
-	if err := add(record{Kind: kindClear}, append(must.Get(cbor.Marshal(more)), s.Unless...)); err != nil {
+	if err := add(record{kindClear, int64(s.Footing), int64(s.Footing)}, append(must.Get(cbor.Marshal(more)), s.Unless...)); err != nil {
 		return err
 	}
 	end := record{Kind: kindEnd, From: flags, To: s.Size}

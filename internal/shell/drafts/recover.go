@@ -18,6 +18,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
 )
 
@@ -104,19 +105,21 @@ func (d *leftover) under() content.Ref {
 
 func (d *leftover) loadWith(sealer cipher.AEAD) error {
 	var detailed []byte
+	var footing unit.Footing
 	cleared := false
 	d.sealer = sealer
 	return d.each(func(r record, tail []byte) (err error) {
 		switch {
 		case r.Kind == kindEnd:
 			d.state, err = parseState(r, tail, detailed)
+			d.state.Footing = footing
 			if d.ends, d.cleared = d.ends+1, cleared; !d.state.Early {
 				d.timely = d.point
 			}
 		case r.Kind == kindStored:
 			d.stored, err = content.ReadRef(compact.NewReader(tail))
 		case r.Kind == kindClear && len(tail) > 0:
-			detailed = slices.Clone(tail)
+			detailed, footing = slices.Clone(tail), unit.Footing(r.From)
 		case r.Kind == kindClear:
 			cleared = cleared || r.From == 0 && r.To >= content.MaxSize
 		}
@@ -256,9 +259,20 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 	}
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
 	justBegun := r.isNew && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
-	r.beside = d.pastDamage || s.Early || justBegun || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
+	isLog, outdated := d.inUnit(&at)
+	r.beside = d.pastDamage || outdated || (s.Early || justBegun) && !isLog || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
 	r.beside = r.beside && !hasBytes(&at.now, r.Content)
 	return r, nil
+}
+
+// inUnit reports whether the draft is of a log that a unit's program needs after a crash, and
+// whether its unit has gone on without it. The writes would then be mixed into another device's state.
+func (d *leftover) inUnit(at *site) (isLog, outdated bool) {
+	if d.state.Footing == 0 {
+		return false, false
+	}
+	use, _ := at.dir.Use(at.name)
+	return use.Log && !d.state.Rewrite, at.dir.Footing() != d.state.Footing
 }
 
 // besideName returns another name for r, or for the database whose log that is. It is the same at every start.
@@ -281,7 +295,7 @@ func (d *leftover) recover(ctx context.Context) ([]*Recovered, error) {
 		return nil, err
 	}
 	last, err := d.recoverState(ctx)
-	if len(last) == 0 || !d.state.Early || d.timely.ends == 0 {
+	if len(last) == 0 || !d.state.Early || d.timely.ends == 0 || !last[0].beside {
 		return last, err
 	}
 	earlier := *d

@@ -23,6 +23,13 @@ func (f *Folder) Use(path string) (use unit.Use, inUnit bool) {
 	return use, inUnit
 }
 
+// Footing returns this device's in the unit that the folder is seen from, or zero if there is none.
+func (f *Folder) Footing() (footing unit.Footing) {
+	r, self := f.shared.r, f.shared.r.Self()
+	_ = r.View(func(t *folder.Tree) { footing = t.Footing(f.shared.dir, self) }) // as above
+	return footing
+}
+
 // HoldUnit holds the unit that the folder is seen from. It returns nil if there is none.
 func (f *Folder) HoldUnit() *replica.UnitHold { return f.shared.r.HoldUnit(f.shared.dir) }
 
