@@ -43,10 +43,17 @@ type UnitHold struct {
 }
 
 // HoldUnit has other devices' changes to the unit that a directory is in wait. It returns nil if there is none.
-func (r *Replica) HoldUnit(dir folder.DirID) *UnitHold {
+func (r *Replica) HoldUnit(dir folder.DirID) *UnitHold { return r.holdUnit((*folder.Tree).Hold, dir) }
+
+// HoldUnitName only keeps another side of a conflict from taking the unit's name.
+func (r *Replica) HoldUnitName(dir folder.DirID) *UnitHold {
+	return r.holdUnit((*folder.Tree).HoldName, dir)
+}
+
+func (r *Replica) holdUnit(take func(*folder.Tree, folder.DirID) *folder.UnitHold, dir folder.DirID) *UnitHold {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if hold := r.archive.tree.Hold(dir); hold != nil {
+	if hold := take(r.archive.tree, dir); hold != nil {
 		return &UnitHold{r, hold}
 	}
 	return nil

@@ -28,8 +28,9 @@ func (k *keeper) keep(ctx context.Context) {
 	for tick := 0; ; tick++ {
 		k.mu.Lock()
 		k.dropStaleLocks()
+		k.endVisits()
 		k.endRests(unitRest)
-		k.keeping = len(k.held)+len(k.locks)+len(k.resting) > 0 || k.drafter.spare != nil
+		k.keeping = len(k.held)+len(k.locks)+len(k.resting)+len(k.visits) > 0 || k.drafter.spare != nil
 		idle := !k.keeping
 		k.mu.Unlock()
 		if idle {

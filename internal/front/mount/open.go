@@ -106,6 +106,7 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	}
 	if accessFor(flags)&mayWrite == 0 {
 		n.offerAsModel()
+		o.seen.noteVisit(h.by[0], n.spot)
 	} else {
 		o.seen.presumeRead(n)
 	}

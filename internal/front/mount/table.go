@@ -29,6 +29,7 @@ type table struct {
 	held    map[*openFile]struct{}
 	locks   []unitLock
 	resting []restingUnit
+	visits  unitVisits
 	keeping bool // the keeper is awake
 	retries retries
 	root    rootRecord

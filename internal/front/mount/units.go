@@ -66,7 +66,41 @@ func (t *table) settleUnits() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.dropStaleLocks()
+	t.endVisits()
 	t.endRests(0)
+}
+
+// A unitVisit is a process that works in a unit with no lock. git gc deletes objects by what it
+// has read long before, so no other side of a conflict may take the name until it has ended.
+type unitVisit struct {
+	by life
+	in folder.DirID
+}
+
+type unitVisits map[unitVisit]*replica.UnitHold
+
+// noteVisit is called when a program opens a file.
+func (s *seen) noteVisit(by life, at spot) {
+	visit := unitVisit{by, at.parent.dir.id}
+	if by == 0 || unit.ToolOf(s.programs.process(by.id()).name).Entrance != at.name || s.visits[visit] != nil {
+		return
+	}
+	if hold := s.folder.Replica().HoldUnitName(visit.in); hold != nil {
+		if s.visits == nil {
+			s.visits = unitVisits{}
+		}
+		s.visits[visit] = hold
+		s.wake()
+	}
+}
+
+func (t *table) endVisits() {
+	for visit, hold := range t.visits {
+		if visit.by.exited() {
+			hold.LetGo()
+			delete(t.visits, visit)
+		}
+	}
 }
 
 // noteLock is called when a program has given something a name.

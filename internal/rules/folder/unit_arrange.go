@@ -14,15 +14,21 @@ type UnitHold struct {
 	on *unitDir
 	// firm says that other devices' changes wait too.
 	firm bool
+	// lasting says that no other takes its place.
+	lasting bool
 }
 
 // Hold firmly holds the unit that a directory is or is in. It returns nil if there is none.
-func (t *Tree) Hold(dir DirID) *UnitHold {
+func (t *Tree) Hold(dir DirID) *UnitHold { return t.holdWith(dir, &UnitHold{firm: true}) }
+
+// HoldName is Hold, but only keeps the unit's name.
+func (t *Tree) HoldName(dir DirID) *UnitHold { return t.holdWith(dir, &UnitHold{lasting: true}) }
+
+func (t *Tree) holdWith(dir DirID, h *UnitHold) *UnitHold {
 	u, _ := t.locate(t.forwarded(dir), "")
 	if u == nil {
 		return nil
 	}
-	h := &UnitHold{firm: true}
 	u.take(h)
 	return h
 }
@@ -47,7 +53,7 @@ func (u *unitDir) take(h *UnitHold) {
 // Loosen lets other devices' changes in again. The hold takes the place of the unit's other loose ones.
 func (t *Tree) Loosen(h *UnitHold) {
 	u := h.on
-	maps.DeleteFunc(u.holds, func(other *UnitHold, _ bool) bool { return !other.firm })
+	maps.DeleteFunc(u.holds, func(other *UnitHold, _ bool) bool { return !other.firm && !other.lasting })
 	if h.firm = false; !u.busy() {
 		t.afterHold(u)
 	}

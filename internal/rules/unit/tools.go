@@ -11,6 +11,8 @@ type Tool struct {
 	Tracker string
 	// Remakes says that it saves a file by deleting it and making another.
 	Remakes bool
+	// Entrance is the file that it opens first in a unit, if it then works there with no lock.
+	Entrance string
 
 	commands, visits []string
 	ignoreFile       string
@@ -18,7 +20,7 @@ type Tool struct {
 
 var tools = [...]Tool{
 	{
-		Tracker: ".git", Remakes: true, commands: []string{"git"},
+		Tracker: ".git", Remakes: true, Entrance: "HEAD", commands: []string{"git"},
 		visits: []string{"checkout", "switch", "bisect", "rebase"}, ignoreFile: ".gitignore",
 	},
 	{Tracker: ".hg", commands: []string{"hg", "chg", "rhg", "thg"}},
