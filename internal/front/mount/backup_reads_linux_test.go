@@ -30,3 +30,24 @@ func TestAnEditorsBackupOfAnEditIsNoReadingOfIt(t *testing.T) {
 		})
 	}
 }
+
+// Two editors save at once. One has just set the file aside, as f~, when the other clears away its own f~.
+func TestAnEditorDoesNotDeleteItsSaveAsAnothersBackup(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "one\n")
+	sync(a, b)
+	editor := a.start(`exec python3 -uc '
+import os
+with open("f", "w") as f: f.write("mine")
+print("saved")
+input()
+os.unlink("f~")'`)
+	editor.await("saved")
+	sync(a, b)
+	b.sh(`mv f f~`)
+	sync(b, a)
+	fmt.Fprintln(editor.in)
+	editor.finish()
+	sync(a, b)
+	b.expectFiles(".", "mine")
+}

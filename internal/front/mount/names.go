@@ -120,6 +120,9 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 	}
 	// A file that is being written may have no version yet, or hide another's.
 	if by := nm.seen.programs.of(in.Pid); !n.held() || n.stored.exists() && n.is(&e) {
+		if err := nm.seen.reclaimBackup(by[0], n, &e); err != nil {
+			return err
+		}
 		vacated := nm.seen.vacateForGood(by[0], n, &e)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		hasRead := slices.ContainsFunc(vacated.known, func(k sighting) bool { return k.isBy(by[0]) && k.exists() })

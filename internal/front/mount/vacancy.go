@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/stale"
 )
 
 // saveTime bounds the gap between one program's taking the old file away and
@@ -128,6 +129,25 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 	}
 	s.vacated[at.slot().hash()] = vacancy{at: v.at}
 	return nil
+}
+
+// reclaimBackup is called before a process deletes n, which is e. An editor on another device may have just
+// moved the very file that the process has read or saved to that name. It means to delete only a backup.
+func (s *seen) reclaimBackup(by life, n *node, e *folder.Entry) error {
+	name, isBackup := stale.OriginalOf(n.name)
+	if !isBackup || n.kind != folder.File || e.Version == nil || e.Ignored {
+		return nil
+	}
+	knowsAt := func(at spot) bool {
+		return slices.ContainsFunc(s.opened.all(at.slot()), func(k sighting) bool { return k.isBy(by) && !k.left && k.sameBytes(e) })
+	}
+	original := spot{n.parent, name}
+	if !knowsAt(original) || knowsAt(n.spot) {
+		return nil
+	} else if _, err := n.parent.dir.view.Stat(s.ctx, name); !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	return s.putBehind(original, e)
 }
 
 func (s *seen) putBehind(at spot, e *folder.Entry) error {
