@@ -95,7 +95,7 @@ func (nm *namer) Unlink(in Call, name string) error {
 		if n := parent.dir.children[name]; n != nil && n.dirty() {
 			unsaved = n.file
 		}
-		return nm.remove(in, parent, name, false)
+		return whileOvertaken(func() error { return nm.remove(in, parent, name, false) })
 	})
 	nm.saver.discard(unsaved)
 	return err
@@ -132,7 +132,7 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 				nm.answerEarly(in.Unique)
 			}
 		}
-		if _, err := nm.made(parent.dir.view.By(by.writer()).Unlink(nm.ctx, name, sure)); err != nil {
+		if _, err := nm.made(ifStill(parent.dir.view, name, &e).By(by.writer()).Unlink(nm.ctx, name, sure)); err != nil {
 			return err
 		}
 		if nm.seen.leave(n, vacated); n.links == 1 && !folder.LooksLikeCopy(name) {
@@ -173,7 +173,8 @@ func (nm *namer) Rename(in RenameCall, from, to string) error {
 			return syscall.EACCES
 		}
 		defer nm.own(spot{newParent, to})()
-		return nm.rename(nm.seen.programs.of(in.Pid), parent, from, newParent, to, in.NoReplace)
+		by := nm.seen.programs.of(in.Pid)
+		return whileOvertaken(func() error { return nm.rename(by, parent, from, newParent, to, in.NoReplace) })
 	})
 }
 
@@ -217,11 +218,12 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		nm.seen.presumeRead(n)
 	}
 	vacated, known := nm.seen.vacate(by[0], n, &e), nm.seen.knows(by[0], n)
-	source := n.slot()
+	source, view := n.slot(), ifStill(parent.dir.view, from, &e)
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
+		view = nm.folder.In(source.dir)
 	}
-	moved, err := nm.made(nm.folder.In(source.dir).By(by.writer()).Rename(nm.ctx, source.name, to, opts))
+	moved, err := nm.made(view.By(by.writer()).Rename(nm.ctx, source.name, to, opts))
 	if err != nil {
 		return err
 	}

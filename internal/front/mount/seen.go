@@ -295,7 +295,7 @@ func (s *seen) replaced(n *node, old version) {
 		}
 	}
 	follows := func(key slot, k *sighting) bool {
-		if old == nothing || k.same(old) {
+		if old == nothing || old.exists() && k.same(old) { // An empty name has the sum of an empty file.
 			return true
 		}
 		if old.exists() || n.foreign {

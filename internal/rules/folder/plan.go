@@ -390,3 +390,6 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 	}
 	return nil
 }
+
+// Tree returns the one that p is for.
+func (p *Plan) Tree() *Tree { return p.t }

@@ -118,6 +118,9 @@ func (l *layer) receipt(r *replica.Receipt) Receipt {
 	return Receipt{Receipt: r}
 }
 
+// meetsCondition reports whether checkCondition will accept a plan.
+func (l *layer) meetsCondition(p *folder.Plan) bool { return l.checkCondition(p.Tree()) == nil }
+
 func (l *layer) checkCondition(t *folder.Tree) error {
 	if l.condition == nil {
 		return nil

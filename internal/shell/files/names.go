@@ -63,7 +63,7 @@ func (f *Folder) Unlink(ctx context.Context, path string, sure func()) (Result, 
 	unlink := func(l *layer) (Result, error) {
 		return l.apply(lane.Urgent, path, func(p *folder.Plan) error {
 			err := l.planRemoval(p, path, false)
-			if err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike() && l.r.DeletesInBurst() {
+			if err == nil && len(p.Drafts) == 1 && p.Drafts[0].IsStrike() && l.r.DeletesInBurst() && l.meetsCondition(p) {
 				sure()
 			}
 			return err

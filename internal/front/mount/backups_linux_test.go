@@ -51,3 +51,48 @@ os.unlink("f~")'`)
 	sync(a, b)
 	b.expectFiles(".", "mine")
 }
+
+func TestAnEditorThatReadAnEmptyFileReplacesNoEdit(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "")
+	sync(a, b)
+	editor := a.start(`exec python3 -uc '
+import os
+print(open("f").read() + "read")
+input()
+os.rename("f", "f~")
+with open("f", "w") as f: f.write("mine")
+os.unlink("f~")'`)
+	editor.await("read")
+	b.sh(`printf theirs >> f`)
+	sync(b, a)
+	fmt.Fprintln(editor.in)
+	editor.finish()
+	sync(a, b)
+	b.expectFiles(".", "mine", "theirs")
+}
+
+// An edit may arrive between the mount's look at a file and its taking that away. The delay homes in on that moment.
+func TestAnEditThatArrivesAsItsFileIsTakenAwayStays(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`for f in $(seq 100 499); do echo one > $f; done`)
+	sync(a, b)
+	a.sh(`python3 -c '
+import os, sys, time
+delay = 0.005
+for f in map(str, range(100, 500)):
+    text = open(f).read()
+    with open(os.path.join(sys.argv[1], f), "a") as theirs: theirs.write("theirs\n")
+    time.sleep(delay)
+    if int(f) % 3 == 0:
+        os.unlink(f)
+    else:
+        os.rename(f, f + "~")
+        delay = min(0.03, delay * (0.9 if os.stat(f + "~").st_size > 4 else 1.1))
+    with open(f, "w") as mine: mine.write(text + "mine\n")
+    if int(f) % 3: os.unlink(f + "~")' "$1"`, b.dir)
+	sync(a, b)
+	if lost := b.sh(`(seq 100 499; grep -l theirs * | cut -c-3) | sort | uniq -u`); lost != "" {
+		t.Errorf("the edits of %v are gone", strings.Fields(lost))
+	}
+}
