@@ -52,24 +52,58 @@ os.unlink("f~")'`)
 	b.expectFiles(".", "mine")
 }
 
-func TestAnEditorThatReadAnEmptyFileReplacesNoEdit(t *testing.T) {
-	a, b := pair(t, "python3")
-	a.write("f", "")
-	sync(a, b)
-	editor := a.start(`exec python3 -uc '
+func TestMovingAnEditAsideIsNoReadingOfIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ first, begin string }{
+		"the file was empty":        {"", `true`},
+		"an unread backup is there": {"one", `printf 1 > f~; printf 2 > f~`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			b.write("f", c.first)
+			sync(b, a)
+			editor := a.start(`exec python3 -uc '
 import os
-print(open("f").read() + "read")
-input()
+open("f").read()
+input("read\n")
 os.rename("f", "f~")
 with open("f", "w") as f: f.write("mine")
 os.unlink("f~")'`)
-	editor.await("read")
-	b.sh(`printf theirs >> f`)
+			editor.await("read")
+			b.sh(c.begin + `; printf theirs >> f`)
+			sync(b, a)
+			fmt.Fprintln(editor.in)
+			editor.finish()
+			sync(a, b)
+			b.expect("f", "mine")
+			b.sh(`grep theirs f\ \(conflict*`)
+		})
+	}
+}
+
+// One editor has copied f to f~, and the other moves it there.
+func TestASaveDoesNotFollowItsFileIntoABackup(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`printf one > f; cp f f~`)
+	sync(a, b)
+	editor := a.start(`exec python3 -uc '
+import os
+with open("f", "r+") as f:
+    input(f.read() + "\n")
+    f.write(" mine")
+input("saved\n")
+os.unlink("f~")'`)
+	editor.await("one")
+	b.sh(`mv f f~`)
+	sync(b, a)
+	fmt.Fprintln(editor.in)
+	editor.await("saved")
+	b.write("f", "one theirs")
 	sync(b, a)
 	fmt.Fprintln(editor.in)
 	editor.finish()
 	sync(a, b)
-	b.expectFiles(".", "mine", "theirs")
+	b.expectFiles(".", "one mine", "one theirs")
 }
 
 // An edit may arrive between the mount's look at a file and its taking that away. The delay homes in on that moment.

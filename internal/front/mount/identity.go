@@ -177,6 +177,13 @@ func (t *table) elsewhere(n *node) (at slot, ok bool) {
 // file that has been renamed elsewhere is followed even if it has other bytes there, which
 // makes a conflict under the new name.
 func (t *table) destination(n *node) (at slot, moved bool) {
+	if at, moved = t.whereabouts(n); folder.IsThrowawayOf(at.name, n.name) {
+		return n.slot(), false
+	}
+	return at, moved
+}
+
+func (t *table) whereabouts(n *node) (at slot, moved bool) {
 	own := n.slot()
 	if at, moved = t.elsewhere(n); moved || !n.stored.exists() || folder.LooksLikeCopy(own.name) {
 		return at, moved

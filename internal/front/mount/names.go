@@ -247,7 +247,10 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		nm.ids.settle(n, moved)
 	}
 	if n.kind == folder.File {
-		if nm.seen.replaced(n, versionOf(opts.Base)); n.writtenAt != 0 {
+		if vacated.unseen == nil { // Moving an unread version is no save, and tells nobody of it.
+			nm.seen.replaced(n, versionOf(opts.Base))
+		}
+		if n.writtenAt != 0 {
 			nm.seen.saw(n.writer, n)
 		}
 		if nm.seen.fills(by[0], at); known {

@@ -141,6 +141,9 @@ func (s *seen) reclaimBackup(by life, n *node, e *folder.Entry) error {
 	knowsAt := func(at spot) bool {
 		return slices.ContainsFunc(s.opened.all(at.slot()), func(k sighting) bool { return k.isBy(by) && !k.left && k.sameBytes(e) })
 	}
+	if e.Version.Name != n.name { // The move has crossed this save. vim tries other names than f~ if that is taken.
+		name = e.Version.Name
+	}
 	original := spot{n.parent, name}
 	if !knowsAt(original) || knowsAt(n.spot) {
 		return nil

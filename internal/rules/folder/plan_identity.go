@@ -42,6 +42,11 @@ func IsBackupOf(name, old Link) bool {
 	return isBackupName(name.Name) || found && marked && name.Parent == old.Parent
 }
 
+// IsThrowawayOf reports whether name is that of a backup which its editor is about to delete. No save of old follows it there.
+func IsThrowawayOf(name, old string) bool {
+	return strings.HasSuffix(name, "~") && !strings.HasSuffix(old, "~")
+}
+
 func isBackupName(name string) bool {
 	return strings.HasSuffix(name, "~") || slices.Contains([]string{".tmp", ".bak", ".old", ".orig"}, strings.ToLower(path.Ext(name)))
 }
@@ -176,7 +181,7 @@ func (p *Plan) follow(n node, id FileID) node {
 		return n
 	}
 	names := p.t.NamesOf(id)
-	if names == nil || slices.ContainsFunc(names, func(l Link) bool {
+	if names == nil || IsThrowawayOf(names[0].Name, n.name) || slices.ContainsFunc(names, func(l Link) bool {
 		return l.Name == n.name && slices.Contains(n.in, p.t.dirs[l.Parent])
 	}) {
 		return n

@@ -15,9 +15,9 @@ func OriginalOf(backup string) (string, bool) {
 	return "", false
 }
 
-// IsBackup reports whether a path ends in such a name.
+// IsBackup reports whether the path of an open file, as Linux gives it, ends in such a name.
 func IsBackup(path string) bool {
-	_, ok := OriginalOf(path)
+	_, ok := OriginalOf(strings.TrimSuffix(path, " (deleted)"))
 	return ok
 }
 
