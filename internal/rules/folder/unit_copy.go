@@ -219,6 +219,8 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	}
 	if missed == nil {
 		return false, nil
+	} else if level && !u.tip.Line.Proves(heir.tip.Line) { // The heir has gone on during a pause.
+		return p.copyMissed(u, left, c)
 	} else if !u.ended {
 		if !level && heir != nil && len(heir.top.heads) > 0 && c.Presence(heir.top.heads[0].Author) != Gone {
 			return true, nil
