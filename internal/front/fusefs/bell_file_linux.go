@@ -79,8 +79,7 @@ func (b *bell) serve(request []byte) bool {
 	case r.op != opFlush && r.op != opRelease:
 		r.status = fuse.EPERM // ENOSYS would speak for the whole mount.
 	}
-	reader := r.op == opOpen && binary.NativeEndian.Uint32(in)&unix.O_ACCMODE == unix.O_RDONLY
-	if reader || slices.Contains([]uint32{opWrite, opRead, opSetAttr}, r.op) {
+	if slices.Contains([]uint32{opWrite, opRead, opSetAttr}, r.op) {
 		select {
 		case b.held <- r:
 			return true

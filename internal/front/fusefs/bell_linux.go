@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"path/filepath"
@@ -15,7 +14,8 @@ const (
 	// bellPatience is how long a change waits for the bell, before it goes to the disk instead.
 	// Its program may hold a lock that the helper needs.
 	bellPatience = 250 * time.Millisecond
-	// bellTimeout bounds each wait for the kernel to do as a ringer expects.
+	// bellTimeout bounds each wait for the helper or the kernel. Until it ends, a helper that
+	// has been killed may be unable to die, and so may a program in syncfs.
 	bellTimeout = 5 * time.Second
 	// A bell that fails maxBellFailures times in a row is given up.
 	maxBellFailures = 5
@@ -39,19 +39,21 @@ type bell struct {
 	helper *helper
 
 	// used says that there has been a change since the last look. For shrunk, see ringer.
-	set, used, shrunk atomic.Bool
+	set, used, shrunk, asleep atomic.Bool
 	// run receives from wanted while the bell is not set, and sends on ready while it is.
 	wanted, ready chan struct{}
+	// run sends on down between rounds.
+	down chan struct{}
 	// held has the requests for the file whose answers must be timed.
 	held  chan heldRequest
 	ended chan struct{}
 }
 
 func newBell(c *conn, root func() string) *bell {
-	const mostHeld = 16 // One round has four.
+	const mostHeld = 16 // One round has three.
 	return &bell{
 		conn: c, root: root, dir: "." + rand.Text(), held: make(chan heldRequest, mostHeld),
-		wanted: make(chan struct{}), ready: make(chan struct{}), ended: make(chan struct{}),
+		wanted: make(chan struct{}), ready: make(chan struct{}), down: make(chan struct{}), ended: make(chan struct{}),
 	}
 }
 
@@ -71,7 +73,10 @@ func (b *bell) cover(stall func()) {
 	for late := time.After(bellPatience); ; {
 		select {
 		case b.wanted <- struct{}{}:
-			continue
+			if !b.asleep.Load() {
+				continue
+			}
+			b.conn.fs.core.SyncAll()
 		case <-late:
 			b.conn.fs.core.SyncAll()
 		case <-b.ready:
@@ -90,10 +95,8 @@ func (b *bell) run() {
 	defer b.dismiss()
 	err := b.hire()
 	for failures := 0; failures < maxBellFailures; failures++ {
-		select {
-		case <-b.conn.done:
+		if !b.awaitNeed() {
 			return
-		case <-b.wanted:
 		}
 		if err = b.round(); err == nil {
 			failures = -1
@@ -103,6 +106,41 @@ func (b *bell) run() {
 	}
 	b.conn.log.Warn("syncfs will not reach the disk: use fsync, or `lockbox sync`", "error", err)
 }
+
+// awaitNeed reports false once the mount has ended.
+func (b *bell) awaitNeed() bool {
+	for {
+		select {
+		case <-b.conn.done:
+			return false
+		case r := <-b.held:
+			b.reply(r)
+		case b.down <- struct{}{}:
+		case <-b.wanted:
+			if !b.asleep.Load() {
+				return true
+			}
+		}
+	}
+}
+
+// sleep takes the bell down until wake. This process may be frozen before the helper has
+// closed its file, or before the kernel syncs, and either would then keep the machine awake.
+func (b *bell) sleep() {
+	b.asleep.Store(true)
+	for late := time.After(bellIdle); ; {
+		select {
+		case <-b.ready:
+			continue
+		case <-b.down:
+		case <-b.ended:
+		case <-late:
+		}
+		return
+	}
+}
+
+func (b *bell) wake() { b.asleep.Store(false) }
 
 // round sets the bell, and returns once it has rung or been taken down.
 func (b *bell) round() error {
@@ -126,7 +164,7 @@ func (b *bell) round() error {
 }
 
 func (b *bell) listen() (ring heldRequest, rung bool) {
-	for idle := time.Tick(bellIdle); ; {
+	for idle := time.Tick(bellIdle); !b.asleep.Load(); {
 		select {
 		case ring = <-b.held:
 			return ring, true
@@ -139,6 +177,7 @@ func (b *bell) listen() (ring heldRequest, rung bool) {
 			}
 		}
 	}
+	return ring, false
 }
 
 // dirty is the mount's part in what a ringer does.
@@ -146,10 +185,12 @@ func (b *bell) dirty() error {
 	if err := b.hire(); err != nil {
 		return err
 	}
-	begun := make(chan error, 1)
-	go func() { begun <- b.take(bellStep{bellWrite, b.path()}) }()
-	read, err := b.holdRead(begun)
+	write, err := b.provoke(bellStep{bellWrite, b.path()}, opWrite)
 	if err != nil {
+		return err
+	}
+	read, err := b.provoke(bellStep{Stage: bellRead}, opRead)
+	if b.reply(write); err != nil {
 		return err
 	}
 	b.shrunk.Store(true)
@@ -161,48 +202,43 @@ func (b *bell) dirty() error {
 	return b.take(bellStep{Stage: bellSettle})
 }
 
-// holdRead answers the reader's open once the write has come, and the write once the read has.
-// It returns after the helper's step has ended.
-func (b *bell) holdRead(begun chan error) (read heldRequest, err error) {
-	held := map[uint32]heldRequest{}
-	for late := time.After(bellTimeout); err == nil && read.op != opRead; {
+// provoke has the helper take a step, and returns the request that it leaves waiting.
+func (b *bell) provoke(s bellStep, op uint32) (heldRequest, error) {
+	err := b.take(s)
+	for late := time.After(bellTimeout); err == nil; {
 		select {
 		case r := <-b.held:
-			if r.op == opRead {
-				read = r
-			} else {
-				held[r.op] = r
+			if r.op == op {
+				return r, nil
 			}
-			if open, ok := held[opOpen]; ok && held[opWrite].op == opWrite {
-				delete(held, opOpen)
-				b.reply(open)
-			}
-		case err = <-begun:
-			begun = nil
+			b.reply(r)
 		case <-late:
 			err = errBellNotSet
 		case <-b.conn.done:
 			err = errBellNotSet
 		}
 	}
-	for _, r := range held {
-		b.reply(r)
-	}
-	if begun != nil {
-		b.answerDuring(func() { err = cmp.Or(err, <-begun) })
-	}
-	if err != nil && read.op == opRead {
-		b.reply(read)
-	}
-	return read, err
+	return heldRequest{}, err
 }
 
+// take does not wait for the helper's pipe to close. One that is stopped keeps it open, and so does
+// one that is killed while its request is held. After an error the helper must be dismissed.
 func (b *bell) take(s bellStep) error {
-	taken, err := b.helper.ask(step{Bell: s})
-	if err == nil && !taken {
-		return errBellNotSet
+	result := make(chan error, 1)
+	go func(h *helper) {
+		taken, err := h.ask(step{Bell: s})
+		if err == nil && !taken {
+			err = errBellNotSet
+		}
+		result <- err
+	}(b.helper)
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(bellTimeout):
+	case <-b.conn.done:
 	}
-	return err
+	return errBellNotSet
 }
 
 // answerDuring holds no request back while it does something, and reports whether the bell rang.

@@ -20,6 +20,7 @@ type bellStep struct {
 
 const (
 	bellWrite = iota + 1
+	bellRead
 	bellShrink
 	bellSettle
 	bellClose
@@ -43,6 +44,8 @@ func (r *ringer) take(s bellStep) error {
 	switch s.Stage {
 	case bellWrite:
 		return r.write(s.Path)
+	case bellRead:
+		return unix.Fadvise(r.reader, 0, 1, unix.FADV_WILLNEED)
 	case bellShrink:
 		return r.shrink()
 	case bellSettle:
@@ -52,9 +55,12 @@ func (r *ringer) take(s bellStep) error {
 	}
 }
 
-// write begins to write both of the file's pages, and to read the first.
+// write begins to write both of the file's pages.
 func (r *ringer) write(path string) (err error) {
 	if r.writer, err = unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0); err != nil {
+		return err
+	}
+	if r.reader, err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
 		return err
 	}
 	r.written = make(chan error, 1)
@@ -65,10 +71,7 @@ func (r *ringer) write(path string) (err error) {
 		_, err := unix.Pwrite(r.writer, make([]byte, bellPages*os.Getpagesize()), 0)
 		r.written <- err
 	}()
-	if r.reader, err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
-		return err
-	}
-	return unix.Fadvise(r.reader, 0, 1, unix.FADV_WILLNEED)
+	return nil
 }
 
 // shrink is called once the write has its answer. It asks for the size when that waits for the page.

@@ -181,12 +181,17 @@ func (p *pauser) continueAbove(awake time.Duration) bool {
 
 // followSleep readies the mount for each sleep, until ctx ends.
 func (c *conn) followSleep(ctx context.Context, beforeSleep func()) {
-	defer c.pauser.resume()
+	wake := func() {
+		c.bell.wake()
+		c.pauser.resume()
+	}
+	defer wake()
 	logind.Follow(ctx, "Pausing the programs that use the folder", logind.Hooks{
 		Sleep: func() {
+			c.bell.sleep()
 			c.pauser.pause()
 			beforeSleep()
 		},
-		Wake: c.pauser.resume, Changed: func() {},
+		Wake: wake, Changed: func() {},
 	})
 }
