@@ -82,3 +82,5 @@ This is from the arguments above. Nothing was run.
 - **`syncfs` stayed open,** until the mount found [a way to hear it](hearing-syncfs.md). The mount need not hear of the call if every answered write is already durable. An fsync before each answer does that, and its cost does not make it impossible.
 - **A lone `ftruncate` or `fallocate`** waited for the next write or the keeper. Each is a request that the mount answers, so it is now drafted first, as a write is. `TestAKillKeepsALoneChangeOfSize` failed in all four cases before that.
 - **No design closes a bare `sync` with mapped pages**, for a user's mount that allows shared mappings. The bytes are only in the kernel, which neither waits for the mount nor tells it. Polling narrows the gap and leaves one. Refusing such mappings would break the programs in question.
+
+A third reading [tried that](hearing-syncfs.md#mapped-pages). It holds for a bare `sync`, and `syncfs` now waits.

@@ -54,9 +54,54 @@ The last column is `conn.answer` calling `SyncAll` in place of `cover`. The firs
 
 By reading, a close within 20 ms removed a draft that a ring had just synced, before its version was durable. It now waits. No test showed that loss on ext4.
 
+## Faults
+
+A model that did not write the bell tried it on real processes. Three programs wrote and called `syncfs` in loops, and a fault came at a random moment. A run failed if they made no progress, the device did not end, or a process was left.
+
+| Fault | Failed at first | With the fixes and a mapping |
+|---|---|---|
+| The device is killed | 0 of 30 | 0 of 30 |
+| It is frozen, and then continued or killed | 0 of 24 | 0 of 24 |
+| It is locked, its disk fills, or it is unmounted: plainly, lazily or by force | 0 of 25 | 0 of 25 |
+| The helper is killed | 2 of 15 | 0 of 15 |
+| The helper is frozen | 9 of 9 | 0 of 9 |
+
+One series of unmounts ended early, as the next start did not mount. A late program had probably written to the bare directory. The table has the series that waited for the programs to start.
+
+The mount waited for the helper's pipe while it held the helper's read. A killed helper cannot die during that read, so the pipe never closed, and the device could not stop. Each step now has five seconds, and ends with the mount.
+
+The mount also let the machine sleep after 200 ms of quiet, with the bell still set. The helper's close, or the kernel's own sync, could then have met a frozen device. The bell now comes down first. No machine was suspended.
+
+## Mapped pages
+
+A store to a mapping makes no request, so it set no bell. Now an open for reading and writing sets it, and it stays until the last such file is released. At a ring the mount has the pages sent before it syncs.
+The next store and `syncfs` may follow the answer at once, so the file is made dirty again *before* the ring is answered. Other calls wait behind that ring meanwhile.
+
+With a dirty page and the device frozen:
+
+| Call | Before | Now |
+|---|---|---|
+| `syncfs` | Returned within 10 ms, three times in three | Waited, six times in six |
+| `sync` | Returned, twice in three | Returned, five times in six, and three in three while a `syncfs` was waiting |
+
+The two `sync`s that took over the 3 s of the freeze were each the first of a run, on a busy disk. With a `sync` beforehand, none took over 0.2 s.
+So a bare `sync` does not wait even for a bell that is set. The kernel means that, and a mount has no other hold on the call. The earlier ruling stands for it, and it is now [a limit](../docs/limits.md#disks-and-backups).
+
+The keeper used to call `syncfs` itself every two seconds, which would now wait for its own helper. It asks for each file's pages instead. This is the processor time of an idle device and its helpers, and the time of one `syncfs`, from one run each at a load of 100 to 200:
+
+| Files open | Before | An open for each look | The helper keeps them open |
+|---|---|---|---|
+| 1 | 0.2% | 0.4%, 4 ms | 0.2%, 32 ms |
+| 101 | 0.6% | 2.2%, 71 ms | 0.4%, 10 ms |
+| 2,001 | 1.1% | 30%, 2.2 s | 0.6%, 21 ms |
+| 10,001 | 1.6% | 82%, 9.3 s | 3.2%, 59 ms |
+
+The last was chosen. It also skips the fsync of a file that `cachestat` calls clean.
+
 ## What is left
 
 - It rests on how the kernel's direct write behaves, which is no promised interface. Only Linux 7.3 was tried. If five rounds in a row fail or stay silent, the device logs a warning, and `syncfs` is as it was.
 - Every run was as root, with and without `allow_other`. By reading, a mount in a user namespace that does not map the machine's root never gets the flusher's request, and the check at the close would not show that.
 - The kernel drops the answer's error, so `syncfs` cannot report a failure. `status` does.
-- A store to a mapped page makes no request, so it sets no bell. Neither `sync` nor `syncfs` waits for such pages.
+- By reading, on a kernel whose bare `sync` still waits for FUSE's inodes, it rings the bell too. A frozen device would then hold it up until it is continued or killed.
+- A `syncfs` misses mapped pages while a failed helper is being replaced, between the announcement of a sleep and the waking, and just after an open that has waited 250 ms for the bell.

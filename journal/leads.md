@@ -8,7 +8,7 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 Losses:
 
 - [Units](units-under-faults.md#what-is-left): a restored disk that changes a unit in three runs apart merges with the run that it has forgotten. A replay of stubs beside a parked fork may lack files.
-- [The mount](every-write-is-drafted.md#what-is-left): `sync` and `syncfs` do not wait for mapped pages. [Hearing `syncfs`](hearing-syncfs.md#what-is-left) has been tried only on Linux 7.3, as root. A copy needs up to 64 MiB more room for its draft, and fails without it.
+- [The mount](every-write-is-drafted.md#what-is-left): [hearing `syncfs`](hearing-syncfs.md#what-is-left) has been tried only on Linux 7.3, as root. On older kernels a frozen device may hold up the machine's `sync`. A copy needs up to 64 MiB more room for its draft, and fails without it.
 
 Fleet policy and rotation:
 
@@ -69,6 +69,7 @@ Stalls and nuisances:
 ## The mount and its programs
 
 - A draft whose recovery is put off (full disk, catching up) while a program rolls the database back locally.
+- If all of the mount's helpers are frozen with `SIGSTOP`, the device does not stop until they are continued or it is killed. Only the bell's is given up on.
 - A renewal resets the times of directories that hold ignored files, on the other device too (one run). It did not repeat in two tries without a mount, with the times set and unset.
 - By reading, one folder can still be shown inside another with `up --mount`, or while the other is stopped.
 - `rsync` over a fresh file, while another device overwrites it unread, leaves the first version as a second conflict copy.

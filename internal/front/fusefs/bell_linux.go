@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/front/mount"
 )
 
 const (
@@ -31,6 +34,7 @@ var (
 // keeps a hidden file dirty, and that request is answered once every change is on the disk.
 //
 // No change is answered unless the bell is set, or the change is durable.
+// A store to a mapping makes no request, so the bell stays set while any file may be mapped.
 // journal/hearing-syncfs.md has the other designs.
 type bell struct {
 	conn   *conn
@@ -42,8 +46,8 @@ type bell struct {
 	set, used, shrunk, asleep atomic.Bool
 	// run receives from wanted while the bell is not set, and sends on ready while it is.
 	wanted, ready chan struct{}
-	// run sends on down between rounds.
-	down chan struct{}
+	// run sends on down between rounds, and receives from woken.
+	down, woken chan struct{}
 	// held has the requests for the file whose answers must be timed.
 	held  chan heldRequest
 	ended chan struct{}
@@ -53,7 +57,8 @@ func newBell(c *conn, root func() string) *bell {
 	const mostHeld = 16 // One round has three.
 	return &bell{
 		conn: c, root: root, dir: "." + rand.Text(), held: make(chan heldRequest, mostHeld),
-		wanted: make(chan struct{}), ready: make(chan struct{}), down: make(chan struct{}), ended: make(chan struct{}),
+		wanted: make(chan struct{}), ready: make(chan struct{}), ended: make(chan struct{}),
+		down: make(chan struct{}), woken: make(chan struct{}, 1),
 	}
 }
 
@@ -104,24 +109,42 @@ func (b *bell) run() {
 			b.dismiss()
 		}
 	}
-	b.conn.log.Warn("syncfs will not reach the disk: use fsync, or `lockbox sync`", "error", err)
+	b.admitted(func(fs *mount.FS) {
+		if !fs.Closing() { // The helper's path is then gone.
+			b.conn.log.Warn("syncfs will not reach the disk: use fsync, or `lockbox sync`", "error", err)
+		}
+	})
 }
 
 // awaitNeed reports false once the mount has ended.
 func (b *bell) awaitNeed() bool {
-	for {
+	for !b.mustStay() {
 		select {
 		case <-b.conn.done:
 			return false
 		case r := <-b.held:
 			b.reply(r)
 		case b.down <- struct{}{}:
+		case <-b.woken:
 		case <-b.wanted:
 			if !b.asleep.Load() {
 				return true
 			}
 		}
 	}
+	return true
+}
+
+// mustStay reports whether a program may be making changes that the mount is not told of.
+func (b *bell) mustStay() bool {
+	select {
+	case <-b.conn.done:
+		return false
+	default:
+	}
+	b.conn.fs.core.Admit()
+	defer b.conn.fs.core.Dismiss()
+	return !b.asleep.Load() && b.conn.fs.core.MayBeMapped()
 }
 
 // sleep takes the bell down until wake. This process may be frozen before the helper has
@@ -140,27 +163,45 @@ func (b *bell) sleep() {
 	}
 }
 
-func (b *bell) wake() { b.asleep.Store(false) }
+func (b *bell) wake() {
+	b.asleep.Store(false)
+	pace.Poke(b.woken)
+}
 
-// round sets the bell, and returns once it has rung or been taken down.
+// round sets the bell, and returns once it is no longer set.
 func (b *bell) round() error {
-	if err := b.dirty(); err != nil {
+	var ring heldRequest
+	rung, err := false, b.dirty()
+	for b.set.Store(err == nil); b.set.Load(); {
+		if ring, rung = b.listen(); rung {
+			b.admitted((*mount.FS).CollectMapped)
+		}
+		if !b.mustStay() {
+			b.set.Store(false)
+			b.set.Store(b.mustStay()) // An open may have just found it set.
+		}
+		// Until the ring is answered, every other syncfs waits behind it.
+		if rung && b.set.Load() {
+			err = b.dirty()
+			b.set.Store(err == nil)
+		}
+		if b.admitted((*mount.FS).SyncAll); rung {
+			b.reply(ring)
+		}
+	}
+	if err != nil {
 		return err
 	}
-	b.set.Store(true)
-	ring, rung := b.listen()
-	b.set.Store(false)
-	b.conn.fs.core.Admit()
-	b.conn.fs.core.SyncAll()
-	b.conn.fs.core.Dismiss()
-	if rung {
-		b.reply(ring)
-	}
-	var err error
 	if closeRang := b.answerDuring(func() { err = b.take(bellStep{Stage: bellClose}) }); err == nil && !rung && !closeRang {
 		return errBellSilent
 	}
 	return err
+}
+
+func (b *bell) admitted(do func(*mount.FS)) {
+	b.conn.fs.core.Admit()
+	defer b.conn.fs.core.Dismiss()
+	do(b.conn.fs.core)
 }
 
 func (b *bell) listen() (ring heldRequest, rung bool) {
@@ -172,7 +213,7 @@ func (b *bell) listen() (ring heldRequest, rung bool) {
 		case <-b.conn.done:
 			return ring, false
 		case <-idle:
-			if !b.used.Swap(false) {
+			if !b.used.Swap(false) && !b.mustStay() {
 				return ring, false
 			}
 		}

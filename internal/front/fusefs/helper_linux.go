@@ -30,6 +30,8 @@ type step struct {
 	Notice []byte
 	// Bell, if it has a stage, is the whole step.
 	Bell bellStep
+
+	kept keptFiles // in the helper
 }
 
 // A helper is a running process that takes steps.
@@ -90,9 +92,10 @@ func RunHelper(in io.Reader, out io.Writer) error {
 	outlast := sync.OnceFunc(func() { signal.Ignore(unix.SIGTERM, unix.SIGHUP, unix.SIGPIPE) })
 	var notice delivery
 	var ringer ringer
+	kept := keptFiles{}
 	defer notice.finish()
 	for err == nil {
-		var s step
+		s := step{kept: kept}
 		switch err = steps.Decode(&s); {
 		case err != nil:
 		case s.Paused != 0:
@@ -110,6 +113,8 @@ func RunHelper(in io.Reader, out io.Writer) error {
 			greet(s.Root)
 			_ = unix.Stat(s.Bell.Path, new(unix.Stat_t)) // Later a change may hold the lock that this lookup needs.
 			err = answers.Encode(true)
+		case s.Op == mount.EventWriteBack:
+			err = answers.Encode(kept.writeBack(s.Kept, s.Wait) == nil)
 		default:
 			err = answers.Encode(s.take() == nil)
 		}
@@ -178,10 +183,10 @@ func (s *step) act(dir int) error {
 		return unix.Unlinkat(dir, s.Name, unix.AT_REMOVEDIR)
 	case mount.EventRetire:
 		return s.retire(dir)
-	case mount.EventSync:
-		return using(dir, s.Name, unix.O_RDONLY, unix.Fsync)
+	case mount.EventKeep:
+		return s.kept.add(dir, s.Name)
 	default:
-		return using(dir, ".", unix.O_RDONLY, unix.Syncfs)
+		return using(dir, s.Name, unix.O_RDONLY, unix.Fsync)
 	}
 }
 

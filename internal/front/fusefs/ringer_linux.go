@@ -36,7 +36,7 @@ const (
 type ringer struct {
 	writer, reader int
 	thread         atomic.Int64 // the write's
-	written        chan error
+	written        chan error   // nil while the file is closed
 }
 
 // take may leave the write waiting if it fails. The helper is then ended.
@@ -51,17 +51,24 @@ func (r *ringer) take(s bellStep) error {
 	case bellSettle:
 		return <-r.written
 	default:
+		r.written = nil
 		return errors.Join(unix.Close(r.writer), unix.Close(r.reader))
 	}
 }
 
-// write begins to write both of the file's pages.
-func (r *ringer) write(path string) (err error) {
-	if r.writer, err = unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0); err != nil {
-		return err
+func (r *ringer) open(path string) (err error) {
+	if r.writer, err = unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0); err == nil {
+		r.reader, err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	}
-	if r.reader, err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
-		return err
+	return err
+}
+
+// write begins to write both of the file's pages.
+func (r *ringer) write(path string) error {
+	if r.written == nil {
+		if err := r.open(path); err != nil {
+			return err
+		}
 	}
 	r.written = make(chan error, 1)
 	go func() {

@@ -124,4 +124,7 @@ type Step struct {
 	ToName      string
 	Kind        folder.Kind
 	Executable  bool
+	// Kept names the files that EventWriteBack is for. It closes the others.
+	Kept []string
+	Wait bool // until their pages have come
 }

@@ -46,6 +46,7 @@ type inotifier struct {
 	mu     sync.Mutex // taken before the table's
 	dir    string
 	helper Helper
+	kept   map[*node]bool // the files that it has open
 	ended  bool
 	warned bool
 }
@@ -243,36 +244,6 @@ func (t *table) deleted(n *node) bool {
 	return errors.Is(err, syscall.ENOENT) || err == nil && !n.is(&e)
 }
 
-// writeBack has the kernel start to send the pages that programs have changed through mappings.
-func (in *inotifier) writeBack() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.running() {
-		in.play(Step{Op: EventWriteBack})
-		pace.Poke(in.wake) // to start the wait for dismissing the helper
-	}
-}
-
-// awaitWriteBack is writeBack for one file, and reports whether the pages have come.
-// On FUSE syncfs does not wait for them, and fsync does.
-func (in *inotifier) awaitWriteBack(n *node) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if !in.running() {
-		return true
-	}
-	setScene := func(s scene) {
-		in.table.mu.Lock()
-		defer in.table.mu.Unlock()
-		in.scene = s
-	}
-	name := strconv.FormatUint(n.id, 10)
-	setScene(scene{op: EventSync, name: name, target: n})
-	defer setScene(scene{})
-	defer pace.Poke(in.wake)
-	return in.play(Step{Op: EventSync, Path: []string{in.attic}, Name: name})
-}
-
 func (in *inotifier) running() bool { return in.start != nil && in.dir != "" && !in.ended }
 
 // play has the helper take a step, and reports whether its calls succeeded.
@@ -301,6 +272,6 @@ func (in *inotifier) dismiss() {
 	if in.helper != nil {
 		in.thread.Store(0) // before the id is free for another
 		in.helper.Kill()
-		in.helper = nil
+		in.helper, in.kept = nil, nil
 	}
 }

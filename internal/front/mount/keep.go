@@ -34,6 +34,7 @@ func (k *keeper) keep(ctx context.Context) {
 		idle := !k.keeping
 		k.mu.Unlock()
 		if idle {
+			k.inotify.writeBack(nil, false)
 			select {
 			case <-ctx.Done():
 			case <-k.wakeKeeper:
@@ -44,8 +45,8 @@ func (k *keeper) keep(ctx context.Context) {
 			return
 		case <-time.After(keepTick):
 		}
-		if tick%2 == 0 && len(k.mappable()) > 0 {
-			k.inotify.writeBack()
+		if tick%2 == 0 {
+			k.inotify.writeBack(k.mappable(), false)
 		}
 		k.keepAll(keepAfter)
 		k.drafter.setSpare(nil)
@@ -146,7 +147,7 @@ func (k *keeper) keepFile(f *openFile, age time.Duration) {
 }
 
 // beforeOpen makes every write durable if the caller is sync(1). With -f that opens a name, and then
-// calls syncfs(2), which by itself would leave out mapped pages, and give no new file its name.
+// calls syncfs(2), which by itself would give no new file its name.
 func (fs *fileSystem) beforeOpen(in Call) {
 	fs.mu.Lock()
 	syncs := in.Pid != 0 && fs.seen.programs.process(in.Pid).name == "sync"

@@ -53,6 +53,7 @@ const (
 	EventRetire    // of a file or directory that is itself watched
 	EventWriteBack // no change, but another call that only the helper can make
 	EventSync      // likewise
+	EventKeep      // likewise: it opens a file for EventWriteBack
 )
 
 func (q *notices) post(add func()) {

@@ -201,6 +201,7 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *Opened) *h
 	}
 	if h.mappable {
 		f.mappers++
+		o.changeCount.Add(1)
 	}
 	o.handles[out.Handle] = h
 	return h

@@ -5,8 +5,41 @@ import (
 	"time"
 )
 
-// Changes returns a count that rises with each change that is made through the mount.
+// Changes returns a count that rises with each change that is made through the mount, and with each open that makes MayBeMapped true.
 func (fs *FS) Changes() uint64 { return fs.changeCount.Load() }
+
+// Closing reports whether the mount has begun to refuse changes.
+func (fs *FS) Closing() bool { return fs.closing.Load() }
+
+// MayBeMapped reports whether a program can change a file with no request.
+func (fs *FS) MayBeMapped() bool { return !fs.Closing() && len(fs.keeper.mappable()) > 0 }
+
+// collectPatience is how long CollectMapped waits for the next page. No signal can end a
+// program that waits for it, and the helper may have been stopped.
+const collectPatience = 10 * time.Second
+
+// CollectMapped returns once the kernel has handed over all that was written through mappings.
+func (fs *FS) CollectMapped() {
+	collected := make(chan struct{})
+	go func(k *keeper) {
+		defer close(collected)
+		if !k.inotify.writeBack(k.mappable(), true) { // The helper may have been killed.
+			k.inotify.writeBack(k.mappable(), true)
+		}
+	}(fs.keeper)
+	for {
+		before := fs.Changes()
+		select {
+		case <-collected:
+			return
+		case <-time.After(collectPatience):
+			if fs.Changes() == before {
+				fs.log.Warn("a syncfs has not waited for mapped pages", "error", errMapped)
+				return
+			}
+		}
+	}
+}
 
 // SyncAll makes durable all that a kill would keep. It makes no version, so a Driver may call it at any moment.
 func (fs *FS) SyncAll() {

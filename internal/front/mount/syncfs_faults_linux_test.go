@@ -37,7 +37,7 @@ func (d *device) awaitRinger() (pid int) {
 }
 
 func (d *device) keepWriting() {
-	d.start(`exec 3> f; echo began; while echo x >&3; do sleep 0.01; done 2> /dev/null`).await("began")
+	d.start(`exec 3<> f; echo began; while echo x >&3; do sleep 0.01; done 2> /dev/null`).await("began")
 }
 
 func TestAStoppedHelperHoldsUpNeitherSyncfsNorTheEnd(t *testing.T) {

@@ -33,7 +33,7 @@ func onOwnDisk(t *testing.T, name string) (*device, *proctest.Disk) {
 func (d *device) cutAfterSyncfs(disk *proctest.Disk, code string) {
 	d.t.Helper()
 	d.start(`exec python3 -uc "$1" "$2"`, `
-import ctypes, os, signal, sqlite3, sys, threading
+import ctypes, mmap, os, signal, sqlite3, sys, threading, time
 root = os.open(".", os.O_RDONLY)
 def syncfs(): assert ctypes.CDLL(None).syncfs(root) == 0
 def save(name, text):
@@ -64,6 +64,22 @@ def work(at):
 threads = [threading.Thread(target=work, args=(at,)) for at in range(7)]
 for t in threads: t.start()
 for t in threads: t.join()`, `cat f`, "9999999"},
+		"a mapping": {`
+m = mmap.mmap(os.open("f", os.O_RDWR), 0)
+time.sleep(1.5) # Longer than a change keeps the bell set.
+m[:3] = b"new"`, `cat f`, "new old"},
+		"a mapping of many": {`
+m = mmap.mmap(os.open("f", os.O_RDWR), 0)
+def work(at):
+    for digit in b"0123456789": syncfs(); m[at] = digit
+threads = [threading.Thread(target=work, args=(at,)) for at in range(7)]
+for t in threads: t.start()
+for t in threads: t.join()`, `cat f`, "9999999"},
+		"a large mapping": {`
+f = os.open("f", os.O_RDWR)
+os.ftruncate(f, 4 << 20)
+m = mmap.mmap(f, 0)
+for byte in b"a", b"b": syncfs(); m[::8192] = byte * 512`, `tr -cd ab < f`, strings.Repeat("b", 512)},
 		"commits": {`
 db = sqlite3.connect("db", isolation_level=None)
 db.executescript("pragma journal_mode=wal; pragma synchronous=off; create table t(n)")
