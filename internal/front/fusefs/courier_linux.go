@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -22,16 +23,19 @@ const (
 // process that was killed in such a wait would keep /dev/fuse open, so that neither ever ended.
 //
 // The helper has a clone of the device. When this process dies, the kernel fails the requests
-// that it had read, and the helper fails the others. It is not safe for concurrent use.
+// that it had read, and the helper fails the others.
 type courier struct {
 	log     *slog.Logger
 	command []string // nil once it has failed to start
 	device  syscall.RawConn
-	helper  *helper // from the first notice on
+	mu      sync.Mutex // A mount that stops sends notices beside its notifier.
+	helper  *helper    // from the first notice on
 }
 
 // deliver reports false if the caller must write the message itself.
 func (c *courier) deliver(message []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.helper == nil && c.command != nil {
 		if err := c.start(); err != nil {
 			c.command = nil
