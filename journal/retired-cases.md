@@ -48,7 +48,7 @@ Each script or test below was replaced by one that is as strict about the user's
 | The saves of `TestCopiesUnderFaults` | That a device which is being refilled takes a save at once | The same saves. One that is refused for that waits as a mount does, and must then succeed. | yes |
 | `TestAReleasedHomeIsAskedForNoPhrase` | That a restored share of 0.2.1 opens with no phrase | `TestAReleasedHomeNeedsThePhraseToo`, which is stricter, and still wants the owner to open it | yes |
 | `racing-phrase-changes-leave-no-owner`, `stale-eviction-leaves-no-owner` | That one of the phrases works alone. It may be a thief's, so both scripts would still fail. | `TestPhrasesThatRacedWorkTogether`, `TestAPhraseThatCrossedAnEvictionWorksWithTheOldOne`: the same histories, which end with an eviction and a join | yes |
-| The set-up of `blackout-shuts-out-sleeping-circle`, `ending-shuts-out-sleeping-circle`, `offboard-misses-sleeping-circle`, `damaged-hub-forgets-accepted-eviction`, `emptied-hub-calls-replacement-evicted`, `ledger-locks-out-later-member` | That `admin devices` exits 0 once emptied hubs have met. It exits 3, since a sleeping circle may be missing. Each passes, with its verdict untouched, if it waits for `admin hubs`. | `TestABlackout`, `TestOneOffboardingClosesACircleThatTheHubsHadLost`, `TestHubsThatLostAReplacementDoNotCallItEvicted`, `TestAMemberThatJoinedAfterTheLedgersLogUnlocks` | yes |
+| The set-up of `blackout-shuts-out-sleeping-circle`, `ending-shuts-out-sleeping-circle`, `offboard-misses-sleeping-circle`, `damaged-hub-forgets-accepted-eviction`, `emptied-hub-calls-replacement-evicted`, `ledger-locks-out-later-member`, `restore-shares-reopens-evicted-laptop`, `restore-shares-restores-old-share`, `revoked-admins-eviction-lost`, `sealed-called-unsealed`, `stale-hub-evict-drops-members` | That `admin devices` exits 0 once emptied hubs have met. It exits 3, since a sleeping circle may be missing. Each passes, with its verdict untouched, if it waits for `admin hubs`. | `TestABlackout`, `TestOneOffboardingClosesACircleThatTheHubsHadLost`, `TestHubsThatLostAReplacementDoNotCallItEvicted`, `TestAMemberThatJoinedAfterTheLedgersLogUnlocks` | yes |
 | The set-up of `p4-sleep-with-waiting-read` | That a device makes one connection to the system bus. It makes another to learn of metered links. The script passes once its bus accepts both. | `TestProgramThatWaitsForAFilePausesForSleep` | yes |
 | The repository "gone" in `TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork` | That an upgrade's copy of a deleted unit goes. [That lost repositories](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of). | `TestAnUpgradeLosesNoUnitToAnEarlierDeletion`, and the open `upgrade-brings-back-a-deleted-unit` | no |
 
