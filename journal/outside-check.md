@@ -632,13 +632,31 @@ Seven seeds ran on ae7fdec6, which has roles, and lacks the last three fixes and
 
 In 9302, `recover` said for two minutes that the depot had yet to hear from the other hubs. By the logs, the hubs had restarted 15 s before one of them was lost.
 In fact two were lost, and the third [waited for them](depot-keepers.md#doing-without-a-keeper). The seed was run three more times. It failed in the same way with a fix for one absent keeper.
-With the whole fix it once stopped in round 3 on a process that had ended, and left no logs. It was then in the background of a shell that exited, so a hang-up is the likely cause. Under `setsid` it played all 12 rounds with no violation.
+With the whole fix it once stopped in round 3 on a process that had ended, and left no logs. It was then in the background of a shell that exited, and was probably [signalled](#a-process-that-had-already-ended). Under `setsid` it played all 12 rounds with no violation.
 By then the run's admin ran `admin hubs vouch` when a listing that it waits for was refused, as the manual now asks.
 The run's second violation, a read on a folder that was not mounted, is dated when the run gave up, and the device logged that it was unmounted from outside.
 
-Two more seeds ran on 90264fe8, with `--shifts`. 9331 had no violation. 9332 stopped in its seventh round, because a process that the run meant to signal had already ended. The cause is not traced.
+Two more seeds ran on 90264fe8, with `--shifts`. 9331 had no violation. 9332 stopped in its seventh round, because a process that the run meant to signal had already ended.
 
 ### A second reading of `hubs vouch`
 
 A model that did not write the change found it less strict than before. The admin vouched whenever any awaited listing was refused, so counts that were partial with no loss behind them would have passed, and so would a vouch that the hubs forgot.
 The admin now vouches only in the audit, if three hubs or all have lost a disk, and one has since the last vouch.
+
+### A process that had already ended
+
+Seed 9332 said "os: process already finished", had a dead mount, and left no logs. So did one run of 9302, apart from the mount, of which nothing was noted. Played again, 9332 passed all 12 rounds, which shows nothing about the first time.
+
+The missing logs were the clue. A failed run saves them, but it first thawed its frozen daemons, and gave up if one was dead. So a *frozen* daemon had died, and a frozen process cannot exit by itself.
+The same early end skipped the unmounting, which leaves the dead mount of any device that was killed between its shifts.
+
+| Guess | Test | Result |
+|---|---|---|
+| A device crashes in a round of shifts | Read the check's clean-up | It would have left logs. No daemon ended unasked in any run below. |
+| A daemon dies with the thread that started it | List the check's threads five times a second, for the last 270 s of seed 9332 | None of 36 ended. |
+| A hang-up | Send one to the run's process group | The check dies too, and prints nothing. Under `nohup` all survive, and it passes. |
+| `SIGTERM` to the group, as `timeout` sends | Send it while two devices are frozen | **All three signs:** the same words, `d2.mount: transport endpoint is not connected`, and no logs. With none frozen, the words differ and the logs are kept. |
+
+The check caught the signal, but looked at it only between seeds. It played on without its daemons, and blamed the product: that test had 251 violations. Who signalled the first two runs is not on record, so their cause is inferred from these signs.
+
+Since e38ec2fb an interrupted run stops and gives no verdict, logs are saved whatever has died, and the error says which daemon ended and how.
