@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/firm"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/shelf"
 )
@@ -79,6 +80,7 @@ func (a *archive) hooks() folder.Hooks {
 	r := a.r
 	return folder.Hooks{
 		Self: r.self,
+		Life: func() unit.Life { return r.record.Life },
 		DeviceName: func(id circle.DeviceID) string {
 			device, _ := r.log.Device(id)
 			return device.Name

@@ -81,6 +81,15 @@ func (r *Replica) saveRecord() (err error) {
 	return err
 }
 
+// saveFirstRecord is called without the lock. If a home still passed for a copy, each short run would
+// take another Life, and those would crowd the lines of its units.
+func (r *Replica) saveFirstRecord() error {
+	if r.record.Life != r.record.found.Life {
+		return r.tendRecord(true)
+	}
+	return r.saveRecord()
+}
+
 // tendRecord writes the record and its copy outside the store, as each is due, or anyway. It is called
 // without the lock.
 func (r *Replica) tendRecord(anyway bool) error {
@@ -118,13 +127,17 @@ func (r *Replica) noteCommit(tips []causal.Tip) func() {
 }
 
 // heedRecord is called once the store has been weighed, to act on what the record knows and the store does not.
-func (r *Replica) heedRecord() {
+// forgot says that this start is the first to miss some headers.
+func (r *Replica) heedRecord(forgot bool) {
 	if r.cfg.Salvage {
 		return
 	}
 	a, old := &r.archive, r.catchUp.LacksShared(r.holdings())
 	if old || r.mayBeRestored() {
 		r.store.Chunks.SkipLost(r.cfg.Now())
+	}
+	if forgot || r.mayBeRestored() {
+		r.record.Life = r.record.Life.Next(r.cfg.Now())
 	}
 	// A firm mark can take 15 s to reach a segment, and without it damage to a save would bring back the one before.
 	if waiting := a.tree.Waiting.Intersect(r.catchUp.Firm); !old {

@@ -247,7 +247,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	if err == nil {
 		// What this start has found may not show at the next. A full disk must still start.
-		if err = lock.Without(&r.mu, r.saveRecord); store.IsFull(err) {
+		if err = lock.Without(&r.mu, r.saveFirstRecord); store.IsFull(err) {
 			err = nil
 		}
 	}

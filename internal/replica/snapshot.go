@@ -337,6 +337,7 @@ func (s *snapshots) weigh(rebuilt bool, checkpoints int) {
 	listed := s.rebuilding && !a.staging() && len(absent) > 0 || s.freshLoss && len(a.lost.Intersect(a.unarrived())) > 0
 	a.lost = a.lost.Minus(a.kept()).Minus(a.log.Covered()).Minus(r.catchUp.Mended)
 	dirs, _ := store.IndexDirs(r.cfg.Disk) // The packs may be an earlier tenure's, or those of format 1.
+	gone := slices.Clone(r.catchUp.Gone)
 	r.catchUp.Weigh(r.holdings(), catchup.Findings{
 		Copy: r.record.found.Copy, Rebuilt: rebuilt, Salvage: r.cfg.Salvage,
 		Bare: rebuilt && len(dirs) == 1 && len(a.kept()) == 0 && len(r.store.Chunks.Packs())+checkpoints > 0,
@@ -346,7 +347,7 @@ func (s *snapshots) weigh(rebuilt bool, checkpoints int) {
 		a.skipped = a.skipped.Intersect(r.record.Skipped)
 	}
 	r.missHistory(rebuilt)
-	r.heedRecord()
+	r.heedRecord(!gone.Includes(r.catchUp.Gone))
 }
 
 func (s *snapshots) finishLoad() {

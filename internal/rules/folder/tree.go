@@ -8,12 +8,15 @@ import (
 	"lockbox/internal/base/table"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
 )
 
 // Hooks tie a Tree to its owner. None may change the Tree, and any may be nil.
 type Hooks struct {
 	// Self is the device whose hard links count.
 	Self circle.DeviceID
+	// Life returns that of its home.
+	Life func() unit.Life
 	// DeviceName names conflict copies.
 	DeviceName func(circle.DeviceID) string
 	// Forgotten reports whether a checkpoint says that a version is replaced.

@@ -359,7 +359,7 @@ func dropLooks(parts []part) []part {
 		for _, v := range p.bodies {
 			s, _ := v.stamp()
 			end := s.Line.End()
-			most = max(most, 2*end.Last+uint64(btoi(end.Writer == unit.Writer(v.Author, s.Unit))))
+			most = max(most, 2*end.Last+uint64(btoi(end.MayBeBy(unit.Writer(v.Author, s.Unit)))))
 		}
 		return most
 	}

@@ -275,7 +275,7 @@ func (s *stamping) finish(c *unitChange) error {
 		if err != nil {
 			return err
 		}
-		stamp.Role, stamp.Line = unit.Change, stamp.Line.Next(unit.Writer(s.Device, stamp.Unit), tag)
+		stamp.Role, stamp.Line = unit.Change, stamp.Line.Next(s.t.life().Writer(s.Device, stamp.Unit), tag)
 		if c.ended {
 			stamp.Family, stamp.Copies = c.nextFamily(), 0
 		}
@@ -300,6 +300,13 @@ func (s *stamping) finish(c *unitChange) error {
 		s.drafts[first].Follows = []causal.Dot{c.last}
 	}
 	return nil
+}
+
+func (t *records) life() unit.Life {
+	if t.hooks.Life == nil {
+		return 0
+	}
+	return t.hooks.Life()
 }
 
 // tagFor returns the tag of this run. A bulk change has its own, since it may never be completed.

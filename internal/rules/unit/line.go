@@ -2,7 +2,10 @@ package unit
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"math"
 	"slices"
+	"time"
 )
 
 // A Line names a state of a unit by the changes that have led to it. States are never merged, so
@@ -14,7 +17,7 @@ type Line []Run
 
 // A Run is some changes that one process has made to one directory.
 type Run struct {
-	// Writer stands for the device and the directory. Tag is random, so a restored disk repeats none.
+	// Writer stands for the device, its Life and the directory. Tag is random, so a restored disk repeats none.
 	// To keep a Line short its older runs lose their tags, and then their writers. Zero stands for any.
 	Writer [4]byte
 	Tag    [6]byte
@@ -32,6 +35,25 @@ func Writer(device [32]byte, dir [16]byte) [4]byte {
 	sum := sha256.Sum256(append(device[:], dir[:]...))
 	return [4]byte(sum[:])
 }
+
+// A Life tells apart the homes that have gone on from one backup. Older runs lose their tags, so with one
+// writer a restored home's line would come to include the runs that it has forgotten.
+type Life uint16
+
+// Next returns another Life, which the time chooses.
+func (l Life) Next(now time.Time) Life {
+	sum := sha256.Sum256(binary.AppendVarint(nil, now.UnixNano()))
+	return l + 1 + Life(binary.BigEndian.Uint64(sum[:])%math.MaxUint16)
+}
+
+// Writer returns what stands for a device in one directory, in this Life.
+func (l Life) Writer(device [32]byte, dir [16]byte) [4]byte {
+	w := Writer(device, dir)
+	return [4]byte{w[0], w[1], w[2] ^ byte(l>>8), w[3] ^ byte(l)}
+}
+
+// MayBeBy reports whether r may be of a writer's device, in any Life.
+func (r Run) MayBeBy(writer [4]byte) bool { return [2]byte(r.Writer[:]) == [2]byte(writer[:]) }
 
 // End returns the run of the latest change, which is zero if there is none.
 func (l Line) End() Run {
@@ -97,6 +119,6 @@ func (l Line) SharesBeyond(other, third Line) bool {
 // WrittenBeyond reports whether a writer may have made one of l's changes that another state lacks.
 func (l Line) WrittenBeyond(writer [4]byte, other Line) bool {
 	return slices.ContainsFunc(l, func(r Run) bool {
-		return (r.Writer == writer || r.Writer == [4]byte{}) && !other.Includes(Line{r})
+		return (r.MayBeBy(writer) || r.Writer == [4]byte{}) && !other.Includes(Line{r})
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/unit"
 )
 
 // Record is what a store remembers.
@@ -37,6 +38,8 @@ type Notes struct {
 	// Inherited has the versions that may be of format 2. Unless Sorted is set, any may.
 	Inherited causal.Set
 	Sorted    bool
+	// Life changes whenever the store may have been put back from a backup.
+	Life unit.Life
 }
 
 // Lost returns the versions whose loss the store has found, and has yet to tell of.
@@ -56,7 +59,7 @@ func (s *slot) append(b []byte) []byte {
 	}
 	b = compact.AppendFlags(b, s.Freeing, s.Sorted)
 	b = causal.AppendSet(causal.AppendSet(b, s.Skipped), s.Inherited)
-	return s.Append(causal.AppendSet(b, s.History))
+	return binary.AppendUvarint(s.Append(causal.AppendSet(b, s.History)), uint64(s.Life))
 }
 
 // parseSlot ignores what follows the fields that it knows.
@@ -66,6 +69,9 @@ func parseSlot(payload []byte) (s slot, ok bool) {
 	r.Flags(&s.Freeing, &s.Sorted)
 	s.Skipped, s.Inherited, s.History = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 	s.Memory = catchup.ReadMemory(r)
+	if r.More() {
+		s.Life = unit.Life(r.UpTo(math.MaxUint16))
+	}
 	return s, r.OK()
 }
 
