@@ -186,12 +186,24 @@ func TestARebuiltSideHasTheMoveThatItWentOnFrom(t *testing.T) {
 }
 
 func TestAStateThatBranchesOffASkippedOneDoesNotShow(t *testing.T) {
+	t.Run("one run", func(t *testing.T) { branchOffASkippedState(t, func(*unitSchedule, *device) {}) })
+	t.Run("three runs", func(t *testing.T) {
+		branchOffASkippedState(t, func(s *unitSchedule, d *device) {
+			s.rest(time.Second)
+			s.reboot(d)
+		})
+	})
+}
+
+func branchOffASkippedState(t *testing.T, between func(*unitSchedule, *device)) {
 	unitScene(t, 8, noHistory, func(s *unitSchedule, a, b, c *device) {
 		s.holdOrLetGo(c)
 		s.edit(a, "x", "y")
 		s.meetWithout(c)
 		s.isolate(b)
+		between(s, a)
 		s.unlink(a, "a", false)
+		between(s, a)
 		s.unlink(a, "x", false)
 		s.edit(b, "b")
 		s.rest(20 * time.Second)

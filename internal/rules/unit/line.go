@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -104,11 +105,14 @@ func (l Line) Next(writer [4]byte, tag [6]byte) Line {
 	return next
 }
 
-// SharesBeyond reports whether two states have both come by way of a change that a third lacks.
+// SharesBeyond reports whether two states may both have come by way of a change that a third lacks.
 func (l Line) SharesBeyond(other, third Line) bool {
 	for _, a := range l {
 		for _, b := range other {
-			if a.Writer == b.Writer && a.Tag == b.Tag && a.Tag != [6]byte{} && !third.Includes(Line{{a.Writer, a.Tag, min(a.Last, b.Last)}}) {
+			shared := Run{a.Writer, cmp.Or(a.Tag, b.Tag), min(a.Last, b.Last)}
+			nameless := a.Writer == [4]byte{} || b.Writer == [4]byte{}
+			alike := a.Writer == b.Writer && shared.Tag == cmp.Or(b.Tag, a.Tag)
+			if nameless && shared.Last > third.End().Last || !nameless && alike && !third.Includes(Line{shared}) {
 				return true
 			}
 		}

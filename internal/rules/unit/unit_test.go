@@ -88,6 +88,24 @@ func TestARestoredDiskForks(t *testing.T) {
 	}
 }
 
+func TestASharedChangeIsFoundAfterItsRunHasLostItsName(t *testing.T) {
+	for _, writers := range []int{1, 3, 2 * maxRuns} {
+		shown := Line{}.Next([4]byte{1}, [6]byte{1})
+		skipped := shown.Next([4]byte{1}, [6]byte{1})
+		branch, apart := skipped.Next([4]byte{99}, [6]byte{1}), shown.Next([4]byte{99}, [6]byte{2})
+		later := skipped
+		for i := range 2 * maxRuns {
+			later = later.Next([4]byte{byte(1 + i%writers)}, [6]byte{byte(2 + i)})
+			if !branch.SharesBeyond(later, shown) || !later.SharesBeyond(branch, shown) {
+				t.Fatalf("%v shares nothing with %v", later, branch)
+			}
+			if len(later) < maxRuns && apart.SharesBeyond(later, shown) {
+				t.Fatalf("%v shares a change with %v", later, apart)
+			}
+		}
+	}
+}
+
 func FuzzParseStamp(f *testing.F) {
 	f.Add((&Stamp{Unit: [16]byte{1}, Role: Look, Line: Line{{Last: 7}}, Family: [8]byte{2}, Copies: 1, Size: 9}).Encode())
 	f.Fuzz(func(t *testing.T, text string) {
