@@ -27,8 +27,8 @@ Refusing the partial copy would have hidden the user's work. It stays as the las
 |---|---|
 | Drop a forgotten change that cannot be made whole | Not built. A restored disk looks the same, and its change may have been synced. |
 | After each start, keep a unit's history until every member has been heard | Not built. A second power cut forgets what was kept, and a sleeping member turns history on for months. |
-| Send a change to a unit only once its header is durable, if history is off | Built first. With history on, 3 of 6,000 harsh schedules then merged the two sides, by the fault under "What is left". |
-| **Do that always** | It puts one local fsync before the round trip, for changes to units and whatever is written during that fsync. The cost was not measured. |
+| Send a change to a unit only once its header is durable, if history is off | Built first. With history on, 3 of 6,000 harsh schedules then merged the two sides, by the fault under "A restored home". |
+| **Do that always** | It puts one local fsync before the round trip, for changes to units and whatever is written during that fsync. [Its cost](#what-the-fsync-costs) is small. |
 
 At first the held versions were queued again as for a peer that has just connected. A small file then waited for minutes behind a large object of the same `put`.
 They now enter the queue in their own order and lanes.
@@ -96,10 +96,55 @@ One that never ended hid the results of up to 49 others in its batch.
 
 At fd291f44, `lockbox-lab sim` passed 3,000 schedules, and 200 random git histories on two mounts left no bad state.
 
+## What the fsync costs
+
+Two mounts on loopback, and 60 times `git commit -a` of one small file followed by `lockbox sync`. The two builds ran by turns. Times are in ms, one for each run, and include starting both programs.
+
+| Machine | Build | Median until synced | 90th percentile | Median of git alone |
+|---|---|---|---|---|
+| 32 idle cores, fsync 0.5 ms | cd228e47 | 66.8, 62.8, 65.8 | 72, 68, 72 | 49.2, 46.5, 48.5 |
+| | 238ce833 | 62.6, 68.8, 66.9 | 68, 73, 72 | 44.8, 50.6, 48.6 |
+| A load that rose from 190 to 300, fsync 2 to 4 ms | cd228e47 | 159, 178, 205, 204 | 223, 233, 262, 300 | 123, 136, 157, 165 |
+| | 238ce833 | 176, 203, 210, 292 | 244, 288, 274, 390 | 125, 155, 162, 218 |
+
+When idle, the totals overlap, and the part after git is about 1 ms longer. Under load the later build was slower in each pair, but it always ran second, at a higher load.
+Other commits lie between the two. No slow disk was tried.
+
+## A restored home
+
+A line keeps two tags for each writer, and an older run stands for any. After three restarts or `put`s, each with a change, a restored device's line so included the run that it had forgotten.
+The two sides merged file by file.
+
+| Option | Outcome |
+|---|---|
+| More tags, or a writer for each run | Not built. It only moves the number, and sooner pushes other writers off the line. |
+| Keep a tag until a peer has heard of it | Not built. That peer need not be the one that has the forgotten run. |
+| Another writer at each start that takes the home for a copy | 5 of 12 directed schedules failed. A home passed for a copy until a second after its start, so 28 short runs filled the line. |
+| **That, once for each restore** | The root record has a *life*, which goes into half of the writer. A start that changes it marks the home as the original at once. 0 of 36 failed, and 12 of 12 with the restore hidden. |
+
+A start that is the first to miss some headers takes another life too, which covers a store that is put back alone. The other half of the writer still tells whose a stub may be.
+Two lives are equal once in 65,535.
+
+## A second reading
+
+`SharesBeyond` took a run with no tag to share nothing. So the fix for strides held only until the skipped state's writer had made changes in two more runs: its directed test then failed 8 times in 8.
+Such a run now matches any of its writer's, and one with no writer any at all.
+
+| Build | Check | Failed |
+|---|---|---|
+| 238ce833 | `lockbox-lab sim`, 3,000 from 7730000000 | 0 |
+| With lives and that fix | `TestUnits`, 500 from 774000 | 0 |
+| The same | `TestUnits` with a rebuilt index in place of each power cut, 120 from 775000 | 0 |
+
 ## What is left
 
-- **A restored disk that works apart for long.** A line keeps two tags for each writer, and an older run stands for any. After three restarts or `put`s, each with a change,
-  the device's line so includes the run that it has forgotten, and the two sides merge file by file ([script](../test/known/testdata/unit-in-a-state-that-none-had.py)). More tags would only move the number, and would sooner push other writers off the line.
-  A new writer for a restored home would close it wherever the restore is noticed.
-- An index that is rebuilt with history off, or a power cut in a purge or an eviction, replays stubs, which have no stamps. If a fork is parked then, the state may lack files. No test forces this.
+- **A rollback that no start can notice.** A snapshot of a disk or a virtual machine keeps the times of birth, and some file systems have none. Such a home keeps its life,
+  so three runs apart still merge with the forgotten one ([script](../test/known/testdata/unit-in-a-state-that-none-had.py)). No line of bounded length can name every run.
+  Closing it takes a record of each run and the state that it began from, kept outside the stamps, through checkpoints and with history off. It could go once every member has been heard beyond that run.
+- **An index that is rebuilt with history off, while a fork is parked.** The guess was a state that lacks files, and none was seen. But a device that has written neither side loses the one that it showed.
+  In 12 of 12 directed schedules it did: 8 showed no unit, and 4 another state, such as one from eight changes before. All came right once it had met a peer that had made a side. It was not tried with both of those lost.
+  The replay skips the stubs, so both sides fall into one gap, which closes badly. The fix is to keep outside the index which state a unit with a fork shows, and to close the gap along that line.
+  To see it in `test/foldersim`: A makes three `put`s, and A and B then save four times apart. Three minutes pass, and C restarts. All meet with `Reconcile` put off, and C starts without its `table.manifest`.
+  With no fork, or on a side's author, the state stayed. With history on, 2 of 36 showed another whole state, and had their own back within a minute, alone.
+- A power cut in a purge or an eviction also replays stubs. No test forces this.
 - `TestUnits` counts a state as saved after a call that changed nothing and wrote nothing, such as a rename onto itself. If the change before it was not yet durable, a power cut fails the schedule.
