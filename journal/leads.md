@@ -7,7 +7,7 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Losses:
 
-- [Units](units-under-faults.md#what-is-left): a restored disk that changes a unit in three runs apart merges with the run that it has forgotten. A replay of stubs beside a parked fork may lack files.
+- [Units](units-under-faults.md#what-is-left): a disk that is rolled back to a snapshot, and changes a unit in three runs apart, merges with the run that it has forgotten. With history off, an index that is rebuilt beside a parked fork hides the unit or shows an old state, until a peer is met.
 - [The mount](every-write-is-drafted.md#what-is-left): [hearing `syncfs`](hearing-syncfs.md#what-is-left) has been tried only on Linux 7.3, as root. On older kernels a frozen device may hold up the machine's `sync`. A copy needs up to 64 MiB more room for its draft, and fails without it.
 
 Fleet policy and rotation:

@@ -133,8 +133,10 @@ Such a run now matches any of its writer's, and one with no writer any at all.
 | Build | Check | Failed |
 |---|---|---|
 | 238ce833 | `lockbox-lab sim`, 3,000 from 7730000000 | 0 |
+| 238ce833 | 200 random git histories on two mounts | 0 |
 | With lives and that fix | `TestUnits`, 500 from 774000 | 0 |
 | The same | `TestUnits` with a rebuilt index in place of each power cut, 120 from 775000 | 0 |
+| The same | `lockbox-lab sim`, 1,000 from 7740000000 | 0 |
 
 ## What is left
 
