@@ -50,6 +50,7 @@ Each script or test below was replaced by one that is as strict about the user's
 | `racing-phrase-changes-leave-no-owner`, `stale-eviction-leaves-no-owner` | That one of the phrases works alone. It may be a thief's, so both scripts would still fail. | `TestPhrasesThatRacedWorkTogether`, `TestAPhraseThatCrossedAnEvictionWorksWithTheOldOne`: the same histories, which end with an eviction and a join | yes |
 | The set-up of `blackout-shuts-out-sleeping-circle`, `ending-shuts-out-sleeping-circle`, `offboard-misses-sleeping-circle`, `damaged-hub-forgets-accepted-eviction`, `emptied-hub-calls-replacement-evicted`, `ledger-locks-out-later-member`, `restore-shares-reopens-evicted-laptop`, `restore-shares-restores-old-share`, `revoked-admins-eviction-lost`, `sealed-called-unsealed`, `stale-hub-evict-drops-members` | That `admin devices` exits 0 once emptied hubs have met. It exits 3, since a sleeping circle may be missing. Each passes, with its verdict untouched, if it waits for `admin hubs`. | `TestABlackout`, `TestOneOffboardingClosesACircleThatTheHubsHadLost`, `TestHubsThatLostAReplacementDoNotCallItEvicted`, `TestAMemberThatJoinedAfterTheLedgersLogUnlocks` | yes |
 | The set-up of `p4-sleep-with-waiting-read` | That a device makes one connection to the system bus. It makes another to learn of metered links. The script passes once its bus accepts both. | `TestProgramThatWaitsForAFilePausesForSleep` | yes |
+| `forwarded-port-never-used`, `one-site-locks-users-out` | Each leaves a place for the new flag or command. They pass with `--advertise` and `admin hubs site` put there. | The same scripts | yes |
 | The repository "gone" in `TestAnUpgradeBringsBackOnlyADeletedUnitThatHasWork` | That an upgrade's copy of a deleted unit goes. [That lost repositories](units.md#a-deletion-that-an-upgrade-had-yet-to-hear-of). | `TestAnUpgradeLosesNoUnitToAnEarlierDeletion`, and the open `upgrade-brings-back-a-deleted-unit` | no |
 | `gitunit.py`, 200 random git histories | That `.git` alone reaches both sides' commits. Judged so, 117 are bad, and each of those has a `.git (conflict…)`. | The same script, in which a copy's refs count too. It also wants `git fsck` to pass in each copy, both devices equal, each repository equal to one side byte for byte, and each changed side kept. The index goes by its entries, and `COMMIT_EDITMSG`, which is not synced, is left out. | yes |
 

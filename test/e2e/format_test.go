@@ -98,7 +98,9 @@ func TestFreezeAFormat(t *testing.T) {
 	org.Admin.Run("admin", "evict", "user", "lost", "--yes", "--wait")
 	lost.Await("knows", evicted)
 	lost.Stop()
+	org.Hubs[0].Stop() // Its depot would bring the first save to the second device.
 	apart(w, a, b, func() { a.Save("both.txt", "from the desktop") }, func() { b.Save("both.txt", "from the server") })
+	org.Hubs[0].Up()
 
 	facts := frozen{Addrs: map[string]string{}, Phrase: a.Phrase, Folder: readFolder(t, a), Fleet: readFleet(org.Admin)}
 	members := []string{"unlock", "admin", "hub1.config", "frozen.json"}
@@ -155,6 +157,7 @@ func TestHomesOfEveryFormatOpenWhole(t *testing.T) {
 		}
 		hub.RunHub(w.Path("hub1.config"))
 		w.Eventually("the hub has its fleet", func() error {
+			admin.Try(nil, "admin", "hubs", "vouch", "--yes") // A hub of format 4 can tell that its home is a copy.
 			if got := readFleet(admin); !reflect.DeepEqual(got, want.Fleet) {
 				return fmt.Errorf("it has %+v, want %+v", got, want.Fleet)
 			}
