@@ -143,6 +143,11 @@ func (f *Folder) foldIfLoose(ctx context.Context, at string, res *Result) error 
 	if loose {
 		err = f.foldStored(ctx, at, false, res)
 	}
+	if HasNoPlace(err) {
+		if _, gone := f.Stat(ctx, at); HasNoPlace(gone) { // An upgrade folds logs too, and may have been first.
+			return nil
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("%s is saved, but cannot be folded into its database: %w", at, err)
 	}
