@@ -41,3 +41,5 @@ Releases 0.2.0 and 0.2.1 look alike when they unlock, so the least version start
 | An outdated device could not end its allowance, and its unlocks by it were recorded as refusals. | One rule covers both bounds: a hub grants whatever stays within an allowance that it knows. |
 
 For the first, keeping the newest notice on the device's disk was turned down. Advice lags, so a device can be granted a longer allowance before it hears that the limit has risen.
+
+That showed up a test in which today's commands drove a running device of 0.2.1. It had passed only because both builds called themselves `(devel)`, and two real releases [refuse each other](upgrading.md). It now wants that refusal, with nothing changed, and then its old checks after a restart. Nobody else has read the replacement.

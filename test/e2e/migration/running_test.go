@@ -3,6 +3,7 @@
 package migration
 
 import (
+	"strings"
 	"testing"
 
 	"lockbox/internal/front/api"
@@ -10,7 +11,7 @@ import (
 )
 
 // A package's upgrade replaces the program, and leaves the device running.
-func TestTheOwnerCommandsADeviceThatStillRunsFormat3(t *testing.T) {
+func TestADeviceThatStillRunsFormat3IsRestartedFirst(t *testing.T) {
 	if *format3 == "" {
 		t.Skip("only with -format3")
 	}
@@ -22,6 +23,20 @@ func TestTheOwnerCommandsADeviceThatStillRunsFormat3(t *testing.T) {
 	desktop := all[0]
 	desktop.Put("f", "1")
 	desktop.Program = upgraded
+	for _, args := range [][]string{{"rm", "f"}, {"invite"}, {"evict", "laptop", "--yes"}, {"phrase"}} {
+		if r := desktop.Try(nil, args...); r.Status != 1 || !strings.Contains(r.Stderr, "Restart the device") {
+			t.Errorf("%q gives %+v", args, r)
+		}
+	}
+	for _, n := range all {
+		n.Stop()
+		n.Program = upgraded
+		n.Up()
+	}
+	w.Settle(all...)
+	if members := desktop.Status().Members; desktop.Cat("f") != "1" || len(members) != 2 {
+		t.Errorf("a refused command changed the file, or the members: %v", members)
+	}
 	desktop.Run("rm", "-f", "f", "missing")
 	if r := desktop.Try(nil, "cat", "f"); r.Status == 0 {
 		t.Error("rm -f has left the file")
