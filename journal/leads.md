@@ -25,7 +25,7 @@ None has a script.
 
 Stalls and nuisances:
 
-- [A unit's conflict by way of the depot](real-programs.md#what-is-left) can go unlisted while the other side's author is off, and can leave files undeposited. That entry has the other leads from real programs.
+- [A unit's conflict by way of the depot](real-programs.md#what-is-left) can go unlisted while the other side's author is off. That entry has the other leads from real programs.
 - [The whole fleet](three-regions.md#the-answers), on overloaded machines: three rewraps took over ten minutes, 2,586 saves were never called deposited, and a hub reached its limit of open files.
 - For the first 4.5 s that [a keeper is cut off](depot-keepers.md#doing-without-a-keeper), no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.

@@ -52,8 +52,9 @@ SQLite, LibreOffice, rsync and borg lost nothing.
 
 ## What is left
 
-- After a unit's conflict came by way of the depot, two files were never called deposited, in 2 of 6 such rounds of the last runs. `sync --wait deposited` exited 3 until the devices met. It is not traced. [Its script](../test/known/testdata/unit-conflict-is-never-deposited.py) showed it in 2 runs of 4.
-- In those runs `conflicts` listed at most three of the eight repositories, and twice none, while the other side's author was off. That is not traced either.
+- After a unit's conflict came by way of the depot, `conflicts` listed none to four of eight repositories while the other side's author was off. In five traced runs, each copy that `copyParked` put off was put off by `lacksFiles`.
+  A parcel skips the contents that were replaced before it was sealed. That opens a gap, and a gap in a fork closes badly, so the state is left for its author to copy. `conflicts` lists only copies. It could also list the forks that are parked.
+  The same runs showed [an empty file that was never deposited](bugs/empty-file-never-deposited.md), which is fixed.
 - After an eviction and a join, LevelDB's last unsynced writes are in an `unfinished` log beside the store, and not in its conflict copy.
 - A device can show another's Mercurial commit half made. `hg` then asks for `hg recover`, where waiting would do.
 - Each seen once, with no loss: `EAGAIN` from `.git` just after a start, `ENOENT` for borg's new lock, and git's "Unable to write new index file". Both devices were at work in the unit.

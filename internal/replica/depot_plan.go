@@ -176,8 +176,10 @@ func (s *DepotSession) picks(dots causal.Set, withHeaders causal.Set) (picks []p
 		p := pick{Version: v}
 		needers := slices.DeleteFunc(slices.Clone(away), func(p *copies.Report) bool { return r.member(p.ID).Likely(p).Content.Has(v.Dot) })
 		asked := slices.ContainsFunc(away, func(p *copies.Report) bool { return r.member(p.ID).Content.Has(v.Dot) })
+		// An empty file counts as deposited only once a label names its content, even if its header has gone ahead.
+		named := withHeaders.Has(v.Dot) || tree.Files.Has(v.Dot) || tree.Waiting.Has(v.Dot)
 		switch {
-		case !v.Content.Stored() && !withHeaders.Has(v.Dot), v.Content.Stored() && !r.archive.live(v.Dot) && !r.brings(v):
+		case !v.Content.Stored() && !named, v.Content.Stored() && !r.archive.live(v.Dot) && !r.brings(v):
 			s.bare.Add(v.Dot)
 			continue
 		case !v.Content.Stored() || asked:
