@@ -278,6 +278,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 			x.Firm, x.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
 		}
 		for again := true; again; {
+			s.retryStalled() // Members' changes may lie between its own.
 			again = s.admit(d)
 		}
 		for v := range r.each(left) {
