@@ -106,3 +106,4 @@ Stalls and nuisances:
 - Read only: `refill` exited 0 if a hub took the ledger but listed its evictions too late. It [now exits 3](bugs/refill-hides-failed-copy.md), which was not tried with a slow hub.
 - Read only: `enrol` records an enrolment before it refuses a bad `--out`.
 - Not tried from outside: altered audits, staff lists, and the fix to [the first eviction](bugs/first-evict-skips-added-hubs.md).
+- After every hub has lost its disk, a device may not deposit again all that its later saves follow, so [`recover` needs another member on](outside-check.md#seed-9419-recover-on-a-member-that-is-alone).

@@ -660,3 +660,53 @@ The same early end skipped the unmounting, which leaves the dead mount of any de
 The check caught the signal, but looked at it only between seeds. It played on without its daemons, and blamed the product: that test had 251 violations. Who signalled the first two runs is not on record, so their cause is inferred from these signs.
 
 Since e38ec2fb an interrupted run stops and gives no verdict, logs are saved whatever has died, and the error says which daemon ended and how.
+
+### Seeds from 9401
+
+Two ran at a time, and the last eight four at a time, on a machine whose load was mostly between 60 and 330. Of 23 fresh seeds one failed, and none was played twice.
+With the replay of 9332 they have 38,350 changes, 4,132 deposits, 497,615 reads, 2,206 outages, 203 lost disks and 170 changes of membership. `--from` is 0.2.1.
+
+| Product | Seed | Flags | `--events`, or the number of rounds drawn | Violations |
+|---|---|---|---|---|
+| 3d123906 | 9332 | `--shifts` | 6 | 0 |
+| | 9401 | `--disks --from` | 6 | 0 |
+| | 9403 | `--shifts --bucket --disks` | `depot-site,lose-many,depot-bucket,evict-blackout` | 0 |
+| 26580d0a | 9404 | `--shifts --clocks --locks` | `depot-site,empty,depot-in-turn,evict-unheard` | 0 |
+| | 9406 | `--shifts --disks --from` | `upgrade,depot-blackout,empty-two,lose-many,depot-full` | 0 |
+| | 9407 | `--shifts --caches --locks` | 3 | 0 |
+| | 9409 | `--disks` | `empty-hubs,lose-many,empty,rollback,empty-other-hubs,evict-hubs-fail` | 0 |
+| 12100397, or 238ce833, which came as it was built | 9410 | `--shifts --bucket --clocks` | 3 | 0 |
+| e38ec2fb | 9411 | `--disks --caches --rough` | 6 | 0 |
+| | 9413 | `--shifts --from` | 3 | 0 |
+| | 9415 | `--shifts --disks --bucket` | 3 | 0 |
+| 3c7496f7 | 9416 | `--clocks --caches --locks --disks` | 6 | 0 |
+| | 9418 | `--from --caches --disks` | 6 | 0 |
+| 08a784db | 9419 | `--shifts --disks --locks` | 3 | **Stopped in round 5** |
+| | 9420 | `--disks --loss 0.02` | 6 | 0 |
+| | 9421 | `--shifts --bucket` | 3 | 0 |
+| **ce2d7ce7** | 9451 | `--shifts --bucket --disks` | `depot-site,lose-many,depot-bucket` | 0 |
+| | 9452 | `--shifts --clocks` | `depot-site,evict-unheard` | 0 |
+| | 9453 | `--shifts --disks --from` | `upgrade-evict,depot-blackout,rollback` | 0 |
+| | 9454 | `--disks` | `empty-two,lose-many,empty-hubs,evict-blackout` | 0 |
+| | 9457 | `--caches --locks` | 4 | 0 |
+| | 9458 | `--disks` | 4 | 0 |
+| | 9459 | `--rough` | 4 | 0 |
+| | 9460 | `--shifts` | 1 | 0 |
+
+The records of 9406 and 9451 were each falsified in ten ways, and the judge named the right rule all twenty times. A synced file, a deposited one and a lost laptop's last were each taken from the audits.
+One member lacked a file, or had another log. A read gave invented bytes, a lone device's save was called synced, a deleted file came back, a wrap was for an evicted key, and a hub held plaintext.
+
+### Seed 9419: `recover` on a member that is alone
+
+All three hubs lost their disks within half a second, while one member slept through the round. The last to work was evicted, the hubs lost their disks again, in turn, and the sleeper woke alone.
+For two minutes `recover` said to switch the other members on, and a save that had been called deposited stayed out. The check never switches them on, so it gave up. Load was not the cause: the device's own saves were deposited at once all that time.
+
+That round was then forced, with a build that logs what `recover` lacks, and a check that wakes the others after 12 s. Neither is in the repository, and the check is as strict as it was.
+The seeds were the odd ones from 9501 to 9513 and, after the fix below, from 9521 to 9527. They showed two things.
+
+| Runs | What happened | State |
+|---|---|---|
+| 9501, 9503, 9509, 9511, 9513 | The first `recover` failed in the same words, which offer `--discard`, and a second or third succeeded with nobody switched on. The lost device's changes alternated with a member's, and each run took one stretch. The check had hidden this by trying again. | Fixed: it admits the members' waiting parcels between its own. `TestOneRecoveryTakesWorkThatAlternatesWithAMembers` fails without that. |
+| 9505, 9525 | As in 9419, the headers would not go in. In 9505 they followed something that no listed parcel had, after all hubs had lost their disks. Once the others were on, `recover` succeeded, and the audit found nothing lost. | **Open.** [The promise](../docs/promises.md#deposited) lets a deposit build on what another member has. But it also says that the next device gives a depot back what it has lost, and the author did not. Why is not traced. One guess, only read: `Member.Lacks` leaves out what was synced before a report was forgotten. |
+
+That 9419 too would have ended well is inferred from those two. Its homes are gone.
