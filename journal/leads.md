@@ -3,6 +3,25 @@
 The first three sections have what format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
 
+## The last 100,000 schedules
+
+From seed 4200000000, on 3d444a59, 11 failed. None is traced. Each was replayed on cd228e47, which is older, and on 0.3.0. A pass may mean only that the schedule has shifted.
+
+| Seeds | Complaint | Fails on cd228e47 | On 0.3.0 |
+|---|---|---|---|
+| 4200082621 | A put is gone, and nothing that was kept replaced it. | yes | yes |
+| 4200008333 | A version was let go, though its successor is unsynced or absent. | yes | yes |
+| 4200082455 | A device saves a file without having all of it. | no | yes |
+| 4200023394, 4200025617 | An undo takes another's conflict copy. | yes | yes |
+| 4200024756 | An absent, unsynced version hides an earlier one. | yes | yes |
+| 4200074262 | A version is served, though a synced one replaced it. | yes | no |
+| 4200061326, 4200091664 | A call into the replica never returns. | no | yes |
+| 4200092952 | The same | yes | no |
+| 4200096748 | `recover` cannot take what a removed device has left. | yes | no |
+
+Outside the simulator, `v2-cache-fills-with-history` once left 73 MB in a 20 MB cache after 15 s, at a load of about 300. It passed the next time, and the cause is not traced.
+An upgrade and a `restore` can fold one SQLite log at the same time. The loser now succeeds if the log is gone, but nothing keeps the two apart, and no test forces it.
+
 ## Left open by format 4
 
 Losses:
