@@ -49,9 +49,8 @@ func newOrg(t *testing.T) (helpdesk *admin.Admin, a, b *node) {
 	helpdesk, err = admin.Init(admin.Config{Home: t.TempDir(), Secret: identity.RawKey([32]byte{}), Network: network}, "org", []string{l.Addr().String()})
 	a.check(err)
 	t.Cleanup(func() { _ = helpdesk.Close() })
-	file, fileErr := helpdesk.Operator.HubConfig(l.Addr().String())
-	enrolment, enrolErr := helpdesk.Staff.Enrol("user")
-	a.check(errors.Join(fileErr, enrolErr))
+	file, err := helpdesk.Operator.HubConfig(l.Addr().String())
+	a.check(err)
 
 	var running sync.WaitGroup
 	cfg := hub.Config{File: file, Disk: disk.Dir(t.TempDir()), Network: hubSide{network}}
@@ -62,6 +61,10 @@ func newOrg(t *testing.T) (helpdesk *admin.Admin, a, b *node) {
 	})
 	t.Cleanup(running.Wait)
 
+	// An enrolment from before the hub's first start makes answers about the fleet partial.
+	a.eventually("seen the hub start", func() bool { _, err := helpdesk.Fleet.Devices(a.ctx(), ""); return err == nil })
+	enrolment, err := helpdesk.Staff.Enrol("user")
+	a.check(err)
 	a.init("a", enrolment).eventually("reached the hub", func() bool { return a.Status().HubConnected })
 	settle(a, b.join(a, "b", false))
 	return helpdesk, a, b
