@@ -245,6 +245,9 @@ func (p *Plan) end(u *unitDir, role unit.Role, versions []*Version, other *unitD
 	stamp.Role = role
 	// A device that comes back later still needs the basis.
 	versions = slices.DeleteFunc(slices.Clone(versions), func(v *Version) bool { return v.isBasis() })
+	if u.ended && !slices.ContainsFunc(versions, func(v *Version) bool { return !v.endsUnit() }) {
+		return // Each end leaves a note, so to end nothing else would go on for ever.
+	}
 	for some := range slices.Chunk(versions, strikeSize/4) {
 		d := Draft{Meta: noteOf(u.top.id)}
 		d.SetField(stampTag, stamp.Encode())
