@@ -42,9 +42,10 @@ func (e *env) homes(flags upFlags) (web.Machine, web.Home, error) {
 	usual, _ := new(env).home(deviceRole) // Without one, there is only the home that was named.
 	m := userHomes{usual, flags}
 	named := m.at(dir)
-	m.flags.Mount, m.flags.Advertise = "", "" // Two devices cannot share these, nor a fixed port.
-	if !strings.HasSuffix(flags.Listen, ":0") {
-		m.flags.Listen = ""
+	// The flags are for that home. The others take only those that keep a device quiet.
+	m.flags = upFlags{NoLAN: flags.NoLAN, NoNotify: flags.NoNotify}
+	if strings.HasSuffix(flags.Listen, ":0") { // Two devices cannot share a fixed port.
+		m.flags.Listen = flags.Listen
 	}
 	return m, named, err
 }
