@@ -17,6 +17,17 @@ Instead the move leaves the new key sealed under the old one, in `identity/recov
 
 **Cost.** The key cannot be revoked, short of joining again with a new home. Neither can a passphrase that has sealed a backup.
 
+## A home remembers its secrets
+
+"It opens copies that were made earlier, even by 0.2.1" was wrong for a home that 0.2.1 had moved: those copies have no `identity/recovery`.
+
+| Design | Why not, or why |
+|---|---|
+| Print the keyring's key in such a home | It opens no copy from before the move. To open those from after `uninstall`, the keyring would have to go on opening the home. |
+| Print two keys | The API and the page have one field, and the user would have to know which to type. |
+| Always print every key as one text | It would grow by 51 letters, and change, at each `install`. |
+| **Add only the keys that were in use before the file had them** | Chosen. Most homes keep the key that they have. The order in the file says which those are, and 0.3.0's files read rightly by that rule. |
+
 ## Nothing is made elsewhere until the home can be sealed
 
 The secret used to be chosen at the first write of the keys. Under the hub policy that comes after the hubs have the circle, or the sponsor has signed the join.

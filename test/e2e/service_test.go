@@ -249,6 +249,9 @@ func TestARecoveryKeyOpensABackupWithoutItsKeyring(t *testing.T) {
 	wantFailure(t, fresh.Try(nil, "export", w.Path("out")), 1, "recovery key")
 	fresh.Env = append(fresh.Env, "LOCKBOX_UNLOCK_FILE="+w.WriteFile("key", key))
 	fresh.Run("export", w.Path("out"))
+	if said := fresh.Run("init", "--new-circle", "--name", "fresh"); !strings.Contains(said, "Keep the recovery key") {
+		t.Errorf("init says %q", said)
+	}
 	fresh.Init("--new-circle")
 	if fresh.Up(); string(w.ReadFile("out/thesis")) != "years" || fresh.Cat("thesis") != "years" {
 		t.Error("the file is not back")

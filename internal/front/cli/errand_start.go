@@ -97,9 +97,7 @@ func (r *errand) start(ctx context.Context) error {
 	case installed != nil && mountIn(installed) == mountIn(spec.Command):
 		err = service.Start(r.cfg.Home)
 	case installed != nil || r.AtLogin:
-		if err = r.env.unlockUnattended(disk.Dir(r.cfg.Home), false); err == nil {
-			_, err = service.Install(spec)
-		} else {
+		if _, err = r.env.installService(r.cfg.Home, spec); errors.Is(err, errAttended) {
 			obstacle = "no keyring on this machine keeps its secret"
 		}
 	default:

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/service"
-	"lockbox/internal/shell/device"
 	"lockbox/internal/storage/identity"
 )
 
@@ -51,10 +49,7 @@ func (c *serviceInstallCmd) Run(ctx context.Context, e *env, client *api.Client)
 		return err
 	}
 	_, statusErr := client.Status(ctx)
-	if err := e.unlockUnattended(disk.Dir(home), statusErr == nil); err != nil {
-		return err
-	}
-	file, err := service.Install(spec)
+	file, err := e.installService(home, spec)
 	if err != nil {
 		return err
 	}
@@ -111,33 +106,9 @@ func (f upFlags) args() (args []string) {
 	return args
 }
 
-// unlockUnattended makes sure that a home opens with nobody there to ask, moving
-// it from its passphrase to the system keyring if need be.
-func (e *env) unlockUnattended(home disk.FS, running bool) error {
-	errNobody := errors.New("a service cannot ask for a passphrase")
-	unattended := func() identity.Secret {
-		return identity.Unlock(identity.User{Ask: func(string) ([]byte, error) { return nil, errNobody }, Interrupted: e.interrupted})
-	}
-	_, err := identity.Load(home, identity.KeysFile, unattended())
-	switch _, guarded := errors.AsType[*identity.Guarded](err); {
-	case guarded: // The local secret has opened it.
-		return nil
-	case errors.Is(err, fs.ErrNotExist):
-		return device.ErrNoDevice
-	case !errors.Is(err, errNobody):
-		return err
-	case running:
-		return errors.New("this home must move from its passphrase to the system keyring: stop `lockbox up`, and run this again")
-	}
-	if err = identity.Lend(home, e.secret(), unattended()); err == nil {
-		e.notef("The system keyring now unlocks this home, in place of its passphrase, until `lockbox service uninstall`.")
-	}
-	return err
-}
-
 type serviceUninstallCmd struct{}
 
-func (serviceUninstallCmd) Run(ctx context.Context, e *env) error {
+func (serviceUninstallCmd) Run(e *env) error {
 	own, err := e.home(deviceRole)
 	if err != nil {
 		return err
@@ -148,14 +119,16 @@ func (serviceUninstallCmd) Run(ctx context.Context, e *env) error {
 		homes = []string{served[0], own}
 	}
 	file, err := service.Uninstall(homes[0])
-	if err != nil && !errors.Is(err, service.ErrNotInstalled) {
+	if service.Installed(homes[0]) != nil { // It needs the keyring.
 		return err
 	}
 	for _, home := range homes {
-		if restored, failure := e.restorePassphrase(ctx, home); failure != nil {
+		if restored, failure := e.restorePassphrase(home); failure != nil {
 			return fmt.Errorf("the service is gone, but the system keyring still unlocks %s. To go back to its passphrase, run this again with that as --home: %w", home, failure)
 		} else if restored {
-			err = nil
+			if errors.Is(err, service.ErrNotInstalled) {
+				err = nil
+			}
 			e.notef("Its passphrase unlocks %s again, in place of the system keyring.", home)
 		}
 	}
@@ -167,15 +140,4 @@ func (serviceUninstallCmd) Run(ctx context.Context, e *env) error {
 			e.printf("Stopped the device, and removed %s.", file)
 		}
 	})
-}
-
-// restorePassphrase undoes unlockUnattended, if that moved the home.
-func (e *env) restorePassphrase(ctx context.Context, home string) (restored bool, _ error) {
-	if lent, err := identity.Lent(disk.Dir(home)); err != nil || !lent {
-		return false, err
-	} else if _, err := api.NewClient(home).Status(ctx); err == nil {
-		return false, errors.New("first stop `lockbox up`")
-	}
-	err := identity.TakeBack(disk.Dir(home), e.secret(), e.secret())
-	return err == nil, err
 }

@@ -63,20 +63,25 @@ func managerOf(name string) (*manager, error) {
 }
 
 // Install starts the command now and at each login, in place of any installed
-// before for the same home. It returns the file that it wrote.
+// before for the same home. It returns the file that it wrote. A first service that the
+// manager refuses is removed again.
 func Install(spec Spec) (file string, err error) {
 	m, err := managerOf(nameFor(homeIn(spec.Command)))
 	if err != nil {
 		return "", err
 	}
 	dir, name := filepath.Split(m.file)
+	first := m.home() == ""
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
 	if err := disk.WriteFile(disk.Dir(dir), name, []byte(m.render(spec))); err != nil {
 		return "", err
 	}
-	if err := m.start(); err != nil {
+	if err := m.start(); err != nil && first {
+		_ = m.stop() // The manager may have taken none of it.
+		return "", errors.Join(fmt.Errorf("could not start the service: run this again in a login session (%w)", err), os.Remove(m.file))
+	} else if err != nil {
 		return "", fmt.Errorf("wrote %s, but could not start it: run this again in a login session (%w)", m.file, err)
 	}
 	return m.file, nil
@@ -94,10 +99,13 @@ func Uninstall(home string) (file string, err error) {
 	if !sameHome(m.home(), home) {
 		return "", ErrNotInstalled
 	}
-	if err := m.stop(); err != nil {
-		return "", err
+	refusal := m.stop() // Without its file it starts no more, whatever the manager says.
+	if err := os.Remove(m.file); err != nil {
+		return "", errors.Join(refusal, err)
+	} else if refusal != nil {
+		return "", fmt.Errorf("removed %s, but could not stop the service: if the device runs, use `lockbox down` (%w)", m.file, refusal)
 	}
-	return m.file, os.Remove(m.file)
+	return m.file, nil
 }
 
 type commands [][]string

@@ -178,7 +178,9 @@ func (h *home) unguard(g *identity.Guarded) (*identity.Keys, error) {
 	if next := h.nextKeys(); next != nil && next.Fits(*h.Key.Share) {
 		// Any allowance has just been made for the new share, and must stay.
 		g = next
-		if err := errors.Join(h.Disk.Rename(identity.NextFile, identity.KeysFile), h.Disk.SyncDir(path.Dir(identity.KeysFile))); err != nil {
+		if err := identity.Reseal(h.Disk, identity.NextFile, h.Secret, h.Secret); err != nil { // Release 0.3.0 moved a home without it.
+			return nil, err
+		} else if err := errors.Join(h.Disk.Rename(identity.NextFile, identity.KeysFile), h.Disk.SyncDir(path.Dir(identity.KeysFile))); err != nil {
 			return nil, err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 )
@@ -98,23 +97,6 @@ func (k *Keys) SignTicket(policy *org.Notice) error {
 func (k *Keys) guard(plain []byte) ([]byte, error) {
 	body, err := cbor.Marshal(Guarded{Ticket: k.Ticket, Asker: k.Asker(), Box: k.Share().Seal(plain)})
 	return append([]byte{guardedVersion}, body...), err
-}
-
-// Reseal moves a file from one secret to another, guarded or not.
-func Reseal(home disk.FS, name string, from, to Secret) error {
-	sealed, err := disk.ReadFile(home, name)
-	if err != nil {
-		return err
-	}
-	plain, err := Open(from, sealed)
-	if err != nil {
-		return err
-	}
-	defer clear(plain)
-	if sealed, err = Seal(to, plain); err != nil {
-		return err
-	}
-	return disk.WriteFile(home, name, sealed)
 }
 
 // Export returns what lets another process open the file that a secret last

@@ -17,8 +17,17 @@ const keyringPoll = 2 * time.Second
 
 var errInterrupted = errors.New("interrupted while waiting for the system keyring")
 
+// putInKeyring reads the key back, since the library reports success when a prompt to store it is dismissed.
 func (u User) putInKeyring(salt []byte, key string) error {
-	return u.interruptibly(func() error { return keyring.Set(keyringService, hex.EncodeToString(salt), key) })
+	account := hex.EncodeToString(salt)
+	return u.interruptibly(func() error {
+		if err := keyring.Set(keyringService, account, key); err != nil {
+			return err
+		} else if kept, err := readKeyring(account); err != nil || kept != key {
+			return errors.New("it did not keep the secret, as when its prompt is dismissed")
+		}
+		return nil
+	})
 }
 
 func (u User) getFromKeyring(salt []byte) (string, error) {

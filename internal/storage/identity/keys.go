@@ -152,11 +152,7 @@ func (k *Keys) Save(home disk.FS, name string, with Secret) error {
 // Load reads what Save wrote. The error matches fs.ErrNotExist only if the
 // home has no such file, and is a *Guarded if the keys also need a share.
 func Load(home disk.FS, name string, with Secret) (*Keys, error) {
-	sealed, err := disk.ReadFile(home, name)
-	if err != nil {
-		return nil, err
-	}
-	plain, err := openIn(home, with, sealed)
+	plain, err := openFile(home, name, with)
 	if err != nil {
 		return nil, err
 	}

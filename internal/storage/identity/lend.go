@@ -2,93 +2,121 @@ package identity
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
+	"path"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/storage/store"
 )
 
-// formerFile has the key that a home's passphrase gave, sealed as the keys are now. A copy of
-// the old key file would keep keys that the device later erases.
-const formerFile = "identity/former"
+// A home moves to another secret in the one step that replaces its keys. Until then the old secret leads
+// to all that is sealed in it, and from then on the new one does. The recovery key does throughout.
 
-// Lend is Reseal of a home's keys that TakeBack can undo.
+// Lend moves a home to another secret, in a way that TakeBack can undo. The caller has locked the home.
 func Lend(home disk.FS, from, to Secret) error {
-	sealed, err := disk.ReadFile(home, KeysFile)
+	l, err := openLineage(home, from)
 	if err != nil {
 		return err
-	}
-	plain, err := openIn(home, from, sealed)
-	if clear(plain); err != nil {
+	} else if err := FinishMove(home); err != nil {
+		return err
+	} else if err := writeSealed(home, nextFormerFile, to, l.first); err != nil {
 		return err
 	}
-	first := from
-	if lent, err := Lent(home); err != nil {
-		return err
-	} else if lent { // It is a backup, which its recovery key has opened.
-		if first, err = formerSecret(home, from); err != nil {
-			return err
-		}
-	}
-	former := Export(first)
-	defer clear(former)
-	if sealed, err = Seal(to, former); err != nil {
-		return err
-	} else if err := disk.WriteFile(home, formerFile, sealed); err != nil {
-		return err
-	} else if err := linkRecovery(home, first, from, to); err != nil {
-		return err
-	}
-	return Reseal(home, KeysFile, from, to)
+	l.add(Export(to))
+	return l.move(home, to)
 }
 
 // Lent reports whether a home's keys are still sealed as Lend left them.
 func Lent(home disk.FS) (bool, error) {
-	var headers [2]string
-	for i, name := range []string{formerFile, KeysFile} {
-		sealed, err := disk.ReadFile(home, name)
-		if errors.Is(err, fs.ErrNotExist) {
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		headers[i] = string(sealed[:min(len(sealed), headerSize)])
+	name, err := formerOfKeys(home)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
 	}
-	return headers[0] == headers[1], nil
+	return name != "", err
 }
 
-// TakeBack undoes Lend, in a home that is Lent and whose device is not running. It changes nothing unless
+// HasFormer reports whether a home has its first secret under another, as it does while it is Lent, and until FinishMove.
+func HasFormer(home disk.FS) bool {
+	name, _, err := findFormer(home, []byte(sealMagic))
+	return name != "" || err != nil
+}
+
+func formerOfKeys(home disk.FS) (name string, _ error) {
+	keys, err := disk.ReadFile(home, KeysFile)
+	if err != nil {
+		return "", err
+	} else if _, _, err := parseHeader(keys); err != nil {
+		return "", err
+	}
+	name, _, err = findFormer(home, keys[:headerSize])
+	return name, err
+}
+
+// BeganInKeyring reports whether a home's first secret was a keyring's, so that it has no passphrase to go back to.
+func BeganInKeyring(home disk.FS, with Secret) (bool, error) {
+	l, err := openLineage(home, with)
+	return err == nil && InKeyring(must.Get(Import(l.first))), err
+}
+
+// TakeBack undoes Lend, in a home that the caller has locked. It changes nothing unless
 // to is the first secret, since a user who has forgotten that would be locked out.
 func TakeBack(home disk.FS, with, to Secret) error {
-	var sealed []byte
-	former, err := formerSecret(home, with)
-	if err == nil {
-		sealed, err = Seal(former, nil)
+	l, err := openLineage(home, with)
+	if err != nil {
+		return err
+	} else if _, err := Open(to, must.Get(Seal(must.Get(Import(l.first)), nil))); err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = Open(to, sealed)
+	return l.move(home, to)
+}
+
+// move leaves alone a file that no secret of the home opens.
+func (l *lineage) move(home disk.FS, to Secret) error {
+	names, err := store.IndexDirs(home)
+	if err != nil {
+		return err
+	} else if err := l.save(home); err != nil {
+		return err
 	}
-	if err == nil {
-		err = Reseal(home, KeysFile, with, to)
+	for i, dir := range names {
+		names[i] = spareName(dir)
 	}
+	for _, name := range append(names, JoiningFile, NextFile, KeysFile) {
+		sealed, err := disk.ReadFile(home, name)
+		if from := l.secretOf(sealed); from != nil {
+			err = Reseal(home, name, from, to)
+		}
+		if err != nil && (name == KeysFile || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrLocked)) {
+			return err
+		}
+	}
+	return FinishMove(home)
+}
+
+// FinishMove tidies up after a move, even one that was cut short, so that no secret
+// but the present one leads to the first. The caller has locked the home.
+func FinishMove(home disk.FS) error {
+	switch name, err := formerOfKeys(home); {
+	case err != nil:
+		return err
+	case name == formerFile:
+		return disk.Remove(home, nextFormerFile)
+	case name == nextFormerFile:
+		return errors.Join(home.Rename(nextFormerFile, formerFile), home.SyncDir(path.Dir(formerFile)))
+	}
+	return errors.Join(disk.Discard(home, nextFormerFile+disk.TempSuffix), disk.Remove(home, nextFormerFile), disk.Remove(home, formerFile))
+}
+
+// Reseal moves a file from one secret to another, guarded or not.
+func Reseal(home disk.FS, name string, from, to Secret) error {
+	if sealed, err := disk.ReadFile(home, name); err != nil || sealedLast(to, sealed) {
+		return err
+	}
+	plain, err := openFile(home, name, from)
 	if err != nil {
 		return err
 	}
-	return errors.Join(disk.Remove(home, formerFile), disk.Discard(home, recoveryFile))
-}
-
-// formerSecret returns the one that a Lent home had first.
-func formerSecret(home disk.FS, with Secret) (Secret, error) {
-	sealed, err := disk.ReadFile(home, formerFile)
-	if err != nil {
-		return nil, err
-	}
-	plain, err := openIn(home, with, sealed)
-	if errors.Is(err, ErrLocked) {
-		return nil, fmt.Errorf("%s is damaged: restore it from a backup", formerFile)
-	} else if err != nil {
-		return nil, err
-	}
 	defer clear(plain)
-	return Import(plain)
+	return writeSealed(home, name, to, plain)
 }

@@ -13,12 +13,10 @@ import (
 	"lockbox/internal/base/disk"
 )
 
-// A recovery key is the key that a home's first secret gave, written out for a person to keep. It is
-// taken wherever a passphrase is. It opens no more than that secret does, so it cannot weaken the hub policy.
+// A recovery key is the key that a home's first secret gave, written out for a person to keep, and after
+// it any other to which a copy of the home may not lead. It is taken wherever a passphrase is.
+// It opens no more than those secrets do, so it cannot weaken the hub policy.
 const recoveryPrefix = "LOCKBOX-KEY"
-
-// recoveryFile is in a home that is Lent. It has the present sealing key, under the recovery key.
-const recoveryFile = "identity/recovery"
 
 var recoveryEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
@@ -34,70 +32,55 @@ func RecoveryKey(home disk.FS, with Secret) (string, error) {
 	} else if err != nil {
 		return "", err
 	}
-	lent, err := Lent(home)
+	l, err := lineageOf(home, with)
 	if err != nil {
 		return "", err
+	} else if !l.stored {
+		_ = l.save(home) // Only a key that was printed before needs it, and the home may be full or read-only.
 	}
-	first := with
-	if lent {
-		if first, err = formerSecret(home, with); err != nil {
-			return "", err
-		}
-		if err := linkRecovery(home, first, with); err != nil { // Format 3 lent a home without it.
-			return "", err
-		}
+	keys := [][keySize]byte{keyIn(l.first)}
+	for _, unlinked := range l.all[:l.index(l.first)] {
+		keys = append(keys, keyIn(unlinked))
 	}
-	return formatRecovery(sealingKey(first)), nil
+	return formatRecovery(keys...), nil
 }
 
-func sealingKey(of Secret) [keySize]byte { return [keySize]byte(Export(of)[headerSize:]) }
-
-// linkRecovery lets the recovery key of one secret open what others seal. A home that is
-// moving between two names both, so that a crash leaves it open to the key.
-func linkRecovery(home disk.FS, first Secret, others ...Secret) error {
-	var exported []byte
-	for _, other := range others {
-		exported = append(exported, Export(other)...)
+// followRecovery returns the sealing keys that a recovery key has, or leads to in a home, which may be nil.
+func followRecovery(home disk.FS, keys [][keySize]byte) [][keySize]byte {
+	if home == nil || keys == nil {
+		return keys
 	}
-	defer clear(exported)
-	sealed, err := Seal(RawKey(sealingKey(first)), exported)
-	if err != nil {
-		return err
+	linked, _ := linkedTo(home, keys[0]) // Without it only the keys themselves can be tried.
+	for _, exported := range linked {
+		keys = append(keys, keyIn(exported))
 	}
-	return disk.WriteFile(home, recoveryFile, sealed)
+	return keys
 }
 
-// followRecovery returns the sealing key that a recovery key leads to in a home, which may be nil.
-func followRecovery(home disk.FS, key [keySize]byte, header []byte) []byte {
-	if home == nil {
-		return key[:]
+func formatRecovery(keys ...[keySize]byte) string {
+	var b []byte
+	for _, key := range keys {
+		b = append(b, key[:]...)
 	}
-	sealed, _ := disk.ReadFile(home, recoveryFile) // Without it only the key itself can be tried.
-	exported, _ := Open(RawKey(key), sealed)
-	for other := range slices.Chunk(exported, headerSize+keySize) {
-		if linked, ok := bytes.CutPrefix(other, header); ok && len(linked) == keySize {
-			return linked
-		}
-	}
-	return key[:]
-}
-
-func formatRecovery(key [keySize]byte) string {
-	text := recoveryEncoding.AppendEncode(nil, binary.BigEndian.AppendUint32(key[:], crc32.ChecksumIEEE(key[:])))
+	text := recoveryEncoding.AppendEncode(nil, binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 	return recoveryPrefix + "-" + string(bytes.Join(slices.Collect(slices.Chunk(text, 6)), []byte("-")))
 }
 
 // parseRecovery takes a key as a person retypes it. If the text does not claim to be one, found is false.
-func parseRecovery(typed []byte) (key [keySize]byte, found bool, err error) {
+func parseRecovery(typed []byte) (keys [][keySize]byte, found bool, err error) {
 	plain := strings.NewReplacer("-", "", "0", "O", "1", "I", "8", "B").Replace
 	text := strings.Join(strings.Fields(strings.ToUpper(string(canonical(typed)))), "")
 	text, found = strings.CutPrefix(plain(text), plain(recoveryPrefix))
 	if !found {
-		return key, false, nil
+		return nil, false, nil
 	}
 	b, err := recoveryEncoding.DecodeString(text)
-	if err != nil || len(b) != keySize+4 || binary.BigEndian.Uint32(b[keySize:]) != crc32.ChecksumIEEE(b[:keySize]) {
-		return key, true, errMistyped
+	n := len(b) - crc32.Size
+	if err != nil || n <= 0 || n%keySize != 0 || binary.BigEndian.Uint32(b[n:]) != crc32.ChecksumIEEE(b[:n]) {
+		return nil, true, errMistyped
 	}
-	return [keySize]byte(b), true, nil
+	for key := range slices.Chunk(b[:n], keySize) {
+		keys = append(keys, [keySize]byte(key))
+	}
+	return keys, true, nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,10 +47,11 @@ func answering(answer string) User {
 
 func FuzzRecoveryKey(f *testing.F) {
 	f.Add([]byte(formatRecovery([32]byte{1})))
+	f.Add([]byte(formatRecovery([32]byte{1}, [32]byte{2})))
 	f.Fuzz(func(t *testing.T, typed []byte) {
-		key, found, err := parseRecovery(typed)
-		if again, _, _ := parseRecovery([]byte(formatRecovery(key))); again != key || err != nil && !found {
-			t.Errorf("%q gives %x, then %x: %v", typed, key, again, err)
+		keys, found, err := parseRecovery(typed)
+		if again, _, _ := parseRecovery([]byte(formatRecovery(keys...))); !slices.Equal(again, keys) || err != nil && !found {
+			t.Errorf("%q gives %x, then %x: %v", typed, keys, again, err)
 		}
 	})
 }

@@ -66,6 +66,8 @@ type secret struct {
 	mu     sync.Mutex
 	header []byte // of the last file opened or sealed
 	key    []byte
+	// recovered says that a recovery key has stood in for the source's own material.
+	recovered bool
 }
 
 func (s *secret) state() *secret { return s }
@@ -150,9 +152,10 @@ func openIn(home disk.FS, with Secret, sealed []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	recovery, isRecovery, mistyped := parseRecovery(material)
-	if isRecovery && mistyped == nil {
-		if plain, err := open(followRecovery(home, recovery, header)); err == nil {
+	recovery, _, mistyped := parseRecovery(material)
+	for _, key := range followRecovery(home, recovery) {
+		if plain, err := open(key[:]); err == nil {
+			s.recovered = true
 			return plain, nil
 		}
 	}
@@ -172,7 +175,15 @@ func openIn(home disk.FS, with Secret, sealed []byte) ([]byte, error) {
 	return nil, cmp.Or(mistyped, ErrLocked)
 }
 
-// InKeyring reports whether the system keyring has the secret of the file that was last opened or sealed.
+// Recovered reports whether a recovery key was given in place of the secret.
+func Recovered(with Secret) bool {
+	s := with.state()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.recovered
+}
+
+// InKeyring reports whether some machine's keyring has the secret of the file that was last opened or sealed.
 func InKeyring(with Secret) bool {
 	s := with.state()
 	s.mu.Lock()
@@ -181,7 +192,7 @@ func InKeyring(with Secret) bool {
 	return m == byKeyring
 }
 
-// KeysInKeyring reports whether the system keyring has the secret of a home's keys. It opens nothing.
+// KeysInKeyring reports whether some machine's keyring has the secret of a home's keys. It opens nothing.
 func KeysInKeyring(home disk.FS) (bool, error) {
 	sealed, err := disk.ReadFile(home, KeysFile)
 	if err != nil {

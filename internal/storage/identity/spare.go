@@ -23,7 +23,7 @@ func spareName(dir string) string { return path.Join(dir, "key") }
 func (k *Keys) KeepSpare(home disk.FS, dir string, with Secret) error {
 	spare := &Keys{ID: k.ID, KEM: k.KEMs()[0], Circle: k.Circle, Tenure: k.Tenure}
 	if sealed, err := disk.ReadFile(home, spareName(dir)); err == nil && sealedLast(with, sealed) {
-		if kept, err := openSpare(with, sealed); err == nil && spare.has(kept.KEM) {
+		if kept, err := openSpare(home, with, sealed); err == nil && spare.has(kept.KEM) {
 			return nil
 		}
 	}
@@ -50,7 +50,7 @@ func (k *Keys) AdoptSpare(home disk.FS, dir string, with Secret) (*Keys, error) 
 	}
 	var spare *Keys
 	if err == nil {
-		spare, err = openSpare(with, sealed)
+		spare, err = openSpare(home, with, sealed)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", spareName(dir), err)
@@ -68,12 +68,8 @@ func (k *Keys) has(kem hpke.PrivateKey) bool {
 	return slices.ContainsFunc(k.KEMs(), func(own hpke.PrivateKey) bool { return bytes.Equal(must.Get(own.Bytes()), must.Get(kem.Bytes())) })
 }
 
-// openSpare does not change how the secret seals, which must stay as the keys were found.
-func openSpare(with Secret, sealed []byte) (*Keys, error) {
-	if !sealedLast(with, sealed) {
-		with = &secret{source: with.state().source}
-	}
-	plain, err := Open(with, sealed)
+func openSpare(home disk.FS, with Secret, sealed []byte) (*Keys, error) {
+	plain, err := openBeside(home, with, sealed)
 	if err != nil {
 		return nil, err
 	}
