@@ -15,6 +15,8 @@ type changes struct {
 	mapped  bool
 	cutOff  bool   // the mount was stopping, and refused a write
 	unless  string // see drafts.State
+	// undecided says that they may have been committed by a deletion that the mount cannot see.
+	undecided bool
 	// refused is the error that a write at refusedAt gave its program, until that has made it good.
 	refused   error
 	refusedAt int64

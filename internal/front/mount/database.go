@@ -46,7 +46,8 @@ type dbLog struct {
 	applies, misfit bool
 	dropped         bool
 
-	last lastFold
+	last  lastFold
+	super superJournal
 	// drafted is how much of it is in its database's draft, if that has any. rewound says that
 	// SQLite has taken back a commit which is in that draft or in the version.
 	drafted sqlite.Tail

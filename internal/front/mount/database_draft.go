@@ -11,22 +11,35 @@ import (
 // Until they are folded, the commits in a write-ahead log are kept as a draft of its database: their
 // pages, over its last version. So each state of that draft is a whole database. A fold drops it.
 
-// commitThrough is writeThrough for a log that SQLite has written. A commit that cannot be kept is
+// commitThrough is writeThrough for the write that ends a commit. A commit that cannot be kept is
 // taken out of the log again, and fails as on a full disk. It is called with no lock.
-func (sv *saver) commitThrough(log *openFile, written span) error {
+func (sv *saver) commitThrough(log *openFile, from int64) error {
 	log.mu.Lock()
 	defer log.mu.Unlock()
-	if may, err := sqlite.MayEndCommit(log.contents(), written.To); !may || !sv.isOwnWAL(log) {
-		return err
+	if !sv.isOwnWAL(log) {
+		return nil
 	}
 	err := sv.keepCommits(log)
-	if err != nil && log.editor != nil && log.editor.Truncate(written.From) == nil {
+	if err != nil && log.editor != nil && log.editor.Truncate(from) == nil {
+		log.watch.Cut(from)
 		sv.mu.Lock()
 		defer sv.mu.Unlock()
-		log.node.size = written.From
-		log.forgetTail(written.From)
+		log.node.size = from
+		log.forgetTail(from)
 	}
 	return err
+}
+
+var errUnreadCommit = errors.New("a database's log has a commit that cannot be read: copy the database with sqlite3's .backup")
+
+// commitsAfter reads a log that SQLite has written. It fails rather than leave out a commit, since the earlier
+// ones would then be laid over a database that has the later. It is called with the log's lock.
+func (f *openFile) commitsAfter(from sqlite.Tail) (sqlite.Patch, sqlite.Tail, error) {
+	patch, tail, err := from.Next(f.contents(), f.watch.Committed())
+	if err == nil && f.watch.Misses(tail) {
+		err = errUnreadCommit
+	}
+	return patch, tail, err
 }
 
 func (t *table) isOwnWAL(f *openFile) bool {
@@ -83,7 +96,7 @@ func (dr *drafter) draftCommits(log *openFile) (*openFile, error) {
 	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	patch, tail, err := from.Next(log.contents())
+	patch, tail, err := log.commitsAfter(from)
 	if err != nil || patch.Empty() {
 		return db, err
 	}

@@ -95,6 +95,7 @@ func (fo *folding) run(look sqlite.Look, why occasion) error {
 	case l.suffix == sqlite.Journal && look == sqlite.Begun && why != forEnd:
 		return fo.awaitCommit()
 	case l.suffix == sqlite.Journal:
+		l.edited = l.edited || l.applies // What a dead program left may turn out to be committed.
 		return fo.foldAll(sqlite.Patch{})
 	case l.edited && (why == forEnd || fo.idle): // A checkpoint may have made the database whole.
 	default:
@@ -102,7 +103,7 @@ func (fo *folding) run(look sqlite.Look, why occasion) error {
 			return err
 		}
 	}
-	patch, tail, err := sqlite.Tail{}.Next(fo.log.contents())
+	patch, tail, err := fo.log.commitsAfter(sqlite.Tail{})
 	if err != nil {
 		return err
 	}
@@ -159,7 +160,7 @@ func (fo *folding) foldNew() (done bool, err error) {
 	if last.tail.End() == 0 || last.result != fo.stored.sum {
 		return false, nil
 	}
-	patch, tail, err := last.tail.Next(fo.log.contents())
+	patch, tail, err := fo.log.commitsAfter(last.tail)
 	if err != nil {
 		return true, err
 	}
@@ -232,7 +233,7 @@ func (fo *folding) foldCopy() error {
 		return err
 	}
 	l := &fo.state
-	patch, err := sqlite.Read(l.suffix, fo.log.contents())
+	patch, err := fo.readCopy()
 	if err != nil {
 		return err
 	}

@@ -239,6 +239,7 @@ func (sv *saver) startAgain(f *openFile) error {
 	size, lease := f.editor.Size(), sv.folder.LeaseOn(sv.folder.Ignores(f.lease)).Until(sv.ctx)
 	f.drop()
 	f.lease, f.editor, f.changes = lease, sv.folder.NewEditor(lease, content.Ref{}), changes{}
+	f.watch.Cut(0)
 	return f.editor.Truncate(size)
 }
 
@@ -281,8 +282,9 @@ func (sv *saver) beforeUnlink(thread uint32, dir uint64, name string) error {
 	f, db, why := n.file, l.db, forLog
 	// Deleting a journal ends its transaction only if that is done by SQLite, which has closed it first.
 	by := sv.seen.programs.of(thread)[0]
-	ends := (n.lastWriter.is(by) || db.node.lastWriter.is(by)) && len(n.unclosed) == 0 && db.writers > 0
-	if l.own && (l.suffix == sqlite.WAL || ends) {
+	mayEnd, ino := l.own && len(n.unclosed) == 0 && db.writers > 0, db.node.ino
+	mayBeSpent := l.super.named != ""
+	if l.own && l.suffix == sqlite.WAL || mayEnd && (n.lastWriter.is(by) || db.node.lastWriter.is(by)) {
 		why = forEnd
 	}
 	// A log that goes after another database has been copied over its own was not meant for that one.
@@ -294,6 +296,8 @@ func (sv *saver) beforeUnlink(thread uint32, dir uint64, name string) error {
 	sv.mu.Unlock()
 	if mistaken {
 		return sv.save(db)
+	} else if why != forEnd && mayEnd && mayBeSpent && isLockedForWriting(by.id(), ino, sqlite.LockOffset) {
+		why = forEnd // The next SQLite has found nothing to roll back.
 	}
 	return sv.saveLogs([]*openFile{f}, why)
 }

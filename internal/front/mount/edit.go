@@ -97,6 +97,7 @@ func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) er
 			e.Close()
 			f.editor, f.whole = ch.folder.NewEditor(f.lease, content.Ref{}), true
 		}
+		f.watch.Cut(size)
 		f.inherited, h.written = min(f.inherited, size), h.written || size > 0
 		if size <= f.changes.refusedAt { // Its program has taken the failed write back.
 			f.changes.refused = nil

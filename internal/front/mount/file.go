@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/drafts"
 	"lockbox/internal/shell/files"
 )
@@ -57,6 +58,7 @@ type openFile struct {
 	changes    changes
 	draft      *drafts.Draft
 	draftSince time.Time
+	watch      sqlite.Watch // of SQLite's writes, if it is a write-ahead log
 	// backlog holds, by offset, pages of a mapping that the editor had no room for.
 	// The kernel offers each only once, and has nobody to tell of a failure.
 	backlog map[int64][]byte
@@ -207,6 +209,8 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		return 0, err
 	}
 	noRoom := fi.budget.makeRoom()
+	var commits bool
+	var unwatched error
 	err := fi.changer.edit(h, func(e *content.Editor) (err error) {
 		c, size, mapped := &h.file.changes, e.Size(), in.Mapped
 		if !mapped { // see backlog
@@ -221,6 +225,11 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		if c.mapped = c.mapped || mapped; err != nil && !errors.Is(err, syscall.EFBIG) {
 			c.refuse(off+int64(done), err)
 		}
+		if db == nil {
+			h.file.watch = sqlite.Watch{}
+		} else if done > 0 {
+			commits, unwatched = h.file.watch.Wrote(e, off, off+int64(done))
+		}
 		if !mapped && in.Pid != h.thread {
 			h.writer, h.thread = fi.seen.programOf(in.Pid), in.Pid
 		}
@@ -231,7 +240,10 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		err = nil // a short write; the next one meets the error
 		if db == nil {
 			fi.saver.drafter.writeThrough(h.file)
-		} else if err := fi.saver.commitThrough(h.file, span{From: off, To: off + int64(done)}); err != nil {
+		} else if err = unwatched; commits {
+			err = fi.saver.commitThrough(h.file, off)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}

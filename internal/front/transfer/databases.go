@@ -118,7 +118,7 @@ func openPair(local, suffix string, asRead *Item) (_ *localPair, err error) {
 	var log Item
 	if p.log, err = log.describe(local + suffix); err == nil {
 		p.header, p.logged = headerOf(p.log), log.MTime
-		p.patch, err = sqlite.Read(suffix, io.NewSectionReader(p.log, 0, log.Size))
+		p.patch, err = readLog(local, suffix, io.NewSectionReader(p.log, 0, log.Size))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -129,6 +129,39 @@ func openPair(local, suffix string, asRead *Item) (_ *localPair, err error) {
 	}
 	p.unfolded = io.NewSectionReader(p.db, 0, asRead.Size)
 	return p, nil
+}
+
+// readLog reads a log as SQLite would where it is: with its index, or with the super-journal that it names.
+func readLog(db, suffix string, log sqlite.File) (sqlite.Patch, error) {
+	if suffix == sqlite.WAL {
+		committed, err := indexed(db, log)
+		if err != nil {
+			return sqlite.Patch{}, err
+		}
+		return sqlite.ReadLive(suffix, log, committed)
+	}
+	super, err := sqlite.SuperJournal(log)
+	missing := func(name string) bool {
+		_, err := os.Lstat(name)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	if err != nil || super != "" && missing(super) && missing(filepath.Join(filepath.Dir(db), filepath.Base(super))) {
+		return sqlite.Patch{}, err
+	}
+	return sqlite.Read(suffix, log)
+}
+
+// indexed is sqlite.Indexed for a local database, which need not have an index.
+func indexed(db string, log sqlite.File) (int64, error) {
+	var it Item
+	index, err := it.describe(db + sqlite.Index)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer index.Close()
+	return sqlite.Indexed(log, io.NewSectionReader(index, 0, it.Size))
 }
 
 func (p *localPair) close() { _, _ = p.db.Close(), p.log.Close() } // They were only read.
@@ -146,6 +179,11 @@ const timeGrain = 20 * time.Millisecond
 // foldLogs is called once a local file has been read, which began at a time. If that is a
 // database, it gives it what is in its log.
 func (it *Item) foldLogs(local string, began time.Time) error {
+	if !sqlite.MayBeDatabase(it.Size) {
+		return nil
+	} else if target, err := filepath.EvalSymlinks(local); err == nil { // The logs are beside that. /dev/stdin may have none.
+		local = target
+	}
 	if !it.isDatabase(local) {
 		return nil
 	} else if began.Sub(it.MTime).Abs() < timeGrain || it.MTime.After(began) && it.MTime.Before(time.Now()) {
@@ -168,9 +206,7 @@ func (it *Item) foldLogs(local string, began time.Time) error {
 }
 
 func (it *Item) isDatabase(local string) bool {
-	if !sqlite.MayBeDatabase(it.Size) {
-		return false
-	} else if HasLog(local, sqlite.WAL) || HasLog(local, sqlite.Journal) {
+	if HasLog(local, sqlite.WAL) || HasLog(local, sqlite.Journal) {
 		return true
 	} else if it.WriteData != nil {
 		return isDatabaseAt(local)

@@ -60,8 +60,10 @@ func (p Patch) checkFit(db File) error {
 	if err != nil || unused == 0 {
 		return err
 	}
-	already, err := check(db) // A database may have mislaid pages long ago, and work all the same.
-	if err == nil && already != unused {
+	already, err := check(db)       // A database may have mislaid pages long ago, and work all the same.
+	if errors.Is(err, errUnsound) { // No other's log would have mended it.
+		return nil
+	} else if err == nil && already != unused {
 		return errUnsound
 	}
 	return err
@@ -76,6 +78,7 @@ type header struct {
 	hasPointerMaps       bool
 }
 
+// readHeader allows for a database that counts pages which only its log has.
 func readHeader(db File) (header, error) {
 	b := make([]byte, databaseHeader)
 	if _, err := readFull(db, b, 0); err != nil {
@@ -89,12 +92,8 @@ func readHeader(db File) (header, error) {
 		page: page, usable: page - int(b[20]), pages: uint32At(b, 28), commits: uint32At(b, 24),
 		firstFree: uint32At(b, 32), freePages: uint32At(b, 36), hasPointerMaps: uint32At(b, 52) != 0,
 	}
-	inFile := db.Size() / int64(page)
 	if h.pages == 0 || h.commits != uint32At(b, 92) { // An old SQLite has written it, and has left the size as it was.
-		h.pages = uint32(inFile)
-	}
-	if int64(h.pages) > inFile {
-		return header{}, errUnsound
+		h.pages = uint32(db.Size() / int64(page))
 	}
 	return h, nil
 }
@@ -104,6 +103,8 @@ func check(db File) (unused int, err error) {
 	h, err := readHeader(db)
 	if err != nil {
 		return 0, err
+	} else if int64(h.pages) > db.Size()/int64(h.page) {
+		return 0, errUnsound
 	}
 	c := &checker{db: db, header: h, used: make([]bool, int(h.pages)+1)}
 	c.reserve()

@@ -159,7 +159,7 @@ func TestFoldingInStepsGivesTheSame(t *testing.T) {
 		stepped := &memory{bytes: bytes.Clone(m.db)}
 		for end := 0; end < len(m.log); {
 			end = min(len(m.log), end+1+r.IntN(20000))
-			patch, next, err := tail.Next(bytes.NewReader(m.log[:end]))
+			patch, next, err := tail.Next(bytes.NewReader(m.log[:end]), 0)
 			check(t, err)
 			check(t, patch.Apply(stepped))
 			tail = next
@@ -210,7 +210,11 @@ func FuzzFold(f *testing.F) {
 	f.Fuzz(func(t *testing.T, db, log []byte) {
 		_, err := sqlite.SuperJournal(bytes.NewReader(log))
 		check(t, err)
-		_, err = sqlite.MayEndCommit(bytes.NewReader(log), int64(len(log)))
+		_, err = new(sqlite.Watch).Wrote(bytes.NewReader(log), int64(len(log)/2), int64(len(log)))
+		check(t, err)
+		_, err = sqlite.Indexed(bytes.NewReader(log), bytes.NewReader(db))
+		check(t, err)
+		_, err = sqlite.ReadLive(sqlite.WAL, bytes.NewReader(log), int64(len(db)))
 		check(t, err)
 		for _, suffix := range sqlite.Logs {
 			look, err := sqlite.LookAt(suffix, bytes.NewReader(log))

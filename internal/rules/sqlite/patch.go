@@ -20,10 +20,13 @@ type Patch struct {
 
 // Read returns the patch of a whole log, whose name ends in a suffix. Only a failure to read is an
 // error: SQLite passes over whatever is wrong in a log, and so does this.
-func Read(suffix string, log File) (Patch, error) {
+func Read(suffix string, log File) (Patch, error) { return ReadLive(suffix, log, 0) }
+
+// ReadLive is Read for a log of which some is known to be committed: see Watch.
+func ReadLive(suffix string, log File, committed int64) (Patch, error) {
 	switch suffix {
 	case WAL:
-		patch, _, err := Tail{}.Next(log)
+		patch, _, err := Tail{}.Next(log, committed)
 		return patch, err
 	case Journal:
 		return readJournal(log)

@@ -10,29 +10,16 @@ import (
 const (
 	walHeader   = 32
 	frameHeader = 24
+	walVersion  = 3007000
 )
-
-// MayEndCommit reports whether a write to a write-ahead log, up to an offset, has finished a commit's
-// last frame, or that frame's header. SQLite writes the header again if an earlier frame has changed.
-func MayEndCommit(log File, end int64) (bool, error) {
-	var header [frameHeader]byte
-	if whole, err := readFull(log, header[:], 0); !whole || end <= walHeader {
-		return false, err
-	}
-	frame := frameHeader + int64(uint32At(header[:], 8))
-	within := (end-walHeader-1)%frame + 1
-	if within != frame && within != frameHeader {
-		return false, nil
-	}
-	whole, err := readFull(log, header[:], end-within)
-	return whole && uint32At(header[:], 4) != 0, err
-}
 
 // A Tail is the place in a write-ahead log after some commit. The zero Tail is its start.
 type Tail struct {
 	header [walHeader]byte
 	end    int64
 	sum    [2]uint32
+	// unsummed says that the last frame has no checksum for the next to go on from.
+	unsummed bool
 }
 
 // End is how much of the log lies before the tail. The tail is void once any of that changes.
@@ -40,7 +27,8 @@ func (t Tail) End() int64 { return t.end }
 
 // Next returns what the commits after t do to the database, and the tail after the last of them.
 // The log ends at the first frame that is torn, or is left from an earlier use of the file.
-func (t Tail) Next(log File) (Patch, Tail, error) {
+// A frame that ends by committed may lack a checksum: see Watch.
+func (t Tail) Next(log File, committed int64) (Patch, Tail, error) {
 	if t.end == 0 {
 		whole, err := readFull(log, t.header[:], 0)
 		t.sum = t.checksum([2]uint32{}, t.header[:24])
@@ -50,11 +38,12 @@ func (t Tail) Next(log File) (Patch, Tail, error) {
 		t.end = walHeader
 	}
 	var (
-		patch   Patch
-		page    = int64(uint32At(t.header[:], 8))
-		frame   = make([]byte, frameHeader+page)
-		sum     = t.sum
-		pending = map[uint32]int64{}
+		patch    Patch
+		page     = int64(uint32At(t.header[:], 8))
+		frame    = make([]byte, frameHeader+page)
+		sum      = t.sum
+		unsummed = t.unsummed
+		pending  = map[uint32]int64{}
 	)
 	for at := t.end; ; at += int64(len(frame)) {
 		if whole, err := readFull(log, frame, at); !whole {
@@ -62,9 +51,12 @@ func (t Tail) Next(log File) (Patch, Tail, error) {
 		}
 		number, pages := uint32At(frame, 0), uint32At(frame, 4)
 		sum = t.checksum(t.checksum(sum, frame[:8]), frame[frameHeader:])
-		if number == 0 || !bytes.Equal(frame[8:16], t.header[16:24]) || sum != sumAt(frame, 16) {
+		salted := bytes.Equal(frame[8:16], t.header[16:24])
+		excused := at+int64(len(frame)) <= committed && (isUnsummed(frame) || salted && unsummed)
+		if number == 0 || !excused && (!salted || sum != sumAt(frame, 16)) {
 			return patch, t, nil
 		}
+		sum, unsummed = sumAt(frame, 16), isUnsummed(frame)
 		pending[number] = at + frameHeader
 		if pages == 0 { // Only a commit's last frame has the database's size.
 			continue
@@ -75,14 +67,13 @@ func (t Tail) Next(log File) (Patch, Tail, error) {
 		maps.Copy(patch.pages, pending)
 		clear(pending)
 		patch.size = int64(pages) * page
-		t.end, t.sum = at+int64(len(frame)), sum
+		t.end, t.sum, t.unsummed = at+int64(len(frame)), sum, unsummed
 	}
 }
 
 func (t *Tail) isHeaderValid() bool {
-	const version = 3007000
 	h := t.header[:]
-	return bytes.HasPrefix(h, []byte(walMagic)) && h[3]&^1 == 0x82 && uint32At(h, 4) == version &&
+	return bytes.HasPrefix(h, []byte(walMagic)) && h[3]&^1 == 0x82 && uint32At(h, 4) == walVersion &&
 		isPageSize(uint32At(h, 8)) && t.sum == sumAt(h, 24)
 }
 
@@ -105,7 +96,7 @@ func (t *Tail) checksum(sum [2]uint32, p []byte) [2]uint32 {
 // Checkpointed reports whether db may be what folding some of a write-ahead log into base has made
 // of that: each of its pages is base's, or is in the log, or has yet to be written.
 func Checkpointed(log, base, db File) (bool, error) {
-	patch, tail, err := Tail{}.Next(log)
+	patch, tail, err := Tail{}.Next(log, 0)
 	if err != nil || patch.Empty() {
 		return false, err
 	}
