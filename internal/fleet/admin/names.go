@@ -33,6 +33,9 @@ func (st *Staff) Name(people ...[]org.Enrollee) error {
 	return st.self.register.Take(notices...)
 }
 
+// NamesOf returns the names that Name has entered for a person, and for nobody else since.
+func (st *Staff) NamesOf(person org.Key) []string { return st.self.register.NamesOf(person) }
+
 // formerNames returns the other names under which a user may have a circle, going by the directory and by their account's
 // sign-ons. It sets apart those under which they were offboarded, which may be someone else's by now.
 func (st *Staff) formerNames(user string, signOns []register.Entry) (names, offboarded []string) {

@@ -37,7 +37,7 @@ func unsure(why error) error {
 // current returns a record's person. The register knows better whether they are active, since this home may have been restored.
 func (d *Directory) current(r *record) Person {
 	p := r.Person
-	if s := d.staff.Standing(p.UserName); !r.pending() && (s.Suspended() || s.Activated()) {
+	if s := d.staff.Standing(p.UserName); !r.pending() && r.name(p.UserName) != nil && (s.Suspended() || s.Activated()) {
 		p.Active = s.Activated()
 	}
 	return p
@@ -131,7 +131,8 @@ func (d *Directory) change(ctx context.Context, id *string, edit func(*record) e
 	for {
 		r, err := d.commit(id, edit, inUse)
 		if q, asked := errors.AsType[question](err); asked {
-			if inUse[q.name], err = d.staff.IsInUse(ctx, q.name); err != nil {
+			used, err := d.staff.IsInUse(ctx, q.name)
+			if inUse[q.name] = used || err != nil; err != nil && !q.optional {
 				return Person{}, unsure(err)
 			}
 			continue
@@ -179,7 +180,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 	if r.pending() {
 		d.unheard[r.place] = true
 	}
-	if (len(r.Names) > 1 || handedOn) && (len(r.Names) != len(old.Names) || r.Known != old.Known) {
+	if (len(r.Names) > 1 || handedOn) && (len(r.Names) != len(old.Names) || old.name(r.UserName) == nil || r.Known != old.Known) {
 		d.renamed[r.place] = true
 	}
 	return r, nil

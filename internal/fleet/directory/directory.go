@@ -73,6 +73,9 @@ func Open(home string, staff *admin.Staff, o Options) (_ *Directory, err error) 
 	}
 	for p := range d.people.all {
 		d.renamed[p.place] = true
+		if twin := d.people.activeTwin(p); p.Active && twin != nil && twin.place < p.place {
+			d.Log.Warn("two users have one externalId, and deactivating either does not suspend the other", "user", p.UserName, "other", twin.UserName)
+		}
 		for _, n := range p.Names {
 			if d.watch.Ran = max(d.watch.Ran, n.Since); n.Pending != 0 {
 				d.unheard[p.place] = true

@@ -18,14 +18,17 @@ import (
 const namingEvery, namingBurst = time.Minute, 100
 
 // A question stops a change until the hubs have said whether a name is in use.
-type question struct{ name string }
+type question struct {
+	name     string
+	optional bool // without an answer, the name counts as in use
+}
 
 func (q question) Error() string { return "it is not known whether " + q.name + " is in use" }
 
 // checkFree returns a refusal if a name may have devices.
 func checkFree(name string, inUse map[string]bool, refusal error) error {
 	if used, known := inUse[name]; !known {
-		return question{name}
+		return question{name: name}
 	} else if used {
 		return refusal
 	}
@@ -37,9 +40,12 @@ func errLeavers(name string) error {
 		"If it is, run `lockbox admin reinstate` with that name, and if not, `lockbox admin offboard`", ErrTaken, name)
 }
 
-// settleNames gives an edited record its userName, and the names that the same person had before a deletion.
+// settleNames gives an edited record its userName, and the names that the same person has had in another record.
 func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
 	if r.Known = cmp.Or(r.ExternalID, old.Known); r.Known != old.Known {
+		if err := d.succeedTwins(r, inUse); err != nil {
+			return err
+		}
 		if old.Known != "" && !old.Active { // A directory may match a newcomer to a leaver by name.
 			if err := d.checkReleased(old, inUse); err != nil {
 				return err
@@ -51,7 +57,15 @@ func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
 			}
 		}
 	}
+	for _, name := range d.staff.NamesOf(r.key()) { // These files may have been lost, or restored.
+		if _, held := d.people.byClaim[dossier.Fold(name)]; !held {
+			d.claim(r, name)
+		}
+	}
 	if r.name(r.UserName) == nil {
+		if !r.Active && !old.Active && r.UserName == old.UserName {
+			return nil // A later record of theirs has the name.
+		}
 		if err := org.CheckName(r.UserName); err != nil {
 			return fmt.Errorf("%w: userName: %w", ErrInvalid, err)
 		} else if err := d.checkClaim(r.UserName, inUse); err != nil {
@@ -61,7 +75,49 @@ func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
 	if d.claim(r, r.UserName); len(r.Names) > maxNames {
 		return fmt.Errorf("%w: they have had %d user names already", ErrInvalid, maxNames)
 	}
+	return d.freeUnused(r, inUse)
+}
+
+// succeedTwins gives a record the names under which the deactivated records of its externalId have devices.
+// An active one may be the same person's or another's, so it stops the change.
+func (d *Directory) succeedTwins(r *record, inUse map[string]bool) error {
+	for _, twin := range d.people.twins(r) {
+		if d.current(twin).Active || dossier.Fold(twin.UserName) == dossier.Fold(r.UserName) {
+			return fmt.Errorf("%w: its externalId is that of %s, the user %s. If this is the same person, update that user, and if not, map externalId to an id that is unique", ErrTaken, twin.UserName, twin.ID)
+		}
+		for _, n := range twin.Names {
+			if used, known := inUse[n.Name]; !known {
+				return question{name: n.Name}
+			} else if used {
+				d.claim(r, n.Name)
+			}
+		}
+	}
 	return nil
+}
+
+// freeUnused takes from an active person each former name under which they have no devices, since whoever
+// enrols under it later is someone else.
+func (d *Directory) freeUnused(r *record, inUse map[string]bool) error {
+	var kept []userName
+	var freed [][]org.Enrollee
+	for _, n := range r.Names {
+		switch used, known := inUse[n.Name]; {
+		case !r.Active || n == *r.name(r.UserName) || n.Pending != 0 || used || d.staff.IsEnrolled(n.Name) || d.staff.IsSuspended(n.Name):
+			kept = append(kept, n)
+		case !known:
+			return question{name: n.Name, optional: true}
+		default:
+			freed = append(freed, []org.Enrollee{{Name: n.Name, Key: sha256.Sum256([]byte("lockbox nobody\x00" + dossier.Fold(n.Name)))}})
+		}
+	}
+	r.Names = kept
+	return d.staff.Name(freed...)
+}
+
+// key stands for a person in the register.
+func (r *record) key() org.Key {
+	return sha256.Sum256([]byte("lockbox person\x00" + cmp.Or(r.Known, r.ID)))
 }
 
 func (d *Directory) claim(r *record, name string) {
@@ -112,7 +168,7 @@ func (d *Directory) publishNames(may func() bool) error {
 		r := d.people.records[place]
 		var names []org.Enrollee
 		for _, n := range r.Names {
-			names = append(names, org.Enrollee{Name: n.Name, Key: sha256.Sum256([]byte("lockbox person\x00" + cmp.Or(r.Known, r.ID)))})
+			names = append(names, org.Enrollee{Name: n.Name, Key: r.key()})
 		}
 		people = append(people, names)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -132,6 +133,8 @@ func (d *Directory) lastWord(l leaver) error {
 	now := d.watch.read()
 	if !d.unchanged(l) {
 		return admin.ErrReprieved
+	} else if twin := d.people.activeTwin(d.people.records[l.place]); twin != nil {
+		return fmt.Errorf("%s has the externalId of %s, who is active: run `lockbox admin reinstate` if they are one person, and `lockbox admin offboard` if not", l.Name, twin.UserName)
 	} else if len(d.watch.Recent) >= d.PerHour {
 		return errCapped
 	}

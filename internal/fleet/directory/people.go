@@ -136,6 +136,26 @@ func (ps *people) find(index map[string]int, key string) *record {
 	return nil
 }
 
+// twins returns the other records that have the same externalId, and are not deleted.
+func (ps *people) twins(r *record) (others []*record) {
+	for _, place := range ps.byExternalID[r.ExternalID] {
+		if place != r.place {
+			others = append(others, ps.records[place])
+		}
+	}
+	return others
+}
+
+// activeTwin returns one of those that is active, or nil.
+func (ps *people) activeTwin(r *record) *record {
+	for _, twin := range ps.twins(r) {
+		if twin.Active {
+			return twin
+		}
+	}
+	return nil
+}
+
 // save enters each record once its page is durable.
 func (ps *people) save(changed ...*record) error {
 	if ps.closed {
@@ -164,6 +184,11 @@ func (ps *people) save(changed ...*record) error {
 func (ps *people) enter(r *record) {
 	ps.records = append(ps.records, make([]*record, max(r.place+1-len(ps.records), 0))...)
 	if old := ps.records[r.place]; old != nil && !old.Deleted {
+		for _, n := range old.Names {
+			if r.name(n.Name) == nil {
+				delete(ps.byClaim, dossier.Fold(n.Name))
+			}
+		}
 		delete(ps.byID, old.ID)
 		delete(ps.byUserName, dossier.Fold(old.UserName))
 		ps.byExternalID[old.ExternalID] = slices.DeleteFunc(ps.byExternalID[old.ExternalID], func(place int) bool { return place == r.place })

@@ -19,6 +19,9 @@ func (l *roll) addNames(n *org.Notice) {
 	for _, u := range n.Users {
 		if last := l.namings[dossier.Fold(u.Name)].notice; last == nil || Compare(n, last) > 0 {
 			l.namings[dossier.Fold(u.Name)] = naming{u.Key, n}
+			if !slices.Contains(l.borne[u.Key], u.Name) {
+				l.borne[u.Key] = append(l.borne[u.Key], u.Name)
+			}
 		}
 	}
 }
@@ -33,20 +36,23 @@ func (r *Register) Bearer(name string) (person org.Key, unix int64) {
 	return person, 0
 }
 
-// Aliases returns the other names, folded, that a directory gives to the bearer of one.
-func (r *Register) Aliases(name string) (names []string) {
+// NamesOf returns the names that a directory has last called a person's.
+func (r *Register) NamesOf(person org.Key) []string {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	name = dossier.Fold(name)
-	if own, ok := r.roll.namings[name]; ok {
-		for other, n := range r.roll.namings {
-			if n.person == own.person && other != name {
-				names = append(names, other)
-			}
+	return slices.DeleteFunc(slices.Clone(r.roll.borne[person]), func(name string) bool { return r.roll.namings[dossier.Fold(name)].person != person })
+}
+
+// Aliases returns the other names, folded, that a directory gives to the bearer of one.
+func (r *Register) Aliases(name string) (names []string) {
+	person, _ := r.Bearer(name)
+	for _, other := range r.NamesOf(person) {
+		if dossier.Fold(other) != dossier.Fold(name) {
+			names = append(names, dossier.Fold(other))
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // SignOns returns the enrolments of an account, under any name.

@@ -43,13 +43,14 @@ type roll struct {
 
 	standings standings
 	namings   map[string]naming
+	borne     map[org.Key][]string // every name that each person has had
 }
 
 // A mention is one user in one notice. Those whose names have the same hash are chained.
 type mention struct{ notice, user, previous uint32 }
 
 func newRoll() roll {
-	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, standings: standings{}, namings: map[string]naming{}}
+	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, standings: standings{}, namings: map[string]naming{}, borne: map[org.Key][]string{}}
 }
 
 // entries returns the enrolments of a folded name, without their endings.

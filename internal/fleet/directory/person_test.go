@@ -1,0 +1,71 @@
+package directory_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/directory"
+	"lockbox/test/hubtest"
+)
+
+func TestALeaverDoesNotTakeAlongWhoeverHasHerUnusedName(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		c.Check(errors.Join(c.add("smith"), c.rename("smith", "jones")))
+		c.restart()
+		c.Circle("smith", "newcomers-laptop")[0].Stop()
+		c.Check(hubtest.NewApplicant("jones", "laptop").SignOn(c.t.Context(), must.Get(c.colleague().Staff.SignOns())))
+		c.Check(c.setActive(false, "smith"))
+		c.expect("jones:waiting")
+		c.Check(c.addAs("smith", "newcomer"))
+		if c.Pass(2 * grace); c.Admin.Staff.IsOffboarded("smith") || !c.Admin.Staff.IsOffboarded("jones") {
+			t.Error("the wrong people are offboarded")
+		}
+	})
+}
+
+func TestAFormerNameIsKeptUntilTheHubsSayThatItIsUnused(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		c.Start(must.Get(hubtest.Found("eve", c.Unlisted("eve"))))
+		c.Check(errors.Join(c.add("eve"), c.add("smith")))
+		c.Hubs[0].Stop()
+		c.Check(errors.Join(c.rename("eve", "eve.new"), c.rename("smith", "jones")))
+		c.Hubs[0].Start()
+		c.Pass(time.Minute)
+		c.Check(errors.Join(c.setActive(true, "eve", "smith"), c.setActive(false, "eve", "smith")))
+		c.expect("eve.new:waiting eve:waiting jones:waiting")
+	})
+}
+
+func TestSomeoneDeactivatedAndCreatedAgainIsTheSamePerson(t *testing.T) {
+	inCompany(t, 1, "ann", func(c *company) {
+		c.Check(errors.Join(c.setActive(false, "ann"), c.addAs("ann.new", "id-ann")))
+		c.restart()
+		c.expectError(c.setActive(true, "ann"), directory.ErrTaken)
+		c.Check(errors.Join(c.setActive(false, "ann"), c.remove("ann"))) // The earlier record no longer speaks for her.
+		c.Pass(2 * grace)
+		c.expect("")
+		c.Check(c.setActive(false, "ann.new"))
+		c.expect("ann.new:waiting ann:waiting")
+	})
+}
+
+func TestAnActivePersonGetsNoSecondRecord(t *testing.T) {
+	inCompany(t, 1, "ann bob", func(c *company) {
+		c.expectError(c.addAs("ann.new", "id-ann"), directory.ErrTaken)
+		c.expectError(c.edit("bob", func(p *directory.Person) { p.ExternalID = "id-ann" }), directory.ErrTaken)
+	})
+}
+
+func TestFormerNamesOutlastTheServersFiles(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		lose := c.backUp()
+		c.Circle("ann", "laptop")[0].Stop()
+		c.Check(errors.Join(c.add("ann"), c.rename("ann", "ann.new")))
+		lose()
+		c.Check(c.addAs("ann.new", "id-ann"))
+		c.Check(c.setActive(false, "ann.new"))
+		c.expect("ann.new:waiting ann:waiting")
+	})
+}
