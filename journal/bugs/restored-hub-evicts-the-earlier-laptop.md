@@ -13,4 +13,4 @@ bug's own sequence: a hub cannot tell a move from a restore. Going by the age of
 
 **Cost.** After the hubs move to new disks, a circle that has been off since needs ids, in lists too.
 
-**Left.** Any member's visit ends the doubt, though that member may be as far behind as the hub.
+**Left.** Any member's visit ends the doubt, though that member may be as far behind as the hub. That was [fixed later](stale-member-lets-restored-hub-evict-wrong-laptop.md).

@@ -27,6 +27,8 @@ const (
 	Awaited  = "waiting"
 	Granted  = "approved"
 	Declined = "refused"
+	// Crossed is approved and refused, each unaware of the other. It may have been carried out, and can be no further.
+	Crossed = "crossed"
 )
 
 // Held is the error of an eviction or an offboarding that was not made, and waits for a second admin.
@@ -49,6 +51,7 @@ type Approval struct {
 	Rows       []Subject `json:"rows"`
 	State      string    `json:"state"`
 	AnsweredBy string    `json:"answered_by,omitempty"`
+	ApprovedBy string    `json:"approved_by,omitempty"` // if it is Crossed, when AnsweredBy is who refused
 
 	notice  *org.Notice
 	answers []*org.Notice
@@ -63,6 +66,8 @@ type Subject struct {
 func (s Subject) is(other Subject) bool {
 	return s.DeviceID == other.DeviceID && dossier.Fold(s.User) == dossier.Fold(other.User)
 }
+
+func (a Approval) refused() bool { return a.State == Declined || a.State == Crossed }
 
 // Summary says what is asked, in a few words.
 func (a Approval) Summary() string {
@@ -130,6 +135,9 @@ func approvalOf(r register.Request) Approval {
 			a.State = Declined
 		}
 	}
+	if r.Overruled != nil {
+		a.State, a.ApprovedBy = Crossed, r.Overruled.Admin.Name
+	}
 	return a
 }
 
@@ -150,7 +158,7 @@ func (ap *Approvals) Refusal(ctx context.Context, s Subject) (Approval, error) {
 			return Approval{}, err
 		}
 	}
-	if a := last(); a.State == Declined {
+	if a := last(); a.refused() {
 		return a, nil
 	}
 	return Approval{}, nil
@@ -186,6 +194,8 @@ func (ap *Approvals) Find(ctx context.Context, id string, answer org.NoticeKind)
 // MayAnswer says why this admin cannot give a request some answer, or returns nil.
 func (ap *Approvals) MayAnswer(a Approval, answer org.NoticeKind) error {
 	switch {
+	case a.State == Crossed:
+		return fmt.Errorf("%s refused that request while %s approved it, so it may have been carried out: `lockbox admin evictions` shows what was", a.AnsweredBy, a.ApprovedBy)
 	case a.State == Declined && answer == org.Approved, a.State == Granted && answer == org.Refused:
 		return fmt.Errorf("%s has %s that request already", a.AnsweredBy, a.State)
 	case register.MayAnswer(ap.self.cert, answer, a.notice):
@@ -211,9 +221,16 @@ func (ap *Approvals) CarryOut(ctx context.Context, a Approval, p *Plan) error {
 	return err
 }
 
-// Answer signs the answer for which Find returned a request. An approval lifts this admin's
-// limit for its rows, and the caller then evicts or offboards them. The error may be an *Unheard.
+// Answer signs an answer to a request, and fails if the opposite one has been given. An approval lifts this
+// admin's limit for its rows, and the caller then evicts or offboards them. The error may be an *Unheard.
+//
+// It looks before it signs, and again once the hubs have its answer. So of two admins who answer
+// at once, and reach one hub, at least one learns of the other.
 func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKind) error {
+	a, err := ap.Find(ctx, a.ID, answer)
+	if err != nil {
+		return err
+	}
 	own := func(n *org.Notice) bool { return n.Kind == answer && n.Admin.Key == ap.self.cert.Key }
 	if a.State != Declined && !slices.ContainsFunc(a.answers, own) {
 		notice := org.Statement{Kind: answer, Time: time.Now().Unix(), Request: a.notice.ID}
@@ -221,7 +238,10 @@ func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKi
 			return err
 		}
 	}
-	if unheard := ap.pool.announce(ctx); unheard != nil {
+	unheard := ap.pool.announce(ctx)
+	if _, err := ap.Find(ctx, a.ID, answer); err != nil {
+		return err
+	} else if unheard != nil {
 		return unheard
 	}
 	return nil

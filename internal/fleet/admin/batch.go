@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"lockbox/internal/fleet/admin/sheet"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 )
@@ -35,8 +36,9 @@ type Outcome struct {
 	Leaver   *Leaver   `json:"leaver,omitempty"`
 
 	doubtful bool
-	name     string   // the device's own
-	grave    []string // as in Preview
+	name     string          // the device's own
+	grave    []string        // as in Preview
+	earlier  circle.RecordID // the device's last eviction, when the row was planned
 }
 
 // Grave returns the warnings on which a confirmation rests.
@@ -50,14 +52,17 @@ func (o *Outcome) Grave() []string {
 func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }
 
 // readList returns an outcome for each row, and groups the good ones by user.
-func readList(list io.Reader, columns ...string) (outcomes []Outcome, byUser [][]*Outcome, err error) {
-	rows, err := sheet.Read(list, columns...)
+func (b base) readList(list io.Reader, columns ...string) (outcomes []Outcome, byUser [][]*Outcome, err error) {
+	rows, err := sheet.Read(list, b.knows, columns...)
 	if err != nil {
 		return nil, nil, err
 	}
 	outcomes, byUser = groupRows(rows)
 	return outcomes, byUser, nil
 }
+
+// knows reports whether anyone has been enrolled under a name.
+func (b base) knows(user string) bool { return user != "" && len(b.self.register.Entries(user)) > 0 }
 
 func groupRows(rows []sheet.Row) (outcomes []Outcome, byUser [][]*Outcome) {
 	outcomes = make([]Outcome, len(rows))

@@ -33,7 +33,7 @@ type Plan struct {
 
 // PlanEvictions finds the device of each row of a list. It changes nothing.
 func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, error) {
-	outcomes, byUser, err := readList(list, "user", "device")
+	outcomes, byUser, err := ev.readList(list, "user", "device")
 	if err != nil {
 		return nil, err
 	}
@@ -63,22 +63,22 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 	var going []string
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
-		t, err := ev.logs.pick(ctx, o.User, o.Device, views, partial)
+		t, err := ev.logs.pick(ctx, Clue{User: o.User, Device: o.Device}, views, partial)
 		if err == nil && t.rejoined() && asked <= removedAt(t.Log, t.device.ID) {
-			err = fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", o.Device)
+			err = errRejoined(o.Device)
 		}
 		if err != nil {
 			o.fail(err)
 			continue
 		}
-		o.doubtful, o.name = ev.logs.doubtful(ctx, t, o.Device, partial), t.device.Name
+		o.doubtful, o.name, o.earlier = ev.logs.doubtful(ctx, t, partial), t.device.Name, t.lastEviction()
 		switch o.DeviceID, o.Epoch = t.device.ID.String(), t.Log.EpochString(); {
 		case slices.Contains(going, o.DeviceID):
 			o.Result = Repeated
 		case t.device.State == circle.Evicted:
 			o.Result = Already
 		default:
-			o.Result, targets[o] = Planned, t
+			o.Result, targets[o] = Planned, t.target
 		}
 		going = append(going, o.DeviceID)
 	}
@@ -86,6 +86,10 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 		preview := t.preview(going)
 		o.Warnings, o.grave = preview.Warnings, preview.Grave
 	}
+}
+
+func errRejoined(device string) error {
+	return fmt.Errorf("%q was evicted and has joined again: if it is lost again, evict it by itself", device)
 }
 
 func userOf(rows []*Outcome) string { return rows[0].User }
@@ -181,12 +185,14 @@ func (ev *Evictor) evictRow(ctx context.Context, o *Outcome, found lookup) (targ
 	t, err := choose(o.User, o.DeviceID, matches(found.views, o.DeviceID), found.partial)
 	if err := cmp.Or(ctx.Err(), found.err, err); err != nil {
 		return t, err
+	} else if t.device.State != circle.Evicted && (o.Result == Already || t.lastEviction() != o.earlier) {
+		return t, errRejoined(o.Device)
 	}
 	e, err := ev.evict(ctx, t)
 	if err != nil {
 		return t, err
 	}
-	e.Partial, e.Doubtful = found.partial, o.doubtful || ev.logs.doubtful(ctx, t, o.DeviceID, found.partial)
+	e.Partial, e.Doubtful = found.partial, o.doubtful || ev.logs.doubtful(ctx, choice{target: t}, found.partial)
 	if o.Eviction, o.Epoch, o.State = &e, e.Epoch, e.State; o.Result == Planned {
 		o.Result = Done
 	}

@@ -36,14 +36,18 @@ type Evictor struct{ base }
 
 // Preview changes nothing. Evict Target.ID afterwards, so as to get that device.
 func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview, error) {
-	t, partial, err := ev.logs.find(ctx, user, nameOrID)
+	return ev.preview(ctx, Clue{User: user, Device: nameOrID})
+}
+
+func (ev *Evictor) preview(ctx context.Context, c Clue) (*Preview, error) {
+	t, partial, err := ev.logs.find(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	ev.logs.addSeals(ctx, partial, t.view)
 	ev.logs.addLoss(t.view)
 	p := t.preview(nil)
-	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial); partial != nil {
+	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
 	}
 	if wait := ev.foresee(ctx, t.rows()); wait != "" {
@@ -60,6 +64,8 @@ func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) error {
 	now, err := ev.Preview(ctx, shown.Target.User, shown.Target.ID)
 	if err != nil || now.Target.State == circle.Evicted.String() {
 		return err
+	} else if now.Earlier != shown.Earlier {
+		return fmt.Errorf("nothing was signed, since %q has joined again meanwhile; run this again if you still mean it", now.Target.Name)
 	}
 	return newWarnings(shown.Grave, now.Grave)
 }
@@ -117,7 +123,7 @@ func (t target) preview(alsoGoing []string) *Preview {
 		warn("One member would be left, so files would have a single copy until another joins. If that member keeps only a cache, some may have none.")
 	}
 	if t.device.State == circle.Member && t.lostAt != 0 {
-		warn("The hubs may have lost records of before %s, and no member has connected since. A newer device may have taken this one's name, "+
+		warn("The hubs may have lost records of before %s, and not every member has connected since. A newer device may have taken this one's name, "+
 			"and any that this one admitted, and that is not listed here, will be held until its owner invites it again.", spell(when(t.lostAt)))
 	}
 	p.Grave = grave(p.Warnings)
@@ -157,19 +163,19 @@ func (t target) missedEvictionOf(d circle.Device) bool {
 //
 // The result is Doubtful if it may be about the wrong device, for all that the hubs in reach can know.
 func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
-	t, partial, err := ev.logs.find(ctx, user, nameOrID)
+	t, partial, err := ev.logs.find(ctx, Clue{User: user, Device: nameOrID})
 	if err != nil {
 		return Eviction{}, err
 	}
 	if err := ev.reserve(ctx, t.rows()); err != nil {
 		return Eviction{}, err
 	}
-	e, err := ev.evict(ctx, t)
+	e, err := ev.evict(ctx, t.target)
 	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
 		ev.logs.addSeals(ctx, partial, t.view)
 		e.Sealing = t.evictedSealing()
 	}
-	e.Partial, e.Doubtful = partial, ev.logs.doubtful(ctx, t, nameOrID, partial)
+	e.Partial, e.Doubtful = partial, ev.logs.doubtful(ctx, t, partial)
 	return e, err
 }
 

@@ -140,7 +140,7 @@ func (ev *Evictor) Identify(ctx context.Context, c Clue) (*Preview, error) {
 	if err = cmp.Or(err, c.settledBy(devices, partial)); err != nil {
 		return nil, err
 	}
-	return ev.Preview(ctx, devices[0].User, devices[0].ID)
+	return ev.preview(ctx, Clue{User: devices[0].User, Device: devices[0].ID, Serial: c.Serial})
 }
 
 // settledBy fails unless the devices that fit a clue are one, which may be in several of its user's circles.

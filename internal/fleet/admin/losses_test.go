@@ -100,7 +100,8 @@ func TestANameIsNotTakenFromALogThatMayHaveLostItsEnd(t *testing.T) {
 		d := o.Circle("ann", "desk", "tablet", "laptop")
 		o.Evict("ann", "tablet") // So the ledger has the log up to here.
 		lose := prepare()
-		o.Join(d[2], "phone").Stop()
+		phone := o.Join(d[2], "phone")
+		phone.Stop()
 		for _, device := range d {
 			device.Stop()
 		}
@@ -114,11 +115,20 @@ func TestANameIsNotTakenFromALogThatMayHaveLostItsEnd(t *testing.T) {
 		if !warned(d[2].ID.String()) {
 			t.Error("by its id, there is no warning")
 		}
-		o.Start(d[0])
-		o.Pass(5 * time.Second)
-		d[0].Stop()
-		if o.Pass(5 * time.Second); warned("laptop") {
-			t.Error("the warning outlasts a member's visit")
+		visit := func(d *hubtest.Device) {
+			o.Start(d)
+			o.Pass(5 * time.Second)
+			d.Stop()
+			o.Pass(5 * time.Second)
+		}
+		visit(d[0])
+		_, err = o.Admin.Evictor.Preview(t.Context(), "ann", "laptop")
+		wantError(t, err, "give its id")
+		if visit(phone); !warned("laptop") {
+			t.Error("there is no warning, though the laptop may have admitted a device that nobody else knows")
+		}
+		if visit(d[2]); warned("laptop") {
+			t.Error("the warning outlasts every member's visit")
 		}
 	})
 }

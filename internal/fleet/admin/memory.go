@@ -143,10 +143,26 @@ func (m memory) postdates(enrolments []register.Entry) bool {
 	return slices.ContainsFunc(enrolments, func(e register.Entry) bool { return e.Time != 0 && e.Time < m.since() })
 }
 
-// mayLackEndOf reports whether the hubs may have lost records of a circle, and no member has brought its log since.
-func (lib *library) mayLackEndOf(v *view, m memory) bool {
-	return len(v.online) == 0 && lib.self.register.Entry(v.Log.Enrolment()).Time < m.since() &&
-		!slices.ContainsFunc(v.Log.Members(), func(d circle.Device) bool { return v.LastContact(d.ID) >= m.since() })
+// mayLackEndOf reports whether the hubs may have lost records of a circle, which some member has yet to bring back.
+func (lib *library) mayLackEndOf(v *view, except ...circle.DeviceID) bool {
+	if v.heardSince(math.MaxInt64, except...) { // That spares the question.
+		return false
+	}
+	since := v.memory().since()
+	return lib.self.register.Entry(v.Log.Enrolment()).Time < since && !v.heardSince(since, except...)
+}
+
+// heardSince reports whether some member is connected or has been since a time, and so has every other but those excepted.
+// One alone proves nothing, since it may be as far behind as the hubs.
+func (v *view) heardSince(unix int64, except ...circle.DeviceID) (some bool) {
+	for _, d := range v.Log.Members() {
+		if slices.Contains(v.online, d.ID) || v.LastContact(d.ID) >= unix {
+			some = true
+		} else if !slices.Contains(except, d.ID) {
+			return false
+		}
+	}
+	return some
 }
 
 // refilledBy reports whether every hub has had an admin's ledger.
@@ -176,7 +192,7 @@ func (lib *library) checkRemembered(ctx context.Context, user string, views []*v
 // addLoss has some views say whether the hubs may have lost the end of their logs.
 func (lib *library) addLoss(views ...*view) {
 	for _, v := range views {
-		if len(v.online) == 0 && lib.mayLackEndOf(v, v.memory()) {
+		if lib.mayLackEndOf(v) {
 			v.lostAt = v.memory().since()
 		}
 	}

@@ -36,7 +36,7 @@ type Leaver struct {
 	Warnings     []string   `json:"warnings"`
 	Consequences []string   `json:"consequences"`
 	Partial      *Partial   `json:"partial,omitempty"`
-	// PreviewOffboarding sets these two, which are as in Preview.
+	// These two are as in Preview. Only PreviewOffboarding sets the first.
 	NeedsApproval bool   `json:"needs_approval,omitempty"`
 	Earlier       string `json:"earlier_offboarding,omitempty"`
 
@@ -47,22 +47,41 @@ type Leaver struct {
 // Grave returns the warnings on which a confirmation rests.
 func (l *Leaver) Grave() []string { return grave(l.Warnings) }
 
-// Recheck fails if a preview has gained a warning. Call it when the admin has taken time to confirm.
+// Recheck fails if a preview no longer holds. Call it when the admin has taken time to confirm.
 func (st *Staff) Recheck(ctx context.Context, shown *Leaver) error {
+	if _, err := st.pool.consult(ctx); err != nil {
+		return err
+	}
 	now, err := st.leaver(ctx, shown.User)
 	if err != nil {
 		return err
 	}
-	return newWarnings(shown.Grave(), now.Grave())
+	return now.within(shown)
 }
 
-// RecheckAll is Recheck for a plan. Each row that has a new warning becomes a bad one.
+// within fails if offboarding someone would now do more than the admin was shown.
+func (l *Leaver) within(shown *Leaver) error {
+	if l.Earlier != "" && l.Earlier != shown.Earlier || l.Enrolments > shown.Enrolments {
+		return fmt.Errorf("nothing was signed, since %q has been enrolled again meanwhile; offboard them by name if you still mean it", l.User)
+	}
+	for _, d := range l.Devices {
+		if !slices.ContainsFunc(shown.Devices, func(other Device) bool { return other.ID == d.ID }) {
+			return fmt.Errorf("nothing was signed, since %q has a device that was not listed, %s; run this again if you still mean it", l.User, l.label(d))
+		}
+	}
+	return newWarnings(shown.Grave(), l.Grave())
+}
+
+// RecheckAll is Recheck for a plan. Each row that no longer holds becomes a bad one.
 func (st *Staff) RecheckAll(ctx context.Context, p *Plan) error {
-	return p.eachUser(ctx, st.logs, p.with(Planned), func(ctx context.Context, rows []*Outcome, found lookup) error {
+	if _, err := st.pool.consult(ctx); err != nil {
+		return err
+	}
+	return p.eachUser(ctx, st.logs, p.with(Planned, Already), func(ctx context.Context, rows []*Outcome, found lookup) error {
 		o := rows[0]
 		now, err := st.leaverOf(o.User, found)
 		if err == nil {
-			err = newWarnings(o.Leaver.Grave(), now.Grave())
+			err = now.within(o.Leaver)
 		}
 		if err != nil {
 			o.Leaver = nil
@@ -86,9 +105,6 @@ func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, 
 	}
 	if wait := st.foresee(ctx, rowsOfLeavers([]*Leaver{l})); wait != "" {
 		l.NeedsApproval, l.Consequences = true, slices.Insert(l.Consequences, 0, wait)
-	}
-	if last, returned := st.lastOffboarding(user); returned {
-		l.Earlier = requestID(last.ID)
 	}
 	return l, nil
 }
@@ -123,6 +139,9 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 		}
 	}
 	last, returned := st.lastOffboarding(user)
+	if returned {
+		l.Earlier = requestID(last.ID)
+	}
 	l.shutOut = last != nil && !returned && last == endings[len(endings)-1]
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
 	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
@@ -217,6 +236,9 @@ func (st *Staff) evictEvery(ctx context.Context, l *Leaver, found lookup) error 
 	}
 	l.Partial = found.partial
 	for _, v := range found.views {
+		if l.shutOut && !slices.Contains(l.circles, [32]byte(v.Log.ID())) {
+			continue // They may have come back since the preview. If not, the earlier order closes it.
+		}
 		evictions, err := st.evictCircle(ctx, v)
 		if l.Evictions = append(l.Evictions, evictions...); err != nil {
 			return err
@@ -244,7 +266,7 @@ func (st *Staff) evictCircle(ctx context.Context, v *view) (evictions []Eviction
 
 // PlanOffboarding finds the person in each row of a list. It changes nothing.
 func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, error) {
-	outcomes, byUser, err := readList(list, "user")
+	outcomes, byUser, err := st.readList(list, "user")
 	if err == nil {
 		_, err = st.pool.consult(ctx)
 	}

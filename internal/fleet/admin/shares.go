@@ -417,7 +417,7 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	if err != nil {
 		return Device{}, err
 	}
-	t, _, err := lk.logs.find(ctx, user, nameOrID)
+	t, _, err := lk.logs.find(ctx, Clue{User: user, Device: nameOrID})
 	if err != nil {
 		return Device{}, err
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -19,18 +20,25 @@ type target struct {
 	device circle.Device
 }
 
-// find does not wait for a slow hub if the others know a member of that name, unless
-// so many are slow that they may know another.
-func (lib *library) find(ctx context.Context, user, nameOrID string) (t target, partial *Partial, err error) {
-	if user == "" {
-		return target{}, nil, ErrNoUser
+// A choice is the target of a clue.
+type choice struct {
+	target
+	// claimed says that it was found by its name or serial number, which a device unknown to the hubs may share.
+	claimed bool
+}
+
+// find takes a clue with a user and a device. If it has a serial number too, the device is the id that this led to.
+// It does not wait for a slow hub if the others know a member of that name, unless so many are slow that they may know another.
+func (lib *library) find(ctx context.Context, c Clue) (t choice, partial *Partial, err error) {
+	if c.User == "" {
+		return choice{}, nil, ErrNoUser
 	}
 	for _, n := range []need{quickHubs, everyHub} {
 		var views []*view
-		if views, partial, err = lib.gather(ctx, user, n); err == nil {
-			t, err = lib.pick(ctx, user, nameOrID, views, partial)
+		if views, partial, err = lib.gather(ctx, c.User, n); err == nil {
+			t, err = lib.pick(ctx, c, views, partial)
 		}
-		if partial == nil || err == nil && t.device.State == circle.Member && (t.hasID(nameOrID) || !partial.couldHideACircle()) {
+		if partial == nil || err == nil && t.device.State == circle.Member && (!t.claimed || !partial.couldHideACircle()) {
 			break
 		}
 	}
@@ -77,19 +85,23 @@ func choose(user, nameOrID string, found []target, partial *Partial) (target, er
 	return found[max(0, slices.IndexFunc(found, func(t target) bool { return t.device.State == circle.Member }))], nil
 }
 
-// pick is choose, but takes no name that a device may also have in a circle, or in the end of a log,
-// which the hubs have lost with their disks.
-func (lib *library) pick(ctx context.Context, user, nameOrID string, views []*view, partial *Partial) (target, error) {
-	t, err := choose(user, nameOrID, matches(views, nameOrID), partial)
-	spare := lib.spareEnrolments(user, views)
-	if err != nil || t.hasID(nameOrID) || len(spare) == 0 && len(t.online) > 0 {
-		return t, err
+// pick is choose, but takes no name or serial number that a device may also have in a circle, or in the
+// end of a log, which the hubs have lost with their disks.
+func (lib *library) pick(ctx context.Context, c Clue, views []*view, partial *Partial) (choice, error) {
+	t, err := choose(c.User, c.Device, matches(views, c.Device), partial)
+	if err != nil || t.hasID(c.Device) && c.Serial == "" {
+		return choice{target: t}, err
 	}
-	if m := t.memory(); m.postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, m) {
-		return target{}, fmt.Errorf("%q may have another device called %q, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
-			user, nameOrID, spell(when(m.since())), ids([]target{t}))
+	claim, spare := fmt.Sprintf("called %q", c.Device), lib.spareEnrolments(c.User, views)
+	if c.Serial != "" {
+		claim = fmt.Sprintf("with the serial number %q", c.Serial)
 	}
-	return t, ctx.Err()
+	// A lost device will never connect, so the target's own silence is left to a warning.
+	if len(spare) > 0 && t.memory().postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, t.device.ID) {
+		return choice{}, fmt.Errorf("%q may have another device %s, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
+			c.User, claim, spell(when(t.memory().since())), ids([]target{t}))
+	}
+	return choice{t, true}, ctx.Err()
 }
 
 func ids(targets []target) string {
@@ -107,14 +119,13 @@ func ids(targets []target) string {
 // doubtful reports whether a device that someone wants out seems to be out already,
 // while a replacement may have taken its name, or it may have joined again. An absent
 // hub could know that, and so could hubs that have since lost their disks.
-func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, partial *Partial) bool {
-	byName := !t.hasID(nameOrID)
+func (lib *library) doubtful(ctx context.Context, t choice, partial *Partial) bool {
 	switch {
 	case t.device.State == circle.Member:
 		return false
-	case partial != nil:
-		return byName && !lib.allInTouch(t, partial) || 2*len(partial.Absent) >= partial.Hubs
-	case !byName || len(t.online) > 0:
+	case partial != nil && (t.claimed && !lib.allInTouch(t.target, partial) || 2*len(partial.Absent) >= partial.Hubs):
+		return true
+	case !t.claimed || t.heardSince(math.MaxInt64):
 		return false
 	}
 	m, err := t.memory(), ctx.Err()
@@ -122,7 +133,7 @@ func (lib *library) doubtful(ctx context.Context, t target, nameOrID string, par
 		m, err = lib.pool.recall(ctx)
 	}
 	lost := m.since() > removedAt(t.Log, t.device.ID) || t.LastContact(t.device.ID) == 0
-	return err != nil || lost && !slices.ContainsFunc(t.Log.Members(), func(d circle.Device) bool { return t.LastContact(d.ID) >= max(m.since(), 1) })
+	return err != nil || lost && !t.heardSince(max(m.since(), 1))
 }
 
 // allInTouch reports whether every device that could have admitted another of the target's user is connected to a hub that has answered.

@@ -36,9 +36,21 @@ func (c console) reviewOf(r *http.Request) (v review, err error) {
 	facts := []string{v.ID}
 	for _, o := range v.plan.Outcomes {
 		facts, v.Undone = append(append(facts, o.Result), o.Grave()...), v.Undone || o.Result == admin.Planned
+		if o.Leaver != nil {
+			facts = append(facts, leaverMark(o.Leaver))
+		}
 	}
 	v.Outcomes, v.For = windowOf(r, "from", v.plan.Outcomes), mark(facts...)
 	return v, nil
+}
+
+// heldAt returns the page of the request that an act has become, if its error says so.
+func heldAt(err error) (next string, ok bool) {
+	held, ok := errors.AsType[*admin.Held](err)
+	if !ok {
+		return "", false
+	}
+	return address("review", "id", held.Requests[0]), true
 }
 
 func (c console) review(r *http.Request) (page, error) {

@@ -58,3 +58,41 @@ func TestConsoleEvictsByASerialNumber(t *testing.T) {
 	b.sees("evicted")
 	wantEvictions(t, company, 1)
 }
+
+func TestAnApprovalInTheConsoleEvictsOnlyWhatItsPageListed(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, desk := w.Org(1), w.Node("desk")
+	company.Circle("ana", "laptop")
+	company.Admin.Run("admin", "add", "desk", "--role", "helpdesk", "--out", w.Path("desk.key"))
+	desk.Run("admin", "accept", w.Path("desk.key"))
+	desk.Try(nil, "admin", "offboard", "ana", "--yes")
+	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
+	b.press("Requests")
+	b.press("Review")
+	b.sees("Evicts laptop")
+	company.Circle("ana", "tablet")
+	b.press("Approve and offboard")
+	b.sees("has changed since the page was drawn", "Evicts tablet")
+	wantEvictions(t, company, 0)
+}
+
+func TestAnEvictionPastTheLimitCanBeTakenBackInTheConsole(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, desk := w.Org(1), w.Node("desk")
+	company.Circle("ana", "laptop")
+	company.Admin.Run("admin", "add", "desk", "--role", "helpdesk", "--out", w.Path("desk.key"))
+	desk.Run("admin", "accept", w.Path("desk.key"))
+	for _, d := range company.Circle("bob", "b1", "b2", "b3", "b4", "b5") {
+		desk.Run("admin", "evict", "bob", d.ID, "--yes")
+	}
+	b := openPerson(t, w, desk, "ana")
+	b.press("Evict laptop")
+	b.press("Evict the last device")
+	b.sees("desk asks to evict 1 device of ana", "waits for a second admin")
+	b.lacks("was not evicted")
+	b.press("Refuse")
+	b.sees("refused by desk")
+	wantEvictions(t, company, 5)
+}

@@ -150,7 +150,9 @@ func (c console) evict(r *http.Request) (string, error) {
 	if err = cmp.Or(err, drawnFor(r, marked)); err == nil {
 		e, err = c.admin.Evictor.Evict(r.Context(), p.Target.User, p.Target.ID)
 	}
-	switch {
+	switch request, held := heldAt(err); {
+	case held:
+		return request, nil
 	case errors.Is(err, admin.ErrNoHub):
 		return "", errors.New("the device was not evicted, because no hub answered: confirm again once one does")
 	case err != nil:

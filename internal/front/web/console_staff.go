@@ -50,6 +50,8 @@ func (c console) offboard(r *http.Request) (string, error) {
 	}
 	if err = c.admin.Staff.Offboard(r.Context(), l); admin.IsWaiting(err) {
 		err = nil // The page says what is missing, for as long as it is.
+	} else if request, held := heldAt(err); held {
+		return request, nil
 	}
 	return address("offboard", "user", l.User), err
 }

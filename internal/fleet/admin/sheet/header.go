@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -17,9 +18,16 @@ type table struct {
 	indexes []int    // of the columns that are wanted
 	doubt   error    // why the header cannot be used
 
-	addressed bool     // some row has had an address in the first column that is wanted
-	odd       []string // the last row, if it then filled the header's columns with no address
-	oddLine   int
+	known   func(name string) bool
+	above   []numbered // the rows between the header and the last blank one before it
+	peopled bool       // some row has had a person in the first column that is wanted
+	odd     numbered   // the last row, if it then had several cells and no person
+}
+
+// A numbered is a row as it was read, with its line.
+type numbered struct {
+	cells []string
+	line  int
 }
 
 // openTable tries every separator, and takes the one that gives the earliest header.
@@ -63,23 +71,28 @@ func headings(record, columns []string) []string {
 
 // findHeader looks for the header in some first rows.
 func (t *table) findHeader(columns []string, rows int) error {
-	var above []string
-	for aboveLine := 0; rows > 0; rows-- {
+	for next := 0; rows > 0; rows-- {
 		record, err := t.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if errors.Is(err, errLongRow) {
 			return err
-		} else if err != nil {
+		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			next = bad.Line + 1
 			continue
 		}
-		t.line, _ = t.FieldPos(0)
+		if t.line, _ = t.FieldPos(0); t.line != next {
+			t.above = nil
+		}
 		if t.header = headings(record, columns); t.header == nil {
-			above, aboveLine = append(above[:0], record...), t.line
+			if !blank(record) {
+				t.above = append(t.above, numbered{slices.Clone(record), t.line})
+				next = t.line + 1 + strings.Count(strings.Join(record, ""), "\n")
+			}
 			continue
 		}
-		if aboveLine == t.line-1 && fillsTheSame(above, t.header) {
-			t.doubt = fmt.Errorf("line %d has the headings %q, but may be a row under those in line %d: rename the heading there or, if that line is a title, remove it", t.line, columns, aboveLine)
+		if n := len(t.above); n > 0 && fillsTheSame(t.above[n-1].cells, t.header) {
+			t.doubt = fmt.Errorf("line %d has the headings %q, but may be a row under those in line %d: rename the heading there or, if that line is a title, remove it", t.line, columns, t.above[n-1].line)
 		}
 		for _, column := range columns {
 			i := slices.Index(t.header, column)
@@ -131,30 +144,6 @@ func (t *table) misplacesHeading(record []string) bool {
 	}
 	cell := strings.ToLower(clean(record[at]))
 	return cell != "" && cell != t.header[at] && slices.Contains(t.header, cell) && !slices.ContainsFunc(record, someAddress.MatchString)
-}
-
-// followsOtherHeadings fails if a row with an address is below one that could head another list in
-// other words. That shows by a word of the header, or by a second column that could be the users'.
-func (t *table) followsOtherHeadings(record []string, line int) error {
-	odd, oddLine, at := t.odd, t.oddLine, t.indexes[0]
-	if t.odd = nil; !slices.ContainsFunc(record, someAddress.MatchString) {
-		if t.addressed && fillsTheSame(record, t.header) {
-			t.odd, t.oddLine = slices.Clone(record), line
-		}
-		return nil
-	}
-	t.addressed = t.addressed || at < len(record) && someAddress.MatchString(record[at])
-	if odd == nil {
-		return nil
-	}
-	likely := slices.ContainsFunc(strings.Fields(strings.ToLower(strings.Join(odd, " "))), func(word string) bool { return slices.Contains(t.header, word) })
-	for i, cell := range record {
-		likely = likely || i != at && someAddress.MatchString(cell)
-	}
-	if !likely {
-		return nil
-	}
-	return fmt.Errorf("line %d has no address, and could be the headings of another list: give the file one order of columns, and remove that line", oddLine)
 }
 
 // hidesHeader fails if a line that cannot be read as a row has the headings in it. Where two files

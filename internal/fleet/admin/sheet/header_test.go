@@ -28,7 +28,7 @@ func TestAListIsReadInOneWayOrRefused(t *testing.T) {
 		"user,device\na@x.example,pc\nbob,laptop\nc@x.example,pc\n":                    "[a@x.example bob c@x.example]",
 		"user,note\n\n,\n": "there are no rows",
 	} {
-		rows, err := Read(strings.NewReader(list), "user")
+		rows, err := Read(strings.NewReader(list), nobody, "user")
 		var users []string
 		for _, r := range rows {
 			users = append(users, r.Cells[0])

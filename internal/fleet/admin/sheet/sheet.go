@@ -4,6 +4,7 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -38,8 +39,9 @@ type Row struct {
 
 // Read returns the named columns. The header is the first row that has all the names,
 // in any case, and it settles the separator. A file that has no rows, or in which another
-// row could be the header, is refused.
-func Read(r io.Reader, columns ...string) ([]Row, error) {
+// row could be the header, is refused. The first column has people, and known
+// says whether some text is the name of one.
+func Read(r io.Reader, known func(name string) bool, columns ...string) ([]Row, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, xunicode.BOMOverride(transform.Nop)), maxFile+1))
 	if err != nil {
 		return nil, err
@@ -57,6 +59,7 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.known = known
 	return t.rows(data, columns)
 }
 
@@ -69,6 +72,9 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 		if errors.Is(err, io.EOF) && len(rows) == 0 {
 			return nil, fmt.Errorf("there are no rows below the headings in line %d", t.line)
 		} else if errors.Is(err, io.EOF) {
+			if err := t.followsRows(); err != nil {
+				return nil, err
+			}
 			return rows, nil
 		} else if errors.Is(err, errLongRow) {
 			return nil, err
@@ -101,7 +107,7 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 		} else if repeats {
 			continue // Pasting two lists together does that.
 		}
-		if err := t.followsOtherHeadings(record, row.Line); err != nil {
+		if err := cmp.Or(t.followsOtherHeadings(record, row.Line), t.swallowsRows(raw, row.Line)); err != nil {
 			return nil, err
 		}
 		row.Err = check(row.Cells, columns)

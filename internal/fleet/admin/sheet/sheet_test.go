@@ -11,7 +11,7 @@ import (
 )
 
 func summary(text string) string {
-	rows, err := Read(strings.NewReader(text), "user", "device")
+	rows, err := Read(strings.NewReader(text), nobody, "user", "device")
 	if err != nil {
 		return err.Error()
 	}
@@ -78,7 +78,7 @@ func TestFormulasStayText(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add("title\nuser;device\r\n\"a\";b\n\"")
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, _ := Read(strings.NewReader(text), "user", "device")
+		rows, _ := Read(strings.NewReader(text), nobody, "user", "device")
 		for _, r := range rows {
 			if r.Line < 2 || r.Err == nil && (r.Cells[0] == "" || r.Cells[1] == "") {
 				t.Fatalf("got row %+v", r)
@@ -94,7 +94,7 @@ func TestRowsThatAreNoPeopleAreNamed(t *testing.T) {
 		"a@x.example\na@x.example; b@x.example\nb@x.example (left)\n2":          "3 4 5",
 		"ann\nBob Lee\n007\nc@x.example\nGrand Total\n(4 rows)\nCount Basie":    "6 7",
 	} {
-		rows, err := Read(strings.NewReader("user,note\n"+list), "user")
+		rows, err := Read(strings.NewReader("user,note\n"+list), nobody, "user")
 		CheckPeople(rows)
 		var bad []string
 		for _, r := range rows {
@@ -120,7 +120,7 @@ func TestMemoryIsBounded(t *testing.T) {
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := Read(strings.NewReader(text), "user", "device")
+		_, err := Read(strings.NewReader(text), nobody, "user", "device")
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; err == nil || used > 16*size {
 			t.Errorf("%s: allocated %d MiB in all, and gave %v", name, used>>20, err)

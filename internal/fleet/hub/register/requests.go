@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,11 +60,13 @@ func MayAnswer(admin *org.Cert, answer org.NoticeKind, request *org.Notice) bool
 
 // answer returns the first answer that counts, or nil. A refusal beats an approval, whatever their dates.
 func (l *roles) answer(request *org.Notice) *org.Notice {
-	for _, kind := range []org.NoticeKind{org.Refused, org.Approved} {
-		for _, n := range l.answers[request.ID] {
-			if n.Kind == kind && MayAnswer(n.Admin, kind, request) {
-				return n
-			}
+	return cmp.Or(l.first(org.Refused, request), l.first(org.Approved, request))
+}
+
+func (l *roles) first(kind org.NoticeKind, request *org.Notice) *org.Notice {
+	for _, n := range l.answers[request.ID] {
+		if n.Kind == kind && MayAnswer(n.Admin, kind, request) {
+			return n
 		}
 	}
 	return nil
@@ -77,6 +80,7 @@ func (l *lists) stands(request *org.Notice, now time.Time) bool {
 type Request struct {
 	Notice, Answer *org.Notice
 	Answers        []*org.Notice
+	Overruled      *org.Notice // an approval that would count, but for a refusal
 }
 
 // Requests returns those of the last week whose authors are not revoked, the newest first.
@@ -87,7 +91,11 @@ func (r *Register) Requests(now time.Time) (requests []Request) {
 		if n.Time < now.Add(-requestLife).Unix() {
 			break
 		} else if r.lists.stands(n, now) {
-			requests = append(requests, Request{n, r.lists.roles.answer(n), slices.Clone(r.lists.roles.answers[n.ID])})
+			request := Request{Notice: n, Answer: r.lists.roles.answer(n), Answers: slices.Clone(r.lists.roles.answers[n.ID])}
+			if approval := r.lists.roles.first(org.Approved, n); approval != request.Answer {
+				request.Overruled = approval
+			}
+			requests = append(requests, request)
 		}
 	}
 	return requests

@@ -1,0 +1,76 @@
+package sheet
+
+// A row is told from a title, a heading or a note by having a person in it. These checks refuse
+// a file in which such a row would be passed over, or read under the wrong headings.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// isPerson reports whether a cell has an address, or a name that the organisation knows.
+func (t *table) isPerson(cell string) bool {
+	return someAddress.MatchString(cell) || t.known(clean(cell))
+}
+
+// user returns a row's cell in the first column that is wanted.
+func (t *table) user(record []string) string {
+	if at := t.indexes[0]; at < len(record) {
+		return clean(record[at])
+	}
+	return ""
+}
+
+// isUsers reports whether a row has a person, and no more, where the users are.
+func (t *table) isUsers(record []string) bool {
+	return plainAddress.MatchString(t.user(record)) || t.known(t.user(record))
+}
+
+// followsRows fails if the lines directly above the header may be rows, as in a list that was sorted with
+// its headings. Call it after the last row: if none had a person, then nothing tells a row from a title.
+func (t *table) followsRows() error {
+	for _, row := range t.above {
+		if user := t.user(row.cells); t.isUsers(row.cells) || !t.peopled && user != "" && user != "sep=" {
+			return fmt.Errorf("line %d may be a row, but is above the headings in line %d: move the headings to the top or, if it is a title, leave a blank line under it", row.line, t.line)
+		}
+	}
+	return nil
+}
+
+// followsOtherHeadings fails if a row with a person is below one that could head another list in
+// other words. That shows by a word of the header, or by a second column that could be the users'.
+func (t *table) followsOtherHeadings(record []string, line int) error {
+	odd := t.odd
+	if t.odd = (numbered{}); !slices.ContainsFunc(record, t.isPerson) {
+		if cells := slices.DeleteFunc(slices.Clone(record), func(cell string) bool { return clean(cell) == "" }); t.peopled && len(cells) > 1 {
+			t.odd = numbered{cells, line}
+		}
+		return nil
+	}
+	if t.peopled = t.peopled || t.isPerson(t.user(record)); odd.cells == nil {
+		return nil
+	}
+	likely := slices.ContainsFunc(strings.Fields(strings.ToLower(strings.Join(odd.cells, " "))), func(word string) bool { return slices.Contains(t.header, word) })
+	for i, cell := range record {
+		likely = likely || i != t.indexes[0] && t.isPerson(cell)
+	}
+	if !likely {
+		return nil
+	}
+	return fmt.Errorf("line %d has no address or known user, and could be the headings of another list: give the file one order of columns, and remove that line", odd.line)
+}
+
+// swallowsRows fails if a quoted cell runs over lines that are rows by themselves, as between two ditto marks.
+func (t *table) swallowsRows(raw []byte, line int) error {
+	first, rest, _ := strings.Cut(strings.Trim(string(raw), "\r\n"), "\n")
+	hasDitto := func(cells []string) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool { return clean(cell) == `"` })
+	}
+	for later := range strings.Lines(rest) {
+		if cells := strings.Split(later, string(t.Comma)); len(cells) > 1 && t.isUsers(cells) || hasDitto(cells) && hasDitto(strings.Split(first, string(t.Comma))) {
+			return fmt.Errorf("line %d opens a quotation mark that takes in the rows below it: write out any ditto mark, and keep the cell on one line", line)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package sheet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func nobody(string) bool { return false }
+
+func TestNobodysRowIsPassedOverOrReadUnderOtherHeadings(t *testing.T) {
+	staff := func(name string) bool { return slices.Contains([]string{"ann", "bob", "boss", "zoe"}, name) }
+	for list, want := range map[string]string{
+		"a@x.example\nb@x.example\nuser\nz@x.example\n":          "line 1 may be a row",
+		"a@x.example,\nuser,note\nz@x.example,left\n":            "line 1 may be a row",
+		"ann,\"two\nlines\"\nx,13\" pc\ny,\nuser,note\nzoe,\n":   "line 1 may be a row",
+		"ann\nstranger\nuser\nzoe\n":                             "line 1 may be a row",
+		"newcomer\nuser\nvisitor\n":                              "line 1 may be a row",
+		"Leavers\nuser\nzoe\n":                                   "[zoe]",
+		"Sent by hr@x.example\nuser\nz@x.example\n":              "[z@x.example]",
+		"Starters\n\nuser\nvisitor\n":                            "[visitor]",
+		"sep=;\nuser;note\nvisitor;\n":                           "[visitor]",
+		"user,manager\nann,boss\nline manager,login\nboss,bob\n": "line 3 has no address",
+		"user,manager,note\nann,boss,\nchief,login\nboss,bob\n":  "line 3 has no address",
+		"user,manager\nann,boss\nbbo,boss\nzoe,boss\n":           "[ann bbo zoe]",
+		"user,note\nann,theft\nbob,\"\nzoe,\"\n":                 "line 3 opens a quotation mark",
+		"user,note\r\nnew,\"\r\nnewer,\"\r\n":                    "line 2 opens a quotation mark",
+		"user,note\nann,\"theft\nzoe,a 13\"\n":                   "line 2 opens a quotation mark",
+		"user,note\nann,\"left,\nsadly, in May\"\nzoe,\n":        "[ann zoe]",
+		"user,note\nann,\"ask\nboss\nfirst\"\n":                  "[ann]",
+	} {
+		rows, err := Read(strings.NewReader(list), staff, "user")
+		var users []string
+		for _, r := range rows {
+			users = append(users, r.Cells[0])
+		}
+		if got := fmt.Sprint(users); got != want && (err == nil || !strings.HasPrefix(err.Error(), want)) {
+			t.Errorf("%q: got %s and %v, want %s", list, got, err, want)
+		}
+	}
+}
