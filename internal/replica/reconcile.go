@@ -67,7 +67,7 @@ func (rc *reconciler) work() time.Time {
 		}
 		a.tree.KeepChores([]folder.Draft{later})
 		if err = cmp.Or(err, r.checkpoints.closeDisputes(), r.checkpoints.forgetSkipped(), r.attic.bringBack()); !r.catchUp.Partial {
-			err = cmp.Or(err, r.author.splitOldLinks(), rc.tendUnits(), rc.dropDuplicates())
+			err = cmp.Or(err, rc.tendUnits(), rc.dropDuplicates())
 		}
 		r.alarms[Reconcile].By(r.checkpoints.propose())
 	}

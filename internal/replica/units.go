@@ -120,6 +120,11 @@ func (rc *reconciler) tendUnits() error {
 	r, tree := rc.r, rc.r.archive.tree
 	rc.tending = true
 	defer func() { rc.tending = false }()
+	if tree.HasUnsplit() && r.health.writable() == nil { // To end a unit would take its files' other names too.
+		if err := r.author.splitOldLinks(); err != nil {
+			return err
+		}
+	}
 	for again := true; again && r.health.writable() == nil; {
 		again = false
 		for _, id := range tree.UnitsToReview() {
@@ -166,7 +171,7 @@ func (r *Replica) adoptUnits() error {
 	} else if _, err := disk.ReadFile(r.cfg.Disk, name); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_ = r.author.splitOldLinks() // What stops this stops the copies too.
+	_ = r.author.splitOldLinks() // Or tendUnits does, before it copies any.
 	r.archive.tree.AdoptUnits()
 	r.index.touch()
 	if r.health.writable() != nil {

@@ -244,3 +244,23 @@ func (v *Version) endUnder(name Link, next *Version, later bool) (by Removal, ke
 	renamed := v.Role == Move && name == v.link() && time.Duration(next.Time-v.Time) < time.Second
 	return by, !renamed
 }
+
+// A full disk can put a split off until its unit has been adopted. That unit has the same state before and after.
+
+// unsplitMembers is membersOf for a file that has several names.
+func unsplitMembers(h heads) (members []member) {
+	for _, name := range h.names() {
+		for _, side := range dropLooks(new(slot).addParts(nil, h, name)) {
+			members = append(members, member{meta: side.meta, from: side.bodies[0]})
+		}
+	}
+	return members
+}
+
+// splitsShown reports whether v only carries what its name shows already.
+func (t *Tree) splitsShown(v *Version) bool {
+	return v.isSplit() && slices.ContainsFunc(t.claimed(t.claims(key(nameRows, v.Parent[:], v.Name))), func(shown *Version) bool {
+		id, _, _ := shown.Byline()
+		return id == v.carried().ID
+	})
+}

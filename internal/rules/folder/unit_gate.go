@@ -104,7 +104,7 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	s, ok := cause.stamp()
 	if ok && s.Unit != (DirID{}) {
 		u, text = t.unitIn(t.dir(s.Unit)), cause.Field(stampTag)
-	} else if u, _ = t.locate(cause.Parent, ""); u == nil || !u.older && !t.dirs[cause.Parent].descendsFrom(u.top.id) {
+	} else if u, _ = t.locate(cause.Parent, ""); u == nil || !u.older && !t.dirs[cause.Parent].descendsFrom(u.top.id) || u.older && t.splitsShown(cause) {
 		t.exchange(v, victims)
 		return
 	}

@@ -122,6 +122,9 @@ func (t *naming) membersOf(o object, h heads) (members []member) {
 	case bodies == nil:
 		return nil
 	}
+	if h.unsplit() {
+		return unsplitMembers(h)
+	}
 	var s slot
 	for _, p := range dropLooks(s.addParts(nil, h, h.most(moves).link())) {
 		p.meta.SetField(inodeTag, "") // A write to one side of a conflict must not reach the other.
