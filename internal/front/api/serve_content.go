@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"lockbox/internal/front/transfer"
-	"lockbox/internal/shell/files"
 )
 
 // A lazyResponse holds its header back until the body's first byte, so that a
@@ -98,14 +97,15 @@ func (s *reader) getFile(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	var file *files.File
-	if version := r.URL.Query().Get("version"); version != "" {
-		file, err = s.files.History().OpenWhole(r.Context(), r.PathValue("path"), version)
-	} else {
-		file, err = s.files.Open(r.Context(), r.PathValue("path"))
-	}
+	file, unfolded, err := s.files.OpenEither(r.Context(), r.PathValue("path"), r.URL.Query().Get("version"))
 	if err != nil {
 		return err
+	}
+	if unfolded != nil { // No version has these bytes, so they have no tag.
+		defer unfolded.Close()
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, unfolded)
+		return nil
 	}
 	defer file.Close()
 	w.Header().Set("ETag", etag(file.Entry))

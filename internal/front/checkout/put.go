@@ -117,6 +117,8 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 func (m *merge) review(ctx context.Context, item *files.Item) {
 	if at := item.Path; item.Kind == folder.File && item.CopyOf == "" && m.known && m.base.era != m.Ledger.era {
 		item.Review = func(local *files.File) { m.translate(ctx, at, local) }
+	} else if item.Kind == folder.File && item.CopyOf == "" && m.known && m.Folder.HasHadLog(ctx, at) {
+		item.Review = func(local *files.File) { m.foldBase(ctx, at, local) }
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"syscall"
 	"time"
+
+	"lockbox/internal/rules/sqlite"
 )
 
 // A change to a file that is not here waits until all of it is. These wait under no
@@ -49,15 +51,18 @@ func (nm *namer) fetchSource(in RenameCall, from, to string) (release func(), _ 
 }
 
 // fetchIfLog is called before an open. Only their first bytes can tell whether a file is a loose
-// log of the one beside it: see checkOpen.
+// log of the one beside it: see checkOpen. A database is not opened without a log that the upgrade has yet to fold.
 func (o *opener) fetchIfLog(interrupted <-chan struct{}, id uint64) error {
 	n, err := o.enter(id)
 	if err != nil {
 		return err
 	}
 	at, suspect := n.spot, n.attached() && !n.held() && n.database().inUse()
+	size, stored := n.stored.size, n.attached() && !n.held()
 	o.mu.Unlock()
-	if !suspect {
+	if !suspect && stored && sqlite.MayBeDatabase(size) {
+		return o.interruptibly(interrupted, func(ctx context.Context) error { return at.parent.dir.view.MakeWhole(ctx, at.name, size) })
+	} else if !suspect {
 		return nil
 	}
 	return o.interruptibly(interrupted, func(ctx context.Context) error {

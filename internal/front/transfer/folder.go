@@ -51,7 +51,11 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 			if leaves, err := s.inPlaceOf(ctx, root); err != nil || len(leaves) != 1 || leaves[0].as != root.Path {
 				return fmt.Errorf("%s: %w", top, cmp.Or(err, error(syscall.ENOENT)))
 			}
-			return now(s.load(ctx, root, "."))
+			it, err := s.loadAlone(ctx, root)
+			if err != nil {
+				return err
+			}
+			return now(it)
 		}
 		it := s.describe(root, ".")
 		if root.Version == nil {
@@ -73,6 +77,9 @@ func (s Source) Tree(ctx context.Context, top string) Tree {
 				return now(s.describe(e, name(e.Path)))
 			}
 			leaves, err := s.inPlaceOf(ctx, e)
+			if err == nil {
+				err = s.checkOldLog(ctx, e)
+			}
 			if err != nil {
 				it := s.describe(e, name(e.Path))
 				it.Err = err

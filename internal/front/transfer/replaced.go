@@ -8,6 +8,7 @@ import (
 	"path"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 )
 
 // A tree lists a file's version before it reads it. If the file is saved meanwhile and no
@@ -15,7 +16,7 @@ import (
 
 // Hold returns an item of the tree at top whose content stays readable until release is called.
 func (s Source) Hold(ctx context.Context, top string, it *Item) (held *Item, release func(), err error) {
-	if it.WriteData == nil || it.From != "" {
+	if it.WriteData == nil || it.From != "" || files.IsUnfoldedID(it.Version) {
 		return it, func() {}, nil
 	}
 	at := top

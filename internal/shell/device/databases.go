@@ -15,9 +15,14 @@ const foldedFile = "databases-folded"
 
 func (d *Device) tenureMark() string { return fmt.Sprintf("%v\n", d.keys.Load().Tenure) }
 
+func (d *Device) mayHaveOldLogs() bool {
+	mark, _ := disk.ReadFile(d.home.Disk, foldedFile) // Without it, it may.
+	return string(mark) != d.tenureMark()
+}
+
 // foldOldLogs is called before the device meets anyone. What needs other members, as on a cache, follows later.
 func (d *Device) foldOldLogs() {
-	if mark, _ := disk.ReadFile(d.home.Disk, foldedFile); string(mark) == d.tenureMark() {
+	if !d.mayHaveOldLogs() {
 		return
 	}
 	if d.drafts.HaveLogs() { // They have the last commits, and rest on the files as they are now.
@@ -45,5 +50,6 @@ func (d *Device) finishFolding(ctx context.Context) error {
 	} else if more {
 		return replica.ErrCatchingUp
 	}
+	d.files.ExpectOldLogs(false)
 	return disk.WriteFile(d.home.Disk, foldedFile, []byte(d.tenureMark()))
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -133,4 +134,35 @@ func (f *Folder) isDue(ctx context.Context, log *storedLog, db, next *Entry) (bo
 	}
 	fit, err := f.firstFit(ctx, log, []*Entry{db})
 	return fit != nil && err == nil, err
+}
+
+// HasHadLog reports whether history has a write-ahead log for a path.
+func (f *Folder) HasHadLog(ctx context.Context, at string) bool {
+	return len(f.ForPrograms().pastFiles(ctx, at+sqlite.WAL)) > 0
+}
+
+// AmountedTo reports whether a version of a database, with one of its logs in history, is known to give some content.
+func (f *Folder) AmountedTo(ctx context.Context, at string, bare *Entry, whole content.Ref) bool {
+	db, err := f.OpenEntry(ctx, bare)
+	if err != nil {
+		return false
+	}
+	defer db.Close()
+	versions := f.pastFiles(ctx, at)
+	return slices.ContainsFunc(f.pastFiles(ctx, at+sqlite.WAL), func(r folder.Revision) bool {
+		if base, _ := around(versions, &r.Entry); base != bare.Content.Sum {
+			return false
+		}
+		log, err := f.OpenEntry(ctx, &r.Entry)
+		if err != nil {
+			return false
+		}
+		defer log.Close()
+		patch, err := sqlite.Read(sqlite.WAL, log)
+		if err != nil || patch.Over(db).Size() != whole.Size {
+			return false
+		}
+		folded, err := f.shared.codec.Measure(io.NewSectionReader(patch.Over(db), 0, whole.Size))
+		return err == nil && folded.Sum == whole.Sum
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/replica"
@@ -42,6 +43,7 @@ type Folder struct {
 	outbox   *outbox
 	linksOut *linksOut
 	listings *listings
+	oldLogs  *atomic.Bool // see ExpectOldLogs
 	// apart is set by ForManyPrograms.
 	apart bool
 }
@@ -60,7 +62,7 @@ func Of(store *ignored.Store, codec *content.Codec) *Folder {
 	out.judge = ignored.NewJudge(store, out.takeBack)
 	store.OnRelease(out.add)
 	links := &linksOut{wake: make(chan struct{}, 1)}
-	return &Folder{shared: shared, ignored: store, outbox: out, linksOut: links, listings: new(listings)}
+	return &Folder{shared: shared, ignored: store, outbox: out, linksOut: links, listings: new(listings), oldLogs: new(atomic.Bool)}
 }
 
 func (f *Folder) at(place ignored.Place) *layer { return f.shared.on(f.ignored, place) }
