@@ -157,3 +157,39 @@ func lists(d *device, path string) (found bool) {
 	})
 	return found
 }
+
+func TestARestoreOrAnUndoThatIsTriedAgainWaitsForTheFirstTry(t *testing.T) {
+	for _, undoes := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			s := &marking{schedule: &schedule{world: newWorldOf(t, 1, 2, withHistory), ctx: t.Context()}}
+			defer s.end()
+			owner, thief := s.devices[0], s.devices[1]
+			s.settle()
+			s.put(owner, "d/f", "good", true)
+			s.rest()
+			since := time.Now()
+			s.rest()
+			s.put(thief, "d/f", "spoilt", true)
+			s.rest()
+			s.isolate(owner)
+			for try := range 2 {
+				err := s.call(func() error {
+					act := func() (files.Result, error) { return owner.files.History().RestoreAt(s.ctx, "d", since) }
+					if undoes {
+						act = func() (files.Result, error) {
+							return owner.files.History().Undo(s.ctx, files.Undo{Device: thief.shared.Self(), Since: since})
+						}
+					}
+					res, err := act()
+					if err == nil {
+						_, err = owner.files.Wait(s.ctx, res, replica.Synced, 5*time.Second)
+					}
+					return err
+				}, s.step)
+				if err == nil {
+					t.Errorf("try %d is called synced on a device that is alone; an undo: %v", try, undoes)
+				}
+			}
+		})
+	}
+}

@@ -129,6 +129,13 @@ func leftOver(done Change) error {
 		reasons = append(reasons, fmt.Sprintf("the list did not have %s (%s), so nothing is deleted there; "+
 			"do this again to delete that too", count, paths))
 	}
+	if count, paths := done.pathsWith(folder.BuiltOn); count != "" {
+		reasons = append(reasons, fmt.Sprintf("another device has built on those changes in %s (%s), whose files go back only together; "+
+			"`lockbox restore PATH --at TIME` takes back the work of both", count, paths))
+	}
+	if count, paths := done.pathsWith(folder.Busy); count != "" {
+		reasons = append(reasons, fmt.Sprintf("%s (%s) changed meanwhile; do this again once nothing writes there", count, paths))
+	}
 	if reasons == nil {
 		return nil
 	}

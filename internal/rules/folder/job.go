@@ -73,6 +73,19 @@ func (w View) pause() {
 	}
 }
 
+// endStep is a pause that does end the step.
+func (w View) endStep() {
+	w.t.rows.Charge(StepRows)
+	w.pause()
+}
+
+// aside returns a Plan for the same operation, which reports nothing, and whose drafts no step writes.
+func (p *Plan) aside() *Plan {
+	own := *p
+	own.Drafts, own.Kept, own.report = nil, nil, nil
+	return &own
+}
+
 // namesIn yields in order the names that have rows of a kind in g, and pauses before each.
 func (w View) namesIn(g group, kind byte) iter.Seq[string] {
 	return func(yield func(string) bool) {

@@ -18,16 +18,20 @@ type moment struct {
 	unknown map[FileID]Link
 }
 
+func (w View) newMoment(at int64) *moment {
+	return &moment{w, at, map[DirID]map[string][]Meta{}, map[DirID]map[string][]side{}, map[FileID]Link{}}
+}
+
 // momentAt finds the directories of a time. It pauses for a Job.
 func (w View) momentAt(at int64) *moment {
-	m := &moment{w, at, map[DirID]map[string][]Meta{}, map[DirID]map[string][]side{}, map[FileID]Link{}}
+	m := w.newMoment(at)
 	for _, d := range slices.SortedFunc(maps.Values(w.t.dirs), byID) {
 		w.t.rows.Charge(1)
 		w.pause()
 		live, nearest := m.standing(slices.Concat(d.heads, w.t.pastOf(object{d.id, true})))
 		if then := sides(live); then != nil {
 			addAt(m.dirs, then[0].meta.link(), then[0].meta)
-		} else if nearest != nil {
+		} else if nearest != nil && !m.misdates(d, nearest) {
 			addAt(m.dirs, nearest.link(), nearest.Meta)
 		}
 	}

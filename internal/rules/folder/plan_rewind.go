@@ -38,22 +38,53 @@ func (p *Plan) RestoreAt(path string, at int64) error {
 		return p.restoreFileAt(path, full, &n, then)
 	}
 	then.findFiles(tops)
+	units := p.unitPasts(at)
 	if n, err = p.resolve(path, p.makeParent); err != nil {
 		return err
 	} else if n.isFile() {
 		return ErrNotDir
 	}
-	r := rewinding{Plan: p, then: then, used: map[object]bool{}, entered: map[DirID]bool{}}
-	r.unknownAt = map[DirID][]string{}
+	r := rewinding{then: then, unknownAt: map[DirID][]string{}, stranded: map[[8]byte]string{}, sides: map[DirID][]pastUnit{}}
 	for _, l := range then.unknown {
 		r.unknownAt[l.Parent] = append(r.unknownAt[l.Parent], l.Name)
 	}
-	now, home := slices.Clone(n.sub), p.dir
-	if n.in != nil {
-		home = r.putDir(full, n.in, n.link(), tops[0])
+	if r.units = units; n.in != nil {
+		outer, _ := p.t.locate(n.in[0].id, "")
+		r.inUnit = outer != nil // A user who names a path inside a unit gets just that.
 	}
-	r.rewind(full, now, home, tops)
+	n.in, n.sub = slices.Clone(n.in), slices.Clone(n.sub)
+	// What cannot go back where it was stays where it is, so all of that is found before anything is removed.
+	for stuck := -1; stuck < len(then.unknown)+len(r.stranded); {
+		stuck = len(then.unknown) + len(r.stranded)
+		rehearsal := p.aside()
+		rehearsal.pacer = func() {
+			rehearsal.Drafts = nil
+			p.pause()
+		}
+		r.run(rehearsal, full, &n, tops)
+	}
+	r.run(p, full, &n, tops)
 	return r.err
+}
+
+// run has p make the directory at n, which has a path, what some past ones were.
+func (r *rewinding) run(p *Plan, path string, n *node, tops []Meta) {
+	r.Plan, r.used, r.entered, r.settled = p, map[object]bool{}, map[DirID]bool{}, map[DirID]bool{}
+	if n.in == nil {
+		r.rewind(path, n.sub, p.dir, tops)
+	} else {
+		r.rewindSub(path[:max(0, len(path)-len(n.name)-1)], n.in, n.link(), tops)
+	}
+}
+
+// rewindSub makes a subdirectory of g, which is at path, what some past ones were.
+func (r *rewinding) rewindSub(path string, g group, at Link, was []Meta) {
+	if sub := slices.Clone(g.sub(at.Name)); r.isUnit(sub, was) {
+		r.rewindUnit(path, g, at, was)
+	} else {
+		path = joinPath(path, at.Name)
+		r.rewind(path, sub, r.putDir(path, g, at, was[0]), was)
+	}
 }
 
 // restoreFileAt gives a path the bytes that it had, or else those that the file there had under another name.
@@ -107,12 +138,20 @@ type rewinding struct {
 	used    map[object]bool
 	entered map[DirID]bool
 	err     error
+
+	// inUnit is set inside a unit, and newIDs if its files come from another directory.
+	inUnit, newIDs bool
+	units          unitPasts
+	sides          map[DirID][]pastUnit // the answers of sidesOf
+	// settled has the units that have been dealt with, and stranded the paths of those that cannot go back, by family.
+	settled  map[DirID]bool
+	stranded map[[8]byte]string
 }
 
 // rewind gives the directory at path the entries of some past ones. now is nil if the drafts make
 // it, and new entries go into home. It reports whether anything stays that was not there.
 func (r *rewinding) rewind(path string, now group, home DirID, was []Meta) (stays bool) {
-	was = slices.DeleteFunc(r.t.oneUnit(was), func(m Meta) bool { return r.entered[m.Dir] })
+	was = slices.DeleteFunc(r.t.oneUnit(slices.Clone(was)), func(m Meta) bool { return r.entered[m.Dir] })
 	unknown := map[string]bool{}
 	for _, m := range was {
 		r.entered[m.Dir] = true
@@ -126,33 +165,40 @@ func (r *rewinding) rewind(path string, now group, home DirID, was []Meta) (stay
 		r.t.rows.Charge(1)
 		r.pause()
 		if files[name] = distinct(files[name]); files[name] != nil {
-			r.putFile(joinPath(path, name), r.t.slot(now, name), Link{home, name}, files[name])
+			r.putFile(joinPath(path, name), now, Link{home, name}, files[name])
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(dirs)) {
 		r.pause()
-		sub, at := slices.Clone(now.sub(name)), joinPath(path, name)
-		r.rewind(at, sub, r.putDir(at, now, Link{home, name}, dirs[name][0]), dirs[name])
+		r.rewindSub(path, now, Link{home, name}, dirs[name])
 	}
 	for name := range r.namesIn(now, nameRows) {
-		if files[name] == nil && name != basisName && (unknown[name] || !r.removeFiles(path, now, name)) {
+		if files[name] == nil && name != basisName && name != noteName && (unknown[name] || !r.removeFiles(path, now, name)) {
 			stays = true
 		}
 	}
 	for name := range r.subdirs(now, false) {
-		sub, at := slices.Clone(now.sub(name)), joinPath(path, name)
-		if sub == nil || dirs[name] != nil {
-			continue
-		} else if r.rewind(at, sub, sub.home().id, nil) {
+		switch sub := slices.Clone(now.sub(name)); {
+		case sub == nil || dirs[name] != nil || r.settled[sub[0].id]:
+		case !r.isUnit(sub, nil):
+			stays = !r.removeDir(joinPath(path, name), sub) || stays
+		case r.rewindUnit(path, now, Link{home, name}, nil):
 			stays = true
-			continue
 		}
-		for _, d := range sub {
-			r.strike(d.heads)
-		}
-		r.tell(Undone{Path: at, Action: Removed})
 	}
 	return stays
+}
+
+// removeDir deletes a directory that was not there, and reports whether all of it could go.
+func (r *rewinding) removeDir(path string, g group) bool {
+	if r.rewind(path, g, g.home().id, nil) {
+		return false
+	}
+	for _, d := range g {
+		r.strike(d.heads)
+	}
+	r.tell(Undone{Path: path, Action: Removed})
+	return true
 }
 
 // versions returns all that gives a name its files, or keeps it empty.
@@ -183,22 +229,32 @@ func (r *rewinding) removeFiles(path string, g group, name string) bool {
 }
 
 // putFile puts some sides under a name, in place of what is there.
-func (r *rewinding) putFile(path string, now slot, at Link, was []side) {
-	same := func(s side, f file) bool { return sameButForName(&s.meta, &f.parts[0].meta) }
-	if slices.EqualFunc(was, now.files, same) && (was[0].meta.Rank == asideRank) == now.files[0].copy {
+func (r *rewinding) putFile(path string, g group, at Link, was []side) {
+	now := r.t.slot(g, at.Name)
+	same := func(s side, f file) bool {
+		m := &f.parts[0].meta
+		return sameButForName(&s.meta, m) || r.inUnit && f.parts[0].bodies[0].isLook() && m.Meaning() != "" && m.Meaning() == s.meta.Meaning()
+	}
+	if slices.EqualFunc(was, now.files, same) && (was[0].meta.Rank == asideRank) == now.files[0].copy ||
+		r.inUnit && r.t.WasScratch(was[0].Parent, at.Name) {
 		return
 	}
 	var past []*Version
 	for _, s := range was {
 		past = append(past, s.Version)
 	}
-	if missing := r.unreachable(past); missing != "" {
+	missing := r.unreachable(past)
+	if slices.ContainsFunc(now.files, func(f file) bool { return r.belongsElsewhere(f, was[0].meta.link()) }) {
+		missing = cmp.Or(missing, Beyond)
+	}
+	if missing != "" {
 		r.tell(Undone{Path: path, Action: missing})
 		for _, s := range was { // Under another name it may be all that is left of it.
-			r.then.unknown[s.File] = at
+			r.then.unknown[s.File] = s.meta.link()
 		}
 		return
 	}
+	r.tellCopies(strings.TrimSuffix(path, at.Name), g, at, was)
 	for i, s := range slices.Backward(was) {
 		m, victims := s.meta, []*Version(nil)
 		m.setName(at)
@@ -206,8 +262,8 @@ func (r *rewinding) putFile(path string, now slot, at Link, was []side) {
 			m.Rank = asideRank
 			m.SetOrigin(s.inPlace())
 			m.adopt()
-		} else {
-			m.Rank = 0
+		} else if m.Rank = 0; r.intent.Cause == causal.ByUndo {
+			m.SetOrigin(s.inPlace())
 		}
 		if i == 0 {
 			victims = now.versions()
@@ -216,11 +272,42 @@ func (r *rewinding) putFile(path string, now slot, at Link, was []side) {
 			old := &now.files[0].parts[0].meta
 			m.File, m.Moves, m.Touches = old.File, old.Moves, old.Touches+1
 		} else {
-			m.File = r.idFor(m.object(), i > 0 || len(r.t.headsOf(m.File)) > 0)
+			m.File = r.idFor(m.object(), i > 0 || r.newIDs || len(r.t.headsOf(m.File)) > 0)
 		}
 		r.draft(&m, victims)
 	}
-	r.tell(Undone{Path: path, Action: Restored})
+	if was[0].meta.Rank != asideRank {
+		r.tell(Undone{Path: path, Action: Restored})
+	} else if now.files != nil && !now.files[0].copy {
+		r.tell(Undone{Path: path, Action: Removed})
+	}
+}
+
+// tellCopies tells of the conflict copies that go or come back under a name. dir starts their paths.
+func (r *rewinding) tellCopies(dir string, g group, at Link, was []side) {
+	var back []string
+	for i, s := range was {
+		if i > 0 || s.meta.Rank == asideRank {
+			_, use := r.t.locate(at.Parent, plainMarker)
+			back = append(back, r.t.copyName(s.stand(), at.Name, 1, use.Owned))
+		}
+	}
+	for _, f := range r.t.named(g, at.Name) {
+		if i := slices.Index(back, f.name); i >= 0 {
+			back = slices.Delete(back, i, i+1)
+		} else if f.copy {
+			r.tell(Undone{Path: dir + f.name, Action: Removed})
+		}
+	}
+	for _, name := range back {
+		r.tell(Undone{Path: dir + name, Action: Restored})
+	}
+}
+
+// belongsElsewhere reports whether f had another name than l, and cannot be put back there.
+func (r *rewinding) belongsElsewhere(f file, l Link) bool {
+	had, stuck := r.then.unknown[f.parts[0].meta.File]
+	return stuck && had != l && had != f.parts[0].at
 }
 
 // putDir has a directory stand under a name in g with the attributes that it had, and returns its id.

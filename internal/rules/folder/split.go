@@ -154,6 +154,32 @@ func (t *Tree) splitHeads(h heads) []Draft {
 	return p.Drafts
 }
 
+// onlySplits reports whether v is the carrier with which a split has replaced a file's heads, and every
+// name and side of those has been carried. Any device may have written it, and it changes nothing.
+func (t *Tree) onlySplits(v *Version) bool {
+	if v == nil || v.Intent.Cause != causal.BySplit || !v.isSplit() || len(v.Replaces) == 0 || len(v.Replaces) > t.crowd {
+		return false
+	}
+	var h heads
+	for _, ref := range v.Replaces {
+		old := t.Named(ref)
+		if old == nil || !old.Kind.hasBody() || h != nil && old.File != h[0].File {
+			return false
+		}
+		h = append(h, old)
+	}
+	isOne := false
+	for _, name := range h.names() {
+		for _, side := range new(slot).addParts(nil, h, name) {
+			if m := splitCarrier(side.bodies[0], side.meta); !t.HasHad(m.carried().Place) {
+				return false
+			}
+			isOne = isOne || alike(&side.meta, &v.Meta)
+		}
+	}
+	return isOne
+}
+
 // forebears lists the starts of the ids of the versions that v has replaced, as far as they are known.
 func (t *Tree) forebears(v *Version) string {
 	var list []byte

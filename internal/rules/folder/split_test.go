@@ -178,3 +178,15 @@ func TestTimeBeforeTheUpgradeHasNoLaterName(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoLeavesTheFilesThatTheDeviceHasOnlySplit(t *testing.T) {
+	a, b := pair(t, "f")
+	play(a, b, "a oldln f g")
+	b.pull(a)
+	then := max(a.clock, b.clock)
+	b.clock = then + 1
+	play(a, b, "b split, meet")
+	a.undo(b, then+1)
+	play(a, b, "meet")
+	a.want("f=old", "g=old")
+}

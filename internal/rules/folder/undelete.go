@@ -45,10 +45,12 @@ func (p *Plan) undelete(top group) error {
 		u.end, _ = u.log.LastOpen(pace)
 	}
 	u.sweep = u.log.EndingAt(u.end, known, pace)
-	if u.whole && !u.reviveDirs(u.top) && u.top.home().ghost != nil {
-		u.reviveDir(u.top.home())
-	}
-	u.revive(u.top)
+	u.atOnce(u.top, func() {
+		if u.whole && !u.reviveDirs(u.top) && u.top.home().ghost != nil {
+			u.reviveDir(u.top.home())
+		}
+		u.revive(u.top)
+	})
 	switch {
 	case u.found:
 		return nil
@@ -189,6 +191,10 @@ func (u *undeletion) reviveDirs(g group) (found bool) {
 
 func (u *undeletion) reviveDir(d *dir) {
 	m := d.meta()
+	if origin, _ := u.placeFor(d); origin != nil {
+		m.SetOrigin(origin)
+		m.adopt()
+	}
 	u.draft(&m, d.heads)
 	u.tell(Undone{Path: u.t.linkPath(m.link()), Action: Restored})
 	u.found = true
@@ -213,10 +219,12 @@ func (u *undeletion) revive(g group) {
 	}
 	for name := range u.subdirs(g, true) {
 		for _, sub := range u.subdirsAt(g, name) {
-			if !sub.home().exists() {
-				u.reviveDirs(sub)
-			}
-			u.revive(sub)
+			u.atOnce(sub, func() {
+				if !sub.home().exists() {
+					u.reviveDirs(sub)
+				}
+				u.revive(sub)
+			})
 		}
 	}
 }

@@ -35,6 +35,7 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	p.report = report
 	u := undo{Plan: p, suspect: suspect{device: device, since: since}, names: newOutlook(t)}
 	u.coming, u.undone = map[causal.Dot]causal.Dot{}, map[circle.DeviceID][]pastUndo{}
+	units := u.surveyUnits()
 	dirs, files := u.survey()
 	// What is to go is listed first, under the names that the user knows. It is struck only once all is
 	// back. A later step, or a second run after a crash, would take the strike of a side that the device
@@ -67,6 +68,9 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 			u.tellReturns()
 		}
 	}
+	for i := range units {
+		u.undoUnit(&units[i])
+	}
 	for v := range t.Each(made) {
 		if p.pause(); !u.absent.Has(v.Echoes()) {
 			p.strike(heads{v})
@@ -93,6 +97,9 @@ type undo struct {
 	// absent has the versions that cannot come back for want of their content.
 	absent causal.Set
 	beyond causal.Set
+	// spared has those of the units' versions that go back only with their whole unit.
+	units  unitPasts
+	spared causal.Set
 }
 
 type comeback struct {
@@ -189,6 +196,10 @@ func (u *undo) original(v *Version) *Version {
 
 // itWrote reports whether v is one of the device's changes, or repeats one.
 func (u *undo) itWrote(v *Version) bool {
+	if u.t.onlySplits(v) { // It answers for no more than the carriers of the other names do.
+		v = new(*v)
+		v.Replaces = nil
+	}
 	return u.suspect.wrote(v) || u.suspect.wrote(u.original(v)) || u.itNamed(v)
 }
 
@@ -211,6 +222,9 @@ func (u *undo) unsure(v *Version) bool { return !u.wrote(v) && u.suspect.unsure(
 
 // itRemoved is the suspect's removed, and covers an echo that was struck because of a change.
 func (u *undo) itRemoved(v *Version) bool {
+	if v.by.intent.Cause == causal.BySplit && u.t.onlySplits(u.t.Get(v.by.Dot)) {
+		return u.itUnnamed(v)
+	}
 	return u.suspect.removed(v) || u.itUnnamed(v) || v.by.Deleted && slices.ContainsFunc(u.t.enders(v), func(by Removal) bool {
 		return slices.Contains(by.Authors, u.device) && u.dated(by.Time, v.went)
 	})

@@ -21,6 +21,10 @@ const (
 	Beyond Action = "beyond-history"
 	// NotHere means that what was there before is only on members that are offline.
 	NotHere Action = "not-here"
+	// BuiltOn means that a unit keeps some of the changes, since another device's work rests on them.
+	BuiltOn Action = "built-on"
+	// Busy means that a unit is left alone, since it changed meanwhile.
+	Busy Action = "busy"
 	// Unsure means that a change stays, though its date may be false.
 	Unsure Action = "unsure"
 	// LeftOut means that a file stays deleted, since it did not go with those that come back.

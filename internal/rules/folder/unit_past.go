@@ -78,14 +78,31 @@ func (m *Meta) foundsCopy() bool {
 	return s.Size > 0 && s.Role <= unit.Part
 }
 
+// beginsUnit reports whether m is the directory of a unit that was written whole, and shows only with the rest.
+func (m *Meta) beginsUnit() bool {
+	s, ok := m.stamp()
+	return ok && s.Unit == m.Dir && s.Role == unit.Part
+}
+
+// misdates reports whether a unit's directory, of which history has nothing nearer than v, was not there at the moment.
+// A copy has the dates of its source, and so passes for older than it is.
+func (m *moment) misdates(d *dir, v *Version) bool {
+	if v.date() > m.at {
+		return v.beginsUnit() && len(v.Replaces) == 0
+	}
+	return d.unit != nil && d.unit.ended
+}
+
 // sparesUnit reports whether an undo leaves v alone. It tells of the files that it would have taken back
 // had their unit not been copied since.
 func (u *undo) sparesUnit(v *Version) bool {
 	if !u.t.HasUnits() {
 		return false
+	} else if u.spared.Has(v.Dot) {
+		return true
 	}
 	in := u.t.unitOf(v)
-	if s, ok := v.stamp(); ok && in == nil && !u.t.isOutside(s.Unit, v) {
+	if s, ok := v.stamp(); ok && in == nil && u.t.stampedAt(s.Unit) == nil && !u.t.isOutside(s.Unit, v) {
 		return true // It is parked in a directory that has never shown.
 	} else if in != nil && in.ended {
 		return true
@@ -96,4 +113,9 @@ func (u *undo) sparesUnit(v *Version) bool {
 		u.note(u.t.Path(v), Beyond)
 	}
 	return u.t.Shown.Has(v.Dot)
+}
+
+func (m *Meta) isLook() bool {
+	s, _ := m.stamp()
+	return s.Role == unit.Look
 }

@@ -243,9 +243,9 @@ func noteOf(top DirID) Meta {
 }
 
 // keepCopyNames makes real the names of a unit's conflict copies, if a draft moves or deletes it.
-// Otherwise one would slip into its place.
+// Otherwise one would slip into its place, which only an undo means it to.
 func (s *stamping) keepCopyNames(d *Draft) {
-	for i := 0; i < len(d.Replaces) && s.t.units.copies > 0 && d.Role == Edit; i++ {
+	for i := 0; i < len(d.Replaces) && s.t.units.copies > 0 && d.Role == Edit && d.Intent.Cause != causal.ByUndo; i++ {
 		old := s.t.Named(d.Replaces[i])
 		if old == nil || old.Kind != Dir || old.Role != Edit {
 			continue

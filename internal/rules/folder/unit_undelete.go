@@ -2,6 +2,7 @@ package folder
 
 import (
 	"slices"
+	"strings"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/sweep"
@@ -76,4 +77,46 @@ func (u *undeletion) judgeUnits() {
 		}
 		u.log.Deleted(d.Deletion)
 	}
+}
+
+// placeFor returns what has a deleted unit stand where it did among its rivals, and below one that
+// has the name now. asCopy says that there is such a one. origin is nil for any other directory.
+func (u *undeletion) placeFor(d *dir) (origin *Origin, asCopy bool) {
+	t := u.t
+	if t.stampedAt(d.id) == nil || d.parent == nil || d.exists() {
+		return nil, false
+	}
+	last := t.lastOfDirs(d.self[:])
+	if last == nil {
+		return nil, false
+	}
+	origin = last.inPlace()
+	cameBack := func(v *Version) bool { return v.Intent == u.intent }
+	if named := t.group(d.parent).sub(d.name).unit(); named != nil && named != d.unit && !slices.ContainsFunc(named.top.heads, cameBack) {
+		origin.Stand.Time, asCopy = min(origin.Stand.Time, named.stand().Time-1), true
+	}
+	return origin, asCopy
+}
+
+// atOnce calls revive, whose drafts are a single change if g is a deleted unit. It pauses for a Job.
+func (u *undeletion) atOnce(g group, revive func()) {
+	d, outer := g.home(), u.Plan
+	origin, asCopy := u.placeFor(d)
+	if origin == nil {
+		revive()
+		return
+	}
+	path := u.t.linkPath(Link{d.parent.id, d.name})
+	alias := u.t.linkPath(Link{d.parent.id, u.t.copyName(*origin.Stand, d.name, 1, false)})
+	u.Plan = outer.aside()
+	u.report = func(step Undone) {
+		if asCopy {
+			step.Path = alias + strings.TrimPrefix(step.Path, path)
+		}
+		outer.tell(step)
+	}
+	if revive(); u.Drafts != nil {
+		outer.endStep() // as in wholly
+	}
+	outer.Drafts, u.Plan = append(outer.Drafts, u.Drafts...), outer
 }

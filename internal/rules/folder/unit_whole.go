@@ -59,13 +59,18 @@ func (p *Plan) PutUnit(at string, entries []UnitEntry, by circle.DeviceID, repla
 	} else if old != nil {
 		stand.Time = max(stand.Time, old.stand().Time+1)
 	}
-	tag := familyOf(stamp.Unit, "tag")
-	stamp.Line = stamp.Line.Next(unit.Writer(by, stamp.Unit), [6]byte(tag[:]))
+	stamp.Line = stamp.Line.Next(unit.Writer(by, stamp.Unit), wholeTag(stamp.Unit))
 	for i := range entries[1:] {
 		e := &entries[1+i]
 		s.members = append(s.members, member{path: e.Path, meta: e.Meta(p.now), key: e.Key})
 	}
 	return p.copyState(s, stamp, stand)
+}
+
+// wholeTag is the tag of the change with which PutUnit makes a directory.
+func wholeTag(id DirID) [6]byte {
+	tag := familyOf(id, "tag")
+	return [6]byte(tag[:])
 }
 
 // RemoveToo is Remove for a Plan that has other drafts, which leave that entry alone.

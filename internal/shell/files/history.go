@@ -119,6 +119,7 @@ func (h History) Undo(ctx context.Context, u Undo) (Result, error) {
 // undoInRounds goes on while the device's waiting changes take effect. The undo itself lets them, when it
 // deletes a half-sent file that they follow.
 func (h History) undoInRounds(u Undo, mayRemove func(causal.Dot) bool) (all Result, _ error) {
+	all.Receipts = h.f.shared.earlierTries(causal.ByUndo)
 	for range h.f.shared.r.UndoRounds(u.Device) {
 		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
 
@@ -26,14 +27,27 @@ func (h History) restore(ctx context.Context, path, id string, at time.Time) (Re
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
 		return h.f.foldingAfter(ctx, func() (Result, error) {
+			var earlier []Receipt
+			if !at.IsZero() { // Any other goes further back each time.
+				earlier = l.earlierTries(causal.ByRestore)
+			}
 			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, id, at))
 			res.Undone = folder.SortUndone(report)
+			res.Receipts = append(earlier, res.Receipts...)
 			if err == nil {
 				err = h.f.folding().foldLastLogs(ctx, path, at, &res)
 			}
 			return res, err
 		})
 	})
+}
+
+// earlierTries returns what a restore or an undo must wait for besides its own work, since it may find that done.
+func (l *layer) earlierTries(cause causal.Cause) []Receipt {
+	if receipt := l.r.UnsyncedFor(cause); receipt != nil {
+		return []Receipt{l.receipt(receipt)}
+	}
+	return nil
 }
 
 // PlanRestore reports what Restore would do or, with a time, RestoreAt.

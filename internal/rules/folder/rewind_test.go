@@ -1,0 +1,47 @@
+package folder
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func (d *device) rewind(at int64, reach func(*Version) Reach) (report []Undone) {
+	d.do(func(p *Plan) error {
+		p.Bound(reach, func(step Undone) { report = append(report, step) })
+		return p.RestoreAt("/", at)
+	})
+	return SortUndone(report)
+}
+
+func TestRestoreTakesNoFileAwayThatItCannotPutBack(t *testing.T) {
+	for _, now := range []string{"archive/letter", "outbox/letter", "a"} {
+		a, _ := pair(t, "a")
+		a.put("inbox/letter", "second")
+		then := a.clock
+		a.mkdir("archive")
+		a.mkdir("outbox")
+		a.remove("a")
+		a.move("inbox/letter", now)
+		a.put(now, "third")
+		report := a.rewind(then, func(v *Version) Reach { return Reach(btoi(v.Content == ref("second"))) })
+		if e, _ := a.Lookup(now); e.Content != ref("third") || !slices.Contains(report, Undone{Path: "inbox/letter", Action: NotHere}) {
+			t.Errorf("%s has %v after %v", now, e.Content, report)
+		}
+	}
+}
+
+func TestRestoreListsTheConflictCopiesThatGoAndComeBack(t *testing.T) {
+	a, b := pair(t, "f")
+	before := max(a.clock, b.clock)
+	play(a, b, "a put f ours, b put f theirs, meet")
+	a.clock = max(a.clock, b.clock)
+	during, entries := a.clock, walk(t, a.Tree, "")
+	spare := entries[slices.IndexFunc(entries, func(e Entry) bool { return strings.Contains(e.Path, "conflict") })].Path
+	if report := a.rewind(before, nil); !slices.Contains(report, Undone{Path: spare, Action: Removed}) {
+		t.Errorf("going back lists %v", report)
+	}
+	if report := a.rewind(during, nil); !slices.Contains(report, Undone{Path: spare, Action: Restored}) {
+		t.Errorf("going forward lists %v", report)
+	}
+}

@@ -1,0 +1,298 @@
+package folder
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/unit"
+)
+
+// A pastUnit is one of the sides that a unit had at a moment.
+type pastUnit struct {
+	// in is nil, or line is empty, if it had no stamps yet.
+	in    *unitDir
+	line  unit.Line
+	stand Stand
+	// then has its entries under tops, unless history lacks some.
+	then  *moment
+	tops  []Meta
+	whole bool
+}
+
+func (t *Tree) stampedAt(id DirID) *unitDir {
+	if d := t.dirs[id]; d != nil && d.unit != nil && d.unit.stamped() {
+		return d.unit
+	}
+	return nil
+}
+
+// statesAt returns the states that devices had of a unit's directory at a time. It pauses for a Job.
+func (w View) statesAt(u *unitDir, dots causal.Set, at int64) (states []unit.Stamp, by map[unit.Run]byline) {
+	reached, unfinished := map[unit.Run]unit.Stamp{}, map[unit.Run]bool{}
+	by, wasFilled := map[unit.Run]byline{}, !u.ended
+	for v := range w.t.Each(dots) {
+		w.pause()
+		s, ok := v.stampIn(u)
+		if !ok || s.Role >= unit.End || len(s.Line) == 0 {
+			continue
+		}
+		end := s.Line.End()
+		if wasFilled = wasFilled || s.Role == unit.Change; v.date() > at {
+			unfinished[end] = unfinished[end] || s.Role != unit.Look
+		} else if _, met := reached[end]; !met || s.Role == unit.Change {
+			reached[end], by[end] = s, byline{v.Author, v.Time}
+		}
+	}
+	for _, s := range slices.SortedFunc(maps.Values(reached), latestFirst) {
+		shown := u.tip.Line.Includes(s.Line)
+		completed := s.Role != unit.Part || shown && wasFilled && !unfinished[s.Line.End()]
+		leadsOn := func(later unit.Stamp) bool { return later.Line.Includes(s.Line) }
+		if completed && !slices.ContainsFunc(states, leadsOn) && (shown || w.t.wasCopied(u, s.Line)) {
+			states = append(states, s)
+		}
+	}
+	return states, by
+}
+
+func latestFirst(a, b unit.Stamp) int {
+	if order := cmp.Compare(b.Line.End().Last, a.Line.End().Last); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.Encode(), b.Encode())
+}
+
+// wasCopied reports whether a state that was made apart from u's has shown in another directory.
+func (t *Tree) wasCopied(u *unitDir, line unit.Line) bool {
+	return slices.ContainsFunc(t.units.all, func(other *unitDir) bool { return other.tip.Line.Proves(line) && other.family() == u.family() })
+}
+
+// sidesOf returns the sides that some directories with one name amounted to, that with the name first.
+func (r *rewinding) sidesOf(was []Meta) (all []pastUnit) {
+	if len(was) == 0 {
+		return nil
+	} else if known, ok := r.sides[was[0].Dir]; ok {
+		return known
+	}
+	plain := pastUnit{then: r.then, whole: true}
+	for _, top := range was {
+		u := r.t.stampedAt(top.Dir)
+		if r.units[u] == nil {
+			plain.tops = append(plain.tops, top)
+			continue
+		}
+		states, by := r.statesAt(u, r.units[u], r.then.at)
+		if states == nil && !top.beginsUnit() {
+			_, whole := r.stateAt(&unitCut{in: u, at: r.then.at}, r.units[u])
+			plain.in, plain.tops, plain.whole = u, append(plain.tops, top), plain.whole && whole
+		}
+		for _, s := range states {
+			side := pastUnit{in: u, line: s.Line, tops: []Meta{top}, stand: r.then.standOf(u.top)}
+			if len(states) > 1 {
+				side.stand = standOf(fmt.Sprint(s.Line.End()), by[s.Line.End()])
+			}
+			side.then, side.whole = r.stateAt(&unitCut{in: u, state: s, at: r.then.at}, r.units[u])
+			all = append(all, side)
+		}
+	}
+	all = withoutCopied(all)
+	slices.SortStableFunc(all, func(a, b pastUnit) int { return cmp.Compare(b.stand.Time, a.stand.Time) })
+	if all == nil && plain.tops != nil {
+		all = []pastUnit{plain}
+	} else if plain.tops != nil && plain.in == nil { // No stamp says how a plain directory had merged with the unit.
+		all[0].whole = false
+	}
+	r.sides[was[0].Dir] = all
+	return all
+}
+
+// withoutCopied leaves out each side whose state another had too, or had gone on from.
+func withoutCopied(all []pastUnit) (left []pastUnit) {
+	slices.SortStableFunc(all, func(a, b pastUnit) int {
+		return cmp.Or(cmp.Compare(b.line.End().Last, a.line.End().Last), btoi(b.whole)-btoi(a.whole), cmp.Compare(b.in.tip.Copies, a.in.tip.Copies))
+	})
+	for _, side := range all {
+		if !slices.ContainsFunc(left, func(kept pastUnit) bool { return kept.line.Proves(side.line) && kept.in.family() == side.in.family() }) {
+			left = append(left, side)
+		}
+	}
+	return left
+}
+
+// standOf returns what ordered a directory among its rivals.
+func (m *moment) standOf(d *dir) (s Stand) {
+	if live, _ := m.standing(slices.Concat(d.heads, m.t.pastOf(object{d.id, true}))); live != nil {
+		s = slices.MinFunc(live.bodies(), timeOrder).stand()
+	}
+	return s
+}
+
+// isUnit reports whether what has a name now, or what had it then, is a unit that is in no other.
+func (r *rewinding) isUnit(now group, was []Meta) bool {
+	return !r.inUnit && (now.unit() != nil || slices.ContainsFunc(was, func(m Meta) bool { return r.units[r.t.stampedAt(m.Dir)] != nil }))
+}
+
+// rewindUnit gives a name in g, which is the directory at path, the sides that it had. If one
+// cannot be had whole, it changes none.
+func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays bool) {
+	past, full := r.sidesOf(was), joinPath(path, at.Name)
+	named := slices.Clone(g.sub(at.Name))
+	var copies []*unitDir
+	if u := named.unit(); u != nil && u.alias == "" {
+		copies = slices.Clone(u.rivals)
+	}
+	present := slices.Clone(copies)
+	for _, d := range named {
+		if r.settled[d.id] = true; d.unit != nil {
+			present = append(present, d.unit)
+		}
+	}
+	for _, u := range copies {
+		r.settled[u.top.id] = true
+	}
+	isStranded := func(u *unitDir) bool { return cmp.Or(r.stranded[u.family()], full) != full }
+	done := r.wholly(full, present, func(p *Plan) {
+		if slices.ContainsFunc(present, isStranded) {
+			p.tell(Undone{Action: Beyond})
+			return
+		}
+		for i, side := range past {
+			in := r.within(p, &side)
+			if i == 0 {
+				in.putSide(full, named, in.putDir(full, g, at, side.tops[0]), &side)
+			} else if j := slices.IndexFunc(copies, func(u *unitDir) bool { return u.tip.Line.Proves(side.line) }); j >= 0 {
+				in.putSide(joinPath(path, copies[j].alias), copies[j].top.self[:], copies[j].top.id, &side)
+				copies = slices.Delete(copies, j, j+1)
+			} else {
+				in.putBeside(path, at, named.unit(), &side)
+			}
+			r.err = cmp.Or(r.err, in.err)
+		}
+		for _, u := range copies {
+			p.removeUnit(joinPath(path, u.alias), u.top.self[:])
+		}
+		if past == nil && named != nil {
+			r.within(p, &pastUnit{then: r.then}).removeWhole(full, named)
+		}
+	})
+	for i := 0; i < len(past) && !done; i++ {
+		if u := past[i].in; u != nil && r.stranded[u.family()] == "" { // Under another name it may be all that is left of it.
+			r.stranded[u.family()] = full
+		}
+	}
+	return !done
+}
+
+// within returns the rewinding of one side.
+func (r *rewinding) within(p *Plan, side *pastUnit) *rewinding {
+	in := p.rewindingOfUnit(side.then)
+	in.unknownAt = r.unknownAt
+	if side.then != r.then {
+		in.unknownAt = nil
+	}
+	return in
+}
+
+func (p *Plan) rewindingOfUnit(then *moment) *rewinding {
+	return &rewinding{Plan: p, then: then, inUnit: true, used: map[object]bool{}, entered: map[DirID]bool{}}
+}
+
+// putSide gives the directory at path a side's entries. now and home are as for rewind.
+func (r *rewinding) putSide(path string, now group, home DirID, side *pastUnit) {
+	if u := now.unit(); u != nil && len(side.line) > 0 && u.tip.Line.End() == side.line.End() {
+		return
+	}
+	r.newIDs = home != side.tops[0].Dir
+	if !side.whole || r.rewind(path, now, home, side.tops) {
+		r.tell(Undone{Path: path, Action: Beyond})
+	}
+}
+
+// putBeside makes a side a conflict copy of a name in the directory at path. named has that name, unless it is nil.
+func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUnit) {
+	s, stand := &state{top: side.tops[0]}, side.stand
+	if s.top.setName(at); named != nil {
+		stand.Time = min(stand.Time, named.stand().Time-1)
+	}
+	missing := side.then.collect(s, "", side.tops, r.Plan)
+	if !side.whole {
+		missing = Beyond
+	}
+	r.tell(Undone{Path: joinPath(path, r.t.copyName(stand, at.Name, 1, false)), Action: cmp.Or(missing, Restored)})
+	first := len(r.Drafts)
+	r.err = cmp.Or(r.err, r.copyState(s, unit.Stamp{Line: lineOf(s)}, stand))
+	for i := first; i < len(r.Drafts); i++ {
+		r.Drafts[i].Intent = r.intent
+		r.Drafts[i].adopt()
+	}
+}
+
+// collect adds to a state what was under some directories, and returns why p cannot have all of that, if it cannot.
+func (m *moment) collect(s *state, path string, was []Meta, p *Plan) (missing Action) {
+	files, dirs := entriesOf(m.files, was), entriesOf(m.dirs, was)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		for _, f := range distinct(files[name]) {
+			p.pause()
+			missing = cmp.Or(missing, p.unreachable(heads{f.Version}))
+			s.members = append(s.members, member{path: joinPath(path, name), meta: f.meta})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(dirs)) {
+		if len(path) > MaxPath { // Only a cycle is so deep.
+			return Beyond
+		}
+		s.members = append(s.members, member{path: joinPath(path, name), meta: dirs[name][0]})
+		missing = cmp.Or(missing, m.collect(s, joinPath(path, name), dirs[name], p))
+	}
+	return missing
+}
+
+// removeUnit deletes the unit at path.
+func (p *Plan) removeUnit(path string, g group) {
+	p.rewindingOfUnit(p.newMoment(0)).removeWhole(path, g)
+}
+
+func (r *rewinding) removeWhole(path string, g group) {
+	if !r.removeDir(path, g) {
+		r.tell(Undone{Path: path, Action: Beyond})
+	}
+}
+
+// wholly makes what work drafts a single change, unless it tells of something that cannot be done, or one of some units
+// changes during a pause. Then it only tells why, of the unit at path. It pauses for a Job.
+func (p *Plan) wholly(path string, units []*unitDir, work func(*Plan)) (done bool) {
+	states := func() (all []causal.Dot) {
+		for _, u := range units {
+			if !u.hidden {
+				all = append(append(all, u.last), u.looks...)
+			}
+		}
+		return all
+	}
+	var steps []Undone
+	before, own := states(), p.aside()
+	own.report = func(step Undone) { steps = append(steps, step) }
+	if work(own); own.Drafts != nil {
+		p.endStep() // The first may be urgent, and peers show an urgent change draft by draft.
+	}
+	why := Action("")
+	if own.Drafts != nil && !slices.Equal(before, states()) {
+		why = Busy
+	}
+	for _, obstacle := range [...]Action{Busy, Unapproved, Beyond, NotHere} {
+		if slices.ContainsFunc(steps, func(step Undone) bool { return step.Action == obstacle }) {
+			why = obstacle
+		}
+	}
+	if why != "" {
+		p.tell(Undone{Path: path, Action: why})
+		return false
+	}
+	p.Drafts, p.Kept = append(p.Drafts, own.Drafts...), append(p.Kept, own.Kept...)
+	for _, step := range steps {
+		p.tell(step)
+	}
+	return true
+}
