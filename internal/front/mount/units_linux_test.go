@@ -225,9 +225,14 @@ func TestRestoreAndUndoMixNoUnits(t *testing.T) {
 	sync(a, b)
 	b.expectSides("r/.git", describeRepository, sides...)
 
-	if r := a.Try(nil, "restore", "--device", b.Name, "--since", "1h"); r.Status == 0 {
-		t.Errorf("an undo from before the conflict passes for complete: %+v", r)
-	}
+	during := time.Now().Format(time.RFC3339Nano)
+	a.Run("restore", "--device", b.Name, "--since", "1h")
+	sync(a, b)
+	b.expectSides("r/.git", describeRepository, sides[0])
+	a.Run("restore", "r", "--at", during)
+	sync(a, b)
+	b.expectSides("r/.git", describeRepository, sides...)
+
 	a.Run("rm", "-r", "r")
 	a.Run("restore", "r")
 	sync(a, b)

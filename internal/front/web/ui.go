@@ -234,14 +234,14 @@ func (u ui) undoing(r *http.Request) (page, error) {
 		return show("undo", data), err
 	}
 	change, problem := u.undoSince(r, true)
-	data.plan = planOf(r, url.Values{"device": {device.ID}, "since": {data.Since}}, change, problem)
+	data.plan = planOf(r, url.Values{"device": {device.ID}, "since": {data.Since}}, change, nil, problem)
 	return page{Template: "undo", Data: data, Problem: problem}, nil
 }
 
 // undo acts only if the time on the screen gives the list on the page.
 func (u ui) undo(r *http.Request) (string, error) {
 	change, err := u.undoSince(r, true)
-	if err = stillPlanned(r, change, err); err == nil {
+	if err = stillPlanned(r, change, nil, err); err == nil {
 		_, err = u.undoSince(r, false)
 	}
 	return address("", "done", "undone"), err

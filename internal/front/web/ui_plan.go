@@ -17,10 +17,11 @@ type plan struct {
 	Steps              window[api.Undone]
 }
 
-func markOfSteps(change api.Change) string {
+// markOfSteps may be given the versions that are now at the steps' paths.
+func markOfSteps(change api.Change, versions map[string]string) string {
 	facts := make([]string, len(change.Undone))
 	for i, step := range change.Undone {
-		facts[i] = step.Action + " " + step.Path + "\x00" + step.From
+		facts[i] = step.Action + " " + step.Path + "\x00" + step.From + "\x00" + versions[step.Path]
 	}
 	slices.Sort(facts)
 	return mark(facts...)
@@ -28,7 +29,7 @@ func markOfSteps(change api.Change) string {
 
 // planOf is given the query that asks for this plan. After a refusal the request has
 // that of an earlier one, and the pager must not lead back to it.
-func planOf(r *http.Request, query url.Values, change api.Change, problem error) plan {
+func planOf(r *http.Request, query url.Values, change api.Change, versions map[string]string, problem error) plan {
 	steps := slices.Clone(change.Undone)
 	for _, path := range change.Unsure {
 		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
@@ -40,13 +41,13 @@ func planOf(r *http.Request, query url.Values, change api.Change, problem error)
 	query["from"] = r.URL.Query()["from"]
 	r = r.Clone(r.Context())
 	r.URL.RawQuery = query.Encode()
-	return plan{markOfSteps(change), len(change.Undone), change.Removals(), problem == nil, windowOf(r, "from", steps)}
+	return plan{markOfSteps(change, versions), len(change.Undone), change.Removals(), problem == nil, windowOf(r, "from", steps)}
 }
 
 // stillPlanned fails unless a fresh dry run gives the list that the form was drawn with.
-func stillPlanned(r *http.Request, change api.Change, err error) error {
+func stillPlanned(r *http.Request, change api.Change, versions map[string]string, err error) error {
 	if err != nil && !api.HasCode(err, api.CodeIncomplete) {
 		return err
 	}
-	return drawnFor(r, markOfSteps(change))
+	return drawnFor(r, markOfSteps(change, versions))
 }

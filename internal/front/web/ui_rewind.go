@@ -21,6 +21,26 @@ func (u ui) rewindTo(r *http.Request, dryRun bool) (api.Change, error) {
 	return u.client.Change(saved).RestoreWith(r.Context(), dir, api.Restoring{At: at, DryRun: dryRun})
 }
 
+// planRewind also returns the versions that would be replaced, by path. The list does not change if a listed file does.
+func (u ui) planRewind(r *http.Request) (api.Change, map[string]string, error) {
+	change, problem := u.rewindTo(r, true)
+	if len(change.Undone) == 0 {
+		return change, nil, problem
+	}
+	dir, _ := u.at(r) // The dry run has used it.
+	entries, err := u.client.List(r.Context(), dir, true)
+	if err != nil && !api.HasCode(err, api.CodeNotFound) {
+		return api.Change{}, nil, err
+	}
+	versions := make(map[string]string, len(entries))
+	for i := range entries {
+		if e := &entries[i]; e.Type != "dir" {
+			versions[e.Path] += e.Version // Names that are not UTF-8 may share a Path.
+		}
+	}
+	return change, versions, problem
+}
+
 // rewinding asks for a time, and then shows what would change.
 func (u ui) rewinding(r *http.Request) (page, error) {
 	dir, err := u.at(r)
@@ -32,15 +52,15 @@ func (u ui) rewinding(r *http.Request) (page, error) {
 	if err != nil || data.Time == "" {
 		return show("rewind", data), err
 	}
-	change, problem := u.rewindTo(r, true)
-	data.plan = planOf(r, url.Values{"at": {u.hide(dir)}, "time": {data.Time}}, change, problem)
+	change, versions, problem := u.planRewind(r)
+	data.plan = planOf(r, url.Values{"at": {u.hide(dir)}, "time": {data.Time}}, change, versions, problem)
 	return page{Template: "rewind", Data: data, Problem: problem}, nil
 }
 
 // rewind acts only if the time on the screen gives the list on the page.
 func (u ui) rewind(r *http.Request) (string, error) {
-	change, err := u.rewindTo(r, true)
-	if err = stillPlanned(r, change, err); err == nil {
+	change, versions, err := u.planRewind(r)
+	if err = stillPlanned(r, change, versions, err); err == nil {
 		_, err = u.rewindTo(r, false)
 	}
 	at := r.URL.Query().Get("at")

@@ -232,8 +232,7 @@ func (r *rewinding) removeFiles(path string, g group, name string) bool {
 func (r *rewinding) putFile(path string, g group, at Link, was []side) {
 	now := r.t.slot(g, at.Name)
 	same := func(s side, f file) bool {
-		m := &f.parts[0].meta
-		return sameButForName(&s.meta, m) || r.inUnit && f.parts[0].bodies[0].isLook() && m.Meaning() != "" && m.Meaning() == s.meta.Meaning()
+		return sameButForName(&s.meta, &f.parts[0].meta) || f.parts[0].bodies[0].isLookAt(&s.meta)
 	}
 	if slices.EqualFunc(was, now.files, same) && (was[0].meta.Rank == asideRank) == now.files[0].copy ||
 		r.inUnit && r.t.WasScratch(was[0].Parent, at.Name) {

@@ -115,7 +115,8 @@ func (u *undo) sparesUnit(v *Version) bool {
 	return u.t.Shown.Has(v.Dot)
 }
 
-func (m *Meta) isLook() bool {
-	s, _ := m.stamp()
-	return s.Role == unit.Look
+// isLookAt reports whether v is only what a look has made of old.
+func (v *Version) isLookAt(old *Meta) bool {
+	s, _ := v.stamp()
+	return s.Role == unit.Look && v.Meaning() != "" && v.Meaning() == old.Meaning()
 }

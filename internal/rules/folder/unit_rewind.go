@@ -188,9 +188,8 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 // within returns the rewinding of one side.
 func (r *rewinding) within(p *Plan, side *pastUnit) *rewinding {
 	in := p.rewindingOfUnit(side.then)
-	in.unknownAt = r.unknownAt
-	if side.then != r.then {
-		in.unknownAt = nil
+	if in.settled = r.settled; side.then == r.then {
+		in.unknownAt = r.unknownAt
 	}
 	return in
 }
@@ -226,6 +225,7 @@ func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUn
 	for i := first; i < len(r.Drafts); i++ {
 		r.Drafts[i].Intent = r.intent
 		r.Drafts[i].adopt()
+		r.settled[r.Drafts[first].Dir] = true // It may show before the walk has passed its name.
 	}
 }
 
