@@ -42,6 +42,7 @@ type Rules struct {
 	unread       bool
 	awaited      bool
 	via          []string
+	find         func(dir string) Store // see Among
 }
 
 // Compile joins the levels from the root down to a directory.
@@ -139,7 +140,7 @@ func (r Rules) Originals(name string) []string {
 }
 
 // Cover reports whether a new entry is to be ignored: a pattern matches it, or some
-// rules cannot be read, or its name is from AsideName.
+// rules cannot be read, or its name is from AsideName. The first two yield to Spares.
 func (r Rules) Cover(name string, isDir bool) bool {
-	return r.Match(name, isDir) || r.unread && (isDir || !r.ComeFrom(name)) || isAside(name)
+	return (r.Match(name, isDir) || r.unread && (isDir || !r.ComeFrom(name))) && !r.Spares(name, isDir) || isAside(name)
 }

@@ -37,6 +37,7 @@ func (m *mirrors) align(at slot) error {
 		return nil
 	})
 	m.sweeper.meet(at, &s.private)
+	m.gather(s.path)
 	for _, litter := range m.sweeper.around(s.path) {
 		err = errors.Join(err, m.align(litter))
 	}

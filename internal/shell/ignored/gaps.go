@@ -206,9 +206,10 @@ func (g *gaps) heardOut(p *gap) bool {
 // dispute notes that a file which is made at a path is to be held, if r disputes it.
 func (g *gaps) dispute(r ruling, name string, isDir bool) {
 	if r.disputes(name, isDir) {
+		covered := r.last.Cover(name, isDir) // It may take the replicas' locks, which come first.
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if r.gap.disputed[name] = returned; r.last.Cover(name, isDir) {
+		if r.gap.disputed[name] = returned; covered {
 			r.gap.disputed[name] = lapsed
 		}
 	}

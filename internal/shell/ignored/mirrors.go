@@ -50,6 +50,7 @@ func (a slot) compare(b slot) int {
 type mirrors struct {
 	sides               *sides
 	sweeper             *sweeper
+	gather              func(changed string) // see strays
 	wake                chan struct{}
 	pending, hasOrphans atomic.Bool
 	// aligning says that what was pending is still being worked on.
@@ -72,9 +73,9 @@ const (
 	retryDelay = 15 * time.Second
 )
 
-func newMirrors(s *sides, w *sweeper) *mirrors {
+func newMirrors(s *sides, w *sweeper, gather func(string)) *mirrors {
 	return &mirrors{
-		sides: s, sweeper: w, wake: make(chan struct{}, 1), orphans: map[slot][2]folder.DirID{},
+		sides: s, sweeper: w, gather: gather, wake: make(chan struct{}, 1), orphans: map[slot][2]folder.DirID{},
 		mirrors: map[folder.DirID]folder.DirID{}, shown: map[folder.DirID]folder.DirID{},
 	}
 }

@@ -97,6 +97,9 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	if err == nil {
 		err = rename(s.place(from, m.FromDir, &src), s.place(to, m.ToDir, &dst))
 	}
+	if err == nil && to == Private && !exists(&dst.private) && slices.Contains(ignore.Staged(src.path), dst.path) {
+		s.strays.note(dst.path, isDir)
+	}
 	switch {
 	case err != nil:
 	case isDir && from == Shared && src.private.IsDir():
@@ -132,8 +135,9 @@ func (s *Store) leavesCover(m *Move, src, dst *spot) (bool, error) {
 	}
 	// Two names can have one temporary name, as env and .env do.
 	mistaken := said == standIn && slices.Contains(ignore.Staged(src.path), dst.path)
+	built := isDir && s.isScratch(folder.DirID{}, src.path) && !s.isScratch(folder.DirID{}, dst.path)
 	rules, err := s.rules.arrived(parentOf(src.path))
-	if err != nil || !mistaken && !s.covers(ruling{Rules: rules.Rules}, src.path, isDir) {
+	if err != nil || !mistaken && !built && !s.covers(ruling{Rules: rules.Rules}, src.path, isDir) {
 		return false, err
 	}
 	orphaned, _ := s.orphaned(parentOf(dst.path))

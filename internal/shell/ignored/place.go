@@ -112,7 +112,16 @@ func (s *Store) sideFor(name slot, at *spot, to Intent) (Side, error) {
 		}
 	}
 	s.rules.gaps.dispute(rules, at.path, to.Dir)
-	return Side(rules.Cover(at.path, to.Dir) || litter), err
+	return Side(rules.Cover(at.path, to.Dir) || litter || !exists(&at.shared) && s.strands(rules, at.path, to.Dir)), err
+}
+
+// strands reports whether a new entry that no rule covers stays with its ignored store. That may be about to be sent.
+func (s *Store) strands(rules ruling, name string, isDir bool) bool {
+	if s.Private() == nil || !rules.Strands(name, isDir) {
+		return false
+	}
+	s.strays.set(name, true)
+	return true
 }
 
 // orphaned reports whether dir is or lies in a directory that another device has deleted, whose
@@ -169,6 +178,7 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 	}
 	if on == Private && !exists(&at.private) {
 		s.noteIgnored(slot{dir, name}, at.path)
+		s.strays.note(at.path, to.Dir)
 	}
 	s.vacancies.refilled(at.path)
 	return nil

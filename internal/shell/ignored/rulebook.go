@@ -107,14 +107,14 @@ func (b *rulebook) arrived(dir string) (ruling, error) {
 }
 
 func (b *rulebook) rule(levels []level, patience time.Duration) ruling {
-	r := ruling{Rules: b.compile(levels, patience)}
+	r := ruling{Rules: b.compile(levels, patience).Among(b.sides.storeAt)}
 	for i := range levels {
 		if l := &levels[i]; l.gap != nil {
 			r.gap, l.sources, l.via = cmp.Or(r.gap, l.gap), l.gap.last.sources, l.gap.last.via
 		}
 	}
 	if r.gap != nil {
-		r.last = b.compile(levels, 0)
+		r.last = b.compile(levels, 0).Among(b.sides.storeAt)
 	}
 	return r
 }

@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/unit"
 )
 
 // A Sorter chooses the side for each item of an import. It reads the rules once for a
@@ -41,6 +42,9 @@ type Source struct {
 	Ignored bool
 	// InRepository says that it is in a unit or a working tree that the import brings.
 	InRepository bool
+	// Unit is the path of such a unit, and Kind its kind.
+	Unit string
+	Kind unit.Kind
 }
 
 // Sort returns the side that takes the next item, once that side has its parents.
@@ -65,7 +69,8 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 		s.dirs = nil
 		dir = s.dir(parentOf(name))
 	}
-	covered := from.Ignored || s.store.rulesCover(dir.rules, name, isDir)
+	rules := s.withUnit(dir.rules, from)
+	covered := from.Ignored || s.store.rulesCover(rules, name, isDir) || dir.mixed && s.store.strands(rules, name, isDir)
 	if from.Was != "" && !covered {
 		rules, err := s.store.rules.arrived(parentOf(from.Was))
 		if err != nil {
@@ -84,6 +89,9 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 		// A directory that no rule covers is shared, even if it holds ignored files already.
 		on = Side(!exists(&at.shared) && (covered || exists(&at.private) && (!at.private.IsDir() || !isDir)))
 	}
+	if on == Private {
+		s.store.strays.note(name, isDir)
+	}
 	if !dir.open[on] {
 		s.drain()
 		defer s.store.enter()()
@@ -96,6 +104,23 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 		s.dirs = append(s.dirs, sortedDir{path: name, rules: dir.rules, unruled: dir.unruled, open: map[Side]bool{Private: true}})
 	}
 	return on, nil
+}
+
+// withUnit has rules know of the unit that an import is bringing, which shows only once it is whole.
+func (s *Sorter) withUnit(r ruling, from Source) ruling {
+	if from.Kind == unit.None {
+		return r
+	}
+	top, _ := folder.CleanPath(from.Unit) // The item's plan reports a bad path.
+	find := func(dir string) ignore.Store {
+		store := s.store.sides.storeAt(dir)
+		if dir == top {
+			store.Kind, store.Shared = from.Kind, store.Shared || store.Kind == unit.None || unit.Named(path.Base(dir)) != unit.None
+		}
+		return store
+	}
+	r.Rules, r.last = r.Among(find), r.last.Among(find)
+	return r
 }
 
 func (s *Sorter) dir(name string) *sortedDir {

@@ -35,6 +35,7 @@ type Store struct {
 	mirrors   *mirrors
 	rules     *rulebook
 	sweeper   *sweeper
+	strays    *strays
 	review    *review
 	vacancies vacancies
 	// removals has who has lately deleted which name, by its directory.
@@ -57,7 +58,8 @@ func New(shared, private *replica.Replica, start func() (*replica.Replica, error
 	release := func(held Selection) { s.release(held) }
 	s.rules = newRulebook(s.sides, release)
 	s.sweeper = &sweeper{sides: s.sides, rules: s.rules, release: release, loose: map[slot]string{}}
-	s.mirrors = newMirrors(s.sides, s.sweeper)
+	s.strays = &strays{store: s}
+	s.mirrors = newMirrors(s.sides, s.sweeper, s.strays.gather)
 	s.vacancies.sides, s.vacancies.rules = s.sides, s.rules
 	s.minder = newMinder(s.rules)
 	s.rules.onChange = s.minder.Wake

@@ -111,7 +111,7 @@ func (s *survey) atOdds(rules ignore.Rules, name string, isDir bool) bool {
 		return !rules.Cover(name, isDir) && (isDir || !s.sides.coversOriginal(rules, rules.Originals(name))) &&
 			!s.sides.isScratch(folder.DirID{}, name) && !s.sides.isLitter(rules, name, isDir)
 	}
-	return rules.Match(name, isDir)
+	return rules.WouldTake(name, isDir)
 }
 
 func (s *survey) judge(at slot) {
