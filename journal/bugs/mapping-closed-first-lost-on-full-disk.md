@@ -1,18 +1,15 @@
-# A write through a mapping is lost on a full disk (fixed in part)
+# Writes through the mapping of a closed file were lost on a full disk
 
-**Found by** the tester of clients.
+**Found by** a model testing the stated limits in 0.3.0.
 
-**Symptom.** On a full disk a program mapped a file, closed it, and wrote through the mapping. No call failed, and a kill lost the writes.
+**Symptom.** A program mapped a file and closed it. The disk filled, the program wrote and saw no error, and a kill lost the change.
 
-**Cause.** Pages that the editor has no room for wait in `openFile.backlog`, in memory. The program has closed the file, so no call is left to fail.
+**Cause.** The pages came when no call was left to fail, and waited in memory for room.
 
-**Fix.** The `close` is that last call. If under 1 MiB is free, and the closer still has the file mapped for writing, it fails with `ENOSPC`. It costs one `statfs` for each close of a file that was opened to read and write.
+**Fix.** The `close` allocates room for the mapped pages past the end of the file's draft, or fails. Pages that the store refuses are drafted from memory. This had been called a limit because reserving at the *open* would refuse large databases. Those keep their descriptors, so reserving at the close spares them.
 
-**Test.** `TestClosingAMappedFileOnAFullDiskFails`.
+**Left.** No reservation covers a program that rewrites its pages again and again while the disk stays full. There is none outside Linux, or on a disk without `fallocate`.
 
-**Cost.** With under 1 MiB free, the close also fails for a program that maps a file for writing and only reads it. A later tester of the mount found that. The check stays, since a
-needless error on a full disk loses nothing, and a missing one loses writes.
+**Cost.** Closing a file that stays mapped for writing takes nine eighths of the mapped size until it is unmapped, and fails without that room. Each close of a file that was open for reading and writing reads its process's list of mappings.
 
-**Still open** if 1 MiB or more is free at the close and the writes need more than is free. So it is if the disk fills after the close, as the script now has it. A local disk gives `SIGBUS` when a page is first written. FUSE tells
-its server of neither `mmap` nor that write, and drops the answer to a write-back. So the only other way is to reserve a file's whole size at each open for reading and writing, which would refuse
-to open a database or disk image that is larger than the free space. `msync` and `lockbox sync` do fail, and `status` names the file.
+**Test.** `TestMappingOfAClosedFileOutlastsAFullDiskAndAKill`, `TestClosingAMappedFileFailsWithoutRoomForIt`.

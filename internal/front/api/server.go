@@ -22,6 +22,8 @@ import (
 type Mount interface {
 	// Flush saves the files that programs still have open.
 	Flush(context.Context) error
+	// RefuseWrites has programs' writes fail until resume is called.
+	RefuseWrites() (resume func())
 	// Settle returns once programs can see every change that has arrived.
 	Settle(context.Context) error
 	// Unsaved returns the paths of the files that Flush would save: those that
@@ -34,6 +36,7 @@ type Mount interface {
 type noMount struct{}
 
 func (noMount) Flush(context.Context) error                 { return nil }
+func (noMount) RefuseWrites() func()                        { return func() {} }
 func (noMount) Settle(context.Context) error                { return nil }
 func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
 func (noMount) Err() error                                  { return nil }
@@ -54,6 +57,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 	if mount == nil {
 		mount = noMount{}
 	}
+	d.Owner().SetWriters(mount)
 	ctx, stop := context.WithCancel(ctx)
 	door := newDoor(ctx, l)
 	httpServer := &http.Server{

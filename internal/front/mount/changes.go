@@ -30,7 +30,7 @@ type changes struct {
 	draftedTorn   bool      // see mayBeTorn
 	tornSince     time.Time // see awaitsLog
 	burst         int64     // bytes added to its end since the last look
-	behind        bool      // the draft has refused a write, and is left to the keeper
+	behind        bool      // the draft must be written anew
 	awaited       bool      // see saveBetweenTransactions
 }
 

@@ -3,9 +3,6 @@ package mount
 import (
 	"cmp"
 	"slices"
-	"syscall"
-
-	"lockbox/internal/base/disk"
 )
 
 // Flush is close(2), of one of the descriptors that may share a handle. A shell
@@ -22,38 +19,20 @@ func (o *opener) Flush(in CloseCall) error {
 		o.mu.Unlock()
 	}
 	o.saver.saveLogsBefore(h.file)
-	noRoom := o.checkRoomForMapping(h, in.Pid)
+	mapped := o.mappedAtClose(h, in.Pid)
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	if !h.written || !h.endsSave(o.seen.closerOf(in.Pid)) {
-		return noRoom
+	var err error
+	if h.written && h.endsSave(o.seen.closerOf(in.Pid)) {
+		err = o.saver.saveClosed(h.file)
+		h.written = err != nil
 	}
-	err := o.saver.saveClosed(h.file)
-	h.written = err != nil
-	return cmp.Or(err, noRoom)
+	return cmp.Or(err, o.saver.drafter.reserve(h.file, mapped))
 }
 
 func (h *handle) noteClose() {
 	n := h.file.node
 	n.unclosed = slices.DeleteFunc(n.unclosed, func(other *handle) bool { return other == h })
-}
-
-// checkRoomForMapping fails if the disk is full, and a program that closes a file can go on writing
-// through a mapping. Those writes reach the mount only when no call is left to fail.
-func (o *opener) checkRoomForMapping(h *handle, thread uint32) error {
-	if !h.mappable || !isFull(o.home) {
-		return nil
-	}
-	if closer := o.seen.closerOf(thread); closer.is(h.by[0]) && mapsForWriting(closer.id(), h.file.node.ino) {
-		return syscall.ENOSPC
-	}
-	return nil
-}
-
-// isFull reports whether a directory's disk is known to have no room for a large write.
-func isFull(dir string) bool {
-	free, total, err := disk.Dir(dir).Space()
-	return err == nil && total > 0 && free < 1<<20
 }
 
 // endsSave reports whether the file is whole when a program closes its copy of h.
@@ -86,6 +65,9 @@ func (o *opener) release(fh uint64) error {
 	}
 	if h.mappable {
 		f.mappers--
+	}
+	if f.mappers == 0 {
+		f.reserved = 0
 	}
 	last := h.writes && f.writers == 0 && f.dirty
 	o.mu.Unlock()

@@ -66,7 +66,7 @@ func (sv *saver) beforeTransaction(in Call, name string) {
 		return
 	}
 	if c := &f.changes; !c.cutOff && (!due && !c.awaited && !c.rewrite || sv.saveLocked(f) != nil) { // The file keeps the failure, for status.
-		sv.drafter.appendDraft(f, false)
+		_ = sv.drafter.appendDraft(f, false) // The next write meets any failure.
 	}
 }
 

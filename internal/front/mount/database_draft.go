@@ -84,6 +84,7 @@ func (dr *drafter) syncCommits(log *openFile) (synced bool, err error) {
 	if db.draft == nil || db.draft.Size() == 0 {
 		return false, nil
 	}
+	defer dr.rest(db)
 	err = db.draft.Sync()
 	return err == nil, err
 }
@@ -108,6 +109,7 @@ func (dr *drafter) draftCommits(log *openFile) (*openFile, error) {
 	state, changedAt := dr.stateOfVersion(db)
 	state.Size = folded.Size()
 	dr.begin(db)
+	defer dr.rest(db)
 	if err := db.draft.Append(state, folded, pages); err != nil {
 		return db, err
 	}

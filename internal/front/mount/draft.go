@@ -61,6 +61,17 @@ func (dr *drafter) begin(f *openFile) {
 	}
 }
 
+// rest closes f's draft if many files are open. Drafts must leave descriptors for the store and the links.
+func (dr *drafter) rest(f *openFile) {
+	const mostOpen = 16
+	dr.mu.Lock()
+	many := len(dr.held) > mostOpen
+	dr.mu.Unlock()
+	if many && f.draft != nil {
+		f.draft.Close()
+	}
+}
+
 func (dr *drafter) swapSpare(next *drafts.Draft) (last *drafts.Draft) {
 	dr.mu.Lock()
 	defer dr.mu.Unlock()
@@ -83,10 +94,8 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	if dr.sealer == nil || f.editor == nil {
 		return nil
 	}
-	if err := f.applyBacklog(); err != nil {
-		return err
-	}
 	dr.begin(f)
+	defer dr.rest(f)
 	state, changedAt := dr.stateOf(f)
 	torn := dr.mayBeTorn(f)
 	if f.draft.Whole() && c.draftedAt == changedAt && c.draftedTorn == torn {
@@ -94,10 +103,11 @@ func (dr *drafter) writeDraft(f *openFile) error {
 	}
 	state.Early = torn
 	c.written = mergeSpans(c.written)
-	err := f.draft.Write(state, f.editor, drafts.Changes{Clears: c.clears, Written: c.written}, c.undrafted())
+	err := f.draft.Write(state, withBacklog{f}, drafts.Changes{Clears: c.clears, Written: c.written}, c.undrafted())
 	if err == nil {
 		c.fresh, c.draftedClears, c.draftedAt = nil, len(c.clears), changedAt
 		c.draftedTorn, c.behind = torn, false
+		dr.renew(f)
 		dr.recorded(f, changedAt)
 	}
 	return err
@@ -110,17 +120,20 @@ func (c *changes) undrafted() drafts.Changes {
 
 // writeThrough adds a write to f's draft before its program has the answer. The kernel never tells
 // the mount of sync(2), but it then writes out the draft. It is called with no lock.
-func (dr *drafter) writeThrough(f *openFile) {
+func (dr *drafter) writeThrough(f *openFile) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	dr.appendDraft(f, dr.isBare(f))
+	if f.changes.behind || f.draft != nil && f.draft.Damaged() {
+		return dr.writeDraft(f)
+	}
+	return dr.appendDraft(f, dr.isBare(f))
 }
 
 // appendDraft is called with f's lock. torn says that it may have a part of a transaction.
-func (dr *drafter) appendDraft(f *openFile, torn bool) {
+func (dr *drafter) appendDraft(f *openFile, torn bool) error {
 	c := &f.changes
-	if dr.sealer == nil || f.editor == nil || c.behind || len(f.backlog) > 0 {
-		return
+	if dr.sealer == nil || f.editor == nil || c.behind {
+		return nil
 	}
 	durable := f.draft != nil && f.draft.Durable()
 	dr.mu.Lock()
@@ -129,20 +142,22 @@ func (dr *drafter) appendDraft(f *openFile, torn bool) {
 	needless := !f.dirty || f.node.withheld() || aside && !durable && f.unitHold != nil && f.node.isScratch()
 	dr.mu.Unlock()
 	if needless {
-		return
+		return nil
 	}
 	dr.begin(f)
+	defer dr.rest(f)
 	state, changedAt := dr.stateOf(f)
 	state.Early = torn || !aside && dr.isAhead(f)
-	if c.behind = f.draft.Append(state, f.editor, c.undrafted()) != nil; c.behind {
-		return
+	if err := f.draft.Append(state, withBacklog{f}, c.undrafted()); err != nil {
+		return err
 	}
 	if c.fresh, c.draftedClears = nil, len(c.clears); !state.Early && (!aside || durable) {
 		dr.recorded(f, changedAt)
 	}
-	if !durable && !state.Early && f.draft.Size() > bulkBurst {
+	if !durable && !state.Early && f.draft.Size() > bulkBurst && len(f.backlog) == 0 && f.reserved == 0 {
 		c.behind = f.restartDraft(state) != nil
 	}
+	return nil
 }
 
 // restartDraft keeps a long copy from taking twice its room.
@@ -188,7 +203,7 @@ func (dr *drafter) recorded(f *openFile, changedAt uint64) {
 
 // dropDraft removes f's draft, once the version that outdates it is on the disk.
 func (dr *drafter) dropDraft(f *openFile) {
-	if f.draft == nil {
+	if f.draft == nil || f.reserved > 0 && f.draft.Size() == 0 {
 		return
 	}
 	dr.mu.Lock()
@@ -203,4 +218,5 @@ func (dr *drafter) dropDraft(f *openFile) {
 		f.draft.Close()
 	}
 	f.draft = nil
+	dr.renew(f)
 }

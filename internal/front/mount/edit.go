@@ -14,12 +14,19 @@ const setID = syscall.S_ISUID | syscall.S_ISGID
 
 // edit runs a change to a file's bytes.
 func (ch *changer) edit(h *handle, change func(*content.Editor) error) error {
+	return ch.editAs(h, false, change)
+}
+
+// editAs is edit for a change that may have been made through a mapping.
+func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) error) error {
 	f, n := h.file, h.file.node
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed || ch.closing.Load() {
 		f.changes.cutOff = true
 		return errStopped
+	} else if ch.refuses(f, mapped) {
+		return errLeaving
 	}
 	if f.saved {
 		ch.rebase(f)

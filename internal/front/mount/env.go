@@ -36,6 +36,7 @@ type env struct {
 	syncImages  func() error // or nil
 	budget      budget
 	closing     atomic.Bool
+	leaving     atomic.Int32 // see RefuseWrites
 	lastAbsence atomic.Int64 // the minute in which the log last named a file's holders
 	lastID      atomic.Uint64
 	changeCount atomic.Uint64

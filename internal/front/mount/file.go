@@ -58,6 +58,7 @@ type openFile struct {
 	changes    changes
 	draft      *drafts.Draft
 	draftSince time.Time
+	reserved   int64        // see reserve
 	watch      sqlite.Watch // of SQLite's writes, if it is a write-ahead log
 	// backlog holds, by offset, pages of a mapping that the editor had no room for.
 	// The kernel offers each only once, and has nobody to tell of a failure.
@@ -143,12 +144,16 @@ func (fi *fileIO) read(f *openFile, buf []byte, from int64) (int, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
 	}
+	f.overlayBacklog(buf[:n], from)
+	return n, nil
+}
+
+func (f *openFile) overlayBacklog(buf []byte, from int64) {
 	for off, page := range f.backlog {
-		if at := off - from; at < int64(n) && -at < int64(len(page)) {
-			copy(buf[max(at, 0):n], page[max(-at, 0):])
+		if at := off - from; at < int64(len(buf)) && -at < int64(len(page)) {
+			copy(buf[max(at, 0):], page[max(-at, 0):])
 		}
 	}
-	return n, nil
 }
 
 // applyBacklog must succeed before any other change, and before a save.
@@ -211,8 +216,10 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	noRoom := fi.budget.makeRoom()
 	var commits bool
 	var unwatched error
-	err := fi.changer.edit(h, func(e *content.Editor) (err error) {
-		c, size, mapped := &h.file.changes, e.Size(), in.Mapped
+	var size int64
+	err := fi.changer.editAs(h, in.Mapped, func(e *content.Editor) (err error) {
+		c, mapped := &h.file.changes, in.Mapped
+		size = e.Size()
 		if !mapped { // see backlog
 			err = noRoom
 		}
@@ -239,7 +246,11 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	if done > 0 {
 		err = nil // a short write; the next one meets the error
 		if db == nil {
-			fi.saver.drafter.writeThrough(h.file)
+			if err = fi.saver.drafter.writeThrough(h.file); in.Mapped { // The keeper goes on trying.
+				err = nil
+			} else if err != nil {
+				fi.takeBack(h.file, span{From: off, To: off + int64(done)}, size, err)
+			}
 		} else if err = unwatched; commits {
 			err = fi.saver.commitThrough(h.file, off)
 		}
@@ -255,11 +266,26 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 	return done, err
 }
 
+// takeBack fails a write that is in no draft. The file gets back its size, or an append that is repeated would be there twice.
+func (fi *fileIO) takeBack(f *openFile, written span, size int64, why error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.editor == nil || len(f.changes.written) == 0 { // It has been saved meanwhile.
+		return
+	}
+	f.changes.refuse(written.From, why)
+	if written.To > size && f.editor.Size() == written.To && f.editor.Truncate(size) == nil {
+		fi.mu.Lock()
+		defer fi.mu.Unlock()
+		f.node.size = size
+	}
+}
+
 // drafted takes the result of a change that is no write, and adds the change to the draft as a write is.
 // SQLite's logs have none: their commits are drafted with their database.
 func (fi *fileIO) drafted(h *handle, err error) error {
 	if err == nil && fi.databaseFor(h) == nil {
-		fi.saver.drafter.writeThrough(h.file)
+		return fi.saver.drafter.writeThrough(h.file)
 	}
 	return err
 }

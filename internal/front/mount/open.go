@@ -49,7 +49,9 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 		// The kernel has just found nothing there. What has arrived since is
 		// treated as if it came a moment later, and survives as a conflict copy.
 		o.retries.end(in.Pid)
-		if err := parent.checkLimits(name); err != nil {
+		if o.leaving.Load() > 0 {
+			return errLeaving
+		} else if err := parent.checkLimits(name); err != nil {
 			return err
 		}
 		if err := parent.dir.view.CheckNew(name); err != nil { // Few programs heed an error from close.

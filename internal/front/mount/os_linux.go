@@ -3,6 +3,8 @@ package mount
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,14 +46,30 @@ func cachedInode(name string) (device, ino uint64) {
 	return unix.Mkdev(st.Dev_major, st.Dev_minor), st.Ino
 }
 
-// mapsForWriting reports whether a process has a shared, writable mapping of an inode.
-func mapsForWriting(id uint32, ino uint64) bool {
+// mappedForWriting returns the length of a process's shared, writable mappings of an inode.
+func mappedForWriting(id uint32, ino uint64) (length int64) {
 	for line := range strings.Lines(string(readUnlessInExec(id, "maps"))) {
 		if f := strings.Fields(line); len(f) > 4 && f[4] == strconv.FormatUint(ino, 10) && strings.Contains(f[1], "w") && strings.HasSuffix(f[1], "s") {
-			return true
+			var from, to int64
+			if _, err := fmt.Sscanf(f[0], "%x-%x", &from, &to); err == nil {
+				length += to - from
+			}
 		}
 	}
-	return false
+	return length
+}
+
+// setAside allocates room past a file's end, on a disk that can.
+func setAside(name string, from, length int64) error {
+	f, err := os.OpenFile(name, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, from, length); !errors.Is(err, unix.EOPNOTSUPP) {
+		return err
+	}
+	return nil
 }
 
 // isLockedForWriting reports whether a process has a POSIX write lock on an inode, which starts at an offset.

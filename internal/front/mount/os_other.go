@@ -8,8 +8,10 @@ func pathsOpenIn(uint32) []string { return nil }
 // cachedInode finds none. It is only asked about what pathsOpenIn finds.
 func cachedInode(string) (device, ino uint64) { return 0, 0 }
 
-// mapsForWriting cannot tell, as pathsOpenIn cannot.
-func mapsForWriting(uint32, uint64) bool { return false }
+// mappedForWriting cannot tell, as pathsOpenIn cannot.
+func mappedForWriting(uint32, uint64) int64 { return 0 }
+
+func setAside(string, int64, int64) error { return nil }
 
 // isLockedForWriting cannot tell either, and so assumes it.
 func isLockedForWriting(uint32, uint64, int64) bool { return true }

@@ -196,16 +196,16 @@ func (sv *saver) saveAll(ctx context.Context) error {
 	sv.mu.Lock()
 	open := sv.heldFiles()
 	sv.mu.Unlock()
-	var failed error
+	var failed []error
 	for _, f := range open {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if err := sv.saveBetweenTransactions(f); err != nil {
-			failed = errors.Join(failed, fmt.Errorf("save a file that was written on the mount: %w", withoutName(err)))
+			failed = append(failed, fmt.Errorf("save a file that was written on the mount: %w", withoutName(err)))
 		}
 	}
-	return failed
+	return errors.Join(failed...)
 }
 
 // reclaim saves an overtaken file as it stands, so that the folder has it under

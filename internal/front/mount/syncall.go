@@ -72,13 +72,12 @@ func (dr *drafter) syncDraft(f *openFile) error {
 	case withheld:
 		_, err := dr.syncCommits(f)
 		return err
-	case unrecorded:
-		dr.appendDraft(f, dr.mayBeTorn(f))
 	}
-	if f.changes.behind {
+	if f.changes.behind || unrecorded && dr.appendDraft(f, dr.mayBeTorn(f)) != nil {
 		return dr.writeDraft(f)
 	} else if f.draft == nil || f.draft.Size() == 0 {
 		return nil
 	}
+	defer dr.rest(f)
 	return f.draft.Sync()
 }

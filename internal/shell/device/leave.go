@@ -82,6 +82,8 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	if err := o.d.files.SendMoved(ctx); err != nil {
 		return err
 	}
+	stop := &writeStop{o: o}
+	defer stop.end()
 	for {
 		draft, err := o.d.Log().Leave(o.d.id)
 		if err == nil {
@@ -90,7 +92,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 		if err != nil {
 			return err
 		}
-		if left, err := o.tryLeave(ctx, draft.Marshal()); left || err != nil {
+		if left, err := o.tryLeave(ctx, draft.Marshal(), stop); left || err != nil {
 			return err
 		}
 		if paused := o.d.replica.PausedWith(); o.d.replica.Paused() {
@@ -138,11 +140,14 @@ func (o *Owner) passOn(ctx context.Context, stall time.Duration) error {
 }
 
 // tryLeave records the leave if the other holders say that they stay.
-func (o *Owner) tryLeave(ctx context.Context, record []byte) (left bool, err error) {
+func (o *Owner) tryLeave(ctx context.Context, record []byte, stop *writeStop) (left bool, err error) {
 	const retreat = 2 * time.Second
 	departure := o.d.replica.Depart()
 	if departure == nil {
 		return false, nil
+	} else if err := stop.begin(ctx); err != nil {
+		departure.End()
+		return false, err
 	}
 	asking, cancel := context.WithTimeout(ctx, fence.AnswerTime)
 	defer cancel()

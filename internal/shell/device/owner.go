@@ -48,6 +48,7 @@ type Owner struct {
 	signers      signer.Pool
 	pending      atomic.Pointer[pendingPhrase]
 	company      atomic.Pointer[company]
+	writers      atomic.Pointer[Writers]
 }
 
 // A company is the members that were online as a record was signed. An eviction resets

@@ -37,6 +37,7 @@ type Draft struct {
 	records  uint64
 	damaged  bool // a write failed part of the way
 	synced   bool
+	reserved bool        // see Reserve
 	promised bool        // see Promised
 	timely   bool        // it has a state that is not early
 	stored   content.Ref // see Restart
@@ -108,6 +109,18 @@ func (d *Draft) create(name string) (disk.File, error) {
 	return file, err
 }
 
+// Reserve has setAside allocate room in the draft's file, after its end. A Write that finds the disk full uses that.
+func (d *Draft) Reserve(setAside func(name string, end int64) error) error {
+	if err := d.open(); err != nil {
+		return err
+	}
+	d.reserved = true
+	return setAside(path.Join(dirName, d.name), d.size)
+}
+
+// Damaged reports whether Append fails until a Write has succeeded.
+func (d *Draft) Damaged() bool { return d.damaged }
+
 // Promised reports whether Sync has been called.
 func (d *Draft) Promised() bool { return d.promised }
 
@@ -149,20 +162,22 @@ func (d *Draft) Write(s *State, file io.ReaderAt, all, fresh Changes) (err error
 	if d.Whole() && d.Durable() && d.size < 2*needed+spare {
 		err = next.append(d.home.Open, path.Join(dirName, d.name), s, file, fresh, 0)
 	} else if d.Whole() && d.timely && s.Early { // To begin again would lose the state that takes the name.
-		if err = next.Append(s, file, fresh); err == nil {
-			err = next.Sync()
-		}
-		*d = next
-		return err
+		return d.appendSynced(s, file, fresh)
 	} else {
 		next = Draft{home: d.home, sealer: d.sealer, name: d.name, synced: true}
 		if !d.Durable() {
 			next.name = cmp.Or(strings.TrimSuffix(d.name, unsyncedSuffix), rand.Text())
 		}
+		var unfilled error
 		err = replace(d.home, next.name, func(temp string) error {
-			return next.append(d.home.Create, temp, s, file, all, 0)
+			unfilled = next.append(d.home.Create, temp, s, file, all, 0)
+			return unfilled
 		})
-		if err == nil && !d.Durable() {
+		if unfilled != nil && d.reserved {
+			return d.appendSynced(s, file, fresh)
+		} else if unfilled != nil { // The draft is as it was.
+			return err
+		} else if err == nil && !d.Durable() {
 			d.Remove()
 		}
 	}
@@ -170,6 +185,13 @@ func (d *Draft) Write(s *State, file io.ReaderAt, all, fresh Changes) (err error
 		*d = next
 	}
 	return err
+}
+
+func (d *Draft) appendSynced(s *State, file io.ReaderAt, fresh Changes) error {
+	if err := d.Append(s, file, fresh); err != nil {
+		return err
+	}
+	return d.Sync()
 }
 
 // replace puts the file that fill makes and syncs in the place of a draft.
