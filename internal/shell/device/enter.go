@@ -150,7 +150,9 @@ func (f founding) run(cfg Config) (m Membership, phrase string, err error) {
 	if err == nil {
 		err = h.prepare(keys, old, &e)
 	}
-	if err == nil && !c.known {
+	if err == nil && c.known {
+		err = e.depositFirst(ctx, log)
+	} else if err == nil {
 		err = e.reserve(ctx, log.Since(nil), nil)
 	}
 	if err != nil {

@@ -35,6 +35,7 @@ type entrance struct {
 	depositor unlock.Depositor
 	reserved  []org.Key // the keepers that took their pieces early, if enough did
 	held      bool      // enough keepers have the share
+	deposited bool      // they took it from a member
 }
 
 // approach asks a circle's keepers for the policy. list is nil outside an organisation.
@@ -105,6 +106,20 @@ func (e *entrance) reserve(ctx context.Context, founding [][]byte, pass []byte) 
 	})
 }
 
+// depositFirst is reserve for a founder whom the hubs know as a member already.
+func (e *entrance) depositFirst(ctx context.Context, log *circle.Log) error {
+	if !e.policy.NeedsHub() {
+		return nil
+	}
+	pending := e.depositor
+	pending.Seal, pending.Records = share.Seal{}, log.Since(nil)
+	if err := e.untilDeposited(ctx, func() (bool, error) { return e.hubs.Deposit(ctx, pending, unlock.Everyone) }); err != nil {
+		return err
+	}
+	e.held, e.deposited = true, true
+	return nil
+}
+
 // firstKeys returns the keys with which to enter. If their share could not be reserved, as with a hub of an
 // earlier release, those are as in a home from before the policy: it runs, whatever becomes of the network.
 func (e *entrance) firstKeys(keys, old *identity.Keys) *identity.Keys {
@@ -123,23 +138,21 @@ func (e *entrance) firstKeys(keys, old *identity.Keys) *identity.Keys {
 // they lack is deposited first, and if that fails, the running device takes up the policy.
 func (e *entrance) finish(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log, m *Membership) {
 	e.depositor.Records = log.Since(nil)
-	holds := func(hub org.Key) bool { return slices.Contains(e.reserved, hub) }
+	holds := func(hub org.Key) bool { return e.deposited || slices.Contains(e.reserved, hub) }
 	if keys.Ticket != nil && !e.held {
-		if m.Unguarded = e.guardLate(ctx, h, keys); m.Unguarded != nil {
+		if m.Unguarded = e.guardLate(ctx, h, keys, log); m.Unguarded != nil {
 			return
 		}
-		m.Guarded, holds = true, unlock.Everyone
-	} else if e.reserved == nil {
+		m.Guarded = true
+	} else if e.reserved == nil && !e.deposited {
 		return
 	}
 	_, _ = e.hubs.Deposit(ctx, e.depositor, holds)
 }
 
 // guardLate replaces firstKeys, under which nothing has been stored, once the keepers have the share.
-func (e *entrance) guardLate(ctx context.Context, h *home, keys *identity.Keys) error {
-	pending := e.depositor
-	pending.Seal = share.Seal{}
-	if err := e.untilDeposited(ctx, func() (bool, error) { return e.hubs.Deposit(ctx, pending, unlock.Everyone) }); err != nil {
+func (e *entrance) guardLate(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log) error {
+	if err := e.depositFirst(ctx, log); err != nil {
 		return err
 	} else if err := keys.Save(h.Disk, identity.KeysFile, h.Secret); err != nil {
 		return err

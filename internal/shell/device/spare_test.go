@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/storage/store"
 )
 
 // snapshot reads a stopped home, and returns what copies that over it again, as `cp -a` would.
@@ -111,5 +112,17 @@ func TestASealedHomeHasNoSpareKey(t *testing.T) {
 	setPolicy(helpdesk, a, org.UnlockHub)
 	if b.awaitSealed(); b.home.hasSpares() {
 		t.Error("the local secret alone opens a key")
+	}
+}
+
+// Release 0.2.0 took up the policy, and knew of no spares.
+func TestAStartRemovesASpareThatASealedHomeHasKept(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	before := b.keys.Load()
+	setPolicy(helpdesk, a, org.UnlockHub)
+	b.awaitSealed()
+	b.check(before.KeepSpare(b.home.Disk, store.IndexDir(before.Tenure), b.home.Secret))
+	if b.home.sealed() || !b.down().up().home.sealed() {
+		t.Error("the spare goes unnoticed, or stays")
 	}
 }

@@ -1,0 +1,11 @@
+# A sign-on left keys in a free block
+
+**Found by** a model testing the admins' side in 0.3.0.
+
+**Symptom.** Under the hub policy, the first keys of `init --org` could be read back from the disk. With the local secret, they started the laptop as a member with no hub.
+
+**Cause.** The hubs reserve nothing for a member, so the keys were written without their share, and replaced after the deposit.
+
+**Fix.** The share is deposited before any key is written. If too few keepers take it, the sign-on fails and is retracted. Keepers that refuse a reservation, as those of an earlier release do, still leave `init --enrol` and `join` the old order: those have no way to retract a founding, or cannot be members first.
+
+**Test.** `TestASignOnWritesNoKeysWithoutTheirShare`.
