@@ -268,6 +268,9 @@ func Open(cfg Config) (*Replica, error) {
 	return r, nil
 }
 
+// WithReserve runs a small write beside the store, and on a full disk lends it room.
+func (r *Replica) WithReserve(write func() error) error { return r.store.Reserve.ForEviction(write) }
+
 // adoptRemovals is called without the lock.
 func (r *Replica) adoptRemovals() error {
 	r.gate.Lock()

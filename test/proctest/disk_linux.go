@@ -27,6 +27,7 @@ type Disk struct {
 
 	world      *World
 	dir, image string
+	xfs        bool
 }
 
 // Disk moves a directory's files to a disk of their own, which it mounts there.
@@ -39,11 +40,16 @@ func (w *World) Disk(dir string) *Disk {
 }
 
 // Btrfs mounts an empty btrfs at a new directory. Its power cannot be cut.
-func (w *World) Btrfs(dir string) *Disk {
-	d := &Disk{world: w, dir: dir, image: dir + ".image"}
+func (w *World) Btrfs(dir string) *Disk { return w.emptyDisk(dir, "btrfs", "256M") }
+
+// XFS is the same for XFS.
+func (w *World) XFS(dir string) *Disk { return w.emptyDisk(dir, "xfs", "320M") }
+
+func (w *World) emptyDisk(dir, kind, size string) *Disk {
+	d := &Disk{world: w, dir: dir, image: dir + ".image", xfs: kind == "xfs"}
 	w.check(os.Mkdir(dir, 0o700))
-	d.run("truncate", "-s", "256M", d.image)
-	d.run("mkfs.btrfs", "-q", d.image)
+	d.run("truncate", "-s", size, d.image)
+	d.run("mkfs."+kind, "-q", d.image)
 	d.mount()
 	w.t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) }) // Nothing more could be done.
 	return d
@@ -56,7 +62,11 @@ func (d *Disk) run(command ...string) {
 }
 
 func (d *Disk) mount() {
-	d.run("mount", "-o", "loop,commit=600", d.image, d.dir)
+	options := "loop,commit=600"
+	if d.xfs {
+		options = "loop"
+	}
+	d.run("mount", "-o", options, d.image, d.dir)
 	d.world.check(os.Chmod(d.dir, 0o700))
 }
 

@@ -24,7 +24,7 @@ const newSocketName = "api.new"
 // of any that a killed device left.
 func Listen(home string) (net.Listener, error) {
 	// No other user can reach the socket before its mode is set. It is moved into
-	// place, so that there is always one. Neither step needs a free block.
+	// place, so that there is always one.
 	made, final := filepath.Join(home, newSocketName), filepath.Join(home, SocketName)
 	if err := errors.Join(os.Chmod(home, 0o700), os.RemoveAll(made)); err != nil {
 		return nil, fmt.Errorf("open the API socket: %w", err)

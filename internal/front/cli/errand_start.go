@@ -88,6 +88,7 @@ func (r *errand) start(ctx context.Context) error {
 		return err
 	}
 	_ = disk.WriteFile(disk.Dir(r.cfg.Home), folderFile, []byte(r.flags.Mount)) // A full disk must not stop a start.
+	service.ForgetLock(r.cfg.Home)
 	installed := service.Installed(r.cfg.Home)
 	if installed != nil {
 		spec.Command = slices.Concat(spec.Command[:1], slices.DeleteFunc(slices.Clone(installed[1:]), isMountArg), upFlags{Mount: mountIn(spec.Command)}.args())

@@ -31,7 +31,7 @@ func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err != nil {
 		return err
 	}
-	l, err := api.Listen(cfg.Home)
+	l, err := listen(cfg.Home, d)
 	if err != nil {
 		return errors.Join(err, d.Close())
 	}

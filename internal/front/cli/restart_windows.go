@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,12 +9,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sys/windows"
 
 	"lockbox/internal/base/proc"
 	"lockbox/internal/base/wipe"
+	"lockbox/internal/shell/device"
 )
 
 // Windows cannot replace a process's image. So the `up` that was started stays, with no
@@ -34,7 +37,11 @@ func hostImages(e *env, home string) (hosted bool, _ error) {
 	}
 	host := flock.New(filepath.Join(home, hostFile))
 	defer host.Close()
-	_, _ = host.TryRLock() // The image says what is wrong with the home.
+	patience, cancel := context.WithTimeout(context.Background(), time.Second) // betweenImages takes it for a moment.
+	defer cancel()
+	if _, err := host.TryLockContext(patience, downPoll); errors.Is(err, context.DeadlineExceeded) { // The image says what else is wrong.
+		return true, fmt.Errorf("%s: %w", home, device.ErrInUse)
+	}
 	environ := os.Environ()
 	_ = os.Unsetenv(handedKeyVar) // Only the first image gets a key.
 	for {
@@ -77,7 +84,7 @@ func runImage(e *env, environ []string) (note *lockNote, _ error) {
 }
 
 // restart has the host zero and end this image, and start another. It returns only if it fails.
-func restart(note lockNote, _ *os.File) error {
+func restart(note lockNote, _, _ *os.File) error {
 	var handle uintptr
 	if _, err := fmt.Sscan(os.Getenv(imageVar), &handle); err != nil {
 		return err
@@ -96,3 +103,6 @@ func betweenImages(home string) bool {
 	free, err := host.TryLock()
 	return err == nil && !free
 }
+
+// claimHome has nothing to do, since the host has hostFile.
+func claimHome(string, uintptr) (*os.File, error) { return nil, nil }

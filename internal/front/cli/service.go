@@ -49,6 +49,9 @@ func (c *serviceInstallCmd) Run(ctx context.Context, e *env, client *api.Client)
 		return err
 	}
 	_, statusErr := client.Status(ctx)
+	if statusErr != nil { // Its user is starting it.
+		service.ForgetLock(home)
+	}
 	file, err := e.installService(home, spec)
 	if err != nil {
 		return err

@@ -127,7 +127,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 	// The socket comes first, so that whoever sees the mount can call the device.
 	l := c.socket
 	if c.socket = nil; l == nil {
-		if l, err = api.Listen(cfg.Home); err != nil {
+		if l, err = listen(cfg.Home, d); err != nil {
 			return err
 		}
 	}
@@ -160,7 +160,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 		return err
 	case <-d.Done():
 		if _, ok := errors.AsType[*device.Renewal](d.Err()); ok {
-			c.socket, _ = api.Listen(cfg.Home) // Without it the device only seems to be down for a moment.
+			c.socket, _ = listen(cfg.Home, d) // Without it the device only seems to be down for a moment.
 		}
 		stop()
 		return errors.Join(d.Err(), <-served)

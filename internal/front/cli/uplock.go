@@ -20,6 +20,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/base/wipe"
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/service"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/logind"
@@ -47,6 +48,7 @@ type lockNote struct {
 	Why    device.Reason
 	Unsent share.Signed[share.Locked]
 	Socket uintptr // the descriptor of the API's listener, or 0
+	Claim  uintptr // the descriptor that keeps any other `up` out of the home, or 0
 	Holder int     // the process that holds the old image's memory, or 0
 }
 
@@ -56,7 +58,7 @@ func (n lockNote) environ() []string {
 
 func (n lockNote) listen(home string) (net.Listener, error) {
 	if n.Socket == 0 {
-		return api.Listen(home)
+		return listen(home, nil)
 	}
 	return api.Inherit(home, os.NewFile(n.Socket, api.SocketName))
 }
@@ -88,6 +90,8 @@ type lifetime struct {
 	why         atomic.Pointer[device.Reason]
 	device      atomic.Pointer[device.Device]
 	note        lockNote
+	claim       *os.File   // see claimHome
+	recording   sync.Mutex // held to keep or forget the record of a lock
 	followSleep func()
 	checking    sync.Mutex // held by checkSleep
 
@@ -114,11 +118,13 @@ func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err
 			Sleep: func() { l.sleep(ctx) }, Wake: func() {}, Changed: func() { l.checkSleep(l.open) },
 		})
 	})
-	if inherited := os.Getenv(lockedVar); inherited != "" {
-		if err = errors.Join(json.Unmarshal([]byte(inherited), &l.note), os.Unsetenv(lockedVar)); err == nil {
-			l.eraseOldImage()
-			err = l.stayLocked(serve, nil)
-		}
+	locked, err := l.begin()
+	if err != nil {
+		return err
+	}
+	defer l.claim.Close()
+	if locked {
+		err = l.stayLocked(serve, nil)
 	} else {
 		err = l.serve(serve, cfg, func() {})
 	}
@@ -136,6 +142,40 @@ func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err
 		cfg.Logger.Warn("locking after a failure", "error", err)
 	}
 	return l.restart()
+}
+
+// begin claims the home, and reports whether this image starts locked. It does if the one
+// before has locked, even in a process that a service manager has since replaced.
+func (l *lifetime) begin() (locked bool, err error) {
+	inherited := os.Getenv(lockedVar)
+	if locked = inherited != ""; locked {
+		if err := errors.Join(json.Unmarshal([]byte(inherited), &l.note), os.Unsetenv(lockedVar)); err != nil {
+			return false, err
+		}
+		l.record(l.note)
+		l.eraseOldImage()
+	}
+	if l.claim, err = claimHome(l.cfg.Home, l.note.Claim); err != nil || locked || l.cfg.Key != nil || !service.Supervised(l.cfg.Home) {
+		return locked, err
+	}
+	kept, locked := service.KeptLock(l.cfg.Home)
+	_ = json.Unmarshal(kept, &l.note) // Without it, status says less.
+	return locked, nil
+}
+
+func (l *lifetime) record(note lockNote) {
+	if err := service.KeepLock(l.cfg.Home, must.Get(json.Marshal(lockNote{Home: note.Home, Why: note.Why}))); err != nil {
+		l.cfg.Logger.Warn("a restart of this device's service would unlock it", "error", err)
+	}
+}
+
+// forgetLock is called once the device runs.
+func (l *lifetime) forgetLock() {
+	l.recording.Lock()
+	defer l.recording.Unlock()
+	if l.why.Load() == nil {
+		service.ForgetLock(l.cfg.Home)
+	}
 }
 
 // eraseOldImage also lets the machine sleep, since the holder has the inhibitor open.
@@ -174,7 +214,11 @@ func (l *lifetime) checkSleep(ctx context.Context) {
 }
 
 func (l *lifetime) want(why device.Reason) {
-	l.why.CompareAndSwap(nil, &why)
+	l.recording.Lock()
+	defer l.recording.Unlock()
+	if l.why.CompareAndSwap(nil, &why) {
+		l.record(lockNote{Why: why})
+	}
 	l.lock()
 }
 
@@ -196,8 +240,11 @@ func (l *lifetime) restart() error {
 	if d := l.device.Load(); d != nil {
 		note.Unsent = d.Latch().Unsent()
 	}
-	note.Socket = 0
-	socket, _ := api.Bequeath(l.cfg.Home) // Without it the device only seems to be down for a moment.
+	var socket *os.File
+	_ = device.WithReserve(l.cfg.Home, nil, func() (err error) { // Without it the device only seems to be down for a moment.
+		socket, err = api.Bequeath(l.cfg.Home)
+		return err
+	})
 	l.stopWatching()
 	l.watcher.Wait()
 	dieOfSignals()         // One that this image caught from now on would be lost with it.
@@ -209,7 +256,7 @@ func (l *lifetime) restart() error {
 	if note.Holder, err = wipe.Hold(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		l.cfg.Logger.Warn("the memory that holds the keys will be freed without being zeroed", "error", err)
 	}
-	return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", restart(note, socket))
+	return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", restart(note, socket, l.claim))
 }
 
 // serve runs the device, and ends it when its latch says so.
@@ -218,6 +265,7 @@ func (l *lifetime) serve(serve serveFunc, cfg device.Config, ready func()) error
 	return serve(l.open, cfg, func(d *device.Device) {
 		l.note = lockNote{Home: d.Latch().Home()}
 		l.device.Store(d)
+		l.forgetLock()
 		ready()
 		l.watcher.Go(func() { l.watch(l.watching, d) })
 	})
@@ -229,7 +277,7 @@ func (l *lifetime) watch(ctx context.Context, d *device.Device) {
 	}
 	select {
 	case why := <-d.Latch().Wanted():
-		listener, err := api.Listen(l.cfg.Home)
+		listener, err := listen(l.cfg.Home, d)
 		if l.want(why); why == device.Evicted {
 			defer time.AfterFunc(evictedGrace, func() { _ = l.restart(); os.Exit(exitFailed) }).Stop()
 		}

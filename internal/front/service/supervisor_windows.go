@@ -119,6 +119,7 @@ func Supervise(ctx context.Context, name string, down func(ctx context.Context, 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go hearStop(l, stop)
+	ForgetLock(homeIn(spec.Command)) // Only a login or the user starts a supervisor.
 	for s.run(ctx, spec, down) != nil && pace.Sleep(ctx, restartPause) {
 	}
 	return nil
