@@ -50,21 +50,25 @@ func (r *Replica) noteFilled() {
 	r.depot.stir()
 }
 
+// noteReportsLost is called when the index has been rebuilt, which had them.
+func (r *Replica) noteReportsLost() {
+	for _, p := range r.book.Peers {
+		if synced := r.firstFill(); len(synced) > 0 {
+			r.member(p.ID).Forget(copies.Nonce{}, synced)
+		}
+	}
+}
+
 // noteMembers is called when there may be new members, or fewer.
 func (r *Replica) noteMembers() {
-	before := len(r.depot.members)
 	maps.DeleteFunc(r.depot.members, func(id circle.DeviceID, _ *deposit.Member) bool {
 		if r.book.Peer(id) == nil {
 			r.archive.rows.Delete(memberRow(id))
 		}
 		return r.book.Peer(id) == nil
 	})
-	shrank := len(r.depot.members) < before
 	for i := 0; i < len(r.book.Peers) && r.depot.expected; i++ {
-		// One that has never been heard may have been waiting for its first fill from the one that has gone.
-		if m := r.member(r.book.Peers[i].ID); shrank && len(r.book.Peers[i].Headers) == 0 {
-			m.Filling = true
-		}
+		r.member(r.book.Peers[i].ID)
 	}
 }
 

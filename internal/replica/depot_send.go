@@ -235,6 +235,7 @@ func (s *DepotSession) list(x *load, picks []pick) {
 	for _, p := range picks {
 		if x.Whole.Add(p.Dot); p.base != nil {
 			x.Partial.Add(p.Dot)
+			x.Partial.Add(p.base.Dot)
 		}
 		if p.holder != nil && !slices.Contains(x.bases, p.holder.ID) {
 			x.bases = append(x.bases, p.holder.ID)
@@ -354,7 +355,8 @@ func (s *DepotSession) seal(x *load) {
 		contents.Body = entry.Append(contents.Body)
 		r.health.tap(Event{Kind: VersionDeposited, Epoch: s.sealer.Epoch(), ID: v.ID, Version: v})
 	}
-	x.Whole = x.Whole.Minus(x.Whole.Minus(r.book.Content).Minus(r.committer.undurable()))
+	dropped := x.Whole.Minus(r.book.Content).Minus(r.committer.undurable())
+	x.Whole, x.Partial = x.Whole.Minus(dropped), x.Partial.Minus(dropped)
 	x.Early = !s.committed(x)
 	for _, part := range x.Dots.Union(x.Whole) {
 		if v := a.tree.Get(part.Last()); v != nil {

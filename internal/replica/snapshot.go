@@ -288,7 +288,9 @@ func (s *snapshots) build(dir string, state []byte) (err error) {
 	if s.finishLoad(); cfg.Salvage {
 		_ = r.findContent() // Stale names what it could not read.
 	}
-	r.checkpoints.resume()
+	if r.checkpoints.resume(); state == nil {
+		r.noteReportsLost()
+	}
 	s.resumeFreeing()
 	if erased = erased && len(r.wants.damaged)+len(r.wants.lacking()) > 0; erased && !cfg.Salvage {
 		r.store.Chunks.SkipLost(cfg.Now())
@@ -321,7 +323,7 @@ func (s *snapshots) forgetOvercount() (dots causal.Set) {
 			dots.AddAll(p.Content)
 			p.Content = nil
 			if m := r.depot.members[p.ID]; m != nil {
-				m.Forget(r.nonce(), r.firstFill())
+				m.Forget(r.nonce(), r.firstFill().Intersect(p.Headers))
 			}
 		}
 		r.index.soon()

@@ -19,7 +19,7 @@ type Label struct {
 	// Dots has the versions whose envelopes are in the body.
 	Dots causal.Set
 	// Whole has those whose content can be had from the depot. Partial has the part of them
-	// that also needs chunks which the members, or other parcels, were known to have.
+	// that also needs chunks which the members, or other parcels, were known to have, and the Bases.
 	Whole, Partial causal.Set
 	// Tips and Blocked are the depositor's report, for the chains of those.
 	Tips    causal.Frontier
@@ -34,6 +34,9 @@ type Label struct {
 	// Report is set in a note, which brings nothing else.
 	Report *Report
 }
+
+// Bases returns the versions whose chunks the partial contents need.
+func (l *Label) Bases() causal.Set { return l.Partial.Minus(l.Whole) }
 
 // A Stamp places a label among the others of its depositor.
 type Stamp struct {

@@ -49,30 +49,33 @@ type Stock struct {
 	// Bodies has the versions that are no stubs, and Thin those with fewer than two known copies.
 	// Lone has those that were saved in a circle of one, and have not been synced since.
 	Bodies, Thin, Lone causal.Set
-	// Unshared has the headers that no member has reported.
-	Unshared causal.Set
+	// Unshared has the headers and checkpoints that no member has reported.
+	Unshared Goods
+	// OnlyHere has the contents that are not Elsewhere.
+	OnlyHere causal.Set
 }
 
 // Lacks returns the part of a stock that is to be deposited for the member, beside what waits for it.
 func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	has := m.Likely(report)
 	g := s.Minus(Goods{has.Headers, has.Content, m.Checkpoints})
-	if has != report { // A guess makes no save safe, so it must not keep one from being deposited.
-		g.Add(Goods{Headers: s.Unshared, Content: s.Thin.Minus(report.Content)})
+	if len(report.Headers) == 0 && !m.Filling { // It has yet to say that no member is going to fill it.
+		g = g.Minus(Goods{Headers: m.Before, Checkpoints: g.Checkpoints})
 	}
+	// Neither a guess nor silence makes a save safe, so they must not keep one from being deposited.
+	g.Add(s.Unshared)
+	g.Content.AddAll(s.Thin.Minus(report.Content))
 	if m.Limited { // It has chosen to do without the rest.
 		g.Content = g.Content.Intersect(g.Headers.Union(s.Thin).Union(m.Content))
 	}
 	g.Headers.AddAll(m.Envelopes.Intersect(s.Headers).Intersect(s.Bodies))
-	if len(report.Headers) > 0 && !m.forgotten || m.Filling || len(s.Lone) > 0 {
-		if !m.CutShort {
-			g.Content = g.Content.Minus(m.Before.Minus(s.Thin))
-		}
-	} else { // Nothing is known of it, as after a rebuild of the index, and the whole folder may look thin.
-		g = g.Minus(Goods{m.Before, m.Before, g.Checkpoints})
+	if m.forgotten && !m.Filling { // The whole folder looks thin, and is not called safe meanwhile.
+		g.Content = g.Content.Minus(m.Before.Minus(s.Lone))
+	} else if !m.CutShort {
+		g.Content = g.Content.Minus(m.Before.Minus(s.Thin))
 	}
 	enough := waiting.Goods
-	enough.Content = enough.Content.Minus(m.Content.Minus(waiting.Complete))
+	enough.Content = enough.Content.Minus(m.Content.Minus(waiting.Complete)).Minus(s.OnlyHere)
 	return g.Minus(enough)
 }
 

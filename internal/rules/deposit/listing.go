@@ -51,6 +51,8 @@ type Cover struct {
 	Goods
 	// Complete has the contents that rest on nothing else.
 	Complete causal.Set
+	// bases has what the others rest on, and unnamed those whose labels do not say.
+	bases, unnamed causal.Set
 }
 
 // A claimant is the member of a Cover. kept leaves out what the depot does not keep for it.
@@ -208,14 +210,25 @@ func (l *Listing) count(it *Item) {
 }
 
 func (l *Listing) add(c *Cover, who claimant, it *Item) {
-	switch {
-	case it.Label == nil || it.Gone || !it.waitsFor(who.id) || !l.ByMember(it):
-	case who.kept && who.id == it.Depositor && (it.heard || !it.Vouched()):
-		c.Add(Goods{Checkpoints: it.Label.Goods().Checkpoints}) // None is early, and only a note reports one.
-	default:
+	if l.brings(who, it) {
 		c.Add(it.Label.Goods())
 		c.Complete.AddAll(it.Label.Whole.Minus(it.Label.Partial))
+		if bases := it.Label.Bases(); len(bases) > 0 {
+			c.bases.AddAll(bases)
+		} else {
+			c.unnamed.AddAll(it.Label.Partial)
+		}
+	} else if l.brings(claimant{id: who.id}, it) {
+		c.Add(Goods{Checkpoints: it.Label.Goods().Checkpoints}) // None is early, and only a note reports one.
 	}
+}
+
+// brings reports whether a parcel's versions belong in a member's Cover.
+func (l *Listing) brings(who claimant, it *Item) bool {
+	if it.Label == nil || it.Gone || !it.waitsFor(who.id) || !l.ByMember(it) {
+		return false
+	}
+	return !who.kept || who.id != it.Depositor || !it.heard && it.Vouched()
 }
 
 // For returns what a member can collect now: what it has a slip for, from a depositor that is still a

@@ -48,10 +48,10 @@ func (m *Member) Meet(nonce copies.Nonce) {
 }
 
 // Forget is called when the member's copies have been struck from its report, until it tells of them
-// again. What was synced before then is not deposited for it meanwhile.
-func (m *Member) Forget(nonce copies.Nonce, synced causal.Set) {
+// again. The synced contents that it may have are not deposited for it meanwhile.
+func (m *Member) Forget(nonce copies.Nonce, mayHave causal.Set) {
 	m.Meet(nonce)
-	m.forgotten, m.Before = true, synced
+	m.forgotten, m.Before = true, m.Before.Union(mayHave)
 }
 
 // Greeted takes the nonce and the time that the member has given in a flow.

@@ -1,0 +1,42 @@
+package deposit
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/copies"
+)
+
+// Elsewhere returns what would be left without this device: what its peers have reported, and what
+// they can collect. A peer that has not reported counts for nothing, and a difference only with its
+// base. files has the versions that give a file its bytes.
+func (l *Listing) Elsewhere(peers []*copies.Report, files causal.Set) (all Goods) {
+	var whole, bases, unnamed causal.Set
+	for _, p := range peers {
+		c := l.KeptFor(p.ID)
+		all.Add(Goods{Headers: p.Headers, Content: p.Content})
+		all.Add(c.Goods)
+		whole, bases, unnamed = whole.Union(p.Content).Union(c.Complete), bases.Union(c.bases), unnamed.Union(c.unnamed)
+	}
+	if all.Content.Includes(bases) && whole.Includes(unnamed.Intersect(files)) {
+		return all
+	}
+	differences := slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool {
+		return !slices.ContainsFunc(peers, func(p *copies.Report) bool { return l.brings(claimant{p.ID, true}, it) })
+	})
+	for before := 0; before != len(differences); {
+		before = len(differences)
+		differences = slices.DeleteFunc(differences, func(it *Item) bool {
+			if bases := it.Label.Bases(); len(bases) == 0 { // A move has none, and 0.3.0 named none.
+				whole.AddAll(it.Label.Whole.Minus(files))
+			} else if whole.Includes(bases) {
+				whole.AddAll(it.Label.Whole)
+			} else {
+				return false
+			}
+			return true
+		})
+	}
+	all.Content = whole
+	return all
+}
