@@ -195,6 +195,9 @@ func (c *cacher) admits(v *folder.Version) bool {
 			}
 			return true
 		}
+	} else if s := c.r.depot.session; s != nil && s.recovering.Has(v.Dot) &&
+		c.ledger.Admit(v.Dot, v.Content.Size, false, c.r.cfg.CacheSize, c.r.space.Disk().Spare()) {
+		return true // It may be all that is left of a lost device's work.
 	}
 	c.parked.Add(v.Dot)
 	c.r.depot.stir()
@@ -239,16 +242,21 @@ func (c *cacher) work() time.Time {
 	return r.alarms[Cache].At
 }
 
+// unpark has those of some versions that are parked considered again.
+func (c *cacher) unpark(dots causal.Set) {
+	if dots = dots.Intersect(c.parked); len(dots) > 0 {
+		for d := range dots.All() {
+			c.forget(d)
+		}
+		c.r.wants.requeue(dots)
+	}
+}
+
 // rewant queues what has become needed, and gives up on what no longer is. It lets go of the
 // lock meanwhile.
 func (c *cacher) rewant() {
 	r, w, tree := c.r, &c.r.wants, c.r.archive.tree
-	if needed := c.needed(c.parked.Minus(tree.Past)); len(needed) > 0 {
-		for d := range needed.All() {
-			c.forget(d)
-		}
-		w.requeue(needed)
-	}
+	c.unpark(c.needed(c.parked.Minus(tree.Past)))
 	going := w.fetcher.Dots().Union(w.Unfit).Minus(c.ledger.Counted()).Minus(w.damaged)
 	idle := going.Minus(c.needed(going)).Union(w.History.Minus(w.Unchecked).Minus(w.damaged))
 	short := r.wants.short()

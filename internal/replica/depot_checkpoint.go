@@ -42,8 +42,9 @@ func (s *DepotSession) propose(k *causal.Checkpoint, to circle.DeviceID) {
 	s.rouse()
 }
 
-// takeCheckpoint reports whether it is done with a parcel that has one. It lets go of the lock meanwhile.
-func (s *DepotSession) takeCheckpoint(d *delivery) bool {
+// takeCheckpoint reports whether it is done with a parcel that has one. coming has the envelopes that are
+// at hand besides the members' parcels. It lets go of the lock meanwhile.
+func (s *DepotSession) takeCheckpoint(d *delivery, coming causal.Set) bool {
 	r, a, c, k := s.r, &s.r.archive, &s.r.checkpoints, d.checkpoint
 	r.hearLabels()
 	agree := func() bool { return !s.closed && !a.log.Overloads(k, d.depositor) }
@@ -58,7 +59,7 @@ func (s *DepotSession) takeCheckpoint(d *delivery) bool {
 			k.Sign(r.cfg.Sign)
 			return true
 		}
-	} else if !a.log.Frontier.Dots().Union(r.depot.listing.For(r.self).Headers).Includes(k.Live) || r.space.Full() {
+	} else if !a.log.Frontier.Dots().Union(r.depot.listing.For(r.self).Headers).Union(coming).Includes(k.Live) || r.space.Full() {
 		return false // It takes effect only whole, and nothing that follows it would show meanwhile.
 	}
 	if lock.Without(&r.mu, func() bool { return c.keep(k, agree) }) {

@@ -400,7 +400,7 @@ func (s *DepotSession) retryStalled() {
 			s.r.mu.Pace()
 		}
 		for _, d := range stalled { // A checkpoint goes last, so that as much of it as possible can be checked.
-			again = again || d.checkpoint != nil && s.takeCheckpoint(d)
+			again = again || d.checkpoint != nil && s.takeCheckpoint(d, nil)
 		}
 		s.stalled = append(slices.DeleteFunc(stalled, func(d *delivery) bool { return d.item.Taken || d.item.Gone }), s.stalled...)
 		if again || len(s.stalled) == 0 {
@@ -467,7 +467,7 @@ func (s *DepotSession) verdictOn(it *deposit.Item, bodies causal.Set) parcel.Ver
 		return parcel.Refused
 	case l == nil || l.Report != nil || it.Depositor == r.self || s.wants(it):
 		return 0 // A note stays until the next, for whoever starts again or is put back from a backup.
-	case !r.book.Frontier.Within(l.Dots).Union(r.archive.forkedOf(l.Dots)).Includes(l.Dots), len(r.awaitedIn(l)) > 0:
+	case !r.book.Frontier.Within(l.Dots).Union(r.archive.forkedOf(l.Dots)).Includes(l.Dots), len(r.awaitedIn(l)) > 0, r.leftCheckpoint(it):
 		return 0
 	}
 	// Content can be here ahead of its header.

@@ -13,7 +13,6 @@ import (
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/keepers"
-	"lockbox/internal/rules/parcel"
 )
 
 // Nobody can check when a hub took a parcel. So those of a removed device are admitted only when the user says so.
@@ -23,9 +22,6 @@ var (
 	errLeftElsewhere = errors.New("the depot has yet to hear from the circle's other hubs, which may have more of that device's work: try again")
 	errLeftWithheld  = errors.New("the depot has not supplied all that it lists of that device's work: try again")
 )
-
-// ErrLeftIncomplete says that TakeLeft has taken all that it can until another device supplies more.
-var ErrLeftIncomplete = errors.New("that device's whole changes were taken, but others need something that neither the depot nor this device has")
 
 // LeftWork counts the changes that a removed device has left in the depot, and that are not here.
 type LeftWork struct {
@@ -49,7 +45,6 @@ func (r *Replica) leftIn(it *deposit.Item) causal.Set {
 	a, l := &r.archive, it.Label
 	all := l.Dots.Union(l.Whole)
 	unheld, _ := r.book.Count(l.Whole.Minus(l.Whole.Minus(a.tree.Shown).Minus(a.tree.Waiting).Minus(a.tree.Past)))
-	unheld = unheld.Minus(r.cache.parked.Intersect(a.tree.Past)) // A cache takes no history.
 	known := a.log.Frontier.Within(all).Minus(r.awaitedIn(l))
 	return all.Minus(known).Minus(a.forkedOf(all)).Union(unheld).Minus(r.depot.listing.For(r.self).Content)
 }
@@ -65,6 +60,7 @@ func (r *Replica) awaitedIn(l *deposit.Label) causal.Set {
 	return missing.Minus(a.kept()).Union(missing.Intersect(l.Whole))
 }
 
+// leftBy returns a removed device's changes that do not show here for want of a recovery, and the parcels that have some.
 func (r *Replica) leftBy(id circle.DeviceID) (items []*deposit.Item, dots causal.Set) {
 	for _, it := range r.depot.listing.Items() {
 		if it.Depositor != id || !slices.Contains(it.Slips, r.self) { // It may have read the label before its own removal.
@@ -74,7 +70,16 @@ func (r *Replica) leftBy(id circle.DeviceID) (items []*deposit.Item, dots causal
 			dots.AddAll(left)
 		}
 	}
-	return items, dots
+	return items, dots.Union(r.heldUp(id))
+}
+
+// leftCheckpoint reports whether a parcel has a checkpoint without which a removed device's changes may not be admitted.
+func (r *Replica) leftCheckpoint(it *deposit.Item) bool {
+	if it.Label == nil || it.Garbage || r.depot.listing.ByMember(it) || len(it.Label.Goods().Minus(deposit.Goods{Checkpoints: r.checkpoints.ids}).Checkpoints) == 0 {
+		return false
+	}
+	items, _ := r.leftBy(it.Depositor)
+	return len(items)+len(r.leftUnread(it.Depositor)) > 0
 }
 
 // unread reports whether a parcel may have changes for a member, though its label has not been read here.
@@ -93,7 +98,7 @@ func (r *Replica) leftUnread(id circle.DeviceID) (items []*deposit.Item) {
 }
 
 func (r *Replica) leftWork() (list []LeftWork) {
-	if len(r.depot.listing.Items()) == 0 {
+	if !r.depot.expected {
 		return nil
 	}
 	for _, d := range r.log.Devices() {
@@ -148,9 +153,18 @@ func (r *Replica) withLeft(ctx context.Context, id circle.DeviceID, f func(*Depo
 	return nil
 }
 
-// openLeft fetches a removed device's parcels, and calls f under the lock with their versions that are not here.
+// A legacy is what a removed device has left.
+type legacy struct {
+	session *DepotSession
+	left    causal.Set
+	// versions has the envelopes that its parcels have of those, the oldest first.
+	versions    []*arrival
+	checkpoints []*delivery
+}
+
+// openLeft fetches a removed device's parcels, and calls f under the lock with what they have.
 // If one is withheld, it asks again: of another keeper, or of this one, which may have found it damaged.
-func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *DepotSession, versions []*arrival, left causal.Set)) error {
+func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(*legacy)) error {
 	for range keepers.Count {
 		if err := r.openLeftOnce(ctx, id, f); !errors.Is(err, errLeftWithheld) {
 			return err
@@ -159,13 +173,19 @@ func (r *Replica) openLeft(ctx context.Context, id circle.DeviceID, f func(s *De
 	return errLeftWithheld
 }
 
-func (r *Replica) openLeftOnce(ctx context.Context, id circle.DeviceID, f func(s *DepotSession, versions []*arrival, left causal.Set)) error {
+func (r *Replica) openLeftOnce(ctx context.Context, id circle.DeviceID, f func(*legacy)) error {
 	var session *DepotSession
 	var versions []*arrival
+	var checkpoints []*delivery
 	var left, met causal.Set
 	var failure error
 	awaited := 0
 	err := r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
+		for _, it := range r.depot.listing.Items() {
+			if it.Depositor == id && slices.Contains(it.Slips, r.self) && r.leftCheckpoint(it) {
+				items = append(items, it)
+			}
+		}
 		session, left, awaited = s, dots, len(items)
 		for _, it := range items {
 			s.request(request{Item: it, whole: true, deliver: func(d *delivery) {
@@ -174,6 +194,8 @@ func (r *Replica) openLeftOnce(ctx context.Context, id circle.DeviceID, f func(s
 						failure = errLeftWithheld
 					}
 					return
+				} else if d.checkpoint != nil {
+					checkpoints = append(checkpoints, d)
 				}
 				for _, x := range d.versions {
 					if dot := x.Header.Dot; left.Has(dot) && !met.Has(dot) {
@@ -194,7 +216,7 @@ func (r *Replica) openLeftOnce(ctx context.Context, id circle.DeviceID, f func(s
 			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
 		} else if awaited == 0 && failure == nil {
 			slices.SortStableFunc(versions, func(a, b *arrival) int { return cmp.Compare(a.Header.Time, b.Header.Time) })
-			f(session, versions, left)
+			f(&legacy{session, left, versions, checkpoints})
 		}
 		return awaited == 0, failure
 	})
@@ -202,10 +224,11 @@ func (r *Replica) openLeftOnce(ctx context.Context, id circle.DeviceID, f func(s
 
 // LeftBy lists the changes that a removed device has left, the oldest first.
 func (r *Replica) LeftBy(ctx context.Context, id circle.DeviceID) (changes []LeftChange, err error) {
-	err = r.openLeft(ctx, id, func(_ *DepotSession, arrivals []*arrival, left causal.Set) {
+	err = r.openLeft(ctx, id, func(l *legacy) {
+		left := l.left
 		names := leftNames{tree: r.archive.tree, versions: map[causal.Dot]*folder.Version{}, dirs: map[folder.DirID]*folder.Version{}}
 		var versions []*folder.Version
-		for _, x := range arrivals {
+		for _, x := range l.versions {
 			v := &folder.Version{Header: x.Header.Header, Meta: x.meta}
 			if versions, names.versions[v.Dot] = append(versions, v), v; v.Kind == folder.Dir {
 				names.dirs[v.Dir] = v
@@ -257,88 +280,4 @@ func (n *leftNames) describe(v *folder.Version) LeftChange {
 	above, _, _ := n.tree.DirPath(parent)
 	c.Path = path.Join(above, c.Path)
 	return c
-}
-
-// TakeLeft admits the changes that a removed device has left, or unless before is zero those that it dated
-// earlier. It returns how many, once they are durable here.
-func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.Time) (int, error) {
-	a := &r.archive
-	var session *DepotSession
-	var taken causal.Set
-	var stalled, partial bool
-	late := func(h *causal.Header) bool { return !before.IsZero() && !time.Unix(0, h.Time).Before(before) }
-	err := r.openLeft(ctx, id, func(s *DepotSession, versions []*arrival, left causal.Set) {
-		items, _ := r.leftBy(id)
-		unsupplied := slices.Clone(left).Minus(a.kept())
-		for _, x := range versions {
-			unsupplied.Remove(x.Header.Dot)
-		}
-		d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(versions, func(x *arrival) bool { return late(&x.Header.Header) })}
-		for _, x := range d.versions {
-			x.Firm, x.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
-		}
-		for again := true; again; {
-			s.retryStalled() // Members' changes may lie between its own.
-			again = s.admit(d)
-		}
-		for v := range r.each(left) {
-			if !late(&v.Header) {
-				taken.Add(v.Dot)
-			}
-		}
-		for _, it := range items {
-			s.recovering.AddAll(it.Label.Whole.Intersect(taken))
-		}
-		s.failed.RemoveAll(taken)
-		r.askFor(taken)
-		s.offer()
-		session, stalled, partial = s, len(d.versions)+len(unsupplied)+len(r.leftUnread(id)) > 0, r.depot.awaitsKeepers()
-	})
-	if err == nil {
-		err = r.clock.Await(ctx, func() (bool, error) {
-			lacking := taken.Intersect(session.recovering).Intersect(a.bodies()).Minus(r.book.Content).Minus(r.cache.parked)
-			switch durable := len(a.uncommitted(a.log.Frontier.Within(taken))) == 0; {
-			case len(lacking) == 0 && durable:
-				return true, nil
-			case session.closed:
-				return true, cmp.Or(r.health.usable(), r.pausedErr(), ErrNoDepot)
-			case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
-				return true, errNoRoom
-			case durable && session.failed.Union(r.wants.Unfit).Includes(lacking):
-				stalled = true
-				return true, nil
-			}
-			return false, nil
-		})
-	}
-	if err == nil && partial {
-		err = errLeftElsewhere
-	} else if err == nil && stalled {
-		err = ErrLeftIncomplete
-	}
-	return taken.Len(), err
-}
-
-// DiscardLeft has the depot drop what a removed device has left, for all members. It returns how many changes that was.
-func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes int, err error) {
-	var discarded []*deposit.Item
-	var session *DepotSession
-	err = r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
-		lost := r.leftUnread(id)
-		session, discarded, changes = s, append(items, lost...), dots.Len()+len(lost)
-		for _, it := range discarded {
-			s.release(it.ID, parcel.Discarded)
-		}
-	})
-	if err != nil {
-		return 0, err
-	}
-	return changes, r.clock.Await(ctx, func() (bool, error) {
-		if !slices.ContainsFunc(discarded, func(it *deposit.Item) bool { return !it.Gone }) {
-			return true, nil
-		} else if session.closed {
-			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
-		}
-		return false, nil
-	})
 }

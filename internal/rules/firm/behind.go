@@ -35,3 +35,16 @@ func (s *State) Behind(dots causal.Set) (found causal.Set) {
 	}
 	return found
 }
+
+// Ahead returns the pending versions that some others depend on, directly or not.
+func (s *State) Ahead(dots causal.Set) (found causal.Set) {
+	for work := slices.Collect(dots.All()); len(work) > 0; work = work[1:] {
+		for _, on := range s.edges[work[0]].all() {
+			if !s.isSettled(on) && !found.Has(on) {
+				found.Add(on)
+				work = append(work, on)
+			}
+		}
+	}
+	return found
+}

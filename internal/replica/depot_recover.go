@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/parcel"
+)
+
+// This file takes or discards what a removed device has left.
+
+// ErrLeftIncomplete says that TakeLeft has taken all that it can until another device supplies more.
+var ErrLeftIncomplete = errors.New("that device's whole changes were taken, but others need something that neither the depot nor this device has")
+
+var errLeftUnfit = fmt.Errorf("%w: room in its cache for the earlier versions, so give it a larger --cache-size, or use another device", ErrLeftIncomplete)
+
+// hopeless returns the waiting versions that cannot show with all that is known to be anywhere, and
+// those of them whose own content is nowhere.
+func (r *Replica) hopeless() (all, unheld causal.Set) {
+	a := &r.archive
+	if len(a.firm.Waiting()) == 0 || a.staging() {
+		return nil, nil
+	}
+	unheld, _ = r.book.Count(a.firm.Waiting().Minus(a.firm.Empty()).Minus(a.firm.KnownSynced()).Minus(r.committer.undurable()))
+	unheld = unheld.Minus(r.depot.offered())
+	all = a.firm.WouldWait(a.firm.Pending(), a.firm.Pending().Minus(unheld)).Intersect(a.firm.Waiting()).Minus(a.firm.Waived())
+	return all, unheld.Intersect(all)
+}
+
+// heldUp returns a removed device's whole changes that are here, and follow a save that is nowhere.
+func (r *Replica) heldUp(id circle.DeviceID) causal.Set {
+	a := &r.archive
+	if r.log.Live(id) {
+		return nil
+	}
+	its := folder.WrittenBy(a.tree, a.firm.Waiting().Intersect(r.book.Content).Minus(a.firm.Waived()), func(by circle.DeviceID) bool { return by == id })
+	if len(its) == 0 {
+		return nil
+	}
+	hopeless, _ := r.hopeless()
+	return its.Intersect(hopeless)
+}
+
+// obstaclesTo returns the saves that are nowhere, that no member will waive, and that only such changes wait for.
+// A unit shows whole or not at all, so none is of a unit. It lets go of the lock meanwhile.
+func (r *Replica) obstaclesTo(changes causal.Set, unwanted causal.Set) (found causal.Set) {
+	a := &r.archive
+	for v := range r.each(changes) {
+		if v.InUnit() {
+			unwanted.Add(v.Dot)
+		}
+	}
+	_, unheld := r.hopeless()
+	found = unheld.Intersect(a.firm.Ahead(changes)).Minus(a.firm.Ahead(unwanted))
+	return folder.WrittenBy(a.tree, found, func(by circle.DeviceID) bool { return !r.log.Live(by) })
+}
+
+// waive writes the waivers of some versions, and returns their dots. It may let go of the lock.
+func (r *Replica) waive(dots causal.Set) (causal.Set, error) {
+	var refs []causal.Ref
+	for v := range r.each(dots) {
+		refs = append(refs, v.Ref())
+	}
+	if refs == nil {
+		return nil, nil
+	}
+	before := slices.Clone(r.author.written)
+	err := r.reconciler.write(folder.Waivers(refs))
+	return r.author.written.Minus(before), err
+}
+
+// A recovery is one call of TakeLeft.
+type recovery struct {
+	*legacy
+	r      *Replica
+	of     circle.DeviceID
+	before time.Time
+	taken  causal.Set
+	// stalled says that some changes could not be admitted. unshown has those that were, and cannot show.
+	stalled bool
+	unshown causal.Set
+}
+
+// TakeLeft admits the changes that a removed device has left, or unless before is zero those that it dated
+// earlier. It returns how many, once they are durable here. It fails unless each shows, or a successor does.
+func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.Time) (int, error) {
+	x := &recovery{r: r, of: id, before: before}
+	partial := false
+	err := r.openLeft(ctx, id, func(l *legacy) {
+		x.legacy = l
+		x.admit()
+		partial = r.depot.awaitsKeepers()
+	})
+	if err == nil {
+		err = r.clock.Await(ctx, x.fetched)
+	}
+	if err == nil {
+		err = x.show(ctx)
+	}
+	if err == nil && partial {
+		err = errLeftElsewhere
+	} else if err == nil {
+		r.mu.Do(func() { err = x.verdict() })
+	}
+	return x.taken.Len(), err
+}
+
+func (x *recovery) late(at int64) bool {
+	return !x.before.IsZero() && !time.Unix(0, at).Before(x.before)
+}
+
+// admit takes the headers, and asks for their contents. It lets go of the lock meanwhile.
+func (x *recovery) admit() {
+	r, s := x.r, x.session
+	items, _ := r.leftBy(x.of)
+	unsupplied := slices.Clone(x.left).Minus(r.archive.kept())
+	for _, v := range x.versions {
+		unsupplied.Remove(v.Header.Dot)
+		v.Firm, v.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
+	}
+	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(x.versions, func(v *arrival) bool { return x.late(v.Header.Time) })}
+	for again := true; again; {
+		s.retryStalled() // Members' changes may lie between its own.
+		again = s.admit(d) || x.takeCheckpoint(d.versions)
+	}
+	r.closeCheckpoints()
+	for v := range r.each(x.left) {
+		if !x.late(v.Time) {
+			x.taken.Add(v.Dot)
+		}
+	}
+	for _, it := range items {
+		s.recovering.AddAll(it.Label.Whole.Intersect(x.taken))
+	}
+	s.failed.RemoveAll(x.taken)
+	r.cache.unpark(s.recovering)
+	r.askFor(x.taken)
+	s.offer()
+	x.stalled = len(d.versions)+len(unsupplied)+len(r.leftUnread(x.of)) > 0
+}
+
+// takeCheckpoint takes one on if some versions are stalled, since they may follow headers that it has
+// forgotten. It reports whether it did, and lets go of the lock meanwhile.
+func (x *recovery) takeCheckpoint(stalled []*arrival) bool {
+	var coming causal.Set
+	for _, v := range stalled {
+		coming.Add(v.Header.Dot)
+	}
+	for i, d := range x.checkpoints {
+		if len(coming) > 0 && !x.late(d.label.Time) && x.session.takeCheckpoint(d, coming) {
+			x.checkpoints = slices.Delete(x.checkpoints, i, i+1)
+			return true
+		}
+	}
+	return false
+}
+
+// fetched reports whether all that the depot can give of the taken is durable here.
+func (x *recovery) fetched() (bool, error) {
+	r, a, s := x.r, &x.r.archive, x.session
+	lacking := x.taken.Intersect(s.recovering).Intersect(a.bodies()).Minus(r.book.Content).Minus(r.cache.parked)
+	switch durable := len(a.uncommitted(a.log.Frontier.Within(x.taken))) == 0; {
+	case len(lacking) == 0 && durable:
+		return true, nil
+	case s.closed:
+		return true, cmp.Or(r.health.usable(), r.pausedErr(), ErrNoDepot)
+	case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
+		return true, errNoRoom
+	case durable && s.failed.Union(r.wants.Unfit).Includes(lacking):
+		x.unshown = lacking
+		return true, nil
+	}
+	return false, nil
+}
+
+// show gives up the saves that hold up whole changes, and waits for those to take effect. That retires
+// nothing, and such a save shows if its content turns up.
+func (x *recovery) show(ctx context.Context) (err error) {
+	r, a := x.r, &x.r.archive
+	var waivers causal.Set
+	r.mu.Do(func() {
+		heldUp := r.heldUp(x.of)
+		obstacles := r.obstaclesTo(heldUp.Intersect(x.taken), heldUp.Minus(x.taken))
+		x.unshown.AddAll(obstacles)
+		waivers, err = r.waive(obstacles)
+	})
+	if err != nil {
+		return err
+	}
+	return r.clock.Await(ctx, func() (bool, error) {
+		if r.holdings().Advancing() {
+			r.clock.SignalAt(r.cfg.Now().Add(tendDelay))
+			return false, r.health.usable()
+		}
+		return len(a.uncommitted(a.log.Frontier.Within(waivers))) == 0, r.health.usable()
+	})
+}
+
+// verdict names what has not been taken, or does not show.
+func (x *recovery) verdict() error {
+	r, tree := x.r, x.r.archive.tree
+	hopeless, _ := r.hopeless()
+	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(x.taken.Intersect(hopeless))); err != nil || x.stalled {
+		return cmp.Or(err, ErrLeftIncomplete)
+	}
+	unfit, _ := r.book.Count(x.taken.Intersect(x.session.recovering).Intersect(r.cache.parked).Intersect(tree.Past))
+	return naming(errLeftUnfit, tree, unfit)
+}
+
+// DiscardLeft has the depot drop what a removed device has left, for all members, and gives up
+// its changes that are held up here. It returns how many changes that was.
+func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes int, err error) {
+	var discarded []*deposit.Item
+	var session *DepotSession
+	var failure error
+	err = r.withLeft(ctx, id, func(s *DepotSession, items []*deposit.Item, dots causal.Set) {
+		lost := r.leftUnread(id)
+		session, discarded, changes = s, append(items, lost...), dots.Len()+len(lost)
+		for _, it := range discarded {
+			s.release(it.ID, parcel.Discarded)
+		}
+		_, failure = r.waive(r.heldUp(id))
+	})
+	if err = cmp.Or(err, failure); err != nil {
+		return 0, err
+	}
+	return changes, r.clock.Await(ctx, func() (bool, error) {
+		if !slices.ContainsFunc(discarded, func(it *deposit.Item) bool { return !it.Gone }) {
+			return true, nil
+		} else if session.closed {
+			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
+		}
+		return false, nil
+	})
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
+)
+
+func TestRecoveryTakesTheCheckpointThatChangesFollow(t *testing.T) {
+	w, n := newTown(t, "laptop")
+	laptop, data := n[0], random(5000)
+	laptop.cfg.CheckpointAfter, laptop.cfg.Retention.Age = 2, folder.None
+	laptop.reboot()
+	for range 5 {
+		laptop.put("draft", random(100))
+	}
+	laptop.put("file", data)
+	if w.run(time.Minute); len(laptop.checkpoints.ids) == 0 {
+		t.Fatal("there is no checkpoint")
+	}
+	desktop := w.newcomer(laptop, 0)
+	if w.shift(desktop, laptop); laptop.Status().Deposited != 2 {
+		t.Fatalf("%+v", laptop.Status())
+	}
+	w.inherit(desktop, laptop)
+	desktop.wantFile("file", data)
+	w.wantParcels(0)
+}
+
+// notesBehindAVideo has a program edit a file that does not fit the depot, and then one that does.
+func notesBehindAVideo(t *testing.T) (w *town, laptop, desktop *node) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop = n[0], n[1]
+	w.depot.SetQuota(1 << 20)
+	w.together(laptop, desktop, func() { laptop.put("video", []byte("old")); laptop.put("note", []byte("old")) })
+	laptop.inOrder = true
+	w.visit(laptop, func() { laptop.put("video", random(2<<20)); laptop.put("note", []byte("new")) })
+	return w, laptop, desktop
+}
+
+func TestRecoveryShowsWholeChangesAndNamesTheRest(t *testing.T) {
+	for name, collected := range map[string]bool{"in the depot": false, "collected before the eviction": true} {
+		t.Run(name, func(t *testing.T) {
+			w, laptop, desktop := notesBehindAVideo(t)
+			if collected {
+				w.shift(desktop)
+			}
+			w.remove(desktop, laptop)
+			w.visit(desktop, func() {
+				if desktop.Status().Left == nil {
+					t.Error("nothing counts as left")
+				}
+				if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || !strings.Contains(err.Error(), "(video)") {
+					t.Errorf("recovery says %v", err)
+				}
+			})
+			desktop.wantFile("note", []byte("new"))
+			if desktop.wantFile("video", []byte("old")); desktop.Status().Left != nil {
+				t.Error("something still counts as left")
+			}
+		})
+	}
+}
+
+func TestChangesThatAreHeldUpCanBeDiscarded(t *testing.T) {
+	w, laptop, desktop := notesBehindAVideo(t)
+	w.shift(desktop)
+	w.remove(desktop, laptop)
+	changes := 0
+	w.visit(desktop, func() {
+		must.Get(0, desktop.during(func(ctx context.Context) (err error) {
+			changes, err = desktop.DiscardLeft(ctx, laptop.self)
+			return err
+		}))
+	})
+	if desktop.wantFile("note", []byte("old")); changes != 1 || desktop.Status().Left != nil {
+		t.Fatalf("%d were discarded, and %v are left", changes, desktop.Status().Left)
+	}
+}
+
+func TestACacheLetsTheDepotDropNothingThatAThiefHasReplaced(t *testing.T) {
+	w, n := newTown(t, "laptop", "cache")
+	laptop, cache := n[0], n[1]
+	cache.cfg.CacheSize = 1 << 20
+	cache.reboot()
+	var mine *folder.Version
+	w.visit(laptop, func() { mine = laptop.put("f", random(2<<20)).Versions[0] })
+	w.visit(laptop, func() { laptop.put("f", []byte("overwritten")) })
+	w.shift(cache)
+	w.remove(cache, laptop)
+	w.visit(cache, func() {
+		if err := cache.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || cache.Status().Left == nil {
+			t.Fatalf("with no room, recovery says %v", err)
+		}
+	})
+	cache.cfg.CacheSize = 10 << 20
+	cache.reboot()
+	w.visit(cache, func() { must.Get(0, cache.recover(laptop)) })
+	cache.wantWholeInHistory(mine)
+	w.wantParcels(0)
+}
