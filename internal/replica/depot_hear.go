@@ -182,7 +182,7 @@ func (r *Replica) hear(p *copies.Report, labels []*deposit.Label) {
 	var marks causal.Set // These need no nonce, since none is ever taken back.
 	for _, l := range labels {
 		tips := l.Tips
-		if l.Report != nil {
+		if l.Report != nil && l.Report.Resolve(a.log.Frontier) {
 			tips, marks = l.Report.Tips, marks.Union(l.Report.Firm)
 		}
 		for _, t := range tips {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"math"
 	"slices"
 	"time"
 
@@ -10,7 +8,6 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/pull"
 	"lockbox/internal/rules/catchup"
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/parcel"
@@ -30,6 +27,8 @@ type reporting struct {
 	// tendAt and noteAt, unless zero, are when to look at the parcels, and when a note is due at the latest.
 	// None is sent before noteAfter.
 	tendAt, noteAt, noteAfter time.Time
+	// noted is set once one has been sent.
+	noted bool
 	// told has the verdicts that have been sent.
 	told map[parcel.ID]parcel.Verdict
 }
@@ -104,17 +103,16 @@ func (s *DepotSession) beginNote(awaited bool) bool {
 		return false
 	}
 	report := s.ownReport()
-	news := report.News.Append(nil)
 	last := r.depot.listing.Newest(func(it *deposit.Item) bool { return it.Note && it.Depositor == r.self })
 	if last == nil || !slices.Equal(last.Label.Greetings, greetings) || !report.SameAsks(last.Label.Report) {
 		awaited = true
-	} else if bytes.Equal(last.Label.Report.News.Append(nil), news) {
+	} else if last.Label.Report.SameNews(report) {
 		s.noteAt = time.Time{}
 		return false
 	}
 	delay := noteDelay
 	if r.peers.anyFlow() { // No label of its own tells of what it has from peers, or has given them.
-		delay = min(delay, time.Second+time.Duration(len(news))*time.Millisecond)
+		delay = min(delay, time.Second+time.Duration(len(report.News.Append(nil)))*time.Millisecond)
 	}
 	if s.noteAt = clock.Earliest(s.noteAt, now.Add(delay)); awaited || r.depot.hurrying > 0 {
 		s.noteAt = now
@@ -122,21 +120,24 @@ func (s *DepotSession) beginNote(awaited bool) bool {
 	if s.noteAt = clock.Latest(s.noteAt, s.noteAfter); !r.clock.Passed(s.noteAt) {
 		return false
 	}
+	if report.Fit(parcel.MaxLabel); report.Sketch != nil && last == nil && s.noted { // A member of 0.3.0 refuses each.
+		s.noteAfter = now.Add(maxShun)
+	}
+	s.noted = true
 	x := &load{Label: deposit.Label{Report: report}}
 	s.noteAt, s.loads = time.Time{}, append(s.loads, x)
 	s.seal(x)
 	return true
 }
 
-// ownReport returns all that this device may tell of what it has. If that would not fit a label, it
-// is only of the chains that the depot has had parcels of, or that are not firm.
+// ownReport returns all that this device may tell of what it has.
 func (s *DepotSession) ownReport() *deposit.Report {
 	r, book := s.r, s.r.told()
-	const all, mostAsked = math.MaxUint32, pull.MaxWanted / 16
+	const mostAsked = pull.MaxWanted / 16
 	lacking := r.wants.lacking()
 	report := &deposit.Report{
 		News: copies.News{
-			Cleared: copies.Ask{Tips: all, Content: all, Firm: all},
+			Cleared: copies.Everything,
 			Tips:    slices.Clone(book.Frontier), Gained: slices.Clone(book.Content), Firm: slices.Clone(book.Firm), Blocked: slices.Clone(book.Blocked),
 		},
 		Asks: deposit.Asks{
@@ -152,8 +153,5 @@ func (s *DepotSession) ownReport() *deposit.Report {
 		// Only while someone asks, or each change of the claim would cost a note.
 		report.Current = r.catchUp.Claim.Whole() && slices.ContainsFunc(report.Carried.Questions, func(q catchup.Question) bool { return q.Open && q.By != r.self })
 	}
-	report.Fit(parcel.MaxLabel/2, func() causal.Set {
-		return r.depot.listing.For(r.self).Headers.Union(s.report.Content).Union(s.gone).Union(r.archive.firm.Pending())
-	})
 	return report
 }

@@ -39,7 +39,7 @@ func (c *catchUp) hearNotes() {
 // lacks. A note does not say which envelopes it had, so none may be wanted.
 func (c *catchUp) levelWithNote(note *deposit.Report) bool {
 	h := c.r.holdings()
-	return !c.Partial && len(h.Missing)+len(h.Skipped) == 0 &&
+	return !c.Partial && len(h.Missing)+len(h.Skipped) == 0 && note.Resolve(h.Log.Frontier) &&
 		h.LevelWith(&copies.Report{Headers: note.Tips.Dots(), Firm: note.Firm})
 }
 

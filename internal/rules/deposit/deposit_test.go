@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
@@ -54,24 +55,32 @@ func TestOnlyLaterWordCounts(t *testing.T) {
 	}
 }
 
-func TestALargeReportSaysNothingOfWhatItLeavesOut(t *testing.T) {
+func TestALargeReportReplacesAllThatWasSaidBefore(t *testing.T) {
 	l := note(1, 1, 1, copies.Nonce{}, 1)
 	l.Report.Tips = nil
 	for i := range 200 {
 		l.Report.Tips = append(l.Report.Tips, causal.Tip{Dot: causal.Dot{Chain: causal.ChainID{byte(i)}, Seq: 2}})
 	}
-	all := l.Report.Tips.Dots()
-	l.Report.Gained = all
-	l.Report.Fit(1000, func() causal.Set { return all })
-	report := &copies.Report{Headers: slices.Clone(all[1:]), Content: slices.Clone(all[1:])}
-	new(Member).Hear(reader, report, []*Label{l}, copies.Nonce{1})
-	if size := len(l.Report.News.Append(nil)); size > 1000 || !report.Content.Includes(all) {
-		t.Fatalf("%d bytes leave %d of %d copies", size, report.Content.Len(), all.Len())
+	tips, all := l.Report.Tips, l.Report.Tips.Dots()
+	l.Report.Gained = all[1:]
+	l.Report.Fit(4000)
+	for _, c := range []struct {
+		own    causal.Frontier
+		copies int
+	}{{tips[3:], all[1:].Len()}, {nil, 0}} {
+		encoded, report := l.Append(nil), &copies.Report{Headers: slices.Clone(all), Content: slices.Clone(all)}
+		read := must.Get(ParseLabel(encoded))
+		read.Report.Resolve(c.own)
+		if new(Member).Hear(reader, report, []*Label{read}, copies.Nonce{1}); len(encoded) > 4000 || report.Content.Len() != c.copies {
+			t.Errorf("%d bytes leave %d copies, want %d", len(encoded), report.Content.Len(), c.copies)
+		}
 	}
 }
 
 func FuzzLabel(f *testing.F) {
-	dots := upTo(3).Dots()
+	dots, sketched := upTo(3).Dots(), note(1, 2, 3, copies.Nonce{4}, 5)
+	sketched.Report.Sketch = sketched.Report.News.Sketch(200)
+	f.Add(sketched.Append(nil))
 	f.Add(note(1, 2, 3, copies.Nonce{4}, 5).Append(nil))
 	f.Add((&Label{Stamp: Stamp{Run: 1}, Dots: dots, Whole: dots, Partial: dots, Tips: upTo(3)}).Append(nil))
 	f.Add((&Label{Stamp: Stamp{Run: 1}, Checkpoint: causal.ID{1}, Proposal: true}).Append(nil))

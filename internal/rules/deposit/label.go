@@ -57,8 +57,11 @@ type Greeting struct {
 
 // A Report is all that a member has, and what it asks for.
 type Report struct {
-	// News clears every bucket, unless the whole would not fit a label.
+	// News clears every bucket. If it would not fit a label, Sketch travels in its place, and
+	// until Resolve has succeeded it says that the member has nothing.
 	copies.News
+	Sketch   *copies.Sketch
+	resolved bool
 	Asks
 	// Carried has the members' questions that it knows of, with their answers.
 	Carried catchup.Carried
@@ -78,8 +81,14 @@ func (r *Report) appendAsks(b []byte) []byte {
 	return b
 }
 
-func readReport(r *compact.Reader) *Report {
-	report := &Report{News: copies.ReadNews(r), Asks: readAsks(r)}
+func readReport(r *compact.Reader, sketched bool) *Report {
+	report := new(Report)
+	if sketched {
+		report.Cleared, report.Sketch = copies.Everything, copies.ReadSketch(r)
+	} else {
+		report.News = copies.ReadNews(r)
+	}
+	report.Asks = readAsks(r)
 	if list := catchup.ReadQuestions(r); len(list) > 0 {
 		report.Carried = catchup.Carried{Epoch: readID[circle.Epoch](r), Questions: list}
 		r.Flags(&report.Current)
@@ -110,8 +119,10 @@ func (l *Label) Append(b []byte) []byte {
 	b = compact.AppendList(b, l.Greetings, func(b []byte, g Greeting) []byte {
 		return append(b, slices.Concat(g.To[:], g.Nonce[:], g.Quotes[0][:], g.Quotes[1][:])...)
 	})
-	checkpoint := l.Checkpoint != causal.ID{}
-	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early); {
+	checkpoint, sketched := l.Checkpoint != causal.ID{}, l.Report != nil && l.Report.Sketch != nil
+	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early, sketched); {
+	case sketched:
+		return l.Report.appendAsks(l.Report.Sketch.Append(b))
 	case l.Report != nil:
 		return l.Report.appendAsks(l.Report.News.Append(b))
 	case checkpoint:
@@ -130,17 +141,17 @@ func ParseLabel(b []byte) (*Label, error) {
 	l.Greetings = compact.ReadList(r, func(r *compact.Reader) Greeting {
 		return Greeting{readID[circle.DeviceID](r), readNonce(r), [2]copies.Nonce{readNonce(r), readNonce(r)}}
 	})
-	var note, checkpoint bool
-	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early); {
+	var note, checkpoint, sketched bool
+	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early, &sketched); {
 	case note:
-		l.Report = readReport(r)
+		l.Report = readReport(r, sketched)
 	case checkpoint:
 		l.Checkpoint = readID[causal.ID](r)
 	default:
 		l.Dots, l.Whole, l.Partial, l.Blocked = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 		l.Tips = causal.ReadFrontier(r)
 	}
-	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint {
+	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint || sketched && !note {
 		return nil, fmt.Errorf("a parcel's label: %w", compact.ErrMalformed)
 	}
 	return l, nil
@@ -158,26 +169,35 @@ func readAsks(r *compact.Reader) Asks {
 	return a
 }
 
-// Fit cuts down a report whose News has more than so many bytes, to some of the chains that matter most.
-// It then says nothing of the others. The questions go first, since an answer counts only with a whole report.
-func (r *Report) Fit(most int, matter func() causal.Set) {
+// SameNews reports whether a note that Fit has been called on, or that has been read, has the News of a fresh report.
+func (r *Report) SameNews(fresh *Report) bool {
+	if r.Sketch != nil {
+		return r.Sketch.Sum == fresh.Sum()
+	}
+	return r.Sum() == fresh.Sum()
+}
+
+// Fit has a report travel as a sketch, if its News would take over half of a label of so many bytes.
+// It leaves out the questions only if they then do not fit.
+func (r *Report) Fit(label int) {
 	news := r.News.Append(nil)
-	if len(catchup.AppendQuestions(news, r.Carried.Questions)) > most {
+	if len(news) > label/2 {
+		r.Sketch, r.resolved = r.News.Sketch(label*3/8), true
+		news = r.Sketch.Append(nil)
+	}
+	if len(r.appendAsks(news)) > label*15/16 {
 		r.Carried = catchup.Carried{}
 	}
-	if len(news) <= most {
-		return
+}
+
+// Resolve reports whether the News is known, if need be with the help of the reader's own tips.
+func (r *Report) Resolve(own causal.Frontier) bool {
+	if r.Sketch == nil || r.resolved {
+		return true
 	}
-	whole := r.News
-	for chains := matter(); ; chains = chains[:len(chains)/2] {
-		r.News = copies.News{}
-		for _, part := range chains {
-			r.Tips = append(r.Tips, whole.Tips.Tip(part.Chain))
-		}
-		dots := r.Tips.Dots()
-		r.Lost, r.Gained, r.Firm, r.Blocked = dots, dots.Intersect(whole.Gained), dots.Intersect(whole.Firm), dots.Intersect(whole.Blocked)
-		if len(r.News.Append(nil)) <= most {
-			return
-		}
+	news, ok := r.Sketch.Resolve(own)
+	if ok {
+		r.News, r.resolved = news, true
 	}
+	return ok
 }
