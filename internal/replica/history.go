@@ -223,26 +223,46 @@ func (h *historian) unshieldedDevices() (ids []circle.DeviceID) {
 	return ids
 }
 
+// mayBeRenamed returns those of some versions that are deleted, and that a member still lists without
+// their content. If it has renamed one, the file comes back, and needs them. A full disk spares none.
+// It lets go of the lock meanwhile.
+func (h *historian) mayBeRenamed(among causal.Set) (dots causal.Set) {
+	r, tree := h.r, h.r.archive.tree
+	for _, p := range slices.Clone(r.book.Peers) {
+		if r.space.Full() || p.Headers.Includes(r.archive.log.Frontier.Dots()) {
+			continue
+		}
+		for v := range r.each(among.Intersect(tree.Past).Intersect(p.Headers).Minus(p.Content)) {
+			if by := v.ReplacedBy(); v.Content.Stored() && tree.Strikes.Has(by) && !p.Headers.Has(by) {
+				dots.Add(v.Dot)
+			}
+		}
+	}
+	return dots
+}
+
 // Purged says what a Purge has freed.
 type Purged struct {
 	Versions int
 	Bytes    int64
+	// Spared counts the versions that have to stay for now.
+	Spared int
 }
 
 // Purge forgets the past versions among some dots, on this device alone. It
-// returns once their space is free. Those that a file may yet fall back to stay.
+// returns once their space is free. Those that a file may yet fall back to stay, and those that a rename may rescue.
 func (r *Replica) Purge(ctx context.Context, dots causal.Set) (p Purged, err error) {
 	r.mu.Lock()
 	if err = r.health.writable(); err != nil {
 		r.mu.Unlock()
 		return p, err
 	}
-	r.historian.purged.AddAll(dots)
+	r.historian.purged.AddAll(dots.Minus(r.historian.mayBeRenamed(dots)))
 	before, turn := r.upkeeper.used(), r.collector.Demand()
 	r.mu.Unlock()
 	err = r.clock.Await(ctx, func() (bool, error) {
 		if r.collector.Served(turn) && !r.rewrapper.thorough {
-			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.upkeeper.used())}
+			p = Purged{dots.Minus(r.archive.tree.Past).Len(), max(0, before-r.upkeeper.used()), dots.Intersect(r.archive.tree.Past).Len()}
 			return true, nil
 		}
 		return false, r.health.usable()

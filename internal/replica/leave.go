@@ -86,19 +86,21 @@ func (r *Replica) handedOver() bool { return r.handedOverWith(nil, r.vouchedAfar
 
 func (r *Replica) handedOverWith(doubted func(circle.DeviceID) bool, afar causal.Set) bool {
 	unsynced := r.archive.unsynced(r.archive.owed().Minus(afar.Minus(r.archive.firm.Pending())))
-	return len(r.attic.dirs)+len(unsynced) == 0 && afar.Includes(r.unpassedNear(doubted))
+	return len(r.attic.dirs)+len(unsynced)+len(r.entrusted()) == 0 && afar.Includes(r.unpassedNear(doubted))
 }
 
 // unpassedNear returns what this device holds, some member lacks, and only members out of reach have
 // too. They may be leaving as well. One in reach does not count either, if doubted says so.
-// Nor does a report that has come by way of a depot.
+// Nor does a report that has come by way of a depot, or that a pause keeps a connected member from renewing.
 func (r *Replica) unpassedNear(doubted func(circle.DeviceID) bool) causal.Set {
 	held, online := r.archive.owed().Intersect(r.book.Content), r.peers.onlineIDs()
 	var lacked, elsewhere, near causal.Set
 	for _, p := range r.book.Peers {
 		has := held.Intersect(p.Content).Minus(p.Blocked)
 		lacked, elsewhere = lacked.Union(held.Minus(has)), elsewhere.Union(has)
-		if slices.Contains(online, p.ID) && (doubted == nil || !doubted(p.ID)) {
+		if slices.Contains(r.peers.membersWith((*Session).paused), p.ID) {
+			lacked = held
+		} else if slices.Contains(online, p.ID) && (doubted == nil || !doubted(p.ID)) {
 			near = near.Union(has)
 		}
 	}

@@ -108,3 +108,35 @@ func TestCacheTakesOverWhatTwoOfflineMembersHold(t *testing.T) {
 		t.Errorf("the cache has not taken it\n%s", Describe(cache.Replica))
 	}
 }
+
+func TestNobodyLeavesOnAReportFromBeforeAPause(t *testing.T) {
+	for paused := range 2 {
+		w, n := newWorld(t, "a", "b")
+		n[0].put("f", random(1000))
+		w.run(time.Second)
+		n[1].erase("store")
+		n[paused].SetPaused(true)
+		if w.connectAll(); n[0].Depart() != nil {
+			t.Errorf("with %s paused, the only holder may leave", n[paused].name)
+		}
+	}
+}
+
+func TestLeaveFirstCollectsWhatNoOtherCan(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, data := n[0], n[1], random(3<<20)
+	desktop.SetMetered(true)
+	w.visit(laptop, func() { laptop.put("thesis", data) })
+	replacement := w.newcomer(desktop, 0)
+	w.connect(desktop, replacement)
+	w.visit(desktop, func() {
+		if desktop.Depart() != nil {
+			t.Fatal("it may leave, and the depot would drop the thesis")
+		}
+		must.Get(0, desktop.during(desktop.CollectEntrusted))
+	})
+	w.run(2 * time.Second)
+	if replacement.wantFile("thesis", data); desktop.Depart() == nil {
+		t.Fatal("it may not leave")
+	}
+}

@@ -27,3 +27,26 @@ func TestPurgeCountsOnlyWhatItHasForgotten(t *testing.T) {
 		t.Errorf("it says that %d versions have gone, and %d have", p.Versions, gone)
 	}
 }
+
+func TestAPurgeSparesWhatACacheMayHaveRenamed(t *testing.T) {
+	w, n, data := renamedAsDeleted(t)
+	purge := func(n *node) (p Purged) {
+		must.Get(0, n.during(func(ctx context.Context) (err error) {
+			p, err = n.Purge(ctx, slices.Clone(n.archive.tree.Past))
+			return err
+		}))
+		return p
+	}
+	for _, holder := range n[:2] {
+		if p := purge(holder); p.Spared != 1 {
+			t.Errorf("%+v", p)
+		}
+	}
+	w.connectAll()
+	w.run(10 * lossDelay)
+	n[2].wantFile("g", data)
+	n[0].remove("g")
+	if w.run(time.Second); purge(n[0]).Spared > 0 {
+		t.Error("a file is spared whose deletion every member has heard of")
+	}
+}

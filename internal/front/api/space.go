@@ -9,6 +9,8 @@ import (
 type Purged struct {
 	Versions int   `json:"versions"`
 	Bytes    int64 `json:"bytes"`
+	// Spared counts the versions that have to stay for now.
+	Spared int `json:"spared,omitempty"`
 }
 
 // Purge forgets this device's history of a path and of all under it.

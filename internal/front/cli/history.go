@@ -35,6 +35,9 @@ func (c *historyCmd) purge(ctx context.Context, e *env, client *api.Client) erro
 	}
 	return e.result(purged, func() {
 		e.printf("Forgot %s and freed %s. Other devices keep their own history.", text.Count(purged.Versions, "version"), text.Bytes(purged.Bytes))
+		if purged.Spared > 0 {
+			e.printf("Kept %s that a file may yet need. Purge again once every device has synced.", text.Count(purged.Spared, "version"))
+		}
 	})
 }
 

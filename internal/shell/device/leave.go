@@ -85,6 +85,11 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	stop := &writeStop{o: o}
 	defer stop.end()
 	for {
+		if o.d.replica.Paused() { // It can ask neither its members nor the depot.
+			return fmt.Errorf("it cannot hand its files over, because %w", replica.ErrPaused)
+		} else if err := o.d.replica.CollectEntrusted(ctx); err != nil {
+			return fmt.Errorf("this device has not left, because the depot has work that no other can collect: %w", err)
+		}
 		draft, err := o.d.Log().Leave(o.d.id)
 		if err == nil {
 			err = o.sign(draft, key, nil)
@@ -95,9 +100,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 		if left, err := o.tryLeave(ctx, draft.Marshal(), stop); left || err != nil {
 			return err
 		}
-		if paused := o.d.replica.PausedWith(); o.d.replica.Paused() {
-			return fmt.Errorf("it cannot hand its files over, because %w", replica.ErrPaused)
-		} else if len(o.d.Online()) == 0 && paused != nil {
+		if paused := o.d.replica.PausedWith(); len(o.d.Online()) == 0 && paused != nil {
 			return fmt.Errorf("%w (%s is paused)", ErrAlone, text.Safe(o.d.Log().Label(paused[0])))
 		} else if len(o.d.Online()) == 0 {
 			return ErrAlone
