@@ -189,7 +189,7 @@ func (b *barrier) findForsaken(r *Replica) causal.Set {
 	return r.holdings().Forsaken().Intersect(b.forsaken)
 }
 
-// TellNameless counts this device's changes that are lost along with their names. No barrier fails for them,
+// TellNameless counts the changes that are lost along with their names. No barrier fails for them,
 // since nobody can say what to save again. Those that damage took count until Verify has failed for them.
 func (r *Replica) TellNameless() int {
 	r.mu.Lock()
@@ -197,7 +197,7 @@ func (r *Replica) TellNameless() int {
 	c, h := &r.catchUp, r.holdings()
 	nameless, forgone := c.Nameless(h), c.Forgone(h)
 	c.do(c.Mend(forgone))
-	return nameless.Len() + forgone.Len()
+	return nameless.Len() + forgone.Len() + r.vanished().Len()
 }
 
 // Imperilled names the saves that hold up a barrier, since they may be lost.

@@ -274,3 +274,58 @@ func TestVerifyTellsAKilledFirstSaveFromALostOne(t *testing.T) {
 		}
 	}
 }
+
+func TestASyncedChangeThatNobodyGivesBackIsToldOf(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "stale")
+	a, b := n[0], n[1]
+	w.isolate(n[2])
+	a.put("thesis", random(1000))
+	w.run(5 * time.Second)
+	w.isolate(a)
+	b.erase("store")
+	b.evict(a)
+	w.connect(b, n[2])
+	w.run(10 * time.Second)
+	b.wantVanished()
+}
+
+func TestAJoinMakesNoLossForgotten(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	body := a.storedBody(a.write("f0"))
+	a.write("g0", "g1")
+	w.run(time.Second)
+	w.checkpointAll(a)
+	a.restart(func() {
+		a.flip("index-*/*.seg", body)
+		a.dropIndex()
+	})
+	if w.run(5 * time.Second); a.Status().Vanished != 1 {
+		t.Error("the lone device's status tells of no loss")
+	}
+	w.admit(a, "b")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	a.wantVanished()
+}
+
+// wantVanished requires that all commands tell of one lost change, until Verify has.
+func (n *node) wantVanished() {
+	n.w.t.Helper()
+	n.restart(func() {})
+	if status, sync := n.Status().Vanished, n.TellNameless(); status != 1 || sync != 1 {
+		n.w.t.Errorf("status counts %d lost changes, and sync %d", status, sync)
+	}
+	n.wantVerifyToFail()
+	n.wantVerifyToPass()
+}
+
+func TestAnEmptiedDeviceKnowsWhomItHasNotHeard(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	b := n[1]
+	b.erase("store")
+	w.connect(b, n[2])
+	if w.run(10 * time.Second); !b.Unheard(n[0].self) || b.Unheard(n[2].self) {
+		t.Error("it would give the wrong warning of an eviction")
+	}
+}

@@ -44,8 +44,10 @@ type Status struct {
 	// Lost counts the saves that were lost here before they were synced, until a sync or Verify
 	// has said so. Held counts the changes by others that wait for content which is not coming.
 	Lost, Held int
-	// Forgone counts the unsynced changes that went with an earlier store, until a sync has said so.
+	// Forgone counts this device's changes that went with an earlier store, until a sync has said so.
 	Forgone int
+	// Vanished counts the changes that are lost along with their names, until Verify has said so.
+	Vanished int
 	// CacheSize is the Config's, and Stored the bytes of content on this disk.
 	CacheSize, Stored int64
 	StaleEnvelopes    int
@@ -165,7 +167,7 @@ func (r *Replica) Status() Status {
 	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
 	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(h.Harmless()).Minus(c.Refetching()).Len()
 	s.Damaged += c.Forfeited(h).Len()
-	if c.Asking(h) {
+	if s.Vanished = r.vanished().Len(); c.Asking(h) {
 		s.Unasked = c.Unasked(h, nil)
 	}
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !c.CatchingUp(h) && !r.attic.unreturned()) {
@@ -327,6 +329,14 @@ func (r *Replica) MaybeOnlyOn(id circle.DeviceID) (count int, paths []string) {
 		}
 	}
 	return maybe.Len(), somePaths(tree, maybe)
+}
+
+// Unheard reports whether a member has not said what it holds since this store was new, emptied or put back from a backup.
+func (r *Replica) Unheard(id circle.DeviceID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.book.Peer(id)
+	return p != nil && !r.catchUp.Asked(id) && !slices.Contains(r.peers.inReach(), id) && (len(p.Headers) == 0 || r.record.found.Copy)
 }
 
 // somePaths names a few of some versions.

@@ -99,9 +99,18 @@ const (
 	namelessNotice  = "(name unknown) some changes are lost, and their files may be missing or older"
 	lostSavesNotice = "(name unknown) changes that were saved here are gone from the store, " +
 		"and their files may be missing or older; this is said once"
-	forfeitNotice = "(name unknown) a change from before this device last joined or was upgraded is lost, " +
+	forfeitNotice = "(name unknown) a change is lost that no member could give back, " +
 		"and its file may be missing or older; this is said once"
 )
+
+// vanished returns the changes, by any device, that were in the folder and of which not even a name is left.
+func (r *Replica) vanished() causal.Set {
+	dots := r.catchUp.Forfeited(r.holdings())
+	if r.catchUp.alone() && len(r.archive.missing) > 0 {
+		return dots.Union(r.lostListed())
+	}
+	return dots
+}
 
 // lostListed returns the versions that a checkpoint lists and that are not here, unless they may merely have yet to come.
 func (r *Replica) lostListed() causal.Set {

@@ -47,6 +47,10 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Problems = append(s.Problems, "This device has lost "+text.Count(known.LostSaves, "save")+" that no other had yet, so an earlier version shows, or no file. "+
 			"`lockbox verify` says which.")
 	}
+	vanished := "Lost, names and all: " + text.Count(known.Vanished, "change") + " that no member could give back. Files may be missing or older."
+	if known.Vanished > 0 {
+		s.Problems = append(s.Problems, vanished+" Restore them from a backup, and run `lockbox verify`.")
+	}
 	if known.HeldBack > 0 {
 		s.Notes = append(s.Notes, "Not shown yet: "+text.Count(known.HeldBack, "save")+" by other devices. "+
 			"A save shows once it is here or on two devices, and after the saves that it follows.")
@@ -55,7 +59,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Notes = append(s.Notes, NotHereYet(n))
 	}
 	if known.Forgone > 0 {
-		s.Notes = append(s.Notes, "Lost with this device's earlier store: "+text.Count(known.Forgone, "unsynced change")+".")
+		s.Notes = append(s.Notes, "Lost with this device's earlier store: "+text.Count(known.Forgone, "change")+".")
 	}
 	if len(known.Unasked) > 0 {
 		s.Notes = append(s.Notes, "This device may lack some changes, and has yet to ask "+labels(known.Log, known.Unasked)+
@@ -90,6 +94,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not synced: " + s.whyAbsent(slices.Concat(unfitFiles(known), fetching, obstacles))
 	case known.LostSaves > 0:
 		s.Verdict = "Not synced: " + text.Count(known.LostSaves, "save") + " lost on this device. `lockbox verify` says which."
+	case known.Vanished > 0:
+		s.Verdict = vanished
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
 	case s.PinnedAbsent > 0:

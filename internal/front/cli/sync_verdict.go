@@ -16,7 +16,7 @@ func syncVerdict(change api.Change, reservation func() string) string {
 	}
 	sentences := []string{"This device's changes are " + level + "."}
 	if change.Lost > 0 {
-		sentences[0] = "Lost from this device's store, names and all: " + text.Count(change.Lost, "unsynced change") +
+		sentences[0] = "Lost from this device's store, names and all: " + text.Count(change.Lost, "change") +
 			". Its other changes are " + level + "."
 	} else if amiss := reservation(); amiss != "" {
 		sentences = append(sentences, amiss)

@@ -28,7 +28,7 @@ func TestSyncSpeaksOfEverythingOnlyIfItAskedEveryone(t *testing.T) {
 
 func TestSyncTellsOfChangesThatItCannotName(t *testing.T) {
 	change := api.Change{Level: api.Synced, Lost: 3, Poll: &api.Poll{Asked: []string{"b"}}}
-	const want = "Lost from this device's store, names and all: 3 unsynced changes. Its other changes are synced. Asked b."
+	const want = "Lost from this device's store, names and all: 3 changes. Its other changes are synced. Asked b."
 	if got := syncVerdict(change, func() string { return "" }); got != want {
 		t.Errorf("got %q", got)
 	}

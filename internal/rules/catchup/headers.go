@@ -107,8 +107,8 @@ func (m *Machine) LostUnshared(h *Holdings) bool {
 	return !m.Shared.Includes(m.goneSaves(h)) || len(m.Forfeited(h)) > 0
 }
 
-// Forfeit takes the versions that were durable in an earlier tenure, and of which only the marks were
-// left. Their files may have come back at older versions, and nothing says which. So they count as
+// Forfeit takes versions that were durable here, in this tenure or an earlier one, and that nobody has
+// given back. Their files may have come back at older versions, and nothing says which. So they count as
 // damage until a member supplies them, or the user has been told.
 func (m *Machine) Forfeit(h *Holdings, dots causal.Set) Due {
 	if dots = h.unheardOf(dots); len(dots) == 0 {

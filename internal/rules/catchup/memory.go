@@ -34,7 +34,7 @@ type Memory struct {
 	// Before has the shared headers as of each time that the store was found to lack some. Programs
 	// here may have read any of those versions, or one that followed it, until it has been regained.
 	Before causal.Set
-	// Forfeits has the versions that were lost before this tenure or this format began, until that is told.
+	// Forfeits has the versions that are lost along with their names, and that no member is asked for any more, until that is told.
 	Forfeits causal.Set
 	// Untold has the saves whose content was lost here before they were synced, until that is told.
 	Untold causal.Set

@@ -130,6 +130,7 @@ func (m *Machine) endRefill(h *Holdings, s *Scene, unasked []circle.DeviceID) Du
 		return 0
 	}
 	m.Filled = true
+	m.Forfeit(h, m.Gone.Intersect(m.Shared).Minus(m.Saved).Minus(m.Mended).Minus(h.headers()))
 	m.owed = h.Log.Frontier.Dots()
 	// Nothing can have been synced before a circle's second device had it.
 	if !m.Joined || len(h.Members.Devices()) > 2 {

@@ -84,6 +84,8 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	}
 	if s.State == replica.CatchingUp && target != o.d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
+	} else if o.d.replica.Unheard(target) {
+		p.add("This device has not heard what %s holds, so some files may be on that device alone.", text.Safe(p.Target.Name))
 	}
 	p.Effects = effects(remaining, o.d.latch.NeedsHub())
 	p.warn(s.Log, o.d.id, remaining, o.d.home.Now())
