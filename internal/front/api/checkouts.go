@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -14,6 +13,7 @@ import (
 	"lockbox/internal/front/checkout"
 	"lockbox/internal/front/transfer"
 	"lockbox/internal/replica"
+	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/files"
 )
 
@@ -59,26 +59,25 @@ func (s *writer) got(r *http.Request) (struct{}, error) {
 	}
 }
 
-// Untouched reports whether some files under a local path are all as they were last got or put.
-func (c *Client) Untouched(ctx context.Context, top, local string, entries []transfer.LocalEntry) (bool, error) {
-	var body strings.Builder
-	for _, e := range entries {
-		if e.Mode().IsRegular() {
-			body.WriteString(strconv.FormatInt(e.ModTime().UnixNano(), 10))
-		}
-		body.WriteString(" " + e.Path + "\x00")
-	}
-	return c.untouched(ctx, top, local, body.String())
+// Untouched is checkout.Put.Untouched, for a part of the tree at a local path.
+func (c *Client) Untouched(ctx context.Context, top, local string, part transfer.Tree, withAttrs bool) (bool, error) {
+	body := transfer.Stream(part)
+	defer body.Close()
+	return c.untouched(ctx, top, url.Values{"local": {local}, "attrs": {strconv.FormatBool(withAttrs)}}, body)
 }
 
 // Had reports whether an entry has been got to a local path, or put from there.
 func (c *Client) Had(ctx context.Context, top, local, name string) (bool, error) {
-	return c.untouched(ctx, top, local, " "+name+"\x00") // With no time, any will do.
+	return c.untouched(ctx, top, url.Values{"local": {local}, "had": {name}}, nil)
 }
 
-func (c *Client) untouched(ctx context.Context, top, local, body string) (bool, error) {
-	query := url.Values{"local": {local}}
-	reply, err := call[untouched](c, request(ctx, http.MethodPost, at("untouched", top), query, strings.NewReader(body)))
+// WasGot reports whether a local path has been got from top.
+func (c *Client) WasGot(ctx context.Context, top, local string) (bool, error) {
+	return c.untouched(ctx, top, url.Values{"local": {local}, "got": {"true"}}, nil)
+}
+
+func (c *Client) untouched(ctx context.Context, top string, query url.Values, body io.Reader) (bool, error) {
+	reply, err := call[untouched](c, request(ctx, http.MethodPost, at("untouched", top), query, body))
 	return reply.Untouched, err
 }
 
@@ -86,25 +85,25 @@ type untouched struct {
 	Untouched bool `json:"untouched"`
 }
 
-func (s *writer) untouched(r *http.Request) (untouched, error) {
-	lines, all := bufio.NewReaderSize(r.Body, longestLine), true
-	for {
-		line, err := lines.ReadSlice(0)
-		if errors.Is(err, io.EOF) && len(line) == 0 {
-			return untouched{all}, nil
-		} else if err != nil {
-			return untouched{}, badRequest("the list of files cannot be read: %v", err)
-		}
-		text, name, _ := strings.Cut(string(line[:len(line)-1]), " ")
-		mtime, err := strconv.ParseInt(cmp.Or(text, "0"), 10, 64)
-		if err != nil {
-			return untouched{}, badRequest("%.40q is not a time", text)
-		}
-		same, err := s.checkouts.Untouched(r.URL.Query().Get("local"), r.PathValue("path"), name, text == "", mtime)
-		if all = all && same; err != nil {
-			return untouched{}, err
-		}
+func (s *writer) untouched(r *http.Request) (reply untouched, err error) {
+	switch query, top := r.URL.Query(), r.PathValue("path"); {
+	case query.Has("had"):
+		reply.Untouched, err = s.checkouts.Had(query.Get("local"), top, query.Get("had"))
+	case flag(r, "got"):
+		reply.Untouched, err = s.checkouts.WasGot(query.Get("local"), top)
+	default:
+		put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Local: query.Get("local")}
+		reply.Untouched, err = put.Untouched(r.Context(), top, bufio.NewReaderSize(r.Body, streamBuffer), flag(r, "attrs"))
 	}
+	return reply, err
+}
+
+// OpenCheckouts returns a device's notes on local copies.
+func OpenCheckouts(d *device.Device) *checkout.Ledger {
+	chunkSecrets, era := d.ChunkSecrets()
+	checkouts := checkout.Open(d.Disk(), d.LastingKey("checkouts"), chunkSecrets, era)
+	checkouts.AlsoUnder(d.TenureKey("checkouts"))
+	return checkouts
 }
 
 func (s *writer) putTree(r *http.Request) (written, error) {

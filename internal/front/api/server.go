@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/front/checkout"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/drafts"
 )
@@ -76,9 +75,7 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 }
 
 func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.Handler {
-	chunkSecrets, era := d.ChunkSecrets()
-	checkouts := checkout.Open(d.Disk(), d.LastingKey("checkouts"), chunkSecrets, era)
-	checkouts.AlsoUnder(d.TenureKey("checkouts"))
+	checkouts := OpenCheckouts(d)
 	circle := &circleServer{d, mount, company{d}}
 	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log}
 	reads := &reader{device: d, files: d.Files(), checkouts: checkouts}
@@ -123,7 +120,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/recover":   answer(writes.legacy).taking("device", "before", "listing"),
 		"DELETE /v1/recover": answer(writes.legacy).taking("device", "listing"),
 
-		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local"),
+		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local", "had", "got", "attrs"),
 
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
 		"DELETE /v1/files/{path...}": writes.write(writes.conditional(remove), conditions, "recursive", "force"),

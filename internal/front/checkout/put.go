@@ -43,8 +43,8 @@ type Put struct {
 // Admit prepares an item, whose name is relative to the top, and reports whether
 // it is to be saved.
 func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
-	if p.admitToUnit(ctx, name, item) {
-		return true
+	if was := clean(item.Path); p.admitToUnit(ctx, name, item) {
+		return p.admitIfIgnored(name, was, item)
 	}
 	at, m := clean(item.Path), merge{Put: p, lone: name == "."}
 	k := p.Ledger.keys(path.Join(p.Local, name), at)
@@ -111,6 +111,33 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		return choice
 	}
 	return true
+}
+
+// admitIfIgnored has a file of a unit weighed by itself, should it be saved apart from the rest. was is its path in the notes.
+func (p *Put) admitIfIgnored(name, was string, item *files.Item) bool {
+	if item.Kind == folder.Dir {
+		return true
+	}
+	m, seen := merge{Put: p}, sighting{keys: p.Ledger.keys(path.Join(p.Local, name), was)}
+	var err error
+	m.base, m.own, m.known, err = p.Ledger.find(seen.keys)
+	var choice files.Choice
+	mtime := *item.MTime
+	item.Choose = func(now, next *files.Entry) files.Choice {
+		next.MTime = mtime
+		seen.state, seen.outline = p.Ledger.stateOf(next), p.Ledger.outlineOf(next.Mode, next.Xattrs())
+		choice = m.choose(now, next, seen.state)
+		return choice
+	}
+	item.Done = func() {
+		if choice == files.Drop {
+			p.note(choice)
+		} else {
+			p.note(choice, seen)
+		}
+	}
+	p.fail(err)
+	return err == nil
 }
 
 // review has a file looked at once it is sealed, if it cannot be weighed before.
@@ -205,7 +232,7 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 		return files.Replace
 	}
 	theirs, had := m.Ledger.stateOf(now), m.Ledger.startedWith(&m.base, local, now)
-	untouched := next == base.seenAs(next) && (local.Kind == folder.Symlink || had == m.Ledger.outlineOf(local.Mode, local.Xattrs()))
+	untouched := next == base.seenAs(next) && m.Ledger.keepsAttrs(&m.base, local, now)
 	switch {
 	case now.Author == m.Self && !now.IsDir() && (!m.own || m.latest.wasPushed() && m.latest.state == theirs):
 		return files.Replace // Local files take turns at this path, and it has no edit that was made in the folder.

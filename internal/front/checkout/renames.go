@@ -94,7 +94,7 @@ func (p *Put) reserve(item *files.Item, at string) {
 // what is there, if the copy has a note to weigh that by.
 func (m *merge) divert(ctx context.Context, item *files.Item, to string) (now files.Entry) {
 	isDir := item.Kind == folder.Dir
-	if item.Path, item.Was = to, clean(item.Path); !isDir {
+	if item.Path, item.Was, item.Alone = to, clean(item.Path), true; !isDir {
 		m.reserve(item, to)
 	}
 	if m.own {

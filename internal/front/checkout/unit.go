@@ -21,6 +21,7 @@ type unitMerge struct {
 	unit      *files.WholeUnit
 	choice    files.Choice
 	seen      []sighting
+	outline   outline // of the copy's own directory
 }
 
 // admitToUnit reports whether an item is a unit or is in one, and has that weighed once it is complete.
@@ -50,7 +51,8 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 		return true
 	}
 	p.units[at], p.units[m.top] = m, m
-	item.Unit.Done = m.done
+	item.Unit.Done, m.outline = m.done, p.Ledger.outlineOf(*item.Mode, item.Xattrs)
+	m.mergeTop(ctx, item)
 	item.Unit.Choose = func(now, next map[string]*files.Entry) files.Choice {
 		if m.choice = m.choose(ctx, now, next); m.choice == files.Drop {
 			m.seen = nil
@@ -60,16 +62,65 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 	return true
 }
 
+// mergeTop has the unit's own directory keep the attributes that the copy has not changed.
+func (m *unitMerge) mergeTop(ctx context.Context, item *files.Item) {
+	base, _, known, err := m.Ledger.find(m.Ledger.keys(path.Join(m.Local, m.name), m.was))
+	if m.fail(err); !known || m.Replace {
+		return
+	}
+	atOnce, cancel := context.WithCancel(ctx) // A put does not wait for a device to catch up.
+	cancel()
+	if now, _ := m.Folder.Stat(atOnce, m.top); now.IsDir() {
+		local := &files.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: *item.Mode, MTime: *item.MTime, Extra: &folder.Extra{Xattrs: item.Xattrs}}}
+		m.mergeAttrs(&base, local, &now)
+		item.Attrs = files.Attrs{Mode: &local.Mode, MTime: &local.MTime, Xattrs: local.Xattrs()}
+	}
+}
+
+// mergeAttrs gives a local entry the folder's mode, attributes and time, but for what the copy has changed.
+func (m *unitMerge) mergeAttrs(base *note, local, now *files.Entry) {
+	if m.Replace || base.state == (state{}) || local == nil || now == nil || local.Kind != now.Kind {
+		return
+	}
+	ours := m.Ledger.stateOf(local)
+	if ours.content() == m.Ledger.stateOf(now).content() && (ours.time() == base.time() || aboutAsOld(local, now)) {
+		local.MTime = now.MTime
+	}
+	if local.Kind != folder.Symlink {
+		mode, xattrs := m.Ledger.mergeAttrs(m.Ledger.startedWith(base, local, now), local, now)
+		local.Mode, local.Extra = mode, &folder.Extra{Xattrs: xattrs}
+	}
+}
+
 // done also notes the unit's directory, which may be a new one, so that a rename of it can be followed.
 func (m *unitMerge) done() {
 	var top files.Entry
 	m.view(func(t *folder.Tree) { top, _ = t.Lookup(m.top) }) // It may have gone already.
 	if m.choice != files.Drop && top.IsDir() {
 		k := m.Ledger.keys(path.Join(m.Local, m.name), m.was)
-		attrs := m.Ledger.outlineOf(top.Mode, top.Xattrs())
-		m.seen = append(m.seen, sighting{keys: k, state: m.Ledger.stateOf(&top), file: idOf(&top), outline: attrs})
+		m.seen = append(m.seen, sighting{keys: k, state: m.Ledger.stateOf(&top), file: idOf(&top), outline: m.outline})
 	}
 	m.note(m.choice, m.seen...)
+}
+
+func (m *unitMerge) keysOf(at string) keys {
+	return m.Ledger.keys(path.Join(m.Local, m.name, at[len(m.top):]), m.was+at[len(m.top):])
+}
+
+// isOnlyMoved reports whether a copy has no notes of its own, as after a move on its disk, and yet has
+// only files that this device saw last or that the folder has had.
+func (m *unitMerge) isOnlyMoved(ctx context.Context, next map[string]*files.Entry) bool {
+	for at, e := range next {
+		base, own, _, err := m.Ledger.find(m.keysOf(at))
+		same := m.Ledger.stateOf(e).content() == base.content()
+		if !same && m.unit.Kind.Use(at[len(m.top)+1:]).Look {
+			same = !m.workedOn(ctx, e, base)
+		}
+		if m.fail(err); own || err != nil || !e.IsDir() && (!same || base.unsynced) && !m.isVersion(ctx, e, false) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entry) files.Choice {
@@ -80,12 +131,18 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 	}
 	weigh := func(at string) {
 		within := strings.TrimPrefix(at, m.top+"/")
-		k := m.Ledger.keys(path.Join(m.Local, m.name, within), m.was+at[len(m.top):])
-		base, _, _, err := m.Ledger.find(keys{k[0], k[0]})
+		seen := sighting{keys: m.keysOf(at)}
+		base, own, _, err := m.Ledger.find(seen.keys)
 		m.fail(err)
 		ours, theirs := m.stateOrZero(next[at]), m.stateOrZero(now[at])
-		unsynced := base.unsynced || ours.content() != theirs.content()
-		m.seen = append(m.seen, sighting{keys: k, state: ours, unsynced: unsynced})
+		if e := next[at]; e != nil {
+			seen.outline = m.Ledger.outlineOf(e.Mode, e.Xattrs())
+		}
+		if m.mergeAttrs(&base, next[at], now[at]); !own {
+			base = note{}
+		}
+		seen.state, seen.unsynced = ours, !m.unit.Ignored && (base.unsynced || ours.content() != theirs.content())
+		m.seen = append(m.seen, seen)
 		if m.unit.Kind.Use(within).Look && next[at] != nil && now[at] != nil {
 			if !m.meanSame(next[at], now[at]) {
 				differ = true
@@ -121,7 +178,7 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		return files.Replace
 	case now == nil:
 		return files.Replace
-	case edited:
+	case edited && !m.isOnlyMoved(ctx, next):
 		return files.KeepBoth
 	}
 	return files.Drop
@@ -153,12 +210,3 @@ func (m *unitMerge) stateOrZero(e *files.Entry) state {
 
 // GoneToken is for Got, and says that an entry is no longer in the checkout.
 var GoneToken = hex.EncodeToString(append(make([]byte, tokenStart), plainOutline(0, nil)...))
-
-// Untouched reports whether a file or link of a checkout has been got or put, and was then last
-// modified at the given time.
-func (l *Ledger) Untouched(local, top, name string, isLink bool, mtime int64) (bool, error) {
-	k := l.keys(path.Join(local, name), clean(path.Join(top, name)))
-	n, _, _, err := l.find(keys{k[0], k[0]})
-	now := l.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.File, MTime: mtime}})
-	return n.state != state{} && (isLink || n.time() == now.time()), err
-}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/checkout"
 	"lockbox/internal/front/transfer"
 	"lockbox/internal/shell/device"
 )
@@ -151,7 +152,16 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	}
 	unknownSize := func(context.Context) int64 { return 0 }
 	tree, done := transfer.WithDrafts(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), d.Drafts(), c.Path)
-	err = e.extract(ctx, c.Local, unknownSize, func(x *transfer.Extraction) error { return x.Run(tree, c.Local, path.Base(c.Path)) })
+	err = e.extract(ctx, c.Local, unknownSize, func(x *transfer.Extraction) error {
+		known := checkout.Put{Ledger: api.OpenCheckouts(d), Folder: d.Files(), Local: checkoutName(c.Local)}
+		x.Untouched = func(part transfer.Tree, withAttrs bool) bool {
+			stream := transfer.Stream(part)
+			defer stream.Close()
+			same, err := known.Untouched(ctx, c.Path, stream, withAttrs)
+			return same && err == nil
+		}
+		return x.Run(tree, c.Local, path.Base(c.Path))
+	})
 	done()
 	return errors.Join(err, d.Shortfall(c.Path), d.Close())
 }

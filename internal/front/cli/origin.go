@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/front/api"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/unit"
 )
 
 // An origin asks the device about the path in the folder that a checkout is got from or put to.
@@ -33,6 +34,19 @@ func (o origin) Names(dir string) (names []string, err error) {
 		names = append(names, path.Base(e.ExactPath()))
 	}
 	return names, err
+}
+
+// Kind leaves other directories to be merged into a bundle, as a few new photos are.
+func (o origin) Kind() (unit.Kind, error) {
+	kind := unit.Named(path.Base(o.top))
+	if kind == unit.None {
+		return kind, nil
+	}
+	got, err := o.client.WasGot(o.ctx, o.top, checkoutName(o.local))
+	if !got {
+		kind = unit.None
+	}
+	return kind, err
 }
 
 func (o origin) Had(name string) (bool, error) {

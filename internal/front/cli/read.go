@@ -57,8 +57,8 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 	}
 	x.Origin = originOf(ctx, client, from, local)
 	x.Removed = func(name string) { states[name] = checkout.GoneToken }
-	x.Untouched = func(entries []transfer.LocalEntry) bool {
-		same, err := client.Untouched(ctx, from, checkoutName(local), entries)
+	x.Untouched = func(part transfer.Tree, withAttrs bool) bool {
+		same, err := client.Untouched(ctx, from, checkoutName(local), part, withAttrs)
 		return same && err == nil
 	}
 	err := x.Run(client.GetTree(ctx, from), local, path.Base(from))

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/localname"
 	"lockbox/internal/rules/sqlite"
+	"lockbox/internal/rules/unit"
 )
 
 // An Extraction writes trees to a local disk, one at a time.
@@ -21,20 +22,21 @@ import (
 // file is replaced only if it was there before under exactly the item's name,
 // and only once its replacement is whole. So where a disk folds names, two
 // items never share a file: the later one gets an alias, as does a name that the disk forbids.
+// A unit is replaced as a whole, or not at all.
 type Extraction struct {
 	Progress
 	// Warn is told, possibly concurrently, of what was written differently.
 	Warn func(message string)
 	// Wrote, if set, is told of each item once it is in place and would outlast a power cut.
 	Wrote func(*Item)
-	// Untouched, if set, reports whether the folder has had all the files of a local unit as they are.
-	// Removed, if set, is told of each entry that is then taken from such a unit.
-	Untouched func([]LocalEntry) bool
+	// Untouched, if set, reports whether the folder has had all the files of a local unit as they are. withAttrs says that
+	// the disk keeps modes and attributes. Removed, if set, is told of each entry of a unit that is replaced, before Wrote.
+	Untouched func(unit Tree, withAttrs bool) bool
 	Removed   func(path string)
 	// Origin, if set, helps to tell what the target's names stand for.
 	Origin Origin
 
-	stale    []LocalEntry // see makeWayForUnit
+	units    []*stagedUnit
 	root     *os.Root
 	failures Failures
 	disk     *localname.Disk // nil until a name makes that matter
@@ -48,6 +50,7 @@ type directory struct {
 	item   *Item           // nil if its attributes are not ours to set
 	// called has those names by the folder's, for which they stand.
 	called map[string]string
+	unit   *stagedUnit // nil outside one
 
 	mu     sync.Mutex // held while a name is claimed, too
 	placed []*Item    // for Wrote, once the directory is durable
@@ -65,11 +68,11 @@ type leaf struct {
 // Run writes the tree out as target. A file goes inside a target that is a
 // directory, under fallbackName. What can be written is, whatever else fails.
 func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
-	x.root, x.stale, x.failures = nil, nil, Failures{}
+	x.root, x.units, x.failures = nil, nil, Failures{}
 	var (
 		dirs    = map[string]*directory{}
 		made    []*directory
-		listed  = map[string]bool{} // since the first stale entry was found
+		last    *directory // that which the tree has got to
 		leaves  = make(chan leaf, 64)
 		writers sync.WaitGroup
 	)
@@ -79,11 +82,12 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 	for it, err := range tree {
 		if err == nil && x.root == nil {
 			var top leaf
-			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Mode.IsDir() {
-				err = x.makeWayForUnit(top.dir, it.Unit)
+			if top, err = x.openTarget(it, target, fallbackName); err == nil && it.Unit != unit.None {
+				last, err = x.stage(leaf{top.dir, ".", ".", it})
 			}
 			if err == nil && it.Mode.IsDir() {
-				dirs["."], made = top.dir, append(made, top.dir)
+				dirs["."] = cmp.Or(last, top.dir)
+				made = slices.Compact(append(made, top.dir, dirs["."]))
 				it.OtherAttrs = top.dir.item != it
 				x.placed(top)
 				continue
@@ -94,7 +98,7 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			}
 		}
 		if err != nil {
-			x.failures.Add(err)
+			x.failIn(last, err)
 			break
 		}
 		parent, own := dirs[path.Dir(it.Path)], path.Base(it.Path)
@@ -103,45 +107,44 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 			continue
 		}
 		name := x.localName(parent, own)
-		if x.stale != nil {
-			listed[path.Join(filepath.ToSlash(parent.path), name)] = true
-		}
+		last = parent
 		switch {
 		case own == "." || own == ".." || !filepath.IsLocal(name) || filepath.Base(name) != name:
-			x.failures.Add(fmt.Errorf("%s: this system does not allow the name", it.Path))
+			x.failIn(parent, fmt.Errorf("%s: this system does not allow the name", it.Path))
 		case !it.Mode.IsDir():
 			leaves <- leaf{parent, name, own, it}
 		default:
 			dir, err := x.makeDirectory(leaf{parent, name, own, it})
-			if err == nil {
-				err = x.makeWayForUnit(dir, it.Unit)
-			}
 			if err != nil {
-				x.failures.Add(err)
+				x.failIn(parent, err)
 				continue
 			}
-			dirs[it.Path], made = dir, append(made, dir)
-			x.placed(leaf{parent, filepath.Base(dir.path), own, it})
+			if dirs[it.Path], made, last = dir, append(made, dir), dir; dir.unit == parent.unit {
+				x.placed(leaf{parent, filepath.Base(dir.path), own, it})
+			}
 		}
 	}
 	close(leaves)
 	writers.Wait()
-	if x.failures.Err() == nil {
-		x.removeStale(listed)
-	}
 	if x.root != nil {
-		x.finishDirectories(made)
+		x.finishDirectories(slices.DeleteFunc(slices.Clone(made), func(dir *directory) bool { return dir.unit == nil }))
+		for _, u := range x.units {
+			if err := x.finishUnit(u); err != nil {
+				x.failures.Add(err)
+			}
+		}
+		x.finishDirectories(slices.DeleteFunc(made, func(dir *directory) bool { return dir.unit != nil }))
 		_ = x.root.Close() // It was only a handle.
 	}
 	return x.failures.Err()
 }
 
 func (x *Extraction) placed(l leaf) {
-	if x.Wrote == nil {
+	if x.Wrote == nil && l.dir.unit == nil {
 		return
 	}
 	l.item.Data, l.item.WriteData, l.item.Newer = nil, nil, nil
-	l.item.Local = filepath.Join(x.root.Name(), l.dir.path)
+	l.item.Local = filepath.Join(x.root.Name(), l.dir.shownPath(""))
 	if l.item.Path != "." || !l.item.Mode.IsDir() {
 		l.item.Local = filepath.Join(l.item.Local, l.name)
 	}
@@ -225,14 +228,14 @@ func (x *Extraction) list(dir *directory) error {
 }
 
 func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
-	dir := &directory{path: filepath.Join(l.dir.path, l.name), own: l.item.Path, item: l.item}
+	if l.item.Unit != unit.None && l.dir.unit == nil {
+		return x.stage(l)
+	}
+	dir := &directory{path: filepath.Join(l.dir.path, l.name), own: l.item.Path, item: l.item, unit: l.dir.unit}
 	if l.dir.before[l.name] {
-		info, err := x.root.Lstat(dir.path)
+		info, err := x.existingDirectory(dir.path)
 		if err != nil {
 			return nil, err
-		}
-		if !info.IsDir() {
-			return nil, fmt.Errorf("%s is in the way of a directory: move it, or choose an empty target", dir.path)
 		}
 		if err := x.root.Chmod(dir.path, info.Mode()|0o700); err != nil {
 			return nil, err
@@ -246,13 +249,21 @@ func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
 	return dir, err
 }
 
+func (x *Extraction) existingDirectory(name string) (fs.FileInfo, error) {
+	info, err := x.root.Lstat(name)
+	if err == nil && !info.IsDir() {
+		err = fmt.Errorf("%s is in the way of a directory: move it, or choose an empty target", name)
+	}
+	return info, err
+}
+
 // finishDirectories sets attributes last, and children's first, since writing
 // in a directory changes its time and its mode may forbid writing. It makes their names durable.
 func (x *Extraction) finishDirectories(dirs []*directory) {
 	for _, dir := range slices.Backward(dirs) {
 		f, err := x.root.OpenFile(dir.path, os.O_RDONLY|neverBlock, 0)
 		if err != nil {
-			x.failures.Add(err)
+			x.failIn(dir, err)
 			continue
 		}
 		if dir.item != nil {
@@ -262,7 +273,10 @@ func (x *Extraction) finishDirectories(dirs []*directory) {
 			}
 		}
 		if err := cmp.Or(syncDir(f), f.Close()); err != nil {
-			x.failures.Add(err)
+			x.failIn(dir, err)
+			continue
+		} else if dir.unit != nil {
+			dir.unit.written = append(dir.unit.written, dir.placed...)
 			continue
 		}
 		for _, it := range dir.placed {
@@ -293,7 +307,7 @@ func (x *Extraction) writeLeaves(leaves <-chan leaf) {
 			err = withNewer(l, func(l leaf) error { return x.writeLeaf(open, l) })
 		}
 		if err != nil {
-			x.failures.Add(fmt.Errorf("%s: %w", filepath.Join(l.dir.path, l.name), pathless(err)))
+			x.failIn(l.dir, fmt.Errorf("%s: %w", l.dir.shownPath(l.name), pathless(err)))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -176,7 +177,7 @@ type Sink struct {
 // were items of other kinds.
 func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Result, error) {
 	r, top := NewTarReader(stream), path.Join(top, ".")
-	var skipped Failures
+	var skipped omissions
 	first, err := r.nextForImport(top, &skipped)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return files.Result{}, err
@@ -211,6 +212,9 @@ func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Res
 	}
 	result, err := s.Folder.Import(ctx, func(yield func(files.Item, error) bool) {
 		for it, err := range items {
+			if at := it.Path; it.Unit != nil {
+				it.Unit.Lacks = func() bool { return skipped.under(at) }
+			}
 			if (err != nil || s.admits(top, &it)) && !yield(it, err) {
 				return
 			}
@@ -218,6 +222,8 @@ func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Res
 	})
 	if others := skipped.Err(); err == nil && others != nil {
 		err = fmt.Errorf("%w: %w (the rest is saved)", ErrBadStream, others)
+	} else if others != nil {
+		err = fmt.Errorf("%w; %w", others, err)
 	}
 	return result, err
 }
@@ -233,7 +239,17 @@ func (s Sink) admits(top string, item *files.Item) bool {
 	return s.Admit == nil || s.Admit(cmp.Or(name, "."), item)
 }
 
-func (r *TarReader) nextForImport(top string, skipped *Failures) (files.Item, error) {
+// omissions are the items that an import leaves out. misdated has the paths of those that the folder may have had.
+type omissions struct {
+	Failures
+	misdated []string
+}
+
+func (o *omissions) under(dir string) bool {
+	return slices.ContainsFunc(o.misdated, func(at string) bool { return strings.HasPrefix(at+"/", dir+"/") })
+}
+
+func (r *TarReader) nextForImport(top string, skipped *omissions) (files.Item, error) {
 	for {
 		switch it, err := r.Next(); {
 		case err != nil:
@@ -248,6 +264,9 @@ func (r *TarReader) nextForImport(top string, skipped *Failures) (files.Item, er
 				return files.Item{}, fmt.Errorf("%w: %w", ErrBadStream, err)
 			}
 			skipped.Add(err)
+			if skipped.misdated = append(skipped.misdated, path.Join(top, it.Path)); it.Unit != unit.None {
+				return it.forImport(top, nil), nil // Otherwise its files would be saved one by one.
+			}
 		default:
 			return it.forImport(top, r.Body()), nil
 		}

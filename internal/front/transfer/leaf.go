@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// tempName matches the name that a file has until it is whole. One that a killed get leaves is never put.
+// tempName matches the name that a file or a unit has until it is whole. One that a killed get leaves is never put.
 var tempName = regexp.MustCompile(`^\.lockbox-[A-Z2-7]{26}$|\.tmp-10cb0c5-[0-9a-f]{24}$`)
 
 // tempFor returns a name that a mount takes for a working copy of another, and so ignores if it would ignore that.
@@ -45,12 +45,7 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	if err == nil && l.dir.before[l.name] {
 		err = dir.Rename(temp, l.name)
 	} else if err == nil {
-		l.name, err = x.claim(l, func(name string) error {
-			if _, err := dir.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
-				return cmp.Or(err, fs.ErrExist)
-			}
-			return dir.Rename(temp, name)
-		})
+		l.name, err = x.claim(l, func(name string) error { return renameIfFree(dir, temp, name) })
 	}
 	if err != nil {
 		_ = dir.Remove(temp) // It may never have been made.
@@ -59,6 +54,13 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	x.Files.Add(1)
 	x.placed(l)
 	return nil
+}
+
+func renameIfFree(dir *os.Root, from, to string) error {
+	if _, err := dir.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return dir.Rename(from, to)
 }
 
 func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 
 	"lockbox/internal/rules/localname"
@@ -58,7 +57,7 @@ func (x *Extraction) claim(l leaf, create func(name string) error) (string, erro
 	}
 	if err == nil && name != l.own {
 		x.Warn(fmt.Sprintf("this disk cannot hold the name %s, so it is written as %s, which put turns back",
-			filepath.Join(l.dir.path, l.own), name))
+			l.dir.shownPath(l.own), name))
 	}
 	return name, err
 }

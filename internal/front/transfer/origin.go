@@ -11,15 +11,18 @@ import (
 	"strings"
 
 	"lockbox/internal/rules/localname"
+	"lockbox/internal/rules/unit"
 )
 
 // An Origin is the place in the folder that a local tree is got from or put to. Paths are as in Item.
-// It is asked only about names that a disk may have respelt, and aliases that were cut short.
+// Names and Had are asked only about names that a disk may have respelt, and aliases that were cut short.
 type Origin interface {
 	// Names lists a directory, which need not exist.
 	Names(dir string) ([]string, error)
 	// Had reports whether an entry has been got to this local tree, or put from it.
 	Had(name string) (bool, error)
+	// Kind returns that of the unit which the tree is a copy of, if only its name in the folder says so.
+	Kind() (unit.Kind, error)
 }
 
 // A naming says what the entries of a local directory are called in the folder.

@@ -32,7 +32,7 @@ func TestRulesAreNeverSkippedForTheirTime(t *testing.T) {
 	must(t, w.WriteHeader(&tar.Header{Name: ".lockboxignore", Mode: 0o644, ModTime: time.Date(2300, 1, 1, 0, 0, 0, 0, time.UTC)}))
 	must(t, w.WriteHeader(&tar.Header{Name: ".env", Mode: 0o644, ModTime: time.Unix(1e9, 0)}))
 	must(t, w.Close())
-	if it, err := NewTarReader(&stream).nextForImport("t", new(Failures)); !errors.Is(err, ErrBadStream) {
+	if it, err := NewTarReader(&stream).nextForImport("t", new(omissions)); !errors.Is(err, ErrBadStream) {
 		t.Errorf("the stream goes on with %q, %v", it.Path, err)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -44,12 +43,13 @@ func ScanExcept(top string, origin Origin, refuse func(local string) error) Tree
 		early := map[string]bool{} // the items that have gone ahead, as rules
 		var whole *Item            // the unit that is being visited
 		var inForce *localRules
+		var in store
 		var visit func(local, name string, kind fs.FileMode) error
 		visit = func(local, name string, kind fs.FileMode) error {
-			inUnit, ruled := whole != nil, inForce
-			if inUnit && whole.Unit.Use(strings.TrimPrefix(name, whole.Path+"/")).Scratch {
+			inUnit, ruled, around := whole != nil, inForce, in
+			if in.use(name).Scratch {
 				return nil
-			} else if early[name] && !inUnit || !kind.IsDir() && tempName.MatchString(path.Base(name)) {
+			} else if early[name] && !inUnit || tempName.MatchString(path.Base(name)) {
 				return nil
 			} else if !kind.IsDir() {
 				return later(func() *Item {
@@ -67,9 +67,18 @@ func ScanExcept(top string, origin Origin, refuse func(local string) error) Tree
 				return err
 			}
 			it.CoveredBy = ruled.covering(name, true)
-			defer func() { inForce = ruled }()
+			defer func() { inForce, in = ruled, around }()
+			is := kindOf(local, children)
+			if is == unit.None && name == "." && origin != nil {
+				if is, err = origin.Kind(); err != nil {
+					return err
+				}
+			}
+			if is != unit.None {
+				in = store{name, is}
+			}
 			if it.InUnit = inUnit; !inUnit {
-				it.Unit = kindOf(local, children)
+				it.Unit = is
 			}
 			if it.Unit != unit.None {
 				whole, it.Verify = it, watchUnit(local, it.Unit)

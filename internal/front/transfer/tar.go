@@ -89,6 +89,25 @@ type TarWriter struct {
 // NewTarWriter starts a stream.
 func NewTarWriter(w io.Writer) *TarWriter { return &TarWriter{w, tar.NewWriter(w)} }
 
+// Stream returns a tree as a tar stream, which the caller must close.
+func Stream(tree Tree) io.ReadCloser {
+	r, w := io.Pipe()
+	go func() {
+		archive := NewTarWriter(w)
+		for it, err := range tree {
+			if err == nil {
+				err = archive.WriteItem(it, new(Progress))
+			}
+			if err != nil {
+				w.CloseWithError(err)
+				return
+			}
+		}
+		w.CloseWithError(archive.Close())
+	}()
+	return r
+}
+
 // Close ends the stream.
 func (w *TarWriter) Close() error { return w.archive.Close() }
 

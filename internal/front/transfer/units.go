@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"lockbox/internal/rules/unit"
 )
@@ -31,45 +30,56 @@ func IsUnder(name string, dirs []string) bool {
 type LocalEntry struct {
 	Path string // as in Item
 	fs.FileInfo
-	local string // the same, as the disk spells it
+	within string // its path in the unit, as the disk spells it
+	use    unit.Use
 }
 
-// listUnit returns what is in a local unit, which is top in its tree, apart from scratch.
-func listUnit(origin Origin, local string, top LocalEntry, kind unit.Kind) (entries []LocalEntry, err error) {
-	var visit func(dir, own string) error
-	visit = func(dir, own string) error {
+// A store is the innermost unit around some entries, whose program uses them.
+type store struct {
+	top  string
+	kind unit.Kind
+}
+
+func (s store) use(name string) unit.Use { return s.kind.Use(strings.TrimPrefix(name, s.top+"/")) }
+
+// listUnit returns what is in a local unit, whose path in its tree is top. apart has what stays on its machine.
+func listUnit(origin Origin, local, top string, kind unit.Kind) (entries, apart []LocalEntry, err error) {
+	var visit func(dir, own string, in store) error
+	visit = func(dir, own string, in store) error {
 		local := filepath.Join(local, filepath.FromSlash(dir))
 		children, err := os.ReadDir(local)
 		if err != nil {
 			return err
+		} else if inner := kindOf(local, children); inner != unit.None && dir != "." {
+			in = store{dir, inner}
 		}
 		names, err := newNaming(origin, local, own, namesOf(children))
 		for i := 0; i < len(children) && err == nil; i++ {
-			within := path.Join(dir, children[i].Name())
-			if kind.Use(within).Scratch || children[i].Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
-				continue
-			}
 			name, _ := names.own(children[i].Name()) // One that is unknown counts as a change.
-			e := LocalEntry{Path: path.Join(own, name), local: path.Join(top.local, within)}
-			if e.FileInfo, err = children[i].Info(); err == nil {
+			e := LocalEntry{Path: path.Join(own, name), within: path.Join(dir, children[i].Name())}
+			if e.use = in.use(e.within); tempName.MatchString(children[i].Name()) {
+				continue
+			} else if e.use.Scratch || children[i].Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+				apart = append(apart, e)
+			} else if e.FileInfo, err = children[i].Info(); err == nil {
 				if entries = append(entries, e); e.IsDir() {
-					err = visit(within, e.Path)
+					err = visit(e.within, e.Path, in)
 				}
 			}
 		}
 		return err
 	}
-	err = visit("", top.Path)
-	return entries, err
+	err = visit(".", top, store{".", kind})
+	return entries, apart, err
 }
 
 // watchUnit returns a function that fails if a local unit has changed since.
 func watchUnit(local string, kind unit.Kind) (verify func() error) {
 	describe := func() ([]byte, error) {
-		entries, err := listUnit(nil, local, LocalEntry{}, kind)
+		entries, _, err := listUnit(nil, local, ".", kind)
 		sum := sha256.New()
 		for _, e := range entries {
-			if fmt.Fprintf(sum, "%q", e.Path); !e.IsDir() && !kind.Use(e.Path).Look {
+			if fmt.Fprintf(sum, "%q", e.Path); !e.IsDir() && !e.use.Look {
 				fmt.Fprintln(sum, e.Size(), e.ModTime().UnixNano())
 			}
 		}
@@ -83,63 +93,5 @@ func watchUnit(local string, kind unit.Kind) (verify func() error) {
 			return fmt.Errorf("%s: %w", local, errChanged)
 		}
 		return err
-	}
-}
-
-// makeWayForUnit is called before a unit is written to a directory that is there. What is in that must
-// not mix with it. If the folder has had it all, what is not written again is deleted at the end.
-// Otherwise it is all moved to a new directory beside.
-func (x *Extraction) makeWayForUnit(dir *directory, kind unit.Kind) error {
-	if kind == unit.None || len(dir.before) == 0 {
-		return nil
-	}
-	local, err := filepath.Abs(filepath.Join(x.root.Name(), dir.path))
-	if err != nil {
-		return err
-	}
-	old, err := listUnit(x.Origin, local, LocalEntry{Path: dir.own, local: filepath.ToSlash(dir.path)}, kind)
-	if err != nil || old == nil {
-		return err
-	}
-	if x.Untouched != nil && x.Untouched(slices.DeleteFunc(slices.Clone(old), LocalEntry.IsDir)) {
-		x.stale = append(x.stale, old...)
-		return nil
-	}
-	aside := local + " (conflict from get " + time.Now().Format("2006-01-02 150405.000") + ")"
-	err = os.Mkdir(aside, 0o700)
-	for name := range dir.before {
-		if err == nil {
-			err = os.Rename(filepath.Join(local, name), filepath.Join(aside, name))
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%s has changes that the folder lacks, and they cannot be moved aside: %w", local, err)
-	}
-	if dir.before, dir.called = nil, nil; x.Warn != nil {
-		x.Warn(fmt.Sprintf("%s had changes that the folder lacks, and is now %s", local, aside))
-	}
-	for _, e := range old {
-		x.noteRemoved(e.Path)
-	}
-	return nil
-}
-
-// removeStale deletes what the units had, and the tree has not.
-func (x *Extraction) removeStale(listed map[string]bool) {
-	for _, e := range slices.Backward(x.stale) {
-		if listed[e.local] {
-			continue
-		}
-		if err := x.root.RemoveAll(filepath.FromSlash(e.local)); err != nil {
-			x.failures.Add(err)
-		} else {
-			x.noteRemoved(e.Path)
-		}
-	}
-}
-
-func (x *Extraction) noteRemoved(name string) {
-	if x.Removed != nil {
-		x.Removed(name)
 	}
 }

@@ -55,9 +55,12 @@ func (p *Plan) PutUnit(at string, entries []UnitEntry, by circle.DeviceID, repla
 		own, _ := old.top.own()
 		stamp.Line, stamp.Family, stamp.Copies = old.tip.Line, old.family(), old.tip.Copies+1
 		stamp.Size = uint64(len(entries))
-		s.top.Name, stand = own.Name, old.stand()
+		if s.top.Name, stand.Time = own.Name, max(stand.Time, old.stand().Time); old.alias != "" { // A conflict copy stays one.
+			stand = old.stand()
+		}
 	} else if old != nil {
 		stand.Time = max(stand.Time, old.stand().Time+1)
+		p.credit(old)
 	}
 	stamp.Line = stamp.Line.Next(unit.Writer(by, stamp.Unit), wholeTag(stamp.Unit))
 	for i := range entries[1:] {
@@ -65,6 +68,19 @@ func (p *Plan) PutUnit(at string, entries []UnitEntry, by circle.DeviceID, repla
 		s.members = append(s.members, member{path: e.Path, meta: e.Meta(p.now), key: e.Key})
 	}
 	return p.copyState(s, stamp, stand)
+}
+
+// credit has a unit that is about to become a conflict copy named for the device that changed it last.
+// With rivals it does not, since a new version of its directory would make their names real.
+func (p *Plan) credit(u *unitDir) {
+	stand := u.stand()
+	if !u.stamped() || !u.top.exists() || u.rivals != nil || stand.Author == u.by.author || u.tip.Size > 0 {
+		return
+	}
+	m, _ := u.top.own()
+	stand.Author = u.by.author
+	m.SetOrigin(&Origin{Author: stand.Author, Time: stand.Time, Stand: &stand})
+	p.draft(&m, u.top.heads)
 }
 
 // wholeTag is the tag of the change with which PutUnit makes a directory.

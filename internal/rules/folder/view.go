@@ -67,6 +67,7 @@ func (g group) entry(path string) Entry {
 	if d.unit != nil && d.unit.alias != "" {
 		own, _ := d.own()
 		e.ConflictOf = strings.TrimSuffix(path, d.name) + own.Name
+		e.Author = d.unit.stand().Author // as in its name: whoever has made the copy is no matter
 	}
 	return e
 }

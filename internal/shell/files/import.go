@@ -80,6 +80,9 @@ func (f *Folder) importAll(ctx context.Context, items iter.Seq2[Item, error]) (R
 		if readErr = cmp.Or(err, im.ctx.Err()); readErr == nil {
 			if readErr = pathError("save", item.Path, split.add(item)); errors.Is(readErr, syscall.ENOTDIR) {
 				readErr = misfits.add(item.Path, readErr)
+				if u := split.unitAt(item.Path); u != nil {
+					u.misfit = true
+				}
 			}
 		}
 		if readErr != nil {
@@ -90,6 +93,12 @@ func (f *Folder) importAll(ctx context.Context, items iter.Seq2[Item, error]) (R
 		readErr = im.saveUnits(f)
 	}
 	im.units.close()
+	if own := split.ignores; own != nil {
+		if own.drain(); cmp.Or(readErr, im.err, own.err) == nil {
+			readErr = own.saveUnits(f)
+		}
+		own.units.close()
+	}
 	ignoredErr := split.finish(&im.res)
 	return im.res, cmp.Or(im.err, ignoredErr, readErr, misfits.err())
 }
@@ -156,6 +165,11 @@ func (im *importer) add(item Item) error {
 	b := im.open
 	p := pending{path: item.Path, dir: item.Kind == folder.Dir, write: folder.Write{Attrs: item.Attrs, UnlessSame: true}, small: true}
 	p.copyOf, p.choose, p.review, p.done = item.CopyOf, item.Choose, item.Review, item.Done
+	if im.l.ignoredBy != nil {
+		if item.unit = im.units.claim(&item); item.unit != nil && item.Unit != nil {
+			item.Unit.Ignored = true
+		}
+	}
 	p.unit, p.original = item.unit, im.units.find(item.CopyOf)
 	switch {
 	case item.sealed != nil:

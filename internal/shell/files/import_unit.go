@@ -3,11 +3,13 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
@@ -22,9 +24,14 @@ type WholeUnit struct {
 	Kind unit.Kind
 	// Choose, if set, is shown what is under the directory and what is to be, by their paths in the folder.
 	// now is nil if there is no such directory. It returns Replace, KeepBoth or Drop, and may be asked again.
+	// It may change the attributes in next.
 	Choose func(now, next map[string]*Entry) Choice
 	// Done, if set, is called once the last choice has been followed.
 	Done func()
+	// Lacks, if set, is asked at the end whether an item has been left out. Nothing of the unit is saved then.
+	Lacks func() bool
+	// Ignored is set by the import if the unit stays on this device.
+	Ignored bool
 }
 
 // TakesWhole reports whether a unit can be imported whole at path. That is not so inside another
@@ -42,9 +49,10 @@ type unitImports struct {
 }
 
 type unitImport struct {
-	WholeUnit
+	*WholeUnit
 	top     string
 	entries map[string]folder.UnitEntry
+	misfit  bool // One of its items has found no place.
 }
 
 // find returns the unit that a path is in, or nil.
@@ -55,6 +63,15 @@ func (us *unitImports) find(at string) *unitImport {
 		}
 	}
 	return nil
+}
+
+// unitAt returns the unit, synced or ignored, that a path is in, or nil.
+func (s *splitImport) unitAt(at string) *unitImport {
+	u := s.shares.units.find(at)
+	if u == nil && s.ignores != nil {
+		u = s.ignores.units.find(at)
+	}
+	return u
 }
 
 // surround reports whether litter at a path is in one of the units, or in the working tree of one.
@@ -71,11 +88,13 @@ func (us *unitImports) surround(at string) bool {
 	return us.find(at) != nil
 }
 
-// claim returns the unit that an item is in or begins, or nil.
+// claim returns the unit that an item is in or begins, or nil. One that has followed a rename is no part of a unit at its source.
 func (us *unitImports) claim(item *Item) *unitImport {
 	u := us.find(item.Path)
-	if u == nil && item.Unit != nil {
-		u = &unitImport{*item.Unit, item.Path, map[string]folder.UnitEntry{}}
+	if item.Alone {
+		return nil
+	} else if u == nil && item.Unit != nil {
+		u = &unitImport{WholeUnit: item.Unit, top: item.Path, entries: map[string]folder.UnitEntry{}}
 		if us.tops == nil {
 			us.tops = map[string]*unitImport{}
 		}
@@ -115,13 +134,18 @@ func (us *unitImports) fillCopy(p *pending) {
 	}
 }
 
+var errUnitLacks = fmt.Errorf("it is left as it was, since one of its files cannot be saved: %w", syscall.EINVAL)
+
 // saveUnits is called once the importer has been drained.
 func (im *importer) saveUnits(f *Folder) error {
 	for _, top := range slices.Sorted(maps.Keys(im.units.tops)) {
 		u, err := im.units.tops[top], errUnitBusy
+		if u.misfit || u.Lacks != nil && u.Lacks() {
+			err = errUnitLacks
+		}
 		for try := 0; try < unitTries && errors.Is(err, errUnitBusy); try++ {
 			var res Result
-			res, err = u.save(im.ctx, f)
+			res, err = u.save(im.ctx, f, im.l)
 			im.res.add(&res)
 		}
 		if err == nil && u.Done != nil {
@@ -154,9 +178,12 @@ func (u *unitImport) sorted() (entries []folder.UnitEntry) {
 	return entries
 }
 
-// present returns what the folder has under the top, apart from ignored files, and its state.
-func (u *unitImport) present(ctx context.Context, f *Folder) (now map[string]*Entry, state unit.Stamp, err error) {
-	top, err := f.shared.stat(u.top)
+// present returns what a layer has under the top, and its state.
+func (u *unitImport) present(ctx context.Context, f *Folder, l *layer) (now map[string]*Entry, state unit.Stamp, err error) {
+	top, err := l.stat(u.top)
+	if u.Ignored && err == nil {
+		top, err = f.Stat(ctx, u.top) // A walk needs the id under which the folder shows it.
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, replica.ErrCatchingUp) || err == nil && !top.IsDir() {
 		return nil, state, nil
 	} else if err != nil {
@@ -165,7 +192,7 @@ func (u *unitImport) present(ctx context.Context, f *Folder) (now map[string]*En
 	entries, state, err := f.listUnit(ctx, &top)
 	now = make(map[string]*Entry, len(entries))
 	for i := range entries {
-		if !entries[i].Ignored {
+		if entries[i].Ignored == u.Ignored {
 			now[entries[i].Path] = &entries[i]
 		}
 	}
@@ -182,7 +209,14 @@ func (u *unitImport) choose(now map[string]*Entry, entries []folder.UnitEntry) C
 		at := u.top + "/" + e.Path
 		next[at] = &Entry{Meta: e.Meta(0), Path: at}
 	}
-	return u.Choose(now, next)
+	choice := u.Choose(now, next)
+	for i := range entries[1:] {
+		e := &entries[1+i]
+		chosen := next[u.top+"/"+e.Path]
+		e.Attrs = Attrs{Mode: &chosen.Mode, MTime: &chosen.MTime, Xattrs: map[string][]byte{}}
+		maps.Copy(e.Xattrs, chosen.Xattrs())
+	}
+	return choice
 }
 
 func (u *unitImport) findMeanings(f *Folder, now map[string]*Entry, entries []folder.UnitEntry) {
@@ -200,9 +234,9 @@ func (u *unitImport) findMeanings(f *Folder, now map[string]*Entry, entries []fo
 // one. They enter the folder in one step, where a new directory does so bit by bit.
 const maxInPlace = 256
 
-func (u *unitImport) save(ctx context.Context, f *Folder) (Result, error) {
+func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, error) {
 	entries := u.sorted()
-	now, state, err := u.present(ctx, f)
+	now, state, err := u.present(ctx, f, l)
 	if err != nil {
 		return Result{}, err
 	}
@@ -214,7 +248,7 @@ func (u *unitImport) save(ctx context.Context, f *Folder) (Result, error) {
 	d := u.compare(now, entries)
 	small := len(d.written)+len(d.removed) <= max(maxInPlace, len(entries)/8)
 	inPlace := now != nil && choice == Replace && !d.clash && small
-	res, err := f.shared.apply(lane.Bulk, "", func(p *folder.Plan) error {
+	res, err := l.apply(lane.Bulk, "", func(p *folder.Plan) error {
 		if current, _ := p.UnitState(u.top); now != nil && !sameState(current, state) {
 			return errUnitBusy
 		} else if !inPlace {

@@ -42,6 +42,10 @@ func (f *Folder) KindOf(dir *Entry) unit.Kind {
 func (f *Folder) unitState(dir *Entry) (state unit.Stamp, kind unit.Kind) {
 	if dir.IsDir() && !dir.Ignored {
 		_ = f.shared.r.View(func(t *folder.Tree) { state, kind = t.At(dir.Dir).UnitState("") }) // as above
+	} else if dir.IsDir() {
+		l, done := f.In(dir.Dir).holder("")
+		defer done()
+		_ = l.r.View(func(t *folder.Tree) { state, kind = t.At(l.dir).UnitState("") }) // as above
 	}
 	return state, kind
 }

@@ -1,0 +1,102 @@
+package checkout
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"path"
+	"slices"
+	"time"
+
+	"lockbox/internal/front/transfer"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
+	"lockbox/internal/shell/files"
+)
+
+// coarsestTime is how far a disk may round a file's time, as FAT does.
+const coarsestTime = 2 * time.Second
+
+func aboutAsOld(a, b *files.Entry) bool { return time.Duration(a.MTime-b.MTime).Abs() <= coarsestTime }
+
+// keepsAttrs reports whether a local entry has the mode and attributes that it was noted with. now is the folder's.
+func (l *Ledger) keepsAttrs(base *note, local, now *files.Entry) bool {
+	return local.Kind == folder.Symlink || l.startedWith(base, local, now) == l.outlineOf(local.Mode, local.Xattrs())
+}
+
+// Had reports whether an entry of a checkout has been got or put.
+func (l *Ledger) Had(local, top, name string) (bool, error) {
+	k := l.key(path.Join(local, name), clean(path.Join(top, name)))
+	n, _, _, err := l.find(keys{k, k})
+	return n.state != state{}, err
+}
+
+// WasGot reports whether a checkout has come from the folder.
+func (l *Ledger) WasGot(local, top string) (bool, error) {
+	k := l.key(path.Clean(local), clean(top))
+	n, _, _, err := l.find(keys{k, k})
+	return n.got, err
+}
+
+// Untouched reports whether a part of the checkout of top, given as a tar stream, has nothing that the folder has never had.
+// withAttrs says that its disk keeps modes and attributes.
+func (p *Put) Untouched(ctx context.Context, top string, stream io.Reader, withAttrs bool) (bool, error) {
+	for r := transfer.NewTarReader(stream); ; {
+		it, err := r.Next()
+		if errors.Is(err, io.EOF) && !errors.Is(err, transfer.ErrBadStream) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		} else if it.Mode.IsDir() {
+			continue
+		}
+		local, meaning, err := p.Ledger.measure(it, r.Body())
+		if err != nil {
+			return false, err
+		}
+		local.Path = clean(path.Join(top, it.Path))
+		k := p.Ledger.key(path.Join(p.Local, it.Path), local.Path)
+		base, own, _, err := p.Ledger.find(keys{k, k})
+		if err != nil {
+			return false, err
+		} else if own && p.Ledger.stateOf(local).content() == base.content() && p.Ledger.keepsAttrs(&base, local, local) {
+			continue
+		} else if own && meaning != "" {
+			if was := p.versionOf(ctx, local.Path, base); was != nil && p.Folder.MeaningOf(&was.Meta) == meaning {
+				continue
+			}
+		}
+		if !p.isVersion(ctx, local, withAttrs) {
+			return false, nil
+		}
+	}
+}
+
+// measure describes a local file or link as the folder would. Only a file that looks rewrite has a meaning.
+func (l *Ledger) measure(it *transfer.Item, body io.Reader) (e *files.Entry, meaning unit.Meaning, err error) {
+	e = &files.Entry{Meta: folder.Meta{
+		Kind: folder.Symlink, Mode: uint32(it.Mode.Perm()), MTime: it.MTime.UnixNano(), Extra: &folder.Extra{Target: it.Target, Xattrs: it.Xattrs},
+	}}
+	if !it.Mode.IsRegular() {
+		return e, "", nil
+	}
+	var data bytes.Buffer
+	if it.Size <= unit.MaxMeaningBytes {
+		body = io.TeeReader(body, &data)
+	}
+	e.Kind = folder.File
+	e.Content, err = l.codecs[l.era].Measure(body)
+	return e, unit.MeaningOf(path.Base(it.Path), data.Bytes()), err
+}
+
+// isVersion reports whether a local file is just as some version of its path would have been written out. That needs no
+// note, of which an export leaves none.
+func (p *Put) isVersion(ctx context.Context, local *files.Entry, withAttrs bool) bool {
+	history, _ := p.Folder.History().Of(ctx, local.Path) // With none, it is no version.
+	ours := p.Ledger.stateOf(local)
+	return slices.ContainsFunc(history, func(r folder.Revision) bool {
+		theirs := p.Ledger.stateOf(&r.Entry)
+		return theirs.content() == ours.content() && (r.Current || aboutAsOld(&r.Entry, local)) && (!withAttrs || theirs.attrs() == ours.attrs())
+	})
+}
