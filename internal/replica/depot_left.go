@@ -35,6 +35,8 @@ type LeftChange struct {
 	Path         string
 	Deleted, Dir bool
 	Size         int64
+	// Takes has the other paths, as they are here, from which it moves or deletes something.
+	Takes []string
 }
 
 // leftIn returns what only a removed device's parcel has.
@@ -236,7 +238,9 @@ func (r *Replica) LeftBy(ctx context.Context, id circle.DeviceID) (changes []Lef
 			left.Remove(v.Dot)
 		}
 		for _, v := range slices.AppendSeq(versions, r.each(left)) { // Of these, only the content is left.
-			changes = append(changes, names.describe(v))
+			change := names.describe(v)
+			change.Takes = names.taken(v, change.Path)
+			changes = append(changes, change)
 			left.Remove(v.Dot)
 			r.mu.Pace()
 		}
@@ -260,6 +264,29 @@ type leftNames struct {
 	tree     *folder.Tree
 	versions map[causal.Dot]*folder.Version
 	dirs     map[folder.DirID]*folder.Version
+}
+
+// taken returns the paths, other than its own, that v's file and all that it replaces have here.
+func (n *leftNames) taken(v *folder.Version, own string) (paths []string) {
+	add := func(m *folder.Meta) {
+		names := n.tree.NamesOf(m.File)
+		if m.Kind == folder.Dir {
+			names = []folder.Link{{Parent: m.Dir}}
+		}
+		for _, at := range names {
+			if dir, shown, _ := n.tree.DirPath(at.Parent); shown && m.Kind != folder.Deleted && path.Join(dir, at.Name) != own {
+				paths = append(paths, path.Join(dir, at.Name))
+			}
+		}
+	}
+	add(&v.Meta)
+	for _, ref := range v.Replaces {
+		if old := cmp.Or(n.versions[ref.Dot], n.tree.Named(ref)); old != nil {
+			add(&old.Meta)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
 
 func (n *leftNames) describe(v *folder.Version) LeftChange {

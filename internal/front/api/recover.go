@@ -53,6 +53,8 @@ type LeftChange struct {
 	// Type is "file", "dir" or "deleted".
 	Type string `json:"type"`
 	Size int64  `json:"size"`
+	// Takes has the other paths from which it moves or deletes something.
+	Takes []string `json:"takes,omitempty"`
 }
 
 // ExactPath returns the path byte for byte.
@@ -84,7 +86,7 @@ func (c *Client) Discard(ctx context.Context, l Legacy) (Legacy, error) {
 }
 
 func describeLeft(c replica.LeftChange) LeftChange {
-	described := LeftChange{Time: c.Time, Path: c.Path, Type: "file", Size: c.Size}
+	described := LeftChange{Time: c.Time, Path: c.Path, Type: "file", Size: c.Size, Takes: c.Takes}
 	if !utf8.ValidString(c.Path) {
 		described.RawPath = []byte(c.Path)
 	}

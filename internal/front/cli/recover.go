@@ -62,16 +62,19 @@ func (c *recoverCmd) Run(ctx context.Context, e *env, client *api.Client) (err e
 }
 
 func listLegacy(e *env, left api.Legacy) {
-	rows, show := make([][]string, len(left.Changes)), pathPrinter()
-	for i, c := range left.Changes {
+	rows, show := make([][]string, 0, len(left.Changes)), pathPrinter()
+	for _, c := range left.Changes {
 		what := c.Type
 		if c.Type == "file" {
 			what = text.Bytes(c.Size)
 		}
-		rows[i] = []string{localTime(c.Time), what, show(c.ExactPath())}
+		rows = append(rows, []string{localTime(c.Time), what, show(c.ExactPath())})
+		for _, path := range c.Takes {
+			rows = append(rows, []string{"", "takes away", show(path)})
+		}
 	}
 	e.table(nil, rows)
-	switch count := text.Count(len(rows), "change"); {
+	switch count := text.Count(len(left.Changes), "change"); {
 	case left.Later > 0:
 		e.printf("%s left %s dated before that time, and %d after.", left.Device.Label, count, left.Later)
 	case len(rows) == 0:
