@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
@@ -131,12 +132,34 @@ func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.
 	if ending != nil && founded <= ending.Time && (lost || closed != nil && founded > 0) {
 		return nil
 	}
-	err := cmp.Or(s.register.CheckEnded(first), s.register.CheckNew(first, time.Now(), v == sure && !lost))
+	err := cmp.Or(s.register.CheckEnded(first), s.register.CheckNew(first, time.Now(), v == sure && !lost), s.checkIssuer(first, v))
 	if err == nil {
 		return nil
 	}
 	s.log.Warn("refused a new circle", "user", first.Enrolment().Name, "device", d.device.String(), "err", err)
 	return cmp.Or(closed, wire.Refuse(wire.Denied, err.Error()))
+}
+
+// checkIssuer refuses a new circle whose enrolment no hub had heard of when its admin was revoked. A hub that
+// has lost its disk since, or is not sure of its fellows, cannot tell that from an old circle.
+func (s *server) checkIssuer(first *circle.Log, v verdict) error {
+	user := first.Enrolment()
+	if user == nil || v != sure || s.register.Entry(user).By != "" {
+		return nil
+	}
+	changes := s.register.Changes()
+	i := slices.IndexFunc(changes, func(n *org.Notice) bool { return slices.Contains(n.List.RevokedAdmins(), user.Issuer.Key) })
+	if _, since := s.memory.Since(); i < 0 || changes[i].Time < since {
+		return nil
+	} else if slices.ContainsFunc(s.register.Entries(user.Name), func(e register.Entry) bool { return e.Time > changes[i].Time && e.Open(time.Now()) && !s.hasFounded(e) }) {
+		return nil // An admin has enrolled the user again, as the refusal asks.
+	}
+	return fmt.Errorf("this circle's enrolment is by %q, who was revoked before a hub had heard of it: ask an admin to enrol you again", user.Issuer.Name)
+}
+
+// hasFounded reports whether this hub has a circle of an enrolment.
+func (s *server) hasFounded(e register.Entry) bool {
+	return slices.ContainsFunc(s.store.users.circlesOf(e.Name), func(r *room) bool { return r.dossier().Log.Enrolment().Key == e.Key })
 }
 
 // barred refuses a member of a circle that got in at a hub which had not heard

@@ -1,0 +1,36 @@
+package admin_test
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
+	"lockbox/test/hubtest"
+)
+
+func TestARevokedAdminFoundsNoCircle(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		var key []byte
+		o.Check(o.Admin.Colleagues.Add("sam", func(file []byte) error { key = file; return nil }))
+		home := o.Config(t.TempDir())
+		home.Network = o.Host("sam")
+		sam := o.Keep(admin.Accept(home, key))
+		announced := must.Get(sam.Staff.Enrol("bob"))
+		if unheard := sam.Operator.Announce(t.Context()); unheard != nil {
+			t.Fatal(unheard)
+		}
+		o.Cut("sam", "hub1", "hub2", "hub3")
+		o.Pass(5 * time.Second)
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		o.Pass(5 * time.Second)
+		wantConnected(t, found(o, "pc", announced), found(o, "desk", enrol(t, o, "ann", time.Hour)))
+		late := found(o, "laptop", must.Get(sam.Staff.Enrol("ann")))
+		wantRefused(t, late, "revoked before a hub had heard")
+
+		enrol(t, o, "ann", time.Hour) // It may have been written honestly, with no hub in reach.
+		late.Stop()
+		o.Start(late)
+		wantConnected(t, late)
+	})
+}
