@@ -3,7 +3,10 @@ package admin
 // A circle keeps the name under which it was founded, so one person may have several.
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/fleet/hub/register"
@@ -35,6 +38,27 @@ func (st *Staff) Name(people ...[]org.Enrollee) error {
 
 // NamesOf returns the names that Name has entered for a person, and for nobody else since.
 func (st *Staff) NamesOf(person org.Key) []string { return st.self.register.NamesOf(person) }
+
+// OtherNames returns those that a directory also gives to a user, and under which they have never been offboarded.
+func (st *Staff) OtherNames(user string) []string {
+	return slices.DeleteFunc(st.self.register.Aliases(user), func(name string) bool {
+		last, _ := st.lastOffboarding(name)
+		return last != nil
+	})
+}
+
+// ErrOtherName means that an offboarding is done, but that its person is still enrolled under another name.
+// That is not offboarded along with it, since an admin may be freeing a former name of someone who stays.
+var ErrOtherName = errors.New("devices under another name are NOT evicted")
+
+// enrolledAs fails if a user is enrolled under another name.
+func (st *Staff) enrolledAs(user string) error {
+	names := slices.DeleteFunc(st.OtherNames(user), func(name string) bool { return !st.IsEnrolled(name) })
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the directory knows %s also as %s, so if they have left, offboard that too", ErrOtherName, user, strings.Join(names, " and "))
+}
 
 // formerNames returns the other names under which a user may have a circle, going by the directory and by their account's
 // sign-ons. It sets apart those under which they were offboarded, which may be someone else's by now.

@@ -121,8 +121,11 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	}
 	views, partial := found.views, found.partial
 	entries, endings := st.self.register.Entries(user), st.self.register.Endings(user)
+	elsewhere := st.enrolledAs(user)
 	switch {
 	case len(views)+len(entries)+len(endings) > 0:
+	case elsewhere != nil:
+		return nil, fmt.Errorf("%q: %w, and %s", user, errStranger, elsewhere.Error())
 	case partial != nil:
 		return nil, fmt.Errorf("user %q was not found, but %w", user, partial)
 	default:
@@ -151,7 +154,9 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
 		}
 	}
-	l.Consequences = offboardingConsequences(l.Devices)
+	if l.Consequences = offboardingConsequences(l.Devices); elsewhere != nil {
+		l.Warnings = append(l.Warnings, elsewhere.Error())
+	}
 	return l, nil
 }
 
@@ -185,7 +190,20 @@ func (st *Staff) IsOffboarded(user string) bool {
 // that they have, even one that has joined since the preview. The error is a
 // *Partial, an *Unheard or ErrPending if all is signed but hubs are missing. The
 // notice is a standing order, which closes any other circle of theirs when it turns up.
+// An ErrOtherName also comes when all is signed.
 func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
+	err := st.offboardNames(ctx, leavers)
+	if err != nil && !IsWaiting(err) {
+		return err
+	}
+	var left []error
+	for _, l := range leavers {
+		left = append(left, st.enrolledAs(l.User))
+	}
+	return cmp.Or(errors.Join(left...), err)
+}
+
+func (st *Staff) offboardNames(ctx context.Context, leavers []*Leaver) error {
 	if err := st.reserve(ctx, rowsOfLeavers(leavers)); err != nil {
 		return err
 	}
@@ -315,7 +333,7 @@ func (p *Plan) leavers() (leavers []*Leaver) {
 func (st *Staff) OffboardAll(ctx context.Context, p *Plan) error {
 	err := st.Offboard(ctx, p.leavers()...)
 	for i, o := range p.Outcomes {
-		if o.Result == Planned && (err == nil || IsWaiting(err)) {
+		if o.Result == Planned && (err == nil || IsWaiting(err) || errors.Is(err, ErrOtherName)) {
 			p.Outcomes[i].Result = Done
 		}
 	}

@@ -178,7 +178,7 @@ func (st *Staff) OffboardSuspended(ctx context.Context, turn org.Turn, lastWord 
 		return ErrReprieved
 	} else if err := lastWord(); err != nil {
 		return err
-	} else if err := st.Offboard(ctx, l); !IsWaiting(err) {
+	} else if err := st.offboardNames(ctx, []*Leaver{l}); !IsWaiting(err) {
 		return err
 	}
 	return nil

@@ -40,7 +40,9 @@ func (d *Directory) carryOut(ctx context.Context, p plan) error {
 	var err error
 	room := d.PerHour - len(d.watch.Recent)
 	if len(p.waiting)+len(d.watch.Recent) > 0 {
-		err = d.watch.save()
+		err = d.watch.confirm(d.staff.MayOffboard(1))
+	} else {
+		d.watch.sure = d.watch.Ran // Nobody's grace has been running.
 	}
 	d.mu.Unlock()
 	if err = cmp.Or(err, d.markDone(p.offboarded)); err != nil {

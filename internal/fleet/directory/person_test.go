@@ -2,10 +2,15 @@ package directory_test
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/fleet/directory"
 	"lockbox/test/hubtest"
 )
@@ -67,5 +72,35 @@ func TestFormerNamesOutlastTheServersFiles(t *testing.T) {
 		c.Check(c.addAs("ann.new", "id-ann"))
 		c.Check(c.setActive(false, "ann.new"))
 		c.expect("ann.new:waiting ann:waiting")
+	})
+}
+
+func TestOffboardingOneNameTellsOfTheOther(t *testing.T) {
+	inCompany(t, 1, "ann", func(c *company) {
+		ctx, staff := c.t.Context(), c.Admin.Staff
+		c.Check(c.rename("ann", "ann.new"))
+		if _, err := staff.PreviewOffboarding(ctx, "ann.new"); !strings.Contains(fmt.Sprint(err), "also as ann,") {
+			t.Errorf("with no enrolment under the new name: %v", err)
+		}
+		must.Get(staff.Enrol("ann.new"))
+		c.expectError(staff.Offboard(ctx, must.Get(staff.PreviewOffboarding(ctx, "ann.new"))), admin.ErrOtherName)
+		c.Check(staff.Offboard(ctx, must.Get(staff.PreviewOffboarding(ctx, "ann"))))
+	})
+}
+
+func TestTheGraceStandsStillWhileNoChangeCanBeSaved(t *testing.T) {
+	inCompany(t, 1, "ann", func(c *company) {
+		dir := filepath.Join(c.home, "directory")
+		c.Check(errors.Join(c.setActive(false, "ann"), os.Rename(dir, dir+".away")))
+		if c.setActive(true, "ann") == nil {
+			t.Error("the change is saved")
+		}
+		c.Pass(2 * grace)
+		c.Check(os.Rename(dir+".away", dir))
+		if c.Pass(grace / 2); c.Admin.Staff.IsOffboarded("ann") {
+			t.Error("she is offboarded before the directory can try again")
+		}
+		c.Pass(grace)
+		c.expect("ann:offboarded")
 	})
 }

@@ -59,6 +59,8 @@ func (res result) given(err error) (*result, error) {
 		res.Outcome = done
 	case admin.IsWaiting(err):
 		res.Outcome, res.Message = pending, "It is signed, but too few hubs have it. The server passes it on as they return."
+	case errors.Is(err, admin.ErrOtherName):
+		res.Outcome, res.Message = incomplete, text.OfError(err)
 	case errors.Is(err, admin.ErrUnfinished):
 		res.Outcome, res.Message = pending, text.OfError(err)
 	default:

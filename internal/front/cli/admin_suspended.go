@@ -71,6 +71,9 @@ func (c *adminReinstateCmd) Run(ctx context.Context, e *env) (err error) {
 			} else if !a.Staff.IsSuspended(user) {
 				e.notef("%s has been reinstated already.", user)
 			}
+			for _, other := range a.Staff.OtherNames(user) {
+				named[other] = true
+			}
 		}
 		list = slices.DeleteFunc(list, func(s admin.Suspension) bool {
 			return !named[dossier.Fold(s.User)] && (c.Since == "" || s.Since.Before(since.Truncate(time.Second)))

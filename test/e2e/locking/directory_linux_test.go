@@ -171,3 +171,20 @@ func TestADeviceOfTheLastReleaseIsSuspendedAndReinstated(t *testing.T) {
 	setActive(true)
 	o.unlocks(o.laptop)
 }
+
+func TestReinstatingOneNameReinstatesThePerson(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	server := o.Admin.ServeAPI()
+	users := directoryClient(t, server, server.Token("okta", "scim"))
+	id, setActive := o.provision(users)
+	_, err := users.Replace(t.Context(), id, scimsdk.ReplaceUser{UserName: "ana.new", GivenName: "Ana", FamilyName: "New", Active: true})
+	must(t, err)
+	setActive(false)
+	server.Kill()
+	o.Admin.Run("admin", "reinstate", "ana.new")
+	var list []admin.Suspension
+	if o.Admin.JSON(&list, "admin", "suspended", "--all"); len(list) != 0 {
+		t.Errorf("still suspended: %+v", list)
+	}
+}
