@@ -72,12 +72,35 @@ func request(ctx context.Context, method, path string, query url.Values, body io
 	return req
 }
 
-// send returns a successful response, whose body the caller closes.
+// codeStopped says that the device stopped in the middle of a call.
+const codeStopped = "stopped"
+
+var errUnanswered = errors.New("the device stopped before it answered: see its log, and start it with `lockbox up`")
+
+// send returns a successful response, whose body the caller closes. A device that restarts with new
+// keys ends its calls once it listens for the next, so a question that is cut off is asked again.
 func (c *Client) send(req *http.Request) (*http.Response, error) {
+	resp, err := c.sendOnce(req)
+	for tries := 1; tries < 3 && req.Method == http.MethodGet && wasCutOff(err); tries++ {
+		c.Close()
+		first := err
+		if resp, err = c.sendOnce(req); errors.Is(err, ErrNotRunning) {
+			return nil, first
+		}
+	}
+	return resp, err
+}
+
+func wasCutOff(err error) bool {
+	failure, _ := errors.AsType[*Error](err)
+	return errors.Is(err, errUnanswered) || failure != nil && failure.Code == codeStopped
+}
+
+func (c *Client) sendOnce(req *http.Request) (*http.Response, error) {
 	resp, err := c.RoundTrip(req)
 	switch broken, _ := errors.AsType[*net.OpError](err); {
 	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), broken != nil && broken.Op != "dial":
-		return nil, errors.New("the device stopped before it answered: see its log, and start it with `lockbox up`")
+		return nil, errUnanswered
 	case err != nil:
 		return nil, err
 	case resp.StatusCode < http.StatusMultipleChoices:
