@@ -13,6 +13,7 @@ import (
 func (r *Replica) DialAnswered(member circle.DeviceID, trip time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.contact.Answered(member, r.cfg.Now())
 	if r.catchUp.DialAnswered(member, trip, r.cfg.Now()) && r.book.Peer(member) != nil && !slices.Contains(r.peers.connectedIDs(), member) {
 		r.catchUp.noteNews()
 	}
@@ -23,4 +24,15 @@ func (r *Replica) ExpectsMember() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.catchUp.expectsCall() || r.cfg.Now().Before(r.catchUp.dialsUntil())
+}
+
+// absentIDs returns the other members that have no session.
+func (r *Replica) absentIDs() (absent []circle.DeviceID) {
+	met := r.peers.connectedIDs()
+	for _, p := range r.book.Peers {
+		if !slices.Contains(met, p.ID) {
+			absent = append(absent, p.ID)
+		}
+	}
+	return absent
 }

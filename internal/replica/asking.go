@@ -113,7 +113,7 @@ func (r *Replica) clearSessions() {
 	if !slices.ContainsFunc(p.sessions, (*Session).awaitsClearance) {
 		return
 	}
-	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.connectedIDs()), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && !r.hasHubs()}
+	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.connectedIDs()), Absent: r.absentIDs(), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && !r.hasHubs()}
 	for _, s := range p.sessions {
 		reach.Told += btoi(s.member && s.holdTheirs())
 	}

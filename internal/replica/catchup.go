@@ -115,16 +115,11 @@ func (c *catchUp) Probing() bool {
 
 // dialsUntil returns how long a member that has no session may yet be met, or zero.
 func (c *catchUp) dialsUntil() time.Time {
-	r, met := c.r, c.r.peers.connectedIDs()
+	r := c.r
 	reach := catchup.Reach{
 		Online: len(r.peers.onlineIDs()), Listed: r.peers.present, HasLog: r.log.Len() > 0, Enrolled: r.hasHubs(), Settled: !r.contact.SettledAt.IsZero(),
 	}
-	for _, p := range r.book.Peers {
-		if !slices.Contains(met, p.ID) {
-			reach.Absent = append(reach.Absent, p.ID)
-		}
-	}
-	reach.Collected = r.depot.standsIn()
+	reach.Absent, reach.Collected = r.absentIDs(), r.depot.standsIn()
 	return c.DialsUntil(reach)
 }
 
@@ -175,7 +170,7 @@ func (c *catchUp) summary() []byte {
 // levelWith reports whether a peer's hello has just shown that it has nothing for this
 // device. That is known a round trip before its report is, and gives way to the report.
 func (c *catchUp) levelWith(s *Session) bool {
-	return s.flow != nil && !s.flow.compared && contact.Before(c.r.cfg.Now(), s.levelAt.Add(contact.AskTime))
+	return s.flow != nil && !s.flow.compared && contact.Before(c.r.cfg.Now(), s.levelAt.Add(contact.JustNow))
 }
 
 // review moves on, if it is time.

@@ -175,11 +175,39 @@ func TestNewSessionWaitsForTheDeviceToAskAround(t *testing.T) {
 	n[1].evict(n[2])
 	n[0].put("secret", random(50))
 	w.run(time.Second)
+	w.dialsHang = true
 	w.connect(n[0], n[2])
 	w.run(contact.AskTime / 2)
 	w.connect(n[0], n[1])
 	w.run(time.Second)
 	if sent := n[2].events[EnvelopeAccepted]; sent != 0 || n[1].Status().Files != 1 {
 		t.Errorf("the thief got %d envelopes, and the member %d files", sent, n[1].Status().Files)
+	}
+}
+
+func TestAThiefGetsNothingWhileASlowMemberIsOnItsWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers bool
+		delay   time.Duration
+	}{"far away": {false, 1500 * time.Millisecond}, "frozen": {true, 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newWorld(t, "stale", "b", "thief")
+			for _, node := range n {
+				w.isolate(node)
+			}
+			n[1].evict(n[2])
+			n[0].put("secret", random(50))
+			w.run(time.Second)
+			w.dialsHang = true
+			if w.connect(n[0], n[2]); c.answers {
+				n[0].DialAnswered(n[1].self, time.Millisecond)
+			}
+			w.run(c.delay)
+			w.connect(n[0], n[1])
+			w.run(time.Second)
+			if sent := n[2].events[EnvelopeAccepted]; sent != 0 || n[1].Status().Files != 1 {
+				t.Errorf("the thief got %d envelopes, and the member %d files", sent, n[1].Status().Files)
+			}
+		})
 	}
 }

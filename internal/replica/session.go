@@ -114,7 +114,7 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 		link.Reset()
 		return s
 	}
-	r.contact.Connected(now)
+	r.contact.Connected(slices.ContainsFunc(p.sessions, (*Session).awaitsClearance), now)
 	s.listens = p.takeFirst(peer)
 	p.sessions = append(p.sessions, s)
 	s.logChanged()

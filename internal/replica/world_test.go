@@ -32,6 +32,8 @@ type world struct {
 	pipes []*pipe
 	// others move the frames of other connections, and report whether there were any.
 	others []func() bool
+	// dialsHang leaves every dial to an absent member unanswered.
+	dialsHang bool
 	// unreconciled holds back every node's Reconcile job.
 	unreconciled bool
 	// reading is held by a read that runs the world.
@@ -123,13 +125,29 @@ func (n *node) restart(meddle func()) {
 	n.w.step()
 	meddle()
 	n.open()
+	n.w.dialAround(n, 900*time.Millisecond)
 }
 
 func (w *world) connect(a, b *node) *pipe {
 	p := new(pipe)
 	p.ends = [2]*Session{a.Connect(b.self, p), b.Connect(a.self, p)}
 	w.pipes = append(w.pipes, p)
+	w.dialAround(a, 500*time.Millisecond)
+	w.dialAround(b, 500*time.Millisecond)
 	return p
+}
+
+// dialAround plays a shell's dials to the absent members. They are refused after some time, unless dials hang.
+func (w *world) dialAround(n *node, after time.Duration) {
+	r, refusedAt := n.Replica, w.now.Add(after)
+	w.others = append(w.others, func() bool {
+		if r != nil && r == n.Replica && !w.dialsHang && !w.now.Before(refusedAt) {
+			r.DialsSettled()
+			r = nil
+			return true
+		}
+		return false
+	})
 }
 
 func (w *world) between(a, b *node) *pipe {

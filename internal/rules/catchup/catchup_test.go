@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/contact"
 )
 
 var began = time.Unix(1e9, 0)
@@ -16,9 +17,9 @@ func TestHowLongMembersAreAwaited(t *testing.T) {
 		hub, want time.Duration // zero for never
 	}{
 		"a lone founder":             {Reach{HasLog: true}, 0, 0},
-		"a lost log":                 {Reach{}, 0, dialTime},
+		"a lost log":                 {Reach{}, 0, contact.AskTime},
 		"all are met":                {Reach{Online: 2, HasLog: true}, 0, 0},
-		"one is not":                 {Reach{Absent: one, Online: 1, HasLog: true}, 0, dialTime},
+		"one is not":                 {Reach{Absent: one, Online: 1, HasLog: true}, 0, contact.AskTime},
 		"its dial has failed":        {Reach{Absent: one, Online: 1, HasLog: true, Settled: true}, 0, 0},
 		"only a hub could help":      {Reach{Absent: one, HasLog: true, Enrolled: true, Settled: true}, 0, hubPatience},
 		"a far hub may know of it":   {Reach{Absent: one, Online: 1, HasLog: true, Enrolled: true}, 0, hubPatience},

@@ -6,11 +6,12 @@ import (
 
 	"lockbox/internal/base/clock"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/contact"
 )
 
 const (
-	// dialTime is how long a starting device waits for a dial to be answered at all. A round trip
-	// over a satellite takes most of it.
+	// dialTime is how long a starting device waits for a dial to be answered, once a hub has said
+	// who is online. With no hub it waits for contact.AskTime.
 	dialTime = 900 * time.Millisecond
 	// A member that has answered has shakeTime and shakeTrips round trips for its handshake. Only
 	// that tells it from one that is paused, whose kernel answers for it.
@@ -127,7 +128,7 @@ func (s *Start) DialsUntil(r Reach) (until time.Time) {
 		until = s.at.Add(hubPatience)
 	case all && r.HasLog, r.Settled: // A lone founder with no hub has nobody to ask. If its log is old, peers call.
 	default:
-		until = s.at.Add(dialTime)
+		until = s.at.Add(contact.AskTime)
 	}
 	patience := listedTime
 	if r.Collected { // A member that a hub lists has deposited what it has, and may have fallen asleep since.

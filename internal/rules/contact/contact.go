@@ -4,15 +4,20 @@
 package contact
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/circle"
 )
 
 const (
-	// AskTime bounds how long a device that comes back in touch asks around
-	// for a newer log before its sessions carry file data.
-	AskTime = 500 * time.Millisecond
+	// AskTime is how long a device that comes back in touch waits for a member that has given no
+	// sign. It covers a slow round trip, or a first packet that is lost and sent again.
+	AskTime = 2 * time.Second
+	// AnswerTime is how long it waits for the log of a member that is there.
+	AnswerTime = 5 * time.Second
+	// JustNow is how long a member's word counts as current once nothing follows it.
+	JustNow = 500 * time.Millisecond
 	// vouchTime is how long a hub's word spares it that, if the hub is not connected.
 	vouchTime = 2 * time.Second
 )
@@ -28,8 +33,9 @@ type State struct {
 	// VouchedAt is when a hub last vouched for the log, and SettledAt when a round of dials last ended.
 	VouchedAt, SettledAt time.Time
 
-	askUntil  time.Time
-	talkUntil time.Time // zero unless TalkFor has been called
+	askedAt   time.Time
+	answered  map[circle.DeviceID]time.Time // when each member's address last answered
+	talkUntil time.Time                     // zero unless TalkFor has been called
 	talkTo    map[circle.DeviceID]time.Time
 	// heardAt is wall-clock time, which goes on while the machine sleeps.
 	heardAt time.Time
@@ -39,11 +45,20 @@ type State struct {
 // a suspend, and the wall clock can be set back.
 func Before(now, t time.Time) bool { return now.Before(t) && now.Round(0).Before(t) }
 
-// Connected is called with each new session.
-func (s *State) Connected(now time.Time) {
-	if !now.Before(s.askUntil) {
-		s.askUntil = now.Add(AskTime)
+// Connected is called with each new session. One that joins others which are still waiting
+// does not lengthen their wait.
+func (s *State) Connected(othersWait bool, now time.Time) {
+	if !othersWait || !now.Before(s.askedAt.Add(AnswerTime)) {
+		s.askedAt = now
 	}
+}
+
+// Answered says that a member's address has answered a dial, so that a session is likely to follow.
+func (s *State) Answered(member circle.DeviceID, now time.Time) {
+	if s.answered == nil {
+		s.answered = map[circle.DeviceID]time.Time{}
+	}
+	s.answered[member] = now
 }
 
 // Heard is called when a member that has been cleared sends a frame.
@@ -56,7 +71,7 @@ func (s *State) TalkFor(d time.Duration, now time.Time) { s.talkUntil = now.Add(
 // it has no session.
 func (s *State) Forget(sessions int) {
 	if s.heardAt, s.VouchedAt = (time.Time{}), (time.Time{}); sessions == 0 {
-		s.askUntil = time.Time{}
+		s.askedAt = time.Time{}
 	}
 }
 
@@ -85,6 +100,8 @@ type Reach struct {
 	// Members counts the other members, Online those with a session, and Told those of them
 	// whose every record is here.
 	Members, Online, Told int
+	// Absent has the members with no session.
+	Absent []circle.DeviceID
 	// Flowing says that some session carries file data already.
 	Flowing bool
 	// Unmanaged says that the log is here, and that no hub can add to it.
@@ -94,15 +111,19 @@ type Reach struct {
 // Clear reports whether new sessions may carry file data. If the device is only waiting for
 // answers, it also returns when it will stop waiting.
 func (s *State) Clear(r Reach, now time.Time) (ok bool, at time.Time) {
+	at = s.askedAt.Add(AskTime)
+	if r.Told < r.Online || slices.ContainsFunc(r.Absent, func(id circle.DeviceID) bool { return s.askedAt.Sub(s.answered[id]) < AnswerTime }) {
+		at = s.askedAt.Add(AnswerTime)
+	}
 	switch {
 	case !s.MayTalk(now):
 		return false, time.Time{}
 	// An eviction resets busy links, which is no loss of contact.
-	case s.Hub, Before(now, s.VouchedAt.Add(vouchTime)), r.Flowing, now.Sub(s.heardAt).Abs() < AskTime,
+	case s.Hub, Before(now, s.VouchedAt.Add(vouchTime)), r.Flowing, now.Sub(s.heardAt).Abs() < JustNow,
 		r.Told == r.Members && r.Unmanaged,
-		r.Told == r.Online && !s.SettledAt.Before(s.askUntil.Add(-AskTime)),
-		!now.Before(s.askUntil):
+		r.Told == r.Online && !s.SettledAt.Before(s.askedAt),
+		!now.Before(at):
 		return true, time.Time{}
 	}
-	return false, s.askUntil
+	return false, at
 }
