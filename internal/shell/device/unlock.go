@@ -24,12 +24,8 @@ import (
 	"lockbox/internal/storage/sidecar"
 )
 
-const (
-	// unlockPatience allows for a network that is coming up, or hubs in a storm.
-	unlockPatience = 5 * time.Second
-	// allowanceWait is all that the hubs get if the home can do without them.
-	allowanceWait = 700 * time.Millisecond
-)
+// unlockPatience allows for a network that is coming up, or hubs in a storm.
+const unlockPatience = 5 * time.Second
 
 // ErrLocalPolicy reports an offline allowance for a home that needs none.
 var ErrLocalPolicy = errors.New("this home unlocks without a hub already: an offline allowance is only for an organisation's `hub` policy")
@@ -78,7 +74,8 @@ func (c Config) With(key *Key) (_ Config, err error) {
 }
 
 // fetchShare tries the hubs first even with an allowance, so that they have a
-// record, and so that an evicted home hears of it.
+// record, and so that an evicted home hears of it. They get one whole round, so any
+// link that could bring the share can bring a refusal.
 func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *time.Duration) (*Key, error) {
 	hubs, err := c.keepers(g.Home())
 	if err != nil {
@@ -103,9 +100,6 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 		r.Offline = *offline
 		r.Noted = *offline > 0 && !(&home{Config: c}).isCopy(g.Home().Device) && unlock.NoteAsking(c.Disk)
 	} else if allowance != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, allowanceWait)
-		defer cancel()
 		r.Offline, r.Patience, r.Owner = min(allowance.Until.Sub(c.Now()), org.MaxAllowance), 0, nil
 	}
 	s, released, err := hubs.Fetch(ctx, r)
