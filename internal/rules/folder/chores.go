@@ -142,9 +142,20 @@ func (t *Tree) Chores() (drafts []Draft) {
 		}
 		return names[l]
 	}
+	var dropped causal.Set
 	for _, d := range t.revivable {
-		if t.needsRevival(d) && !revived[d] {
-			drafts, revived[d] = append(drafts, Draft{Meta: *d.ghost}), true
+		if !t.needsRevival(d) || revived[d] {
+			continue
+		}
+		notes := t.dropLooksIn(d)
+		if revived[d] = true; notes == nil {
+			drafts = append(drafts, Draft{Meta: *d.ghost})
+		}
+		for _, note := range notes {
+			if look := note.Replaces[0].Dot; !dropped.Has(look) {
+				dropped.Add(look)
+				drafts = append(drafts, note)
+			}
 		}
 	}
 	t.revivable = nil

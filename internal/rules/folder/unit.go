@@ -17,6 +17,7 @@ import (
 // The files of a unit are ordinary versions. Each has a stamp, which names the state that it leads to.
 //
 //	unit_stamp.go    An author stamps its drafts.
+//	unit_seal.go     The last of them says what the state adds up to.
 //	unit_basis.go    The first stamp lists what the directory had, and unit_apart.go keeps all else out.
 //	unit_gate.go     A version enters the view only if it continues the state that shows. Others are parked.
 //	unit_copy.go     After a fork, a device copies its state to a new directory, and ends the old one.
@@ -60,7 +61,7 @@ type units struct {
 	// replaying is the device itself, during Replay.
 	replaying *circle.DeviceID
 	// forward leads from the directories of hidden units to those that have taken their place.
-	forward map[DirID]DirID
+	forward map[DirID]forwarding
 }
 
 // A unitDir is a directory that is or has been a unit.
@@ -72,6 +73,7 @@ type unitDir struct {
 	tip  unit.Stamp
 	last causal.Dot
 	by   byline
+	seal unit.Seal
 	// looks has the looks that have been made in that state.
 	looks []causal.Dot
 	// unfinished is set while a new directory is being filled, and ended once one is being deleted for
@@ -96,6 +98,10 @@ type unitDir struct {
 	holds   map[*UnitHold]bool
 	// replayed has the stamps of this device's own changes, during Replay.
 	replayed map[string]bool
+	// deserted says that programs which held it go on in its heir, and may still use its ids.
+	deserted bool
+	// needsSum says that a change has had no sum to go on from.
+	needsSum bool
 	// leapt says that a Replay has met one of its versions that rests on a checkpoint.
 	leapt bool
 	// heir has its state, or a later one. rivals have its name, and other states.
@@ -127,8 +133,12 @@ func (u *unitDir) stamped() bool { return len(u.tip.Line) > 0 }
 
 // active reports whether changes to u get stamps.
 func (u *unitDir) active() bool {
-	return u != nil && (u.kind != unit.None || len(u.parked) > 0 || u.related || u.ended)
+	return u != nil && (u.isUnit() || len(u.parked) > 0 || u.related || u.ended)
 }
+
+// isUnit stays true when the markers go. They do so in the middle of an rm or mv, and whatever came
+// after would merge into a side that was made apart.
+func (u *unitDir) isUnit() bool { return u.kind != unit.None || u.seal.Lasts }
 
 func familyOf(id DirID, purpose string) [8]byte {
 	sum := sha256.Sum256(append(id[:], purpose...))
@@ -172,6 +182,9 @@ func (t *placing) recognize(d *dir) {
 	}
 	if d.unit != nil && (d.unit.related || d.unit.alias != "") { // It may have been renamed.
 		t.units.unarranged = true
+	}
+	if !d.exists() { // It may have gone with a unit around it.
+		t.forgetSum(d.unit)
 	}
 	own, _ := d.own()
 	kind := t.kindOf(d.self[:], own.Name)
@@ -336,7 +349,7 @@ func (u *unitDir) encode(kept causal.Set) []byte {
 		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken, p.torn)
 		return causal.AppendSet(causal.AppendSet(causal.AppendSet(b, p.entering), p.leaving.Intersect(kept)), p.awaits)
 	})
-	return compact.AppendList(b, u.strides, appendStride)
+	return compact.AppendBytes(compact.AppendList(b, u.strides, appendStride), u.seal.Encode(&u.tip))
 }
 
 func (t *Tree) loadUnits() {
@@ -360,6 +373,9 @@ func (t *Tree) loadUnits() {
 		}
 		if r.More() {
 			u.strides = compact.ReadList(r, readStride)
+		}
+		if r.More() {
+			u.seal = unit.ParseSeal(string(r.Bytes()), &u.tip)
 		}
 	}
 	t.arrange()

@@ -144,7 +144,7 @@ func (t *Tree) wentApart(u *unitDir, f *founding, old *Version, by Removal) bool
 
 // guard returns the founding by which late changes to u are known, or nil.
 func (t *Tree) guard(u *unitDir) *founding {
-	if u == nil || u.kind == unit.None {
+	if u == nil || !u.isUnit() {
 		return nil
 	}
 	return t.foundingOf(u, u.tip.Line)
@@ -238,17 +238,25 @@ func (t *Tree) mayBeBehind(u *unitDir, c Caretaker) bool {
 }
 
 // leavesToFounder reports whether another member has made u a unit. Only that is sure to have all the basis.
+// But it sees no conflict in the end of a unit into which it has moved u.
 func (t *Tree) leavesToFounder(u *unitDir, c Caretaker) bool {
+	if p := u.parked[""]; p != nil {
+		for old := range t.Each(p.leaving) {
+			if by := t.Get(old.by.Dot); by != nil && by.endsUnit() {
+				return false
+			}
+		}
+	}
 	f := t.foundingOf(u, u.tip.Line)
 	return f != nil && c.Presence(f.author) != Gone
 }
 
 // stampShown drafts a change that gives a name to the state that a directory shows, and alters nothing.
 func (p *Plan) stampShown(u *unitDir) error {
-	s := &stamping{t: p.t, Author: Author{Device: p.t.hooks.Self, Rand: p.rand}}
+	s := p.t.newStamping(Author{Device: p.t.hooks.Self, Rand: p.rand})
 	s.add(Draft{Meta: noteOf(u.top.id)}, u, true)
 	err := s.finish(s.changes[0])
-	p.Drafts = slices.Concat(s.bases, s.drafts)
+	p.Drafts = s.all()
 	return err
 }
 

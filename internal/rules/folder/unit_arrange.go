@@ -73,15 +73,17 @@ func (t *Tree) afterHold(u *unitDir) {
 	t.settleUnits()
 }
 
+type forwarding struct{ top, to DirID }
+
 // forwarded returns the directory that has taken the place of one in a hidden unit, or else that one.
 // Programs may still be using its id.
 func (t *naming) forwarded(id DirID) DirID {
 	for range len(t.units.forward) {
 		next, ok := t.units.forward[id]
-		if !ok {
+		if d := t.dirs[id]; !ok || d != nil && !d.descendsFrom(next.top) { // Another device has moved it out.
 			break
 		}
-		id = next
+		id = next.to
 	}
 	return id
 }
@@ -223,13 +225,13 @@ func (t *Tree) handOver(u, next *unitDir) {
 	for h := range u.holds {
 		next.take(h)
 	}
-	u.holds = nil
+	u.deserted, u.holds = u.busy(), nil
 	var pair func(from *dir, to group)
 	pair = func(from *dir, to group) {
 		if t.units.forward == nil {
-			t.units.forward = map[DirID]DirID{}
+			t.units.forward = map[DirID]forwarding{}
 		}
-		t.units.forward[from.id], u.forwarded = to[0].id, append(u.forwarded, from.id)
+		t.units.forward[from.id], u.forwarded = forwarding{u.top.id, to[0].id}, append(u.forwarded, from.id)
 		for _, name := range to.dirNames(subsOf) {
 			for _, sub := range group(from.self[:]).everSub(name) {
 				pair(sub, to.sub(name))
@@ -244,7 +246,7 @@ func (t *Tree) stopForwarding(u *unitDir) {
 	for _, id := range u.forwarded {
 		delete(t.units.forward, id)
 	}
-	u.forwarded = nil
+	u.forwarded, u.deserted = nil, false
 }
 
 // nameRivals gives a name to the latest of the units that want it, and has the others be conflict copies.

@@ -59,7 +59,7 @@ func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
 func (t *Tree) UnitsToReview() (ids []DirID) {
 	t.units.unreviewed = false
 	for _, u := range t.units.all {
-		if len(u.parked) > 0 || u.hidden || u.older || u.rivals != nil || len(t.spentBasis(u))+len(t.spentNotes(u)) > 0 || u.isAsUpgraded() && !u.ended {
+		if len(u.parked) > 0 || u.hidden || u.older || u.needsSum || u.rivals != nil || len(t.spentBasis(u))+len(t.spentNotes(u)) > 0 || u.isAsUpgraded() && !u.ended {
 			ids = append(ids, u.top.id)
 		}
 	}
@@ -73,6 +73,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		return nil, false, nil
 	}
 	u, p := t.dirs[id].unit, View{t: t, pacer: c.Pause}.Plan(c.Rand, 0)
+	p.findSum(u)
 	t.tidy(u)
 	switch {
 	case len(t.spentBasis(u)) > 0:
@@ -82,6 +83,8 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 			p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
 		}
 	case u.hidden && !u.ended && u.heir != nil && u.heir.isEndedElsewhere(): // They would copy it again, without end.
+		later = true
+	case u.hidden && !u.ended && u.heir != nil && p.showsTorn(u.heir):
 		later = true
 	case u.hidden:
 		if versions := p.versionsIn(u.top.self[:]); u.hidden {
@@ -150,19 +153,14 @@ func (t *Tree) tidy(u *unitDir) {
 		for _, old := range slices.Collect(t.Each(p.leaving)) {
 			t.release(u, old)
 		}
-		for _, v := range slices.Collect(t.Each(p.entering.Intersect(t.Shown).Minus(p.inside))) {
-			p.inside.Add(v.Dot)
-			if v.isBasis() || p.stamp.Role != unit.Part && t.isOutside(u.top.id, v) { // Its directory has come since.
-				p.entering.Remove(v.Dot)
-				t.change(v.object(), []*Version{v})
-			}
-		}
+		t.letOut(u, p)
 		if p.entering = p.entering.Intersect(t.Shown); len(p.entering) == 0 {
 			u.bequeath(p)
 			delete(u.parked, text)
 			t.touch(u.top)
 		}
 	}
+	t.acceptDeletions(u)
 	t.settleUnits()
 }
 
@@ -170,9 +168,20 @@ func (t *Tree) tidy(u *unitDir) {
 func (p *Plan) copyShown(u *unitDir) error {
 	u.heldTries += btoi(u.busy())
 	stamp := unit.Stamp{Line: u.tip.Line, Family: u.family(), Copies: u.tip.Copies + 1, Size: u.size()}
-	s := p.shownState(u)
-	if u.hidden || !stamp.Line.Includes(u.tip.Line) {
+	s, torn := p.shownState(u), p.showsTorn(u)
+	switch {
+	case u.hidden || !stamp.Line.Includes(u.tip.Line):
 		return nil // The change has it looked at again.
+	case torn && u.busy():
+		return nil // So does the end of the hold.
+	case u.isDeleted(s) && !u.busy():
+		p.endShown(u)
+		return nil
+	case torn: // Its copy stands for no state, so it takes neither the name nor another's place.
+		line := lineOf(s)
+		err := p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: u.by.author}))
+		p.endShown(u)
+		return err
 	}
 	if !u.stamped() {
 		p.t.adopt(u, s)
@@ -352,6 +361,7 @@ func (p *Plan) clearParked(u *unitDir, c Caretaker) (later bool, err error) {
 		}
 	}
 	spent.AddAll(p.t.spentNotes(u))
+	spent.AddAll(p.t.spentRevivals(u))
 	p.end(u, unit.End, slices.Collect(p.t.Each(causal.SetOf(spent.Intersect(p.t.Shown).Take(StepRows)...))), keeper)
 	return later, nil
 }
@@ -407,9 +417,10 @@ func (u *unitDir) isOvertaken(line unit.Line) bool {
 // bring it, the rest becomes a conflict copy that stands for no state, unless it was never saved.
 func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) error {
 	line := last.stamp.Line
-	s, whole := p.rebuild(u, line)
+	seal := p.t.sealOf(last)
+	s, whole := p.rebuild(u, line, seal)
 	stand := standOf(fmt.Sprint(line.End()), last.by)
-	if whole = whole && !lacks; whole && !u.lacksFiles(line) && len(s.members) > 0 {
+	if whole = whole && !lacks; whole && (seal.Known || !u.lacksFiles(line)) && len(s.members) > 0 {
 		return p.copyState(s, unit.Stamp{Line: line, Family: u.family(), Copies: u.tip.Copies + 1, Size: 1}, stand)
 	} else if presence != Gone {
 		return nil

@@ -1,7 +1,12 @@
 package folder
 
 import (
+	"bytes"
+	"maps"
+	"slices"
+
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/unit"
 )
 
 // No file or directory keeps its id as it enters or leaves a unit. Another device may have gone on with
@@ -39,4 +44,62 @@ func (p *Plan) cross(src, dst *node, base *Entry) error {
 		d.CopyOf, d.Needs = from.bodies[0].Dot, []causal.Dot{from.bodies[0].Dot}
 	}
 	return p.Remove(src.path(), false)
+}
+
+// A device that did not know of the unit has moved things across its edge with their ids.
+
+// isOutside reports whether v has moved something out of a unit.
+func (t *naming) isOutside(top DirID, v *Version) bool {
+	in, _ := t.locate(v.Parent, "")
+	return in == nil && v.Dir != top && t.liesOutside(top, v.Parent)
+}
+
+func (t *naming) liesOutside(top, id DirID) bool {
+	d := t.dirs[id]
+	for depth := 0; d != nil && d.id != top && d.exists() && depth < MaxDepth; depth++ {
+		d = d.parent
+	}
+	return d == t.root
+}
+
+// letOut shows what is parked for a deleted unit, and whose directory has since come to be outside it.
+func (t *Tree) letOut(u *unitDir, p *lot) {
+	show := func(v *Version) {
+		p.entering.Remove(v.Dot)
+		t.touch(u.top)
+		t.change(v.object(), []*Version{v})
+		if in := t.unitOf(v); in != nil && in != u {
+			if s, _ := v.stamp(); s.Unit == in.top.id && in.isAhead(s.Line) {
+				t.advance(in, &s, v)
+			}
+			t.forgetSum(in)
+		}
+	}
+	if p.byParent == nil {
+		p.byParent = map[DirID]causal.Set{}
+	}
+	for _, v := range slices.Collect(t.Each(p.entering.Intersect(t.Shown).Minus(p.sorted))) {
+		if p.sorted.Add(v.Dot); v.isBasis() || v.IsNote() && v.Parent != u.top.id { // It shows nothing.
+			show(v)
+		} else if dots := p.byParent[v.Parent]; p.stamp.Role != unit.Part && v.Dir != u.top.id {
+			dots.Add(v.Dot)
+			p.byParent[v.Parent] = dots
+		}
+	}
+	for before := 0; before != len(p.byParent); {
+		before = len(p.byParent)
+		for _, id := range slices.SortedFunc(maps.Keys(p.byParent), func(a, b DirID) int { return bytes.Compare(a[:], b[:]) }) {
+			if t.liesOutside(u.top.id, id) {
+				for _, v := range slices.SortedFunc(t.Each(p.byParent[id].Intersect(p.entering).Intersect(t.Shown)), arrivalOrder) {
+					show(v)
+				}
+				delete(p.byParent, id)
+			}
+		}
+	}
+}
+
+// noteDirMoved has letOut look again.
+func (t *Tree) noteDirMoved() {
+	t.units.unreviewed = t.units.unreviewed || t.units.founded && slices.ContainsFunc(t.units.all, func(u *unitDir) bool { return len(u.parked) > 0 })
 }

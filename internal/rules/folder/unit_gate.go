@@ -20,8 +20,9 @@ type lot struct {
 	// inGap and broken are as in unit_gap.go, and torn and awaits as in unit_torn.go.
 	inGap, broken, torn bool
 	awaits              causal.Set
-	// inside has those that tidy has looked at. It is not saved.
-	inside causal.Set
+	// sorted has those that letOut has read, and byParent has them by directory. Neither is saved.
+	sorted   causal.Set
+	byParent map[DirID]causal.Set
 }
 
 func (u *unitDir) lot(stamp string) *lot {
@@ -55,7 +56,7 @@ func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 			return unit.Wait
 		}
 		return unit.Show
-	case ends && (u.unfinished || u.ended || !u.top.visible()):
+	case ends && (text == u.writing || u.unfinished || u.ended || !u.top.visible()):
 		return unit.Show
 	case ends && u.hidden && (u.heir == nil || u.heir.tip.Line.Proves(u.tip.Line)):
 		if u.replayed != nil && foreign { // It may not have been hidden before.
@@ -71,7 +72,7 @@ func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 	case u.ended && s.Role == unit.Change: // Each device may have ended it in another state.
 		return unit.Show
 	}
-	return unit.Judge(s, u.tip.Line, foreign && (u.busy() || u.replayed != nil || u.leavesGap(s.Line)))
+	return unit.Judge(s, u.tip.Line, foreign && (u.busy() || u.deserted || u.replayed != nil || u.leavesGap(s.Line)))
 }
 
 // An effect is what units need to know of a change, besides what enters and leaves.
@@ -107,6 +108,9 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	} else if u, _ = t.locate(cause.Parent, ""); u == nil || !u.older && !t.dirs[cause.Parent].descendsFrom(u.top.id) || u.older && t.splitsShown(cause) {
 		t.exchange(v, victims)
 		return
+	}
+	if text == "" && cause.Role != Touch {
+		t.forgetSum(u)
 	}
 	t.noteBasis(u, &s, v)
 	t.weigh(u)
@@ -176,7 +180,7 @@ func (t *Tree) parkRemovals(victims []removed) []removed {
 	}
 	return slices.DeleteFunc(victims, func(old removed) bool {
 		u := t.unitOf(old.Version)
-		if u != nil && u.stamped() && t.units.leaps > 0 { // What it is a part of may have yet to come.
+		if t.forgetSum(u); u != nil && u.stamped() && t.units.leaps > 0 { // What it is a part of may have yet to come.
 			t.openGap(u, nil)
 		}
 		if t.units.unreviewed = t.units.unreviewed || u != nil && u.ended; u == nil || u.ended || u.judge("", &unit.Stamp{}) == unit.Show {
@@ -216,16 +220,6 @@ func (t *Tree) park(u *unitDir, stamp string, v *Version, victims []removed) *lo
 		t.hooks.Shown(v)
 	}
 	return p
-}
-
-// isOutside reports whether v has moved something out of a unit.
-func (t *naming) isOutside(top DirID, v *Version) bool {
-	d := t.dirs[v.Parent]
-	for depth := 0; d != nil && d.id != top && d.exists() && depth < MaxDepth; depth++ {
-		d = d.parent
-	}
-	in, _ := t.locate(v.Parent, "")
-	return d == t.root && in == nil && v.Dir != top
 }
 
 // release takes one of the Kept out of the view. u is the unit that has kept it.
@@ -275,7 +269,7 @@ func (t *Tree) advance(u *unitDir, s *unit.Stamp, v *Version) bool {
 	case unit.Change:
 		if !u.ended && u.tip.Line.Includes(s.Line) {
 			if s.Line.Includes(u.tip.Line) {
-				u.last = v.Dot
+				u.last, u.seal = v.Dot, v.seal(s)
 			}
 			return false
 		}
@@ -283,7 +277,7 @@ func (t *Tree) advance(u *unitDir, s *unit.Stamp, v *Version) bool {
 			t.units.unarranged = true
 		}
 		u.tip, u.last, u.by, u.looks = *s, v.Dot, byline{v.Author, v.Time}, nil
-		u.unfinished, u.ended, u.tried = false, false, nil
+		u.seal, u.unfinished, u.ended, u.tried = v.seal(s), false, false, nil
 		return true
 	default:
 	}

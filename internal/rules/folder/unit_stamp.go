@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -26,7 +27,36 @@ type stamping struct {
 	bases    []Draft // They come first.
 	changes  []*unitChange
 	dirs     map[DirID]Link // where the drafts put directories
+	born     map[DirID]bool
 	replaced causal.Set
+	victims  map[causal.Ref]*Version // those that have been read
+	summed   uint64                  // as in sealAfter
+	// closing has the notes that complete changes, by the index of the draft that each comes after.
+	closing map[int]Draft
+}
+
+// named is Named, but reads each version once.
+func (s *stamping) named(ref causal.Ref) *Version {
+	if s.victims[ref] == nil {
+		s.victims[ref] = s.t.Named(ref)
+	}
+	return s.victims[ref]
+}
+
+func (t *Tree) newStamping(by Author) *stamping {
+	return &stamping{t: t, Author: by, victims: map[causal.Ref]*Version{}, closing: map[int]Draft{}}
+}
+
+// all returns the drafts in order. A change is complete before any later draft deletes its source.
+func (s *stamping) all() []Draft {
+	drafts := slices.Grow(s.bases, len(s.drafts)+len(s.closing))
+	for i := range s.drafts {
+		drafts = append(drafts, s.drafts[i])
+		if note, ok := s.closing[i]; ok {
+			drafts = append(drafts, note)
+		}
+	}
+	return drafts
 }
 
 // A unitChange is what the drafts do to one unit.
@@ -40,10 +70,12 @@ type unitChange struct {
 // Stamp returns the drafts of a change, ready to be written if some are in units. It keeps their
 // order, and marks as Added those that it adds.
 func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
-	if len(t.units.all) == 0 && !slices.ContainsFunc(drafts, func(d Draft) bool { return t.foundedBy(&d) != nil }) {
+	born := t.bornUnits(drafts)
+	if len(t.units.all)+len(born) == 0 && !slices.ContainsFunc(drafts, func(d Draft) bool { return t.foundedBy(&d) != nil }) {
 		return drafts, nil
 	}
-	s := &stamping{t: t, Author: by, drafts: make([]Draft, 0, len(drafts))}
+	s := t.newStamping(by)
+	s.born, s.drafts = born, make([]Draft, 0, len(drafts))
 	for i := range drafts {
 		for _, ref := range drafts[i].Replaces {
 			s.replaced.Add(ref.Dot)
@@ -65,7 +97,7 @@ func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
 			return nil, fmt.Errorf("choosing a tag: %w", err)
 		}
 	}
-	s.drafts = slices.Insert(s.drafts, 0, s.bases...)
+	s.drafts = s.all()
 	for i := range s.drafts {
 		if s.drafts[i].Added {
 			s.drafts[i].Intent = drafts[0].Intent
@@ -90,6 +122,7 @@ func (s *stamping) add(d Draft, u *unitDir, changes bool) {
 func (s *stamping) addVersion(d Draft) {
 	t := s.t
 	d.SetField(stampTag, "")
+	d.SetField(sealTag, "")
 	at := d.link()
 	for depth := 0; s.dirs[at.Parent].Name != "" && depth < MaxDepth; depth++ {
 		above := s.dirs[at.Parent]
@@ -106,6 +139,9 @@ func (s *stamping) addVersion(d Draft) {
 		s.dirs[d.Dir] = d.link()
 	}
 	if u == nil {
+		u = s.bornAround(&d)
+	}
+	if u == nil {
 		s.addOutside(d)
 		return
 	}
@@ -119,7 +155,7 @@ func (s *stamping) addVersion(d Draft) {
 // addOutside adds a draft that is in no unit. If it makes one, that gets its first state. Otherwise it would
 // merge with another of its name until its next change.
 func (s *stamping) addOutside(d Draft) {
-	switch top := s.t.foundedBy(&d); {
+	switch top := cmp.Or(s.t.foundedBy(&d), s.t.keptBy(&d)); {
 	case top == nil:
 		s.add(d, s.source(&d), true)
 	case top.id == d.Parent:
@@ -130,6 +166,15 @@ func (s *stamping) addOutside(d Draft) {
 		s.replaceRivals(&note)
 		s.add(note, s.t.unitIn(top), true)
 	}
+}
+
+// keptBy returns the conflict copy of a unit that a draft renames, or nil. That is how a side is chosen, so
+// it counts as a change, and outlives another device's choice to delete that side.
+func (t *naming) keptBy(d *Draft) *dir {
+	if top := t.dirs[d.Dir]; d.Kind == Dir && d.Role == Edit && top != nil && !top.isPlain() && LooksLikeCopy(top.name) {
+		return top
+	}
+	return nil
 }
 
 // foundedBy returns the directory that a draft makes a unit, by its last marker or by a new name, or else nil.
@@ -213,7 +258,7 @@ func (s *stamping) addStrike(d Draft) {
 	rest := d
 	rest.Replaces, rest.Cuts, rest.gists = nil, nil, nil
 	for _, ref := range d.Replaces {
-		old := s.t.Named(ref)
+		old := s.named(ref)
 		if old == nil || !s.t.inView(ref.Dot) {
 			rest.Replaces = append(rest.Replaces, ref)
 		} else if u := s.t.unitOf(old); u == nil {
@@ -268,7 +313,7 @@ func (s *stamping) keepCopyNames(d *Draft) {
 
 // finish stamps the drafts of one unit.
 func (s *stamping) finish(c *unitChange) error {
-	stamp := c.tip
+	stamp, seal := c.tip, c.seal
 	stamp.Role, stamp.Size = unit.Look, 0
 	if c.real {
 		tag, err := s.tagFor(c.unitDir)
@@ -279,26 +324,32 @@ func (s *stamping) finish(c *unitChange) error {
 		if c.ended {
 			stamp.Family, stamp.Copies = c.nextFamily(), 0
 		}
-		if s.restateLooks(c); c.needsBasis() {
+		if s.restateLooks(c); !s.born[c.top.id] && c.needsBasis() {
 			s.bases = append(s.bases, s.t.basisNotes(c.unitDir, stamp)...)
 		}
+		seal = s.sealAfter(c)
 	}
 	c.writing = stamp.Encode()
-	part, first := c.writing, c.drafts[0]
-	if c.real && s.Bulk {
-		note := Draft{Meta: noteOf(c.top.id), Added: true}
+	var follows []causal.Dot
+	if c.last != (causal.Dot{}) && !s.t.Waiting.Has(c.last) {
+		follows = []causal.Dot{c.last}
+	}
+	last := c.drafts[len(c.drafts)-1]
+	if c.real && (s.Bulk || s.born[c.top.id]) {
+		note := Draft{Meta: noteOf(c.top.id), Follows: follows, Added: true}
 		s.replaceRivals(&note)
 		note.SetField(stampTag, c.writing)
-		first, s.drafts = len(s.drafts), append(s.drafts, note)
-		stamp.Role = unit.Part
-		part = stamp.Encode()
+		note.SetField(sealTag, seal.Encode(&stamp))
+		s.closing[last], stamp.Role, seal = note, unit.Part, unit.Seal{}
+	} else if follows != nil {
+		s.drafts[c.drafts[0]].Follows = follows
 	}
+	text, unsummed := stamp.Encode(), unit.Seal{Lasts: seal.Lasts}.Encode(&stamp)
 	for _, i := range c.drafts {
-		s.drafts[i].SetField(stampTag, part)
+		s.drafts[i].SetField(stampTag, text)
+		s.drafts[i].SetField(sealTag, unsummed)
 	}
-	if c.last != (causal.Dot{}) && !s.t.Waiting.Has(c.last) {
-		s.drafts[first].Follows = []causal.Dot{c.last}
-	}
+	s.drafts[last].SetField(sealTag, seal.Encode(&stamp))
 	return nil
 }
 

@@ -175,8 +175,8 @@ func (s *state) latest() (by byline) {
 }
 
 // rebuild returns a state that has never shown here, from what is parked and from history, and whether
-// that had all of it. It pauses for a Job.
-func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
+// that had all of it. Without a sum in the state's seal, that is judged by how its versions came. It pauses for a Job.
+func (w View) rebuild(u *unitDir, line unit.Line, seal unit.Seal) (_ *state, whole bool) {
 	t := w.t
 	work := w.versionsIn(u.top.self[:])
 	for _, text := range u.parkedStamps() {
@@ -235,6 +235,7 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 	dead := t.Ancestors(found)
 	traced := dead.Includes(unknown)
 	whole = traced && w.knowsAllReplaced(u, found)
+	sound := true // in all that a sum does not cover
 	left := slices.DeleteFunc(slices.Collect(t.Each(found.Minus(dead))), func(v *Version) bool {
 		// A checkpoint may have forgotten the versions that lead from its successor to the state.
 		outdated := slices.ContainsFunc(append(slices.Clip(v.alsoBy), v.by.Dot), func(by causal.Dot) bool {
@@ -242,8 +243,13 @@ func (w View) rebuild(u *unitDir, line unit.Line) (_ *state, whole bool) {
 		})
 		lost := v.Role == Edit && v.Content.Stored() && t.hooks.Held != nil && !t.hooks.Held(v.Dot)
 		whole = whole && !outdated && !lost
-		return outdated && traced || lost && !t.Shown.Has(v.Dot)
+		goes := outdated && traced || lost && !t.Shown.Has(v.Dot)
+		sound = sound && (goes || !lost && (!outdated || !unit.MayBeLook(v.Name)))
+		return goes
 	})
+	if seal.Known {
+		whole = sound && newSumming(u.top.id, left...).sum == seal.Sum
+	}
 	return t.stateOf(u, u.top.self[:], left), whole
 }
 
@@ -276,10 +282,12 @@ func (p *Plan) copyState(s *state, stamp unit.Stamp, stand Stand) (err error) {
 		}
 	}
 	stamp.Role = unit.Part
-	part := stamp.Encode()
+	part, all := stamp.Encode(), newSumming(stamp.Unit)
 	add := func(m Meta, origin *Origin, key content.Key) {
 		m.SetOrigin(origin)
 		m.SetField(stampTag, part)
+		m.SetField(sealTag, "")
+		all.add(&m)
 		p.Drafts = append(p.Drafts, Draft{Meta: m, Key: key, Firm: origin != nil, stamped: true})
 	}
 	top := s.top
@@ -314,6 +322,7 @@ func (p *Plan) copyState(s *state, stamp unit.Stamp, stand Stand) (err error) {
 	note := noteOf(top.Dir)
 	stamp.Role = unit.Change
 	note.SetField(stampTag, stamp.Encode())
+	note.SetField(sealTag, unit.Seal{Lasts: true, Known: true, Sum: all.sum}.Encode(&stamp))
 	p.Drafts = append(p.Drafts, Draft{Meta: note, stamped: true})
 	return nil
 }

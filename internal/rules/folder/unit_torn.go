@@ -123,6 +123,21 @@ func (t *Tree) lacking(u *unitDir, line unit.Line, c Caretaker) (lacks, mayCome 
 	return lacks, mayCome
 }
 
+// showsTorn reports whether u lacks a file of the state that it shows, since its content has been given
+// up. It pauses for a Job.
+func (w View) showsTorn(u *unitDir) bool {
+	for _, d := range slices.Collect(w.t.Waiting.All()) {
+		if w.pause(); !w.t.waived(d) {
+			continue
+		} else if v := w.t.Get(d); v != nil {
+			if s, _ := v.stamp(); s.Unit == u.top.id && s.Role <= unit.Part && u.tip.Line.Includes(s.Line) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Rebuilds returns a test for the versions of units in which this device has made a state that it does not show, or nil.
 // No other device need copy that, so this one needs their history. waiting has its own versions that have yet to take effect.
 func (t *Tree) Rebuilds(waiting causal.Set) func(*Version) bool {

@@ -15,6 +15,9 @@ const MaxMeaningBytes = 64 << 20
 // A Meaning is a digest of all in a file that a look leaves alone. It is empty if that is not known.
 type Meaning string
 
+// MayBeLook reports whether looks rewrite a file of that name, in some unit.
+func MayBeLook(name string) bool { return name == "index" || name == "dirstate" }
+
 // MeaningOf returns that of a file that looks rewrite, given its name.
 func MeaningOf(name string, data []byte) Meaning {
 	var said []byte

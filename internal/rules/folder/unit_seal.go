@@ -1,0 +1,121 @@
+package folder
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"lockbox/internal/rules/unit"
+)
+
+// The version that completes a change has a seal: a sum of the versions of the state that it leads to.
+// A device that rebuilds a state without its author so knows whether it has all of it.
+
+const sealTag Tag = 33
+
+func (m *Meta) seal(of *unit.Stamp) unit.Seal { return unit.ParseSeal(m.Field(sealTag), of) }
+
+// A summing adds up the versions of one unit. Those that say the same count once.
+type summing struct {
+	top DirID
+	met map[unit.Sum]bool
+	sum unit.Sum
+}
+
+func newSumming(top DirID, versions ...*Version) *summing {
+	s := &summing{top: top, met: map[unit.Sum]bool{}}
+	for _, v := range versions {
+		s.add(&v.Meta)
+	}
+	return s
+}
+
+// add leaves out what a look can change, and the top, which is renamed with no stamp.
+func (s *summing) add(m *Meta) {
+	if m.Role == Touch || !m.Kind.hasBody() && (m.Kind != Dir || m.Dir == s.top) {
+		return
+	}
+	text := fmt.Appendf(nil, "%x %x", m.Parent, m.Name)
+	if !unit.MayBeLook(m.Name) {
+		text = fmt.Appendf(text, " %d %d %x %x %x", m.Kind, m.Role, m.object().id, m.Content.Sum, m.Target())
+	}
+	hash := sha256.Sum256(text)
+	if one := unit.Sum(hash[:]); !s.met[one] {
+		s.met[one] = true
+		s.sum.Toggle(one)
+	}
+}
+
+// maxSummedAtOnce bounds the entries that one change reads for want of a seal to go on from.
+const maxSummedAtOnce = StepRows / 2
+
+// sealAfter returns the seal of the state that the drafts leave.
+func (s *stamping) sealAfter(c *unitChange) unit.Seal {
+	t, seal := s.t, c.seal
+	switch seal.Lasts = true; {
+	case s.deletesTop(c):
+		return unit.Seal{}
+	case s.born[c.top.id]:
+		seal.Known, seal.Sum = true, unit.Sum{}
+	case c.needsBasis() || len(t.handy(c.top)) > 1:
+		return unit.Seal{Lasts: true}
+	case !seal.Known || c.ended:
+		if s.summed += c.top.entries(); s.summed > maxSummedAtOnce {
+			c.needsSum, t.units.unreviewed = true, true
+			return unit.Seal{Lasts: true}
+		}
+		seal.Known, seal.Sum = true, View{t: t}.sumOf(c.unitDir)
+	}
+	going, coming := newSumming(c.top.id), newSumming(c.top.id)
+	for _, i := range c.drafts {
+		coming.add(&s.drafts[i].Meta)
+		for _, ref := range s.drafts[i].Replaces {
+			if old := s.named(ref); old != nil && t.inView(ref.Dot) {
+				going.add(&old.Meta)
+			}
+		}
+	}
+	seal.Sum.Toggle(going.sum)
+	seal.Sum.Toggle(coming.sum)
+	return seal
+}
+
+func (s *stamping) deletesTop(c *unitChange) bool {
+	_, rewritten := s.dirs[c.top.id]
+	return !rewritten && c.top.exists() && s.replaced.Includes(dotsOf(c.top.heads.bodies()))
+}
+
+// sumOf adds up what a unit shows. It pauses for a Job.
+func (w View) sumOf(u *unitDir) unit.Sum {
+	return newSumming(u.top.id, w.versionsIn(u.top.self[:])...).sum
+}
+
+// findSum gives the next change to a large unit a sum to go on from. It pauses for a Job.
+func (w View) findSum(u *unitDir) {
+	if !u.needsSum {
+		return
+	}
+	last := u.last
+	u.needsSum = false
+	if sum := w.sumOf(u); u.last == last && !u.seal.Known {
+		u.seal.Known, u.seal.Sum = true, sum
+		w.t.touch(u.top)
+	}
+}
+
+// forgetSum is called when something with no stamp changes what u, which may be nil, shows.
+func (t *placing) forgetSum(u *unitDir) {
+	if u != nil && u.seal.Known {
+		u.seal = unit.Seal{Lasts: u.seal.Lasts}
+		t.touch(u.top)
+	}
+}
+
+// sealOf returns that of the state to which a lot leads.
+func (t *Tree) sealOf(p *lot) (seal unit.Seal) {
+	for v := range t.Each(p.entering) {
+		if seal = v.seal(&p.stamp); seal.Known {
+			break
+		}
+	}
+	return seal
+}

@@ -1,0 +1,209 @@
+package foldersim
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
+	"lockbox/test/bubble"
+)
+
+// command runs one of mkdir, put, mv and rm, and waits until it is saved.
+func (s *schedule) command(d *device, words ...string) error {
+	return s.call(func() (err error) {
+		var res files.Result
+		switch words[0] {
+		case "mkdir":
+			res, err = d.files.Mkdir(s.ctx, words[1], files.Attrs{}, true)
+		case "put":
+			res, err = d.files.Put(s.ctx, words[1], strings.NewReader(strings.Join(words[2:], " ")), files.PutOptions{})
+		case "mv":
+			res, err = d.files.Rename(s.ctx, words[1], words[2], files.RenameOptions{})
+		case "rm":
+			res, err = d.files.Remove(s.ctx, words[1], true)
+		default:
+			err = fmt.Errorf("%q is no command", words[0])
+		}
+		if s.note("%s: %v: %v", d.name, words, err); err == nil {
+			_, err = d.files.Wait(s.ctx, res, replica.Saved, 0)
+		}
+		return err
+	}, s.step)
+}
+
+// script runs commands that are separated by semicolons.
+func (s *schedule) script(d *device, text string) {
+	for line := range strings.SplitSeq(text, ";") {
+		s.check(s.command(d, strings.Fields(line)...))
+	}
+}
+
+// texts has the bytes of each file by its path, and a slash for each directory.
+func (s *schedule) texts(d *device) map[string]string {
+	all := map[string]string{}
+	s.check(s.call(func() error {
+		return d.files.Walk(s.ctx, "", true, func(e files.Entry, _ files.Presence) error {
+			if all[e.Path] = "/"; e.IsDir() {
+				return nil
+			}
+			f, err := d.files.Open(s.ctx, e.Path)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			data, err := io.ReadAll(io.NewSectionReader(f, 0, f.Size()))
+			all[e.Path] = string(data)
+			return err
+		})
+	}, s.step))
+	return all
+}
+
+// sidesAt describes, in order, the directory at a path and each of its conflict copies.
+func sidesAt(all map[string]string, at string) (sides []string) {
+	names := slices.Sorted(maps.Keys(all))
+	for _, top := range names {
+		before, rest, _ := strings.Cut(path.Base(top), " (conflict")
+		if _, after, _ := strings.Cut(rest, ")"); path.Join(path.Dir(top), before+after) != at {
+			continue
+		}
+		var side []string
+		for _, name := range names {
+			if inside, ok := strings.CutPrefix(name, top+"/"); ok && all[name] != "/" {
+				side = append(side, inside+"="+all[name])
+			}
+		}
+		sides = append(sides, strings.Join(side, " "))
+	}
+	slices.Sort(sides)
+	return sides
+}
+
+// agree lets all meet, and returns what they then have.
+func (s *schedule) agree() map[string]string {
+	for range 3 {
+		s.connectAll()
+		s.idle(15 * time.Second)
+	}
+	(&unitSchedule{schedule: s}).judge(s.devices...)
+	return s.texts(s.devices[0])
+}
+
+func (s *schedule) wantSides(all map[string]string, at string, want ...string) {
+	if slices.Sort(want); !slices.Equal(sidesAt(all, at), want) {
+		s.fail("the sides of %s are %q, and not %q, in %q", at, sidesAt(all, at), want, all)
+	}
+}
+
+// apartScene has a and b run a script each while they are apart. A third device has only what came first.
+func apartScene(t *testing.T, first, onA, onB string, then func(s *schedule, a, b, c *device)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := &schedule{world: newWorldOf(t, seed, 3, withHistory), ctx: t.Context()}
+				defer s.end()
+				a, b := s.devices[0], s.devices[1]
+				s.settle()
+				s.script(a, first)
+				s.settle()
+				s.isolate(a)
+				s.isolate(b)
+				s.script(a, onA)
+				s.script(b, onB)
+				then(s, a, b, s.devices[2])
+			})
+		})
+	}
+}
+
+func TestWorkApartLeavesWholeSides(t *testing.T) {
+	const repository = "mkdir p/.git; put p/.git/HEAD 0; put p/.git/index 0; put p/.git/refs/main 0"
+	for name, c := range map[string]struct {
+		first, onA, onB, at string
+		want                []string
+	}{
+		"moved into a unit and back": {
+			repository + "; put n.scriv/text", "mv p n.scriv/p; mv n.scriv/p p", "put p/.git/packed-refs b; rm p/.git/refs/main",
+			"p/.git", []string{"HEAD=0 index=0 refs/main=0", "HEAD=0 index=0 packed-refs=b"},
+		},
+		"each made in one change": {
+			"put other", "put n.app/a a", "put n.app/b b",
+			"n.app", []string{"a=a", "b=b"},
+		},
+		"deleted, the marker first": {
+			repository + "; put p/.lockboxunit", "rm p/.lockboxunit; rm p/.git; rm p", "put p/notes b",
+			"p", []string{".git/HEAD=0 .git/index=0 .git/refs/main=0 .lockboxunit= notes=b"},
+		},
+		"unmarked": {
+			"put p/.git/HEAD 0; put p/.lockboxunit", "rm p/.lockboxunit; put p/.git/a a", "put p/.git/b b",
+			"p", []string{".git/HEAD=0 .git/a=a", ".git/HEAD=0 .git/b=b .lockboxunit="},
+		},
+		"its entries moved out": {
+			"put p/HEAD 0; put p/objects/1 1; put p/refs/main 1", "mkdir q; mv p/HEAD q/HEAD; mv p/objects q/objects; mv p/refs q/refs; rm p", "put p/objects/2 2",
+			"p", []string{"HEAD=0 objects/1=1 objects/2=2 refs/main=1"},
+		},
+		"its marker renamed and changed": {
+			"put p/config 0; mkdir p/data", "put p/hints.txt 1; mv p/hints.txt p/tips; put p/tips 2; put p/config a", "put other",
+			"p", []string{"config=a tips=2"},
+		},
+		"deleted against a look and a commit": {
+			repository, "put p/.git/index 1; put p/.git/index staged; put p/.git/refs/main a", "rm p",
+			"p/.git", []string{"HEAD=0 index=staged refs/main=a"},
+		},
+		"deleted against a look": {
+			repository, "put p/.git/index 1", "rm p",
+			"p", nil,
+		},
+		"deleted by both, and made again by one": {
+			repository, "rm p; mkdir p/.git; put p/.git/HEAD a", "rm p",
+			"p/.git", []string{"HEAD=a"},
+		},
+		"a directory moved out of a new unit": {
+			"put p/d/old 0", "put p/.lockboxunit; put p/d/old a", "mv p/d d; put d/new b",
+			"d", []string{"new=b old=a"},
+		},
+		"a unit moved out of a new unit": {
+			"put p/f 0; put p/u/d/old 0; put p/u/.lockboxunit", "put p/.lockboxunit; put p/f a", "mv p/u u; put u/d/new b",
+			"u", []string{".lockboxunit= d/new=b d/old=0"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			apartScene(t, c.first, c.onA, c.onB, func(s *schedule, _, _, _ *device) { s.wantSides(s.agree(), c.at, slices.Clone(c.want)...) })
+		})
+	}
+}
+
+func TestTheSideThatOneDeviceKeepsOutlivesAnothersDroppingIt(t *testing.T) {
+	apartScene(t, "put n.app/f 0", "put n.app/a a", "put n.app/b b", func(s *schedule, a, b, _ *device) {
+		all := s.agree()
+		spare := slices.Sorted(maps.Keys(all))[0]
+		want := "a=a f=0"
+		if all[spare+"/b"] != "" {
+			want = "b=b f=0"
+		}
+		s.isolate(a)
+		s.script(a, "rm n.app")
+		s.check(s.command(a, "mv", spare, "n.app"))
+		s.check(s.command(b, "rm", spare))
+		s.wantSides(s.agree(), "n.app", want)
+	})
+}
+
+func TestAMoveIntoANewUnitHidesNothing(t *testing.T) {
+	apartScene(t, "put p/f 0; put d/old 0", "put p/.lockboxunit; put d/old 1; put d/a 2", "mv d p/d; put p/d/b 3", func(s *schedule, _, _, _ *device) {
+		all := s.agree()
+		for _, text := range []string{"1", "2", "3"} {
+			if !slices.Contains(slices.Collect(maps.Values(all)), text) {
+				s.fail("%s is not in %q", text, all)
+			}
+		}
+	})
+}
