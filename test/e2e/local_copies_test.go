@@ -356,3 +356,20 @@ func TestCatchingUpDeviceNeitherPutsAnOldCopyNorDeniesAPath(t *testing.T) {
 	w.Settle(a, b)
 	wantFiles(t, map[string]string{"t/f": "B's"}, a)
 }
+
+func TestPutOfAMovedCopyDropsNoEditMadeOnThisDevice(t *testing.T) {
+	w, a, _ := pair(t)
+	names := []string{"untouched", "read", "edited"}
+	for _, name := range names {
+		a.Put("t/"+name, "base")
+	}
+	a.Run("get", "t", w.Path("t"))
+	for _, name := range names {
+		a.Put("t/"+name, "newer "+name)
+	}
+	a.Run("cat", "t/read")
+	must(t, os.Rename(w.Path("t"), w.Path("moved")))
+	w.WriteFile("moved/edited", "local")
+	putCopy(a, w.Path("moved"), "t")
+	wantVersions(t, contents(t, a), "newer untouched", "newer read", "newer edited", "local")
+}

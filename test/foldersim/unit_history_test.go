@@ -311,3 +311,32 @@ func TestASideThatWasDroppedComesBackAsACopy(t *testing.T) {
 		s.want(want)
 	})
 }
+
+func TestPutNamesAndOrdersTheSidesOfAUnit(t *testing.T) {
+	for choice, label := range map[files.Choice]string{files.Replace: "conflict", files.KeepBoth: "conflict from B"} {
+		pastScene(t, 1, withHistory, func(s past, a, b, _ *device) {
+			s.isolate(a)
+			s.save(b, unitName+"/b")
+			theirs := s.states(b)[unitName]
+			if time.Sleep(time.Second); choice == files.KeepBoth {
+				s.meet()
+			}
+			whole := &files.WholeUnit{Kind: unit.Named(unitName), Choose: func(_, _ map[string]*files.Entry) files.Choice { return choice }}
+			s.program(a, func(f *files.Folder) (files.Result, error) {
+				return f.Import(s.ctx, func(yield func(files.Item, error) bool) {
+					more := yield(files.Item{Path: unitName, Kind: folder.Dir, Unit: whole}, nil)
+					for i := 0; i < 260 && more; i++ {
+						more = yield(files.Item{Path: fmt.Sprint(unitName, "/", i), Kind: folder.File}, nil)
+					}
+				})
+			})
+			s.connectAll()
+			s.pass(20 * time.Second)
+			for name, state := range s.states(a) {
+				if (state == theirs) != strings.Contains(name, label) {
+					s.t.Errorf("%s has%.40s", name, state)
+				}
+			}
+		})
+	}
+}

@@ -101,7 +101,9 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 		attrs = p.Ledger.outlineOf(*item.Mode, item.Xattrs)
 		return m.admitDir(item, &now, s)
 	}
-	m.review(ctx, item)
+	if m.review(ctx, item); m.known && !m.own && !p.Replace {
+		m.past, _ = p.Folder.History().Of(ctx, at) // The note alone then tells.
+	}
 	mtime := *item.MTime
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
@@ -195,6 +197,8 @@ type merge struct {
 	doubt   error // why the device cannot tell those
 
 	latest note // the device's, for a lone file that was never got
+	// past is the path's history, for a file that is new to the device. The device's note may be of another copy.
+	past []folder.Revision
 }
 
 // admitDir has a directory's item change only what has changed locally.
@@ -234,8 +238,12 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	theirs, had := m.Ledger.stateOf(now), m.Ledger.startedWith(&m.base, local, now)
 	untouched := next == base.seenAs(next) && m.Ledger.keepsAttrs(&m.base, local, now)
 	switch {
-	case now.Author == m.Self && !now.IsDir() && (!m.own || m.latest.wasPushed() && m.latest.state == theirs):
+	case now.Author == m.Self && !now.IsDir() && (!m.own && !m.known || m.pushedLast(theirs)):
 		return files.Replace // Local files take turns at this path, and it has no edit that was made in the folder.
+	case theirs.content() != next.content() && m.Ledger.isAmong(m.past, local, false):
+		return files.Drop
+	case now.Author == m.Self && !now.IsDir() && !m.own && theirs.content() == base.content():
+		return files.Replace
 	case theirs.content() != base.content() && theirs.content() != next.content():
 		if edited {
 			return files.KeepBoth
@@ -250,6 +258,14 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	}
 	local.Mode, local.Extra.Xattrs = m.Ledger.mergeAttrs(had, local, now)
 	return files.Merge
+}
+
+// pushedLast reports whether the folder has what was put from another local file, which never came from there.
+func (m *merge) pushedLast(theirs state) bool {
+	if !m.own {
+		return m.base.wasPushed() && m.base.content() == theirs.content()
+	}
+	return m.latest.wasPushed() && m.latest.state == theirs
 }
 
 // note is called once an item is dealt with.

@@ -83,7 +83,7 @@ func (m *unitMerge) mergeAttrs(base *note, local, now *files.Entry) {
 		return
 	}
 	ours := m.Ledger.stateOf(local)
-	if ours.content() == m.Ledger.stateOf(now).content() && (ours.time() == base.time() || aboutAsOld(local, now)) {
+	if ours.content() == m.Ledger.stateOf(now).content() && (ours.time() == base.time() || hasTimeOf(local, now)) {
 		local.MTime = now.MTime
 	}
 	if local.Kind != folder.Symlink {

@@ -15,10 +15,13 @@ import (
 	"lockbox/internal/shell/files"
 )
 
-// coarsestTime is how far a disk may round a file's time, as FAT does.
-const coarsestTime = 2 * time.Second
-
-func aboutAsOld(a, b *files.Entry) bool { return time.Duration(a.MTime-b.MTime).Abs() <= coarsestTime }
+// hasTimeOf reports whether a local file's time is a version's, as NTFS, exFAT, FAT or another disk would round that.
+func hasTimeOf(local, version *files.Entry) bool {
+	grains := []time.Duration{1, 100, time.Microsecond, 10 * time.Millisecond, time.Second, 2 * time.Second}
+	return slices.ContainsFunc(grains, func(grain time.Duration) bool {
+		return time.Duration(local.MTime)%grain == 0 && time.Duration(local.MTime-version.MTime).Abs() < grain
+	})
+}
 
 // keepsAttrs reports whether a local entry has the mode and attributes that it was noted with. now is the folder's.
 func (l *Ledger) keepsAttrs(base *note, local, now *files.Entry) bool {
@@ -94,9 +97,13 @@ func (l *Ledger) measure(it *transfer.Item, body io.Reader) (e *files.Entry, mea
 // note, of which an export leaves none.
 func (p *Put) isVersion(ctx context.Context, local *files.Entry, withAttrs bool) bool {
 	history, _ := p.Folder.History().Of(ctx, local.Path) // With none, it is no version.
-	ours := p.Ledger.stateOf(local)
+	return p.Ledger.isAmong(history, local, withAttrs)
+}
+
+func (l *Ledger) isAmong(history []folder.Revision, local *files.Entry, withAttrs bool) bool {
+	ours := l.stateOf(local)
 	return slices.ContainsFunc(history, func(r folder.Revision) bool {
-		theirs := p.Ledger.stateOf(&r.Entry)
-		return theirs.content() == ours.content() && (r.Current || aboutAsOld(&r.Entry, local)) && (!withAttrs || theirs.attrs() == ours.attrs())
+		theirs := l.stateOf(&r.Entry)
+		return theirs.content() == ours.content() && (r.Current || hasTimeOf(local, &r.Entry)) && (!withAttrs || theirs.attrs() == ours.attrs())
 	})
 }

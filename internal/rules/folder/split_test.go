@@ -185,7 +185,8 @@ func TestUndoLeavesTheFilesThatTheDeviceHasOnlySplit(t *testing.T) {
 	b.pull(a)
 	then := max(a.clock, b.clock)
 	b.clock = then + 1
-	play(a, b, "b split, meet")
+	play(a, b, "a split, b split")
+	a.pull(b)
 	a.undo(b, then+1)
 	play(a, b, "meet")
 	a.want("f=old", "g=old")
