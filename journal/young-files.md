@@ -74,7 +74,7 @@ The whole run took 19.7 s of CPU, against 27.3 s (medians). The later build also
 - A large copy is no longer sent while it is made.
 - A program that stays running, and makes two files in a new directory, has them synced ten seconds later. One that never rests waits for five minutes of pauses.
 - Files that the rules take are saved twice. Peers learn how many versions there were, and when.
-- `sync` ends a copy's wait, and so sends what has come before the rules.
+- `sync` ends the wait for a script's copy, and so sends what has come before the rules. It [no longer does](bugs/stalled-unpack-sends-ignored-file.md) for `tar` and the like.
 - That a link is the last name of a synced file is known only in memory. After a restart a rule may take it. Its bytes stay here, and in the others' history.
 
 ## What no design can close

@@ -87,7 +87,7 @@ func (f *flow) hasLearnt() bool {
 
 // reviewMeetings is called when a flow may have caught up, or has ended.
 func (r *Replica) reviewMeetings() {
-	w, some := &r.withheld, r.depot.standsIn()
+	w, some := &r.withheld, r.depot.standsIn() && !r.depot.awaitsKeepers()
 	if w.minder == nil {
 		return
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** The pages came when no call was left to fail, and waited in memory for room.
 
-**Fix.** The `close` allocates room for the mapped pages past the end of the file's draft, or fails. Pages that the store refuses are drafted from memory. This had been called a limit because reserving at the *open* would refuse large databases. Those keep their descriptors, so reserving at the close spares them.
+**Fix.** A first fix, after the tester of clients had found this in an earlier release, failed the `close` only if under 1 MiB was free. Now the `close` allocates room for the mapped pages past the end of the file's draft, or fails. Pages that the store refuses are drafted from memory. This had been called a limit because reserving at the *open* would refuse large databases. Those keep their descriptors, so reserving at the close spares them.
 
 **Left.** No reservation covers a program that rewrites its pages again and again while the disk stays full. There is none outside Linux, or on a disk without `fallocate`.
 

@@ -109,6 +109,8 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 		return fmt.Errorf("its disk is full, and the wait for other members made no progress for %v: free some space", idle.Round(time.Millisecond)), nil
 	case errors.Is(err, files.ErrStalled) && c.onlyMetered():
 		return cmp.Or(c.whyNoTaker(), errNoTaker), nil
+	case errors.Is(err, files.ErrStalled) && c.device.Files().AwaitsCopy():
+		return errors.New("a copy onto the mount is still running, and may yet bring ignore rules: let it finish, or stop it"), nil
 	case errors.Is(err, files.ErrStalled):
 		return fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond)), nil
 	}

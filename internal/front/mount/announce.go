@@ -57,6 +57,7 @@ func (fs *fileSystem) announce(in Call, m ignored.Making) (done func(error) erro
 	if !m.IsDir {
 		command := describeProcess(in.Pid).name // An exec may have changed it since it was last seen.
 		m.Unpacks, m.MayUnpack = young.Unpacks(command), m.MayUnpack || young.Fetches(command, m.Anew)
+		m.EndsWithCopy = young.EndsWithCopy(command)
 		m.Remakes, m.ReadsIgnored = m.Unpacks || unit.ToolOf(command).Remakes, fs.readsIgnored(by, parent)
 		if m.Anew {
 			m.For = finalNames(command, m.Name)
@@ -78,7 +79,7 @@ func (fs *fileSystem) announce(in Call, m ignored.Making) (done func(error) erro
 // stateOf returns what says how a program and the file at a name stand.
 func (t *table) stateOf(by program, at spot) func() young.State {
 	return func() young.State {
-		s := young.State{Ended: by[0] != 0 && by.exited(), Scripted: !(program{by[1]}).exited()}
+		s := young.State{Ended: by[0] != 0 && (by.exited() || isDefunct(by[0].id())), Scripted: !(program{by[1]}).exited()}
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if n := at.occupant(); n != nil && n.file != nil {

@@ -31,6 +31,8 @@ type device struct {
 	world *proctest.World
 	dir   string
 	env   []string // for scripts
+	// archives has the inputs of the programs that unpacking has started.
+	archives []io.Closer
 }
 
 // need skips a test on a machine that lacks FUSE or one of the programs.
@@ -223,8 +225,13 @@ func (p *program) finish() {
 	must(p.t, errors.Join(p.in.Close(), p.Wait()))
 }
 
-// sync waits until the devices hold the same versions.
+// sync waits until the devices hold the same versions. It ends their archives, or it would wait for the rest of those.
 func sync(devices ...*device) {
+	for _, d := range devices {
+		for _, archive := range d.archives {
+			_ = archive.Close() // It may have ended already.
+		}
+	}
 	for _, d := range slices.Concat(devices, devices[:len(devices)-1]) {
 		d.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
 	}

@@ -151,3 +151,9 @@ func anyProcessIn(dir string) bool {
 		return strings.HasPrefix(at+"/", dir+"/")
 	})
 }
+
+// isDefunct reports whether a process has ended, though its parent has yet to ask.
+func isDefunct(id uint32) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.FormatUint(uint64(id), 10) + "/status") // One that has gone has none.
+	return strings.Contains(string(status), "\nState:\tZ") && strings.Contains(string(status), "\nThreads:\t1\n")
+}

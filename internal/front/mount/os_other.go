@@ -20,3 +20,5 @@ func isLockedForWriting(uint32, uint64, int64) bool { return true }
 func (*lockHolder) findReader(uint32, uint64, int64) bool { return true }
 
 func anyProcessIn(string) bool { return false }
+
+func isDefunct(uint32) bool { return false }

@@ -58,6 +58,7 @@ func TestCopiedProjectSendsNothingThatItsRulesCover(t *testing.T) {
 // unpacking starts a tar that has made the given files, and waits for more.
 func (d *device) unpacking(names ...string) (*program, func(name, text string)) {
 	p := d.start(`exec tar -xb1`)
+	d.archives = append(d.archives, p.in)
 	stream := tar.NewWriter(p.in)
 	add := func(name, text string) {
 		must(d.t, stream.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(text))}))

@@ -43,9 +43,12 @@ func TestUpdateDoesNotOvertakeHeldFiles(t *testing.T) {
 	a, b := pair(t, "tar")
 	a.write("ref", "old")
 	sync(a, b)
-	_, add := a.unpacking("object")
+	tar, add := a.unpacking("object")
 	add("ref", "new")
 	add("after", "1")
+	if sync(b); b.read("ref") == "old" {
+		tar.finish()
+	}
 	b.world.Eventually("the update arrives", func() error {
 		text, _ := os.ReadFile(b.path("ref"))
 		return errIf(string(text) != "new", "it has not")

@@ -32,3 +32,8 @@ func ReadsArchive(open []string) bool {
 		return slices.Contains(archives, strings.ToLower(path.Ext(name)))
 	})
 }
+
+// EndsWithCopy reports whether a command runs only for as long as it has something to copy.
+func EndsWithCopy(command string) bool {
+	return Unpacks(command) || slices.Contains([]string{"cp", "gcp", "mv", "gmv", "scp", "rsync", "openrsync", "ditto"}, command)
+}

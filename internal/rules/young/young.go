@@ -38,6 +38,10 @@ type Entry struct {
 	MayBeCopied bool
 	// Suspect says that it may hold the bytes of an ignored file.
 	Suspect bool
+	// MayBeTemporary says that a rename could make it an ignored file, and Anew that it was made as mkstemp does.
+	MayBeTemporary, Anew bool
+	// ByCopier says that its program ends when it has copied all: see EndsWithCopy.
+	ByCopier bool
 }
 
 // A State is how a program and its latest file stand.
@@ -78,6 +82,7 @@ type progress struct {
 	State
 	// makesFiles says that it has made more than directories.
 	makesFiles bool
+	copier     bool
 	counted    int64 // the size that last counted as work
 }
 
@@ -85,6 +90,7 @@ type progress struct {
 // for concurrent use.
 type Tracker struct {
 	copies []*copying
+	saves  []*saving
 	begun  withhold.Batch
 }
 
@@ -115,7 +121,9 @@ func (t *Tracker) BatchIn(dir order.Dir) withhold.Batch {
 func (t *Tracker) Begin(e Entry, now time.Time) withhold.Batch {
 	host := t.in(e.Dir)
 	isWork := host != nil || e.IsDir || e.InEmpty || e.Copied || e.MayBeCopied
-	if !isWork && !e.Suspect {
+	if !isWork && !e.Suspect && e.MayBeTemporary {
+		return t.beginSaving(e, now)
+	} else if !isWork && !e.Suspect {
 		return 0
 	}
 	c := t.of(e.By)
@@ -127,7 +135,7 @@ func (t *Tracker) Begin(e Entry, now time.Time) withhold.Batch {
 		c.first = e.By
 	}
 	last := c.programs[e.By]
-	c.programs[e.By] = &progress{State: State{Open: !e.IsDir}, makesFiles: !e.IsDir || last != nil && last.makesFiles}
+	c.programs[e.By] = &progress{State: State{Open: !e.IsDir}, makesFiles: !e.IsDir || last != nil && last.makesFiles, copier: e.ByCopier}
 	c.aliveAt, c.due = now, false
 	c.certain = c.certain || e.Copied || e.Suspect
 	if e.InEmpty {
@@ -137,7 +145,7 @@ func (t *Tracker) Begin(e Entry, now time.Time) withhold.Batch {
 		c.add(e.IsDir, now)
 	}
 	if host != nil && host != c { // The rules for its files may come from this program.
-		host.programs[e.By] = &progress{makesFiles: true}
+		host.programs[e.By] = &progress{makesFiles: true, copier: e.ByCopier}
 		host.add(e.IsDir, now)
 	}
 	return c.batch
@@ -164,7 +172,9 @@ func (c *copying) add(isDir bool, now time.Time) {
 }
 
 // Goes reports whether a batch's copy is under way.
-func (t *Tracker) Goes(batch withhold.Batch) bool { return t.with(batch) != nil }
+func (t *Tracker) Goes(batch withhold.Batch) bool {
+	return t.with(batch) != nil || t.IsSave(batch)
+}
 
 func (t *Tracker) with(batch withhold.Batch) *copying {
 	return t.find(func(c *copying) bool { return c.batch == batch })
@@ -201,11 +211,15 @@ func (t *Tracker) Follows(by order.Program) bool { return t.of(by) != nil }
 
 // Asks reports whether See is to be told of a program.
 func (t *Tracker) Asks(by order.Program) bool {
-	return t.find(func(c *copying) bool { return c.first == by || c.programs[by] != nil }) != nil
+	return t.find(func(c *copying) bool { return c.first == by || c.programs[by] != nil }) != nil ||
+		t.saving(func(s *saving) bool { return s.by == by }) != nil
 }
 
 // See takes in how a program stands.
 func (t *Tracker) See(by order.Program, s State, now time.Time) {
+	if save := t.saving(func(s *saving) bool { return s.by == by }); save != nil {
+		save.see(s, now)
+	}
 	for _, c := range t.copies {
 		if by == c.first {
 			c.scripted = s.Scripted
@@ -237,14 +251,36 @@ func (c *copying) writing() bool {
 	return false
 }
 
+// unfinished reports whether more is known to be coming, however long it stalls.
+func (c *copying) unfinished() bool {
+	for _, p := range c.programs {
+		if p.copier && !p.Ended && !c.lone() {
+			return true
+		}
+	}
+	return false
+}
+
+// Unfinished reports whether some copy is known to have more to come.
+func (t *Tracker) Unfinished() bool { return t.find((*copying).unfinished) != nil }
+
+// Insists reports whether a busy batch must wait even if its user asks for a sync.
+func (t *Tracker) Insists(batch withhold.Batch) bool {
+	c := t.with(batch)
+	return c != nil && c.unfinished() || t.IsSave(batch)
+}
+
 // Brief reports whether a batch will be due within a second, unless its copy goes on.
 func (t *Tracker) Brief(batch withhold.Batch) bool {
 	c := t.with(batch)
+	if s := t.savingWith(batch); s != nil {
+		return s.openAt.Sub(s.beganAt) < LoneTime
+	}
 	return c == nil || c.lone() || len(c.programs) == 0
 }
 
 // Idle reports whether no copy is under way.
-func (t *Tracker) Idle() bool { return len(t.copies) == 0 }
+func (t *Tracker) Idle() bool { return len(t.copies)+len(t.saves) == 0 }
 
 // Confirm says that a batch's files are part of a copy.
 func (t *Tracker) Confirm(batch withhold.Batch) {
@@ -256,11 +292,13 @@ func (t *Tracker) Confirm(batch withhold.Batch) {
 // Busy reports whether a batch must go on waiting.
 func (t *Tracker) Busy(batch withhold.Batch) bool {
 	c := t.with(batch)
-	return c != nil && !c.due
+	return c != nil && !c.due || t.IsSave(batch)
 }
 
 // Review forgets the copies that are over.
 func (t *Tracker) Review(now time.Time) {
+	mayLinger := len(t.saves) <= mostLingering
+	t.saves = slices.DeleteFunc(t.saves, func(s *saving) bool { return s.over(now, mayLinger) })
 	t.copies = slices.DeleteFunc(t.copies, func(c *copying) bool {
 		if !c.moved {
 			c.idle += now.Sub(c.lookedAt)
@@ -272,6 +310,10 @@ func (t *Tracker) Review(now time.Time) {
 			if p.makesFiles {
 				c.filledAt = now
 			}
+		}
+		if c.unfinished() {
+			c.due = false
+			return c.idle >= IdleTime
 		}
 		// A program that has only made a directory for others to fill is not waited for.
 		c.due = rest >= LoneTime && (c.lone() || now.Sub(c.filledAt) >= LoneTime)

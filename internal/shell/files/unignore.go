@@ -29,7 +29,7 @@ func (f *Folder) Unignore(ctx context.Context, path string) (res Result, covered
 
 // SendMoved returns once the ignored directories that programs have moved out of the rules'
 // cover are shared, and the files that were held while their rules were missing. What cannot
-// be sent stays ignored. It also lets out what waits for a copy to end.
+// be sent stays ignored. It also lets out what waits for a copy that may have ended.
 func (f *Folder) SendMoved(ctx context.Context) error {
 	if err := f.ignored.AwaitHeld(ctx); err != nil {
 		return err

@@ -20,6 +20,9 @@ func (f *Folder) Unmade(name string, isDir bool) { f.ignored.Unmade(f.shared.dir
 // RemovedDir says that a program has deleted the folder's directory.
 func (f *Folder) RemovedDir() { f.ignored.RemovedDir(f.shared.dir) }
 
+// AwaitsCopy is ignored.Store.AwaitsCopy.
+func (f *Folder) AwaitsCopy() bool { return f.ignored.AwaitsCopy() }
+
 // Visits is ignored.Store.Visits.
 func (f *Folder) Visits(by order.Program) { f.ignored.Visits(by) }
 

@@ -27,6 +27,8 @@ type Making struct {
 	Remakes bool
 	// Unpacks says that it does nothing but copy trees, and MayUnpack that it may be doing so.
 	Unpacks, MayUnpack bool
+	// EndsWithCopy is young.EndsWithCopy.
+	EndsWithCopy bool
 	// ReadsIgnored says that it has an ignored file of the directory open.
 	ReadsIgnored bool
 	// For has the names, of which it will give this file one.
@@ -55,12 +57,16 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	}
 	b := begun{state: m.State, Entry: young.Entry{Place: order.Place{Dir: dir, Name: m.Name}, By: m.By, IsDir: m.IsDir}}
 	filled, copying := s.minder.fills(dir, m.By)
+	b.Anew, b.ByCopier = m.Anew, m.EndsWithCopy
 	if !filled {
+		mayReplace := !m.IsDir && m.Name != ignore.FileName && s.Ruled() && (m.Anew || s.hasIgnoredFile(dir))
 		_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
 			at, _, _ := t.DirPath(dir)
 			if _, inside := unit.Enclosing(at + "/"); inside { // No rules come there, and others' changes rest on it.
 				b.state = nil
 			}
+			_, inUnit := t.At(dir).Use(m.Name)
+			b.MayBeTemporary = mayReplace && (!inUnit || !unit.MayNeed(m.Name, false))
 			b.InEmpty = dir != folder.DirID{} && isEmpty(t, dir)
 		})
 	}
@@ -84,6 +90,14 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	s.minder.begin(b, n)
 }
 
+// hasIgnoredFile reports whether there is one in a shared directory.
+func (s *Store) hasIgnoredFile(dir folder.DirID) (has bool) {
+	if mirror, ok := s.mirrors.other(dir, Shared); ok && s.Private() != nil {
+		_ = s.Private().View(func(t *folder.Tree) { has = len(t.At(mirror).FileNames("", 1)) > 0 }) // The write reports a failure.
+	}
+	return has
+}
+
 // Unmade is called when a program has failed to make an entry, or has taken its last name.
 func (s *Store) Unmade(dir folder.DirID, name string, isDir bool) {
 	s.minder.gone(slot{dir, name}, isDir)
@@ -94,6 +108,13 @@ func (s *Store) RemovedDir(id folder.DirID) {
 	s.minder.mu.Lock()
 	defer s.minder.mu.Unlock()
 	s.minder.copies.RemovedDir(id)
+}
+
+// AwaitsCopy reports whether new files wait for a program that has more to copy.
+func (s *Store) AwaitsCopy() bool {
+	s.minder.mu.Lock()
+	defer s.minder.mu.Unlock()
+	return s.minder.copies.Unfinished()
 }
 
 // isEmpty reports whether there is no file in or below a directory.

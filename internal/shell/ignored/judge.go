@@ -73,7 +73,7 @@ func (j *Judge) Run(ctx context.Context) {
 	}
 }
 
-// Release lets out what is due. With all, no copy is waited for. What waits for rules to arrive is left to Run.
+// Release lets out what is due. With all, only what is known to be unfinished is waited for. What waits for rules to arrive is left to Run.
 func (j *Judge) Release(ctx context.Context, all bool) error {
 	err := j.release(ctx, all)
 	if err != nil {
@@ -96,7 +96,7 @@ func (j *Judge) release(ctx context.Context, all bool) error {
 	}
 	defer j.endTurn()
 	j.sendAskedFor(s.minder.takeCovered(all))
-	busy := func(batch withhold.Batch) bool { return !all && s.minder.busy(batch) }
+	busy := func(batch withhold.Batch) bool { return s.minder.busy(batch, all) }
 	due := r.Due(busy, false)
 	if !due.Leaves && (len(due.Dots) > 0 || j.rulesSeen != s.rules.changes.Load()) {
 		// Otherwise two devices that meet would each release their files without the other's rules.

@@ -54,6 +54,8 @@ type begun struct {
 	at    time.Time
 	state func() young.State // nil for an entry that never waits
 	batch withhold.Batch
+	// temporary says that it waits only to be renamed.
+	temporary bool
 }
 
 // A note is what is known of the file at a name, besides what the rules say.
@@ -102,7 +104,7 @@ func (m *minder) track(b *begun) {
 	if b.batch == 0 {
 		return
 	}
-	m.states[b.By] = b.state
+	m.states[b.By], b.temporary = b.state, m.copies.IsSave(b.batch)
 	if idle {
 		m.Wake()
 	}
@@ -127,8 +129,9 @@ func (m *minder) Sort(by order.Program, made *folder.Meta) (withhold.Batch, bool
 		b.Copied = true
 		m.copies.Confirm(b.batch)
 	}
-	if !m.copies.Goes(b.batch) {
-		b.InEmpty = b.batch != 0 // It has been open for longer than a rest.
+	if b.temporary && b.Copied || !m.copies.Goes(b.batch) {
+		m.vacate(at)
+		b.InEmpty = b.batch != 0 && !b.temporary // It has been open for longer than a rest.
 		m.track(&b)
 	}
 	if made.Kind == folder.Dir {
@@ -212,11 +215,26 @@ func (m *minder) gone(at slot, isDir bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.begun, at)
+	m.vacate(at)
 	if _, isLog := ignore.DatabaseOf(at.name); !isLog || isDir {
 		m.copies.Removed(at.dir, isDir)
 	}
 	if m.notes.get(at) == standIn {
 		m.notes.put(at, 0)
+	}
+}
+
+// renamed is called once a file has left a name.
+func (m *minder) renamed(at slot) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.vacate(at)
+}
+
+// vacate needs the lock.
+func (m *minder) vacate(at slot) {
+	if m.copies.Vacated(order.Place{Dir: at.dir, Name: at.name}) {
+		m.Wake()
 	}
 }
 
@@ -238,11 +256,11 @@ func (m *minder) look() {
 	m.copies.Review(m.now())
 }
 
-// busy reports whether a batch must go on waiting.
-func (m *minder) busy(batch withhold.Batch) bool {
+// busy reports whether a batch must go on waiting. hurried says that its user wants all to be sent.
+func (m *minder) busy(batch withhold.Batch, hurried bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.copies.Busy(batch)
+	return m.copies.Busy(batch) && (!hurried || m.copies.Insists(batch))
 }
 
 func (m *minder) idle() bool {

@@ -55,6 +55,11 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	if s.start != nil && ignore.IsLitter(m.To) { // rsync makes it under another name, and the judge then takes it.
 		s.minder.ignores.Store(true)
 	}
+	defer func() {
+		if err == nil {
+			s.minder.renamed(slot{m.FromDir, m.From})
+		}
+	}()
 	if s.shares(m.ToDir, m.To) {
 		return send, rename(Place{Side: Shared, Dir: m.FromDir}, Place{Side: Shared, Dir: m.ToDir})
 	}

@@ -1,0 +1,50 @@
+package mount_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// GIO saves so: it renames the file after its fsync, and before its close.
+func TestTemporaryFileOfAnIgnoredOneIsNotSent(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{".env", "new.key", "sub/.env"} {
+		t.Run(target, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			a.sh(`printf '.env\n*.key\n' > .lockboxignore; mkdir sub; echo old | tee .env sub/.env > synced`)
+			sync(a, b)
+			const save = `exec python3 -uc '
+import os, sys
+f = os.open("temporary", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+os.write(f, sys.argv[2].encode()); os.fsync(f)
+print("written"); input()
+os.rename("temporary", sys.argv[1])' "$@"`
+			for _, c := range [][2]string{{"synced", "new"}, {target, "secret"}} {
+				name, text := c[0], c[1]
+				p := a.start(save, name, text)
+				p.await("written")
+				a.Run("sync", "--wait", "saved")
+				fmt.Fprintln(p.in)
+				p.finish()
+				sync(a, b)
+				a.expect(name, text)
+			}
+			b.expect("synced", "new")
+			b.Try(nil, "restore", "/", "--wait", "saved")
+			b.expectOutput(`grep -rl secret . || true`, "")
+		})
+	}
+}
+
+func TestSyncSendsNothingOfAnUnfinishedUnpacking(t *testing.T) {
+	a, b := pair(t, "tar")
+	p, add := a.unpacking("p/.env", "p/a.c")
+	if a.Try(nil, "sync", "--timeout", "1s").Status == 0 {
+		t.Error("sync has passed")
+	}
+	add("p/.lockboxignore", ".env")
+	p.finish()
+	sync(a, b)
+	b.expect("p/a.c", "p/a.c")
+	b.expectNoTrace("p/.env")
+}
