@@ -31,12 +31,13 @@ try:
     while True:
         exec(sys.argv[2])
         if (done := done + 1) == 5: print("ready")
-        time.sleep(done % 20 / 100 if sys.argv[1] == "full" else 0.0005)
+        time.sleep(done / 100 if sys.argv[1] == "full" else 0.0005)
 except (OSError, sqlite3.Error):
     print(done, "refused", sep="\n")' "$1" "$2"`, c.level, c.write)
 			p.await("ready")
 			a.Run("leave", "--yes")
-			b.expectOutput(c.count, p.await("refused")[0]+"\n")
+			// The call that failed may have been kept too.
+			b.sh(`kept=$(`+c.count+`); echo "$kept of $1"; test $kept = $1 || test $kept = $(($1 + 1))`, p.await("refused")[0])
 		})
 	}
 }

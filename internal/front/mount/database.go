@@ -155,8 +155,13 @@ func (t *table) tidy(db *openFile) {
 	if n.held() {
 		return
 	}
+	// The version has commits that the next SQLite would not find in such a log.
+	fragile := !n.inUse() && db.hasLog(func(l *dbLog) bool { return l.own && !l.pending && l.last.tail.Fragile() })
 	for _, log := range db.logs {
-		if log.node.database() != n {
+		if fragile {
+			t.dropLog(log)
+			t.unbind(log)
+		} else if log.node.database() != n {
 			t.unbind(log)
 		}
 	}

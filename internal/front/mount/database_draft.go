@@ -130,7 +130,7 @@ func (dr *drafter) undraftedCommits(log *openFile) (*openFile, sqlite.Tail, erro
 	switch l := log.log; {
 	case dr.sealer == nil || l == nil || l.db == nil || l.suffix != sqlite.WAL || !l.own || !l.pending:
 		return nil, sqlite.Tail{}, nil
-	case l.rewound || l.edited && l.last.tail.End() == 0 || !l.db.node.stored.exists():
+	case l.rewound || (l.edited || l.db.unfolded) && l.last.tail.End() == 0 || !l.db.node.stored.exists():
 		return nil, sqlite.Tail{}, errNeedsFold
 	case l.drafted.End() > 0:
 		return l.db, l.drafted, nil

@@ -167,3 +167,21 @@ func TestKillOfTheDeviceCommitsNothingThroughABindMount(t *testing.T) {
 	sync(a, b)
 	b.expectDatabases(values, "0", "0")
 }
+
+// An old SQLite that recovers such a log leaves out commits, which have been called synced.
+func TestUnsummedCommitsOutlastTheirProgram(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	const add = `insert into t select value * 7919 %% 9973, zeroblob(300) from generate_series(1, %d);`
+	s := a.session(`pragma journal_mode=wal; pragma cache_size=10; create table t(v, pad); create index i on t(v);` +
+		fmt.Sprintf(`begin; savepoint s;`+add+`rollback to s;`+add+`commit`, 3000, 300))
+	sync(a, b)
+	s.kill()
+	_ = s.Wait() // It was killed.
+	a.world.Eventually("the mount has let go of the log", func() error {
+		_, err := a.shell(`cp n.db* "$1"; test "$(sqlite3 "$1/n.db" "select count(*) from t")" = 300`, t.TempDir()).Output()
+		return err
+	})
+	a.sh(`sqlite3 n.db "insert into t values(1, 1)"`)
+	sync(a, b)
+	b.expectDatabases(`select count(*) from t`, "301")
+}

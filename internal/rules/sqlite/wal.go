@@ -20,7 +20,11 @@ type Tail struct {
 	sum    [2]uint32
 	// unsummed says that the last frame has no checksum for the next to go on from.
 	unsummed bool
+	fragile  bool
 }
+
+// Fragile reports whether SQLite would lose some commit before the tail, were it to recover the log.
+func (t Tail) Fragile() bool { return t.fragile }
 
 // End is how much of the log lies before the tail. The tail is void once any of that changes.
 func (t Tail) End() int64 { return t.end }
@@ -43,6 +47,7 @@ func (t Tail) Next(log File, committed int64) (Patch, Tail, error) {
 		frame    = make([]byte, frameHeader+page)
 		sum      = t.sum
 		unsummed = t.unsummed
+		fragile  = t.fragile
 		pending  = map[uint32]int64{}
 	)
 	for at := t.end; ; at += int64(len(frame)) {
@@ -53,10 +58,11 @@ func (t Tail) Next(log File, committed int64) (Patch, Tail, error) {
 		sum = t.checksum(t.checksum(sum, frame[:8]), frame[frameHeader:])
 		salted := bytes.Equal(frame[8:16], t.header[16:24])
 		excused := at+int64(len(frame)) <= committed && (isUnsummed(frame) || salted && unsummed)
-		if number == 0 || !excused && (!salted || sum != sumAt(frame, 16)) {
+		fails := !salted || sum != sumAt(frame, 16)
+		if number == 0 || fails && !excused {
 			return patch, t, nil
 		}
-		sum, unsummed = sumAt(frame, 16), isUnsummed(frame)
+		sum, unsummed, fragile = sumAt(frame, 16), isUnsummed(frame), fragile || fails
 		pending[number] = at + frameHeader
 		if pages == 0 { // Only a commit's last frame has the database's size.
 			continue
@@ -67,7 +73,7 @@ func (t Tail) Next(log File, committed int64) (Patch, Tail, error) {
 		maps.Copy(patch.pages, pending)
 		clear(pending)
 		patch.size = int64(pages) * page
-		t.end, t.sum, t.unsummed = at+int64(len(frame)), sum, unsummed
+		t.end, t.sum, t.unsummed, t.fragile = at+int64(len(frame)), sum, unsummed, fragile
 	}
 }
 
