@@ -13,4 +13,4 @@ and before 3.50.2 the two differ after a large `ROLLBACK TO`. One run [lost 350 
 Checksums still count wherever they exist. If a reading stops before the last commit that was seen, the save fails.
 
 **A wrong turn.** The first `Watch` forgot the overwritten frame whenever a write ended in a frame with a checksum, which an overwrite itself does.
-The script that had shown the bug passed. The comparison with a twin database on a plain disk failed on two seeds of six, by the assertion above. After the correction 80 seeds passed.
+The script that had shown the bug passed. The comparison with a twin database on a plain disk failed on two seeds of six, by the assertion above. After the correction 80 seeds passed with SQLite 3.40.1, and six with 3.54.1.

@@ -243,8 +243,7 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 		h.written = true
 		return err
 	})
-	if done > 0 {
-		err = nil // a short write; the next one meets the error
+	if done > 0 { // After a short write, the next one meets the error.
 		if db == nil {
 			if err = fi.saver.drafter.writeThrough(h.file); in.Mapped { // The keeper goes on trying.
 				err = nil

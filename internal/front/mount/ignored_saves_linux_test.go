@@ -48,3 +48,17 @@ func TestSyncSendsNothingOfAnUnfinishedUnpacking(t *testing.T) {
 	b.expect("p/a.c", "p/a.c")
 	b.expectNoTrace("p/.env")
 }
+
+func TestTemporaryFileOfASyncedOneIsSentThoughARuleMatches(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git config -f a.conf a.b 0`)
+	sync(a, b)
+	a.sh(`echo '*.conf' > .lockboxignore; echo secret > b.conf`)
+	for _, save := range []string{
+		`git config -f a.conf a.b 1`, `sed -i s/1/2/ a.conf`, `echo 3 > new; mv new a.conf`, `echo 4 > new; mv a.conf a.conf~; mv new a.conf`,
+	} {
+		a.sh(save)
+		sync(a, b)
+		b.expect("a.conf", a.read("a.conf"))
+	}
+}

@@ -59,7 +59,7 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	filled, copying := s.minder.fills(dir, m.By)
 	b.Anew, b.ByCopier = m.Anew, m.EndsWithCopy
 	if !filled {
-		mayReplace := !m.IsDir && m.Name != ignore.FileName && s.Ruled() && (m.Anew || s.hasIgnoredFile(dir))
+		mayReplace := !m.IsDir && m.Name != ignore.FileName && !ignore.IsLitter(m.Name) && s.Ruled() && (m.Anew || s.hasIgnoredFile(dir))
 		_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
 			at, _, _ := t.DirPath(dir)
 			if _, inside := unit.Enclosing(at + "/"); inside { // No rules come there, and others' changes rest on it.
