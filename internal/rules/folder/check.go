@@ -23,6 +23,8 @@ func Check(t *Tree) error {
 	}
 	if t.Waiting.Len()+t.Shown.Len()+t.Past.Len()+t.Stubs.Len() != all.Len() || !slices.Equal(all, t.Waiting.Union(t.Shown).Union(t.Past).Union(t.Stubs)) {
 		return errors.New("some version is not in exactly one state")
+	} else if !t.Shown.Includes(t.Files) {
+		return fmt.Errorf("%v count as files, and are not shown", t.Files.Minus(t.Shown))
 	}
 	placed = placed.Intersect(t.Shown)
 	for k := range t.rows.Scan(string(fileRows), "") {

@@ -250,7 +250,7 @@ func (t *Tree) changeFile(id FileID, old []claim, before heads, from []Link, ent
 	after := t.standing(before, entering)
 	claims, to, bodies := claimsOf(after), after.names(), after.bodies()
 	for _, v := range after {
-		if v.Role == Move && v.Kind.hasBody() && bodies[0].Role == Move {
+		if v.Role == Move && v.Kind.hasBody() && bodies[0].Role == Move && t.Shown.Has(v.Dot) { // The Kept are heads too.
 			t.Files.Add(v.Dot)
 		} else if v.Role == Move {
 			t.Files.Remove(v.Dot)

@@ -165,6 +165,7 @@ func (t *Tree) Load(r *compact.Reader) {
 	for _, s := range t.sets() {
 		*s = causal.ReadSet(r)
 	}
+	t.Files = t.Files.Intersect(t.Shown) // An index of 0.3.0 may have more.
 	var stale bool
 	r.Flags(&t.orphans, &stale)
 	t.tally.paused = true
