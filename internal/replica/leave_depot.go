@@ -9,7 +9,7 @@ import (
 	"lockbox/internal/rules/causal"
 )
 
-var errEntrusted = errors.New("the depot does not supply it: switch on the device that saved it")
+var errEntrusted = errors.New("the depot does not supply all that it needs: switch on the device that saved it")
 
 // entrusted returns the current contents in members' parcels that no third member has or can collect, and
 // that are not here. The depot would drop them at this device's leave, and their depositor may be lost.
@@ -20,7 +20,8 @@ func (r *Replica) entrusted() (dots causal.Set) {
 		if it.Label == nil || it.Garbage || it.Damaged || !listing.ByMember(it) || !slices.Contains(it.Slips, r.self) {
 			continue
 		}
-		only := it.Label.Whole.Intersect(absent)
+		whole := it.Label.Whole
+		only := whole.Intersect(absent).Union(whole.Minus(a.log.Frontier.Within(whole)).Minus(a.forkedOf(whole)))
 		for _, p := range r.book.Peers {
 			if p.ID != it.Depositor {
 				only = only.Minus(p.Content).Minus(listing.KeptFor(p.ID).Content)
@@ -44,7 +45,7 @@ func (r *Replica) CollectEntrusted(ctx context.Context) error {
 			return true, cmp.Or(r.health.usable(), r.pausedErr(), ErrNoDepot)
 		case r.space.Full() || r.wants.Unfit.Includes(dots):
 			return true, errNoRoom
-		case len(dots.Intersect(r.depot.offered().Minus(r.wants.Unfit).Union(r.committer.undurable()))) == 0:
+		case len(r.archive.log.Frontier.Within(dots).Intersect(r.depot.offered().Minus(r.wants.Unfit).Union(r.committer.undurable()))) == 0:
 			return true, naming(errEntrusted, r.archive.tree, dots)
 		}
 		return false, r.health.usable()

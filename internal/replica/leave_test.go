@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -139,4 +140,19 @@ func TestLeaveFirstCollectsWhatNoOtherCan(t *testing.T) {
 	if replacement.wantFile("thesis", data); desktop.Depart() == nil {
 		t.Fatal("it may not leave")
 	}
+}
+
+func TestLeaveDropsNoDepositThatCannotBeAdmittedYet(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	restore := desktop.backUp()
+	w.isolate(desktop)
+	w.together(laptop, desktop, func() { laptop.put("f", random(100)) })
+	w.visit(laptop, func() { laptop.put("f", random(100)) })
+	restore()
+	w.visit(desktop, func() {
+		if err := desktop.during(desktop.CollectEntrusted); !errors.Is(err, errEntrusted) || desktop.Depart() != nil {
+			t.Fatalf("it may leave: %v", err)
+		}
+	})
 }
