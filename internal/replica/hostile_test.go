@@ -184,3 +184,22 @@ func TestThiefCannotReplaceAnAbsentDevicesLaterEdits(t *testing.T) {
 	n[0].wantFile("f", []byte("third"))
 	n[1].wantFile("f", []byte("third"))
 }
+
+func TestThiefCannotReplaceAConnectedDevicesLaterEdits(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "thief")
+	first := n[0].put("f", []byte("first")).Versions[0]
+	w.run(time.Second)
+	w.between(n[0], n[1]).frozen, w.between(n[0], n[2]).frozen = true, true // Nobody has noticed yet.
+	var v forgery
+	for ref := first.Ref(); ref.Seq < 10; ref.Seq++ {
+		v.Strike, v.Replaces = true, append(v.Replaces, ref)
+	}
+	n[2].plant(n[1], nil, v)
+	if second := n[0].put("f", []byte("second")).last; second.Chain != first.Chain {
+		t.Fatal("the thief has not named that place")
+	}
+	w.between(n[0], n[1]).frozen = false
+	w.run(2 * time.Second)
+	n[0].wantFile("f", []byte("second"))
+	n[1].wantFile("f", []byte("second"))
+}
