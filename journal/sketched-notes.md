@@ -12,6 +12,7 @@
 | An invertible Bloom lookup table of the tips, and the sets as runs by chain | 96 KiB, and up to as much for the sets | Chosen. It keeps no state, so a restored disk needs no special case. |
 
 Only the last was built, and the other sizes are estimates. Its test resolves 30,000 chains with 1,800 differing tips, and fails as it should with 5,000.
+In one run each with replicas of 30,001 chains in one process, a restored disk was refilled by turns, and a newcomer was a full member at its second turn. A note took 103 kB.
 Real processes were run with about 2,800 chains, and not with 10,000 starts.
 
 **Limits.** A reader that differs from the writer in over about 1,900 tips, after it has collected, takes the writer to have nothing. That errs towards fewer copies and more deposits,
