@@ -23,8 +23,10 @@ const leastStored = 64 << 10
 type account struct {
 	depot      *Depot
 	id         circle.ID
-	empty      atomic.Bool // it is known to have no pages
-	laden      atomic.Bool // it holds some bytes, or has yet to be read
+	empty      atomic.Bool   // it is known to have no pages
+	laden      atomic.Bool   // it holds some bytes, or has yet to be read
+	damaged    atomic.Bool   // as its book last said
+	seq        atomic.Uint64 // likewise
 	bulkTurn   chan struct{}
 	refilled   atomic.Bool  // the other keepers have been asked in this run
 	whole      atomic.Bool  // and enough of them have given all that they hold
@@ -92,6 +94,8 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 		d.passer.changed(a, from)
 	}
 	a.laden.Store(a.book.Used() > 0)
+	a.damaged.Store(a.book.Damaged())
+	a.seq.Store(a.book.Seq())
 	d.cache.touch(a)
 	return nil
 }
@@ -99,15 +103,17 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 func (a *account) load() error {
 	d := a.depot
 	d.counts.loads.Add(1)
-	pages, whole, err := d.books.Read(a.id)
+	changes, whole, err := d.books.Read(a.id)
 	if err != nil {
 		return err
 	}
-	book, err := rules.Load(a.run(whole), pages)
-	if err != nil {
-		book, whole = rules.NewBook(a.run(false)), false
+	var pages rules.Pages
+	for _, p := range changes {
+		pages.Append(p)
 	}
-	if !whole {
+	book, err := rules.Load(a.run(true), pages)
+	if whole = whole && err == nil; !whole {
+		book = rules.Salvage(a.run(false), changes, time.Now())
 		d.log.Warn("part of a circle's book is damaged, so its keepers and members must send that again", "circle", a.id.String())
 		pages = book.Snapshot()
 		if err := d.books.Replace(a.id, pages); err != nil {
@@ -168,6 +174,9 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 		return err
 	}
 	places := slices.Collect(a.book.Places)
+	if slices.ContainsFunc(places, func(p rules.Place) bool { return p.Missed }) { // No keeper has taken those.
+		return nil
+	}
 	a.book, a.cursors = nil, nil
 	a.doubt()
 	a.refilled.Store(false)

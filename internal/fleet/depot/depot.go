@@ -91,6 +91,9 @@ func Open(ctx context.Context, home disk.FS, hub Hub, options Options, log *slog
 	if err := d.open(ctx, home); err != nil {
 		return nil, fmt.Errorf("open the depot: %w", err)
 	}
+	if n := d.books.Unsound; n > 0 {
+		log.Warn("part of the depot's journal is unsound: unless a power cut has just torn it, keepers and members must send those deposits again", "bytes", n)
+	}
 	d.passer.prepare(ctx, d)
 	for _, id := range d.books.Circles() {
 		a := d.account(id)

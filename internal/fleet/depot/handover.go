@@ -2,14 +2,21 @@ package depot
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 )
 
-const handoversAtOnce = 64
+const (
+	handoversAtOnce = 64
+	// passingWait allows for an urgent visit to a distant keeper.
+	passingWait = 1500 * time.Millisecond
+)
 
 // handOver forgets the circles that the hub no longer keeps, once all their keepers have
 // what it holds. Until then it asks for their records, since it is sent none.
@@ -56,16 +63,26 @@ func (p *passer) hasPassed(a *account, keepers []org.Key, seq uint64) bool {
 	return all
 }
 
-// LastCopies counts the circles whose parcels no other keeper is known to follow.
+// LastCopies counts the circles of which no other keeper is known to have all that is here now.
+// It offers those again, and waits a moment, since a busy hub always has something on its way.
 func (d *Depot) LastCopies() (circles int) {
-	p := &d.passer
+	p, owed := &d.passer, map[*account]uint64{}
 	for _, a := range d.accounts() {
-		others, _ := d.hub.Keepers(a.id)
-		p.mu.Lock()
-		if a.laden.Load() && !slices.ContainsFunc(others, func(hub org.Key) bool { _, ok := p.passed[a][hub]; return ok }) {
-			circles++
+		if seq := a.seq.Load(); a.laden.Load() && !p.anyHas(a, seq) {
+			owed[a] = seq
+			p.orderAll(routeKey{}, a, 0, nil)
 		}
-		p.mu.Unlock()
 	}
-	return circles
+	for end := time.Now().Add(passingWait); len(owed) > 0 && time.Now().Before(end) && pace.Sleep(p.ctx, passingWait/20); {
+		maps.DeleteFunc(owed, p.anyHas)
+	}
+	return len(owed)
+}
+
+// anyHas reports whether another keeper has taken a circle's book as of seq, or later.
+func (p *passer) anyHas(a *account, seq uint64) bool {
+	others, _ := p.depot.hub.Keepers(a.id)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(others, func(hub org.Key) bool { taken, ok := p.passed[a][hub]; return ok && taken >= seq })
 }

@@ -57,6 +57,7 @@ func (a *account) scrub(ctx context.Context) error {
 	places, err := a.places(func(rules.Place) bool { return true })
 	rate := max(float64(a.depot.packs.Usage().Live)/scrubTime.Seconds(), leastScrubRate)
 	var s scratch
+	absent := map[uint64]bool{}
 	for step := range slices.Chunk(places, readsAtOnce) {
 		if err != nil || ctx.Err() != nil {
 			break
@@ -65,7 +66,7 @@ func (a *account) scrub(ctx context.Context) error {
 		for i, place := range step {
 			outs[i].Place, end = place, end.Add(time.Duration(float64(place.Size)/rate*float64(time.Second)))
 		}
-		err = a.fill(ctx, outs, &s)
+		err = a.fill(ctx, outs, &s, absent)
 		pace.Sleep(ctx, time.Until(end))
 	}
 	return err

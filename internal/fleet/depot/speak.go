@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 
-	"lockbox/internal/fleet/depot/blob"
 	"lockbox/internal/fleet/depot/books"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
@@ -18,8 +17,6 @@ const (
 	bulkAtOnce   = 2 << 20
 	urgentAtOnce = 256 << 10
 )
-
-var errDamaged = errors.New("the bytes are not those that were stored")
 
 // speak sends all that the depot has to say for now, each frame once what it tells of is durable.
 func (t *talk) speak(ctx context.Context) (over bool, err error) {
@@ -37,7 +34,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		}
 		s := scratches.Get().(*scratch) // Only now, or every talk that waits for a commit would hold one.
 		if err == nil {
-			err = t.account.fill(ctx, outs, s)
+			err = t.account.fill(ctx, outs, s, map[uint64]bool{})
 		}
 		if err != nil {
 			t.fail(ctx, err)
@@ -92,41 +89,4 @@ func (t *talk) next(b *rules.Book) (outs []rules.Output, more bool) {
 		}
 	}
 	return outs, true
-}
-
-// fill reads the frames' bytes, and writes off any that are damaged. Those in the store come side by side, since each may cost a round trip.
-func (a *account) fill(ctx context.Context, outs []rules.Output, s *scratch) error {
-	d, errs := a.depot, make([]error, len(outs))
-	read := func(i int, data []byte) {
-		if errs[i] = d.packs.Read(ctx, outs[i].Place, data); errs[i] == nil && !outs[i].Fill(data) {
-			errs[i] = errDamaged
-		}
-	}
-	var reads sync.WaitGroup
-	s.data = s.data[:0]
-	for i, o := range outs {
-		switch data := s.take(int(o.Place.Size)); {
-		case o.Place == rules.Place{}:
-		case d.packs.AtHome(o.Place):
-			read(i, data)
-		default:
-			reads.Go(func() { read(i, data) })
-		}
-	}
-	if reads.Wait(); errors.Join(errs...) == nil {
-		return nil
-	}
-	damaged, lost := map[rules.Place]bool{}, map[uint64]bool{}
-	for i, err := range errs {
-		switch {
-		case errors.Is(err, errDamaged):
-			damaged[outs[i].Place] = true
-		case errors.Is(err, blob.ErrLost):
-			lost[outs[i].Place.Pack] = true
-			d.losses.Store(true)
-		case err != nil:
-			return err
-		}
-	}
-	return a.writeOff(func(p rules.Place) bool { return damaged[p] || lost[p.Pack] })
 }

@@ -26,7 +26,8 @@ const (
 // A tidier frees the space of what has gone, and finds what has been lost.
 type tidier struct {
 	*Depot
-	counted   bool // every book has been read, so that a pack with no use has none
+	counted   bool              // every book has been read, so that a pack with no use has none
+	sought    map[*account]bool // by the last lookAgain
 	lastRound time.Time
 	took      time.Duration
 }
@@ -41,7 +42,7 @@ func (t *tidier) tidy(ctx context.Context) error {
 	if err := errors.Join(t.bulk.Sync(), t.count(ctx)); err != nil {
 		return err
 	}
-	err := t.sweep(ctx)
+	err := errors.Join(t.sweep(ctx), t.lookAgain(ctx))
 	_, waste := t.packs.Sparse()
 	cause := t.losses.Load() || waste > 0 && (tight || waste > t.packs.Usage().Live/4)
 	if since := time.Since(t.lastRound); since >= roundEvery || cause && since >= 4*t.took {
@@ -80,7 +81,8 @@ func (t *tidier) round(ctx context.Context) error {
 	t.losses.Store(false)
 	listing, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	lost, err := t.packs.Audit(listing)
+	unlisted, err := t.packs.Audit(listing)
+	absent := map[uint64]bool{}
 	sparse, _ := t.packs.Sparse()
 	for _, a := range t.accounts() {
 		if ctx.Err() != nil {
@@ -88,9 +90,13 @@ func (t *tidier) round(ctx context.Context) error {
 		} else if a.empty.Load() {
 			continue
 		}
-		_, tendErr := a.use(secondHand, (*rules.Book).Tend)
-		if len(lost) > 0 {
-			tendErr = errors.Join(tendErr, a.writeOff(func(p rules.Place) bool { return lost[p.Pack] }))
+		_, tendErr := a.use(secondHand, func(b *rules.Book) {
+			if !b.Damaged() || t.sought[a] { // It gives up what has long been missing.
+				b.Tend()
+			}
+		})
+		if err == nil && len(unlisted) > 0 {
+			err = a.seek(ctx, func(p rules.Place) bool { return unlisted[p.Pack] && !p.Missed }, absent)
 		}
 		if err == nil && len(sparse) > 0 { // A store that fails is not tried for each circle.
 			err = a.vacate(ctx, sparse)
@@ -99,24 +105,6 @@ func (t *tidier) round(ctx context.Context) error {
 			t.complain("tidy a book", tendErr)
 		}
 	}
-	return err
-}
-
-// writeOff tells the book of bytes that are lost, and asks the other keepers for them.
-func (a *account) writeOff(lost func(rules.Place) bool) error {
-	_, err := a.use(secondHand, func(b *rules.Book) {
-		found := false
-		b.Move(func(p rules.Place) rules.Place {
-			if lost(p) {
-				p, found = rules.Place{}, true
-			}
-			return p
-		})
-		if found {
-			a.depot.log.Warn("the depot has lost some of what it held, so keepers and members must send that again", "circle", a.id.String())
-			a.lose()
-		}
-	})
 	return err
 }
 
@@ -133,7 +121,7 @@ func (a *account) places(wanted func(rules.Place) bool) (places []rules.Place, e
 
 // vacate copies what the circle has in some packs to new ones, where it lies together.
 func (a *account) vacate(ctx context.Context, packs map[uint64]bool) error {
-	places, err := a.places(func(p rules.Place) bool { return packs[p.Pack] })
+	places, err := a.places(func(p rules.Place) bool { return packs[p.Pack] && !p.Missed })
 	for step := range slices.Chunk(places, movesInStep) {
 		if err == nil {
 			err = a.move(ctx, step)
@@ -150,10 +138,9 @@ func (a *account) move(ctx context.Context, places []rules.Place) error {
 		reads.Go(func() error {
 			data := make([]byte, place.Size)
 			err := d.packs.Read(ctx, place, data)
-			if err != nil {
+			if err != nil || !place.Holds(data) { // What reads wrongly stays where it is, since it may read rightly later.
 				return err
 			} else if copies[i], err = d.bulk.Put(data); err == nil {
-				copies[i].Sum = place.Sum // Or damage would pass for what was stored.
 				d.bulk.Pace(copies[i])
 			}
 			return err

@@ -90,9 +90,6 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 		}
 		defer a.collecting.Store(false)
 	}
-	if !a.laden.Load() { // All that it is about to hold is there too.
-		a.depot.passer.notePassed(a, from, 0)
-	}
 	key := routeKey{hub: from, bulk: bulk}
 	a.mu.Lock()
 	if a.cursors == nil {

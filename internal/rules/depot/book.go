@@ -44,14 +44,29 @@ type Place struct {
 	Pack         uint64
 	Offset, Size uint32
 	Sum          uint32 // their CRC-32C
+	// Missed says that they were not there when last read. They count as lost, but are not freed, since they may come back.
+	Missed bool
 }
 
 // PlaceAt returns the Place of some bytes.
 func PlaceAt(pack uint64, offset uint32, data []byte) Place {
-	return Place{pack, offset, uint32(len(data)), crc32.Checksum(data, castagnoli)}
+	return Place{Pack: pack, Offset: offset, Size: uint32(len(data)), Sum: crc32.Checksum(data, castagnoli)}
 }
 
-func (p Place) lost() bool { return p == Place{} }
+// Holds reports whether data is what was stored.
+func (p Place) Holds(data []byte) bool {
+	return len(data) == int(p.Size) && crc32.Checksum(data, castagnoli) == p.Sum
+}
+
+func (p Place) lost() bool { return p == Place{} || p.Missed }
+
+// held returns the bytes that count against the quota.
+func (p Place) held() int64 {
+	if p.Missed {
+		return 0
+	}
+	return int64(p.Size)
+}
 
 // A Put stores bytes and returns their Place, or the zero Place if there is no room.
 type Put func([]byte) Place
@@ -185,6 +200,9 @@ func (b *Book) Weight() int64 { return b.weight }
 
 // Used returns the bytes that are held.
 func (b *Book) Used() int64 { return b.used }
+
+// Damaged reports whether some parcel may lack bytes.
+func (b *Book) Damaged() bool { return b.damaged }
 
 // Seq rises with each change that a Listing would show.
 func (b *Book) Seq() uint64 { return b.seq }

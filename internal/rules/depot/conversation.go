@@ -173,7 +173,7 @@ type Output struct {
 // Fill reports whether data is what was stored. If not, the frame says that the
 // depot lacks it, and the shell reports the loss with Book.Move.
 func (o *Output) Fill(data []byte) (sound bool) {
-	if PlaceAt(o.Place.Pack, o.Place.Offset, data) != o.Place {
+	if !o.Place.Holds(data) {
 		return false
 	} else if o.head {
 		data = parcel.Head(data)
@@ -249,8 +249,8 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 func (c *Conversation) answer(b *Book, w want) (out []Output) {
 	if w.chunk {
 		o := Output{Frame: &parcel.Chunk{ID: w.id}}
-		if !b.lacks(w.id) {
-			o.Place = b.chunks[w.id].place
+		if held := b.chunks[w.id]; held != nil {
+			o.Place = held.place
 		}
 		return []Output{o}
 	}

@@ -3,31 +3,31 @@ package depot
 import "slices"
 
 func (b *Book) setPlace(at *Place, to Place) {
-	if !at.lost() {
+	if *at != (Place{}) && (at.Pack != to.Pack || at.Offset != to.Offset) {
 		b.changes.Freed = append(b.changes.Freed, *at)
 	}
-	b.used += int64(to.Size) - int64(at.Size)
+	b.used += to.held() - at.held()
 	*at = to
 }
 
-// Places yields all that the book uses, in no order.
+// Places yields all that the book uses or has missed, in no order.
 func (b *Book) Places(yield func(Place) bool) {
 	for _, c := range b.chunks {
-		if !c.place.lost() && !yield(c.place) {
+		if c.place != (Place{}) && !yield(c.place) {
 			return
 		}
 	}
 	for _, e := range b.parcels {
-		if !e.place.lost() && !yield(e.place) {
+		if e.place != (Place{}) && !yield(e.place) {
 			return
 		}
 	}
 }
 
-// Move asks where each Place's bytes now are. The zero Place says that they are
+// Move asks where each Place's bytes now are. The zero Place, or a Missed one, says that they are
 // lost, and the parcels that need them are listed as damaged until they come again.
 func (b *Book) Move(to func(Place) Place) {
-	moves := func(p Place) bool { return !p.lost() && to(p) != p }
+	moves := func(p Place) bool { return p != Place{} && to(p) != p }
 	for _, c := range b.sortedChunks(func(c *chunk) bool { return moves(c.place) }) {
 		if b.setPlace(&c.place, to(c.place)); c.place.lost() && c.users == 0 {
 			b.dropChunk(c)

@@ -83,13 +83,20 @@ func (b *Book) begin(kind byte, id [32]byte) []byte {
 	return append(append(b.changes.Records, kind), id[:]...)
 }
 
+// missedBit is in no pack's id.
+const missedBit = 1 << 63
+
 func appendPlace(r []byte, p Place) []byte {
+	if p.Missed {
+		p.Pack |= missedBit
+	}
 	r = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(r, p.Pack), uint64(p.Offset)), uint64(p.Size))
 	return binary.AppendUvarint(r, uint64(p.Sum))
 }
 
 func readPlace(r *compact.Reader) Place {
-	return Place{r.Uvarint(), uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(parcel.MaxFrame)), uint32(r.UpTo(math.MaxUint32))}
+	pack := r.Uvarint()
+	return Place{pack &^ missedBit, uint32(r.UpTo(math.MaxUint32)), uint32(r.UpTo(parcel.MaxFrame)), uint32(r.UpTo(math.MaxUint32)), pack&missedBit != 0}
 }
 
 // Snapshot returns pages that can take the place of all earlier ones.
@@ -123,22 +130,27 @@ func Load(run uint64, p Pages) (*Book, error) {
 	if r.Finish() != nil || b.changed.Len() != len(b.parcels) {
 		return nil, fmt.Errorf("a depot's book: %w", compact.ErrMalformed)
 	}
+	b.recount(p.Slips)
+	return b, nil
+}
+
+// recount works out what the records that have been replayed do not say.
+func (b *Book) recount(slips []byte) {
 	b.seq = b.floor
 	for _, e := range b.changed.Scan {
 		b.count(e)
-		b.seq, b.used, b.damaged = max(b.seq, e.seq), b.used+int64(e.place.Size), b.damaged || e.damaged
+		b.seq, b.used, b.damaged = max(b.seq, e.seq), b.used+e.place.held(), b.damaged || e.damaged
 		if e.note && !e.gone {
 			b.notes = append(b.notes, e)
 		}
 	}
 	for id, c := range b.chunks {
-		if b.used += int64(c.place.Size); c.place.lost() && c.users == 0 {
+		if b.used += c.place.held(); c.place.lost() && c.users == 0 {
 			delete(b.chunks, id)
 			b.weight -= chunkWeight
 		}
 	}
-	b.loadSlips(p.Slips)
-	return b, nil
+	b.loadSlips(slips)
 }
 
 func (b *Book) replay(r *compact.Reader) {
@@ -177,13 +189,13 @@ func (b *Book) readParcel(r *compact.Reader, id parcel.ID) *entry {
 		e.holders[i].Tenure = cell(r.Fixed(tenureSize)).tenure()
 	}
 	e.chunks = compact.ReadList(r, func(r *compact.Reader) *chunk { return b.chunk(content.ChunkID(r.Fixed(32))) })
-	e.bases = compact.ReadList(r, func(r *compact.Reader) *entry {
-		base := b.parcels[parcel.ID(r.Fixed(32))]
-		if base == nil {
-			r.Fail()
+	for _, id := range compact.ReadList(r, func(r *compact.Reader) parcel.ID { return parcel.ID(r.Fixed(32)) }) {
+		if base := b.parcels[id]; base != nil {
+			e.bases = append(e.bases, base)
+		} else { // Its record is lost. A chunk that nobody has stands for those that it listed.
+			e.chunks = append(e.chunks, b.chunk(content.ChunkID(id)))
 		}
-		return base
-	})
+	}
 	return e
 }
 

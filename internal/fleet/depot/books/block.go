@@ -2,9 +2,12 @@ package books
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"lockbox/internal/base/compact"
+	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/depot"
 )
@@ -28,9 +31,9 @@ type part struct {
 }
 
 type block struct {
-	start int
-	claim []byte
-	parts []part
+	start, end int
+	claim      []byte
+	parts      []part
 }
 
 func appendBlock(b, claim []byte, parts ...part) []byte {
@@ -49,41 +52,71 @@ func appendBlock(b, claim []byte, parts ...part) []byte {
 	return b
 }
 
-// parseBlocks returns the sound blocks at the start of a file, which alias it, and where they end.
+// parseBlocks returns the sound blocks of a file, which alias it, and where the last ends. Damage costs only the blocks that it is in.
 func parseBlocks(file []byte) (blocks []block, end int) {
-	for len(file)-end > headerSize {
-		rest := file[end+headerSize:]
-		size := int64(binary.BigEndian.Uint32(file[end:]))
-		if size > int64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != binary.BigEndian.Uint32(file[end+4:]) {
-			break
+	for at := 0; len(file)-at > headerSize; {
+		if b, ok := parseBlock(file, at); ok {
+			blocks, at, end = append(blocks, b), b.end, b.end
+		} else {
+			at += max(1, depot.SoundCell(file[at:])) // A member chooses what is in a slip, and could make it look like a block.
 		}
-		r, at := compact.NewReader(rest[:size]), end+headerSize+int(size)
-		b := block{start: end, claim: r.Bytes()}
-		for r.More() {
-			p := part{circle: circle.ID(r.Fixed(32)), from: r.Uvarint(), to: r.Uvarint(), offset: at}
-			p.Records = r.Bytes()
-			at += int(r.UpTo(uint64(len(file) - at)))
-			p.Slips = file[p.offset:at:at]
-			b.parts = append(b.parts, p)
-		}
-		if !r.OK() {
-			break
-		}
-		blocks, end = append(blocks, b), at
 	}
 	return blocks, end
 }
 
-// extend adds to p the parts that follow it, and reports whether none was missing between.
-func (p *part) extend(parts []part) bool {
-	for _, next := range parts {
-		if next.to <= p.to {
-			continue
-		} else if next.from != p.to {
-			return false
-		}
-		p.Append(next.Pages)
-		p.to = next.to
+// parseBlock leaves the checksum to the last, since most of what is no block fails sooner.
+func parseBlock(file []byte, start int) (b block, ok bool) {
+	rest, size := file[start+headerSize:], int64(binary.BigEndian.Uint32(file[start:]))
+	if size > int64(len(rest)) {
+		return b, false
 	}
-	return true
+	r := compact.NewReader(rest[:size])
+	b = block{start: start, end: start + headerSize + int(size), claim: r.Bytes()}
+	for r.More() {
+		p := part{circle: circle.ID(r.Fixed(32)), from: r.Uvarint(), to: r.Uvarint(), offset: b.end}
+		p.Records = r.Bytes()
+		b.end += int(r.UpTo(uint64(len(file) - b.end)))
+		p.Slips = file[p.offset:b.end:b.end]
+		b.parts = append(b.parts, p)
+	}
+	return b, r.OK() && crc32.Checksum(rest[:size], castagnoli) == binary.BigEndian.Uint32(file[start+4:])
+}
+
+// gaps returns what is in none of a file's blocks, by its offset.
+func gaps(file []byte, blocks []block) map[int][]byte {
+	found, at := map[int][]byte{}, 0
+	for _, b := range append(slices.Clip(blocks), block{start: len(file)}) {
+		if at < b.start {
+			found[at] = file[at:b.start]
+		}
+		at = b.end
+	}
+	return found
+}
+
+// A chain is a circle's changes up to a revision.
+type chain struct {
+	changes []depot.Pages
+	to      uint64
+	broken  bool // some are missing between them
+}
+
+// extend adds the parts that are later.
+func (c *chain) extend(parts []part) {
+	for _, next := range parts {
+		if next.to > c.to {
+			pages := depot.Pages{Records: next.Records, Slips: slices.Clone(next.Slips)} // Erase changes slips where they lie.
+			c.changes, c.to, c.broken = append(c.changes, pages), next.to, c.broken || next.from != c.to
+		}
+	}
+}
+
+// salvage reads a file of blocks. If none of it can be read, that is more like a disk
+// that is away than like a bad sector, and what is taken for damaged is soon written over.
+func salvage(fsys disk.FS, name string) ([]byte, error) {
+	file, unread, err := disk.SalvageCounting(fsys, name)
+	if err == nil && unread > 0 && unread == len(file) {
+		return nil, fmt.Errorf("no part of the depot's %s can be read: check the disk, and if that file alone stays so, remove it", name)
+	}
+	return file, err
 }

@@ -19,8 +19,10 @@ func FuzzBlocks(f *testing.F) {
 		}
 		blocks, end := parseBlocks(file)
 		var again []byte
+		at := 0
 		for _, b := range blocks {
-			again = appendBlock(again, b.claim, b.parts...)
+			again = appendBlock(append(again, file[at:b.start]...), b.claim, b.parts...)
+			at = b.end
 		}
 		if !bytes.Equal(again, file[:end]) {
 			t.Fatalf("%x was read as %x", file[:end], again)

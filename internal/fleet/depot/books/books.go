@@ -34,6 +34,8 @@ const (
 type Books struct {
 	// Long is poked when the journal wants a Checkpoint.
 	Long chan struct{}
+	// Unsound counts the bytes of the journal that Open could not use. They are damaged, or of a commit that a power cut has torn.
+	Unsound int
 
 	fsys    disk.FS
 	filing  [256]sync.Mutex // for the files of the circles whose ids start with that byte
@@ -57,8 +59,8 @@ type shelf struct {
 
 	// The circle's filing lock guards these.
 	known bool
-	size  int64  // of the file's sound blocks
-	filed uint64 // the revision at their end
+	size  int64  // to the end of the file's last sound block
+	filed uint64 // the revision there
 }
 
 func fileOf(id circle.ID) string { return path.Join(booksDir, hex.EncodeToString(id[:])) }
@@ -106,37 +108,35 @@ func (b *Books) InJournal(id circle.ID) bool {
 	return b.circles[id] != nil && len(b.circles[id].tail) > 0
 }
 
-// Read returns a circle's pages. If they are not whole, they are those before
-// some damage, and the caller must Replace them before it appends more.
-func (b *Books) Read(id circle.ID) (pages depot.Pages, whole bool, err error) {
+// Read returns a circle's changes. If they are not whole, they are those that
+// some damage has spared, and the caller must Replace them before it appends more.
+func (b *Books) Read(id circle.ID) (changes []depot.Pages, whole bool, err error) {
 	s := b.shelf(id)
 	b.filing[id[0]].Lock()
 	defer b.filing[id[0]].Unlock()
 	all, clean, err := b.readFile(id, s)
 	if err != nil {
-		return pages, false, err
+		return nil, false, err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	whole = all.extend(s.tail) && (clean || all.to > s.filed) // The journal has all that a power cut can tear.
+	all.extend(s.tail)
+	whole = !all.broken && (clean || all.to > s.filed) // The journal has all that a power cut can tear.
 	if s.revision = max(s.revision, all.to); len(s.tail) > 0 {
 		s.revision = max(s.revision, s.tail[len(s.tail)-1].to)
 	}
-	return all.Pages, whole && all.to == s.revision, nil
+	return all.changes, whole && all.to == s.revision, nil
 }
 
-// readFile is called with the filing lock. A clean file has only sound blocks.
-func (b *Books) readFile(id circle.ID, s *shelf) (all part, clean bool, err error) {
-	file, err := disk.Salvage(b.fsys, fileOf(id))
+// readFile is called with the filing lock. A clean file ends in a sound block.
+func (b *Books) readFile(id circle.ID, s *shelf) (all chain, clean bool, err error) {
+	file, err := salvage(b.fsys, fileOf(id))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return all, false, err
 	}
 	blocks, end := parseBlocks(file)
 	for _, block := range blocks {
-		if !all.extend(block.parts) {
-			end = block.start
-			break
-		}
+		all.extend(block.parts)
 	}
 	s.known, s.size, s.filed = true, int64(end), all.to
 	return all, end == len(file), nil
@@ -189,17 +189,15 @@ func (b *Books) file(id circle.ID, s *shelf, upTo Ticket) error {
 	b.mu.Lock()
 	due := slices.DeleteFunc(slices.Clone(s.tail), func(p part) bool { return p.ticket > upTo || p.to <= s.filed })
 	var block []byte
-	added := part{circle: id, to: s.filed}
-	if len(due) > 0 { // If damage has left a gap before them, Read finds it.
-		added.from, added.to = due[0].from, due[0].from
-		added.extend(due)
-		block = appendBlock(nil, nil, added)
+	filed := s.filed
+	if len(due) > 0 { // If damage has left a gap, Read finds it.
+		block, filed = appendBlock(nil, nil, due...), due[len(due)-1].to
 	}
 	b.mu.Unlock()
 	if err := b.appendTo(fileOf(id), s.size, block); err != nil {
 		return err
 	}
-	s.size, s.filed = s.size+int64(len(block)), added.to
+	s.size, s.filed = s.size+int64(len(block)), filed
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s.tail = append([]part(nil), slices.DeleteFunc(s.tail, func(p part) bool { return p.ticket <= upTo })...)

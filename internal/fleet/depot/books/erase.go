@@ -55,7 +55,7 @@ func (b *Books) eraseUnfiled(ended Tenures) map[string]int64 {
 }
 
 func (b *Books) eraseFile(name string, size int64, ended Tenures) error {
-	file, err := disk.Salvage(b.fsys, name)
+	file, err := salvage(b.fsys, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -70,7 +70,7 @@ func (b *Books) eraseFile(name string, size int64, ended Tenures) error {
 		err = errors.Join(err, writeErr)
 	}
 	file = file[:min(size, int64(len(file)))]
-	blocks, end := parseBlocks(file)
+	blocks, _ := parseBlocks(file)
 	for _, block := range blocks {
 		for _, p := range block.parts {
 			if tenures := ended[p.circle]; tenures != nil && depot.Erase(p.Slips, tenures) {
@@ -78,9 +78,9 @@ func (b *Books) eraseFile(name string, size int64, ended Tenures) error {
 			}
 		}
 	}
-	if unreadable := file[end:]; len(unreadable) > 0 {
+	for offset, unreadable := range gaps(file, blocks) {
 		clear(unreadable)
-		write(unreadable, end)
+		write(unreadable, offset)
 	}
 	return errors.Join(err, b.fsys.Sync(f), f.Close())
 }

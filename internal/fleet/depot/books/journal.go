@@ -222,7 +222,7 @@ func (b *Books) replay(p *packs.Packs) error {
 	return err
 }
 
-// replayFile leaves only whole commits in a file, and makes those durable. Each
+// replayFile ends a file with a whole commit, and makes it durable. Each
 // commit began after the one before had ended, so only the very last is in doubt.
 func (b *Books) replayFile(name string, p *packs.Packs, last bool) error {
 	f, err := b.fsys.Open(name)
@@ -231,7 +231,7 @@ func (b *Books) replayFile(name string, p *packs.Packs, last bool) error {
 	}
 	defer f.Close()
 	f.DropCache()
-	file, err := disk.Salvage(b.fsys, name)
+	file, err := salvage(b.fsys, name)
 	if err != nil {
 		return err
 	}
@@ -242,6 +242,9 @@ func (b *Books) replayFile(name string, p *packs.Packs, last bool) error {
 		} else if !whole {
 			blocks, end = blocks[:n], blocks[n].start
 		}
+	}
+	for _, gap := range gaps(file, blocks) {
+		b.Unsound += len(gap)
 	}
 	for _, block := range blocks {
 		for _, part := range block.parts {

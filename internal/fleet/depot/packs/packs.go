@@ -186,9 +186,10 @@ func (p *Packs) upload(ctx context.Context, id uint64) error {
 }
 
 // Audit lists the home and the store, and returns the packs that are in use and in neither.
-// It must not run beside Sweep.
+// A listing may be wrong, so that is only a reason to read them. It must not run beside Sweep.
 func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 	before := p.pick(func(uint64, *pack) bool { return true })
+	sealed := p.pick(func(_ uint64, k *pack) bool { return k.file == nil })
 	home, err := list(ctx, p.home) // First, since packs move from here.
 	var away map[uint64]int64
 	if err == nil && p.store != nil {
@@ -201,7 +202,7 @@ func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 		p.update(id, func(k *pack) { k.stray, k.size = k.stray || !before[id] && k.size == 0, size })
 	}
 	return p.pick(func(id uint64, k *pack) bool {
-		k.lost = before[id] && k.file == nil && home[id]+away[id] == 0
+		k.lost = sealed[id] && home[id]+away[id] == 0
 		return k.lost && k.live > 0
 	}), nil
 }
