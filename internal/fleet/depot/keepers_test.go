@@ -255,3 +255,17 @@ func TestBooksNeedNotFitInMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestAHubThatIsBehindWithPassingOnIsNotRemoved(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		old, next := w.Hubs[0], w.Hubs[1]
+		first := w.save(old, 1)
+		w.Pass(time.Minute)
+		w.Distance(old.Host, next.Host, 400*time.Millisecond)
+		s := w.save(old, large)
+		w.Check(w.Admin.Operator.ChangeHubs(t.Context(), []string{old.Addr}, nil))
+		old.Stop()
+		w.Pass(time.Second)
+		w.holds(next, first, s)
+	})
+}
