@@ -17,6 +17,8 @@ The simulation never ran them on a unit, and counted whatever a call left as a r
 
 A cut parts a directory's versions into those on the way to a state and the later ones. Whatever has left that state is named by a later version, since a deletion in a unit is a note.
 So the state is whole if everything that later versions name is known, or is a stub that is itself later or was a note.
+That alone refuses any busy repository once a checkpoint has forgotten its thinned versions. So where the state has a seal, and history has the next change too, the seal decides.
+Without the next change it could vouch for a whole state that is earlier than the one asked for.
 
 A restore takes the furthest lines that had been reached at its time. There may be several, in one directory or many, and each is a side.
 

@@ -273,7 +273,9 @@ func TestUndoDeletesNothingFromAUnitUnlessAllIsApproved(t *testing.T) {
 		s.save(thief, unitName+"/new")
 		_, now := s.moment()
 		h, u := owner.files.History(), files.Undo{Device: thief.shared.Self(), Since: since, Approved: new(causal.Set)}
-		s.goBack(func() ([]folder.Undone, error) { return []folder.Undone{{Path: unitName, Action: folder.Unapproved}}, nil },
+		s.goBack(func() ([]folder.Undone, error) {
+			return []folder.Undone{{Path: unitName, Action: folder.Unapproved}}, nil
+		},
 			func() (files.Result, error) { return h.Undo(s.ctx, u) })
 		s.want(now)
 	})
@@ -339,4 +341,23 @@ func TestPutNamesAndOrdersTheSidesOfAUnit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoreGoesByTheSealPastWhatACheckpointHasForgotten(t *testing.T) {
+	pastScene(t, 2, func(_ int, cfg *replica.Config) { cfg.CheckpointAfter = 4 }, func(s past, a, _, _ *device) {
+		then, want := s.moment()
+		s.save(a, unitName+"/a")
+		for range 20 {
+			s.save(a, unitName+"/temp")
+			s.remove(a, unitName+"/temp")
+		}
+		s.meet()
+		s.check(s.call(func() error {
+			_, err := a.files.History().Purge(s.ctx, unitName+"/temp")
+			return err
+		}, s.step))
+		s.pass(10 * time.Minute)
+		s.wantOutcome(s.restore(a, then), "")
+		s.want(want)
+	})
 }

@@ -102,18 +102,28 @@ func (c *unitCut) outlasts(t *Tree, v *Version) bool {
 	})
 }
 
+// A doubt is how far history falls short of a state.
+type doubt int
+
+const (
+	noDoubt doubt = iota
+	// forgotten means that a checkpoint has left nothing of some versions, which may or may not have been in it.
+	forgotten
+	missing
+)
+
 // stateAt returns what a unit had at a cut, given its versions. Whatever has left it since is named by a later version,
-// so it is whole if all that those name is still known. It pauses for a Job.
+// so it is whole if all that those name is still known. Where that is forgotten, only a seal can tell. It pauses for a Job.
 func (w View) stateAt(c *unitCut, dots causal.Set) (then *moment, whole bool) {
 	var order []object
 	var unwound causal.Set
 	t, shown := w.t, map[object]heads{} // Those that are parked are not among a file's heads.
-	then, whole = w.newMoment(c.at), true
+	then, worst := w.newMoment(c.at), noDoubt
 	for v := range t.Each(dots) {
 		if w.pause(); v.Kind == Stub { // It has expired during a pause.
 			return then, false
 		} else if c.later(v) {
-			whole = whole && w.knowsWhatWent(c, v, &unwound)
+			worst = max(worst, w.doubtOfWhatWent(c, v, &unwound))
 		}
 		o := v.object()
 		if _, met := shown[o]; !met && !v.IsNote() {
@@ -123,33 +133,55 @@ func (w View) stateAt(c *unitCut, dots causal.Set) (then *moment, whole bool) {
 			shown[o] = append(shown[o], v)
 		}
 	}
+	sum := newSumming(c.in.top.id)
 	for _, o := range order {
 		w.pause()
-		whole = then.addAsOf(c, o, shown[o]) && whole
+		worst = max(worst, then.addAsOf(c, o, shown[o], sum))
 	}
 	then.keepParents(c.in.top.id)
-	return then, whole
+	if seal := w.sealAt(c, dots); seal.Known {
+		return then, worst < missing && seal.Sum == sum.sum
+	}
+	return then, worst == noDoubt
 }
 
-// knowsWhatWent reports whether history has all that a later version has taken from the state, directly or through stubs.
-func (w View) knowsWhatWent(c *unitCut, v *Version, unwound *causal.Set) bool {
+// sealAt returns the seal of a cut's state, if history also has the next change. Otherwise
+// the cut may lie after some that have been thinned out. It pauses for a Job.
+func (w View) sealAt(c *unitCut, dots causal.Set) (seal unit.Seal) {
+	end, hasNext := c.state.Line.End(), false
+	for v := range w.t.Each(dots) {
+		w.pause()
+		switch s, ok := v.stampIn(c.in); {
+		case !ok || !s.Line.Includes(c.state.Line):
+		case s.Line.End() == end && s.Role == unit.Change && !seal.Known:
+			seal = v.seal(&s)
+		case s.Line.End().Last == end.Last+1 && s.Role <= unit.Part:
+			hasNext = true
+		}
+	}
+	seal.Known = seal.Known && hasNext
+	return seal
+}
+
+// doubtOfWhatWent looks in history for all that a later version has taken from the state, directly or through stubs.
+func (w View) doubtOfWhatWent(c *unitCut, v *Version, unwound *causal.Set) (worst doubt) {
 	t := w.t
 	for work := []*Version{v}; len(work) > 0; work = work[1:] {
 		for _, ref := range work[0].Replaces {
 			w.pause()
 			switch old := t.Named(ref); {
 			case old == nil:
-				return false
+				worst = forgotten
 			case old.Kind != Stub || unwound.Has(old.Dot):
 			case c.later(old):
 				unwound.Add(old.Dot)
 				work = append(work, old)
 			case c.outlasts(t, old) && !t.wasDeletion(old):
-				return false
+				return missing
 			}
 		}
 	}
-	return true
+	return worst
 }
 
 // wasDeletion reports whether a stub is known to have put nothing in the place of what it replaced, as a note does.
@@ -162,8 +194,8 @@ func (t *records) wasDeletion(stub *Version) bool {
 	return stub.Strike
 }
 
-// addAsOf notes what a file or directory was at a cut, and reports whether that is known.
-func (m *moment) addAsOf(c *unitCut, o object, shown heads) (known bool) {
+// addAsOf notes what a file or directory was at a cut, and adds that to a sum.
+func (m *moment) addAsOf(c *unitCut, o object, shown heads, sum *summing) doubt {
 	t := m.t
 	all := slices.DeleteFunc(t.everyVersionOf(o, shown), c.later)
 	replaced := t.replacedBy(all)
@@ -177,12 +209,19 @@ func (m *moment) addAsOf(c *unitCut, o object, shown heads) (known bool) {
 			addAt(m.files, member.meta.link(), side{member.from, member.meta})
 		}
 	}
-	if live.bodies() == nil && slices.ContainsFunc(all, func(v *Version) bool { return !v.InUnit() && m.livedOn(v) }) {
-		return false // A strike from before the first stamp is none of the unit's versions.
+	for _, v := range live {
+		sum.add(&v.Meta)
 	}
-	return !slices.ContainsFunc(live, func(v *Version) bool { // A checkpoint does not say when it went.
+	undated := func(v *Version) bool { // A checkpoint does not say when it went.
 		return !t.isShown(v) && v.by.Dot == causal.Dot{} && v.alsoBy == nil && v.carried() == nil
-	})
+	}
+	switch {
+	case live.bodies() == nil && slices.ContainsFunc(all, func(v *Version) bool { return !v.InUnit() && m.livedOn(v) }):
+		return missing // A strike from before the first stamp is none of the unit's versions.
+	case slices.ContainsFunc(live, undated):
+		return forgotten
+	}
+	return noDoubt
 }
 
 // everyVersionOf returns the past versions and the heads of a file or directory, and some more, each once.
