@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/fleet/admin/eventlog"
 	"lockbox/internal/rules/event"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -50,10 +51,31 @@ func (f *Feed) pull(ctx context.Context) (more bool, unread []string, err error)
 		unread = partial.Absent
 	}
 	notices := f.noticesUntil(until)
-	if more, err = f.log.Take(list, notices, batches, time.Now()); err == nil && len(notices) > 0 {
+	if more, err = f.log.Take(list, slices.Concat(notices, f.unreadHubs(list, marks)), batches, time.Now()); err == nil && len(notices) > 0 {
 		f.waiting = slices.Clone(f.waiting[len(notices):])
 	}
 	return more || until != math.MaxInt64, unread, err
+}
+
+// unreadHubs returns a gap for each hub that has been removed before this home had a mark for it. The log tells of the others.
+func (f *Feed) unreadHubs(list *org.HubList, marks map[string]eventlog.Mark) (gaps []event.Event) {
+	var followed uint64
+	for _, mark := range marks {
+		followed = max(followed, mark.Serial)
+	}
+	for _, change := range f.self.register.Changes() {
+		for _, key := range change.Retired {
+			name := f.self.register.NameOf(key)
+			_, marked := marks[name]
+			marked = marked || followed > 0 && name == key.String() // Only the first list had its address.
+			if _, unlisted := findHub(list, name); unlisted != nil && !marked && followed < change.List.Serial && change.List.Serial <= list.Serial {
+				gap := event.AtHub(name, event.Gap, "this hub was removed before its events were read", time.Now())
+				gap.ID = event.IDOf("gap", key)
+				gaps = append(gaps, gap)
+			}
+		}
+	}
+	return gaps
 }
 
 // readHubs fails only if this admin is refused, or ctx ends.

@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -18,6 +19,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -96,25 +98,27 @@ func (op *Operator) HubConfig(addr string) ([]byte, error) {
 
 // ChangeHubs removes and adds hubs in one new list. An address in both gets a new key.
 func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error {
-	return op.ChangeHubsIn(ctx, "", remove, add)
+	return op.Relist(ctx, HubChange{Remove: remove, Add: add})
 }
 
 // change publishes a list, and has the shares follow their keepers.
-func (op *Operator) change(ctx context.Context, edit func(*draft) error) error {
+func (op *Operator) change(ctx context.Context, edit func(*draft) error, leaving ...string) error {
 	// Before, for a hub that has come up since the last change, and after, for this one.
 	before := op.locking.moveShares(ctx, nil)
 	defer op.locking.moveShares(ctx, before)
 	op.pool.passOnMemory(ctx)
-	for deadline := time.Now().Add(settleWait); ; {
-		err := op.pool.publish(ctx, edit)
-		if !errors.Is(err, errPassing) || time.Now().After(deadline) || !pace.Sleep(ctx, redialPause) {
+	for began := time.Now(); ; {
+		err := op.pool.publish(ctx, edit, leaving...)
+		mayPass := errors.Is(err, errPassing) && time.Since(began) <= settleWait || errors.Is(err, errAway) && time.Since(began) <= awayWait
+		if !mayPass || !pace.Sleep(ctx, redialPause) {
 			return err
 		}
 	}
 }
 
-// ChangeHubsIn is ChangeHubs with a site for the new hubs. Without one, those that replace one hub take its site.
-func (op *Operator) ChangeHubsIn(ctx context.Context, site string, remove, add []string) error {
+// Relist makes a change of hubs, unless that would lose a circle or endanger an unlock share.
+func (op *Operator) Relist(ctx context.Context, c HubChange) error {
+	site, remove, add := c.Site, c.Remove, c.Add
 	return op.change(ctx, func(d *draft) error {
 		list := &d.HubList
 		for _, addr := range remove {
@@ -137,16 +141,20 @@ func (op *Operator) ChangeHubsIn(ctx context.Context, site string, remove, add [
 		}
 		if len(list.Hubs) == 0 {
 			return errors.New("that is the last hub: add another first")
+		} else if op.self.register.Policy().NeedsHub() {
+			return keepsShares(d, op.self.register.Changes(), c.Without)
 		}
 		return nil
-	})
+	}, c.leaving()...)
 }
 
 // A standing is what a running hub says before the list is changed.
 type standing struct {
 	*wire.Health
 	steady     bool
-	lastCopies int // circles whose parcels are in no other depot
+	lastCopies int                    // circles whose parcels are in no other depot
+	met        map[org.Key]share.Time // as in wire.Memory
+	holders    [][]org.Key            // as in wire.Holders, if the hub is to leave
 }
 
 // errPassing is worth waiting out: a new keeper is ready before the old one has learnt that it is.
@@ -173,6 +181,8 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 			return fmt.Errorf("no other hub is ready to take over some circles from %s: let the others connect and refill, add one, or first remove those that are gone for good", r.addr)
 		case r.value.Peers == 0:
 			return fmt.Errorf("%s is cut off from the other hubs, and may have circles that they lack: connect it or, to give those up, stop it first", r.addr)
+		case r.value.strands(last, next):
+			return fmt.Errorf("%s %w: connect it to the hubs that stay or, to give those circles up, stop it first", r.addr, errPassing)
 		case r.value.lastCopies > 0:
 			return fmt.Errorf("the depot of %s %w: wait and try again or, to give that up, stop it first", r.addr, errPassing)
 		}
@@ -195,7 +205,7 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 			caller, absence := l.get(ctx)
 			if absence != nil {
 				unreached = errors.Join(unreached, absence)
-			} else if failure := op.pool.stock(ctx, l, caller); failure != nil && caller.Ended() {
+			} else if failure := op.pool.stockWhileWell(ctx, l, caller); failure != nil && (caller.Ended() || errors.Is(failure, errUnwell)) {
 				unreached = errors.Join(unreached, failure)
 			} else if failure != nil {
 				err = errors.Join(err, failure)
@@ -220,6 +230,27 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 		return len(stocked), errors.Join(err, unreached)
 	}
 	return len(stocked), cmp.Or(absent(op.lists.Hubs(), stocked), absent(op.lists.Hubs(), copied)).Err()
+}
+
+var errUnwell = errors.New("cannot store anything")
+
+// stockWhileWell is stock, which may rightly take long, but ends once the hub says that its disk hangs.
+func (p *hubPool) stockWhileWell(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	defer cancel(nil)
+	probing.Go(func() {
+		for pace.Sleep(ctx, standInWait) {
+			if _, err := wire.Call[wire.Health](ctx, hub, &wire.Probe{}); wire.Refused(err, wire.Full) {
+				cancel(fmt.Errorf("hub %s %w: %w", l.hub.Addr, errUnwell, err))
+			}
+		}
+	})
+	if err := p.stock(ctx, l, hub); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // Announce gives each hub the notices that it lacks, and takes those that this

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -17,10 +18,11 @@ var errNothingToAmend = errors.New("the list lacks nothing")
 // A draft is the next hub list, and how it differs on purpose from the last.
 type draft struct {
 	org.HubList
-	last   *org.HubList
-	change org.Statement
-	root   ed25519.PrivateKey
-	stale  bool // the last list lacks what another has said, or shares its serial
+	last    *org.HubList
+	change  org.Statement
+	root    ed25519.PrivateKey
+	running []reply[standing]
+	stale   bool // the last list lacks what another has said, or shares its serial
 }
 
 // askStanding first gives the hub the newest list.
@@ -29,21 +31,26 @@ func (h *hubLists) askStanding(ctx context.Context, hub *wire.Caller) (*standing
 	_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
 	health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
 	left, leftErr := askLeft(ctx, hub, &wire.ListLeft{})
-	if err = errors.Join(err, probeErr, leftErr); err != nil {
+	memory, memoryErr := askMemory(ctx, hub)
+	if err = errors.Join(err, probeErr, leftErr, memoryErr); err != nil {
 		return nil, err
 	}
-	return &standing{health, unsteady == nil, left.LastCopies}, nil
+	return &standing{Health: health, steady: unsteady == nil, lastCopies: left.LastCopies, met: cmp.Or(memory, &wire.Memory{}).Met}, nil
 }
 
-// publish signs the next hub list, and gives it to the hubs of the last one.
-func (p *hubPool) publish(ctx context.Context, edit func(*draft) error) error {
+// publish signs the next hub list, and gives it to the hubs of the last one. The edit drops the addresses in leaving.
+func (p *hubPool) publish(ctx context.Context, edit func(*draft) error, leaving ...string) error {
 	if _, err := p.self.rootKeys(); err != nil {
 		return err
 	}
 	// A home restored from a backup learns here of what it missed. The hubs may
 	// all be down, which is one reason to change them; then amend follows later.
 	reached, _ := each(ctx, p, everyHub, p.lists.askStanding)
+	if err := askHolders(ctx, reached, leaving); err != nil {
+		return err
+	}
 	next, err := p.lists.relist(func(d *draft) error {
+		d.running = reached
 		if err := edit(d); err != nil {
 			return err
 		}

@@ -41,13 +41,19 @@ type Sealing struct {
 type sealTally struct {
 	seal              share.Seal
 	voices, pieces    int
+	vouchers          int        // the voices that have the device's word that it was sealed
+	heard             bool       // some hub has an account
 	released, offline share.Time // of the last release
 }
 
 // add counts only a present keeper's voice. A former one is told of no later allowance.
 func (t *sealTally) add(told wire.HomeSeal, keeper bool) {
+	t.heard = true
 	if keeper && told.Seal != (share.Seal{}) {
 		t.voices++
+	}
+	if keeper && told.Seal.Closed != 0 {
+		t.vouchers++
 	}
 	if told.Holds {
 		t.pieces++
@@ -58,28 +64,31 @@ func (t *sealTally) add(told wire.HomeSeal, keeper bool) {
 }
 
 // sealing calls a home sealed only if any hubs that could have given it an allowance
-// include one that has been heard.
-func (t sealTally) sealing(list *org.HubList, unknowing int, removed bool) Sealing {
+// include one that has been heard. If hubs have gone since the device last ran, the rest may have no word that still counts.
+func (t sealTally) sealing(list *org.HubList, unknowing int, removed, hubsGone bool) Sealing {
 	enough := min(len(list.Hubs), keepers.Count) - share.Needed(list) + 1
 	switch {
 	case t.seal.Intact() && removed && t.pieces >= share.Needed(list):
 		return Sealing{Seal: NotYetSealed}
-	case t.seal.Intact() && t.voices >= enough:
+	case t.seal.Intact() && t.vouchers >= enough:
 		return Sealing{Seal: Sealed, SealedFrom: t.seal.Closed.Began().Time()}
 	case t.seal.Intact() || t.voices == 0 && unknowing >= share.Needed(list):
 		return Sealing{Seal: MaybeSealed}
 	case t.offline != 0:
 		return Sealing{Seal: Allowed, OfflineUntil: t.offline.Time()}
+	case hubsGone && t.seal.Closed == 0 && t.heard:
+		return Sealing{Seal: MaybeSealed}
 	}
 	return Sealing{Seal: Unsealed}
 }
 
 // seals is what the hubs know of some homes' seals. Nil stands for no policy, ever.
 type seals struct {
-	list   *org.HubList
-	silent int              // hubs that did not answer
-	lost   map[string]int64 // when each hub last lost its records, if that was under a policy
-	homes  map[share.Home]sealTally
+	list    *org.HubList
+	silent  int              // hubs that did not answer
+	lost    map[string]int64 // when each hub last lost its records, if that was under a policy
+	retired int64            // when a hub was last removed
+	homes   map[share.Home]sealTally
 }
 
 func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State, contact int64) Sealing {
@@ -94,7 +103,7 @@ func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State, con
 			}
 		}
 	}
-	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, state == circle.Evicted || state == circle.Left)
+	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, state == circle.Evicted || state == circle.Left, s.retired != 0 && s.retired >= contact)
 }
 
 // askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
@@ -103,6 +112,11 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 		return nil
 	}
 	s := &seals{list: lib.lists.Hubs(), lost: map[string]int64{}, homes: map[share.Home]sealTally{}}
+	for _, change := range lib.self.register.Changes() {
+		if len(change.Retired) > 0 {
+			s.retired = max(s.retired, change.Time)
+		}
+	}
 	type answer struct {
 		seals  *wire.Seals
 		memory *wire.Memory

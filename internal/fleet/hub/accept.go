@@ -152,7 +152,9 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 
 // unready says why the hub should not be counted on yet, or returns nil.
 func (s *server) unready() *wire.Refusal {
-	if !s.ready.Load() {
+	if s.stalled() {
+		return errStalled
+	} else if !s.ready.Load() {
 		return errRefilling
 	}
 	return s.unlisted()

@@ -46,7 +46,7 @@ func (r *room) beat(frame []byte) {
 	if len(sessions) == 0 {
 		return
 	}
-	lease := r.placement().lease()
+	lease := r.lease()
 	for _, s := range sessions {
 		s.beat(frame, lease)
 	}

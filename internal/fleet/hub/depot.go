@@ -89,11 +89,6 @@ func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.
 	}
 }
 
-// outOfFiles reports whether devices' connections leave the hub too few descriptors for its own files.
-func (s *server) outOfFiles() bool {
-	return s.devices.Load()+s.pipes.Load() > int64(max(s.limits.Devices, descriptors()*9/10))
-}
-
 func (h depotHost) serveHub(ctx context.Context, c *wire.Conn, key org.Key) {
 	h.depot.Host(ctx, c.Pipe(), key, func() bool { return h.list.get().IsHub(key) })
 }

@@ -215,7 +215,12 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return d.listings(m.From, func(*room) bool { return true }), d.doubt(true)
 	case *wire.Survey:
 		return d.survey(), d.doubt(true)
+	case *wire.Handover:
+		return d.peers.holders(ctx), nil
 	case *wire.Probe:
+		if d.stalled() {
+			return nil, errStalled
+		}
 		return &wire.Health{
 			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil,
 			Devices: int(d.devices.Load()), Circles: int(d.store.circles.Load()), Peers: d.peers.connected(),

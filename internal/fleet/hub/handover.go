@@ -1,7 +1,9 @@
 package hub
 
 import (
+	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -48,28 +51,56 @@ func (p *peers) handOverOnce(ctx context.Context) (dropped int) {
 			}
 		}
 	}
+	copies := offerAll(ctx, ro, offers)
+	for r, d := range spare {
+		// Under a newer list this hub may itself have promised to keep the circle.
+		unchanged := func() bool { return r.dossier() == d && p.roster.Load() == ro }
+		if len(copies[r.id]) == len(keepers.First(ro.links)) && !p.depot.Holds(r.id) && p.store.drop(r, unchanged) {
+			dropped++
+		}
+	}
+	return dropped
+}
+
+// holders answers an admin who means to remove this hub. It asks the others now, since a link that looks well may be cut.
+func (p *peers) holders(ctx context.Context) *wire.Holders {
+	ro, offers := p.follow(), map[*peerLink][]*dossier.Dossier{}
+	var held []circle.ID
+	for r := range p.store.all {
+		if d := r.dossier(); d.Log.Len() > 0 {
+			held = append(held, r.id)
+			for _, l := range r.placement().team((*peerLink).answers) {
+				offers[l] = append(offers[l], d)
+			}
+		}
+	}
+	copies, groups := offerAll(ctx, ro, offers), map[[keepers.Count]org.Key][]org.Key{}
+	for _, id := range held {
+		var group [keepers.Count]org.Key
+		slices.SortFunc(copies[id], func(a, b org.Key) int { return bytes.Compare(a[:], b[:]) })
+		copy(group[:], copies[id])
+		groups[group] = copies[id]
+	}
+	return &wire.Holders{Groups: slices.Collect(maps.Values(groups))}
+}
+
+// offerAll returns the hubs that have each circle in full.
+func offerAll(ctx context.Context, ro *roster, offers map[*peerLink][]*dossier.Dossier) map[circle.ID][]org.Key {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	copies := map[circle.ID]int{}
+	copies := map[circle.ID][]org.Key{}
 	for l, dossiers := range offers {
 		calls.Go(func() {
 			kept := offer(ctx, l, ro, dossiers)
 			mu.Lock()
 			defer mu.Unlock()
 			for id := range kept {
-				copies[id]++
+				copies[id] = append(copies[id], l.hub.Key)
 			}
 		})
 	}
 	calls.Wait()
-	for r, d := range spare {
-		// Under a newer list this hub may itself have promised to keep the circle.
-		unchanged := func() bool { return r.dossier() == d && p.roster.Load() == ro }
-		if copies[r.id] == len(keepers.First(ro.links)) && !p.depot.Holds(r.id) && p.store.drop(r, unchanged) {
-			dropped++
-		}
-	}
-	return dropped
+	return copies
 }
 
 // offer returns the circles that a keeper has in full, as far as it answers.
@@ -83,8 +114,9 @@ func offer(ctx context.Context, l *peerLink, ro *roster, dossiers []*dossier.Dos
 		for _, d := range batch {
 			m.Circles = append(m.Circles, wire.News{Update: d.Since(d.Log.Heads()), Have: wire.HaveOf(d)})
 		}
+		ctx, cancel := context.WithTimeout(ctx, leaseTime)
 		answer, err := wire.Call[wire.Kept](ctx, peer, m)
-		if err != nil {
+		if cancel(); err != nil {
 			break
 		}
 		for _, id := range answer.Circles {

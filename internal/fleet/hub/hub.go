@@ -63,15 +63,19 @@ type Limits struct {
 	Stripes int
 	// Handshakes is how many devices shake hands at once.
 	Handshakes int
+	// Files is how many descriptors the hub may use, by default all that the process may.
+	Files int
 }
 
 func (l Limits) withDefaults() Limits {
+	files := cmp.Or(l.Files, descriptors())
 	return Limits{
-		Devices:        cmp.Or(l.Devices, min(60_000, descriptors()*9/10)),
+		Files:          files,
+		Devices:        cmp.Or(l.Devices, min(60_000, budgetOf(files))),
 		CirclesPerUser: cmp.Or(l.CirclesPerUser, 64),
 		AdminPerMinute: cmp.Or(l.AdminPerMinute, 3000),
 		RelayMbit:      cmp.Or(l.RelayMbit, 1000),
-		Stripes:        cmp.Or(l.Stripes, min(4000, descriptors()/40)),
+		Stripes:        cmp.Or(l.Stripes, min(4000, files/40)),
 		Handshakes:     cmp.Or(l.Handshakes, turnsPerCore*runtime.GOMAXPROCS(0)),
 	}
 }
@@ -102,6 +106,8 @@ type server struct {
 	devices  atomic.Int64
 	watchers atomic.Int64
 	pipes    atomic.Int64 // from devices to the depot
+	streams  atomic.Int64 // relayed or ringing
+	overdue  atomic.Int32 // writes that have outlasted diskPatience
 	broken   breakdown
 }
 
@@ -143,6 +149,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.shares = &shares{server: s, vault: vault.New(cfg.Disk, marks.Era), marks: marks}
+	if err := s.shares.checkHome(); err != nil {
+		return err
+	}
 	if s.store, err = openStore(cfg.Disk, hubs.Root, s.peers, &s.metrics, s.log); err != nil {
 		return err
 	}
@@ -179,6 +188,7 @@ func Run(ctx context.Context, cfg Config) error {
 			}
 		})
 		parts.Go(func() { s.pauses.follow(ctx) })
+		parts.Go(func() { s.timeCommits(ctx) })
 		parts.Go(func() { s.followList(ctx) })
 		parts.Go(func() { s.followRegister(ctx) })
 		parts.Go(func() { s.shares.follow(ctx, s.shares.adviseAll) })
@@ -224,9 +234,11 @@ func (s *server) becomeReady(ctx context.Context, ready func()) {
 	if err != nil {
 		return
 	}
+	owed := s.shares.refill(ctx, s.shares.unfiled())
 	s.ready.Store(true)
 	s.log.Info("ready", "circles", s.store.circles.Load(), "refilled_from", reached, "hubs", len(s.list.get().Hubs))
 	if ready != nil {
 		ready()
 	}
+	s.shares.keepRefilling(ctx, owed)
 }

@@ -50,6 +50,14 @@ func (pl *placement) lease() *wire.Lease {
 	return lease
 }
 
+// lease is the placement's, but names every keeper while the disk hangs: a device's records may then lie unread.
+func (r *room) lease() *wire.Lease {
+	if pl := r.placement(); r.store.peers.stalled() {
+		return &wire.Lease{Unheard: keysOf(keepers.Of(pl.list, r.id))}
+	}
+	return r.placement().lease()
+}
+
 // tellLease sends a lease, unless the device has it or could not read it.
 func (s *session) tellLease(lease *wire.Lease) {
 	s.leasing.Lock()
@@ -102,7 +110,9 @@ func (s *server) serveWatcher(ctx context.Context, c *wire.Conn, id circle.Devic
 	return s.serveSession(ctx, d, m.Circle, s.crowded())
 }
 
-func (s *server) crowded() bool { return s.devices.Load()+s.watchers.Load() > int64(s.limits.Devices) }
+func (s *server) crowded() bool {
+	return s.devices.Load()+s.watchers.Load() > int64(s.limits.Devices) || s.shortOfFiles()
+}
 
 // watching returns the room's watchers. It needs no lock.
 func (r *room) watching() []*session {

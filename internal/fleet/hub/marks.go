@@ -23,7 +23,7 @@ const (
 func (s *shares) makeMarks(ctx context.Context) {
 	defer func() { _ = s.memory.Save() }() // The last file stands.
 	for ok := true; ok; ok = pace.Sleep(ctx, markEvery) {
-		if err := errors.Join(s.marks.Advance(s.list.get()), s.memory.Save()); err != nil {
+		if err := s.timed(func() error { return errors.Join(s.marks.Advance(s.list.get()), s.memory.Save()) }); err != nil {
 			_ = s.failed(err) // The last mark stands.
 			// These files are new each time, so this is more than one bad block.
 			if errors.Is(err, syscall.EIO) || errors.Is(err, vault.ErrReplaced) {

@@ -43,7 +43,7 @@ func (s *server) exposition() (out []byte) {
 		value any
 		help  string
 	}{
-		{"ready", ready, "1 if the hub is listed, and has refilled from the hubs in reach."},
+		{"ready", ready, "1 if the hub is listed, has refilled from the hubs in reach, and its disk answers."},
 		{"devices", s.devices.Load(), "Devices connected to this hub."},
 		{"watchers", s.watchers.Load(), "Devices of other hubs that do not hear from this one."},
 		{"devices_limit", s.limits.Devices, "Devices that this hub will take."},
@@ -92,6 +92,9 @@ func (s *server) serveStatus(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		if refusal := s.unready(); refusal != nil {
 			http.Error(w, refusal.Reason, http.StatusServiceUnavailable)
+			return
+		} else if n := s.shares.owed.Load(); n > 0 {
+			http.Error(w, fmt.Sprintf("it lacks pieces of unlock shares, which it gets once all their other keepers answer (devices to go: %d)", n), http.StatusServiceUnavailable)
 			return
 		} else if n := s.depot.Refilling(); n > 0 {
 			http.Error(w, fmt.Sprintf("its depot is refilling from the other hubs (circles to go: %d)", n), http.StatusServiceUnavailable)

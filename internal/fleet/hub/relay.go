@@ -103,6 +103,11 @@ func (r *relay) knock(ctx context.Context, c *wire.Conn, ticket wire.Token) *wir
 
 // connect rings a device and, if it answers, relays until either end stops.
 func (r *relay) connect(ctx context.Context, c *wire.Conn, room *room, from, to circle.DeviceID) *wire.Refusal {
+	r.streams.Add(1)
+	defer r.streams.Add(-1)
+	if r.shortOfFiles() {
+		return wire.Refuse(wire.Full, "the hub has too few open files left to relay")
+	}
 	ctx, cut := context.WithCancel(ctx)
 	defer cut()
 	st := &stream{from: from, to: to, answered: make(chan *wire.Conn, 1), ended: make(chan struct{}), cut: cut}

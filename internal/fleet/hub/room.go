@@ -189,7 +189,7 @@ func (r *room) enter(s *session) bool {
 		return false
 	}
 	s.welcome(d)
-	s.tellLease(r.placement().lease())
+	s.tellLease(r.lease())
 	if s.watching {
 		r.addWatcher(s)
 		return true

@@ -144,7 +144,7 @@ func (s *server) serveDevice(ctx context.Context, c *wire.Conn, device circle.De
 	}
 	s.giveWay(ctx, c, hello.Circle)
 	defer s.devices.Add(-1)
-	full := s.devices.Add(1) > int64(s.limits.Devices) || s.outOfFiles()
+	full := s.devices.Add(1) > int64(s.limits.Devices) || s.outOfFiles() || s.stalled() && s.peers.connected() > 0
 	d := &session{conn: c, device: device, heads: hello.Heads, addrs: reachable(hello.Addrs, c.RemoteAddr())}
 	return s.serveSession(ctx, d, hello.Circle, full)
 }

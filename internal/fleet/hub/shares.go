@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,7 +40,9 @@ type shares struct {
 	unmended sync.Map
 	// reoffers has, for those whose offer is known to have failed, the rounds that have passed since.
 	reoffers sync.Map
-	seals    sealCache
+	// owed counts the homes whose pieces refill has yet to get.
+	owed  atomic.Int64
+	seals sealCache
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -59,6 +63,23 @@ func (s *server) failed(err error) *wire.Refusal {
 	return errDisk
 }
 
+// checkHome refuses the home of another listed hub, whose pieces update would drop. A copy of one may be used.
+func (s *shares) checkHome() error {
+	for home := range s.homes {
+		e, _ := s.vault.Get(home) // The sweep reports a failing disk.
+		if e == nil || e.Piece == nil {
+			continue
+		}
+		for _, h := range s.list.get().Hubs {
+			if h.Key == e.Account.Hub && h.Key != org.KeyOf(s.key) && !e.Doubted {
+				return fmt.Errorf("this home belongs to the hub %s, and the configuration has another key, for %s: use that hub's newest configuration, or choose another home with --home", h.Addr, s.addr)
+			}
+		}
+		break
+	}
+	return nil
+}
+
 // update is the vault's, but first drops a piece that was made for another key: that which
 // this hub had before, or that of a hub whose disk it has a copy of. It fits no other piece.
 func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool) bool) error {
@@ -71,7 +92,11 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 		}
 		returned := s.settleReturn(e)
 		recast := s.recast(e)
-		changed := change(e, known) || foreign || returned || recast
+		if !known {
+			e.Listed = s.list.get().Serial
+		}
+		lapsed, inherited := s.lapse(e), s.inherit(e)
+		changed := change(e, known) || foreign || returned || recast || lapsed || inherited
 		if known || changed {
 			s.seals.set(home, e.Account.Seal)
 		}
@@ -276,7 +301,11 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	s.wanted.Delete(m.Home) // It may be renewing.
 	running := func(e *vault.Entry) {
 		s.noteOpening(&e.Account, &e.Account.Running, m.Spell)
-		noteSeal(e, m.Seal)
+		exposed := e.Noted != 0 && e.Noted >= e.Account.Seal.Closed
+		if noteSeal(e, m.Seal); m.Copy && exposed { // Its new keys change nothing on the disk of the home that it is a copy of.
+			e.Account.Seal = e.Account.Seal.Break(e.Noted)
+			e.Noted = e.Account.Seal.Broken
+		}
 		if e.Spare {
 			e.Heirs = keysOf(keepers.Of(s.list.get(), m.Home.Circle))
 		}

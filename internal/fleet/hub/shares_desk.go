@@ -33,7 +33,7 @@ func (s *shares) listShares(m *wire.ListShares, displaced bool) (page *wire.Shar
 			e.Account.Hub = org.KeyOf(s.key)
 			page.Held = append(page.Held, wire.Held{Account: share.Sign(e.Account, s.key)})
 		// The root key is not asked to remake what no keeper may hold.
-		case e.Ticket != nil && (len(m.Homes) > 0 || !s.knowsRemoved(home)):
+		case e.Ticket != nil && (len(m.Homes) > 0 || !s.knowsRemoved(home) && !s.outOfTouch(e)):
 			page.Held = append(page.Held, wire.Held{Ticket: e.Ticket, Testimony: testimony(e)})
 			if displaced {
 				page.Held = append(page.Held, heldBeside(e)...)
@@ -69,6 +69,13 @@ func (s *shares) listSeals(m *wire.ListSeals) (*wire.Seals, error) {
 		}
 	}
 	return page, nil
+}
+
+// outOfTouch reports whether the hub has only a plea, from a circle that it has since left to its keepers. It cannot tell if that was a member's.
+func (s *shares) outOfTouch(e *vault.Entry) bool {
+	r := s.store.open(e.Account.Home.Circle)
+	defer s.store.release(r)
+	return e.Piece == nil && r.dossier().Log.Len() == 0 && !r.placement().keeps(nil)
 }
 
 func (s *shares) knowsRemoved(home share.Home) bool {

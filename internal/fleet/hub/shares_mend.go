@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -83,6 +84,7 @@ func (s *shares) reoffer(ctx context.Context) {
 // hearOffer answers offerMend.
 func (s *shares) hearOffer(ctx context.Context, m *wire.Mend) error {
 	s.mend(ctx, m)
+	s.takeWhole(ctx, m)
 	if err := s.hearSeal(m); err != nil {
 		return err
 	} else if e, _ := s.get(m.Home); lacks(e, m.Generation) { // A failing disk counts as a lost piece.
@@ -119,37 +121,80 @@ func (s *shares) mend(ctx context.Context, m *wire.Mend) {
 	}
 }
 
-// mendFrom asks two hubs for their parts, and names to each its partner.
+// mendFrom asks two hubs for their parts, and names to each its partner. It goes on with the
+// displaced generations that both have, which backups of the home need.
 func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLink, named [2]org.Key) {
-	a := s.askPart(ctx, partners[0], &wire.AskPart{Home: m.Home, Partner: named[0]})
-	b := s.askPart(ctx, partners[1], &wire.AskPart{Home: m.Home, Partner: named[1]})
-	if a == nil || b == nil || a.Pair != b.Pair {
+	ask := func(below share.Generation) (parts [2]*wire.Part, ok bool) {
+		for i, l := range partners {
+			if parts[i] = s.askPart(ctx, l, &wire.AskPart{Home: m.Home, Partner: named[i], Below: below}); parts[i] == nil {
+				return parts, false
+			}
+		}
+		return parts, true
+	}
+	parts, ok := ask(0)
+	if !ok {
 		return
 	}
+	own, checked := s.sum(m.Home, parts, partners)
+	if own == nil {
+		return
+	}
+	deposits := []share.Deposit{*own}
+	for below, rounds := share.Generation(math.MaxInt64), 0; below > 0 && rounds < 2*vault.MaxDisplaced; rounds++ {
+		if parts, ok = ask(below); !ok {
+			break
+		}
+		a, _ := parts[0].Ticket.Peek() // The sum checks both.
+		b, _ := parts[1].Ticket.Peek()
+		if max(a.Generation, b.Generation) >= below { // A hub of 0.3.0 gives the same part again.
+			break
+		}
+		below = max(a.Generation, b.Generation)
+		if d, _ := s.sum(m.Home, parts, partners); d != nil {
+			deposits = append(deposits, *d)
+		}
+	}
+	s.keepMended(ctx, deposits, checked)
+}
+
+// sum returns the piece that two parts make, or nil, and whether a commitment covers it.
+func (s *shares) sum(home share.Home, parts [2]*wire.Part, partners [2]*peerLink) (d *share.Deposit, checked bool) {
+	a, b := parts[0], parts[1]
 	ticket, err := openTicket(a.Ticket)
 	other, otherErr := openTicket(b.Ticket)
-	if err != nil || otherErr != nil || ticket.Home != m.Home || !bytes.Equal(ticket.Identity(), other.Identity()) {
-		return
+	if a.Pair != b.Pair || err != nil || otherErr != nil || ticket.Home != home || !bytes.Equal(ticket.Identity(), other.Identity()) {
+		return nil, false
 	}
-	self, piece, checked := org.KeyOf(s.key), share.Sum(a.Value, b.Value), false
+	piece := share.Sum(a.Value, b.Value)
 	for _, t := range []share.Ticket{ticket, other} { // A liar would show one that has no commitment.
-		known, right := t.Check(self, piece)
+		known, right := t.Check(org.KeyOf(s.key), piece)
 		if known && !right {
-			s.log.Warn("one of two keepers gave a wrong part of a piece", "device", m.Home.Device.String(),
+			s.log.Warn("one of two keepers gave a wrong part of a piece", "device", home.Device.String(),
 				"keepers", []string{partners[0].hub.Addr, partners[1].hub.Addr})
-			return
+			return nil, false
 		}
 		checked = checked || right
 	}
-	r := s.store.open(m.Home.Circle)
+	return &share.Deposit{Ticket: a.Ticket, Piece: piece}, checked
+}
+
+// keepMended stores a member's piece that has come from other hubs, if this one still lacks it. The deposits
+// after the first are displaced ones. Their tickets have been checked.
+func (s *shares) keepMended(ctx context.Context, deposits []share.Deposit, checked bool) {
+	ticket, _ := deposits[0].Ticket.Peek()
+	r := s.store.open(ticket.Home.Circle)
 	defer s.store.release(r)
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
-	err = s.update(m.Home, func(e *vault.Entry, _ bool) bool {
-		if !r.dossier().Log.Live(m.Home.Device) || !lacks(e, ticket.Generation) {
+	err := s.update(ticket.Home, func(e *vault.Entry, _ bool) bool {
+		if !r.dossier().Log.Live(ticket.Home.Device) || !lacks(e, ticket.Generation) {
 			return false
 		}
-		e.Account.Hub, e.Account.Keepers = self, keysOf(ticket.Holders(r.placement().list))
-		e.Keep(share.Deposit{Ticket: a.Ticket, Piece: piece})
+		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), keysOf(ticket.Holders(r.placement().list))
+		e.Keep(deposits[0])
+		for _, d := range deposits[1:] {
+			e.KeepBeside(d)
+		}
 		e.Unchecked = !checked
 		return true
 	})
@@ -202,6 +247,12 @@ func (s *shares) part(ctx context.Context, asker *peerLink, m *wire.AskPart) (*w
 	if err != nil || e == nil || !e.Sound() || e.Piece.Whole || !r.dossier().Log.Live(home.Device) {
 		return nil, errNoPart
 	}
+	held := vault.Displaced{Piece: e.Piece, Ticket: e.Ticket}
+	if m.Below != 0 {
+		if held = e.DisplacedBefore(m.Below); held.Piece == nil || held.Piece.Whole {
+			return nil, errNoPart
+		}
+	}
 	var between *wire.Conn
 	if bytes.Compare(self[:], partner.hub.Key[:]) > 0 {
 		between = partner.in.Load()
@@ -211,14 +262,14 @@ func (s *shares) part(ctx context.Context, asker *peerLink, m *wire.AskPart) (*w
 	if between == nil {
 		return nil, errNoPart
 	}
-	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
+	ticket, _ := held.Ticket.Peek() // It was checked when the piece came.
 	subject := ticket.Identity()
 	if between.Before4() {
-		subject = e.Ticket
+		subject = held.Ticket
 	}
 	secret, err := between.Secret(slices.Concat(asker.hub.Key[:], subject))
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Part{Ticket: e.Ticket, Pair: sha256.Sum256(secret), Value: e.Piece.Part(self, partner.hub.Key, asker.hub.Key, secret)}, nil
+	return &wire.Part{Ticket: held.Ticket, Pair: sha256.Sum256(secret), Value: held.Piece.Part(self, partner.hub.Key, asker.hub.Key, secret)}, nil
 }

@@ -235,7 +235,7 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 			return err
 		}
 	}
-	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil {
+	if device, _ := r.dossier().Log.Device(home.Device); isGone(device) || s.unlisted() != nil && !s.awaitsNewKey() {
 		return s.erase(home)
 	}
 	if ticket, _ := e.Ticket.Peek(); s.passedOver(r.placement(), ticket) {
@@ -249,6 +249,8 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 		s.clearDoubt(ctx, home)
 	} else if held := testimony(e); kept && held.Sound && !held.Whole {
 		s.offerMend(ctx, &wire.Mend{Home: home, Generation: held.Generation})
+	} else if kept && held.Sound {
+		s.offerWhole(ctx, e)
 	}
 	return nil
 }

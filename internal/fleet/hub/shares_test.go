@@ -31,6 +31,7 @@ type guarded struct {
 	request    unlock.Request
 	generation share.Generation
 	released   bool // its tickets are as 0.2.1 makes them
+	copied     bool
 }
 
 // guard sets the policy, stops some devices, and has the last take up the policy.
@@ -61,7 +62,7 @@ func (g *guarded) deposit(broken share.Generation) error {
 	}
 	g.request.Plea = wire.Plea{Ticket: share.Sign(ticket, g.Key), Records: g.Log().Since(nil)}
 	g.request.Fits = func(other share.Share) bool { return other == s }
-	depositor := unlock.Depositor{Key: g.Key, Share: s, Ticket: g.request.Plea.Ticket, Seal: share.Seal{Closed: g.generation, Broken: broken}}
+	depositor := unlock.Depositor{Key: g.Key, Share: s, Ticket: g.request.Plea.Ticket, Seal: share.Seal{Closed: g.generation, Broken: broken}, Copy: g.copied}
 	_, err := g.hubs.Deposit(g.t.Context(), depositor, unlock.Everyone)
 	return err
 }

@@ -174,8 +174,7 @@ func (t *turns) hold(w *waiter) {
 	if w.untold -= turnWait; w.untold <= 0 {
 		w.holds++
 		w.untold = min(turnWait<<w.holds, link.LongestHold)
-		files := int64(waiting) + t.devices.Load() + t.watchers.Load() + t.pipes.Load()
-		if !w.patient || w.holds > link.MaxHolds || files > int64(descriptors()*9/10) || link.Hold(w.Conn) != nil {
+		if !w.patient || w.holds > link.MaxHolds || int64(waiting)+t.lasting() > int64(budgetOf(t.limits.Files)) || link.Hold(w.Conn) != nil {
 			t.change(w.leave)
 			t.metrics.shed.Add(1)
 			_ = w.Close()

@@ -77,12 +77,13 @@ func printHubs(e *env, hubs []admin.HubHealth) {
 }
 
 type hubsAddCmd struct {
-	Addr []string `arg:"" help:"The new hub's host and port."`
-	Site string   `placeholder:"NAME" help:"The site that it is in."`
+	Addr    []string `arg:"" help:"The new hub's host and port."`
+	Site    string   `placeholder:"NAME" help:"The site that it is in."`
+	Without []string `placeholder:"ADDR" help:"Go on without a listed hub that is gone for good."`
 }
 
 func (c *hubsAddCmd) Run(ctx context.Context, e *env) error {
-	return changeHubs(ctx, e, c.Site, nil, c.Addr)
+	return changeHubs(ctx, e, admin.HubChange{Add: c.Addr, Site: c.Site, Without: c.Without})
 }
 
 type hubsRemoveCmd struct {
@@ -90,16 +91,17 @@ type hubsRemoveCmd struct {
 }
 
 func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error {
-	return changeHubs(ctx, e, "", c.Addr, nil)
+	return changeHubs(ctx, e, admin.HubChange{Remove: c.Addr})
 }
 
 type hubsReplaceCmd struct {
-	Old string `arg:"" help:"The hub's address, as listed."`
-	New string `arg:"" help:"The new hub's address, which may be the same."`
+	Old     string   `arg:"" help:"The hub's address, as listed."`
+	New     string   `arg:"" help:"The new hub's address, which may be the same."`
+	Without []string `placeholder:"ADDR" help:"Go on without a listed hub that is gone for good."`
 }
 
 func (c *hubsReplaceCmd) Run(ctx context.Context, e *env) error {
-	return changeHubs(ctx, e, "", []string{c.Old}, []string{c.New})
+	return changeHubs(ctx, e, admin.HubChange{Remove: []string{c.Old}, Add: []string{c.New}, Without: c.Without})
 }
 
 type hubsSiteCmd struct {
@@ -111,8 +113,8 @@ func (c *hubsSiteCmd) Run(ctx context.Context, e *env) error {
 	return relist(ctx, e, nil, nil, func(op *admin.Operator) error { return op.SetSite(ctx, c.Addr, c.Name) })
 }
 
-func changeHubs(ctx context.Context, e *env, site string, remove, add []string) error {
-	return relist(ctx, e, remove, add, func(op *admin.Operator) error { return op.ChangeHubsIn(ctx, site, remove, add) })
+func changeHubs(ctx context.Context, e *env, c admin.HubChange) error {
+	return relist(ctx, e, c.Remove, c.Add, func(op *admin.Operator) error { return op.Relist(ctx, c) })
 }
 
 // relist makes a change that removes and adds some hubs, and says what is left to do.
@@ -137,6 +139,12 @@ func relist(ctx context.Context, e *env, remove, add []string, change func(*admi
 			e.printf("List %d has %s, and is on its way to the devices.", a.Hubs().Serial, text.Count(len(addrs), "hub"))
 			for _, addr := range add {
 				e.printf("Run `lockbox admin hub-config %s --out FILE`, and start that hub with the file.", addr)
+			}
+			if len(addrs) == 1 && slices.Contains(remove, addrs[0]) {
+				e.printf("Keep its home, of which no other hub has a copy.")
+			}
+			if a.Locking.HasPolicy() && len(add) > 0 && len(add)+len(unheard) > 1 {
+				e.printf("Do so now: while two listed hubs are not running, some devices cannot unlock.")
 			}
 			if a.Locking.HasPolicy() && len(remove)+len(add)+len(unheard) > 0 {
 				e.printf("Once the listed hubs are up, run `lockbox admin restore-shares`, which gives them the shares of sleeping devices that they lack.")

@@ -175,7 +175,7 @@ func (l *Latch) seal(keys *identity.Keys) share.Seal {
 func (l *Latch) Sealed() bool { return l.NeedsHub() && l.seal(l.d.keys.Load()).Intact() }
 
 func (l *Latch) depositor(keys *identity.Keys) unlock.Depositor {
-	return unlock.Depositor{Key: keys.Sign, Spell: *l.spell.Load(), Share: keys.Share(), Ticket: keys.Ticket, Seal: l.seal(keys)}
+	return unlock.Depositor{Key: keys.Sign, Spell: *l.spell.Load(), Share: keys.Share(), Ticket: keys.Ticket, Seal: l.seal(keys), Copy: l.copied}
 }
 
 // notice locks a guarded device that a log evicts.

@@ -26,6 +26,8 @@ type Depositor struct {
 	Seal   share.Seal
 	// Records is the circle's log, if the keepers may lack some of it.
 	Records [][]byte
+	// Copy says that the device was made in another home.
+	Copy bool
 }
 
 // Everyone selects all the keepers.
@@ -39,7 +41,7 @@ func (h Hubs) Deposit(ctx context.Context, d Depositor, want func(org.Key) bool)
 	wanted := slices.DeleteFunc(slices.Clone(kept), func(hub org.Hub) bool { return !want(hub.Key) })
 	failed, err := h.tell(ctx, d.Key, wanted, func(hub org.Hub) wire.Message {
 		deposit := d.Share.Deposit(list, d.Ticket, h.Home, hub.Key)
-		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records}
+		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records, Copy: d.Copy}
 	})
 	return len(kept)-len(failed) >= share.Needed(list), err
 }

@@ -7,7 +7,8 @@ import (
 	"lockbox/internal/rules/share"
 )
 
-const maxDisplaced = 16
+// MaxDisplaced is how many generations an entry keeps beside its own.
+const MaxDisplaced = 16
 
 // A Displaced is what a hub has of a generation other than the entry's own. A copy of a
 // home can renew its keys, and then the home itself still needs one of these.
@@ -29,7 +30,7 @@ func (e *Entry) findDisplaced(g share.Generation) int {
 
 // displace adds a generation, and forgets the oldest if there are then too many.
 func (e *Entry) displace(d Displaced) {
-	e.Displaced = append(e.Displaced[max(0, len(e.Displaced)+1-maxDisplaced):], d)
+	e.Displaced = append(e.Displaced[max(0, len(e.Displaced)+1-MaxDisplaced):], d)
 }
 
 // Keep takes a member's deposit, whose ticket has been checked.
@@ -64,7 +65,7 @@ func (e *Entry) KeepBeside(d share.Deposit) (kept bool) {
 		return false
 	case i >= 0:
 		e.Displaced[i] = beside
-	case len(e.Displaced) < maxDisplaced:
+	case len(e.Displaced) < MaxDisplaced:
 		e.Displaced = slices.Insert(e.Displaced, 0, beside)
 	default:
 		return false
@@ -93,4 +94,14 @@ func (e *Entry) DisplacedPiece(g share.Generation) *share.Piece {
 		return e.Displaced[i].Piece
 	}
 	return nil
+}
+
+// DisplacedBefore returns the latest generation before g that has its piece and ticket, or the zero value.
+func (e *Entry) DisplacedBefore(g share.Generation) (latest Displaced) {
+	for _, d := range e.Displaced {
+		if d.Piece != nil && d.Ticket != nil && d.Generation < g && d.Generation >= latest.Generation {
+			latest = d
+		}
+	}
+	return latest
 }

@@ -61,6 +61,8 @@ type Entry struct {
 	Heirs []org.Key
 	// Return is the reservation of a removed device that means to join again with its key.
 	Return *Return
+	// Listed is the serial of the hub list under which the account began, or 0 if that is not known.
+	Listed uint64
 }
 
 // A Return is kept apart from the rest of an Entry, which stays that of a removed device until a log has it back.

@@ -30,6 +30,13 @@ type Health struct {
 	Peers   int // other hubs that it is connected to
 }
 
+// Holders answers an admin who sends an empty Handover as a call, which a hub of 0.3.0 denies.
+type Holders struct {
+	_ struct{} `cbor:",toarray"`
+	// Groups has, for each of the hub's circles, the other hubs that have all of its log on disk. None is repeated.
+	Groups [][]org.Key
+}
+
 // Steady is a call that a hub refuses unless it holds its whole share under its
 // newest list.
 type Steady struct {

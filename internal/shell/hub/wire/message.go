@@ -59,6 +59,7 @@ var kinds = []Message{
 	&Spend{}, &Receipts{},
 	&Locate{}, &Located{},
 	&ReadEvents{}, &Events{}, &Acts{}, &ListUnsealed{}, &Unsealed{},
+	&Holders{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -50,6 +50,7 @@ type Entrust struct {
 	Deposit *share.Deposit
 	Seal    share.Seal
 	Records [][]byte // of the circle's log, which the keeper hears first
+	Copy    bool     // the home is a copy of another, for whose disk it cannot speak
 }
 
 // MarshalCBOR leaves out an empty seal and records.
@@ -198,7 +199,8 @@ func (m *Testimonies) Digest() dossier.Digest { return dossier.Sum(Encode(0, m))
 type Mend struct {
 	Home       share.Home
 	Generation share.Generation
-	Seal       share.Seal // what a home that knows no sites has just told the sender
+	Seal       share.Seal      // what a home that knows no sites has just told the sender
+	Whole      []share.Deposit // the share itself and then those that it displaced, for the other of two hubs, once that has said that it lacks it
 }
 
 // MarshalCBOR leaves out an empty seal.
@@ -210,7 +212,8 @@ func (m *Mend) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m
 // AskPart asks another keeper for its part of the sender's piece.
 type AskPart struct {
 	Home    share.Home
-	Partner org.Key // who gives the other part; zero for the third keeper
+	Partner org.Key          // who gives the other part; zero for the third keeper
+	Below   share.Generation // if not zero, it asks for the latest displaced generation before this
 }
 
 // MarshalCBOR leaves out a partner of zero.
