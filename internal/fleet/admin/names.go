@@ -39,12 +39,9 @@ func (st *Staff) Name(people ...[]org.Enrollee) error {
 // NamesOf returns the names that Name has entered for a person, and for nobody else since.
 func (st *Staff) NamesOf(person org.Key) []string { return st.self.register.NamesOf(person) }
 
-// OtherNames returns those that a directory also gives to a user, and under which they have never been offboarded.
+// OtherNames returns those that a directory also gives to a user, except any that has been offboarded and not enrolled since.
 func (st *Staff) OtherNames(user string) []string {
-	return slices.DeleteFunc(st.self.register.Aliases(user), func(name string) bool {
-		last, _ := st.lastOffboarding(name)
-		return last != nil
-	})
+	return slices.DeleteFunc(st.self.register.Aliases(user), st.IsOffboarded)
 }
 
 // ErrOtherName means that an offboarding is done, but that its person is still enrolled under another name.

@@ -42,11 +42,11 @@ func errLeavers(name string) error {
 
 // settleNames gives an edited record its userName, and the names that the same person has had in another record.
 func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
-	if r.Known = cmp.Or(r.ExternalID, old.Known); r.Known != old.Known {
+	if r.Known = cmp.Or(r.ExternalID, old.Known); r.Known != old.Known || r.Active && !old.Active {
 		if err := d.succeedTwins(r, inUse); err != nil {
 			return err
 		}
-		if old.Known != "" && !old.Active { // A directory may match a newcomer to a leaver by name.
+		if old.Known != "" && old.Known != r.Known && !old.Active { // A directory may match a newcomer to a leaver by name.
 			if err := d.checkReleased(old, inUse); err != nil {
 				return err
 			}
