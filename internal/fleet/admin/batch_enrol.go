@@ -41,7 +41,7 @@ func enrolmentName(user string) string {
 // EnrolAll writes an enrolment into dir for each row of a staff list. A bad row
 // does not stop the others, and a file from an earlier run is left as it is.
 func (st *Staff) EnrolAll(ctx context.Context, list io.Reader, dir string, lifetime time.Duration, dryRun bool) ([]Outcome, error) {
-	rows, err := sheet.Read(list, st.knows, "user")
+	rows, err := sheet.ReadNewcomers(list, st.knows, "user")
 	if err == nil && !dryRun {
 		err = os.MkdirAll(dir, 0o700)
 	}

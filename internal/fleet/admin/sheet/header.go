@@ -22,6 +22,9 @@ type table struct {
 	above   []numbered // the rows between the header and the last blank one before it
 	peopled bool       // some row has had a person in the first column that is wanted
 	odd     numbered   // the last row, if it then had several cells and no person
+
+	newcomers bool // the list may name people who are not known
+	addressed bool // some row has had an address in the first column that is wanted
 }
 
 // A numbered is a row as it was read, with its line.

@@ -42,6 +42,15 @@ type Row struct {
 // row could be the header, is refused. The first column has people, and known
 // says whether some text is the name of one.
 func Read(r io.Reader, known func(name string) bool, columns ...string) ([]Row, error) {
+	return read(r, known, false, columns)
+}
+
+// ReadNewcomers is Read for a list in which an unknown name is ordinary.
+func ReadNewcomers(r io.Reader, known func(name string) bool, columns ...string) ([]Row, error) {
+	return read(r, known, true, columns)
+}
+
+func read(r io.Reader, known func(name string) bool, newcomers bool, columns []string) ([]Row, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, xunicode.BOMOverride(transform.Nop)), maxFile+1))
 	if err != nil {
 		return nil, err
@@ -59,7 +68,7 @@ func Read(r io.Reader, known func(name string) bool, columns ...string) ([]Row, 
 	if err != nil {
 		return nil, err
 	}
-	t.known = known
+	t.known, t.newcomers = known, newcomers
 	return t.rows(data, columns)
 }
 

@@ -42,6 +42,10 @@ func (t *table) followsRows() error {
 // other words. That shows by a word of the header, or by a second column that could be the users'.
 func (t *table) followsOtherHeadings(record []string, line int) error {
 	odd := t.odd
+	if t.newcomers && !t.addressed {
+		odd = numbered{} // Nothing tells a newcomer's login from a heading.
+	}
+	t.addressed = t.addressed || someAddress.MatchString(t.user(record))
 	if t.odd = (numbered{}); !slices.ContainsFunc(record, t.isPerson) {
 		if cells := slices.DeleteFunc(slices.Clone(record), func(cell string) bool { return clean(cell) == "" }); t.peopled && len(cells) > 1 {
 			t.odd = numbered{cells, line}
