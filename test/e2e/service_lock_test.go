@@ -50,7 +50,11 @@ func TestOnlyItsUserUndoesAServicesLock(t *testing.T) {
 	n.Run("lock")
 	wantFailure(t, n.Try(nil, "up", "--no-lan", "--listen", n.Addr), 1, "another lockbox")
 	n.Stop()
-	restart(true)
+	restart(true)()
+
+	must(t, os.RemoveAll(n.Home)) // The lock was another device's.
+	n.Init()
+	restart(false)
 }
 
 func TestADeviceLocksThoughItsProgramIsGone(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/checkout"
+	"lockbox/internal/front/service"
 	"lockbox/internal/front/transfer"
 	"lockbox/internal/shell/device"
 )
@@ -88,6 +89,7 @@ func (c *initCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
+	service.ForgetLock(cfg.Home)
 	survivePipe()
 	err = e.result(joined{m.Circle.String(), m.Device.String(), phrase}, func() {
 		if c.Org != nil {
@@ -125,6 +127,7 @@ func (c *joinCmd) Run(ctx context.Context, e *env) error {
 	if err != nil {
 		return err
 	}
+	service.ForgetLock(cfg.Home)
 	return e.result(joined{Circle: m.Circle.String(), Device: m.Device.String()}, func() {
 		e.printf("%s has joined the circle.", c.Name)
 		e.showNextStep(m, cfg)

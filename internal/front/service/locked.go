@@ -53,7 +53,7 @@ func KeptLock(home string) (note []byte, locked bool) {
 	return note, !errors.Is(err, fs.ErrNotExist)
 }
 
-// ForgetLock is for when the home's user has unlocked or started its device.
+// ForgetLock is for when the home's user has set up, started or unlocked its device.
 func ForgetLock(home string) {
 	if dir, name := lockRecord(home); dir != "" {
 		_ = disk.Discard(dir, name) // Or its service starts locked, and says so.
