@@ -96,8 +96,8 @@ func environment() ([]string, error) {
 	}
 	format1, err1 := output("test/build-release", "a2ab180")
 	format2, err2 := output("test/build-release", "eefbbbe")
-	format3, err3 := output("test/build-release", "52a241d")
-	return append(os.Environ(), "LOCKBOX_NO_NOTIFY=1", "LOCKBOX_BIN="+current, "LOCKBOX_020_BIN="+format3, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
+	format3, err3 := output("test/build-release", "46a7575a")
+	return append(os.Environ(), "LOCKBOX_NO_NOTIFY=1", "LOCKBOX_BIN="+current, "LOCKBOX_021_BIN="+format3, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
 		"PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1"), cmp.Or(err1, err2, err3)
 }
 
@@ -108,6 +108,11 @@ func output(program string, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), err
 }
 
+// crashed reports whether a script ended before its verdict, by an error for which Python exits 1 too.
+func crashed(out []byte) bool {
+	return bytes.Contains(out, []byte("Traceback (most recent call last)")) && !bytes.Contains(out, []byte("FAULT: "))
+}
+
 // play reports whether a script's bug showed. It fails if the bug should have, and did not.
 func play(script string, env []string) (bool, error) {
 	source, err := os.ReadFile(script)
@@ -116,10 +121,10 @@ func play(script string, env []string) (bool, error) {
 	}
 	needsLuck := bytes.Contains(source, []byte("\n# Needs luck.\n"))
 	for try := 1; ; try++ {
-		cmd := exec.Command("timeout", "--kill-after=30", "600", "python3", script)
+		cmd := exec.Command("timeout", "--kill-after=30", "600", "/usr/bin/python3", script) // Debian's has the modules.
 		cmd.Env = env
 		out, err := cmd.CombinedOutput()
-		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+		if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 && !crashed(out) {
 			return true, nil
 		}
 		if needsLuck {

@@ -186,6 +186,13 @@ class World:
         return device.up(mount)
 
 
+def hubs_answer(admin: Node) -> bool:
+    """Whether the hubs list the fleet. After all have lost their disks they do so with exit status 3, until an admin vouches."""
+    done = admin.attempt("admin", "devices")
+    unvouched = done.returncode == 3 and b"hubs vouch" in done.stdout + done.stderr
+    return done.returncode == 0 or unvouched and admin.attempt("admin", "hubs").returncode == 0
+
+
 def agree(devices: list[Node]) -> float:
     """Waits until these devices have one log and take exactly each other for the members."""
 
