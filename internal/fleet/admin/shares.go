@@ -433,6 +433,9 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 		return device, fmt.Errorf("%s has not asked a hub since it was removed: have its owner run `lockbox unlock` or `lockbox up` on it, and try again", t.device.Name)
 	}
 	notice := org.Statement{Kind: org.Released, Time: time.Now().Unix(), User: t.User(), Keys: []org.Key{org.Key(t.device.ID)}}
+	for _, ending := range lk.self.register.Endings(t.User()) { // An offboarding ends any release that is not later.
+		notice.Time = max(notice.Time, ending.Time+1)
+	}
 	if err := lk.self.register.Take(notice.SignAsRoot(r.list, r.roots...)); err != nil {
 		return device, err
 	}

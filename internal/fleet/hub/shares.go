@@ -140,7 +140,7 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		switch {
 		case e.Piece == nil || ticket.Asker != asker:
 			return false
-		case e.Once > now():
+		case e.Once > now() && !s.register.EndsRelease(r.dossier().Log, m.Home.Device, e.Once.Time().Add(-share.ReleaseLasts)):
 			release.Piece, release.Once = e.Piece, true
 			e.Erase()
 		case !known || release.Removed || e.Once != 0:

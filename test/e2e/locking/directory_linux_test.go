@@ -188,3 +188,19 @@ func TestReinstatingOneNameReinstatesThePerson(t *testing.T) {
 		t.Errorf("still suspended: %+v", list)
 	}
 }
+
+func TestAnOffboardingEndsAnUnusedRelease(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 3)
+	thief := o.steal()
+	o.laptop.Stop()
+	o.evict()
+	o.Eventually("the laptop is released", func() error {
+		refuses(t, thief, "", "export", o.Path("early"))
+		return o.Admin.Machine.Run("admin", "release", "ana", "laptop", "--yes")
+	})
+	o.Admin.Run("admin", "offboard", "ana", "--yes")
+	o.opensNothing(thief)
+	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
+	thief.Run("export", o.Path("returned"))
+}

@@ -42,6 +42,20 @@ func (r *Register) Order(log *circle.Log) (n *org.Notice, from time.Time) {
 	return nil, from
 }
 
+// EndsRelease reports whether an offboarding of a circle has followed the release of one of its devices,
+// which this hub was given at some time. That shows by the order of their coming, or of their dates.
+func (r *Register) EndsRelease(log *circle.Log, device circle.DeviceID, given time.Time) bool {
+	user := log.Enrolment()
+	if user == nil {
+		return false
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.ContainsFunc(r.roll.orders[dossier.Fold(user.Name)], func(o held) bool {
+		return o.heard > given.Unix() || o.Time >= r.roll.released[org.Key(device)]
+	})
+}
+
 // Offboarded returns the folded names of all who have ever been offboarded.
 func (r *Register) Offboarded() (users []string) {
 	r.mu.RLock()

@@ -40,6 +40,7 @@ type roll struct {
 	last     map[uint32]uint32        // by the hash of a name, one more than the index of its last mention
 	endings  map[string][]*org.Notice // in order
 	orders   map[string][]held
+	released map[org.Key]int64 // when each device last was
 
 	standings standings
 	namings   map[string]naming
@@ -50,7 +51,7 @@ type roll struct {
 type mention struct{ notice, user, previous uint32 }
 
 func newRoll() roll {
-	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, standings: standings{}, namings: map[string]naming{}, borne: map[org.Key][]string{}}
+	return roll{seed: maphash.MakeSeed(), last: map[uint32]uint32{}, endings: map[string][]*org.Notice{}, orders: map[string][]held{}, released: map[org.Key]int64{}, standings: standings{}, namings: map[string]naming{}, borne: map[org.Key][]string{}}
 }
 
 // entries returns the enrolments of a folded name, without their endings.
@@ -82,6 +83,10 @@ func (l *roll) add(n *org.Notice, heard int64) {
 			l.last[hash] = uint32(len(l.mentions))
 		}
 		l.notices = append(l.notices, held{n, heard})
+	case org.Released:
+		for _, device := range n.Keys {
+			l.released[device] = max(l.released[device], n.Time)
+		}
 	case org.Named:
 		l.addNames(n)
 	case org.Suspended, org.Reinstated:
