@@ -24,8 +24,8 @@ type catchUp struct {
 	catchup.Machine
 	// shown spares holdings an allocation.
 	shown catchup.Holdings
-	// starved is the machine's Starved, for those without the lock.
-	starved atomic.Bool
+	// These are the machine's Starved and AwaitsEdits, for those without the lock.
+	starved, awaitsEdits atomic.Bool
 	// ping was sent at askedAt, to ask about what may be lost.
 	ping    uint64
 	askedAt time.Time
@@ -98,7 +98,8 @@ func (c *catchUp) noteHub() {
 // noteWaiting is called with a version that waits for its content.
 func (c *catchUp) noteWaiting(v *folder.Version) {
 	if c.behind() || c.r.archive.replaying {
-		c.NoteWaiting(v.Dot, v.Content.Size <= fetch.Small)
+		c.NoteWaiting(v, v.Content.Size <= fetch.Small)
+		c.awaitsEdits.Store(true)
 	}
 }
 
@@ -196,6 +197,7 @@ func (c *catchUp) review() {
 		r.index.touch()
 	}
 	c.starved.Store(c.Starved)
+	c.awaitsEdits.Store(c.AwaitsEdits())
 	c.do(due)
 	if len(c.hidden().Versions) > 0 {
 		c.fetchOverdue()

@@ -189,7 +189,7 @@ func (r *Replica) awaitsDepotPing(ping uint64) bool {
 		if s.collected && s.pressing == 0 && s.pong >= ping {
 			return false
 		}
-		until = clock.Latest(s.heard, s.askedAt).Add(depotPatience)
+		until = clock.Latest(s.silentSince(), s.askedAt).Add(depotPatience)
 	}
 	if !r.cfg.Now().Before(until) || r.health.usable() != nil || r.contact.Paused {
 		return false

@@ -42,6 +42,7 @@ type DepotSession struct {
 	listed bool
 	// askedAt is when the depot last came to owe an answer on the urgent lane.
 	began, heard, askedAt time.Time
+	trickle               trickle
 	// pings has those that await an answer, and pong is the last that has had one.
 	pings      []uint64
 	ping, pong uint64

@@ -79,7 +79,7 @@ func (r *Replica) Doubt(v *folder.Version) error {
 	case r.cfg.Salvage:
 	case !c.Filled && v.Kind != folder.Dir && !r.author.justSaved(v):
 		return ErrCatchingUp // A version may arrive before what replaced it.
-	case c.hidden().Replaces(r.archive.tree, v), c.AwaitsEdits() && r.peers.anySupplier() && r.archive.tree.Outdated(v):
+	case c.hidden().Replaces(r.archive.tree, v), c.overtaken(v):
 		return ErrCatchingUp
 	}
 	return nil

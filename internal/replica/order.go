@@ -72,7 +72,7 @@ func (w *wants) fill(f *supplier) {
 	case len(dots) > 0:
 		f.mayOffer = w.fillSmall(dots) || w.fillLarge(dots, maxLarge-large)
 	default:
-		f.mayOffer = large == 0 && all < step && !w.r.catchUp.Starting && !w.r.meter.on && w.fillHistory(f)
+		f.mayOffer = large == 0 && all < step && !w.r.catchUp.Starting && w.fillHistory(f)
 	}
 	if f.mayOffer {
 		f.source.Wake()
@@ -108,17 +108,31 @@ func (w *wants) fillLarge(dots causal.Set, room int) bool {
 	return any
 }
 
+// notJustHistory returns what a peer has of the replaced versions that are needed all the same: those that are
+// being recovered, and the latest waiting ones, once nothing that could replace them is on its way.
+func (w *wants) notJustHistory(f *supplier) (dots causal.Set) {
+	r, offered := w.r, w.r.affordable(w.History).Intersect(f.report.Content)
+	if s := r.depot.session; s != nil {
+		dots = offered.Intersect(s.recovering)
+	}
+	if waiting := offered.Intersect(r.archive.tree.Waiting); len(waiting) > 0 && len(w.coming()) == 0 {
+		dots = dots.Union(waiting.Minus(r.archive.tree.Ancestors(waiting)))
+	}
+	return dots
+}
+
 func (w *wants) fillHistory(f *supplier) (more bool) {
-	if !w.r.space.Disk().FitsHistory(0) {
-		return false
+	among, needed := f.report.Content, w.notJustHistory(f)
+	if w.r.meter.on || !w.r.space.Disk().FitsHistory(0) {
+		among = needed
 	}
 	isLarge := func(v *folder.Version) bool { return v.Content.Size > fetch.Small }
 	var started []*folder.Version
-	found, any := w.take(&w.History, f.report.Content, step)
+	found, any := w.take(&w.History, among, step)
 	for _, v := range found {
 		if isLarge(v) && slices.ContainsFunc(started, isLarge) {
 			w.History.Add(v.Dot)
-		} else if w.r.space.Disk().FitsHistory(v.Content.Size) {
+		} else if needed.Has(v.Dot) || w.r.space.Disk().FitsHistory(v.Content.Size) {
 			started = append(started, v)
 			w.start(v, nil)
 		} else {

@@ -138,7 +138,9 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 		}
 		dir := at.parent.dir.id
 		t.mu.Unlock()
-		if err := r.ReadyFor(ctx, dir, at.name); err != nil || name == "" {
+		if err := r.ReadyFor(ctx, dir, at.name); err != nil {
+			return err
+		} else if err := r.AwaitCurrent(ctx, dir, at.name); err != nil || name == "" {
 			return err
 		}
 		return t.folder.In(dir).CompareRules(ctx, name) // The kernel looks up each name before it makes it.
@@ -147,7 +149,7 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 
 func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) error) error {
 	err := env.folder.Replica().Ready(env.noWait)
-	if errors.Is(err, context.Canceled) || env.folder.Replica().Starved() {
+	if errors.Is(err, context.Canceled) || env.folder.Replica().Starved() || env.folder.Replica().AwaitsEdits() {
 		ctx, cancel := context.WithCancel(env.ctx)
 		defer cancel()
 		go func() {

@@ -59,6 +59,9 @@ func (b *browser) ReadDirPlus(in ListCall, add func(DirEntry) *Entry) error {
 	})
 }
 
+// unknownIno is what FUSE lists for a name that it has not looked up. Some C libraries skip a zero.
+const unknownIno = 0xffffffff
+
 // list offers entries until add refuses one. The node is nil for "." and "..", and for a name that the
 // kernel must look up. A directory that a full disk keeps out of date gives what it has, and then fails, so
 // that the user can find something to delete.
@@ -95,6 +98,11 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 		}
 		n, err := b.listed(l, i)
 		if errors.Is(err, syscall.ENOENT) {
+			continue
+		} else if errors.Is(err, replica.ErrCatchingUp) { // The listing is sure of the name. Its lookup waits for the rest.
+			if e.Mode, e.Ino = 0, unknownIno; !add(nil, e) {
+				break
+			}
 			continue
 		} else if err != nil {
 			if i > in.Offset {

@@ -36,6 +36,7 @@ type Machine struct {
 	// awaited has the edits that came during the start and wait for their content,
 	// and small those of them that a reader waits for too.
 	awaited, small causal.Set
+	changes        changes
 
 	// See doubt.go.
 	erased, unsure        causal.Set

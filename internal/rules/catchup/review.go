@@ -55,18 +55,6 @@ func (m *Machine) Adopted() {
 	m.askAgain()
 }
 
-// NoteWaiting takes a version that came before the device had caught up, and waits for its content. A
-// start waits for the small ones.
-func (m *Machine) NoteWaiting(d causal.Dot, small bool) {
-	m.awaited.Add(d)
-	if small {
-		m.small.Add(d)
-	}
-}
-
-// AwaitsEdits reports whether some of those are still on their way.
-func (m *Machine) AwaitsEdits() bool { return len(m.awaited) > 0 }
-
 // Review ends the questions that have been answered. It returns what is left of the skipped history.
 func (m *Machine) Review(holdings Holdings, s *Scene) (skipped causal.Set, due Due) {
 	h, everyone := &holdings, false
@@ -167,6 +155,9 @@ func (m *Machine) endStart(h *Holdings, s *Scene) (due Due) {
 	if len(m.awaited) > 0 && !m.Behind() { // In the same step, or the readers that it lets go would be refused.
 		m.awaited = h.Offered(m.awaited)
 		m.small = m.small.Intersect(m.awaited)
+	}
+	if len(m.awaited) == 0 {
+		m.changes = changes{}
 	}
 	return due
 }

@@ -274,13 +274,14 @@ func (l *depotLink) carry(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (e
 }
 
 func (l *depotLink) listen(ctx context.Context, on lane.Lane, pipe *wire.Pipe) (err error) {
+	pipe.Arriving = l.session.Arriving
 	for frame := []byte(nil); err == nil; {
 		if frame, err = pipe.Receive(frame); err == nil {
 			l.heard.Store(true)
 			l.stayUntil.Store(time.Now().Add(quietDepot).UnixNano())
 			l.heed()
 			err = l.session.Receive(on, frame)
-			l.down.Pay(ctx, on, len(frame))
+			l.session.Unheeded(func() { l.down.Pay(ctx, on, len(frame)) })
 		}
 	}
 	return err

@@ -17,7 +17,12 @@ import (
 
 // readingOnly is readingAt for an answer that rests on nothing but what is at path.
 func readingOnly[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (T, error) {
-	return readingAtAfter(ctx, f, func(ctx context.Context) error { return f.shared.r.ReadyFor(ctx, f.shared.dir, path) }, op, path, fn)
+	return readingAtAfter(ctx, f, func(ctx context.Context) error {
+		if err := f.shared.r.ReadyFor(ctx, f.shared.dir, path); err != nil {
+			return err
+		}
+		return f.shared.r.AwaitCurrent(ctx, f.shared.dir, path)
+	}, op, path, fn)
 }
 
 // Stat describes what is at path. It follows no links.

@@ -20,8 +20,25 @@ func (f *Folder) Walk(ctx context.Context, path string, recursive bool, fn func(
 }
 
 // WalkToCopy is a recursive Walk that gives each unit in one of its states, though a program is at work in it.
+// It first waits for the changes that are about to replace files. If one cannot come, it fails after the rest.
 func (f *Folder) WalkToCopy(ctx context.Context, path string, fn func(Entry, Presence) error) error {
-	return (&walker{ctx: ctx, f: f, recursive: true, toCopy: true, fn: fn}).walk(path)
+	outdated := f.awaitCurrent(ctx, path)
+	return cmp.Or((&walker{ctx: ctx, f: f, recursive: true, toCopy: true, fn: fn}).walk(path), outdated)
+}
+
+// awaitCurrent has a reader's wait for each outdated file under path. It leaves other failures to the caller's walk.
+func (f *Folder) awaitCurrent(ctx context.Context, path string) error {
+	if f.readyAt(path, folder.Subtree)(ctx) != nil || !f.shared.r.AwaitsEdits() {
+		return nil
+	}
+	var outdated []error
+	_ = (&walker{ctx: ctx, f: f, recursive: true, bare: true, fn: func(e Entry, _ Presence) error {
+		if _, err := f.Stat(ctx, e.Path); errors.Is(err, replica.ErrCatchingUp) {
+			outdated = append(outdated, err)
+		}
+		return ctx.Err()
+	}}).walk(path)
+	return errors.Join(outdated...)
 }
 
 // WalkAsHeld is Walk, but takes a directory that a full disk keeps out of date as it is here.

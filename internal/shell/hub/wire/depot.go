@@ -41,6 +41,8 @@ type Visits struct {
 // A Pipe carries the frames of package parcel. One goroutine receives, and any may send.
 type Pipe struct {
 	Hub org.Hub // that was dialled
+	// Arriving, if set before Receive, is called as each part of a frame comes.
+	Arriving func()
 
 	stream  Stream
 	dialled bool
@@ -145,11 +147,17 @@ func (p *Pipe) Receive(buf []byte) ([]byte, error) {
 type pipeEnd struct{ *Pipe }
 
 // Read answers any bytes, so that a heartbeat need not get past a large frame on a slow link.
+// beatLen is the length of an empty frame, which shows only that the other end is alive.
+const beatLen = 4
+
 func (p pipeEnd) Read(b []byte) (int, error) {
 	if !p.dialled {
 		_ = p.stream.SetReadDeadline(time.Now().Add(pipePatience)) // A closed connection fails the read too.
 	}
 	n, err := p.stream.Read(b)
+	if n > beatLen && p.Arriving != nil {
+		p.Arriving()
+	}
 	if p.heard.Store(true); err == nil && !p.dialled && time.Since(*p.sent.Load()) > BeatEvery/2 {
 		p.ping()
 	}
