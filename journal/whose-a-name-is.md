@@ -22,4 +22,6 @@ An active twin is refused, not merged. Some directories default to a nickname as
 
 A name is freed only while its person is active, so a rename that comes with a deactivation suspends both names.
 
-**Left.** If an admin enrols someone under her old name after the rename, the directory does not follow that circle, as with any name that it does not have. A newcomer who had already enrolled under such a name on 0.3.0 is still taken for the earlier bearer, and his `POST` gets a 409 that names her.
+At first a freed name left the record. A tester then [enrolled the leaver herself under it](bugs/leaver-enrolled-under-freed-name-unlocks.md), and nothing locked her out. Nothing tells her from a newcomer whom the directory has yet to send, so such a name now gets what can be undone, a suspension, and not what cannot.
+
+**Left.** A newcomer who had already enrolled under such a name on 0.3.0 is still taken for the earlier bearer, and his `POST` gets a 409 that names her.

@@ -180,7 +180,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 	if r.pending() {
 		d.unheard[r.place] = true
 	}
-	if (len(r.Names) > 1 || handedOn) && (len(r.Names) != len(old.Names) || old.name(r.UserName) == nil || r.Known != old.Known) {
+	if (len(r.Names) > 1 || handedOn) && (len(r.Names) != len(old.Names) || r.UserName != old.UserName || r.Known != old.Known) {
 		d.renamed[r.place] = true
 	}
 	return r, nil
@@ -189,7 +189,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 // markPending notes which names the hubs must hear of. To say again that someone is inactive
 // suspends nobody, so a directory that repeats its mistake does not undo an admin's reinstatement.
 func (d *Directory) markPending(old, r *record) {
-	reinstated := slices.ContainsFunc(old.Names, func(n userName) bool { return n.Pending == 0 && !d.staff.IsSuspended(n.Name) })
+	reinstated := slices.ContainsFunc(old.Names, func(n userName) bool { return !n.Freed && n.Pending == 0 && !d.staff.IsSuspended(n.Name) })
 	for i, n := range r.Names {
 		pending := old.Active != r.Active
 		switch suspended := d.staff.IsSuspended(n.Name); {
@@ -203,7 +203,7 @@ func (d *Directory) markPending(old, r *record) {
 			pending = pending || !reinstated
 		}
 		if pending {
-			r.Names[i] = userName{Name: n.Name, Claim: n.Claim, Pending: d.people.changes, For: d.staff.Standing(n.Name).Number}
+			r.Names[i] = userName{Name: n.Name, Freed: n.Freed, Claim: n.Claim, Pending: d.people.changes, For: d.staff.Standing(n.Name).Number}
 			if !r.Active && !d.staff.IsSuspended(n.Name) {
 				r.Names[i].For++
 			}

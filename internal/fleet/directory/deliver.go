@@ -118,6 +118,8 @@ func (d *Directory) rulings() (sent []*record, rulings []admin.Ruling) {
 		for _, n := range r.Names {
 			if n.Pending != 0 && r.Active {
 				rulings = append(rulings, admin.Ruling{User: n.Name, Active: true})
+			} else if n.Pending != 0 && n.Freed {
+				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true})
 			} else if n.Pending != 0 {
 				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true, Due: now.date(d.book(&q, n.Name, now.ran+d.Grace))})
 			}
@@ -146,7 +148,7 @@ func (d *Directory) noteConfirmed(sent []*record) error {
 			if n.Pending = 0; !r.Active {
 				signed := d.staff.Standing(n.Name)
 				n.Turn, n.Since, n.Grace = signed.Number, now.ran, d.Grace
-				if now.date(d.book(&d.queue, n.Name, n.Since+n.Grace))-signed.Due > leastSlip {
+				if !n.Freed && now.date(d.book(&d.queue, n.Name, n.Since+n.Grace))-signed.Due > leastSlip {
 					d.courier.late.Store(true)
 				}
 				d.Log.Info("the directory suspended a user", "user", n.Name, "unlocking_withheld", d.staff.SuspensionLocks())

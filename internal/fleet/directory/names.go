@@ -53,7 +53,7 @@ func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
 		}
 		for _, place := range d.people.byKnown[r.Known] {
 			for _, n := range d.people.records[place].Names {
-				d.claim(r, n.Name)
+				d.inherit(r, n)
 			}
 		}
 	}
@@ -89,29 +89,30 @@ func (d *Directory) succeedTwins(r *record, inUse map[string]bool) error {
 			if used, known := inUse[n.Name]; !known {
 				return question{name: n.Name}
 			} else if used {
-				d.claim(r, n.Name)
+				d.inherit(r, n)
 			}
 		}
 	}
 	return nil
 }
 
-// freeUnused takes from an active person each former name under which they have no devices, since whoever
-// enrols under it later is someone else.
+// freeUnused marks each former name under which an active person has no devices, since whoever
+// enrols under it later may be someone else.
 func (d *Directory) freeUnused(r *record, inUse map[string]bool) error {
-	var kept []userName
 	var freed [][]org.Enrollee
-	for _, n := range r.Names {
+	for i := range r.Names {
+		n := &r.Names[i]
 		switch used, known := inUse[n.Name]; {
-		case !r.Active || n == *r.name(r.UserName) || n.Pending != 0 || used || d.staff.IsEnrolled(n.Name) || d.staff.IsSuspended(n.Name):
-			kept = append(kept, n)
+		case n == r.name(r.UserName):
+			n.Freed = false
+		case !r.Active || n.Freed || n.Pending != 0 || used || d.staff.IsEnrolled(n.Name) || d.staff.IsSuspended(n.Name):
 		case !known:
 			return question{name: n.Name, optional: true}
 		default:
+			n.Freed = true
 			freed = append(freed, []org.Enrollee{{Name: n.Name, Key: sha256.Sum256([]byte("lockbox nobody\x00" + dossier.Fold(n.Name)))}})
 		}
 	}
-	r.Names = kept
 	return d.staff.Name(freed...)
 }
 
@@ -120,18 +121,21 @@ func (r *record) key() org.Key {
 	return sha256.Sum256([]byte("lockbox person\x00" + cmp.Or(r.Known, r.ID)))
 }
 
-func (d *Directory) claim(r *record, name string) {
-	if r.name(name) == nil {
-		r.Names = append(r.Names, userName{Name: name, Claim: d.people.changes})
+func (d *Directory) claim(r *record, name string) { d.inherit(r, userName{Name: name}) }
+
+func (d *Directory) inherit(r *record, n userName) {
+	if r.name(n.Name) == nil {
+		r.Names = append(r.Names, userName{Name: n.Name, Freed: n.Freed, Claim: d.people.changes})
 	}
 }
 
 // checkClaim refuses a name that may have someone else's devices.
 func (d *Directory) checkClaim(name string, inUse map[string]bool) error {
 	switch holder := d.people.find(d.people.byClaim, dossier.Fold(name)); {
-	case holder == nil && d.staff.IsSuspended(name): // This home has lost the leaver's record.
-		return checkFree(name, inUse, errLeavers(name))
-	case holder == nil:
+	case holder == nil || holder.name(name).Freed:
+		if d.staff.IsSuspended(name) { // This home may have lost the leaver's record.
+			return checkFree(name, inUse, errLeavers(name))
+		}
 		return nil
 	case holder.Deleted && dossier.Fold(holder.UserName) == dossier.Fold(name):
 		return d.checkReleased(holder, inUse) // If it is the same person, they would be offboarded under another name.
@@ -168,7 +172,9 @@ func (d *Directory) publishNames(may func() bool) error {
 		r := d.people.records[place]
 		var names []org.Enrollee
 		for _, n := range r.Names {
-			names = append(names, org.Enrollee{Name: n.Name, Key: r.key()})
+			if !n.Freed {
+				names = append(names, org.Enrollee{Name: n.Name, Key: r.key()})
+			}
 		}
 		people = append(people, names)
 	}

@@ -56,6 +56,9 @@ type record struct {
 
 type userName struct {
 	Name string `json:"name"`
+	// Freed says that it had no devices when it was given up. Any that it gains may be someone else's,
+	// so they are suspended with this person, but not offboarded.
+	Freed bool `json:"freed,omitempty"`
 	// Claim and Pending are numbers of changes. The latest claim has the name.
 	Claim   uint64 `json:"claim"`
 	Pending uint64 `json:"pending,omitempty"` // the change that the hubs have yet to confirm
@@ -184,11 +187,6 @@ func (ps *people) save(changed ...*record) error {
 func (ps *people) enter(r *record) {
 	ps.records = append(ps.records, make([]*record, max(r.place+1-len(ps.records), 0))...)
 	if old := ps.records[r.place]; old != nil && !old.Deleted {
-		for _, n := range old.Names {
-			if r.name(n.Name) == nil {
-				delete(ps.byClaim, dossier.Fold(n.Name))
-			}
-		}
 		delete(ps.byID, old.ID)
 		delete(ps.byUserName, dossier.Fold(old.UserName))
 		ps.byExternalID[old.ExternalID] = slices.DeleteFunc(ps.byExternalID[old.ExternalID], func(place int) bool { return place == r.place })

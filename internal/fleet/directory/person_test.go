@@ -21,12 +21,27 @@ func TestALeaverDoesNotTakeAlongWhoeverHasHerUnusedName(t *testing.T) {
 		c.restart()
 		c.Circle("smith", "newcomers-laptop")[0].Stop()
 		c.Check(hubtest.NewApplicant("jones", "laptop").SignOn(c.t.Context(), must.Get(c.colleague().Staff.SignOns())))
-		c.Check(c.setActive(false, "smith"))
+		c.ids["jones"] = c.ids["smith"]
+		c.Check(errors.Join(c.addAs("smith", "newcomer"), c.setActive(false, "jones")))
 		c.expect("jones:waiting")
-		c.Check(c.addAs("smith", "newcomer"))
 		if c.Pass(2 * grace); c.Admin.Staff.IsOffboarded("smith") || !c.Admin.Staff.IsOffboarded("jones") {
 			t.Error("the wrong people are offboarded")
 		}
+	})
+}
+
+func TestAFreedNameThatNobodyHasClaimedIsSuspendedAndNotOffboarded(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		c.Check(errors.Join(c.add("smith"), c.rename("smith", "jones")))
+		c.Circle("smith", "hers-or-a-newcomers")[0].Stop()
+		c.Circle("jones", "hers")[0].Stop()
+		c.Check(c.setActive(false, "smith"))
+		c.Pass(2 * grace)
+		c.expect("jones:offboarded smith:unplanned")
+		c.expectError(c.addAs("smith", "newcomer"), directory.ErrTaken)
+		c.Check(errors.Join(c.Admin.Staff.Rule(c.t.Context(), admin.Ruling{User: "smith"}), c.addAs("smith", "newcomer")))
+		c.Pass(time.Minute)
+		c.expect("jones:offboarded")
 	})
 }
 
@@ -39,7 +54,7 @@ func TestAFormerNameIsKeptUntilTheHubsSayThatItIsUnused(t *testing.T) {
 		c.Hubs[0].Start()
 		c.Pass(time.Minute)
 		c.Check(errors.Join(c.setActive(true, "eve", "smith"), c.setActive(false, "eve", "smith")))
-		c.expect("eve.new:waiting eve:waiting jones:waiting")
+		c.expect("eve.new:waiting eve:waiting jones:waiting smith:not-enrolled")
 	})
 }
 

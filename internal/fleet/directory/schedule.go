@@ -64,10 +64,10 @@ func (d *Directory) plan() plan {
 		if r.Active || r.pending() {
 			continue
 		}
-		doubtful := slices.ContainsFunc(r.Names, ended)
+		doubtful := slices.ContainsFunc(r.Names, func(n userName) bool { return !n.Freed && ended(n) })
 		reinstated := doubtful && slices.ContainsFunc(r.Names, func(n userName) bool {
 			s := d.staff.Standing(n.Name)
-			return n.Turn != 0 && s.Number == n.Turn && !s.Suspended()
+			return !n.Freed && n.Turn != 0 && s.Number == n.Turn && !s.Suspended()
 		})
 		for _, n := range r.Names {
 			// A longer grace counts for everyone, and a shorter one only from now on.
@@ -78,7 +78,7 @@ func (d *Directory) plan() plan {
 				p.offboarded = append(p.offboarded, l)
 			case reinstated:
 				p.reinstated = append(p.reinstated, l)
-			case doubtful || n.Done:
+			case doubtful || n.Done || n.Freed:
 				p.spared = append(p.spared, l)
 			default:
 				p.waiting = append(p.waiting, l)
