@@ -19,9 +19,14 @@ func (c *catchUp) needed(v *folder.Version) (dots causal.Set) {
 	changes := c.ChangesTo(v).Intersect(a.tree.Waiting)
 	usable := r.peers.offered(changes).Union(changes.Intersect(here))
 	for d := range usable.Minus(a.tree.Ancestors(usable)).All() {
-		dots.AddAll(causal.SetOf(append(a.firm.Awaited(d, maxFollowed), d)...))
+		dots.AddAll(r.withFollowed(d))
 	}
 	return r.peers.offered(dots.Minus(here))
+}
+
+// withFollowed returns a version, and the pending ones without which it does not take effect.
+func (r *Replica) withFollowed(d causal.Dot) causal.Set {
+	return causal.SetOf(append(r.archive.firm.Awaited(d, maxFollowed), d)...)
 }
 
 // overtaken reports whether v is about to be replaced by a change that the start has found.

@@ -44,13 +44,13 @@ func (r *Replica) OnlyMetered() (only bool) {
 }
 
 // affordable returns those of some versions that may be fetched. On a metered link they are the ones that
-// were asked for, and those without which a change made here, a damaged file or a name in doubt would not work.
+// were asked for or pinned, and those without which a change made here, a damaged file or a name in doubt would not work.
 func (r *Replica) affordable(among causal.Set) causal.Set {
 	if !r.meter.on {
 		return among
 	}
 	dots := among.Intersect(r.wants.damaged).Minus(r.catchUp.Refetching())
-	for _, more := range []causal.Set{r.meter.asked, r.author.written, r.catchUp.hidden().Versions} {
+	for _, more := range []causal.Set{r.meter.asked, r.pins.Versions(), r.author.written, r.catchUp.hidden().Versions} {
 		dots = dots.Union(among.Intersect(more))
 	}
 	return dots
@@ -87,17 +87,22 @@ func (r *Replica) noteOpened(v *folder.Version) {
 	r.alarms[Cache].Within(reviewDelay)
 }
 
-// askForUpdates asks for the edits of the files that have been read. One that has a single copy
+// askForUpdates asks for the edits of the files that have been read or pinned. One that has a single copy
 // shows only once it is here, so no reader could demand it. It lets go of the lock meanwhile.
 func (r *Replica) askForUpdates() {
 	opened := r.meter.opened
-	if r.meter.opened = nil; opened == nil {
+	if r.meter.opened = nil; !r.meter.on {
 		return
 	}
+	pinned := r.archive.tree.Waiting.Intersect(r.pins.Versions()).Minus(r.meter.asked)
+	among := pinned
+	if opened != nil {
+		among = among.Union(r.archive.tree.Waiting.Minus(r.book.Content))
+	}
 	var updates causal.Set
-	for v := range r.each(r.archive.tree.Waiting.Minus(r.book.Content)) {
-		if opened[v.File] {
-			updates.AddAll(causal.SetOf(append(r.archive.firm.Awaited(v.Dot, maxFollowed), v.Dot)...))
+	for v := range r.each(among) {
+		if opened[v.File] || pinned.Has(v.Dot) {
+			updates.AddAll(r.withFollowed(v.Dot))
 		}
 	}
 	r.askFor(updates)

@@ -28,8 +28,8 @@ func (r *Replica) openPins() error {
 // Pins returns what the device has been told to keep.
 func (r *Replica) Pins() *pins.Keeper { return &r.pins }
 
-// AwaitPinned returns once those of some versions that are pinned are durably here.
-// If some cannot come, it fails once the rest have.
+// AwaitPinned returns once those of some versions that are pinned are durably here, and so are
+// the edits of them that are on their way. If some cannot come, it fails once the rest have.
 func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 	return r.clock.Await(ctx, func() (bool, error) {
 		if err := r.health.usable(); err != nil || r.pins.Sorting() {
@@ -39,7 +39,7 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 		left := dots.Intersect(r.pins.Versions()).Intersect(r.archive.tree.Shown).Minus(r.book.Content)
 		switch r.askFor(left); {
 		case len(left) == 0:
-			return true, nil
+			return !r.pinnedEditsComing(dots), nil
 		case r.space.Full():
 			return false, errNoRoom
 		case len(left.Intersect(w.coming().Union(r.committer.undurable()).Union(r.cache.parked).Union(r.fence.Leaving()))) > 0:
@@ -50,6 +50,19 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 		}
 		return false, nil
 	})
+}
+
+// pinnedEditsComing reports whether one of some versions is about to be replaced by an edit that waits for content.
+func (r *Replica) pinnedEditsComing(dots causal.Set) bool {
+	a := &r.archive
+	var needed causal.Set
+	for d := range a.tree.Waiting.Intersect(r.pins.Versions()).All() {
+		if len(a.tree.Ancestors(causal.SetOf(d)).Intersect(dots)) > 0 {
+			needed.AddAll(r.withFollowed(d))
+		}
+	}
+	r.askFor(needed)
+	return len(needed) > 0 && r.catchUp.advances(needed) || len(r.committer.undurable().Intersect(r.pins.Versions()).Intersect(r.meter.asked)) > 0
 }
 
 // AwaitingPinned returns the directories under which some file that may be pinned is not here.

@@ -65,3 +65,22 @@ func TestTheEarlierVersionIsReadOnceItsSuccessorCannotCome(t *testing.T) {
 	h.hub.Kill()
 	reads(t, h.desktop, "talk/slides", "old")
 }
+
+func TestAPinOnAMeteredLinkFetchesEditsAndLaterSaves(t *testing.T) {
+	h, edit := editWhileAway(t)
+	arrive(h.desktop)
+	h.desktop.Run("pin", "talk")
+	h.desktop.Run("pause")
+	reads(t, h.desktop, "talk/slides", edit)
+	h.desktop.Run("resume")
+	h.desktop.Stop()
+
+	later := proctest.Random(300_000)
+	arrive(h.laptop)
+	h.laptop.Deposit("talk/demo", later)
+	h.laptop.Stop()
+	arrive(h.desktop)
+	h.desktop.Await("has all that is pinned", func(s api.Status) bool { return s.Files == 2 && s.Absent == 0 })
+	h.desktop.Run("pause")
+	reads(t, h.desktop, "talk/demo", later)
+}
