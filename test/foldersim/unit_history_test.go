@@ -87,6 +87,21 @@ func (s past) replace(d *device) {
 	})
 }
 
+// putMany puts so many empty files in the unit's place that they get a new directory.
+func (s past) putMany(d *device, choice files.Choice) {
+	whole := &files.WholeUnit{Kind: unit.Named(unitName), Choose: func(_, _ map[string]*files.Entry) files.Choice { return choice }}
+	s.program(d, func(f *files.Folder) (files.Result, error) {
+		return f.Import(s.ctx, func(yield func(files.Item, error) bool) {
+			more := yield(files.Item{Path: unitName, Kind: folder.Dir, Unit: whole}, nil)
+			for i := 0; i < 260 && more; i++ {
+				more = yield(files.Item{Path: fmt.Sprint(unitName, "/", i), Kind: folder.File}, nil)
+			}
+		})
+	})
+	s.connectAll()
+	s.pass(20 * time.Second)
+}
+
 func (s past) busyWith(d *device) {
 	for range 1 + s.IntN(3) {
 		switch name := unitName + "/" + unitFiles[s.IntN(3)]; {
@@ -323,17 +338,7 @@ func TestPutNamesAndOrdersTheSidesOfAUnit(t *testing.T) {
 			if time.Sleep(time.Second); choice == files.KeepBoth {
 				s.meet()
 			}
-			whole := &files.WholeUnit{Kind: unit.Named(unitName), Choose: func(_, _ map[string]*files.Entry) files.Choice { return choice }}
-			s.program(a, func(f *files.Folder) (files.Result, error) {
-				return f.Import(s.ctx, func(yield func(files.Item, error) bool) {
-					more := yield(files.Item{Path: unitName, Kind: folder.Dir, Unit: whole}, nil)
-					for i := 0; i < 260 && more; i++ {
-						more = yield(files.Item{Path: fmt.Sprint(unitName, "/", i), Kind: folder.File}, nil)
-					}
-				})
-			})
-			s.connectAll()
-			s.pass(20 * time.Second)
+			s.putMany(a, choice)
 			for name, state := range s.states(a) {
 				if (state == theirs) != strings.Contains(name, label) {
 					s.t.Errorf("%s has%.40s", name, state)
@@ -359,5 +364,45 @@ func TestRestoreGoesByTheSealPastWhatACheckpointHasForgotten(t *testing.T) {
 		s.pass(10 * time.Minute)
 		s.wantOutcome(s.restore(a, then), "")
 		s.want(want)
+	})
+}
+
+func TestAPutAnswersForJustTheFilesThatItChangesInAUnit(t *testing.T) {
+	pastScene(t, 2, withHistory, func(s past, a, b, _ *device) {
+		s.program(a, func(f *files.Folder) (files.Result, error) {
+			return f.Put(s.ctx, unitName+"/0", strings.NewReader(""), files.PutOptions{})
+		})
+		s.meet()
+		var had causal.Set
+		s.check(a.shared.View(func(t *folder.Tree) { had = slices.Clone(t.Files) }))
+		s.putMany(b, files.Replace)
+		s.check(a.shared.View(func(t *folder.Tree) {
+			for v := range t.Each(had) {
+				if change, ok := t.Ending(v.Dot); ok != (v.Name != "0") || ok && change.By != b.shared.Self() {
+					s.t.Errorf("%s is said to be changed: %v, by %v", v.Name, ok, change.By)
+				}
+			}
+		}))
+	})
+}
+
+func TestUndoOfAUnitOnACacheFetchesWhatItLacks(t *testing.T) {
+	pastScene(t, 2, func(i int, cfg *replica.Config) { cfg.CacheSize = int64(i / 2) }, func(s past, owner, thief, cache *device) {
+		s.program(owner, func(f *files.Folder) (files.Result, error) {
+			return f.Put(s.ctx, unitName+"/large", strings.NewReader(string(s.noise(markedSize))), files.PutOptions{})
+		})
+		since, want := s.moment()
+		s.save(thief, unitName+"/large")
+		s.save(thief, unitName+"/ransom")
+		s.meet()
+		for range 2 { // No frame moves meanwhile, so the content cannot come.
+			s.check(s.call(func() error {
+				_, err := cache.files.History().Undo(s.ctx, files.Undo{Device: thief.shared.Self(), Since: since})
+				return err
+			}, func() { s.doJob(cache) }))
+		}
+		s.meet()
+		s.want(want)
+		s.check(s.call(func() error { return s.readAll(owner) }, s.step))
 	})
 }

@@ -28,6 +28,8 @@ func (t *Tree) Ending(d causal.Dot) (a Alteration, ok bool) {
 		a.By = v.by.Authors[0]
 		if next := t.Get(v.by.Dot); v.Kind == Stub && next != nil {
 			a.Name = next.link()
+		} else if next != nil && next.endsUnit() {
+			return t.endingInUnit(v, t.stampedAt(next.Parent), a)
 		}
 	} else if v.Kind != Stub {
 		for _, next := range t.headsOf(v.File) {
@@ -37,6 +39,24 @@ func (t *Tree) Ending(d causal.Dot) (a Alteration, ok bool) {
 		}
 	}
 	return a, true
+}
+
+// endingInUnit is Ending for a version that a chore has deleted with its unit, which may be nil. If a put has replaced
+// that unit, its author answers for the files that are not the same there.
+func (t *Tree) endingInUnit(v *Version, u *unitDir, a Alteration) (Alteration, bool) {
+	if u == nil || u.heir == nil || len(u.heir.top.heads) == 0 {
+		return a, true
+	}
+	top := u.heir.top.heads[0]
+	if s, _ := top.stamp(); s.Line.End().Tag != wholeTag(top.Dir) {
+		return a, true
+	}
+	path := v.Name
+	for d := t.dirs[v.Parent]; d != nil && d != u.top && len(path) < MaxPath; d = d.parent {
+		path = d.name + "/" + path
+	}
+	a.By, a.Time = top.Author, top.Time
+	return a, !t.hasBody(u.heir, path, v.body())
 }
 
 // Moving describes a version if it moves a file whose bytes are among some others.
