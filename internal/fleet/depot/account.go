@@ -43,6 +43,7 @@ type account struct {
 	ticket   books.Ticket // of its last change
 	counted  bool         // the packs know its places
 	stored   int          // bytes of pages
+	owed     int64        // as its book last said
 	sources  []org.Key    // the keepers that have given all, until it is whole
 	missed   []org.Key    // the keepers that have been silent, and have not given all since
 	setbacks uint64
@@ -96,8 +97,14 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 	a.laden.Store(a.book.Used() > 0)
 	a.damaged.Store(a.book.Damaged())
 	a.seq.Store(a.book.Seq())
+	a.owe(a.book.Owed())
 	d.cache.touch(a)
 	return nil
+}
+
+func (a *account) owe(bytes int64) {
+	a.depot.owed.Add(bytes - a.owed)
+	a.owed = bytes
 }
 
 func (a *account) load() error {
@@ -187,6 +194,7 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 	a.depot.packs.Free(places...)
 	a.empty.Store(true)
 	a.laden.Store(false)
+	a.owe(0)
 	return nil
 }
 

@@ -71,7 +71,8 @@ type Depot struct {
 	refill       refill
 	bulkTurns    chan struct{}
 	removals     chan struct{}
-	losses       atomic.Bool // a pack has been missed
+	losses       atomic.Bool  // a pack has been missed
+	owed         atomic.Int64 // the sum of the accounts'
 	counts       counts
 
 	mu       sync.Mutex

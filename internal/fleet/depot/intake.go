@@ -85,13 +85,17 @@ func (t *talk) take(ctx context.Context, in rules.Input) error {
 
 func (t *talk) put(data []byte) rules.Place {
 	t.intake.urgent += len(data)
-	return t.account.depot.putUrgent(data)
+	d := t.account.depot
+	return d.put(d.urgent, data, t.bulk)
 }
 
-func (d *Depot) putUrgent(data []byte) rules.Place { return d.put(d.urgent, data) }
+func (d *Depot) putUrgent(data []byte) rules.Place { return d.put(d.urgent, data, false) }
 
-func (d *Depot) put(w *packs.Writer, data []byte) rules.Place {
-	if !d.packs.Room() || d.books.Stuck() {
+// room leaves the books what they need to record that all has been collected, and to take in the journal.
+func (d *Depot) room(bulk bool) bool { return d.packs.Room(d.owed.Load()+d.books.Unfiled(), bulk) }
+
+func (d *Depot) put(w *packs.Writer, data []byte, bulk bool) rules.Place {
+	if !d.room(bulk) || d.books.Stuck() {
 		return rules.Place{}
 	}
 	place, err := w.Put(data)
@@ -113,7 +117,7 @@ func (t *talk) storeAhead(chunk *parcel.Chunk) (bool, error) {
 	}); err != nil || !wanted {
 		return false, err
 	}
-	place := d.put(d.bulk, chunk.Data)
+	place := d.put(d.bulk, chunk.Data, true)
 	if place == (rules.Place{}) {
 		return false, nil
 	}

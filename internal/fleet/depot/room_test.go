@@ -1,10 +1,15 @@
 package depot_test
 
 import (
+	"io/fs"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/parcel"
+	"lockbox/test/parceltest"
 )
 
 func TestAKeeperWithNoRoomSaysThatOthersHaveMore(t *testing.T) {
@@ -25,5 +30,70 @@ func TestAKeeperWithNoRoomSaysThatOthersHaveMore(t *testing.T) {
 		if w.holds(h, first, second); c.Partial.Load() {
 			t.Fatal("it is still partial")
 		}
+	})
+}
+
+// A smallDisk has room for so many bytes of the depot's.
+type smallDisk struct {
+	disk.Dir
+	total int64
+}
+
+func (d smallDisk) Space() (free, total int64, err error) {
+	free = d.total
+	err = filepath.Walk(filepath.Join(string(d.Dir), "depot"), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() { // A file may have just gone.
+			free -= info.Size()
+		}
+		return nil
+	})
+	return free, d.total, err
+}
+
+func TestAFileThatTheDiskCannotHoldLeavesRoom(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h := w.Hubs[0]
+		w.restart(h, func() { h.Disk = smallDisk{h.Disk.(disk.Dir), 2 * large * chunkSize} })
+		if _, err := w.try(h, 3*large); !refused(err, parcel.Full) {
+			t.Fatalf("it gets %v", err)
+		}
+		small := w.save(h, 1)
+		w.Pass(6 * time.Minute)
+		w.holds(h, small, w.save(h, large))
+	})
+}
+
+func TestCollectingLeavesTheHubItsReserve(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h := w.Hubs[0]
+		d := smallDisk{h.Disk.(disk.Dir), 300_000}
+		w.restart(h, func() { h.Disk = d })
+		c := w.call(h, w.a)
+		var saves []parceltest.Save
+		for s := c.NewSave(1, 10); c.Deposit(s) == nil; s = c.NewSave(1, 10) {
+			saves = append(saves, s)
+		}
+		w.release(h, saves...)
+		if free, total, _ := d.Space(); free < total/10 || len(saves) < 20 {
+			t.Errorf("collecting %d parcels has left %d bytes of %d", len(saves), free, total)
+		}
+	})
+}
+
+func TestAnUploadThatHasStoppedGivesUpItsQuota(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h := w.Hubs[0]
+		w.Check(w.Admin.Operator.SetDepotSize(t.Context(), (large+10)*chunkSize))
+		w.Pass(5 * time.Second)
+		c := must.Get(w.dial(h, w.c, true))
+		for _, chunk := range c.NewSave(large, chunkSize).Content {
+			c.Send(chunk)
+		}
+		w.Pass(time.Second)
+		if _, err := w.try(h, large); !refused(err, parcel.Full) {
+			t.Fatalf("beside an upload that goes on, another gets %v", err)
+		}
+		w.Pass(time.Minute)
+		w.holds(h, w.save(h, large))
 	})
 }

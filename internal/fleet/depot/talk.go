@@ -84,6 +84,13 @@ func (d *Depot) Changed(log *circle.Log) {
 	pace.Poke(d.removals)
 }
 
+// Dismiss ends a circle's conversations.
+func (d *Depot) Dismiss(id circle.ID) {
+	if a := d.find(id); a != nil {
+		a.eachTalk(func(t *talk) { t.pipe.Reset() })
+	}
+}
+
 func (t *talk) wake() { pace.Poke(t.woken) }
 
 func (t *talk) withKeeper() bool { return t.device == circle.DeviceID{} }

@@ -33,7 +33,7 @@ type tidier struct {
 }
 
 func (t *tidier) tidy(ctx context.Context) error {
-	tight, age := !t.packs.Room(), packAge
+	tight, age := !t.room(true), packAge
 	if tight {
 		age = 0
 	}
@@ -44,10 +44,10 @@ func (t *tidier) tidy(ctx context.Context) error {
 	}
 	err := errors.Join(t.sweep(ctx), t.lookAgain(ctx))
 	_, waste := t.packs.Sparse()
-	cause := t.losses.Load() || waste > 0 && (tight || waste > t.packs.Usage().Live/4)
+	cause := t.losses.Load() || tight || waste > t.packs.Usage().Live/4
 	if since := time.Since(t.lastRound); since >= roundEvery || cause && since >= 4*t.took {
 		began := time.Now()
-		err = errors.Join(err, t.round(ctx))
+		err = errors.Join(err, t.round(ctx, tight))
 		t.lastRound, t.took = time.Now(), time.Since(began)
 	}
 	return err
@@ -77,7 +77,7 @@ func (t *tidier) sweep(ctx context.Context) error {
 }
 
 // round goes through every book, one at a time.
-func (t *tidier) round(ctx context.Context) error {
+func (t *tidier) round(ctx context.Context, tight bool) error {
 	t.losses.Store(false)
 	listing, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
@@ -93,6 +93,9 @@ func (t *tidier) round(ctx context.Context) error {
 		_, tendErr := a.use(secondHand, func(b *rules.Book) {
 			if !b.Damaged() || t.sought[a] { // It gives up what has long been missing.
 				b.Tend()
+			}
+			if tight {
+				b.Squeeze()
 			}
 		})
 		if err == nil && len(unlisted) > 0 {

@@ -34,14 +34,14 @@ func Read(codec *parcel.Codec, b []byte) Input {
 // Wants reports whether the book would take a chunk of the bulk lane, after so many bytes that are on their way.
 // If so, a shell may store the chunk at its leisure and then call Enter, in place of Receive.
 func (b *Book) Wants(c *parcel.Chunk, after int) bool {
-	return len(c.Data) > 0 && b.lacks(c.ID) && b.room(after+len(c.Data), true) == 0
+	return len(c.Data) > 0 && b.lacks(c.ID) && b.room(after+len(c.Data), true, nil) == 0
 }
 
 // Enter takes a chunk that has been stored. Chunks belong to no epoch.
 func (b *Book) Enter(id content.ChunkID, place Place) {
 	c := b.chunk(id)
 	c.time = b.now
-	b.setPlace(&c.place, place)
+	b.placeChunk(c, place)
 	b.recordChunk(c)
 }
 
@@ -62,10 +62,11 @@ func (b *Book) offer(ids ...content.ChunkID) (lacking []content.ChunkID) {
 	return lacking
 }
 
-func (b *Book) addChunk(f *parcel.Chunk, bulk bool, put Put) parcel.Code {
+func (b *Book) addChunk(f *parcel.Chunk, bulk bool, u *upload, put Put) parcel.Code {
+	defer b.claim(u, f.ID)
 	if len(f.Data) == 0 || b.offer(f.ID) == nil {
 		return 0
-	} else if code := b.room(len(f.Data), bulk); code != 0 {
+	} else if code := b.room(len(f.Data), bulk, u); code != 0 {
 		return code
 	}
 	place := put(f.Data)
@@ -166,8 +167,10 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 		e.holders = append(e.holders, h)
 	}
 	if old := b.parcels[e.id]; old == nil || old.place.lost() {
+		u := new(upload)
+		b.claim(u, a.Chunks...)
 		// Notes are few, and must pass a full depot, or no member would hear what the others have.
-		if code := b.room(len(a.Data), false); code == parcel.Off || code != 0 && (!e.note || b.weight > 2*b.maxWeight()) {
+		if code := b.room(len(a.Data), false, u); code == parcel.Off || code != 0 && (!e.note || b.weight > 2*b.maxWeight()) {
 			return &parcel.Refusal{Code: code}
 		}
 	}
@@ -232,7 +235,7 @@ func (b *Book) add(e, old *entry, a *arrival) {
 
 func (b *Book) count(e *entry) {
 	for _, c := range e.chunks {
-		c.users++
+		b.useChunk(c, 1)
 	}
 	for _, base := range e.bases {
 		base.users++

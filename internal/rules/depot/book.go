@@ -96,6 +96,8 @@ type Book struct {
 	brought int64 // the latest of any chunk
 
 	used, weight int64
+	loose        int64  // the part of used that no parcel lists
+	owed         int64  // the sum of the entries'
 	damaged      bool   // some entry may be
 	squeezed     uint64 // one more than the seq at which nothing could go to make room
 	changes      Changes
@@ -114,6 +116,7 @@ type entry struct {
 
 	seq     uint64
 	touched int64
+	owed    int64 // see Book.Owed
 	place   Place
 	users   int  // entries that have it as a base
 	gone    bool // it has no slips
@@ -132,10 +135,11 @@ type holder struct {
 }
 
 type chunk struct {
-	id    content.ChunkID
-	place Place
-	time  int64 // when it was last offered
-	users int
+	id     content.ChunkID
+	place  Place
+	time   int64 // when it was last offered
+	users  int
+	upload *upload // that has brought it, while it is loose
 	// brought orders the chunks that members have sent or asked about since the book was loaded. It is zero for the rest.
 	brought int64
 }
@@ -218,6 +222,23 @@ func (b *Book) touch(e *entry) {
 	e.seq, e.touched = b.seq, b.now
 	b.changed.Set(e.seq, e)
 	b.recordState(e)
+	b.reckon(e)
+}
+
+// Owed bounds the bytes of pages that the book will add as its parcels are collected. A shell
+// must leave room for them, since a depot that cannot record a receipt never empties.
+func (b *Book) Owed() int64 { return b.owed }
+
+// reckon allows a whole record of the entry's state for each receipt that it lacks.
+func (b *Book) reckon(e *entry) {
+	const stateSize, receiptSize = 128, 66
+	b.owed, e.owed = b.owed-e.owed, 0
+	for i := range e.holders {
+		if h := &e.holders[i]; !e.gone && !h.removed && h.receipt.Verdict < parcel.Stored {
+			e.owed += int64(stateSize + receiptSize*len(e.holders))
+		}
+	}
+	b.owed += e.owed
 }
 
 func (b *Book) cursor(seq uint64) parcel.Cursor {

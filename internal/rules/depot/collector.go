@@ -36,6 +36,7 @@ type Collector struct {
 	round    map[parcel.ID]bool // all that have been asked for with them
 	weight   int64              // of those that have come
 	gatherer gatherer
+	upload   *upload
 	arrived  []*arrival
 	lacking  []content.ChunkID // of those, and not yet asked for
 	awaited  int               // chunks that have been
@@ -45,7 +46,7 @@ type Collector struct {
 
 // Collect starts a visit. The cursor is from the last whole one on that lane, or zero.
 func Collect(cursor parcel.Cursor, bulk bool) *Collector {
-	return &Collector{cursor: cursor, bulk: bulk}
+	return &Collector{cursor: cursor, bulk: bulk, upload: new(upload)}
 }
 
 // Over reports whether the visit's last frame has been returned.
@@ -130,7 +131,7 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 		}
 		if c.awaited < 0 {
 			return false
-		} else if code := b.addChunk(f, c.bulk, put); code != 0 {
+		} else if code := b.addChunk(f, c.bulk, c.upload, put); code != 0 {
 			if c.lacking = nil; !c.spare {
 				c.fail(code)
 			}
@@ -222,6 +223,7 @@ func (c *Collector) arrive(b *Book, a *arrival) {
 	}
 	a.Data = slices.Clone(a.Data) // The shell may read the next frame into the same buffer.
 	a.time, a.receipts, a.baseOnly = listed.Time, listed.Receipts, listed.Base || len(a.Slips) == 0
+	b.claim(c.upload, a.Chunks...)
 	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, b.offer(a.Chunks...)...)
 	for _, id := range b.missingBases(a) {
 		switch {

@@ -31,6 +31,8 @@ type Conversation struct {
 	last     *parcel.Refusal // that ends it
 	over     bool
 	gatherer gatherer
+	upload   *upload
+	asking   bool        // the last frame was an Ask
 	dropping parcel.Code // why chunks have been dropped since the last deposit
 	replies  []parcel.Frame
 	wanted   []want
@@ -117,12 +119,17 @@ func (c *Conversation) want(f *parcel.Get) {
 
 // take reports whether the frame is one that a member may send.
 func (c *Conversation) take(b *Book, in Input, put Put) bool {
-	switch f := in.Frame.(type) {
+	_, asks := in.Frame.(*parcel.Ask)
+	if c.upload == nil || asks && !c.asking { // A large file starts so.
+		c.upload = new(upload)
+	}
+	switch c.asking = asks; f := in.Frame.(type) {
 	case *parcel.Ask:
+		b.claim(c.upload, f.Chunks...)
 		b.bring(f.Chunks...)
 		c.reply(&parcel.Lacks{Chunks: b.offer(f.Chunks...)})
 	case *parcel.Chunk:
-		if code := b.addChunk(f, c.hello.Bulk, put); code != 0 && c.dropping == 0 {
+		if code := b.addChunk(f, c.hello.Bulk, c.upload, put); code != 0 && c.dropping == 0 {
 			c.dropping = code
 			c.reply(&parcel.Refusal{Code: code})
 		}
@@ -139,7 +146,9 @@ func (c *Conversation) take(b *Book, in Input, put Put) bool {
 			refusal.ID = f.ID
 			c.reply(refusal)
 		}
-		c.dropping = 0
+		if c.dropping = 0; !c.hello.Bulk { // In the bulk lane, small parcels pass a large one.
+			c.upload = nil
+		}
 	case *parcel.Release:
 		b.heed(f.ID, f.Receipt)
 	default:
@@ -223,7 +232,7 @@ func (c *Conversation) owesListing(b *Book) bool {
 }
 
 func (c *Conversation) list(b *Book) *parcel.Listing {
-	l := &parcel.Listing{Quota: b.quota, Used: b.used, Partial: b.Partial, Short: b.Short, Reset: b.floor > max(c.seq, c.resetAt)}
+	l := &parcel.Listing{Quota: b.quota, Used: b.used - b.loose, Partial: b.Partial, Short: b.Short, Reset: b.floor > max(c.seq, c.resetAt)}
 	if !c.listed && !c.paging {
 		c.seq, l.Reset = c.hello.Cursor.Seq, !b.remembers(c.hello.Cursor)
 	}

@@ -90,7 +90,7 @@ func (b *Book) clear(first *entry) {
 	for todo := []*entry{first}; len(todo) > 0; todo = todo[1:] {
 		e := todo[0]
 		for _, c := range e.chunks {
-			if c.users--; c.users == 0 {
+			if b.useChunk(c, -1); c.users == 0 {
 				b.dropChunk(c)
 			}
 		}
@@ -107,7 +107,7 @@ func (b *Book) clear(first *entry) {
 }
 
 func (b *Book) dropChunk(c *chunk) {
-	b.setPlace(&c.place, Place{})
+	b.placeChunk(c, Place{})
 	delete(b.chunks, c.id)
 	b.weight -= chunkWeight
 	b.recordChunk(c)
@@ -186,8 +186,9 @@ func (b *Book) dropLoose(after time.Duration) {
 func (b *Book) maxWeight() int64 { return min(max(b.quota/64, 16<<20), 1<<30) }
 
 // room says why the depot cannot take so many more bytes, or returns zero. It
-// drops what it may to make room. Bulk leaves a sixteenth for small saves.
-func (b *Book) room(size int, bulk bool) parcel.Code {
+// drops what it may to make room. Bulk leaves a sixteenth for small saves. Unless they
+// are of no upload, the bytes may take the room of other uploads that have stopped.
+func (b *Book) room(size int, bulk bool, u *upload) parcel.Code {
 	fits := func(sixteenths int64) bool {
 		if bulk {
 			sixteenths++
@@ -206,6 +207,9 @@ func (b *Book) room(size int, bulk bool) parcel.Code {
 		if len(spare) == 0 {
 			b.squeezed = b.seq + 1
 		}
+	}
+	if !fits(0) && u != nil {
+		b.dropAbandoned(u)
 	}
 	if !fits(0) {
 		return parcel.Full

@@ -29,7 +29,7 @@ func (b *Book) Places(yield func(Place) bool) {
 func (b *Book) Move(to func(Place) Place) {
 	moves := func(p Place) bool { return p != Place{} && to(p) != p }
 	for _, c := range b.sortedChunks(func(c *chunk) bool { return moves(c.place) }) {
-		if b.setPlace(&c.place, to(c.place)); c.place.lost() && c.users == 0 {
+		if b.placeChunk(c, to(c.place)); c.place.lost() && c.users == 0 {
 			b.dropChunk(c)
 		} else {
 			b.recordChunk(c)

@@ -139,13 +139,14 @@ func (b *Book) recount(slips []byte) {
 	b.seq = b.floor
 	for _, e := range b.changed.Scan {
 		b.count(e)
+		b.reckon(e)
 		b.seq, b.used, b.damaged = max(b.seq, e.seq), b.used+e.place.held(), b.damaged || e.damaged
 		if e.note && !e.gone {
 			b.notes = append(b.notes, e)
 		}
 	}
 	for id, c := range b.chunks {
-		if b.used += c.place.held(); c.place.lost() && c.users == 0 {
+		if b.used, b.loose = b.used+c.place.held(), b.loose+c.place.held(); c.place.lost() && c.users == 0 {
 			delete(b.chunks, id)
 			b.weight -= chunkWeight
 		}

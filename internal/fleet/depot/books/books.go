@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,7 @@ type Books struct {
 	filing  [256]sync.Mutex // for the files of the circles whose ids start with that byte
 	aging   sync.Mutex      // held while old journals are changed or removed
 	journal journal
+	unfiled atomic.Int64 // bytes of pages in the shelves' tails
 
 	mu        sync.Mutex
 	circles   map[circle.ID]*shelf
@@ -107,6 +109,9 @@ func (b *Books) InJournal(id circle.ID) bool {
 	defer b.mu.Unlock()
 	return b.circles[id] != nil && len(b.circles[id].tail) > 0
 }
+
+// Unfiled returns about how much room the next Checkpoint needs.
+func (b *Books) Unfiled() int64 { return b.unfiled.Load() }
 
 // Read returns a circle's changes. If they are not whole, they are those that
 // some damage has spared, and the caller must Replace them before it appends more.
@@ -200,6 +205,11 @@ func (b *Books) file(id circle.ID, s *shelf, upTo Ticket) error {
 	s.size, s.filed = s.size+int64(len(block)), filed
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for _, p := range s.tail {
+		if p.ticket <= upTo {
+			b.unfiled.Add(-int64(p.Size()))
+		}
+	}
 	s.tail = append([]part(nil), slices.DeleteFunc(s.tail, func(p part) bool { return p.ticket <= upTo })...)
 	return nil
 }

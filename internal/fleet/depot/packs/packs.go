@@ -105,10 +105,15 @@ func (p *Packs) pick(choose func(uint64, *pack) bool) map[uint64]bool {
 	return chosen
 }
 
-// Room reports whether the home's disk can spare more.
-func (p *Packs) Room() bool {
+// Room reports whether the home's disk can spare more, beside some bytes that are spoken for.
+// Bulk stops sooner, so that one large file cannot keep small saves out.
+func (p *Packs) Room(owed int64, bulk bool) bool {
 	free, total, err := p.fsys.Space()
-	return err == nil && free > min(total/10, maxReserve)
+	reserve := min(total/10, maxReserve)
+	if bulk {
+		reserve += reserve / 2
+	}
+	return err == nil && free-owed > reserve
 }
 
 // Use counts a Place of an earlier run, which a book has been found to use.
