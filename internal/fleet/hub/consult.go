@@ -92,6 +92,9 @@ func (p *peers) check(ctx context.Context, r *room) verdict {
 
 // consult brings an open room up to date from the other hubs.
 func (p *peers) consult(ctx context.Context, r *room) verdict {
+	if p.personal.givenUp() {
+		return unsure
+	}
 	ctx, cancel := context.WithTimeout(ctx, consultTime)
 	defer cancel()
 	pl := r.placement()

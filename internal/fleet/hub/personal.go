@@ -96,15 +96,25 @@ func (p *Personal) Claimed() bool { return p.deed.Load().Circle != circle.ID{} }
 
 func (p *Personal) serves(id circle.ID) bool { return p.Claimed() && p.deed.Load().Circle == id }
 
+// givenUp reports whether the circle has chosen another hub, or none. Evictions no longer come to
+// this one, so it only sends devices on: it vouches for no log, and carries nothing. p may be nil.
+func (p *Personal) givenUp() bool {
+	if p == nil {
+		return false
+	}
+	held, _ := adoption.Parse(p.deed.Load().Adoption) // One that does not parse counts as none.
+	return held != nil && held.Hub.Key != org.KeyOf(p.key())
+}
+
 // allows reports whether a hello has any business with a personal hub.
 func (p *Personal) allows(hello wire.Message) bool {
 	switch hello := hello.(type) {
 	case *wire.Attach:
 		return p.serves(hello.Circle)
 	case *wire.Dial:
-		return p.serves(hello.Circle)
+		return p.serves(hello.Circle) && !p.givenUp()
 	case *wire.Depot:
-		return p.serves(hello.Circle)
+		return p.serves(hello.Circle) && !p.givenUp()
 	case *wire.Knock, *wire.Answer, *wire.Probe, *wire.Claim, *wire.Adopted:
 		return true
 	}
@@ -170,6 +180,7 @@ func (s *server) swapAdoptions(c *wire.Conn, device circle.DeviceID, m *wire.Ado
 		}
 		if offered.Hub.Key != org.KeyOf(s.key) {
 			s.log.Warn("the circle has given this hub up; stop it once each of its devices has been on")
+			s.depot.Dismiss(d.Circle)
 			s.hangUp(d.Circle) // Each asks for the choice as it comes back.
 		}
 	}
