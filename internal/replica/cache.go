@@ -110,7 +110,7 @@ func (c *cacher) scarce(among causal.Set) causal.Set {
 
 func (c *cacher) needed(among causal.Set) causal.Set {
 	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.Dots())).
-		Union(among.Intersect(c.r.peers.passing()))
+		Union(among.Intersect(c.r.peers.passing())).Union(among.Intersect(c.r.depot.relieving()))
 }
 
 // unsure reports whether a member may be about to report for the first time in this
@@ -182,7 +182,7 @@ func (c *cacher) unkept() causal.Set { return c.parked.Minus(c.ledger.Partial())
 
 // admits reports whether v may be fetched, and parks it if not.
 func (c *cacher) admits(v *folder.Version) bool {
-	if !c.on() || c.ledger.Counted().Has(v.Dot) || c.r.wants.damaged.Has(v.Dot) || c.r.Has(v) {
+	if !c.on() || c.ledger.Counted().Has(v.Dot) || c.r.wants.damaged.Has(v.Dot) || c.r.depot.relieving().Has(v.Dot) || c.r.Has(v) {
 		return true
 	}
 	if c.r.archive.live(v.Dot) {

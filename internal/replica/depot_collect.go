@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/parcel"
@@ -26,6 +27,8 @@ const (
 	cacheReadTime = 7 * 24 * time.Hour
 	// orphanTime is how long a parcel may wait for the headers that it follows.
 	orphanTime = 30 * 24 * time.Hour
+	// mendTime is how long a device must have seen a parcel damaged before it gives that up.
+	mendTime = 24 * time.Hour
 )
 
 // ErrStinted ends a session whose depot has not supplied a parcel that it lists, so that another keeper is tried.
@@ -52,6 +55,8 @@ type collecting struct {
 	overflow []*deposit.Item
 	// recovering has the contents that the user has taken from removed devices' parcels.
 	recovering causal.Set
+	// relieving has the contents that the depot keeps until this device has them: see relieve.
+	relieving causal.Set
 }
 
 // A request is for one parcel, or only for its label.
@@ -123,7 +128,7 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 
 // noteMended lets what the depot has lacked of a parcel be asked for again, once another keeper has given it back.
 func (s *DepotSession) noteMended(it *deposit.Item) {
-	if it.Damaged {
+	if it.NoteDamage(s.r.cfg.Now()); it.Damaged {
 		if it.Depositor != s.r.self && it.Verdict(s.r.self) == 0 && !it.Note {
 			s.withheld[it] = true
 		}
@@ -426,15 +431,28 @@ func (s *DepotSession) settle() {
 	r.catchUp.review()
 }
 
-// pastHope reports whether no keeper is going to mend a parcel. Its age alone does not show that, since either clock may be wrong.
+// pastHope reports whether no keeper is going to mend a parcel. Its age alone does not show that, since
+// either clock may be wrong, and a depot that has only just missed its bytes may find them again.
 func (s *DepotSession) pastHope(it *deposit.Item) bool {
-	return !s.r.depot.listing.Partial && s.r.cfg.Now().Sub(time.Unix(0, it.Time)) > orphanTime
+	now, listing := s.r.cfg.Now(), &s.r.depot.listing
+	return !listing.Partial && !listing.Short && now.Sub(time.Unix(0, it.Time)) > orphanTime && (!it.Damaged || now.Sub(it.DamagedSince) > mendTime)
 }
 
 // orphaned reports whether a parcel has long followed headers that nobody supplies, as after its depositor
 // has lost its disk. Such a parcel was never called deposited, and one who still has it deposits it again.
 func (s *DepotSession) orphaned(it *deposit.Item) bool {
-	return !it.Taken && s.pastHope(it) && s.hasAllHeaders() && slices.ContainsFunc(s.stalled, func(d *delivery) bool { return d.item == it })
+	return !it.Taken && s.pastHope(it) && s.hasAllHeaders() && slices.ContainsFunc(s.stalled, func(d *delivery) bool { return d.item == it }) && !s.headersMayCome(it)
+}
+
+// headersMayCome reports whether those that a parcel follows may be with a third member, or in another parcel
+// that is damaged or waits to be recovered.
+func (s *DepotSession) headersMayCome(it *deposit.Item) bool {
+	r := s.r
+	return slices.ContainsFunc(r.away(), func(p *copies.Report) bool { return p.ID != it.Depositor }) ||
+		slices.ContainsFunc(r.depot.listing.Items(), func(other *deposit.Item) bool {
+			return other != it && slices.Contains(other.Slips, r.self) &&
+				(unread(other, r.self) || len(r.leftIn(other)) > 0 || other.Damaged && !other.Taken && !s.pastHope(other))
+		})
 }
 
 // hasAllHeaders reports whether none is on its way, or kept out for want of room.
@@ -456,6 +474,9 @@ func (s *DepotSession) unusable(it *deposit.Item) (dots causal.Set) {
 		baseless = baseless.Intersect(r.archive.firm.Waived())
 	}
 	headless := l.Whole.Minus(r.archive.log.Frontier.Within(l.Whole)).Minus(r.depot.listing.For(r.self).Headers)
+	if len(headless) > 0 && s.headersMayCome(it) {
+		headless = nil
+	}
 	return dots.Union(baseless).Union(headless)
 }
 

@@ -59,6 +59,7 @@ func (s *DepotSession) tend() (worked bool) {
 	if s.closed || slices.ContainsFunc(s.loads, func(x *load) bool { return x.Report != nil }) {
 		return true
 	}
+	s.relieve()
 	told, bodies, inReach := map[parcel.ID]parcel.Verdict{}, r.archive.bodies(), r.peers.inReach()
 	var done []*deposit.Item
 	awaited := false

@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
@@ -38,6 +39,9 @@ type DepotSession struct {
 	// oneWay says that it only deposits.
 	oneWay  bool
 	cramped chan struct{}
+	// lagsSince is zero unless the depot waits for what another keeper holds, and mayLag is poked when it is set.
+	lagsSince time.Time
+	mayLag    chan struct{}
 	// listed is set once the depot has said all that it holds, which also shows that it has this epoch.
 	listed bool
 	// askedAt is when the depot last came to owe an answer on the urgent lane.
@@ -87,7 +91,7 @@ func (r *Replica) connectDepot(name string, link DepotLink, oneWay bool) *DepotS
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	d, now := &r.depot, r.cfg.Now()
-	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, oneWay: oneWay, cramped: make(chan struct{}, 1), began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
+	s := &DepotSession{r: r, name: name, link: link, sealer: sealer, oneWay: oneWay, cramped: make(chan struct{}, 1), mayLag: make(chan struct{}, 1), began: now, heard: now, ping: r.peers.pings, pong: r.peers.pings}
 	if d.end(); err != nil || sealer.Epoch() != r.log.Epoch() || r.health.usable() != nil || r.contact.Paused {
 		s.closed = true
 		link.Reset()
@@ -115,6 +119,25 @@ func (r *Replica) connectDepot(name string, link DepotLink, oneWay bool) *DepotS
 
 // Cramped is poked when the depot says that it is full, though the quota has room. Another keeper's disk may have more.
 func (s *DepotSession) Cramped() <-chan struct{} { return s.cramped }
+
+// MayLag is poked when the depot comes to lack what another keeper in its reach holds.
+func (s *DepotSession) MayLag() <-chan struct{} { return s.mayLag }
+
+// Lags reports whether it has done so for some time.
+func (s *DepotSession) Lags(long time.Duration) bool {
+	s.r.mu.Lock()
+	defer s.r.mu.Unlock()
+	return !s.lagsSince.IsZero() && s.r.cfg.Now().Sub(s.lagsSince) >= long
+}
+
+func (s *DepotSession) noteLag() {
+	if !s.r.depot.awaitsKeepers() {
+		s.lagsSince = time.Time{}
+	} else if s.lagsSince.IsZero() {
+		s.lagsSince = s.r.cfg.Now()
+		pace.Poke(s.mayLag)
+	}
+}
 
 // greet opens a lane, unless it is open.
 func (s *DepotSession) greet(l lane.Lane) {
@@ -295,6 +318,7 @@ func (s *DepotSession) Receive(l lane.Lane, frame []byte) error {
 			return errors.New("the depot lists too many parcels")
 		} else if l == lane.Urgent {
 			s.takeListing(f, vouchers)
+			s.noteLag()
 			return nil
 		}
 	case *parcel.Delivery:

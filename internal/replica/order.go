@@ -122,9 +122,9 @@ func (w *wants) notJustHistory(f *supplier) (dots causal.Set) {
 }
 
 func (w *wants) fillHistory(f *supplier) (more bool) {
-	among, needed := f.report.Content, w.notJustHistory(f)
+	among, needed, relieving := f.report.Content, w.notJustHistory(f), w.r.affordable(w.r.depot.relieving())
 	if w.r.meter.on || !w.r.space.Disk().FitsHistory(0) {
-		among = needed
+		among = needed.Union(among.Intersect(relieving))
 	}
 	isLarge := func(v *folder.Version) bool { return v.Content.Size > fetch.Small }
 	var started []*folder.Version
@@ -132,7 +132,7 @@ func (w *wants) fillHistory(f *supplier) (more bool) {
 	for _, v := range found {
 		if isLarge(v) && slices.ContainsFunc(started, isLarge) {
 			w.History.Add(v.Dot)
-		} else if needed.Has(v.Dot) || w.r.space.Disk().FitsHistory(v.Content.Size) {
+		} else if disk := w.r.space.Disk(); needed.Has(v.Dot) || disk.FitsHistory(v.Content.Size) || relieving.Has(v.Dot) && disk.FitsDeposit(v.Content.Size) {
 			started = append(started, v)
 			w.start(v, nil)
 		} else {

@@ -3,6 +3,7 @@ package deposit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -18,11 +19,22 @@ type Item struct {
 	Heads []circle.RecordID
 	// Taken says that its body has nothing more for this device, and Garbage that its depositor made it wrongly.
 	Taken, Garbage bool
+	// DamagedSince is zero unless it is Damaged. See NoteDamage.
+	DamagedSince time.Time
 
 	// voucher is a device whose receipt for it has been checked.
 	voucher circle.DeviceID
 	// heard says that its depositor's report has taken what it can from the label.
 	heard, unconfirmed, revoked bool
+}
+
+// NoteDamage is called whenever the depot has listed the parcel.
+func (it *Item) NoteDamage(now time.Time) {
+	if !it.Damaged {
+		it.DamagedSince = time.Time{}
+	} else if it.DamagedSince.IsZero() {
+		it.DamagedSince = now
+	}
 }
 
 // waitsFor reports whether a member can still collect the parcel.
@@ -266,7 +278,7 @@ func (l *Listing) Newest(test func(*Item) bool) *Item {
 func (l *Listing) Room() int64 {
 	room := l.Quota - l.Used
 	for _, it := range l.items {
-		if it.collected() {
+		if it.Collected() {
 			room += it.Size
 		}
 	}
@@ -278,13 +290,14 @@ func (l *Listing) Room() int64 {
 func (l *Listing) SpareRoom(lacked causal.Set) int64 {
 	room := l.Quota/2 - l.Used
 	for _, it := range l.items {
-		if it.Label != nil && it.collected() && len(it.Label.Whole.Intersect(lacked)) == 0 {
+		if it.Label != nil && it.Collected() && len(it.Label.Whole.Intersect(lacked)) == 0 {
 			room += it.Size
 		}
 	}
 	return min(room, l.Quota/2)
 }
 
-func (it *Item) collected() bool {
+// Collected reports whether a member other than its depositor has stored the parcel.
+func (it *Item) Collected() bool {
 	return slices.ContainsFunc(it.Receipts, func(r parcel.Receipt) bool { return r.Verdict == parcel.Stored && r.Device != it.Depositor })
 }

@@ -39,3 +39,6 @@ func (d Disk) FitsRepair(size int64) bool { return size+content.MaxChunk <= d.Fr
 
 // FitsHistory is Fits for past versions.
 func (d Disk) FitsHistory(size int64) bool { return size <= d.Free-min(d.Total/2, maxHistoryMargin) }
+
+// FitsDeposit is Fits for the past versions that a depot keeps for this device. They leave current files a second margin.
+func (d Disk) FitsDeposit(size int64) bool { return size <= d.Spare()-d.margin() }

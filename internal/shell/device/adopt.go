@@ -106,8 +106,8 @@ func (d *Device) emptyDepot(ctx context.Context) bool {
 	gauge := r.Gauge()
 	defer gauge.Close()
 	for moved := time.Now(); time.Since(moved) < claimWait && pace.Sleep(ctx, 100*time.Millisecond); {
-		if s := r.Status(); s.Incoming == 0 || s.Depot.Open == 0 {
-			return s.Depot.Open > 0 && !s.Depot.Partial && s.AbsentThin == 0
+		if coming, drained := r.DrainDepot(); !coming {
+			return drained
 		} else if gauge.Moved() {
 			moved = time.Now()
 		}

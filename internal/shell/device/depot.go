@@ -70,6 +70,9 @@ type depotCaller struct {
 	attached chan struct{}
 	// moved is poked when it has woken or changed its network.
 	moved chan struct{}
+	// lagging is the address of the keeper that was last left for lacking what the others hold, at laggedAt.
+	lagging  string
+	laggedAt time.Time
 }
 
 func (c *depotCaller) run(ctx context.Context) {
@@ -104,11 +107,17 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	if i := slices.IndexFunc(keepers, c.isAttached); i > 0 {
 		keepers = slices.Concat(keepers[i:i+1], keepers[:i], keepers[i+1:])
 	}
+	if i := slices.IndexFunc(keepers, func(k org.Hub) bool { return k.Addr == c.lagging }); i >= 0 && time.Since(c.laggedAt) < lagMemory {
+		keepers = slices.Concat(keepers[:i], keepers[i+1:], keepers[i:i+1])
+	}
 	var failing []org.Hub
 	for i, all := 0, len(keepers); i < len(keepers); i++ {
 		keeper, epoch := keepers[i], c.replica.Log().Epoch()
 		lasted, err := c.call(ctx, keeper, keepers[min(i+1, all):all], c.replica.ConnectDepot)
-		if errors.Is(err, errCramped) || errors.Is(err, replica.ErrStinted) && i < 2*all {
+		if errors.Is(err, errLagging) {
+			c.lagging, c.laggedAt = keeper.Addr, time.Now()
+		}
+		if errors.Is(err, errCramped) || errors.Is(err, errLagging) && i+1 < all || errors.Is(err, replica.ErrStinted) && i < 2*all {
 			keepers = append(slices.Clip(keepers), keeper) // If no other will serve, it can still be collected from.
 			continue
 		}
@@ -146,6 +155,7 @@ func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.
 
 var (
 	errNearerDepot = errors.New("the device has moved to another keeper")
+	errLagging     = errors.New("the keeper lacks what the others hold")
 	errCramped     = errors.New("the keeper's disk has no room")
 )
 
@@ -171,6 +181,7 @@ func (c *depotCaller) call(ctx context.Context, keeper org.Hub, rivals []org.Hub
 	defer l.session.Close()
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Urgent, urgent)) })
 	l.running.Go(func() { l.end(l.carry(ctx, lane.Bulk, nil)) })
+	l.running.Go(func() { l.outgrow(ctx, len(rivals) > 0) })
 	for ctx.Err() == nil {
 		select {
 		case <-l.session.Cramped():

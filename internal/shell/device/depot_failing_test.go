@@ -61,3 +61,15 @@ func TestDepositsGoOnWhileNoKeeperCanReadItsStore(t *testing.T) {
 		a.up().reads("ours", "2")
 	})
 }
+
+func TestACollectorLeavesAKeeperThatHasNoRoom(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b, keepers := c.nodes[0], c.nodes[1].down(), c.keepers()
+		c.cramped.Store(&[]string{keepers[0].Addr, keepers[1].Addr})
+		a.put("report", "1", replica.Deposited)
+		a.down()
+		b.up()
+		time.Sleep(10 * lagTime)
+		b.reads("report", "1")
+	})
+}

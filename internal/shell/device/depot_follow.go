@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 )
 
@@ -35,6 +36,27 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		wait := min(time.Until(time.Unix(0, l.stayUntil.Load())), handOverTime-time.Since(movedAt))
 		if again = time.After(wait); wait <= 0 {
 			l.end(errNearerDepot)
+		}
+	}
+}
+
+// A keeper has lagTime to get what the others hold, or lastLagTime if they have all been tried. It then comes last for lagMemory.
+const lagTime, lastLagTime, lagMemory = time.Second, 30 * time.Second, time.Hour
+
+// outgrow ends a call whose keeper goes on lacking what another in its reach holds, as when its disk is full.
+func (l *depotLink) outgrow(ctx context.Context, untried bool) {
+	patience := lastLagTime
+	if untried {
+		patience = lagTime
+	}
+	for {
+		select {
+		case <-l.session.MayLag():
+		case <-ctx.Done():
+			return
+		}
+		if pace.Sleep(ctx, patience) && l.session.Lags(patience) {
+			l.end(errLagging)
 		}
 	}
 }
