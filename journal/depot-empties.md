@@ -18,7 +18,7 @@ a version larger than the whole cache is safer in the depot. It now stays there 
 
 A shorter timer would break resuming over short wakings. Dropping the oldest first would let a file that is too large eat its own start, and never be refused.
 So chunks belong to an upload, and lose their room only to another, once theirs has brought nothing for 30 s. A disk frees packs minutes later,
-so there the bulk lane also stops half a reserve sooner.
+so there the bulk lane also stops half a reserve sooner, or 256 MiB if that is less.
 
 ## Receipts
 

@@ -3,7 +3,6 @@ package depot
 import (
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,26 +62,40 @@ func (p *passer) hasPassed(a *account, keepers []org.Key, seq uint64) bool {
 	return all
 }
 
-// LastCopies counts the circles of which no other keeper is known to have all that is here now.
+// LastCopies counts the circles of which the other keepers are not known to have all that is here now.
 // It offers those again, and waits a moment, since a busy hub always has something on its way.
 func (d *Depot) LastCopies() (circles int) {
 	p, owed := &d.passer, map[*account]uint64{}
 	for _, a := range d.accounts() {
-		if seq := a.seq.Load(); a.laden.Load() && !p.anyHas(a, seq) {
+		if seq := a.seq.Load(); a.laden.Load() && !p.hasSpread(a, seq) {
 			owed[a] = seq
 			p.orderAll(routeKey{}, a, 0, nil)
 		}
 	}
 	for end := time.Now().Add(passingWait); len(owed) > 0 && time.Now().Before(end) && pace.Sleep(p.ctx, passingWait/20); {
-		maps.DeleteFunc(owed, p.anyHas)
+		maps.DeleteFunc(owed, p.hasSpread)
 	}
 	return len(owed)
 }
 
-// anyHas reports whether another keeper has taken a circle's book as of seq, or later.
-func (p *passer) anyHas(a *account, seq uint64) bool {
+// hasSpread reports whether a circle's book, as of seq or later, is with another keeper, and
+// with each that can take it. One is not enough, since it may be removed along with this hub.
+func (p *passer) hasSpread(a *account, seq uint64) (spread bool) {
 	others, _ := p.depot.hub.Keepers(a.id)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.ContainsFunc(others, func(hub org.Key) bool { taken, ok := p.passed[a][hub]; return ok && taken >= seq })
+	for _, hub := range others {
+		if taken, ok := p.passed[a][hub]; ok && taken >= seq {
+			spread = true
+		} else if !p.depot.isSilent(hub) && !p.blocked(a, routeKey{hub: hub}) && !p.blocked(a, routeKey{hub: hub, bulk: true}) {
+			return false
+		}
+	}
+	return spread
+}
+
+// blocked reports whether a route's hub is out of reach, has no depot, or has no room for a circle.
+func (p *passer) blocked(a *account, key routeKey) bool {
+	r := p.routes[key]
+	return r != nil && (r.pause > 0 || r.errands[a] != nil && r.errands[a].unfit)
 }

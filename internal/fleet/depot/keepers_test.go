@@ -257,15 +257,25 @@ func TestBooksNeedNotFitInMemory(t *testing.T) {
 }
 
 func TestAHubThatIsBehindWithPassingOnIsNotRemoved(t *testing.T) {
-	run(t, 2, func(t *testing.T, w *world) {
-		old, next := w.Hubs[0], w.Hubs[1]
-		first := w.save(old, 1)
-		w.Pass(time.Minute)
-		w.Distance(old.Host, next.Host, 400*time.Millisecond)
-		s := w.save(old, large)
-		w.Check(w.Admin.Operator.ChangeHubs(t.Context(), []string{old.Addr}, nil))
-		old.Stop()
-		w.Pass(time.Second)
-		w.holds(next, first, s)
-	})
+	for name, hubs := range map[string]int{"alone": 2, "with its neighbour": 3} {
+		t.Run(name, func(t *testing.T) {
+			run(t, hubs, func(t *testing.T, w *world) {
+				next, old := w.Hubs[0], w.Hubs[1:]
+				first := w.save(old[0], 1)
+				w.Pass(time.Minute)
+				var addrs []string
+				for _, h := range old {
+					w.Distance(h.Host, next.Host, 400*time.Millisecond)
+					addrs = append(addrs, h.Addr)
+				}
+				s := w.save(old[0], large)
+				w.Check(w.Admin.Operator.ChangeHubs(t.Context(), addrs, nil))
+				for _, h := range old {
+					h.Stop()
+				}
+				w.Pass(time.Second)
+				w.holds(next, first, s)
+			})
+		})
+	}
 }

@@ -49,6 +49,7 @@ type errand struct {
 	account *account
 	timer   *time.Timer // nil while it is queued or under way
 	running bool
+	unfit   bool          // the last visit found no room
 	again   time.Duration // how soon it must be repeated, for news that came while it ran; negative for none
 	pause   time.Duration
 	tried   chan struct{} // if not nil, closed after its next visit

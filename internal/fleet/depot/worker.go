@@ -93,7 +93,7 @@ func (w *worker) visit(a *account) (code parcel.Code, err error) {
 func (p *passer) finish(r *route, e *errand, code parcel.Code, err error) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e.running = false; e.tried != nil {
+	if e.running, e.unfit = false, code == parcel.Full || code == parcel.Off; e.tried != nil {
 		close(e.tried)
 		e.tried = nil
 	}

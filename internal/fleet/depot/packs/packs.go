@@ -29,6 +29,8 @@ const (
 	readTimeout = 5 * time.Second
 	// maxReserve, or a tenth of the disk if that is less, is left for the rest of the hub.
 	maxReserve = 4 << 30
+	// maxHeadroom, or half of that reserve, is left for small saves.
+	maxHeadroom = 256 << 20
 )
 
 // Packs is safe for concurrent use.
@@ -111,7 +113,7 @@ func (p *Packs) Room(owed int64, bulk bool) bool {
 	free, total, err := p.fsys.Space()
 	reserve := min(total/10, maxReserve)
 	if bulk {
-		reserve += reserve / 2
+		reserve += min(reserve/2, maxHeadroom)
 	}
 	return err == nil && free-owed > reserve
 }
