@@ -64,8 +64,15 @@ func TestDepositsGoOnWhileNoKeeperCanReadItsStore(t *testing.T) {
 
 func TestACollectorLeavesAKeeperThatHasNoRoom(t *testing.T) {
 	onCampus(t, 2, func(c *campus) {
-		a, b, keepers := c.nodes[0], c.nodes[1].down(), c.keepers()
+		c.nodes[0].put("first", "0", replica.Synced)
+		keepers, a, b := c.keepers(), c.nodes[0].down(), c.nodes[1].down()
+		for _, n := range slices.Repeat(c.nodes, 3) { // Now b has no note to leave, whose refusal would send it on.
+			n.up()
+			time.Sleep(10 * time.Second)
+			n.down()
+		}
 		c.cramped.Store(&[]string{keepers[0].Addr, keepers[1].Addr})
+		a.up()
 		a.put("report", "1", replica.Deposited)
 		a.down()
 		b.up()
