@@ -60,7 +60,8 @@ func standing(ctx context.Context, a *admin.Admin, t Token) admin.Colleague {
 
 // tend keeps every serving key connected, even a revoked token's, since its ledger may have what the hubs lack.
 func (k *keyring) tend(ctx context.Context, log *slog.Logger) {
-	for {
+	defer k.closeAll()
+	for ok := true; ok; ok = pace.Sleep(ctx, tendEvery) {
 		tokens, _ := k.store.List() // Each request reports that.
 		for _, t := range tokens {
 			if t.Key == "" || k.own.Colleagues.WithKey(t.Key).Revoked || ctx.Err() != nil {
@@ -69,11 +70,16 @@ func (k *keyring) tend(ctx context.Context, log *slog.Logger) {
 				log.Warn("a token cannot act", "err", err)
 			}
 		}
-		if ctx.Err() != nil {
-			return
-		}
-		pace.Sleep(ctx, tendEvery)
 	}
+}
+
+func (k *keyring) closeAll() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, a := range k.open {
+		_ = a.Close() // It only drops connections.
+	}
+	clear(k.open)
 }
 
 func (k *keyring) close(t Token) {
