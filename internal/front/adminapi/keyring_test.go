@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 
 	"lockbox/internal/base/must"
@@ -20,7 +21,8 @@ func TestAStopInTheMiddleOfARoundClosesEveryKey(t *testing.T) {
 		w.stop()
 		defer w.start()
 		k := &keyring{own: w.Admin, store: TokensIn(w.Home), open: map[string]*admin.Admin{}}
-		tokens := must.Get(k.store.List())
+		tokens := slices.DeleteFunc(must.Get(k.store.List()), func(t Token) bool { return t.Key == "" })
+		must.Get(k.of(tokens[0]))
 		w.Check(os.RemoveAll(k.store.KeyHome(tokens[1].Name)))
 		ctx, cancel := context.WithCancel(t.Context())
 		k.tend(ctx, slog.New(slog.NewTextHandler(stopper(cancel), nil)))
