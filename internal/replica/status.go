@@ -52,6 +52,8 @@ type Status struct {
 	CacheSize, Stored int64
 	StaleEnvelopes    int
 	Conflicts         int
+	// AwaitedSides has the sides of conflicts that cannot show yet.
+	AwaitedSides []folder.AwaitedSide
 	// Returning is set while the keys of an earlier tenure are still needed.
 	Returning bool
 	// Foreign has the index directories that this device did not write, or cannot open.
@@ -164,6 +166,7 @@ func (r *Replica) Status() Status {
 		return id != r.self && r.log.Live(id)
 	}).Len()
 	s.Files, s.Conflicts = a.tree.Count()
+	s.AwaitedSides = a.tree.AwaitedSides()
 	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
 	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(h.Harmless()).Minus(c.Refetching()).Len()
 	s.Damaged += c.Forfeited(h).Len()

@@ -141,6 +141,23 @@ func (rc *reconciler) tendUnits() error {
 			}
 		}
 	}
+	return rc.refillMoved()
+}
+
+// refillMoved puts back what other devices have deleted with directories that this one has moved. It lets go of the lock meanwhile.
+func (rc *reconciler) refillMoved() error {
+	r, tree := rc.r, rc.r.archive.tree
+	for _, id := range tree.MovedDirs() {
+		drafts, err := tree.Stamp(tree.Refill(id, r.caretaker()), folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: true})
+		if err == nil && len(drafts) > 0 {
+			rc.tended++
+			err = rc.write(drafts)
+		}
+		if err != nil {
+			tree.ReviewMovesAgain()
+			return err
+		}
+	}
 	return nil
 }
 

@@ -166,6 +166,22 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 			repository, "rm p; mkdir p/.git; put p/.git/HEAD a", "rm p",
 			"p/.git", []string{"HEAD=a"},
 		},
+		"a directory moved out of a deleted one": {
+			"put o/junk; put o/p/1 1; put o/p/2 2; put o/p/d/3 3; put o/p/gone; rm o/p/gone", "mv o/p p; rm p/2", "rm o/p/1; rm o",
+			"p", []string{"1=1 d/3=3"},
+		},
+		"a project moved, and deleted after a commit": {
+			repository + "; put p/f 0", "mv p q", "put p/.git/new b; put p/.git/refs/main b; rm p",
+			"q", []string{".git/HEAD=0 .git/index=0 .git/refs/main=0 f=0"},
+		},
+		"a unit renamed and deleted": {
+			"put p/d/f 0; put p/.lockboxunit", "mv p q", "rm p/.lockboxunit; rm p",
+			"q", []string{".lockboxunit= d/f=0"},
+		},
+		"a prune against a backup": {
+			"mkdir r/keys; put r/data/1; put r/index/1; put r/snapshots/1; put r/config", "put r/snapshots/2", "rm r/snapshots/1; rm r/data/1",
+			"r", []string{"config= data/1= index/1= snapshots/1= snapshots/2=", "config= index/1="},
+		},
 		"a directory moved out of a new unit": {
 			"put p/d/old 0", "put p/.lockboxunit; put p/d/old a", "mv p/d d; put d/new b",
 			"d", []string{"new=b old=a"},
@@ -205,5 +221,16 @@ func TestAMoveIntoANewUnitHidesNothing(t *testing.T) {
 				s.fail("%s is not in %q", text, all)
 			}
 		}
+	})
+}
+
+func TestAMovedDirectoryIsRefilledOnlyOnce(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, a, b, _ *device) {
+		s.agree()
+		s.script(b, "rm p/1")
+		s.agree()
+		s.cutPower(a)
+		s.start(a)
+		s.wantSides(s.agree(), "p", "2=2")
 	})
 }

@@ -165,7 +165,6 @@ func (s *unitSchedule) judge(devices ...*device) {
 		s.check(d.shared.View(func(t *folder.Tree) {
 			if err = folder.Check(t); len(t.Kept)+len(t.Parked()) > 0 {
 				err = fmt.Errorf("%s still keeps %v, and has parked %v", d.name, t.Kept, t.Parked())
-				for v := range t.Each(t.Parked()) { err = fmt.Errorf("%w, %s k%d %v", err, v.Name, v.Kind, v.InUnit()) } //DBG
 			}
 		}))
 		s.check(err)

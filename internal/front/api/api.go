@@ -32,6 +32,9 @@ type Status struct {
 	LastHeard       time.Time `json:"last_heard,omitzero"`
 	Addresses       []string  `json:"addresses"`
 
+	// AwaitedSides are not among Conflicts.
+	AwaitedSides []AwaitedSide `json:"awaited_sides,omitempty"`
+
 	// Deposited and DepositedChanges are the parts of Unsynced and UnsyncedChanges that a depot holds.
 	Deposited        int `json:"deposited"`
 	DepositedChanges int `json:"deposited_changes"`

@@ -94,6 +94,9 @@ func (s Status) Facts(now time.Time) [][]string {
 	if s.Conflicts > 0 {
 		rows = append(rows, []string{"Conflicts", strconv.Itoa(s.Conflicts) + ": see `lockbox conflicts`"})
 	}
+	if n := len(s.AwaitedSides); n > 0 {
+		rows = append(rows, []string{"Not shown", text.Count(n, "conflict") + " with a side that is not all here: see `lockbox conflicts`"})
+	}
 	return rows
 }
 

@@ -46,6 +46,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		}
 	}
 	status.addDepot(now.Status)
+	status.addAwaitedSides(now.Status)
 	status.addMount(s.mount)
 	for _, other := range now.Others {
 		if other.Heard.After(status.LastHeard) {

@@ -70,9 +70,18 @@ func (conflictsCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err != nil {
 		return err
 	}
+	status, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
 	return e.result(copies, func() {
+		for _, side := range status.AwaitedSides {
+			e.printf("%s", side)
+		}
 		if len(copies) == 0 {
-			e.printf("No conflicts.")
+			if status.AwaitedSides == nil {
+				e.printf("No conflicts.")
+			}
 			return
 		}
 		rows, show := make([][]string, len(copies)), pathPrinter()

@@ -379,6 +379,12 @@ func (t *Tree) loadUnits() {
 		}
 	}
 	t.arrange()
+	for _, d := range t.dirs { // The index may be from a release that knew fewer kinds.
+		if d.listed && d.parent.unit == nil && unit.IsMarker(d.name, true) {
+			t.units.changed = append(t.units.changed, d.parent)
+		}
+	}
+	slices.SortFunc(t.units.changed, byID)
 }
 
 // dropUnit is called when a directory is pruned.

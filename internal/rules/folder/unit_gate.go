@@ -91,6 +91,7 @@ type effect struct {
 func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	defer t.settleUnits()
 	cause, kept := e.cause, e.kept
+	t.noteDeletion(cause, victims)
 	if entered := v != nil; t.units.founded {
 		if v, victims = t.parkLate(v, victims); entered && v == nil {
 			return

@@ -10,7 +10,7 @@ import (
 // Only its user knows what a marked one needs.
 func (k Kind) Needs(top, name string, isDir bool) bool {
 	switch {
-	case k == None || k >= marked || k.Use(name).Scratch:
+	case k == None || k == marked || int(k) >= len(table) || k.Use(name).Scratch:
 		return false
 	case k == bundle && path.Ext(top) == ".app": // A project may be named after its domain.
 		return strings.HasPrefix(name+"/", "Contents/")
@@ -31,5 +31,5 @@ func (k Kind) Markers() (all []Marker) {
 
 // MayNeed is Needs for a directory whose name says nothing. No program uses Mercurial's or Subversion's under such a name.
 func MayNeed(name string, isDir bool) bool {
-	return git.Needs("", name, isDir) || levelDB.Needs("", name, isDir) || borg.Needs("", name, isDir)
+	return git.Needs("", name, isDir) || levelDB.Needs("", name, isDir) || borg.Needs("", name, isDir) || restic.Needs("", name, isDir)
 }

@@ -27,6 +27,7 @@ const (
 	borg
 	bundle
 	marked
+	restic
 )
 
 type row struct {
@@ -91,6 +92,11 @@ var table = [...]row{
 		},
 	},
 	marked: {markers: [][]string{{MarkerName}}},
+	restic: {
+		markers: [][]string{{"snapshots/", "keys/", "index/", "data/", "config"}},
+		locks:   paths(`locks/.+`),
+		owned:   paths(`(?:data|index|keys|snapshots)/.+`),
+	},
 }
 
 // Named returns the kind that a directory has by its name alone.
