@@ -15,7 +15,7 @@ import (
 	"lockbox/test/bubble"
 )
 
-// command runs one of mkdir, put, mv and rm, and waits until it is saved.
+// command runs one of mkdir, put, mv, rm and hide, which is chmod 600, and waits until it is saved.
 func (s *schedule) command(d *device, words ...string) error {
 	return s.call(func() (err error) {
 		var res files.Result
@@ -26,6 +26,8 @@ func (s *schedule) command(d *device, words ...string) error {
 			res, err = d.files.Put(s.ctx, words[1], strings.NewReader(strings.Join(words[2:], " ")), files.PutOptions{})
 		case "mv":
 			res, err = d.files.Rename(s.ctx, words[1], words[2], files.RenameOptions{})
+		case "hide":
+			res, err = d.files.SetAttrs(s.ctx, words[1], files.Attrs{Mode: new(uint32(0o600))})
 		case "rm":
 			res, err = d.files.Remove(s.ctx, words[1], true)
 		default:
@@ -141,6 +143,14 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 		"deleted, the marker first": {
 			repository + "; put p/.lockboxunit", "rm p/.lockboxunit; rm p/.git; rm p", "put p/notes b",
 			"p", []string{".git/HEAD=0 .git/index=0 .git/refs/main=0 .lockboxunit= notes=b"},
+		},
+		"only modes changed": {
+			"put n.app/a; put n.app/b", "hide n.app/a", "hide n.app/b",
+			"n.app", []string{"a= b=", "a= b="},
+		},
+		"a look with Git LFS": {
+			repository + "; mkdir p/.git/lfs/tmp", "put p/.git/refs/main a", "put p/.git/lfs/tmp/1; rm p/.git/lfs/tmp/1",
+			"p/.git", []string{"HEAD=0 index=0 refs/main=a"},
 		},
 		"unmarked": {
 			"put p/.git/HEAD 0; put p/.lockboxunit", "rm p/.lockboxunit; put p/.git/a a", "put p/.git/b b",

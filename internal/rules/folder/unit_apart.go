@@ -265,7 +265,7 @@ func (p *Plan) stampShown(u *unitDir) error {
 func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 	t := p.t
 	f := t.foundingOf(u, u.tip.Line)
-	if f == nil || len(u.parked) != 1 || u.parked[""] == nil {
+	if f == nil || len(u.parked) != 1 || u.parked[""] == nil || len(t.spentRevivals(u)) > 0 {
 		return false, nil
 	}
 	dots := u.parked[""].entering.Intersect(t.Shown).Minus(t.basisOf(f))

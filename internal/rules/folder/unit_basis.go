@@ -138,7 +138,25 @@ func (t *records) foundingOf(u *unitDir, line unit.Line) (last *founding) {
 	return last
 }
 
-// spentBasis returns the notes to strike once this device has taken away a unit's marker. Plain changes are then in order.
+// dropRevoked stops waiting for a founding that has been taken back. Release 0.3.0 could replace the version
+// that completes one with a plain change, which then waited for it.
+func (t *Tree) dropRevoked(u *unitDir) {
+	for _, f := range u.foundings {
+		if !u.awaits(f) || !t.isRevoked(f) {
+			continue
+		}
+		for _, text := range u.parkedStamps() {
+			p := u.parked[text]
+			if p.stamp.Role == unit.Part && p.stamp.Line.End() == f.line.End() &&
+				!slices.ContainsFunc(slices.Collect(t.Each(p.entering)), func(v *Version) bool { return !v.isBasis() }) {
+				delete(u.parked, text)
+				t.unpack(u, p, false)
+			}
+		}
+	}
+}
+
+// spentBasis returns the notes to strike once this device has deleted a unit. Plain changes are then in order.
 func (t *Tree) spentBasis(u *unitDir) (notes causal.Set) {
 	if u.by.author == t.hooks.Self && !u.active() {
 		for _, f := range u.foundings {

@@ -143,6 +143,7 @@ func (c *Caretaker) hasAbandoned(u *unitDir) bool {
 // tidy lets go of what is parked for no reason.
 func (t *Tree) tidy(u *unitDir) {
 	unreviewed := t.units.unreviewed
+	t.dropRevoked(u)
 	t.thaw(u) // A restart ends all holds.
 	t.units.unreviewed = unreviewed
 	for _, text := range u.parkedStamps() {

@@ -140,10 +140,21 @@ func (t *naming) membersOf(o object, h heads) (members []member) {
 func (s *state) equals(other *state) bool {
 	unknown := func(m member) bool { return m.look && m.meta.Meaning() == "" }
 	byMeaning := !slices.ContainsFunc(s.members, unknown) && !slices.ContainsFunc(other.members, unknown)
-	return s.digest(byMeaning) == other.digest(byMeaning)
+	return s.digest(byMeaning) == other.digest(byMeaning) && slices.Equal(s.attributes(), other.attributes())
 }
 
-// digest is equal for such states. What looks rewrite counts by its size, or by its meaning if that is wanted and known.
+// attributes describes the modes and extended attributes of a state's entries.
+func (s *state) attributes() (lines []string) {
+	for i := range s.members {
+		if m := &s.members[i]; m.meta.Kind != Deleted && !m.look {
+			lines = append(lines, fmt.Sprintf("%q %o %q", m.path, m.meta.Mode, m.meta.Xattrs()))
+		}
+	}
+	slices.Sort(lines)
+	return slices.Compact(lines)
+}
+
+// digest is equal for such states. It has named states since format 4, so it must not change. What looks rewrite counts by its size, or by its meaning if that is wanted and known.
 func (s *state) digest(byMeaning bool) [32]byte {
 	var lines []string
 	for i := range s.members {

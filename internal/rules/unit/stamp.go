@@ -88,15 +88,16 @@ const (
 
 // Judge decides on a version, other than an End, of a unit that shows a state. held says that a
 // program is at work in the unit, and that the version is not that program's.
+// A line that has lost writers may or may not include a state of theirs, and a fork is the safe error.
 func Judge(s *Stamp, shown Line, held bool) Verdict {
 	switch {
-	case s.Role == Spare && !s.Line.Includes(shown):
+	case s.Role == Spare && !s.Line.Proves(shown):
 		return Fork
 	case s.Role == Spare && held:
 		return Wait
-	case s.Role == Spare, shown.Includes(s.Line) && (s.Role != Look || !held):
+	case s.Role == Spare, shown.Proves(s.Line) && (s.Role != Look || !held):
 		return Show
-	case !shown.Includes(s.Line) && !s.Line.Includes(shown):
+	case !shown.Proves(s.Line) && !s.Line.Proves(shown):
 		return Fork
 	case held || s.Role == Part:
 		return Wait

@@ -52,7 +52,7 @@ var table = [...]row{
 		names:   []string{".git"},
 		markers: [][]string{{"HEAD", "objects/", "refs/"}},
 		locks:   paths(gitDirs + `(?:(?:refs|logs|reftable|objects|info|rebase-merge|sequencer)/.+|[^/]+)\.lock`),
-		scratch: paths(gitDirs + `(?:[A-Z]+_EDITMSG|FETCH_HEAD|gc\.pid|gc\.log)`),
+		scratch: paths(gitDirs + `(?:[A-Z]+_EDITMSG|FETCH_HEAD|gc\.pid|gc\.log|lfs/tmp/.+)`),
 		looks:   paths(gitDirs + `index`),
 		owned: paths(`[A-Z_]+|index|packed-refs|shallow|info/refs`,
 			`(?:refs|logs|reftable|objects|worktrees|modules|rebase-merge|rebase-apply|sequencer)/.+`),

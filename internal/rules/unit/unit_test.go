@@ -114,3 +114,14 @@ func FuzzParseStamp(f *testing.F) {
 		}
 	})
 }
+
+func TestWorkApartForksHoweverManyHaveWrittenSince(t *testing.T) {
+	others := Line{}.Next([4]byte{1}, [6]byte{1})
+	apart := others.Next([4]byte{1}, [6]byte{2})
+	for i := range byte(2 * maxRuns) {
+		others = others.Next([4]byte{2, i}, [6]byte{1})
+		if Judge(&Stamp{Line: apart}, others, false) != Fork || Judge(&Stamp{Line: others}, apart, false) != Fork {
+			t.Fatalf("the sides merge after %d writers", 1+i)
+		}
+	}
+}
