@@ -121,6 +121,8 @@ And it no longer asked that anything stay deleted. It now makes two repositories
 
 ## What is left
 
+[Seals](unit-seals.md) came later.
+
 - A few faults still lead to [a state that no device had](units-under-faults.md#what-is-left).
 - Another device's ignored files do not follow a directory that is moved into or out of a unit. They stay at the old path.
 - `borg list` during another device's backup made a conflict. Both sides are kept.

@@ -3,14 +3,33 @@ package mount_test
 import (
 	"os"
 	"regexp"
-	"strings"
 	"testing"
 )
 
-func TestManualsStepsMergeCommitsMadeApart(t *testing.T) {
+// manualsSteps returns the commands that settle a conflict in git.
+func manualsSteps(t *testing.T) string {
 	manual, err := os.ReadFile("../../../docs/folder.md")
 	must(t, err)
-	steps := strings.Join(regexp.MustCompile(`(?m)^    (git|mv \.git|rm -rf \.\./other)\b.*\n`).FindAllString(string(manual), -1), "")
+	return regexp.MustCompile(`(?m)(?:^    .*\n)*^    mv \.git.*\n(?:^    .*\n)+`).FindString(string(manual))
+}
+
+func TestTheManualsStepsKeepASubmodulesCommits(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main "$1"; git -C "$1" commit -qm start --allow-empty; git init -qb main repo; cd repo
+		git -c protocol.file.allow=always submodule -q add "$1" lib; git commit -qm first`, t.TempDir())
+	apart(a, b, func() {
+		a.sh(`cd repo/lib; git checkout -qb a; git commit -qm A --allow-empty; git checkout -q main`)
+	}, func() {
+		b.sh(`cd repo/lib; git checkout -qb b; git commit -qm B --allow-empty; git checkout -q main`)
+	})
+	a.sh("cd repo\n" + manualsSteps(t))
+	if got := a.sh(`git -C repo/lib log --all --format=%s | LC_ALL=C sort`); got != "A\nB\nstart\n" {
+		t.Errorf("the submodule has %q", got)
+	}
+}
+
+func TestManualsStepsMergeCommitsMadeApart(t *testing.T) {
+	steps := manualsSteps(t)
 	for _, on := range []string{"laptop", "desktop"} {
 		t.Run(on, func(t *testing.T) {
 			a, b := pair(t, "git")

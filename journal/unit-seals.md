@@ -1,0 +1,58 @@
+# A state says what it is
+
+## The problem
+
+Testers of 0.3.0 broke [units](units.md) with ordinary use, in about thirty scripts. Most had one of two causes. A device guessed from the order of arrival whether a state
+was whole, and guessed wrongly both ways. And it decided from the markers of the moment whether a directory was a unit, though `rm -r` and `mv` take those away in the middle of their work.
+
+No simulation had both units and a depot, nor a marker that goes. Two were written. On 0.3.0, `TestUnitsByTurnsThroughTheDepot` failed 40 of 40 schedules, and `TestMarkersAndMovesAmongPartitions` 1 of 16.
+
+## What to add up
+
+| Option | Outcome |
+|---|---|
+| A digest of paths and bytes | The testers' prototype. It walks the unit at each change, and so stopped at 200 entries. A running sum of paths would still cost a whole subtree at each rename. |
+| A sum that the view keeps, as versions enter and leave | Not built. It needs a hook in each path that changes the view, and a walk of every unit at the upgrade. |
+| **A sum of versions, by their parent's id, which each author takes over from the state before** | A change reads only what it replaces. No id crosses a unit's edge, so ids serve as well as paths. |
+
+Something with no stamp can change a unit: a checkpoint, a strike, or a version that recedes. The device then forgets the sum. Its next change walks a unit of up to 512 entries.
+A larger one is walked by a chore, in steps, and its states have no sum meanwhile. Those are judged as before.
+
+A look rewrites git's index with no new state, so that counts by its name alone. Touches do not count.
+
+The sum decides only whether a side is rebuilt without its author. If it is wrong, the side waits and is listed, or after an eviction becomes a copy that replaces nothing.
+It does not yet gate what shows, and `verify` does not check it. A sum that had drifted would there stop a sound unit.
+
+The prototype also used it to keep a damaged state from ending a sound one. A version of that state which has been given up is more direct, and is there for the states of 0.3.0 too.
+
+## When a marker goes
+
+| Option | Outcome |
+|---|---|
+| Copy the directory to a plain one | Not built. Only a timer could tell an unmarking from the first step of `rm -r`. |
+| Whatever has ever had a stamp is a unit | It would make units again of directories that have been plain since 0.3.0, with no basis. |
+| **A state with a seal is a unit** | The author says so, and older states keep their meaning. A change that deletes the directory has no seal, which also tells a deleted side from an emptied one. |
+
+The cost is that a directory which once passed for a unit stays one. Its conflicts are whole copies, which is the safe error.
+
+## A moved directory against a deletion
+
+| Option | Outcome |
+|---|---|
+| Write a move for each file | Not built. A rename would cost its whole tree. |
+| Take back the deleter's last sweep, as `restore` does | Not built. A sweep is found partly by timing, and its first deletions come before anything says that the directory goes. |
+| **The mover brings back what it had at the move** | It knows that from its own order of arrival. The result is that of moving each file, and a repository comes back in a state that it had. |
+
+It writes the directory again to say that this is done. If the mover keeps no history, or never syncs again, the files are only in the others' history.
+
+## What the new schedules found
+
+Of 1,500 schedules of markers and moves, 82 failed after the first fixes. In nearly all, only notes or empty directories stayed parked, mostly since both devices had deleted one unit.
+In at least two, devices differed: one had moved a unit into a directory that another had made a unit, and the second left the conflict to the first, which saw none.
+
+## What is left
+
+- A side that has made and deleted a file, as vim does to view one, still counts as work.
+- A side whose content is lost while it is being copied is listed with an unreadable file.
+- A unit that is moved out of a directory, while another device makes that a unit and edits the inner one, gets both sides' changes. The other device's side is also kept whole.
+- A look can leave an old index in a repository that was deleted and made again with none.
