@@ -152,6 +152,10 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 			repository + "; mkdir p/.git/lfs/tmp", "put p/.git/refs/main a", "put p/.git/lfs/tmp/1; rm p/.git/lfs/tmp/1",
 			"p/.git", []string{"HEAD=0 index=0 refs/main=a"},
 		},
+		"marked against a plain deletion": {
+			"put p/f 0; put p/g 0", "put p/.lockboxunit", "rm p/g",
+			"p", []string{".lockboxunit= f=0 g=0", "f=0"},
+		},
 		"unmarked": {
 			"put p/.git/HEAD 0; put p/.lockboxunit", "rm p/.lockboxunit; put p/.git/a a", "put p/.git/b b",
 			"p", []string{".git/HEAD=0 .git/a=a", ".git/HEAD=0 .git/b=b .lockboxunit="},

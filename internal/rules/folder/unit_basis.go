@@ -106,14 +106,19 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 	f := u.foundings[i]
 	f.notes.Add(v.Dot)
 	f.weighed, f.odd, f.dots = v.Author == t.hooks.Self, causal.Dot{}, nil
+	f.dots = t.basisOf(f).Union(v.basis()) // v may have yet to be stored.
 	t.units.founded, t.units.unarranged = true, t.units.unarranged || u.related
 	t.touch(u.top)
+}
+
+func (m *Meta) basis() causal.Set {
+	return causal.ReadSet(compact.NewReader([]byte(m.Field(basisTag))))
 }
 
 func (t *records) basisOf(f *founding) causal.Set {
 	if f.dots == nil {
 		for note := range t.Each(f.notes) {
-			f.dots.AddAll(causal.ReadSet(compact.NewReader([]byte(note.Field(basisTag)))))
+			f.dots.AddAll(note.basis())
 		}
 	}
 	return f.dots
