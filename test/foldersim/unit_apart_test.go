@@ -197,8 +197,8 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 			"r", []string{"config= data/1= index/1= snapshots/1= snapshots/2=", "config= index/1="},
 		},
 		"a directory moved out of a new unit": {
-			"put p/d/old 0", "put p/.lockboxunit; put p/d/old a", "mv p/d d; put d/new b",
-			"d", []string{"new=b old=a"},
+			"put p/d/old 0", "put p/.lockboxunit; put p/f a", "mv p/d d; put d/new b",
+			"d", []string{"new=b old=0"},
 		},
 		"a unit moved out of a new unit": {
 			"put p/f 0; put p/u/d/old 0; put p/u/.lockboxunit", "put p/.lockboxunit; put p/f a", "mv p/u u; put u/d/new b",

@@ -11,7 +11,7 @@ import (
 
 // noteDeletion is called with each version that takes effect, and those that it takes from the view.
 func (t *Tree) noteDeletion(v *Version, victims []removed) {
-	if v == nil || !v.Strike && !v.IsNote() || v.Author == t.hooks.Self || v.Intent.Op == 0 {
+	if v == nil || !v.Strike && !v.IsNote() || v.Author == t.hooks.Self || v.Intent.Op == 0 && !t.units.founded {
 		return
 	}
 	renamed := func(old removed) bool { return old.Kind == Dir && old.Moves > 0 }
@@ -51,7 +51,8 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 	if top == nil {
 		return nil
 	}
-	r := refilling{Plan: p, move: t.contestedMove(top), files: map[FileID]heads{}}
+	r := refilling{Plan: p, files: map[FileID]heads{}}
+	r.move, r.deletion = t.contestedMove(top)
 	if outer, _ := t.locate(id, ""); r.move == nil || outer != nil && outer != top.unit {
 		return nil
 	}
@@ -69,7 +70,7 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 			}
 		}
 	}
-	if p.Drafts == nil || !top.exists() {
+	if !top.exists() || top.unit != nil && top.unit.hidden {
 		return nil
 	}
 	own, _ := top.own()
@@ -77,24 +78,30 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 	return p.Drafts
 }
 
-// contestedMove returns this device's last move of a directory that a user has deleted elsewhere without
-// knowing of it. It is nil if the directory has been restored since.
-func (t *Tree) contestedMove(d *dir) (move *Version) {
+// contestedMove returns this device's last move of a directory, and a deletion of it that was made without
+// knowing of that. They are nil if there is none, or if the directory has been restored since.
+func (t *Tree) contestedMove(d *dir) (move, deletion *Version) {
 	all := slices.Concat(t.pastOf(object{d.id, true}), d.heads)
 	var restored uint64
 	for _, v := range all {
-		if v.Intent.Cause != causal.ByUser {
-			restored = max(restored, v.Order)
-		} else if t.isOwnMove(v) && (move == nil || v.Order > move.Order) {
+		if v.Intent.Cause == causal.ByUser && t.isOwnMove(v) && (move == nil || v.Order > move.Order) {
 			move = v
 		}
 	}
-	if move == nil || !slices.ContainsFunc(all, func(v *Version) bool {
-		return v != move && t.deletedElsewhere(v, max(move.Order, restored)) && !t.Ancestors(causal.SetOf(v.Dot)).Has(move.Dot)
-	}) {
-		return nil
+	if move == nil {
+		return nil, nil
 	}
-	return move
+	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads))) {
+		if v.Intent.Cause != causal.ByUser {
+			restored = max(restored, v.Order)
+		}
+	}
+	for _, v := range all {
+		if by := t.deletionOf(v, max(move.Order, restored)); by != nil && v != move && !t.Ancestors(causal.SetOf(v.Dot)).Has(move.Dot) {
+			return move, by
+		}
+	}
+	return nil, nil
 }
 
 func (t *Tree) isOwnMove(v *Version) bool {
@@ -104,29 +111,40 @@ func (t *Tree) isOwnMove(v *Version) bool {
 	})
 }
 
-// deletedElsewhere reports whether another device's user has deleted v, by a version that came after some Order.
-func (t *Tree) deletedElsewhere(v *Version, after uint64) bool {
-	return slices.ContainsFunc(append(slices.Clip(v.alsoBy), v.by.Dot), func(d causal.Dot) bool {
-		by := t.Get(d)
-		return by != nil && (by.Strike || by.IsNote()) && by.Author != t.hooks.Self && by.Order > after &&
-			by.Intent.Op != 0 && by.Intent.Cause == causal.ByUser
-	})
+// deletionOf returns another device's deletion of a directory's version, if that came after some Order.
+// It is a user's, or the end of a unit that the directory was in there.
+func (t *Tree) deletionOf(v *Version, after uint64) *Version {
+	for by := range t.Each(causal.SetOf(v.alsoBy...)) {
+		if t.deletesDir(by, v.Dir) && by.Order > after {
+			return by
+		}
+	}
+	if by := t.Get(v.by.Dot); by != nil && t.deletesDir(by, v.Dir) && by.Order > after {
+		return by
+	}
+	return nil
+}
+
+func (t *Tree) deletesDir(by *Version, id DirID) bool {
+	byUser := (by.Strike || by.IsNote()) && by.Intent.Op != 0 && by.Intent.Cause == causal.ByUser
+	return by.Author != t.hooks.Self && (byUser || by.endsUnit() && by.Parent != id)
 }
 
 // A refilling is the work of one call of Refill.
 type refilling struct {
 	*Plan
-	move  *Version
-	files map[FileID]heads
-	order []FileID
+	move, deletion *Version
+	files          map[FileID]heads
+	order          []FileID
 	// unsettled says that some unit has yet to show its deletion, or to be copied.
 	unsettled bool
 }
 
 // gather drafts the directories that d had at the move, and notes the files. A unit that has anything
-// left, or a copy, is whole as it is.
+// left after a user's deletion, or that has a copy, is whole as it is.
 func (r *refilling) gather(d *dir) {
-	if u := d.unit; u != nil && u.stamped() && (u.ended || !d.empty()) {
+	byEnd := r.deletion.endsUnit()
+	if u := d.unit; u != nil && u.stamped() && (u.ended || !d.empty() && !byEnd) {
 		r.unsettled = r.unsettled || !u.ended && len(u.parked) > 0
 		return
 	}
@@ -135,6 +153,9 @@ func (r *refilling) gather(d *dir) {
 		for _, v := range r.t.pastAt(g, name) {
 			switch {
 			case v.Order > r.move.Order || v.by.order < r.move.Order || slices.Contains(v.by.Authors, r.t.hooks.Self):
+			case byEnd && v.by.order > r.deletion.Order:
+			case r.t.Kept.Has(v.Dot):
+				r.unsettled = true
 			case v.Kind != Dir:
 				if r.files[v.File] = append(r.files[v.File], v); len(r.files[v.File]) == 1 {
 					r.order = append(r.order, v.File)

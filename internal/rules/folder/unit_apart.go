@@ -215,8 +215,8 @@ func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 			late.entering.Add(v.Dot)
 		}
 	}
-	for old := range t.Each(p.leaving.Intersect(t.basisOf(f)).Intersect(t.Kept)) {
-		if t.wentApart(u, f, old, old.by) {
+	for old := range t.Each(p.leaving.Intersect(t.Kept)) {
+		if late.entering.Has(old.by.Dot) || t.basisOf(f).Has(old.Dot) && t.wentApart(u, f, old, old.by) {
 			late.leaving.Add(old.Dot)
 		}
 	}
