@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"lockbox/internal/base/must"
 )
 
 func TestARefillTakesHalfTheQuotaAndGoesOnPastADrawer(t *testing.T) {
@@ -47,4 +49,22 @@ func TestSavesAreSyncedByNoteThoughOldParcelsStay(t *testing.T) {
 		}
 		a.wantUnsynced(0)
 	}
+}
+
+func TestAFillIsCutShortBesideAMemberThatLacksTheFilesToo(t *testing.T) {
+	w, n := newTown(t, "laptop", "office")
+	laptop, data := n[0], random(3<<20)
+	w.together(laptop, n[1], func() { laptop.put("paper", data) })
+	desk, server := w.newcomer(laptop, 0), w.newcomer(laptop, 0)
+	must.Get(0, desk.Merge(laptop.Log().Since(nil)))
+	for range 3 {
+		w.connect(desk, server)
+		w.run(depotDialTime)
+		l := w.dial(server)
+		w.shift(desk)
+		l.hangUp()
+		w.isolate(desk)
+		w.shift(laptop)
+	}
+	desk.wantFile("paper", data)
 }

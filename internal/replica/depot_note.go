@@ -146,8 +146,9 @@ func (s *DepotSession) ownReport() *deposit.Report {
 			Checkpoints: r.checkpoints.ids, Limited: r.limited(), Filling: !r.catchUp.Filled,
 		},
 	}
-	if !report.Limited && !r.peers.anyFlow() {
-		report.CutShort = report.Filling || len(lacking.Minus(r.archive.firm.Pending()).Minus(s.report.Content)) > 0
+	if !report.Limited && r.peers.answered(0) {
+		synced := lacking.Minus(r.archive.firm.Pending())
+		report.CutShort = report.Filling && !r.peers.anyFlow() || !r.peers.offered(synced).Includes(synced)
 	}
 	if r.catchUp.MayTellQuestions() {
 		report.Carried = r.catchUp.Carried.Clone()
