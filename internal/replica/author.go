@@ -112,6 +112,8 @@ func (a *author) change(p pen, by order.Program, plan func(*folder.Tree) ([]fold
 	drafts, err := plan(r.archive.tree)
 	if stopped := cmp.Or(r.health.check(), r.health.writable()); stopped != nil {
 		return nil, stopped
+	} else if r.health.closing > 0 && len(drafts) > 0 {
+		return new(Receipt), ErrLeaving
 	} else if err = cmp.Or(err, r.catchUp.removalErr(drafts)); err != nil {
 		return new(Receipt), err
 	} else if r.archive.tree.ChangesUnsplit(drafts) {

@@ -24,6 +24,7 @@ type health struct {
 	err     error
 	stopped atomic.Bool // err is set; for those without the lock
 	leaving int         // calls of Leave that are writing the record
+	closing int         // calls of RefuseChanges that have not ended
 }
 
 func (h *health) stop(err error) {

@@ -2,13 +2,24 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 )
+
+// ErrLeaving refuses a change: see RefuseChanges.
+var ErrLeaving = fmt.Errorf("this device is leaving its circle: %w", syscall.EROFS)
+
+// RefuseChanges has users' changes fail until resume is called, so that a leave can catch up with them.
+func (r *Replica) RefuseChanges() (resume func()) {
+	r.mu.Do(func() { r.health.closing++ })
+	return func() { r.mu.Do(func() { r.health.closing-- }) }
+}
 
 // A Departure takes this device's copies out of the circle as a cache drops one: it first stops
 // vouching for them, and then asks the members in reach afresh. Of two devices that count on each

@@ -84,7 +84,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	}
 	stop := &writeStop{o: o}
 	defer stop.end()
-	for {
+	for synced := false; ; synced = true {
 		if o.d.replica.Paused() { // It can ask neither its members nor the depot.
 			return fmt.Errorf("it cannot hand its files over, because %w", replica.ErrPaused)
 		} else if err := o.d.replica.CollectEntrusted(ctx); err != nil {
@@ -104,6 +104,11 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 			return fmt.Errorf("%w (%s is paused)", ErrAlone, text.Safe(o.d.Log().Label(paused[0])))
 		} else if len(o.d.Online()) == 0 {
 			return ErrAlone
+		}
+		if synced { // More has been saved since.
+			if err := stop.tighten(ctx); err != nil {
+				return err
+			}
 		}
 		if err := o.d.files.Sync(ctx, replica.Synced, stall); err != nil {
 			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)

@@ -17,6 +17,17 @@ func (o *Owner) SetWriters(w Writers) { o.writers.Store(&w) }
 type writeStop struct {
 	o      *Owner
 	resume func()
+	// accept, unless nil, ends the refusal of all other changes too.
+	accept func()
+}
+
+// tighten is for a leave that new changes have kept from catching up.
+func (s *writeStop) tighten(ctx context.Context) error {
+	err := s.begin(ctx)
+	if s.accept == nil {
+		s.accept = s.o.d.replica.RefuseChanges()
+	}
+	return err
 }
 
 func (s *writeStop) begin(ctx context.Context) error {
@@ -26,11 +37,18 @@ func (s *writeStop) begin(ctx context.Context) error {
 	} else if s.resume == nil {
 		s.resume = (*w).RefuseWrites()
 	}
+	if s.accept != nil { // What has succeeded must still be saved.
+		s.accept()
+		defer func() { s.accept = s.o.d.replica.RefuseChanges() }()
+	}
 	return (*w).Flush(ctx)
 }
 
 // end lets programs write again, unless the device has left.
 func (s *writeStop) end() {
+	if s.accept != nil {
+		s.accept()
+	}
 	if d := s.o.d; s.resume != nil && d.Log().Live(d.id) {
 		s.resume()
 	}
