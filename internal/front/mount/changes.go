@@ -31,6 +31,7 @@ type changes struct {
 	tornSince     time.Time // see awaitsLog
 	burst         int64     // bytes added to its end since the last look
 	behind        bool      // the draft must be written anew
+	abandoned     bool      // see abandons
 	awaited       bool      // see saveBetweenTransactions
 }
 

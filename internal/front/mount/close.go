@@ -23,7 +23,7 @@ func (o *opener) Flush(in CloseCall) error {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
 	var err error
-	if h.written && h.endsSave(o.seen.closerOf(in.Pid)) {
+	if h.written && h.endsSave(o.seen.closerOf(in.Pid)) && !o.saver.abandons(h.file) {
 		err = o.saver.saveClosed(h.file)
 		h.written = err != nil
 	}
@@ -73,7 +73,7 @@ func (o *opener) release(fh uint64) error {
 	o.mu.Unlock()
 	var err error
 	if last {
-		err = o.saver.saveClosed(f)
+		err = o.saver.saveLast(f)
 	}
 
 	spoiled := err != nil && o.saver.spoiled(f) != nil

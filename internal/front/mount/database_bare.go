@@ -77,7 +77,7 @@ func (sv *saver) saveBetweenTransactions(f *openFile) error {
 		switch c := &f.changes; {
 		case asked && !c.awaited: // It has been saved meanwhile.
 			return nil
-		case !sv.mayBeTorn(f):
+		case !sv.mayBeTorn(f) && (!c.abandoned || !sqlite.IsUnsound(f.contents())):
 			return sv.saveLocked(f)
 		case c.cutOff: // Its draft goes beside it.
 			return nil

@@ -185,3 +185,22 @@ func TestUnsummedCommitsOutlastTheirProgram(t *testing.T) {
 	sync(a, b)
 	b.expectDatabases(`select count(*) from t`, "301")
 }
+
+func TestDatabaseWithNoLogKeepsItsNameOnlyIfItsDeadProgramLeftItSound(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ last, files string }{
+		"torn":      {`pragma cache_size=5; begin; update t set v = 2, pad = randomblob(900)`, "2"},
+		"committed": {`pragma locking_mode=exclusive; update t set v = 3; pragma synchronous=off; update t set v = 1`, "1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, _ := copyOfDatabase(t, "delete")
+			s := a.session(`pragma journal_mode=off; update t set v = 1; ` + c.last)
+			s.kill()
+			_ = s.Wait() // It was killed.
+			sync(a, b)
+			b.expectOutput(`ls | wc -l`, c.files+"\n")
+			wantLocalValues(b, "n.db", "1")
+			a.world.Eventually("the name leads to the last version", func() error { return errIf(a.read("n.db") != b.read("n.db"), "it does not") })
+		})
+	}
+}
