@@ -1,6 +1,8 @@
 package web
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,6 +17,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
+	"lockbox/internal/rules/sqlite"
 )
 
 // nameOf returns a part's file name. Part.FileName takes a backslash for an escape, and a browser escapes none.
@@ -68,32 +71,59 @@ func (u ui) put(ctx context.Context, file, over string, content io.Reader) error
 	return err
 }
 
+// addUploads saves those of a form's files that would change none in a directory.
+func (u ui) addUploads(r *http.Request, dir string) (added, taken []string, err error) {
+	err = eachUpload(r, func(name string, content io.Reader) error {
+		body := bufio.NewReader(content)
+		foreign, err := u.isForeignLog(r.Context(), dir, name, body, added)
+		if err == nil && !foreign {
+			err = u.put(r.Context(), path.Join(dir, name), "", body)
+		}
+		switch {
+		case foreign || api.IsStale(err) || api.HasCode(err, api.CodeIsDirectory):
+			taken = append(taken, name)
+		case err != nil:
+			return fmt.Errorf("the upload stopped at %s: %w", name, err)
+		default:
+			added = append(added, name)
+		}
+		return nil
+	})
+	return added, taken, err
+}
+
+// isForeignLog reports whether a file would be folded into a database that has not been added along with it.
+func (u ui) isForeignLog(ctx context.Context, dir, name string, content *bufio.Reader, added []string) (bool, error) {
+	db, suffix := sqlite.SplitName(name)
+	if db == "" || slices.Contains(added, db) {
+		return false, nil
+	}
+	start, err := content.Peek(sqlite.LookSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	} else if look, err := sqlite.LookAt(suffix, bytes.NewReader(start)); look != sqlite.Begun {
+		return false, err
+	}
+	if _, err = u.client.List(ctx, path.Join(dir, db), false); api.HasCode(err, api.CodeNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // upload adds files to a directory, and replaces nothing.
 func (u ui) upload(r *http.Request) (string, error) {
 	dir, err := u.at(r)
 	if err != nil {
 		return "", err
 	}
-	var taken []string
-	added := 0
-	err = eachUpload(r, func(name string, content io.Reader) error {
-		switch err := u.put(r.Context(), path.Join(dir, name), "", content); {
-		case api.IsStale(err) || api.HasCode(err, api.CodeIsDirectory):
-			taken = append(taken, name)
-		case err != nil:
-			return fmt.Errorf("the upload stopped at %s: %w", name, err)
-		default:
-			added++
-		}
-		return nil
-	})
+	added, taken, err := u.addUploads(r, dir)
 	if err == nil && taken != nil {
 		const named = 5
 		err = fmt.Errorf("the name is taken for %s, and nothing was replaced. To replace a file, open its “History” and choose “Upload a new version”",
 			text.Files(len(taken), taken[:min(len(taken), named)]))
 	}
-	if err != nil && added > 0 {
-		err = fmt.Errorf("uploaded %s, but %w", text.Count(added, "file"), err)
+	if err != nil && added != nil {
+		err = fmt.Errorf("uploaded %s, but %w", text.Count(len(added), "file"), err)
 	}
 	return address("files", "at", u.hide(dir), "done", "uploaded"), err
 }
