@@ -43,11 +43,12 @@ type merged struct {
 	// moves is moved's count, and one more if it won only by its time, so that the
 	// next version settles the matter.
 	moves  uint32
+	all    heads
 	tweaks []*Version // the heads that are not its bodies
 }
 
 func (h heads) merge() merged {
-	m := merged{moved: h.most(moves), attrs: h.most(touches)}
+	m := merged{moved: h.most(moves), attrs: h.most(touches), all: h}
 	if names := h.names(); names != nil {
 		m.name, m.several = names[0], len(names) > 1
 	}
@@ -69,10 +70,12 @@ func (m merged) describe(body *Version) (Meta, *Version) {
 			face = v
 		}
 	}
-	meta, attrs := body.Meta, m.attrs
-	if body.Touches == attrs.Touches {
-		attrs = body
+	meta, first := body.Meta, m.attrs
+	if body.Touches == first.Touches {
+		first = body
 	}
+	attrs := m.all.withLaterSettings(first)
+	meta.SetField(settingsTag, attrs.Field(settingsTag))
 	meta.Role, meta.Rank, meta.MTime, meta.Moves, meta.Touches = Edit, face.oldRank(m.name), face.MTime, m.moves, attrs.Touches
 	meta.setName(m.name)
 	for _, own := range [...]Tag{inodeTag, forebearsTag, giversTag, originalTag} { // No later version inherits these.

@@ -179,7 +179,7 @@ func (p *Plan) Put(path string, w Write) error {
 	}
 	d.Content, d.Key, d.MTime = w.Content, w.Key, p.now
 	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, nil })
-	w.apply(&d.Meta)
+	w.set(d)
 	d.SetField(inodeTag, string(w.Inode))
 	d.setMeaning(w.Meaning)
 	d.oldMeaning = w.OldMeaning
@@ -360,7 +360,7 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 	if n.isFile() {
 		first := &n.file.parts[0]
 		if m := first.meta; !n.file.copy {
-			attrs.apply(&m)
+			attrs.change(&m)
 			p.separate(first)
 			p.Subject, p.Replaced = p.tweak(m, Touch, first.bodies, first.tweaks), append(p.Replaced, first.id())
 			return m.Validate()
@@ -378,7 +378,7 @@ func (p *Plan) SetAttrs(path string, attrs Attrs) error {
 			continue
 		}
 		m := d.meta()
-		attrs.apply(&m)
+		attrs.change(&m)
 		if err := m.Validate(); err != nil {
 			return err
 		}

@@ -100,7 +100,7 @@ func (p *Plan) saveAs(from *part, dst *node, old file, base *Entry) error {
 	d.Kind, d.Content = m.Kind, m.Content
 	d.absorb(m.File)
 	d.editExtra(func(x *Extra) { x.Target = m.Target() })
-	Attrs{Mode: &m.Mode, MTime: &m.MTime, Xattrs: orEmpty(m.Xattrs())}.apply(&d.Meta)
+	Attrs{Mode: &m.Mode, MTime: &m.MTime, Xattrs: orEmpty(m.Xattrs())}.set(d)
 	p.t.keepLinks(&d.Meta, m)
 	return nil
 }
