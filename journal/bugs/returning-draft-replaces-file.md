@@ -11,6 +11,6 @@ A renewal, a new circle of one, and an ignored file are as before.
 
 **Cost.** An honest update also comes back beside its file after a join, and must be moved over it. Two tests had required the opposite.
 
-**Left.** A join that keeps the key moves no draft, and so marks none.
+**Left.** A join that keeps the key moves no draft, and so marked none [at first](thiefs-draft-replaces-file-with-keep-key.md).
 
 **Test.** `TestDraftOutlastsJoiningAgain`, `TestEvictionLeavesADraftOfTheLatestWrites`.

@@ -45,6 +45,15 @@ func (h *home) isAlone(keys *identity.Keys) bool {
 	return err == nil && len(log.Devices()) == 1
 }
 
+// distrustDrafts is for a join that keeps the key, and so has no drafts for resealLocal to mark.
+func (h *home) distrustDrafts(keys *identity.Keys) error {
+	key := keys.LocalKey(drafts.KeyUse)
+	if err := drafts.RekeyBeside(h.Disk, key, key); err != nil {
+		return fmt.Errorf("set aside the writes that were never saved: %w", err)
+	}
+	return nil
+}
+
 // resealLocal moves the drafts, and the files that others keep in the home, from its earlier keys.
 func (h *home) resealLocal(keys *identity.Keys) error {
 	for i, kem := range keys.OldKEM {

@@ -290,6 +290,11 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		if err := h.inheritAdoption(log, welcome.Adoption); err != nil {
 			return err
 		}
+		if keepKey {
+			if err := h.distrustDrafts(keys); err != nil {
+				return err
+			}
+		}
 		if welcome.Ruled {
 			if err := store.Touch(h.Disk, ruledFile); err != nil {
 				return err
