@@ -111,3 +111,35 @@ The process that writes has then read all of the version, so a stale copy replac
 | Tell by the calls | Read the old file, write a temporary one, rename: `sed -i` does the same. |
 | Never count what `rsync` reads | Fetching a new file with it, editing that and sending it back would make a copy. |
 | When `rsync` saves, leave out what running `rsync` processes have read, and never count its listings | Chosen. It is a second guess by a program's name, but a wrong one costs only a spare copy. |
+
+## No excuses
+
+Testers of 0.3.0 lost an edit in eleven more ways. In most, something other than the saving process's own reading had excused the save: a listing, ten minutes, one minute, a restart,
+a backup's name, or a path inside a repository. So the choice under [A file with one version](#a-file-with-one-version) is reversed, and every file is presumed to have been empty first.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What is owed at an empty name? | A record among the sightings, which goes when its version leaves history. | Asking history at each creation needs no record and outlasts a power cut. But it reads every version that the name has had, and a lock file has thousands. |
+| A directory that is moved aside | It is judged when its files are deleted, against what has their old paths. | Judging at the move gives `mv 2026 archive; mkdir 2026` copies of files that are still there. |
+| A backup under any name | The bytes: the process saves what it read under another name, or its save is nearer to the old version. | "It has another file open for writing" is true of any large editor, and misses a program that reads first. |
+| Which version is a copy from? | Any in history to which the save is as near as to the current one. | To contain the change from every version, a save could never edit a line that history has seen added. |
+| Who is a unit's program? | A process that has read one of its markers. | Names of programs miss libgit2 and all that embed LevelDB. |
+
+Two guesses were wrong. Lifting the exemption for `cp` did nothing at first, since the folder had every save in a repository replace its rivals. And LevelDB moves `LOG` before it reads `CURRENT`, so scratch stays exempt.
+
+These are the conflict copies after six turns on two devices, in one run each:
+
+| Way | 0.3.0 | Now |
+|---|---|---|
+| vim in three modes, `sed` in three, `perl -pi`, an append, two ways to edit a copy and move it back, SQLite | 0 | 0 |
+| git's commit, checkout, merge, stash and gc; switching branches in a clone; Mercurial's commit and update | 0 | 0 |
+| `cat f; echo > f`, `rm f; echo > f`, or `git reset --hard` with nothing read | 5 | 5 |
+| `mv f f.1; echo > f` | 4 | 5 |
+| `ln -sfn` | 0 | 5 |
+
+`rm -r` of 3,000 files of another device took 2.27 s before and 2.32 s after, and making them again 3.80 and 3.63 s, at a load of about 100.
+A tree that another device made, and that is deleted and made again here, now gets a copy of each file that differs, for as long as history lasts.
+git's sightings no longer expire after 30 days, or a pull would copy each file of an old clone.
+
+Left: with history off, a deleted version is gone after 70 seconds or a stop. The records are not synced, so a power cut can lose one. Moving to the trash leaves none.
+A process that opens a file which has no sighting of an earlier version, and reads only a part, still counts as having read it.

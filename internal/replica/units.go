@@ -20,7 +20,7 @@ import (
 // writeStamped is writeAll for a user's change. The receipt has a version for each of the drafts given.
 func (a *author) writeStamped(p pen, by order.Program, drafts []folder.Draft) (*Receipt, error) {
 	r := a.r
-	author := folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: p == bulkPen, Program: p == orderedPen}
+	author := folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: p == bulkPen}
 	drafts, err := r.archive.tree.Stamp(drafts, author)
 	if err != nil {
 		return new(Receipt), err

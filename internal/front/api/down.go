@@ -9,7 +9,7 @@ import (
 // down answers before the device stops, and only if nothing would be lost.
 func down(mount Mount, stop func()) handler {
 	return handler(func(w http.ResponseWriter, r *http.Request) error {
-		if err := mount.Flush(r.Context()); err != nil {
+		if err := mount.FlushToStop(r.Context()); err != nil {
 			return fmt.Errorf("the device has not stopped, because an open file cannot be saved: %w", err)
 		}
 		defer stop()

@@ -21,6 +21,8 @@ import (
 type Mount interface {
 	// Flush saves the files that programs still have open.
 	Flush(context.Context) error
+	// FlushToStop is Flush, but keeps a half-done rewrite as a draft.
+	FlushToStop(context.Context) error
 	// RefuseWrites has programs' writes fail until resume is called.
 	RefuseWrites() (resume func())
 	// Settle returns once programs can see every change that has arrived.
@@ -35,6 +37,7 @@ type Mount interface {
 type noMount struct{}
 
 func (noMount) Flush(context.Context) error                 { return nil }
+func (noMount) FlushToStop(context.Context) error           { return nil }
 func (noMount) RefuseWrites() func()                        { return func() {} }
 func (noMount) Settle(context.Context) error                { return nil }
 func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
@@ -48,6 +51,10 @@ type withDrafts struct {
 
 func (m withDrafts) Flush(ctx context.Context) error {
 	return errors.Join(m.Mount.Flush(ctx), m.left.Save(ctx))
+}
+
+func (m withDrafts) FlushToStop(ctx context.Context) error {
+	return errors.Join(m.Mount.FlushToStop(ctx), m.left.Save(ctx))
 }
 
 // Serve answers calls on l until ctx ends, or one tells the device to stop. When it returns, no call

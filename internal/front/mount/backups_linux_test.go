@@ -103,7 +103,7 @@ os.unlink("f~")'`)
 	fmt.Fprintln(editor.in)
 	editor.finish()
 	sync(a, b)
-	b.expectFiles(".", "one mine", "one theirs")
+	b.expectFiles(".", "one mine", "one theirs", "one") // The desktop had not read the first.
 }
 
 // An edit may arrive between the mount's look at a file and its taking that away. The delay homes in on that moment.

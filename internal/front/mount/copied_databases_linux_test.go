@@ -141,7 +141,7 @@ func TestFilesThatOnlyHaveALogsNameAreLeftAlone(t *testing.T) {
 	a, b, local := copyOfDatabase(t, "delete")
 	a.sh(`echo mine > "$1/n.db-journal"; mkdir "$1/n.db-wal"; echo one > script; echo two > script-wal; echo diary > n.db-journal`, local)
 	sync(a, b)
-	b.sh(`ls; echo edited > script`)
+	b.sh(load + `load script; echo edited > script`)
 	sync(b, a)
 	a.Run("get", "n.db", local)
 	a.Run("get", "n.db", local+"/"+strings.Repeat("n", 250))

@@ -134,7 +134,7 @@ func TestDraftFindsItsBase(t *testing.T) {
 		want[dir] = a.update(dir+"/f", old[dir])
 	}
 	a.awaitDrafts(len(old))
-	b.sh(`ls edited displaced; mv renamed/f renamed/g; printf B > edited/f; rm -r walled; ln -s elsewhere walled; printf B > displaced/g; mv displaced/g displaced/f`)
+	b.sh(load + `load edited/f displaced/f; mv renamed/f renamed/g; printf B > edited/f; rm -r walled; ln -s elsewhere walled; printf B > displaced/g; mv displaced/g displaced/f`)
 	b.Run("sync", "--wait", "all")
 	a.kill()
 	a.up()

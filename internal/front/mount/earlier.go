@@ -2,7 +2,6 @@ package mount
 
 import (
 	"slices"
-	"time"
 
 	"lockbox/internal/rules/folder"
 )
@@ -10,43 +9,43 @@ import (
 // The mount sees only its own reads. A copy may also come from a command, a web page, an export
 // or another device. So a file that has had an earlier version counts as having been read then.
 
-// presumeRead is called before n is changed, replaced or made a backup.
-func (s *seen) presumeRead(n *node) {
-	if earlier, ok := s.presumed(n); ok && !anyBehind(s.sightingsOf(n)) {
+// isForeign reports whether e is another device's work, even if it has been moved or touched here.
+func (t *table) isForeign(e *folder.Entry) (foreign bool) {
+	if here := t.folder.WroteHere(e); !here || e.Ignored || e.Version == nil || e.Version.Role == folder.Edit {
+		return !here
+	}
+	r := t.folder.Replica()
+	_ = r.View(func(tree *folder.Tree) { // A removed device saves nothing.
+		foreign = slices.ContainsFunc(tree.Siblings(&e.Meta), func(v *folder.Version) bool {
+			_, author, _ := v.Byline()
+			return v.Role == folder.Edit && v.Content.Sum == e.Content.Sum && !r.WroteHere(author, v.Dot)
+		})
+	})
+	return foreign
+}
+
+// presumeRead is called before a process changes n, replaces it or makes it a backup.
+func (s *seen) presumeRead(by life, n *node) {
+	if earlier, ok := s.presumed(by, n); ok && !anyEarlier(s.sightingsOf(n), n.stored) {
 		s.fellBehind(earlier, n)
 	}
 }
 
-// presumed returns the earlier version that counts as read.
-func (s *seen) presumed(n *node) (version, bool) {
-	if n.kind != folder.File || !n.foreign || !n.attached() {
+// presumed returns the earlier version that counts as read. Before its first, a file was empty.
+func (s *seen) presumed(by life, n *node) (version, bool) {
+	if n.kind != folder.File || !n.foreign || !n.attached() || s.owns(by, n.spot) {
 		return version{}, false
+	} else if earlier, ok := s.earlierVersion(n, func(*folder.Entry) bool { return true }); ok {
+		return earlier, true
+	} else if s.hasLostEarlier(n) { // No save can be shown to contain the change from bytes that no file has.
+		return version{n.stored.place, nothing.sum, 1}, true
 	}
-	earlier, ok := s.earlierVersion(n, func(*folder.Entry) bool { return true })
-	if !ok { // No save can be shown to contain the change from bytes that no file has.
-		earlier, ok = version{n.stored.place, nothing.sum, 1}, s.hasLostEarlier(n)
-	}
-	return earlier, ok && !n.owned()
+	return version{place: n.stored.place}, !folder.LooksLikeCopy(n.name) // Nobody comes on a copy's name by chance.
 }
 
-// newFor is how long after another device has made a file its user may not know of it.
-const newFor = 10 * time.Minute
-
-// isUnheardOf reports whether n, which nobody here has read, has just been made elsewhere and has been in no listing.
-// A program that saves under its name may then mean to make a new file, as it would have a moment earlier.
-// e is its entry, if the caller has that.
-func (s *seen) isUnheardOf(n *node, e *folder.Entry) bool {
-	if n.kind != folder.File || !n.foreign || !n.attached() {
-		return false
-	} else if e == nil {
-		found, err := n.parent.dir.view.Stat(s.ctx, n.name)
-		return err == nil && s.isUnheardOf(n, &found)
-	}
-	if !n.is(e) || e.Version == nil || n.parent.dir.listedAt >= e.Arrived() {
-		return false
-	}
-	_, _, made := e.Version.Byline()
-	return s.now()-made < int64(newFor) && !n.owned()
+// anyEarlier reports whether a sighting is of other bytes than current, which another device has since changed.
+func anyEarlier(known []sighting, current version) bool {
+	return slices.ContainsFunc(known, func(k sighting) bool { return k.behind && !k.same(current) })
 }
 
 // fellBehind records that something here may have a version from before n.

@@ -53,6 +53,8 @@ type openFile struct {
 	saved  bool            // the editor's bytes are all in a version
 	whole  bool            // source has been fetched, or is no longer built on
 	closed bool
+	// unfinished says that a stop is saving a rewrite which its program has not closed.
+	unfinished bool
 	// inherited is how many of the opened bytes have not been cut off.
 	inherited  int64
 	changes    changes

@@ -100,9 +100,13 @@ func (d *device) write(name, content string) {
 	must(d.t, os.WriteFile(d.path(name), []byte(content), 0o644))
 }
 
-// overwrite is write by a user who has seen that the file is there.
+// load defines a command by which a script's own process reads some files, as an editor would.
+const load = `load() { for f; do while read -r _; do :; done < "$f"; done; }; `
+
+// overwrite is an edit: its process reads the file, and then saves other bytes.
 func (d *device) overwrite(name, content string) {
-	d.sh(`ls "$(dirname "$1")"`, name)
+	d.t.Helper()
+	d.read(name)
 	d.write(name, content)
 }
 

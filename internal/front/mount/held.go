@@ -66,12 +66,19 @@ func (t *table) overtaken(n *node) bool {
 // path is n's, as programs here see it.
 func (n *node) path() string {
 	var names []string
-	// Directories that have moved may form a ring until the kernel looks again.
-	for ; n.parent != nil && len(names) <= 2*folder.MaxDepth; n = n.parent {
+	for n := range n.lineage {
 		names = append(names, n.name)
 	}
 	slices.Reverse(names)
 	return strings.Join(names, "/")
+}
+
+// lineage yields n and the directories above it, apart from the root.
+func (n *node) lineage(yield func(*node) bool) {
+	// Directories that have moved may form a ring until the kernel looks again.
+	for depth := 0; n.parent != nil && depth <= 2*folder.MaxDepth && yield(n); depth++ {
+		n = n.parent
+	}
 }
 
 // checkLimits refuses a new file at once, if its first save would be refused.

@@ -110,7 +110,7 @@ func TestNameLeadsToAFileOpenForWriting(t *testing.T) {
 	sync(a, b)
 	holder := a.start(`exec sh -e`)
 	holder.do(`exec 3<> edited 4<> deleted 5<> renamed`)
-	b.sh(`ls; printf B > edited; printf B2 > renamed; rm deleted`)
+	b.sh(load + `load edited renamed; printf B > edited; printf B2 > renamed; rm deleted`)
 	sync(b, a)
 	a.expectFiles(".", "original", "original", "original")
 	a.sh(`mv renamed kept`)
@@ -244,7 +244,8 @@ func TestClosingTheTerminalSavesOpenFiles(t *testing.T) {
 		t.Errorf("it exited with %d, or left its mount", status)
 	}
 	a.up()
-	a.expectFiles(".", "new")
+	a.expect("f", "new")
+	a.expectFiles(".", "new", "old") // Its program had not closed it.
 }
 
 func TestLimitsAreRefusedAtOnce(t *testing.T) {

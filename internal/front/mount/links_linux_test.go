@@ -100,7 +100,7 @@ func TestWritesGoToTheNameThatWasOpened(t *testing.T) {
 	a.sh(`mkdir one two; printf 0 | tee one/f > two/f; ln one/f one/g; ln two/f two/g`)
 	sync(a, b)
 	one, two := a.open("one/g", os.O_WRONLY|os.O_APPEND), a.open("two/g", os.O_WRONLY|os.O_APPEND)
-	b.sh(`ls one two; printf B | tee one/f > two/g`)
+	b.sh(load + `load one/f two/g; printf B > one/f; printf B > two/g`)
 	sync(b, a)
 	a.expect("one/f", "B")
 	for _, f := range []*os.File{one, two} {

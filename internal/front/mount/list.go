@@ -77,13 +77,10 @@ func (b *browser) list(in ListCall, add func(*node, DirEntry) bool) error {
 	defer b.mu.Unlock()
 	l := b.listings[in.Handle]
 	if in.Offset == 0 || l.names == nil {
-		began := b.now()
 		if err := b.snapshot(l, in.Pid); err != nil {
 			return err
 		}
-		if l.outdated = outdated; !b.seen.onlyCompares(life(in.Pid)) {
-			dir.dir.listedAt = began
-		}
+		l.outdated = outdated
 	}
 	for i := in.Offset; i < uint64(len(l.names)); i++ {
 		e := DirEntry{Name: l.names[i], Next: i + 1, Mode: syscall.S_IFDIR, Ino: dir.ino}

@@ -18,15 +18,21 @@ type miss struct {
 	process uint32
 }
 
+// misses is a set that forgets its oldest members.
 type misses struct{ recent, older map[miss]bool }
 
-func (s *seen) findsNothing(thread uint32, at spot) {
-	m := &s.misses
+func (m *misses) add(one miss) {
 	if m.recent == nil || len(m.recent) >= keptMisses {
 		m.recent, m.older = map[miss]bool{}, m.recent
 	}
+	m.recent[one] = true
+}
+
+func (m *misses) has(one miss) bool { return m.recent[one] || m.older[one] }
+
+func (s *seen) findsNothing(thread uint32, at spot) {
 	if thread != 0 {
-		m.recent[miss{at.slot(), s.programs.process(thread).id}] = true
+		s.misses.add(miss{at.slot(), s.programs.process(thread).id})
 	}
 }
 
@@ -43,10 +49,10 @@ func (s *seen) sightingsFor(by life, n *node) []sighting {
 	if n.foreign && s.onlyCompares(by) {
 		known = slices.DeleteFunc(known, func(k sighting) bool { return k.same(n.stored) && s.onlyCompares(k.by) && !k.by.exited() })
 	}
-	if n.foreign && n.kind == folder.File && (s.misses.recent[missed] || s.misses.older[missed]) && !anyBy(by, known) {
+	if n.foreign && n.kind == folder.File && s.misses.has(missed) && !anyBy(by, known) {
 		known = append(known, sighting{by: by, behind: true})
 	}
-	if anyBehind(known) && n.owned() {
+	if anyBehind(known) && s.owns(by, n.spot) {
 		return nil
 	}
 	return known

@@ -65,6 +65,7 @@ func Start(dir string, f *files.Folder, opts Options) (*Mount, error) {
 		fs.drafter.sealer = drafts.NewSealer(opts.Key)
 		fs.dirTimes.sealer = fs.drafter.sealer
 		fs.seen.opened.report(fs.seen.opened.load(opts.Home, fs.drafter.sealer, fs.now()))
+		_ = f.Replica().View(fs.seen.opened.prune) // They can as well stay.
 		fs.root.load(opts.Home, fs.nodes[RootID])
 	}
 	var server Conn
@@ -170,7 +171,7 @@ func (m *Mount) run(ctx context.Context, server Conn) error {
 		}
 	}
 	if !removed {
-		err = errors.Join(err, fs.saver.saveAll(context.WithoutCancel(ctx)))
+		err = errors.Join(err, fs.saver.saveAll(context.WithoutCancel(ctx), fs.saver.saveToStop))
 	}
 	fs.keeper.draftAll()
 	fs.stop(server)
@@ -196,11 +197,18 @@ func (m *Mount) awaitEnd(ctx context.Context, server Conn) bool {
 
 // Flush makes a version of each file that has been written and not yet saved.
 func (m *Mount) Flush(ctx context.Context) error {
+	return m.flush(ctx, m.fs.saver.saveBetweenTransactions)
+}
+
+// FlushToStop is Flush, but gives no half-done rewrite its file's name.
+func (m *Mount) FlushToStop(ctx context.Context) error { return m.flush(ctx, m.fs.saver.saveToStop) }
+
+func (m *Mount) flush(ctx context.Context, save func(*openFile) error) error {
 	if m.fs.closing.Load() {
 		return nil
 	}
 	defer m.fs.settleUnits()
-	return errors.Join(m.fs.keeper.collectMapped(), m.fs.saver.saveAll(ctx))
+	return errors.Join(m.fs.keeper.collectMapped(), m.fs.saver.saveAll(ctx, save))
 }
 
 // Settle waits until the kernel has dropped what earlier changes made stale.

@@ -7,7 +7,6 @@ import (
 
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
-	"lockbox/internal/rules/stale"
 	"lockbox/internal/shell/files"
 )
 
@@ -127,6 +126,11 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		hasRead := slices.ContainsFunc(vacated.known, func(k sighting) bool { return k.isBy(by[0]) && k.exists() })
 		spare := hasRead && n.links == 1
+		if !spare {
+			if err := nm.seen.owe(n, &e, vacated); err != nil {
+				return err
+			}
+		}
 		sure := func() {
 			if !spare && !n.held() { // rm then wakes and sends its next name while this deletion is signed.
 				nm.answerEarly(in.Unique)
@@ -209,15 +213,23 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		if err := nm.seen.claim(by[0], spot{newParent, to}, n.asSave()); err != nil {
 			return err
 		}
-	case nm.seen.sparesInMoving(n, &e, target):
+	case nm.seen.sparesInMoving(by[0], n, &e, target):
 		opts.Base = nothing.base()
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
-	if _, isBackup := stale.OriginalOf(to); isBackup { // Under any other name it is meant to stay.
-		nm.seen.presumeRead(n)
+	at := spot{newParent, to}
+	if n.dir != nil {
+		if err := nm.seen.claimBelow(n, at.fullPath()); err != nil {
+			return err
+		}
+	}
+	// The next file at its name may take a backup's id, and leave it as this device's work. Any other is judged if it is deleted.
+	if folder.IsBackupOf(folder.Link{Parent: newParent.dir.id, Name: to}, folder.Link{Parent: parent.dir.id, Name: from}) {
+		nm.seen.presumeRead(by[0], n)
 	}
 	vacated, known := nm.seen.vacate(by[0], n, &e), nm.seen.knows(by[0], n)
+	sides := nm.seen.sidesOf(target)
 	source, view := n.slot(), ifStill(parent.dir.view, from, &e)
 	if !n.is(&e) { // It is held, and has been moved elsewhere.
 		source, _ = nm.elsewhere(n)
@@ -227,8 +239,8 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	if err != nil {
 		return err
 	}
+	vacated.aside = nm.seen.setAside(n, &e, at)
 	nm.seen.leave(n, vacated)
-	at := spot{newParent, to}
 	if nm.detach(n, spot{parent, from}); target != nil && target != n {
 		nm.disown(target, at)
 	}
@@ -248,7 +260,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	}
 	if n.kind == folder.File {
 		if vacated.unseen == nil { // Moving an unread version is no save, and tells nobody of it.
-			nm.seen.replaced(n, versionOf(opts.Base))
+			nm.seen.replaced(n, versionOf(opts.Base), sides...)
 		}
 		if n.writtenAt != 0 {
 			nm.seen.saw(n.writer, n)

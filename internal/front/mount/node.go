@@ -47,7 +47,7 @@ type node struct {
 	kind     folder.Kind
 	unlinked bool
 	marker   bool // see marker
-	foreign  bool // its bytes were written on another device
+	foreign  bool // another device wrote its bytes, or gave them their name
 	isFirst  bool // history has been found to have no other version
 	private  bool // it is ignored, or waits for its maker's rules
 	refused  bool // a write to it has failed, and the kernel may have cached those bytes
@@ -86,10 +86,8 @@ type directory struct {
 	shown bool
 	// entered says that a program may have it, or one below it, as its working directory.
 	entered bool
-	// listedAt is when a program last began to list it.
-	listedAt int64
-	local    *localname.Dir // nil until a Driver asks for local names
-	model    string         // the name of a large file that a new one may be a copy of
+	local   *localname.Dir // nil until a Driver asks for local names
+	model   string         // the name of a large file that a new one may be a copy of
 }
 
 // A version is as much of an Entry as says what a save replaces.

@@ -110,7 +110,7 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 		n.offerAsModel()
 		o.seen.noteVisit(h.by[0], n.spot)
 	} else {
-		o.seen.presumeRead(n)
+		o.seen.presumeRead(h.by[0], n)
 	}
 	if flags&accessMode != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
 		o.seen.opens(h, n, flags&accessMode == syscall.O_RDWR)

@@ -21,6 +21,8 @@ const (
 	openedName = "opened-2"
 	// A restart forgets what a program that has exited opened more than openedDays ago.
 	openedDays = 30
+	// A record whose day is lasting stays for as long as its version is in the folder or its history.
+	lasting = 1 << 31
 
 	sightingSize = 88
 	recordSize   = sealing + sightingSize
@@ -60,6 +62,8 @@ type sighting struct {
 	left bool
 	// behind says that another device has since changed the file.
 	behind bool
+	// again says that its process had read an earlier version too, and has not saved since.
+	again bool
 	// at orders it among the ids of nodes. Only memory has it.
 	at uint64
 }
@@ -113,6 +117,18 @@ func (o *opened) read(path string, each int, now int64) (int64, error) {
 	return int64(len(data)), nil
 }
 
+// prune forgets the lasting records whose versions have gone.
+func (o *opened) prune(t *folder.Tree) {
+	for name, known := range o.last {
+		gone := func(k sighting) bool {
+			return k.day == lasting && !t.Shown.Has(k.place) && !t.Past.Has(k.place) && k.by.exited()
+		}
+		if slices.ContainsFunc(known, gone) {
+			o.put(name, slices.DeleteFunc(known, gone))
+		}
+	}
+}
+
 func (o *opened) all(at slot) []sighting { return o.last[at.hash()] }
 
 func (o *opened) put(name nameHash, sightings []sighting) {
@@ -127,6 +143,9 @@ func (o *opened) put(name nameHash, sightings []sighting) {
 func (o *opened) add(name nameHash, s sighting) {
 	kept, orphans := []sighting{s}, 0
 	for _, old := range slices.Backward(o.last[name]) {
+		if old.day == lasting && old.same(s.version) {
+			kept[0].day = lasting
+		}
 		if old.isBy(s.by) || old.by.exited() {
 			if orphans == maxOrphans || slices.ContainsFunc(kept, func(k sighting) bool { return k.same(old.version) }) {
 				continue
@@ -146,7 +165,7 @@ func (o *opened) set(s sighting, keys ...slot) {
 		name, next := at.hash(), s
 		known := o.last[name]
 		if i := slices.IndexFunc(known, func(k sighting) bool { return k.by == s.by && k.same(s.version) }); i >= 0 {
-			if next.at = known[i].at; next == known[i] {
+			if next.at, next.day = known[i].at, max(next.day, known[i].day); next == known[i] {
 				continue
 			}
 		}
@@ -184,6 +203,9 @@ func (o *opened) record(name nameHash, s sighting) {
 	if s.behind {
 		b[len(b)-1] = 1
 	}
+	if s.again {
+		b[len(b)-2] = 1
+	}
 	b = append(binary.BigEndian.AppendUint32(b, s.place.Seq), s.sum[:]...)
 	if s.left {
 		s.size = ^s.size
@@ -200,7 +222,7 @@ func parseSighting(b []byte) (nameHash, sighting) {
 	if s.left = s.size < 0; s.left {
 		s.size = ^s.size
 	}
-	s.by, s.behind = life(binary.BigEndian.Uint32(b[64:])), b[31] == 1
+	s.by, s.again, s.behind = life(binary.BigEndian.Uint32(b[64:])), b[30] == 1, b[31] == 1
 	return nameHash(b), s
 }
 

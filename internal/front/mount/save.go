@@ -44,6 +44,8 @@ func (sv *saver) saveLocked(f *openFile) error {
 		return err
 	} else if err := sv.spoiled(f); err != nil {
 		return err
+	} else if f.changes.cutOff && sv.isHalfRewritten(f) { // Its program closes it only because a write has failed.
+		return errStopped
 	}
 	ref, key, err := f.seal()
 	sv.mu.Lock()
@@ -100,6 +102,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if h := f.writer; h != nil {
 		by = cmp.Or(h.writer, h.by)
 	}
+	sides := sv.seen.sidesOf(n)
 	base, err := sv.baseOf(f, by[0], ref)
 	if err != nil {
 		return err
@@ -121,9 +124,10 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 	if f.masks = f.masks || moved; !moved {
 		sv.attach(n, n.spot)
 	}
-	if sv.seen.replaced(n, base); base == nothing {
+	if sv.seen.replaced(n, base, sides...); base == nothing {
 		f.overwrite = &overwrite{}
 	}
+	sv.seen.noteCopy(by[0], n)
 	n.writer, n.writtenAt = 0, 0
 	if !blind || f.isAllNew() { // One that appended to bytes that it had missed has still not read them.
 		n.writer, n.writtenAt = by[0], f.changedAt
@@ -143,7 +147,8 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 		return version{}, err
 	}
 	f.owed = nil
-	if f.isAllNew() && !f.overwrite.pending() && sv.seen.spares(next, n) {
+	whole := f.isAllNew() || f.editor != nil && sv.seen.onlyCompares(writer) // That skips the blocks which match its copy.
+	if f.unfinished && n.stored.exists() || whole && !f.overwrite.pending() && sv.seen.spares(next, n) {
 		return nothing, nil
 	}
 	return sv.seen.baseOfPiece(f, next)
@@ -192,7 +197,7 @@ func (sv *saver) attrsToSave(f *openFile, at slot) folder.Attrs {
 }
 
 // saveAll saves the changed files, in the order of their last writes.
-func (sv *saver) saveAll(ctx context.Context) error {
+func (sv *saver) saveAll(ctx context.Context, save func(*openFile) error) error {
 	sv.mu.Lock()
 	open := sv.heldFiles()
 	sv.mu.Unlock()
@@ -201,11 +206,33 @@ func (sv *saver) saveAll(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := sv.saveBetweenTransactions(f); err != nil {
+		if err := save(f); err != nil {
 			failed = append(failed, fmt.Errorf("save a file that was written on the mount: %w", withoutName(err)))
 		}
 	}
 	return errors.Join(failed...)
+}
+
+// saveToStop is for a file whose program may get no further. A rewrite that is still open never replaces the whole
+// version. If a write has been refused, or may yet be, it stays a draft, which goes beside that as after a kill.
+func (sv *saver) saveToStop(f *openFile) error {
+	f.mu.Lock()
+	if f.unfinished = sv.isHalfRewritten(f); f.unfinished && (f.changes.cutOff || !sv.closing.Load()) {
+		defer f.mu.Unlock()
+		f.unfinished = false // Its program may still close it in time.
+		sv.judgeUnfinished(f)
+		return sv.drafter.writeDraft(f)
+	}
+	f.mu.Unlock()
+	return sv.saveBetweenTransactions(f)
+}
+
+// isHalfRewritten reports whether a program has thrown away what f held, and has yet to close it. It is called with f's lock.
+func (sv *saver) isHalfRewritten(f *openFile) bool {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return f.dirty && f.changes.rewrite && f.changes.refused == nil && (len(f.node.unclosed) > 0 || f.changes.cutOff || f.writer != nil && f.writer.written) &&
+		sv.drafter.sealer != nil && !f.node.withheld() && !f.savedByFolding()
 }
 
 // reclaim saves an overtaken file as it stands, so that the folder has it under

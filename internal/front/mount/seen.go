@@ -4,10 +4,10 @@ import (
 	"io"
 	"path"
 	"slices"
+	"sync"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/stale"
-	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
 )
 
@@ -23,6 +23,8 @@ type seen struct {
 	vacated map[nameHash]vacancy
 	pruneAt int
 	misses  misses
+	entered misses // see noteEntry
+	rereads map[life]reread
 }
 
 type slot struct {
@@ -34,7 +36,7 @@ type slot struct {
 var nothing = version{sum: [16]byte{1}}
 
 func newSeen(t *table) *seen {
-	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}}
+	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}, rereads: map[life]reread{}}
 }
 
 // keys returns what the sightings at a name are filed under. No name starts with a slash.
@@ -60,16 +62,25 @@ func (n *node) keys() (keys []slot) {
 
 // saw records that a process knows n's bytes. Another version may have taken
 // the name by now, which is just when the record matters.
-func (s *seen) saw(by life, n *node) {
-	if !n.unlinked && n.stored.exists() {
-		s.opened.set(sighting{version: n.stored, day: dayOf(s.now()), by: by, at: s.newID()}, n.keys()...)
+func (s *seen) saw(by life, n *node) { s.sawAgain(by, n, false) }
+
+// sawAgain is saw for a process that may still hold an earlier version.
+func (s *seen) sawAgain(by life, n *node, again bool) {
+	if n.unlinked || !n.stored.exists() {
+		return
 	}
+	k := sighting{version: n.stored, day: dayOf(s.now()), by: by, again: again, at: s.newID()}
+	if (n.foreign || again) && s.remembers(by) {
+		k.day, k.again = lasting, false
+	}
+	s.opened.set(k, n.keys()...)
 }
 
 // opens is told of an open for reading. If a save could hang on whether the process reads the
 // file, it gives h the means to tell. Otherwise the open counts, and the kernel may answer the reads.
 func (s *seen) opens(h *handle, n *node, writes bool) {
 	by := h.by[0]
+	s.noteEntry(by, n.spot)
 	switch known := s.sightingsFor(by, n); {
 	case s.hasMissed(by, known, n.stored):
 		h.reading = stale.NewReading(n.stored.size, !writes && anyBy(by, known)) // Nothing opens a file for writing to sniff it.
@@ -77,7 +88,10 @@ func (s *seen) opens(h *handle, n *node, writes bool) {
 		h.first = true
 	case n.foreign && len(known) > 0 && s.onlyCompares(by): // Its sighting would displace a real reader's.
 	default:
-		s.saw(by, n)
+		if s.rereads[by].now == n.stored { // One of the two readings may be for its buffer.
+			delete(s.rereads, by)
+		}
+		s.sawAgain(by, n, slices.ContainsFunc(known, func(k sighting) bool { return k.isBy(by) && k.again }))
 	}
 }
 
@@ -96,8 +110,11 @@ func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
 		if h.reading.IsAgain() && slices.ContainsFunc(pathsOpenIn(by.id()), stale.IsBackup) { // The bytes go there, and into no buffer.
 			return
 		}
+		if h.reading.IsAgain() {
+			s.noteReread(by, h.file.node)
+		}
+		s.sawAgain(by, h.file.node, h.reading.IsAgain())
 		h.reading = nil
-		s.saw(by, h.file.node)
 	}
 }
 
@@ -192,11 +209,11 @@ func (v version) content() stale.Content { return stale.Content{Sum: v.sum, Size
 
 // asKnownTo describes sightings as a process had them at some moment.
 func (s *seen) asKnownTo(by life, at uint64, known []sighting, current version) []stale.Sighting {
-	remembers := by != 0 && unit.ToolOf(s.programs.process(by.id()).name).Tracker != "" // Any read may have been its.
+	remembers := s.remembers(by) // Any read may have been its.
 	all := make([]stale.Sighting, len(known))
 	for i, k := range known {
 		own := k.isBy(by) || remembers && k.same(current)
-		all[i] = stale.Sighting{Content: k.content(), Own: own && k.at < at, Behind: k.behind}
+		all[i] = stale.Sighting{Content: k.content(), Own: own && k.at < at, Behind: k.behind, Again: k.again && !remembers}
 	}
 	return all
 }
@@ -212,11 +229,8 @@ func (s *seen) hasMissed(by life, known []sighting, current version) bool {
 
 // spares reports whether n's version must stay, as a conflict copy, when next takes its name.
 func (s *seen) spares(next *save, n *node) bool {
-	s.presumeRead(n)
+	s.presumeRead(next.writer, n)
 	known := s.sightingsFor(next.writer, n)
-	if len(known) == 0 && next.writer != 0 && s.isUnheardOf(n, nil) {
-		known = []sighting{{behind: true}}
-	}
 	return anyBehind(known) && !s.replaces(next, n.spot, n.stored, known)
 }
 
@@ -225,18 +239,42 @@ func (s *seen) replaces(next *save, at spot, current version, known []sighting) 
 	for _, k := range known {
 		versions = append(versions, k.version)
 	}
+	sightings := s.asKnownTo(next.writer, next.at, known, current)
+	var earlier []stale.Content
+	if !next.same(current) && stale.Bases(sightings, current.content()) != nil {
+		for _, v := range s.versionsAt(at) {
+			versions, earlier = append(versions, v), append(earlier, v.content())
+		}
+	}
 	read := func(c stale.Content) ([]byte, bool) {
-		if c.Size == 0 {
-			return nil, true
-		} else if c == next.content() && next.unsaved != nil {
+		if c == next.content() && next.unsaved != nil {
 			return readAll(next.unsaved, c.Size)
 		}
-		v := versions[slices.IndexFunc(versions, func(v version) bool { return v.content() == c })]
-		return s.bytesOf(v, at)
+		return s.source(at, versions...)(c)
 	}
-	sightings := s.asKnownTo(next.writer, next.at, known, current)
-	return stale.Replaces(sightings, current.content(), next.content(), read) ||
+	return stale.Replaces(sightings, current.content(), next.content(), read, earlier...) ||
 		stale.IsLaterBackup(s.versionsOfOriginal(at), current.content(), next.content())
+}
+
+// source reads some versions that a name has had.
+func (s *seen) source(at spot, versions ...version) stale.Source {
+	return func(c stale.Content) ([]byte, bool) {
+		if c.Size == 0 {
+			return nil, c != nothing.content()
+		}
+		return s.bytesOf(versions[slices.IndexFunc(versions, func(v version) bool { return v.content() == c })], at)
+	}
+}
+
+// versionsAt returns those in a name's history, newest first.
+func (s *seen) versionsAt(at spot) (versions []version) {
+	history, _ := at.parent.dir.view.History().Of(s.ctx, at.name) // It may have none.
+	for i := range history {
+		if e := &history[i].Entry; e.Kind == folder.File {
+			versions = append(versions, versionOf(e))
+		}
+	}
+	return versions
 }
 
 // versionsOfOriginal returns those of the file that a name is for backups of, newest first.
@@ -245,23 +283,25 @@ func (s *seen) versionsOfOriginal(backup spot) (versions []stale.Content) {
 	if !ok {
 		return nil
 	}
-	history, _ := backup.parent.dir.view.History().Of(s.ctx, name) // With none, a copy is kept.
-	for i := range history {
-		if e := &history[i].Entry; e.Kind == folder.File {
-			versions = append(versions, versionOf(e).content())
-		}
+	for _, v := range s.versionsAt(spot{backup.parent, name}) {
+		versions = append(versions, v.content())
 	}
 	return versions
 }
 
-// bytesOf returns those of a version that a name has had, if they are on this disk.
-func (s *seen) bytesOf(v version, at spot) ([]byte, bool) {
-	var e files.Entry
-	_ = s.folder.Replica().View(func(t *folder.Tree) { // The open reports any failure.
+// entryOf describes a version as it was written. It is zero if that has gone.
+func (s *seen) entryOf(v version) (e folder.Entry) {
+	_ = s.folder.Replica().View(func(t *folder.Tree) { // The caller's next step meets any failure.
 		if found := t.Get(v.place); found != nil {
-			e = files.Entry{Meta: found.Meta, Dot: found.Dot, Version: found}
+			e = folder.Entry{Meta: found.Meta, Dot: found.Dot, Version: found}
 		}
 	})
+	return e
+}
+
+// bytesOf returns those of a version that a name has had, if they are on this disk.
+func (s *seen) bytesOf(v version, at spot) ([]byte, bool) {
+	e := s.entryOf(v)
 	var file *files.File
 	var err error
 	if v.sameBytes(&e) {
@@ -287,7 +327,8 @@ func readAll(r io.ReaderAt, size int64) ([]byte, bool) {
 
 // replaced records that a program here has saved n over old, or at an empty name. Those that knew
 // what was there may save over n, as they could on a local disk. If that stays as a copy, anyone may.
-func (s *seen) replaced(n *node, old version) {
+// But they have missed any work of another device that n brings in, as from sides, the conflict copies that the name had.
+func (s *seen) replaced(n *node, old version, sides ...folder.Entry) {
 	keys := n.keys()
 	if n.linked != nil {
 		for _, l := range n.linked.Names {
@@ -304,10 +345,15 @@ func (s *seen) replaced(n *node, old version) {
 		// A name that has long been empty begins anew, for all but the editors that are still running.
 		return k.left || key.name != "" && !s.justVacated(n.slot(), s.now()) && k.by.exited()
 	}
+	bringsIn := sync.OnceValue(func() bool { return n.foreign || s.takesIn(n, old, sides) })
 	for _, key := range keys {
 		known := slices.Clone(s.opened.all(key))
 		for i := range known {
-			if k := &known[i]; follows(key, k) {
+			switch k := &known[i]; {
+			case !follows(key, k):
+			case !k.same(n.stored) && !k.isBy(n.lastWriter) && bringsIn():
+				k.behind = true
+			default:
 				k.version, k.left, k.behind = n.stored, false, false
 			}
 		}
@@ -315,10 +361,33 @@ func (s *seen) replaced(n *node, old version) {
 	}
 }
 
-// sparesInMoving is spares for a rename of n, which is e, over target.
-func (s *seen) sparesInMoving(n *node, e *folder.Entry, target *node) bool {
+// sidesOf returns the conflict copies of n, which may be nil.
+func (s *seen) sidesOf(n *node) (sides []folder.Entry) {
+	if n != nil && n.stored.exists() && (n.file == nil || !n.file.savedByFolding()) { // SQLite tells its own readers.
+		_ = s.folder.Replica().View(func(t *folder.Tree) { sides = t.At(n.parent.dir.id).CopiesOf(n.name) }) // A removed device saves nothing.
+	}
+	return sides
+}
+
+// takesIn reports whether n, which has been saved over old, may have work from one of some sides.
+func (s *seen) takesIn(n *node, old version, sides []folder.Entry) bool {
+	return old.exists() && slices.ContainsFunc(sides, func(e folder.Entry) bool {
+		side := versionOf(&e)
+		return stale.MayTakeIn(side.content(), old.content(), n.stored.content(), s.source(n.spot, side, old, n.stored))
+	})
+}
+
+// isOthersLink reports whether n is a symbolic link from another device, which a process cannot be known to have read.
+func (s *seen) isOthersLink(by life, n *node) bool {
+	return n.kind == folder.Symlink && n.foreign && !s.remembers(by) && !folder.LooksLikeCopy(n.name)
+}
+
+// sparesInMoving is spares for a process's rename of n, which is e, over target.
+func (s *seen) sparesInMoving(by life, n *node, e *folder.Entry, target *node) bool {
 	if target == nil {
 		return false
+	} else if s.isOthersLink(by, target) {
+		return e.ConflictOf == "" && e.Target() != target.extra.Target
 	}
 	if e.ConflictOf == "" || e.Parent != target.parent.dir.id || path.Base(e.ConflictOf) != target.name {
 		return s.spares(n.asSave(), target)

@@ -146,7 +146,7 @@ func TestAFileWhoseReadsAreFollowedCanBeMappedAndRun(t *testing.T) {
 	a, b := pair(t, "python3")
 	a.sh(`cp /bin/false f`)
 	sync(a, b)
-	b.sh(`ls; cp /bin/true f`)
+	b.overwrite("f", b.sh(`cat /bin/true`))
 	sync(b, a)
 	a.sh(`./f; python3 -c '
 import mmap

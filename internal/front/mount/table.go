@@ -82,7 +82,7 @@ func (t *table) newNode(e *folder.Entry) *node {
 		t.dirs[e.Dir] = n
 		n.mtime = cmp.Or(t.touched[e.Dir], n.mtime)
 	case n.stored.exists():
-		n.foreign = !t.folder.WroteHere(e)
+		n.foreign = t.isForeign(e)
 	}
 	return n
 }
@@ -270,7 +270,7 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 			n = t.ids.find(e)
 		}
 		if n != nil && !n.attached() { // The kernel may still find it by the name that it has left.
-			n.shedAt = time.Now()
+			n.shedAt, n.foreign = time.Now(), n.foreign || t.isForeign(e)
 		}
 	} else if n != nil && n.attached() {
 		t.supersede(n, n.spot)

@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/rules/stale"
 )
 
-// saveTime bounds the gap between one program's taking the old file away and
-// another's making the new one.
+// saveTime is the usual gap between one program's taking the old file away and another's
+// making the new one. After that, only the record of debts has what is owed.
 const saveTime = int64(time.Minute)
 
 // A vacancy is a name that a file has left. Many programs save in two halves: they move the
@@ -23,6 +23,8 @@ type vacancy struct {
 	// unseen is set if the process that took the file away had not read it. known has its sightings.
 	unseen *folder.Entry
 	known  []sighting
+	// aside is the key of its record, if it was moved: see setAside.
+	aside slot
 }
 
 // owes reports whether a process that takes the name now would be saving over an unseen version.
@@ -46,13 +48,11 @@ func (s *seen) vacateForGood(by life, n *node, e *folder.Entry) vacancy {
 	if v.unseen != nil || e.Version == nil {
 		return v
 	}
-	earlier, ok := s.presumed(n)
-	if !ok && s.isUnheardOf(n, e) && len(s.recordedOf(n)) == 0 { // install, tar and mv from another disk delete first.
-		earlier, ok = version{}, true
-	}
-	if ok {
+	if s.isOthersLink(by, n) {
+		v.unseen = new(*e)
+	} else if earlier, ok := s.presumed(by, n); ok {
 		known := append([]sighting{{version: earlier, behind: true}}, s.recordedOf(n)...)
-		if !anyBehind(known[1:]) && s.hasMissed(by, known, n.stored) {
+		if !anyEarlier(known[1:], n.stored) && s.hasMissed(by, known, n.stored) {
 			v.unseen, v.known = new(*e), known
 			s.reprieve(e)
 		}
@@ -67,7 +67,7 @@ func (s *seen) reprieve(e *folder.Entry) {
 
 // leave records that n has been taken from its name.
 func (s *seen) leave(n *node, v vacancy) {
-	if n.kind != folder.File {
+	if n.kind != folder.File && v.unseen == nil {
 		return
 	}
 	if len(s.vacated) >= s.pruneAt {
@@ -105,10 +105,16 @@ func (s *seen) justVacated(at slot, now int64) bool {
 
 // owed returns the vacancy at a name that a process is about to take, if an unseen version has left it.
 func (s *seen) owed(by life, at spot) *vacancy {
-	if v := s.vacated[at.slot().hash()]; v.owes(by, s.now()) {
-		return new(v)
+	var v *vacancy
+	if recent := s.vacated[at.slot().hash()]; recent.owes(by, s.now()) {
+		v = &recent
+	} else {
+		v = s.debtAt(at.keys())
 	}
-	return nil
+	if v != nil && !v.by.is(by) && at.owned() { // One file of a unit that has been deleted is of no use in another.
+		return nil
+	}
+	return v
 }
 
 // claim runs before anything takes an empty name: next, or if that is nil, something that is no file.
@@ -119,15 +125,25 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 	if v == nil {
 		return nil
 	}
-	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
-	if next == nil || !s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
-		if err := s.putBehind(at, v.unseen); err != nil {
-			return err
-		}
-		s.opened.replace(backup, nil)
-		s.excuse(at)
+	if err := s.keepUnless(next, v, at); err != nil {
+		return err
 	}
 	s.vacated[at.slot().hash()] = vacancy{at: v.at}
+	s.setDebt(at.keys(), nil)
+	s.opened.replace(v.aside, nil)
+	return nil
+}
+
+// keepUnless is rescue, but leaves the debt on record.
+func (s *seen) keepUnless(next *save, v *vacancy, at spot) error {
+	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
+	if next != nil && v.unseen.Kind == folder.File && s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
+		return nil
+	} else if err := s.putBehind(at, v.unseen); err != nil {
+		return err
+	}
+	s.opened.replace(backup, nil)
+	s.excuse(at)
 	return nil
 }
 

@@ -8,7 +8,7 @@ func TestAMoveThatAUnitHasKeptCountsAsNoFile(t *testing.T) {
 	change := func(fn func(*Plan) error) {
 		a.do(func(p *Plan) (err error) {
 			if err = fn(p); err == nil {
-				p.Drafts, err = a.Stamp(p.Drafts, Author{Device: a.id, Rand: a.rand, Program: true})
+				p.Drafts, err = a.Stamp(p.Drafts, Author{Device: a.id, Rand: a.rand})
 			}
 			return err
 		})

@@ -2,7 +2,7 @@ package folder
 
 import "syscall"
 
-// PutBehind saves the file that e describes as a conflict copy of path, which never takes
+// PutBehind saves the file or link that e describes as a conflict copy of path, which never takes
 // the name. It is for a version that a program has taken away without having seen it.
 // It leaves no Subject, since the content need not be here.
 func (p *Plan) PutBehind(path string, e *Entry) error {
@@ -13,11 +13,11 @@ func (p *Plan) PutBehind(path string, e *Entry) error {
 		return syscall.EISDIR
 	}
 	at := n.link()
-	m := Meta{Kind: File, Parent: at.Parent, Name: at.Name, Rank: asideRank, Content: e.Content, Mode: e.Mode, MTime: e.MTime}
+	m := Meta{Kind: e.Kind, Parent: at.Parent, Name: at.Name, Rank: asideRank, Content: e.Content, Mode: e.Mode, MTime: e.MTime}
 	if m.File, err = p.newID(); err != nil {
 		return err
 	}
-	m.editExtra(func(x *Extra) { x.Xattrs = e.Xattrs() })
+	m.editExtra(func(x *Extra) { x.Xattrs, x.Target = e.Xattrs(), e.Target() })
 	m.SetOrigin(e.Version.inPlace())
 	p.draft(&m, nil)
 	return m.Validate()

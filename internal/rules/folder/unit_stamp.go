@@ -15,8 +15,8 @@ import (
 type Author struct {
 	Device circle.DeviceID
 	Rand   io.Reader
-	// Bulk says that the drafts may reach other devices in any order. Program says that they come from a mount.
-	Bulk, Program bool
+	// Bulk says that the drafts may reach other devices in any order.
+	Bulk bool
 }
 
 // A stamping is the work of one call of Stamp.
@@ -146,7 +146,7 @@ func (s *stamping) addVersion(d Draft) {
 		return
 	}
 	look := s.isLook(&d, use)
-	if d.Kind.hasBody() && d.Role != Touch && (use.Look || use.Owned && s.Program) {
+	if d.Kind.hasBody() && d.Role != Touch && use.Look {
 		s.replaceRivals(&d)
 	}
 	s.add(d, u, !look)

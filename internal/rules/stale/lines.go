@@ -46,6 +46,19 @@ func (l lines) contains(from, to lines) bool {
 	return ok1 && ok2 && ok3 && change > 0 && change+rest == whole
 }
 
+// mayBeWithin reports whether so many edits may turn l into other.
+func (l lines) mayBeWithin(edits int, other lines) bool {
+	common := 0
+	for line, count := range l.counts {
+		common += int(min(count, other.counts[line]))
+	}
+	if len(l.order)+len(other.order)-2*common > edits {
+		return false
+	}
+	fewest, ok := distance(l, other)
+	return !ok || fewest <= edits
+}
+
 // maxSteps bounds the work of one comparison, to some tens of milliseconds.
 const maxSteps = 1 << 24
 

@@ -21,6 +21,8 @@ type Sighting struct {
 	Own bool
 	// Behind says that another device has changed the file since.
 	Behind bool
+	// Again says that the process had read an earlier version too, and has not saved since.
+	Again bool
 }
 
 // Bases returns the earlier versions that a save over current may have been made from.
@@ -43,26 +45,84 @@ func Bases(sightings []Sighting, current Content) (bases []Content) {
 // MaxCompared is the size of the largest version whose bytes are compared.
 const MaxCompared = 8 << 20
 
-// Replaces reports whether save may take the place of current. read gives a version's
-// bytes, if they are at hand. It is called only if the sightings do not decide.
-func Replaces(sightings []Sighting, current, save Content, read func(Content) ([]byte, bool)) bool {
-	bases := Bases(sightings, current)
-	if len(bases) == 0 || save == current {
-		return true
+// maxSearched bounds the bytes of the earlier versions that one save is compared with. Each counts as perVersion more.
+const maxSearched, perVersion = 8 * MaxCompared, 32 << 10
+
+// A Source gives a version's bytes, if they are at hand.
+type Source func(Content) ([]byte, bool)
+
+func (read Source) texts(versions ...Content) (texts []lines, ok bool) {
+	if slices.ContainsFunc(versions, func(c Content) bool { return c.Size > MaxCompared }) {
+		return nil, false
 	}
-	if save.Size == 0 { // It lacks every removed line, but may be only the first step of a save.
-		return false
-	}
-	var texts []lines
-	for _, c := range append([]Content{current, save}, bases...) {
-		if c.Size > MaxCompared {
-			return false
-		}
+	for _, c := range versions {
 		data, ok := read(c)
 		if !ok {
-			return false
+			return nil, false
 		}
 		texts = append(texts, linesOf(data))
 	}
-	return !slices.ContainsFunc(texts[2:], func(base lines) bool { return !texts[1].contains(base, texts[0]) })
+	return texts, true
+}
+
+// Replaces reports whether save may take the place of current. read is called only if the sightings do
+// not decide. earlier has the file's history, which matters only if there are Bases.
+func Replaces(sightings []Sighting, current, save Content, read Source, earlier ...Content) bool {
+	bases := Bases(sightings, current)
+	switch {
+	case save == current:
+		return true
+	case len(bases) == 0:
+		return !ignoresReading(sightings, current, save, read)
+	case save.Size == 0: // It lacks every removed line, but may be only the first step of a save.
+		return false
+	}
+	texts, ok := read.texts(append([]Content{current, save}, bases...)...)
+	if !ok || slices.ContainsFunc(texts[2:], func(base lines) bool { return !texts[1].contains(base, texts[0]) }) {
+		return false
+	}
+	// A copy from before a line was added seems to contain its removal.
+	edits, _ := distance(texts[0], texts[1]) // contains has found it.
+	searched := int64(0)
+	return !slices.ContainsFunc(earlier, func(c Content) bool {
+		if c == current || slices.Contains(bases, c) {
+			return false
+		} else if searched += c.Size + perVersion; searched > maxSearched {
+			return true
+		}
+		old, ok := read.texts(c)
+		return !ok || old[0].mayBeWithin(edits, texts[1])
+	})
+}
+
+// ignoresReading reports whether a process that has read current saves what is nearer to a version from before.
+// Those bytes then went into a backup or a comparison, and not into its buffer.
+func ignoresReading(sightings []Sighting, current, save Content, read Source) bool {
+	if !slices.ContainsFunc(sightings, func(s Sighting) bool { return s.Own && s.Again }) {
+		return false
+	}
+	texts, ok := read.texts(current, save)
+	if !ok {
+		return false
+	}
+	edits, ok := distance(texts[0], texts[1])
+	return !ok || slices.ContainsFunc(sightings, func(s Sighting) bool {
+		if !s.Behind || s.Content == current {
+			return false
+		}
+		old, ok := read.texts(s.Content)
+		return ok && old[0].mayBeWithin(edits-1, texts[1])
+	})
+}
+
+// MayTakeIn reports whether a save over old may bring in work from another side of a conflict.
+func MayTakeIn(side, old, save Content, read Source) bool {
+	texts, ok := read.texts(side, old, save)
+	if !ok {
+		return true
+	}
+	return slices.ContainsFunc(texts[0].order, func(line uint64) bool {
+		theirs, was, now := texts[0].counts[line], texts[1].counts[line], texts[2].counts[line]
+		return theirs > was && now > was
+	}) || texts[2].contains(texts[1], texts[0])
 }

@@ -83,11 +83,13 @@ func (f *Folder) LeaseOn(isIgnored bool) *replica.Lease {
 
 // PutBehind brings back a synced version that has left the folder, as a conflict copy of path.
 func (f *Folder) PutBehind(ctx context.Context, path string, e *Entry) (Result, error) {
-	old, err := f.OpenEntry(ctx, e)
-	if err != nil {
-		return Result{}, err
+	if e.Kind == folder.File {
+		old, err := f.OpenEntry(ctx, e)
+		if err != nil {
+			return Result{}, err
+		}
+		defer old.Close()
 	}
-	defer old.Close()
 	res, err := f.shared.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.PutBehind(path, e) })
 	return res, pathError("keep a copy of", path, err)
 }

@@ -1,0 +1,193 @@
+package mount
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// A debt is another device's version that was deleted here unread. Whatever takes its name may be the second half of
+// a stale save, however much later, and even if it comes inside a directory. So debts are kept among the sightings,
+// under keys that no name can have.
+
+func debtKey(key slot) slot { return slot{key.dir, key.name + "\x00owed"} }
+
+// debtsKey has a record if there may be debts below a directory.
+func debtsKey(dir string) slot { return slot{name: dir + "\x00below"} }
+
+// asideKey has the version that a file or directory had before it was moved to a path.
+func asideKey(to string) slot { return slot{name: to + "\x00aside"} }
+
+func (at spot) fullPath() string { return path.Join(at.parent.path(), at.name) }
+
+// pathKey is that one of a name's keys which outlasts its directory.
+func pathKey(p string) slot {
+	if strings.Contains(p, "/") {
+		p = "/" + p
+	}
+	return slot{name: p}
+}
+
+// setDebt records what is owed under a name's keys, which may be nothing.
+func (s *seen) setDebt(keys []slot, unseen *folder.Entry) {
+	var debts []slot
+	for _, key := range keys {
+		debts = append(debts, debtKey(key))
+		s.opened.replace(debtKey(key), nil)
+	}
+	if unseen == nil {
+		return
+	}
+	s.opened.set(sighting{version: versionOf(unseen), day: lasting}, debts...)
+	var above []slot
+	for dir := path.Dir(strings.TrimLeft(keys[len(keys)-1].name, "/")); dir != "."; dir = path.Dir(dir) {
+		above = append(above, debtsKey(dir))
+	}
+	const tenYears = 3653 // It stands for many versions, and so cannot go with one.
+	some := version{place: causal.Dot{Seq: 1}}
+	s.opened.set(sighting{version: some, day: dayOf(s.now()) + tenYears}, above...)
+}
+
+// debtAt returns the debt under a name's keys, or nil. A save that has not read it must have all its lines.
+func (s *seen) debtAt(keys []slot) *vacancy {
+	for _, key := range keys {
+		for _, debt := range s.opened.all(debtKey(key)) {
+			if e := s.entryOf(debt.version); e.Kind == folder.File || e.Kind == folder.Symlink {
+				return &vacancy{unseen: &e, known: s.knownOf(&e, key)}
+			}
+		}
+	}
+	return nil
+}
+
+// knownOf returns the sightings that bear on a version which has left a key.
+func (s *seen) knownOf(e *folder.Entry, key slot) []sighting {
+	known := append([]sighting{{}}, s.opened.all(key)...)
+	for i := range known {
+		known[i].behind = !known[i].sameBytes(e)
+	}
+	return known
+}
+
+// claimBelow is claim for all that is in a directory which is about to be moved to a path.
+func (s *seen) claimBelow(dir *node, to string) error {
+	if s.opened.all(debtsKey(to)) == nil {
+		return nil
+	} else if there, _ := s.folder.List(s.ctx, to); len(there) > 0 { // The move will fail.
+		return nil
+	}
+	entries, err := dir.dir.view.List(s.ctx, "")
+	for i := 0; i < len(entries) && err == nil; i++ {
+		name := entries[i].Name
+		err = s.withChild(dir, name, func(n *node) error { return s.claimAs(n, path.Join(to, name)) })
+	}
+	return err
+}
+
+func (s *seen) claimAs(n *node, to string) error {
+	keys := []slot{pathKey(to)}
+	if v := s.debtAt(keys); v != nil {
+		if err := s.keepUnless(n.asSave(), v, n.spot); err != nil {
+			return err
+		}
+		s.setDebt(keys, nil)
+	}
+	if n.dir != nil {
+		return s.claimBelow(n, to)
+	}
+	return nil
+}
+
+// withChild calls use with the node at a name, if there is one, whether or not the kernel knows it.
+func (t *table) withChild(dir *node, name string, use func(*node) error) error {
+	dir.lookups++
+	defer t.forget(dir, 1)
+	n, err := t.child(dir, name)
+	if errors.Is(err, syscall.ENOENT) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	n.lookups++
+	defer t.forget(n, 1)
+	return use(n)
+}
+
+// A save may also move the old file or directory aside, under any name, and delete it last. Nothing is lost until then.
+
+// setAside records that n, which is e, is being moved. It returns the record's key.
+func (s *seen) setAside(n *node, e *folder.Entry, to spot) slot {
+	from := n.fullPath()
+	key, first := asideKey(to.fullPath()), s.opened.all(asideKey(from))
+	if len(first) == 0 || !first[0].same(n.asMoved()) {
+		if first = nil; (n.foreign || n.dir != nil) && e.Version != nil && !e.Ignored && e.ConflictOf == "" {
+			was := n.asMoved()
+			was.place = e.Dot
+			first = []sighting{{version: was, day: lasting}}
+			s.reprieve(e)
+		}
+	}
+	s.opened.replace(asideKey(from), nil)
+	s.opened.replace(key, first)
+	return key
+}
+
+// asMoved tells n from whatever has its path later.
+func (n *node) asMoved() version {
+	if n.dir != nil {
+		return version{sum: n.dir.id}
+	}
+	return n.stored
+}
+
+// formerPath returns the path that n, which is e, had before it or a directory above it was moved.
+func (s *seen) formerPath(n *node, e *folder.Entry) (former string, ok bool) {
+	was, below := e.Version, ""
+	if crossed := n.foreign && was.Role == folder.Edit && (was.Name != e.Name || was.Parent != e.Parent); !crossed {
+		if was, below = s.movedAbove(n); was == nil {
+			return "", false
+		}
+	}
+	_ = s.folder.Replica().View(func(t *folder.Tree) { former, _, ok = t.DirPath(was.Parent) }) // The deletion meets any failure.
+	return path.Join(former, was.Name, below), ok && was.Name != ""
+}
+
+// movedAbove returns the earlier version of the nearest of n's lineage that has been moved here, and the path from that to n.
+func (s *seen) movedAbove(n *node) (was *folder.Version, below string) {
+	for n := range n.lineage {
+		if moved := s.opened.all(asideKey(n.fullPath())); len(moved) > 0 && moved[0].same(n.asMoved()) {
+			return s.entryOf(moved[0].version).Version, below
+		}
+		below = path.Join(n.name, below)
+	}
+	return nil, ""
+}
+
+// owe is called before a process deletes n, which is e, and leaves v.
+func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
+	if v.unseen == nil || e.Ignored || e.ConflictOf != "" || n.owned() {
+		s.setDebt(n.spot.keys(), nil)
+		return nil
+	}
+	s.setDebt(n.spot.keys(), e)
+	former, ok := s.formerPath(n, e)
+	if !ok || former == n.fullPath() {
+		return nil
+	}
+	key := pathKey(former)
+	var dir *node
+	if there, err := s.folder.Stat(s.ctx, former); err == nil {
+		dir = s.dirNode(there.Parent)
+	}
+	if dir == nil {
+		s.setDebt([]slot{key}, e)
+		return nil
+	}
+	v.known = slices.Concat(v.known, s.knownOf(e, key)[1:])
+	return s.withChild(dir, path.Base(former), func(next *node) error { return s.keepUnless(next.asSave(), &v, next.spot) })
+}
