@@ -34,7 +34,7 @@ func (m *Meta) settings() settings {
 	last := s.floor
 	for n := r.UpTo(maxSettings); n > 0 && r.OK(); n-- {
 		name, count := string(r.BytesUpTo(MaxName)), uint32(r.UpTo(math.MaxUint32))
-		s.since[name], last = count, max(last, count)
+		s.since[name], last = max(s.since[name], count), max(last, count)
 	}
 	if !r.OK() || last != m.Touches {
 		return settings{m.Touches, map[string]uint32{}}
