@@ -134,7 +134,7 @@ func TestDraftFindsItsBase(t *testing.T) {
 		want[dir] = a.update(dir+"/f", old[dir])
 	}
 	a.awaitDrafts(len(old))
-	b.sh(load + `load edited/f displaced/f; mv renamed/f renamed/g; printf B > edited/f; rm -r walled; ln -s elsewhere walled; printf B > displaced/g; mv displaced/g displaced/f`)
+	b.sh(load + `load edited/f; mv renamed/f renamed/g; printf B > edited/f; rm -r walled; ln -s elsewhere walled; printf B > displaced/g; mv displaced/g displaced/f`)
 	b.Run("sync", "--wait", "all")
 	a.kill()
 	a.up()
@@ -210,6 +210,6 @@ func TestDraftFollowsARenameOverAnotherFile(t *testing.T) {
 	a.up()
 	a.world.Settle(a.Node, b.Node)
 	sync(a, b)
-	b.expectFiles(".", want)
+	b.expectFiles(".", want, "older") // mv has not read that.
 	b.expect("final", want)
 }
