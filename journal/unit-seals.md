@@ -20,10 +20,12 @@ A larger one is walked by a chore, in steps, and its states have no sum meanwhil
 
 A look rewrites git's index with no new state, so that counts by its name alone. Touches do not count.
 
-The sum decides only whether a side is rebuilt without its author. If it is wrong, the side waits and is listed, or after an eviction becomes a copy that replaces nothing.
+The sum decides whether a side is rebuilt without its author, and whether a state may end another. If it is wrong, the side waits and is listed, or becomes a copy that replaces nothing.
 It does not yet gate what shows, and `verify` does not check it. A sum that had drifted would there stop a sound unit.
 
-The prototype also used it to keep a damaged state from ending a sound one. A version of that state which has been given up is more direct, and is there for the states of 0.3.0 too.
+A state also ends no other if one of its versions has been given up, which covers the states of 0.3.0. That alone was thought to be enough.
+But in 2 of 300 schedules of a founding, a bystander's replay showed a side with the files that it had deleted, and that larger copy ended the true one. The sum catches both.
+It raised no alarm in 48 schedules of `TestUnits`, and nine in 300 of markers and moves, which all passed. Those were not traced.
 
 ## When a marker goes
 
@@ -56,4 +58,5 @@ In at least two, devices differed: one had moved a unit into a directory that an
 - A side that has made and deleted a file, as vim does to view one, still counts as work.
 - A side whose content is lost while it is being copied is listed with an unreadable file.
 - A unit that is moved out of a directory, while another device makes that a unit and edits the inner one, gets both sides' changes. The other device's side is also kept whole.
+- With history off and a checkpoint, a plain side that only deleted files can get no copy beside a unit that was made apart: 1 of 500 schedules.
 - A look can leave an old index in a repository that was deleted and made again with none.

@@ -60,11 +60,11 @@ func (u *unitDir) needsBasis() bool {
 	return !u.active() || u.apart() || !u.stamped() && unit.Named(u.top.name) == unit.None
 }
 
-// basisNotes returns the drafts that list what u has now, as parts of the change with a stamp.
-func (t *Tree) basisNotes(u *unitDir, stamp unit.Stamp) (drafts []Draft) {
+// basisNotes returns the drafts that list the versions that u has now, as parts of the change with a stamp.
+func (t *Tree) basisNotes(u *unitDir, versions []*Version, stamp unit.Stamp) (drafts []Draft) {
 	var basis causal.Set
 	var earlier heads
-	for _, v := range (View{t: t}).versionsIn(u.top.self[:]) {
+	for _, v := range versions {
 		if v.isBasis() && v.Parent == u.top.id {
 			earlier = append(earlier, v)
 		} else {

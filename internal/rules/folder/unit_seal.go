@@ -56,7 +56,7 @@ func (s *stamping) sealAfter(c *unitChange) unit.Seal {
 		return unit.Seal{}
 	case s.born[c.top.id]:
 		seal.Known, seal.Sum = true, unit.Sum{}
-	case c.needsBasis() || len(t.handy(c.top)) > 1:
+	case len(t.handy(c.top)) > 1:
 		return unit.Seal{Lasts: true}
 	case !seal.Known || c.ended:
 		if s.summed += c.top.entries(); s.summed > maxSummedAtOnce {
@@ -77,6 +77,24 @@ func (s *stamping) sealAfter(c *unitChange) unit.Seal {
 	seal.Sum.Toggle(going.sum)
 	seal.Sum.Toggle(coming.sum)
 	return seal
+}
+
+// firstSeal is sealAfter for a founding. What that moves may bring along versions that are not in the basis.
+func (s *stamping) firstSeal(c *unitChange, basis []*Version) unit.Seal {
+	if s.deletesTop(c) {
+		return unit.Seal{}
+	}
+	after, known := newSumming(c.top.id), len(s.t.handy(c.top)) <= 1
+	for _, v := range basis {
+		if !s.replaced.Has(v.Dot) {
+			after.add(&v.Meta)
+		}
+	}
+	for _, i := range c.drafts {
+		after.add(&s.drafts[i].Meta)
+		known = known && s.drafts[i].Moves == 0
+	}
+	return unit.Seal{Lasts: true, Known: known, Sum: after.sum}
 }
 
 func (s *stamping) deletesTop(c *unitChange) bool {

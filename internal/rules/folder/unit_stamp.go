@@ -325,9 +325,11 @@ func (s *stamping) finish(c *unitChange) error {
 			stamp.Family, stamp.Copies = c.nextFamily(), 0
 		}
 		if s.restateLooks(c); !s.born[c.top.id] && c.needsBasis() {
-			s.bases = append(s.bases, s.t.basisNotes(c.unitDir, stamp)...)
+			basis := View{t: s.t}.versionsIn(c.top.self[:])
+			s.bases, seal = append(s.bases, s.t.basisNotes(c.unitDir, basis, stamp)...), s.firstSeal(c, basis)
+		} else {
+			seal = s.sealAfter(c)
 		}
-		seal = s.sealAfter(c)
 	}
 	c.writing = stamp.Encode()
 	var follows []causal.Dot

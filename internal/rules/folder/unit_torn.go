@@ -124,7 +124,7 @@ func (t *Tree) lacking(u *unitDir, line unit.Line, c Caretaker) (lacks, mayCome 
 }
 
 // showsTorn reports whether u lacks a file of the state that it shows, since its content has been given
-// up. It pauses for a Job.
+// up, or else differs from that state's seal. It pauses for a Job.
 func (w View) showsTorn(u *unitDir) bool {
 	for _, d := range slices.Collect(w.t.Waiting.All()) {
 		if w.pause(); !w.t.waived(d) {
@@ -135,7 +135,8 @@ func (w View) showsTorn(u *unitDir) bool {
 			}
 		}
 	}
-	return false
+	seal, last := u.seal, u.last
+	return seal.Known && w.sumOf(u) != seal.Sum && u.seal == seal && u.last == last
 }
 
 // Rebuilds returns a test for the versions of units in which this device has made a state that it does not show, or nil.
