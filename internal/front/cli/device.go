@@ -166,5 +166,13 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 		return x.Run(tree, c.Local, path.Base(c.Path))
 	})
 	done()
-	return errors.Join(err, d.Shortfall(c.Path), d.Close())
+	if err := errors.Join(err, d.Shortfall(c.Path)); err != nil {
+		return errors.Join(err, d.Close())
+	}
+	if released, err := d.EndRelease(); err != nil {
+		e.notef("The files are exported, but the admin's release cannot be erased from this home: %v", err)
+	} else if released {
+		e.notef("That has used up the admin's release. To open this home again, run `lockbox unlock` and ask for another.")
+	}
+	return d.Close()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
@@ -53,4 +54,13 @@ func (c Config) allowed() (*unlock.Allowance, error) {
 		return nil, errAllowing
 	}
 	return unlock.Allowed(c.Disk, c.Now())
+}
+
+// EndRelease erases the share that a release has left in a home, once an export has had its files.
+// It reports whether a release opened the home.
+func (d *Device) EndRelease() (released bool, err error) {
+	if h := d.home; h.Key == nil || !h.Key.Released {
+		return false, nil
+	}
+	return true, unlock.Disallow(disk.Dir(d.home.Home)) // The export's own Disk keeps its changes in memory.
 }

@@ -24,7 +24,7 @@ const (
 // An Allowance is the share, kept on the home's disk under the local secret alone.
 type Allowance struct {
 	Until time.Time
-	// Released says that the root key gave it to a removed device. It ends at the next lock.
+	// Released says that the root key gave it to a removed device. It ends at the next lock, export or join.
 	Released bool
 
 	data []byte

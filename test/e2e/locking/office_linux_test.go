@@ -198,8 +198,8 @@ func (o *office) unlocks(n *node) {
 	}
 }
 
-// ownerGetsIn releases the evicted laptop, which takes its files back into the circle.
-func (o *office) ownerGetsIn() {
+// release has the evicted laptop unlock with a release, and stops it.
+func (o *office) release() {
 	o.t.Helper()
 	o.Eventually("the laptop is released", func() error {
 		refuses(o.t, o.laptop, "", "unlock")
@@ -210,10 +210,20 @@ func (o *office) ownerGetsIn() {
 		o.t.Errorf("%d hubs still hold a piece of the release", left)
 	}
 	o.laptop.Stop()
+}
+
+// ownerGetsIn releases the evicted laptop for an export, and again to take its files back into the circle.
+func (o *office) ownerGetsIn() {
+	o.t.Helper()
+	o.release()
 	o.laptop.Run("export", o.Path("returned"))
 	if got, err := os.ReadFile(o.Path("returned/plans")); string(got) != o.secret {
 		o.t.Fatalf("the owner got %q: %v", got, err)
 	}
+	refuses(o.t, o.laptop, "hubs", "export", o.Path("again"))
+	o.laptop.Up()
+	awaitLocked(o.World, o.laptop)
+	o.release()
 	o.laptop.Join(o.desktop)
 	o.laptop.Up()
 	awaitAcrossLock(o.World, o.laptop, "is under the policy again", func(s api.Status) bool { return s.State == "member" && s.Unlock == "hub" })
