@@ -20,24 +20,38 @@ const (
 	backlog = 2 * wire.MaxFrame
 )
 
+// accepted has an element for each connection that is open.
+type accepted chan struct{}
+
+func (a accepted) drop(c net.Conn) {
+	_ = c.Close()
+	<-a
+}
+
 // accept serves connections until ctx ends, and waits for them.
 func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	resumer := link.NewResumer(s.key, wire.Protocols...)
-	turns := newTurns(s, func(raw net.Conn) {
+	open := make(accepted, s.connectionLimit())
+	turns := newTurns(s, open, func(raw net.Conn) {
 		if c, key, hello := s.handshake(ctx, resumer, raw); hello == nil {
-			_ = raw.Close()
+			open.drop(raw)
 		} else { // A new goroutine leaves behind the deep stack of the handshake.
-			conns.Go(func() { s.attend(ctx, c, key, hello) })
+			conns.Go(func() { s.attend(ctx, c, key, hello); <-open })
 		}
 	})
 	defer turns.close()
 	for {
+		select {
+		case open <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
 		raw, err := listener.Accept()
 		if err != nil {
-			if ctx.Err() != nil {
+			if <-open; ctx.Err() != nil {
 				return
 			}
 			s.log.Warn("cannot accept a connection", "err", err)
@@ -47,7 +61,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 		conns.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 			if turns.join(raw) != nil {
-				_ = raw.Close()
+				open.drop(raw)
 			}
 		})
 	}

@@ -41,6 +41,7 @@ const (
 // can claim a place in it, and at worst makes it as slow as the other.
 type turns struct {
 	*server
+	open    accepted
 	shake   func(net.Conn) // runs a handshake
 	opens   time.Time
 	opening *time.Timer
@@ -74,8 +75,8 @@ type waiter struct {
 	holding bool // it is being written to, so can have no turn
 }
 
-func newTurns(s *server, shake func(net.Conn)) *turns {
-	t := &turns{server: s, shake: shake, opens: time.Now().Add(headStart)}
+func newTurns(s *server, open accepted, shake func(net.Conn)) *turns {
+	t := &turns{server: s, open: open, shake: shake, opens: time.Now().Add(headStart)}
 	t.opening = time.AfterFunc(headStart, func() { t.change(func() {}) })
 	return t
 }
@@ -95,7 +96,7 @@ func (t *turns) change(f func()) {
 	for _, q := range []*queue{&t.express, &t.usual} {
 		for w := t.next(q); w != nil; w = t.next(q) {
 			if t.closed {
-				_ = w.Close()
+				t.open.drop(w)
 			} else {
 				t.running.Go(func() { t.work(q, w) })
 			}
@@ -126,7 +127,7 @@ func (t *turns) work(q *queue, w *waiter) {
 	for w != nil {
 		expiry := time.AfterFunc(turnLength, func() { t.change(func() { q.active-- }) })
 		if link.HungUp(w) { // It has found another hub.
-			_ = w.Close()
+			t.open.drop(w)
 		} else {
 			t.shake(w)
 		}
@@ -149,6 +150,9 @@ func (t *turns) join(raw net.Conn) error {
 	w, q := &waiter{Conn: raw, first: first, patient: bytes.Contains(first, []byte(link.Patient))}, &t.usual
 	if bytes.Contains(first, []byte(wire.Express)) || t.mayWait() && t.store.awaited.sent(first, &w.known, maxAwaited) {
 		q = &t.express
+	} else if len(t.open) > t.lineLimit() {
+		t.metrics.shed.Add(1)
+		return errFull
 	}
 	t.change(func() {
 		w.timer = time.AfterFunc(turnWait, func() { t.hold(w) })
@@ -177,7 +181,7 @@ func (t *turns) hold(w *waiter) {
 		if !w.patient || w.holds > link.MaxHolds || int64(waiting)+t.lasting() > int64(budgetOf(t.limits.Files)) || link.Hold(w.Conn) != nil {
 			t.change(w.leave)
 			t.metrics.shed.Add(1)
-			_ = w.Close()
+			t.open.drop(w)
 			return
 		}
 		t.metrics.held.Add(1)

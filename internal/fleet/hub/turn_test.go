@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/hub/client"
 	"lockbox/internal/shell/link"
 	"lockbox/test/hubtest"
@@ -77,6 +78,22 @@ func TestAnEvictionFetchesAMemberOutOfTheLine(t *testing.T) {
 		o.Evict("ann", "stolen")
 		if o.Pass(2100 * time.Millisecond); d[0].Log().Live(d[1].ID) {
 			t.Fatal("the member has not heard")
+		}
+	})
+}
+
+func TestACrowdInLineLeavesFilesForAnEviction(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		const files, crowd = 200, 400
+		o.Circle("ann", "desk", "stolen")
+		o.Limits.Handshakes, o.Limits.Files = 4, files
+		restart(o, o.Hubs[0])
+		stall(t, o, crowd, []byte(link.Patient)...)
+		if waiting := crowd - counted(o, o.Hubs[0], "shed_total"); waiting > files-32 || waiting < files/2 {
+			t.Errorf("%v clients wait at a hub that may open %d files", waiting, files)
+		}
+		if e := o.Evict("ann", "stolen"); e.State == admin.Pending {
+			t.Errorf("got %+v", e)
 		}
 	})
 }
