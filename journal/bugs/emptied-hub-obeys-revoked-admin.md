@@ -10,7 +10,4 @@
 
 **Cost.** Honest admins but the first cannot evict through such a hub until then. Their eviction stays in their ledger.
 
-**Open.** The only hub still obeys, and so do two emptied hubs that reach only each other. A new `hub-config` carries the revocations.
-
-Making the only hub wait for the root key's home or any member was tried, and undone: it [kept out an honest admin's eviction](only-hub-refuses-second-admins-eviction.md), which is worse.
-Nothing else can help: [the hub sees just what it would if the admin were honest](emptied-hub-learns-no-revocation.md).
+That left the only hub, and emptied hubs that reach only each other. [Receipts closed both](../uninformed-hubs.md).

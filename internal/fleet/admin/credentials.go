@@ -31,7 +31,7 @@ func openCredentials(cfg Config) (*credentials, *org.HubList, error) {
 	if me.cert, err = org.ParseCert(k.Cert); err != nil {
 		return nil, nil, err
 	}
-	me.ledger.limited, me.ledger.ownOnly = me.cert.Limited(), me.cert.Role != org.Admin
+	me.ledger.receipted, me.ledger.ownOnly = !me.hasRoot, me.cert.Role != org.Admin
 	list, err := ReadHubs(cfg.Home)
 	if err != nil {
 		return nil, nil, err

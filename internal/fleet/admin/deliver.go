@@ -158,12 +158,16 @@ func absentees(links []*hubLink) (places []uint8) {
 	return places
 }
 
-// keepStocked repeats stock whenever the hubs in reach have changed, until the
+// keepStocked repeats stock whenever the hubs in reach have changed or one has put off a record, until the
 // connection ends. It calls stocked after the first time.
 func (p *hubPool) keepStocked(ctx context.Context, l *hubLink, hub *wire.Caller, stocked func()) {
 	var list *org.HubList
 	var absent string
+	var deferred int64
 	for {
+		if n := p.deferred.Load(); n != deferred {
+			deferred, list = n, nil
+		}
 		if now, absentNow := p.lists.Hubs(), string(absentees(p.connect())); now != list || absentNow != absent {
 			list, absent = now, absentNow
 			if wire.Refused(p.restock(ctx, l, hub, false), wire.Refilling) { // Otherwise it is tried on each connection, and Refill reports errors.

@@ -226,6 +226,9 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 		_ = op.logs.inherit(ctx, nil) // RestoreShares names an admin whom it leaves unsettled.
 	}
 	err = errors.Join(err, op.self.ledger.damage(func(circle.ID) bool { return true }))
+	if len(stocked) > 0 {
+		err = errors.Join(err, op.pool.checkPolicy(ctx, absent(op.lists.Hubs(), stocked)))
+	}
 	if err != nil || len(stocked) == 0 || wire.Refused(unreached, wire.Denied) {
 		return len(stocked), errors.Join(err, unreached)
 	}

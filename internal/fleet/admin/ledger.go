@@ -31,13 +31,13 @@ const (
 // change, and their names say what they hold, so processes need no lock and
 // comparing with a hub reads none of them.
 type ledger struct {
-	fsys    disk.Dir
-	admin   org.Key
-	damaged *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
-	index   *ledgerIndex
-	writes  chan struct{}
-	limited bool // hubs ask for receipts
-	ownOnly bool // hubs would count others' evictions against this key, so it keeps no copies
+	fsys      disk.Dir
+	admin     org.Key
+	damaged   *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
+	index     *ledgerIndex
+	writes    chan struct{}
+	receipted bool // hubs ask for receipts
+	ownOnly   bool // hubs would count others' evictions against this key, so it keeps no copies
 }
 
 func newLedger(home disk.Dir, admin org.Key) ledger {

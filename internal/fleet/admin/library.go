@@ -299,15 +299,22 @@ func (lib *library) submit(ctx context.Context, log *circle.Log, id circle.Recor
 	alone := dossier.Update{Circle: log.ID(), Records: [][]byte{record.Marshal()}} // A hub that has lost its parents refuses it.
 	replies, err := insist(ctx, lib.pool, quorum(lib.lists.Hubs()), func() ([]reply[wire.Done], []error) {
 		return lib.pool.deliver(ctx, log.ID(), func(ctx context.Context, addr string, hub *wire.Caller) (*wire.Done, error) {
+			send := func(u dossier.Update) (*wire.Done, error) {
+				done, err := wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{u}})
+				if wire.Refused(err, wire.Refilling) {
+					lib.pool.deferred.Add(1)
+				}
+				return done, err
+			}
 			if slices.Contains(haveRest, addr) {
-				if done, err := wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{alone}}); !wire.Refused(err, wire.Denied) {
+				if done, err := send(alone); !wire.Refused(err, wire.Denied) {
 					return done, err
 				}
 			}
 			if err := lib.self.ledger.showReceipts(ctx, hub, u.Records); err != nil {
 				return nil, err
 			}
-			return wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{u}})
+			return send(u)
 		}, func(addr string) bool { return lib.lists.accepts(log.ID(), addr) })
 	})
 	if wire.Refused(err, wire.Denied) {

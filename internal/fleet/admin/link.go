@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -95,6 +96,7 @@ type hubPool struct {
 	noticeTurns chan struct{}
 	met         sync.Once
 	unlisted    *unlisted
+	deferred    atomic.Int64 // counts the records that a hub could not take yet
 
 	ctx    context.Context // ends on close
 	cancel context.CancelFunc

@@ -138,6 +138,7 @@ func TestTheOnlyHubTakesAnyAdminsLedgerAfterALoss(t *testing.T) {
 		d, home := o.Circle("ann", "desk", "laptop"), o.Config(t.TempDir())
 		var file []byte
 		o.Check(o.Admin.Colleagues.Add("sam", func(f []byte) error { file = f; return nil }))
+		announce(t, o)
 		o.Check(o.Admin.Close())
 		d[0].Stop()
 		d[1].Stop()

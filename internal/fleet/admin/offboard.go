@@ -17,7 +17,7 @@ import (
 )
 
 // ErrPending means that a record is signed, but not yet accepted.
-var ErrPending = errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on")
+var ErrPending = errors.New("signed, but not yet on two hubs; the next admin command that reaches them passes it on, though hubs that all have new disks first need `lockbox admin refill` in the root key's home")
 
 // ErrUnfinished means that an offboarding was cut short after it was signed.
 var ErrUnfinished = errors.New("the enrolments are ended, but some devices are NOT evicted")

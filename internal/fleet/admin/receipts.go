@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -12,7 +13,7 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-// receiptsDir is in the home of a limited admin. Hubs count whatever that brings back without a receipt.
+// receiptsDir is in every admin's home but the root key's. To hubs, what comes back without a receipt is new.
 const receiptsDir = "receipts"
 
 func receiptName(of [sha256.Size]byte) string { return fmt.Sprintf("%s/%x", receiptsDir, of) }
@@ -26,17 +27,23 @@ func (l ledger) receipt(of [sha256.Size]byte) (r wire.Receipt, ok bool) {
 // keepReceipts saves what it can. A full disk must not end the connection.
 func (l ledger) keepReceipts(m *wire.Receipts) {
 	_ = l.fsys.Mkdir(receiptsDir)
+	var writes sync.WaitGroup
+	defer writes.Wait()
 	for _, r := range m.Receipts {
 		if _, ok := l.receipt(r.Of); !ok {
-			data, _ := cbor.Marshal(r) // Its types all encode.
-			_ = disk.WriteFileVia(l.fsys, receiptsDir+"/"+rand.Text(), receiptName(r.Of), data)
+			l.writes <- struct{}{}
+			writes.Go(func() {
+				defer func() { <-l.writes }()
+				data, _ := cbor.Marshal(r) // Its types all encode.
+				_ = disk.WriteFileVia(l.fsys, receiptsDir+"/"+rand.Text(), receiptName(r.Of), data)
+			})
 		}
 	}
 }
 
 // showReceipts gives a hub the receipts for some records or notices that it is about to be sent.
 func (l ledger) showReceipts(ctx context.Context, hub *wire.Caller, items [][]byte) error {
-	if !l.limited || hub.Before4() {
+	if !l.receipted || hub.Before4() {
 		return nil
 	}
 	m := &wire.Receipts{}

@@ -55,6 +55,7 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough b
 		return err
 	}
 	sent := 0
+	var waiting error
 	for batch := range slices.Chunk(l.newestFirst(missing), refillBatch) {
 		submit := &wire.Submit{}
 		var records [][]byte
@@ -71,7 +72,10 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough b
 		if err := l.showReceipts(ctx, hub, records); err != nil {
 			return err
 		}
-		if _, err := wire.Call[wire.Done](ctx, hub, submit); err != nil {
+		if _, err := wire.Call[wire.Done](ctx, hub, submit); wire.Refused(err, wire.Refilling) {
+			waiting = err // A new eviction must not hold up those that were accepted.
+			continue
+		} else if err != nil {
 			return err
 		}
 		sent += len(submit.Updates)
@@ -79,5 +83,5 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough b
 	if sent == len(missing) {
 		leave(end)
 	}
-	return nil
+	return waiting
 }

@@ -11,6 +11,7 @@ import (
 
 func TestARevokedAdminFoundsNoCircle(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		announce(t, o)
 		var key []byte
 		o.Check(o.Admin.Colleagues.Add("sam", func(file []byte) error { key = file; return nil }))
 		home := o.Config(t.TempDir())

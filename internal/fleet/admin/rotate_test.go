@@ -310,10 +310,11 @@ func TestAnAdminWhomACopyAppointedIsRevoked(t *testing.T) {
 func TestRolesAndRenewalsOutlastRotationsAndEmptiedHubs(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "a", "before", "between")
-		staff := map[string]*admin.Admin{}
+		staff, homes, early := map[string]*admin.Admin{}, map[string]admin.Config{}, copyRoot(t, o)
 		for _, name := range []string{"before", "between"} {
+			homes[name] = o.Config(t.TempDir())
 			o.Check(o.Admin.Colleagues.Appoint(t.Context(), name, org.Helpdesk, time.Now().Add(time.Minute), func(file []byte) error {
-				staff[name] = o.Keep(admin.Accept(o.Config(t.TempDir()), file))
+				staff[name] = o.Keep(admin.Accept(homes[name], file))
 				return nil
 			}))
 			o.Check(o.Admin.Colleagues.Renew(name, time.Now().Add(time.Hour)))
@@ -321,11 +322,20 @@ func TestRolesAndRenewalsOutlastRotationsAndEmptiedHubs(t *testing.T) {
 			o.Check(errOf(staff[name].Colleagues.Admins(t.Context())))
 			rotate(t, o)
 		}
-		o.Check(o.Admin.Close())
+		for _, a := range []*admin.Admin{o.Admin, staff["before"], staff["between"]} {
+			o.Check(a.Close())
+		}
 		o.Pass(2 * time.Minute)
 		for _, step := range []func(*hubtest.Hub){func(h *hubtest.Hub) { h.Stop(); h.Empty() }, (*hubtest.Hub).Start} {
 			step(o.Hubs[0])
 			step(o.Hubs[1])
+		}
+		root := o.Keep(admin.Open(early)) // The hubs wait for it, but it knows of no role or rotation.
+		o.Check(errOf(root.Operator.Refill(t.Context())))
+		o.Check(root.Close())
+		for name, home := range homes {
+			staff[name] = o.Keep(admin.Open(home))
+			o.Check(errOf(staff[name].Colleagues.Admins(t.Context())))
 		}
 		o.Pass(30 * time.Second)
 		for name, a := range staff {

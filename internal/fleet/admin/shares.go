@@ -39,6 +39,8 @@ func (lk *Locking) Policy(ctx context.Context) (string, error) {
 	partial, err := lk.pool.consult(ctx)
 	if err != nil {
 		return "", err
+	} else if err := lk.pool.checkPolicy(ctx, partial); err != nil {
+		return "", err
 	}
 	if lk.self.register.Policy().NeedsHub() {
 		return org.UnlockHub, partial.Err()
@@ -54,7 +56,7 @@ func (lk *Locking) SetPolicy(ctx context.Context, unlock string) error {
 		return err
 	}
 	current, err := lk.Policy(ctx)
-	if _, failure := SplitPartial(err); failure != nil || current == unlock && err == nil {
+	if _, failure := SplitPartial(err); failure != nil && !errors.Is(failure, ErrPolicyLost) || current == unlock && err == nil {
 		return failure
 	}
 	policy := org.Statement{Kind: org.Ruled, Time: time.Now().Unix()}

@@ -141,6 +141,8 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	case *wire.AskPolicy:
 		s.exchangeLists(c, hello.Hubs)
 		return s.shares.tellPolicy(c, hello)
+	case *wire.Policy:
+		return s.shares.recallPolicies(ctx, c, hello)
 	case *wire.Runs:
 		return s.shares.noteRuns(c, circle.DeviceID(key), hello)
 	case *wire.Latched:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
@@ -26,16 +27,14 @@ const (
 	disagreeAfter = 10 * time.Second
 )
 
-var (
-	errUnsteady   = errors.New("it has yet to take over its share from the other hubs")
-	errUninformed = wire.Refuse(wire.Refilling, "it has a new disk, and has yet to hear from another hub or the root key's home which admins are revoked")
-)
+var errUnsteady = errors.New("it has yet to take over its share from the other hubs")
 
 // desk answers admins.
 type desk struct {
 	*server
-	ledgers  ledgers
-	receipts sync.Map // the digests for which one has been shown
+	ledgers      ledgers
+	receipts     sync.Map // the digests for which one has been shown
+	acknowledged sync.Map // the admins who have been sent receipts for all their notices
 
 	mu         sync.Mutex
 	allowances map[org.Key]*rate.Limiter
@@ -61,8 +60,8 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 	if refusal := d.unlisted(); refusal != nil {
 		return refusal
 	}
-	if cert.Name == d.list.get().Org && !cert.Limited() { // That admin has the root key, and has just shown their list.
-		d.peers.change(d.memory.Inform)
+	if d.hasRoot(cert) { // It has just shown its list.
+		d.peers.inform()
 	}
 	c.Patience = adminPatience
 	c.Write(0, &wire.Done{})
@@ -112,11 +111,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	}
 	if offered, ok := m.(*wire.Notices); ok {
 		d.awaitRivals(ctx, offered.Notices...)
-	}
-	switch m.(type) {
-	case *wire.Submit, *wire.Notices:
-		if !d.peers.awaitRevocations(ctx) {
-			return errUninformed, nil
+		if err := d.holdNewNotices(ctx, c, admin, offered.Notices); err != nil {
+			return nil, err
 		} else if !d.register.IsAdmin(admin) {
 			return nil, fmt.Errorf("the admin %q has been revoked", admin.Name)
 		}
@@ -144,16 +140,26 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Done{}, d.memory.ExtendLogs(m.Logs)
 	case *wire.Whole:
 		since, logs := d.memory.Since()
-		return &wire.Memory{Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has)}, nil
+		return &wire.Memory{
+			Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has),
+			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(),
+		}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
+		if offered, ok := m.(*wire.Notices); ok && err == nil && !d.hasRoot(admin) {
+			d.sendReceipts(c, actsAmong(admin, offered.Notices...))
+		}
 		d.list.catchUp()
 		d.ledgers.note(d.peers.follow(), admin.Key, nil, c.Before4())
 		d.peers.change(func() {}) // A notice may show that the hub started from an old list.
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
 	case *wire.Submit:
-		defer d.acknowledge(c, admin, m.Updates)
+		circles := map[circle.ID]bool{}
+		for _, u := range m.Updates {
+			circles[u.Circle] = true
+		}
+		defer d.acknowledge(c, admin, circles)
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)
@@ -192,8 +198,14 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Check:
 		if len(m.Records) == 0 { // It ends a refill. Older admins do not say when they have finished.
 			d.ledgers.note(d.peers.follow(), admin.Key, nil, true)
+			d.acknowledgeNotices(c, admin)
 			return &wire.Missing{}, nil
 		}
+		circles := map[circle.ID]bool{}
+		for _, ref := range m.Records {
+			circles[ref.Circle] = true
+		}
+		d.acknowledge(c, admin, circles) // The admin may have missed a receipt, or had none from an earlier release.
 		missing := slices.DeleteFunc(m.Records, d.store.has)
 		d.ledgers.note(d.peers.follow(), admin.Key, missing, c.Before4())
 		return &wire.Missing{Records: missing}, d.durable(ctx)
@@ -276,7 +288,9 @@ func (d *desk) durable(ctx context.Context) error {
 }
 
 func (d *desk) merge(ctx context.Context, admin *org.Cert, u dossier.Update) error {
-	if !d.register.IsAdmin(admin) {
+	if err := d.holdNewRecords(ctx, admin, u); err != nil {
+		return err
+	} else if !d.register.IsAdmin(admin) {
 		return fmt.Errorf("the admin %q has been revoked", admin.Name)
 	}
 	r := d.store.open(u.Circle)

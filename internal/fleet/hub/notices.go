@@ -93,6 +93,9 @@ func (b *bell) ring(sum org.NoticeID) {
 // Links take turns, or a hub would fetch the same notices from every other.
 func (p *peers) pullNotices(ctx context.Context, peer *wire.Caller, b *bell) error {
 	for {
+		if err := p.askInformed(ctx, peer); err != nil {
+			return err
+		}
 		select {
 		case p.noticeTurn <- struct{}{}:
 		case <-ctx.Done():

@@ -233,7 +233,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 	if err := p.shares.swapMarks(ctx, l, caller); err != nil {
 		return err
 	}
-	p.change(func() { l.out.Store(caller); l.failed = false; p.memory.Inform() })
+	p.change(func() { l.out.Store(caller); l.failed = false })
 	defer func() { l.silentSince.Store(new(time.Now().Add(-caller.Silence()))) }()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { renew(ctx, caller); return nil })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -75,6 +76,10 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		}
 		if !c.Before4() {
 			findings.Standing = p.standingNotice(p.store.dossier(m.Have.Circle).Log)
+		}
+		if m.Have.Circle == (circle.ID{}) && !c.Before4() { // See askInformed.
+			findings.Uninformed = !p.memory.Informed()
+			c.Send(&wire.Hubs{List: p.list.get().Marshal()})
 		}
 		reply(findings)
 	case *wire.Fetch:

@@ -254,6 +254,9 @@ func TestAnExpiredKeyOnlyRefillsUntilItIsRenewed(t *testing.T) {
 		must.Get(desk.Evictor.Evict(ctx, "u1", "u1"))
 		o.Check(errors.Join(o.Admin.Close(), eye.Close()))
 		refillBy(t, desk)
+		wantRefused(t, desk.call(t, 0, desk.eviction(all[2])), "which admins are revoked")
+		o.Check(desk.call(t, 0, &wire.Spend{Removals: []wire.Removal{{1}}})) // The hubs have its renewal from it alone.
+		must.Get(o.Keep(admin.Open(o.Config(o.Home))).Operator.Refill(ctx))
 		o.Check(desk.call(t, 0, desk.eviction(all[2])))
 	})
 }

@@ -381,6 +381,8 @@ func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
 	}
 	if policy := s.register.Policy(); policy != nil {
 		answer.Notice = policy.Marshal()
+	} else if !m.Bounds && s.knowsOfAny() {
+		return errPolicyLost
 	} else if !s.ready.Load() {
 		return errRefilling
 	}

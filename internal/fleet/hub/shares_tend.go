@@ -136,7 +136,7 @@ func (s *shares) advise(ctx context.Context, d *session) {
 			}
 		}
 	}
-	if (policy != nil || m.Lacking != nil || m.Bounds != nil) && !d.conn.Version1() {
+	if (policy != nil || d.guarded.Load() || m.Bounds != nil) && !d.conn.Version1() {
 		d.conn.Send(m)
 	}
 }

@@ -52,24 +52,6 @@ func (p *peers) outgrown(list *org.HubList) bool {
 	})
 }
 
-// awaitRevocations reports whether the hub knows which admins are revoked, as well as it can.
-// One that has lost its disk waits a moment for another hub. The only hub has nobody to wait for.
-func (p *peers) awaitRevocations(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, refillGrace)
-	defer cancel()
-	for {
-		changed := p.watch()
-		if p.memory.Informed() || len(p.list.get().Hubs) == 1 {
-			return true
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
 // awaited reports whether a link that is down may be up in a moment. The caller
 // holds the lock.
 func (p *peers) awaited(l *peerLink) bool {

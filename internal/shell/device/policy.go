@@ -260,7 +260,7 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 		if m == nil {
 			continue
 		}
-		err = errors.Join(err, l.obey(ctx, hubs, m))
+		err = errors.Join(err, l.obey(ctx, hubs, m), l.d.home.keepPolicies(ctx, hubs, m))
 		l.runs.Retell(m.Lacking)
 		pace.Poke(obeyed)
 		if hub.Changed(); err == nil {

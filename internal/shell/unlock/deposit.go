@@ -162,6 +162,16 @@ func (h Hubs) Bounds(ctx context.Context, newest *org.Notice) (_ *org.Notice, er
 	return newest, nil
 }
 
+// Remind gives the keepers policies that a hub has lost. One that takes them is enough.
+func (h Hubs) Remind(ctx context.Context, lost *wire.Policy) error {
+	kept := keepers.Of(h.List(), h.Home.Circle)
+	failed, err := h.tell(ctx, org.NewKey(), kept, func(org.Hub) wire.Message { return lost })
+	if len(failed) < len(kept) || wire.Refused(err, wire.Denied) { // A hub of 0.3.0 or earlier never will.
+		return nil
+	}
+	return err
+}
+
 type policyAnswer struct {
 	policy *wire.Policy
 	err    error

@@ -54,6 +54,8 @@ type Memory struct {
 	Logs int64
 	// Met has the time of the first mark that it had from each hub, by that hub's clock.
 	Met map[org.Key]share.Time
+	// PolicyLost says that the hub knows of a home with a share, and of no unlock policy.
+	PolicyLost bool
 }
 
 // MarshalCBOR leaves out an empty Met.

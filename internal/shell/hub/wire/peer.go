@@ -81,6 +81,8 @@ type Findings struct {
 	Whole  bool
 	// Standing is the last notice on whether the circle's user is suspended. Versions before 4 cannot read it.
 	Standing org.NoticeID
+	// Uninformed answers an Inquire for no circle: the hub may not know which admins are revoked.
+	Uninformed bool
 }
 
 // MarshalCBOR leaves out a standing of zero.

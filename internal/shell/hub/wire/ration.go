@@ -36,7 +36,7 @@ type Receipt struct {
 	Signature []byte
 }
 
-// Receipts go from a hub to a limited admin, unasked, and back as a call.
+// Receipts go from a hub to an admin, unasked, and back as a call.
 type Receipts struct {
 	_        struct{} `cbor:",toarray"`
 	Receipts []Receipt

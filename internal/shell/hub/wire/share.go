@@ -122,7 +122,8 @@ type Runs struct {
 }
 
 // Policy tells a device the organisation's newest policy, and which of its
-// keepers have no sound piece of its share.
+// keepers have no sound piece of its share. As a hello, from anyone, it brings back
+// notices that a hub has lost, and Done answers it.
 type Policy struct {
 	Notice  []byte // empty if the hub knows of none
 	Lacking []org.Key
