@@ -142,7 +142,7 @@ func (s *DepotSession) ownReport() *deposit.Report {
 			Tips:    slices.Clone(book.Frontier), Gained: slices.Clone(book.Content), Firm: slices.Clone(book.Firm), Blocked: slices.Clone(book.Blocked),
 		},
 		Asks: deposit.Asks{
-			Envelopes: slices.Clone(r.archive.missing.Head(mostAsked)), Content: s.failed.Intersect(lacking).Head(mostAsked),
+			Envelopes: slices.Clone(r.archive.missing.Head(mostAsked)), Content: s.failed.Intersect(lacking).Union(r.cache.unsupplied()).Head(mostAsked),
 			Checkpoints: r.checkpoints.ids, Limited: r.limited(), Filling: !r.catchUp.Filled,
 		},
 	}

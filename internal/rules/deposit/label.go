@@ -99,7 +99,7 @@ func readReport(r *compact.Reader, sketched bool) *Report {
 // Asks is the part of a Report that steers what is deposited for a member.
 type Asks struct {
 	// Envelopes has versions whose envelopes it lacks, though its frontier covers them. Content has
-	// those of which the depot did not have every chunk that it needed.
+	// those of which the depot did not have every chunk that it needed, and those that a cache wants and nobody offers.
 	Envelopes, Content causal.Set
 	// Checkpoints names those that it has.
 	Checkpoints []causal.ID

@@ -72,7 +72,7 @@ func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	if m.forgotten && !m.Filling { // The whole folder looks thin, and is not called safe meanwhile.
 		g.Content = g.Content.Minus(m.Before.Minus(s.Lone))
 	} else if !m.CutShort {
-		g.Content = g.Content.Minus(m.Before.Minus(s.Thin))
+		g.Content = g.Content.Minus(m.Before.Minus(s.Thin).Minus(m.Content))
 	}
 	enough := waiting.Goods
 	enough.Content = enough.Content.Minus(m.Content.Minus(waiting.Complete)).Minus(s.OnlyHere)
