@@ -52,8 +52,10 @@ func TestASaveInTwoHalvesSparesTheEditAcrossARestart(t *testing.T) {
 
 func TestACopyFromBeforeSeveralEditsSparesThem(t *testing.T) {
 	a, b := pair(t)
-	b.sh(`for d in stale fresh; do mkdir $d; printf 'title\nintro\n' > $d/f; printf 'B\nTODO\n' >> $d/f; sed -i /TODO/d $d/f; done`)
-	sync(b, a)
+	for _, edit := range []string{`printf 'title\nintro\n' >`, `printf 'B\nTODO\n' >>`, `sed -i /TODO/d`} {
+		b.sh(`for d in stale fresh; do mkdir -p $d; ` + edit + ` $d/f; done`)
+		sync(b, a) // The bytes of a version that is replaced at once may not be sent, and then nothing can be compared.
+	}
 	a.sh(`printf 'A\nintro\n' > stale/f; printf 'A\nintro\nB\n' > fresh/f`)
 	a.expectKept("stale", "B")
 	a.expectFiles("fresh", "A\nintro\nB\n")
