@@ -36,6 +36,21 @@ os.rename("temporary", sys.argv[1])' "$@"`
 	}
 }
 
+func TestSyncSendsANewFileThatGoesOnGrowing(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`echo .env > .lockboxignore; echo old > notes`)
+	sync(a, b)
+	a.start(`exec python3 -uc '
+import time
+video = open("video", "xb", 0)
+video.write(b"start")
+print("begun")
+while True:
+    video.write(b"x" * 70000); time.sleep(0.5)'`).await("begun")
+	a.Run("sync", "--timeout", "1m")
+	b.expectOutput(`head -c5 video`, "start")
+}
+
 func TestSyncSendsNothingOfAnUnfinishedUnpacking(t *testing.T) {
 	a, b := pair(t, "tar")
 	p, add := a.unpacking("p/.env", "p/a.c")

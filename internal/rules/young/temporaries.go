@@ -25,7 +25,9 @@ type saving struct {
 	by    order.Program
 	names []order.Place
 	// anew says that the last was made as mkstemp does, and so is waited for while it is open.
-	anew     bool
+	anew bool
+	// hurried says that its growth no longer counts as work: see Hurry.
+	hurried  bool
 	counted  int64
 	workedAt time.Time
 	// openAt is when that was last open, and aliveAt when the program was last running.
@@ -47,7 +49,7 @@ func (t *Tracker) savingWith(batch withhold.Batch) *saving {
 func (t *Tracker) IsSave(batch withhold.Batch) bool { return t.savingWith(batch) != nil }
 
 func (t *Tracker) beginSaving(e Entry, now time.Time) withhold.Batch {
-	s := t.saving(func(s *saving) bool { return s.by == e.By })
+	s := t.saving(func(s *saving) bool { return s.by == e.By && !s.hurried })
 	if s == nil {
 		t.begun++
 		s = &saving{batch: withhold.Apart + t.begun, by: e.By, beganAt: now}
@@ -59,6 +61,13 @@ func (t *Tracker) beginSaving(e Entry, now time.Time) withhold.Batch {
 		s.workedAt, s.openAt, s.aliveAt = now, now, now
 	}
 	return s.batch
+}
+
+// Hurry has the saves that are under way end within RestTime, for a user who asks for a sync. One may be a recording.
+func (t *Tracker) Hurry() {
+	for _, s := range t.saves {
+		s.hurried = true
+	}
 }
 
 // Vacated notes that a file has been renamed or deleted, and reports whether that has ended a wait.
@@ -75,7 +84,7 @@ func (s *saving) see(state State, now time.Time) {
 	if s.anew && (s.Open || state.Open) {
 		s.openAt = now
 	}
-	if s.anew && state.Size >= s.counted+workBytes {
+	if s.anew && !s.hurried && state.Size >= s.counted+workBytes {
 		s.counted, s.workedAt = state.Size, now
 	}
 	if !s.Ended {

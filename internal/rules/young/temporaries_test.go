@@ -37,6 +37,22 @@ func TestHowLongAFileInAUsedDirectoryWaits(t *testing.T) {
 	}
 }
 
+func TestHurryBoundsTheWaitOfFilesThatGrow(t *testing.T) {
+	var s scene
+	e, began := Entry{By: 1, MayBeTemporary: true, Anew: true}, s.now
+	before := s.Begin(e, s.now)
+	s.Hurry()
+	after := s.Begin(e, s.now)
+	for size := int64(workBytes); s.Busy(before); size += workBytes {
+		s.now = s.now.Add(tick)
+		s.See(1, State{Open: true, Size: size}, s.now)
+		s.Review(s.now)
+	}
+	if got := s.now.Sub(began); got != RestTime || !s.Busy(after) {
+		t.Errorf("the earlier file waited for %v, and the later still waits: %v", got, s.Busy(after))
+	}
+}
+
 func TestRenameEndsTheWait(t *testing.T) {
 	var s scene
 	at := order.Place{Name: "temporary"}

@@ -217,8 +217,10 @@ func (t *Tracker) Asks(by order.Program) bool {
 
 // See takes in how a program stands.
 func (t *Tracker) See(by order.Program, s State, now time.Time) {
-	if save := t.saving(func(s *saving) bool { return s.by == by }); save != nil {
-		save.see(s, now)
+	for _, save := range t.saves {
+		if save.by == by {
+			save.see(s, now)
+		}
 	}
 	for _, c := range t.copies {
 		if by == c.first {

@@ -90,7 +90,9 @@ func (j *Judge) release(ctx context.Context, all bool) error {
 	if s.start == nil {
 		return nil
 	}
-	s.minder.look()
+	if s.minder.look(); all {
+		s.minder.hurry()
+	}
 	if !j.awaitTurn(ctx) {
 		return ctx.Err()
 	}

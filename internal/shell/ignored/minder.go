@@ -263,6 +263,12 @@ func (m *minder) busy(batch withhold.Batch, hurried bool) bool {
 	return m.copies.Busy(batch) && (!hurried || m.copies.Insists(batch))
 }
 
+func (m *minder) hurry() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.copies.Hurry()
+}
+
 func (m *minder) idle() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
