@@ -380,10 +380,10 @@ func TestDirectoryArrivesWhileAFileIsMade(t *testing.T) {
 	// A new file is saved within seconds even if it is empty, and must not reach B first.
 	a.Stop()
 	b.sh(`mkdir x; printf B > x/y`)
-	b.Pause()
+	b.Stop()
 	a.up()
 	f := a.open("x", os.O_CREATE|os.O_WRONLY)
-	b.Resume()
+	b.up()
 	a.world.Eventually("the directory is on A", func() error {
 		_, err := a.API.List(t.Context(), "x/y", false)
 		return err

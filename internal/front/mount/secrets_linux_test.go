@@ -105,6 +105,7 @@ func TestHeldFileThatIsEditedOrDisplacedStillSyncs(t *testing.T) {
 	a.unpacking("aside", "over", "again", "attr", "both")
 	a.sh(`mv aside aside~; echo 1 > aside; echo 2 > t; mv t over; rm again; echo 3 > again; setfattr -n user.x -v 1 attr`)
 	b.write("both", "theirs")
+	sync(b) // It arrives while A's is still held.
 	sync(b, a)
 	b.expectFiles(".", "1\n", "2\n", "3\n", "aside", "attr", "both", "theirs")
 }
