@@ -59,6 +59,16 @@ func TestRulesStillCoverWhatNoStoreNeeds(t *testing.T) {
 	b.expectOutput(`grep -rl secret . || true`, "")
 }
 
+func TestRulesCoverTheDataOfAProjectThatHasBorgsMarkers(t *testing.T) {
+	a, b := pair(t)
+	a.write(".lockboxignore", "data/\n")
+	local := a.world.Path("p")
+	a.sh(`for p in made "$1"; do mkdir -p "$p/data/sub"; echo 1 | tee "$p/config" "$p/hints.txt"; echo secret | tee "$p/data/a" "$p/data/sub/1"; done`, local)
+	a.Run("put", local, "put")
+	sync(a, b)
+	b.expectOutput(`cat */hints.txt; grep -rl secret . || true`, "1\n1\n")
+}
+
 func TestDirectoryBuiltInScratchIsSynced(t *testing.T) {
 	a, b := pair(t)
 	a.sh(`mkdir -p wc/.svn/tmp/new/sub; echo old > wc/.svn/tmp/new/sub/f; mv wc/.svn/tmp/new wc/lib; echo work >> wc/lib/sub/f`)

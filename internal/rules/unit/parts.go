@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// borgSegments matches what borg has in data. A project with hints.txt has its markers too, and keeps other things there.
+var borgSegments = paths(`data/\d+(?:/\d+(?:\.tmp)?)?`)
+
 // Needs reports whether the program of a unit may need an entry, given by its path from the top. top is the unit's name.
 // Only its user knows what a marked one needs.
 func (k Kind) Needs(top, name string, isDir bool) bool {
@@ -16,6 +19,8 @@ func (k Kind) Needs(top, name string, isDir bool) bool {
 		return strings.HasPrefix(name+"/", "Contents/")
 	case k == bundle:
 		return !slices.Contains(strings.Split(name, "/"), "xcuserdata")
+	case k == borg && strings.HasPrefix(name, "data/"):
+		return borgSegments.MatchString(name)
 	}
 	isMarker := func(m Marker) bool { return m.Matches(name, isDir) }
 	return k.Use(name).Owned || isDir && k.Use(name+"/x").Owned || slices.ContainsFunc(k.Markers(), isMarker)
