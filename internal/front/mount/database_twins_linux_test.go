@@ -168,12 +168,15 @@ func TestKillOfTheDeviceCommitsNothingThroughABindMount(t *testing.T) {
 	b.expectDatabases(values, "0", "0")
 }
 
+// commitUnsummed commits 300 rows, in frames that an old SQLite gives no checksums.
+const commitUnsummed = `pragma journal_mode=wal; pragma cache_size=10; create table t(v, pad); create index i on t(v);
+	begin; savepoint s; insert into t select value * 7919 % 9973, zeroblob(300) from generate_series(1, 3000);
+	rollback to s; insert into t select value * 7919 % 9973, zeroblob(300) from generate_series(1, 300); commit`
+
 // An old SQLite that recovers such a log leaves out commits, which have been called synced.
 func TestUnsummedCommitsOutlastTheirProgram(t *testing.T) {
 	a, b := pair(t, "sqlite3")
-	const add = `insert into t select value * 7919 %% 9973, zeroblob(300) from generate_series(1, %d);`
-	s := a.session(`pragma journal_mode=wal; pragma cache_size=10; create table t(v, pad); create index i on t(v);` +
-		fmt.Sprintf(`begin; savepoint s;`+add+`rollback to s;`+add+`commit`, 3000, 300))
+	s := a.session(commitUnsummed)
 	sync(a, b)
 	s.kill()
 	_ = s.Wait() // It was killed.
@@ -203,4 +206,18 @@ func TestDatabaseWithNoLogKeepsItsNameOnlyIfItsDeadProgramLeftItSound(t *testing
 			a.world.Eventually("the name leads to the last version", func() error { return errIf(a.read("n.db") != b.read("n.db"), "it does not") })
 		})
 	}
+}
+
+// With exclusive locking there is no index to say which frames are committed.
+func TestPutLeavesOutNoCommitOfAnExclusiveDatabase(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	local := a.world.Path("n.db")
+	s := session{a.start(`exec sqlite3 -bail "$1"`, local)}
+	s.run(`pragma locking_mode=exclusive;` + commitUnsummed)
+	if a.Try(nil, "put", local, "n.db").Status != 0 {
+		s.finish()
+		a.Run("put", local, "n.db")
+	}
+	sync(a, b)
+	b.expectDatabases(`select count(*) from t`, "300")
 }

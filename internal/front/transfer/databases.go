@@ -137,6 +137,8 @@ func readLog(db, suffix string, log sqlite.File) (sqlite.Patch, error) {
 		committed, err := indexed(db, log)
 		if err != nil {
 			return sqlite.Patch{}, err
+		} else if committed == 0 {
+			return readUnindexed(db, log)
 		}
 		return sqlite.ReadLive(suffix, log, committed)
 	}
@@ -149,6 +151,15 @@ func readLog(db, suffix string, log sqlite.File) (sqlite.Patch, error) {
 		return sqlite.Patch{}, err
 	}
 	return sqlite.Read(suffix, log)
+}
+
+// readUnindexed fails for a write-ahead log that may have commits with no checksum. Only its program knows whether they count.
+func readUnindexed(db string, log sqlite.File) (sqlite.Patch, error) {
+	patch, tail, err := sqlite.Tail{}.Next(log, log.Size())
+	if err == nil && tail.Fragile() {
+		return sqlite.Patch{}, fmt.Errorf("%s has commits that can be read only once SQLite has closed it, or it %w", db, errChanged)
+	}
+	return patch, err
 }
 
 // indexed is sqlite.Indexed for a local database, which need not have an index.
