@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -106,7 +107,7 @@ func (x *Extraction) replaceUnit(u *stagedUnit, local string, old, scratch []Loc
 	}
 	untouched := old == nil || x.Untouched != nil && u.written != nil && x.Untouched(scanUnit(x.Origin, local, u.top),
 		!slices.ContainsFunc(u.written, func(it *Item) bool { return it.OtherAttrs }))
-	aside := local + " (conflict from get " + time.Now().Format("2006-01-02 150405.000") + ")"
+	aside := asideFor(local)
 	staged, move := filepath.Join(filepath.Dir(local), filepath.Base(u.temp)), os.Rename
 	spent := filepath.Join(u.at.dir.path, tempFor(u.at.name))
 	if u.at.name == "." {
@@ -136,6 +137,16 @@ func (x *Extraction) replaceUnit(u *stagedUnit, local string, old, scratch []Loc
 		x.failures.Add(err) // The new one is in place even so.
 	}
 	return nil
+}
+
+// asideFor returns where a local unit makes way to. A long name is cut, so that any disk takes the result.
+func asideFor(local string) string {
+	const longest = 100
+	dir, name := filepath.Split(local)
+	if len(name) > longest {
+		name = strings.ToValidUTF8(name[:longest], "")
+	}
+	return dir + name + " (conflict from get " + time.Now().Format("2006-01-02 150405.000") + ")"
 }
 
 // moveEntries moves all of a directory's entries but temporary ones into another, which it makes if need be, or else none.
