@@ -406,3 +406,20 @@ func TestUndoOfAUnitOnACacheFetchesWhatItLacks(t *testing.T) {
 		s.check(s.call(func() error { return s.readAll(owner) }, s.step))
 	})
 }
+
+func TestAUnitThatWasRestoredCanGoBackThereAfterManyDeletions(t *testing.T) {
+	pastScene(t, 1, withHistory, func(s past, a, _, _ *device) {
+		first, _ := s.moment()
+		s.save(a, unitName+"/new")
+		s.wantOutcome(s.restore(a, first), "")
+		then, want := s.moment()
+		for range 40 {
+			s.save(a, unitName+"/temp")
+			s.remove(a, unitName+"/temp")
+		}
+		s.save(a, unitName+"/a")
+		s.pass(2 * time.Hour)
+		s.wantOutcome(s.restore(a, then), "")
+		s.want(want)
+	})
+}

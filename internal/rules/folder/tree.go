@@ -212,7 +212,9 @@ func (t *records) makeStub(v *Version) {
 	}
 	t.miscounted = t.miscounted || t.lingering[v.Dot]
 	stub := *v
-	stub.Meta, stub.at = Meta{}, Link{}
+	if stub.Meta, stub.at = (Meta{}), (Link{}); v.IsNote() {
+		stub.at.Name = noteName // for wasDeletion
+	}
 	t.Stubs.Add(v.Dot)
 	t.Update(&stub)
 }

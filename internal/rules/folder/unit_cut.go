@@ -115,15 +115,26 @@ const (
 // stateAt returns what a unit had at a cut, given its versions. Whatever has left it since is named by a later version,
 // so it is whole if all that those name is still known. Where that is forgotten, only a seal can tell. It pauses for a Job.
 func (w View) stateAt(c *unitCut, dots causal.Set) (then *moment, whole bool) {
+	for {
+		stubs := dots.Intersect(w.t.Stubs)
+		if then, whole = w.readState(c, dots); stubs.Includes(dots.Intersect(w.t.Stubs)) {
+			return then, whole
+		}
+	}
+}
+
+// readState is stateAt, but its answer counts only if none of the versions has expired meanwhile.
+func (w View) readState(c *unitCut, dots causal.Set) (then *moment, whole bool) {
 	var order []object
 	var unwound causal.Set
 	t, shown := w.t, map[object]heads{} // Those that are parked are not among a file's heads.
 	then, worst := w.newMoment(c.at), noDoubt
 	for v := range t.Each(dots) {
-		if w.pause(); v.Kind == Stub { // It has expired during a pause.
-			return then, false
-		} else if c.later(v) {
+		if w.pause(); c.later(v) {
 			worst = max(worst, w.doubtOfWhatWent(c, v, &unwound))
+		}
+		if v.Kind == Stub { // It has expired since it was listed. If it was in the state, a later version names it.
+			continue
 		}
 		o := v.object()
 		if _, met := shown[o]; !met && !v.IsNote() {
@@ -186,6 +197,9 @@ func (w View) doubtOfWhatWent(c *unitCut, v *Version, unwound *causal.Set) (wors
 
 // wasDeletion reports whether a stub is known to have put nothing in the place of what it replaced, as a note does.
 func (t *records) wasDeletion(stub *Version) bool {
+	if stub.at.Name == noteName { // The note that closes a change may replace nothing.
+		return true
+	}
 	for _, ref := range slices.Backward(stub.Replaces) {
 		if old := t.Named(ref); old != nil && old.by.Dot == stub.Dot {
 			return old.by.Deleted
