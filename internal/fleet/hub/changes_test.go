@@ -3,11 +3,13 @@ package hub_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/fleet/hub"
@@ -198,6 +200,40 @@ func TestACopysNewKeysDoNotSealTheOriginal(t *testing.T) {
 		g.renew(0)
 		g.expectSeal(admin.Sealed)
 	})
+}
+
+func TestAKeeperThatStartsAgainKnowsWhetherTheOriginalIsExposed(t *testing.T) {
+	for name, startAgain := range map[string]func(*guarded){
+		"restored": func(g *guarded) {
+			for _, h := range g.o.Hubs {
+				h.Stop()
+				copied := g.t.TempDir()
+				g.o.Check(os.CopyFS(copied, os.DirFS(string(h.Disk.(disk.Dir)))))
+				h.Disk = disk.Dir(copied)
+				restart(g.o, h)
+				g.o.Pass(10 * time.Second)
+			}
+		},
+		"lapsed": func(g *guarded) { g.addKeepers(1); g.retire(g.o.Hubs[3]) },
+	} {
+		for _, want := range []string{admin.Allowed, admin.Sealed} {
+			t.Run(name+" "+want, func(t *testing.T) {
+				hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+					g := guard(t, o, o.Circle("ann", "laptop")...)
+					g.request.Offline, g.request.Noted = time.Hour, true
+					o.Cut("laptop", o.Ranked(g.Device)[0].Host) // So the last keeper, whose account will lapse, notes it.
+					g.expectOpens(true)
+					if o.Heal(); want == admin.Sealed {
+						g.renew(0)
+					}
+					startAgain(g)
+					g.copied = true
+					g.renew(0)
+					g.expectSeal(want)
+				})
+			})
+		}
+	}
 }
 
 func TestAnEvictedHomesPleaIsNoLostShare(t *testing.T) {

@@ -234,11 +234,11 @@ func (s *server) becomeReady(ctx context.Context, ready func()) {
 	if err != nil {
 		return
 	}
-	owed := s.shares.refill(ctx, s.shares.unfiled())
+	owed := s.shares.refill(ctx, s.shares.pieceless())
 	s.ready.Store(true)
 	s.log.Info("ready", "circles", s.store.circles.Load(), "refilled_from", reached, "hubs", len(s.list.get().Hubs))
 	if ready != nil {
 		ready()
 	}
-	s.shares.keepRefilling(ctx, owed)
+	s.shares.keepRefilling(ctx, owed, reached)
 }

@@ -133,3 +133,36 @@ func TestAHubIsUnhealthyWhileAPieceAwaitsAnAbsentKeeper(t *testing.T) {
 		}
 	})
 }
+
+func TestAHubCountsThePiecesThatItLearnsOfLate(t *testing.T) {
+	for name, lose := range map[string]func(*guarded){
+		"it starts first": func(g *guarded) {
+			g.o.Hubs[2].Stop()
+			empty(g.o, g.o.Hubs[0])
+			g.o.Pass(time.Minute)
+			restart(g.o, g.o.Hubs[2])
+		},
+		"it restarts with a plea": func(g *guarded) {
+			empty(g.o, g.o.Hubs[0])
+			g.expectOpens(false)
+			restart(g.o, g.o.Hubs[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				g := guard(t, o, o.Circle("ann", "laptop")...)
+				o.Hubs[1].Stop()
+				lose(g)
+				if o.Pass(time.Minute); healthy(o, o.Hubs[0]) {
+					t.Fatal("it is healthy without its piece")
+				}
+				restart(o, o.Hubs[1])
+				if o.Pass(10 * time.Second); !healthy(o, o.Hubs[0]) {
+					t.Fatal("it stays unhealthy")
+				}
+				o.Hubs[2].Stop()
+				g.expectOpens(true)
+			})
+		})
+	}
+}

@@ -30,6 +30,7 @@ func (s *shares) lapse(e *vault.Entry) bool {
 	if e.Listed >= list.Serial || !slices.ContainsFunc(s.register.Changes(), gap) || !keeps(list) {
 		return false
 	}
-	e.Listed, e.Account.Since, e.Account.Seal.Closed = list.Serial, now(), 0
+	e.Listed, e.Account.Since = list.Serial, now()
+	e.ForgetClosed()
 	return true
 }

@@ -18,8 +18,8 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-// unfiled returns the members of this hub's circles for which it has no file. Some have no share at all.
-func (s *shares) unfiled() []share.Home {
+// pieceless returns the members of this hub's circles of whose shares it has no piece. Some have no share at all.
+func (s *shares) pieceless() []share.Home {
 	homes := map[share.Home]bool{}
 	for r := range s.store.all {
 		if r.placement().keeps(nil) {
@@ -28,10 +28,26 @@ func (s *shares) unfiled() []share.Home {
 			}
 		}
 	}
+	var mu sync.Mutex
+	var reads errgroup.Group
+	var bare []share.Home // A plea or a new key leaves a file without a piece.
+	reads.SetLimit(homesAtOnce)
 	for home := range s.homes {
+		if !homes[home] {
+			continue
+		}
 		delete(homes, home)
+		reads.Go(func() error {
+			if e, err := s.get(home); err == nil && lacks(e, 0) { // The sweep reports a failing disk.
+				mu.Lock()
+				defer mu.Unlock()
+				bare = append(bare, home)
+			}
+			return nil
+		})
 	}
-	return slices.Collect(maps.Keys(homes))
+	_ = reads.Wait()
+	return slices.AppendSeq(bare, maps.Keys(homes))
 }
 
 // A holding is what a home's other keepers say of their pieces.
@@ -123,9 +139,29 @@ func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.H
 	return owed
 }
 
-// keepRefilling repeats refill until nothing is owed, or ctx ends.
-func (s *shares) keepRefilling(ctx context.Context, owed []share.Home) {
-	for pause := recheckPause; len(owed) > 0 && pace.Sleep(ctx, pause); pause = min(2*pause, 4*time.Second) {
-		owed = s.refill(ctx, owed)
+// keepRefilling repeats refill until ctx ends, or nothing is owed and every other hub has been pulled from.
+// So many had been when it last looked. Each further one may bring circles of which it knew nothing.
+func (s *shares) keepRefilling(ctx context.Context, owed []share.Home, reached int) {
+	for pause := recheckPause; pace.Sleep(ctx, pause); {
+		switch pulled, others := s.peers.pulledFrom(); {
+		case pulled != reached:
+			owed, reached, pause = s.refill(ctx, s.pieceless()), pulled, recheckPause
+		case len(owed) > 0:
+			owed, pause = s.refill(ctx, owed), min(2*pause, 4*time.Second)
+		case pulled == others:
+			return
+		}
 	}
+}
+
+// pulledFrom counts the other hubs, and those of them whose logs this one has taken since it started.
+func (p *peers) pulledFrom() (pulled, others int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for l := range p.roster.Load().others {
+		if others++; l.pulled != nil {
+			pulled++
+		}
+	}
+	return pulled, others
 }

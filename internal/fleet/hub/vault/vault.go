@@ -90,6 +90,15 @@ func (e *Entry) DropPiece() {
 	e.Spare, e.Heirs = false, nil
 }
 
+// ForgetClosed drops the device's word that it is sealed. The note of an allowance which that
+// word had ended goes too, or the allowance would seem to be open again.
+func (e *Entry) ForgetClosed() {
+	if e.Noted < e.Account.Seal.Closed {
+		e.Noted = 0
+	}
+	e.Account.Seal.Closed = 0
+}
+
 // MadeFor reports whether the last deposit was with a hub that has some key. A hub of
 // 0.2.0 noted only the keys of all the keepers.
 func (e *Entry) MadeFor(hub org.Key) bool {
@@ -160,8 +169,8 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	}
 	if !known || copied {
 		e.Account.Since, e.Doubted = share.At(time.Now()), e.Piece != nil
-		e.Account.Seal.Closed = 0 // The copy may be from before an allowance.
-		e.Account.Open = nil      // The device may have told of their end, and will not again.
+		e.ForgetClosed()     // The copy may be from before an allowance.
+		e.Account.Open = nil // The device may have told of their end, and will not again.
 		e.Return = nil
 	}
 	if copied && e.Once != 0 {

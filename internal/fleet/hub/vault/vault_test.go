@@ -15,9 +15,11 @@ import (
 func FuzzEntry(f *testing.F) {
 	fsys, home := disk.Dir(f.TempDir()), share.HomeOf([32]byte{1}, [32]byte{2})
 	v := New(fsys, func() int64 { return 0 })
-	must.Get(0, v.Update(home, func(e *Entry, _ bool) bool { e.Piece = new(share.Piece); return true }))
-	seed := must.Get(disk.ReadFile(fsys, fileName(home)))
-	f.Add(seed[:len(seed)-crc32.Size])
+	for listed := range uint64(2) {
+		must.Get(0, v.Update(home, func(e *Entry, _ bool) bool { e.Piece, e.Listed = new(share.Piece), listed; return true }))
+		seed := must.Get(disk.ReadFile(fsys, fileName(home)))
+		f.Add(seed[:len(seed)-crc32.Size])
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		must.Get(0, disk.WriteFile(fsys, fileName(home), binary.BigEndian.AppendUint32(slices.Clone(data), crc32.ChecksumIEEE(data))))
 		if e, _ := v.Get(home); e != nil && e.Account.Home != home {

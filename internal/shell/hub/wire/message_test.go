@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -21,6 +23,11 @@ func FuzzDecode(f *testing.F) {
 		f.Add(Encode(1, m))
 	}
 	f.Add(Encode(0, &Push{Update: dossier.Update{Circle: circle.ID{1}, Records: [][]byte{{1}}, Confirmations: []dossier.Confirmation{{Stage: 1}}}}))
+	deposit := share.Deposit{Ticket: []byte{1}, Piece: share.Piece{Whole: true}}
+	f.Add(Encode(1, &Holders{Groups: [][]org.Key{{{1}, {2}}, nil}}))
+	f.Add(Encode(1, &Mend{Generation: 1, Whole: []share.Deposit{deposit, deposit}}))
+	f.Add(Encode(1, &AskPart{Below: 2}))
+	f.Add(Encode(0, &Entrust{Deposit: &deposit, Copy: true}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		call, m, err := Decode(frame)
 		if err != nil {
