@@ -141,7 +141,7 @@ func (op *Operator) Relist(ctx context.Context, c HubChange) error {
 		}
 		if len(list.Hubs) == 0 {
 			return errors.New("that is the last hub: add another first")
-		} else if op.self.register.Policy().NeedsHub() {
+		} else if op.locking.HasPolicy() { // A device that has slept through its end still needs its share.
 			return keepsShares(d, op.self.register.Changes(), c.Without)
 		}
 		return nil

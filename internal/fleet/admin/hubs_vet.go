@@ -48,6 +48,23 @@ func askHolders(ctx context.Context, running []reply[standing], leaving []string
 	return nil
 }
 
+// refuseHung fails if a hub that is to leave says that its disk hangs. It has no standing, and would pass for stopped.
+func (p *hubPool) refuseHung(ctx context.Context, leaving []string) error {
+	ctx, cancel := context.WithTimeout(ctx, lateWait)
+	defer cancel()
+	links := slices.DeleteFunc(slices.Clone(p.connect()), func(l *hubLink) bool { return !slices.Contains(leaving, l.hub.Addr) })
+	hung, _ := round(ctx, links, everyHub, len(links), func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+		if _, err := wire.Call[wire.Health](ctx, hub, &wire.Probe{}); !wire.Refused(err, wire.Full) {
+			return nil, errors.New("it tells of no hang")
+		}
+		return &wire.Done{}, nil
+	})
+	if len(hung) > 0 {
+		return fmt.Errorf("the disk of %s does not answer, and it may have circles that the other hubs lack: mend it or, to give those up, stop it first", hung[0].addr)
+	}
+	return nil
+}
+
 // strands reports whether a hub has a circle that no hub of the next list has.
 func (s *standing) strands(last, next *org.HubList) bool {
 	return slices.ContainsFunc(s.holders, func(group []org.Key) bool {

@@ -46,7 +46,7 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error, leaving 
 	// A home restored from a backup learns here of what it missed. The hubs may
 	// all be down, which is one reason to change them; then amend follows later.
 	reached, _ := each(ctx, p, everyHub, p.lists.askStanding)
-	if err := askHolders(ctx, reached, leaving); err != nil {
+	if err := errors.Join(askHolders(ctx, reached, leaving), p.refuseHung(ctx, leaving)); err != nil {
 		return err
 	}
 	next, err := p.lists.relist(func(d *draft) error {

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/fleet/hub"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/test/hubtest"
 )
@@ -70,6 +71,32 @@ func TestNoHubErasesItsPiecesForANewKeyWhileAnotherIsAway(t *testing.T) {
 		o.Hubs[1].Stop()
 		addr := []string{o.Hubs[0].Addr}
 		expectRefusal(t, o.Admin.Operator.ChangeHubs(t.Context(), addr, addr), "may leave too few")
+	})
+}
+
+func TestSleepersSharesAreKeptAfterThePolicyHasEnded(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		o.Check(o.Admin.Locking.SetPolicy(t.Context(), org.UnlockLocal))
+		o.Hubs[1].Stop()
+		addr := []string{o.Hubs[0].Addr}
+		expectRefusal(t, o.Admin.Operator.ChangeHubs(t.Context(), addr, addr), "may leave too few")
+		g.expectOpens(true)
+	})
+}
+
+func TestAHubWhoseDiskHangsIsRemovedOnlyOnceStopped(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		hung := o.Hubs[0]
+		gate := gateDisk(o, hung)
+		func() {
+			gate <- struct{}{}
+			defer func() { <-gate }()
+			o.Pass(time.Minute)
+			expectRefusal(t, o.Admin.Operator.ChangeHubs(t.Context(), []string{hung.Addr}, nil), "stop it first")
+		}()
+		hung.Stop()
+		o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{hung.Addr}, nil))
 	})
 }
 
