@@ -49,32 +49,16 @@ func (r *Replica) heldUp(id circle.DeviceID) causal.Set {
 	return its.Intersect(hopeless)
 }
 
-// obstaclesTo returns the saves that are nowhere, that no member will waive, and that only such changes wait for.
-// A unit shows whole or not at all, so none is of a unit. It lets go of the lock meanwhile.
-func (r *Replica) obstaclesTo(changes causal.Set, unwanted causal.Set) (found causal.Set) {
-	a := &r.archive
-	for v := range r.each(changes) {
-		if v.InUnit() {
-			unwanted.Add(v.Dot)
-		}
-	}
-	_, unheld := r.hopeless()
-	found = unheld.Intersect(a.firm.Ahead(changes)).Minus(a.firm.Ahead(unwanted))
-	return folder.WrittenBy(a.tree, found, func(by circle.DeviceID) bool { return !r.log.Live(by) })
-}
-
-// waive writes the waivers of some versions, and returns their dots. It may let go of the lock.
-func (r *Replica) waive(dots causal.Set) (causal.Set, error) {
+// waive writes the waivers of some versions. It may let go of the lock.
+func (r *Replica) waive(dots causal.Set) error {
 	var refs []causal.Ref
 	for v := range r.each(dots) {
 		refs = append(refs, v.Ref())
 	}
 	if refs == nil {
-		return nil, nil
+		return nil
 	}
-	before := slices.Clone(r.author.written)
-	err := r.reconciler.write(folder.Waivers(refs))
-	return r.author.written.Minus(before), err
+	return r.reconciler.write(folder.Waivers(refs))
 }
 
 // A recovery is one call of TakeLeft.
@@ -103,7 +87,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 		err = r.clock.Await(ctx, x.fetched)
 	}
 	if err == nil {
-		err = x.show(ctx)
+		err = r.clock.Await(ctx, x.shown)
 	}
 	if err == nil && partial {
 		err = errLeftElsewhere
@@ -181,34 +165,24 @@ func (x *recovery) fetched() (bool, error) {
 	return false, nil
 }
 
-// show gives up the saves that hold up whole changes, and waits for those to take effect. That retires
-// nothing, and such a save shows if its content turns up.
-func (x *recovery) show(ctx context.Context) (err error) {
-	r, a := x.r, &x.r.archive
-	var waivers causal.Set
-	r.mu.Do(func() {
-		heldUp := r.heldUp(x.of)
-		obstacles := r.obstaclesTo(heldUp.Intersect(x.taken), heldUp.Minus(x.taken))
-		x.unshown.AddAll(obstacles)
-		waivers, err = r.waive(obstacles)
-	})
-	if err != nil {
-		return err
+// shown reports whether all that can take effect has. What follows a save that never arrived goes on
+// waiting: it may delete or empty a file whose content was to live on in that save.
+func (x *recovery) shown() (bool, error) {
+	r := x.r
+	advancing := r.holdings().Advancing()
+	if advancing {
+		r.clock.SignalAt(r.cfg.Now().Add(tendDelay))
 	}
-	return r.clock.Await(ctx, func() (bool, error) {
-		if r.holdings().Advancing() {
-			r.clock.SignalAt(r.cfg.Now().Add(tendDelay))
-			return false, r.health.usable()
-		}
-		return len(a.uncommitted(a.log.Frontier.Within(waivers))) == 0, r.health.usable()
-	})
+	return !advancing, r.health.usable()
 }
 
 // verdict names what has not been taken, or does not show.
 func (x *recovery) verdict() error {
 	r, tree := x.r, x.r.archive.tree
-	hopeless, _ := r.hopeless()
-	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(x.taken.Intersect(hopeless))); err != nil || x.stalled {
+	hopeless, unheld := r.hopeless()
+	waiting := x.taken.Intersect(hopeless)
+	awaited := unheld.Intersect(r.archive.firm.Ahead(waiting))
+	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(waiting).Union(awaited)); err != nil || x.stalled {
 		return cmp.Or(err, ErrLeftIncomplete)
 	}
 	unfit, _ := r.book.Count(x.taken.Intersect(x.session.recovering).Intersect(r.cache.parked).Intersect(tree.Past))
@@ -227,7 +201,7 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 		for _, it := range discarded {
 			s.release(it.ID, parcel.Discarded)
 		}
-		_, failure = r.waive(r.heldUp(id))
+		failure = r.waive(r.heldUp(id))
 	})
 	if err = cmp.Or(err, failure); err != nil {
 		return 0, err

@@ -47,6 +47,8 @@ func TestRecoveryShowsWholeChangesAndNamesTheRest(t *testing.T) {
 	for name, collected := range map[string]bool{"in the depot": false, "collected before the eviction": true} {
 		t.Run(name, func(t *testing.T) {
 			w, laptop, desktop := notesBehindAVideo(t)
+			laptop.inOrder = false
+			w.visit(laptop, func() { laptop.put("unrelated", []byte("new")) })
 			if collected {
 				w.shift(desktop)
 			}
@@ -55,29 +57,67 @@ func TestRecoveryShowsWholeChangesAndNamesTheRest(t *testing.T) {
 				if desktop.Status().Left == nil {
 					t.Error("nothing counts as left")
 				}
-				if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || !strings.Contains(err.Error(), "(video)") {
+				if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || !strings.Contains(err.Error(), "(note, video)") {
 					t.Errorf("recovery says %v", err)
 				}
 			})
-			desktop.wantFile("note", []byte("new"))
-			if desktop.wantFile("video", []byte("old")); desktop.Status().Left != nil {
-				t.Error("something still counts as left")
+			desktop.wantFile("unrelated", []byte("new"))
+			desktop.wantFile("note", []byte("old"))
+			if desktop.wantFile("video", []byte("old")); desktop.Status().Left == nil {
+				t.Error("the note no longer counts as left")
 			}
 		})
 	}
+}
+
+func TestRecoveryDeletesNoFileAfterASaveThatNeverArrived(t *testing.T) {
+	for name, c := range map[string]struct{ collected, renamed bool }{
+		"in the depot":                  {},
+		"collected before the eviction": {collected: true},
+		"renamed first":                 {renamed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, laptop, desktop := notesBehindAVideo(t)
+			w.visit(laptop, func() {
+				path := "note"
+				if c.renamed {
+					path = "aside"
+					laptop.move("note", path)
+				}
+				laptop.remove(path)
+			})
+			if c.collected {
+				w.shift(desktop)
+			}
+			w.remove(desktop, laptop)
+			w.visit(desktop, func() {
+				if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || !strings.Contains(err.Error(), "video") {
+					t.Errorf("recovery says %v", err)
+				}
+			})
+			desktop.wantFile("note", []byte("old"))
+			w.discard(desktop, laptop)
+			w.visit(desktop, func() { must.Get(0, desktop.recover(laptop)) })
+			desktop.wantFile("note", []byte("old"))
+		})
+	}
+}
+
+func (w *town) discard(heir, lost *node) (changes int) {
+	w.visit(heir, func() {
+		must.Get(0, heir.during(func(ctx context.Context) (err error) {
+			changes, err = heir.DiscardLeft(ctx, lost.self)
+			return err
+		}))
+	})
+	return changes
 }
 
 func TestChangesThatAreHeldUpCanBeDiscarded(t *testing.T) {
 	w, laptop, desktop := notesBehindAVideo(t)
 	w.shift(desktop)
 	w.remove(desktop, laptop)
-	changes := 0
-	w.visit(desktop, func() {
-		must.Get(0, desktop.during(func(ctx context.Context) (err error) {
-			changes, err = desktop.DiscardLeft(ctx, laptop.self)
-			return err
-		}))
-	})
+	changes := w.discard(desktop, laptop)
 	if desktop.wantFile("note", []byte("old")); changes != 1 || desktop.Status().Left != nil {
 		t.Fatalf("%d were discarded, and %v are left", changes, desktop.Status().Left)
 	}

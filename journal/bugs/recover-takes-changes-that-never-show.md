@@ -6,8 +6,8 @@
 
 **Cause.** The notes followed the video, which nobody would waive. If they had been collected before the eviction, nothing even counted them as left.
 
-**Fix.** Whole changes that wait for a save which is nowhere count as left, with a parcel or without. `recover` waives that save, except in a unit, and fails naming it. `--discard` waives the changes themselves. It succeeds only if each change would show, or a successor.
+**Fix.** Whole changes that wait for a save which is nowhere count as left, with a parcel or without. `recover` fails naming them and that save. Waiving the save [was tried, and lost synced data](recover-deletes-a-file-whose-successor-never-came.md). `--discard` waives the changes themselves. It succeeds only if each change would show, or a successor.
 
-**Cost.** A program's later changes show without its earlier one.
+**Cost.** None. A program's later changes still cannot be had without its earlier one, and are not called deposited meanwhile.
 
 **Test.** `TestRecoveryShowsWholeChangesAndNamesTheRest`, `TestChangesThatAreHeldUpCanBeDiscarded`.
