@@ -36,6 +36,33 @@ os.rename("temporary", sys.argv[1])' "$@"`
 	}
 }
 
+// Beside a running tar, a temporary file's version waits long after its rename.
+func TestTemporaryFileIsNotSentThoughItWaitsOn(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"restart":         `echo secret > t; mv t .env`,
+		"name used again": `echo secret > t; mv t .env; echo new > t; mv t synced`,
+		"over a new one":  `echo secret > t1; mv t1 new.key; echo secret 2 > t2; mv t2 new.key; echo secret 3 > t3; mv t3 new.key`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "tar")
+			a.write(".lockboxignore", ".env\n*.key\n")
+			sync(a, b)
+			a.unpacking("p/a", "p/b")
+			a.sh(`cd p; echo old > .env; ` + script)
+			if a.Run("sync", "--wait", "saved"); name == "restart" {
+				a.Stop()
+				a.up()
+				a.world.Settle(a.Node, b.Node)
+			}
+			sync(a, b)
+			a.expectOutput(`grep -rl secret . | wc -l`, "1\n")
+			b.Try(nil, "restore", "/", "--wait", "saved")
+			b.expectOutput(`grep -rl secret . || true`, "")
+		})
+	}
+}
+
 func TestSyncSendsANewFileThatGoesOnGrowing(t *testing.T) {
 	a, b := pair(t, "python3")
 	a.sh(`echo .env > .lockboxignore; echo old > notes`)

@@ -97,6 +97,7 @@ func (j *Judge) release(ctx context.Context, all bool) error {
 		return ctx.Err()
 	}
 	defer j.endTurn()
+	_ = j.recallSpent() // takeCovered meets any failure, before they can leave.
 	j.sendAskedFor(s.minder.takeCovered(all))
 	busy := func(batch withhold.Batch) bool { return s.minder.busy(batch, all) }
 	due := r.Due(busy, false)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/order"
@@ -36,6 +37,8 @@ type minder struct {
 	// begun has the entries that programs have begun, and not saved.
 	begun map[slot]begun
 	notes recent[slot, note]
+	// spent has the versions that are yet to be recalled: see spent.go.
+	spent causal.Set
 	// heirs has the new files that are the last names of synced ones. No rule takes them.
 	heirs recent[folder.FileID, bool]
 	// covered has what each copy has made that the rules covered at the time. Those that

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
 )
@@ -93,14 +94,19 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 	default:
 		to = s.sideAfter(&m, &src, &dst, leaves)
 	}
-	if from == Shared && to == Private {
+	var spent causal.Set
+	if from == Shared && s.becomesIgnored(&src, &dst, to) {
 		s.minder.note(slot{src.shared.Parent, src.shared.Name}, suspect)
+		spent = s.sides.youngVersions(&src.shared)
 	}
 	if err == nil {
 		err = s.makeWay(to, parentOf(dst.path))
 	}
 	if err == nil {
 		err = rename(s.place(from, m.FromDir, &src), s.place(to, m.ToDir, &dst))
+	}
+	if err == nil && len(spent) > 0 {
+		s.minder.spend(spent)
 	}
 	if err == nil && to == Private && !exists(&dst.private) && slices.Contains(ignore.Staged(src.path), dst.path) {
 		s.strays.note(dst.path, isDir)

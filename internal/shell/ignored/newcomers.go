@@ -44,7 +44,7 @@ func newcomers(r *replica.Replica, m *minder, dots causal.Set) ([]*Newcomer, err
 				n.last = v
 			}
 			said, _ := m.about(slot{v.Parent, v.Name})
-			n.young, n.suspect = n.young || v.Young, n.suspect || said == suspect
+			n.young, n.suspect = n.young || v.Young, n.suspect || said == suspect || m.isSpent(v.Dot)
 			n.Dots.Add(v.Dot)
 		}
 	}

@@ -1,0 +1,72 @@
+package ignored
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// A new file that is renamed to an ignored one leaves its versions in history, where nothing says what they became.
+// They are spent. Only this run knows that, so they are recalled at once, however long they would have waited.
+
+// becomesIgnored reports whether a move to a side makes a shared file an ignored one, now or when the rules next judge.
+func (s *Store) becomesIgnored(src, dst *spot, to Side) bool {
+	return to == Private || src.path != dst.path && exists(&dst.shared) && !dst.shared.IsDir() &&
+		!s.sides.keeps(&dst.shared) && s.covered(dst.path, false)
+}
+
+// youngVersions returns those of a file of which nothing has left the device.
+func (s *sides) youngVersions(e *Entry) (dots causal.Set) {
+	_ = s.shared.View(func(t *folder.Tree) { // The write reports a failure.
+		if v := t.Get(e.Dot); s.isYoung(t, v) {
+			for old := range s.withheldUnder(t, []*folder.Version{v}) {
+				if old.Object() == v.Object() {
+					dots.Add(old.Dot)
+				}
+			}
+		}
+	})
+	return dots
+}
+
+func (m *minder) spend(dots causal.Set) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.spent.AddAll(dots)
+	m.Wake()
+}
+
+func (m *minder) isSpent(d causal.Dot) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.spent.Has(d)
+}
+
+// recallSpent needs the turn.
+func (j *Judge) recallSpent() error {
+	m, r := j.store.minder, j.store.sides.shared
+	m.mu.Lock()
+	spent := slices.Clone(m.spent)
+	m.mu.Unlock()
+	if len(spent) == 0 {
+		return nil
+	}
+	all, err := newcomers(r, m, spent)
+	if err != nil {
+		return err
+	}
+	var gone causal.Set
+	for _, n := range all {
+		if !n.shows && !m.keeps(n.last) {
+			gone.AddAll(n.Dots)
+		}
+	}
+	if err := r.Recall(gone); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.spent.RemoveAll(spent)
+	return nil
+}

@@ -1,0 +1,17 @@
+# An ignored file's temporary one was sent after its rename
+
+**Found by** a model testing the fix of [saving-an-ignored-file-sends-it](saving-an-ignored-file-sends-it.md), with random saves by three programs. The other device could restore a secret in 29 of 80 rounds.
+
+**Symptom.** A program saved `.env` by rename while the temporary file's version had to go on waiting, as it does if its program has just made another file, or a copy is filling the directory. That version was later sent, and `lockbox restore` brought it out.
+
+**Cause.** That the file had become an ignored one was a note in memory, under its name, which was read only when the wait ended. A restart lost the note, and so did another file of that name. None was made for a rename over a new file that the rules had yet to take.
+
+A first test had the device offline, and passed without the fix. That wait alone does not show the bug.
+
+**Fix.** Such a rename marks the file's versions themselves, and the judge recalls them at once, which is durable (`ignored/spent.go`).
+
+**Left.** A device that ends in the moment between the rename and the recall still sends the version.
+
+**Cost.** The recall's flushes come after each such save, and not once for a whole wait. The rename does not wait for them.
+
+**Test.** `TestTemporaryFileIsNotSentThoughItWaitsOn`. The same 80 rounds then gave no secret.
