@@ -183,11 +183,13 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 			d.room.touch(d.heard)
 		}
 		call, m, err := c.Read()
+		// A session ends with the first message that is read after its removal, which shows that the device was there to hear.
+		last := !d.seated.Load()
 		// After a long wait for the disk, the hub cannot tell when what it reads was sent.
 		if time.Since(read) > 2*devicePatience {
 			current = time.Now().Add(wire.BeatEvery)
 		}
-		if read = time.Now(); !read.Before(current) && (err == nil || d.seated.Load() && !errors.Is(err, os.ErrDeadlineExceeded)) {
+		if read = time.Now(); !read.Before(current) && (err == nil || !last && !errors.Is(err, os.ErrDeadlineExceeded)) {
 			d.heard = d.room.contactNow(device)
 		}
 		if err != nil || allowance.Wait(ctx) != nil {
@@ -196,12 +198,21 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 		if refusal := cmp.Or(s.handle(ctx, d, call, m), s.barred(d)); refusal != nil {
 			return refusal
 		}
-		if !d.seated.Load() {
+		if last {
+			return errNotMember
+		} else if !d.seated.Load() && d.showsRemoval(m) {
+			d.heard.Time++ // as contactNow does
 			return errNotMember
 		} else if d.watching && s.crowded() {
 			return errFull
 		}
 	}
+}
+
+// showsRemoval reports whether a message of a device that has lost its seat has each removal of it already.
+func (s *session) showsRemoval(m wire.Message) bool {
+	offer, ok := m.(*wire.Log)
+	return ok && !slices.Contains(s.room.dossier().Log.RemovedSince(offer.Heads), s.device)
 }
 
 // greet tells a device that has just been seated whether its log has been checked, and the policy.
