@@ -172,7 +172,7 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	if released, err := d.EndRelease(); err != nil {
 		e.notef("The files are exported, but the admin's release cannot be erased from this home: %v", err)
 	} else if released {
-		e.notef("That has used up the admin's release. To open this home again, run `lockbox unlock` and ask for another.")
+		e.notef("That has used up the admin's release. To open this home again, try to, and ask for another once it is refused.")
 	}
 	return d.Close()
 }
