@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -129,7 +130,8 @@ func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, tho
 // the other hubs have had a moment to answer, as a stand-in.
 func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller, thorough bool) error {
 	list, links := p.roster()
-	if err := p.self.ledger.refill(ctx, hub, p.partOf(l, list, links, nil), thorough); err != nil || len(list.Hubs) <= keepers.Count {
+	err := p.self.ledger.refill(ctx, hub, p.partOf(l, list, links, nil), thorough)
+	if err != nil && !wire.Refused(err, wire.Refilling) || len(list.Hubs) <= keepers.Count {
 		return err
 	}
 	trying, cancel := context.WithTimeout(ctx, standInWait)
@@ -143,9 +145,9 @@ func (p *hubPool) stockLedger(ctx context.Context, l *hubLink, hub *wire.Caller,
 	tries.Wait()
 	list, links = p.roster()
 	if absent := absentees(links); len(absent) > keepers.Count-fullQuorum {
-		return p.self.ledger.refill(ctx, hub, p.partOf(l, list, links, absent), thorough)
+		return cmp.Or(p.self.ledger.refill(ctx, hub, p.partOf(l, list, links, absent), thorough), err)
 	}
-	return nil
+	return err
 }
 
 // absentees returns the places of the hubs that are not connected.

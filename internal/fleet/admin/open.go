@@ -63,5 +63,5 @@ func (ev *Evictor) mayBeOpen(ctx context.Context, newest int) ([]Eviction, int, 
 	}
 	partial := absent(ev.lists.Hubs(), replies)
 	ev.logs.copyNews(ctx, partial) // Many are complete before anyone looks.
-	return ev.sorted(views), div.passed, partial.Err()
+	return ev.withUndelivered(ctx, ev.sorted(views), ""), div.passed, partial.Err()
 }

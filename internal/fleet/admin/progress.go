@@ -91,7 +91,7 @@ func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Ev
 		ev.logs.addSeals(ctx, partial, views...)
 		ev.logs.addLeft(ctx, partial, views...)
 	}
-	return ev.sorted(views), partial.Err()
+	return ev.withUndelivered(ctx, ev.sorted(views), user), partial.Err()
 }
 
 func (ev *Evictor) sorted(views []*view) []Eviction {
@@ -99,6 +99,10 @@ func (ev *Evictor) sorted(views []*view) []Eviction {
 	for _, v := range views {
 		evictions = append(evictions, ev.evictions(v)...)
 	}
+	return oldestFirst(evictions)
+}
+
+func oldestFirst(evictions []Eviction) []Eviction {
 	slices.SortStableFunc(evictions, func(a, b Eviction) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.User, b.User)) })
 	return evictions
 }

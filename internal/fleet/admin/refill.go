@@ -65,6 +65,9 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough b
 			}
 			if u, err := l.read(ref); err == nil {
 				submit.Updates, records = append(submit.Updates, u), append(records, u.Records...)
+				if l.receipted { // The root key's home is never put off.
+					l.undelivered.Store(ref, true)
+				}
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				l.damaged.Store(ref, err)
 			}
@@ -72,10 +75,15 @@ func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough b
 		if err := l.showReceipts(ctx, hub, records); err != nil {
 			return err
 		}
-		if _, err := wire.Call[wire.Done](ctx, hub, submit); wire.Refused(err, wire.Refilling) {
+		_, err := wire.Call[wire.Done](ctx, hub, submit)
+		if wire.Refused(err, wire.Refilling) {
 			waiting = err // A new eviction must not hold up those that were accepted.
 			continue
-		} else if err != nil {
+		}
+		for _, ref := range batch {
+			l.undelivered.Delete(ref)
+		}
+		if err != nil {
 			return err
 		}
 		sent += len(submit.Updates)

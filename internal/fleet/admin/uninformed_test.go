@@ -1,10 +1,12 @@
 package admin_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +82,70 @@ func TestOnlyANewEvictionWaitsForTheRootKeysHome(t *testing.T) {
 		must.Get(o.Keep(admin.Open(o.Config(o.Home))).Operator.Refill(t.Context()))
 		if o.Pass(10 * time.Second); bob[0].Log().Live(bob[1].ID) {
 			t.Error("the new eviction never came")
+		}
+	})
+}
+
+func TestAnEvictionThatTheHubsPutOffIsListed(t *testing.T) {
+	withSam(t, func(t *testing.T, o *hubtest.Org, sam *admin.Admin, home admin.Config) {
+		d := o.Circle("ann", "desk", "laptop", "old")
+		must.Get(sam.Evictor.Evict(t.Context(), "ann", "old"))
+		o.Pass(time.Second)
+		o.Check(errors.Join(sam.Close(), o.Admin.Close()))
+		loseEveryDisk(o)
+		sam = o.Keep(admin.Open(home))
+		must.Get(sam.Evictor.Evict(t.Context(), "ann", d[1].ID.String()))
+		o.Check(sam.Close())
+
+		sam = o.Keep(admin.Open(home))
+		wantOpen := func(want ...string) {
+			t.Helper()
+			for _, list := range []func(context.Context, string) ([]admin.Eviction, error){sam.Evictor.Evictions, sam.Evictor.Open} {
+				for _, user := range []string{"", "Ann"} {
+					var got []string
+					for _, e := range must.Get(list(t.Context(), user)) {
+						if e.Open() {
+							got = append(got, fmt.Sprintf("%s %s, desk online: %v", e.Device, e.State, e.Members[0].Online))
+						}
+					}
+					if !slices.Equal(got, want) {
+						t.Errorf("for user %q, got %q, want %q", user, got, want)
+					}
+				}
+			}
+		}
+		wantOpen("laptop pending, desk online: true")
+		must.Get(o.Keep(admin.Open(o.Config(o.Home))).Operator.Refill(t.Context()))
+		o.Pass(10 * time.Second)
+		wantOpen()
+	})
+}
+
+func TestANewNoticeHoldsUpNoneThatHubsHadTaken(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		const taken = 100
+		keys, home := map[string][]byte{}, o.Config(t.TempDir())
+		for _, name := range []string{"sam", "kim"} {
+			o.Check(o.Admin.Colleagues.Add(name, func(f []byte) error { keys[name] = f; return nil }))
+		}
+		announce(t, o)
+		sam := o.Keep(admin.Accept(home, keys["sam"]))
+		enrol := func(prefix string, n int) {
+			for i := range n {
+				must.Get(sam.Staff.Enrol(fmt.Sprint(prefix, i)))
+			}
+		}
+		enrol("old", taken)
+		must.Get(sam.Operator.Refill(t.Context()))
+		o.Check(errors.Join(sam.Close(), o.Admin.Close()))
+		loseEveryDisk(o)
+
+		sam = o.Keep(admin.Open(home))
+		enrol("new", 2200) // more than a page
+		wantError(t, errOf(sam.Operator.Refill(t.Context())), "which admins are revoked")
+		kim := o.Keep(admin.Accept(o.Config(t.TempDir()), keys["kim"]))
+		if got, _ := kim.Staff.Enrolments(t.Context(), ""); len(got) != taken {
+			t.Errorf("the hubs have %d enrolments, want %d", len(got), taken)
 		}
 	})
 }

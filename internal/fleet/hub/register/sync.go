@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -24,6 +25,7 @@ func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
 	lacked, err := r.pull(ctx, hub)
 	_ = r.Save() // What a full disk cannot take is saved with the next.
 	r.rotationFirst(lacked)
+	var putOff error
 	for err == nil {
 		// A rotation may have superseded some meanwhile.
 		if lacked = slices.DeleteFunc(lacked, func(id org.NoticeID) bool { return r.get(id) == nil }); len(lacked) == 0 {
@@ -35,10 +37,12 @@ func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
 				return err
 			}
 		}
-		_, err = wire.Call[wire.Done](ctx, hub, page)
+		if _, err = wire.Call[wire.Done](ctx, hub, page); wire.Refused(err, wire.Refilling) {
+			putOff, err = err, nil // A new notice must not hold up those that hubs had taken.
+		}
 		lacked = lacked[len(page.Notices):]
 	}
-	return err
+	return cmp.Or(err, putOff)
 }
 
 // pull also returns the ids of the notices that the hub lacks.
