@@ -192,3 +192,17 @@ func TestPutLeavesOutTheLockOfAUnitInsideAnother(t *testing.T) {
 	putCopy(a, w.Path("t"), "t")
 	wantVersions(t, contents(t, a), ".lockboxunit", ".git/HEAD")
 }
+
+func TestPutOfAMovedUnitKeepsItsDeletion(t *testing.T) {
+	w, a, b := pair(t)
+	b.Put("d.pages/text", "words")
+	b.Put("d.pages/picture", "pixels")
+	w.Settle(a, b)
+	a.Run("get", "d.pages", w.Path("copy.pages"))
+	must(t, os.Rename(w.Path("copy.pages"), w.Path("moved.pages")))
+	must(t, os.Remove(w.Path("moved.pages/picture")))
+	putCopy(a, w.Path("moved.pages"), "d.pages")
+	if got := contents(t, a); got["d.pages/text"] != "words" || got["d.pages/picture"] != "" {
+		t.Errorf("the folder has %q", got)
+	}
+}

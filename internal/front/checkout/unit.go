@@ -108,8 +108,17 @@ func (m *unitMerge) keysOf(at string) keys {
 }
 
 // isOnlyMoved reports whether a copy has no notes of its own, as after a move on its disk, and yet has
-// only files that this device saw last or that the folder has had.
-func (m *unitMerge) isOnlyMoved(ctx context.Context, next map[string]*files.Entry) bool {
+// only files that this device saw last or that the folder has had. One that lacks a file which this device
+// has seen may have had it deleted.
+func (m *unitMerge) isOnlyMoved(ctx context.Context, now, next map[string]*files.Entry) bool {
+	for at := range now {
+		if next[at] == nil {
+			base, _, _, err := m.Ledger.find(m.keysOf(at))
+			if m.fail(err); err != nil || base.state != (state{}) {
+				return false
+			}
+		}
+	}
 	for at, e := range next {
 		base, own, _, err := m.Ledger.find(m.keysOf(at))
 		same := m.Ledger.stateOf(e).content() == base.content()
@@ -178,7 +187,7 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		return files.Replace
 	case now == nil:
 		return files.Replace
-	case edited && !m.isOnlyMoved(ctx, next):
+	case edited && !m.isOnlyMoved(ctx, now, next):
 		return files.KeepBoth
 	}
 	return files.Drop
