@@ -94,7 +94,7 @@ with open("f", "r+") as f:
 input("saved\n")
 os.unlink("f~")'`)
 	editor.await("one")
-	b.sh(`mv f f~`)
+	b.sh(`python3 -c 'import os; open("f").read(); os.rename("f", "f~")'`)
 	sync(b, a)
 	fmt.Fprintln(editor.in)
 	editor.await("saved")
@@ -103,7 +103,7 @@ os.unlink("f~")'`)
 	fmt.Fprintln(editor.in)
 	editor.finish()
 	sync(a, b)
-	b.expectFiles(".", "one mine", "one theirs", "one") // The desktop had not read the first.
+	b.expectFiles(".", "one mine", "one theirs")
 }
 
 // An edit may arrive between the mount's look at a file and its taking that away. The delay homes in on that moment.

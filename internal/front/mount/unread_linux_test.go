@@ -190,7 +190,9 @@ func TestAStopDuringARewriteKeepsTheWholeVersion(t *testing.T) {
 	fmt.Fprint(a.start(`exec dd bs=4 of=g`).in, "half")
 	a.eventually("g", "half")
 	a.Run("down")
-	a.Stop()
+	if status := a.Exited(); status != 0 {
+		t.Errorf("it exited with %d", status)
+	}
 	a.up()
 	fmt.Fprint(a.start(`exec dd bs=4 of=f`).in, "half")
 	a.eventually("f", "half")
