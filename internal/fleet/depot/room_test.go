@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/depot/blob"
 	"lockbox/internal/rules/parcel"
 	"lockbox/test/parceltest"
 )
@@ -95,5 +96,25 @@ func TestAnUploadThatHasStoppedGivesUpItsQuota(t *testing.T) {
 		}
 		w.Pass(time.Minute)
 		w.holds(h, w.save(h, large))
+	})
+}
+
+func TestAFileLargerThanTheHomePassesToTheStore(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h := w.Hubs[0]
+		w.restart(h, func() {
+			h.Disk, h.Depot.Store = smallDisk{h.Disk.(disk.Dir), 2 * large * chunkSize}, blob.Dir(disk.Dir(t.TempDir()), "hub")
+		})
+		s, err := w.try(h, 5*large)
+		for tries := 0; err != nil; tries++ {
+			if !refused(err, parcel.Full) || tries == 5 {
+				t.Fatalf("try %d gets %v", tries, err)
+			}
+			w.Pass(4 * time.Minute)
+			c := must.Get(w.dial(h, w.a, true))
+			err = c.Deposit(s)
+			c.Close()
+		}
+		w.holds(h, s)
 	})
 }

@@ -94,7 +94,7 @@ func (t *tidier) round(ctx context.Context, tight bool) error {
 			if !b.Damaged() || t.sought[a] { // It gives up what has long been missing.
 				b.Tend()
 			}
-			if tight {
+			if tight && !t.packs.Drains() { // Otherwise a file that is larger than the home passes in several tries.
 				b.Squeeze()
 			}
 		})

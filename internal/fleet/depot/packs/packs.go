@@ -13,6 +13,7 @@ import (
 	"path"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -41,6 +42,7 @@ type Packs struct {
 	fsys        disk.FS
 	home, store blob.Store // the second may be nil
 	began       time.Time
+	refused     atomic.Bool // the last upload failed
 
 	closing sync.RWMutex
 	mu      sync.Mutex
@@ -174,10 +176,14 @@ func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
 		if err = p.upload(ctx, id); err == nil {
 			err = disk.Discard(p.fsys, pathOf(id))
 		}
+		p.refused.Store(err != nil)
 		p.update(id, func(k *pack) { k.moving, k.home = false, err != nil })
 	}
 	return found, err
 }
+
+// Drains reports whether packs leave the home by themselves, for a store that takes them.
+func (p *Packs) Drains() bool { return p.store != nil && !p.refused.Load() }
 
 func (p *Packs) upload(ctx context.Context, id uint64) error {
 	f, err := p.fsys.Open(pathOf(id))
