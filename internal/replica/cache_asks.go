@@ -11,8 +11,12 @@ func (c *cacher) unsupplied() causal.Set {
 		return nil
 	}
 	dots := r.affordable(r.wants.lacking().Minus(r.archive.firm.Pending()))
-	dots = dots.Minus(r.peers.offered(dots))
-	asked, room := dots.Intersect(r.pins.Versions()), min(r.cfg.CacheSize/2-c.ledger.Bytes(), r.space.Disk().Spare()-r.cfg.CacheSize/4)
+	if dots = dots.Minus(r.peers.offered(dots)); len(dots) == 0 {
+		return nil
+	}
+	// The ledger leaves out what cannot be dropped, which is all that comes until two members have been met.
+	held := max(c.ledger.Bytes(), r.store.Chunks.Inventory().Size())
+	asked, room := dots.Intersect(r.pins.Versions()), min(r.cfg.CacheSize/2-held, r.space.Disk().Spare()-r.cfg.CacheSize/4)
 	for v := range r.archive.tree.Each(causal.SetOf(dots.Minus(asked).Take(mostSpare)...)) {
 		if v.Content.Size <= room {
 			room -= v.Content.Size

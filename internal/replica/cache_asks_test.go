@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -19,5 +20,24 @@ func TestANewCacheFillsThroughTheDepot(t *testing.T) {
 	}
 	if c.wantFile("plan", data); c.book.Content.Has(film.last) || w.depot.Summary().Bytes > 1<<20 {
 		t.Error("a file that the cache has no room for has been deposited")
+	}
+}
+
+// It has met only its sponsor, and so can drop nothing that comes.
+func TestACacheAsksForNoMoreThanItHolds(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a := n[0]
+	for i := range 20 {
+		a.put(fmt.Sprint(i), random(200<<10))
+	}
+	w.meet(a, n[1])
+	w.isolate(a)
+	c := w.newcomer(a, 1<<20)
+	for range 8 {
+		w.visit(a, func() { w.run(10 * time.Second) })
+		w.visit(c, func() { w.run(10 * time.Second) })
+	}
+	if stored := c.Status().Stored; stored < 200<<10 || stored > 1<<20 {
+		t.Errorf("it stores %d bytes", stored)
 	}
 }
