@@ -70,18 +70,22 @@ func (r *Replica) DrainDepot() (coming, drained bool) {
 	}
 	a, status := &r.archive, r.depot.status()
 	drained = !status.Partial && !status.Short
-	var all, contents causal.Set
+	var all, contents, uncollected causal.Set
 	for _, it := range r.depot.listing.Items() {
 		if it.Label != nil && !it.Garbage {
 			all.AddAll(it.Label.Dots.Union(it.Label.Whole))
 			contents.AddAll(it.Label.Whole)
+			if it.Depositor != r.self && !it.Collected() {
+				uncollected.AddAll(it.Label.Whole)
+			}
 		} else if unread(it, r.self) && (slices.Contains(it.Slips, r.self) || !it.Collected()) {
 			drained = false
 		}
 	}
 	absent := contents.Intersect(a.tree.Files.Union(a.tree.Waiting.Minus(a.firm.Waived()))).Minus(r.book.Content)
 	r.askFor(r.book.Thin(absent))
-	coming = len(r.affordable(absent).Intersect(r.depot.offered()).Minus(r.wants.Unfit).Minus(r.cache.parked)) > 0
+	replaced := uncollected.Intersect(a.tree.Past).Minus(r.book.Content) // A thief may have replaced them.
+	coming = len(r.affordable(absent.Union(replaced.Intersect(r.depot.relieving()))).Intersect(r.depot.offered()).Minus(r.wants.Unfit).Minus(r.cache.parked)) > 0
 	headless := all.Minus(a.log.Frontier.Within(all)).Minus(a.forkedOf(all))
-	return coming, drained && len(headless)+len(r.book.Thin(absent)) == 0
+	return coming, drained && len(headless)+len(replaced)+len(r.book.Thin(absent)) == 0
 }

@@ -73,3 +73,20 @@ func TestAMeteredDeviceDrainsTheDepotOfEdits(t *testing.T) {
 	w.visit(b, expect(true, false), expect(false, true))
 	b.wantFile("f", must.Get(a.read("f")))
 }
+
+// A thief may have replaced it, and a hub that has been given up hands nothing out.
+func TestADepotWithTheOnlySpareOfAReplacedSaveIsNotDrained(t *testing.T) {
+	for name, size := range map[string]int64{"it is fetched": 1 << 30, "it is left": 1 << 10} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newTown(t, "a", "b")
+			a, b := n[0], n[1]
+			b.reboot(func() { b.cfg.CacheSize = size })
+			w.visit(a, func() { a.put("f", random(2<<20)) }, func() { a.write("f0") })
+			w.visit(b, func() { b.DrainDepot() }, func() { w.run(time.Minute) }, func() {
+				if coming, drained := b.DrainDepot(); coming || drained != (size > 2<<20) {
+					t.Errorf("coming: %v, drained: %v, with %d bytes", coming, drained, b.Status().Stored)
+				}
+			})
+		})
+	}
+}
