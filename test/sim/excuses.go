@@ -20,6 +20,8 @@ const (
 	backUnderItsTouch excuse = "brought back under a touch that had stayed"
 	// A restore or an undo gave a deleted file its name again, and other bytes have since been saved in it.
 	nameRestored excuse = "its name restored, and saved over"
+	// A directory outlives a deletion that was made apart from its move, and its mover has put back what it had then.
+	movedWithItsDirectory excuse = "deleted as its directory was moved"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
 	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.

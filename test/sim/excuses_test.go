@@ -141,6 +141,16 @@ var doctorings = []doctoring{
 		r.final = []folder.Entry{moved, edited}
 		return r.verdict()
 	}},
+	{movedWithItsDirectory, "a third device deleted the file", func(r *record, explained bool) excuse {
+		s, _ := r.add("remove", "report", nil, r.report)
+		dirs, again := []folder.DirID{{1}}, r.report
+		again.Dot.Seq, again.Version = 99, &folder.Version{Meta: folder.Meta{Extra: &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}}}
+		r.saves = append(r.saves, &save{what: renames, by: r.b, dirs: dirs, moved: r.final}, &save{what: "remove", by: r.a, at: r.tick(), dirs: dirs})
+		if r.final = []folder.Entry{again}; !explained {
+			s.by = &device{index: 2}
+		}
+		return r.verdict()
+	}},
 	{namedAbsent, "the renamer had the content", func(r *record, explained bool) excuse {
 		s, _ := r.rename(r.report, "moved")
 		if r.final, r.owed, s.text.lost = nil, []*save{s}, true; explained {

@@ -126,6 +126,8 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return later.at > s.at && later.mayReturn(old.File)
 		}):
 			e.excused(nameRestored)
+		case e.refilled(s, old, f):
+			e.excused(movedWithItsDirectory)
 		case s.movesALostFile() && !e.held(s.text):
 			e.excused(replacedByALostFile)
 		default:
@@ -133,6 +135,18 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 		}
 	}
 	return nil
+}
+
+// refilled reports whether f repeats old, and is by a device that had old in a directory as
+// it moved that. The author of s has deleted that directory, with s or afterwards.
+func (e *ending) refilled(s *save, old, f folder.Entry) bool {
+	return f.Dot != old.Dot && slices.ContainsFunc(e.saves, func(move *save) bool {
+		return move.by != s.by && move.byID == f.Version.Author &&
+			slices.ContainsFunc(move.moved, func(had folder.Entry) bool { return had.ID == old.ID }) &&
+			slices.ContainsFunc(e.saves, func(rm *save) bool {
+				return rm.by == s.by && rm.at >= s.at && rm.what != renames && slices.Contains(rm.dirs, move.dirs[0])
+			})
+	})
 }
 
 // stands reports whether the survivors have an edit, and nothing that replaces it.

@@ -79,6 +79,9 @@ type save struct {
 	replaces, mayReplace []folder.Entry
 	// source is the file that it renamed or touched, whose version may go on standing.
 	source *folder.Entry
+	// dirs are the directories that it deleted, or the one that it moved, and moved the files that were then in that.
+	dirs  []folder.DirID
+	moved []folder.Entry
 	// returned are the files of which it has saved an earlier state again, if only a name.
 	returned []folder.FileID
 	// follows is the change before it by the same program, if a program made it.

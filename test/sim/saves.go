@@ -176,6 +176,13 @@ func (w *world) remove() { w.onWriter(func(p *process) { p.remove(p.pickPath().P
 func (p *process) remove(path string) {
 	p.change(lane.Urgent, &save{what: "remove", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		s.replaces = append(fileAt(t, path), files(list(t, path))...)
+		if top, err := t.Lookup(path); err == nil {
+			for _, e := range append(list(t, path), top) {
+				if e.IsDir() {
+					s.dirs = append(s.dirs, e.Dir)
+				}
+			}
+		}
 		return plan.Remove(path, true)
 	})
 }
@@ -217,6 +224,8 @@ func (p *process) renameFile(old, path string) {
 	p.change(lane.Urgent, &save{what: renames, path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		if p.w.ledger.startFrom(s, fileAt(t, old)); s.source != nil {
 			s.replaces = append(fileAt(t, path), *s.source)
+		} else if e, err := t.Lookup(old); err == nil {
+			s.dirs, s.moved = []folder.DirID{e.Dir}, files(list(t, old))
 		}
 		return plan.Rename(old, path, folder.RenameOptions{})
 	})

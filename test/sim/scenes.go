@@ -61,6 +61,20 @@ var scenes = map[string]scene{
 		s.rest()
 	}},
 
+	// Device 0 moves a directory apart. Device 1 deletes one file in it, which must stay deleted, and device 2 the rest.
+	"moved-directory-deleted": {devices: 3, takes: 10, script: func(s stage) {
+		s.save(0, "old/draft", "old/report")
+		s.rest()
+		s.cut(0, 1)
+		s.cut(0, 2)
+		s.rename(0, "old", "new")
+		s.remove(1, "old/draft")
+		s.rest()
+		s.remove(2, "old")
+		s.rest()
+		s.heal()
+	}},
+
 	// A cache renames a file that only a move keeps, since a deletion was made apart.
 	"cache-renames-what-a-move-keeps": {devices: 3, takes: 20, script: func(s stage) {
 		s.w.devices[2].cacheSize = 1

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 )
 
 // A move outlives a deletion that was made apart. But the move of a directory is one version, which names
@@ -57,7 +58,8 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 		return nil
 	}
 	p.begin(causal.ByRestore)
-	if r.gather(top); r.unsettled {
+	r.findDeleters(top)
+	if r.gather(top, r.deletion.endsUnit()); r.unsettled {
 		t.ReviewMovesAgain()
 		return nil
 	}
@@ -134,6 +136,7 @@ func (t *Tree) deletesDir(by *Version, id DirID) bool {
 type refilling struct {
 	*Plan
 	move, deletion *Version
+	deleters       map[circle.DeviceID]bool
 	files          map[FileID]heads
 	order          []FileID
 	// unsettled says that some unit has yet to show its deletion, or to be copied.
@@ -141,19 +144,23 @@ type refilling struct {
 }
 
 // gather drafts the directories that d had at the move, and notes the files. A unit that has anything
-// left after a user's deletion, or that has a copy, is whole as it is.
-func (r *refilling) gather(d *dir) {
+// left after a user's deletion, or that has a copy, is whole as it is. With whole, even what was deleted by itself comes back.
+func (r *refilling) gather(d *dir, whole bool) {
 	byEnd := r.deletion.endsUnit()
 	if u := d.unit; u != nil && u.stamped() && (u.ended || !d.empty() && !byEnd) {
 		r.unsettled = r.unsettled || !u.ended && len(u.parked) > 0
 		return
 	}
-	g := group(d.self[:])
+	g, whole := group(d.self[:]), whole || d.unit != nil
+	var gone causal.Set
+	if !whole {
+		gone = r.staysDeleted(g)
+	}
 	for name := range r.namesIn(g, historyRows) {
 		for _, v := range r.t.pastAt(g, name) {
 			switch {
 			case v.Order > r.move.Order || v.by.order < r.move.Order || slices.Contains(v.by.Authors, r.t.hooks.Self):
-			case byEnd && v.by.order > r.deletion.Order:
+			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot):
 			case r.t.Kept.Has(v.Dot):
 				r.unsettled = true
 			case v.Kind != Dir:
@@ -167,7 +174,7 @@ func (r *refilling) gather(d *dir) {
 	}
 	for name := range r.subdirs(g, true) {
 		for _, sub := range slices.Clone(g.everSub(name)) {
-			r.gather(sub)
+			r.gather(sub, whole)
 		}
 	}
 }

@@ -1,0 +1,73 @@
+package foldersim
+
+import (
+	"testing"
+	"time"
+)
+
+// A third device works in a directory that one device has moved and another, which it has not met, has deleted.
+func TestARefillLeavesWhatOthersHaveDeleted(t *testing.T) {
+	for name, c := range map[string]struct{ onC, want string }{
+		"a file":           {"rm p/1", "2=2 d/3=3"},
+		"an edited file":   {"put p/1 c; rm p/1", "2=2 d/3=3"},
+		"a renamed file":   {"mv p/1 p/4; rm p/4", "2=2 d/3=3"},
+		"a subdirectory":   {"rm p/d", "1=1 2=2"},
+		"a file made anew": {"rm p/1; put p/1 c", "1=c 2=2 d/3=3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			apartScene(t, "put o/p/1 1; put o/p/2 2; put o/p/d/3 3", "mv o/p p", "rm o", func(s *schedule, a, _, third *device) {
+				s.settleOnly(a, third)
+				s.script(third, c.onC)
+				s.settleOnly(a, third)
+				s.wantSides(s.agree(), "p", c.want)
+			})
+		})
+	}
+}
+
+func TestARefillTakesBackWhatTheDeleterHadFromOthers(t *testing.T) {
+	for onC, want := range map[string]string{"put o/p/1 c": "1=1 2=2", "rm o/p/1; put o/p/1 c": "1=1 2=2", "rm o/p/1": "2=2"} {
+		t.Run(onC, func(t *testing.T) {
+			apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "put other", func(s *schedule, _, b, c *device) {
+				s.script(c, onC)
+				s.settleOnly(b, c)
+				s.script(b, "rm o")
+				s.wantSides(s.agree(), "p", want)
+			})
+		})
+	}
+}
+
+func TestASecondRefillLeavesWhatWasDeletedAfterTheFirst(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, a, b, c *device) {
+		s.script(c, "rm o")
+		s.settleOnly(a, b)
+		s.script(a, "rm p/1")
+		s.wantSides(s.agree(), "p", "2=2")
+	})
+}
+
+func TestTwoDeletionsEmptyNoMovedDirectory(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, _, _, c *device) {
+		s.script(c, "rm o/p/1; rm o")
+		s.wantSides(s.agree(), "p", "1=1 2=2")
+	})
+}
+
+func TestARefillLeavesNothingOutOfAUnit(t *testing.T) {
+	apartScene(t, "put o/p/u/1 1; put o/p/u/2 2; put o/p/u/.lockboxunit", "mv o/p p", "put other", func(s *schedule, _, b, c *device) {
+		s.script(c, "put o/p/u/d/1 1; rm o/p/u/1")
+		s.settleOnly(b, c)
+		s.script(b, "rm o")
+		s.wantSides(s.agree(), "p", "u/.lockboxunit= u/1=1 u/2=2")
+	})
+}
+
+// settleOnly connects no device but these.
+func (s *schedule) settleOnly(some ...*device) {
+	all := s.devices
+	s.devices = some
+	s.connectAll()
+	s.devices = all
+	s.idle(15 * time.Second)
+}
