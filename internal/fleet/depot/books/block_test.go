@@ -21,6 +21,9 @@ func FuzzBlocks(f *testing.F) {
 		var again []byte
 		at := 0
 		for _, b := range blocks {
+			if _, sound := parseBlock(file, at); sound && b.start != at {
+				t.Fatalf("the block at %d of %x was passed over", at, file)
+			}
 			again = appendBlock(append(again, file[at:b.start]...), b.claim, b.parts...)
 			at = b.end
 		}
