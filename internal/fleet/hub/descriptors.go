@@ -23,7 +23,7 @@ func (s *server) shortOfFiles() bool { return s.lasting() > s.fileBudget()*19/20
 // the budget does for files and for dialling other hubs. Further ones wait in the kernel.
 func (s *server) connectionLimit() int { return int(s.fileBudget()) + s.spareFiles()/2 }
 
-// lineLimit is how many may be open if a device is to wait for a handshake. The rest are for those who bring or have missed an eviction.
+// lineLimit is how many may be open if a device is to wait for a handshake. The rest are for admins, hubs and members that have missed an eviction.
 func (s *server) lineLimit() int { return int(s.fileBudget()) + s.spareFiles()/4 }
 
 func (s *server) spareFiles() int { return max(s.limits.Files-int(s.fileBudget()), ownFiles) }

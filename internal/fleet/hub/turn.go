@@ -148,9 +148,10 @@ func (t *turns) join(raw net.Conn) error {
 		return err
 	}
 	w, q := &waiter{Conn: raw, first: first, patient: bytes.Contains(first, []byte(link.Patient))}, &t.usual
-	if bytes.Contains(first, []byte(wire.Express)) || t.mayWait() && t.store.awaited.sent(first, &w.known, maxAwaited) {
+	short := len(t.open) > t.lineLimit()
+	if bytes.Contains(first, []byte(wire.Express)) || (short || t.mayWait()) && t.store.awaited.sent(first, &w.known, maxAwaited) {
 		q = &t.express
-	} else if len(t.open) > t.lineLimit() {
+	} else if short {
 		t.metrics.shed.Add(1)
 		return errFull
 	}

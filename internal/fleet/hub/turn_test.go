@@ -97,3 +97,27 @@ func TestACrowdInLineLeavesFilesForAnEviction(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatMissedAnEvictionGetsIntoAQuietHubThatIsShortOfFiles(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Limits.Files = 200
+		restart(o, o.Hubs[0])
+		current := o.Circle("bob", "current")[0]
+		current.Stop()
+		stale, stolen := missedEviction(o)
+		o.Pass(time.Minute)
+		for range 158 { // They take over a quarter of the reserve, and no turn.
+			c, err := o.Host("crowd").Dial(t.Context(), o.Hubs[0].Addr)
+			o.Check(err)
+			t.Cleanup(func() { _ = c.Close() })
+		}
+		o.Start(current)
+		o.Start(stale)
+		if o.Pass(300 * time.Millisecond); stale.Log().Live(stolen.ID) {
+			t.Error("the member has not heard")
+		}
+		if current.Connected() {
+			t.Error("a device that had missed nothing got in too")
+		}
+	})
+}
