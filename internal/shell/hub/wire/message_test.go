@@ -28,6 +28,10 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Encode(1, &Mend{Generation: 1, Whole: []share.Deposit{deposit, deposit}}))
 	f.Add(Encode(1, &AskPart{Below: 2}))
 	f.Add(Encode(0, &Entrust{Deposit: &deposit, Copy: true}))
+	f.Add(Encode(1, &Findings{Uninformed: true}))
+	f.Add(Encode(1, &Memory{PolicyLost: true}))
+	f.Add(Encode(0, &Policy{Notice: []byte{1}, Bounds: []byte{2}}))
+	f.Add(Encode(0, &Receipts{Receipts: []Receipt{{Signature: []byte{1}}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		call, m, err := Decode(frame)
 		if err != nil {
