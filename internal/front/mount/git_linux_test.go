@@ -28,6 +28,21 @@ func TestTheManualsStepsKeepASubmodulesCommits(t *testing.T) {
 	}
 }
 
+// A submodule is on no branch after git submodule update.
+func TestTheManualsStepsKeepCommitsThatAreOnNoBranch(t *testing.T) {
+	a, b := pair(t, "git")
+	a.sh(`git init -qb main "$1"; git -C "$1" commit -qm start --allow-empty; git init -qb main repo; cd repo
+		git -c protocol.file.allow=always submodule -q add "$1" lib; git commit -qm start`, t.TempDir())
+	const commit = `for r in repo/lib repo; do git -C $r checkout -q --detach; git -C $r commit -qm "$1" --allow-empty; done`
+	apart(a, b, func() { a.sh(commit, "A") }, func() { b.sh(commit, "B") })
+	a.sh("cd repo\n" + manualsSteps(t))
+	for _, repo := range []string{"repo", "repo/lib"} {
+		if got := a.sh(`git -C "$1" log --exclude=refs/stash --all --format=%s | LC_ALL=C sort`, repo); got != "A\nB\nstart\n" {
+			t.Errorf("%s has %q", repo, got)
+		}
+	}
+}
+
 func TestManualsStepsMergeCommitsMadeApart(t *testing.T) {
 	steps := manualsSteps(t)
 	for _, on := range []string{"laptop", "desktop"} {
