@@ -248,3 +248,11 @@ func TestAMovedDirectoryIsRefilledOnlyOnce(t *testing.T) {
 		s.wantSides(s.agree(), "p", "2=2")
 	})
 }
+
+func TestAMovedDirectoryIsRefilledBesideANewOneOfItsName(t *testing.T) {
+	apartScene(t, "put o/p/1 old", "mv o/p p", "rm o; put p/1 new", func(s *schedule, _, _, _ *device) {
+		if all := s.agree(); !slices.Equal(slices.Sorted(maps.Values(all)), []string{"/", "new", "old"}) {
+			s.fail("there is %q", all)
+		}
+	})
+}

@@ -67,7 +67,7 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 		p.pause()
 		at := r.files[file].merge().name
 		if in := t.dirs[at.Parent]; in != nil && len(t.headsOf(file)) == 0 {
-			if n := t.child(t.group(in), at.Name); !n.found() {
+			if n := t.child(in.self[:], at.Name); !n.found() { // A file in a directory that has merged with it is a rival.
 				p.undeleteName(&n, r.files[file])
 			}
 		}
