@@ -17,6 +17,7 @@ No simulation had both units and a depot, nor a marker that goes. Two were writt
 
 Something with no stamp can change a unit: a checkpoint, a strike, or a version that recedes. The device then forgets the sum. Its next change walks a unit of up to 512 entries.
 A larger one is walked by a chore, in steps, and its states have no sum meanwhile. Those are judged as before.
+If a change spoils that walk, the next [waits for a pause](bugs/steady-writer-has-large-unit-walked-without-end.md).
 
 A look rewrites git's index with no new state, so that counts by its name alone. Touches do not count.
 
@@ -59,4 +60,5 @@ In at least two, devices differed: one had moved a unit into a directory that an
 - A side whose content is lost while it is being copied is listed with an unreadable file.
 - A unit that is moved out of a directory, while another device makes that a unit and edits the inner one, gets both sides' changes. The other device's side is also kept whole.
 - With history off and a checkpoint, a plain side that only deleted files can get no copy beside a unit that was made apart: 1 of 500 schedules.
+  The maker leaves such a side to its author. If that hears of the founding only under a checkpoint which has forgotten the deletions, it cannot tell them from the maker's later ones, and takes itself to be behind.
 - A look can leave an old index in a repository that was deleted and made again with none.

@@ -100,8 +100,10 @@ type unitDir struct {
 	replayed map[string]bool
 	// deserted says that programs which held it go on in its heir, and may still use its ids.
 	deserted bool
-	// needsSum says that a change has had no sum to go on from.
-	needsSum bool
+	// needsSum says that a change has had no sum to go on from. sumTries counts the walks that changes have
+	// spoilt since, and unstamped the calls of forgetSum.
+	needsSum            bool
+	sumTries, unstamped int
 	// leapt says that a Replay has met one of its versions that rests on a checkpoint.
 	leapt bool
 	// heir has its state, or a later one. rivals have its name, and other states.

@@ -48,8 +48,12 @@ const (
 )
 
 func (u *unitDir) awaitsPause(now int64) bool {
-	return u.busy() && u.heldTries > 0 && u.size() > smallUnit &&
-		time.Duration(now-u.by.time).Abs() < firstPause<<min(u.heldTries-1, maxDoublings)
+	return u.busy() && !u.hasPaused(now, u.heldTries) && u.size() > smallUnit
+}
+
+// hasPaused reports whether u has been left alone for long enough, after some tries that were in vain.
+func (u *unitDir) hasPaused(now int64, tries int) bool {
+	return tries == 0 || time.Duration(now-u.by.time).Abs() >= firstPause<<min(tries-1, maxDoublings)
 }
 
 // HasUnitChores reports whether UnitsToReview should be called.
@@ -73,7 +77,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		return nil, false, nil
 	}
 	u, p := t.dirs[id].unit, View{t: t, pacer: c.Pause}.Plan(c.Rand, 0)
-	p.findSum(u)
+	unsummed := p.findSum(u, c.Now)
 	t.tidy(u)
 	switch {
 	case len(t.spentBasis(u)) > 0:
@@ -112,7 +116,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 	default:
 		p.dropIfSpare(u)
 	}
-	return p.Drafts, later, err
+	return p.Drafts, later || unsummed, err
 }
 
 // isEndedElsewhere reports whether another device has deleted u, which still shows here.

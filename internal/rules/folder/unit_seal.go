@@ -3,6 +3,7 @@ package folder
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"lockbox/internal/rules/unit"
 )
@@ -19,6 +20,8 @@ type summing struct {
 	top DirID
 	met map[unit.Sum]bool
 	sum unit.Sum
+	// byName is the part of sum for those that count by their names alone.
+	byName unit.Sum
 }
 
 func newSumming(top DirID, versions ...*Version) *summing {
@@ -41,7 +44,9 @@ func (s *summing) add(m *Meta) {
 	hash := sha256.Sum256(text)
 	if one := unit.Sum(hash[:]); !s.met[one] {
 		s.met[one] = true
-		s.sum.Toggle(one)
+		if s.sum.Toggle(one); unit.MayBeLook(m.Name) {
+			s.byName.Toggle(one)
+		}
 	}
 }
 
@@ -50,51 +55,67 @@ const maxSummedAtOnce = StepRows / 2
 
 // sealAfter returns the seal of the state that the drafts leave.
 func (s *stamping) sealAfter(c *unitChange) unit.Seal {
-	t, seal := s.t, c.seal
-	switch seal.Lasts = true; {
+	switch {
 	case s.deletesTop(c):
 		return unit.Seal{}
 	case s.born[c.top.id]:
-		seal.Known, seal.Sum = true, unit.Sum{}
-	case len(t.handy(c.top)) > 1:
+		return s.sealFrom(c, nil)
+	case len(s.t.handy(c.top)) > 1:
 		return unit.Seal{Lasts: true}
-	case !seal.Known || c.ended:
-		if s.summed += c.top.entries(); s.summed > maxSummedAtOnce {
-			c.needsSum, t.units.unreviewed = true, true
-			return unit.Seal{Lasts: true}
-		}
-		seal.Known, seal.Sum = true, View{t: t}.sumOf(c.unitDir)
 	}
+	if seal := s.nextSeal(c); seal.Known || c.needsSum {
+		return seal
+	}
+	if s.summed += c.top.entries(); s.summed > maxSummedAtOnce {
+		c.needsSum, s.t.units.unreviewed = true, true
+		return unit.Seal{Lasts: true}
+	}
+	return s.sealFrom(c, View{t: s.t}.versionsIn(c.top.self[:]))
+}
+
+// nextSeal goes on from the last sum, if it can. It cannot once a version that counts by its name comes or
+// goes, since a file that has been renamed may have one with that name too.
+func (s *stamping) nextSeal(c *unitChange) unit.Seal {
 	going, coming := newSumming(c.top.id), newSumming(c.top.id)
 	for _, i := range c.drafts {
 		coming.add(&s.drafts[i].Meta)
 		for _, ref := range s.drafts[i].Replaces {
-			if old := s.named(ref); old != nil && t.inView(ref.Dot) {
+			if old := s.named(ref); old != nil && s.t.inView(ref.Dot) {
 				going.add(&old.Meta)
 			}
 		}
 	}
-	seal.Sum.Toggle(going.sum)
-	seal.Sum.Toggle(coming.sum)
-	return seal
+	if !c.seal.Known || c.ended || going.byName != coming.byName {
+		return unit.Seal{Lasts: true}
+	}
+	coming.sum.Toggle(going.sum)
+	coming.sum.Toggle(c.seal.Sum)
+	return unit.Seal{Lasts: true, Known: true, Sum: coming.sum}
 }
 
-// firstSeal is sealAfter for a founding. What that moves may bring along versions that are not in the basis.
-func (s *stamping) firstSeal(c *unitChange, basis []*Version) unit.Seal {
-	if s.deletesTop(c) {
-		return unit.Seal{}
-	}
-	after, known := newSumming(c.top.id), len(s.t.handy(c.top)) <= 1
-	for _, v := range basis {
+// sealFrom adds up the drafts, and what they leave of all the unit's versions.
+func (s *stamping) sealFrom(c *unitChange, versions []*Version) unit.Seal {
+	after := newSumming(c.top.id)
+	for _, v := range versions {
 		if !s.replaced.Has(v.Dot) {
 			after.add(&v.Meta)
 		}
 	}
 	for _, i := range c.drafts {
 		after.add(&s.drafts[i].Meta)
-		known = known && s.drafts[i].Moves == 0
 	}
-	return unit.Seal{Lasts: true, Known: known, Sum: after.sum}
+	return unit.Seal{Lasts: true, Known: true, Sum: after.sum}
+}
+
+// firstSeal is sealAfter for a founding. What that moves may bring along versions that are not in the basis.
+func (s *stamping) firstSeal(c *unitChange, basis []*Version) unit.Seal {
+	switch {
+	case s.deletesTop(c):
+		return unit.Seal{}
+	case len(s.t.handy(c.top)) > 1, slices.ContainsFunc(c.drafts, func(i int) bool { return s.drafts[i].Moves > 0 }):
+		return unit.Seal{Lasts: true}
+	}
+	return s.sealFrom(c, basis)
 }
 
 func (s *stamping) deletesTop(c *unitChange) bool {
@@ -107,22 +128,32 @@ func (w View) sumOf(u *unitDir) unit.Sum {
 	return newSumming(u.top.id, w.versionsIn(u.top.self[:])...).sum
 }
 
-// findSum gives the next change to a large unit a sum to go on from. It pauses for a Job.
-func (w View) findSum(u *unitDir) {
-	if !u.needsSum {
-		return
-	}
-	last := u.last
-	u.needsSum = false
-	if sum := w.sumOf(u); u.last == last && !u.seal.Known {
+// findSum gives the next change to a large unit a sum to go on from. It pauses for a Job. A change meanwhile
+// spoils the sum, and it then reports that it is to be called later, once the unit has been left alone.
+func (w View) findSum(u *unitDir, now int64) (later bool) {
+	if u.needsSum && !u.seal.Known {
+		if !u.hasPaused(now, u.sumTries) {
+			return true
+		}
+		last, unstamped := u.last, u.unstamped
+		sum := w.sumOf(u)
+		if u.last != last || u.unstamped != unstamped {
+			u.sumTries++
+			return true
+		}
 		u.seal.Known, u.seal.Sum = true, sum
 		w.t.touch(u.top)
 	}
+	u.needsSum, u.sumTries = false, 0
+	return false
 }
 
 // forgetSum is called when something with no stamp changes what u, which may be nil, shows.
 func (t *placing) forgetSum(u *unitDir) {
-	if u != nil && u.seal.Known {
+	if u == nil {
+		return
+	}
+	if u.unstamped++; u.seal.Known {
 		u.seal = unit.Seal{Lasts: u.seal.Lasts}
 		t.touch(u.top)
 	}
