@@ -74,8 +74,14 @@ func (s *seen) knownOf(e *folder.Entry, key slot) []sighting {
 	return known
 }
 
-// claimBelow is claim for all that is in a directory which is about to be moved to a path.
-func (s *seen) claimBelow(dir *node, to string) error {
+// isSide reports whether a directory is a unit's conflict copy. Whoever moves that into place has chosen it over the other side.
+func (n *node) isSide() bool {
+	_, inUnit := n.dir.view.Use("")
+	return inUnit && folder.LooksLikeCopy(n.name)
+}
+
+// claimBelow is claim for all that is in a directory which is about to be moved to a path. If that has been chosen, the debts just end.
+func (s *seen) claimBelow(dir *node, to string, chosen bool) error {
 	if s.opened.all(debtsKey(to)) == nil {
 		return nil
 	} else if there, _ := s.folder.List(s.ctx, to); len(there) > 0 { // The move will fail.
@@ -84,21 +90,23 @@ func (s *seen) claimBelow(dir *node, to string) error {
 	entries, err := dir.dir.view.List(s.ctx, "")
 	for i := 0; i < len(entries) && err == nil; i++ {
 		name := entries[i].Name
-		err = s.withChild(dir, name, func(n *node) error { return s.claimAs(n, path.Join(to, name)) })
+		err = s.withChild(dir, name, func(n *node) error { return s.claimAs(n, path.Join(to, name), chosen) })
 	}
 	return err
 }
 
-func (s *seen) claimAs(n *node, to string) error {
+func (s *seen) claimAs(n *node, to string, chosen bool) error {
 	keys := []slot{pathKey(to)}
-	if v := s.debtAt(keys); v != nil {
+	if v := s.debtAt(keys); v != nil && chosen {
+		s.setDebt(keys, nil)
+	} else if v != nil {
 		if err := s.keepUnless(n.asSave(), v, n.spot); err != nil {
 			return err
 		}
 		s.setDebt(keys, nil)
 	}
 	if n.dir != nil {
-		return s.claimBelow(n, to)
+		return s.claimBelow(n, to, chosen)
 	}
 	return nil
 }

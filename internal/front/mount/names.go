@@ -220,7 +220,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	}
 	at := spot{newParent, to}
 	if n.dir != nil {
-		if err := nm.seen.claimBelow(n, at.fullPath()); err != nil {
+		if err := nm.seen.claimBelow(n, at.fullPath(), n.isSide()); err != nil {
 			return err
 		}
 	}
