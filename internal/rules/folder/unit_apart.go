@@ -119,10 +119,20 @@ func (t *Tree) isNewTo(u *unitDir, f *founding, v *Version) bool {
 	switch basis := t.basisOf(f); {
 	case basis.Has(v.Dot), v.Superseded && t.Ancestors(basis.Intersect(t.Waiting)).Has(v.Dot):
 		return false
+	case t.undoesOuterEnd(u, v):
+		return false
 	case v.Role == Touch: // A new time alone is a look.
 		return !slices.ContainsFunc(t.headsLike(v), func(h *Version) bool { return h.Dot != v.Dot && h.Touches >= v.Touches })
 	}
 	return true
+}
+
+// undoesOuterEnd reports whether v only brings back a directory that went with a unit from which u has been moved.
+func (t *Tree) undoesOuterEnd(u *unitDir, v *Version) bool {
+	return v.Kind == Dir && v.Role == Edit && len(v.Replaces) == 0 && slices.ContainsFunc(t.pastOf(v.object()), func(old *Version) bool {
+		by := t.Get(old.by.Dot)
+		return by != nil && by.endsUnit() && by.Parent != u.top.id
+	})
 }
 
 // wentApart reports whether what has replaced one of f's basis knew nothing of f.
@@ -216,6 +226,9 @@ func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 		}
 	}
 	for old := range t.Each(p.leaving.Intersect(t.Kept)) {
+		if p.entering.Has(old.Dot) && t.isNewTo(u, f, old) { // It has never been in the unit's state.
+			continue
+		}
 		if late.entering.Has(old.by.Dot) || t.basisOf(f).Has(old.Dot) && t.wentApart(u, f, old, old.by) {
 			late.leaving.Add(old.Dot)
 		}
