@@ -206,3 +206,16 @@ func TestPutOfAMovedUnitKeepsItsDeletion(t *testing.T) {
 		t.Errorf("the folder has %q", got)
 	}
 }
+
+func TestPutOfAMovedUnitKeepsItsNewDirectory(t *testing.T) {
+	w, a, b := pair(t)
+	b.Put("d.pages/text", "words")
+	w.Settle(a, b)
+	a.Run("get", "d.pages", w.Path("copy.pages"))
+	must(t, os.Rename(w.Path("copy.pages"), w.Path("moved.pages")))
+	must(t, os.Mkdir(w.Path("moved.pages/new"), 0o700))
+	putCopy(a, w.Path("moved.pages"), "d.pages")
+	a.Run("get", "d.pages", w.Path("again.pages"))
+	_, err := os.Stat(w.Path("again.pages/new"))
+	must(t, err)
+}

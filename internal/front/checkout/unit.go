@@ -109,7 +109,7 @@ func (m *unitMerge) keysOf(at string) keys {
 
 // isOnlyMoved reports whether a copy has no notes of its own, as after a move on its disk, and yet has
 // only files that this device saw last or that the folder has had. One that lacks a file which this device
-// has seen may have had it deleted.
+// has seen may have had it deleted. An empty directory that neither this device nor the folder knows is new.
 func (m *unitMerge) isOnlyMoved(ctx context.Context, now, next map[string]*files.Entry) bool {
 	for at := range now {
 		if next[at] == nil {
@@ -119,13 +119,18 @@ func (m *unitMerge) isOnlyMoved(ctx context.Context, now, next map[string]*files
 			}
 		}
 	}
+	filled := map[string]bool{}
+	for at := range next {
+		filled[path.Dir(at)] = true
+	}
 	for at, e := range next {
-		base, own, _, err := m.Ledger.find(m.keysOf(at))
+		base, own, known, err := m.Ledger.find(m.keysOf(at))
+		made := e.IsDir() && !filled[at] && !known && now[at] == nil
 		same := m.Ledger.stateOf(e).content() == base.content()
 		if !same && m.unit.Kind.Use(at[len(m.top)+1:]).Look {
 			same = !m.workedOn(ctx, e, base)
 		}
-		if m.fail(err); own || err != nil || !e.IsDir() && (!same || base.unsynced) && !m.isVersion(ctx, e, false) {
+		if m.fail(err); own || made || err != nil || !e.IsDir() && (!same || base.unsynced) && !m.isVersion(ctx, e, false) {
 			return false
 		}
 	}
