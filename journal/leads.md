@@ -1,23 +1,48 @@
 # Leads that nobody has followed
 
-The first three sections have what format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
+The first sections have what the fixes to 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
 
-## The last 100,000 schedules
+## Left open by the fixes to 0.3.0
 
-From seed 4200000000, on 3d444a59, 11 failed. None is traced. Each was replayed on cd228e47, which is older, and on 0.3.0. A pass may mean only that the schedule has shifted.
+Models found these while they wrote and tested the fixes. Seen, and not traced:
 
-| Seeds | Complaint | Fails on cd228e47 | On 0.3.0 |
-|---|---|---|---|
-| 4200082621 | A put is gone, and nothing that was kept replaced it. | yes | yes |
-| 4200008333 | A version was let go, though its successor is unsynced or absent. | yes | yes |
-| 4200082455 | A device saves a file without having all of it. | no | yes |
-| 4200023394, 4200025617 | An undo takes another's conflict copy. | yes | yes |
-| 4200024756 | An absent, unsynced version hides an earlier one. | yes | yes |
-| 4200074262 | A version is served, though a synced one replaced it. | yes | no |
-| 4200061326, 4200091664 | A call into the replica never returns. | no | yes |
-| 4200092952 | The same | yes | no |
-| 4200096748 | `recover` cannot take what a removed device has left. | yes | no |
+- Recorded load through a depot was clean in 8 of 15 runs. Besides the README's known issues, it showed a unit's conflict copy without one of its files, an emptied device that was still catching up after three turns, and three spare conflict copies.
+- Nine seals did not match in 300 schedules of `TestMarkersAndMovesAmongPartitions`. [The seal](unit-seals.md) does not yet decide what shows, and `verify` does not check it.
+- On three devices, saves by unlinking beside renames lost synced lines in 2 of 6 rounds, on 0.3.0. So did some orders of vim's steps on two.
+- An append that failed with `ENOSPC` is saved once there is room, and in a unit gave a conflict copy of one file. One recorded run with full disks was flagged, and not read.
+- After a thief swapped a directory in for a bundle's conflict copy, an undo exited 0 with other content. `restore --at` of a unit with a file open for writing exits 0, and leaves a mixture.
+- `put --wait deposited` exits 3 in the middle of an upload on a slow link with seconds of buffer.
+- With a spare laptop in a drawer, a chain of differences pins every earlier parcel, until the quota refuses a day's work.
+- A member's saves that a peer deposited for it count as that peer's left work once the peer is evicted, so `--before` or `--discard` may drop them.
+- After an index was rebuilt, the headers of 9,000 files filled a depot of 3 MB, which 0.3.0 did not do.
+- With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
+- A `get` on a full disk records no base, so a later `put` of that untouched copy takes the name.
+- Under Wine, `put dir\.ENV` sends a file past the rule `.env`.
+- 600 silent connections keep an admin out of a hub with 256 open files. `admin hubs` says `ready` for a hub that lacks pieces, or waits for the root key's home.
+- `admin reinstate` leaves a freed name suspended while the server is down. Repeating an eviction that emptied hubs have put off signs another record.
+
+By reading:
+
+- A file that was deleted in a moved directory comes back if the deletion reaches the mover after its refill. The simulator has no excuse for that, so a rare seed may fail.
+- A save counts a partial read as a whole one. A backup outside the folder under an unusual name counts as a read. Trashing and pasting, `rsync --delete` over a repository, and a loose ref copied over `packed-refs` were not tried.
+- A deposit that ends between the check of `hubs remove` and the new list may be only at that hub. A former personal hub that was down at `adopt` serves until a device tells it.
+- Replaced versions stay in the depot while the only collector is metered or nearly full. One bad bit in a capsule voids every slip that shares it.
+- An unlock through a keeper and a former keeper, both removed since, may read `no`. A hang of only `shares/` is not timed, and if every hub's commits take over 7.5 s, all turn devices away.
+- An uninformed hub waits for the root key's home for good, even if that is lost.
+- On macOS the record of a lock outlasts a new login. No lock, and no packaged hub, has run under a real systemd.
+- `offboard`'s error about another name hides one about absent hubs. Logs that come through the API are not checked for a super-journal.
+- The whole fleet's saves that never settled, and its three slow rewraps, did not repeat with 24 starved devices.
+
+## The simulator's seeds
+
+Of the sixteen that failed around 0.3.0, the eight that were the product's are scenes in `internal/replica/scenes_test.go`. Schedules have shifted since, so a pass of the others proves nothing.
+
+| Seeds | State |
+|---|---|
+| 4200008333, 4200023394, 4200025617, 8590057677 | Traced to the simulator's own checks, which are not mended. |
+| 4200092952 | Traced to the simulator's one thread, and not mended. 8590059514 was of that kind, and is. |
+| 4200074262, 4200096748 | Not traced. They fail at 3d444a59. |
 
 Outside the simulator, `v2-cache-fills-with-history` once left 73 MB in a 20 MB cache after 15 s, at a load of about 300. It passed the next time, and the cause is not traced.
 An upgrade and a `restore` can fold one SQLite log at the same time. The loser now succeeds if the log is gone, but nothing keeps the two apart, and no test forces it.
@@ -31,7 +56,6 @@ Losses:
 
 Fleet policy and rotation:
 
-- After a rotation the old home can still write enrolments, as any revoked admin can. Refusing those that the register lacks would also refuse honest ones from 0.1.0, and those written with no hub in reach.
 - `admin hubs replace ADDR ADDR` on an organisation's only hub erases every share. Sleeping devices then need `restore-shares` and the phrase.
 - A console that runs from the root's home through a rotation says that its admin has been revoked, and not that it needs a restart.
 - `admin root` goes on counting a running device of 0.2.1 until a hub next advises it, which can take an hour.
@@ -115,7 +139,6 @@ Stalls and nuisances:
 ## Hubs and admins
 
 - With 120,000 enrolled, the first evictions after `admin serve` starts are [three to twelve times slower](admin-api.md#cost) than with 1,000. The server's first copy of the fleet's evictions is suspected.
-- Read only: an approval and a refusal that cross can leave a request `refused` and carried out.
 - Read only: a device that SIGTERM ends in the moment of locking leaves the holder of its old memory for ten seconds, and that memory is not zeroed.
 - `front/web` failed once, just after an offboarding. By its logs the test was `TestConsoleShowsRisksAndOffboards`. The cause is not traced.
 - With four hubs, all up and 300 ms away, an ordinary `evict --dry-run` once said "2 of 4" and exited 3.

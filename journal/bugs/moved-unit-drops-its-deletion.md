@@ -8,4 +8,4 @@
 
 **Test.** `TestPutOfAMovedUnitKeepsItsDeletion`.
 
-**Cost.** A moved, untouched copy makes a spare conflict copy if this device has since got a file that it lacks.
+**Cost.** If this device has since got a file that a moved, untouched copy lacks, that copy takes the name, as in 0.3.0, and the newer state becomes the conflict copy.

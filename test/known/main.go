@@ -11,7 +11,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -30,6 +29,9 @@ const (
 	scripts = "test/known/testdata"
 	tries   = 3
 )
+
+// releases are the earlier programs that scripts run, by the variable that names each one's folder.
+var releases = map[string]string{"LOCKBOX_OLD_BIN": "a2ab180", "LOCKBOX_PREVIOUS_BIN": "eefbbbe", "LOCKBOX_021_BIN": "46a7575a", "LOCKBOX_030_BIN": "51f15d88"}
 
 func main() {
 	log.SetFlags(0)
@@ -94,11 +96,15 @@ func environment() ([]string, error) {
 	if _, err := output("go", "build", "-o", current+"/", "./cmd/lockbox"); err != nil {
 		return nil, err
 	}
-	format1, err1 := output("test/build-release", "a2ab180")
-	format2, err2 := output("test/build-release", "eefbbbe")
-	format3, err3 := output("test/build-release", "46a7575a")
-	return append(os.Environ(), "LOCKBOX_NO_NOTIFY=1", "LOCKBOX_BIN="+current, "LOCKBOX_021_BIN="+format3, "LOCKBOX_OLD_BIN="+format1, "LOCKBOX_PREVIOUS_BIN="+format2,
-		"PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1"), cmp.Or(err1, err2, err3)
+	env := append(os.Environ(), "LOCKBOX_NO_NOTIFY=1", "LOCKBOX_BIN="+current, "PYTHONPATH="+filepath.Join(top, scripts, "lib"), "PYTHONDONTWRITEBYTECODE=1")
+	for name, commit := range releases {
+		built, err := output("test/build-release", commit)
+		if err != nil {
+			return nil, err
+		}
+		env = append(env, name+"="+built)
+	}
+	return env, nil
 }
 
 func output(program string, args ...string) (string, error) {
