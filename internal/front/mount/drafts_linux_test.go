@@ -210,6 +210,6 @@ func TestDraftFollowsARenameOverAnotherFile(t *testing.T) {
 	a.up()
 	a.world.Settle(a.Node, b.Node)
 	sync(a, b)
-	b.expectFiles(".", want, "older") // mv has not read that.
+	b.expectFiles(".", want)
 	b.expect("final", want)
 }

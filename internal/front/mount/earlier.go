@@ -3,6 +3,8 @@ package mount
 import (
 	"slices"
 
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -10,18 +12,22 @@ import (
 // or another device. So a file that has had an earlier version counts as having been read then.
 
 // isForeign reports whether e is another device's work, even if it has been moved or touched here.
-func (t *table) isForeign(e *folder.Entry) (foreign bool) {
+func (t *table) isForeign(e *folder.Entry) bool {
 	if here := t.folder.WroteHere(e); !here || e.Ignored || e.Version == nil || e.Version.Role == folder.Edit {
 		return !here
 	}
-	r := t.folder.Replica()
-	_ = r.View(func(tree *folder.Tree) { // A removed device saves nothing.
-		foreign = slices.ContainsFunc(tree.Siblings(&e.Meta), func(v *folder.Version) bool {
+	return t.hasWriter(e, func(author circle.DeviceID, dot causal.Dot) bool { return !t.folder.Replica().WroteHere(author, dot) })
+}
+
+// hasWriter reports whether an edit that gives e its bytes counts.
+func (t *table) hasWriter(e *folder.Entry, counts func(circle.DeviceID, causal.Dot) bool) (found bool) {
+	_ = t.folder.Replica().View(func(tree *folder.Tree) { // A removed device saves nothing.
+		found = slices.ContainsFunc(tree.Siblings(&e.Meta), func(v *folder.Version) bool {
 			_, author, _ := v.Byline()
-			return v.Role == folder.Edit && v.Content.Sum == e.Content.Sum && !r.WroteHere(author, v.Dot)
+			return v.Role == folder.Edit && v.Content.Sum == e.Content.Sum && counts(author, v.Dot)
 		})
 	})
-	return foreign
+	return found
 }
 
 // presumeRead is called before a process changes n, replaces it or makes it a backup.
@@ -41,6 +47,26 @@ func (s *seen) presumed(by life, n *node) (version, bool) {
 		return version{n.stored.place, nothing.sum, 1}, true
 	}
 	return version{place: n.stored.place}, !folder.LooksLikeCopy(n.name) // Nobody comes on a copy's name by chance.
+}
+
+// hasOneVersion reports whether all that is presumed of n is that it was once empty.
+func (s *seen) hasOneVersion(by life, n *node) bool {
+	earlier, ok := s.presumed(by, n)
+	return ok && earlier == version{place: n.stored.place}
+}
+
+// onlyRearranges reports whether moving e over target puts one of a device's files in place of another, which it has never changed.
+// That is no save: nothing was written here, and the writer of each knew of the other.
+func (s *seen) onlyRearranges(by life, e *folder.Entry, target *node) bool {
+	if e.Kind != folder.File || e.ConflictOf != "" || e.Version == nil || !s.isForeign(e) || !s.hasOneVersion(by, target) {
+		return false
+	}
+	old, err := target.parent.dir.view.Stat(s.ctx, target.name)
+	if err != nil || old.Version == nil {
+		return false
+	}
+	_, theirs, _ := old.Version.Byline()
+	return !s.folder.WroteHere(&old) && s.hasWriter(e, func(author circle.DeviceID, _ causal.Dot) bool { return author == theirs })
 }
 
 // anyEarlier reports whether a sighting is of other bytes than current, which another device has since changed.

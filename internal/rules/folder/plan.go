@@ -180,6 +180,9 @@ func (p *Plan) Put(path string, w Write) error {
 	d.Content, d.Key, d.MTime = w.Content, w.Key, p.now
 	d.editExtra(func(x *Extra) { x.Target, x.Origin = w.Target, nil })
 	w.set(d)
+	if opened && w.Base.Dot.Seq == 0 {
+		n.slot.level(&d.Meta, p.now)
+	}
 	d.SetField(inodeTag, string(w.Inode))
 	d.setMeaning(w.Meaning)
 	d.oldMeaning = w.OldMeaning

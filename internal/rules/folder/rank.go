@@ -97,6 +97,18 @@ func (n *node) claim(m *Meta, victims []*Version) []*Version {
 	return append(victims, n.slot.holds...)
 }
 
+// level gives m, a save that was made from no version, the rank of the only file in s, if it takes the name even so.
+// A higher one would also put it ahead of a later edit that has yet to arrive.
+func (s slot) level(m *Meta, now int64) {
+	if len(s.files) != 1 || len(s.holds) > 0 || s.files[0].copy || m.emptiness() > 0 {
+		return
+	}
+	rival := &s.files[0].parts[0]
+	if time, _ := rival.face.standsAt(); time < now {
+		m.Rank = max(rival.rank(), 0)
+	}
+}
+
 // keepPlace ranks m, the next version of a file, so that it stays the original or stays a copy. It
 // takes the name if take is set, or if that is new to it. going has its present versions.
 func (p *Plan) keepPlace(m *Meta, going []*Version, take bool) {
