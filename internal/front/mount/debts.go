@@ -20,8 +20,8 @@ func debtKey(key slot) slot { return slot{key.dir, key.name + "\x00owed"} }
 // debtsKey has a record if there may be debts below a directory.
 func debtsKey(dir string) slot { return slot{name: dir + "\x00below"} }
 
-// asideKey has the version that a file or directory had before it was moved to a path.
-func asideKey(to string) slot { return slot{name: to + "\x00aside"} }
+// asideKey has the version that a file or directory had before it was moved to a name.
+func asideKey(to slot) slot { return slot{to.dir, to.name + "\x00aside"} }
 
 func (at spot) fullPath() string { return path.Join(at.parent.path(), at.name) }
 
@@ -130,8 +130,8 @@ func (t *table) withChild(dir *node, name string, use func(*node) error) error {
 
 // setAside records that n, which is e, is being moved. It returns the record's key.
 func (s *seen) setAside(n *node, e *folder.Entry, to spot) slot {
-	from := n.fullPath()
-	key, first := asideKey(to.fullPath()), s.opened.all(asideKey(from))
+	from := n.slot()
+	key, first := asideKey(to.slot()), s.opened.all(asideKey(from))
 	if len(first) == 0 || !first[0].same(n.asMoved()) {
 		if first = nil; (n.foreign || n.dir != nil) && e.Version != nil && !e.Ignored && e.ConflictOf == "" {
 			was := n.asMoved()
@@ -168,7 +168,7 @@ func (s *seen) formerPath(n *node, e *folder.Entry) (former string, ok bool) {
 // movedAbove returns the earlier version of the nearest of n's lineage that has been moved here, and the path from that to n.
 func (s *seen) movedAbove(n *node) (was *folder.Version, below string) {
 	for n := range n.lineage {
-		if moved := s.opened.all(asideKey(n.fullPath())); len(moved) > 0 && moved[0].same(n.asMoved()) {
+		if moved := s.opened.all(asideKey(n.slot())); len(moved) > 0 && moved[0].same(n.asMoved()) {
 			return s.entryOf(moved[0].version).Version, below
 		}
 		below = path.Join(n.name, below)

@@ -224,11 +224,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 			return err
 		}
 	}
-	// The next file at its name may take a backup's id, and leave it as this device's work. Any other is judged if it is deleted.
-	if folder.IsBackupOf(folder.Link{Parent: newParent.dir.id, Name: to}, folder.Link{Parent: parent.dir.id, Name: from}) {
-		nm.seen.presumeRead(by[0], n)
-	}
-	vacated, known := nm.seen.vacate(by[0], n, &e), nm.seen.knows(by[0], n)
+	vacated, known := nm.seen.vacateByMoving(by[0], n, &e, spot{parent, from}, at), nm.seen.knows(by[0], n)
 	sides := nm.seen.sidesOf(target)
 	source, view := n.slot(), ifStill(parent.dir.view, from, &e)
 	if !n.is(&e) { // It is held, and has been moved elsewhere.

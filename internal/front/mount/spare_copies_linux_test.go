@@ -23,3 +23,31 @@ func TestMovingOneOfADevicesFilesOverAnother(t *testing.T) {
 	a.expectFiles("edited", "draft", "B2")
 	a.expectFiles("ours", "draftA", "B")
 }
+
+func TestARotatedFileIsCopiedOnlyIfItGoesUnread(t *testing.T) {
+	a, b := pair(t, "python3")
+	ways := map[string]string{
+		"kept":          `mv f f.1; printf A > f`,
+		"deleted":       `mv f f.1; printf A > f; rm f.1`,
+		"deleted first": `mv f f.1; rm f.1; printf A > f`,
+		"moved in":      `printf A > new; mv f f.1; mv new f; rm f.1`,
+		"one process":   `python3 -c 'import os; os.rename("f", "f.1"); open("f", "w").write("A")'; rm f.1`,
+	}
+	for dir := range ways {
+		b.sh(`mkdir "$1"; printf B > "$1/f"`, dir)
+	}
+	sync(b, a)
+	for dir, way := range ways {
+		a.sh(`cd "$1"; `+way, dir)
+		a.expect(dir+"/f", "A")
+		a.expectFiles(dir, "A", "B")
+	}
+}
+
+func TestWhatIsSetAsideIsJudgedAfterItsDirectoryHasMoved(t *testing.T) {
+	a, b := pair(t)
+	b.sh(`mkdir site; printf B > site/f`)
+	sync(b, a)
+	a.sh(`mkdir old; mv site old; mkdir site; printf A > site/f; mv old older; rm -r older`)
+	a.expectFiles("site", "A", "B")
+}

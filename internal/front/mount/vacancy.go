@@ -25,11 +25,13 @@ type vacancy struct {
 	known  []sighting
 	// aside is the key of its record, if it was moved: see setAside.
 	aside slot
+	// lasts says that the unseen version stays as it is under its new name, unless the same process fills this one.
+	lasts bool
 }
 
 // owes reports whether a process that takes the name now would be saving over an unseen version.
 func (v vacancy) owes(by life, now int64) bool {
-	return v.unseen != nil && (now-v.at <= saveTime || v.by.is(by))
+	return v.unseen != nil && (now-v.at <= saveTime && !v.lasts || v.by.is(by))
 }
 
 // vacate is called before a process takes n, which is e, from its name. The result is for leave.
@@ -57,6 +59,21 @@ func (s *seen) vacateForGood(by life, n *node, e *folder.Entry) vacancy {
 			s.reprieve(e)
 		}
 	}
+	return v
+}
+
+// vacateByMoving is vacate for a rename. The next file at its name may take a backup's id, and leave
+// the backup as this device's work. Any other moved file is judged if it is deleted or replaced.
+func (s *seen) vacateByMoving(by life, n *node, e *folder.Entry, from, to spot) vacancy {
+	if !folder.IsBackupOf(folder.Link{Parent: to.parent.dir.id, Name: to.name}, folder.Link{Parent: from.parent.dir.id, Name: from.name}) {
+		return s.vacate(by, n, e)
+	}
+	if folder.IsBackupName(to.name) || !s.hasOneVersion(by, n) || anyBehind(s.sightingsFor(by, n)) {
+		s.presumeRead(by, n)
+		return s.vacate(by, n, e)
+	}
+	v := s.vacateForGood(by, n, e)
+	v.lasts = true
 	return v
 }
 

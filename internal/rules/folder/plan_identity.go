@@ -39,7 +39,7 @@ type vacancy struct {
 func IsBackupOf(name, old Link) bool {
 	before, after, found := strings.Cut(name.Name, old.Name)
 	marked := strings.IndexAny(after, ".-_ #") == 0 || after == "" && strings.ContainsAny(before, ".~#")
-	return isBackupName(name.Name) || found && marked && name.Parent == old.Parent
+	return IsBackupName(name.Name) || found && marked && name.Parent == old.Parent
 }
 
 // IsThrowawayOf reports whether name is that of a backup which its editor is about to delete. No save of old follows it there.
@@ -47,7 +47,8 @@ func IsThrowawayOf(name, old string) bool {
 	return strings.HasSuffix(name, "~") && !strings.HasSuffix(old, "~")
 }
 
-func isBackupName(name string) bool {
+// IsBackupName reports whether a name is for backups alone, unlike log.1.
+func IsBackupName(name string) bool {
 	return strings.HasSuffix(name, "~") || slices.Contains([]string{".tmp", ".bak", ".old", ".orig"}, strings.ToLower(path.Ext(name)))
 }
 
@@ -99,7 +100,7 @@ func (p *Plan) vacancyAt(at Link) (left []*Version, m merged, ok bool) {
 	if !ok || time.Duration(p.now-v.at).Abs() > vacancyTime {
 		return nil, m, false
 	}
-	if v.by != p.Process && !isBackupName(v.to.Name) { // A name such as log.1 is meant to last.
+	if v.by != p.Process && !IsBackupName(v.to.Name) { // A name such as log.1 is meant to last.
 		return nil, m, false
 	}
 	h := p.t.headsOf(v.bodies[0].File)

@@ -63,7 +63,7 @@ func (t *records) Accompanied(l Link) bool {
 }
 
 func standsAlone(name string) bool {
-	return isBackupName(name) || strings.EqualFold(path.Ext(name), ".xmp")
+	return IsBackupName(name) || strings.EqualFold(path.Ext(name), ".xmp")
 }
 
 // Carries reports whether m is a carrier: see Origin.
