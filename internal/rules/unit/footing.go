@@ -14,7 +14,7 @@ type Footing int64
 func (s *Stamp) FootingOf(device [32]byte) Footing {
 	b, own := slices.Clone(s.Unit[:]), Writer(device, s.Unit)
 	for _, r := range slices.Backward(s.Line) {
-		if r.Writer != own {
+		if !r.MayBeBy(own) {
 			b = binary.BigEndian.AppendUint64(append(b, r.Writer[:]...), r.Last)
 			break
 		}
