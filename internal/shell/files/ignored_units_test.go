@@ -5,6 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
+	"lockbox/internal/shell/files"
 )
 
 // Units of one name do not merge, and the store of ignored files takes both of these mirrors for units.
@@ -32,6 +36,36 @@ func TestMirrorsThatAreUnitsMerge(t *testing.T) {
 			}
 			agree(a, b)
 			b.shows(to+"/", to+"/f=shared")
+		})
+	}
+}
+
+// The ignored part of a unit shows at once, and the rest only when it is whole.
+func TestIgnoredFileOfAnImportedStoreStrandsNoOthers(t *testing.T) {
+	levelDB := unit.KindOf("db", func(m unit.Marker) bool { return m.Matches("CURRENT", false) || m.Matches("MANIFEST-1", false) })
+	for _, when := range []string{"at once", "after an import that failed"} {
+		t.Run(when, func(t *testing.T) {
+			a, b := pair(t, "*.txt\n")
+			if a.put("z.txt", "0"); when != "at once" {
+				_, err := a.Import(t.Context(), func(yield func(files.Item, error) bool) {
+					yield(files.Item{Path: "db", Kind: folder.Dir, Unit: &files.WholeUnit{Kind: levelDB, Lacks: func() bool { return true }}}, nil)
+					yield(files.Item{Path: "db/A.txt", Kind: folder.File, Body: strings.NewReader("1")}, nil)
+				})
+				if err == nil {
+					t.Fatal("an import that lacks a file has succeeded")
+				}
+			}
+			a.must(a.Import(t.Context(), func(yield func(files.Item, error) bool) {
+				yield(files.Item{Path: "db", Kind: folder.Dir, Unit: &files.WholeUnit{Kind: levelDB}}, nil)
+				yield(files.Item{Path: "db/A.txt", Kind: folder.File, Body: strings.NewReader("1")}, nil)
+				yield(files.Item{Path: "db/B.txt", Kind: folder.File, CopyOf: "db/A.txt"}, nil) // A copy waits for the items so far.
+				for _, name := range []string{"db/CURRENT", "db/MANIFEST-1"} {
+					yield(files.Item{Path: name, Kind: folder.File, Body: strings.NewReader("2")}, nil)
+				}
+			}))
+			agree(a, b)
+			a.shows("db/", "!db/A.txt=1", "!db/B.txt=1", "db/CURRENT=2", "db/MANIFEST-1=2", "!z.txt=0")
+			b.shows("db/", "db/CURRENT=2", "db/MANIFEST-1=2")
 		})
 	}
 }

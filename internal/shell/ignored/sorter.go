@@ -18,6 +18,8 @@ type Sorter struct {
 	dirs []sortedDir
 	// stale says that the last item holds rules.
 	stale bool
+	// units has how the import's units stood before their first items, by their paths.
+	units map[string]ignore.Store
 }
 
 type sortedDir struct {
@@ -32,7 +34,9 @@ type sortedDir struct {
 }
 
 // NewSorter returns a Sorter. drain must return once the items so far are in the folder.
-func (s *Store) NewSorter(drain func()) *Sorter { return &Sorter{store: s, drain: drain} }
+func (s *Store) NewSorter(drain func()) *Sorter {
+	return &Sorter{store: s, drain: drain, units: map[string]ignore.Store{}}
+}
 
 // A Source has the reasons to ignore a new item that its name does not give.
 type Source struct {
@@ -107,17 +111,24 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 }
 
 // withUnit has rules know of the unit that an import is bringing, which shows only once it is whole.
+// Its ignored files show sooner, and would pass for an ignored store.
 func (s *Sorter) withUnit(r ruling, from Source) ruling {
 	if from.Kind == unit.None {
 		return r
 	}
 	top, _ := folder.CleanPath(from.Unit) // The item's plan reports a bad path.
+	store, known := s.units[top]
+	if !known {
+		store = s.store.sides.storeAt(top)
+		store.Ignored = store.Ignored && store.Kind != unit.None
+		store.Kind, store.Shared = from.Kind, store.Shared || store.Kind == unit.None || unit.Named(path.Base(top)) != unit.None
+		s.units[top] = store
+	}
 	find := func(dir string) ignore.Store {
-		store := s.store.sides.storeAt(dir)
 		if dir == top {
-			store.Kind, store.Shared = from.Kind, store.Shared || store.Kind == unit.None || unit.Named(path.Base(dir)) != unit.None
+			return store
 		}
-		return store
+		return s.store.sides.storeAt(dir)
 	}
 	r.Rules, r.last = r.Among(find), r.last.Among(find)
 	return r
