@@ -24,8 +24,8 @@ type catchUp struct {
 	catchup.Machine
 	// shown spares holdings an allocation.
 	shown catchup.Holdings
-	// These are the machine's Starved and AwaitsEdits, for those without the lock.
-	starved, awaitsEdits atomic.Bool
+	// These are the machine's Starved, AwaitsEdits and HasChanges, for those without the lock.
+	starved, awaitsEdits, hasChanges atomic.Bool
 	// ping was sent at askedAt, to ask about what may be lost.
 	ping    uint64
 	askedAt time.Time
@@ -100,7 +100,10 @@ func (c *catchUp) noteWaiting(v *folder.Version) {
 	if c.behind() || c.r.archive.replaying {
 		c.NoteWaiting(v, v.Content.Size <= fetch.Small)
 		c.awaitsEdits.Store(true)
+	} else if len(v.Replaces) > 0 {
+		c.NoteChange(v)
 	}
+	c.hasChanges.Store(c.HasChanges())
 }
 
 // Probing reports whether a peer may yet say that this device lacks something.
@@ -198,6 +201,7 @@ func (c *catchUp) review() {
 	}
 	c.starved.Store(c.Starved)
 	c.awaitsEdits.Store(c.AwaitsEdits())
+	c.hasChanges.Store(c.HasChanges())
 	c.do(due)
 	if len(c.hidden().Versions) > 0 {
 		c.fetchOverdue()

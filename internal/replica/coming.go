@@ -8,15 +8,15 @@ import (
 	"lockbox/internal/storage/fetch"
 )
 
-// A change that a device finds as it starts takes effect only with its content. While that can come, the
-// version before it is not served: a reader has the content fetched, and waits.
+// A change that has one copy takes effect only with its content. Whoever opens its file has that fetched, and
+// waits. If a start has found the change, so does whoever looks the name up, and the version before it is refused.
 
 // needed returns the content, absent here and offered by a member or a depot in reach, for which
-// the changes that the start has found to v's file are waiting.
-func (c *catchUp) needed(v *folder.Version) (dots causal.Set) {
+// some changes are waiting.
+func (c *catchUp) needed(changes causal.Set) (dots causal.Set) {
 	r, a := c.r, &c.r.archive
 	here := r.book.Content.Union(r.committer.undurable())
-	changes := c.ChangesTo(v).Intersect(a.tree.Waiting)
+	changes = changes.Intersect(a.tree.Waiting)
 	usable := r.peers.offered(changes).Union(changes.Intersect(here))
 	for d := range usable.Minus(a.tree.Ancestors(usable)).All() {
 		dots.AddAll(r.withFollowed(d))
@@ -34,7 +34,7 @@ func (c *catchUp) overtaken(v *folder.Version) bool {
 	if !c.AwaitsEdits() || !c.r.peers.anySupplier() || !c.r.archive.tree.Outdated(v) {
 		return false
 	}
-	return len(c.needed(v)) > 0 || c.advances(c.Awaited())
+	return len(c.needed(c.FoundTo(v))) > 0 || c.advances(c.Awaited())
 }
 
 // advances reports whether some of that content is on its way, or has come and is taking effect.
@@ -46,6 +46,7 @@ func (c *catchUp) advances(dots causal.Set) bool {
 // demand fetches some versions ahead of all else, even on a cache or a metered link.
 func (w *wants) demand(dots causal.Set) {
 	w.r.askFor(dots)
+	w.demanded.AddAll(dots)
 	for _, d := range dots.Minus(w.Unfit).Take(maxFetches) {
 		if v := w.r.archive.tree.Get(d); v != nil && v.Content.Stored() && !w.fetcher.Has(d) && !w.Expected.Has(d) {
 			w.r.cache.forget(d)
@@ -57,13 +58,23 @@ func (w *wants) demand(dots causal.Set) {
 	w.poke()
 }
 
-// AwaitsEdits reports, without the lock, whether AwaitCurrent may have anything to wait for.
-func (r *Replica) AwaitsEdits() bool { return r.catchUp.awaitsEdits.Load() }
+// AwaitsEdits reports, without the lock, whether AwaitName may have more to wait for than ReadyFor.
+func (r *Replica) AwaitsEdits() bool { return r.catchUp.hasChanges.Load() }
 
-// AwaitCurrent fetches the change that is about to replace what is at a path, which starts at dir, and waits
+// AwaitName is ReadyFor, and then waits for the changes that are on their way there. toRead says that the caller needs the bytes.
+func (r *Replica) AwaitName(ctx context.Context, dir folder.DirID, path string, toRead bool) error {
+	if err := r.ReadyFor(ctx, dir, path); err != nil {
+		return err
+	} else if err := r.awaitCurrent(ctx, dir, path); err != nil || !toRead || !r.AwaitsEdits() {
+		return err
+	}
+	return r.awaitChanges(ctx, dir, path)
+}
+
+// awaitCurrent fetches the change that is about to replace what is at a path, which starts at dir, and waits
 // while that is on its way. With its source gone, the earlier version is served again.
-func (r *Replica) AwaitCurrent(ctx context.Context, dir folder.DirID, path string) error {
-	if !r.AwaitsEdits() {
+func (r *Replica) awaitCurrent(ctx context.Context, dir folder.DirID, path string) error {
+	if !r.catchUp.awaitsEdits.Load() {
 		return nil
 	}
 	c := &r.catchUp
@@ -73,11 +84,38 @@ func (r *Replica) AwaitCurrent(ctx context.Context, dir folder.DirID, path strin
 		if err != nil || e.Version == nil || !c.overtaken(e.Version) {
 			return false
 		}
-		needed := c.needed(e.Version)
-		if more := needed.Minus(demanded); len(more) > 0 && !r.space.Full() {
-			demanded.AddAll(more)
-			r.wants.demand(more)
+		return c.advances(c.demandFor(c.FoundTo(e.Version), &demanded).Union(c.Awaited()))
+	})
+}
+
+// demandFor returns what some changes need, and demands that unless a reader has already.
+func (c *catchUp) demandFor(changes causal.Set, demanded *causal.Set) causal.Set {
+	needed := c.needed(changes)
+	if more := needed.Minus(*demanded); len(more) > 0 && !c.r.space.Full() {
+		demanded.AddAll(more)
+		c.r.wants.demand(more)
+	}
+	return needed
+}
+
+// awaitChanges is awaitCurrent for a reader of the bytes. It takes in every change that the device has heard of by
+// now, and no later one, so that a steady writer elsewhere cannot keep it waiting.
+func (r *Replica) awaitChanges(ctx context.Context, dir folder.DirID, path string) error {
+	c := &r.catchUp
+	var changes, demanded causal.Set
+	return c.await(ctx, func() bool {
+		tree := r.archive.tree
+		if changes == nil {
+			e, err := tree.At(dir).Lookup(path)
+			if err != nil || e.Version == nil || !tree.Outdated(e.Version) {
+				return false
+			}
+			changes = c.ChangesTo(e.Version)
 		}
-		return c.advances(needed.Union(c.Awaited()))
+		if len(changes.Intersect(tree.Waiting)) == 0 {
+			return false
+		}
+		c.demandFor(changes, &demanded)
+		return c.advances(demanded)
 	})
 }

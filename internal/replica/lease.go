@@ -109,7 +109,7 @@ func (l *Lease) Pin(ref content.Ref) { l.r.leases.Add(&l.holder, ref, causal.Dot
 // what is not here. Call it inside View.
 func (l *Lease) PinEntry(e *folder.Entry) {
 	l.r.leases.Add(&l.holder, e.Content, e.Dot)
-	l.r.noteOpened(e.Version)
+	l.r.cache.opened(e.Version)
 	l.unserved.Store(!l.r.committer.has(e.Dot))
 }
 

@@ -11,8 +11,6 @@ type meter struct {
 	on bool
 	// asked has the versions that the user has asked for.
 	asked causal.Set
-	// opened has the files that have been read since the last look for their updates.
-	opened map[folder.FileID]bool
 }
 
 // SetMetered says whether to fetch only what is read. A change replaces the connections, so that nothing queued on them comes.
@@ -76,34 +74,14 @@ func (r *Replica) askForFollowed(v *folder.Version) {
 	}
 }
 
-// noteOpened is called when a version is opened for reading.
-func (r *Replica) noteOpened(v *folder.Version) {
-	if r.cache.opened(v); !r.meter.on || v == nil || len(r.archive.tree.Waiting) == 0 {
-		return
-	} else if r.meter.opened == nil {
-		r.meter.opened = map[folder.FileID]bool{}
-	}
-	r.meter.opened[v.File] = true
-	r.alarms[Cache].Within(reviewDelay)
-}
-
-// askForUpdates asks for the edits of the files that have been read or pinned. One that has a single copy
-// shows only once it is here, so no reader could demand it. It lets go of the lock meanwhile.
+// askForUpdates asks for the edits of the files that are pinned, with what they follow. It lets go of the lock meanwhile.
 func (r *Replica) askForUpdates() {
-	opened := r.meter.opened
-	if r.meter.opened = nil; !r.meter.on {
+	if !r.meter.on {
 		return
-	}
-	pinned := r.archive.tree.Waiting.Intersect(r.pins.Versions()).Minus(r.meter.asked)
-	among := pinned
-	if opened != nil {
-		among = among.Union(r.archive.tree.Waiting.Minus(r.book.Content))
 	}
 	var updates causal.Set
-	for v := range r.each(among) {
-		if opened[v.File] || pinned.Has(v.Dot) {
-			updates.AddAll(r.withFollowed(v.Dot))
-		}
+	for v := range r.each(r.archive.tree.Waiting.Intersect(r.pins.Versions()).Minus(r.meter.asked)) {
+		updates.AddAll(r.withFollowed(v.Dot))
 	}
 	r.askFor(updates)
 }

@@ -37,6 +37,8 @@ type wants struct {
 	unoffered  causal.Set
 	// flows counts those that have started.
 	flows int
+	// demanded has the versions that readers have waited for, until they are here.
+	demanded causal.Set
 	// endedAt says when each member's last flow ended.
 	endedAt map[circle.DeviceID]time.Time
 
@@ -133,6 +135,7 @@ func (w *wants) start(v *folder.Version, offered *fetch.Source) {
 func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	r := w.r
 	w.Unqueue(d)
+	w.demanded.Remove(d)
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
 		w.recheckMoves(v)
@@ -189,9 +192,9 @@ func (w *wants) retired(v *folder.Version) {
 }
 
 // demote puts off a version that has been replaced. A small one that is on its way
-// may as well come, or a file that is saved often would never show.
+// may as well come, or a file that is saved often would never show. So may one that a reader waits for.
 func (w *wants) demote(d causal.Dot) {
-	if w.fetcher.Finishing(d) {
+	if w.fetcher.Finishing(d) || w.demanded.Has(d) && w.fetcher.Has(d) {
 		return
 	}
 	unchecked := w.Unchecked.Has(d)
@@ -208,6 +211,7 @@ func (w *wants) forget(d causal.Dot) {
 	w.fetcher.Stop(d)
 	w.Unqueue(d)
 	w.damaged.Remove(d)
+	w.demanded.Remove(d)
 	w.r.cache.forget(d)
 }
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestEveryReaderFetchesAnEditThatIsOnItsWay`, `TestTheEarlierVersionIsReadOnceItsSuccessorCannotCome`.
 
-**Left.** `ls -l` looks each name up, and so waits. Only changes that a start finds count, so a device that wakes still serves the old file meanwhile.
+**Left.** `ls -l` looks each name up, and so waits.

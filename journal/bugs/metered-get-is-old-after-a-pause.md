@@ -1,11 +1,19 @@
-# Metered get is old after a pause
+# A running device served a file that it knew to be out of date
 
-**Open.** Found by a model testing 0.3.0 and its fixes. Once its connection has been paused or broken, a metered device's first read or `get` of a file that another has updated gives the earlier version.
+**Found by** models testing 0.3.0 and its fixes, in two scripts: `woken-device-serves-old-files` and `metered-get-is-old-after-a-pause`.
 
-**Harm.** `get` writes the old version and exits 0, with the depot in reach. docs/networks.md admits this for a first read.
+**Symptom.** A device woke, or resumed on a metered link, and heard of an edit. Until the content had come, the mount and `cat` gave the earlier version, and `get` wrote it and exited 0.
 
-**Cause.** `catchup.endStart` drops from `awaited` whatever is not on offer for a moment, and never takes it back. So cc92231c holds only until the first disconnection.
+**Cause.** Readers waited only for changes that a start had found, and those were forgotten at the first moment when nobody offered them.
 
-**How often.** Always, and in 0.3.0 too.
+**Fix.** Whoever opens a file has the changes to it fetched that the device has heard of by then, and waits while they come. A later edit does not call that fetch off, and is not waited for, so a steady writer starves no reader.
+A metered device's list of opened files, whose updates it fetched after the read, is gone.
 
-**Test.** [Its script](../../test/known/testdata/metered-get-is-old-after-a-pause.py) is expected to fail.
+Looking a name up still waits only for what a start has found. Otherwise `ls -l` on a metered link would fetch every edit. For the same reason, only those changes make the earlier version an error.
+Refusing for the others too was not built: a header that came between a reader's wait and its read would fail a sound read.
+
+**Cost.** Opening a file waits while another device's edit of it downloads. If that device falls silent, the wait lasts until its connection is given up.
+
+**Left.** Between waking and hearing from a member or the depot, a device answers as one that is offline does. A file that a program here has open for writing is not waited for.
+
+**Test.** `coming_test.go` in `internal/replica`, and `TestEveryReaderFetchesAnEditThatIsOnItsWay` after a pause.

@@ -121,14 +121,14 @@ func (t *table) awaitReadyToList(interrupted <-chan struct{}, id uint64) error {
 }
 
 // awaitReadyFor is awaitReadyToList for a request about one name in a directory's node, or
-// with no name, about the node's own.
-func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string) error {
+// with no name, about the node's own. toRead says that its bytes are needed.
+func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string, toRead bool) error {
 	r := t.folder.Replica()
 	return t.await(interrupted, func(ctx context.Context) error {
 		var at spot
 		t.mu.Lock()
 		if n := t.nodes[id]; n != nil && name == "" && !n.unlinked {
-			at = n.spot
+			at, toRead = n.spot, toRead && !n.held() // The opener of a held file gets what is here.
 		} else if n != nil && n.dir != nil {
 			at = spot{n, name}
 		}
@@ -138,9 +138,7 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 		}
 		dir := at.parent.dir.id
 		t.mu.Unlock()
-		if err := r.ReadyFor(ctx, dir, at.name); err != nil {
-			return err
-		} else if err := r.AwaitCurrent(ctx, dir, at.name); err != nil || name == "" {
+		if err := r.AwaitName(ctx, dir, at.name, toRead); err != nil || name == "" {
 			return err
 		}
 		return t.folder.In(dir).CompareRules(ctx, name) // The kernel looks up each name before it makes it.

@@ -17,7 +17,7 @@ type browser struct {
 }
 
 func (b *browser) Lookup(in Call, name string, out *Entry) error {
-	if err := b.awaitReadyFor(in.Interrupted, in.Node, name); err != nil {
+	if err := b.awaitReadyFor(in.Interrupted, in.Node, name, false); err != nil {
 		return err
 	}
 	parent, err := b.enter(in.Node)

@@ -73,7 +73,7 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 }
 
 func (o *opener) Open(in OpenCall, out *Opened) error {
-	if err := o.awaitReadyFor(in.Interrupted, in.Node, ""); err != nil {
+	if err := o.awaitReadyFor(in.Interrupted, in.Node, "", in.Flags&syscall.O_TRUNC == 0); err != nil {
 		return err
 	}
 	h, err := o.open(in.Call, in.Flags, out)

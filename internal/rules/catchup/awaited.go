@@ -7,10 +7,33 @@ import (
 	"lockbox/internal/rules/folder"
 )
 
-// changes finds the awaited versions by what they change. A deletion names no file.
+// changes finds the waiting versions by what they change. A deletion names no file.
 type changes struct {
-	ofFile    map[folder.FileID][]causal.Dot
-	deletions map[causal.Dot][]causal.Dot
+	// found has those of all that a start has found.
+	all, found causal.Set
+	ofFile     map[folder.FileID][]causal.Dot
+	deletions  map[causal.Dot][]causal.Dot
+	// added counts those noted since the maps were last swept.
+	added int
+}
+
+// keep forgets those that no longer wait.
+func (c *changes) keep(waiting causal.Set) {
+	if c.all = c.all.Intersect(waiting); len(c.all) == 0 {
+		*c = changes{}
+	} else if c.added > 2*int(c.all.Len()) {
+		c.found, c.added = c.found.Intersect(c.all), 0
+		keepOnly(c.ofFile, c.all)
+		keepOnly(c.deletions, c.all)
+	}
+}
+
+func keepOnly[K comparable](lists map[K][]causal.Dot, kept causal.Set) {
+	for key, dots := range lists {
+		if lists[key] = slices.DeleteFunc(dots, func(d causal.Dot) bool { return !kept.Has(d) }); len(lists[key]) == 0 {
+			delete(lists, key)
+		}
+	}
 }
 
 // NoteWaiting takes a version that came before the device had caught up, and waits for its content. A
@@ -19,12 +42,19 @@ func (m *Machine) NoteWaiting(v *folder.Version, small bool) {
 	if small {
 		m.small.Add(v.Dot)
 	}
-	if m.awaited.Has(v.Dot) {
+	m.awaited.Add(v.Dot)
+	m.changes.found.Add(v.Dot)
+	m.NoteChange(v)
+}
+
+// NoteChange takes any version that waits. Only a reader of its file waits for it.
+func (m *Machine) NoteChange(v *folder.Version) {
+	if m.changes.all.Has(v.Dot) {
 		return
-	} else if m.awaited.Add(v.Dot); m.changes.ofFile == nil {
-		m.changes = changes{map[folder.FileID][]causal.Dot{}, map[causal.Dot][]causal.Dot{}}
+	} else if m.changes.all.Add(v.Dot); m.changes.ofFile == nil {
+		m.changes.ofFile, m.changes.deletions = map[folder.FileID][]causal.Dot{}, map[causal.Dot][]causal.Dot{}
 	}
-	if !v.Strike {
+	if m.changes.added++; !v.Strike {
 		m.changes.ofFile[v.File] = append(m.changes.ofFile[v.File], v.Dot)
 		return
 	}
@@ -33,7 +63,10 @@ func (m *Machine) NoteWaiting(v *folder.Version, small bool) {
 	}
 }
 
-// AwaitsEdits reports whether some of those are still on their way.
+// HasChanges reports whether any of those may still be waiting.
+func (m *Machine) HasChanges() bool { return len(m.changes.all) > 0 }
+
+// AwaitsEdits reports whether some that a start has found are still on their way.
 func (m *Machine) AwaitsEdits() bool { return len(m.awaited) > 0 }
 
 // Awaited returns them.
@@ -45,4 +78,9 @@ func (m *Machine) ChangesTo(v *folder.Version) causal.Set {
 		return causal.SetOf(m.changes.deletions[v.Dot]...)
 	}
 	return causal.SetOf(slices.Concat(m.changes.ofFile[v.File], m.changes.deletions[v.Dot])...)
+}
+
+// FoundTo returns those of them that a start has found.
+func (m *Machine) FoundTo(v *folder.Version) causal.Set {
+	return m.ChangesTo(v).Intersect(m.changes.found)
 }

@@ -156,8 +156,6 @@ func (m *Machine) endStart(h *Holdings, s *Scene) (due Due) {
 		m.awaited = h.Offered(m.awaited)
 		m.small = m.small.Intersect(m.awaited)
 	}
-	if len(m.awaited) == 0 {
-		m.changes = changes{}
-	}
+	m.changes.keep(h.Tree.Waiting)
 	return due
 }

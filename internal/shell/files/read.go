@@ -15,19 +15,14 @@ import (
 	"lockbox/internal/shell/ignored"
 )
 
-// readingOnly is readingAt for an answer that rests on nothing but what is at path.
-func readingOnly[T any](ctx context.Context, f *Folder, op, path string, fn func(*layer) (T, error)) (T, error) {
-	return readingAtAfter(ctx, f, func(ctx context.Context) error {
-		if err := f.shared.r.ReadyFor(ctx, f.shared.dir, path); err != nil {
-			return err
-		}
-		return f.shared.r.AwaitCurrent(ctx, f.shared.dir, path)
-	}, op, path, fn)
+// readyFor is for an answer that rests on nothing but what is at path. toRead says that it needs the bytes.
+func (f *Folder) readyFor(path string, toRead bool) readiness {
+	return func(ctx context.Context) error { return f.shared.r.AwaitName(ctx, f.shared.dir, path, toRead) }
 }
 
 // Stat describes what is at path. It follows no links.
 func (f *Folder) Stat(ctx context.Context, path string) (Entry, error) {
-	return readingOnly(ctx, f, "stat", path, func(l *layer) (Entry, error) { return l.stat(path) })
+	return readingAtAfter(ctx, f, f.readyFor(path, false), "stat", path, func(l *layer) (Entry, error) { return l.stat(path) })
 }
 
 // List describes what is in a directory, sorted by name.
@@ -110,7 +105,7 @@ func (f *Folder) Inspect(ctx context.Context, path string) (e Entry, in replica.
 // Open opens the file at path. A link is syscall.ELOOP, as with O_NOFOLLOW. Reads
 // of content that is not here wait for a peer, until ctx ends.
 func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
-	return readingOnly(ctx, f, "open", path, func(l *layer) (*File, error) { return l.openPath(ctx, path) })
+	return readingAtAfter(ctx, f, f.readyFor(path, true), "open", path, func(l *layer) (*File, error) { return l.openPath(ctx, path) })
 }
 
 // OpenEntry opens the bytes that e describes, wherever the file has gone since.

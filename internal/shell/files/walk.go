@@ -33,6 +33,7 @@ func (f *Folder) awaitCurrent(ctx context.Context, path string) error {
 	}
 	var outdated []error
 	_ = (&walker{ctx: ctx, f: f, recursive: true, bare: true, fn: func(e Entry, _ Presence) error {
+		_ = f.readyFor(e.Path, true)(ctx) // Stat meets any failure again.
 		if _, err := f.Stat(ctx, e.Path); errors.Is(err, replica.ErrCatchingUp) {
 			outdated = append(outdated, err)
 		}

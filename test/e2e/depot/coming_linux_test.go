@@ -56,6 +56,19 @@ func TestEveryReaderFetchesAnEditThatIsOnItsWay(t *testing.T) {
 				t.Errorf("got %.20q", got)
 			}
 		})
+		t.Run(name+", after a pause", func(t *testing.T) {
+			h, edit := editWhileAway(t)
+			h.desktop.Up("--mount", h.Path("mount"))
+			defer h.desktop.Stop()
+			h.desktop.Await("has collected", hasCollected)
+			h.desktop.Run("pause")
+			h.desktop.Run("resume")
+			h.desktop.Await("has collected again", hasCollected)
+			h.desktop.Run("sync", "--wait=deposited", patience)
+			if got := read(t, h); got != edit {
+				t.Errorf("got %.20q", got)
+			}
+		})
 	}
 }
 
