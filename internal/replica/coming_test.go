@@ -56,8 +56,11 @@ func TestAReaderStopsWaitingWhenTheEditsSourceGoes(t *testing.T) {
 func TestALaterEditDoesNotCallOffWhatAReaderWaitsFor(t *testing.T) {
 	w, reader, author, edit := editOnItsWay(t, true)
 	reader.waitsFor("f", true)
-	author.put("f", random(4<<20))
+	later := author.put("f", random(4<<20)).Versions[0]
 	w.run(time.Second)
+	if !reader.archive.tree.Waiting.Has(later.Dot) || !reader.wants.fetcher.Has(later.Replaces[0].Dot) {
+		t.Error("the later edit has not come, or has stopped the fetch")
+	}
 	w.between(reader, author).urgentOnly = false
 	w.run(time.Second)
 	reader.wantFile("f", edit)
