@@ -58,9 +58,12 @@ func TestALaterEditDoesNotCallOffWhatAReaderWaitsFor(t *testing.T) {
 	reader.waitsFor("f", true)
 	later := author.put("f", random(4<<20)).Versions[0]
 	w.run(time.Second)
-	if !reader.archive.tree.Waiting.Has(later.Dot) || !reader.wants.fetcher.Has(later.Replaces[0].Dot) {
-		t.Error("the later edit has not come, or has stopped the fetch")
-	}
+	reader.mu.Do(func() { // A fetch that stops for only a moment lets its reader go.
+		awaited := later.Replaces[0].Dot
+		if reader.wants.consider(reader.archive.tree.Get(later.Dot), nil); !reader.wants.coming().Has(awaited) {
+			t.Error("the later edit has stopped the fetch")
+		}
+	})
 	w.between(reader, author).urgentOnly = false
 	w.run(time.Second)
 	reader.wantFile("f", edit)

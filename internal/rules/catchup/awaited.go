@@ -21,7 +21,7 @@ type changes struct {
 func (c *changes) keep(waiting causal.Set) {
 	if c.all = c.all.Intersect(waiting); len(c.all) == 0 {
 		*c = changes{}
-	} else if c.added > 2*int(c.all.Len()) {
+	} else if c.added > 2*c.all.Len() {
 		c.found, c.added = c.found.Intersect(c.all), 0
 		keepOnly(c.ofFile, c.all)
 		keepOnly(c.deletions, c.all)
