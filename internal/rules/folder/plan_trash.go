@@ -63,12 +63,14 @@ type discarding struct {
 	copied causal.Set
 	dirs   []*Version
 	walked map[DirID]bool
+	// moves says that it only crosses the edge of a unit.
+	moves bool
 }
 
 func (p *Plan) discard(src, dst *node) error {
 	p.begin(causal.ByUser)
 	p.keepParent(src)
-	d := discarding{Plan: p, walked: map[DirID]bool{}}
+	d := discarding{Plan: p, walked: map[DirID]bool{}, moves: !discards(src, dst)}
 	if src.isFile() {
 		p.Subject = len(p.Drafts)
 		if err := d.copyFile(&src.file.parts[0], dst.link(), 0); err != nil {
@@ -104,6 +106,9 @@ func (d *discarding) copyFile(f *part, to Link, rank int16) (err error) {
 		m.SetOrigin(f.face.inPlace())
 		m.adopt()
 	}
+	if d.moves {
+		m.noteFormer(&m)
+	}
 	m.File, err = d.newID()
 	i := d.draft(&m, nil)
 	d.Drafts[i].CopyOf = f.bodies[0].Dot
@@ -114,6 +119,9 @@ func (d *discarding) copyFile(f *part, to Link, rank int16) (err error) {
 func (d *discarding) copyDir(g group, to Link) (err error) {
 	m := g.home().meta()
 	m.Parent, m.Name, m.Moves, m.Touches = to.Parent, to.Name, 0, 0
+	if d.moves {
+		m.noteFormer(&m)
+	}
 	if m.Dir, err = d.newID(); err != nil {
 		return err
 	}

@@ -40,10 +40,31 @@ func (p *Plan) cross(src, dst *node, base *Entry) error {
 	if err := p.saveAs(from, dst, old, base); err != nil {
 		return err
 	}
-	if d := &p.Drafts[p.Subject]; len(d.Replaces) == 0 {
+	d := &p.Drafts[p.Subject]
+	if d.noteFormer(&from.meta); len(d.Replaces) == 0 {
 		d.CopyOf, d.Needs = from.bodies[0].Dot, []causal.Dot{from.bodies[0].Dot}
 	}
 	return p.Remove(src.path(), false)
+}
+
+// formerTag has the ids that a file or directory had before its last such moves.
+const formerTag Tag = 41
+
+const maxFormer = 4
+
+// noteFormer has m say that it is what has become of another.
+func (m *Meta) noteFormer(was *Meta) {
+	id := was.Object()
+	ids := string(id[:]) + was.Field(formerTag)
+	m.SetField(formerTag, ids[:min(len(ids), maxFormer*len(id))])
+}
+
+// Former returns what m's file or directory was before it was moved into or out of units, the latest first.
+func (m *Meta) Former() (ids []Object) {
+	for rest := m.Field(formerTag); len(rest) >= len(Object{}) && len(ids) < maxFormer; rest = rest[len(Object{}):] {
+		ids = append(ids, Object([]byte(rest)))
+	}
+	return ids
 }
 
 // A device that did not know of the unit has moved things across its edge with their ids.

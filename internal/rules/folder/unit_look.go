@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"lockbox/internal/rules/unit"
@@ -31,4 +32,23 @@ func (d *Draft) meansSame(old *Meta) bool {
 		return was == now
 	}
 	return old.Content.Size == d.Content.Size
+}
+
+// withoutSpareLooks is dropLooks for the entries of one directory. Once they are written again nothing
+// says that they were looks, so they would show as conflict copies. describe gives an entry's version, or nil, and its name.
+func withoutSpareLooks[T any](entries []T, describe func(T) (*Version, string)) []T {
+	rivals := map[string][]part{}
+	counts := func(v *Version, name string) bool { return v != nil && v.Kind == File && unit.MayBeLook(name) }
+	for _, e := range entries {
+		if v, name := describe(e); counts(v, name) {
+			rivals[name] = append(rivals[name], part{meta: v.Meta, face: v, bodies: []*Version{v}})
+		}
+	}
+	for name, parts := range rivals {
+		rivals[name] = dropLooks(parts)
+	}
+	return slices.DeleteFunc(entries, func(e T) bool {
+		v, name := describe(e)
+		return counts(v, name) && !slices.ContainsFunc(rivals[name], func(p part) bool { return p.face == v })
+	})
 }

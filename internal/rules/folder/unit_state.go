@@ -88,7 +88,7 @@ func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
 		})
 	})
 	add := func(dir DirID, path string) {
-		for _, m := range children[dir] {
+		for _, m := range withoutSpareLooks(children[dir], func(m member) (*Version, string) { return m.from, m.meta.Name }) {
 			m.path = joinPath(path, m.meta.Name)
 			if use := kind.Use(m.path); !use.Scratch && !m.meta.IsNote() {
 				m.look = use.Look
@@ -309,6 +309,10 @@ func (p *Plan) copyState(s *state, stamp unit.Stamp, stand Stand) (err error) {
 		file FileID
 	}
 	dirs, files := map[string]DirID{"": top.Dir}, map[place]FileID{}
+	links, err := p.newRelinking(s)
+	if err != nil {
+		return err
+	}
 	for _, member := range s.members {
 		m := member.meta
 		id, err := p.newID()
@@ -317,7 +321,8 @@ func (p *Plan) copyState(s *state, stamp unit.Stamp, stand Stand) (err error) {
 		}
 		m.Parent = dirs[member.path[:max(0, len(member.path)-len(m.Name)-1)]]
 		if at := (place{member.path, m.File}); m.Kind != Dir {
-			m.File = cmp.Or(files[at], id)
+			m.File = cmp.Or(files[at], links.take(m.File), id)
+			links.relink(&m, member.from)
 			files[at] = m.File
 		} else if _, merged := dirs[member.path]; merged {
 			continue

@@ -50,6 +50,8 @@ type Keeper struct {
 	// moved is set if list may lag behind the folder, and unsaved if the disk lags behind list.
 	moved, unsaved bool
 	lost           bool
+	// successors has what some of the objects have become, in a move that has given them other ids.
+	successors map[folder.Object][]folder.Object
 	// kept has the files that Keep was last given.
 	kept map[folder.Object]bool
 	// versions has those that lie under a pin, but for the unsorted, which may or may not.
@@ -71,6 +73,7 @@ func (p *Keeper) Open(cfg Config) error {
 func (p *Keeper) adopt(list cache.Pins) {
 	p.list = list
 	p.objects, p.names = list.Index()
+	p.successors = map[folder.Object][]folder.Object{} // The sort finds them again.
 	p.sortAll()
 }
 
@@ -91,7 +94,8 @@ func (p *Keeper) Changed(v *folder.Version) {
 	} else if v.Kind == folder.Dir && v.Moves > 0 {
 		p.sortAll()
 	}
-	p.moved = p.moved || p.objects[v.Object()] || p.names[v.Name] ||
+	p.moved = p.moved || len(p.successors) > 0 || slices.ContainsFunc(v.Former(), func(o folder.Object) bool { return p.objects[o] }) ||
+		p.objects[v.Object()] || p.names[v.Name] ||
 		slices.ContainsFunc(v.Names(), func(l folder.Link) bool { return p.names[l.Name] })
 	p.unsorted.Add(v.Dot)
 	p.cfg.Unsorted(false)
@@ -101,7 +105,7 @@ func (p *Keeper) Changed(v *folder.Version) {
 func (p *Keeper) follow() {
 	if p.moved {
 		p.moved = false
-		if next, changed := p.list.Follow(p.cfg.Tree); changed {
+		if next, changed := p.list.Follow(withSuccessors{p.cfg.Tree, p.successors}); changed {
 			p.adopt(next)
 			p.unsaved = true
 		}
@@ -112,13 +116,48 @@ func (p *Keeper) follow() {
 	}
 }
 
+// withSuccessors is a folder in which an object that has gone was last where its successor is.
+type withSuccessors struct {
+	*folder.Tree
+	successors map[folder.Object][]folder.Object
+}
+
+func (f withSuccessors) LastPathOf(o folder.Object) (string, bool) {
+	for _, next := range f.successors[o] {
+		if path, ok := f.PathOf(next); ok {
+			return path, true
+		}
+	}
+	return f.Tree.LastPathOf(o)
+}
+
+// noteSuccessor reports whether v, which may be nil, is of one that was not known.
+func (p *Keeper) noteSuccessor(v *folder.Version) (isNew bool) {
+	if v == nil {
+		return false
+	}
+	for _, o := range v.Former() {
+		if p.objects[o] && !slices.Contains(p.successors[o], v.Object()) {
+			p.successors[o], p.moved, isNew = append(p.successors[o], v.Object()), true, true
+		}
+	}
+	return isNew
+}
+
 // Sort brings Versions up to date. It lets go of the lock meanwhile.
 func (p *Keeper) Sort() {
+	for again := true; again; again = p.sort() {
+		p.follow()
+	}
+}
+
+// sort reports whether it has found a successor.
+func (p *Keeper) sort() (found bool) {
 	tree := p.cfg.Tree
-	p.follow()
 	for len(p.unsorted) > 0 {
 		for _, d := range p.unsorted.Take(step) {
 			v := tree.Get(d)
+			found = p.noteSuccessor(v) || found
 			if p.unsorted.Remove(d); v == nil || !v.Content.Stored() {
 				continue
 			}
@@ -138,6 +177,7 @@ func (p *Keeper) Sort() {
 		p.cfg.Lock.Yield()
 	}
 	p.versions = p.versions.Intersect(tree.Shown.Union(tree.Waiting))
+	return found
 }
 
 // Covers reports whether a version is current, and is pinned or kept. It needs no Sort.
