@@ -23,7 +23,9 @@ Without the next change it could vouch for a whole state that is earlier than th
 A restore takes the furthest lines that had been reached at its time. There may be several, in one directory or many, and each is a side.
 
 An undo orders the changes on a unit's line, through all the directories of its family. It takes back the last stretch that has only the device's changes, earlier undos, and changes that those were meant for.
-If another device's work rests on an earlier change, that is `built-on`. Giving the name to the older state, with the later work as a copy, was not built: an undo repeats by itself, and would displace commits unasked.
+If another device's work rests on an earlier change, the older state gets the name, and the last state of that work becomes a copy. That was refused at first, since an undo repeats by itself, and would displace commits unasked.
+So the last of those changes must be among what the user has approved. Otherwise it is `built-on`, as is a unit that the device itself began.
+The copy keeps the line of its state, in a family of its own. A second undo so knows that this work is dealt with, with no new field.
 A side that was only the thief's is deleted. A directory that the thief made a unit of is still undone by files, since only that follows moves in and out.
 
 ## Wrong guesses

@@ -263,18 +263,51 @@ func TestUndoTakesAUnitBackWhole(t *testing.T) {
 	})
 }
 
-func TestUndoNamesAUnitThatAnotherDeviceHasBuiltOn(t *testing.T) {
-	pastScene(t, 2, withHistory, func(s past, owner, thief, second *device) {
+func TestUndoKeepsWhatAnotherDeviceHasBuiltOnBesideTheUnit(t *testing.T) {
+	for name, then := range map[string]func(s past, thief *device){
+		"that is the last change": func(past, *device) {},
+		"the thief goes on":       func(s past, thief *device) { s.save(thief, unitName+"/ransom") },
+		"the thief deletes it":    func(s past, thief *device) { s.remove(thief, unitName) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			pastScene(t, 1, withHistory, func(s past, owner, thief, second *device) {
+				since, want := s.moment()
+				s.save(thief, unitName+"/object")
+				s.meet()
+				s.save(second, unitName+"/branch")
+				_, both := s.moment()
+				then(s, thief)
+				s.meet()
+				want["the copy"] = both[unitName]
+				for _, d := range []*device{owner, second} { // The second finds nothing to do.
+					s.wantOutcome(s.undo(d, thief, since), "")
+					s.want(want)
+				}
+				s.save(second, unitName+"/later")
+				_, want = s.moment()
+				s.wantOutcome(s.undo(owner, thief, since), "")
+				s.want(want)
+			})
+		})
+	}
+}
+
+// An undo repeats by itself, with nothing approved.
+func TestUndoSetsAsideNoWorkThatItHasNotListed(t *testing.T) {
+	pastScene(t, 1, withHistory, func(s past, owner, thief, second *device) {
 		since, first := s.moment()
-		s.save(thief, unitName+"/object")
+		s.save(thief, unitName+"/a")
 		s.meet()
-		s.save(second, unitName+"/branch")
+		s.save(second, unitName+"/a")
 		_, both := s.moment()
-		s.wantOutcome(s.undo(owner, thief, since), folder.BuiltOn)
+		h, u := owner.files.History(), files.Undo{Device: thief.shared.Self(), Since: since, Approved: new(causal.Set)}
+		s.goBack(func() ([]folder.Undone, error) { return []folder.Undone{{Path: unitName, Action: folder.BuiltOn}}, nil },
+			func() (files.Result, error) { return h.Undo(s.ctx, u) })
 		s.want(both)
 		s.remove(thief, unitName)
 		s.meet()
-		s.wantOutcome(s.undo(owner, thief, since), folder.BuiltOn)
+		s.do(func() (files.Result, error) { return h.Undo(s.ctx, u) })
+		s.meet()
 		s.want(both)
 		s.wantOutcome(s.undo(owner, second, since), "")
 		s.want(first)

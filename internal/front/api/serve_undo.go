@@ -131,10 +131,10 @@ func leftOver(done Change) error {
 	}
 	if count, paths := done.pathsWith(folder.BuiltOn); count != "" {
 		reasons = append(reasons, fmt.Sprintf("another device has built on those changes in %s (%s), whose files go back only together; "+
-			"`lockbox restore PATH --at TIME` takes back the work of both", count, paths))
+			"if doing this again does not put that work beside it, `lockbox restore PATH --at TIME` takes back the work of both", count, paths))
 	}
 	if count, paths := done.pathsWith(folder.Busy); count != "" {
-		reasons = append(reasons, fmt.Sprintf("%s (%s) changed meanwhile; do this again once nothing writes there", count, paths))
+		reasons = append(reasons, fmt.Sprintf("%s (%s) changed meanwhile, or may yet; do this again once nothing writes there", count, paths))
 	}
 	if reasons == nil {
 		return nil

@@ -314,7 +314,8 @@ func (u *undo) rewind(h heads, past []*Version) (needless heads, bringBack func(
 // file that has taken it since.
 func (u *undo) restore(lost, bad, good heads) {
 	shown := sides(lost)
-	if now := slices.Concat(bad, good); len(shown) == 1 && len(now) == 1 && alike(&shown[0].meta, &now[0].Meta) {
+	if now := slices.Concat(bad, good); len(shown) == 1 && len(now) == 1 && alike(&shown[0].meta, &now[0].Meta) &&
+		(u.t.stampedAt(now[0].Dir) == nil || now[0].stand() == shown[0].stand()) { // That decides which of a unit's sides has the name.
 		return
 	}
 	at := shown[0].meta.link()

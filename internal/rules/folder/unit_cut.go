@@ -150,6 +150,13 @@ func (w View) readState(c *unitCut, dots causal.Set) (then *moment, whole bool) 
 		worst = max(worst, then.addAsOf(c, o, shown[o], sum))
 	}
 	then.keepParents(c.in.top.id)
+	for _, names := range then.files {
+		for name, sides := range names {
+			if len(sides) > 1 {
+				names[name] = withoutSpareLooks(sides, func(s side) (*Version, string) { return s.Version, name })
+			}
+		}
+	}
 	if seal := w.sealAt(c, dots); seal.Known {
 		return then, worst < missing && seal.Sum == sum.sum
 	}

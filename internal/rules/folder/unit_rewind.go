@@ -98,7 +98,9 @@ func (r *rewinding) sidesOf(was []Meta) (all []pastUnit) {
 		}
 	}
 	all = withoutCopied(all)
-	slices.SortStableFunc(all, func(a, b pastUnit) int { return cmp.Compare(b.stand.Time, a.stand.Time) })
+	slices.SortStableFunc(all, func(a, b pastUnit) int {
+		return cmp.Or(cmp.Compare(b.stand.Time, a.stand.Time), byID(a.in.top, b.in.top)) // as nameRivals does
+	})
 	if all == nil && plain.tops != nil {
 		all = []pastUnit{plain}
 	} else if plain.tops != nil && plain.in == nil { // No stamp says how a plain directory had merged with the unit.
@@ -137,6 +139,11 @@ func (r *rewinding) isUnit(now group, was []Meta) bool {
 // rewindUnit gives a name in g, which is the directory at path, the sides that it had. If one
 // cannot be had whole, it changes none.
 func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays bool) {
+	if u := g.sub(at.Name).unit(); was == nil && u != nil && u.alias != "" { // A copy goes with the side that has the name.
+		if i := slices.IndexFunc(u.rivals, func(named *unitDir) bool { return named.alias == "" && !r.settled[named.top.id] }); i >= 0 {
+			at.Name = u.rivals[i].top.name
+		}
+	}
 	past, full := r.sidesOf(was), joinPath(path, at.Name)
 	named := slices.Clone(g.sub(at.Name))
 	var copies []*unitDir
@@ -166,9 +173,12 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 				in.putSide(joinPath(path, copies[j].alias), copies[j].top.self[:], copies[j].top.id, &side)
 				copies = slices.Delete(copies, j, j+1)
 			} else {
-				in.putBeside(path, at, named.unit(), &side)
+				in.putBeside(path, at, named.unit(), &side, nil)
 			}
 			r.err = cmp.Or(r.err, in.err)
+		}
+		if slices.ContainsFunc(copies, r.mayHaveBeenThere) || past == nil && slices.ContainsFunc(present, r.mayHaveBeenThere) {
+			p.tell(Undone{Action: Beyond})
 		}
 		for _, u := range copies {
 			p.removeUnit(joinPath(path, u.alias), u.top.self[:])
@@ -183,6 +193,40 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 		}
 	}
 	return !done
+}
+
+// mayHaveBeenThere reports whether u may be a copy of a side that was there at the moment, in a directory of
+// which history has nothing left. Its own directory is newer, but that is no leave to delete it. It pauses for a Job.
+func (r *rewinding) mayHaveBeenThere(u *unitDir) bool {
+	if u.tip.Copies == 0 {
+		return false
+	}
+	for _, kin := range slices.Clone(r.t.units.all) {
+		isFirst := familyOf(kin.top.id, "family") == u.family() || kin.family() == u.family() && kin.tip.Copies == 0
+		if !isFirst && kin.family() != u.family() {
+			continue
+		}
+		all := r.t.byAge(slices.Concat(kin.top.heads, r.t.pastOf(object{kin.top.id, true})))
+		switch stood := r.then.sameAs(kin.top.self[:]) != nil; {
+		case len(all) == 0:
+		case all[0].date() > r.then.at:
+			if isFirst && !r.then.beganEarlier(all[0]) {
+				return false
+			}
+		case !stood:
+			if all[len(all)-1].date() > r.then.at { // It had been deleted, and has come back since.
+				return false
+			}
+		case kin == u, u.stand().Time > r.then.at: // Its own work is later.
+			return false
+		default:
+			states, _ := r.statesAt(kin, r.units[kin], r.then.at)
+			if states == nil || slices.ContainsFunc(states, func(s unit.Stamp) bool { return u.tip.Line.Includes(s.Line) }) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // within returns the rewinding of one side.
@@ -210,7 +254,8 @@ func (r *rewinding) putSide(path string, now group, home DirID, side *pastUnit) 
 }
 
 // putBeside makes a side a conflict copy of a name in the directory at path. named has that name, unless it is nil.
-func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUnit) {
+// The copy begins a family, in the state that line names. If that is nil, its files name it.
+func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUnit, line unit.Line) {
 	s, stand := &state{top: side.tops[0]}, side.stand
 	if s.top.setName(at); named != nil {
 		stand.Time = min(stand.Time, named.stand().Time-1)
@@ -221,7 +266,10 @@ func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUn
 	}
 	r.tell(Undone{Path: joinPath(path, r.t.copyName(stand, at.Name, 1, false)), Action: cmp.Or(missing, Restored)})
 	first := len(r.Drafts)
-	r.err = cmp.Or(r.err, r.copyState(s, unit.Stamp{Line: lineOf(s)}, stand))
+	if line == nil {
+		line = lineOf(s)
+	}
+	r.err = cmp.Or(r.err, r.copyState(s, unit.Stamp{Line: line}, stand))
 	for i := first; i < len(r.Drafts); i++ {
 		r.Drafts[i].Intent = r.intent
 		r.Drafts[i].adopt()
@@ -261,7 +309,8 @@ func (r *rewinding) removeWhole(path string, g group) {
 }
 
 // wholly makes what work drafts a single change, unless it tells of something that cannot be done, or one of some units
-// changes during a pause. Then it only tells why, of the unit at path. It pauses for a Job.
+// changes during a pause, or has a program at work whose next save would be of the other state.
+// Then it only tells why, of the unit at path. It pauses for a Job.
 func (p *Plan) wholly(path string, units []*unitDir, work func(*Plan)) (done bool) {
 	states := func() (all []causal.Dot) {
 		for _, u := range units {
@@ -278,7 +327,7 @@ func (p *Plan) wholly(path string, units []*unitDir, work func(*Plan)) (done boo
 		p.endStep() // The first may be urgent, and peers show an urgent change draft by draft.
 	}
 	why := Action("")
-	if own.Drafts != nil && !slices.Equal(before, states()) {
+	if own.Drafts != nil && (!slices.Equal(before, states()) || slices.ContainsFunc(units, (*unitDir).busy)) {
 		why = Busy
 	}
 	for _, obstacle := range [...]Action{Busy, Unapproved, Beyond, NotHere} {

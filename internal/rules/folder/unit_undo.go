@@ -6,10 +6,11 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/unit"
 )
 
-// An undo takes a unit back to its state before the device's changes, if nobody else has changed it since.
+// An undo takes a unit back to its state before the device's changes. unit_undo_beside.go keeps others' later work.
 // Those changes may lie in any of the directories that the unit has been copied through.
 
 // A deedKind says what a change is to an undo. Of the versions of one change, the highest counts.
@@ -32,6 +33,9 @@ type deed struct {
 	// turn is twice its number. One with no stamp has an odd turn, by its time.
 	turn        uint64
 	first, last int64
+	// dot is that of one of its versions.
+	dot    causal.Dot
+	author circle.DeviceID
 }
 
 // deedsIn returns the changes to a unit's directory, in no order. It pauses for a Job.
@@ -43,7 +47,7 @@ func (u *undo) deedsIn(in *unitDir) (all []deed) {
 		if by := u.t.Get(v.by.Dot); by != nil && by.Strike && !v.IsNote() && v.Dir != in.top.id && u.itRemoved(v) && !u.isOwnUndo(by.Intent) {
 			all = append(all, deed{in: in, kind: badDeed, first: by.Time, last: by.Time})
 		}
-		d := deed{in: in, kind: u.kindOf(v), first: v.date(), last: v.date()}
+		d := deed{in: in, kind: u.kindOf(v), first: v.date(), last: v.date(), dot: v.Dot, author: v.Author}
 		if !stamped {
 			if v.Dir != in.top.id {
 				all = append(all, d)
@@ -56,7 +60,8 @@ func (u *undo) deedsIn(in *unitDir) (all []deed) {
 			d.stamp, d.turn = s, 2*s.Line.End().Last
 			places[s.Line.End()], all = len(all), append(all, d)
 		} else if old := &all[i]; old.kind == noDeed && d.kind != noDeed {
-			old.kind, old.stamp, old.first, old.last = d.kind, s, d.first, d.last
+			d.stamp, d.turn = s, old.turn
+			*old = d
 		} else if s.Role != unit.Look {
 			old.kind, old.first, old.last = max(old.kind, d.kind), min(old.first, d.first), max(old.last, d.last)
 			old.stamp.Role = min(old.stamp.Role, s.Role)
@@ -100,10 +105,16 @@ type unitUndo struct {
 	*unitDir
 	// deeds has all that has led to that state, oldest first.
 	deeds []deed
+	// surveyed is its last change before those were listed.
+	surveyed causal.Dot
 }
 
 // surveyUnits returns those, and notes the versions that are therefore not undone one by one. It pauses for a Job.
 func (u *undo) surveyUnits() (found []unitUndo) {
+	surveyed := map[*unitDir]causal.Dot{}
+	for _, in := range u.t.units.all {
+		surveyed[in] = in.last
+	}
 	u.units = u.unitPasts(u.since)
 	all, families := slices.SortedFunc(maps.Keys(u.units), func(a, b *unitDir) int { return byID(a.top, b.top) }), map[[8]byte][]deed{}
 	for _, in := range all {
@@ -119,9 +130,9 @@ func (u *undo) surveyUnits() (found []unitUndo) {
 				return !in.tip.Line.Includes(d.stamp.Line)
 			}
 			return !in.tip.Line.Proves(d.stamp.Line) || len(d.stamp.Line) == 0 && !d.in.ended && d.in.heir == nil
-		})}
+		}), surveyed[in]}
 		slices.SortStableFunc(x.deeds, func(a, b deed) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.first, b.first)) })
-		if slices.ContainsFunc(x.deeds, isBad) && !u.wasPlain(&x) {
+		if u.discountSetAside(&x); slices.ContainsFunc(x.deeds, isBad) && !u.wasPlain(&x) {
 			u.spared.AddAll(u.units[in])
 			found = append(found, x)
 		}
@@ -224,8 +235,11 @@ func (u *undo) undoUnit(x *unitUndo) {
 	own, _ := x.top.own()
 	at := Link{own.Parent, cmp.Or(x.alias, own.Name)}
 	first, builtOn := x.firstToGo()
+	var later *pastUnit
 	if builtOn && (first >= 0 || x.top.visible()) {
-		defer func() { u.note(u.names.after(cmp.Or(u.names.will[x.top.id], at)), BuiltOn) }()
+		if first, later = u.underLaterWork(x, first); later == nil {
+			defer func() { u.note(u.names.after(cmp.Or(u.names.will[x.top.id], at)), BuiltOn) }()
+		}
 	}
 	if first < 0 {
 		if x.top.visible() {
@@ -235,7 +249,7 @@ func (u *undo) undoUnit(x *unitUndo) {
 	}
 	side := u.stateBefore(x, first)
 	rivals := slices.DeleteFunc(slices.Clone(x.rivals), func(r *unitDir) bool { return u.names.gone[r.top.id] })
-	needless := side.isNothing() || len(side.line) > 0 && slices.ContainsFunc(rivals, func(r *unitDir) bool {
+	needless := side.isNothing() || later == nil && len(side.line) > 0 && slices.ContainsFunc(rivals, func(r *unitDir) bool {
 		return r.tip.Line.Proves(side.line) && r.family() == x.family()
 	})
 	if !x.top.visible() && (needless || x.lastDeed() == undoDeed) {
@@ -245,7 +259,7 @@ func (u *undo) undoUnit(x *unitUndo) {
 	done := outer.wholly(u.names.after(at), []*unitDir{x.unitDir}, func(p *Plan) {
 		u.Plan = p
 		defer func() { u.Plan = outer }()
-		if x.hidden {
+		if x.hidden || x.last != x.surveyed {
 			u.note("", Busy)
 		} else if needless {
 			u.dropSide(x.unitDir, at, rivals)
@@ -255,6 +269,8 @@ func (u *undo) undoUnit(x *unitUndo) {
 			r := p.rewindingOfUnit(side.then)
 			if r.putSide(u.names.after(cmp.Or(u.names.will[x.top.id], at)), x.top.self[:], x.top.id, &side); r.err != nil {
 				u.note("", Busy)
+			} else if later != nil {
+				u.keepBeside(cmp.Or(u.names.will[x.top.id], own.link()), later)
 			}
 		}
 		u.weighDrafts(x.unitDir)
