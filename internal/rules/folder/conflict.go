@@ -116,7 +116,10 @@ func (t *naming) named(g group, name string) []file {
 // reserves reports whether a copy must avoid name. A deletion counts, or the
 // copy would slip into the place of a file that was just removed.
 func (t *records) reserves(g group, name string) bool {
-	return slices.ContainsFunc(g, func(d *dir) bool {
-		return d.subs[name] != nil || t.rows.Get(key(nameRows, d.id[:], name)) != nil
-	})
+	return slices.ContainsFunc(g, func(d *dir) bool { return d.subs[name] != nil }) || t.isClaimed(g, name)
+}
+
+// isClaimed reports whether a file or a deletion has a name.
+func (t *records) isClaimed(g group, name string) bool {
+	return slices.ContainsFunc(g, func(d *dir) bool { return t.rows.Get(key(nameRows, d.id[:], name)) != nil })
 }

@@ -281,6 +281,7 @@ func (t *Tree) changeName(l Link, without, with []claim) (after []claim) {
 	}
 	after = append(slices.DeleteFunc(slices.Clone(before), func(c claim) bool { return gone[c] }), with...)
 	t.changing(d, l.Name, func() { t.putClaims(k, after) })
+	t.noteCopyName(l.Name)
 	if delta := min(countFiles(after), 1) - min(countFiles(before), 1); delta != 0 {
 		d.names += delta
 		t.noteEntry(d, l.Name, false)

@@ -168,9 +168,15 @@ func (t *naming) noteEntry(d *dir, name string, isDir bool) {
 	}
 }
 
+// noteCopyName is called when a name may have been taken or freed. A unit's conflict copy may want it.
+func (t *naming) noteCopyName(name string) {
+	t.units.unarranged = t.units.unarranged || t.units.copies > 0 && LooksLikeCopy(name)
+}
+
 // noteSubdir is called when d has been listed or unlisted.
 func (t *naming) noteSubdir(d *dir) {
 	t.noteEntry(d.parent, d.name, true)
+	t.noteCopyName(d.name)
 	if d.unit != nil && (d.unit.related || t.twins > 0) || t.units.copies > 0 && len(d.subs) > 0 ||
 		t.twins > 0 && t.HasUnits() && t.handy(d).unit() != nil {
 		t.units.unarranged = true

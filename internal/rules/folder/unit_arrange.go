@@ -287,10 +287,11 @@ func (t *Tree) aliasFor(u *unitDir, at Link, given []string) string {
 	g := t.group(t.dir(at.Parent))
 	for attempt := 1; ; attempt++ {
 		name := t.copyName(u.stand(), at.Name, attempt, false)
-		free := !t.reserves(g, name) || slices.ContainsFunc(g.sub(name), func(d *dir) bool {
-			return d.unit != nil && d.unit.alias == name && len(d.unit.holds) == 0 // It may have lost its markers.
+		// What has the name now must not count, or devices would differ by the order in which they heard.
+		taken := t.isClaimed(g, name) || slices.ContainsFunc(g.sub(name), func(d *dir) bool {
+			return d.unit == nil || d.unit.alias != name || len(d.unit.holds) > 0 // It may have lost its markers.
 		})
-		if free && !slices.Contains(given, name) {
+		if !taken && !slices.Contains(given, name) {
 			return name
 		}
 	}

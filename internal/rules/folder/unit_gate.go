@@ -361,5 +361,17 @@ func dropLooks(parts []part) []part {
 	best := slices.MinFunc(parts, func(a, b part) int {
 		return cmp.Or(cmp.Compare(weight(b), weight(a)), partOrder(a, b))
 	})
-	return slices.DeleteFunc(parts, func(p part) bool { return isLook(p) && p.face != best.face })
+	var dropped []*Version
+	parts = slices.DeleteFunc(parts, func(p part) bool {
+		drops := isLook(p) && p.face != best.face
+		if drops {
+			dropped = append(dropped, p.bodies...)
+		}
+		return drops
+	})
+	// They go with the best when that is moved or deleted. Otherwise one would take its place.
+	kept := &parts[slices.IndexFunc(parts, func(p part) bool { return p.face == best.face })]
+	kept.tweaks = slices.Concat(kept.tweaks, dropped)
+	kept.whole = !slices.ContainsFunc(parts, func(p part) bool { return p.meta.File == best.meta.File && p.face != best.face })
+	return parts
 }

@@ -315,8 +315,9 @@ func (s *stamping) keepCopyNames(d *Draft) {
 func (s *stamping) finish(c *unitChange) error {
 	stamp, seal := c.tip, c.seal
 	stamp.Role, stamp.Size = unit.Look, 0
+	inParts := s.Bulk || s.fillsDir(c)
 	if c.real {
-		tag, err := s.tagFor(c.unitDir)
+		tag, err := s.tagFor(c.unitDir, inParts)
 		if err != nil {
 			return err
 		}
@@ -337,7 +338,7 @@ func (s *stamping) finish(c *unitChange) error {
 		follows = []causal.Dot{c.last}
 	}
 	last := c.drafts[len(c.drafts)-1]
-	if c.real && (s.Bulk || s.born[c.top.id]) {
+	if c.real && (inParts || s.born[c.top.id]) {
 		note := Draft{Meta: noteOf(c.top.id), Follows: follows, Added: true}
 		s.replaceRivals(&note)
 		note.SetField(stampTag, c.writing)
@@ -362,12 +363,18 @@ func (t *records) life() unit.Life {
 	return t.hooks.Life()
 }
 
-// tagFor returns the tag of this run. A bulk change has its own, since it may never be completed.
-func (s *stamping) tagFor(u *unitDir) (tag [6]byte, err error) {
-	if !s.Bulk && u.tag != tag {
+// fillsDir reports whether a change brings a directory into a unit along with its entries, as a move does.
+// Peers would otherwise show it entry by entry.
+func (s *stamping) fillsDir(c *unitChange) bool {
+	return !s.born[c.top.id] && slices.ContainsFunc(c.drafts, func(i int) bool { return s.t.dirs[s.drafts[i].Parent] == nil })
+}
+
+// tagFor returns the tag of this run. A change in parts has its own, since it may never be completed.
+func (s *stamping) tagFor(u *unitDir, inParts bool) (tag [6]byte, err error) {
+	if !inParts && u.tag != tag {
 		return u.tag, nil
 	}
-	if _, err = io.ReadFull(s.Rand, tag[:]); err == nil && !s.Bulk {
+	if _, err = io.ReadFull(s.Rand, tag[:]); err == nil && !inParts {
 		u.tag = tag
 	}
 	return tag, err
