@@ -1,0 +1,171 @@
+package foldersim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+	"lockbox/test/bubble"
+)
+
+// These scenes are the hearts of schedules of TestUnitsWithADepot that have failed. All its checks apply.
+
+func townScene(t *testing.T, c climate, fn func(s *townSchedule, a, b *device)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c.size, c.meetings = max(c.size, 2), seed%2 == 0
+				s := &townSchedule{town: newTown(t, seed, c.size, c.configure), climate: c}
+				defer s.end()
+				s.use(s.devices[0], true, func(u *user) {
+					u.commit("p/.git")
+					u.save("one.app/a")
+				})
+				s.level()
+				fn(s, s.devices[0], s.devices[1])
+				s.level()
+			})
+		})
+	}
+}
+
+var plainly = climate{history: "full"}
+
+// fork makes a conflict in one.app, and returns the name of the copy. The second device's side is later.
+func (s *townSchedule) fork(first, second *device) string {
+	s.use(first, false, func(u *user) { u.save("one.app/b") })
+	time.Sleep(time.Second)
+	s.use(second, false, func(u *user) { u.save("one.app/c") })
+	s.level()
+	return s.list(first).sides().paths()[0]
+}
+
+func TestADirectoryThatIsMovedIntoAUnitShowsAllAtOnce(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, _ *device) {
+		s.use(a, true, func(u *user) { u.move("p/.git", "one.app/.git") })
+	})
+}
+
+func TestALookThatHasLostGoesWithTheIndex(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.commit("p/.git") })
+		s.use(b, true, func(u *user) { u.look("p/.git") })
+		s.level()
+		s.use(a, true, func(u *user) { u.remove("p/.git/index") })
+	})
+}
+
+func TestALookAtADeletedRepositoryStaysOutOfTheNextOne(t *testing.T) {
+	for name, then := range map[string]func(s *townSchedule, a, b *device){
+		"in a conflict": func(s *townSchedule, a, b *device) {
+			s.use(a, true, func(u *user) { u.save("p/.git/main") })
+			s.use(b, true, func(u *user) { u.save("p/.git/main") })
+		},
+		"in a restore": func(s *townSchedule, a, b *device) {
+			then := s.snapshot()
+			s.use(b, true, func(u *user) { u.commit("p/.git") })
+			s.level()
+			s.restoreTo(a, then)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			townScene(t, plainly, func(s *townSchedule, a, b *device) {
+				s.use(b, true, func(u *user) { u.look("p/.git") })
+				s.use(a, true, func(u *user) {
+					u.remove("p/.git")
+					u.commit("p/.git")
+				})
+				s.level()
+				then(s, a, b)
+			})
+		})
+	}
+}
+
+func TestAnUndoGivesTheNameBackToTheSideThatAThiefDropped(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, owner, thief *device) {
+		spare := s.fork(owner, thief)
+		then := s.snapshot()
+		s.use(thief, true, func(u *user) {
+			u.remove("one.app")
+			u.move(spare, "one.app")
+		})
+		s.level()
+		s.undoSince(owner, thief, then)
+		if got := s.list(owner).sides().paths(); !slices.Equal(got, then.sides.paths()) {
+			s.fail("the sides are called %q", got)
+		}
+	})
+}
+
+func TestARestoreKeepsTheOrderOfSidesFromOneInstant(t *testing.T) {
+	townScene(t, climate{size: 4}, func(s *townSchedule, a, _ *device) {
+		for _, d := range s.devices {
+			s.check(s.await(d.shared.Ready))
+		}
+		for i, d := range s.devices {
+			for range 1 + i {
+				(&user{town: s.town, on: d}).save("one.app/b")
+			}
+		}
+		s.restoreTo(a, s.snapshot())
+	})
+}
+
+func TestARestoreRemovesAConflictThatHasMoved(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		then := s.snapshot()
+		s.use(b, true, func(u *user) { u.save("one.app/b") })
+		s.use(a, true, func(u *user) { u.save("one.app/c") })
+		for _, d := range s.devices {
+			s.use(d, true, func(u *user) { u.move("one.app", "two.app") })
+		}
+		s.level()
+		s.restoreTo(a, then)
+	})
+}
+
+func TestARestoreDeletesNoUnitWhoseOldDirectoryHasLeftHistory(t *testing.T) {
+	townScene(t, climate{history: "thin"}, func(s *townSchedule, a, b *device) {
+		then := s.snapshot()
+		s.fork(a, b)
+		s.restoreTo(a, then)
+		s.run(2 * time.Hour) // History is thinned each hour.
+		for _, d := range s.devices {
+			s.restoreTo(d, then)
+		}
+	})
+}
+
+func TestARestoreLeavesAUnitAloneWhileAProgramIsAtWork(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, _ *device) {
+		then := s.snapshot()
+		s.use(a, true, func(u *user) { u.save("one.app/b") })
+		s.hold(a, "one.app")
+		var res files.Result
+		s.check(s.await(func(ctx context.Context) (err error) {
+			res, err = a.files.History().RestoreAt(ctx, "", then.at)
+			return err
+		}))
+		if !slices.Equal(res.Undone, []folder.Undone{{Path: "one.app", Action: folder.Busy}}) {
+			s.fail("the restore does %v", res.Undone)
+		}
+		s.level()
+		s.restoreTo(a, then)
+	})
+}
+
+func TestAFileWithTheNameOfAUnitsCopyLeavesDevicesAlike(t *testing.T) {
+	townScene(t, climate{size: 3}, func(s *townSchedule, a, b *device) {
+		all := s.devices
+		s.devices = all[:2]
+		spare := s.fork(a, b)
+		s.devices = all
+		s.use(all[2], true, func(u *user) { u.save(spare) })
+	})
+}
