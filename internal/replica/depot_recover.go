@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
@@ -67,18 +68,38 @@ type recovery struct {
 	r      *Replica
 	of     circle.DeviceID
 	before time.Time
-	taken  causal.Set
+	// membersOnly leaves out all that the removed device itself has written.
+	membersOnly bool
+	taken       causal.Set
+	// copiedTo is the directory with copies of the whole saves that cannot show, if there are any.
+	copiedTo string
 	// stalled says that some changes could not be admitted. unshown has those that were, and cannot show.
 	stalled bool
 	unshown causal.Set
 }
 
 // TakeLeft admits the changes that a removed device has left, or unless before is zero those that it dated
-// earlier. It returns how many, once they are durable here. It fails unless each shows, or a successor does.
+// earlier, and all that it has carried for members. It returns how many, once they are durable here. It fails
+// unless each shows, or a successor does.
 func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.Time) (int, error) {
 	x := &recovery{r: r, of: id, before: before}
-	partial := false
-	err := r.openLeft(ctx, id, func(l *legacy) {
+	partial, err := x.take(ctx)
+	if err == nil && partial {
+		err = errLeftElsewhere
+	} else if err == nil {
+		uncopied := x.copyHeldUp(ctx)
+		r.mu.Do(func() { err = x.verdict() })
+		if uncopied != nil {
+			err = errors.Join(err, fmt.Errorf("copy the saves that wait: %w", uncopied))
+		}
+	}
+	return x.taken.Len(), err
+}
+
+// take returns once all that can take effect has. partial says that another keeper may have more.
+func (x *recovery) take(ctx context.Context) (partial bool, err error) {
+	r := x.r
+	err = r.openLeft(ctx, x.of, func(l *legacy) {
 		x.legacy = l
 		x.admit()
 		partial = r.depot.awaitsKeepers()
@@ -89,35 +110,40 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 	if err == nil {
 		err = r.clock.Await(ctx, x.shown)
 	}
-	if err == nil && partial {
-		err = errLeftElsewhere
-	} else if err == nil {
-		r.mu.Do(func() { err = x.verdict() })
-	}
-	return x.taken.Len(), err
+	return partial, err
 }
 
 func (x *recovery) late(at int64) bool {
-	return !x.before.IsZero() && !time.Unix(0, at).Before(x.before)
+	return x.membersOnly || !x.before.IsZero() && !time.Unix(0, at).Before(x.before)
+}
+
+// unwanted returns the test for a version that the user has not asked for. No thief can sign for a member
+// that has never been removed, so what the parcels carry for those is always wanted.
+func (x *recovery) unwanted() func(author circle.DeviceID, at int64) bool {
+	log := x.r.log
+	removed := log.RemovedSince(nil)
+	return func(author circle.DeviceID, at int64) bool {
+		return x.late(at) && (author == x.of || !log.Live(author) || slices.Contains(removed, author))
+	}
 }
 
 // admit takes the headers, and asks for their contents. It lets go of the lock meanwhile.
 func (x *recovery) admit() {
-	r, s := x.r, x.session
+	r, s, unwanted := x.r, x.session, x.unwanted()
 	items, _ := r.leftBy(x.of)
 	unsupplied := slices.Clone(x.left).Minus(r.archive.kept())
 	for _, v := range x.versions {
 		unsupplied.Remove(v.Header.Dot)
 		v.Firm, v.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
 	}
-	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(x.versions, func(v *arrival) bool { return x.late(v.Header.Time) })}
+	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(x.versions, func(v *arrival) bool { return unwanted(v.Header.Author, v.Header.Time) })}
 	for again := true; again; {
 		s.retryStalled() // Members' changes may lie between its own.
 		again = s.admit(d) || x.takeCheckpoint(d.versions)
 	}
 	r.closeCheckpoints()
 	for v := range r.each(x.left) {
-		if !x.late(v.Time) {
+		if !unwanted(v.Author, v.Time) {
 			x.taken.Add(v.Dot)
 		}
 	}
@@ -182,7 +208,9 @@ func (x *recovery) verdict() error {
 	hopeless, unheld := r.hopeless()
 	waiting := x.taken.Intersect(hopeless)
 	awaited := unheld.Intersect(r.archive.firm.Ahead(waiting))
-	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(waiting).Union(awaited)); err != nil || x.stalled {
+	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(waiting).Union(awaited)); err != nil && x.copiedTo != "" {
+		return fmt.Errorf("%w. Those that are whole, and only wait for another, have been copied to %q", err, text.Safe(x.copiedTo))
+	} else if err != nil || x.stalled {
 		return cmp.Or(err, ErrLeftIncomplete)
 	}
 	unfit, _ := r.book.Count(x.taken.Intersect(x.session.recovering).Intersect(r.cache.parked).Intersect(tree.Past))
@@ -190,8 +218,12 @@ func (x *recovery) verdict() error {
 }
 
 // DiscardLeft has the depot drop what a removed device has left, for all members, and gives up
-// its changes that are held up here. It returns how many changes that was.
+// its changes that are held up here. It first takes what that carried for members. It returns how many changes it has dropped.
 func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes int, err error) {
+	carried := &recovery{r: r, of: id, membersOnly: true}
+	if _, err := carried.take(ctx); err != nil && !errors.Is(err, errLeftWithheld) { // What no keeper supplies can only be dropped.
+		return 0, err
+	}
 	var discarded []*deposit.Item
 	var session *DepotSession
 	var failure error

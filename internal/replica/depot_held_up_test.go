@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+func TestRecoveryCopiesWholeSavesThatCannotShow(t *testing.T) {
+	w, laptop, desktop := notesBehindAVideo(t)
+	report := random(100_000)
+	w.visit(laptop, func() { laptop.put("new/report", random(5000)) }, func() { laptop.put("new/report", report) })
+	w.remove(desktop, laptop)
+	desktop.put("Recovered from laptop/note", []byte("mine"))
+	for range 2 {
+		w.visit(desktop, func() {
+			if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || !strings.Contains(err.Error(), `"Recovered from laptop"`) {
+				t.Errorf("recovery says %v", err)
+			}
+		})
+	}
+	w.discard(desktop, laptop)
+	desktop.reboot()
+	w.run(time.Minute)
+	desktop.wantFile("note", []byte("old"))
+	desktop.wantFile("Recovered from laptop/note", []byte("mine"))
+	desktop.wantFile("Recovered from laptop/note (2)", []byte("new"))
+	if desktop.wantFile("Recovered from laptop/new/report", report); desktop.Status().Files != 5 {
+		t.Errorf("the folder has %d files", desktop.Status().Files)
+	}
+}
+
+func TestWhatARemovedDeviceCarriedForAMemberIsKept(t *testing.T) {
+	for name, discard := range map[string]bool{"before": false, "discard": true} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newTown(t, "author", "carrier", "heir")
+			author, carrier, heir, data, began := n[0], n[1], n[2], random(100_000), w.now
+			w.together(author, carrier, func() { author.put("member's", data) })
+			w.visit(carrier, func() { carrier.put("thief's", random(10)) })
+			w.remove(heir, carrier)
+			if discard {
+				w.discard(heir, carrier)
+			} else {
+				w.visit(heir, func() {
+					must.Get(0, heir.during(func(ctx context.Context) error {
+						_, err := heir.TakeLeft(ctx, carrier.self, began.Add(-time.Hour))
+						return err
+					}))
+				})
+			}
+			if heir.wantFile("member's", data); heir.Status().Files != 1 {
+				t.Errorf("the folder has %d files", heir.Status().Files)
+			}
+		})
+	}
+}
