@@ -31,6 +31,9 @@ const unheldTime = lossDelay + clock.LaterTime
 // barrier marks the point up to which a caller wants what the peers hold.
 type barrier struct {
 	ping uint64
+	// began is when that was sent. passedOver has the members whose answers are no longer waited for.
+	began      time.Time
+	passedOver []circle.DeviceID
 	// awaited is what the peers held as the last of them answered the ping.
 	awaited  causal.Set
 	answered bool
@@ -56,7 +59,7 @@ type barrier struct {
 func (r *Replica) Barrier(level Level) *Receipt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	receipt := &Receipt{barrier: &barrier{returning: len(r.attic.dirs) > 0, tended: r.reconciler.tended}}
+	receipt := &Receipt{barrier: &barrier{began: r.cfg.Now(), returning: len(r.attic.dirs) > 0, tended: r.reconciler.tended}}
 	if level >= Deposited {
 		receipt.barrier.ping = r.peers.ping()
 	}
@@ -106,7 +109,7 @@ func (t *Receipt) crossed(r *Replica) bool {
 // fetched reports whether the peers have nothing left to supply.
 func (b *barrier) fetched(r *Replica) bool {
 	if !b.answered {
-		if r.catchUp.behind() || r.catchUp.expectsCall() || !r.peers.answered(b.ping) || r.awaitsDepot(b.ping) {
+		if r.catchUp.behind() || r.catchUp.expectsCall() || len(b.silent(r)) > 0 || r.awaitsDepot(b.ping) {
 			return false
 		}
 		b.awaited = b.awaited.Union(r.depot.offered())
@@ -127,7 +130,7 @@ func (b *barrier) fetched(r *Replica) bool {
 		return false
 	}
 	left := r.peers.inReach()
-	b.asked = slices.DeleteFunc(b.asked, func(id circle.DeviceID) bool { return !slices.Contains(left, id) })
+	b.asked = slices.DeleteFunc(b.asked, func(id circle.DeviceID) bool { return !slices.Contains(left, id) || slices.Contains(b.passedOver, id) })
 	return !r.catchUp.ExpectsRemovals()
 }
 

@@ -21,6 +21,17 @@ func (r *Replica) RefuseChanges() (resume func()) {
 	return func() { r.mu.Do(func() { r.health.closing-- }) }
 }
 
+// AwaitOutrun returns once a version that is unsynced now has been replaced before it could be synced.
+// A wait for it passes to its successor, and so may never end while the program goes on.
+func (r *Replica) AwaitOutrun(ctx context.Context) error {
+	a := &r.archive
+	var behind causal.Set
+	r.mu.Do(func() { behind = a.unsynced(a.owed()) })
+	return r.clock.Await(ctx, func() (bool, error) {
+		return len(behind.Intersect(a.firm.Pending()).Intersect(a.firm.Spared())) > 0, r.health.usable()
+	})
+}
+
 // A Departure takes this device's copies out of the circle as a cache drops one: it first stops
 // vouching for them, and then asks the members in reach afresh. Of two devices that count on each
 // other, at least one so hears that it cannot.

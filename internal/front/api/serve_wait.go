@@ -112,9 +112,18 @@ func (c company) awaitPeers(ctx context.Context, wait Wait, run waiter) (gaveUp,
 	case errors.Is(err, files.ErrStalled) && c.device.Files().AwaitsCopy():
 		return errors.New("a copy onto the mount is still running, and may yet bring ignore rules: let it finish, or stop it"), nil
 	case errors.Is(err, files.ErrStalled):
-		return fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it", idle.Round(time.Millisecond)), nil
+		return fmt.Errorf("the wait for other members made no progress for %v: syncing goes on by itself, and `lockbox status` follows it%s",
+			idle.Round(time.Millisecond), c.unanswered(err)), nil
 	}
 	return nil, err
+}
+
+// unanswered names the members for which a sync has waited in vain.
+func (c company) unanswered(err error) string {
+	if silent, ok := errors.AsType[*files.UnansweredError](err); ok {
+		return " (no answer from " + labels(c.device.Log(), silent.Members) + ")"
+	}
+	return ""
 }
 
 // untilAlone returns why a wait for others is hopeless, once it is. A depot may be enough for it.

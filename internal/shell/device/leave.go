@@ -110,7 +110,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 				return err
 			}
 		}
-		if err := o.d.files.Sync(ctx, replica.Synced, stall); err != nil {
+		if err := stop.sync(ctx, stall); err != nil {
 			return fmt.Errorf("this device has not left, because some files are on no other: %w", err)
 		}
 		if err := o.passOn(ctx, stall); err != nil {

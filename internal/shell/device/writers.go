@@ -1,6 +1,13 @@
 package device
 
-import "context"
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"lockbox/internal/replica"
+)
 
 // Writers are the programs whose writes have succeeded, but may be in no version yet.
 type Writers interface {
@@ -28,6 +35,29 @@ func (s *writeStop) tighten(ctx context.Context) error {
 		s.accept = s.o.d.replica.RefuseChanges()
 	}
 	return err
+}
+
+// sync waits until all that is here is synced. It stops a program that rewrites a file faster than the link carries it.
+func (s *writeStop) sync(ctx context.Context, stall time.Duration) error {
+	d := s.o.d
+	if s.accept == nil {
+		racing, end := context.WithCancel(ctx)
+		var watch sync.WaitGroup
+		outrun := false
+		watch.Go(func() {
+			if outrun = d.replica.AwaitOutrun(racing) == nil; outrun {
+				end()
+			}
+		})
+		err := d.files.Sync(racing, replica.Synced, stall)
+		end()
+		if watch.Wait(); !outrun || !errors.Is(err, context.Canceled) {
+			return err
+		} else if err := s.tighten(ctx); err != nil {
+			return err
+		}
+	}
+	return d.files.Sync(ctx, replica.Synced, stall)
 }
 
 func (s *writeStop) begin(ctx context.Context) error {

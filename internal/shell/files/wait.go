@@ -67,11 +67,26 @@ func (f *Folder) SyncWith(ctx context.Context, level replica.Level, idle time.Du
 	}
 	barrier := f.shared.r.Barrier(level)
 	_, err := waitFor(ctx, f.shared.r, barrier, level, idle)
+	if errors.Is(err, ErrStalled) {
+		silent, passed := f.shared.r.PassOverSilent(barrier)
+		if passed && level != replica.All {
+			_, err = waitFor(ctx, f.shared.r, barrier, level, idle)
+		}
+		if errors.Is(err, ErrStalled) && silent != nil {
+			err = &UnansweredError{silent}
+		}
+	}
 	if r := f.ignored.Private(); r != nil && err == nil {
 		_, err = r.Wait(ctx, r.Barrier(replica.Saved), replica.Saved)
 	}
 	return barrier.Asked(), err
 }
+
+// An UnansweredError is ErrStalled for a sync that some connected members have not answered.
+type UnansweredError struct{ Members []circle.DeviceID }
+
+func (*UnansweredError) Error() string { return ErrStalled.Error() }
+func (*UnansweredError) Unwrap() error { return ErrStalled }
 
 func waitFor(ctx context.Context, r *replica.Replica, receipt *replica.Receipt, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
 	if idle <= 0 {
