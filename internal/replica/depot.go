@@ -40,7 +40,10 @@ type depot struct {
 	passedOver int
 
 	listing deposit.Listing
-	members map[circle.DeviceID]*deposit.Member
+	// lister is the keeper whose word that is, and disowned says that it has since denied having a depot.
+	lister   string
+	disowned bool
+	members  map[circle.DeviceID]*deposit.Member
 	// unheard has the parcels whose labels have yet to be applied to their depositors' reports.
 	unheard []*deposit.Item
 	// carrying has the notes whose answers have yet to be taken.
@@ -100,6 +103,17 @@ func (r *Replica) DepotUnreachable() {
 	r.depot.absent, r.depot.dialUntil = true, time.Time{}
 	r.catchUp.review()
 	r.clock.Signal(Progress)
+}
+
+// DepotDenied says that a keeper has answered that it has no depot, or cannot reach its store. If its
+// word is what deposits rest on, they no longer count. One that is merely out of reach keeps its word.
+func (r *Replica) DepotDenied(name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d := &r.depot; d.lister == name && !d.disowned {
+		d.disowned = true
+		r.clock.Signal(Progress)
+	}
 }
 
 // DepotMayAnswer says that the device has woken or changed its network, so that earlier dials show nothing.

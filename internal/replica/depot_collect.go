@@ -108,7 +108,7 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 		return
 	} else if !s.listed {
 		s.listed, s.tried, changed = true, map[*deposit.Item]bool{}, d.listing.Items()
-		s.withheld = map[*deposit.Item]bool{}
+		s.withheld, d.lister, d.disowned = map[*deposit.Item]bool{}, s.name, false
 		d.absent, d.refusal, s.stirred = s.oneWay, nil, false // Nothing has acted on an earlier stir.
 		if !s.oneWay {
 			r.wants.fetcher.AddSource(s.source)

@@ -208,7 +208,7 @@ func (r *Replica) hear(p *copies.Report, labels []*deposit.Label) {
 	r.letOut(p.Headers)
 	a.noteCopies(p.Content.Minus(held))
 	marks = marks.Minus(a.forked())
-	a.hearFirm(marks)
+	a.hearFirm(MembersWord, marks)
 	a.releaseMarks(marks)
 	r.index.soon()
 	r.depot.stir()

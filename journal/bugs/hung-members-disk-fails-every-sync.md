@@ -1,11 +1,13 @@
-# Hung members disk fails every sync
+# One member's hung disk failed every `sync`
 
-**Open.** Found by a model testing 0.3.0 and its fixes. A member whose disk hangs can make `sync` fail on another device, without being named.
+**Found by** a model testing on real processes.
 
-**Harm.** while one member's disk hangs, `sync` on the device that was sending to it exits 3 after 30 s, though every change is on two other members. It does not name that member, which `devices` calls online. A member that is wholly frozen is passed over and named.
+**Symptom.** With one of three disks frozen, `sync` exited 3 for no progress and named nobody, though all was on two devices.
 
-**Cause (read, not confirmed).** replica/barrier.go `fetched` needs `peers.answered` from every online session. The member's link goes on beating while the reader of that flow is stuck in a write, so it stays online and never answers.
+**Cause.** A member answers a barrier only after a commit, and its connection stays alive without one.
 
-**How often.** 5 of 5. Controls pass, 2 of 2.
+**Fix.** When a barrier stalls, it passes over the members that have been silent for 20 s, if another has answered. They are named as not asked, so `sync` does not say "everything". Every version still needs its two copies. If none has answered, or under `--wait all`, it fails and names them.
 
-**Test.** [Its script](../../test/known/testdata/hung-members-disk-fails-every-sync.py) is expected to fail.
+**Cost.** Each such `sync` still takes its 30 s, and calls the member out of reach.
+
+**Test.** `TestSyncPassesOverAMemberWhoseDiskHangs`.

@@ -1,11 +1,13 @@
-# Leave never ends beside a database on a slow link
+# `leave` never ended beside a database on a slow link
 
-**Open.** Found by a model testing 0.3.0 and its fixes. `leave` may not end while a program rewrites a file faster than the link carries it: close the program first.
+**Found by** a model testing on real processes.
 
-**Harm.** `leave` has not ended after 120 s. Nothing is lost.
+**Symptom.** A program committed 300 kB a second on a link of 100. `leave` neither ended nor refused a commit.
 
-**Cause.** shell/device/leave.go refuses writes only after one sync has passed, and that sync does not pass while a file is saved faster than it is sent. A trial build that tightens before the first sync left in 16 s (one run). Not landed: a leave that cannot succeed would then fail programs, which writers.go rules out.
+**Cause.** It stopped writers only [after one sync had passed](leave-never-ends-beside-a-steady-writer.md). But the wait for a replaced version passes to its successor, so that sync never did.
 
-**How often.** 3 of 4; 0.3.0 1 of 1; control passes 1 of 1.
+**Fix.** It also stops them as soon as a version that it waits for is replaced unsynced. No timer is involved.
 
-**Test.** [Its script](../../test/known/testdata/leave-never-ends-beside-a-database-on-a-slow-link.py) is expected to fail.
+**Cost.** Saves then fail for the rest of the upload, which may be long. A leave that fails takes them again.
+
+**Test.** `TestLeaveStopsAWriterThatOutrunsTheLink`.

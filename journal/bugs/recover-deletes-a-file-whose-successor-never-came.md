@@ -10,6 +10,6 @@
 
 The first try kept the waiver unless a deletion followed. But a program that appends an inbox to an archive and then rewrites the inbox lost the mail just the same, and no header tells that edit from a harmless one.
 
-**Cost.** As in 0.3.0, a program's whole later changes cannot be had without the missing one. None of them has been called deposited. Offering them as copies would keep both.
+**Cost.** As in 0.3.0, a program's whole later changes cannot be had without the missing one. None of them has been called deposited. They are now [offered as copies](recover-leaves-whole-saves-out-of-reach.md).
 
 **Test.** `TestRecoveryDeletesNoFileAfterASaveThatNeverArrived`, `TestRecoveryShowsWholeChangesAndNamesTheRest`.

@@ -84,6 +84,7 @@ func TestVerdictNamesAnAbsentHolder(t *testing.T) {
 	w, a, b, gone := trio(t)
 	wantVerdict(w, a, "Safe", "the folder is empty")
 	b.Stop()
+	wantVerdict(w, a, "Safe", "a member that is offline may have some")
 	a.Put("f", "x")
 	gone.Kill()
 	a.Stop()

@@ -101,7 +101,7 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	case s.PinnedAbsent > 0:
 		s.Verdict = "Not ready to go offline: " + s.AwaitedPins()
 	default:
-		s.Safe, s.Verdict = true, strings.Join(append([]string{"Safe to close the lid: " + s.whySafe()}, reliance...), " ")
+		s.Safe, s.Verdict = true, strings.Join(append([]string{"Safe to close the lid: " + s.whySafe(known)}, reliance...), " ")
 	}
 	if s.Paused && !strings.Contains(s.Verdict, pausedHere) {
 		s.Verdict += " " + pausedHere
@@ -109,13 +109,15 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	s.Notes = append(s.Notes, reliance...)
 }
 
-func (s *Status) whySafe() string {
+func (s *Status) whySafe(known device.Safety) string {
 	why := "every file is on at least two devices"
 	if s.Deposited > 0 {
 		why = "every file is on two devices, or here and in the depot"
 	}
 	if s.Ignored > 0 {
 		why += ", apart from " + text.Count(s.Ignored, "ignored file") + " on this one alone"
+	} else if s.Files == 0 && slices.ContainsFunc(known.Others, func(o device.Other) bool { return !o.Online }) {
+		why = "this device knows of no files, though a member that is offline may have some"
 	} else if s.Files == 0 {
 		why = "the folder is empty"
 	}

@@ -245,7 +245,9 @@ func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		e.printf("%s", syncVerdict(change, func() string {
 			// A sync waits neither for what only offline members have, nor for what does not fit here.
-			if s, err := client.Status(ctx); err == nil && (s.AbsentUnsynced > 0 || s.State == replica.CatchingUp) {
+			if s, err := client.Status(ctx); err != nil {
+				return "`lockbox status` says whether all the others' are."
+			} else if s.AbsentUnsynced > 0 || s.State == replica.CatchingUp {
 				return s.Verdict
 			}
 			return ""

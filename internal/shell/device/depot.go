@@ -110,7 +110,7 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	if i := slices.IndexFunc(keepers, func(k org.Hub) bool { return k.Addr == c.lagging }); i >= 0 && time.Since(c.laggedAt) < lagMemory {
 		keepers = slices.Concat(keepers[:i], keepers[i+1:], keepers[i:i+1])
 	}
-	var failing []org.Hub
+	var failing, denying []org.Hub
 	for i, all := 0, len(keepers); i < len(keepers); i++ {
 		keeper, epoch := keepers[i], c.replica.Log().Epoch()
 		lasted, err := c.call(ctx, keeper, keepers[min(i+1, all):all], c.replica.ConnectDepot)
@@ -126,8 +126,10 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 			stale = true
 		} else if refusal != nil && refusal.Code == parcel.Behind {
 			behind = true
-		} else if refusal != nil && refusal.Code == parcel.Unavailable && lasted > 0 {
-			failing = append(failing, keeper)
+		} else if refusal != nil && refusal.Code == parcel.Unavailable {
+			if denying = append(denying, keeper); lasted > 0 {
+				failing = append(failing, keeper)
+			}
 		}
 		if ctx.Err() != nil || c.replica.Paused() || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil && !errors.Is(err, os.ErrDeadlineExceeded) || epoch != c.replica.Log().Epoch() {
 			return true
@@ -140,7 +142,13 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		c.replica.NoteDepotsBehind(behind)
 		c.replica.DepotUnreachable()
 	}
-	return !stale && slices.ContainsFunc(failing, func(keeper org.Hub) bool { return c.onlyDeposit(ctx, keeper) })
+	if !stale && slices.ContainsFunc(failing, func(keeper org.Hub) bool { return c.onlyDeposit(ctx, keeper) }) {
+		return true
+	}
+	for _, keeper := range denying {
+		c.replica.DepotDenied(keeper.Addr)
+	}
+	return false
 }
 
 // onlyDeposit uses a keeper that may be unable to read its bucket, since deposits go to its own disk. It reports whether that has worked.

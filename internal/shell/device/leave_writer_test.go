@@ -1,14 +1,19 @@
 package device
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -44,4 +49,43 @@ func TestLeaveEndsBesideASteadyWriter(t *testing.T) {
 		t.Fatalf("after %d saves: %v", saves.Load(), err)
 	}
 	a.reads(fmt.Sprint("step", saves.Load()-1), "")
+}
+
+func TestLeaveStopsAWriterThatOutrunsTheLink(t *testing.T) {
+	c := newCircle(t, "a", "b")
+	a, b := c[0], c[1]
+	b.eventually("is connected", func() bool { return len(b.Online()) == 1 })
+	must.Get(b.ChangeTransfers(TransferChange{UploadLimit: new(int64(100_000))}))
+	codec, saves := content.NewCodec([32]byte{1}, rand.Reader), 0
+	lease := b.Replica().Lease(lane.Bulk)
+	defer lease.Release()
+	data := make([]byte, 16<<20) // The link would take minutes.
+	_, _ = rand.Read(data)
+	ref, _, err := codec.Write(lease, bytes.NewReader(data))
+	save := func() error {
+		_, err := b.Replica().Change(lane.Bulk, func(tree *folder.Tree) ([]folder.Draft, error) {
+			plan := tree.At(folder.DirID{}).Plan(rand.Reader, time.Now().UnixNano())
+			err := plan.Put("db", folder.Write{Content: ref})
+			return plan.Drafts, err
+		})
+		return err
+	}
+	must.Get(0, errors.Join(err, save()))
+	left, ctx := make(chan error, 1), b.ctx()
+	go func() {
+		_, err := b.Owner().Leave(ctx)
+		left <- err
+	}()
+	for ; !errors.Is(save(), replica.ErrLeaving); saves++ {
+		select {
+		case err := <-left:
+			t.Fatalf("after %d saves, none was refused: %v", saves, err)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	must.Get(b.ChangeTransfers(TransferChange{UploadLimit: new(int64(0))}))
+	if err := <-left; err != nil {
+		t.Fatal(err)
+	}
+	a.reads("db", string(data))
 }

@@ -1,6 +1,8 @@
 package depot
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -175,4 +177,16 @@ func TestAFullDepotRefusesAndEmpties(t *testing.T) {
 	laptop.Kill()
 	arrive(desktop)
 	reads(t, desktop, "second", second)
+}
+
+func TestADepositIsNotSafeOnceItsDepotIsRemoved(t *testing.T) {
+	h := newHome(t)
+	says(t, h.laptop.Try(strings.NewReader("x"), "put", "-", "note", "--wait=deposited"), 0, "")
+	h.hub.Stop()
+	h.laptop.Await("goes by the depot's last word", func(s api.Status) bool { return s.Depot == api.DepotUnreachable && s.Safe })
+	if err := os.RemoveAll(filepath.Join(h.hub.Home, "depot")); err != nil {
+		t.Fatal(err)
+	}
+	h.hub.Up("--depot", "off")
+	h.laptop.Await("knows that the note is only here", func(s api.Status) bool { return !s.Safe && s.OnlyHere() == 1 })
 }

@@ -1,0 +1,13 @@
+# A member's saves were dropped with the device that had deposited them
+
+**Found by** a model reading the code.
+
+**Symptom.** `recover --before` and `--discard` left out saves that a member had written, and the evicted device had only deposited.
+
+**Cause.** All that a parcel has counted as the work of its depositor.
+
+**Fix.** Both take the versions that a member has signed, if it has never been removed. Their marks are ignored, as in any recovery.
+
+**Cost.** `--discard` now fetches the parcels first. Until one of the two is run, `status` still counts those saves as left. One that follows a dropped header is still dropped, and its author deposits it again.
+
+**Test.** `TestWhatARemovedDeviceCarriedForAMemberIsKept`.
