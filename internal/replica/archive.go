@@ -118,6 +118,7 @@ func (a *archive) hooks() folder.Hooks {
 			r.pins.Changed(v)
 			r.wants.retired(v)
 			r.historian.retired(v, k)
+			r.depot.stir()
 		},
 		Expired: func(v *folder.Version) {
 			r.earlier.Forget(v)
@@ -207,7 +208,7 @@ func (in *intake) offer(x *arrival) bool {
 		in.accept(x)
 	case !differs && old != nil:
 		if x.notes.Synced {
-			a.hearFirm(causal.SetOf(h.Dot))
+			a.hearFirm(MembersWord, causal.SetOf(h.Dot))
 		}
 		if a.live(h.Dot) && !a.r.Has(old) && !a.r.cache.parked.Has(h.Dot) {
 			a.r.wants.cameAgain(old)

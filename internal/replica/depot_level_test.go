@@ -101,3 +101,32 @@ func TestWhatAMemberLacksIsDepositedThoughItsCopiesAreForgotten(t *testing.T) {
 	sleeper.wantFile("docs/earlier", earlier)
 	sleeper.wantFile("docs/later", later)
 }
+
+func TestNothingIsDepositedOnTheWordOfAKeeperThatDeniesItsDepot(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop := n[0]
+	want := func(deposited int) {
+		t.Helper()
+		if got := laptop.Status().Deposited; got != deposited {
+			t.Fatalf("%d files are deposited, want %d", got, deposited)
+		}
+	}
+	w.visit(laptop, func() { laptop.put("file", random(100)) })
+	laptop.DepotUnreachable()
+	laptop.DepotDenied("another")
+	want(1)
+	laptop.DepotDenied("hub")
+	want(0)
+	w.visit(laptop)
+	want(1)
+}
+
+func TestACopyThatCannotShowDoesNotSpareAWarning(t *testing.T) {
+	w, laptop, desktop := notesBehindAVideo(t)
+	w.shift(desktop, laptop)
+	for _, n := range []*node{laptop, desktop} {
+		if count, paths := n.OnlyOn(laptop.self); count != 2 {
+			t.Errorf("%s says that %v would go with the laptop", n.name, paths)
+		}
+	}
+}

@@ -36,8 +36,8 @@
 //	wants.go    get any chunks that did not come along
 //	commit.go   on each device: fsync, then add it to that device's report
 //	report.go   the author hears that the peer has it
-//	firm.go     it is firm, and retires what it replaces
-//	receipt.go  two members' reports have it: synced
+//	marks.go    it is firm; firm.go has it retire what it replaces
+//	synced.go   two members' reports have it: synced; receipt.go waits for that
 //
 // With no member in reach, it goes by way of a depot, as package deposit decides:
 //

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
@@ -166,58 +165,6 @@ func (a *archive) showOwnTweaks(dots []causal.Dot) {
 	}
 }
 
-// noteCopies is called with versions that have gained a copy. In a circle of one, a
-// durable version is as safe as it can be.
-func (a *archive) noteCopies(dots causal.Set) {
-	r := a.r
-	if lone := dots.Intersect(r.catchUp.Lone.Withheld); len(lone) > 0 {
-		a.releaseMarks(lone.Minus(r.book.Thin(lone)))
-	}
-	if dots = dots.Intersect(a.firm.Pending()); len(dots) == 0 {
-		return
-	} else if len(r.book.Peers) > 0 || !r.log.Live(r.self) {
-		dots = dots.Minus(r.book.Thin(dots))
-	}
-	a.firm.Synced(dots)
-	a.advance()
-}
-
-// releaseMarks passes on those that the device made while it was alone, for versions that are now synced.
-func (a *archive) releaseMarks(synced causal.Set) {
-	if dots := a.r.catchUp.Lone.Release(synced); len(dots) > 0 {
-		a.noteFirm(dots.Intersect(a.r.book.Firm))
-	}
-}
-
-// hearFirm takes another's word that some versions are firm.
-func (a *archive) hearFirm(dots causal.Set) {
-	if dots = dots.Minus(a.r.book.Firm); len(dots) == 0 {
-		return
-	}
-	a.firm.Synced(dots)
-	a.noteFirm(a.log.Frontier.Within(dots).Minus(a.firm.Pending()))
-	a.advance()
-}
-
-// noteFirm adds versions to the report, and to what the next mark records.
-func (a *archive) noteFirm(dots causal.Set) {
-	r := a.r
-	if dots = dots.Minus(dots.Intersect(a.log.Covered()).Minus(a.log.Pending())); len(dots) == 0 {
-		return
-	}
-	r.book.Firm.AddAll(dots)
-	r.committer.unrecorded.AddAll(dots)
-	r.depot.stir()
-	r.index.touch()
-	for f := range r.peers.flows() {
-		// A writer who waits for all members waits to hear this from a cache.
-		if news := dots.Minus(f.report.Firm); len(news) > 0 || r.cache.on() || r.meter.on {
-			f.untold.NoteFirm(dots)
-			f.wake(lane.Urgent)
-		}
-	}
-}
-
 // advance acts on some of what package firm has been told, and leaves the rest to the clock.
 func (a *archive) advance() {
 	r := a.r
@@ -253,6 +200,7 @@ func (a *archive) apply(s firm.Step) {
 	}
 	if s.Settled || len(shown) > 0 {
 		r.committer.unblockSoon()
+		r.depot.stir()
 		r.alarms[Reconcile].Nudge()
 		r.cache.soon()
 		r.clock.Signal(Progress)

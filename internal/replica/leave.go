@@ -95,7 +95,7 @@ func (d *Departure) confirmed() bool {
 		if r.peers.owesAnswer(p.ID, d.ping) {
 			stale = stale.Union(p.Content)
 		} else {
-			sure = sure.Union(p.Content.Minus(p.Blocked))
+			sure = sure.Union(p.Showable())
 		}
 	}
 	silent := func(id circle.DeviceID) bool { return r.peers.owesAnswer(id, d.ping) }
@@ -107,7 +107,7 @@ func (d *Departure) confirmed() bool {
 func (r *Replica) handedOver() bool { return r.handedOverWith(nil, r.vouchedAfar(0)) }
 
 func (r *Replica) handedOverWith(doubted func(circle.DeviceID) bool, afar causal.Set) bool {
-	unsynced := r.archive.unsynced(r.archive.owed().Minus(afar.Minus(r.archive.firm.Pending())))
+	unsynced := r.archive.unsyncedWith(r.archive.owed(), afar)
 	return len(r.attic.dirs)+len(unsynced)+len(r.entrusted()) == 0 && afar.Includes(r.unpassedNear(doubted))
 }
 

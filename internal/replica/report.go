@@ -179,7 +179,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 	} else if f.reported() {
 		f.pulling.NoteTips(n.Tips, a.log.Frontier)
 		f.noteGain(n.Gained)
-		a.hearFirm(n.Firm.Intersect(f.report.Firm))
+		a.hearFirm(MembersWord, n.Firm.Intersect(f.report.Firm))
 		a.releaseMarks(n.Firm)
 	} else { // A save that left as the flow began need not wait for the rest of the report.
 		a.noteCopies(n.Gained.Intersect(r.author.written))
@@ -225,7 +225,7 @@ func (f *flow) completeReport() {
 	f.pulling.Lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
 	f.pulling.Goal = slices.Clone(f.pulling.Lead)
 	f.noteGain(f.report.Content)
-	r.archive.hearFirm(f.report.Firm)
+	r.archive.hearFirm(MembersWord, f.report.Firm)
 	r.archive.releaseMarks(f.report.Firm)
 	f.outbox.acknowledge()
 	r.sender.resume(f)

@@ -409,7 +409,7 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 			}
 		})
 		marked := c.Marks.Minus(a.log.Dead())
-		for a.hearFirm(c.Firm); a.firm.Busy(); {
+		for a.hearFirm(OwnDisk, c.Firm); a.firm.Busy(); {
 			a.advance()
 		}
 		a.advance()

@@ -109,7 +109,6 @@ func (r *Replica) Status() Status {
 	defer r.mu.Unlock()
 	a := &r.archive
 	thin, incoming := a.unsynced(a.owed()), r.wants.coming()
-	thin = thin.Minus(r.heldAfar(thin))
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
 	thin = thin.Minus(gone) // They are not on this device either, and count as absent.
 	for f := range r.peers.flows() {
@@ -142,7 +141,7 @@ func (r *Replica) Status() Status {
 	s.Deposited, s.DepositedChanges = min(s.Unsynced, deposited.Intersect(a.tree.Files).Len()), deposited.Len()
 	s.Depot, s.Left = r.depotStatus(), r.leftWork()
 	s.Traces = maps.Clone(r.depot.traces)
-	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
+	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
 	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.
 	untried := a.tree.Waiting.Minus(a.firm.Waived()).Minus(r.book.Content).Minus(r.committer.undurable()).Minus(incoming).Minus(r.cache.parked)
@@ -249,13 +248,13 @@ func (r *Replica) RestingOn(ids []circle.DeviceID) map[circle.DeviceID]int {
 	}
 	for _, p := range r.book.Peers {
 		if !slices.Contains(ids, p.ID) {
-			add(p.Content)
+			add(p.Showable())
 		}
 	}
 	counts := map[circle.DeviceID]int{}
 	for _, id := range ids {
 		if p := r.book.Peer(id); p != nil {
-			counts[id] = add(p.Content).Len()
+			counts[id] = add(p.Showable()).Len()
 		}
 	}
 	return counts
@@ -270,9 +269,9 @@ func (r *Replica) OnlyOffline() (count int, paths []string) {
 	ids := r.peers.onlineIDs()
 	for _, p := range r.book.Peers {
 		if slices.Contains(ids, p.ID) {
-			online = online.Union(p.Content)
+			online = online.Union(p.Showable())
 		} else {
-			offline = offline.Union(p.Content)
+			offline = offline.Union(p.Showable())
 		}
 	}
 	only := r.archive.tree.Files.Intersect(r.book.Content).Intersect(offline).Minus(online)
@@ -296,13 +295,13 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 				only.Add(v.Dot)
 			}
 		}
-		only = only.Minus(r.book.Content).Minus(r.committer.undurable())
+		only = only.Minus(r.book.Content.Union(r.committer.undurable()).Minus(tree.Waiting))
 	} else if id == r.self {
 		only = r.archive.owed()
 	}
 	for _, p := range r.book.Peers {
 		if p.ID != id {
-			only = only.Minus(p.Content)
+			only = only.Minus(p.Showable())
 		}
 	}
 	// A header that has yet to come may be a file's. Moves, directories and deletions are not.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/folder"
@@ -39,6 +40,8 @@ const (
 	LongHold
 	// VersionDeposited reports a version, or its header alone, sealed in a parcel for the members of Epoch.
 	VersionDeposited
+	// Marked reports that some Dots are taken to have been synced, and on what Ground.
+	Marked
 )
 
 // Event is one step that bears on a promise. Its pointers and slices are valid
@@ -55,4 +58,6 @@ type Event struct {
 	Envelope envelope.Envelope
 	Table    *envelope.Table
 	Rows     int
+	Dots     causal.Set
+	Ground   Ground
 }

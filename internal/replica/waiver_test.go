@@ -290,7 +290,7 @@ func TestSaveThatComesAfterItsSuccessorSettlesWithIt(t *testing.T) {
 			must.Get(in.finish())
 		})
 	}
-	b.mu.Do(func() { b.archive.hearFirm(causal.SetOf(next.Dot)) })
+	b.mu.Do(func() { b.archive.hearFirm(MembersWord, causal.SetOf(next.Dot)) })
 	if pending := b.archive.firm.Pending(); len(pending) > 0 {
 		t.Errorf("%v would hold up all that follows it", pending)
 	}

@@ -20,7 +20,8 @@ func All() []Mutation {
 		{"trust-failed-pages", sim.Durable, "believes the cache after a run was killed in a failing fsync", []Edit{
 			{"storage/store/files.go", "\thandle.DropCache()", "_ = handle"}}},
 		{"one-copy", sim.Durable, "calls a save synced when one device has it", []Edit{
-			{"replica/receipt.go", "\treturn len(ids) > 1\n", "return len(ids) > 0\n"}}},
+			{"replica/receipt.go", "\treturn len(ids) > 1\n", "return len(ids) > 0\n"},
+			{"replica/synced.go", "none.Union(one)", "none.Union(one.Minus(one))"}}},
 		{"sync-waits-for-nothing", sim.Durable, "returns from sync without a second copy", []Edit{
 			{"replica/barrier.go", "\tt.addAll(owed)\n", ""}}},
 		{"collect-leased-chunks", sim.Kept, "frees the chunks of a file that is being written", []Edit{

@@ -26,6 +26,9 @@ type Report struct {
 	asked uint32
 }
 
+// Showable returns the copies that the peer could show by itself. Only those make a version safe.
+func (p *Report) Showable() causal.Set { return p.Content.Minus(p.Blocked) }
+
 // Book has this device's report and those of the other members. It is not safe
 // for concurrent use.
 type Book struct {
@@ -127,7 +130,7 @@ func (b *Book) Stuck(among causal.Set) causal.Set {
 func (b *Book) Append(out []byte, frontier causal.Set) []byte {
 	return compact.AppendList(out, b.Peers, func(out []byte, p *Report) []byte {
 		out = causal.AppendSet(append(out, p.ID[:]...), frontier.Minus(p.Headers.Minus(p.Blocked)))
-		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Content.Minus(p.Blocked))
+		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Showable())
 	})
 }
 

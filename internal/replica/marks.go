@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
+)
+
+// A firm mark says that a version has been synced. It retires what that replaces on every device, for good.
+
+// A Ground is why a device takes a version to have been synced.
+type Ground uint8
+
+// The grounds. The first three make a mark that no device may have had, and the rest repeat one.
+const (
+	// TwoCopies is that two members report its content.
+	TwoCopies Ground = 1 + iota
+	// OnlyMember is that it is durable in a circle of one.
+	OnlyMember
+	// LastOfItsFile is that it is lost, as is the firm version before it, so that it retires nothing.
+	LastOfItsFile
+	// MembersWord is a mark in a report, a note or a shipment.
+	MembersWord
+	// OwnDisk is a mark in a segment.
+	OwnDisk
+	// RootRecord is that an earlier run has noted it as settled, and no version that replaces it.
+	RootRecord
+)
+
+// markFirm is the way to a mark for versions that are in the tree. One that is being entered gets its own in judge.
+func (a *archive) markFirm(ground Ground, dots causal.Set) {
+	if len(dots) == 0 {
+		return
+	}
+	a.r.health.tap(Event{Kind: Marked, Ground: ground, Dots: dots})
+	a.firm.Synced(dots)
+	a.noteFirm(a.log.Frontier.Within(dots).Minus(a.firm.Pending()))
+	a.advance()
+}
+
+// noteCopies is called with versions that have gained a copy. In a circle of one, a
+// durable version is as safe as it can be.
+func (a *archive) noteCopies(dots causal.Set) {
+	r := a.r
+	if lone := dots.Intersect(r.catchUp.Lone.Withheld); len(lone) > 0 {
+		a.releaseMarks(lone.Minus(r.book.Thin(lone)))
+	}
+	if dots = dots.Intersect(a.firm.Pending()); len(dots) == 0 {
+		return
+	} else if len(r.book.Peers) == 0 && r.log.Live(r.self) {
+		a.markFirm(OnlyMember, dots)
+	} else if synced := dots.Minus(r.book.Thin(dots)); len(synced) > 0 {
+		a.markFirm(TwoCopies, synced)
+	} else {
+		a.advance()
+	}
+}
+
+// releaseMarks passes on those that the device made while it was alone, for versions that are now synced.
+func (a *archive) releaseMarks(synced causal.Set) {
+	if dots := a.r.catchUp.Lone.Release(synced); len(dots) > 0 {
+		a.noteFirm(dots.Intersect(a.r.book.Firm))
+	}
+}
+
+// hearFirm is markFirm for a list that may have old marks too.
+func (a *archive) hearFirm(ground Ground, dots causal.Set) {
+	a.markFirm(ground, dots.Minus(a.r.book.Firm))
+}
+
+// noteFirm adds versions to the report, and to what the next mark records.
+func (a *archive) noteFirm(dots causal.Set) {
+	r := a.r
+	if dots = dots.Minus(dots.Intersect(a.log.Covered()).Minus(a.log.Pending())); len(dots) == 0 {
+		return
+	}
+	r.book.Firm.AddAll(dots)
+	r.committer.unrecorded.AddAll(dots)
+	r.depot.stir()
+	r.index.touch()
+	for f := range r.peers.flows() {
+		// A writer who waits for all members waits to hear this from a cache.
+		if news := dots.Minus(f.report.Firm); len(news) > 0 || r.cache.on() || r.meter.on {
+			f.untold.NoteFirm(dots)
+			f.wake(lane.Urgent)
+		}
+	}
+}
