@@ -64,7 +64,10 @@ func (a *archive) releaseMarks(synced causal.Set) {
 
 // hearFirm is markFirm for a list that may have old marks too.
 func (a *archive) hearFirm(ground Ground, dots causal.Set) {
-	a.markFirm(ground, dots.Minus(a.r.book.Firm))
+	if dots = dots.Minus(a.r.book.Firm); len(dots) == 0 {
+		return
+	}
+	a.markFirm(ground, dots)
 }
 
 // noteFirm adds versions to the report, and to what the next mark records.

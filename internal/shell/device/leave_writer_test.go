@@ -54,8 +54,8 @@ func TestLeaveEndsBesideASteadyWriter(t *testing.T) {
 func TestLeaveStopsAWriterThatOutrunsTheLink(t *testing.T) {
 	c := newCircle(t, "a", "b")
 	a, b := c[0], c[1]
-	b.eventually("is connected", func() bool { return len(b.Online()) == 1 })
 	must.Get(b.ChangeTransfers(TransferChange{UploadLimit: new(int64(100_000))}))
+	b.put("first", "x", replica.Synced) // A new limit ends the connections.
 	codec, saves := content.NewCodec([32]byte{1}, rand.Reader), 0
 	lease := b.Replica().Lease(lane.Bulk)
 	defer lease.Release()
