@@ -15,7 +15,7 @@ func retiring() []Mutation {
 		{"no-groups", sim.Durable, "never settles saves that wait for each other's victims", []Edit{
 			{"rules/firm/group.go", "if m.out {\n\t\t\t\tcontinue\n\t\t\t} else if", "if true {\ncontinue\n} else if"}}},
 		{"marks-not-passed-on", sim.Same, "takes nobody's word that a version was synced", []Edit{
-			{facts, "if dots = dots.Minus(a.r.book.Firm); len(dots) == 0 {", "if true {"},
+			{"replica/marks.go", "if dots = dots.Minus(a.r.book.Firm); len(dots) == 0 {", "if true {"},
 			{facts, "x.Firm || r.book.Synced(d)", "len(r.book.Holders(d)) > 1"}}},
 		{"change-without-fetching", sim.Kept, "saves bytes that are not on its disk", []Edit{
 			{"replica/whole.go", "if absent == nil {", "if true {"}}},
