@@ -4,12 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"path"
-	"slices"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
-	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/order"
 	"lockbox/internal/storage/store"
@@ -87,32 +84,6 @@ func (r *Replica) noteUnitChores() bool {
 	}
 	r.alarms[Reconcile].Soon()
 	return true
-}
-
-func (r *Replica) caretaker() folder.Caretaker {
-	return folder.Caretaker{
-		Rand:    r.cfg.Rand,
-		Now:     r.cfg.Now().UnixNano(),
-		Pause:   func() { r.mu.Pace() },
-		Writing: func(d causal.Dot) bool { return r.author.written.Has(d) },
-		HasHeard: func(id circle.DeviceID) bool {
-			for f := range r.peers.flows() {
-				if f.session.peer == id && f.reported() && r.archive.log.Frontier.Dots().Includes(f.report.Headers) {
-					return true
-				}
-			}
-			return false
-		},
-		Presence: func(id circle.DeviceID) folder.Presence {
-			switch {
-			case id == r.self || !r.log.Live(id) || r.cfg.Salvage:
-				return folder.Gone
-			case slices.Contains(r.peers.onlineIDs(), id):
-				return folder.Present
-			}
-			return folder.Away
-		},
-	}
 }
 
 // tendUnits does the chores of units. It lets go of the lock meanwhile.

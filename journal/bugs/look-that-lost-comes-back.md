@@ -7,5 +7,6 @@
 **Cause.** Only the listing of a name left such looks out. A deletion did not take them, and a copy wrote them again with no mark of a look.
 
 **Fix.** They go with the version that has the name, and copies and past states leave them out by the same rule.
+So does an undo of a later look. And a look whose content is damaged is not written again with the next change, where it waited out of sight and came back as a rival.
 
-**Test.** `TestALookThatHasLostGoesWithTheIndex` and `TestALookAtADeletedRepositoryStaysOutOfTheNextOne`.
+**Test.** `TestAnUndoOfALookBringsBackNoneThatHadLost`, `TestADamagedLookIsNoRivalOfTheNextIndex`, `TestALookThatHasLostGoesWithTheIndex` and `TestALookAtADeletedRepositoryStaysOutOfTheNextOne`.

@@ -12,6 +12,7 @@ type climate struct {
 	// Without meetings, devices hear of each other only through the depot. Without rearranging, there is one unit.
 	meetings, rearranging bool
 	checkpoints, cache    bool
+	slowLinks             bool
 	history               string
 	trouble               string
 }
@@ -38,9 +39,10 @@ func climateOf(seed uint64) climate {
 	if r.IntN(50) == 0 {
 		c.size = 9
 	}
+	c.slowLinks = r.IntN(2) == 0
 	switch {
-	case c.trouble == eviction: // Without history, the manual promises only the files that a lost device changed.
-		c.size, c.history = max(c.size, 3), "full"
+	case c.trouble == eviction:
+		c.size = max(c.size, 3)
 	case c.history == "none" && (c.trouble == restoring || c.trouble == undoing):
 		c.history = "full"
 	}

@@ -265,7 +265,9 @@ func (w *town) hold(d *device, top string) {
 	w.note("%s holds %s", d.name, top)
 	var e folder.Entry
 	w.check(d.shared.View(func(t *folder.Tree) { e, _ = t.Lookup(top) }))
-	w.holds[d] = &hold{d.files.In(e.Dir).HoldUnit(), e.Dir, w.stateAt(d, e.Dir)}
+	if h := d.files.In(e.Dir).HoldUnit(); h != nil { // Its marker may have yet to come.
+		w.holds[d] = &hold{h, e.Dir, w.stateAt(d, e.Dir)}
+	}
 }
 
 func (w *town) letGo(d *device) {

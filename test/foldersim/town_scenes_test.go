@@ -169,3 +169,40 @@ func TestAFileWithTheNameOfAUnitsCopyLeavesDevicesAlike(t *testing.T) {
 		s.use(all[2], true, func(u *user) { u.save(spare) })
 	})
 }
+
+func TestRecoverGivesUpNoChangeThatIsStillComing(t *testing.T) {
+	for _, history := range []string{"full", "none"} {
+		t.Run(history, func(t *testing.T) {
+			townScene(t, climate{size: 3, history: history}, func(s *townSchedule, lost, _ *device) {
+				s.slow = true
+				for _, name := range []string{"one.app", "two.app", "two.app", "three.app", "one.app"} {
+					s.use(lost, true, func(u *user) { u.putWhole(name) })
+				}
+				s.turn(lost)
+				s.evict(lost)
+			})
+		})
+	}
+}
+
+func TestAnUndoOfALookBringsBackNoneThatHadLost(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, owner, thief *device) {
+		s.use(owner, true, func(u *user) { u.commit("p/.git") })
+		s.use(thief, true, func(u *user) { u.look("p/.git") })
+		then := s.snapshot()
+		s.use(thief, true, func(u *user) { u.look("p/.git") })
+		s.level()
+		s.undoSince(owner, thief, then)
+	})
+}
+
+func TestADamagedLookIsNoRivalOfTheNextIndex(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, _ *device) {
+		s.use(a, true, func(u *user) {
+			u.write("p/.git/index", bytesOf(400_000))
+			u.look("p/.git")
+		})
+		s.damageDisk(a, 30)
+		s.use(a, false, func(u *user) { u.commit("p/.git") })
+	})
+}

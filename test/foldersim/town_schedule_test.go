@@ -1,6 +1,7 @@
 package foldersim
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"flag"
@@ -50,6 +51,7 @@ const townSteps = 24
 
 func (s *townSchedule) play(seed uint64) {
 	s.note("%+v", s.climate)
+	s.slow = s.slowLinks
 	s.use(s.devices[0], true, func(u *user) { u.found(s.IntN(3)) })
 	s.level()
 	for step := range uint64(townSteps) {
@@ -122,7 +124,7 @@ func (s *townSchedule) meetTrouble(d *device) {
 		s.damage(d)
 	case eviction:
 		if len(s.devices) > 2 {
-			s.evict(d)
+			s.lose(d)
 		}
 	case restoring:
 		s.restore(d)
@@ -210,30 +212,54 @@ func (s *townSchedule) damage(d *device) {
 		s.depot.Lose(func(data []byte) bool { return len(data)%3 == n })
 		s.spoilt = true
 	} else if d == s.devices[0] {
-		s.level()
-		s.meet()
-		s.switchOff(d)
-		s.rot(d)
-		s.switchOn(d)
-		s.part(s.devices...)
-		s.spoilt = true
-		s.note("%s is damaged, and verifies: %v", d.name, s.await(func(ctx context.Context) error {
-			_, err := d.shared.Verify(ctx)
-			return err
-		}))
+		s.damageDisk(d, 1)
 	}
+}
+
+func (s *townSchedule) damageDisk(d *device, flaws int) {
+	s.level()
+	s.meet()
+	s.switchOff(d)
+	for range flaws {
+		s.rot(d)
+	}
+	s.switchOn(d)
+	s.part(s.devices...)
+	s.spoilt = true
+	s.note("%s is damaged, and verifies: %v", d.name, s.await(func(ctx context.Context) error {
+		_, err := d.shared.Verify(ctx)
+		return err
+	}))
 }
 
 // rot changes a byte in each pack of a device that is off.
 func (w *town) rot(d *device) {
 	home := d.disk.Mount()
 	for name, data := range d.disk.Synced().Files() {
-		if strings.HasSuffix(name, ".pack") && len(data) > 0 {
+		if data = bytes.TrimRight(data, "\x00"); strings.HasSuffix(name, ".pack") && len(data) > 0 {
 			at, f := w.IntN(len(data)), must.Get(home.Open(name))
 			must.Get(f.WriteAt([]byte{^data[at]}, int64(at)))
 			w.check(home.Sync(f))
 			w.check(f.Close())
 		}
+	}
+}
+
+// lose has a device do some last work, and be evicted. Without history the manual promises
+// less of a lost device's side of a conflict, so there is none then.
+func (s *townSchedule) lose(d *device) {
+	if s.history != "full" {
+		s.level()
+	}
+	for range s.IntN(3) {
+		s.use(d, true, func(u *user) { u.putWhole("one.app") })
+		s.work(d)
+	}
+	if s.IntN(3) > 0 {
+		s.turn(d)
+	}
+	if s.evict(d); s.history != "full" {
+		s.level()
 	}
 }
 

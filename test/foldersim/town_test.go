@@ -19,6 +19,8 @@ type town struct {
 	depot  *depot.Memory
 	visits map[*device]*visit
 	holds  map[*device]*hold
+	// slow says that time passes between frames, so that chores run in the middle of a transfer.
+	slow bool
 	// lastSize is that of the latest file.
 	lastSize int64
 }
@@ -115,7 +117,9 @@ func (w *town) advance() bool {
 		}
 		if changed != nil {
 			synctest.Wait()
-			w.inspect(changed)
+			if w.inspect(changed); w.slow && i >= n && w.IntN(8) == 0 {
+				time.Sleep(tick)
+			}
 			return true
 		}
 	}

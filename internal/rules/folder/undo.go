@@ -268,7 +268,9 @@ func (u *undo) rewind(h heads, past []*Version) (needless heads, bringBack func(
 		}
 	}
 	all := u.t.byAge(slices.Concat(past, h))
-	lost := slices.DeleteFunc(slices.Clone(heads(past)), func(v *Version) bool { return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) })
+	lost := slices.DeleteFunc(slices.Clone(heads(past)), func(v *Version) bool {
+		return u.wrote(v) || !u.removed(v) || u.takenUp(v, all) || u.t.wasSpareLook(v)
+	})
 	hasEdit := func(list []*Version) bool {
 		return slices.ContainsFunc(list, func(v *Version) bool { return v.Role == Edit })
 	}

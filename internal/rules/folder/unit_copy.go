@@ -19,9 +19,9 @@ type Presence uint8
 const (
 	// Present is that of a member in reach.
 	Present Presence = iota
-	// Away is that of any other member.
+	// Away is that of any other member, and of a removed device whose work is still on its way.
 	Away
-	// Gone is that of a device that is no member, and of this device itself.
+	// Gone is that of any other removed device, and of this device itself.
 	Gone
 )
 
@@ -33,6 +33,8 @@ type Caretaker struct {
 	Presence func(circle.DeviceID) Presence
 	// HasHeard reports whether this device has the headers of one that is in reach.
 	HasHeard func(circle.DeviceID) bool
+	// HasAllBy, if set, reports whether no more can turn up of what a device that is Gone has written.
+	HasAllBy func(circle.DeviceID) bool
 	// Writing reports whether this run has written a version, and so may be about to write more.
 	Writing func(causal.Dot) bool
 	// Pause, which may change the Tree, is called every so often.
@@ -130,7 +132,7 @@ func (u *unitDir) isEndedElsewhere() bool {
 }
 
 func (c *Caretaker) abandoned(author circle.DeviceID, d causal.Dot) bool {
-	return c.Presence(author) == Gone && !c.Writing(d)
+	return c.Presence(author) == Gone && !c.Writing(d) && (c.HasAllBy == nil || c.HasAllBy(author))
 }
 
 // hasAbandoned reports whether a unit has parts of a change that will never be completed.

@@ -52,3 +52,24 @@ func withoutSpareLooks[T any](entries []T, describe func(T) (*Version, string)) 
 		return counts(v, name) && !slices.ContainsFunc(rivals[name], func(p part) bool { return p.face == v })
 	})
 }
+
+// wasSpareLook reports whether v is a look that had lost its name to one of those that were replaced along with it.
+func (t *Tree) wasSpareLook(v *Version) bool {
+	if !v.isLook() {
+		return false
+	}
+	rivals := []*Version{v}
+	if by := t.Get(v.by.Dot); by != nil {
+		for _, ref := range by.Replaces {
+			if ref.Dot != v.Dot {
+				rivals = append(rivals, t.Named(ref))
+			}
+		}
+	}
+	return !slices.Contains(withoutSpareLooks(rivals, func(rival *Version) (*Version, string) {
+		if rival == nil || rival.Role != Edit {
+			return nil, ""
+		}
+		return rival, rival.at.Name
+	}), v)
+}

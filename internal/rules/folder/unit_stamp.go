@@ -381,10 +381,11 @@ func (s *stamping) tagFor(u *unitDir, inParts bool) (tag [6]byte, err error) {
 }
 
 // restateLooks makes this device's looks a part of the next state. A program may write such a file
-// first, and only then the one that shows that it means a change.
+// first, and only then the one that shows that it means a change. One whose content is not here would wait
+// for that, out of sight of the next save, and then come back as its rival.
 func (s *stamping) restateLooks(c *unitChange) {
 	for _, dot := range c.looks {
-		if v := s.t.Get(dot); v != nil && v.Author == s.Device && s.t.inView(dot) && !s.replaced.Has(dot) {
+		if v := s.t.Get(dot); v != nil && v.Author == s.Device && s.t.inView(dot) && !s.replaced.Has(dot) && !s.t.lacksContent(v) {
 			if len(s.t.headsOf(v.File).bodies()) == 1 || s.t.slot(s.t.group(s.t.dir(v.Parent)), v.Name).has(v) {
 				s.add(Draft{Meta: v.Meta, Replaces: []causal.Ref{v.Ref()}, Added: true}, c.unitDir, true)
 			}
