@@ -144,7 +144,7 @@ func (o *oracle) follow(before, after sides) (made []string) {
 
 func (o *oracle) knows(state string) bool { return o.next[state] != nil }
 
-// knowsButForALook is the one excuse. An index that was looked at while another device deleted it shows until a
+// knowsButForALook is an excuse. An index that was looked at while another device deleted it shows until a
 // chore has dropped it. Devices that are level have no such excuse.
 func (o *oracle) knowsButForALook(state string) bool {
 	entries := strings.Split(state, " ")

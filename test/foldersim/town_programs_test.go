@@ -242,7 +242,7 @@ func (u *user) rearrange(top, other string) {
 	case 6:
 		l := u.list(u.on)
 		for _, inner := range l.paths() {
-			if path.Dir(inner) == top && l.isUnit(inner) {
+			if path.Dir(inner) == top && l.isUnit(inner) && (l.has(inner+"/"+unit.MarkerName) || unit.Named(path.Base(inner)) != unit.None) {
 				u.move(inner, "q/"+path.Base(inner))
 			}
 		}

@@ -206,3 +206,15 @@ func TestADamagedLookIsNoRivalOfTheNextIndex(t *testing.T) {
 		s.use(a, false, func(u *user) { u.commit("p/.git") })
 	})
 }
+
+func TestAUnitWithNoMarkerIsStillOneInTheTrash(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, _ *device) {
+		s.use(a, true, func(u *user) {
+			u.write("marked/.lockboxunit", nil)
+			u.save("marked/a")
+			u.save("marked/d/e")
+			u.remove("marked/.lockboxunit")
+			u.move("marked", ".Trash-1000/files/marked")
+		})
+	})
+}

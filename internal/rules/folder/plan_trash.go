@@ -125,7 +125,8 @@ func (d *discarding) copyDir(g group, to Link) (err error) {
 	if m.Dir, err = d.newID(); err != nil {
 		return err
 	}
-	d.draft(&m, nil)
+	i := d.draft(&m, nil)
+	d.Drafts[i].copiesUnit = g.unit() != nil && g.unit().isUnit()
 	d.walked[g[0].id], d.walked[m.Dir] = true, true // During a pause either may move to where the walk has yet to go.
 	for name := range d.namesIn(g, nameRows) {
 		s := d.t.slot(g, name)

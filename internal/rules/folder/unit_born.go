@@ -29,7 +29,7 @@ func (t *Tree) bornUnits(drafts []Draft) map[DirID]bool {
 		has := func(m unit.Marker) bool {
 			return slices.ContainsFunc(children[d.Dir], func(e *Draft) bool { return m.Matches(e.Name, e.Kind == Dir) })
 		}
-		if children[d.Dir] != nil && unit.KindOf(d.Name, has) != unit.None {
+		if children[d.Dir] != nil && (d.copiesUnit || unit.KindOf(d.Name, has) != unit.None) {
 			born[d.Dir] = true
 		}
 	}

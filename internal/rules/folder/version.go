@@ -297,6 +297,8 @@ type Draft struct {
 	Unordered bool
 	// New is for the replica, which sets it on a user's new file, link or directory.
 	New bool
+	// copiesUnit is set on a new directory that is a unit, whatever its name and markers.
+	copiesUnit bool
 }
 
 // IsStrike reports whether d does nothing but replace.
