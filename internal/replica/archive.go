@@ -107,6 +107,7 @@ func (a *archive) hooks() folder.Hooks {
 		Waived:   func(d causal.Dot) bool { return a.firm.Waived().Has(d) },
 		Intact:   func(d causal.Dot) bool { return r.units.intact.Has(d) },
 		Returned: func(d causal.Dot) bool { return a.returned.Has(d) },
+		Here:     func(d causal.Dot) bool { return r.committer.has(d) },
 		Held:     func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
 		Shown: func(v *folder.Version) {
 			r.pins.Changed(v)

@@ -37,6 +37,8 @@ type Hooks struct {
 	Intact func(causal.Dot) bool
 	// Held reports whether some member is known to have a version's content.
 	Held func(causal.Dot) bool
+	// Here, if set, reports whether this device has.
+	Here func(causal.Dot) bool
 	// Returned reports whether a version in this device's name was written with another copy of its home.
 	Returned func(causal.Dot) bool
 	// Shown is called with each version that enters the view.

@@ -73,3 +73,7 @@ func (t *Tree) wasSpareLook(v *Version) bool {
 		return rival, rival.at.Name
 	}), v)
 }
+
+func (t *records) lacksContent(v *Version) bool {
+	return v.Content.Stored() && t.hooks.Here != nil && !t.hooks.Here(v.Dot)
+}

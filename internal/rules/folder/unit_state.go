@@ -252,7 +252,7 @@ func (w View) rebuild(u *unitDir, line unit.Line, seal unit.Seal) (_ *state, who
 		outdated := slices.ContainsFunc(append(slices.Clip(v.alsoBy), v.by.Dot), func(by causal.Dot) bool {
 			return by != causal.Dot{} && !unwound.Has(by)
 		})
-		lost := t.lacksContent(v)
+		lost := v.Role == Edit && v.Content.Stored() && t.hooks.Held != nil && !t.hooks.Held(v.Dot)
 		whole = whole && !outdated && !lost
 		goes := outdated && traced || lost && !t.Shown.Has(v.Dot)
 		sound = sound && (goes || !lost && (!outdated || !unit.MayBeLook(v.Name)))
@@ -262,10 +262,6 @@ func (w View) rebuild(u *unitDir, line unit.Line, seal unit.Seal) (_ *state, who
 		whole = sound && newSumming(u.top.id, left...).sum == seal.Sum
 	}
 	return t.stateOf(u, u.top.self[:], left), whole
-}
-
-func (t *records) lacksContent(v *Version) bool {
-	return v.Role == Edit && v.Content.Stored() && t.hooks.Held != nil && !t.hooks.Held(v.Dot)
 }
 
 // knowsAllReplaced reports whether the Tree has all that some versions replace, back to states that have shown.
