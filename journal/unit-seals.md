@@ -22,11 +22,38 @@ If a change spoils that walk, the next [waits for a pause](bugs/steady-writer-ha
 A look rewrites git's index with no new state, so that counts by its name alone. Touches do not count.
 
 The sum decides whether a side is rebuilt without its author, and whether a state may end another. If it is wrong, the side waits and is listed, or becomes a copy that replaces nothing.
-It does not yet gate what shows, and `verify` does not check it. A sum that had drifted would there stop a sound unit.
+It also [gates what shows](#the-gate), and `verify` checks it.
 
 A state also ends no other if one of its versions has been given up, which covers the states of 0.3.0. That alone was thought to be enough.
 But in 2 of 300 schedules of a founding, a bystander's replay showed a side with the files that it had deleted, and that larger copy ended the true one. The sum catches both.
-It raised no alarm in 48 schedules of `TestUnits`, and nine in 300 of markers and moves, which all passed. Those were not traced.
+It raised no alarm in 48 schedules of `TestUnits`, and nine in 300 of markers and moves, which all passed. Those were [traced later](bugs/sound-unit-fails-its-seal.md).
+
+## The gate
+
+Another device's change shows only if the result matches its seal. The device takes the sum that it has, reads the heads of the files that change, and compares.
+Only after a mismatch, or with no sum to go on from, does it walk the unit: at once if that has up to 512 entries, and otherwise as a chore.
+
+| What to do at a mismatch | Outcome |
+|---|---|
+| Wait | Right while the author has more headers, or a version of that line or basis is on its way. Alone, it would stop a unit for good. |
+| Treat it as a gap that closed badly | Not built. Both devices copy, and the later line ends the earlier. After a rollback that deletes the forgotten work. |
+| **Wait for those, and then fork, with a copy of no family** | Neither side can end the other. A false alarm costs a spare conflict copy. |
+
+| Wrong guess | What happened | Now |
+|---|---|---|
+| Only a later state needs the gate. | By reading: the rolled-back device takes its forgotten change for an earlier state's. | A version that is included only by a run with no tag must leave the sum as it is. |
+| A founding follows all its basis. | In 200 schedules of being behind, four were refused in vain. | It waits for the basis. |
+
+A look that was made apart can keep an index that the state lacks. So a file that counts by its name alone may be extra.
+
+600 schedules of markers and moves then had 13 refusals. Those that were traced are true ones: a unit born in a deleted directory to which another device had added a file,
+or a nested unit that had lost files with the outer one. 250 schedules of `TestUnitsWithADepot` had none.
+
+Three cases still go by stamps alone:
+
+- A state with no sum, as from 0.3.0.
+- One change to a unit of over 512 entries, after something with no stamp has changed it here. To wait for the chore would stop the unit on a full disk, or during a long catch-up.
+- A mismatch that nothing more can mend, where no state shows to stay in. Nothing would have the author copy its side, so it would never show. `verify` names it.
 
 ## When a marker goes
 

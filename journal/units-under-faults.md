@@ -140,9 +140,7 @@ Such a run now matches any of its writer's, and one with no writer any at all.
 
 ## What is left
 
-- **A rollback that no start can notice.** A snapshot of a disk or a virtual machine keeps the times of birth, and some file systems have none. Such a home keeps its life,
-  so three runs apart still merge with the forgotten one ([script](../test/known/testdata/unit-in-a-state-that-none-had.py)). No line of bounded length can name every run.
-  Closing it takes a record of each run and the state that it began from, kept outside the stamps, through checkpoints and with history off. It could go once every member has been heard beyond that run.
+- **A rollback that no start can notice** is now [caught by the seal](bugs/unit-in-a-state-that-none-had.md).
 - **An index that is rebuilt with history off, while a fork is parked.** The guess was a state that lacks files, and none was seen. But a device that has written neither side loses the one that it showed.
   In 12 of 12 directed schedules it did: 8 showed no unit, and 4 another state, such as one from eight changes before. All came right once it had met a peer that had made a side. It was not tried with both of those lost.
   The replay skips the stubs, so both sides fall into one gap, which closes badly. The fix is to keep outside the index which state a unit with a fork shows, and to close the gap along that line.

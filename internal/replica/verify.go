@@ -23,6 +23,8 @@ type Report struct {
 	// version in history has its id after its path.
 	Lost           []string
 	StaleEnvelopes int
+	// UnsoundUnits has the paths of the units that differ from their seals.
+	UnsoundUnits []string
 	// Asked has the members that were in reach to supply repairs.
 	Asked []circle.DeviceID
 }
@@ -64,6 +66,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	unanimous, err := r.awaitRepairs(ctx, &found)
+	r.mu.Do(func() { report.UnsoundUnits = r.archive.tree.UnsoundUnits(func() { r.mu.Pace() }) })
 	r.mu.Do(func() {
 		if unanimous { // History that was known to be lost here, and that no member has, is about to be let go.
 			none, _ := r.book.Count(old)

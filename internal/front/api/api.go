@@ -277,6 +277,8 @@ type Verification struct {
 	StaleEnvelopes int `json:"stale_envelopes"`
 	// Unreadable names the files that are still damaged.
 	Unreadable []string `json:"unreadable"`
+	// UnsoundUnits names the units that do not have just the files that their last writer had.
+	UnsoundUnits []string `json:"unsound_units,omitempty"`
 }
 
 // The levels of safety that a write can wait for.

@@ -137,5 +137,6 @@ func (s *reader) verify(r *http.Request) (Verification, error) {
 	return Verification{
 		Checked: report.Checked, Damaged: report.Damaged, Repaired: report.Repaired, StaleEnvelopes: report.StaleEnvelopes,
 		Unreadable: append([]string{}, report.Lost...), Poll: pollOf(s.device.Log(), s.device.Replica().Self(), report.Asked),
+		UnsoundUnits: report.UnsoundUnits,
 	}, err
 }

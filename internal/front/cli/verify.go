@@ -47,6 +47,9 @@ func (verifyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		for _, path := range report.Unreadable {
 			e.printf("Still damaged: %s", show(path))
 		}
+		for _, path := range report.UnsoundUnits {
+			e.printf("Not as its last writer had it: %s", show(path))
+		}
 		if report.Damaged > 0 && report.Poll != nil {
 			e.printf("%s", pollInWords(report.Poll, "What copies they have is unknown."))
 		}
@@ -54,6 +57,9 @@ func (verifyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err == nil && report.Damaged > report.Repaired {
 		err = fmt.Errorf("could not repair %s: bring another device online, and verify again",
 			text.Count(report.Damaged-report.Repaired, "object"))
+	} else if n := len(report.UnsoundUnits); err == nil && n > 0 {
+		err = fmt.Errorf("%s may not be whole: sync with all devices on, and verify again. If that does not help, "+
+			"copy the directory to a new name on a device where it is sound, and delete the old one", text.Count(n, "unit"))
 	}
 	return err
 }

@@ -162,7 +162,11 @@ func (u ui) conflicts(r *http.Request) (page, error) {
 		}
 		shown.Rows[i].Kept = p.Now
 	}
-	return show("conflicts", shown), nil
+	status, err := u.client.Status(r.Context())
+	return show("conflicts", struct {
+		Copies  any
+		Awaited []api.AwaitedSide
+	}{shown, status.AwaitedSides}), err
 }
 
 // resolve drops a conflict copy, or puts it in its file's place.

@@ -48,6 +48,9 @@ func Check(t *Tree) error {
 	case counted != t.tally.counts || slices.ContainsFunc(t.contestedNames(), func(path string) bool { return !slices.Contains(contested, path) }):
 		return fmt.Errorf("the tally is %v of %q, and should be %v of %q", counted, contested, t.tally.counts, t.contestedNames())
 	}
+	if paths := t.UnsoundUnits(nil); paths != nil {
+		return fmt.Errorf("the units %q differ from their seals", paths)
+	}
 	return nil
 }
 

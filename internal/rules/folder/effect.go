@@ -248,6 +248,7 @@ func (t *Tree) standing(before, entering heads) heads {
 // before, under the names from.
 func (t *Tree) changeFile(id FileID, old []claim, before heads, from []Link, entering heads) {
 	after := t.standing(before, entering)
+	t.noteHeads(before, after)
 	claims, to, bodies := claimsOf(after), after.names(), after.bodies()
 	for _, v := range after {
 		if v.Role == Move && v.Kind.hasBody() && bodies[0].Role == Move && t.Shown.Has(v.Dot) { // The Kept are heads too.

@@ -13,7 +13,6 @@ func (t *Tree) Recede(v *Version) (tweaks []causal.Dot) {
 	t.releaseAny(v)
 	switch {
 	case t.Shown.Has(v.Dot):
-		t.forgetSum(t.unitOf(v))
 		going := []*Version{v}
 		if h := t.headsOf(v.File); v.Kind.hasBody() && v.Role == Edit && len(v.Replaces) == 0 &&
 			!slices.ContainsFunc(h, func(other *Version) bool { return other.Role == Edit && other.Dot != v.Dot }) {

@@ -20,6 +20,7 @@ import (
 //	unit_seal.go     The last of them says what the state adds up to.
 //	unit_basis.go    The first stamp lists what the directory had, and unit_apart.go keeps all else out.
 //	unit_gate.go     A version enters the view only if it continues the state that shows. Others are parked.
+//	unit_match.go    It also has to leave the unit as its seal says.
 //	unit_copy.go     After a fork, a device copies its state to a new directory, and ends the old one.
 //	unit_arrange.go  Units with one name do not merge. A state that a copy has, or has gone on from, is hidden.
 //
@@ -58,6 +59,9 @@ type units struct {
 	// gaps has the units that are in one. leaps counts the calls of Leap that are under way.
 	gaps  []*unitDir
 	leaps int
+	// heldBack has those that are to be thawed once the Batch ends, and showing the one whose change is entering the view.
+	heldBack []*unitDir
+	showing  *unitDir
 	// replaying is the device itself, during Replay.
 	replaying *circle.DeviceID
 	// forward leads from the directories of hidden units to those that have taken their place.
@@ -104,6 +108,10 @@ type unitDir struct {
 	// spoilt since, and unstamped the calls of forgetSum.
 	needsSum            bool
 	sumTries, unstamped int
+	// filled is the sum of an unfinished unit, if this run has seen all of it come.
+	filled *unit.Sum
+	// awaitsThaw and hasRefused are as in unit_match.go.
+	awaitsThaw, hasRefused bool
 	// leapt says that a Replay has met one of its versions that rests on a checkpoint.
 	leapt bool
 	// heir has its state, or a later one. rivals have its name, and other states.
@@ -190,9 +198,6 @@ func (t *placing) recognize(d *dir) {
 	}
 	if d.unit != nil && (d.unit.related || d.unit.alias != "") { // It may have been renamed.
 		t.units.unarranged = true
-	}
-	if !d.exists() { // It may have gone with a unit around it.
-		t.forgetSum(d.unit)
 	}
 	own, _ := d.own()
 	kind := t.kindOf(d.self[:], own.Name)
@@ -354,7 +359,7 @@ func (u *unitDir) encode(kept causal.Set) []byte {
 	b = compact.AppendList(b, u.foundings, appendFounding)
 	b = compact.AppendList(b, slices.Sorted(maps.Keys(u.parked)), func(b []byte, stamp string) []byte {
 		p := u.parked[stamp]
-		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken, p.torn)
+		b = compact.AppendFlags(appendByline(compact.AppendBytes(b, stamp), p.by), p.inGap, p.broken, p.torn, p.straggles, p.refused)
 		return causal.AppendSet(causal.AppendSet(causal.AppendSet(b, p.entering), p.leaving.Intersect(kept)), p.awaits)
 	})
 	return compact.AppendBytes(compact.AppendList(b, u.strides, appendStride), u.seal.Encode(&u.tip))
@@ -375,7 +380,8 @@ func (t *Tree) loadUnits() {
 		for n := r.Uvarint(); n > 0 && r.OK(); n-- {
 			p := u.lot(string(r.Bytes()))
 			p.by = readByline(r)
-			r.Flags(&p.inGap, &p.broken, &p.torn)
+			r.Flags(&p.inGap, &p.broken, &p.torn, &p.straggles, &p.refused)
+			u.hasRefused = u.hasRefused || p.refused
 			p.entering, p.leaving, p.awaits = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 			t.Kept.AddAll(p.leaving)
 		}

@@ -201,6 +201,8 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 		p := u.parked[""]
 		if s, _ := v.stamp(); p == nil || u.foundings == nil || s.Unit == u.top.id {
 			continue
+		} else if other := t.dirs[s.Unit]; v.InUnit() && other != nil && other.exists() && !other.descendsFrom(u.top.id) {
+			continue // It has only been written after those.
 		}
 		if slices.ContainsFunc(v.Needs, p.entering.Has) ||
 			slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return p.entering.Has(ref.Dot) }) {

@@ -91,6 +91,7 @@ func (t *naming) forwarded(id DirID) DirID {
 // settleUnits is called after each change to the view.
 func (t *Tree) settleUnits() {
 	t.closeGaps()
+	t.thawHeldBack()
 	for len(t.units.changed) > 0 || t.units.unarranged {
 		for _, d := range t.units.changed {
 			t.recognize(d)
@@ -326,6 +327,12 @@ func (u *unitDir) forked() bool {
 }
 
 func (t *Tree) show(u *unitDir, hidden bool, alias string) {
+	if u.hidden != hidden {
+		own, _ := u.top.own()
+		for _, outer := range t.unitsAround(own.Parent) {
+			t.forgetSum(outer)
+		}
+	}
 	if u.hidden != hidden || u.alias != alias {
 		u.hidden, u.alias = hidden, alias
 		t.reseat(u.top)

@@ -18,7 +18,14 @@ type AwaitedSide struct {
 // AwaitedSides returns those, by path.
 func (t *Tree) AwaitedSides() (sides []AwaitedSide) {
 	for _, u := range t.units.all {
-		if len(u.parked) == 0 || u.top.visible() {
+		if len(u.parked) == 0 {
+			continue
+		}
+		own, _ := u.top.own()
+		if next := t.nextStates(u); next != nil { // A seal holds them back.
+			sides = append(sides, AwaitedSide{t.linkPath(own.link()), next[len(next)-1].by.author})
+		}
+		if u.top.visible() {
 			continue
 		}
 		var met []unit.Line
@@ -28,7 +35,6 @@ func (t *Tree) AwaitedSides() (sides []AwaitedSide) {
 				continue
 			}
 			if met = append(met, p.stamp.Line); u.judge(text, &p.stamp) == unit.Fork && t.keeperOf(u, p.stamp.Line) == nil {
-				own, _ := u.top.own()
 				sides = append(sides, AwaitedSide{t.linkPath(own.link()), p.by.author})
 			}
 		}

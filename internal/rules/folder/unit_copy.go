@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -81,6 +82,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 	u, p := t.dirs[id].unit, View{t: t, pacer: c.Pause}.Plan(c.Rand, 0)
 	unsummed := p.findSum(u, c.Now)
 	t.tidy(u)
+	unjudged := p.judgeHeldBack(u, c)
 	switch {
 	case len(t.spentBasis(u)) > 0:
 		p.strike(slices.Collect(t.Each(t.spentBasis(u))))
@@ -118,7 +120,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 	default:
 		p.dropIfSpare(u)
 	}
-	return p.Drafts, later || unsummed, err
+	return p.Drafts, later || unsummed || unjudged, err
 }
 
 // isEndedElsewhere reports whether another device has deleted u, which still shows here.
@@ -179,16 +181,15 @@ func (p *Plan) copyShown(u *unitDir) error {
 	switch {
 	case u.hidden || !stamp.Line.Includes(u.tip.Line):
 		return nil // The change has it looked at again.
-	case torn && u.busy():
+	case (torn || u.refusesAny()) && u.busy():
 		return nil // So does the end of the hold.
 	case u.isDeleted(s) && !u.busy():
 		p.endShown(u)
 		return nil
 	case torn: // Its copy stands for no state, so it takes neither the name nor another's place.
-		line := lineOf(s)
-		err := p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: u.by.author}))
-		p.endShown(u)
-		return err
+		return p.copyApart(u, s, byline{author: u.by.author})
+	case u.refusesAny(): // By their lines, one of the two states would end the other.
+		return p.copyApart(u, s, cmp.Or(u.by, s.latest()))
 	}
 	if !u.stamped() {
 		p.t.adopt(u, s)
@@ -208,6 +209,14 @@ func (p *Plan) copyShown(u *unitDir) error {
 		last.SetField(sourcesTag, sourcesOf(u, s))
 	}
 	return nil
+}
+
+// copyApart drafts a copy of s, which u shows, that is of no family, and the end of u.
+func (p *Plan) copyApart(u *unitDir, s *state, by byline) error {
+	line := lineOf(s)
+	err := p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), by))
+	p.endShown(u)
+	return err
 }
 
 // copyMissed drafts a conflict copy of the files that were saved in a unit before their author knew it
@@ -347,7 +356,7 @@ func (p *Plan) clearParked(u *unitDir, c Caretaker) (later bool, err error) {
 		line, presence := lot.stamp.Line, c.Presence(lot.by.author)
 		lacks, mayCome := p.t.lacking(u, line, c)
 		switch by := p.t.keeperOf(u, line); {
-		case by != nil:
+		case by != nil && (!lot.straggles || by.tip.Line.Names(line)):
 			if keeper == nil || keeper == by {
 				keeper, spent = by, spent.Union(lot.entering)
 			}
@@ -427,9 +436,9 @@ func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) 
 	seal := p.t.sealOf(last)
 	s, whole := p.rebuild(u, line, seal)
 	stand := standOf(fmt.Sprint(line.End()), last.by)
-	if whole = whole && !lacks; whole && (seal.Known || !u.lacksFiles(line)) && len(s.members) > 0 {
+	if whole = whole && !lacks; whole && (seal.Known || !u.lacksFiles(line)) && len(s.members) > 0 && !last.straggles {
 		return p.copyState(s, unit.Stamp{Line: line, Family: u.family(), Copies: u.tip.Copies + 1, Size: 1}, stand)
-	} else if presence != Gone {
+	} else if presence != Gone && (!whole || !last.straggles) {
 		return nil
 	}
 	if stand.Time = 0; len(s.members) > 0 && (whole || !last.torn) {

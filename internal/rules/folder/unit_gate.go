@@ -20,6 +20,8 @@ type lot struct {
 	// inGap and broken are as in unit_gap.go, and torn and awaits as in unit_torn.go.
 	inGap, broken, torn bool
 	awaits              causal.Set
+	// These are as in unit_match.go. The last two say how it has compared with its seal, and are not saved.
+	straggles, refused, cleared, failed bool
 	// sorted has those that letOut has read, and byParent has them by directory. Neither is saved.
 	sorted   causal.Set
 	byParent map[DirID]causal.Set
@@ -65,7 +67,7 @@ func (u *unitDir) judge(text string, s *unit.Stamp) unit.Verdict {
 		return unit.Show
 	case s.Role == unit.End && u.heir != nil: // A program still holds it.
 		return unit.Wait
-	case s.Role == unit.End, u.ended && s.Family != u.nextFamily(), u.lacksFiles(s.Line), u.isApartFrom(s.Line):
+	case s.Role == unit.End, u.ended && s.Family != u.nextFamily(), u.lacksFiles(s.Line), u.isApartFrom(s.Line), u.restsOnRefused(s.Line):
 		return unit.Fork
 	case u.inGap && text != u.writing && !u.tip.Line.Includes(s.Line):
 		return max(unit.Wait, unit.Judge(s, u.tip.Line, true))
@@ -110,14 +112,11 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		t.exchange(v, victims)
 		return
 	}
-	if text == "" && cause.Role != Touch {
-		t.forgetSum(u)
-	}
 	t.noteBasis(u, &s, v)
 	t.weigh(u)
 	begins := v != nil && v.Dir == u.top.id && s.Role == unit.Part
 	if begins && !u.stamped() && !u.ended && !u.unfinished && !u.top.visible() {
-		u.unfinished, u.filling = true, s.Line.End()
+		u.unfinished, u.filling, u.filled = true, s.Line.End(), new(unit.Sum)
 		t.touch(u.top)
 		t.show(u, true, "")
 	}
@@ -142,8 +141,14 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	if s.Role == unit.Part && len(e.overtaken) > 0 {
 		t.skipStates(u, e.overtaken)
 	}
-	if !t.fills(u, &s, cause) && !t.showedBefore(u, &s, cause) && u.judge(text, &s) != unit.Show {
+	fills := t.fills(u, &s, cause)
+	judged := !fills && !t.showedBefore(u, &s, cause)
+	if barred := judged && u.judge(text, &s) != unit.Show; barred || judged && t.holdsBack(u, text, &s, e, v, victims) {
 		p := t.park(u, text, v, victims)
+		if !barred {
+			p.straggles = u.isStraggler(&s)
+			t.thawSoon(u)
+		}
 		p.by, p.inGap = byline{cause.Author, cause.Time}, u.inGap && !u.isWriting(s.Line)
 		if text != "" {
 			p.awaits.AddAll(e.absent)
@@ -157,10 +162,15 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		}
 		return
 	}
+	if fills {
+		u.noteFilled(v)
+	}
+	done := t.showing(u, text != "")
 	t.exchange(v, victims)
 	for _, old := range kept {
 		t.release(u, old)
 	}
+	done()
 	if v != nil && text != "" && t.advance(u, &s, v) {
 		t.thaw(u)
 	}
@@ -181,7 +191,7 @@ func (t *Tree) parkRemovals(victims []removed) []removed {
 	}
 	return slices.DeleteFunc(victims, func(old removed) bool {
 		u := t.unitOf(old.Version)
-		if t.forgetSum(u); u != nil && u.stamped() && t.units.leaps > 0 { // What it is a part of may have yet to come.
+		if u != nil && u.stamped() && t.units.leaps > 0 { // What it is a part of may have yet to come.
 			t.openGap(u, nil)
 		}
 		if t.units.unreviewed = t.units.unreviewed || u != nil && u.ended; u == nil || u.ended || u.judge("", &unit.Stamp{}) == unit.Show {
@@ -291,13 +301,16 @@ func (t *Tree) thaw(u *unitDir) {
 	var late *lot
 	for again := len(u.parked) > 0; again; {
 		again = false
+		reach := t.reach(u)
 		stamps := u.parkedStamps()
 		// Ends come last, since a change may lead to a state that no copy has.
 		slices.SortStableFunc(stamps, func(a, b string) int {
 			return btoi(u.parked[a].stamp.Role == unit.End) - btoi(u.parked[b].stamp.Role == unit.End)
 		})
 		for _, text := range stamps {
-			if p := u.parked[text]; u.judge(text, &p.stamp) == unit.Show {
+			p := u.parked[text]
+			heldBack := p.straggles || t.leadsOn(u, text, &p.stamp) && !reach.Includes(p.stamp.Line)
+			if !heldBack && u.judge(text, &p.stamp) == unit.Show {
 				if delete(u.parked, text); text == "" {
 					late = t.takeLate(u, p)
 					u.late = late != nil
@@ -314,6 +327,7 @@ func (t *Tree) thaw(u *unitDir) {
 }
 
 func (t *Tree) unpack(u *unitDir, p *lot, stamped bool) {
+	defer t.showing(u, stamped)()
 	t.touch(u.top)
 	for _, v := range slices.SortedFunc(t.Each(p.entering), arrivalOrder) {
 		if t.inView(v.Dot) {

@@ -3,6 +3,7 @@ package folder
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 
 	"lockbox/internal/rules/unit"
@@ -18,36 +19,55 @@ func (m *Meta) seal(of *unit.Stamp) unit.Seal { return unit.ParseSeal(m.Field(se
 // A summing adds up the versions of one unit. Those that say the same count once.
 type summing struct {
 	top DirID
-	met map[unit.Sum]bool
+	met map[unit.Sum]int
 	sum unit.Sum
-	// byName is the part of sum for those that count by their names alone.
-	byName unit.Sum
+	// byName has the hashes of those that count by their names alone.
+	byName map[unit.Sum]bool
 }
 
 func newSumming(top DirID, versions ...*Version) *summing {
-	s := &summing{top: top, met: map[unit.Sum]bool{}}
+	s := &summing{top: top, met: map[unit.Sum]int{}, byName: map[unit.Sum]bool{}}
 	for _, v := range versions {
 		s.add(&v.Meta)
 	}
 	return s
 }
 
-// add leaves out what a look can change, and the top, which is renamed with no stamp.
-func (s *summing) add(m *Meta) {
+// hashOf leaves out what a look can change, and the top, which is renamed with no stamp.
+func (s *summing) hashOf(m *Meta) (_ unit.Sum, counts bool) {
 	if m.Role == Touch || !m.Kind.hasBody() && (m.Kind != Dir || m.Dir == s.top) {
-		return
+		return unit.Sum{}, false
 	}
 	text := fmt.Appendf(nil, "%x %x", m.Parent, m.Name)
 	if !unit.MayBeLook(m.Name) {
 		text = fmt.Appendf(text, " %d %d %x %x %x", m.Kind, m.Role, m.object().id, m.Content.Sum, m.Target())
 	}
 	hash := sha256.Sum256(text)
-	if one := unit.Sum(hash[:]); !s.met[one] {
-		s.met[one] = true
-		if s.sum.Toggle(one); unit.MayBeLook(m.Name) {
-			s.byName.Toggle(one)
-		}
+	return unit.Sum(hash[:]), true
+}
+
+func (s *summing) add(m *Meta) {
+	if hash, counts := s.hashOf(m); counts {
+		s.count(hash, m, 1)
 	}
+}
+
+// count has one more version with m's hash, or one fewer.
+func (s *summing) count(hash unit.Sum, m *Meta, by int) {
+	was := s.met[hash] > 0
+	if s.met[hash] += by; was == (s.met[hash] > 0) {
+		return
+	}
+	if s.sum.Toggle(hash); was {
+		delete(s.byName, hash)
+	} else if unit.MayBeLook(m.Name) {
+		s.byName[hash] = true
+	}
+}
+
+// matches reports whether the versions are those of a seal. A look that was made apart may have kept a file that the state lacks.
+func (s *summing) matches(seal unit.Sum) bool {
+	return s.sum.EqualsWithout(seal, slices.Collect(maps.Keys(s.byName)))
 }
 
 // maxSummedAtOnce bounds the entries that one change reads for want of a seal to go on from.
@@ -58,6 +78,8 @@ func (s *stamping) sealAfter(c *unitChange) unit.Seal {
 	switch {
 	case s.deletesTop(c):
 		return unit.Seal{}
+	case s.mixed[c.top.id]:
+		return unit.Seal{Lasts: true}
 	case s.born[c.top.id]:
 		return s.sealFrom(c, nil)
 	case len(s.t.handy(c.top)) > 1:
@@ -85,7 +107,7 @@ func (s *stamping) nextSeal(c *unitChange) unit.Seal {
 			}
 		}
 	}
-	if !c.seal.Known || c.ended || going.byName != coming.byName {
+	if !c.seal.Known || c.ended || !maps.Equal(going.byName, coming.byName) {
 		return unit.Seal{Lasts: true}
 	}
 	coming.sum.Toggle(going.sum)
@@ -112,10 +134,33 @@ func (s *stamping) firstSeal(c *unitChange, basis []*Version) unit.Seal {
 	switch {
 	case s.deletesTop(c):
 		return unit.Seal{}
-	case len(s.t.handy(c.top)) > 1, slices.ContainsFunc(c.drafts, func(i int) bool { return s.drafts[i].Moves > 0 }):
+	case len(s.t.handy(c.top)) > 1, slices.ContainsFunc(c.drafts, func(i int) bool { return s.drafts[i].Moves > 0 }), s.mixed[c.top.id]:
 		return unit.Seal{Lasts: true}
 	}
 	return s.sealFrom(c, basis)
+}
+
+// findMixed returns the directories in which some drafts put a version that does not have their stamp.
+// Such a change gives a unit no sum, since those may come at any time.
+func (s *stamping) findMixed() map[DirID]bool {
+	owners := make([]DirID, len(s.drafts))
+	for _, c := range s.changes {
+		for _, i := range c.drafts {
+			owners[i] = c.top.id
+		}
+	}
+	mixed, met := map[DirID]bool{}, map[[2]DirID]bool{}
+	for i, owner := range owners {
+		for in := s.drafts[i].Parent; s.changes != nil && !met[[2]DirID{in, owner}]; {
+			met[[2]DirID{in, owner}], mixed[in] = true, mixed[in] || in != owner
+			if above, drafted := s.dirs[in]; drafted {
+				in = above.Parent
+			} else if d := s.t.dirs[in]; d != nil && d.parent != nil {
+				in = d.parent.id
+			}
+		}
+	}
+	return mixed
 }
 
 func (s *stamping) deletesTop(c *unitChange) bool {
@@ -148,15 +193,78 @@ func (w View) findSum(u *unitDir, now int64) (later bool) {
 	return false
 }
 
-// forgetSum is called when something with no stamp changes what u, which may be nil, shows.
+// forgetSum is called when something other than its own stamped versions changes what u shows.
 func (t *placing) forgetSum(u *unitDir) {
-	if u == nil {
-		return
-	}
+	u.filled = nil
 	if u.unstamped++; u.seal.Known {
 		u.seal = unit.Seal{Lasts: u.seal.Lasts}
 		t.touch(u.top)
 	}
+}
+
+// unitsAround returns the units that a directory is or is in, but for the one whose change is entering the view.
+func (t *placing) unitsAround(id DirID) (around []*unitDir) {
+	for d, depth := t.dirs[id], 0; d != nil && depth < MaxDepth; d, depth = d.parent, depth+1 {
+		if d.unit != nil && d.unit != t.units.showing {
+			around = append(around, d.unit)
+		}
+	}
+	return around
+}
+
+// noteHeads is called with every change to the heads of a file or directory. So a sum that is known is true.
+func (t *placing) noteHeads(before, after heads) {
+	if len(t.units.all) == 0 {
+		return
+	}
+	met := map[DirID]bool{}
+	for _, v := range slices.Concat(before, after) {
+		if met[v.Parent] {
+			continue
+		}
+		met[v.Parent] = true
+		for _, u := range t.unitsAround(v.Parent) {
+			if !u.seal.Known && !u.needsSum || newSumming(u.top.id, before...).sum != newSumming(u.top.id, after...).sum {
+				t.forgetSum(u)
+			}
+		}
+	}
+}
+
+// showing says whether what enters and leaves the view, until done is called, has u's stamp.
+func (t *placing) showing(u *unitDir, stamped bool) (done func()) {
+	if stamped {
+		t.units.showing = u
+	}
+	return func() { t.units.showing = nil }
+}
+
+// failsSeal reports whether u differs from the seal of the state that it shows. It pauses for a Job, and
+// a change meanwhile leaves it unsure.
+func (w View) failsSeal(u *unitDir) (fails, sure bool) {
+	seal, last := u.seal, u.last
+	fails = seal.Known && !newSumming(u.top.id, w.versionsIn(u.top.self[:])...).matches(seal.Sum)
+	sure = u.seal == seal && u.last == last && w.t.Backlog() == 0
+	return fails && sure, sure
+}
+
+// maxComparisons bounds how often UnsoundUnits walks a unit that keeps changing.
+const maxComparisons = 3
+
+// UnsoundUnits returns the paths of the units that differ from their seals. pause may be nil, or change the Tree.
+func (t *Tree) UnsoundUnits(pause func()) (paths []string) {
+	for _, u := range slices.Clone(t.units.all) {
+		shows := func() bool { return !u.hidden && !u.ended && u.top.visible() }
+		fails, sure := false, false
+		for i := 0; i < maxComparisons && !sure && shows(); i++ {
+			fails, sure = View{t: t, pacer: pause}.failsSeal(u)
+		}
+		if path, rooted := t.dirPath(u.top); fails && rooted && shows() {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }
 
 // sealOf returns that of the state to which a lot leads.

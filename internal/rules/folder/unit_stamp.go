@@ -28,6 +28,7 @@ type stamping struct {
 	changes  []*unitChange
 	dirs     map[DirID]Link // where the drafts put directories
 	born     map[DirID]bool
+	mixed    map[DirID]bool // as in findMixed
 	replaced causal.Set
 	victims  map[causal.Ref]*Version // those that have been read
 	summed   uint64                  // as in sealAfter
@@ -92,6 +93,7 @@ func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
 			s.addVersion(d)
 		}
 	}
+	s.mixed = s.findMixed()
 	for _, c := range s.changes {
 		if err := s.finish(c); err != nil {
 			return nil, fmt.Errorf("choosing a tag: %w", err)
@@ -234,7 +236,7 @@ func (s *stamping) isLook(d *Draft, use unit.Use) bool {
 	return files != nil && d.meansSame(&files[0].parts[0].meta) &&
 		!slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
 			old := s.t.Named(ref)
-			return old != nil && old.Kind != Stub && old.File != d.File && old.Name != d.Name
+			return old != nil && old.Kind != Stub && old.Name != d.Name && (old.File != d.File || old.Role != Touch)
 		})
 }
 

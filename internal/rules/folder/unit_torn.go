@@ -126,17 +126,25 @@ func (t *Tree) lacking(u *unitDir, line unit.Line, c Caretaker) (lacks, mayCome 
 // showsTorn reports whether u lacks a file of the state that it shows, since its content has been given
 // up, or else differs from that state's seal. It pauses for a Job.
 func (w View) showsTorn(u *unitDir) bool {
+	if w.anyWaiting(u, u.tip.Line, w.t.waived, func(*Version) bool { return true }) {
+		return true
+	}
+	fails, _ := w.failsSeal(u)
+	return fails
+}
+
+// anyWaiting reports whether one of u's versions on the way to a state is waiting, and passes two tests. It pauses for a Job.
+func (w View) anyWaiting(u *unitDir, line unit.Line, quick func(causal.Dot) bool, slow func(*Version) bool) bool {
 	for _, d := range slices.Collect(w.t.Waiting.All()) {
-		if w.pause(); !w.t.waived(d) {
+		if w.pause(); !quick(d) {
 			continue
 		} else if v := w.t.Get(d); v != nil {
-			if s, _ := v.stamp(); s.Unit == u.top.id && s.Role <= unit.Part && u.tip.Line.Includes(s.Line) {
+			if s, ok := v.stampIn(u); ok && s.Role <= unit.Part && line.Includes(s.Line) && slow(v) {
 				return true
 			}
 		}
 	}
-	seal, last := u.seal, u.last
-	return seal.Known && w.sumOf(u) != seal.Sum && u.seal == seal && u.last == last
+	return false
 }
 
 // Rebuilds returns a test for the versions of units in which this device has made a state that it does not show, or nil.

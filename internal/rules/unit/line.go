@@ -83,6 +83,14 @@ func (l Line) Proves(earlier Line) bool {
 	return l.Includes(earlier)
 }
 
+// Names is Includes, but takes nothing for granted: l still has the tag of the run that led to earlier.
+func (l Line) Names(earlier Line) bool {
+	end := earlier.End()
+	return len(earlier) == 0 || slices.ContainsFunc(l, func(r Run) bool {
+		return r.Last >= end.Last && r.Writer == end.Writer && r.Tag == end.Tag
+	})
+}
+
 // Next returns the state after one more change.
 func (l Line) Next(writer [4]byte, tag [6]byte) Line {
 	next, own := Line{{writer, tag, l.End().Last + 1}}, 1

@@ -1,6 +1,7 @@
 package unit
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"strings"
 )
@@ -24,6 +25,28 @@ func (s *Sum) Toggle(other Sum) {
 		s[i] ^= other[i]
 	}
 }
+
+// EqualsWithout reports whether s is other, once any or none of some entries are taken out.
+func (s Sum) EqualsWithout(other Sum, entries []Sum) bool {
+	// Gaussian elimination: no row has the highest bit of an earlier one.
+	var rows []Sum
+	reduce := func(x Sum) Sum {
+		for _, row := range rows {
+			if row.Toggle(x); bytes.Compare(row[:], x[:]) < 0 {
+				x = row
+			}
+		}
+		return x
+	}
+	for i := 0; i < len(entries) && len(entries) <= maxOptional && s != other; i++ {
+		rows = append(rows, reduce(entries[i]))
+	}
+	s.Toggle(other)
+	return reduce(s) == Sum{}
+}
+
+// maxOptional bounds those entries. With as many as a Sum has bits, some choice of them would give any.
+const maxOptional = 64
 
 // sealPrefix ties a seal to its state, since an older release passes fields on to later versions.
 func (s *Stamp) sealPrefix() string {
