@@ -290,3 +290,14 @@ func TestPutFollowsAUnitThatWasRenamedInItsTree(t *testing.T) {
 	a.Run("put", w.Path("t"), "t")
 	wantFiles(t, map[string]string{"t/old/.lockboxunit": "", "t/old/f": "last"}, a)
 }
+
+func TestANewFileReplacesNoneThatAnotherDeviceHasMovedToItsName(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("draft", "thesis")
+	w.Settle(a, b)
+	b.Run("mv", "draft", "article")
+	w.Settle(a, b)
+	a.Run("put", w.WriteFile("article", "unrelated"), "article")
+	w.Settle(a, b)
+	wantVersions(t, agreed(t, a, b), "thesis", "unrelated")
+}

@@ -111,6 +111,9 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		}
 		query := url.Values{"local": {from.Local}, "replace": {strconv.FormatBool(from.Replace)}, "rules_first": {"true"}}
 		change, err := c.write(ctx, http.MethodPut, at("tree", top), query, body)
+		if items != small && first.InUnit {
+			change = Change{} // They are counted with their unit.
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		total.Files, total.Bytes = total.Files+change.Files, total.Bytes+change.Bytes
@@ -162,8 +165,9 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			alone := make(chan *transfer.Item, 1)
 			alone <- it
 			close(alone)
-			stream(alone)
-			continue
+			if stream(alone); !it.InUnit { // A unit is saved whole, so they go again with the rest.
+				continue
+			}
 		}
 		queue := small
 		if it.WriteData != nil && !it.InUnit {

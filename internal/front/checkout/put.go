@@ -238,11 +238,11 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	theirs, had := m.Ledger.stateOf(now), m.Ledger.startedWith(&m.base, local, now)
 	untouched := next == base.seenAs(next) && m.Ledger.keepsAttrs(&m.base, local, now)
 	switch {
-	case now.Author == m.Self && !now.IsDir() && (!m.own && !m.known || m.pushedLast(theirs)):
+	case m.placedHere(now) && (!m.own && !m.known || m.pushedLast(theirs)):
 		return files.Replace // Local files take turns at this path, and it has no edit that was made in the folder.
 	case theirs.content() != next.content() && m.Ledger.isAmong(m.past, local, false):
 		return files.Drop
-	case now.Author == m.Self && !now.IsDir() && !m.own && theirs.content() == base.content():
+	case m.placedHere(now) && !m.own && theirs.content() == base.content():
 		return files.Replace
 	case theirs.content() != base.content() && theirs.content() != next.content():
 		if edited {
@@ -258,6 +258,11 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	}
 	local.Mode, local.Extra.Xattrs = m.Ledger.mergeAttrs(had, local, now)
 	return files.Merge
+}
+
+// placedHere reports whether this device has both written a file and given it its name.
+func (p *Put) placedHere(e *files.Entry) bool {
+	return e.Author == p.Self && !e.IsDir() && (e.Version.Role == folder.Edit || e.Version.Author == p.Self)
 }
 
 // pushedLast reports whether the folder has what was put from another local file, which never came from there.

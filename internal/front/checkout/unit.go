@@ -4,8 +4,9 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"path"
-	"strings"
+	"slices"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
@@ -127,7 +128,7 @@ func (m *unitMerge) isOnlyMoved(ctx context.Context, now, next map[string]*files
 		base, own, known, err := m.Ledger.find(m.keysOf(at))
 		made := e.IsDir() && !filled[at] && !known && now[at] == nil
 		same := m.Ledger.stateOf(e).content() == base.content()
-		if !same && m.unit.Kind.Use(at[len(m.top)+1:]).Look {
+		if !same && m.unit.IsLook(m.Folder, m.top, at) {
 			same = !m.workedOn(ctx, e, base)
 		}
 		if m.fail(err); own || made || err != nil || !e.IsDir() && (!same || base.unsynced) && !m.isVersion(ctx, e, false) {
@@ -144,7 +145,6 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		return files.Drop
 	}
 	weigh := func(at string) {
-		within := strings.TrimPrefix(at, m.top+"/")
 		seen := sighting{keys: m.keysOf(at)}
 		base, own, _, err := m.Ledger.find(seen.keys)
 		m.fail(err)
@@ -157,7 +157,7 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		}
 		seen.state, seen.unsynced = ours, !m.unit.Ignored && (base.unsynced || ours.content() != theirs.content())
 		m.seen = append(m.seen, seen)
-		if m.unit.Kind.Use(within).Look && next[at] != nil && now[at] != nil {
+		if m.unit.IsLook(m.Folder, m.top, at) && next[at] != nil && now[at] != nil {
 			if !m.meanSame(next[at], now[at]) {
 				differ = true
 				edited = edited || m.workedOn(ctx, next[at], base)
@@ -185,7 +185,7 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 	case m.Replace, !overtaken, !differ:
 		return files.Replace
 	case now == nil && !edited:
-		_, gone, err := m.lookAt(ctx, m.top, got)
+		gone, err := m.isGone(ctx, next, got)
 		if m.fail(err); gone || err != nil {
 			return files.Drop
 		}
@@ -196,6 +196,16 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		return files.KeepBoth
 	}
 	return files.Drop
+}
+
+// isGone is lookAt's gone. If rules that went ahead have made the directory again, the first file that it lacks tells.
+func (m *unitMerge) isGone(ctx context.Context, next map[string]*files.Entry, got bool) (bool, error) {
+	for _, at := range append([]string{m.top}, slices.Sorted(maps.Keys(next))...) {
+		if there, gone, err := m.lookAt(ctx, at, got); there.Kind == folder.Stub || err != nil {
+			return gone, err
+		}
+	}
+	return false, nil
 }
 
 // workedOn reports whether more than a look may have changed a file.

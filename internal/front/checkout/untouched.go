@@ -61,9 +61,14 @@ func (p *Put) Untouched(ctx context.Context, top string, stream io.Reader, withA
 		local.Path = clean(path.Join(top, it.Path))
 		k := p.Ledger.key(path.Join(p.Local, it.Path), local.Path)
 		base, own, _, err := p.Ledger.find(keys{k, k})
+		lost := false
+		if err == nil && own && base.unsynced {
+			now, _ := p.Folder.Stat(ctx, local.Path) // History then tells.
+			lost, err = p.lacks(ctx, local.Path, &now, base.state)
+		}
 		if err != nil {
 			return false, err
-		} else if own && p.Ledger.stateOf(local).content() == base.content() && p.Ledger.keepsAttrs(&base, local, local) {
+		} else if own && !lost && p.Ledger.stateOf(local).content() == base.content() && p.Ledger.keepsAttrs(&base, local, local) {
 			continue
 		} else if own && meaning != "" {
 			if was := p.versionOf(ctx, local.Path, base); was != nil && p.Folder.MeaningOf(&was.Meta) == meaning {

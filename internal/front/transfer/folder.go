@@ -107,7 +107,7 @@ func (s Source) describe(e files.Entry, name string) *Item {
 		it.Mode, it.Unit = it.Mode|fs.ModeDir, s.Folder.KindOf(&e)
 	}
 	if s.State != nil {
-		it.State = s.State(&e)
+		it.State, it.Ignored = s.State(&e), e.Ignored
 	}
 	return it
 }

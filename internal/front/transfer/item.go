@@ -47,6 +47,8 @@ type Item struct {
 	Rules bool
 	// CoveredBy is the path of a rules file of the tree that ignores it, if there is one.
 	CoveredBy string
+	// Ignored says that the folder has it on this device alone.
+	Ignored bool
 	// Unit is set on a directory that is a unit, and InUnit on all that is in one. The tree has all of that.
 	Unit   unit.Kind
 	InUnit bool

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/unit"
 )
 
@@ -40,11 +42,32 @@ func (x *Extraction) stage(l leaf) (*directory, error) {
 			return nil, err
 		}
 	}
+	if l.name == "." {
+		if err := x.checkTarget(l.item.Unit); err != nil {
+			return nil, err
+		}
+	}
 	if err := x.root.Mkdir(u.temp, 0o700); err != nil {
 		return nil, err
 	}
 	x.units = append(x.units, u)
 	return &directory{path: u.temp, own: l.item.Path, unit: u}, nil
+}
+
+// checkTarget refuses a root that has entries, and no sign of being a copy of the unit that is to replace them all.
+func (x *Extraction) checkTarget(kind unit.Kind) error {
+	local := x.root.Name()
+	entries, err := os.ReadDir(local)
+	names := slices.DeleteFunc(namesOf(entries), tempName.MatchString)
+	if err != nil || len(names) == 0 || kindOf(local, entries) == kind {
+		return err
+	}
+	if x.Origin != nil {
+		if had, err := x.Origin.Had("."); had || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s has other files, and a repository, bundle or other unit is written as a whole: name a new directory for it", local)
 }
 
 // failIn notes a failure in a directory, which may be nil.
@@ -107,7 +130,7 @@ func (x *Extraction) replaceUnit(u *stagedUnit, local string, old, scratch []Loc
 	}
 	untouched := old == nil || x.Untouched != nil && u.written != nil && x.Untouched(scanUnit(x.Origin, local, u.top),
 		!slices.ContainsFunc(u.written, func(it *Item) bool { return it.OtherAttrs }))
-	aside := asideFor(local)
+	aside := asideFor(local, u.top.Ignored || slices.ContainsFunc(u.written, func(it *Item) bool { return it.Ignored }))
 	staged, move := filepath.Join(filepath.Dir(local), filepath.Base(u.temp)), os.Rename
 	spent := filepath.Join(u.at.dir.path, tempFor(u.at.name))
 	if u.at.name == "." {
@@ -140,11 +163,15 @@ func (x *Extraction) replaceUnit(u *stagedUnit, local string, old, scratch []Loc
 }
 
 // asideFor returns where a local unit makes way to. A long name is cut, so that any disk takes the result.
-func asideFor(local string) string {
+// If any of it is ignored, the rules may say so only under its old name, so it gets one that any rules cover.
+func asideFor(local string, ignored bool) string {
 	const longest = 100
 	dir, name := filepath.Split(local)
 	if len(name) > longest {
 		name = strings.ToValidUTF8(name[:longest], "")
+	}
+	if ignored {
+		name = ignore.AsideName(name, rand.Text())
 	}
 	return dir + name + " (conflict from get " + time.Now().Format("2006-01-02 150405.000") + ")"
 }

@@ -28,6 +28,8 @@ const (
 	stateRecord = "LOCKBOX.state"
 	// unitRecord holds Item.Unit, as a number.
 	unitRecord = "LOCKBOX.unit"
+	// ignoredRecord is there if Item.Ignored is set.
+	ignoredRecord = "LOCKBOX.ignored"
 	// coveredRecord holds Item.CoveredBy.
 	coveredRecord = "LOCKBOX.covered"
 )
@@ -63,6 +65,9 @@ func (it *Item) header() *tar.Header {
 	}
 	if it.Unit != 0 {
 		h.PAXRecords[unitRecord] = strconv.Itoa(int(it.Unit))
+	}
+	if it.Ignored {
+		h.PAXRecords[ignoredRecord] = "1"
 	}
 	if it.CoveredBy != "" {
 		h.PAXRecords[coveredRecord] = it.CoveredBy

@@ -101,7 +101,7 @@ func inTree(name string) (string, error) {
 
 func (r *TarReader) describe(h *tar.Header) (it *Item, err error) {
 	it = &Item{Mode: fs.FileMode(h.Mode).Perm(), MTime: h.ModTime, State: h.PAXRecords[stateRecord]}
-	it.CoveredBy = h.PAXRecords[coveredRecord]
+	it.CoveredBy, it.Ignored = h.PAXRecords[coveredRecord], h.PAXRecords[ignoredRecord] != ""
 	if kind, err := strconv.ParseUint(h.PAXRecords[unitRecord], 10, 8); err == nil {
 		it.Unit = unit.Kind(kind)
 	}

@@ -34,12 +34,30 @@ type WholeUnit struct {
 	Ignored bool
 }
 
+// IsLook reports whether looks rewrite the file at a path below top. It may be in another unit there.
+func (u *WholeUnit) IsLook(f *Folder, top, at string) bool {
+	use, _ := f.Use(at)
+	return use.Look || u.Kind.Use(strings.TrimPrefix(at, top+"/")).Look
+}
+
 // TakesWhole reports whether a unit can be imported whole at path. That is not so inside another
-// unit, or where there is anything but a unit.
+// unit, or where there is anything but a unit, or the rules that have gone ahead of one.
 func (f *Folder) TakesWhole(path string) bool {
 	e, err := f.shared.stat(path)
 	_, inside := f.Use(path)
-	return !inside && (err != nil || f.KindOf(&e) != unit.None)
+	return !inside && (err != nil || f.KindOf(&e) != unit.None || e.IsDir() && path != "" && f.shared.hasOnlyRules(path))
+}
+
+// hasOnlyRules reports whether a directory has no file but rules, and what they link to beside them.
+func (l *layer) hasOnlyRules(dir string) bool {
+	entries, err := l.list(dir)
+	rules, _ := l.stat(path.Join(dir, ignore.FileName)) // There may be none.
+	return err == nil && !slices.ContainsFunc(entries, func(e Entry) bool {
+		if e.IsDir() {
+			return !l.hasOnlyRules(path.Join(dir, e.Name))
+		}
+		return e.Name != ignore.FileName && e.Name != rules.Target()
+	})
 }
 
 // unitImports has the units of an import, by their paths. The batch whose turn it is fills them.
@@ -221,7 +239,7 @@ func (u *unitImport) choose(now map[string]*Entry, entries []folder.UnitEntry) C
 
 func (u *unitImport) findMeanings(f *Folder, now map[string]*Entry, entries []folder.UnitEntry) {
 	for i := range entries {
-		if e := &entries[i]; u.Kind.Use(e.Path).Look {
+		if e := &entries[i]; u.IsLook(f, u.top, u.top+"/"+e.Path) {
 			e.Meaning = f.MeaningOf(new(e.Meta(0)))
 			if old := now[u.top+"/"+e.Path]; old != nil {
 				e.OldMeaning = f.MeaningOf(&old.Meta)
@@ -241,7 +259,13 @@ func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, err
 		return Result{}, err
 	}
 	u.findMeanings(f, now, entries)
-	choice := u.choose(now, entries)
+	weighed := now
+	old, _ := l.stat(u.top) // There may be none.
+	onlyRules := now != nil && !u.Ignored && f.KindOf(&old) == unit.None && l.hasOnlyRules(u.top)
+	if onlyRules { // They have gone ahead, and are no side of a conflict.
+		weighed = nil
+	}
+	choice := u.choose(weighed, entries)
 	if choice == Drop {
 		return Result{}, nil
 	}
@@ -251,12 +275,18 @@ func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, err
 	res, err := l.apply(lane.Bulk, "", func(p *folder.Plan) error {
 		if current, _ := p.UnitState(u.top); now != nil && !sameState(current, state) {
 			return errUnitBusy
-		} else if !inPlace {
-			return p.PutUnit(u.top, entries, f.shared.r.Self(), now != nil && choice == Replace)
+		} else if inPlace {
+			return d.plan(p, u.top)
+		} else if onlyRules {
+			if err := p.RemoveToo(u.top); err != nil {
+				return err
+			}
 		}
-		return d.plan(p, u.top)
+		return p.PutUnit(u.top, entries, f.shared.r.Self(), now != nil && choice == Replace)
 	})
-	res.Entry = Entry{}
+	if res.Entry = (Entry{}); err == nil && choice == KeepBoth && old.IsDir() && !u.Ignored {
+		err = f.ignored.KeepAt(u.top, old.Dir)
+	}
 	return res, err
 }
 

@@ -318,3 +318,45 @@ func (m *mirrors) followCopy(src *spot, to string) error {
 	mirror.Path = src.path
 	return m.dissolve(&mirror, to)
 }
+
+// KeepAt is called once a user's own copy of a unit has taken its path from the directory old, which is now a conflict
+// copy. The ignored files belong to that user's side, and so do not follow the other.
+func (s *Store) KeepAt(name string, old folder.DirID) error {
+	if s.Private() == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mirrors.catchUp()
+	var from string
+	var shown bool
+	if err := s.sides.shared.View(func(t *folder.Tree) { from, shown, _ = t.DirPath(old) }); err != nil || !shown || from == name {
+		return err
+	}
+	return s.mirrors.handOver(from, name)
+}
+
+// handOver moves the ignored entries under one shared directory to the same places under another, where those are free.
+func (m *mirrors) handOver(from, to string) error {
+	mirror, _, err := m.lookup(from)
+	if err != nil || !mirror.IsDir() {
+		return err
+	}
+	entries, err := m.sides.list(Private, mirror.Dir)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		var there spot
+		name := entries[i].Name
+		switch there, err = m.sides.find(folder.DirID{}, path.Join(to, name)); {
+		case err != nil:
+		case IsMirror(&entries[i]):
+			if there.shared.IsDir() {
+				err = m.handOver(path.Join(from, name), there.path)
+			}
+		case !exists(there.shown()):
+			if err = m.makeWay(Private, to); err == nil {
+				err = m.rename(path.Join(from, name), there.path)
+			}
+		}
+	}
+	return err
+}

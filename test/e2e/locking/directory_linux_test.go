@@ -169,7 +169,14 @@ func TestADeviceOfTheLastReleaseIsSuspendedAndReinstated(t *testing.T) {
 	refuses(t, o.laptop, "", "unlock")
 	refuses(t, o.laptop, "suspended your account", "unlock")
 	setActive(true)
-	o.unlocks(o.laptop)
+	o.Eventually("the laptop unlocks", func() error { return o.laptop.Machine.Run("unlock") })
+	read := o.laptop.Try(nil, "cat", "plans")
+	if strings.Contains(read.Stderr, "stopped before it answered") { // That release restarts once, with new keys.
+		read.Stdout = o.laptop.Cat("plans")
+	}
+	if read.Stdout != o.secret {
+		t.Errorf("reading gives %+v", read)
+	}
 }
 
 func TestReinstatingOneNameReinstatesThePerson(t *testing.T) {
