@@ -99,7 +99,8 @@ func (c *catchUp) demandFor(changes causal.Set, demanded *causal.Set) causal.Set
 }
 
 // awaitChanges is awaitCurrent for a reader of the bytes. It takes in every change that the device has heard of by
-// now, and no later one, so that a steady writer elsewhere cannot keep it waiting.
+// now, and no later one, so that a steady writer elsewhere cannot keep it waiting. Nor does it take in a save that is still
+// crossing the link on which it began.
 func (r *Replica) awaitChanges(ctx context.Context, dir folder.DirID, path string) error {
 	c := &r.catchUp
 	var changes, demanded causal.Set
@@ -111,6 +112,9 @@ func (r *Replica) awaitChanges(ctx context.Context, dir folder.DirID, path strin
 				return false
 			}
 			changes = c.ChangesTo(e.Version)
+			for f := range r.peers.flows() {
+				changes = changes.Minus(f.watched)
+			}
 		}
 		if len(changes.Intersect(tree.Waiting)) == 0 {
 			return false

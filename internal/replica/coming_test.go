@@ -68,3 +68,20 @@ func TestALaterEditDoesNotCallOffWhatAReaderWaitsFor(t *testing.T) {
 	w.run(time.Second)
 	reader.wantFile("f", edit)
 }
+
+func TestNoReaderWaitsForASaveThatIsCrossingItsLink(t *testing.T) {
+	w, n := newWorld(t, "reader", "author")
+	reader, author := n[0], n[1]
+	author.put("f", []byte("old"))
+	w.run(time.Minute)
+	w.between(reader, author).urgentOnly = true
+	author.put("f", random(3<<20))
+	if w.run(time.Second); reader.waitsFor("f", true) {
+		t.Error("the reader waits")
+	}
+	w.isolate(reader)
+	w.connect(reader, author).urgentOnly = true
+	if w.run(time.Second); !reader.waitsFor("f", true) {
+		t.Error("after a break, the reader does not wait")
+	}
+}

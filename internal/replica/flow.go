@@ -22,6 +22,9 @@ import (
 // flow is the exchange of file data with one peer within one epoch. Nothing
 // carries over to the next, which begins by comparing what both ends hold.
 type flow struct {
+	// watched has the waiting versions that the peer has sent as they were saved, over a link that is not metered.
+	watched causal.Set
+
 	r       *Replica
 	session *Session
 	epoch   circle.Epoch

@@ -12,7 +12,9 @@ A metered device's list of opened files, whose updates it fetched after the read
 Looking a name up still waits only for what a start has found. Otherwise `ls -l` on a metered link would fetch every edit. For the same reason, only those changes make the earlier version an error.
 Refusing for the others too was not built: a header that came between a reader's wait and its read would fail a sound read.
 
-**Cost.** Opening a file waits while another device's edit of it downloads. If that device falls silent, the wait lasts until its connection is given up.
+At first readers also waited for saves that a connected member was making. `save-over-a-link-shows-no-file` then timed out, since a read waited for 20 MB at 200 kB/s. Those are now left out until their link breaks.
+
+**Cost.** Opening a file waits while an edit that the device has missed downloads. If that device falls silent, the wait lasts until its connection is given up.
 
 **Left.** Between waking and hearing from a member or the depot, a device answers as one that is offline does. A file that a program here has open for writing is not waited for.
 

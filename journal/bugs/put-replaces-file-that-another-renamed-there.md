@@ -8,6 +8,8 @@
 
 **Fix.** The device must also have given the file its name.
 
+**Cost.** If the copy has also edited the renamed file, its old text can stay as a spare copy. `TestPutFollowsARename` now allows that.
+
 **Left.** If the other device renames a directory above the file, the file still counts as this device's own. It stays in history.
 
 **Test.** `TestANewFileReplacesNoneThatAnotherDeviceHasMovedToItsName`.

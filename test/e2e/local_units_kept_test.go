@@ -43,8 +43,10 @@ func TestGetOfAUnitLeavesAnotherDirectoryAlone(t *testing.T) {
 	w, a, _ := pair(t)
 	a.Put("x.pages/text", "1")
 	onDisk(t, w, `mkdir papers; printf 2 > papers/cv`)
-	if r := a.Try(nil, "get", "x.pages", w.Path("papers")); r.Status == 0 {
-		t.Errorf("it is not refused: %+v", r)
+	for range 2 {
+		if r := a.Try(nil, "get", "x.pages", w.Path("papers")); r.Status == 0 {
+			t.Errorf("it is not refused: %+v", r)
+		}
 	}
 	wantLocalSides(t, w.Path("papers*"), "cv=2")
 }

@@ -130,7 +130,9 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 		x.finishDirectories(slices.DeleteFunc(slices.Clone(made), func(dir *directory) bool { return dir.unit == nil }))
 		for _, u := range x.units {
 			if err := x.finishUnit(u); err != nil {
-				x.failures.Add(err)
+				if x.failures.Add(err); u.at.name == "." {
+					u.at.dir.placed = nil // The target has not become a copy.
+				}
 			}
 		}
 		x.finishDirectories(slices.DeleteFunc(made, func(dir *directory) bool { return dir.unit != nil }))

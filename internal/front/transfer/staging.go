@@ -42,11 +42,6 @@ func (x *Extraction) stage(l leaf) (*directory, error) {
 			return nil, err
 		}
 	}
-	if l.name == "." {
-		if err := x.checkTarget(l.item.Unit); err != nil {
-			return nil, err
-		}
-	}
 	if err := x.root.Mkdir(u.temp, 0o700); err != nil {
 		return nil, err
 	}
@@ -54,12 +49,15 @@ func (x *Extraction) stage(l leaf) (*directory, error) {
 	return &directory{path: u.temp, own: l.item.Path, unit: u}, nil
 }
 
-// checkTarget refuses a root that has entries, and no sign of being a copy of the unit that is to replace them all.
-func (x *Extraction) checkTarget(kind unit.Kind) error {
-	local := x.root.Name()
+// checkTarget refuses a root that has other entries, and no sign of being a copy of the unit that is to replace them all.
+func (x *Extraction) checkTarget(u *stagedUnit, local string, old []LocalEntry, untouched bool) error {
 	entries, err := os.ReadDir(local)
-	names := slices.DeleteFunc(namesOf(entries), tempName.MatchString)
-	if err != nil || len(names) == 0 || kindOf(local, entries) == kind {
+	foreign := slices.ContainsFunc(entries, func(e fs.DirEntry) bool {
+		_, err := x.root.Lstat(filepath.Join(u.temp, e.Name()))
+		return err != nil && !tempName.MatchString(e.Name())
+	})
+	known := untouched && slices.ContainsFunc(old, func(e LocalEntry) bool { return !e.IsDir() })
+	if err != nil || !foreign || known || kindOf(local, entries) == u.top.Unit {
 		return err
 	}
 	if x.Origin != nil {
@@ -134,6 +132,9 @@ func (x *Extraction) replaceUnit(u *stagedUnit, local string, old, scratch []Loc
 	staged, move := filepath.Join(filepath.Dir(local), filepath.Base(u.temp)), os.Rename
 	spent := filepath.Join(u.at.dir.path, tempFor(u.at.name))
 	if u.at.name == "." {
+		if err = x.checkTarget(u, local, old, untouched); err != nil {
+			return err
+		}
 		if staged, move = filepath.Join(local, u.temp), moveEntries; untouched {
 			aside = filepath.Join(local, spent)
 		}
