@@ -1,11 +1,13 @@
 # Commit ends in an unmatched log
 
-**Open.** Found by a model testing 0.3.0 and its fixes. If several devices write to one SQLite database in WAL mode at the same moment, a commit can end in a `-wal.unmatched-…` file and in no copy of the database.
+Found by a model testing 0.3.0 and its fixes. With several devices writing one SQLite database in WAL mode, about one commit in 300 ended in a `-wal.unmatched-…` file, and in no copy of the database.
 
-**Harm.** a commit that returned success is in no copy. Its log is kept as `w.db-wal.unmatched-...`, which SQLite does not read. Two runs lacked more commits than they had such logs (7 and 5, 6 and 5). History was not searched.
+**Cause.** An open that finds its file replaced answers `ESTALE`, and the kernel looks the name up again. It does so only once. If yet another version had come by then, the mount opened the one just looked up, which had no name any more.
+SQLite then made its log beside a database that nobody had open, so the log passed for a copied one, and did not fit. A trace of the nodes showed that: 10 files made in this way, in the two runs traced.
 
-**Cause.** not traced. The log takes `foldCopy` (mount/database_fold.go), so it is not `own`. A guess: another device's version takes the name between SQLite's opening of the database and its making the log, so `noteNew` (database.go) finds no database in use.
+We had guessed that the name was lost between the open and the making of the log. That cannot happen, since a file keeps its name once it is open for writing.
 
-**How often.** 3 of 3 runs at 102a44e3 (3, 6 and 7 of about 1,200 commits). Release 0.3.0 has it too (1 in 1,207; 7 unmatched logs in an earlier form of the script). Control: 0 of 489. First seen in depot_check.py 8801.
+**Fix.** A file that is opened for writing by its name has that name. The version that came during the call waits, as if it had come a moment later (`regainName`).
+If another program here has meanwhile opened that version to read and write, or the old one was not whole without a log that has gone, the open fails with `ESTALE` (`hasLostLogs`). Two databases would otherwise share one log.
 
-**Test.** [Its script](../../test/known/testdata/commit-ends-in-an-unmatched-log.py) is expected to fail.
+**Test.** `TestLogBelongsToADatabaseThatWasOvertakenAsItWasOpened` and `TestTwoVersionsOfADatabaseShareNoLog` play the kernel's part, with no race. The script that found it lost none of 10,176 commits in six runs, against 2 of 3,322 in two runs just before the fix.

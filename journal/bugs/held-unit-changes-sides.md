@@ -1,9 +1,15 @@
 # Held unit changes sides
 
-**Open.** Found by a model testing 0.3.0 and its fixes. A program that starts work in a unit on the mount just as the other side of a conflict takes its name can read files of both sides, and save that mixture.
+Found by a model testing 0.3.0 and its fixes. A program that started work in a unit on the mount just as the other side of a conflict took its name read files of both sides, in 7 of 11 rounds that were timed to the switch.
 
-**Cause.** just after the other side takes the name, the kernel still has the name for the old directory. `openNode` (mount/open.go) checks only the file's own name, so the hold lands on the side that is now the conflict copy. Then the notice arrives, and the path leads to the new, unheld side. No `put` is needed.
+**Cause.** The kernel still had the name for the old directory. An open checked only the file's own name, so the hold landed on the side that was now the conflict copy. Then the notice arrived, and the path led to the new side, which nobody held.
 
-**How often.** 7 of 11 rounds on main, when the open is timed to the switch by polling the API; 1 of 2 on 0.3.0; control 0 of 6.
+**Fix.** Each request that may begin a hold (an open for writing, a new file, directory or symbolic link, and a repository's program coming in) first keeps the unit's name from changing, and then checks every directory above it (`enterUnit`).
+If one has lost its name in the last 30 s, the answer is `ESTALE`, once, and the kernel walks the path again. A program whose working directory is in the old side comes the same way twice, and holds that side, where its relative paths lead.
+A first prototype covered only opens.
 
-**Test.** [Its script](../../test/known/testdata/held-unit-changes-sides.py) is expected to fail.
+**Cost.** Inside units, one lookup for each directory of the path, at each such request. It was not measured.
+
+**Left.** The kernel repeats a call only once. If the sides change during a call that is already being repeated for another reason, or the mount cannot tell the caller's thread, the hold can still land on the old side.
+
+**Test.** `TestWorkBeginsInTheUnitThatHasTheName`. The script that found it passed all 36 rounds of six runs.

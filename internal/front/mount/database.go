@@ -236,6 +236,16 @@ func (t *table) checkOpen(n *node) error {
 	return syscall.ESTALE
 }
 
+// hasLostLogs reports whether n may be a database that another version has replaced, and that cannot have its name back.
+// Either it was not whole without its log, or a program is writing that version, whose logs SQLite would take for n's.
+func (n *node) hasLostLogs() bool {
+	other := n.occupant()
+	if other == n || n.unlinked {
+		return false
+	}
+	return n.file != nil && n.file.unfolded || sqlite.MayBeDatabase(n.size) && other != nil && other.file != nil && other.file.mappers > 0
+}
+
 // isLoose reports whether the folder has a log at a name that must not show: see files.IsLooseLog.
 func (t *table) isLoose(at spot) bool {
 	loose, _ := at.parent.dir.view.IsLooseLog(t.noWait, at.name) // An open fetches what is not here, and asks again.

@@ -26,6 +26,15 @@ func (t *table) hold(f *openFile) {
 	t.wake()
 }
 
+// regainName is called as n is opened for writing by its name. What has taken that from
+// elsewhere during the call is treated as if it came a moment later.
+func (t *table) regainName(n *node) {
+	if other := n.occupant(); other != n && !n.unlinked && (other == nil || !other.held()) {
+		t.attach(n, n.spot)
+		n.file.masks = true
+	}
+}
+
 func (t *table) wake() {
 	if !t.keeping {
 		t.keeping = true

@@ -20,6 +20,12 @@ type namer struct {
 // create answers a request that makes one new entry.
 func (nm *namer) create(in Call, name string, out *Entry, add func(*files.Folder) (files.Result, error)) error {
 	return nm.changeIn(in, name, func(parent *node) error {
+		done, err := nm.enterUnit(in.Pid, parent)
+		if err != nil {
+			return err
+		}
+		defer done()
+		nm.retries.end(in.Pid)
 		by := nm.seen.programs.of(in.Pid)
 		if err := nm.seen.claim(by[0], spot{parent, name}, nil); err != nil {
 			return err

@@ -40,7 +40,7 @@ type node struct {
 	// writtenAt is the file's changedAt then.
 	writer    life
 	writtenAt uint64
-	// shedAt is when a change from elsewhere last took a name from it, and left or gave it another.
+	// shedAt is when a change from elsewhere last took a name from it, if it is a directory or has another.
 	shedAt time.Time
 	lost   spot // the last name that such a change took
 

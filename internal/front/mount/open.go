@@ -46,6 +46,11 @@ type opener struct {
 
 func (o *opener) Create(in OpenCall, name string, out *Created) error {
 	return o.changeIn(in.Call, name, func(parent *node) error {
+		done, err := o.enterUnit(in.Pid, parent)
+		if err != nil {
+			return err
+		}
+		defer done()
 		// The kernel has just found nothing there. What has arrived since is
 		// treated as if it came a moment later, and survives as a conflict copy.
 		o.retries.end(in.Pid)
@@ -95,16 +100,32 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 		return nil, syscall.EACCES
 	}
 	h := &handle{by: o.seen.programs.of(in.Pid)}
+	if accessFor(flags)&mayWrite != 0 || o.seen.isEntrance(h.by[0], n.name) {
+		done, err := o.enterUnit(in.Pid, n.parent)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
 	if err := o.checkOpen(n); err != nil {
 		return nil, err
+	} else if flags&accessMode == syscall.O_RDWR && n.hasLostLogs() {
+		if !o.retries.begin(in.Pid) {
+			o.retries.end(in.Pid)
+		}
+		return nil, syscall.ESTALE
 	}
 	if n.hasHadOtherNames() && accessFor(flags)&mayWrite != 0 {
 		if err := o.openLinked(n, in.Pid); err != nil {
 			return nil, err
 		}
 	}
+	found := o.retries[in.Pid].at
 	if err := o.openNode(in, n); err != nil {
 		return nil, err
+	}
+	if accessFor(flags)&mayWrite != 0 && found == n.spot {
+		o.regainName(n)
 	}
 	if accessFor(flags)&mayWrite == 0 {
 		n.offerAsModel()

@@ -150,8 +150,10 @@ func (t *table) supersede(n *node, at spot) {
 	t.notices.add(notice{parent: at.parent.id, name: at.name})
 	n.lost = at
 	if t.retire(n); n.attached() {
-		n.shedAt = time.Now()
 		t.notices.add(notice{inode: n.id})
+	}
+	if n.attached() || n.dir != nil {
+		n.shedAt = time.Now()
 	}
 }
 

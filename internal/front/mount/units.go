@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"lockbox/internal/replica"
@@ -30,6 +31,26 @@ type unitLock struct {
 type restingUnit struct {
 	hold  *replica.UnitHold
 	since time.Time
+}
+
+// enterUnit is called before a request that may hold the unit which dir is in. That keeps its name until done is called.
+// If it has just lost the name, the kernel may have come by that, and the program's next call would reach another side
+// than the one that it holds. So the thread is made to look again.
+func (t *table) enterUnit(thread uint32, dir *node) (done func(), _ error) {
+	hold := t.folder.Replica().HoldUnitName(dir.dir.id)
+	if hold == nil {
+		return func() {}, nil
+	}
+	moved := false
+	for n := range dir.lineage {
+		t.recheck(n.spot)
+		moved = moved || time.Since(n.shedAt) < retryTime
+	}
+	if _, again := t.retries[thread]; moved && !again && thread != 0 && t.retries.begin(thread) {
+		hold.LetGo()
+		return nil, syscall.ESTALE
+	}
+	return hold.LetGo, nil
 }
 
 // holdUnit is called when f comes to be held.
@@ -79,10 +100,15 @@ type unitVisit struct {
 
 type unitVisits map[unitVisit]*replica.UnitHold
 
+// isEntrance reports whether a process begins its work in a unit by opening a name.
+func (s *seen) isEntrance(by life, name string) bool {
+	return by != 0 && unit.ToolOf(s.programs.process(by.id()).name).Entrance == name
+}
+
 // noteVisit is called when a program opens a file.
 func (s *seen) noteVisit(by life, at spot) {
 	visit := unitVisit{by, at.parent.dir.id}
-	if by == 0 || unit.ToolOf(s.programs.process(by.id()).name).Entrance != at.name || s.visits[visit] != nil {
+	if !s.isEntrance(by, at.name) || s.visits[visit] != nil {
 		return
 	}
 	if hold := s.folder.Replica().HoldUnitName(visit.in); hold != nil {
