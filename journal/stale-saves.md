@@ -142,4 +142,4 @@ A tree that another device made, and that is deleted and made again here, now ge
 git's sightings no longer expire after 30 days, or a pull would copy each file of an old clone.
 
 Left: with history off, a deleted version is gone after 70 seconds or a stop. The records are not synced, so a power cut can lose one. Moving to the trash leaves none.
-A process that opens a file which has no sighting of an earlier version, and reads only a part, still counts as having read it.
+A process that opens a file which has no sighting of an earlier version, and reads only a part, still counted as having read it. That is now so [only for a first version](bugs/partial-read-counts-as-a-read.md).

@@ -1,11 +1,11 @@
 # Link swapped in drops unseen edit
 
-**Open.** Found by a model testing 0.3.0 and its fixes. If you delete a directory and put a symbolic link to an older copy in its place, edits that another device had made in it are only in history.
+Found by a model testing 0.3.0 and its fixes. After `rm -r site; ln -s v2 site`, `site/f` read as the old copy, and another device's synced edit was only in history. `mv v2 site` kept it.
 
-**Harm.** LOSS in plain use, though the edit stays in history. After `rm -r site; ln -s v2 site`, `site/f` reads as the old copy, and another device's synced edit is in no file. `mv v2 site` keeps it.
+**Cause.** What is owed below a path was claimed only when a directory was moved there, or a file was made under it.
 
-**Cause.** Read. front/mount/debts.go claims the debts below a path only when a directory is moved there, or a file is made under it.
+**Fix.** Making or moving a symbolic link claims it too, for the directory that the link leads to (`claimThrough`). A directory that was moved aside, and is deleted last, finds its successor through links.
 
-**How often.** 2 of 2, and in each run of a wider probe; the control passed 1 of 1.
+**Left.** A link that leads out of the folder, to an ignored directory, or as yet to nothing, has nowhere to put the copy. The deletion then stands as any other does, and the debt stays.
 
-**Test.** [Its script](../../test/known/testdata/link-swapped-in-drops-unseen-edit.py) is expected to fail.
+**Test.** The three ways with a link in `TestASaveInTwoHalvesSparesTheEditAcrossARestart`.

@@ -125,7 +125,7 @@ func (s *writer) putFile(r *http.Request) (files.Result, error) {
 	return p.applyTo(s.files, name).Put(r.Context(), name, r.Body, options)
 }
 
-func remove(f *files.Folder, r *http.Request) (files.Result, error) {
+func (s *writer) remove(f *files.Folder, r *http.Request) (files.Result, error) {
 	ctx, name, recursive := r.Context(), r.PathValue("path"), flag(r, "recursive")
 	if dirOnly := strings.HasSuffix(name, "/"); !recursive || dirOnly {
 		// A failure here is left to Remove, which waits less for a catch-up.
@@ -135,6 +135,7 @@ func remove(f *files.Folder, r *http.Request) (files.Result, error) {
 			return files.Result{}, fmt.Errorf("%s: %w", name, folder.ErrNotDir)
 		}
 	}
+	s.mount.BeforeRemove(ctx, name)
 	res, err := f.Remove(ctx, name, recursive)
 	if errors.Is(err, syscall.ENOENT) && flag(r, "force") {
 		return f.Absence(), nil

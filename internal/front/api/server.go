@@ -25,6 +25,8 @@ type Mount interface {
 	FlushToStop(context.Context) error
 	// RefuseWrites has programs' writes fail until resume is called.
 	RefuseWrites() (resume func())
+	// BeforeRemove is told of a deletion, so that a stale copy cannot take the place of what it deletes unread.
+	BeforeRemove(ctx context.Context, path string)
 	// Settle returns once programs can see every change that has arrived.
 	Settle(context.Context) error
 	// Unsaved returns the paths of the files that Flush would save: those that
@@ -39,6 +41,7 @@ type noMount struct{}
 func (noMount) Flush(context.Context) error                 { return nil }
 func (noMount) FlushToStop(context.Context) error           { return nil }
 func (noMount) RefuseWrites() func()                        { return func() {} }
+func (noMount) BeforeRemove(context.Context, string)        {}
 func (noMount) Settle(context.Context) error                { return nil }
 func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
 func (noMount) Err() error                                  { return nil }
@@ -130,7 +133,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local", "had", "got", "attrs"),
 
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
-		"DELETE /v1/files/{path...}": writes.write(writes.conditional(remove), conditions, "recursive", "force"),
+		"DELETE /v1/files/{path...}": writes.write(writes.conditional(writes.remove), conditions, "recursive", "force"),
 		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),
 		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
 		"POST /v1/mkdir/{path...}":   writes.write(writes.conditional(mkdir), conditions, "parents"),

@@ -18,7 +18,7 @@ const SleepWarning = 4500 * time.Millisecond
 // BeforeSleep saves what is open, and sends it to a member or the depot until ctx ends. The mount may be nil.
 func BeforeSleep(ctx context.Context, d *device.Device, mount Mount) (err error) {
 	if mount != nil {
-		err = mount.Flush(ctx)
+		err = mount.FlushToStop(ctx)
 	}
 	err = errors.Join(err, d.Flush(ctx))
 	level := replica.Saved // The depot may have answered before this disk has.

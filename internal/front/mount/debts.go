@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"path"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 )
 
 // A debt is another device's version that was deleted here unread. Whatever takes its name may be the second half of
@@ -93,6 +95,23 @@ func (s *seen) claimBelow(dir *node, to string, chosen bool) error {
 		err = s.withChild(dir, name, func(n *node) error { return s.claimAs(n, path.Join(to, name), chosen) })
 	}
 	return err
+}
+
+// claimThrough is claimBelow for the directory that a symbolic link is about to put at a name.
+func (s *seen) claimThrough(at spot, target string) error {
+	if s.opened.all(debtsKey(at.fullPath())) == nil {
+		return nil
+	} else if !path.IsAbs(target) {
+		target = "./" + at.parent.path() + "/" + target
+	}
+	if e := s.follow(target); e.IsDir() {
+		if dir := s.dirNode(e.Dir); dir != nil {
+			dir.lookups++
+			defer s.forget(dir, 1)
+			return s.claimBelow(dir, at.fullPath(), false)
+		}
+	}
+	return nil
 }
 
 func (s *seen) claimAs(n *node, to string, chosen bool) error {
@@ -187,15 +206,38 @@ func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
 	if !ok || former == n.fullPath() {
 		return nil
 	}
-	key := pathKey(former)
+	key, name := pathKey(former), path.Base(former)
 	var dir *node
 	if there, err := s.folder.Stat(s.ctx, former); err == nil {
 		dir = s.dirNode(there.Parent)
+	} else if there := s.follow(former); there.Kind == folder.File && there.Dot != e.Dot {
+		dir, name = s.dirNode(there.Parent), there.Name
 	}
 	if dir == nil {
 		s.setDebt([]slot{key}, e)
 		return nil
 	}
 	v.known = slices.Concat(v.known, s.knownOf(e, key)[1:])
-	return s.withChild(dir, path.Base(former), func(next *node) error { return s.keepUnless(next.asSave(), &v, next.spot) })
+	return s.withChild(dir, name, func(next *node) error { return s.keepUnless(next.asSave(), &v, next.spot) })
+}
+
+// BeforeRemove is called before a command deletes a path and all below it, of which it reads nothing.
+func (m *Mount) BeforeRemove(ctx context.Context, path string) {
+	s := m.fs.seen
+	owe := func(e folder.Entry, _ files.Presence) error {
+		if e.IsDir() || e.Version == nil || e.Ignored || e.ConflictOf != "" || !s.isForeign(&e) {
+			return nil
+		} else if use, _ := s.folder.In(e.Parent).Use(e.Name); use.Owned {
+			return nil
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.setDebt([]slot{{e.Parent, e.Name}, pathKey(strings.TrimLeft(e.Path, "/"))}, &e)
+		return nil
+	}
+	if e, err := s.folder.Stat(s.noWait, path); err == nil && e.IsDir() {
+		_ = s.folder.WalkAsHeld(ctx, path, true, owe) // The deletion meets any failure.
+	} else if err == nil {
+		_ = owe(e, files.Presence{})
+	}
 }

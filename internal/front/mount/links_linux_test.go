@@ -302,3 +302,10 @@ func TestWritersOfTwoNamesAreKeptApartIfACopysRulesMayTakeOne(t *testing.T) {
 		})
 	}
 }
+
+func TestALinkAtANameThatWasJustBackedUpIsALink(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`echo one > f; mv f f.bak; ln f.bak f; echo two >> f; test f -ef f.bak; test $(stat -c %h f) = 2`)
+	sync(a, b)
+	b.expectFiles(".", "one\ntwo\n", "one\ntwo\n")
+}

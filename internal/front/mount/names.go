@@ -49,6 +49,9 @@ func (nm *namer) Mkdir(in MakeCall, name string, out *Entry) error {
 
 func (nm *namer) Symlink(in Call, target, name string, out *Entry) error {
 	return nm.create(in, name, out, func(dir *files.Folder) (files.Result, error) {
+		if err := nm.seen.claimThrough(spot{nm.nodes[in.Node], name}, target); err != nil {
+			return files.Result{}, err
+		}
 		return dir.Symlink(nm.ctx, name, target, files.PutOptions{Exclusive: true})
 	})
 }
@@ -227,6 +230,10 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	at := spot{newParent, to}
 	if n.dir != nil {
 		if err := nm.seen.claimBelow(n, at.fullPath(), n.isSide()); err != nil {
+			return err
+		}
+	} else if n.kind == folder.Symlink {
+		if err := nm.seen.claimThrough(at, n.extra.Target); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"lockbox/internal/rules/folder"
 )
 
 // Resolve returns the absolute path that leads where path does, through no link. Its end may be
@@ -15,6 +17,36 @@ func Resolve(path string) (string, error) {
 		target, _ := os.Readlink(name) // What cannot be read is taken for no link.
 		return target, nil
 	})
+}
+
+// follow returns the synced entry that a path of the folder leads to by way of its links. It is zero if there is none.
+func (t *table) follow(path string) folder.Entry {
+	const root = "/\x00/" // No link can name it.
+	stat := func(path string) (e folder.Entry) {
+		if inside, ok := strings.CutPrefix(filepath.ToSlash(path), root); ok {
+			e, _ = t.folder.Stat(t.ctx, inside) // It may be missing.
+		}
+		return e
+	}
+	rooted := func(target string) string {
+		if filepath.IsAbs(target) {
+			if inside, ok := strings.CutPrefix(target, t.mountPoint()+"/"); ok {
+				return root + inside
+			}
+		}
+		return target
+	}
+	if path = rooted(path); !filepath.IsAbs(path) {
+		path = root + path
+	}
+	end, _ := resolveBy(path, func(path string) (string, error) { // A loop leads nowhere.
+		e := stat(path)
+		return rooted(e.Target()), nil
+	})
+	if e := stat(end); !e.Ignored {
+		return e
+	}
+	return folder.Entry{}
 }
 
 // resolveBy is Resolve, but asks targetOf about each step in turn. That returns nothing for what is no link.

@@ -84,6 +84,8 @@ func (s *seen) opens(h *handle, n *node, writes bool) {
 	switch known := s.sightingsFor(by, n); {
 	case s.hasMissed(by, known, n.stored):
 		h.reading = stale.NewReading(n.stored.size, !writes && anyBy(by, known)) // Nothing opens a file for writing to sniff it.
+	case n.foreign && !writes && !n.file.isFirstVersion && n.stored.size > 0 && !anyBy(by, known) && s.mustReadAll(by, n):
+		h.reading = stale.NewReading(n.stored.size, false)
 	case n.foreign && len(known) == 0 && !writes && n.stored.size > 0:
 		h.first = true
 	case n.foreign && len(known) > 0 && s.onlyCompares(by): // Its sighting would displace a real reader's.
@@ -93,6 +95,11 @@ func (s *seen) opens(h *handle, n *node, writes bool) {
 		}
 		s.sawAgain(by, n, slices.ContainsFunc(known, func(k sighting) bool { return k.isBy(by) && k.again }))
 	}
+}
+
+// mustReadAll reports whether a process can save over n by having read it, and only so.
+func (s *seen) mustReadAll(by life, n *node) bool {
+	return by != 0 && !s.remembers(by) && !s.onlyCompares(by) && !n.owned()
 }
 
 func (s *seen) onlyCompares(by life) bool {

@@ -1,9 +1,12 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	"lockbox/test/proctest"
 )
 
 // expectKept checks that some file below a directory has a line.
@@ -17,15 +20,18 @@ func (d *device) expectKept(dir, line string) {
 func TestASaveInTwoHalvesSparesTheEditAcrossARestart(t *testing.T) {
 	a, b := pair(t)
 	ways := map[string][2]string{
-		"swapped":        {`rm -r site; mv new site`, `true`},
-		"swapped later":  {`rm -r site`, `mv new site`},
-		"copied later":   {`rm -r site`, `cp -r new site`},
-		"part swapped":   {`rm -r site`, `mkdir site; mv new/d site`},
-		"set aside":      {`mv site before; mv new site`, `rm -r before`},
-		"aside and gone": {`mv site before; mv before gone; rm -r gone`, `mv new site`},
-		"file aside":     {`mv site/d/f before; mv new/d/f site/d`, `rm before`},
-		"file to backup": {`mv site/d/f f.bak`, `cp new/d/f site/d; rm f.bak`},
-		"touched":        {`chmod 600 site/d/f`, `cp new/d/f site/d`},
+		"swapped":          {`rm -r site; mv new site`, `true`},
+		"swapped later":    {`rm -r site`, `mv new site`},
+		"copied later":     {`rm -r site`, `cp -r new site`},
+		"part swapped":     {`rm -r site`, `mkdir site; mv new/d site`},
+		"set aside":        {`mv site before; mv new site`, `rm -r before`},
+		"aside and gone":   {`mv site before; mv before gone; rm -r gone`, `mv new site`},
+		"file aside":       {`mv site/d/f before; mv new/d/f site/d`, `rm before`},
+		"file to backup":   {`mv site/d/f f.bak`, `cp new/d/f site/d; rm f.bak`},
+		"linked":           {`rm -r site`, `ln -s new site`},
+		"linked by a move": {`rm -r site`, `ln -s ../"$1"/new link; mv link site`},
+		"aside and linked": {`mv site before; ln -s new site`, `rm -r before`},
+		"touched":          {`chmod 600 site/d/f`, `cp new/d/f site/d`},
 	}
 	for dir := range ways {
 		b.sh(`mkdir -p "$1/site/d"; cd "$1/site/d"; echo old > f; echo same > g; echo B >> f`, dir)
@@ -227,4 +233,48 @@ func TestADraftReplacesNothingAfterAJoinThatKeepsTheKey(t *testing.T) {
 	sync(a, b)
 	b.expect("d/f", old)
 	b.expectFiles("d", old, want)
+}
+
+func TestACopySparesAnEditThatACommandHasDeleted(t *testing.T) {
+	a, b := pair(t)
+	b.sh(`mkdir -p site/d one; for f in site/d/f one/f f; do echo old > $f; echo B >> $f; done`)
+	sync(b, a)
+	for _, name := range []string{"/site", "one/f", "f"} {
+		a.Run("rm", "-r", name)
+	}
+	a.sh(`mkdir -p site/d; for f in site/d/f one/f f; do echo A > $f; done`)
+	sync(a, b)
+	for _, dir := range []string{"site/d", "one", "."} {
+		b.expectFiles(dir, "A\n", "old\nB\n")
+	}
+}
+
+func TestReadingAPartOfAnEditedFileIsNoReading(t *testing.T) {
+	a, b := pair(t, "python3")
+	b.sh(`for d in fresh indexed whole; do mkdir $d; seq 500000 > $d/f; echo B >> $d/f; done`)
+	sync(b, a)
+	a.sh(`cat indexed/f > /dev/null; python3 -c '
+for d, size in ("fresh", 10), ("indexed", 10), ("whole", -1):
+    with open(d + "/f") as f: f.read(size)
+    with open(d + "/f", "w") as f: f.write("A")'`)
+	a.expectKept("fresh", "B")
+	a.expectKept("indexed", "B")
+	a.expectFiles("whole", "A")
+}
+
+func TestASleepDuringARewriteKeepsTheWholeVersion(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.write("f", "whole")
+	sync(a, b)
+	writer := a.start(`exec dd bs=4 of=f status=none`)
+	fmt.Fprint(writer.in, "half")
+	a.eventually("f", "half")
+	_, err := a.API.Sleep(t.Context(), proctest.Patience)
+	must(t, errors.Join(err, a.API.Wake(t.Context())))
+	b.Run("sync", "--wait", "all", "--timeout", proctest.Patience.String())
+	b.expectFiles(".", "whole")
+	fmt.Fprint(writer.in, "done")
+	writer.finish()
+	sync(a, b)
+	b.expectFiles(".", "halfdone")
 }

@@ -251,7 +251,14 @@ func (p *Plan) Link(from, to string, in *DirID) error {
 	if err := p.from(target.dir, func() error { return p.Put(to, w) }); err != nil {
 		return err
 	}
-	p.Drafts[p.Subject].CopyOf = source // As with a rename, the bytes need not be here.
+	p.Drafts[p.Subject].CopyOf = source          // As with a rename, the bytes need not be here.
+	if p.Drafts[p.Subject].File == f.meta.File { // The source is this name's backup, and has been given a new id.
+		for i := range p.Drafts {
+			if d := &p.Drafts[i]; d.Kind == f.meta.Kind && d.link() == f.at {
+				d.SetField(inodeTag, string(joined))
+			}
+		}
+	}
 	return nil
 }
 
