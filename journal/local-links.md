@@ -48,6 +48,9 @@ ext4 does the same against a local rename, in 9,192 of 136,636 tries. There were
 
 A program that stalls for over a second inside `link` can still meet it. No test in CI covers this, since a busy machine does just that.
 
+Later, on a busy machine, one link in seven to ten failed. The mount still refused none of those traced. Counting one more in every lookup, or in every answer to the helper, changed nothing.
+Ten more in every answer gave no failure in 692, so it is probably a program's own `stat` that gives the kernel the true count. That must stay true, so nothing was changed.
+
 ## Old versions
 
 A file with several names is split into carriers, one for each name and side, before any change is planned. No planner ever meets one, and until then the folder shows all the names, so an export or a full disk loses none.
