@@ -7,7 +7,8 @@
 **Cause.** The refill took all that had left the directory since the move, whoever had deleted it.
 
 **Fix.** It leaves out a version if that, or a successor, was deleted by a device that has not deleted the directory. Invariant: a refill takes back only the deletions of those that have.
-It still takes everything in a unit, and in a directory with which a later save was deleted, since the earlier state may need the file, as a database needs its log.
+It still takes everything in a unit, and in a directory with which a later save by the file's own deleter was deleted, since the earlier state may need the file, as a database needs its log.
+At first anybody's later save had that effect, which seed 7310018109 found at 959ed9aa. Bytes pass from a deleted file to a save only on one device.
 
 **Left.** A file also comes back if its own deletion reaches the mover only after the refill.
 

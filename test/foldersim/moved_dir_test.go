@@ -38,6 +38,15 @@ func TestARefillTakesBackWhatTheDeleterHadFromOthers(t *testing.T) {
 	}
 }
 
+func TestARefillLeavesADeletedFileOutThoughTheDeleterHadSavedAnother(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "put o/p/new b", func(s *schedule, a, b, c *device) {
+		s.script(c, "rm o/p/1")
+		s.script(b, "rm o")
+		s.settleOnly(a, c)
+		s.wantSides(s.agree(), "p", "2=2")
+	})
+}
+
 func TestASecondRefillLeavesWhatWasDeletedAfterTheFirst(t *testing.T) {
 	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, a, b, c *device) {
 		s.script(c, "rm o")

@@ -27,8 +27,8 @@ func (r *refilling) replacers(v *Version) []*Version {
 	return slices.Collect(r.t.Each(causal.SetOf(append(slices.Clip(v.alsoBy), v.by.Dot)...)))
 }
 
-// staysDeleted returns a directory's past versions that would be gone even if it had not been deleted. It returns
-// none if a later save went with the directory, which may have had their bytes, as a database has those of its log.
+// staysDeleted returns a directory's past versions that would be gone even if it had not been deleted. It returns none
+// if their deleter's later save went with the directory, which may have had their bytes, as a database has those of its log.
 func (r *refilling) staysDeleted(g group) (gone causal.Set) {
 	var past []*Version
 	for name := range r.namesIn(g, historyRows) {
@@ -36,6 +36,8 @@ func (r *refilling) staysDeleted(g group) (gone causal.Set) {
 	}
 	slices.SortFunc(past, func(a, b *Version) int { return cmp.Compare(b.Order, a.Order) })
 	repeated := map[VersionID]bool{} // by a version that is gone, as after an earlier refill
+	tidiers := map[circle.DeviceID]bool{}
+	var savers []circle.DeviceID
 	for _, v := range past {
 		r.pause()
 		origin := v.asOrigin().ID
@@ -44,9 +46,15 @@ func (r *refilling) staysDeleted(g group) (gone causal.Set) {
 		case alone || repeated[origin]:
 			gone.Add(v.Dot)
 			repeated[origin] = true
+			for _, by := range r.replacers(v) {
+				tidiers[by.Author] = !r.deleters[by.Author]
+			}
 		case withDir && v.Order > r.move.Order:
-			return nil
+			savers = append(savers, v.Author)
 		}
+	}
+	if slices.ContainsFunc(savers, func(id circle.DeviceID) bool { return tidiers[id] }) {
+		return nil
 	}
 	return gone
 }
