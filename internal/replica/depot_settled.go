@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// A save can settle with no second copy: it is deleted, or the circle has one member. Nothing here then
+// waits for it. But what follows it does on another device, until that has its bytes or its deletion.
+
+// depositedWithPast is deposited, less the versions that follow or replace a save which has settled only
+// here. Status has no need of this, since that save or its deletion is itself undeposited.
+func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
+	dots := r.deposited(among)
+	if len(dots) == 0 {
+		return nil
+	}
+	shown := r.archive.log.Covered()
+	for _, p := range r.book.Peers {
+		shown = shown.Union(p.Content.Minus(p.Blocked))
+	}
+	awaited := r.settledOnlyHere(shown)
+	if len(awaited) == 0 {
+		return dots
+	}
+	return dots.Minus(followers(r.archive.tree, dots.Minus(shown), awaited, shown))
+}
+
+// settledOnlyHere returns the settled versions whose headers are elsewhere, and neither their bytes, their
+// marks nor a successor. Beyond a step's worth, it does not look for successors.
+func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
+	a, elsewhere := &r.archive, r.elsewhere()
+	headers, whole := r.depot.sound, elsewhere.Content.Union(a.tree.Strikes).Union(shown)
+	for _, p := range r.book.Peers {
+		whole = whole.Union(p.Firm)
+	}
+	lacking := headers.Minus(whole).Minus(a.firm.Pending()).Minus(a.tree.Shown.Minus(a.tree.Files))
+	replaced := map[causal.Dot][]causal.Dot{}
+	var passing []causal.Dot
+	for v := range a.tree.Each(causal.SetOf(lacking.Minus(a.tree.Shown).Take(folder.StepRows)...)) {
+		if by := v.ReplacedBy(); whole.Has(by) && headers.Has(by) || a.isTweak(by) && headers.Has(by) {
+			passing = append(passing, v.Dot)
+		} else {
+			replaced[by] = append(replaced[by], v.Dot)
+		}
+	}
+	for ; len(passing) > 0; passing = passing[1:] {
+		if lacking.Remove(passing[0]) {
+			passing = append(passing, replaced[passing[0]]...)
+		}
+	}
+	return lacking
+}
+
+// followers returns those of some versions that follow or replace an awaited one, other than by way of
+// one that is shown. If a step's worth of rows does not tell, it returns them all.
+func followers(tree *folder.Tree, among, awaited, shown causal.Set) (found causal.Set) {
+	users, met := map[causal.Dot][]causal.Dot{}, slices.Clone(among)
+	work := among.Take(folder.StepRows + 1)
+	for i := 0; i < len(work); i++ {
+		if len(work) > folder.StepRows {
+			return among
+		}
+		v := tree.Get(work[i])
+		if v == nil {
+			continue
+		}
+		past := slices.Clone(v.Needs)
+		for _, ref := range v.Replaces {
+			past = append(past, ref.Dot)
+		}
+		for _, d := range past {
+			if users[d] = append(users[d], v.Dot); !met.Has(d) && !shown.Has(d) && !awaited.Has(d) {
+				met.Add(d)
+				work = append(work, d)
+			}
+		}
+	}
+	work = work[:0]
+	for d := range users {
+		if awaited.Has(d) {
+			work = append(work, d)
+		}
+	}
+	for ; len(work) > 0; work = work[1:] {
+		for _, user := range users[work[0]] {
+			if !found.Has(user) {
+				found.Add(user)
+				work = append(work, user)
+			}
+		}
+	}
+	return found
+}
