@@ -16,6 +16,8 @@ import (
 // checkReceipts notes each save at the instant that it could be acknowledged.
 func (p *process) checkReceipts() {
 	w := p.w
+	var deposited []*save
+	defer func() { p.checkDeposited(deposited) }()
 	p.waiting = slices.DeleteFunc(p.waiting, func(s *save) bool {
 		if p.stolen != nil {
 			return true
@@ -26,7 +28,9 @@ func (p *process) checkReceipts() {
 			}
 		}
 		p.checkInEffect(s)
-		p.noteDeposited(s)
+		if p.noteDeposited(s) {
+			deposited = append(deposited, s)
+		}
 		holders, ok := p.replica.Reached(s.receipt, replica.Synced)
 		if lost := s.receipt.Err() != nil; lost && !p.mayHaveLost(s) {
 			w.fail(Durable, "%v was called lost on a sound disk", s)

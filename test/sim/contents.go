@@ -16,8 +16,9 @@ import (
 // It is a small edit of old if that is large.
 func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Write, err error) {
 	var data []byte
+	var from *text
 	if before := w.ledger.texts[old.Sum]; old.Size > 100<<10 && before != nil && !w.oneIn(3) {
-		data = bytes.Clone(before.data)
+		data, from = bytes.Clone(before.data), before
 	} else {
 		size, hole := 30+w.rng.IntN(300), 0
 		if w.climate.huge {
@@ -34,7 +35,7 @@ func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Wri
 	if write.Content, write.Key, err = w.codec.Write(stage, bytes.NewReader(data), old); err == nil {
 		err = stage.flush(write.Content)
 	}
-	w.ledger.addText(data, write.Content)
+	w.ledger.addText(data, write.Content, from)
 	return write, err
 }
 

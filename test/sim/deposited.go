@@ -1,23 +1,21 @@
 package sim
 
 import (
-	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
-	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
-	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
 )
 
-// This file has the checks of the depot's promises, and the owner's part in keeping them.
+// This file has the checks of the depot's promises.
 
 // quietFor is longer than a device puts off a note.
 const quietFor = 35 * time.Second
@@ -46,6 +44,9 @@ func (p *process) checkCollected(dot causal.Dot) {
 // checkDeposit judges a frame as it leaves the machine.
 func (v *visit) checkDeposit(f parcel.Frame) {
 	d, ok := f.(*parcel.Deposit)
+	if v.paused {
+		v.w.fail(Running, "%v sent its depot a %T while it was paused", v.device, f)
+	}
 	if !ok {
 		return
 	} else if v.stolen == nil {
@@ -75,72 +76,80 @@ func (w *world) checkSlipsErased(k *keeper) {
 	}
 }
 
-// noteDeposited notes a save at the instant that it could be called deposited.
-func (p *process) noteDeposited(s *save) {
+// A promise is what a device knew as it called a save deposited, by the ledger's clock.
+type promise struct {
+	// listedAt is when the depot had last told it all that it held.
+	listedAt int
+	// heard has when each member had made the latest report that it had.
+	heard map[*device]int
+}
+
+// noteDeposited notes a save at the instant that it could be called deposited, and reports that.
+func (p *process) noteDeposited(s *save) bool {
 	w := p.w
-	if w.depots == nil || s.awaitedBy != nil {
-		return
-	}
-	holders, ok := p.replica.Reached(s.receipt, replica.Deposited)
-	if !ok {
-		return
-	} else if s.awaitedBy = []circle.DeviceID{}; len(holders) > 1 { // It is synced, which has its own checks.
-		return
+	if w.depots == nil || s.deposit != nil {
+		return false
+	} else if holders, ok := p.replica.Reached(s.receipt, replica.Deposited); !ok || len(holders) > 1 { // Synced has its own checks.
+		return false
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
-	for _, m := range p.seen.Members() {
-		if m.ID != p.id() {
-			s.awaitedBy = append(s.awaitedBy, m.ID)
-		}
-	}
+	s.deposit = &promise{heard: maps.Clone(p.heard)}
 	if p.visit != nil && p.replica.Status().Depot.Open > 0 {
-		s.listedAt = p.visit.began
+		s.deposit.listedAt = p.visit.began
 	}
-	if !w.oneIn(4) {
+	return true
+}
+
+// checkDeposited requires that the other members would come to show some saves, if their author were lost this instant.
+func (p *process) checkDeposited(saves []*save) {
+	w := p.w
+	if len(saves) == 0 {
 		return
 	}
-	if w.checkOnDisk(s, p.device); w.depositStands(s, w.devices) {
-		w.checkElsewhere(s)
+	for _, s := range saves {
+		w.counts["check of a deposit"]++
+		w.checkOnDisk(s, p.device)
 	}
-}
-
-// depositStands reports whether all that a deposited save may rest on is as it was: the depot, and
-// the other members, whose reports may be older than the save.
-func (w *world) depositStands(s *save, among []*device) bool {
-	return len(s.awaitedBy) > 0 && w.depots.soundSince(max(1, s.listedAt)) && !w.depots.discarded &&
-		!slices.ContainsFunc(s.awaitedBy, func(id circle.DeviceID) bool {
-			d := w.holder(id, s)
-			return !slices.Contains(among, d) || d.lostAt > 0 || !w.hub.log.Live(id)
-		})
-}
-
-// checkElsewhere looks for a save's headers and bytes in the depots and on the other members' disks.
-func (w *world) checkElsewhere(s *save) {
-	w.counts["check of a deposit"]++
-	var headers causal.Set
-	var stores anyStore
-	for _, id := range s.awaitedBy {
-		d := w.holder(id, s)
-		cfg := w.config(d, d.disk.Synced().Mount())
-		cfg.Salvage = true
-		r := must.Get(replica.Open(cfg))
-		headers, stores = headers.Union(replica.Frontier(r)), append(stores, r.Lease(lane.Urgent).Local().Get)
+	r := w.rehearse(slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return d == p.device || d.stolen != nil || !p.seen.Live(d.id()) }))
+	defer r.dismiss()
+	left := r.collect(func(members []*device) bool {
+		have := stockOf(members)
+		saves = slices.DeleteFunc(saves, func(s *save) bool { return w.showsIn(s, have) })
+		return len(saves) == 0
+	})
+	if r.failure != nil {
+		w.fail(r.failure.Check, "without %v, %s", p.device, r.failure.Detail)
+		return
 	}
-	for _, k := range w.depots.keepers {
-		stores = append(stores, func(id content.ChunkID, _ []byte) ([]byte, error) { return k.chunk(w.anchor.id(), id) })
-		for _, sealed := range k.Parcels() {
-			if label, _ := w.unseal(sealed); label != nil {
-				headers.AddAll(must.Get(deposit.ParseLabel(label)).Dots)
+	for _, s := range saves {
+		g := w.gapOf(s.versions, w.withDepots(stockOf(left), r.depots.keepers...))
+		if len(left) == 0 {
+			w.excuse(nobodyToCollect)
+		} else if why := w.whyUndeposited(s, g, left); why != "" {
+			w.excuse(why)
+		} else {
+			for _, d := range left {
+				w.tracef("without %v, %v is %s", p.device, d, replica.Describe(d.proc.replica))
 			}
+			w.fail(Durable, "%v was called deposited, and without its author no member shows it: they lack headers %v and contents %v", s, g.headers, g.contents)
 		}
 	}
-	if !headers.Includes(s.versions) {
-		w.fail(Durable, "%v was called deposited, and only its author has its header", s)
-	} else if t := s.text; t != nil && s.source == nil && s.borrowed == nil && len(t.removals) == 0 {
-		if err := w.checkContent(stores, t.ref); err != nil {
-			w.fail(Durable, "%v was called deposited, and only its author has its bytes: %v", s, err)
-		}
+}
+
+// depositStands reports whether the survivors owe a save for having been called deposited.
+func (w *world) depositStands(s *save, survivors []*device, excused func(excuse)) bool {
+	if s.deposit == nil {
+		return false
 	}
+	have := stockOf(survivors)
+	if w.showsIn(s, have) {
+		return true
+	}
+	why := w.whyUndeposited(s, w.gapOf(s.versions, have), survivors)
+	if why != "" {
+		excused(why)
+	}
+	return why == ""
 }
 
 // anyStore reads each chunk from the first place that has it.
@@ -167,42 +176,6 @@ func (k *keeper) chunk(as circle.DeviceID, id content.ChunkID) ([]byte, error) {
 		return c.Data, nil
 	}
 	return nil, replica.ErrNotHere
-}
-
-func (w *world) recoverAny() {
-	if d := w.any((*device).honest); d != nil {
-		d.proc.do(0, 0, func() { d.proc.recoverLeft() })
-	}
-}
-
-// recoverLeft has the owner take a removed device's last work, or now and then discard it. It reports whether there is any.
-func (p *process) recoverLeft() bool {
-	w, left := p.w, p.replica.Status().Left
-	if p.recovering || len(left) == 0 {
-		return p.recovering
-	}
-	id, discard := pick(w, left).Device, w.oneIn(8)
-	w.depots.discarded = w.depots.discarded || discard
-	// What stays incomplete is discarded too. That excuses the loss of nothing that was called deposited.
-	p.recovering, discard = true, discard || p.failedRecoveries > 3
-	p.block(steadyFor, func(ctx context.Context) (err error) {
-		if discard {
-			_, err = p.replica.DiscardLeft(ctx, id)
-		} else {
-			_, err = p.replica.TakeLeft(ctx, id, time.Time{})
-		}
-		return err
-	}, func(err error) {
-		if p.recovering = false; err != nil && w.depots.mended {
-			if p.failedRecoveries++; p.failedRecoveries > 3 && !errors.Is(err, replica.ErrLeftIncomplete) {
-				w.fail(Durable, "%v goes on failing to recover: %v", p.device, err)
-			}
-		} else {
-			p.failedRecoveries = 0
-		}
-		w.note(p.device, "recover", id.String()[:6], "discard", discard, err)
-	})
-	return true
 }
 
 // checkDepots requires that the devices have gone quiet. It plays the owner too.

@@ -16,15 +16,16 @@ type depots struct {
 	runs    uint64
 	passing bool
 	hoard   hoard
-	// failedAt is the ledger's clock when a keeper last lost something or told a lie.
-	failedAt int
+	harms   []harm
 	// usedAt is when an honest device last sent a parcel. loads counts those that were no notes.
 	usedAt time.Duration
 	loads  int
 	// depositors has, for each version, those that have put it in a parcel.
 	depositors map[causal.Dot][]depositor
-	// discarded is set once the owner has thrown away some work, and mended once the faults have ended.
-	discarded, mended bool
+	// discarded has the work that the owner has chosen to throw away.
+	discarded causal.Set
+	// mended is set once the faults have ended.
+	mended bool
 }
 
 // A keeper is one hub's depot.
@@ -140,6 +141,7 @@ func (w *world) tendDepots() {
 func (w *world) spoilDepot() {
 	d := w.depots
 	k := pick(w, d.keepers)
+	had := w.intact(k)
 	switch choice := w.rng.IntN(4); {
 	case choice == 0:
 		w.note(nil, "depot restarted")
@@ -156,7 +158,12 @@ func (w *world) spoilDepot() {
 		w.note(nil, "depot emptied")
 		w.restartKeeper(k, w.emptyDepot(k.log))
 	}
-	d.failedAt = w.ledger.tick()
+	has := w.intact(k)
+	for _, id := range had {
+		if !slices.Contains(has, id) {
+			w.harm(id)
+		}
+	}
 }
 
 func (w *world) setQuota() {
@@ -173,16 +180,11 @@ func (w *world) mendDepots() {
 	w.tendDepots()
 	for _, k := range w.depots.keepers {
 		if k.SetQuota(depot.DefaultQuota); k.lies > 0 {
-			k.lies, w.depots.failedAt = 0, w.ledger.tick()
+			k.lies = 0
 			w.restartKeeper(k, k.Copy(w.depots.nextRun()))
 		}
 	}
 	w.passParcels()
-}
-
-// soundSince reports whether the keepers have kept their word since some time on the ledger's clock.
-func (d *depots) soundSince(at int) bool {
-	return d.failedAt < at && !slices.ContainsFunc(d.keepers, func(k *keeper) bool { return k.lies > 0 })
 }
 
 // nap puts a device to sleep for a few steps of the script.

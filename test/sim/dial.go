@@ -95,12 +95,8 @@ func (w *world) dropConns(p *process) {
 	if p.visit != nil {
 		p.visit.Reset()
 	}
-	for _, c := range slices.Clone(w.conns) {
-		for _, e := range c.ends {
-			if e.process == p {
-				e.Reset()
-			}
-		}
+	for _, e := range p.ends() {
+		e.Reset()
 	}
 }
 

@@ -44,7 +44,7 @@ const (
 	followsALostSave excuse = "follows a save that was lost"
 	// A change shows without the one before it, which could have passed for synced, and whose content is gone.
 	followsALostFile excuse = "follows a synced save that was lost"
-	// A deleted file had left a device's history before an edit made apart brought it back.
+	// A file that was deleted, or renamed over another, had left a device's history before an edit made apart brought it back.
 	deletedFirst excuse = "let go as deleted, before an edit of it came"
 	// A device has let go of a version that was deleted, and shows an edit of it which was made apart and is whole there.
 	deletedApart excuse = "let go as deleted, under an edit that is here"
@@ -62,10 +62,24 @@ const (
 	syncedByLies excuse = "synced on the word of two thieves"
 	// An undo takes bytes that only its suspect's change had kept, since another device replaced them apart.
 	keptBySuspect excuse = "undone, and only the suspect had kept it"
+	// An undo has taken away what a later change of its suspect waited for. That shows, and the undo fails naming it as beyond history.
+	freedByAnUndo excuse = "freed by an undo, which names it"
 	// A returning device's own undo had replaced the text, and was waiting for bytes that the circle had.
 	undoneBeforeItReturned excuse = "undone at home, by an undo that waited"
 	// Only a move keeps a synced file, so a change of its names or mode is written as an edit. It gives the file no other bytes.
 	standsForAMove excuse = "saved without its bytes, in the place of a move"
+	// A deposited save lacks a part that was in a parcel which a keeper has lost or lied about, since the author last saw its listing.
+	lostByAKeeper excuse = "deposited, and a keeper lost a part of it"
+	// A deposited save lacks a part that another member had. That member is gone, or has lost its disk and the author has read no note of it since.
+	restedOnALostMember excuse = "deposited, and a lost member had a part of it"
+	// A deposited save lacks a part that a removed device had left, and that the owner chose not to recover.
+	discardedByItsOwner excuse = "deposited, and its owner discarded a part of it"
+	// Every other device that the author takes for a member has been removed or stolen.
+	nobodyToCollect excuse = "deposited for members that are all gone"
+	// A recovery has taken every whole change, and others lack something that neither the device nor its depot has.
+	leftIncomplete excuse = "left incomplete by a removed device"
+	// A cache has recovered every change, and says that it has no room for the bytes of one that has been replaced.
+	historyUnfit excuse = "recovered, but for history that a cache has no room for"
 )
 
 const excusePrefix = "excuse: "

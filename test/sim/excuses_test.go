@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,8 +52,8 @@ func (r *record) add(what, path string, t *text, old ...folder.Entry) (*save, fo
 }
 
 func (r *record) put(path string, old ...folder.Entry) (*save, folder.Entry) {
-	ref := content.Ref{Size: 1, Sum: [16]byte{byte(r.tick())}}
-	r.addText(nil, ref)
+	ref := content.Ref{ID: content.ChunkID{1}, Size: 1, Sum: [16]byte{byte(r.tick())}}
+	r.addText(nil, ref, nil)
 	t := r.texts[ref.Sum]
 	t.beenOn[r.a], t.beenOn[r.b] = holding{at: r.tick()}, holding{at: r.tick()}
 	return r.add("put", path, t, old...)
@@ -688,7 +689,7 @@ func namedUnfetched(spoil func(link *save, victim *folder.Version)) func(*record
 }
 
 func TestEachExcuseIsNarrow(t *testing.T) {
-	for _, d := range doctorings {
+	for _, d := range slices.Concat(doctorings, seedDoctorings, depositDoctorings) {
 		t.Run(fmt.Sprint(d.want, ", but ", d.lacks), func(t *testing.T) {
 			if got := d.doctor(newRecord(), true); got != d.want {
 				t.Errorf("with the excuse, got %q", got)

@@ -41,6 +41,7 @@ func (w *world) settle() {
 	w.heal()
 	for _, d := range w.devices {
 		d.fuse, d.disk.Full = fuse{blown: d.fuse.blown || d.disk.Full > 0}, 0
+		d.endPauses()
 		w.wakeUp(d)
 	}
 	healed := w.now
@@ -146,7 +147,7 @@ func (w *world) checkSettled() *problem {
 	end := ending{
 		ledger: &w.ledger, final: final, headers: w.watch.twin.within(replica.Frontier(w.anchor.proc.replica)), excused: excused,
 		held: func(t *text) bool { return t.heldByAny(survivors) },
-		owed: slices.DeleteFunc(slices.Clone(w.ledger.saves), func(s *save) bool { return !w.owed(s, survivors) }),
+		owed: slices.DeleteFunc(slices.Clone(w.ledger.saves), func(s *save) bool { return !w.owed(s, survivors, excused) }),
 	}
 	for _, d := range w.devices {
 		if d.stolen != nil {

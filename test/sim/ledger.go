@@ -32,6 +32,8 @@ func (l *ledger) textOf(e folder.Entry) *text { return l.texts[e.Content.Sum] }
 type text struct {
 	data []byte
 	ref  content.Ref
+	// origin is the text of which it is a descendant by edits, and so may share chunks with.
+	origin *text
 	// removals are the saves that took it from a name, whether or not they lasted.
 	removals []removal
 	// beenOn has the devices that have had all of it, each with when it last came to.
@@ -57,8 +59,12 @@ type holding struct {
 	since time.Duration
 }
 
-func (l *ledger) addText(data []byte, ref content.Ref) {
-	l.texts[ref.Sum] = &text{data: data, ref: ref, beenOn: map[*device]holding{}, countedOn: map[*device]int{}}
+// addText takes the text that it was made from, or nil.
+func (l *ledger) addText(data []byte, ref content.Ref, from *text) {
+	t := &text{data: data, ref: ref, beenOn: map[*device]holding{}, countedOn: map[*device]int{}}
+	if l.texts[ref.Sum], t.origin = t, t; from != nil {
+		t.origin = from.origin
+	}
 }
 
 // maySeemSynced reports whether a device could have grounds to call t synced.
@@ -82,6 +88,8 @@ type save struct {
 	// dirs are the directories that it deleted, or the one that it moved, and moved the files that were then in that.
 	dirs  []folder.DirID
 	moved []folder.Entry
+	// knew has the changes that were in effect on the device as it deleted those directories.
+	knew causal.Set
 	// returned are the files of which it has saved an earlier state again, if only a name.
 	returned []folder.FileID
 	// follows is the change before it by the same program, if a program made it.
@@ -104,10 +112,7 @@ type save struct {
 
 	saved   bool
 	holders []circle.DeviceID // once it has been called synced
-	// awaitedBy has the other members, once it has been called deposited. listedAt is the ledger's
-	// clock when the depot had last told its author all that it held.
-	awaitedBy []circle.DeviceID
-	listedAt  int
+	deposit *promise          // once it has been called deposited
 }
 
 func (s *save) String() string {
@@ -154,8 +159,8 @@ func (w *world) enter(p *process, s *save, receipt *replica.Receipt) {
 }
 
 // owed reports whether a save has to have lasted, given who is left.
-func (w *world) owed(s *save, survivors []*device) bool {
+func (w *world) owed(s *save, survivors []*device, excused func(excuse)) bool {
 	survives := func(id circle.DeviceID) bool { return slices.Contains(survivors, w.holder(id, s)) }
 	return s.receipt != nil && !s.thiefs &&
-		(slices.ContainsFunc(s.holders, survives) || w.depositStands(s, survivors) || survives(s.byID) && (s.saved || s.by.killedAt < s.at))
+		(slices.ContainsFunc(s.holders, survives) || survives(s.byID) && (s.saved || s.by.killedAt < s.at) || w.depositStands(s, survivors, excused))
 }

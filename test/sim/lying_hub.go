@@ -15,9 +15,18 @@ import (
 type hoard struct {
 	parcels []*parcel.Sealed
 	chunks  map[content.ChunkID][]byte
+	notes   map[parcel.ID]report
 }
 
-func newHoard() hoard { return hoard{chunks: map[content.ChunkID][]byte{}} }
+// A report is the author of a note, and the ledger's clock when the visit that brought it began.
+type report struct {
+	by *device
+	at int
+}
+
+func newHoard() hoard {
+	return hoard{chunks: map[content.ChunkID][]byte{}, notes: map[parcel.ID]report{}}
+}
 
 func (h *hoard) find(id parcel.ID) int {
 	return slices.IndexFunc(h.parcels, func(s *parcel.Sealed) bool { return s.ID == id })
@@ -66,7 +75,9 @@ func (v *visit) overhear(f parcel.Frame) {
 	h := &v.w.depots.hoard
 	switch f := f.(type) {
 	case *parcel.Deposit:
-		h.parcels = append(h.parcels, (*parcel.Sealed)(f))
+		if h.parcels = append(h.parcels, (*parcel.Sealed)(f)); isNote((*parcel.Sealed)(f)) {
+			h.notes[f.ID] = report{v.device, v.began}
+		}
 	case *parcel.Chunk:
 		h.chunks[f.ID] = f.Data
 	case *parcel.Hello:
@@ -92,29 +103,44 @@ func (v *visit) distort(f parcel.Frame) parcel.Frame {
 	case *parcel.Delivery:
 		if s := h.parcels[h.find(f.ID)]; len(f.Data) == 0 && slipFor(s, v.id()) >= 0 {
 			w.counts["hub replays a parcel"]++
+			w.harm(f.ID)
 			f.Data, f.Slip = s.Data, s.Slips[slipFor(s, v.id())]
 		} else if spoil {
+			w.harm(f.ID)
 			f.Data = w.distortBytes(f.Data, pick(w, h.parcels).Data)
 		}
 	case *parcel.Chunk:
 		if f.Data = h.chunks[f.ID]; spoil {
 			f.Data = w.distortBytes(f.Data, []byte("another chunk"))
+			w.harmChunks(f.ID)
 		}
 	case *parcel.Lacks:
 		if spoil {
+			w.harmChunks(f.Chunks...)
 			f.Chunks = nil
 		}
 	case *parcel.Held:
 		if spoil {
 			w.counts["hub claims what it lacks"]++
+			w.harm(f.ID)
 			v.keeper.Lose(func(data []byte) bool { return bytes.Equal(data, h.parcels[h.find(f.ID)].Data) })
 		}
 	case *parcel.Refusal:
 		if spoil && f.ID != (parcel.ID{}) {
+			w.harm(f.ID)
 			return &parcel.Held{ID: f.ID}
 		}
 	}
 	return f
+}
+
+// harmChunks notes a lie about the parcels that have any of some chunks.
+func (w *world) harmChunks(ids ...content.ChunkID) {
+	for _, s := range w.depots.hoard.parcels {
+		if slices.ContainsFunc(ids, func(id content.ChunkID) bool { return slices.Contains(s.Chunks, id) }) {
+			w.harm(s.ID)
+		}
+	}
 }
 
 // distortBytes withholds them, alters them, or gives others.
@@ -157,6 +183,9 @@ func (v *visit) distortListing(l *parcel.Listing) {
 		case 3:
 			e.Note = !e.Note
 		}
+	}
+	for _, e := range l.Entries {
+		w.harm(e.ID)
 	}
 	l.Entries = slices.DeleteFunc(l.Entries, func(parcel.Entry) bool { return w.oneIn(4) })
 }

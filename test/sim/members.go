@@ -56,7 +56,7 @@ func (w *world) begin(anchor *device) {
 }
 
 func (w *world) addDevice() *device {
-	d := &device{index: len(w.devices), disk: simdisk.New(w.rng)}
+	d := &device{index: len(w.devices), disk: simdisk.New(w.rng), failedRecoveries: map[circle.DeviceID]int{}}
 	if w.oneIn(3) {
 		d.skew = time.Duration(w.rng.IntN(97)-48) * time.Hour
 	}

@@ -46,9 +46,10 @@ type device struct {
 	stolen                     *theft
 	// damagedAt is that clock when content was last erased or damaged on its disk.
 	damagedAt int
-	// failedRecoveries counts those in a row, which its owner remembers across restarts.
-	failedRecoveries int
+	// failedRecoveries counts those in a row of each device's work, which its owner remembers across restarts.
+	failedRecoveries map[circle.DeviceID]int
 	caching
+	thrift
 	// indexed are synced saves that its index is known to name: see takeStock.
 	indexed []*save
 }
@@ -78,7 +79,7 @@ func (d *device) working() bool { return d.proc != nil && d.believes() == circle
 type claim uint8
 
 const (
-	claimCPU   claim = 1 << iota // every call needs it, and only a pause holds it
+	claimCPU   claim = 1 << iota // every call needs it, and only a stall or a freeze holds it
 	claimLog                     // changing the epoch
 	claimStore                   // the jobs that commit
 )
@@ -91,6 +92,7 @@ type process struct {
 	checker replica.Checker
 
 	held   claim
+	frozen bool
 	parked []func()
 	woken  [replica.JobCount]bool
 	alarm  [replica.JobCount]time.Time
@@ -109,6 +111,8 @@ type process struct {
 	catchingUp  bool // after a loss
 	// collecting is set during a call of the depot's session, and recovering while a removed device's work is taken.
 	collecting, recovering bool
+	// heard has when each member deposited the latest note that this run has read, by the ledger's clock.
+	heard map[*device]int
 	// yeses has the versions that each peer has told this run it is keeping.
 	yeses map[*device]causal.Set
 }
@@ -146,6 +150,8 @@ func (p *process) release(c claim) {
 func (p *process) look() {
 	if err := p.replica.Err(); err != nil {
 		p.stopped(err)
+		return
+	} else if p.w.rehearsal {
 		return
 	}
 	if p.w.oneIn(p.w.climate.audit) {
@@ -197,7 +203,7 @@ func (w *world) start(d *device) {
 		return
 	}
 	w.note(d, "start")
-	p := &process{w: w, device: d, shown: map[*save]bool{}}
+	p := &process{w: w, device: d, shown: map[*save]bool{}, heard: map[*device]int{}}
 	d.proc, d.fuse.blown, d.disk.Before = p, false, p.beforeDisk
 	cfg := w.config(d, d.disk.Mount())
 	cfg.Wake, cfg.Tap = p.wake, p.tap
@@ -214,6 +220,7 @@ func (w *world) start(d *device) {
 	if p.replica, d.cutBack = r, false; w.depots != nil {
 		r.ExpectDepot(true)
 	}
+	p.applyThrift()
 	p.redial(0)
 }
 
@@ -228,6 +235,8 @@ func (p *process) wake(job replica.Job) {
 		holds, delay = 0, time.Millisecond
 	case replica.Rewrap:
 		needs, delay = claimLog, p.w.climate.rewrapDelay
+	case replica.Upkeep: // It may owe a write of the log.
+		needs = claimLog
 	default:
 	}
 	p.w.after(p.w.upTo(delay), func() { p.do(needs, holds, func() { p.work(job) }) })

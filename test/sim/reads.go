@@ -107,5 +107,7 @@ func (p *process) vouches(t *text) bool {
 func (c *conn) steadySince(t time.Duration) bool {
 	a, b := c.ends[0], c.ends[1]
 	return c.opened < t && a.w.stirred < t && !c.garbled && a.side == b.side && a.seen.Epoch() == b.seen.Epoch() &&
-		!slices.ContainsFunc(c.ends[:], func(e *end) bool { return e.closed || !e.honest() || e.held&claimCPU != 0 || e.disk.Full > 0 })
+		!slices.ContainsFunc(c.ends[:], func(e *end) bool {
+			return e.closed || e.paused || !e.honest() || e.held&claimCPU != 0 || e.disk.Full > 0
+		})
 }

@@ -177,6 +177,7 @@ func (p *process) remove(path string) {
 	p.change(lane.Urgent, &save{what: "remove", path: path}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
 		s.replaces = append(fileAt(t, path), files(list(t, path))...)
 		if top, err := t.Lookup(path); err == nil {
+			s.knew = slices.Clone(t.Shown.Union(t.Past))
 			for _, e := range append(list(t, path), top) {
 				if e.IsDir() {
 					s.dirs = append(s.dirs, e.Dir)

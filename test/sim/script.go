@@ -77,7 +77,10 @@ var actions = []action{
 	{2, true, (*world).fillDisk},
 	{2, false, (*world).backUp},
 	{5, true, (*world).loseDisks},
+	{2, true, (*world).stall},
+	{2, true, (*world).freeze},
 	{2, true, (*world).pause},
+	{3, true, (*world).meter},
 	{4, true, (*world).partition},
 	{3, false, (*world).heal},
 	{3, true, (*world).cutLink},
@@ -125,7 +128,7 @@ func playApart(s stage) {
 	deck := []func(*world){(*world).clash, (*world).clash, (*world).clash}
 	for _, do := range []func(*world){
 		(*world).putTwice, (*world).putStale, (*world).edit, (*world).rename, (*world).remove, (*world).autosave,
-		(*world).link, (*world).touch, (*world).resolve, (*world).restore, (*world).undo, (*world).sleep,
+		(*world).link, (*world).touch, (*world).resolve, (*world).restore, (*world).undo, (*world).sleep, (*world).meter,
 	} {
 		if w.oneIn(2) {
 			deck = append(deck, do)

@@ -59,6 +59,9 @@ func (w *world) workShifts(shifts int, faults []func()) {
 		(*world).put, (*world).put, (*world).put, (*world).putMany, (*world).edit, (*world).autosave, (*world).rename, (*world).remove,
 		(*world).link, (*world).touch, (*world).resolve, (*world).restore, (*world).read,
 	}
+	if w.oneIn(3) {
+		deck = append(deck, (*world).meter, (*world).pause)
+	}
 	for range shifts {
 		d := pick(w, w.devices)
 		w.wakeUp(d)
@@ -70,6 +73,9 @@ func (w *world) workShifts(shifts int, faults []func()) {
 		if w.endShift(d); w.oneIn(2) {
 			pick(w, faults)()
 		}
+	}
+	for _, d := range w.devices {
+		d.endPauses()
 	}
 }
 

@@ -8,11 +8,12 @@
 //	world.go, process.go            the event queue, and a device's shell
 //	network.go, dial.go, hub.go     links, dialling and a hub
 //	script.go                       what happens, with saves.go, edits.go, reads.go,
-//	                                members.go, faults.go, loss.go, thief.go and epilogue.go
+//	                                members.go, faults.go, pauses.go, loss.go, thief.go and epilogue.go
 //	scenes.go, stage.go             written scripts, and the words that they use
 //	pairs.go                        a circle whose members meet only two at a time
 //	depot.go, visit.go              the hub's depots and sessions with them, with lying_hub.go
-//	shifts.go, deposited.go         a circle whose members never meet, and the depot's checks
+//	shifts.go                       a circle whose members never meet
+//	deposited.go, recover.go        the depot's checks, with rehearsal.go and gap.go
 //	watch.go, acks.go, answers.go   the checks during the run, with shown.go
 //	ledger.go, final.go, kept.go    the checks at its end, with followed.go and twin.go
 //	excuses.go                      what the checks accept, and why

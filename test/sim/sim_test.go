@@ -24,7 +24,7 @@ func TestFixedSeeds(t *testing.T) {
 		"stolen", "thief admits", "refuse push", "kill", "power cut", "failed fsync", "fill disk", "old disk",
 		"empty disk", "partition", "drop frame", "duplicate frame", "reorder frames", "rot", "evict on full disks",
 		"erased content", "several disks lost", "crash in a refill", "answer withheld", "kill in a failing fsync", "loss among stale peers",
-		"deposited", "check of a deposit", "version collected", "devices never meet", "hub lies", "recover",
+		"deposited", "check of a deposit", "version collected", "devices never meet", "hub lies", "recover", "stall", "freeze", "pause", "metered",
 	} {
 		if report.Counts[what] == 0 {
 			t.Errorf("no schedule had a %q", what)

@@ -28,6 +28,8 @@ type twinHeader struct {
 	held map[*device]int
 	// entered has the devices that have had it, each with its indexedAt of that time.
 	entered map[*device]int
+	// firstOn has the ledger's clock when each device first had it, whatever that has lost since.
+	firstOn map[*device]int
 	// opened is entered for the devices that have had its body too.
 	opened map[*device]int
 	// shownOver has what was left under an edit, in each device's history, as it first showed there.
@@ -38,6 +40,7 @@ func (t twin) enter(d *device, v *folder.Version) {
 	h := t[v.Dot]
 	if h.entered == nil {
 		h.entered, h.opened, h.held, h.shownOver = map[*device]int{}, map[*device]int{}, map[*device]int{}, map[*device]causal.Set{}
+		h.firstOn = map[*device]int{}
 	}
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.indexedAt()
 	if v.Kind != folder.Stub || v.Strike {

@@ -41,7 +41,7 @@ type depotLane struct {
 // dialDepot reports whether the process has no more need to dial one.
 func (p *process) dialDepot() bool {
 	w := p.w
-	if w.depots == nil || p.visit != nil || p.believes() != circle.Member {
+	if w.depots == nil || p.visit != nil || p.paused || p.believes() != circle.Member {
 		return true
 	} else if p.side != 0 {
 		p.replica.DepotUnreachable()
@@ -176,6 +176,10 @@ func (v *visit) serveOn(l lane.Lane) {
 			}
 			v.traceFrame("<", l, f)
 			v.received(v.session.Receive(l, bytes))
+			if d, ok := f.(*parcel.Delivery); ok && len(d.Data) > 0 && !v.liedTo {
+				note := w.depots.hoard.notes[d.ID]
+				v.heard[note.by] = max(v.heard[note.by], note.at)
+			}
 			clear(bytes) // shows up a replica that keeps the frame
 			w.after(0, func() { v.serveOn(l) })
 		})

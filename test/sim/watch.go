@@ -44,6 +44,8 @@ func newWatch() watch {
 func (p *process) tap(e replica.Event) {
 	if !p.alive() {
 		return // nothing that it does can leave the process
+	} else if p.w.rehearsal && e.Kind != replica.EpochSeen {
+		return
 	}
 	switch e.Kind {
 	case replica.EpochSeen:
@@ -69,7 +71,11 @@ func (p *process) tap(e replica.Event) {
 		if v := e.Version; v.Kind == folder.Stub && !v.Strike && !p.w.watch.twin.mayBeBare(v.Dot) {
 			p.w.fail(Kept, "%v has only the header of %v, which nothing has replaced", p.device, v.Dot)
 		}
-		if p.w.watch.twin.enter(p.device, e.Version); p.collecting {
+		p.w.watch.twin.enter(p.device, e.Version)
+		if first := p.w.watch.twin[e.Version.Dot].firstOn; first[p.device] == 0 {
+			first[p.device] = p.w.ledger.tick()
+		}
+		if p.collecting {
 			p.checkCollected(e.Version.Dot)
 		}
 		if v := e.Version; p.w.trace != nil {
@@ -189,7 +195,9 @@ func (e *end) checkLeaving(f frame) {
 	if d == nil || len(d.Envelopes)+len(d.Chunks) == 0 {
 		return
 	}
-	if !e.seen.Live(e.peer) {
+	if e.paused {
+		e.w.fail(Running, "file data left %v while it was paused", e.device)
+	} else if !e.seen.Live(e.peer) {
 		e.w.fail(Sealed, "file data left %v for %v after it had seen that device's removal", e.device, e.other.device)
 	} else if slices.ContainsFunc(f.recipients, func(id circle.DeviceID) bool { return !e.seen.Live(id) }) {
 		e.w.fail(Sealed, "a wrap for a removed device left %v after it had seen the removal", e.device)

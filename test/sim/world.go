@@ -32,6 +32,8 @@ type world struct {
 
 	climate  climate
 	settling bool
+	// rehearsal is set in a world that only tries what would become of another: see rehearse.
+	rehearsal bool
 	// apart keeps the devices from reaching each other.
 	apart bool
 	// stirred is when the sides, the clock, an epoch or a free disk last changed, or a pause ended.

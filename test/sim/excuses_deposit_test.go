@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"testing"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/deposit"
+)
+
+var depositDoctorings = []doctoring{
+	{lostByAKeeper, "it lost another parcel", harmedDeposit(func(h *harm, _ *promise) { h.Whole = causal.SetOf(causal.Dot{Seq: 99}) })},
+	{lostByAKeeper, "the parcel had only the header, which is there", harmedDeposit(func(h *harm, _ *promise) { h.Dots, h.Whole = h.Whole, nil })},
+	{lostByAKeeper, "the author has seen the listing since", harmedDeposit(func(h *harm, p *promise) { p.listedAt = h.at + 1 })},
+	{restedOnALostMember, "the member never had the bytes", depositOnALostDisk(func(r *record) { clear(r.headers[r.report.Dot].held) })},
+	{restedOnALostMember, "the member got them after its loss", depositOnALostDisk(func(r *record) { r.headers[r.report.Dot].firstOn[r.b] = r.tick() })},
+	{restedOnALostMember, "the member has reported since", depositOnALostDisk(func(r *record) { r.saved.deposit.heard = map[*device]int{r.b: r.tick()} })},
+	{restedOnALostMember, "it is the author that is lost", depositOnALostDisk(func(r *record) { r.saved.by = r.b })},
+	{discardedByItsOwner, "other work was discarded", func(r *record, explained bool) excuse {
+		other, _ := r.put("other")
+		if r.saved.deposit = new(promise); explained {
+			other = r.saved
+		}
+		return r.whyNoBytes(&depots{discarded: other.versions})
+	}},
+	{leftIncomplete, "a whole change was not taken", leftBehind([2]bool{false, true}, [2]bool{false, false})},
+	{leftIncomplete, "all was taken", leftBehind([2]bool{true, true}, [2]bool{true, true})},
+	{historyUnfit, "the device keeps no cache", func(r *record, explained bool) excuse {
+		if explained {
+			r.a.cacheSize = 1
+		}
+		return whyUnfit(r.a.cacheSize, r.headers, func(twinHeader) bool { return true })
+	}},
+	{historyUnfit, "it has all the history", func(r *record, explained bool) excuse {
+		return whyUnfit(1, r.headers, func(twinHeader) bool { return explained })
+	}},
+}
+
+// whyNoBytes judges a deposited report whose bytes are nowhere, though both devices are members.
+func (r *record) whyNoBytes(d *depots) excuse {
+	w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: d, devices: []*device{r.a, r.b}}
+	return w.whyUndeposited(r.saved, gap{contents: r.saved.versions}, w.devices)
+}
+
+func harmedDeposit(spoil func(*harm, *promise)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		h := harm{&deposit.Label{Whole: r.saved.versions}, r.tick()}
+		if r.saved.deposit = new(promise); !explained {
+			spoil(&h, r.saved.deposit)
+		}
+		return r.whyNoBytes(&depots{harms: []harm{h}})
+	}
+}
+
+func depositOnALostDisk(spoil func(*record)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		h := r.headers[r.report.Dot]
+		h.firstOn[r.b], h.held[r.b], r.b.lostAt = r.tick(), r.tick(), r.tick()
+		if r.saved.deposit = new(promise); !explained {
+			spoil(r)
+		}
+		return r.whyNoBytes(&depots{})
+	}
+}
+
+// leftBehind has one change taken and one incomplete, or else each taken and whole as given.
+func leftBehind(otherwise ...[2]bool) func(*record, bool) excuse {
+	return func(_ *record, explained bool) excuse {
+		states := otherwise
+		if explained {
+			states = [][2]bool{{true, true}, {false, false}}
+		}
+		why, _ := whyIncomplete(causal.SetOf(causal.Dot{Seq: 1}, causal.Dot{Seq: 2}), func(d causal.Dot) (taken, whole bool) {
+			return states[d.Seq-1][0], states[d.Seq-1][1]
+		})
+		return why
+	}
+}
+
+// A save is said to be deposited, whether or not its author is in reach of the depot.
+func TestADepositMustShowWithoutItsAuthor(t *testing.T) {
+	for name, c := range map[string]struct{ offline, evicted, fails bool }{
+		"in reach": {}, "offline": {offline: true, fails: true}, "with nobody to collect": {offline: true, evicted: true},
+	} {
+		w := newWorld(Schedule{Seed: 1, Scene: "doctored"}, nil)
+		w.perform(scene{devices: 2, depot: true, script: func(s stage) {
+			if w.keepApart(); c.offline {
+				w.anchor.side = 1
+			}
+			if w.endShift(w.devices[1]); c.evicted {
+				w.setHubLog(must.Get(w.hub.log.Add(must.Get(w.hub.log.AdminEvict(w.devices[1].id(), w.cert)), w.admin)))
+			}
+			s.save(0, "report")
+			s.rest()
+			w.ledger.saves[0].deposit = new(promise)
+			w.anchor.proc.checkDeposited([]*save{w.ledger.saves[0]})
+		}})
+		if excused := w.counts[excusePrefix+string(nobodyToCollect)] > 0; (w.failure != nil) != c.fails || excused != c.evicted {
+			t.Errorf("%s: got %v, and excused %t", name, w.failure, excused)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
+)
+
+// These are the records of schedules that a check once failed wrongly.
+var seedDoctorings = []doctoring{
+	{deletedFirst, "it was saved over, and is the same file", renamedOverAnother(func(r *record, rename, _ *folder.Version) { rename.File = r.report.File })},
+	{deletedFirst, "another file was renamed over it", renamedOverAnother(func(_ *record, rename, _ *folder.Version) { rename.Content.Size++ })},
+	{deletedFirst, "the unsynced edit follows from the rename", renamedOverAnother(func(_ *record, rename, edit *folder.Version) {
+		edit.Replaces = []causal.Ref{rename.Ref()}
+	})},
+	{keptBySuspect, "the rival replaced only the move", renamedAndUndone(func(rival *folder.Version) { rival.Replaces = rival.Replaces[:1] })},
+	{freedByAnUndo, "the change had not been waiting", freedChange(func(_ *folder.Undone, waited *causal.Set) { *waited = nil })},
+	{freedByAnUndo, "the undo names another path", freedChange(func(step *folder.Undone, _ *causal.Set) { step.Path = "other" })},
+	{movedWithItsDirectory, "the deleter had seen the move", refilledAfter(func(r *record, move, rm *save) { rm.knew = move.versions })},
+	{movedWithItsDirectory, "the mover had seen the file deleted", refilledAfter(func(_ *record, move, _ *save) { move.moved = nil })},
+	{movedWithItsDirectory, "another directory was deleted", refilledAfter(func(_ *record, _, rm *save) { rm.dirs = []folder.DirID{{2}} })},
+}
+
+// renamedOverAnother has the report renamed over another file, and then an edit of it come that was made apart.
+func renamedOverAnother(spoil func(r *record, rename, edit *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, edit := r.put("report", r.report)
+		rename := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Replaces: []causal.Ref{{Dot: r.report.Dot}}}, Meta: r.report.Meta}
+		if rename.File[0]++; !explained {
+			spoil(r, rename, edit.Version)
+		}
+		r.headers.enter(r.a, rename)
+		r.headers.enter(r.a, edit.Version)
+		return r.headers.whyLetGo(r.a, edit.Dot, false, nil, causal.SetOf(r.report.Dot))
+	}
+}
+
+// renamedAndUndone is undoneAfterSettingApart for a report that had been renamed.
+func renamedAndUndone(spoil func(rival *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		_, moved := r.rename(r.report, "moved")
+		rival, over := r.put("moved", moved)
+		_, again := r.add("chmod", "copy", r.saved.text)
+		again.File[0]++
+		rival.by, again.Version.Replaces = r.b, []causal.Ref{{Dot: r.report.Dot}}
+		if over.Version.Replaces = append(over.Version.Replaces, again.Version.Replaces...); !explained {
+			spoil(over.Version)
+		}
+		r.headers.enter(r.b, over.Version)
+		return r.whyUndone(r.a, again)
+	}
+}
+
+// freedChange has the report show during an undo.
+func freedChange(spoil func(step *folder.Undone, waited *causal.Set)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		step, waited := folder.Undone{Path: "report", Action: folder.Beyond}, causal.SetOf(r.report.Dot)
+		if !explained {
+			spoil(&step, &waited)
+		}
+		return whyUnlistedByAnUndo([]folder.Undone{step}, nil, r.final, waited)
+	}
+}
+
+// refilledAfter has a delete the report's directory while b moves it, and b then put the report back.
+func refilledAfter(spoil func(r *record, move, rm *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		rm, _ := r.add("remove", "dir", nil, r.report)
+		move := &save{what: renames, by: r.b, dirs: []folder.DirID{{1}}, moved: r.final, versions: causal.SetOf(causal.Dot{Seq: 98})}
+		again := r.report
+		again.Dot.Seq, again.Version = 99, &folder.Version{Meta: folder.Meta{Extra: &folder.Extra{Origin: &folder.Origin{ID: r.report.ID}}}}
+		if rm.dirs, r.saves, r.final = move.dirs, append(r.saves, move), []folder.Entry{again}; !explained {
+			spoil(r, move, rm)
+		}
+		return r.verdict()
+	}
+}
+
+// Such a job may take the lock that the write holds, on the simulator's only thread.
+func TestNoJobThatWritesTheLogRunsInsideAWriteOfIt(t *testing.T) {
+	for _, job := range []replica.Job{replica.Upkeep, replica.Rewrap} {
+		w := newWorld(Schedule{Seed: 1, Scene: "doctored"}, nil)
+		w.perform(scene{devices: 2, script: func(stage) {
+			p := w.anchor.proc
+			p.do(0, claimLog, func() {
+				p.wake(job)
+				if w.run(time.Second); !p.woken[job] {
+					t.Errorf("job %d has run", job)
+				}
+			})
+		}})
+	}
+}

@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"slices"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/parcel"
+)
+
+// A gap is what some members would need to show a change. Only a fault that struck some
+// part of that can excuse the loss of a deposit.
+type gap struct {
+	headers causal.Set
+	// contents has the versions whose bytes they lack.
+	contents causal.Set
+}
+
+func (g gap) empty() bool { return len(g.headers)+len(g.contents) == 0 }
+
+// A stock is what some running members have between them.
+type stock struct {
+	headers causal.Set
+	// inEffect has those that do not wait, and current those of them that nothing has replaced.
+	inEffect, current causal.Set
+	chunks            anyStore
+	// offered has the contents that a depot lists, and deposited the chunks that it has.
+	offered   causal.Set
+	deposited anyStore
+}
+
+func stockOf(members []*device) (s stock) {
+	var replaced causal.Set
+	for _, d := range members {
+		r := d.proc.replica
+		frontier := replica.Frontier(r)
+		s.headers, s.chunks = s.headers.Union(frontier), append(s.chunks, r.Lease(lane.Urgent).Local().Get)
+		_ = r.View(func(t *folder.Tree) { // One that has stopped shows nothing.
+			done := frontier.Minus(t.Waiting)
+			s.inEffect, replaced = s.inEffect.Union(done), replaced.Union(done.Minus(t.Shown))
+		})
+	}
+	s.current = s.inEffect.Minus(replaced)
+	return s
+}
+
+// gapOf returns what a stock lacks of some versions and of all that they follow.
+func (w *world) gapOf(versions causal.Set, s stock) gap {
+	t := w.watch.twin
+	g := gap{headers: t.past(versions, true).Minus(s.headers)}
+	followed := t.past(versions, false)
+	needed := followed.Minus(s.inEffect)
+	if len(needed) == 0 {
+		followed = versions
+	}
+	for dot := range needed.Union(followed.Intersect(s.current)).All() { // A new file is listed without its bytes.
+		chunks := s.chunks
+		if s.offered.Has(dot) {
+			chunks = slices.Concat(chunks, s.deposited)
+		}
+		if h := t[dot]; h.content.Stored() && !h.empty && w.checkContent(chunks, h.content) != nil {
+			g.contents.Add(dot)
+		}
+	}
+	return g
+}
+
+// showsIn reports whether a stock has a save in effect, with its bytes unless it has been replaced.
+func (w *world) showsIn(s *save, have stock) bool {
+	return have.inEffect.Includes(s.versions) && w.gapOf(s.versions, have).empty()
+}
+
+// past returns some versions and all that they follow or replace. With chains, it is all that must be admitted first.
+func (t twin) past(versions causal.Set, chains bool) causal.Set {
+	dots := slices.Clone(versions)
+	for work := slices.Collect(versions.All()); len(work) > 0; work = work[1:] {
+		d := work[0]
+		more := t[d].victims().Union(causal.SetOf(t[d].Needs...))
+		if chains && d.Seq > 1 {
+			more.Add(causal.Dot{Chain: d.Chain, Seq: d.Seq - 1})
+		}
+		if h := t[d]; chains {
+			more.AddAll(causal.SetOf(h.Past()...))
+		}
+		more = more.Minus(dots)
+		dots.AddAll(more)
+		work = slices.AppendSeq(work, more.All())
+	}
+	return dots
+}
+
+// withDepots adds to a stock the parcels that some keepers can give.
+func (w *world) withDepots(s stock, keepers ...*keeper) stock {
+	for _, k := range keepers {
+		s.deposited = append(s.deposited, func(id content.ChunkID, _ []byte) ([]byte, error) { return k.chunk(w.anchor.id(), id) })
+		for _, sealed := range k.Parcels() {
+			if label := w.labelOf(sealed); label != nil {
+				s.headers, s.offered = s.headers.Union(label.Dots), s.offered.Union(label.Whole)
+			}
+		}
+	}
+	return s
+}
+
+// labelOf returns nil for a parcel that is damaged, or has no slip for the anchor.
+func (w *world) labelOf(s *parcel.Sealed) *deposit.Label {
+	if len(s.Data) == 0 || isNote(s) {
+		return nil
+	} else if label, _ := w.unseal(s); label != nil {
+		return must.Get(deposit.ParseLabel(label))
+	}
+	return nil
+}
+
+// kin returns the versions whose bytes may share chunks with those of some others.
+func (t twin) kin(versions causal.Set, texts map[[16]byte]*text) (dots causal.Set) {
+	origins := map[*text]bool{}
+	for dot := range versions.All() {
+		origins[texts[t[dot].content.Sum].origin] = true
+	}
+	for dot, h := range t {
+		if text := texts[h.content.Sum]; text != nil && origins[text.origin] {
+			dots.Add(dot)
+		}
+	}
+	return dots
+}
+
+// A harm is a keeper's loss of a parcel, or a lie about it.
+type harm struct {
+	*deposit.Label
+	at int // by the ledger's clock
+}
+
+// explains reports whether the parcel had a part of a gap, whose contents have some kin.
+func (h harm) explains(g gap, kin causal.Set) bool {
+	return len(h.Dots.Intersect(g.headers))+len(h.Whole.Intersect(kin)) > 0 || h.Checkpoint != causal.ID{} && !h.Proposal && len(g.headers) > 0
+}
+
+// harm notes a keeper's fault.
+func (w *world) harm(id parcel.ID) {
+	if h := &w.depots.hoard; h.find(id) >= 0 {
+		if label := w.labelOf(h.parcels[h.find(id)]); label != nil {
+			w.depots.harms = append(w.depots.harms, harm{label, w.ledger.tick()})
+		}
+	}
+}
+
+// intact returns the parcels that a keeper can give with all of their chunks.
+func (w *world) intact(k *keeper) (ids []parcel.ID) {
+	for _, s := range k.Parcels() {
+		if len(s.Data) > 0 && !slices.ContainsFunc(s.Chunks, func(id content.ChunkID) bool {
+			_, err := k.chunk(w.anchor.id(), id)
+			return err != nil
+		}) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// whyUndeposited returns the excuse, if there is one, for a gap in a deposited save that neither
+// the members that are left nor the depots can fill.
+func (w *world) whyUndeposited(s *save, g gap, left []*device) excuse {
+	t := w.watch.twin
+	kin := t.kin(g.contents, w.ledger.texts)
+	heldPart := func(d *device) bool {
+		until := max(d.indexedAt(), d.damagedAt)
+		if !slices.ContainsFunc(left, func(member *device) bool { return member.index == d.index }) {
+			until = w.ledger.clock + 1
+		} else if until < s.deposit.heard[d] {
+			return false // It has reported since.
+		}
+		return d != s.by && t.wereOn(d, until, g.headers, kin)
+	}
+	switch {
+	case len(w.depots.discarded.Intersect(g.headers.Union(kin))) > 0:
+		return discardedByItsOwner
+	case slices.ContainsFunc(w.depots.harms, func(h harm) bool { return h.at > s.deposit.listedAt && h.explains(g, kin) }):
+		return lostByAKeeper
+	case slices.ContainsFunc(w.devices, heldPart):
+		return restedOnALostMember
+	}
+	return ""
+}
+
+// wereOn reports whether d has had any of some headers or contents before a time on the ledger's clock.
+func (t twin) wereOn(d *device, before int, headers, contents causal.Set) bool {
+	for dot := range headers.Union(contents).All() {
+		_, held := t[dot].held[d]
+		if at, had := t[dot].firstOn[d]; had && at < before && (held || headers.Has(dot)) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// maxRecoveries is how often the owner tries, once the faults have ended.
+const maxRecoveries = 4
+
+func (w *world) recoverAny() {
+	if d := w.any((*device).honest); d != nil {
+		d.proc.do(0, 0, func() { d.proc.recoverLeft() })
+	}
+}
+
+// recoverLeft has the owner take a removed device's last work, or now and then discard it. It reports whether there is any.
+func (p *process) recoverLeft() bool {
+	w, left := p.w, p.replica.Status().Left
+	if p.recovering || len(left) == 0 {
+		return p.recovering
+	}
+	id := slices.MinFunc(left, func(a, b replica.LeftWork) int { return p.failedRecoveries[a.Device] - p.failedRecoveries[b.Device] }).Device
+	discard := p.failedRecoveries[id] >= maxRecoveries
+	if discard { // This excuses the loss of nothing that was called deposited.
+		p.checkIncomplete(id)
+	} else if discard = w.oneIn(8); discard {
+		w.depots.discarded.AddAll(w.leftBy(id))
+	}
+	p.recovering = true
+	p.block(steadyFor, func(ctx context.Context) (err error) {
+		if discard {
+			_, err = p.replica.DiscardLeft(ctx, id)
+		} else {
+			_, err = p.replica.TakeLeft(ctx, id, time.Time{})
+		}
+		return err
+	}, func(err error) {
+		w.note(p.device, "recover", id.String()[:6], "discard", discard, err)
+		if p.recovering = false; err == nil || !w.depots.mended {
+			clear(p.failedRecoveries)
+		} else if p.failedRecoveries[id]++; p.failedRecoveries[id] >= maxRecoveries && !errors.Is(err, replica.ErrLeftIncomplete) {
+			w.fail(Durable, "%v goes on failing to recover: %v", p.device, err)
+		}
+	})
+	return true
+}
+
+// leftBy returns the versions that a device has deposited.
+func (w *world) leftBy(id circle.DeviceID) (dots causal.Set) {
+	for dot, by := range w.depots.depositors {
+		if slices.ContainsFunc(by, func(d depositor) bool { return d.id == id }) {
+			dots.Add(dot)
+		}
+	}
+	return dots
+}
+
+// checkIncomplete judges a recovery that goes on saying that some changes need what is nowhere.
+func (p *process) checkIncomplete(id circle.DeviceID) {
+	if p.visit == nil {
+		return // The discarding will fail.
+	}
+	w, here := p.w, stockOf([]*device{p.device})
+	all, left := w.withDepots(here, p.visit.keeper), w.leftBy(id)
+	for dot, h := range w.watch.twin.within(here.headers) {
+		if h.Author == id {
+			left.Add(dot)
+		}
+	}
+	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
+		return w.showsIn(&save{versions: causal.SetOf(d)}, here), w.gapOf(causal.SetOf(d), all).empty()
+	})
+	if why == "" && len(whole) == 0 {
+		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })
+	}
+	if why == "" {
+		w.fail(Durable, "%v calls what %.6s has left incomplete, and does not take %v, which lack nothing", p.device, id, whole)
+	} else {
+		w.excuse(why)
+	}
+}
+
+// whyIncomplete returns the excuse for giving up on what is left: some of it lacks something, and all
+// the rest has been taken. Otherwise it returns that rest.
+func whyIncomplete(left causal.Set, state func(causal.Dot) (taken, whole bool)) (why excuse, rest causal.Set) {
+	for dot := range left.All() {
+		if taken, whole := state(dot); !taken && whole {
+			rest.Add(dot)
+		} else if !taken {
+			why = leftIncomplete
+		}
+	}
+	if len(rest) > 0 {
+		return "", rest
+	}
+	return why, nil
+}
+
+// whyUnfit returns the excuse, if there is one, for a recovery that fails though every change has been taken.
+func whyUnfit(cacheSize int64, replaced twin, lacks func(twinHeader) bool) excuse {
+	for _, h := range replaced {
+		if cacheSize > 0 && h.content.Stored() && lacks(h) {
+			return historyUnfit
+		}
+	}
+	return ""
+}
