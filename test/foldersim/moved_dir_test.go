@@ -47,6 +47,16 @@ func TestARefillLeavesADeletedFileOutThoughTheDeleterHadSavedAnother(t *testing.
 	})
 }
 
+func TestARefillTakesBackNoDeletionThatKnewOfTheMove(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, a, _, c *device) {
+		s.settleOnly(a, c)
+		s.script(c, "rm p")
+		s.script(a, "put p/new a")
+		s.settleOnly(a, c)
+		s.wantSides(s.agree(), "p", "new=a")
+	})
+}
+
 func TestASecondRefillLeavesWhatWasDeletedAfterTheFirst(t *testing.T) {
 	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, a, b, c *device) {
 		s.script(c, "rm o")

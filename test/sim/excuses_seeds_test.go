@@ -20,6 +20,15 @@ var seedDoctorings = []doctoring{
 	{freedByAnUndo, "the change had not been waiting", freedChange(func(_ *folder.Undone, waited *causal.Set) { *waited = nil })},
 	{freedByAnUndo, "the undo names another path", freedChange(func(step *folder.Undone, _ *causal.Set) { step.Path = "other" })},
 	{movedWithItsDirectory, "the deleter had seen the move", refilledAfter(func(r *record, move, rm *save) { rm.knew = move.versions })},
+	{movedWithItsDirectory, "the deleter lacked the edit that replaced the file", func(r *record, explained bool) excuse {
+		s, _ := r.put("report", r.report)
+		s.by, s.edit = &device{index: 2}, s.last.Dot
+		return refilledAfter(func(r *record, _, rm *save) {
+			if r.final = append(r.final, folder.Entry{Meta: folder.Meta{Content: s.text.ref}, Version: new(folder.Version)}); explained {
+				rm.knew = s.versions
+			}
+		})(r, false)
+	}},
 	{movedWithItsDirectory, "the mover had seen the file deleted", refilledAfter(func(_ *record, move, _ *save) { move.moved = nil })},
 	{movedWithItsDirectory, "another directory was deleted", refilledAfter(func(_ *record, _, rm *save) { rm.dirs = []folder.DirID{{2}} })},
 }

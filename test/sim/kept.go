@@ -138,13 +138,15 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 }
 
 // refilled reports whether f repeats old, and is by a device that had old in a directory as
-// it moved that. The author of s has deleted that directory, with s or afterwards, and had not seen the move.
+// it moved that. A device that had not seen the move has deleted that directory: the author of s, with s or afterwards,
+// or one that had the edit s, which then went with it.
 func (e *ending) refilled(s *save, old, f folder.Entry) bool {
 	return f.Dot != old.Dot && slices.ContainsFunc(e.saves, func(move *save) bool {
 		return move.by != s.by && move.byID == f.Version.Author &&
 			slices.ContainsFunc(move.moved, func(had folder.Entry) bool { return had.ID == old.ID }) &&
 			slices.ContainsFunc(e.saves, func(rm *save) bool {
-				return rm.by == s.by && rm.at >= s.at && rm.what != renames && slices.Contains(rm.dirs, move.dirs[0]) && len(rm.knew.Intersect(move.versions)) == 0
+				after := rm.by == s.by && rm.at >= s.at || s.text != nil && s.source == nil && rm.knew.Has(s.edit)
+				return after && rm.what != renames && slices.Contains(rm.dirs, move.dirs[0]) && len(rm.knew.Intersect(move.versions)) == 0
 			})
 	})
 }

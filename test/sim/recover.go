@@ -47,6 +47,8 @@ func (p *process) recoverLeft() bool {
 			clear(p.failedRecoveries)
 		} else if p.failedRecoveries[id]++; p.failedRecoveries[id] >= maxRecoveries && !errors.Is(err, replica.ErrLeftIncomplete) {
 			w.fail(Durable, "%v goes on failing to recover: %v", p.device, err)
+		} else {
+			w.after(2*steadyFor, func() { p.do(0, 0, func() { p.recoverLeft() }) })
 		}
 	})
 	return true

@@ -10,11 +10,14 @@ import (
 
 // A refill takes back the deletion of a directory, and not what other devices have deleted in it.
 
-// findDeleters notes the devices that have deleted a directory since its move. All that
+// findDeleters notes the devices that have deleted a directory without knowing of its move. All that
 // they have deleted in it counts as part of that, since `rm -r` goes file by file.
 func (r *refilling) findDeleters(top *dir) {
 	r.deleters = map[circle.DeviceID]bool{r.deletion.Author: true}
 	for _, v := range r.t.pastOf(object{top.id, true}) {
+		if v.Dot == r.move.Dot || r.t.Ancestors(causal.SetOf(v.Dot)).Has(r.move.Dot) {
+			continue
+		}
 		for _, by := range r.replacers(v) {
 			if r.t.deletesDir(by, top.id) && by.Order > r.move.Order {
 				r.deleters[by.Author] = true
