@@ -9,6 +9,7 @@
 **Fix.** It leaves out a version if that, or a successor, was deleted by a device that has not deleted the directory. Invariant: a refill takes back only the deletions of those that have.
 It still takes everything in a unit, and in a directory with which a later save by the file's own deleter was deleted, since the earlier state may need the file, as a database needs its log.
 At first anybody's later save had that effect, which seed 7310018109 found at 959ed9aa. Bytes pass from a deleted file to a save only on one device.
+A device that deletes the directory after it has seen the move is no such deleter. The refill used to take its deletion back too.
 
 **Left.** A file also comes back if its own deletion reaches the mover only after the refill.
 

@@ -49,8 +49,22 @@ func stockOf(members []*device) (s stock) {
 	return s
 }
 
-// gapOf returns what a stock lacks of some versions and of all that they follow.
+// gapOf is lacks, with that of the successors of the lacking contents, since a save may pass with its successor.
 func (w *world) gapOf(versions causal.Set, s stock) gap {
+	g, more := w.lacks(versions, s), slices.Clone(versions)
+	for dot, h := range w.watch.twin {
+		if len(h.victims().Intersect(g.contents)) > 0 {
+			more.Add(dot)
+		}
+	}
+	if versions.Includes(more) {
+		return g
+	}
+	return w.gapOf(more, s)
+}
+
+// lacks returns what a stock lacks of some versions and of all that they follow.
+func (w *world) lacks(versions causal.Set, s stock) gap {
 	t := w.watch.twin
 	g := gap{headers: t.past(versions, true).Minus(s.headers)}
 	followed := t.past(versions, false)
@@ -72,7 +86,7 @@ func (w *world) gapOf(versions causal.Set, s stock) gap {
 
 // showsIn reports whether a stock has a save in effect, with its bytes unless it has been replaced.
 func (w *world) showsIn(s *save, have stock) bool {
-	return have.inEffect.Includes(s.versions) && w.gapOf(s.versions, have).empty()
+	return have.inEffect.Includes(s.versions) && w.lacks(s.versions, have).empty()
 }
 
 // past returns some versions and all that they follow or replace. With chains, it is all that must be admitted first.

@@ -77,7 +77,7 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 		}
 	}
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
-		return w.showsIn(&save{versions: causal.SetOf(d)}, here), w.gapOf(causal.SetOf(d), all).empty()
+		return w.showsIn(&save{versions: causal.SetOf(d)}, here), w.lacks(causal.SetOf(d), all).empty()
 	})
 	if why == "" && len(whole) == 0 {
 		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })

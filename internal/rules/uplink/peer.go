@@ -237,7 +237,9 @@ func (p *Peer) expectedWait(size int64, now time.Time) time.Duration {
 
 // standing orders the peers before their speed does. The lowest is best.
 func (p *Peer) standing(size int64) int {
-	if p.Metered {
+	if p.behind { // It would refuse the save again.
+		return 4
+	} else if p.Metered {
 		return 3
 	} else if !p.fit() {
 		return 2

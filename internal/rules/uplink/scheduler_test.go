@@ -320,6 +320,17 @@ func TestAPeerThatHasRefusedIsNotChosenOverOneThatHasLongOwedAnAnswer(t *testing
 	b.want(1, "B:whole2")
 }
 
+func TestAPeerThatHasRefusedIsNotChosenAgainOverAMeteredOne(t *testing.T) {
+	b := newBench(t, &line{}, &line{})
+	b.all[1].Metered, b.all[1].Limited = true, true
+	b.save(1, true)
+	b.frame(b.all[0], lane.Urgent)
+	b.Refuse(b.all[0], dot(1), b.now)
+	if item, ok := b.Take(b.all[0], Turn{Work: Push, Lane: lane.Urgent}, b.now); ok {
+		t.Fatalf("it is offered %v again, for ever", item.Dot)
+	}
+}
+
 func TestACacheIsToldAndNotSent(t *testing.T) {
 	b := three(t, 100)
 	b.all[0].Limited = true

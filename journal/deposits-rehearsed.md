@@ -1,0 +1,31 @@
+# Rehearsing each deposit
+
+**Problem.** The simulator looked at one deposit in four, and only for its own header and bytes. It looked at none once any member had lost a disk, any keeper had lied, or the owner had discarded anything.
+After four failures of `recover` it discarded the work without asking why. None of that was counted, and testers found a false "deposited" that 100,000 schedules had not.
+
+| Option | Outcome |
+|---|---|
+| Look for every header and chunk that a save follows | It would repeat the product's rules for marks, checkpoints and waivers, and so their mistakes. It is used only to name what is missing. |
+| Run copies of the depots and of the other members' synced disks, without the author | Chosen. It shares no formula with `deposited`. |
+
+An excuse must now name a fault that struck a missing part. In 8,000 schedules there were 24,424 rehearsals. A lost member excused 155 saves, a keeper 118, a circle with nobody left 25, and a discard 21. Seven recoveries were rightly incomplete.
+Eight cores played about 55 schedules a second before, and 46 after, on a shared machine.
+
+The rehearsal found [one bug](bugs/deposited-after-a-save-that-settled-alone.md) at once, and metered links [another](bugs/sender-spins-beside-a-metered-member.md).
+
+**Wrong guesses.** A chunk in a depot is no content unless a parcel still lists it. A replaced save passes with its successor, so a fault that struck only the successor excuses it. A rename needs the bytes of a file that is listed without them.
+
+**Still wide.** A keeper that spoils a listing counts as lying about every parcel in it. One struck part excuses a save, though others may be missing too. A lost member's report counts only if it came as a note.
+
+## Checks that failed a correct product
+
+Each seed fails at 51f15d88, the last at cd228e47, and passes there with only the mended check.
+
+| Seeds | Mended |
+|---|---|
+| 4200008333 | A rename over another file ends a file as a deletion does. It must carry the same bytes, and the unsynced edit must not follow from it. |
+| 4200023394, 4200025617 | A renamed file's entry has its move's dot. The rival must have replaced the very edit that the suspect set apart. |
+| 8590057677 | An undo may free a change of its suspect's that was waiting, if it names that as beyond history. This is a counted excuse, and `CheckReport` is as it was. |
+| 4200092952 | Upkeep no longer runs inside a write of the log. |
+
+`movedWithItsDirectory` did not ask whether the deleter had seen the move, and now does. It also covers a third device's edit that the deleter had, which is the refill as it is meant.
