@@ -20,6 +20,7 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - A `get` on a full disk records no base, so a later `put` of that untouched copy takes the name.
 - Under Wine, `put dir\.ENV` sends a file past the rule `.env`.
 - 600 silent connections keep an admin out of a hub with 256 open files. `admin hubs` says `ready` for a hub that lacks pieces, or waits for the root key's home.
+- A suspension does not end an unused release, and the manual does not say that it should.
 - `admin reinstate` leaves a freed name suspended while the server is down. Repeating an eviction that emptied hubs have put off signs another record.
 
 By reading:

@@ -1,11 +1,13 @@
-# Second offboard leaves a release
+# A second offboarding left a release
 
-**Open.** Found by a model testing 0.3.0 and its fixes. Neither a suspension nor a repeated `admin offboard` ends an unused release.
+**Found by** a model testing 0.3.0 and its fixes.
 
-**Harm.** An admin who offboards again to take back a release gets exit 0, and the laptop still opens.
+**Symptom.** An admin offboarded a leaver again, to take back a release. The command exited 0, and the laptop opened.
 
-**Cause.** `offboardNames` signs no notice for someone who is `shutOut`, so `EndsRelease` (748f66f3) sees no later act.
+**Cause.** No notice was signed for someone who was offboarded already, so the hubs saw no later act.
 
-**How often.** Always, and in 0.3.0 too.
+**Fix.** A person counts as offboarded already only if that came after every release of their devices.
 
-**Test.** [Its script](../../test/known/testdata/second-offboard-leaves-a-release.py) is expected to fail.
+**Left.** A suspension does not end a release.
+
+**Test.** `TestAnOffboardingEndsAnUnusedRelease`.

@@ -40,8 +40,9 @@ type Leaver struct {
 	NeedsApproval bool   `json:"needs_approval,omitempty"`
 	Earlier       string `json:"earlier_offboarding,omitempty"`
 
-	circles [][32]byte
-	shutOut bool // an offboarding covers every enrolment
+	circles  [][32]byte
+	shutOut  bool  // an offboarding covers every enrolment and release
+	released int64 // the date of the latest of those
 }
 
 // Grave returns the warnings on which a confirmation rests.
@@ -135,6 +136,9 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	for _, v := range views {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
 		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)
+		for _, d := range v.Log.Devices() {
+			l.released = max(l.released, st.self.register.ReleasedAt(d.ID))
+		}
 		for _, e := range st.evictor.evictions(v) {
 			if e.State == Pending {
 				l.Pending++
@@ -145,7 +149,7 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	if returned {
 		l.Earlier = requestID(last.ID)
 	}
-	l.shutOut = last != nil && !returned && last == endings[len(endings)-1]
+	l.shutOut = last != nil && !returned && last == endings[len(endings)-1] && last.Time >= l.released
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
 	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
 	l.Already = l.Signed && l.Pending == 0 && !partial.couldHideACircle()
@@ -186,6 +190,16 @@ func (st *Staff) IsOffboarded(user string) bool {
 	return last != nil && !returned
 }
 
+// Offboardings counts the times that a name has been offboarded.
+func (st *Staff) Offboardings(user string) (n int) {
+	for _, ending := range st.self.register.Endings(user) {
+		if ending.Kind == org.Offboarded {
+			n++
+		}
+	}
+	return n
+}
+
 // Offboard ends every enrolment of some people, and then evicts every device
 // that they have, even one that has joined since the preview. The error is a
 // *Partial, an *Unheard or ErrPending if all is signed but hubs are missing. The
@@ -213,6 +227,7 @@ func (st *Staff) offboardNames(ctx context.Context, leavers []*Leaver) error {
 	for _, l := range leavers {
 		if !l.shutOut {
 			notice := st.endingOf(org.Offboarded, l.User)
+			notice.Time = max(notice.Time, l.released)
 			notice.Kept = l.circles // Their devices must stay on the hubs to hear of their eviction.
 			notices = append(notices, notice.SignAsAdmin(st.self.cert, st.self.key))
 		}

@@ -203,7 +203,7 @@ func (d *Directory) markPending(old, r *record) {
 			pending = pending || !reinstated
 		}
 		if pending {
-			r.Names[i] = userName{Name: n.Name, Freed: n.Freed, Claim: n.Claim, Pending: d.people.changes, For: d.staff.Standing(n.Name).Number}
+			r.Names[i] = userName{Name: n.Name, Freed: n.Freed, FreedBy: n.FreedBy, Claim: n.Claim, Pending: d.people.changes, For: d.staff.Standing(n.Name).Number}
 			if !r.Active && !d.staff.IsSuspended(n.Name) {
 				r.Names[i].For++
 			}

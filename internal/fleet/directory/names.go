@@ -75,7 +75,7 @@ func (d *Directory) settleNames(old, r *record, inUse map[string]bool) error {
 	if d.claim(r, r.UserName); len(r.Names) > maxNames {
 		return fmt.Errorf("%w: they have had %d user names already", ErrInvalid, maxNames)
 	}
-	return d.freeUnused(r, inUse)
+	return d.freeUnused(r, old.Active, inUse)
 }
 
 // succeedTwins gives a record the names under which the deactivated records of its externalId have devices.
@@ -96,17 +96,20 @@ func (d *Directory) succeedTwins(r *record, inUse map[string]bool) error {
 	return nil
 }
 
-// freeUnused marks each former name under which an active person has no devices, since whoever
-// enrols under it later may be someone else.
-func (d *Directory) freeUnused(r *record, inUse map[string]bool) error {
+// freeUnused marks each former name under which an active person has no devices, or has been offboarded, since
+// whoever enrols under it later may be someone else.
+func (d *Directory) freeUnused(r *record, wasActive bool, inUse map[string]bool) error {
 	var freed [][]org.Enrollee
 	for i := range r.Names {
 		n := &r.Names[i]
+		ended := (r.Active || wasActive) && n.FreedBy != 0 && d.staff.Offboardings(n.Name) >= n.FreedBy
 		switch used, known := inUse[n.Name]; {
 		case n == r.name(r.UserName):
-			n.Freed = false
-		case !r.Active || n.Freed || n.Pending != 0 || used || d.staff.IsEnrolled(n.Name) || d.staff.IsSuspended(n.Name):
-		case !known:
+			n.Freed, n.FreedBy = false, 0
+		case n.Freed:
+		case !ended && (!r.Active || used || d.staff.IsEnrolled(n.Name)):
+			n.FreedBy = cmp.Or(n.FreedBy, d.staff.Offboardings(n.Name)+1)
+		case !ended && !known:
 			return question{name: n.Name, optional: true}
 		default:
 			n.Freed = true
@@ -125,7 +128,7 @@ func (d *Directory) claim(r *record, name string) { d.inherit(r, userName{Name: 
 
 func (d *Directory) inherit(r *record, n userName) {
 	if r.name(n.Name) == nil {
-		r.Names = append(r.Names, userName{Name: n.Name, Freed: n.Freed, Claim: d.people.changes})
+		r.Names = append(r.Names, userName{Name: n.Name, Freed: n.Freed, FreedBy: n.FreedBy, Claim: d.people.changes})
 	}
 }
 

@@ -59,6 +59,8 @@ type userName struct {
 	// Freed says that it had no devices when it was given up. Any that it gains may be someone else's,
 	// so they are suspended with this person, but not offboarded.
 	Freed bool `json:"freed,omitempty"`
+	// FreedBy is the number of the offboarding that frees a former name, or 0. Whoever is enrolled after it may be someone else.
+	FreedBy int `json:"freed_by,omitempty"`
 	// Claim and Pending are numbers of changes. The latest claim has the name.
 	Claim   uint64 `json:"claim"`
 	Pending uint64 `json:"pending,omitempty"` // the change that the hubs have yet to confirm

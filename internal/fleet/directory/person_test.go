@@ -119,3 +119,27 @@ func TestTheGraceStandsStillWhileNoChangeCanBeSaved(t *testing.T) {
 		c.expect("ann:offboarded")
 	})
 }
+
+func TestANameThatWasGivenUpWhileInactiveIsFreed(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		c.Check(errors.Join(c.add("smith"), c.setActive(false, "smith"), c.rename("smith", "jones"), c.setActive(true, "smith")))
+		c.Circle("smith", "newcomers-laptop")[0].Stop()
+		c.Check(c.setActive(false, "smith"))
+		if c.Pass(2 * grace); c.Admin.Staff.IsOffboarded("smith") {
+			t.Error("the newcomer is offboarded")
+		}
+	})
+}
+
+func TestAFormerNameThatAnAdminHasOffboardedIsFreed(t *testing.T) {
+	inCompany(t, 1, "lee", func(c *company) {
+		c.Check(c.rename("lee", "park"))
+		c.Check(c.Admin.Staff.Offboard(c.t.Context(), must.Get(c.Admin.Staff.PreviewOffboarding(c.t.Context(), "lee"))))
+		c.Pass(time.Minute)
+		c.Circle("lee", "newcomers-laptop")[0].Stop()
+		c.Check(c.setActive(false, "lee"))
+		if c.Pass(2 * grace); c.Admin.Staff.IsOffboarded("lee") {
+			t.Error("the newcomer is offboarded")
+		}
+	})
+}

@@ -209,5 +209,8 @@ func TestAnOffboardingEndsAnUnusedRelease(t *testing.T) {
 	o.Admin.Run("admin", "offboard", "ana", "--yes")
 	o.opensNothing(thief)
 	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
+	o.Admin.Run("admin", "offboard", "ana", "--yes")
+	o.opensNothing(thief)
+	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
 	thief.Run("export", o.Path("returned"))
 }

@@ -56,6 +56,13 @@ func (r *Register) EndsRelease(log *circle.Log, device circle.DeviceID, given ti
 	})
 }
 
+// ReleasedAt returns the date of a device's latest release, or zero.
+func (r *Register) ReleasedAt(device circle.DeviceID) int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.roll.released[org.Key(device)]
+}
+
 // Offboarded returns the folded names of all who have ever been offboarded.
 func (r *Register) Offboarded() (users []string) {
 	r.mu.RLock()
