@@ -149,6 +149,9 @@ func (c *Copy) copyStray(s folder.Stray) error {
 // copyUnit brings back a unit whole, unless the circle has had that state.
 func (c *Copy) copyUnit(u folder.StrayUnit) error {
 	tree := c.Tree
+	u = u.Without(func(v *folder.Version) bool { // The circle knows of the loss. A copy would pass for synced.
+		return v.Content.Stored() && tree.Waiting.Has(v.Dot) && c.Device.Copies(v.Dot) == 0 && !c.whole(v)
+	}, func(v *folder.Version) *folder.Version { return c.Old.Tree.LastWhole(v, c.whole) })
 	if !slices.ContainsFunc(u.Changes, func(v *folder.Version) bool { return !c.knows(v) || tree.Waiting.Has(v.Dot) }) {
 		return nil
 	}

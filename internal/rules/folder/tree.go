@@ -39,6 +39,8 @@ type Hooks struct {
 	Held func(causal.Dot) bool
 	// Here, if set, reports whether this device has.
 	Here func(causal.Dot) bool
+	// Synced reports whether a version is known to have been on two members.
+	Synced func(causal.Dot) bool
 	// Returned reports whether a version in this device's name was written with another copy of its home.
 	Returned func(causal.Dot) bool
 	// Shown is called with each version that enters the view.

@@ -115,7 +115,9 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		later = true
 	case u.late || u.forked() || c.hasAbandoned(u):
 		if later = u.awaitsPause(c.Now); !later {
-			err = p.copyShown(u)
+			if later = p.showsUnheld(u); !later {
+				err = p.copyShown(u)
+			}
 		}
 	default:
 		p.dropIfSpare(u)

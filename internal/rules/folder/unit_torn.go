@@ -133,6 +133,16 @@ func (w View) showsTorn(u *unitDir) bool {
 	return fails
 }
 
+// showsUnheld reports whether u shows a save that this device has lost before it was synced, and that has yet to be
+// found or given up. A copy would pass for synced, and so stay unreadable for good. It pauses for a Job.
+func (w View) showsUnheld(u *unitDir) bool {
+	h := &w.t.hooks
+	return h.Held != nil && h.Synced != nil && slices.ContainsFunc(w.versionsIn(u.top.self[:]), func(v *Version) bool {
+		return v.Author == h.Self && v.InUnit() && !v.foundsCopy() && v.Role == Edit && v.Content.Stored() &&
+			!h.Held(v.Dot) && !h.Synced(v.Dot) && w.t.Shown.Has(v.Dot)
+	})
+}
+
 // anyWaiting reports whether one of u's versions on the way to a state is waiting, and passes two tests. It pauses for a Job.
 func (w View) anyWaiting(u *unitDir, line unit.Line, quick func(causal.Dot) bool, slow func(*Version) bool) bool {
 	for _, d := range slices.Collect(w.t.Waiting.All()) {

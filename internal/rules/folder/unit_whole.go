@@ -133,6 +133,23 @@ func (t *Tree) StrayUnits(all []Stray) (units []StrayUnit, rest []Stray) {
 	return units, rest
 }
 
+// Without returns u with some lost saves left out. earlier returns the version that takes the place of one, or nil.
+func (u StrayUnit) Without(lost func(*Version) bool, earlier func(*Version) *Version) StrayUnit {
+	s := &state{top: u.state.top}
+	u.Changes = slices.DeleteFunc(slices.Clone(u.Changes), lost)
+	for _, m := range u.state.members {
+		if m.from != nil && lost(m.from) {
+			if m.from = earlier(m.from); m.from == nil {
+				continue
+			}
+			m.meta.Content, u.Changes = m.from.Content, append(u.Changes, m.from)
+		}
+		s.members = append(s.members, m)
+	}
+	u.state = s
+	return u
+}
+
 // UnitBeside is Beside for a unit. One that is there keeps the name, and all that is in it. There are no
 // drafts if the stray has been brought back before.
 func (p *Plan) UnitBeside(u StrayUnit) error {

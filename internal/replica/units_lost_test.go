@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+// townWithLostPack has b lose a file that it has added to the repository, and sent nowhere.
+func townWithLostPack(t *testing.T) (w *town, a, b *node) {
+	w, n := townWithRepository(t, "a", "b")
+	a, b = n[0], n[1]
+	b.put(".git/pack", random(3<<20))
+	w.run(time.Second)
+	a.ExpectDepot(false)
+	b.restart(func() {
+		for _, name := range b.storeFiles("chunks/*") {
+			must.Get(0, os.RemoveAll(name))
+		}
+	})
+	return w, a, b
+}
+
+func (n *node) wantNoPack(sound string) {
+	n.w.t.Helper()
+	sides := n.sides()
+	for _, side := range sides {
+		if strings.Contains(side, "pack") || sides[".git"] != sound {
+			n.w.t.Fatalf("%s has %q", n.name, sides)
+		}
+	}
+}
+
+func TestAConflictRevivesNoLostSave(t *testing.T) {
+	w, a, b := townWithLostPack(t)
+	a.put(".git/main", random(41))
+	sound := a.sides()[".git"]
+	w.connectAll()
+	w.run(10 * lossDelay)
+	a.wantNoPack(sound)
+	b.wantNoPack(sound)
+}
+
+func TestJoiningAgainRevivesNoLostSaveOfAUnit(t *testing.T) {
+	w, a, b := townWithLostPack(t)
+	sound := a.sides()[".git"]
+	w.connectAll()
+	w.run(10 * lossDelay)
+	w.isolate(b)
+	b.evictAndRejoin(a)
+	w.connectAll()
+	w.run(10 * lossDelay)
+	a.wantSides(sound)
+	b.wantSides(sound)
+}
