@@ -83,8 +83,7 @@ In at least two, devices differed: one had moved a unit into a directory that an
 
 ## What is left
 
-- A side that has made and deleted a file, as vim does to view one, still counts as work.
-- A side whose content is lost while it is being copied is listed with an unreadable file.
+- A side that has made and deleted a file still counts as work, if the version that sealed the common state is no longer here.
 - A unit that is moved out of a directory, while another device makes that a unit and edits the inner one, gets both sides' changes. The other device's side is also kept whole.
 - With history off and a checkpoint, a plain side that only deleted files can get no copy beside a unit that was made apart: 1 of 500 schedules.
   The maker leaves such a side to its author. If that hears of the founding only under a checkpoint which has forgotten the deletions, it cannot tell them from the maker's later ones, and takes itself to be behind.

@@ -193,6 +193,11 @@ func (p *Plan) copyShown(u *unitDir) error {
 	case u.refusesAny(): // By their lines, one of the two states would end the other.
 		return p.copyApart(u, s, cmp.Or(u.by, s.latest()))
 	}
+	if earlier := p.t.returnsTo(u, u.tip.Line, u.seal, s); earlier != nil && !u.busy() {
+		err := p.copyAsEarlier(u, s, earlier)
+		p.endShown(u)
+		return err
+	}
 	if !u.stamped() {
 		p.t.adopt(u, s)
 		stamp.Line = u.tip.Line
@@ -437,6 +442,11 @@ func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) 
 	line := last.stamp.Line
 	seal := p.t.sealOf(last)
 	s, whole := p.rebuild(u, line, seal)
+	if earlier := p.t.returnsTo(u, line, seal, s); earlier != nil && whole && !lacks && !last.straggles {
+		err := p.copyAsEarlier(u, s, earlier)
+		p.endParked(u, line)
+		return err
+	}
 	stand := standOf(fmt.Sprint(line.End()), last.by)
 	if whole = whole && !lacks; whole && (seal.Known || !u.lacksFiles(line)) && len(s.members) > 0 && !last.straggles {
 		return p.copyState(s, unit.Stamp{Line: line, Family: u.family(), Copies: u.tip.Copies + 1, Size: 1}, stand)
@@ -448,6 +458,12 @@ func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) 
 			return err
 		}
 	}
+	p.endParked(u, line)
+	return nil
+}
+
+// endParked drafts the end of what is parked on the way to a state.
+func (p *Plan) endParked(u *unitDir, line unit.Line) {
 	var copied causal.Set
 	for text, lot := range u.parked {
 		if text != "" && line.Includes(lot.stamp.Line) {
@@ -455,7 +471,6 @@ func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) 
 		}
 	}
 	p.end(u, unit.End, slices.Collect(p.t.Each(copied)), nil)
-	return nil
 }
 
 // lineOf names a state that no stamps have led to, by its files. So devices that have it agree.

@@ -17,6 +17,8 @@ import (
 type state struct {
 	top     Meta
 	members []member
+	// versions are those that it was made from, if any.
+	versions []*Version
 }
 
 // A member is an entry of a state, or one side of it.
@@ -79,7 +81,7 @@ func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
 			}
 		}
 	}
-	s := new(state)
+	s := &state{versions: versions}
 	s.top, _ = u.top.own()
 	s.top.Name = cmp.Or(s.top.Name, orphanName(u.top.id))
 	kind := unit.KindOf(s.top.Name, func(marker unit.Marker) bool {
