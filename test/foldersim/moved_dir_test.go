@@ -22,6 +22,15 @@ func TestARefillLeavesWhatOthersHaveDeleted(t *testing.T) {
 				s.wantSides(s.agree(), "p", c.want)
 			})
 		})
+		t.Run(name+", heard of after the refill", func(t *testing.T) {
+			apartScene(t, "put o/p/1 1; put o/p/2 2; put o/p/d/3 3", "mv o/p p", "rm o", func(s *schedule, a, b, third *device) {
+				s.settleOnly(a, third)
+				s.isolate(third)
+				s.script(third, c.onC)
+				s.settleOnly(a, b)
+				s.wantSides(s.agree(), "p", c.want)
+			})
+		})
 	}
 }
 
@@ -69,6 +78,14 @@ func TestASecondRefillLeavesWhatWasDeletedAfterTheFirst(t *testing.T) {
 func TestTwoDeletionsEmptyNoMovedDirectory(t *testing.T) {
 	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, _, _, c *device) {
 		s.script(c, "rm o/p/1; rm o")
+		s.wantSides(s.agree(), "p", "1=1 2=2")
+	})
+}
+
+func TestALateDeletionThatProvesPartOfTheDirectorysIsTakenBack(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "mv o/p p", "rm o", func(s *schedule, a, b, c *device) {
+		s.script(c, "rm o/p/1; rm o/p/2; rm o")
+		s.settleOnly(a, b)
 		s.wantSides(s.agree(), "p", "1=1 2=2")
 	})
 }

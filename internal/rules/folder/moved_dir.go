@@ -53,12 +53,20 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 		return nil
 	}
 	r := refilling{Plan: p, files: map[FileID]heads{}}
-	r.move, r.deletion = t.contestedMove(top)
+	restores := t.restoresOf(top)
+	r.move, r.deletion = t.contestedMove(top, restores)
+	refilled := r.move == nil
+	if refilled && restores != nil {
+		r.move, r.deletion = t.contestedMove(top, nil)
+	}
 	if outer, _ := t.locate(id, ""); r.move == nil || outer != nil && outer != top.unit {
 		return nil
 	}
+	if r.findDeleters(top); refilled {
+		r.dropDeleted(top, restores)
+		return p.Drafts
+	}
 	p.begin(causal.ByRestore)
-	r.findDeleters(top)
 	if r.gather(top, r.deletion.endsUnit()); r.unsettled {
 		t.ReviewMovesAgain()
 		return nil
@@ -80,9 +88,19 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 	return p.Drafts
 }
 
+// restoresOf returns the versions by which refills, restores and undos have brought a directory back.
+func (t *Tree) restoresOf(d *dir) (restores []*Version) {
+	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads))) {
+		if v.Intent.Cause != causal.ByUser {
+			restores = append(restores, v)
+		}
+	}
+	return restores
+}
+
 // contestedMove returns this device's last move of a directory, and a deletion of it that was made without
-// knowing of that. They are nil if there is none, or if the directory has been restored since.
-func (t *Tree) contestedMove(d *dir) (move, deletion *Version) {
+// knowing of that. They are nil if there is none, or if the directory has had one of the restores since.
+func (t *Tree) contestedMove(d *dir, restores []*Version) (move, deletion *Version) {
 	all := slices.Concat(t.pastOf(object{d.id, true}), d.heads)
 	var restored uint64
 	for _, v := range all {
@@ -93,10 +111,8 @@ func (t *Tree) contestedMove(d *dir) (move, deletion *Version) {
 	if move == nil {
 		return nil, nil
 	}
-	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads))) {
-		if v.Intent.Cause != causal.ByUser {
-			restored = max(restored, v.Order)
-		}
+	for _, v := range restores {
+		restored = max(restored, v.Order)
 	}
 	for _, v := range all {
 		if by := t.deletionOf(v, max(move.Order, restored)); by != nil && v != move && !t.Ancestors(causal.SetOf(v.Dot)).Has(move.Dot) {

@@ -71,3 +71,47 @@ func (r *refilling) fateOf(v *Version, gone causal.Set) (alone, withDir bool) {
 	}
 	return alone, withDir
 }
+
+// dropDeleted is for deletions that have come after a refill. It drafts the strikes of what that would
+// have left out, if nobody has changed it since, and reports whether d is then empty.
+func (r *refilling) dropDeleted(d *dir, refills []*Version) (emptied bool) {
+	if d.unit != nil {
+		return false
+	}
+	g := group(d.self[:])
+	gone := r.staysDeleted(g)
+	drops := func(v *Version, h heads) bool {
+		if len(h) != 1 || !r.isRefilled(v, refills) || !r.wasDeletedSince(v, gone) {
+			return false
+		}
+		r.strike(h)
+		return true
+	}
+	emptied = true
+	for name := range r.namesIn(g, nameRows) {
+		for _, v := range r.t.slot(g, name).versions() {
+			emptied = drops(v, r.t.headsOf(v.File)) && emptied
+		}
+	}
+	for name := range r.subdirs(g, false) {
+		for _, sub := range slices.Clone(g.sub(name)) {
+			emptied = r.dropDeleted(sub, refills) && len(sub.heads) == 1 && drops(sub.heads[0], sub.heads) && emptied
+		}
+	}
+	return emptied
+}
+
+func (r *refilling) isRefilled(v *Version, refills []*Version) bool {
+	return v.Author == r.t.hooks.Self && v.Intent.Cause == causal.ByRestore &&
+		slices.ContainsFunc(refills, func(top *Version) bool { return top.Author == v.Author && top.Intent == v.Intent })
+}
+
+// wasDeletedSince reports whether v repeats one of the versions that are gone, and another device's deletion of that has come after v.
+func (r *refilling) wasDeletedSince(v *Version, gone causal.Set) bool {
+	return slices.ContainsFunc(r.t.pastAt(r.t.dir(v.Parent).self[:], v.Name), func(old *Version) bool {
+		repeats := old.asOrigin().ID == v.asOrigin().ID || v.Kind == Dir && old.Dir == v.Dir
+		return gone.Has(old.Dot) && repeats && slices.ContainsFunc(r.replacers(old), func(by *Version) bool {
+			return by.Order > v.Order && by.Author != v.Author && !r.deleters[by.Author]
+		})
+	})
+}
