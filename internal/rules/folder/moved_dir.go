@@ -130,7 +130,7 @@ func (t *Tree) isOwnMove(v *Version) bool {
 }
 
 // deletionOf returns another device's deletion of a directory's version, if that came after some Order.
-// It is a user's, or the end of a unit that the directory was in there.
+// It is a user's, by hand or by a restore, or the end of a unit that the directory was in there.
 func (t *Tree) deletionOf(v *Version, after uint64) *Version {
 	for by := range t.Each(causal.SetOf(v.alsoBy...)) {
 		if t.deletesDir(by, v.Dir) && by.Order > after {
@@ -144,7 +144,7 @@ func (t *Tree) deletionOf(v *Version, after uint64) *Version {
 }
 
 func (t *Tree) deletesDir(by *Version, id DirID) bool {
-	byUser := (by.Strike || by.IsNote()) && by.Intent.Op != 0 && by.Intent.Cause == causal.ByUser
+	byUser := (by.Strike || by.IsNote()) && by.Intent.Op != 0 && (by.Intent.Cause == causal.ByUser || by.Intent.Cause == causal.ByRestore)
 	return by.Author != t.hooks.Self && (byUser || by.endsUnit() && by.Parent != id)
 }
 

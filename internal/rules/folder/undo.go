@@ -71,6 +71,7 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	for i := range units {
 		u.undoUnit(&units[i])
 	}
+	u.returnDropped(units)
 	for v := range t.Each(made) {
 		if p.pause(); !u.absent.Has(v.Echoes()) {
 			p.strike(heads{v})
@@ -98,8 +99,9 @@ type undo struct {
 	absent causal.Set
 	beyond causal.Set
 	// spared has those of the units' versions that go back only with their whole unit.
-	units  unitPasts
-	spared causal.Set
+	units   unitPasts
+	spared  causal.Set
+	dropped []droppedSide
 }
 
 type comeback struct {

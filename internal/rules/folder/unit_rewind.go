@@ -148,7 +148,8 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 	named := slices.Clone(g.sub(at.Name))
 	var copies []*unitDir
 	if u := named.unit(); u != nil && u.alias == "" {
-		copies = slices.Clone(u.rivals)
+		// A copy whose name was a directory's own is that directory's to rewind.
+		copies = slices.DeleteFunc(slices.Clone(u.rivals), func(rival *unitDir) bool { return r.then.hadDir(g, was, rival.alias) })
 	}
 	present := slices.Clone(copies)
 	for _, d := range named {
@@ -280,6 +281,7 @@ func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUn
 // collect adds to a state what was under some directories, and returns why p cannot have all of that, if it cannot.
 func (m *moment) collect(s *state, path string, was []Meta, p *Plan) (missing Action) {
 	files, dirs := entriesOf(m.files, was), entriesOf(m.dirs, was)
+	m.nameCopies(dirs)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		for _, f := range distinct(files[name]) {
 			p.pause()

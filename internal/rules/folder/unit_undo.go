@@ -33,6 +33,8 @@ type deed struct {
 	// turn is twice its number. One with no stamp has an odd turn, by its time.
 	turn        uint64
 	first, last int64
+	// came is when one of its versions arrived, by this device's clock.
+	came int64
 	// dot is that of one of its versions.
 	dot    causal.Dot
 	author circle.DeviceID
@@ -45,9 +47,9 @@ func (u *undo) deedsIn(in *unitDir) (all []deed) {
 		u.pause()
 		s, stamped := v.stampIn(in)
 		if by := u.t.Get(v.by.Dot); by != nil && by.Strike && !v.IsNote() && v.Dir != in.top.id && u.itRemoved(v) && !u.isOwnUndo(by.Intent) {
-			all = append(all, deed{in: in, kind: badDeed, first: by.Time, last: by.Time})
+			all = append(all, deed{in: in, kind: badDeed, first: by.Time, last: by.Time, came: v.went})
 		}
-		d := deed{in: in, kind: u.kindOf(v), first: v.date(), last: v.date(), dot: v.Dot, author: v.Author}
+		d := deed{in: in, kind: u.kindOf(v), first: v.date(), last: v.date(), came: v.came, dot: v.Dot, author: v.Author}
 		if !stamped {
 			if v.Dir != in.top.id {
 				all = append(all, d)
@@ -123,21 +125,31 @@ func (u *undo) surveyUnits() (found []unitUndo) {
 	for _, in := range all {
 		if in.ended || in.heir != nil {
 			u.spared.AddAll(u.units[in])
+			if at := u.droppedAt(in); at != 0 {
+				u.dropped = append(u.dropped, droppedSide{u.ledTo(in, families[in.family()]), at})
+			}
 			continue
 		}
-		x := unitUndo{in, slices.DeleteFunc(slices.Clone(families[in.family()]), func(d deed) bool {
-			if d.in == in {
-				return !in.tip.Line.Includes(d.stamp.Line)
-			}
-			return !in.tip.Line.Proves(d.stamp.Line) || len(d.stamp.Line) == 0 && !d.in.ended && d.in.heir == nil
-		}), surveyed[in]}
-		slices.SortStableFunc(x.deeds, func(a, b deed) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.first, b.first)) })
-		if u.discountSetAside(&x); slices.ContainsFunc(x.deeds, isBad) && !u.wasPlain(&x) {
+		x := u.ledTo(in, families[in.family()])
+		if x.surveyed = surveyed[in]; slices.ContainsFunc(x.deeds, isBad) && !u.wasPlain(&x) {
 			u.spared.AddAll(u.units[in])
 			found = append(found, x)
 		}
 	}
 	return found
+}
+
+// ledTo picks from a family's deeds those that have led to the state of one of its directories.
+func (u *undo) ledTo(in *unitDir, family []deed) unitUndo {
+	x := unitUndo{unitDir: in, deeds: slices.DeleteFunc(slices.Clone(family), func(d deed) bool {
+		if d.in == in {
+			return !in.tip.Line.Includes(d.stamp.Line)
+		}
+		return !in.tip.Line.Proves(d.stamp.Line) || len(d.stamp.Line) == 0 && !d.in.ended && d.in.heir == nil
+	})}
+	slices.SortStableFunc(x.deeds, func(a, b deed) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.first, b.first)) })
+	u.discountSetAside(&x)
+	return x
 }
 
 func isBad(d deed) bool { return d.kind == badDeed }
