@@ -84,6 +84,29 @@ func TestGoingBackKeepsTheSidesOfAUnitInsideAnother(t *testing.T) {
 	}
 }
 
+func TestAUnitInsideAnotherKeepsItsSidesApart(t *testing.T) {
+	t.Run("the outer one forks", func(t *testing.T) {
+		sidesScene(t, func(s *schedule, a, b *device, run func(*device, string)) {
+			run(a, "put w/.lockboxunit")
+			was := sidesAt(s.agree(), "w")[0]
+			s.isolate(a)
+			run(a, "put w/x a")
+			run(b, "put w/x b")
+			s.wantSides(s.agree(), "w", was+" x=a", was+" x=b")
+			s.wantSides(s.texts(a), "w/n.app", "a=a f=0", "b=b f=0")
+		})
+	})
+	t.Run("the side with the name is deleted", func(t *testing.T) {
+		sidesScene(t, func(s *schedule, a, b *device, run func(*device, string)) {
+			run(a, "put w/.lockboxunit")
+			want := s.agree()
+			maps.DeleteFunc(want, func(path, _ string) bool { return under(path, "w/n.app") })
+			run(b, "rm w/n.app")
+			s.wantSides(s.agree(), "w", sidesAt(want, "w")...)
+		})
+	})
+}
+
 func TestARestoreOfSidesCanBeTakenBack(t *testing.T) {
 	for _, change := range []string{"rm w/n.app; put w/n.app/new 1", "put w/x/new 1; rm w/n.app; mv w/x w/n.app", "rm w/n.app", "rm COPY", "mv COPY w/m.app"} {
 		t.Run(change, func(t *testing.T) {
@@ -129,7 +152,7 @@ func TestUndoBringsBackASideThatWasMadeSpare(t *testing.T) {
 }
 
 func TestAUnitThatItsMoveSavedGoesBack(t *testing.T) {
-	apartScene(t, "put p/.lockboxunit; put p/f 0; put p/d/g 0", "mv p q", "rm p", func(s *schedule, a, b, _ *device) {
+	apartScene(t, "put p/.lockboxunit; put p/f 0; put p/d/g 0", "mv p q", "rm p/f; rm p/d; rm p/.lockboxunit; rm p", func(s *schedule, a, b, _ *device) {
 		then, want := s.snapshot()
 		s.wantSides(want, "q", ".lockboxunit= d/g=0 f=0")
 		s.script(b, "put q/f spoilt")

@@ -162,7 +162,7 @@ func (r *rewinding) rewind(path string, now group, home DirID, was []Meta) (stay
 	}
 	files, dirs := entriesOf(r.then.files, was), entriesOf(r.then.dirs, was)
 	if r.inUnit {
-		r.then.nameCopies(dirs)
+		r.t.nameCopies(dirs, r.then.standOf)
 	}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		r.t.rows.Charge(1)

@@ -10,7 +10,6 @@ import (
 // then have the stamp of its first state. With none, it would merge with another unit of its name.
 
 // bornUnits returns the directories that some drafts make, put something in, and leave as units.
-// So it does those that they fill again, of which a move has kept the bare directory from a deletion.
 func (t *Tree) bornUnits(drafts []Draft) map[DirID]bool {
 	var made []*Draft
 	children, born := map[DirID][]*Draft{}, map[DirID]bool{}
@@ -21,9 +20,6 @@ func (t *Tree) bornUnits(drafts []Draft) map[DirID]bool {
 		}
 		if siblings, ok := children[d.Parent]; ok {
 			children[d.Parent] = append(siblings, d)
-		} else if u := t.stampedAt(d.Parent); u != nil && !u.active() && u.top.exists() && u.top.empty() {
-			own, _ := u.top.own()
-			made, children[d.Parent] = append(made, &Draft{Meta: own}), []*Draft{d}
 		}
 		if old := t.dirs[d.Dir]; d.Kind == Dir && (old == nil || !old.visible() && !old.unit.active()) {
 			made, children[d.Dir] = append(made, d), nil
@@ -47,7 +43,7 @@ func (s *stamping) bornAround(d *Draft) *unitDir {
 	if d.Kind == Dir && s.born[d.Dir] && s.t.dirs[d.Dir] == nil {
 		top = d.Dir
 	}
-	for in, depth := d.Parent, 0; in != (DirID{}) && depth < MaxDepth; in, depth = s.dirs[in].Parent, depth+1 {
+	for in, depth := d.Parent, 0; s.dirs[in].Name != "" && depth < MaxDepth; in, depth = s.dirs[in].Parent, depth+1 {
 		if s.born[in] {
 			top = in
 		}

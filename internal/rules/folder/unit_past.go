@@ -2,7 +2,6 @@ package folder
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"lockbox/internal/rules/unit"
@@ -47,39 +46,6 @@ func (g group) lastUnmerged() (last group) {
 		}
 	}
 	return last
-}
-
-// nameCopies is for the subdirectories of a directory in a unit. Of those that wanted one name and did not merge, it
-// moves each conflict copy to the name that it showed under. The unit around them goes back by names.
-func (m *moment) nameCopies(dirs map[string][]Meta) {
-	for _, name := range slices.Sorted(maps.Keys(dirs)) {
-		var rivals []*unitDir
-		for i := range dirs[name] {
-			if u := m.t.stampedAt(dirs[name][i].Dir); u != nil {
-				rivals = append(rivals, u)
-			}
-		}
-		if rivals == nil || len(dirs[name]) == 1 {
-			continue
-		}
-		named := slices.MinFunc(rivals, func(a, b *unitDir) int {
-			return cmp.Or(cmp.Compare(m.standOf(b.top).Time, m.standOf(a.top).Time), byID(a.top, b.top)) // as nameRivals does
-		})
-		dirs[name] = slices.DeleteFunc(dirs[name], func(was Meta) bool {
-			d := m.t.dirs[was.Dir]
-			merged := func(u *unitDir) bool { return unit.Named(name) != unit.None || m.t.mayBeMadeOf(u, d) }
-			if d == nil || d == named.top || d.isPlain() && slices.ContainsFunc(rivals, merged) {
-				return false
-			}
-			alias := name
-			for attempt := 1; dirs[alias] != nil; attempt++ {
-				alias = m.t.copyName(m.standOf(d), name, attempt, false)
-			}
-			was.Name = alias
-			dirs[alias] = []Meta{was}
-			return true
-		})
-	}
 }
 
 // hadDir reports whether a directory had a name of its own in g, or beside some past directories.

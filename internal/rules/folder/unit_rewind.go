@@ -281,7 +281,7 @@ func (r *rewinding) putBeside(path string, at Link, named *unitDir, side *pastUn
 // collect adds to a state what was under some directories, and returns why p cannot have all of that, if it cannot.
 func (m *moment) collect(s *state, path string, was []Meta, p *Plan) (missing Action) {
 	files, dirs := entriesOf(m.files, was), entriesOf(m.dirs, was)
-	m.nameCopies(dirs)
+	m.t.nameCopies(dirs, m.standOf)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		for _, f := range distinct(files[name]) {
 			p.pause()

@@ -307,7 +307,8 @@ func (s *stamping) keepCopyNames(d *Draft) {
 				named.SetField(stampTag, "")
 				named.replace(h)
 				s.replaced.Add(h[0].Dot)
-				s.add(named, nil, false)
+				outer, _ := s.t.locate(named.Parent, "")
+				s.add(named, outer, true)
 			}
 		}
 	}

@@ -58,7 +58,7 @@ func (w View) shownState(u *unitDir) *state {
 }
 
 // stateOf returns what some versions put under g.
-func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
+func (t *Tree) stateOf(u *unitDir, g group, versions []*Version) *state {
 	var order []object
 	objects := map[object]heads{}
 	for _, v := range versions {
@@ -90,7 +90,7 @@ func (t *naming) stateOf(u *unitDir, g group, versions []*Version) *state {
 		})
 	})
 	add := func(dir DirID, path string) {
-		for _, m := range withoutSpareLooks(children[dir], func(m member) (*Version, string) { return m.from, m.meta.Name }) {
+		for _, m := range withoutSpareLooks(t.nameMembers(children[dir]), func(m member) (*Version, string) { return m.from, m.meta.Name }) {
 			m.path = joinPath(path, m.meta.Name)
 			if use := kind.Use(m.path); !use.Scratch && !m.meta.IsNote() {
 				m.look = use.Look

@@ -87,6 +87,7 @@ func (u *undo) returnSide(x *droppedSide, inUse *unitDir, back []unit.Line) []un
 	at, stand := top.link(), Stand{}
 	if past := heads(u.t.pastOf(object{x.top.id, true})).bodies(); past != nil {
 		stand = u.t.byAge(past)[0].stand()
+		stand.Time-- // It had the higher id, and so lost a tie.
 	}
 	path := u.names.after(at)
 	u.wholly(path, nil, func(p *Plan) {
