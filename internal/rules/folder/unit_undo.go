@@ -136,7 +136,7 @@ func (u *undo) surveyUnits() (found []unitUndo) {
 			found = append(found, x)
 		}
 	}
-	return found
+	return u.surveyOlderMoves(found, families)
 }
 
 // ledTo picks from a family's deeds those that have led to the state of one of its directories.
