@@ -6,6 +6,8 @@
 
 **Cause.** an upgraded device keeps a directory a unit after its marker goes. 0.3.0 takes it for plain and writes no stamp, so `guard` finds the change late. Nothing in it tells it from one that was made apart.
 
+**Tried.** Letting plain changes into a unit that has no marker passes the script. But one that was made apart then merges into the maker's side: `TestAPlainChangeStaysOutOfAUnitThatHasLostItsMarker` failed 4 of 4 schedules. That is worse, so it was not kept.
+
 **How often.** in each of 4 tries, if the upgraded device made the unit and removed the marker. Not if 0.3.0 removed it.
 
 **Test.** [Its script](../../test/known/testdata/unmarked-unit-undoes-changes-from-0.3.0.py) is expected to fail.

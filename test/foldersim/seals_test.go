@@ -28,3 +28,9 @@ func TestAHomeThatIsRolledBackUnnoticedForksFromWhatItHasForgotten(t *testing.T)
 		})
 	}
 }
+
+func TestAPlainChangeStaysOutOfAUnitThatHasLostItsMarker(t *testing.T) {
+	apartScene(t, "put p/f 0; put p/g 0", "put p/.lockboxunit; put p/f a; rm p/.lockboxunit", "rm p/g", func(s *schedule, _, _, _ *device) {
+		s.wantSides(s.agree(), "p", "f=a g=0", "f=0")
+	})
+}
