@@ -21,7 +21,42 @@ func (j *judge) mayCarry(node, peer string, s trace.Span) bool {
 		}
 		t = moments[i]
 	}
-	return true
+	there := j.spreads(node, peer, s.Start, s.End)
+	return there <= s.End && j.spreads(peer, node, there, s.End) <= s.End
+}
+
+// spreads returns the first moment in from..to at which a node's word could have got to a peer, by
+// way of any hubs and members. Otherwise it is Forever.
+func (j *judge) spreads(node, peer string, from, to time.Duration) time.Duration {
+	told := []string{node}
+	for _, t := range j.moments(from, to) {
+		for i := 0; i < len(told); i++ {
+			for _, other := range slices.Concat(j.Hubs, j.nodes) {
+				if !slices.Contains(told, other) && !j.apart(other, told[i], t, t) && !j.apart(told[i], other, t, t) {
+					told = append(told, other)
+				}
+			}
+		}
+		if slices.Contains(told, peer) {
+			return t
+		}
+	}
+	return trace.Forever
+}
+
+// mayRestOn reports whether a lost member could have had a part of a deposit that no other has. It
+// has none if it was in touch with nobody since the last audit, and another that was audited survives.
+func (j *judge) mayRestOn(c *trace.Change, node string, until time.Duration) bool {
+	last := j.audit(c.Round - 1)
+	if last == nil || !slices.ContainsFunc(viewers(last), func(other string) bool {
+		return other != c.Node && !j.cached(other, c.Round) && !j.cached(other, last.Round) && j.lostAt(other, last.End) > until
+	}) {
+		return true
+	}
+	lost := j.lostAt(node, c.Start)
+	return slices.ContainsFunc(slices.Concat(j.Hubs, j.nodes), func(other string) bool {
+		return other != node && !j.apart(other, node, last.End, lost)
+	})
 }
 
 // inDepot reports whether a depot still owed the members a change at some time, whatever had
@@ -36,7 +71,7 @@ func (j *judge) inDepot(c *trace.Change, until time.Duration) bool {
 	})
 	if slices.ContainsFunc(others, func(node string) bool {
 		m := j.standing(node, c.Start)
-		return j.lostAt(node, c.Start) <= until && (!out(m) || !j.hadSeen(c.Node, m, c.Start, c.DepositedAt))
+		return j.lostAt(node, c.Start) <= until && (!out(m) || !j.hadSeen(c.Node, m, c.Start, c.DepositedAt)) && j.mayRestOn(c, node, until)
 	}) {
 		return false
 	}

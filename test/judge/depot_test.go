@@ -65,6 +65,8 @@ var depotFaults = []fault{
 	{"a sync has not brought a deposit", stale, uncollected},
 	{"a depot counts as the second member", syncedAlone, all(neverMet, withDepots, paused(2000, 2800, "b"))},
 	{"the second member came before the deposit", syncedAlone, all(neverMet, withDepots, cut(2000, 2400, "a", hubs...), paused(2300, 2800, "b"))},
+	{"each reached only the hub on its own side", syncedAlone, all(neverMet, withDepots, cut(2000, 2800, "a", "hub2"), cut(2000, 2800, "hub1", "hub2", "b", "c"))},
+	{"a deposit goes with a member that had none of it", depositLost, all(unrecovered, paused(0, 1600, "b"), emptied(1600, "b"))},
 	{"its word cannot have come back", syncedAlone, all(neverMet, withDepots, paused(2000, 2400, "b"), cut(2300, 2800, "a", hubs...))},
 	{"a slip outlasts an eviction by 11 minutes", slipKept, keepsSlip(2160, "c")},
 	{"a depot answers an evicted device", handedOut, handsOut(1520)},
