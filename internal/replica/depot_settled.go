@@ -7,7 +7,7 @@ import (
 	"lockbox/internal/rules/folder"
 )
 
-// A save can settle with no second copy: it is deleted, or the circle has one member. Nothing here then
+// A save can settle with no second copy: it is deleted or waived, or the circle has one member. Nothing here then
 // waits for it. But what follows it does on another device, until that has its bytes or its deletion.
 
 // depositedWithPast is deposited, less the versions that follow or replace a save which has settled only
@@ -17,7 +17,7 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 	if len(dots) == 0 {
 		return nil
 	}
-	shown := r.archive.log.Covered()
+	shown := r.archive.log.Dead()
 	for _, p := range r.book.Peers {
 		shown = shown.Union(p.Content.Minus(p.Blocked))
 	}
@@ -29,14 +29,14 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 }
 
 // settledOnlyHere returns the settled versions whose headers are elsewhere, and neither their bytes, their
-// marks nor a successor. Beyond a step's worth, it does not look for successors.
+// marks nor a successor. Beyond a step's worth, it does not look for successors. It adds the waived ones until every waiver is elsewhere.
 func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 	a, elsewhere := &r.archive, r.elsewhere()
 	headers, whole := r.depot.sound, elsewhere.Content.Union(a.tree.Strikes).Union(shown)
 	for _, p := range r.book.Peers {
-		whole = whole.Union(p.Firm)
+		whole = whole.Union(p.Firm.Minus(r.book.Content)) // A peer tells of a mark before its own copy is durable.
 	}
-	lacking := headers.Minus(whole).Minus(a.firm.Pending()).Minus(a.tree.Shown.Minus(a.tree.Files))
+	lacking := headers.Minus(whole).Minus(a.log.Covered()).Minus(a.firm.Pending()).Minus(a.tree.Shown.Minus(a.tree.Files))
 	replaced := map[causal.Dot][]causal.Dot{}
 	var passing []causal.Dot
 	for v := range a.tree.Each(causal.SetOf(lacking.Minus(a.tree.Shown).Take(folder.StepRows)...)) {
@@ -50,6 +50,9 @@ func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 		if lacking.Remove(passing[0]) {
 			passing = append(passing, replaced[passing[0]]...)
 		}
+	}
+	if len(a.tree.Waivers.Minus(headers)) > 0 {
+		lacking = lacking.Union(a.firm.Waived().Minus(whole))
 	}
 	return lacking
 }
