@@ -29,3 +29,10 @@ Each seed fails at 51f15d88, the last at cd228e47, and passes there with only th
 | 4200092952 | Upkeep no longer runs inside a write of the log. |
 
 `movedWithItsDirectory` did not ask whether the deleter had seen the move, and now does. It also covers a third device's edit that the deleter had, which is the refill as it is meant.
+
+## Two seeds of 3d444a59
+
+| Seed | Cause | Scene |
+|---|---|---|
+| 4200096748 | The simulator's owner. Three removed devices had left incomplete work. It tried once for each of its ever rarer looks, and the ten minutes ran out. It now tries every 20 s. | `several-leave-incomplete-work`, which fails there in 15 of 20 takes |
+| 4200074262 | Not found. A device with no member in reach lost its content for the second time, and later served a temporary file that a synced save had replaced. | `erased-after-saves-by-rename` has those steps, but passes there in 1,500 takes. So nothing shows that this is fixed. |

@@ -127,6 +127,8 @@ func (p *process) checkDeposited(saves []*save) {
 			w.excuse(nobodyToCollect)
 		} else if why := w.whyUndeposited(s, g, left); why != "" {
 			w.excuse(why)
+		} else if g.empty() && w.wasHarmed(s, w.gapOf(s.versions, stockOf(left))) { // They have refused a parcel for a lie about it.
+			w.excuse(lostByAKeeper)
 		} else {
 			for _, d := range left {
 				w.tracef("without %v, %v is %s", p.device, d, replica.Describe(d.proc.replica))

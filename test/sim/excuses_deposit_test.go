@@ -9,6 +9,12 @@ import (
 )
 
 var depositDoctorings = []doctoring{
+	{"holds", "the marked bytes were on one device", func(r *record, explained bool) excuse {
+		if !explained {
+			delete(r.saved.text.beenOn, r.b)
+		}
+		return holdsIf(len(r.headers.neverSynced(r.saved.versions, r.texts)) == 0)
+	}},
 	{lostByAKeeper, "it lost another parcel", harmedDeposit(func(h *harm, _ *promise) { h.Whole = causal.SetOf(causal.Dot{Seq: 99}) })},
 	{lostByAKeeper, "the parcel had only the header, which is there", harmedDeposit(func(h *harm, _ *promise) { h.Dots, h.Whole = h.Whole, nil })},
 	{lostByAKeeper, "the author has seen the listing since", harmedDeposit(func(h *harm, p *promise) { p.listedAt = h.at + 1 })},

@@ -25,6 +25,7 @@ func (g gap) empty() bool { return len(g.headers)+len(g.contents) == 0 }
 
 // A stock is what some running members have between them.
 type stock struct {
+	members []*device
 	headers causal.Set
 	// inEffect has those that do not wait, and current those of them that nothing has replaced.
 	inEffect, current causal.Set
@@ -39,13 +40,19 @@ func stockOf(members []*device) (s stock) {
 	for _, d := range members {
 		r := d.proc.replica
 		frontier := replica.Frontier(r)
-		s.headers, s.chunks = s.headers.Union(frontier), append(s.chunks, r.Lease(lane.Urgent).Local().Get)
+		s.chunks = append(s.chunks, r.Lease(lane.Urgent).Local().Get)
 		_ = r.View(func(t *folder.Tree) { // One that has stopped shows nothing.
 			done := frontier.Minus(t.Waiting)
+			s.headers = slices.Clone(s.headers.Union(done))
+			for v := range t.Each(t.Waiting.Intersect(frontier)) { // A checkpoint may list one whose envelope has not come.
+				if v.Kind != folder.Stub || v.Strike {
+					s.headers.Add(v.Dot)
+				}
+			}
 			s.inEffect, replaced = s.inEffect.Union(done), replaced.Union(done.Minus(t.Shown))
 		})
 	}
-	s.current = s.inEffect.Minus(replaced)
+	s.members, s.current = members, s.inEffect.Minus(replaced)
 	return s
 }
 
@@ -77,7 +84,7 @@ func (w *world) lacks(versions causal.Set, s stock) gap {
 		if s.offered.Has(dot) {
 			chunks = slices.Concat(chunks, s.deposited)
 		}
-		if h := t[dot]; h.content.Stored() && !h.empty && w.checkContent(chunks, h.content) != nil {
+		if h := t[dot]; h.content.Stored() && !h.empty && (h.role == folder.Edit || needed.Has(dot)) && w.checkContent(chunks, h.content) != nil {
 			g.contents.Add(dot)
 		}
 	}
@@ -86,7 +93,7 @@ func (w *world) lacks(versions causal.Set, s stock) gap {
 
 // showsIn reports whether a stock has a save in effect, with its bytes unless it has been replaced.
 func (w *world) showsIn(s *save, have stock) bool {
-	return have.inEffect.Includes(s.versions) && w.lacks(s.versions, have).empty()
+	return have.inEffect.Includes(s.versions) && len(w.lacks(s.versions, have).contents) == 0
 }
 
 // past returns some versions and all that they follow or replace. With chains, it is all that must be admitted first.
@@ -108,12 +115,12 @@ func (t twin) past(versions causal.Set, chains bool) causal.Set {
 	return dots
 }
 
-// withDepots adds to a stock the parcels that some keepers can give.
+// withDepots adds to a stock the parcels that some keepers can give to its members.
 func (w *world) withDepots(s stock, keepers ...*keeper) stock {
 	for _, k := range keepers {
 		s.deposited = append(s.deposited, func(id content.ChunkID, _ []byte) ([]byte, error) { return k.chunk(w.anchor.id(), id) })
 		for _, sealed := range k.Parcels() {
-			if label := w.labelOf(sealed); label != nil {
+			if label := w.labelOf(sealed); label != nil && slices.ContainsFunc(s.members, func(d *device) bool { return slipFor(sealed, d.id()) >= 0 }) {
 				s.headers, s.offered = s.headers.Union(label.Dots), s.offered.Union(label.Whole)
 			}
 		}
@@ -195,12 +202,18 @@ func (w *world) whyUndeposited(s *save, g gap, left []*device) excuse {
 	switch {
 	case len(w.depots.discarded.Intersect(g.headers.Union(kin))) > 0:
 		return discardedByItsOwner
-	case slices.ContainsFunc(w.depots.harms, func(h harm) bool { return h.at > s.deposit.listedAt && h.explains(g, kin) }):
+	case w.wasHarmed(s, g):
 		return lostByAKeeper
 	case slices.ContainsFunc(w.devices, heldPart):
 		return restedOnALostMember
 	}
 	return ""
+}
+
+// wasHarmed reports whether a keeper has lost or lied about a part of a gap, since the save's author saw its listing.
+func (w *world) wasHarmed(s *save, g gap) bool {
+	kin := w.watch.twin.kin(g.contents, w.ledger.texts)
+	return slices.ContainsFunc(w.depots.harms, func(h harm) bool { return h.at > s.deposit.listedAt && h.explains(g, kin) })
 }
 
 // wereOn reports whether d has had any of some headers or contents before a time on the ledger's clock.

@@ -77,7 +77,11 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 		}
 	}
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
-		return w.showsIn(&save{versions: causal.SetOf(d)}, here), w.lacks(causal.SetOf(d), all).empty()
+		if h := w.watch.twin[d]; here.inEffect.Has(d) && h.content.Stored() && p.lacks(h.content) && (here.current.Has(d) || w.wasHarmed(&save{deposit: new(promise)}, gap{contents: causal.SetOf(d)})) {
+			whole = all.offered.Has(d) && w.checkContent(slices.Concat(all.chunks, all.deposited), h.content) == nil
+			return whole && (p.cacheSize > 0 || !here.current.Has(d)), whole
+		}
+		return here.inEffect.Has(d), w.lacks(causal.SetOf(d), all).empty()
 	})
 	if why == "" && len(whole) == 0 {
 		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })

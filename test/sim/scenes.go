@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"lockbox/internal/base/must"
 )
@@ -73,6 +74,47 @@ var scenes = map[string]scene{
 		s.remove(2, "old")
 		s.rest()
 		s.heal()
+	}},
+
+	// Three laptops each leave a change whose bytes the depot has lost. The owner must get through them all.
+	"several-leave-incomplete-work": {devices: 4, takes: 10, depot: true, script: func(s stage) {
+		w := s.w
+		w.keepApart()
+		for _, d := range w.devices {
+			w.endShift(d)
+		}
+		w.climate.huge = true
+		for _, laptop := range w.devices[1:] {
+			w.wakeUp(laptop)
+			s.rest()
+			s.save(laptop.index, laptop.String())
+			s.rest()
+			w.endShift(laptop)
+			w.setHubLog(must.Get(w.hub.log.Add(must.Get(w.hub.log.AdminEvict(laptop.id(), w.cert)), w.admin)))
+		}
+		s.loseChunks()
+	}},
+
+	// Device 1 loses its content twice over, apart. It must not serve a temporary file that synced saves have replaced.
+	"erased-after-saves-by-rename": {devices: 2, takes: 20, depot: true, script: func(s stage) {
+		w := s.w
+		w.climate.retention.Bytes, w.climate.large = 1, false
+		s.kill(0)
+		w.lose(w.anyLoss, w.devices[1])
+		s.meet(0, 1)
+		s.save(0, "report", "temp")
+		for range 3 {
+			s.soon(func() { s.save(0, "temp") })
+			s.soon(func() { s.rename(0, "temp", "report") })
+		}
+		w.run(w.upTo(time.Second))
+		w.devices[1].side = 1
+		w.blackout()
+		w.run(time.Second)
+		w.lose(func() loss { return erasedContent }, w.devices[1])
+		w.run(2 * time.Second)
+		w.blackout()
+		s.rest()
 	}},
 
 	// A cache renames a file that only a move keeps, since a deletion was made apart.

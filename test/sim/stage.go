@@ -106,6 +106,19 @@ func (s stage) empty(devices ...int) {
 	s.w.lose(func() loss { return emptyDisk }, losers...)
 }
 
+// loseChunks has every keeper lose all of them.
+func (s stage) loseChunks() {
+	chunks := s.w.depots.hoard.chunks
+	lost := map[string]bool{}
+	for id, data := range chunks {
+		lost[string(data)] = true
+		s.w.harmChunks(id)
+	}
+	for _, k := range s.w.depots.keepers {
+		k.Lose(func(data []byte) bool { return lost[string(data)] })
+	}
+}
+
 // cut parts two devices until the next heal. What is on its way between them is lost.
 func (s stage) cut(i, j int) {
 	a, b := s.w.devices[i], s.w.devices[j]

@@ -24,6 +24,7 @@ type twinHeader struct {
 	file    folder.FileID
 	// empty is set if it needs no content, and cut if it is lost with what it follows.
 	empty, cut bool
+	role       folder.Role
 	// held has the devices that have had its content, each with the ledger's clock of that time.
 	held map[*device]int
 	// entered has the devices that have had it, each with its indexedAt of that time.
@@ -45,6 +46,7 @@ func (t twin) enter(d *device, v *folder.Version) {
 	h.Header, h.repeats, h.entered[d] = v.Header, h.repeats || v.Repeats != nil || v.Extra != nil && v.Extra.Origin != nil, d.indexedAt()
 	if v.Kind != folder.Stub || v.Strike {
 		h.content, h.file, h.cut, h.opened[d] = v.Content, v.File, v.Kind == folder.Cuts, d.indexedAt()
+		h.role = v.Role
 		h.empty = v.Role != folder.Edit && !v.Provisional || v.Kind != folder.File
 	}
 	t[v.Dot] = h
@@ -222,4 +224,14 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, ex
 		}
 	}))
 	return p
+}
+
+// neverSynced returns those of some edits whose bytes no device has had grounds to call synced.
+func (t twin) neverSynced(dots causal.Set, texts map[[16]byte]*text) (found causal.Set) {
+	for dot := range dots.All() {
+		if h := t[dot]; h.content.Stored() && !h.empty && !texts[h.content.Sum].maySeemSynced() {
+			found.Add(dot)
+		}
+	}
+	return found
 }

@@ -86,6 +86,10 @@ func (p *process) tap(e replica.Event) {
 		p.w.tracef("%v deposits %v", p.device, e.Version.Dot)
 		by := p.w.depots.depositors
 		by[e.Version.Dot] = append(by[e.Version.Dot], depositor{p.id(), p.seen})
+	case replica.Marked:
+		if unfounded := p.w.watch.twin.neverSynced(e.Dots, p.w.ledger.texts); len(unfounded) > 0 && p.stolen == nil {
+			p.w.fail(Durable, "%v marks %v as synced, whose bytes two devices have never had", p.device, unfounded)
+		}
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
 	case replica.LongHold:
