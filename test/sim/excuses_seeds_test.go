@@ -11,6 +11,15 @@ import (
 
 // These are the records of schedules that a check once failed wrongly.
 var seedDoctorings = []doctoring{
+	{"holds", "the device has had the renamed file's bytes", func(r *record, explained bool) excuse {
+		_, moved := r.rename(r.report, "moved")
+		moved.Version.Role = folder.Move
+		r.headers.enter(r.b, moved.Version)
+		if r.headers[moved.Dot].held[r.b] = r.tick(); !explained {
+			r.headers[r.report.Dot].held[r.b] = r.tick()
+		}
+		return holdsIf(!r.headers.gaveBytes(r.headers[moved.Dot], r.b))
+	}},
 	{deletedFirst, "it was saved over, and is the same file", renamedOverAnother(func(r *record, rename, _ *folder.Version) { rename.File = r.report.File })},
 	{deletedFirst, "another file was renamed over it", renamedOverAnother(func(_ *record, rename, _ *folder.Version) { rename.Content.Size++ })},
 	{deletedFirst, "the unsynced edit follows from the rename", renamedOverAnother(func(_ *record, rename, edit *folder.Version) {

@@ -93,7 +93,7 @@ func (w *world) lacks(versions causal.Set, s stock) gap {
 
 // showsIn reports whether a stock has a save in effect, with its bytes unless it has been replaced.
 func (w *world) showsIn(s *save, have stock) bool {
-	return have.inEffect.Includes(s.versions) && len(w.lacks(s.versions, have).contents) == 0
+	return have.inEffect.Includes(s.versions) && len(w.lacks(s.versions, have).contents.Intersect(s.versions)) == 0
 }
 
 // past returns some versions and all that they follow or replace. With chains, it is all that must be admitted first.
