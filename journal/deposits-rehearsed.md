@@ -36,3 +36,15 @@ Each seed fails at 51f15d88, the last at cd228e47, and passes there with only th
 |---|---|---|
 | 4200096748 | The simulator's owner. Three removed devices had left incomplete work. It tried once for each of its ever rarer looks, and the ten minutes ran out. It now tries every 20 s. | `several-leave-incomplete-work`, which fails there in 15 of 20 takes |
 | 4200074262 | Not found. A device with no member in reach lost its content for the second time, and later served a temporary file that a synced save had replaced. | `erased-after-saves-by-rename` has those steps, but passes there in 1,500 takes. So nothing shows that this is fixed. |
+
+## What still fails
+
+About one fresh schedule in 3,000 to 4,000 does. These are the kinds that were seen.
+
+| Kind | Traced to |
+|---|---|
+| On a tiny cache `recover` succeeds, and the same change is left again | A small replaced version comes with its envelope, and is dropped at once as history. Having `admits` ask for room changed nothing, since it never passes there. |
+| A false "deposited" as the only other member joins again with its key | Probably the listing's slips, which name the key and not the tenure. |
+| A false "deposited" after a keeper's damage, a lie, or several lost disks | Not traced. The rehearsal may be at fault. |
+| A device denies a synced file whose bytes a power cut took, once its author is evicted | A removed author's new file is not listed without its bytes. |
+| A cache's file has no copy after one liar; a parcel never leaves; a replaced version is back; `recover` calls history incomplete | Not traced. |

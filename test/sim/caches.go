@@ -40,7 +40,7 @@ func playCaches(s stage) {
 	deck := []func(*world){
 		(*world).put, (*world).put, (*world).put, (*world).putMany, (*world).putStale, (*world).read, (*world).read, (*world).rename,
 		(*world).edit, (*world).edit, (*world).edit, (*world).clash, (*world).link, (*world).restore, (*world).undo, (*world).resolve, (*world).sleep,
-		(*world).remove, (*world).pin, (*world).crashNow, (*world).crashAtWrite, (*world).restart, (*world).pause,
+		(*world).remove, (*world).pin, (*world).crashNow, (*world).crashAtWrite, (*world).restart, (*world).stall, (*world).pause,
 		(*world).partition, (*world).heal, (*world).heal, (*world).cutLink,
 	}
 	steps, faults := 20+w.rng.IntN(30), w.rng.IntN(3)
