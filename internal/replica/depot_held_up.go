@@ -74,7 +74,7 @@ func (r *Replica) planCopy(t *folder.Tree, name string, v *folder.Version) ([]fo
 	for at, n := name, 2; ; at, n = fmt.Sprintf("%s (%d)%s", strings.TrimSuffix(name, ext), n, ext), n+1 {
 		if e, err := root.Lookup(at); err != nil {
 			plan := root.Plan(r.cfg.Rand, r.cfg.Now().UnixNano())
-			err = plan.Put(at, folder.Write{Content: v.Content, Attrs: folder.Attrs{Mode: &v.Mode, MTime: &v.MTime}})
+			err = plan.Put(at, folder.CopyOf(&v.Meta))
 			return plan.Drafts, err
 		} else if !e.IsDir() && e.Content == v.Content {
 			return nil, nil

@@ -2,12 +2,16 @@ package replica
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/folder"
 )
 
 func TestRecoveryCopiesWholeSavesThatCannotShow(t *testing.T) {
@@ -56,5 +60,29 @@ func TestWhatARemovedDeviceCarriedForAMemberIsKept(t *testing.T) {
 				t.Errorf("the folder has %d files", heir.Status().Files)
 			}
 		})
+	}
+}
+
+func TestRecoveryTakesMuchHistoryThatNeedsNoFetch(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, data := n[0], n[1], random(5000)
+	change := func(do func(plan *folder.Plan, name string) error) func() {
+		return func() {
+			must.Get(laptop.Change(lane.Bulk, func(tree *folder.Tree) (_ []folder.Draft, err error) {
+				root := tree.At(folder.DirID{})
+				plan := root.Plan(rand.Reader, w.now.UnixNano())
+				for i := range 6 * step {
+					err = errors.Join(err, do(plan, fmt.Sprint("copy", i)))
+				}
+				return plan.Drafts, err
+			}))
+		}
+	}
+	w.visit(laptop, func() { laptop.put("file", data) }, change(func(plan *folder.Plan, name string) error {
+		return plan.Put(name, folder.Write{Content: must.Get(plan.Lookup("file")).Content})
+	}), change(func(plan *folder.Plan, name string) error { return plan.Put(name, folder.Write{}) }))
+	w.inherit(desktop, laptop)
+	if desktop.wantFile("file", data); desktop.Status().Left != nil {
+		t.Errorf("left: %v", desktop.Status().Left)
 	}
 }

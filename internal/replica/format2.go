@@ -32,7 +32,7 @@ func convertIndex(a *archive, unproven causal.Set) {
 	for d := range pending.Intersect(r.book.Content).All() {
 		a.firm.Here(d)
 	}
-	a.noteFirm(tree.Files.Union(spared).Minus(pending))
+	a.markFirm(Format2, tree.Files.Union(spared).Minus(pending))
 	a.advanceAll()
 }
 
@@ -40,6 +40,6 @@ func convertIndex(a *archive, unproven causal.Set) {
 // in format 2. A rewrite there flagged all that was past, even what had been given up.
 func believeOldFlags(a *archive, flagged causal.Set) {
 	if flagged = flagged.Intersect(a.firm.Pending()); len(flagged) > 0 {
-		a.firm.Synced(flagged.Minus(a.tree.Ancestors(a.tree.Waivers)))
+		a.markFirm(Format2, flagged.Minus(a.tree.Ancestors(a.tree.Waivers)))
 	}
 }

@@ -39,7 +39,7 @@ func (c *checkpoints) obey() {
 	a.firm.Settle(vouched)
 	r.book.Firm.RemoveAll(vouched.Union(dead))
 	// Members that have yet to get a version take back, in their next checkpoint, the word that stood in for its mark.
-	a.noteFirm(a.log.Pending().Intersect(a.tree.Shown.Union(a.firm.Spared())).Minus(a.firm.Pending()).Minus(dead).Minus(r.book.Firm))
+	a.markFirm(CheckpointsWord, a.log.Pending().Intersect(a.tree.Shown.Union(a.firm.Spared())).Minus(a.firm.Pending()).Minus(dead).Minus(r.book.Firm))
 	for due := vouched.Union(dead.Minus(c.Disputed)).Intersect(a.tree.Waiting); len(due) > 0; {
 		some := causal.SetOf(due.Take(step)...)
 		shown := some.Minus(dead)

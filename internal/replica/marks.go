@@ -24,9 +24,14 @@ const (
 	OwnDisk
 	// RootRecord is that an earlier run has noted it as settled, and no version that replaces it.
 	RootRecord
+	// CheckpointsWord is that a checkpoint has vouched for it, and a later one has taken that back.
+	CheckpointsWord
+	// Format2 is that an index of that format counts it as synced.
+	Format2
 )
 
 // markFirm is the way to a mark for versions that are in the tree. One that is being entered gets its own in judge.
+// The caller advances.
 func (a *archive) markFirm(ground Ground, dots causal.Set) {
 	if len(dots) == 0 {
 		return
@@ -34,7 +39,6 @@ func (a *archive) markFirm(ground Ground, dots causal.Set) {
 	a.r.health.tap(Event{Kind: Marked, Ground: ground, Dots: dots})
 	a.firm.Synced(dots)
 	a.noteFirm(a.log.Frontier.Within(dots).Minus(a.firm.Pending()))
-	a.advance()
 }
 
 // noteCopies is called with versions that have gained a copy. In a circle of one, a
@@ -48,11 +52,10 @@ func (a *archive) noteCopies(dots causal.Set) {
 		return
 	} else if len(r.book.Peers) == 0 && r.log.Live(r.self) {
 		a.markFirm(OnlyMember, dots)
-	} else if synced := dots.Minus(r.book.Thin(dots)); len(synced) > 0 {
-		a.markFirm(TwoCopies, synced)
 	} else {
-		a.advance()
+		a.markFirm(TwoCopies, dots.Minus(r.book.Thin(dots)))
 	}
+	a.advance()
 }
 
 // releaseMarks passes on those that the device made while it was alone, for versions that are now synced.
@@ -68,6 +71,7 @@ func (a *archive) hearFirm(ground Ground, dots causal.Set) {
 		return
 	}
 	a.markFirm(ground, dots)
+	a.advance()
 }
 
 // noteFirm adds versions to the report, and to what the next mark records.

@@ -133,8 +133,9 @@ func (w *wants) fillHistory(f *supplier) (more bool) {
 		if isLarge(v) && slices.ContainsFunc(started, isLarge) {
 			w.History.Add(v.Dot)
 		} else if disk := w.r.space.Disk(); needed.Has(v.Dot) || disk.FitsHistory(v.Content.Size) || relieving.Has(v.Dot) && disk.FitsDeposit(v.Content.Size) {
-			started = append(started, v)
-			w.start(v, nil)
+			if w.start(v, nil); !w.r.Has(v) { // One whose bytes were here ends no fetch, which would ask for the next.
+				started = append(started, v)
+			}
 		} else {
 			w.Unfit.Add(v.Dot)
 		}

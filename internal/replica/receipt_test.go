@@ -24,3 +24,18 @@ func TestMoveIsNotSyncedByOneHeaderWhileItsAuthorCommits(t *testing.T) {
 	w.run(time.Second)
 	author.wantLevel(moved, Synced, true)
 }
+
+func TestStatusAndReceiptsAgreeOnADeletionThatThePeerHasForgotten(t *testing.T) {
+	t.Parallel()
+	w, n := newWorld(t, "a", "b")
+	a := n[0]
+	a.put("file", random(10))
+	a.remove("file")
+	w.run(time.Second)
+	w.isolate(a)
+	a.mu.Do(func() { a.book.Peers[0].Content.RemoveAll(a.archive.tree.Strikes) }) // as after a checkpoint with a third
+	w.run(5 * time.Second)
+	if a.wantLevel(a.NamesBarrier(), Synced, true); a.Status().UnsyncedChanges != 0 {
+		t.Error("the status calls it unsynced")
+	}
+}

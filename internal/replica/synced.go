@@ -19,10 +19,17 @@ func (a *archive) owed() causal.Set {
 // unsynced returns those of some versions that two members could not each show: they lack a second
 // copy that is not blocked, or follow one that does.
 func (a *archive) unsynced(among causal.Set) causal.Set {
-	return a.unsyncedWith(among, a.r.heldAfar(among))
+	elsewhere := a.r.heldAfar(among)
+	// A member has a deletion along with its header, even once a checkpoint has let it forget that.
+	deletions := among.Intersect(a.tree.Strikes).Intersect(a.r.book.Content).Minus(a.log.Covered())
+	for _, p := range a.r.book.Peers {
+		elsewhere = elsewhere.Union(deletions.Intersect(p.Headers).Minus(p.Blocked))
+	}
+	return a.unsyncedWith(among, elsewhere)
 }
 
-// unsyncedWith is unsynced for a caller that believes only some of what members out of reach have stated.
+// unsyncedWith is unsynced for a leave. Beside the reported copies, which a member that leaves too
+// withdraws, it counts only afar: what members out of reach have stated afresh.
 func (a *archive) unsyncedWith(among, afar causal.Set) causal.Set {
 	book := &a.r.book
 	among = among.Minus(a.voidCuts())
