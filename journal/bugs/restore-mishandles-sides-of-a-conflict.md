@@ -8,4 +8,4 @@
 
 **Fix.** Both break ties by id. A copy is dealt with along with the side that has the name.
 
-**Test.** `TestARestoreKeepsTheOrderOfSidesFromOneInstant` and `TestARestoreRemovesAConflictThatHasMoved`.
+**Test.** `TestARestoreKeepsTheOrderOfSidesFromOneInstant` and `TestARestoreRemovesAConflictThatHasMoved`. The first also passes without the fix, so the tie is a reading of the one schedule that failed.

@@ -6,6 +6,6 @@
 
 **Cause.** A move into the trash or out of a unit makes a new directory, which was a unit only by its name or markers.
 
-**Fix.** The copy of a unit is born as one.
+**Fix.** The copy of a unit is born as one. So is a deleted one that a restore or undo brings back.
 
-**Test.** `TestAUnitWithNoMarkerIsStillOneInTheTrash`.
+**Test.** `TestAUnitWithNoMarkerIsStillOneAfterAnUndo` and `TestAUnitWithNoMarkerIsStillOneInTheTrash`.

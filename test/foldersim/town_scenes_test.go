@@ -218,3 +218,41 @@ func TestAUnitWithNoMarkerIsStillOneInTheTrash(t *testing.T) {
 		})
 	})
 }
+
+func TestAUnitWithNoMarkerIsStillOneAfterAnUndo(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, owner, thief *device) {
+		s.use(owner, true, func(u *user) {
+			u.write("marked/.lockboxunit", nil)
+			u.save("marked/a")
+			u.remove("marked/.lockboxunit")
+		})
+		then := s.snapshot()
+		s.use(thief, true, func(u *user) { u.remove("marked") })
+		s.level()
+		s.undoSince(owner, thief, then)
+		for _, d := range s.devices {
+			s.use(d, true, func(u *user) { u.save("marked/a") })
+		}
+	})
+}
+
+func TestARestoreKeepsASideThatHadOutlivedTheOther(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.fork(a, b)
+		both := s.snapshot()
+		s.use(a, true, func(u *user) { u.remove("one.app") })
+		one := s.snapshot()
+		s.restoreTo(b, both)
+		s.restoreTo(b, one)
+	})
+}
+
+func TestALookKeepsNoMovedRepositoryFromBeingRefilled(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) {
+			u.move("p/.git", "q/.git")
+			u.look("q/.git")
+		})
+		s.use(b, true, func(u *user) { u.remove("p/.git") })
+	})
+}

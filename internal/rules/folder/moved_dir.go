@@ -163,7 +163,7 @@ type refilling struct {
 // left after a user's deletion, or that has a copy, is whole as it is. With whole, even what was deleted by itself comes back.
 func (r *refilling) gather(d *dir, whole bool) {
 	byEnd := r.deletion.endsUnit()
-	if u := d.unit; u != nil && u.stamped() && (u.ended || !d.empty() && !byEnd) {
+	if u := d.unit; u != nil && u.stamped() && (u.ended || !r.t.hasOnlyLooks(d) && !byEnd) {
 		r.unsettled = r.unsettled || !u.ended && len(u.parked) > 0
 		return
 	}

@@ -3,6 +3,7 @@ package folder
 import (
 	"slices"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/unit"
 )
 
@@ -29,7 +30,8 @@ func (t *Tree) bornUnits(drafts []Draft) map[DirID]bool {
 		has := func(m unit.Marker) bool {
 			return slices.ContainsFunc(children[d.Dir], func(e *Draft) bool { return m.Matches(e.Name, e.Kind == Dir) })
 		}
-		if children[d.Dir] != nil && (d.copiesUnit || unit.KindOf(d.Name, has) != unit.None) {
+		returns := d.Intent.Cause != causal.ByUser && t.stampedAt(d.Dir) != nil // It may have lost its markers before it went.
+		if children[d.Dir] != nil && (d.copiesUnit || returns || unit.KindOf(d.Name, has) != unit.None) {
 			born[d.Dir] = true
 		}
 	}

@@ -77,3 +77,10 @@ func (t *Tree) wasSpareLook(v *Version) bool {
 func (t *records) lacksContent(v *Version) bool {
 	return v.Content.Stored() && t.hooks.Here != nil && !t.hooks.Here(v.Dot)
 }
+
+// hasOnlyLooks reports whether a directory is empty, but for what looks have kept.
+func (t *Tree) hasOnlyLooks(d *dir) bool {
+	return d.empty() || len(d.subs) == 0 && d.names <= maxLooks && !slices.ContainsFunc(View{t: t}.versionsIn(d.self[:]), func(v *Version) bool {
+		return v.Kind.hasBody() && !v.isLook()
+	})
+}
