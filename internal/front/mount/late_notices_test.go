@@ -129,3 +129,16 @@ func TestWorkBeginsInTheUnitThatHasTheName(t *testing.T) {
 		})
 	}
 }
+
+func TestARemovedDirectoryIsReportedAsOneThoughALookupCameFirst(t *testing.T) {
+	k := newKernel(t)
+	k.put("d/f", "")
+	k.walk("d")
+	must.Get(k.folder.Remove(k.ctx, "d", true))
+	k.expect(k.Lookup(callOn(RootID), "d", &Entry{}), syscall.ENOENT)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if events := k.notifier.review(slot{name: "d"}, k.newID()); len(events) != 1 || events[0].op != EventRemoveDir {
+		t.Errorf("the events are %v", events)
+	}
+}

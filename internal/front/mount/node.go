@@ -82,6 +82,8 @@ type directory struct {
 	id       folder.DirID
 	view     *files.Folder
 	children map[string]*node
+	// left has the names that directories have lost, until the notifier has looked at them.
+	left map[string]bool
 	// shown says that a program has looked it up, and so may be watching it.
 	shown bool
 	// entered says that a program may have it, or one below it, as its working directory.

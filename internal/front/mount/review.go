@@ -133,11 +133,14 @@ func (nf *notifier) look(at slot, names map[slot]report, moves map[slot]*move) {
 func (nf *notifier) review(at slot, since uint64) []event {
 	parent, view := nf.dirs[at.dir], nf.folder.In(at.dir)
 	var was *node
+	var wasDir bool
 	if parent != nil {
 		if was = parent.dir.children[at.name]; was != nil && was.dirty() {
 			_, _, _ = nf.refresh(parent, at.name) // for its attributes; it keeps the name whatever the answer
 		}
 		nf.recheck(spot{parent, at.name})
+		wasDir = was != nil && was.dir != nil || was == nil && parent.dir.left[at.name]
+		delete(parent.dir.left, at.name)
 	}
 	e, err := view.Stat(nf.ctx, at.name)
 	op := EventCreate
@@ -145,7 +148,7 @@ func (nf *notifier) review(at slot, since uint64) []event {
 	case was != nil && was.held() && (was.dirty() || was.file.masks):
 		nf.heirOf(was)
 		return nil // until it is let go
-	case err != nil && was != nil && was.dir != nil:
+	case err != nil && wasDir:
 		op = EventRemoveDir
 	case err != nil:
 		op = EventRemove

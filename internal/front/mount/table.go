@@ -148,7 +148,12 @@ func (t *table) supersede(n *node, at spot) {
 	t.detach(n, at)
 	t.dropLogs(n)
 	t.notices.add(notice{parent: at.parent.id, name: at.name})
-	n.lost = at
+	if n.lost = at; n.dir != nil {
+		if at.parent.dir.left == nil {
+			at.parent.dir.left = map[string]bool{}
+		}
+		at.parent.dir.left[at.name] = true
+	}
 	if t.retire(n); n.attached() {
 		t.notices.add(notice{inode: n.id})
 	}
