@@ -107,6 +107,40 @@ func TestRestorePassesOverAVersionThatNeverArrived(t *testing.T) {
 	b.wantFile("f", []byte("f0"))
 }
 
+func TestAnUndeletionAsksForTheLastSaveWhileItsAuthorMayHaveIt(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("f0")
+	w.run(time.Second)
+	w.isolate(author)
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	last := author.write("f" + string(random(3<<20))).Versions[0]
+	author.remove("f")
+	w.run(50 * time.Millisecond)
+	w.isolate(author)
+	w.run(time.Minute)
+	wantSize := func(want int64) {
+		t.Helper()
+		err := b.View(func(tree *folder.Tree) {
+			p := tree.At(folder.DirID{}).Plan(b.cfg.Rand, w.now.UnixNano())
+			p.Bound(b.Reach, func(folder.Undone) {})
+			if err := p.Restore("f", ""); err != nil {
+				t.Error(err)
+			} else if got := p.Drafts[0].Content.Size; got != want {
+				t.Errorf("it takes a version of %d bytes, want %d", got, want)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	wantSize(last.Content.Size)
+	b.evict(author)
+	w.run(time.Minute)
+	wantSize(2)
+}
+
 func TestLastWholeVersionStaysReadableUntilItsSuccessorIsHere(t *testing.T) {
 	w, n := newWorld(t, "a", "b", "laptop")
 	a, laptop := n[0], n[2]

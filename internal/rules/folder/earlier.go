@@ -16,11 +16,12 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 	var (
 		subject FileID
 		next    causal.Set // what the name had just before
+		last    causal.Dot // if it has been deleted
 	)
 	if n.isFile() {
 		subject, next = n.file.parts[0].meta.File, t.replacedBy(n.file.parts[0].bodies)
 	} else if all := sides(t.lastDeleted(n.in, n.name)); all != nil {
-		subject, next = all[0].File, causal.SetOf(all[0].Dot)
+		subject, next, last = all[0].File, causal.SetOf(all[0].Dot), all[0].Dot
 		if i := slices.IndexFunc(history, func(r Revision) bool { return r.Dot == all[0].Dot }); i >= 0 {
 			history[i].Meta = all[0].meta // It has the mode and attributes that the file last had.
 		}
@@ -35,7 +36,11 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 		return !stayed[r.File] && (!r.Version.by.Deleted || !n.is(r.Version.at))
 	})
 	// A save that was replaced before it was sent may be nowhere, so those that are held come first.
+	// But a deleted file's last is waited for while its author may have it.
 	unheld := func(r Revision) int {
+		if r.Dot == last && p.reach != nil && p.reach(r.Version) != Nowhere {
+			return 0
+		}
 		return btoi(t.hooks.Held != nil && r.Content.Stored() && !t.hooks.Held(r.Dot))
 	}
 	other := func(r Revision) int { return btoi(r.File != subject && !next.Has(r.Dot)) }

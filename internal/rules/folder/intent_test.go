@@ -110,6 +110,29 @@ func TestRestoreGoesBackOneDeletionAtATimeAndRevivesNoLock(t *testing.T) {
 	a.refusesRestore("d", ErrNoEarlier)
 }
 
+func TestRestoreTakesBackAMirrorBeforeAnOlderDeletion(t *testing.T) {
+	a, _ := pair(t, "d/a", "d/b", "d/unwanted")
+	a.run("-d/unwanted")
+	a.wait(time.Hour)
+	a.run("+d/note", "-d/a", "-d/b")
+	a.restore("d", "")
+	a.want("d/", "d/a=old", "d/b=old", "d/note=new")
+	a.restore("d", "")
+	a.want("d/", "d/a=old", "d/b=old", "d/note=new", "d/unwanted=old")
+}
+
+func TestRestorePassesOverAFoldedLog(t *testing.T) {
+	a, _ := pair(t, "d/report", "d/app.db-wal")
+	database := ref("pages")
+	database.Size = 4096
+	a.do(func(p *Plan) error { return p.Put("d/app.db", Write{Content: database}) })
+	a.remove("d/report")
+	a.wait(time.Hour)
+	a.remove("d/app.db-wal")
+	a.restore("d", "")
+	a.want("d/", "d/app.db=pages", "d/report=old")
+}
+
 func TestDirectoryThatTwoDevicesDeletedComesBackWhole(t *testing.T) {
 	a, b := pair(t, "d/a", "d/b")
 	a.run("-d/a")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/rules/sweep"
 )
 
@@ -125,8 +126,11 @@ func (u *undeletion) gather(g group) {
 				}
 			}
 		}
+		folded := t.isLogOfDatabase(g, name)
 		for _, v := range t.pastAt(g, name) {
-			saved(name, v)
+			if saved(name, v); folded && v.Kind == File {
+				continue
+			}
 			for _, end := range t.endsOf(v) {
 				d := sweep.Deletion{Change: end, Dir: v.Kind == Dir}
 				d.Open = open.Has(v.Dot) || d.Dir && u.isOpen(g, v)
@@ -140,6 +144,13 @@ func (u *undeletion) gather(g group) {
 			u.gather(sub)
 		}
 	}
+}
+
+// isLogOfDatabase reports whether a name in g is that of a log whose database is there. Such a file is deleted as
+// it is folded in, and would be again if it came back.
+func (t *Tree) isLogOfDatabase(g group, name string) bool {
+	db, _ := sqlite.SplitName(name)
+	return db != "" && slices.ContainsFunc(t.slot(g, db).files, func(f file) bool { return sqlite.MayBeDatabase(f.parts[0].meta.Content.Size) })
 }
 
 // isOpen reports whether a past version of a directory in g is one that could come back.

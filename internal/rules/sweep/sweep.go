@@ -126,9 +126,11 @@ func (l *Log) tidies(d *Deletion) bool {
 // LastOpen returns the end of the last sweep that has yet to be taken back. pace is called at each event.
 //
 // A program tidies away its locks and journals, and an undo deletes what is not wanted. Their deletions count
-// only if there is no other, and nothing has happened since.
+// only if there is no other, and nothing has happened since. But a script that mirrors a directory also saves and
+// then deletes. So the very last deletion counts if its program had no lock: to take it back gives a state that was.
 func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
 	var meant, latest *Change
+	hadLock := false
 	for _, events := range l.events {
 		for i := range events {
 			pace()
@@ -139,16 +141,19 @@ func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
 			if d.Cause == causal.ByUser && (meant == nil || d.after(meant)) && !l.tidies(d) {
 				meant = &d.Change
 			}
-			if d.operation() == l.lastDeletion.operation() && (latest == nil || d.after(latest)) {
+			if d.operation() != l.lastDeletion.operation() {
+				continue
+			}
+			if hadLock = hadLock || d.Own; latest == nil || d.after(latest) {
 				latest = &d.Change
 			}
 		}
 	}
 	switch {
+	case latest != nil && !l.lastSave.after(latest) && (meant == nil || latest.Cause == causal.ByUser && !hadLock && latest.after(meant)):
+		return *latest, true
 	case meant != nil:
 		return *meant, true
-	case latest != nil && !l.lastSave.after(latest):
-		return *latest, true
 	}
 	return end, false
 }
