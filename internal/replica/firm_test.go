@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
@@ -108,18 +109,16 @@ func TestRestorePassesOverAVersionThatNeverArrived(t *testing.T) {
 }
 
 func TestAnUndeletionAsksForTheLastSaveWhileItsAuthorMayHaveIt(t *testing.T) {
-	w, n := newWorld(t, "author", "b")
+	w, n := newTown(t, "author", "b")
 	author, b := n[0], n[1]
-	author.write("f0")
-	w.run(time.Second)
-	w.isolate(author)
-	w.connect(author, b).urgentOnly = true
-	w.run(time.Second)
-	last := author.write("f" + string(random(3<<20))).Versions[0]
+	w.visit(author, func() { author.write("f0") })
+	w.visit(b)
+	last := author.put("f", random(300<<10)).Versions[0]
 	author.remove("f")
-	w.run(50 * time.Millisecond)
-	w.isolate(author)
-	w.run(time.Minute)
+	w.visit(author)
+	w.visit(b)
+	report := b.book.Peers[0] // A power cut has kept the author from sending a newer one.
+	report.Content = report.Content.Minus(causal.SetOf(last.Dot))
 	wantSize := func(want int64) {
 		t.Helper()
 		err := b.View(func(tree *folder.Tree) {
