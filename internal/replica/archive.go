@@ -110,6 +110,9 @@ func (a *archive) hooks() folder.Hooks {
 		Returned: func(d causal.Dot) bool { return a.returned.Has(d) },
 		Here:     func(d causal.Dot) bool { return r.committer.has(d) },
 		Held:     func(d causal.Dot) bool { return r.committer.has(d) || len(r.book.Holders(d)) > 0 },
+		Away: func(id circle.DeviceID) bool {
+			return id != r.self && r.log.Live(id) && !slices.Contains(r.peers.onlineIDs(), id)
+		},
 		Shown: func(v *folder.Version) {
 			r.pins.Changed(v)
 			r.earlier.Shown(v)

@@ -38,7 +38,7 @@ func (p *Plan) earlier(n *node, history []Revision) []Revision {
 	// A save that was replaced before it was sent may be nowhere, so those that are held come first.
 	// But a deleted file's last is waited for while its author may have it.
 	unheld := func(r Revision) int {
-		if r.Dot == last && p.reach != nil && p.reach(r.Version) != Nowhere {
+		if r.Dot == last && t.hooks.Away != nil && t.hooks.Away(r.Version.Author) {
 			return 0
 		}
 		return btoi(t.hooks.Held != nil && r.Content.Stored() && !t.hooks.Held(r.Dot))

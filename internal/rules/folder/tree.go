@@ -37,6 +37,8 @@ type Hooks struct {
 	Intact func(causal.Dot) bool
 	// Held reports whether some member is known to have a version's content.
 	Held func(causal.Dot) bool
+	// Away reports whether a device is a member that is offline. It may hold more than it last said.
+	Away func(circle.DeviceID) bool
 	// Here, if set, reports whether this device has.
 	Here func(causal.Dot) bool
 	// Synced reports whether a version is known to have been on two members.
