@@ -4,10 +4,10 @@ Found by a model testing the fixes to 0.3.0. After `lockbox rm -r site`, copying
 
 **Cause.** Only the mount's own deletions recorded what they took unread.
 
-**Fix.** The API tells the mount before it deletes (`BeforeRemove`). A command reads nothing, so each file of another device is owed.
+**Fix.** The API tells the mount before it deletes (`BeforeRemove`). Each file of another device is owed, unless the API has served all of that version (`AfterRead`). At first it was owed even then, so a file that was read, deleted and made anew came back.
 
-**Cost.** One more walk of what is deleted, and a few records for each such file. It was not measured.
+**Cost.** One more walk of what is deleted, and a few records for each such file. One more record for each version of another device that the API serves. It was not measured.
 
 **Left.** A deletion while nothing is mounted leaves no record.
 
-**Test.** `TestACopySparesAnEditThatACommandHasDeleted`.
+**Test.** `TestACopySparesAnEditThatACommandHasDeleted`, `TestWhatCommandsHaveReadAndDeletedStaysDeleted`.

@@ -131,7 +131,9 @@ func (s *reader) getFile(w http.ResponseWriter, r *http.Request) error {
 	if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
 		// WriteTo decrypts on several cores, which ServeContent's reads cannot.
 		out.header.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
-		_, err = file.WriteTo(out)
+		if _, err = file.WriteTo(out); err == nil {
+			s.mount.AfterRead(&file.Entry)
+		}
 	} else {
 		content := &watchedReader{ReadSeeker: io.NewSectionReader(file, 0, file.Size())}
 		http.ServeContent(out, r, "", time.Time{}, content)

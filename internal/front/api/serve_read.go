@@ -23,6 +23,7 @@ import (
 type reader struct {
 	device    *device.Device
 	files     *files.Folder
+	mount     Mount
 	checkouts *checkout.Ledger
 	downloads downloads
 }

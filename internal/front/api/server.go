@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/drafts"
+	"lockbox/internal/shell/files"
 )
 
 // A Mount holds writes that the folder has not been given yet.
@@ -25,6 +26,8 @@ type Mount interface {
 	FlushToStop(context.Context) error
 	// RefuseWrites has programs' writes fail until resume is called.
 	RefuseWrites() (resume func())
+	// AfterRead is told that a caller has been given all of a version.
+	AfterRead(*files.Entry)
 	// BeforeRemove is told of a deletion, so that a stale copy cannot take the place of what it deletes unread.
 	BeforeRemove(ctx context.Context, path string)
 	// Settle returns once programs can see every change that has arrived.
@@ -41,6 +44,7 @@ type noMount struct{}
 func (noMount) Flush(context.Context) error                 { return nil }
 func (noMount) FlushToStop(context.Context) error           { return nil }
 func (noMount) RefuseWrites() func()                        { return func() {} }
+func (noMount) AfterRead(*files.Entry)                      {}
 func (noMount) BeforeRemove(context.Context, string)        {}
 func (noMount) Settle(context.Context) error                { return nil }
 func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
@@ -88,7 +92,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 	checkouts := OpenCheckouts(d)
 	circle := &circleServer{d, mount, company{d}}
 	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log}
-	reads := &reader{device: d, files: d.Files(), checkouts: checkouts}
+	reads := &reader{device: d, files: d.Files(), mount: mount, checkouts: checkouts}
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
 		"GET /v1/status":    answer(circle.status).taking(),

@@ -25,6 +25,9 @@ func debtsKey(dir string) slot { return slot{name: dir + "\x00below"} }
 // asideKey has the version that a file or directory had before it was moved to a name.
 func asideKey(to slot) slot { return slot{to.dir, to.name + "\x00aside"} }
 
+// givenKey has the last versions of a file that commands have read.
+func givenKey(id folder.FileID) slot { return slot{folder.DirID(id), "\x00given"} }
+
 func (at spot) fullPath() string { return path.Join(at.parent.path(), at.name) }
 
 // pathKey is that one of a name's keys which outlasts its directory.
@@ -221,7 +224,16 @@ func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
 	return s.withChild(dir, name, func(next *node) error { return s.keepUnless(next.asSave(), &v, next.spot) })
 }
 
-// BeforeRemove is called before a command deletes a path and all below it, of which it reads nothing.
+// AfterRead is called when a command has read all of e. That excuses no save, but a command may then delete e for good.
+func (m *Mount) AfterRead(e *files.Entry) {
+	if s := m.fs.seen; e.Version != nil && !e.Ignored && s.isForeign(e) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.opened.set(sighting{version: versionOf(e), day: dayOf(s.now())}, givenKey(e.File))
+	}
+}
+
+// BeforeRemove is called before a command deletes a path and all below it. What no command has read is owed.
 func (m *Mount) BeforeRemove(ctx context.Context, path string) {
 	s := m.fs.seen
 	owe := func(e folder.Entry, _ files.Presence) error {
@@ -232,7 +244,11 @@ func (m *Mount) BeforeRemove(ctx context.Context, path string) {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.setDebt([]slot{{e.Parent, e.Name}, pathKey(strings.TrimLeft(e.Path, "/"))}, &e)
+		unread := &e
+		if slices.ContainsFunc(s.opened.all(givenKey(e.File)), func(k sighting) bool { return k.sameBytes(&e) }) {
+			unread = nil
+		}
+		s.setDebt([]slot{{e.Parent, e.Name}, pathKey(strings.TrimLeft(e.Path, "/"))}, unread)
 		return nil
 	}
 	if e, err := s.folder.Stat(s.noWait, path); err == nil && e.IsDir() {

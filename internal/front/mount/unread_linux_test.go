@@ -92,11 +92,11 @@ func TestAnEditorOnANewNameSparesAFileThatIsMovedThere(t *testing.T) {
 
 func TestABackupUnderAnyNameIsNoReading(t *testing.T) {
 	a, b := pair(t, "python3")
-	for dir, c := range map[string]struct{ backup, theirs string }{
-		"beside":  {"safety", `sed -i s/one/B/ f`},
-		"outside": {a.world.Path("safety"), `echo B >> f`},
+	for dir, c := range map[string]struct{ backup, text, theirs string }{
+		"beside":  {"safety", "one", `sed -i s/one/B/ f`},
+		"outside": {a.world.Path("safety"), "title\none", `echo B >> f`},
 	} {
-		a.sh(`mkdir "$1"; echo one > "$1/f"`, dir)
+		a.sh(`mkdir "$1"; echo "$2" > "$1/f"`, dir, c.text)
 		sync(a, b)
 		editor := a.start(`cd "$1"; exec python3 -uc '
 import os, sys
@@ -277,4 +277,42 @@ func TestASleepDuringARewriteKeepsTheWholeVersion(t *testing.T) {
 	writer.finish()
 	sync(a, b)
 	b.expectFiles(".", "halfdone")
+}
+
+func TestWhatCommandsHaveReadAndDeletedStaysDeleted(t *testing.T) {
+	a, b := pair(t)
+	b.sh(`mkdir read outdated; echo old | tee read/f outdated/f`)
+	sync(b, a)
+	a.Run("cat", "read/f")
+	a.Run("cat", "outdated/f")
+	b.sh(`echo B >> outdated/f`)
+	a.Stop()
+	a.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(b, a)
+	a.Run("rm", "read/f", "outdated/f")
+	a.sh(`echo A | tee read/f outdated/f`)
+	a.expectFiles("read", "A\n")
+	a.expectFiles("outdated", "A\n", "old\nB\n")
+}
+
+func TestAProgramThatReadsEachVersionMayWriteSomethingNew(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`mkdir plain unit; touch unit/.lockboxunit; echo one | tee plain/f unit/f`)
+	sync(a, b)
+	program := a.start(`exec python3 -uc '
+names = "plain/f", "unit/f"
+for name in names: open(name).read()
+input("read\n")
+for name in names:
+    open(name).read()
+    with open(name, "w") as f: f.write("new")'`)
+	program.await("read")
+	b.sh(`echo B | tee -a plain/f unit/f`)
+	sync(b, a)
+	fmt.Fprintln(program.in)
+	program.finish()
+	if got := a.sh(`echo */*; cat */f`); got != "plain/f unit/f\nnewnew" {
+		t.Errorf("the folder has %q", got)
+	}
 }

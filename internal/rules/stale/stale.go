@@ -95,8 +95,9 @@ func Replaces(sightings []Sighting, current, save Content, read Source, earlier 
 	})
 }
 
-// ignoresReading reports whether a process that has read current saves what is nearer to a version from before.
-// Those bytes then went into a backup or a comparison, and not into its buffer.
+// ignoresReading reports whether a process that has read current saves an edit of a version from before.
+// Those bytes then went into a backup or a comparison, and not into its buffer. A save that keeps no
+// line of a version is no edit of it, though the shorter of two versions is always the nearer.
 func ignoresReading(sightings []Sighting, current, save Content, read Source) bool {
 	if !slices.ContainsFunc(sightings, func(s Sighting) bool { return s.Own && s.Again }) {
 		return false
@@ -111,7 +112,7 @@ func ignoresReading(sightings []Sighting, current, save Content, read Source) bo
 			return false
 		}
 		old, ok := read.texts(s.Content)
-		return ok && old[0].mayBeWithin(edits-1, texts[1])
+		return ok && len(old[0].sharedWith(texts[1])) > 0 && old[0].mayBeWithin(edits-1, texts[1])
 	})
 }
 
