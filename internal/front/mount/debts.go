@@ -85,8 +85,34 @@ func (n *node) isSide() bool {
 	return inUnit && folder.LooksLikeCopy(n.name)
 }
 
-// claimBelow is claim for all that is in a directory which is about to be moved to a path. If that has been chosen, the debts just end.
-func (s *seen) claimBelow(dir *node, to string, chosen bool) error {
+// A dirMove is a move of a directory that is about to be made.
+type dirMove struct {
+	dir *node
+	to  spot
+}
+
+// outsideUnits returns at, or if that is in a unit once m is made, a name beside the unit that spells its path.
+func (m dirMove) outsideUnits(at spot) spot {
+	out, name := at, at.name
+	for at.parent.parent != nil {
+		_, inUnit := at.parent.dir.view.Use("")
+		if at.parent == m.dir {
+			at = m.to
+		} else {
+			at = at.parent.spot
+		}
+		if longer := at.name + " - " + name; len(longer) <= folder.MaxName {
+			name = longer
+		}
+		if inUnit {
+			out = spot{at.parent, name}
+		}
+	}
+	return out
+}
+
+// claimBelow is claim for all that is in a directory which is about to have a path. If m chooses a side, the debts just end.
+func (s *seen) claimBelow(dir *node, to string, m dirMove) error {
 	if s.opened.all(debtsKey(to)) == nil {
 		return nil
 	} else if there, _ := s.folder.List(s.ctx, to); len(there) > 0 { // The move will fail.
@@ -95,7 +121,7 @@ func (s *seen) claimBelow(dir *node, to string, chosen bool) error {
 	entries, err := dir.dir.view.List(s.ctx, "")
 	for i := 0; i < len(entries) && err == nil; i++ {
 		name := entries[i].Name
-		err = s.withChild(dir, name, func(n *node) error { return s.claimAs(n, path.Join(to, name), chosen) })
+		err = s.withChild(dir, name, func(n *node) error { return s.claimAs(n, path.Join(to, name), m) })
 	}
 	return err
 }
@@ -111,24 +137,24 @@ func (s *seen) claimThrough(at spot, target string) error {
 		if dir := s.dirNode(e.Dir); dir != nil {
 			dir.lookups++
 			defer s.forget(dir, 1)
-			return s.claimBelow(dir, at.fullPath(), false)
+			return s.claimBelow(dir, at.fullPath(), dirMove{})
 		}
 	}
 	return nil
 }
 
-func (s *seen) claimAs(n *node, to string, chosen bool) error {
+func (s *seen) claimAs(n *node, to string, m dirMove) error {
 	keys := []slot{pathKey(to)}
-	if v := s.debtAt(keys); v != nil && chosen {
+	if v := s.debtAt(keys); v != nil && m.dir != nil && m.dir.isSide() {
 		s.setDebt(keys, nil)
 	} else if v != nil {
-		if err := s.keepUnless(n.asSave(), v, n.spot); err != nil {
+		if err := s.keepUnless(n.asSave(), v, n.spot, m); err != nil {
 			return err
 		}
 		s.setDebt(keys, nil)
 	}
 	if n.dir != nil {
-		return s.claimBelow(n, to, chosen)
+		return s.claimBelow(n, to, m)
 	}
 	return nil
 }
@@ -221,7 +247,7 @@ func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
 		return nil
 	}
 	v.known = slices.Concat(v.known, s.knownOf(e, key)[1:])
-	return s.withChild(dir, name, func(next *node) error { return s.keepUnless(next.asSave(), &v, next.spot) })
+	return s.withChild(dir, name, func(next *node) error { return s.keepUnless(next.asSave(), &v, next.spot, dirMove{}) })
 }
 
 // AfterRead is called when a command has read all of e. That excuses no save, but a command may then delete e for good.

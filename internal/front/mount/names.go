@@ -229,7 +229,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	}
 	at := spot{newParent, to}
 	if n.dir != nil {
-		if err := nm.seen.claimBelow(n, at.fullPath(), n.isSide()); err != nil {
+		if err := nm.seen.claimBelow(n, at.fullPath(), dirMove{n, at}); err != nil {
 			return err
 		}
 	} else if n.kind == folder.Symlink {

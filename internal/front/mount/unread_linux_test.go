@@ -316,3 +316,21 @@ for name in names:
 		t.Errorf("the folder has %q", got)
 	}
 }
+
+func TestAUnitsFileThatWasDeletedUnreadComesBackBesideIt(t *testing.T) {
+	a, b := pair(t)
+	ways := map[string]string{
+		"remade":       `rm u/d/f; echo A > u/d/f`,
+		"swapped":      `mkdir -p tmp/u/d; touch tmp/u/.lockboxunit; echo A > tmp/u/d/f; rm -r u; mv tmp/u u; rmdir tmp`,
+		"part swapped": `mkdir new; echo A > new/f; rm -r u/d; mv new u/d`,
+	}
+	for dir := range ways {
+		b.sh(`mkdir -p "$1/u/d"; cd "$1/u"; touch .lockboxunit; echo B > d/f`, dir)
+	}
+	sync(b, a)
+	for dir, way := range ways {
+		if got := a.sh(`cd "$1"; `+way+`; ls u/d; cat u/d/f "u - d - f ("* || true`, dir); got != "f\nA\nB\n" {
+			t.Errorf("%s: got %q", dir, got)
+		}
+	}
+}

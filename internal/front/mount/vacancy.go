@@ -142,7 +142,7 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 	if v == nil {
 		return nil
 	}
-	if err := s.keepUnless(next, v, at); err != nil {
+	if err := s.keepUnless(next, v, at, dirMove{}); err != nil {
 		return err
 	}
 	s.vacated[at.slot().hash()] = vacancy{at: v.at}
@@ -152,11 +152,16 @@ func (s *seen) rescue(v *vacancy, at spot, next *save) error {
 }
 
 // keepUnless is rescue, but leaves the debt on record.
-func (s *seen) keepUnless(next *save, v *vacancy, at spot) error {
+func (s *seen) keepUnless(next *save, v *vacancy, at spot, m dirMove) error {
 	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
 	if next != nil && v.unseen.Kind == folder.File && s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
 		return nil
-	} else if err := s.putBehind(at, v.unseen); err != nil {
+	}
+	to := at
+	if deleted := v.aside == (slot{}); deleted && !at.owned() { // No state of a unit had both files.
+		to = m.outsideUnits(at)
+	}
+	if err := s.putBehind(to, v.unseen); err != nil {
 		return err
 	}
 	s.opened.replace(backup, nil)
