@@ -181,7 +181,7 @@ func (p *Plan) copyShown(u *unitDir) error {
 	stamp := unit.Stamp{Line: u.tip.Line, Family: u.family(), Copies: u.tip.Copies + 1, Size: u.size()}
 	s, torn := p.shownState(u), p.showsTorn(u)
 	switch {
-	case u.hidden || !stamp.Line.Includes(u.tip.Line):
+	case u.hidden || u.ended || !u.top.visible() || !stamp.Line.Includes(u.tip.Line):
 		return nil // The change has it looked at again.
 	case (torn || u.refusesAny()) && u.busy():
 		return nil // So does the end of the hold.
