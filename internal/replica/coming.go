@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -119,7 +120,23 @@ func (r *Replica) awaitChanges(ctx context.Context, dir folder.DirID, path strin
 		if len(changes.Intersect(tree.Waiting)) == 0 {
 			return false
 		}
-		c.demandFor(changes, &demanded)
+		if c.demandFor(changes, &demanded); !c.advances(demanded) {
+			c.demandEarlier(changes, &demanded)
+		}
 		return c.advances(demanded)
 	})
+}
+
+// demandEarlier demands all that some changes follow, of which needed gives only the nearest.
+func (c *catchUp) demandEarlier(changes causal.Set, demanded *causal.Set) {
+	r, a := c.r, &c.r.archive
+	changes = changes.Intersect(a.tree.Waiting).Intersect(r.book.Content.Union(r.committer.undurable()))
+	var earlier causal.Set
+	for d := range changes.All() {
+		earlier.AddAll(causal.SetOf(a.firm.Awaited(d, math.MaxInt)...))
+	}
+	if more := r.peers.offered(earlier.Minus(r.book.Content).Minus(*demanded)); len(more) > 0 && !r.space.Full() {
+		demanded.AddAll(more)
+		r.wants.demand(more)
+	}
 }

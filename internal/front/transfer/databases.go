@@ -266,9 +266,28 @@ func (it *Item) copyFolded(w io.Writer, local, suffix string, asRead *Item) (int
 	return copyLarge(&checkedEnd{w, it.Size, p.unchanged}, io.NewSectionReader(folded, 0, it.Size))
 }
 
+var errInUse = errors.New("a program has this database open, and would lose its next commits: close that first")
+
+// isInUse reports whether a local file is a database that a program has locked. One with a write-ahead log is locked
+// for as long as it is open. With any other, SQLite itself refuses to write once the file has been replaced.
+func isInUse(dir *os.Root, name string) bool {
+	if info, err := dir.Lstat(name); err != nil || !info.Mode().IsRegular() || !sqlite.MayBeDatabase(info.Size()) {
+		return false
+	}
+	f, err := dir.OpenFile(name, os.O_RDONLY|neverBlock, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return isLocked(f) && isDatabase(f)
+}
+
 // makeWay is called just before a whole file, temp, gets a leaf's name. If that is a database, the
 // logs that were there go with the file that it replaces.
 func makeWay(dir *os.Root, l leaf, temp string) error {
+	if l.dir.before[l.name] && isInUse(dir, l.name) {
+		return errInUse
+	}
 	l.dir.mu.Lock()
 	defer l.dir.mu.Unlock()
 	if db, _ := sqlite.SplitName(l.name); db != "" {

@@ -19,3 +19,5 @@ func fileExtents(*os.File, int64) []Extent { return nil }
 func setLinkTime(*os.Root, string, time.Time) error { return nil }
 
 func syncDir(*os.File) error { return nil }
+
+func isLocked(*os.File) bool { return false }

@@ -92,3 +92,9 @@ func syncDir(f *os.File) error {
 	}
 	return nil
 }
+
+// isLocked reports whether another process has locked any of a file.
+func isLocked(f *os.File) bool {
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(f.Fd(), unix.F_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}

@@ -126,6 +126,11 @@ func (x *Extraction) replaceUnit(u *stagedUnit, local string, old, scratch []Loc
 	if local, err = filepath.Abs(local); err != nil {
 		return err
 	}
+	for _, e := range old {
+		if isInUse(x.root, filepath.Join(u.place(), e.within)) {
+			return fmt.Errorf("%s is left as it was: %s: %w", local, e.within, errInUse)
+		}
+	}
 	untouched := old == nil || x.Untouched != nil && u.written != nil && x.Untouched(scanUnit(x.Origin, local, u.top),
 		!slices.ContainsFunc(u.written, func(it *Item) bool { return it.OtherAttrs }))
 	aside := asideFor(local, u.top.Ignored || slices.ContainsFunc(u.written, func(it *Item) bool { return it.Ignored }))

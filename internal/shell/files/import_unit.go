@@ -268,6 +268,9 @@ func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, err
 	choice := u.choose(weighed, entries)
 	if choice == Drop {
 		return Result{}, nil
+	} else if onlyRules {
+		u = u.keeping(now, entries)
+		entries = u.sorted()
 	}
 	d := u.compare(now, entries)
 	small := len(d.written)+len(d.removed) <= max(maxInPlace, len(entries)/8)
@@ -288,6 +291,23 @@ func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, err
 		err = f.ignored.KeepAt(u.top, old.Dir)
 	}
 	return res, err
+}
+
+// keeping returns an import of some entries, and of those in now that they lack.
+func (u *unitImport) keeping(now map[string]*Entry, entries []folder.UnitEntry) *unitImport {
+	all := *u
+	all.entries = map[string]folder.UnitEntry{}
+	for i := range entries {
+		all.entries[entries[i].Path] = entries[i]
+	}
+	for _, at := range slices.Sorted(maps.Keys(now)) {
+		e, name := now[at], u.within(at)
+		if _, taken := all.entries[name]; !taken && all.entries[u.within(path.Dir(at))].IsDir {
+			attrs := Attrs{Mode: &e.Mode, MTime: &e.MTime, Xattrs: e.Xattrs()}
+			all.entries[name] = folder.UnitEntry{Path: name, IsDir: e.IsDir(), Write: folder.Write{Content: e.Content, Target: e.Target(), Attrs: attrs}}
+		}
+	}
+	return &all
 }
 
 // A difference is what turns one state of a unit into another.
