@@ -49,6 +49,8 @@ A look that was made apart can keep an index that the state lacks. So a file tha
 600 schedules of markers and moves then had 13 refusals. Those that were traced are true ones: a unit born in a deleted directory to which another device had added a file,
 or a nested unit that had lost files with the outer one. 250 schedules of `TestUnitsWithADepot` had none.
 
+In one run with a unit of 20,000 files, the receiver took 0.9 s of processor time to get it, 0.2 s for 200 edits and 2.5 s for a rewrite of all. Before the gate it took 0.9, 0.2 and 2.4 s.
+
 Three cases still go by stamps alone:
 
 - A state with no sum, as from 0.3.0.

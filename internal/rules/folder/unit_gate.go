@@ -299,6 +299,7 @@ func (t *Tree) advance(u *unitDir, s *unit.Stamp, v *Version) bool {
 func (t *Tree) thaw(u *unitDir) {
 	t.weigh(u)
 	var late *lot
+	lacks := false
 	for again := len(u.parked) > 0; again; {
 		again = false
 		reach := t.reach(u)
@@ -315,10 +316,14 @@ func (t *Tree) thaw(u *unitDir) {
 					late = t.takeLate(u, p)
 					u.late = late != nil
 				}
+				lacks = lacks || text != "" && t.hasLostAny(p)
 				t.unpack(u, p, text != "")
 				again, t.units.unreviewed = true, true
 			}
 		}
+	}
+	if lacks {
+		t.forgetSum(u)
 	}
 	if late != nil {
 		u.parked[""] = late

@@ -21,6 +21,8 @@ type forecast struct {
 	in, gone causal.Set
 	// read has the objects whose heads have been counted. It is nil if those are all the unit's.
 	read map[object]bool
+	// early leaves out of account the deletions that have overtaken the lots.
+	early bool
 }
 
 // forecastFrom begins with the sum of what u shows, and reads only what changes.
@@ -66,9 +68,32 @@ func (f *forecast) unpack(lots ...*lot) {
 		}
 		f.gone.AddAll(p.leaving)
 		for v := range f.t.Each(p.entering) {
-			f.set(v, f.t.inView(v.Dot) && !f.gone.Has(v.Dot))
+			f.set(v, (f.t.inView(v.Dot) || f.early && f.t.wentUnparked(p, v)) && !f.gone.Has(v.Dot))
 		}
 	}
+}
+
+// wentUnparked reports whether one of a lot's versions has been deleted by a change that did not wait for the lot, since it
+// lacks the unit's stamp. Release 0.3.0 makes those once the unit has lost its name.
+func (t *Tree) wentUnparked(p *lot, v *Version) bool {
+	if t.inView(v.Dot) || !v.by.Deleted {
+		return false
+	}
+	by := t.Get(v.by.Dot)
+	if by == nil || by.Intent.Op == 0 {
+		return false
+	}
+	s, _ := by.stamp()
+	return s.Unit != p.stamp.Unit
+}
+
+func (t *Tree) hasLostAny(p *lot) bool {
+	for v := range t.Each(p.entering.Minus(t.Shown)) {
+		if t.wentUnparked(p, v) {
+			return true
+		}
+	}
+	return false
 }
 
 // shownSum returns what u adds up to, if that is known without a walk.
@@ -162,8 +187,19 @@ type passage struct {
 }
 
 // furthest finds the last of the next states that matches its seal. One with no sum does, unless it rests on one that has failed to.
-// Its author may have had none of what is parked with no stamp, or what its basis lists, or all.
-func (t *Tree) furthest(u *unitDir, next []*lot, begin func() *forecast) (best passage) {
+func (t *Tree) furthest(u *unitDir, next []*lot, begin func() *forecast) passage {
+	best := t.furthestIf(u, next, begin, false)
+	if best.states < len(next) && slices.ContainsFunc(u.parkedStamps(), func(text string) bool { return t.hasLostAny(u.parked[text]) }) {
+		if other := t.furthestIf(u, next, begin, true); other.states > best.states {
+			return other
+		}
+	}
+	return best
+}
+
+// furthestIf is furthest for forecasts that are early, or are not.
+// A state's author may have had none of what is parked with no stamp, or what its basis lists, or all.
+func (t *Tree) furthestIf(u *unitDir, next []*lot, begin func() *forecast, early bool) (best passage) {
 	choices := []*lot{nil}
 	if all := u.parked[""]; all != nil {
 		if f := t.foundingOf(u, next[len(next)-1].stamp.Line); f != nil && u.awaits(f) {
@@ -173,7 +209,7 @@ func (t *Tree) furthest(u *unitDir, next []*lot, begin func() *forecast) (best p
 	}
 	for _, plain := range choices {
 		f, stamps, failed := begin(), u.parkedStamps(), false
-		if plain != nil {
+		if f.early = early; plain != nil {
 			f.unpack(plain)
 		}
 		for i, state := range next {

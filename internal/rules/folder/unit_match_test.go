@@ -66,3 +66,18 @@ func TestAUnitThatDiffersFromItsSealIsNamed(t *testing.T) {
 		t.Errorf("the unsound units are %q, and Check says %v", got, Check(a.Tree))
 	}
 }
+
+func TestADeletionWithNoStampHoldsBackNoStateBeforeIt(t *testing.T) {
+	for _, files := range []int{1, maxSummedAtOnce + 1} {
+		a, b := sharedRepository(t, files)
+		a.putStamped(".git/new/gone")
+		a.putStamped(".git/ref")
+		a.remove(".git/new/gone")
+		done := b.Replay(b.id)
+		b.pull(a)
+		done()
+		if !slices.Equal(a.listing(), b.listing()) || b.AwaitedSides() != nil || b.UnsoundUnits(nil) != nil {
+			t.Errorf("with %d files, %v is awaited and %q unsound", files, b.AwaitedSides(), b.UnsoundUnits(nil))
+		}
+	}
+}
