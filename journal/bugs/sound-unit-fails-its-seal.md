@@ -10,6 +10,6 @@
 | 365, 446 | Parts of a move into one unit were parked as late in another, since they followed a late change there. | A version whose own unit is elsewhere is not parked so. |
 | By reading | A look at a renamed file replaced the version with its old name. | That is a change. |
 
-**Open.** Schedule 1366, one of 500 later ones, still ends with a nested repository that differs. One device changes it while another makes the directory around it a unit, and deletes that.
+Schedule 1366, one of 500 later ones, was [a true loss](new-unit-deleted-around-changed-repository.md).
 
 **Test.** `folder.Check` compares every unit that has a sum, so all simulations do. `TestWorkApartLeavesWholeSides` then fails without the third fix.
