@@ -29,7 +29,7 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 }
 
 // settledOnlyHere returns the settled versions whose headers are elsewhere, and neither their bytes, their
-// marks nor a successor. Beyond a step's worth, it does not look for successors. It adds the waived ones until every waiver is elsewhere.
+// marks nor a successor that would take effect. It adds the waived ones until every waiver is elsewhere.
 func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 	a, elsewhere := &r.archive, r.elsewhere()
 	headers, whole := r.depot.sound, elsewhere.Content.Union(a.tree.Strikes).Union(shown)
@@ -37,10 +37,18 @@ func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 		whole = whole.Union(p.Firm.Minus(r.book.Content)) // A peer tells of a mark before its own copy is durable.
 	}
 	lacking := headers.Minus(whole).Minus(a.log.Covered()).Minus(a.firm.Pending()).Minus(a.tree.Shown.Minus(a.tree.Files))
+	var stuck causal.Set
+	if len(lacking) > 0 {
+		stuck = a.firm.WouldWait(headers, elsewhere.Content).Minus(shown)
+	}
+	if lacking.Minus(a.tree.Shown).Len() > folder.StepRows { // Too many to look for their successors, so it starts from the other end.
+		onlyHere := a.log.Frontier.Dots().Minus(headers).Union(stuck).Union(lacking.Intersect(a.tree.Shown))
+		lacking = endingIn(a.tree, lacking, onlyHere)
+	}
 	replaced := map[causal.Dot][]causal.Dot{}
 	var passing []causal.Dot
 	for v := range a.tree.Each(causal.SetOf(lacking.Minus(a.tree.Shown).Take(folder.StepRows)...)) {
-		if by := v.ReplacedBy(); whole.Has(by) && headers.Has(by) || a.isTweak(by) && headers.Has(by) {
+		if by := v.ReplacedBy(); (whole.Has(by) || a.isTweak(by)) && headers.Has(by) && !stuck.Has(by) {
 			passing = append(passing, v.Dot)
 		} else {
 			replaced[by] = append(replaced[by], v.Dot)
@@ -55,6 +63,27 @@ func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 		lacking = lacking.Union(a.firm.Waived().Minus(whole))
 	}
 	return lacking
+}
+
+// endingIn returns those of some versions that are among the ends, or that one of those replaces, if only
+// by way of others. If a step's worth of rows does not tell, it returns them all.
+func endingIn(tree *folder.Tree, among, ends causal.Set) causal.Set {
+	found, work := among.Intersect(ends), ends.Take(folder.StepRows+1)
+	for i := 0; i < len(work); i++ {
+		if len(work) > folder.StepRows {
+			return among
+		}
+		v := tree.Get(work[i])
+		if v == nil {
+			continue
+		}
+		for _, old := range v.Replaces {
+			if among.Has(old.Dot) && !found.Has(old.Dot) {
+				found, work = found.Union(causal.SetOf(old.Dot)), append(work, old.Dot)
+			}
+		}
+	}
+	return found
 }
 
 // followers returns those of some versions that follow or replace an awaited one, other than by way of

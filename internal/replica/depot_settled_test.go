@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,4 +48,43 @@ func TestAWaiverThatIsOnlyHereMakesNoChangeDeposited(t *testing.T) {
 	laptop.wantLevel(change, Deposited, false)
 	w.visit(laptop)
 	laptop.wantLevel(change, Deposited, true)
+}
+
+// The desktop gets the directory as a bare header, which passes only with its deletion. That follows the video.
+func TestADeletionThatWouldWaitMakesNoChangeDeposited(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.together(laptop, desktop, func() { laptop.put("video", random(100)) })
+	desktop.SetMetered(true)
+	laptop.inOrder = true
+	laptop.put("drafts/note", random(100))
+	change := laptop.plan(func(p *folder.Plan) error { return p.Remove("drafts/note", false) })
+	laptop.put("video", random(3<<20))
+	laptop.plan(func(p *folder.Plan) error { return p.Remove("drafts", true) })
+	must.Get(0, laptop.during(func(ctx context.Context) (err error) {
+		_, err = laptop.Purge(ctx, slices.Clone(laptop.archive.tree.Past))
+		return err
+	}))
+	w.together(laptop, desktop, func() {})
+	if !desktop.archive.firm.Waiting().Has(change.last) {
+		t.Fatal("the change does not wait on the desktop")
+	}
+	laptop.wantLevel(change, Deposited, false)
+	w.visit(laptop)
+	laptop.wantLevel(change, Deposited, true)
+}
+
+func TestALargeDeletionOfUnsentFilesIsDeposited(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop := n[0]
+	w.together(laptop, n[1], func() { laptop.put("note", random(100)) })
+	var last *Receipt
+	for i := range folder.StepRows + 10 {
+		name := fmt.Sprint("scratch", i)
+		laptop.put(name, random(100))
+		last = laptop.plan(func(p *folder.Plan) error { return p.Remove(name, false) })
+	}
+	laptop.wantLevel(last, Deposited, false)
+	w.visit(laptop)
+	laptop.wantLevel(last, Deposited, true)
 }

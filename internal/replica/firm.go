@@ -151,6 +151,9 @@ func (a *archive) restsOnWaiting(v *folder.Version) bool {
 // showOwnTweaks takes this device's provisional moves and touches, in the order of a replay, and shows those whose
 // files are now listed. A replay judges them before it has acted on what lists a placeholder.
 func (a *archive) showOwnTweaks(dots []causal.Dot) {
+	if len(dots) > 0 {
+		a.advanceAll() // A placeholder may follow a group, which a replay would leave to its end.
+	}
 	for _, d := range dots {
 		if a.staging() || !a.firm.Waiting().Has(d) || a.firm.Waived().Has(d) || a.stranded.Has(d) {
 			continue

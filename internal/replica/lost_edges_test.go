@@ -259,3 +259,33 @@ func TestSavedRenameOfAPlaceholderThatWasListedLateShowsAfterAKill(t *testing.T)
 	author.wantFile("h", data)
 	b.wantFile("h", data)
 }
+
+func TestSavedRenameOfAPlaceholderThatFollowsAGroupShowsAfterAKill(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "holder")
+	author, b, holder := n[0], n[1], n[2]
+	w.isolate(author)
+	w.isolate(b)
+	author.inOrder = true
+	author.put("earlier", random(3<<20))
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	author.put("earlier", random(3<<20))
+	w.connect(author, holder)
+	w.run(time.Second)
+	w.isolate(author)
+	author.put("f", random(3<<20))
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	renamed := b.move("f", "g")
+	w.settle()
+	b.wantLevel(renamed, Saved, true)
+	b.kill()
+	b.open()
+	for name, want := range map[string]bool{"f": false, "g": true} {
+		if _, err := b.archive.tree.Lookup(name); (err == nil) != want {
+			t.Errorf("looking up %s gives %v", name, err)
+		}
+	}
+}

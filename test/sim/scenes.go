@@ -42,6 +42,19 @@ var scenes = map[string]scene{
 		s.rest()
 		w.admit(w.anchor, laptop, laptop.key, laptop.kems)
 	}},
+	// The only other member is evicted, and joins again with its key, as a parcel for it goes to the depot.
+	"slip-outlives-its-tenure": {devices: 2, takes: 60, stall: 4, depot: true, script: func(s stage) {
+		w, laptop := s.w, s.w.devices[1]
+		w.keepApart()
+		s.kill(1)
+		s.save(0, "report")
+		s.until(func() bool { return len(w.depots.depositors) > 0 })
+		s.soon(func() { w.evictBy(w.anchor, laptop.id()) })
+		s.until(func() bool { return !w.anchor.seen.Live(laptop.id()) })
+		w.admit(w.anchor, laptop, laptop.key, laptop.kems)
+		w.setHubLog(w.anchor.seen)
+		s.rest()
+	}},
 	// A cache saves over a file that it lacks, and undoes that. The undo still waits as it joins again.
 	"undo-waits-over-a-return": {devices: 3, takes: 20, script: func(s stage) {
 		w, cache := s.w, s.w.devices[2]

@@ -25,7 +25,9 @@ type Item struct {
 	// voucher is a device whose receipt for it has been checked.
 	voucher circle.DeviceID
 	// heard says that its depositor's report has taken what it can from the label.
-	heard, unconfirmed, revoked bool
+	heard, unconfirmed bool
+	// removed has the devices that have been removed since it was sealed. Their slips are void, though they join again.
+	removed []circle.DeviceID
 }
 
 // NoteDamage is called whenever the depot has listed the parcel.
@@ -39,7 +41,7 @@ func (it *Item) NoteDamage(now time.Time) {
 
 // waitsFor reports whether a member can still collect the parcel.
 func (it *Item) waitsFor(id circle.DeviceID) bool {
-	return !it.Damaged && !it.Garbage && slices.Contains(it.Slips, id) && it.Verdict(id) != parcel.Refused
+	return !it.Damaged && !it.Garbage && slices.Contains(it.Slips, id) && !slices.Contains(it.removed, id) && it.Verdict(id) != parcel.Refused
 }
 
 // Vouched reports whether the label says what the depositor durably had.
@@ -109,7 +111,9 @@ func (l *Listing) Begin(log *circle.Log) {
 
 // ByMember reports whether a parcel's depositor is a member, and has not been removed since it sealed that.
 // A key that joins again does not vouch for what a thief has left under it.
-func (l *Listing) ByMember(it *Item) bool { return !it.revoked && l.log.Live(it.Depositor) }
+func (l *Listing) ByMember(it *Item) bool {
+	return !slices.Contains(it.removed, it.Depositor) && l.log.Live(it.Depositor)
+}
 
 func (l *Listing) judge(it *Item) {
 	if it.Heads == nil {
@@ -117,7 +121,7 @@ func (l *Listing) judge(it *Item) {
 	} else if j := &l.judged; j.log != l.log || !slices.Equal(j.heads, it.Heads) {
 		j.log, j.heads, j.since = l.log, it.Heads, l.log.RemovedSince(it.Heads)
 	}
-	it.revoked = slices.Contains(l.judged.since, it.Depositor)
+	it.removed = l.judged.since
 }
 
 // Items returns all the parcels, the oldest first. The caller must not change the list.
