@@ -16,6 +16,8 @@ The rehearsal found [one bug](bugs/deposited-after-a-save-that-settled-alone.md)
 **Wrong guesses.** A chunk in a depot is no content unless a parcel still lists it. A replaced save passes with its successor, so a fault that struck only the successor excuses it. A rename needs the bytes of a file that is listed without them.
 
 **Still wide.** A keeper that spoils a listing counts as lying about every parcel in it. One struck part excuses a save, though others may be missing too. A lost member's report counts only if it came as a note.
+A fault to any edit of the same text counts, since the two may share chunks, and so does damage to a member that had a part. A cache's `recover` may fail for history that it has no room for.
+`checkEarlier` asks a device that has ever been metered for the bytes of a move only if it has held an edit with them. That is not counted.
 
 ## Checks that failed a correct product
 
@@ -39,12 +41,5 @@ Each seed fails at 51f15d88, the last at cd228e47, and passes there with only th
 
 ## What still fails
 
-About one fresh schedule in 3,000 to 4,000 does. These are the kinds that were seen.
-
-| Kind | Traced to |
-|---|---|
-| On a tiny cache `recover` succeeds, and the same change is left again | A small replaced version comes with its envelope, and is dropped at once as history. Having `admits` ask for room changed nothing, since it never passes there. |
-| A false "deposited" as the only other member joins again with its key | Probably the listing's slips, which name the key and not the tenure. |
-| A false "deposited" after a keeper's damage, a lie, or several lost disks | Not traced. The rehearsal may be at fault. |
-| A device denies a synced file whose bytes a power cut took, once its author is evicted | A removed author's new file is not listed without its bytes. |
-| A cache's file has no copy after one liar; a parcel never leaves; a replaced version is back; `recover` calls history incomplete | Not traced. |
+About one fresh schedule in 3,000 to 4,000 did at b93f2542. [The open seeds](bugs/simulated-schedules-fail.md#open) are listed with what each shows.
+For the tiny cache whose `recover` never ends, having `admits` ask for room changed nothing, since it never passes there.

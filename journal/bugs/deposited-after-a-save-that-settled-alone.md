@@ -13,3 +13,6 @@ A first try refused every change while such a deletion was untold. It missed the
 **Cost.** While there is such a version, each look at a receipt reads up to 2,048 rows. A change whose past is longer than 1,024 versions then waits until the depot has that version, whether or not it follows it.
 
 **Test.** `TestADeletionThatIsOnlyHereMakesNoChangeDeposited` and `TestAWaiverThatIsOnlyHereMakesNoChangeDeposited`. The lone device's case was seen to pass only in the simulator.
+
+**A successor that waits.** Seed 7330016431 on 57915749 had a deleted directory that travelled as a bare header. Its deletion was elsewhere too, but followed a save whose bytes were not.
+A successor now counts only if it would take effect: `TestADeletionThatWouldWaitMakesNoChangeDeposited`. The first fix also [stalled large deletions](large-deletion-is-never-deposited.md).

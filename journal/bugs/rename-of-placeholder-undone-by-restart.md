@@ -14,3 +14,6 @@ waited for another change only at the end of the segment.
 **Wrong guess.** That c4460384 caused it. That is about edits which stand for moves, and this is a plain move. The rule at fault is in 0.2.0 too.
 
 **Cost.** Not timed. A replay looks once more at each such move.
+
+**After a group.** Seed 7310036784 on 959ed9aa showed the same where the placeholder followed two saves of one file that could only pass together. A replay left such groups to its very end.
+It now passes them before it asks, if such a move waits: `TestSavedRenameOfAPlaceholderThatFollowsAGroupShowsAfterAKill`.

@@ -1,6 +1,6 @@
 # Schedules of the simulator that fail
 
-This page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
+But for the seeds from 7310000000 to 7339999999, this page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
 **Partly open. Found by** sweeps of fresh seeds. Replay one with `lockbox-lab sim --trace --seed=N`. A change to the product can shift a schedule, so each names a commit on which it failed.
 Each fix was tried on that commit too, since a pass on a later one proves nothing.
@@ -11,6 +11,18 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 |---|---|---|---|
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. Tried: taking for the thief's whatever puts back its echo, while the original is in history. That mends the seed, and 12,000 pass. But by reading, it strikes the copy even where the original cannot return for want of its content, so it was left out. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
+| 7320018553 | fbed0e5e | a link is called deposited, and no member shows it | Not found. A keeper was damaged, and a quarter of a second later the parcel was taken and listed. In the rehearsal no member gets its headers. It may be a false "deposited", or the rehearsal's copy of a damaged keeper. |
+| 7320020930 | fbed0e5e | a link is called deposited, and waits on the other member | Not found. It follows a save whose parcels a lying keeper listed as gone, damaged and whole by turns. The bytes are in a depot, and the member does not collect them in the rehearsal. |
+| 7330001585 | fbed0e5e | a put is called deposited, and no member shows it | It replaces a version that the three other devices had. All three then lost their disks or content, twice. Probably the check, which finds no header lacking and so does not excuse it. Not confirmed. |
+| 7320010185; 7330025657 | fbed0e5e | `recover` goes on calling a removed device's work incomplete | Not found. Both follow the loss of several disks. The check finds nothing untaken, though in the second two waived saves still wait. |
+| 7320023586 | fbed0e5e | a damaged parcel is still in a depot after three months | Not found. Its one file is deleted, and every member has the header. |
+| 7320024029 | fbed0e5e | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes. Another member has it. |
+| 7310006230; 7330015666 | 959ed9aa; before b93f2542 | a device cannot recover what a removed one has left | In the first, a tiny cache drops a replaced version as soon as it has taken it. The second was not traced. |
+| 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. |
+| 7330017064 | before b93f2542 | a renamed file is listed, and no member has its bytes | A cache that lacked the file renamed it, and stayed apart for two months. Another device deleted it meanwhile, and the holder's history expired. The excuse `movedAsDeleted` accepts this loss, but passes over a holder that once dropped the file, and a power cut had undone that drop. With that holder counted the seed passes. The check is unchanged. |
+| 7330025531 | b93f2542 | not recorded | Not traced. |
+
+The seeds of the last four rows have shifted since, with no fix. The commit before b93f2542 is not in the history, and lacks one mend to a check.
 
 ## Fixed in the product
 
@@ -27,6 +39,9 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 1310006369 | 7bf229c3 | A new device served a version that a synced put had replaced. | See [its entry](device-in-doubt-passes-for-a-witness.md). | `TestDeviceInDoubtIsNoWitness` |
 | 77312611 | e8f41a41 | A deletion, and the patch that it replaced, were called synced while they waited on the second device. | See [its entry](early-news-passes-for-a-copy.md). | `TestHeaderThatEarlyNewsCoversIsBlockedUntilTheAnswer` |
 | 91736177 | 8c4f2312 | The saved rename of a placeholder did not show after a power cut. | See [its entry](rename-of-placeholder-undone-by-restart.md). | `TestSavedRenameOfAPlaceholderThatWasListedLateShowsAfterAKill` |
+| 7310036784 | 959ed9aa | The same, where the placeholder followed a group. | See the same entry. | `TestSavedRenameOfAPlaceholderThatFollowsAGroupShowsAfterAKill` |
+| 7320004860; 7330022023 | fbed0e5e | A save was called deposited on the slip of a device that had been removed and had joined again. | See [its entry](slip-outlives-its-tenure.md). | The scene `slip-outlives-its-tenure` |
+| 7330016431 | fbed0e5e | A deletion was called deposited, and waited on the others behind a bare header. | See [its entry](deposited-after-a-save-that-settled-alone.md). | `TestADeletionThatWouldWaitMakesNoChangeDeposited` |
 | `TestUndoOfRandomChanges` 13215 | 80268bb | An undo brought a conflict back without its mode. A rename had taken both sides and left their touch, which then had no name, and so no place in history. | The touch goes with the last side. | `TestUndoReturnsTheModeOfAConflictThatWasMovedAwayWhole` |
 
 ## The check was wrong

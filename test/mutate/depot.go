@@ -18,9 +18,9 @@ func depositing() []Mutation {
 					r.archive.noteCopies(it.Label.Whole)
 				}`}}},
 		{"collect-from-the-removed", sim.Sealed, "admits a removed device's parcels unasked", []Edit{
-			{listing, "return !it.revoked && l.log.Live(it.Depositor)", "return true"}}},
+			{listing, "return !slices.Contains(it.removed, it.Depositor) && l.log.Live(it.Depositor)", "return true"}}},
 		{"returned-key-vouches", sim.Sealed, "admits a thief's parcels once that key has joined again", []Edit{
-			{listing, "return !it.revoked && l.log.Live(it.Depositor)", "return l.log.Live(it.Depositor)"}}},
+			{listing, "return !slices.Contains(it.removed, it.Depositor) && l.log.Live(it.Depositor)", "return l.log.Live(it.Depositor)"}}},
 		{"slips-outlive-an-eviction", sim.Sealed, "lets slips that were queued before an eviction leave after it", []Edit{
 			{"replica/depot_session.go", "s.link.Reset()\n\ts.close()", "s.close()"}}},
 		{"depot-serves-anyone", sim.Sealed, "has a depot talk to an evicted device", []Edit{

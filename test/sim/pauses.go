@@ -78,7 +78,7 @@ func (p *process) ends() (ends []*end) {
 }
 
 // A thrift is what a user has chosen with `pause` and `metered`. It outlasts a restart.
-type thrift struct{ paused, metered bool }
+type thrift struct{ paused, metered, everMetered bool }
 
 func (w *world) pause() {
 	w.onWriter(func(p *process) {
@@ -89,8 +89,11 @@ func (w *world) pause() {
 
 func (w *world) meter() { w.onWriter(func(p *process) { p.setMetered(!p.metered) }) }
 
-func (d *device) setPaused(on bool)  { d.choose("pause", &d.paused, on) }
-func (d *device) setMetered(on bool) { d.choose("metered", &d.metered, on) }
+func (d *device) setPaused(on bool) { d.choose("pause", &d.paused, on) }
+func (d *device) setMetered(on bool) {
+	d.everMetered = d.everMetered || on
+	d.choose("metered", &d.metered, on)
+}
 
 // choose changes a setting as soon as the device can be told.
 func (d *device) choose(what string, setting *bool, on bool) {
