@@ -11,8 +11,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 |---|---|---|---|
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. Tried: taking for the thief's whatever puts back its echo, while the original is in history. That mends the seed, and 12,000 pass. But by reading, it strikes the copy even where the original cannot return for want of its content, so it was left out. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
-| 7320018553 | fbed0e5e | a link is called deposited, and no member shows it | Not found. A keeper was damaged, and a quarter of a second later the parcel was taken and listed. In the rehearsal no member gets its headers. It may be a false "deposited", or the rehearsal's copy of a damaged keeper. |
-| 7320020930 | fbed0e5e | a link is called deposited, and waits on the other member | Not found. It follows a save whose parcels a lying keeper listed as gone, damaged and whole by turns. The bytes are in a depot, and the member does not collect them in the rehearsal. |
+| 7320020930 | fbed0e5e | a link is called deposited, and waits on the other member | It follows a save whose two parcels a lying keeper has lost, and still listed as whole. Probably the check, which finds the same bytes in a later parcel and so does not excuse it. Not confirmed. |
 | 7330001585 | fbed0e5e | a put is called deposited, and no member shows it | It replaces a version that the three other devices had. All three then lost their disks or content, twice. Probably the check, which finds no header lacking and so does not excuse it. Not confirmed. |
 | 7320010185; 7330025657 | fbed0e5e | `recover` goes on calling a removed device's work incomplete | Not found. Both follow the loss of several disks. The check finds nothing untaken, though in the second two waived saves still wait. |
 | 7320023586 | fbed0e5e | a damaged parcel is still in a depot after three months | Not found. Its one file is deleted, and every member has the header. |
@@ -58,6 +57,7 @@ The seeds of the last four rows have shifted since, with no fix. The commit befo
 | 1100015219 | 75f5229b | On a device whose content was erased, a synced chmod waits for its file's bytes. A user there deleted the file's directory, and the file would be gone with the chmod too. Until then it was listed with its old mode, which the check has always accepted: see [the leads](../leads.md). | The excuse `deniedAsDeleted`. It needs a touch, and a deletion on that device of the version that it waits for. |
 | 88151338 | 8c4f2312 | A device undid its own unsent save, and the undo waited for the earlier bytes. It joined again and got those, so the file was as the undo asked. The undone save is not in history, as no replaced save of an earlier tenure is. The seed fails since 4ee9d37c, which only shifted it: the scene `undo-waits-over-a-return` fails alike on a63074bc. | The excuse `undoneBeforeItReturned`. It needs that device's undo of that version, and the bytes that it put back in the folder or rightly taken from it. |
 | 88150221 | 8c4f2312 | A cache linked a synced file that it lacked, and that only a move kept. That is written as an edit. Since c4460384 it [needs no content](cache-keeps-a-removed-link.md), on purpose, and the check had not followed. The scene `cache-renames-what-a-move-keeps` passes on a63074bc, where the cache fetched first. | The excuse `standsForAMove`. It needs a change of names or mode to bytes that could pass for synced, which replaces a move of them and no other bytes. |
+| 7320018553 | fbed0e5e | The parcel was whole at one keeper. The other lacked something that it needs, and took it only on a second visit. The rehearsal made one. | The rehearsal repeats a visit that has failed, once. |
 | `test/foldersim` 1284 | 80268bb | A directory was moved over one that had only a deleted directory in it. That had stayed for an ignored file, which was gone. The model already let such a directory go as a call begins, but only if it was the target. | `hasOnlyHusks`. |
 
 The excuses `sentAsReplaced` and `deniedAsDeleted` were each tried on the commit of its seed, and have doctored records. A third, for seed 915000003, was taken out by its second reader, since it accepted [an open bug](two-names-deleted-apart.md).

@@ -29,7 +29,9 @@ func (w *world) rehearse(members []*device) *world {
 		second := other.Copy(r.depots.nextRun())
 		second.SetLog(k.log)
 		second.SetQuota(depot.DefaultQuota)
-		k.CollectFrom(second, true)
+		if k.CollectFrom(second, true) != 0 { // A keeper comes again for what it could not take.
+			k.CollectFrom(second, true)
+		}
 	}
 	for _, d := range members {
 		r.devices = append(r.devices, &device{index: d.index, key: d.key, kems: d.kems, former: d.former, tenure: d.tenure, skew: d.skew, disk: d.disk.Synced()})
