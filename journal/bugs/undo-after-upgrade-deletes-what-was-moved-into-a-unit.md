@@ -8,4 +8,4 @@
 
 **Fix.** Only a stopgap. The undo changes neither the unit nor what was moved, names both, and fails. It also names a unit that was renamed then. `restore --at` takes the move back, after which the undo succeeds. A full fix has to follow files from the old directory into the copy, with others' later work on them.
 
-**Test.** `TestAnUndoDeletesNothingThatFormat3MovedAcrossAUnitsEdge`.
+**Test.** `TestAnUndoDeletesNothingThatFormat3MovedAcrossAUnitsEdge`. [A script](../../test/known/testdata/undo-after-upgrade-deletes-what-was-moved-into-a-unit.py) shows the refusal, and is expected to fail.
