@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -128,7 +129,27 @@ func TestRestorePassesOverAFoldedLog(t *testing.T) {
 	a.do(func(p *Plan) error { return p.Put("d/app.db", Write{Content: database}) })
 	a.remove("d/report")
 	a.wait(time.Hour)
+	a.do(func(p *Plan) error { // as a fold does
+		p.intent.Op = 1
+		return errors.Join(p.Put("d/app.db", Write{Content: database}), p.Remove("d/app.db-wal", false))
+	})
+	a.restore("d", "")
+	a.want("d/", "d/app.db=pages", "d/report=old")
+}
+
+// It may be that of an encrypted database, with commits that are nowhere else, or no log at all.
+func TestRestoreBringsBackALogThatWasNotFolded(t *testing.T) {
+	a, _ := pair(t, "d/report", "d/app.db-wal")
+	database := ref("pages")
+	database.Size = 4096
+	a.do(func(p *Plan) error { return p.Put("d/app.db", Write{Content: database}) })
+	a.remove("d/report")
+	a.wait(time.Hour)
 	a.remove("d/app.db-wal")
+	a.restore("d", "")
+	a.want("d/", "d/app.db=pages", "d/app.db-wal=old")
+
+	a.remove("d/app.db-wal") // as a fold does that has nothing to save
 	a.restore("d", "")
 	a.want("d/", "d/app.db=pages", "d/report=old")
 }

@@ -126,7 +126,7 @@ func (u *undeletion) gather(g group) {
 				}
 			}
 		}
-		folded := t.isLogOfDatabase(g, name)
+		folded := t.isFoldedLog(g, name)
 		for _, v := range t.pastAt(g, name) {
 			if saved(name, v); folded && v.Kind == File {
 				continue
@@ -146,11 +146,29 @@ func (u *undeletion) gather(g group) {
 	}
 }
 
-// isLogOfDatabase reports whether a name in g is that of a log whose database is there. Such a file is deleted as
-// it is folded in, and would be again if it came back.
-func (t *Tree) isLogOfDatabase(g group, name string) bool {
+// isFoldedLog reports whether a name in g is that of a log which was deleted as it was folded into its database, and
+// would be again if it came back. A fold saves the database too, unless that has it all, as after a restore of the log.
+func (t *Tree) isFoldedLog(g group, name string) bool {
 	db, _ := sqlite.SplitName(name)
-	return db != "" && slices.ContainsFunc(t.slot(g, db).files, func(f file) bool { return sqlite.MayBeDatabase(f.parts[0].meta.Content.Size) })
+	if db == "" {
+		return false
+	}
+	var saves []*Version
+	for _, f := range t.slot(g, db).files {
+		if sqlite.MayBeDatabase(f.parts[0].meta.Content.Size) {
+			saves = append(saves, f.parts[0].bodies...)
+		}
+	}
+	if saves == nil {
+		return false
+	}
+	saved := map[causal.Intent]bool{}
+	for _, v := range append(saves, t.pastAt(g, db)...) {
+		saved[v.Intent] = v.Intent.Op != 0
+	}
+	return slices.ContainsFunc(t.pastAt(g, name), func(log *Version) bool {
+		return log.by.Deleted && (saved[log.by.intent] || log.Intent.Cause == causal.ByRestore)
+	})
 }
 
 // isOpen reports whether a past version of a directory in g is one that could come back.
