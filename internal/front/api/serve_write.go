@@ -137,6 +137,9 @@ func (s *writer) remove(f *files.Folder, r *http.Request) (files.Result, error) 
 	}
 	s.mount.BeforeRemove(ctx, name)
 	res, err := f.Remove(ctx, name, recursive)
+	if err != nil {
+		s.mount.AfterFailedRemove(ctx, name)
+	}
 	if errors.Is(err, syscall.ENOENT) && flag(r, "force") {
 		return f.Absence(), nil
 	}

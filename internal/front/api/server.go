@@ -30,6 +30,8 @@ type Mount interface {
 	AfterRead(*files.Entry)
 	// BeforeRemove is told of a deletion, so that a stale copy cannot take the place of what it deletes unread.
 	BeforeRemove(ctx context.Context, path string)
+	// AfterFailedRemove is told that such a deletion has failed.
+	AfterFailedRemove(ctx context.Context, path string)
 	// Settle returns once programs can see every change that has arrived.
 	Settle(context.Context) error
 	// Unsaved returns the paths of the files that Flush would save: those that
@@ -46,6 +48,7 @@ func (noMount) FlushToStop(context.Context) error           { return nil }
 func (noMount) RefuseWrites() func()                        { return func() {} }
 func (noMount) AfterRead(*files.Entry)                      {}
 func (noMount) BeforeRemove(context.Context, string)        {}
+func (noMount) AfterFailedRemove(context.Context, string)   {}
 func (noMount) Settle(context.Context) error                { return nil }
 func (noMount) Unsaved() (open, failed []string, why error) { return nil, nil, nil }
 func (noMount) Err() error                                  { return nil }

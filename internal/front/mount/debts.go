@@ -262,24 +262,38 @@ func (m *Mount) AfterRead(e *files.Entry) {
 // BeforeRemove is called before a command deletes a path and all below it. What no command has read is owed.
 func (m *Mount) BeforeRemove(ctx context.Context, path string) {
 	s := m.fs.seen
-	owe := func(e folder.Entry, _ files.Presence) error {
+	s.setDebtsBelow(ctx, path, func(e *folder.Entry) bool {
+		return !slices.ContainsFunc(s.opened.all(givenKey(e.File)), func(k sighting) bool { return k.sameBytes(e) })
+	})
+}
+
+// AfterFailedRemove takes BeforeRemove back for all that is still there.
+func (m *Mount) AfterFailedRemove(ctx context.Context, path string) {
+	m.fs.seen.setDebtsBelow(ctx, path, func(*folder.Entry) bool { return false })
+}
+
+// setDebtsBelow records, for each of other devices' files at or below a path, whether it is owed.
+func (s *seen) setDebtsBelow(ctx context.Context, path string, owed func(*folder.Entry) bool) {
+	set := func(e folder.Entry, _ files.Presence) error {
+		dir := s.folder.In(e.Parent)
 		if e.IsDir() || e.Version == nil || e.Ignored || e.ConflictOf != "" || !s.isForeign(&e) {
 			return nil
-		} else if use, _ := s.folder.In(e.Parent).Use(e.Name); use.Owned {
+		} else if use, _ := dir.Use(e.Name); use.Owned {
 			return nil
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		unread := &e
-		if slices.ContainsFunc(s.opened.all(givenKey(e.File)), func(k sighting) bool { return k.sameBytes(&e) }) {
-			unread = nil
+		keys := []slot{{e.Parent, e.Name}, pathKey(strings.TrimLeft(e.Path, "/"))}
+		if owed(&e) {
+			s.setDebt(keys, &e)
+		} else if _, err := dir.Stat(s.noWait, e.Name); err == nil { // A program may just have deleted it unread.
+			s.setDebt(keys, nil)
 		}
-		s.setDebt([]slot{{e.Parent, e.Name}, pathKey(strings.TrimLeft(e.Path, "/"))}, unread)
 		return nil
 	}
 	if e, err := s.folder.Stat(s.noWait, path); err == nil && e.IsDir() {
-		_ = s.folder.WalkAsHeld(ctx, path, true, owe) // The deletion meets any failure.
+		_ = s.folder.WalkAsHeld(ctx, path, true, set) // The deletion meets any failure.
 	} else if err == nil {
-		_ = owe(e, files.Presence{})
+		_ = set(e, files.Presence{})
 	}
 }

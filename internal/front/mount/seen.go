@@ -252,6 +252,12 @@ func (s *seen) replaces(next *save, at spot, current version, known []sighting) 
 		versions = append(versions, k.version)
 	}
 	sightings := s.asKnownTo(next.writer, next.at, known, current)
+	if slices.ContainsFunc(sightings, func(k stale.Sighting) bool { return k.Again }) {
+		_, inUnit := at.parent.dir.view.Use("")
+		for i := range sightings {
+			sightings[i].InUnit = inUnit
+		}
+	}
 	var earlier []stale.Content
 	if !next.same(current) && stale.Bases(sightings, current.content()) != nil {
 		for _, v := range s.versionsAt(at) {

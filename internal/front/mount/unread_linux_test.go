@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 
@@ -93,8 +94,9 @@ func TestAnEditorOnANewNameSparesAFileThatIsMovedThere(t *testing.T) {
 func TestABackupUnderAnyNameIsNoReading(t *testing.T) {
 	a, b := pair(t, "python3")
 	for dir, c := range map[string]struct{ backup, text, theirs string }{
-		"beside":  {"safety", "one", `sed -i s/one/B/ f`},
-		"outside": {a.world.Path("safety"), "title\none", `echo B >> f`},
+		"beside":    {"safety", "one", `sed -i s/one/B/ f`},
+		"outside":   {a.world.Path("safety"), "one", `echo B >> f`},
+		"unit.rtfd": {a.world.Path("safety"), "title\none", `echo B >> f`},
 	} {
 		a.sh(`mkdir "$1"; echo "$2" > "$1/f"`, dir, c.text)
 		sync(a, b)
@@ -296,23 +298,21 @@ func TestWhatCommandsHaveReadAndDeletedStaysDeleted(t *testing.T) {
 	a.expectFiles("outdated", "A\n", "old\nB\n")
 }
 
-func TestAProgramThatReadsEachVersionMayWriteSomethingNew(t *testing.T) {
+func TestAProgramThatReadsEachVersionMayWriteSomethingNewInAUnit(t *testing.T) {
 	a, b := pair(t, "python3")
-	a.sh(`mkdir plain unit; touch unit/.lockboxunit; echo one | tee plain/f unit/f`)
+	a.sh(`mkdir unit; touch unit/.lockboxunit; echo one > unit/f`)
 	sync(a, b)
 	program := a.start(`exec python3 -uc '
-names = "plain/f", "unit/f"
-for name in names: open(name).read()
+open("unit/f").read()
 input("read\n")
-for name in names:
-    open(name).read()
-    with open(name, "w") as f: f.write("new")'`)
+open("unit/f").read()
+with open("unit/f", "w") as f: f.write("new")'`)
 	program.await("read")
-	b.sh(`echo B | tee -a plain/f unit/f`)
+	b.sh(`echo B >> unit/f`)
 	sync(b, a)
 	fmt.Fprintln(program.in)
 	program.finish()
-	if got := a.sh(`echo */*; cat */f`); got != "plain/f unit/f\nnewnew" {
+	if got := a.sh(`echo */*; cat */f`); got != "unit/f\nnew" {
 		t.Errorf("the folder has %q", got)
 	}
 }
@@ -333,4 +333,20 @@ func TestAUnitsFileThatWasDeletedUnreadComesBackBesideIt(t *testing.T) {
 			t.Errorf("%s: got %q", dir, got)
 		}
 	}
+}
+
+func TestARefusedDeletionOwesNothing(t *testing.T) {
+	a, b := pair(t)
+	old, err := a.API.Change(api.Wait{}).Put(t.Context(), "d/f", strings.NewReader("old\n"))
+	must(t, err)
+	sync(a, b)
+	b.sh(`echo B >> d/f`)
+	sync(b, a)
+	if _, err := a.API.Change(api.Wait{}).If(old.Version).Remove(t.Context(), "d/f", false); !api.IsStale(err) {
+		t.Fatalf("the deletion gave %v", err)
+	}
+	b.sh(`rm d/f`)
+	sync(b, a)
+	a.sh(`echo A > d/f`)
+	a.expectFiles("d", "A\n")
 }

@@ -23,6 +23,8 @@ type Sighting struct {
 	Behind bool
 	// Again says that the process had read an earlier version too, and has not saved since.
 	Again bool
+	// InUnit says that the file is in a unit, which a needless conflict copy would spoil.
+	InUnit bool
 }
 
 // Bases returns the earlier versions that a save over current may have been made from.
@@ -96,8 +98,8 @@ func Replaces(sightings []Sighting, current, save Content, read Source, earlier 
 }
 
 // ignoresReading reports whether a process that has read current saves an edit of a version from before.
-// Those bytes then went into a backup or a comparison, and not into its buffer. A save that keeps no
-// line of a version is no edit of it, though the shorter of two versions is always the nearer.
+// Those bytes then went into a backup or a comparison, and not into its buffer. An edit of a short or compressed file may keep
+// no line, and then cannot be told from a new text. Only in a unit is such a save taken for a new text.
 func ignoresReading(sightings []Sighting, current, save Content, read Source) bool {
 	if !slices.ContainsFunc(sightings, func(s Sighting) bool { return s.Own && s.Again }) {
 		return false
@@ -112,7 +114,7 @@ func ignoresReading(sightings []Sighting, current, save Content, read Source) bo
 			return false
 		}
 		old, ok := read.texts(s.Content)
-		return ok && len(old[0].sharedWith(texts[1])) > 0 && old[0].mayBeWithin(edits-1, texts[1])
+		return ok && (!s.InUnit || len(old[0].sharedWith(texts[1])) > 0) && old[0].mayBeWithin(edits-1, texts[1])
 	})
 }
 
