@@ -7,14 +7,21 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Models found these while they wrote and tested the fixes. Seen, and not traced:
 
-- Recorded load through a depot was clean in 8 of 15 runs. Besides the README's known issues, it showed a unit's conflict copy without one of its files, an emptied device that was still catching up after three turns, and three spare conflict copies.
-- Nine seals did not match in 300 schedules of `TestMarkersAndMovesAmongPartitions`. [The seal](unit-seals.md) does not yet decide what shows, and `verify` does not check it.
+- Beside 0.3.0, recorded load showed a unit merged file by file, and a conflict copy without its empty files. That was before the seal decided what shows.
+- A synced `rm -r` once left its directory, empty, on every device. `sync` once succeeded without a deposited write while keepers restarted. Neither showed in a second run.
+- `sync --wait deposited` times out after an index is rebuilt, and sometimes on a device that was killed just after joining.
+- Two lost devices that worked by turns need one `recover` for each turn. Until then the error says that the depot lacks what it has, and mentions `--discard`.
+- `get` overwrites a plain file's edits that were never put, and fails for good once a file has become a directory. Of two moved copies, a `put` of the untouched one reverts the other's edit.
+- After a conflict by `put`, the new side lacks rules that only the folder's had, so the next `put` sends what they covered.
+- `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`. A repeated one remakes a unit's copy, and lists its files as removed.
+- A side that was dropped as equal to its rival can show again, in an older state, as a spare copy.
+- A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files. A unit that one device moves, while another deletes it file by file, can be refilled in part.
+- `verify` can pass on a device whose unit is as broken as that of one where it fails. `admin serve` logs nothing when its role expires.
 - On three devices, saves by unlinking beside renames lost synced lines in 2 of 6 rounds, on 0.3.0. So did some orders of vim's steps on two.
 - An append that failed with `ENOSPC` is saved once there is room, and in a unit gave a conflict copy of one file. One recorded run with full disks was flagged, and not read.
-- After a thief swapped a directory in for a bundle's conflict copy, an undo exited 0 with other content. `restore --at` of a unit with a file open for writing exits 0, and leaves a mixture.
+- After a thief swapped a directory in for a bundle's conflict copy, an undo exited 0 with other content.
 - `put --wait deposited` exits 3 in the middle of an upload on a slow link with seconds of buffer.
 - With a spare laptop in a drawer, a chain of differences pins every earlier parcel, until the quota refuses a day's work.
-- A member's saves that a peer deposited for it count as that peer's left work once the peer is evicted, so `--before` or `--discard` may drop them.
 - After an index was rebuilt, the headers of 9,000 files filled a depot of 3 MB, which 0.3.0 did not do.
 - With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
 - A `get` on a full disk records no base, so a later `put` of that untouched copy takes the name.
@@ -25,8 +32,11 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 
 By reading:
 
-- A file that was deleted in a moved directory comes back if the deletion reaches the mover after its refill. The simulator has no excuse for that, so a rare seed may fail.
-- A save counts a partial read as a whole one. A backup outside the folder under an unusual name counts as a read. Trashing and pasting, `rsync --delete` over a repository, and a loose ref copied over `packed-refs` were not tried.
+- [The seal](unit-seals.md) does not gate a state with no sum, nor one change to a large unit whose sum is forgotten. After a rollback, a forgotten change of modes alone still merges.
+- The root record still notes what is not pending as firm. A due checkpoint can wait for the next change. `sync` beside a writer that outruns the link may never end.
+- A member's save that a removed device carried is dropped if it follows a dropped change. A pin on a metered link may fetch too few of the saves that an edit follows.
+- A move of more than about 50 entries across a unit's edge goes in steps, each a state. A held unit can still change sides for a caller with no process id.
+- A backup outside the folder under an unusual name counts as a read. Trashing and pasting, `rsync --delete` over a repository, and a loose ref copied over `packed-refs` were not tried.
 - A deposit that ends between the check of `hubs remove` and the new list may be only at that hub. A former personal hub that was down at `adopt` serves until a device tells it.
 - Replaced versions stay in the depot while the only collector is metered or nearly full. One bad bit in a capsule voids every slip that shares it.
 - An unlock through a keeper and a former keeper, both removed since, may read `no`. A hang of only `shares/` is not timed, and if every hub's commits take over 7.5 s, all turn devices away.
@@ -37,13 +47,7 @@ By reading:
 
 ## The simulator's seeds
 
-Of the sixteen that failed around 0.3.0, the eight that were the product's are scenes in `internal/replica/scenes_test.go`. Schedules have shifted since, so a pass of the others proves nothing.
-
-| Seeds | State |
-|---|---|
-| 4200008333, 4200023394, 4200025617, 8590057677 | Traced to the simulator's own checks, which are not mended. |
-| 4200092952 | Traced to the simulator's one thread, and not mended. 8590059514 was of that kind, and is. |
-| 4200074262, 4200096748 | Not traced. They fail at 3d444a59. |
+Of the sixteen that failed around 0.3.0, 4200074262 has no known cause. It fails at 3d444a59. [Later seeds](bugs/simulated-schedules-fail.md#open) fail under the stricter checks.
 
 Outside the simulator, `v2-cache-fills-with-history` once left 73 MB in a 20 MB cache after 15 s, at a load of about 300. It passed the next time, and the cause is not traced.
 An upgrade and a `restore` can fold one SQLite log at the same time. The loser now succeeds if the log is gone, but nothing keeps the two apart, and no test forces it.
@@ -88,7 +92,7 @@ Stalls and nuisances:
 
 ## Lost and restored disks
 
-- An emptied device that refills from a stale member (known) also loses `evict`'s warning "some files may be on a alone", and says "Safe: the folder is empty".
+- An emptied device that refills from a stale member (known) also loses `evict`'s warning "some files may be on a alone".
 - `sync` on a clone once exited 0 while saying "Catching up: this device does not have the whole folder yet" (A9).
 - By reading: a clone or restored home waives the other copy's pending save as its own (`Holdings.unheld`).
 - Seen only in the simulator (1100015219 at 75f5229b): a device that has lost its content, and the mark of a synced chmod, lists the file with its old mode until the bytes are back. `Unshown` leaves out touches.
