@@ -45,7 +45,12 @@ func TestPutFollowsARename(t *testing.T) {
 			delete(got, path)
 		}
 		// If the disk lists clash2 first, nothing has yet said that the file which it displaces was edited here.
-		maps.DeleteFunc(got, func(path, text string) bool { return text == "clash" && strings.Contains(path, "(conflict from") })
+		for path, text := range got {
+			if text == "clash" && strings.Contains(path, "(conflict from") {
+				delete(got, path)
+				break
+			}
+		}
 		wantVersions(t, got, "my clash", "my clash2", "theirs")
 	}
 }

@@ -3,4 +3,4 @@
 
 from replay import replay
 
-replay("7320024029", "go", "run", "./cmd/lockbox-lab", "sim", "--seed=7320024029", "--seeds=1")
+replay("answers as if there were no", "go", "run", "./cmd/lockbox-lab", "sim", "--seed=7320024029", "--seeds=1")
