@@ -48,7 +48,9 @@ func (r *Replica) leftIn(it *deposit.Item) causal.Set {
 	all := l.Dots.Union(l.Whole)
 	unheld, _ := r.book.Count(l.Whole.Minus(l.Whole.Minus(a.tree.Shown).Minus(a.tree.Waiting).Minus(a.tree.Past)))
 	known := a.log.Frontier.Within(all).Minus(r.awaitedIn(l))
-	return all.Minus(known).Minus(a.forkedOf(all)).Union(unheld).Minus(r.depot.listing.For(r.self).Content)
+	byMembers := r.depot.listing.For(r.self)
+	headless := l.Dots.Minus(known).Minus(byMembers.Headers) // A member may have deposited only their content.
+	return all.Minus(known).Minus(a.forkedOf(all)).Union(unheld).Minus(byMembers.Content.Minus(headless))
 }
 
 // awaitedIn returns the versions that a parcel brings, and that are in the frontier without their envelopes.

@@ -256,3 +256,69 @@ func TestALookKeepsNoMovedRepositoryFromBeingRefilled(t *testing.T) {
 		s.use(b, true, func(u *user) { u.remove("p/.git") })
 	})
 }
+
+func TestASideThatOnlyDeletedTheLatestFileIsKept(t *testing.T) {
+	for name, before := range map[string]func(s *townSchedule, a *device){
+		"a new file": func(*townSchedule, *device) {},
+		"a restored file": func(s *townSchedule, a *device) {
+			then := s.snapshot()
+			s.use(a, true, func(u *user) { u.remove("one.app/b") })
+			s.level()
+			s.restoreTo(a, then)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			townScene(t, plainly, func(s *townSchedule, a, b *device) {
+				s.use(a, true, func(u *user) { u.save("one.app/b") })
+				s.level()
+				before(s, a)
+				s.use(a, true, func(u *user) { u.save("one.app/c") })
+				s.use(b, true, func(u *user) { u.remove("one.app/b") })
+				s.level()
+				if got := s.list(a).sides(); len(got) != 3 {
+					s.fail("the deletion has left no side: %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestASaveStaysOutOfAnEmptyUnitOfTheSameName(t *testing.T) {
+	for name, first := range map[string]int{"one is empty": 0, "the other is empty": 1} {
+		t.Run(name, func(t *testing.T) {
+			townScene(t, plainly, func(s *townSchedule, _, _ *device) {
+				a, b := s.devices[first], s.devices[1-first]
+				for _, d := range s.devices {
+					s.use(d, true, func(u *user) { u.mkdir("two.app") })
+				}
+				s.turn(a)
+				s.use(a, true, func(u *user) { u.save("two.app/a") })
+				s.use(b, true, func(u *user) { u.save("two.app/b") })
+				s.turn(b)
+				s.use(b, true, func(u *user) { u.save("two.app/c") })
+			})
+		})
+	}
+}
+
+func TestAMoveIntoANewUnitFollowsItsFounding(t *testing.T) {
+	townScene(t, climate{size: 3}, func(s *townSchedule, a, b *device) {
+		for i := range 4 {
+			top := fmt.Sprint("new", i)
+			s.use(a, true, func(u *user) {
+				u.save(top + "/a")
+				u.save(top + "/d/e")
+				u.write(top+"/.lockboxunit", nil)
+			})
+			s.turn(a)
+			s.turn(b)
+			s.use(b, true, func(u *user) {
+				u.save("plain/f")
+				u.move("plain", top+"/plain")
+			})
+			s.turn(b)
+			s.level()
+			a, b = b, a
+		}
+	})
+}

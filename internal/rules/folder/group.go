@@ -96,8 +96,11 @@ func (g group) everSub(name string) group {
 	return out
 }
 
-// home returns the member that new children go into.
+// home returns the member that new children go into. If one is a unit with a state, they get its stamp.
 func (g group) home() *dir {
+	if u := g.unit(); u != nil && u.stamped() && u.top.exists() {
+		return u.top
+	}
 	return g[max(0, slices.IndexFunc(g, (*dir).exists))]
 }
 

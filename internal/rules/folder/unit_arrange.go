@@ -137,6 +137,8 @@ func (t *Tree) arrange() {
 		t.show(u, true, "")
 	}
 	t.units.copies = 0
+	// A unit's own name may be the one that a copy would get, which is longer than its place's.
+	slices.SortStableFunc(places, func(a, b Link) int { return len(b.Name) - len(a.Name) })
 	for _, at := range places {
 		t.nameRivals(at, rivals[at])
 	}

@@ -347,7 +347,8 @@ func (s *stamping) finish(c *unitChange) error {
 		note.SetField(stampTag, c.writing)
 		note.SetField(sealTag, seal.Encode(&stamp))
 		s.closing[last], stamp.Role, seal = note, unit.Part, unit.Seal{}
-	} else if follows != nil {
+	}
+	if follows != nil && (!c.real || !s.Bulk) {
 		s.drafts[c.drafts[0]].Follows = follows
 	}
 	text, unsummed := stamp.Encode(), unit.Seal{Lasts: seal.Lasts}.Encode(&stamp)

@@ -25,15 +25,22 @@ func (t *Tree) returnsTo(u *unitDir, line unit.Line, seal unit.Seal, s *state) *
 	return nil
 }
 
-// hasOtherSideFrom reports whether some state has gone on from base, apart from side.
-func (u *unitDir) hasOtherSideFrom(base, side unit.Line) bool {
-	isOther := func(line unit.Line) bool { return line.Proves(base) && !side.Includes(line) && !line.Includes(side) }
+// hasOtherSideFrom reports whether some state has gone on from base, apart from side, and none has parted from side
+// later than that. Such a one has files that side has deleted.
+func (u *unitDir) hasOtherSideFrom(base, side unit.Line) (found bool) {
+	lines := []unit.Line{u.tip.Line}
 	for _, p := range u.parked {
-		if isOther(p.stamp.Line) {
-			return true
-		}
+		lines = append(lines, p.stamp.Line)
 	}
-	return isOther(u.tip.Line)
+	for _, line := range lines {
+		if side.Includes(line) || line.Includes(side) {
+			continue
+		} else if side.SharesBeyond(line, base) {
+			return false
+		}
+		found = found || line.Proves(base)
+	}
+	return found
 }
 
 // isAllFrom reports whether s has nothing later than a state, but notes and new times. A sum would miss a change
