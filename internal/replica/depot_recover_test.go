@@ -144,3 +144,17 @@ func TestACacheLetsTheDepotDropNothingThatAThiefHasReplaced(t *testing.T) {
 	cache.wantWholeInHistory(mine)
 	w.wantParcels(0)
 }
+
+func TestRecoveryTakesAHeaderWhoseContentAMemberHasDeposited(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop", "third")
+	laptop, desktop, third, video := n[0], n[1], n[2], random(2<<20)
+	w.depot.SetQuota(1 << 20)
+	w.visit(laptop, func() { laptop.put("video", video) })
+	w.together(laptop, third, func() {})
+	w.depot.SetQuota(1 << 30)
+	w.shift(third)
+	w.visit(laptop, func() { laptop.put("note", []byte("last")) })
+	w.inherit(desktop, laptop)
+	desktop.wantFile("video", video)
+	desktop.wantFile("note", []byte("last"))
+}

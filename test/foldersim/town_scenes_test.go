@@ -322,3 +322,24 @@ func TestAMoveIntoANewUnitFollowsItsFounding(t *testing.T) {
 		}
 	})
 }
+
+func TestARenameThatMakesAUnitShowsWithAllItsFiles(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, _ *device) {
+		for i := range 6 {
+			s.use(a, true, func(u *user) {
+				plain, top := fmt.Sprint("new", i), fmt.Sprint("made", i, ".app")
+				u.save(plain + "/a")
+				u.save(plain + "/d/e")
+				u.move(plain, top)
+				u.save(top + "/d/e")
+				u.putWhole(top)
+			})
+			s.level()
+		}
+	})
+}
+
+func TestAUnitWithTheNameOfACopyDoesNotMergeWithIt(t *testing.T) {
+	t.Parallel()
+	playTown(t, 7000352, 16435020)
+}

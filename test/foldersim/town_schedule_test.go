@@ -29,14 +29,19 @@ func TestUnitsWithADepot(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			bubble.Test(t, func(t *testing.T) {
-				c := climateOf(seed)
-				s := &townSchedule{town: newTown(t, seed, c.size, c.configure), climate: c}
-				defer s.end()
-				s.play(seed)
-			})
+			playTown(t, seed, *leftOut)
 		})
 	}
+}
+
+// playTown plays a schedule. without has a bit for each step to leave out.
+func playTown(t *testing.T, seed, without uint64) {
+	bubble.Test(t, func(t *testing.T) {
+		c := climateOf(seed)
+		s := &townSchedule{town: newTown(t, seed, c.size, c.configure), climate: c}
+		defer s.end()
+		s.play(seed, without)
+	})
 }
 
 type townSchedule struct {
@@ -49,13 +54,13 @@ type townSchedule struct {
 
 const townSteps = 24
 
-func (s *townSchedule) play(seed uint64) {
+func (s *townSchedule) play(seed, without uint64) {
 	s.note("%+v", s.climate)
 	s.slow = s.slowLinks
 	s.use(s.devices[0], true, func(u *user) { u.found(s.IntN(3)) })
 	s.level()
 	for step := range uint64(townSteps) {
-		if *leftOut>>step&1 == 0 {
+		if without>>step&1 == 0 {
 			s.Rand = dice(seed, 100+step) // So leaving one out changes little of the others.
 			s.act(pick(s.schedule, s.devices...))
 			for range s.IntN(3) * s.IntN(40) {

@@ -111,6 +111,26 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 	t.touch(u.top)
 }
 
+// parkFoundingRename parks a rename that makes a unit with the rest of its founding, and reports whether v is one.
+// It has no stamp, and would give a unit's name to a directory that may still lack files.
+func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
+	if !t.units.founded || v.Kind != Dir || v.InUnit() || v.Author == t.hooks.Self || unit.Named(v.Name) == unit.None {
+		return false
+	}
+	top := t.dirs[v.Dir]
+	if top == nil || top.unit == nil || !top.exists() || top.unit.stamped() || top.unit.apart() {
+		return false
+	}
+	for _, text := range top.unit.parkedStamps() {
+		p := top.unit.parked[text]
+		if p.stamp.Role == unit.Part && p.by.author == v.Author && slices.ContainsFunc(v.Needs, p.entering.Has) {
+			t.park(top.unit, text, v, victims)
+			return true
+		}
+	}
+	return false
+}
+
 func (m *Meta) basis() causal.Set {
 	return causal.ReadSet(compact.NewReader([]byte(m.Field(basisTag))))
 }

@@ -442,6 +442,9 @@ func (p *Plan) copyParked(u *unitDir, last *lot, presence Presence, lacks bool) 
 	line := last.stamp.Line
 	seal := p.t.sealOf(last)
 	s, whole := p.rebuild(u, line, seal)
+	if !u.older && !seal.Lasts && s.hasOnlyLooks() { // That side has deleted the unit.
+		s.members = nil
+	}
 	if earlier := p.t.returnsTo(u, line, seal, s); earlier != nil && whole && !lacks && !last.straggles {
 		err := p.copyAsEarlier(u, s, earlier)
 		p.endParked(u, line)

@@ -47,8 +47,11 @@ func (t *Tree) dropLooksIn(top *dir) (drafts []Draft) {
 
 // isDeleted reports whether s, which u shows, is only what looks or a new mkdir have left after a deletion.
 func (u *unitDir) isDeleted(s *state) bool {
-	return u.stamped() && !u.older && !u.seal.Lasts &&
-		!slices.ContainsFunc(s.members, func(m member) bool { return m.from != nil && !m.from.isLook() })
+	return u.stamped() && !u.older && !u.seal.Lasts && s.hasOnlyLooks()
+}
+
+func (s *state) hasOnlyLooks() bool {
+	return !slices.ContainsFunc(s.members, func(m member) bool { return m.from != nil && !m.from.isLook() })
 }
 
 func (m *Meta) isLook() bool {

@@ -102,6 +102,8 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 	if cause == nil || cause.Kind == Stub || cause.Kind == Cuts {
 		t.exchange(v, t.parkRemovals(victims))
 		return
+	} else if v != nil && t.parkFoundingRename(v, victims) {
+		return
 	}
 	var u *unitDir
 	var text string
