@@ -343,3 +343,8 @@ func TestAUnitWithTheNameOfACopyDoesNotMergeWithIt(t *testing.T) {
 	t.Parallel()
 	playTown(t, 7000352, 16435020)
 }
+
+func TestALookGivesADeletedSideNoCopy(t *testing.T) {
+	t.Parallel()
+	playTown(t, 7003271, 14931007)
+}

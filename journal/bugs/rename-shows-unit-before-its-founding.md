@@ -1,0 +1,11 @@
+# A rename showed a unit before its files
+
+**Found by** a model, with `TestUnitsWithADepot` (7003130 and 7009682).
+
+**Symptom.** A directory was filled, renamed to `two.app` and changed. A device that was catching up showed `two.app` without one of its files.
+
+**Cause.** The rename has no stamp, so it showed while the founding was parked, along with the successor of that file.
+
+**Fix.** The receiver parks the rename with the founding. That takes an earlier name to stay under, so [two such schedules still fail](unit-schedules-fail.md).
+
+**Test.** `TestARenameThatMakesAUnitShowsWithAllItsFiles`.
