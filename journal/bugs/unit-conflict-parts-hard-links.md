@@ -6,6 +6,6 @@
 
 **Cause.** A copy dropped each file's inode, so that a write to one side would not reach the other.
 
-**Fix.** Each copy gives its linked files a new inode of their own, whichever device makes it. Links that were parted earlier stay apart.
+**Fix.** Each copy gives its linked files a new inode of their own, whichever upgraded device makes it. A copy that 0.3.0 makes still parts them. Links that were parted earlier stay apart.
 
 **Test.** `TestHardLinksOutliveAUnitsConflict`.

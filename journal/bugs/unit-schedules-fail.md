@@ -24,3 +24,8 @@ These fail at the commit that added this page, and did so at 78fee653.
 | 7004073 | 14345613 | After two restores and a conflict in a restored copy, a third restore refuses with `beyond-history`, though history is whole. Not traced. |
 | 8101065 | 16768406 | One device moves a marked unit, and another puts it in the trash. That one then saves in the moved directory before its refill. After a turn, a third device neither shows nor lists that work. Not traced. |
 | 8101346 | 16769544 | With history off and a damaged depot, two looks in a conflict leave an `index (conflict from …)`. Not traced. |
+| 8300478 | 203505 | One device moves a marked unit, and another deletes it and then saves in the moved directory. The mover shows that save along with the old files. Not traced. |
+| 8300049 | 16775683 | A device makes a repository where one had been deleted. An undo of that succeeds, and brings back the deleted one. Not traced. |
+| 8300809 | 16756583 | The same, but only an index comes back. |
+
+`TestMarkersAndMovesAmongPartitions` fails at seed 8200219, where a repository differs from its seal. Not traced.
