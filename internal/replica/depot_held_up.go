@@ -52,18 +52,16 @@ func (x *recovery) heldUpSaves() (saves []heldUpSave) {
 	r, tree := x.r, x.r.archive.tree
 	heldUp := r.heldUp(x.of).Intersect(x.taken)
 	names := leftNames{tree: tree, dirs: map[folder.DirID]*folder.Version{}}
-	var replaced causal.Set
+	var edits causal.Set
 	for v := range r.each(heldUp) {
 		if v.Kind == folder.Dir {
 			names.dirs[v.Dir] = v
 		} else if v.Kind == folder.File && v.Role == folder.Edit {
-			replaced.AddAll(folder.Victims(tree, v))
+			edits.Add(v.Dot)
 		}
 	}
-	for v := range r.each(heldUp.Minus(replaced)) {
-		if v.Kind == folder.File && v.Role == folder.Edit {
-			saves = append(saves, heldUpSave{v, names.describe(v).Path})
-		}
+	for v := range r.each(edits.Minus(tree.Ancestors(edits))) {
+		saves = append(saves, heldUpSave{v, names.describe(v).Path})
 	}
 	return saves
 }

@@ -86,3 +86,56 @@ func TestRecoveryTakesMuchHistoryThatNeedsNoFetch(t *testing.T) {
 		t.Errorf("left: %v", desktop.Status().Left)
 	}
 }
+
+func TestADiscardLetsNoHeldUpChangeTakeEffect(t *testing.T) {
+	for name, between := range map[string]func(laptop *node){
+		"a save":        func(laptop *node) { laptop.put("other", []byte("new")) },
+		"a second save": func(laptop *node) { laptop.put("note", []byte("newer")) },
+		"a move":        func(laptop *node) { laptop.move("note", "aside") },
+		"a deletion":    func(laptop *node) { laptop.remove("note") },
+		"a save by renaming": func(laptop *node) {
+			laptop.put("tmp", []byte("new"))
+			laptop.move("tmp", "other")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newTown(t, "laptop", "desktop", "server")
+			laptop, desktop, server := n[0], n[1], n[2]
+			w.depot.SetQuota(1 << 20)
+			w.together(laptop, desktop, func() {
+				for _, name := range []string{"archive", "note", "other", "inbox"} {
+					laptop.put(name, []byte("old"))
+				}
+			})
+			laptop.inOrder = true
+			w.visit(laptop, func() { laptop.put("archive", random(2<<20)); laptop.put("note", []byte("new")) },
+				func() { between(laptop) }, func() { laptop.put("inbox", []byte("emptied")) })
+			w.remove(desktop, laptop)
+			w.visit(desktop, func() {
+				if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) {
+					t.Errorf("recovery says %v", err)
+				}
+			})
+			w.discard(desktop, laptop)
+			desktop.wantFile("inbox", []byte("old"))
+			desktop.reboot()
+			w.together(desktop, server, func() { w.run(time.Minute) })
+			desktop.wantFile("inbox", []byte("old"))
+			server.wantFile("inbox", []byte("old"))
+		})
+	}
+}
+
+func TestRecoveryCopiesOnlyTheLastWholeSaveOfAFile(t *testing.T) {
+	w, laptop, desktop := notesBehindAVideo(t)
+	w.visit(laptop, func() { laptop.put("note", random(2<<20)); laptop.put("note", []byte("last")) })
+	w.remove(desktop, laptop)
+	w.visit(desktop, func() {
+		if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) {
+			t.Errorf("recovery says %v", err)
+		}
+	})
+	if desktop.wantFile("Recovered from laptop/note", []byte("last")); desktop.Status().Files != 3 {
+		t.Errorf("the folder has %d files", desktop.Status().Files)
+	}
+}

@@ -186,18 +186,30 @@ func (s *State) link(d causal.Dot, e edges) {
 // unwaived returns the pending ones among some needs, with what a waived one needs in its place.
 // One that Force has hidden brings along what it was still waiting for.
 func (s *State) unwaived(needs []causal.Dot) (kept []causal.Dot) {
-	var met causal.Set
+	var met, passed causal.Set
 	for work := slices.Clone(needs); len(work) > 0 && len(kept) < causal.MaxRefs; work = work[1:] {
 		d := work[0]
 		if s.isSettled(d) || met.Has(d) {
 			continue
 		} else if met.Add(d); !s.waived.Has(d) {
 			kept, work = append(kept, d), append(work, s.skipped(d)...)
-		} else if e := s.edges[d]; e != nil {
-			work = append(work, e.needs...)
+		} else {
+			work = append(work, s.needsThrough(d, &passed)...)
 		}
 	}
 	return kept
+}
+
+// needsThrough returns the needs of a version, and of the waiting ones that it replaces or is based on, which
+// its header does not repeat. It leaves out the versions that have been passed, and adds to those.
+func (s *State) needsThrough(d causal.Dot, passed *causal.Set) (needs []causal.Dot) {
+	for work := []causal.Dot{d}; len(work) > 0; work = work[1:] {
+		if e := s.edges[work[0]]; e != nil && !passed.Has(work[0]) && (work[0] == d || s.Waiting().Has(work[0])) {
+			passed.Add(work[0])
+			needs, work = append(needs, e.needs...), append(append(work, e.bases...), e.replaces...)
+		}
+	}
+	return needs
 }
 
 // skipped returns the waiting versions that a hidden one follows.
