@@ -127,8 +127,10 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		} else if refusal != nil && refusal.Code == parcel.Behind {
 			behind = true
 		} else if refusal != nil && refusal.Code == parcel.Unavailable {
-			if denying = append(denying, keeper); lasted > 0 {
+			if lasted > 0 {
 				failing = append(failing, keeper)
+			} else {
+				denying = append(denying, keeper)
 			}
 		}
 		if ctx.Err() != nil || c.replica.Paused() || errors.Is(err, errNearerDepot) || lasted >= steadyDepot && refusal == nil && !errors.Is(err, os.ErrDeadlineExceeded) || epoch != c.replica.Log().Epoch() {
@@ -142,8 +144,12 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		c.replica.NoteDepotsBehind(behind)
 		c.replica.DepotUnreachable()
 	}
-	if !stale && slices.ContainsFunc(failing, func(keeper org.Hub) bool { return c.onlyDeposit(ctx, keeper) }) {
-		return true
+	for i := 0; !stale && i < len(failing); i++ {
+		if worked, denied := c.onlyDeposit(ctx, failing[i]); worked {
+			return true
+		} else if denied { // A hub that is stopping may say so too, but only once.
+			denying = append(denying, failing[i])
+		}
 	}
 	for _, keeper := range denying {
 		c.replica.DepotDenied(keeper.Addr)
@@ -151,12 +157,14 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 	return false
 }
 
-// onlyDeposit uses a keeper that may be unable to read its bucket, since deposits go to its own disk. It reports whether that has worked.
-func (c *depotCaller) onlyDeposit(ctx context.Context, keeper org.Hub) bool {
+// onlyDeposit uses a keeper that may be unable to read its bucket, since deposits go to its own disk. It reports whether that has worked,
+// or the keeper has said again that it is unavailable.
+func (c *depotCaller) onlyDeposit(ctx context.Context, keeper org.Hub) (worked, denied bool) {
 	ctx, cancel := context.WithTimeout(ctx, oneWayTime)
 	defer cancel()
-	_, _ = c.call(ctx, keeper, nil, c.replica.ConnectToDeposit) // Only a failure ends it sooner.
-	return ctx.Err() != nil
+	_, err := c.call(ctx, keeper, nil, c.replica.ConnectToDeposit) // Only a failure ends it sooner.
+	refusal, refused := errors.AsType[*parcel.Refusal](err)
+	return ctx.Err() != nil, refused && refusal.Code == parcel.Unavailable
 }
 
 func (c *depotCaller) isAttached(keeper org.Hub) bool { return keeper.Addr == c.hub.Attached() }
