@@ -298,8 +298,8 @@ func (p *Plan) alsoReplace(base *Entry) {
 	if base == nil || !base.Kind.hasBody() || p.t.Shown.Has(base.Dot) || p.t.Waiting.Has(base.Dot) {
 		return
 	}
-	if v := p.t.Get(base.Dot); v != nil && v.by.intent.Cause != causal.BySplit { // That stands for other names too.
-		d := &p.Drafts[p.Subject]
+	v, d := p.t.Get(base.Dot), &p.Drafts[p.Subject]
+	if v != nil && !p.t.isBeyondUnitOf(&d.Meta, v) && v.by.intent.Cause != causal.BySplit { // That stands for other names too.
 		d.Replaces, p.Replaced = append(d.Replaces, v.Ref()), append(p.Replaced, v.ID)
 	}
 }

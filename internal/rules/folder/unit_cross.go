@@ -22,6 +22,15 @@ func (t *naming) crosses(src, dst *node) bool {
 	return from != to
 }
 
+// isBeyondUnitOf reports whether a save is in a unit, and old is of another file that is not in that unit.
+func (t *naming) isBeyondUnitOf(save *Meta, old *Version) bool {
+	if !save.Kind.hasBody() || save.File == old.File || save.Parent == old.Parent {
+		return false
+	}
+	u, _ := t.locate(save.Parent, "")
+	return u != nil && u != t.unitOf(old)
+}
+
 // cross is Rename for that case.
 func (p *Plan) cross(src, dst *node, base *Entry) error {
 	if src.sub != nil {

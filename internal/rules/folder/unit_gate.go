@@ -114,6 +114,8 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 		t.exchange(v, victims)
 		return
 	}
+	// Release 0.3.0 has a save in a unit's copy replace the version that was opened, which another side may still show.
+	kept = slices.DeleteFunc(kept, func(old *Version) bool { return t.isBeyondUnitOf(&cause.Meta, old) })
 	t.noteBasis(u, &s, v)
 	t.weigh(u)
 	begins := v != nil && v.Dir == u.top.id && s.Role == unit.Part
