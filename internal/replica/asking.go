@@ -110,13 +110,17 @@ func (r *Replica) hasHubs() bool { return r.contact.Adopted || r.log.Enrolment()
 // clearSessions lets new sessions carry file data, if they may.
 func (r *Replica) clearSessions() {
 	p, now := &r.peers, r.cfg.Now()
+	told := 0
+	for _, s := range p.sessions {
+		if s.member && s.holdTheirs() {
+			told++
+			r.contact.Told(s.peer)
+		}
+	}
 	if !slices.ContainsFunc(p.sessions, (*Session).awaitsClearance) {
 		return
 	}
-	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.connectedIDs()), Absent: r.absentIDs(), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && !r.hasHubs()}
-	for _, s := range p.sessions {
-		reach.Told += btoi(s.member && s.holdTheirs())
-	}
+	reach := contact.Reach{Members: len(r.book.Peers), Online: len(p.connectedIDs()), Told: told, Absent: r.absentIDs(), Flowing: p.anyFlow(), Unmanaged: r.log.Len() > 0 && !r.hasHubs()}
 	all, at := r.contact.Clear(reach, now)
 	if !at.IsZero() {
 		r.clock.WakeAt(at)

@@ -61,6 +61,9 @@ func (s *State) Answered(member circle.DeviceID, now time.Time) {
 	s.answered[member] = now
 }
 
+// Told says that a member has given its log, and so is no longer awaited.
+func (s *State) Told(member circle.DeviceID) { delete(s.answered, member) }
+
 // Heard is called when a member that has been cleared sends a frame.
 func (s *State) Heard(now time.Time) { s.heardAt = now.Round(0) }
 
@@ -112,7 +115,8 @@ type Reach struct {
 // answers, it also returns when it will stop waiting.
 func (s *State) Clear(r Reach, now time.Time) (ok bool, at time.Time) {
 	at = s.askedAt.Add(AskTime)
-	if r.Told < r.Online || slices.ContainsFunc(r.Absent, func(id circle.DeviceID) bool { return s.askedAt.Sub(s.answered[id]) < AnswerTime }) {
+	awaits := r.Told < r.Online || slices.ContainsFunc(r.Absent, func(id circle.DeviceID) bool { return s.askedAt.Sub(s.answered[id]) < AnswerTime })
+	if awaits {
 		at = s.askedAt.Add(AnswerTime)
 	}
 	switch {
@@ -121,7 +125,7 @@ func (s *State) Clear(r Reach, now time.Time) (ok bool, at time.Time) {
 	// An eviction resets busy links, which is no loss of contact.
 	case s.Hub, Before(now, s.VouchedAt.Add(vouchTime)), r.Flowing, now.Sub(s.heardAt).Abs() < JustNow,
 		r.Told == r.Members && r.Unmanaged,
-		r.Told == r.Online && !s.SettledAt.Before(s.askedAt),
+		!awaits && !s.SettledAt.Before(s.askedAt),
 		!now.Before(at):
 		return true, time.Time{}
 	}

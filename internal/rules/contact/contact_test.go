@@ -48,6 +48,8 @@ func TestAMemberThatIsThereIsAwaitedForLonger(t *testing.T) {
 	}{
 		"it has yet to tell":       {func(s *State) { s.SettledAt = now }, Reach{Members: 2, Online: 2, Told: 1}, AnswerTime},
 		"its address has answered": {func(s *State) { s.Answered(member, now) }, Reach{Members: 2, Online: 1, Told: 1, Absent: []circle.DeviceID{member}}, AnswerTime},
+		"its session has ended":    {func(s *State) { s.Answered(member, now); s.SettledAt = now }, Reach{Members: 2, Online: 1, Told: 1, Absent: []circle.DeviceID{member}}, AnswerTime},
+		"it has told":              {func(s *State) { s.Answered(member, now); s.Told(member) }, Reach{Members: 2, Online: 1, Told: 1, Absent: []circle.DeviceID{member}}, AskTime},
 		"that was long ago":        {func(s *State) { s.Answered(member, now.Add(-time.Minute)) }, Reach{Members: 2, Online: 1, Told: 1, Absent: []circle.DeviceID{member}}, AskTime},
 	} {
 		var s State
