@@ -41,7 +41,8 @@ type Leaver struct {
 	Earlier       string `json:"earlier_offboarding,omitempty"`
 
 	circles  [][32]byte
-	shutOut  bool  // an offboarding covers every enrolment and release
+	ended    bool  // an offboarding covers every enrolment
+	shutOut  bool  // and every release
 	released int64 // the date of the latest of those
 }
 
@@ -149,7 +150,8 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	if returned {
 		l.Earlier = requestID(last.ID)
 	}
-	l.shutOut = last != nil && !returned && last == endings[len(endings)-1] && last.Time >= l.released
+	l.ended = last != nil && !returned && last == endings[len(endings)-1]
+	l.shutOut = l.ended && last.Time >= l.released
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
 	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
 	l.Already = l.Signed && l.Pending == 0 && !partial.couldHideACircle()

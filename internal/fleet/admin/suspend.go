@@ -166,7 +166,7 @@ func (st *Staff) OffboardSuspended(ctx context.Context, turn org.Turn, lastWord 
 		return partial
 	}
 	l, err := st.leaverOf(turn.Name, lookup{views: views, err: err})
-	if errors.Is(err, errStranger) || err == nil && l.shutOut { // Enforce finishes what an order has begun.
+	if errors.Is(err, errStranger) || err == nil && l.ended { // Enforce finishes what an order has begun, and a later release stands.
 		return nil
 	} else if err != nil {
 		return err

@@ -282,6 +282,19 @@ func TestAReleaseOpensOnceThoughAHubMissesItsUse(t *testing.T) {
 	})
 }
 
+func TestADirectoryThatIsLateEndsNoRelease(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		g, staff := guard(t, o, o.Circle("ann", "desk", "laptop")...), o.Admin.Staff
+		o.Check(staff.Rule(t.Context(), admin.Ruling{User: "ann", Suspend: true}))
+		due := staff.Standing("ann").Turn
+		o.Check(staff.Offboard(t.Context(), must.Get(staff.PreviewOffboarding(t.Context(), "ann"))))
+		g.expectOpens(false)
+		must.Get(o.Admin.Locking.Release(t.Context(), "ann", "laptop"))
+		o.Check(staff.OffboardSuspended(t.Context(), due, func() error { return nil }))
+		g.expectOpens(true)
+	})
+}
+
 func TestARepeatedReleaseOpensOnce(t *testing.T) {
 	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
 		g := guard(t, o, o.Circle("ann", "desk", "laptop")...)
