@@ -11,3 +11,5 @@
 **Cost.** Each such `sync` still takes its 30 s, and calls the member out of reach.
 
 **Test.** `TestSyncPassesOverAMemberWhoseDiskHangs`.
+
+**Still open.** If the disk hung before the others connected, `sync` fails and names that member. A model testing the fix saw it once, and [its script](../../test/known/testdata/sync-stalls-on-member-hung-before-it-connects.py) is expected to fail.

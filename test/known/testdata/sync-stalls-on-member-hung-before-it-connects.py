@@ -1,3 +1,6 @@
+"""A member's disk hangs before the others start. Their `sync` fails, and does not pass it over."""
+# Needs luck.
+
 from depot_lib import *
 from disks_lib import add, sh
 def ext4(device):
