@@ -14,6 +14,8 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - `get` overwrites a plain file's edits that were never put, and fails for good once a file has become a directory. Of two moved copies, a `put` of the untouched one reverts the other's edit.
 - After a conflict by `put`, the new side lacks rules that only the folder's had, so the next `put` sends what they covered.
 - `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`. A repeated one remakes a unit's copy, and lists its files as removed.
+- A hand-written `index.lock` that is renamed over another device's `.git/index` lands at an ignored name, which 0.3.0 did not do. Git itself works. After `recover`, a unit's two sides once traded names around a restart.
+- On a small cache, a second `recover` can exit 0 while work stays left (seed 7310006230 at 959ed9aa). One fix made it fail wrongly elsewhere.
 - A side that was dropped as equal to its rival can show again, in an older state, as a spare copy.
 - A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files. A unit that one device moves, while another deletes it file by file, can be refilled in part.
 - `verify` can pass on a device whose unit is as broken as that of one where it fails. `admin serve` logs nothing when its role expires.
