@@ -251,6 +251,8 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	}
 	if missed == nil {
 		return false, nil
+	} else if u.heir != heir { // It may have ended during a pause, and then has no files.
+		return true, nil
 	} else if level && !u.tip.Line.Proves(heir.tip.Line) { // The heir has gone on during a pause.
 		return p.copyMissed(u, left, c)
 	} else if !u.ended {
