@@ -73,3 +73,17 @@ So do two more, with and without `standsForAMove` and `undoneBeforeItReturned`. 
 Their second reader found both as narrow as their seeds need: the first wants the device's own undo of that very version, and the second refuses any change of bytes.
 
 A stricter check, that no deleted link is back under any version, failed 3 of 7,000 schedules. In each an edit that was made apart had outlived the deletion of the whole file, as it should.
+
+## 100,000 schedules at 7c7dcb36
+
+21 fail, of those from 7340000000. None is traced, and some may be the check's fault.
+
+| What the check says | Seeds, less 7340000000 |
+|---|---|
+| A save or rename is gone, though nothing that was kept replaced it | 21678, 32095, 32305 |
+| A device let go of a file whose replacement was unsynced | 19170 |
+| A deposited change shows on no member without its author | 5004, 32522, 67883, 92062, 97318 |
+| `recover` cannot take what was left | 20490, 43740, 62483, 67326, 94159 |
+| A replaced version is back in another directory | 46605, 60701, 77399 |
+| An undo brings back a file that it did not list | 77994 |
+| A parcel never leaves the depot | 3422, 6342, 32928 |

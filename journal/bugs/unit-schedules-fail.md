@@ -29,3 +29,5 @@ These fail at the commit that added this page, and did so at 78fee653.
 | 8300809 | 16756583 | The same, but only an index comes back. |
 
 `TestMarkersAndMovesAmongPartitions` fails at seed 8200219, where a repository differs from its seal. Not traced.
+
+At 7c7dcb36, 4 of 10,000 fresh schedules from 9000001 fail: 9000494, 9001622, 9003658 and 9007298. None is traced.
