@@ -8,7 +8,6 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 Models found these while they wrote and tested the fixes. Seen, and not traced:
 
 - At 7c7dcb36, recorded load through a depot was clean in 7 of 12 runs, from seed 950001. Each of the others had a conflict copy after an overwrite on the mount, in a directory that was changed by turns. In one (950012) the file under the name was also empty.
-- Approving an older request to offboard someone ends a release that was made since, with no warning.
 - Beside 0.3.0, recorded load showed a unit merged file by file, and a conflict copy without its empty files. That was before the seal decided what shows.
 - A synced `rm -r` once left its directory, empty, on every device. `sync` once succeeded without a deposited write while keepers restarted. Neither showed in a second run.
 - `sync --wait deposited` times out after an index is rebuilt, and sometimes on a device that was killed just after joining.

@@ -1,11 +1,13 @@
-# Rename under 0.3.0 still takes newcomer along
+# A name given up under 0.3.0 still took a newcomer along
 
-**Open.** Found by a model testing 0.3.0 and its fixes. After upgrading from 0.3.0, have the directory send everyone again, or whoever enrols under a renamed person's unused former name can be offboarded with that person.
+**Found by** a model testing 0.3.0 and its fixes.
 
-**Harm.** a newcomer's laptop is locked when someone else leaves, and is due for offboarding.
+**Symptom.** Jane was renamed under 0.3.0. After the upgrade John enrolled under her old name, and his laptop was locked and due for offboarding when she left.
 
-**Cause.** `freeUnused` runs only when a record is edited, so records that 0.3.0 wrote keep their unused names. It could run over all records once the hubs answer after a start.
+**Cause.** `freeUnused` ran only when a record was edited, so records of 0.3.0 kept their unused names.
 
-**How often.** always, if the rename was under 0.3.0 and the newcomer enrols before the directory sends either of them.
+**Fix.** Every former name of an active person is judged: at a change, or once the hubs answer after a start. A name that has been judged is either freed or has `FreedBy`, so the work is done once.
 
-**Test.** [Its script](../../test/known/testdata/rename-under-0.3.0-still-takes-newcomer-along.py) is expected to fail.
+**Left.** If the newcomer enrolled before that start, nothing says whose the devices are, and they stay the renamed person's.
+
+**Test.** `TestTheUnusedFormerNamesOfAnOldRecordAreFreedAtTheStart`.

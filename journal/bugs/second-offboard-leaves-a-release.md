@@ -6,7 +6,7 @@
 
 **Cause.** No notice was signed for someone who was offboarded already, so the hubs saw no later act.
 
-**Fix.** A person counts as offboarded already only if that came after every release of their devices.
+**Fix.** A person counts as offboarded already only if that came after every release of their devices. Approving an older request then ended a release with no warning, so the preview now has one.
 
 **Left.** A suspension does not end a release.
 

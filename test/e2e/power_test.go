@@ -111,6 +111,22 @@ func TestPowerCutsLoseNoSyncedWrite(t *testing.T) {
 	t.Logf("%d synced writes survived", len(synced))
 }
 
+func TestAPowerCutEmptiesNoEnrolmentOfAList(t *testing.T) {
+	w := poweredWorld(t)
+	org := w.Org(1)
+	admin, hub := org.Admin, org.Hubs[0] // The hub only lends its disk.
+	hub.Stop()
+	disk := w.Disk(hub.Home)
+	hub.Up()
+	list, out := w.Path("staff.csv"), filepath.Join(hub.Home, "out")
+	must(t, os.WriteFile(list, []byte("user\nann\nbob\n"), 0o600))
+	admin.Run("admin", "enrol", "--from", list, "--out", out)
+	disk.CutPower(hub)
+	for _, user := range []string{"ann", "bob"} {
+		w.Node(user).Run("init", "--name", "laptop", "--enrol", filepath.Join(out, user+".enrol"))
+	}
+}
+
 func TestPowerCutsLoseNoAcceptedEviction(t *testing.T) {
 	w := poweredWorld(t)
 	org := w.Org(2)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func refusingEmpty(add func(Row)) func(Row) error {
 
 func readCSV(file io.Reader, visit func(Row) error) error {
 	headed := false
-	err := sheet.ReadExact(file, func(cells []string) error {
+	err := sheet.ReadExact(file, base64.StdEncoding.EncodedLen(org.MaxNotice), func(cells []string) error {
 		if !headed {
 			if headed = slices.Equal(cells, auditHeader); !headed {
 				return errors.New("its headings differ")

@@ -109,7 +109,7 @@ func (st *Staff) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Durati
 	}
 	for i, o := range planned {
 		o.Result = Done
-		if err := os.WriteFile(o.File, files[i], 0o600); err != nil {
+		if err := disk.WriteFile(disk.Dir(dir), filepath.Base(o.File), files[i]); err != nil {
 			o.fail(err)
 		}
 	}

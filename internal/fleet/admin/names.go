@@ -15,13 +15,13 @@ import (
 )
 
 // Name enters in the register whose some names are. Each of people has all the names of one, with a key that stands for that person.
-// It signs only what is news, and nothing of those who have had one name, which nobody else has had.
+// It signs only what is news.
 func (st *Staff) Name(people ...[]org.Enrollee) error {
 	var news []org.Enrollee
 	dated := time.Now().Unix()
 	for _, names := range people {
 		for _, u := range names {
-			if bearer, since := st.self.register.Bearer(u.Name); bearer != u.Key && (since != 0 || len(names) > 1) {
+			if bearer, since := st.self.register.Bearer(u.Name); bearer != u.Key {
 				news, dated = append(news, u), max(dated, since+1)
 			}
 		}
@@ -34,6 +34,12 @@ func (st *Staff) Name(people ...[]org.Enrollee) error {
 		notices = append(notices, org.Statement{Kind: org.Named, Time: dated, Users: part}.SignAsAdmin(st.self.cert, st.self.key))
 	}
 	return st.self.register.Take(notices...)
+}
+
+// IsNamed reports whether Name has entered a name for anyone.
+func (st *Staff) IsNamed(name string) bool {
+	_, since := st.self.register.Bearer(name)
+	return since != 0
 }
 
 // NamesOf returns the names that Name has entered for a person, and for nobody else since.

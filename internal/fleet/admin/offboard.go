@@ -160,6 +160,9 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
 		}
 	}
+	if l.ended && !l.shutOut {
+		l.Warnings = append(l.Warnings, "a device has been released since they were offboarded, and this ends that release")
+	}
 	if l.Consequences = offboardingConsequences(l.Devices); elsewhere != nil {
 		l.Warnings = append(l.Warnings, elsewhere.Error())
 	}

@@ -71,7 +71,9 @@ func (s *SignOns) checkNone(ctx context.Context, user string, log newcomer, unli
 	views, partial, err := s.logs.circlesOf(ctx, user)
 	if slices.ContainsFunc(views, func(v *view) bool { return v.Log.Records()[0].Subject == log.Records()[0].Subject }) {
 		return fmt.Errorf("%w: its token has been used already", ErrBadOffer)
-	} else if err := cmp.Or(s.checkNoMembers(views), s.checkReach(partial, err)); err != nil {
+	} else if has := s.checkNoMembers(views); has != nil {
+		return cmp.Or(s.checkOwn(views, log.account, unlisted), has)
+	} else if err := s.checkReach(partial, err); err != nil {
 		return err
 	}
 	spare := s.logs.spareEnrolments(user, views)
@@ -83,6 +85,21 @@ func (s *SignOns) checkNone(ctx context.Context, user string, log newcomer, unli
 	for _, e := range spare {
 		if err := checkUnused(e, views, m); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkOwn fails if another account has founded a circle with members, whose devices this person must not be told to have evicted.
+func (s *SignOns) checkOwn(views []*view, account org.Account, unlisted []newcomer) error {
+	for _, v := range views {
+		founder := s.self.register.Entry(v.Log.Enrolment()).Account
+		if i := slices.IndexFunc(unlisted, func(n newcomer) bool { return n.ID() == v.Log.ID() }); i >= 0 {
+			founder = unlisted[i].account
+		}
+		if founder != account && founder != (org.Account{}) && s.checkNoMembers([]*view{v}) != nil {
+			return fmt.Errorf("%w, or a namesake has: another account has signed on as %s, which Lockbox takes for your name. If that was you, run `lockbox invite` on that device, "+
+				"and `lockbox join` here. If not, ask an admin to enrol you under another name", ErrHasCircle, v.User())
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -252,5 +253,21 @@ func TestSignOnKnowsAnAccountUnderANewName(t *testing.T) {
 		namesake.User = "user3"
 		o.Check(namesake.SignOn(t.Context(), west))
 		o.Check(renamed(west, "user3"))
+	})
+}
+
+func TestANamesakeIsNotToldToHaveAnothersDevicesEvicted(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		server := serveSignOn(t, o, o.Admin)
+		for i := range 20 { // The first are listed at once, and the last are not.
+			first, second := fmt.Sprint("İlker", i), fmt.Sprint("ilker", i)
+			o.Check(signOn(t, server, first, "laptop"))
+			if err := signOn(t, server, second, "desktop"); !strings.Contains(fmt.Sprint(err), "another account has signed on as "+first) {
+				t.Errorf("the namesake is told: %v", err)
+			}
+			if err := signOn(t, server, first, "desktop"); !strings.Contains(fmt.Sprint(err), "already, with laptop") {
+				t.Errorf("the same account is told: %v", err)
+			}
+		}
 	})
 }

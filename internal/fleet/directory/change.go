@@ -171,7 +171,6 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 	} else if err := d.settleNames(old, r, inUse); err != nil {
 		return nil, err
 	}
-	_, handedOn := d.people.byClaim[dossier.Fold(r.UserName)]
 	d.markPending(old, r)
 	r.Modified = now
 	if err := d.people.save(r); err != nil {
@@ -180,7 +179,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 	if r.pending() {
 		d.unheard[r.place] = true
 	}
-	if (len(r.Names) > 1 || handedOn) && (len(r.Names) != len(old.Names) || r.UserName != old.UserName || r.Known != old.Known) {
+	if changed := len(r.Names) != len(old.Names) || r.UserName != old.UserName || r.Known != old.Known || r.Active != old.Active; changed && d.namings(r) != nil {
 		d.renamed[r.place] = true
 	}
 	return r, nil

@@ -47,6 +47,7 @@ type Directory struct {
 
 	courier courier
 	// Only the goroutine that offboards uses these.
+	unjudged  []int // places, for judgeNames
 	reviseAt  time.Duration
 	complaint string
 }
@@ -72,7 +73,9 @@ func Open(home string, staff *admin.Staff, o Options) (_ *Directory, err error) 
 		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), d.lock.Close())
 	}
 	for p := range d.people.all {
-		d.renamed[p.place] = true
+		if d.renamed[p.place] = true; p.hasUnjudgedName() {
+			d.unjudged = append(d.unjudged, p.place)
+		}
 		if twin := d.people.activeTwin(p); p.Active && twin != nil && twin.place < p.place {
 			d.Log.Warn("two users have one externalId, and deactivating either does not suspend the other", "user", p.UserName, "other", twin.UserName)
 		}

@@ -4,7 +4,9 @@ package directory
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -112,11 +114,54 @@ func (d *Directory) freeUnused(r *record, wasActive bool, inUse map[string]bool)
 		case !ended && !known:
 			return question{name: n.Name, optional: true}
 		default:
-			n.Freed = true
-			freed = append(freed, []org.Enrollee{{Name: n.Name, Key: sha256.Sum256([]byte("lockbox nobody\x00" + dossier.Fold(n.Name)))}})
+			if n.Freed = true; d.staff.IsNamed(n.Name) {
+				freed = append(freed, []org.Enrollee{{Name: n.Name, Key: sha256.Sum256([]byte("lockbox nobody\x00" + dossier.Fold(n.Name)))}})
+			}
 		}
 	}
 	return d.staff.Name(freed...)
+}
+
+// hasUnjudgedName reports whether freeUnused has yet to see one of an active person's former names, as in a record of 0.3.0.
+func (r *record) hasUnjudgedName() bool {
+	return r.Active && slices.ContainsFunc(r.Names, func(n userName) bool {
+		return !n.Freed && n.FreedBy == 0 && dossier.Fold(n.Name) != dossier.Fold(r.UserName)
+	})
+}
+
+// judgeNames gives freeUnused the records that had such a name at the start.
+func (d *Directory) judgeNames(ctx context.Context) error {
+	for len(d.unjudged) > 0 {
+		if err := d.catchUp(ctx); err != nil {
+			return err
+		}
+		inUse := map[string]bool{}
+		for {
+			err := d.judgeNamesOf(d.unjudged[0], inUse)
+			if q, asked := errors.AsType[question](err); asked {
+				inUse[q.name], err = d.staff.IsInUse(ctx, q.name)
+			} else if err == nil {
+				break
+			}
+			if err != nil {
+				return err
+			}
+		}
+		d.unjudged = d.unjudged[1:]
+	}
+	return nil
+}
+
+func (d *Directory) judgeNamesOf(place int, inUse map[string]bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := d.people.records[place].clone()
+	if !r.hasUnjudgedName() || !d.current(r).Active {
+		return nil
+	} else if err := d.freeUnused(r, true, inUse); err != nil {
+		return err
+	}
+	return d.people.save(r)
 }
 
 // key stands for a person in the register.
@@ -163,7 +208,21 @@ func (d *Directory) checkReleased(leaver *record, inUse map[string]bool) error {
 	return nil
 }
 
-// publishNames tells sign-on, by way of the register, of those who have been renamed, if there are any and it may.
+// namings returns what the register must know of a record's names. Sign-on has to hear of a rename, or of a name
+// that has changed hands, and a leaver has to be known again should these files be lost.
+func (d *Directory) namings(r *record) (names []org.Enrollee) {
+	for _, n := range r.Names {
+		if !n.Freed {
+			names = append(names, org.Enrollee{Name: n.Name, Key: r.key()})
+		}
+	}
+	if len(names) == 1 && (r.Active || r.Known == "") && !d.staff.IsNamed(names[0].Name) {
+		return nil
+	}
+	return names
+}
+
+// publishNames enters those names in the register, if there are any and it may.
 func (d *Directory) publishNames(may func() bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -172,14 +231,7 @@ func (d *Directory) publishNames(may func() bool) error {
 	}
 	var people [][]org.Enrollee
 	for _, place := range slices.Sorted(maps.Keys(d.renamed)) {
-		r := d.people.records[place]
-		var names []org.Enrollee
-		for _, n := range r.Names {
-			if !n.Freed {
-				names = append(names, org.Enrollee{Name: n.Name, Key: r.key()})
-			}
-		}
-		people = append(people, names)
+		people = append(people, d.namings(d.people.records[place]))
 	}
 	err := d.staff.Name(people...)
 	if err == nil {

@@ -27,7 +27,7 @@ func (d *Directory) look(ctx context.Context) {
 		d.reviseAt = 0
 	}
 	complaint := ""
-	if err := errors.Join(d.publishNames(func() bool { return true }), d.carryOut(ctx, d.plan())); err != nil && ctx.Err() == nil {
+	if err := errors.Join(d.judgeNames(ctx), d.publishNames(func() bool { return true }), d.carryOut(ctx, d.plan())); err != nil && ctx.Err() == nil {
 		if complaint = err.Error(); complaint != d.complaint {
 			d.Log.Warn("offboarding waits", "error", err)
 		}

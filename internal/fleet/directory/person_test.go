@@ -143,3 +143,51 @@ func TestAFormerNameThatAnAdminHasOffboardedIsFreed(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaverIsKnownAgainAfterTheServersFilesAreLost(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		lose := c.backUp()
+		c.Circle("ann", "laptop")[0].Stop()
+		c.Check(errors.Join(c.add("ann"), c.setActive(false, "ann")))
+		lose()
+		c.expectError(c.addAs("ann", "namesake"), directory.ErrTaken)
+		_, err := c.Create(c.t.Context(), func(p *directory.Person) error {
+			p.UserName, p.ExternalID, p.Active = "ann", "id-ann", false
+			return nil
+		})
+		c.Check(err)
+		c.expect("ann:waiting")
+		c.Pass(2 * grace)
+		c.expect("ann:offboarded")
+	})
+}
+
+func TestALeaverWhoIsSentAgainDoesNotTakeBackANameThatHasChangedHands(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		lose := c.backUp()
+		c.Check(errors.Join(c.add("ann"), c.setActive(false, "ann")))
+		lose()
+		c.Check(c.addAs("ann", "namesake"))
+		c.Circle("ann", "namesakes-laptop")[0].Stop()
+		lose()
+		c.Check(c.addAs("ann.old", "id-ann"))
+		c.Check(c.setActive(false, "ann.old"))
+		c.expect("ann.old:waiting")
+	})
+}
+
+func TestTheUnusedFormerNamesOfAnOldRecordAreFreedAtTheStart(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		c.Circle("lee", "laptop")[0].Stop()
+		c.stop()
+		c.Check(directory.WritePageOf030(c.home, [2]string{"smith", "jones"}, [2]string{"lee", "park"}))
+		c.start()
+		c.Pass(time.Minute)
+		c.Circle("smith", "newcomers-laptop")[0].Stop()
+		c.ids["jones"], c.ids["park"] = "jones", "park"
+		c.Check(c.setActive(false, "jones", "park"))
+		if c.Pass(2 * grace); c.Admin.Staff.IsOffboarded("smith") || !c.Admin.Staff.IsOffboarded("lee") {
+			t.Error("the wrong people are offboarded")
+		}
+	})
+}

@@ -45,7 +45,7 @@ func New(a *admin.Admin, provider Provider, log *slog.Logger) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("serve sign-on: %w", err)
 	}
-	return &Server{signOns, a.Hubs().Root, &tokens{Provider: provider}, log, make(chan struct{}, stepsAtOnce)}, nil
+	return &Server{signOns, a.Hubs().Root, &tokens{Provider: provider, client: signon.NewHTTPClient()}, log, make(chan struct{}, stepsAtOnce)}, nil
 }
 
 // KeepListing tells the other admins who has signed on, until ctx ends.

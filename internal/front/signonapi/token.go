@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/sync/singleflight"
@@ -17,6 +18,9 @@ import (
 
 // EmailClaim is the usual source of a user's name.
 const EmailClaim = "email"
+
+// keysLife is how long the tokens of a rush share one fetch of the provider's signing keys.
+const keysLife = time.Second
 
 var (
 	errToken    = errors.New("the sign-on is refused")
@@ -47,32 +51,43 @@ func (p Provider) Check() error {
 // tokens checks ID tokens. It first asks the provider when it gets one, so a provider that is down stops nothing else.
 type tokens struct {
 	Provider
-	asking   singleflight.Group
-	verifier atomic.Pointer[oidc.IDTokenVerifier]
+	client *http.Client
+	asking singleflight.Group
+
+	// Only the goroutine that asks uses these.
+	provider *oidc.Provider
+	latest   *oidc.IDTokenVerifier
+	until    time.Time
 }
 
-func (t *tokens) discover(ctx context.Context) error {
-	if t.verifier.Load() != nil {
-		return nil
-	}
-	_, err, _ := t.asking.Do("", func() (any, error) {
-		provider, err := signon.Discover(context.WithoutCancel(ctx), signon.NewHTTPClient(), t.Issuer)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errProvider, err)
+// verifier returns one that has fetched no keys before the last keysLife. The library would keep a withdrawn key for good.
+func (t *tokens) verifier(ctx context.Context) (*oidc.IDTokenVerifier, error) {
+	v, err, _ := t.asking.Do("", func() (any, error) {
+		ctx := oidc.ClientContext(context.WithoutCancel(ctx), t.client)
+		if t.provider == nil {
+			provider, err := signon.Discover(ctx, t.client, t.Issuer)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", errProvider, err)
+			}
+			t.provider = provider
 		}
-		t.verifier.Store(provider.Verifier(&oidc.Config{ClientID: t.ClientID}))
-		return nil, nil
+		if now := time.Now(); !now.Before(t.until) {
+			t.latest, t.until = t.provider.VerifierContext(ctx, &oidc.Config{ClientID: t.ClientID}), now.Add(keysLife)
+		}
+		return t.latest, nil
 	})
-	return err
+	verifier, _ := v.(*oidc.IDTokenVerifier)
+	return verifier, err
 }
 
 // user returns the name and the account that a token with some nonce vouches for.
 func (t *tokens) user(ctx context.Context, raw, nonce string) (name string, account org.Account, err error) {
-	if err := t.discover(ctx); err != nil {
+	verifier, err := t.verifier(ctx)
+	if err != nil {
 		return "", account, err
 	}
 	var claims map[string]any
-	token, err := t.verifier.Load().Verify(ctx, raw)
+	token, err := verifier.Verify(ctx, raw)
 	if err == nil {
 		err = token.Claims(&claims)
 	}
@@ -83,7 +98,7 @@ func (t *tokens) user(ctx context.Context, raw, nonce string) (name string, acco
 		return "", account, fmt.Errorf("%w: %.300s", errProvider, err.Error())
 	case err != nil:
 		return "", account, fmt.Errorf("%w: its token is not valid here: %.300s", errToken, err.Error())
-	case claims["azp"] != nil && claims["azp"] != any(t.ClientID):
+	case (claims["azp"] != nil || len(token.Audience) > 1) && claims["azp"] != any(t.ClientID):
 		return "", account, fmt.Errorf("%w: its token was given to another program", errToken)
 	case token.Nonce != nonce:
 		return "", account, fmt.Errorf("%w: its token was made for another device's keys", errToken)

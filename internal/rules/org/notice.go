@@ -11,10 +11,10 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-const (
-	noticeDomain = "lockbox notice\x00"
-	maxNotice    = 1 << 20
-)
+const noticeDomain = "lockbox notice\x00"
+
+// MaxNotice is the most bytes that a notice has.
+const MaxNotice = 1 << 20
 
 // NoticeKind is what a notice announces.
 type NoticeKind uint8
@@ -160,7 +160,7 @@ func ParseNotice(data []byte) (*Notice, error) {
 
 // DecodeNotice is ParseNotice for this machine's own disk. It keeps data.
 func DecodeNotice(data []byte) (*Notice, error) {
-	if len(data) == 0 || len(data) > maxNotice || data[0] != formatVersion {
+	if len(data) == 0 || len(data) > MaxNotice || data[0] != formatVersion {
 		return nil, fmt.Errorf("notice: %w", errMalformed)
 	}
 	var body noticeBody

@@ -209,7 +209,9 @@ func TestAnOffboardingEndsAnUnusedRelease(t *testing.T) {
 	o.Admin.Run("admin", "offboard", "ana", "--yes")
 	o.opensNothing(thief)
 	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
-	o.Admin.Run("admin", "offboard", "ana", "--yes")
+	if said := o.Admin.Run("admin", "offboard", "ana", "--yes", "--json"); !strings.Contains(said, "ends that release") {
+		t.Errorf("no warning in %s", said)
+	}
 	o.opensNothing(thief)
 	o.Admin.Run("admin", "release", "ana", "laptop", "--yes")
 	thief.Run("export", o.Path("returned"))

@@ -129,7 +129,8 @@ func TestFromHiringToLeaving(t *testing.T) {
 			c := newCompany(t, 3)
 			c.Admin.Run("admin", "policy", "--unlock", policy)
 			laptop, desktop := c.signOn(c.laptop("laptop"), ann), c.laptop("desktop")
-			c.wantRefusal(c.try(desktop, "Ann@Example.com"), "you have a circle already, with laptop: run `lockbox invite`")
+			c.wantRefusal(c.try(desktop, ann+" as Ann@Example.com"), "you have a circle already, with laptop: run `lockbox invite`")
+			c.wantRefusal(c.try(desktop, "Ann@Example.com"), "you have a circle already, or a namesake has")
 			if listed := c.Admin.Run("admin", "devices", "--unsealed"); strings.Contains(listed, "laptop") == (policy == "hub") {
 				t.Fatalf("before its first start, the unsealed devices are: %s", listed)
 			}

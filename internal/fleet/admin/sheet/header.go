@@ -36,7 +36,7 @@ type numbered struct {
 // openTable tries every separator, and takes the one that gives the earliest header.
 func openTable(data []byte, columns []string) (first *table, err error) {
 	for _, separator := range separators {
-		t := &table{reader: newReader(bytes.NewReader(data))}
+		t := &table{reader: newReader(bytes.NewReader(data), maxRow)}
 		t.Comma, t.FieldsPerRecord, t.TrimLeadingSpace = separator, -1, separator != '\t'
 		last := maxPreamble
 		if first != nil {

@@ -13,7 +13,7 @@ const (
 	maxRows = 200_000
 )
 
-var errLongRow = fmt.Errorf("a row is over %d KiB, or opens a quotation mark that does not close", maxRow>>10)
+var errLongRow = errors.New("or opens a quotation mark that does not close")
 
 // A reader is a CSV reader that gives up on a row which is too long.
 type reader struct {
@@ -23,7 +23,7 @@ type reader struct {
 
 type budget struct {
 	io.Reader
-	left int
+	limit, left int
 }
 
 func (b *budget) Read(p []byte) (int, error) {
@@ -35,8 +35,8 @@ func (b *budget) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func newReader(r io.Reader) reader {
-	b := &budget{Reader: r}
+func newReader(r io.Reader, longest int) reader {
+	b := &budget{Reader: r, limit: longest}
 	in := csv.NewReader(b)
 	in.ReuseRecord = true
 	return reader{in, b}
@@ -44,10 +44,10 @@ func newReader(r io.Reader) reader {
 
 // Read returns a record that the next call overwrites.
 func (r reader) Read() ([]string, error) {
-	r.budget.left = maxRow
+	r.budget.left = r.budget.limit
 	record, err := r.Reader.Read()
 	if r.budget.left <= 0 && err != nil && !errors.Is(err, io.EOF) {
-		return nil, errLongRow
+		return nil, fmt.Errorf("a row is over %d KiB, %w", r.budget.limit>>10, errLongRow)
 	}
 	return record, err
 }

@@ -197,9 +197,9 @@ func Write(w io.Writer, rows [][]string) error {
 	return out.Error()
 }
 
-// ReadExact reverses Write, and forgives nothing. visit must not keep its slice.
-func ReadExact(r io.Reader, visit func(cells []string) error) error {
-	for in := newReader(r); ; {
+// ReadExact reverses Write, and forgives nothing. A row may have one cell of longestCell bytes. visit must not keep its slice.
+func ReadExact(r io.Reader, longestCell int, visit func(cells []string) error) error {
+	for in := newReader(r, maxRow+longestCell); ; {
 		cells, err := in.Read()
 		if errors.Is(err, io.EOF) {
 			return nil
