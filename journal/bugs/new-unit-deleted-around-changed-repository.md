@@ -6,9 +6,16 @@
 
 **Cause.** The deletion has the stamp of `p`, so the repository sees no fork. Only the basis of `p` keeps the two apart, and the deletion struck that too.
 
-**Open.** `verify` names the repository on the deleter, in some orders of arrival, and not on the other device.
+**Fix.** A unit stays one when it is deleted, which its seal says, and the deletion spares the basis. So a plain change that was made apart conflicts with the deletion as a whole.
+Whatever is saved in that directory later has a stamp, and so is never taken for such a change. That also ends the mixing of a save in a moved unit with its refill (schedules 8101065 and 8300478).
 
-| Tried | Outcome |
+| Tried first | Outcome |
 |---|---|
 | The chore that strikes a spent basis spares it if a unit was inside. | No change, since `rm` takes it as well. |
-| `rm` spares it too. | The whole side was kept in 50 scenes, and 600 schedules passed. But after a plain `rm -r p` and `restore p`, two of three real devices lacked a file of the repository. That is worse, so it was not kept. |
+| `rm` spares it too, and the deleted directory is plain. | The whole side was kept in 50 scenes, and 600 schedules passed. But after a plain `rm -r p` and `restore p`, two of three real devices lacked a file of the repository. |
+
+With the fix, six such restores on three real devices lacked only `COMMIT_EDITMSG`, which is scratch.
+
+**Cost.** The basis of a deleted unit stays for good, like its last note. A device of 0.3.0 still strikes it, so its deletions can break a repository as before.
+
+**Test.** The rows "marked and deleted" of `TestWorkApartLeavesWholeSides`.

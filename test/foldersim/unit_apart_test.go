@@ -144,6 +144,18 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 			repository + "; put p/.lockboxunit", "rm p/.lockboxunit; rm p/.git; rm p", "put p/notes b",
 			"p", []string{".git/HEAD=0 .git/index=0 .git/refs/main=0 .lockboxunit= notes=b"},
 		},
+		"marked and deleted": {
+			repository + "; put p/f 0", "put p/.lockboxunit; rm p", "put p/f b; put p/.git/new b",
+			"p", []string{".git/HEAD=0 .git/index=0 .git/new=b .git/refs/main=0 f=b"},
+		},
+		"marked and deleted file by file": {
+			repository, "put p/.lockboxunit; rm p/.git/HEAD; rm p/.git; rm p/.lockboxunit; rm p", "put p/.git/new b",
+			"p", []string{".git/HEAD=0 .git/index=0 .git/new=b .git/refs/main=0"},
+		},
+		"marked by one, and deleted by both": {
+			repository, "put p/.lockboxunit; rm p", "rm p",
+			"p", nil,
+		},
 		"only modes changed": {
 			"put n.app/a; put n.app/b", "hide n.app/a", "hide n.app/b",
 			"n.app", []string{"a= b=", "a= b="},

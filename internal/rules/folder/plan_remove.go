@@ -108,7 +108,7 @@ func (p *Plan) deleteDir(g group) (err error) {
 		}
 		for name := range p.namesIn(g, nameRows) {
 			s := p.t.slot(g, name)
-			p.strike(s.holds)
+			p.strike(withoutBasis(s.holds))
 			for _, f := range s.files {
 				if p.unseen(f) {
 					err = cmp.Or(err, p.holdName(&node{in: g, name: name, slot: s}, nil))

@@ -146,9 +146,9 @@ func (u *unitDir) active() bool {
 	return u != nil && (u.isUnit() || len(u.parked) > 0 || u.related || u.ended)
 }
 
-// isUnit stays true when the markers go. They do so in the middle of an rm or mv, and whatever came
-// after would merge into a side that was made apart.
-func (u *unitDir) isUnit() bool { return u.kind != unit.None || u.seal.Lasts }
+// isUnit stays true when the markers go, as they do in the middle of an rm or mv, and when the directory does.
+// Whatever came after would merge into a side that was made apart.
+func (u *unitDir) isUnit() bool { return u.kind != unit.None || u.seal.Lasts || u.seal.Deleted }
 
 func familyOf(id DirID, purpose string) [8]byte {
 	sum := sha256.Sum256(append(id[:], purpose...))

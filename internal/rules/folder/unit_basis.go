@@ -36,6 +36,11 @@ type founding struct {
 
 func (m *Meta) isBasis() bool { return m.Kind == Deleted && m.Name == basisName }
 
+// withoutBasis returns those of a unit's versions that go with it. A device that has worked there apart still needs the basis.
+func withoutBasis(versions []*Version) []*Version {
+	return slices.DeleteFunc(slices.Clone(versions), (*Version).isBasis)
+}
+
 func appendFounding(b []byte, f *founding) []byte {
 	b = append(appendLine(b, f.line), f.author[:]...)
 	return causal.AppendDot(compact.AppendFlags(causal.AppendSet(b, f.notes), f.weighed), f.odd)
@@ -181,7 +186,7 @@ func (t *Tree) dropRevoked(u *unitDir) {
 	}
 }
 
-// spentBasis returns the notes to strike once this device has deleted a unit. Plain changes are then in order.
+// spentBasis returns the notes to strike if this device, as release 0.3.0, has made a unit plain again.
 func (t *Tree) spentBasis(u *unitDir) (notes causal.Set) {
 	if u.by.author == t.hooks.Self && !u.active() {
 		for _, f := range u.foundings {

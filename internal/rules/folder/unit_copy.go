@@ -277,8 +277,7 @@ func (t *Tree) hasBody(u *unitDir, path string, b body) bool {
 func (p *Plan) end(u *unitDir, role unit.Role, versions []*Version, other *unitDir) {
 	stamp := u.tip
 	stamp.Role = role
-	// A device that comes back later still needs the basis.
-	versions = slices.DeleteFunc(slices.Clone(versions), func(v *Version) bool { return v.isBasis() })
+	versions = withoutBasis(versions)
 	if u.ended && !slices.ContainsFunc(versions, func(v *Version) bool { return !v.endsUnit() }) {
 		return // Each end leaves a note, so to end nothing else would go on for ever.
 	}

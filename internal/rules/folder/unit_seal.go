@@ -77,7 +77,7 @@ const maxSummedAtOnce = StepRows / 2
 func (s *stamping) sealAfter(c *unitChange) unit.Seal {
 	switch {
 	case s.deletesTop(c):
-		return unit.Seal{}
+		return unit.Seal{Deleted: true}
 	case s.mixed[c.top.id]:
 		return unit.Seal{Lasts: true}
 	case s.born[c.top.id]:
@@ -133,7 +133,7 @@ func (s *stamping) sealFrom(c *unitChange, versions []*Version) unit.Seal {
 func (s *stamping) firstSeal(c *unitChange, basis []*Version) unit.Seal {
 	switch {
 	case s.deletesTop(c):
-		return unit.Seal{}
+		return unit.Seal{Deleted: true}
 	case len(s.t.handy(c.top)) > 1, slices.ContainsFunc(c.drafts, func(i int) bool { return s.drafts[i].Moves > 0 }), s.mixed[c.top.id]:
 		return unit.Seal{Lasts: true}
 	}
@@ -197,7 +197,7 @@ func (w View) findSum(u *unitDir, now int64) (later bool) {
 func (t *placing) forgetSum(u *unitDir) {
 	u.filled = nil
 	if u.unstamped++; u.seal.Known {
-		u.seal = unit.Seal{Lasts: u.seal.Lasts}
+		u.seal.Known, u.seal.Sum = false, unit.Sum{}
 		t.touch(u.top)
 	}
 }

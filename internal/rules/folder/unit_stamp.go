@@ -351,7 +351,7 @@ func (s *stamping) finish(c *unitChange) error {
 	if follows != nil && (!c.real || !s.Bulk) {
 		s.drafts[c.drafts[0]].Follows = follows
 	}
-	text, unsummed := stamp.Encode(), unit.Seal{Lasts: seal.Lasts}.Encode(&stamp)
+	text, unsummed := stamp.Encode(), unit.Seal{Lasts: seal.Lasts, Deleted: seal.Deleted}.Encode(&stamp)
 	for _, i := range c.drafts {
 		s.drafts[i].SetField(stampTag, text)
 		s.drafts[i].SetField(sealTag, unsummed)

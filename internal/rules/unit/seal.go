@@ -6,11 +6,12 @@ import (
 	"strings"
 )
 
-// A Seal is what the author of a state says of it. The zero Seal is that of a deleted unit, and of any
-// state from a release that wrote none.
+// A Seal is what the author of a state says of it. The zero Seal is that of any state from a release that wrote none.
 type Seal struct {
 	// Lasts says that the directory is a unit in that state, whether or not it has its markers.
 	Lasts bool
+	// Deleted says that the directory is gone in that state. It is a unit again if anything brings it back.
+	Deleted bool
 	// Known says that Sum is that of the state's entries.
 	Known bool
 	Sum   Sum
@@ -54,9 +55,13 @@ func (s *Stamp) sealPrefix() string {
 	return string(sum[:8])
 }
 
+const deletedMark = "\x00"
+
 // Encode returns the bytes that docs/formats/meta.md describes.
 func (s Seal) Encode(of *Stamp) string {
 	switch {
+	case s.Deleted:
+		return of.sealPrefix() + deletedMark
 	case !s.Lasts:
 		return ""
 	case s.Known:
@@ -69,6 +74,8 @@ func (s Seal) Encode(of *Stamp) string {
 func ParseSeal(text string, of *Stamp) (s Seal) {
 	if sum, ok := strings.CutPrefix(text, of.sealPrefix()); ok && (sum == "" || len(sum) == len(s.Sum)) {
 		s.Lasts, s.Known = true, copy(s.Sum[:], sum) > 0
+	} else {
+		s.Deleted = ok && sum == deletedMark
 	}
 	return s
 }
