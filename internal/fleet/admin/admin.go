@@ -113,5 +113,8 @@ func (a *Admin) Close() error {
 // Name returns the admin's name.
 func (a *Admin) Name() string { return a.self.cert.Name }
 
+// May says why this admin lacks a role's rights, or returns nil.
+func (a *Admin) May(role org.Role) error { return a.self.may(role) }
+
 // Hubs returns the newest hub list known, which names the organisation and its root key.
 func (a *Admin) Hubs() *org.HubList { return a.lists.Hubs() }

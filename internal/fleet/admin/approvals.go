@@ -29,6 +29,10 @@ const (
 	Declined = "refused"
 	// Crossed is approved and refused, each unaware of the other. It may have been carried out, and can be no further.
 	Crossed = "crossed"
+	// Void had no answer when its author was revoked, and can have none.
+	Void = "void"
+	// Moot has had no answer, and all its rows have been removed in some other way. Only List and Review find that out.
+	Moot = "moot"
 )
 
 // Held is the error of an eviction or an offboarding that was not made, and waits for a second admin.
@@ -55,12 +59,18 @@ type Approval struct {
 
 	notice  *org.Notice
 	answers []*org.Notice
+	revoked bool // its author is
 }
 
 // A Subject is a person to offboard, or one of their devices to evict.
 type Subject struct {
 	User     string `json:"user"`
 	DeviceID string `json:"device_id,omitempty"`
+
+	// List and Review set the rest. Device is the name, with more if that is not unique.
+	Device    string `json:"device,omitempty"`
+	State     string `json:"state,omitempty"`
+	RemovedBy string `json:"removed_by,omitempty"`
 }
 
 func (s Subject) is(other Subject) bool {
@@ -78,7 +88,11 @@ func (a Approval) Summary() string {
 	if a.Offboards {
 		return fmt.Sprintf("offboard %s: %s", text.Count(len(a.Rows), "user"), who)
 	}
-	return fmt.Sprintf("evict %s of %s", text.Count(len(a.Rows), "device"), who)
+	summary := fmt.Sprintf("evict %s of %s", text.Count(len(a.Rows), "device"), who)
+	if len(a.Rows) == 1 && a.Rows[0].Device != "" {
+		summary += ": " + a.Rows[0].Device
+	}
+	return summary
 }
 
 // Approvals lists and answers what waits for a second admin.
@@ -89,10 +103,7 @@ type Approvals struct {
 
 // Plan is PlanEvictions or PlanOffboarding for a request.
 func (ap *Approvals) Plan(ctx context.Context, a Approval) (*Plan, error) {
-	p, byUser := &Plan{Outcomes: make([]Outcome, len(a.Rows)), asked: a.notice.Time}, map[string][]*Outcome{}
-	for _, answer := range a.answers { // The author's clock may be fast.
-		p.asked = min(p.asked, answer.Time)
-	}
+	p, byUser := &Plan{Outcomes: make([]Outcome, len(a.Rows)), asked: a.askedAt()}, map[string][]*Outcome{}
 	for i, s := range a.Rows {
 		p.Outcomes[i] = Outcome{Line: i + 1, User: s.User, Device: s.DeviceID}
 		byUser[dossier.Fold(s.User)] = append(byUser[dossier.Fold(s.User)], &p.Outcomes[i])
@@ -107,33 +118,39 @@ func (ap *Approvals) Plan(ctx context.Context, a Approval) (*Plan, error) {
 	return p, err
 }
 
-// List returns the last week's requests, the newest first. The error may be a *Partial.
-func (ap *Approvals) List(ctx context.Context) ([]Approval, error) {
+// filed returns the last week's requests, as the register has them.
+func (ap *Approvals) filed(ctx context.Context) ([]Approval, *Partial, error) {
 	partial, err := ap.pool.consult(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	all := []Approval{}
 	for _, r := range ap.self.register.Requests(time.Now()) {
 		all = append(all, approvalOf(r))
 	}
-	return all, partial.Err()
+	return all, partial, nil
+}
+
+func subjectsOf(request *org.Notice) (rows []Subject) {
+	for _, row := range request.Users {
+		s := Subject{User: row.Name}
+		if !request.Users[0].IsPerson() {
+			s.DeviceID = circle.DeviceID(row.Key).String()
+		}
+		rows = append(rows, s)
+	}
+	return rows
 }
 
 func approvalOf(r register.Request) Approval {
 	n := r.Notice
-	a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n, answers: r.Answers}
-	for _, row := range n.Users {
-		s := Subject{User: row.Name}
-		if !a.Offboards {
-			s.DeviceID = circle.DeviceID(row.Key).String()
-		}
-		a.Rows = append(a.Rows, s)
-	}
-	if r.Answer != nil {
+	a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n, answers: r.Answers, revoked: r.Revoked}
+	if a.Rows = subjectsOf(n); r.Answer != nil {
 		if a.State, a.AnsweredBy = Granted, r.Answer.Admin.Name; r.Answer.Kind == org.Refused {
 			a.State = Declined
 		}
+	} else if r.Revoked {
+		a.State = Void
 	}
 	if r.Overruled != nil {
 		a.State, a.ApprovedBy = Crossed, r.Overruled.Admin.Name
@@ -169,8 +186,7 @@ func requestID(id org.NoticeID) string { return hex.EncodeToString(id[:]) }
 
 // Get returns a request of the last week.
 func (ap *Approvals) Get(ctx context.Context, id string) (Approval, error) {
-	all, err := ap.List(ctx)
-	partial, err := SplitPartial(err)
+	all, partial, err := ap.filed(ctx)
 	if err != nil {
 		return Approval{}, err
 	}
@@ -194,6 +210,8 @@ func (ap *Approvals) Find(ctx context.Context, id string, answer org.NoticeKind)
 // MayAnswer says why this admin cannot give a request some answer, or returns nil.
 func (ap *Approvals) MayAnswer(a Approval, answer org.NoticeKind) error {
 	switch {
+	case a.revoked:
+		return fmt.Errorf("%s, who made that request, has been revoked: evict or offboard by name whatever is still to go", a.By)
 	case a.State == Crossed:
 		return fmt.Errorf("%s refused that request while %s approved it, so it may have been carried out: `lockbox admin evictions` shows what was", a.AnsweredBy, a.ApprovedBy)
 	case a.State == Declined && answer == org.Approved, a.State == Granted && answer == org.Refused:

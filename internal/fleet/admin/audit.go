@@ -21,7 +21,9 @@ const (
 	auditDomain = "lockbox audit\x00"
 	// auditFormat is that of new reports. Format 1 has only the evictions, and
 	// calls one complete when no member is left to wait for.
-	auditFormat = 5
+	auditFormat = 6
+	// answersFormat is the first with rows for the requests for a second admin, and their answers.
+	answersFormat = 6
 	// policiesFormat is the first with rows for the depots' size, the fleet policy and rotations.
 	policiesFormat = 5
 	// sealsFormat is the first whose lock rows allow for keys that have been on the disk.
@@ -48,6 +50,8 @@ const (
 	rowEnrolment = "enrolment"
 	rowEnding    = "ending" // of enrolments
 	rowAdmin     = "admin"
+	rowAsked     = "asked"     // one row of a request for a second admin
+	rowAnswer    = "answer"    // to that
 	rowNotice    = "notice"    // one notice of the register, as evidence
 	rowRecord    = "record"    // one record of a log, as evidence
 	rowSignature = "signature" // last: the admin's, so that no row can be dropped

@@ -101,8 +101,11 @@ func evictionRows(format int, d *dossier.Dossier, r *circle.Record) []Row {
 func noticeRows(format int, notices []*org.Notice) iter.Seq[Row] {
 	slices.SortFunc(notices, register.Compare)
 	notices = slices.CompactFunc(notices, func(a, b *org.Notice) bool { return a.ID == b.ID })
-	revoked := map[org.Key]bool{}
+	revoked, requests := map[org.Key]bool{}, map[org.NoticeID]*org.Notice{}
 	for _, n := range notices {
+		if n.Kind == org.Requested && format >= answersFormat {
+			requests[n.ID] = n
+		}
 		if n.List != nil {
 			for _, key := range n.List.Revoked {
 				revoked[key] = true
@@ -111,7 +114,7 @@ func noticeRows(format int, notices []*org.Notice) iter.Seq[Row] {
 	}
 	return func(yield func(Row) bool) {
 		for _, n := range notices {
-			for _, row := range rowsOfNotice(format, n, revoked) {
+			for _, row := range append(rowsOfNotice(format, n, revoked), requestRowsOf(n, requests)...) {
 				if !yield(row) {
 					return
 				}
@@ -121,6 +124,27 @@ func noticeRows(format int, notices []*org.Notice) iter.Seq[Row] {
 }
 
 func noticeRow(n *org.Notice) Row { return Row{Kind: rowNotice, Evidence: encode(n.Marshal())} }
+
+// requestRowsOf gives one of some requests, or an answer that counts, a row for each of that request's.
+func requestRowsOf(n *org.Notice, requests map[org.NoticeID]*org.Notice) (rows []Row) {
+	row, request := Row{Kind: rowAnswer, State: Granted}, requests[n.Request]
+	switch {
+	case n.Kind == org.Requested && requests[n.ID] != nil:
+		if row, request = (Row{Kind: rowAsked, State: "to evict"}), n; n.Users[0].IsPerson() {
+			row.State = "to offboard"
+		}
+	case n.Kind != org.Approved && n.Kind != org.Refused, request == nil, !register.MayAnswer(n.Admin, n.Kind, request):
+		return nil
+	case n.Kind == org.Refused:
+		row.State = Declined
+	}
+	row.By, row.Time, row.MemberID, row.Eviction = "admin "+n.Admin.Name, stamp(n.Time), n.Admin.Key.String(), requestID(request.ID)
+	for _, s := range subjectsOf(request) {
+		row.User, row.DeviceID = s.User, s.DeviceID
+		rows = append(rows, row)
+	}
+	return rows
+}
 
 func rowsOfNotice(format int, n *org.Notice, revoked map[org.Key]bool) []Row {
 	rows := []Row{noticeRow(n)}

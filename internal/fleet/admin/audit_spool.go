@@ -133,6 +133,7 @@ var sectionOf = map[string]int{
 	rowEviction: inEvictions, rowMember: inEvictions, rowRemoved: inEvictions,
 	rowJoin: inChanges, rowLeave: inChanges, rowPhrase: inChanges, rowRequest: inChanges,
 	rowAdmin: inRegister, rowEnrolment: inRegister, rowEnding: inRegister, rowPolicy: inRegister, rowRelease: inRegister,
+	rowAsked: inRegister, rowAnswer: inRegister,
 	rowRecord: inRecords, rowNotice: inNotices,
 	rowHubs: inWitnesses, rowSilent: inWitnesses, rowLock: inLocks, rowAccount: inLocks,
 	rowSignature: inSignature,

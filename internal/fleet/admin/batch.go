@@ -34,10 +34,10 @@ type Outcome struct {
 	Warnings []string  `json:"warnings,omitempty"`
 	Eviction *Eviction `json:"-"`
 	Leaver   *Leaver   `json:"leaver,omitempty"`
+	Preview  *Preview  `json:"-"` // of an eviction that is planned
 
 	doubtful bool
 	name     string          // the device's own
-	grave    []string        // as in Preview
 	earlier  circle.RecordID // the device's last eviction, when the row was planned
 }
 
@@ -45,8 +45,10 @@ type Outcome struct {
 func (o *Outcome) Grave() []string {
 	if o.Leaver != nil {
 		return o.Leaver.Grave()
+	} else if o.Preview != nil {
+		return o.Preview.Grave
 	}
-	return o.grave
+	return nil
 }
 
 func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }

@@ -83,8 +83,8 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 		going = append(going, o.DeviceID)
 	}
 	for o, t := range targets {
-		preview := t.preview(going)
-		o.Warnings, o.grave = preview.Warnings, preview.Grave
+		o.Preview = t.preview(going)
+		o.Warnings = o.Preview.Warnings
 	}
 }
 
@@ -134,7 +134,7 @@ func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
 		for i, o := range rows {
 			if again[i].Result == Bad {
 				o.Result, o.Error = Bad, again[i].Error
-			} else if err := newWarnings(o.grave, again[i].grave); err != nil {
+			} else if err := newWarnings(o.Grave(), again[i].Grave()); err != nil {
 				o.fail(err)
 			}
 		}

@@ -31,18 +31,19 @@ const (
 // change, and their names say what they hold, so processes need no lock and
 // comparing with a hub reads none of them.
 type ledger struct {
-	fsys        disk.Dir
-	admin       org.Key
-	damaged     *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
-	undelivered *sync.Map // has the wire.Ref of each entry that is on its way to a hub, or that one has put off
-	index       *ledgerIndex
-	writes      chan struct{}
-	receipted   bool // hubs ask for receipts
-	ownOnly     bool // hubs would count others' evictions against this key, so it keeps no copies
+	fsys         disk.Dir
+	admin        org.Key
+	damaged      *sync.Map // from wire.Ref to error, for the entries that a hub needed and could not be given
+	undelivered  *sync.Map // has the wire.Ref of each entry that is on its way to a hub, or that one has put off
+	seenAccepted *sync.Map // has that of each eviction, whoever's, that this process has found on enough hubs
+	index        *ledgerIndex
+	writes       chan struct{}
+	receipted    bool // hubs ask for receipts
+	ownOnly      bool // hubs would count others' evictions against this key, so it keeps no copies
 }
 
 func newLedger(home disk.Dir, admin org.Key) ledger {
-	return ledger{fsys: home, admin: admin, damaged: new(sync.Map), undelivered: new(sync.Map), index: newLedgerIndex(string(home)), writes: make(chan struct{}, writesAtOnce)}
+	return ledger{fsys: home, admin: admin, damaged: new(sync.Map), undelivered: new(sync.Map), seenAccepted: new(sync.Map), index: newLedgerIndex(string(home)), writes: make(chan struct{}, writesAtOnce)}
 }
 
 // damage describes the damaged entries of the circles that some test selects, or is nil.

@@ -35,6 +35,8 @@ type Phrases struct{ base }
 func (ph *Phrases) FindRequest(ctx context.Context, user, nameOrID, code string) (*Request, error) {
 	if user == "" {
 		return nil, ErrNoUser
+	} else if err := ph.self.may(org.Admin); err != nil {
+		return nil, err
 	}
 	views, partial, err := ph.logs.gather(ctx, user, everyHub)
 	if err != nil {
@@ -82,9 +84,6 @@ func (ph *Phrases) FindRequest(ctx context.Context, user, nameOrID, code string)
 func (ph *Phrases) Approve(ctx context.Context, r *Request) (accepted bool, err error) {
 	// The admin may have thought it over for a while, and the device been evicted meanwhile.
 	if r, err = ph.FindRequest(ctx, r.User, r.DeviceID, r.draft.Code()); err != nil {
-		return false, err
-	}
-	if err := ph.self.may(org.Admin); err != nil {
 		return false, err
 	}
 	log, id, err := ph.approved(r)

@@ -40,6 +40,8 @@ type Eviction struct {
 	Seen       bool       `json:"seen"` // by every member, of which there is one at least
 	Members    []Progress `json:"members"`
 	WaitingFor []string   `json:"waiting_for"` // names of the members that have not rewrapped
+	// Unconfirmed is set for a pending one that may have been accepted, by hubs that do not answer now.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Removed are the devices that were members at the time, and are no longer.
 	Removed    []Progress `json:"removed,omitempty"`
 	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that no hub is known to have told
@@ -113,13 +115,20 @@ func (ev *Evictor) evictions(v *view) (evictions []Eviction) {
 		if r.Kind != circle.Evict {
 			continue
 		}
-		e := v.eviction(r)
-		accepted := e.Hubs >= need || e.Hubs+v.silent >= need && ev.self.ledger.wasAccepted(wire.Ref{Circle: v.Log.ID(), Record: r.ID})
+		e, ref := v.eviction(r), wire.Ref{Circle: v.Log.ID(), Record: r.ID}
+		if e.Hubs >= need {
+			ev.self.ledger.seenAccepted.Store(ref, nil)
+		}
+		_, seen := ev.self.ledger.seenAccepted.Load(ref)
+		possible := e.Hubs+v.silent >= need
+		accepted := possible && (seen || ev.self.ledger.wasAccepted(ref))
 		// Members' signatures are as good as hubs' disks, except where only the keepers can erase a share.
 		if end := ending(v.Dossier, r.ID); end != "" && (accepted || end == Complete && len(e.Members) > 0 && !ev.self.register.Policy().NeedsHub()) {
 			e.State = end
 		} else if accepted {
 			e.State = Accepted
+		} else { // The ledger knows of this admin's own.
+			e.Unconfirmed = possible && (r.Cert == nil || r.Cert.Key != ev.self.cert.Key)
 		}
 		evictions = append(evictions, e)
 	}

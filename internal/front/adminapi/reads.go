@@ -152,7 +152,7 @@ type review struct {
 }
 
 func (c *call) request() (any, error) {
-	a, err := c.own.Approvals.Get(c.ctx, c.id)
+	a, err := c.own.Approvals.Review(c.ctx, c.id)
 	if err != nil {
 		return nil, err
 	}

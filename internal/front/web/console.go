@@ -17,6 +17,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/rules/org"
 )
 
 const searchRows = 20
@@ -33,7 +34,10 @@ func withSpaces(name string) string {
 
 // Console returns the helpdesk's site, which acts as a.
 func Console(a *admin.Admin) http.Handler {
-	c, s := console{a}, newSite("console", template.FuncMap{"admin": a.Name, "sentence": withCommands, "name": withSpaces})
+	c, s := console{a}, newSite("console", template.FuncMap{
+		"admin": a.Name, "sentence": withCommands, "name": withSpaces,
+		"cannotRead": func() error { return a.May(org.Auditor) }, "cannotRemove": func() error { return a.May(org.Helpdesk) }, "cannotApprove": func() error { return a.May(org.Admin) },
+	})
 	s.page("/{$}", c.search)
 	s.page("/person", c.person)
 	s.form("/evict", c.preview, c.evict)
@@ -92,7 +96,14 @@ func (c console) locate(ctx context.Context, typed string) (devices []admin.Devi
 
 func (c console) fleet(r *http.Request) (page, error) {
 	from := min(start(r, "open"), math.MaxInt-pageRows)
+	var undone []admin.Approval
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		undone, err = c.undone(r.Context(), "")
+		return err
+	})
 	o, err := c.admin.Fleet.Glance(r.Context(), from+pageRows)
+	unlisted := listing.Wait()
 	if err != nil {
 		return page{}, err
 	}
@@ -103,12 +114,14 @@ func (c console) fleet(r *http.Request) (page, error) {
 		Open               window[admin.Eviction]
 		Disagreeing, Alone window[admin.CircleRef]
 		Requests           window[admin.Request]
+		Undone             window[admin.Approval]
 	}{
 		o, slices.ContainsFunc(o.Hubs, func(h admin.HubHealth) bool { return h.State == "refused" }),
 		windowAt(r, "open", open.Rows, open.From, o.OpenCount), windowOf(r, "disagreeing", o.Disagreeing), windowOf(r, "alone", o.Alone), windowOf(r, "requests", o.Requests),
+		windowOf(r, "undone", undone),
 	}}
 	if o.Uncounted == nil {
-		p.Problem = o.Partial.Err()
+		p.Problem = cmp.Or(o.Partial.Err(), unlisted)
 	}
 	return p, nil
 }

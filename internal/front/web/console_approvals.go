@@ -2,11 +2,14 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/dossier"
 )
 
 func (c console) approvals(r *http.Request) (page, error) {
@@ -15,32 +18,47 @@ func (c console) approvals(r *http.Request) (page, error) {
 	return page{Template: "approvals", Live: true, Problem: partial.Err(), Data: windowOf(r, "from", all)}, err
 }
 
+// undone returns the requests that nobody has answered and that may still be wanted: those about a user, or all.
+func (c console) undone(ctx context.Context, user string) ([]admin.Approval, error) {
+	all, err := c.admin.Approvals.List(ctx)
+	_, err = admin.SplitPartial(err) // The caller's own listing names the absent hubs.
+	isUser := func(s admin.Subject) bool { return user == "" || dossier.Fold(s.User) == dossier.Fold(user) }
+	return slices.DeleteFunc(all, func(a admin.Approval) bool { return !a.Undone() || !slices.ContainsFunc(a.Rows, isUser) }), err
+}
+
+// A reviewed is one row of a request.
+type reviewed struct {
+	admin.Outcome
+	Now admin.Subject
+}
+
 // A review is a request for a second admin, and what approving it would do now.
 type review struct {
 	admin.Approval
 	plan     *admin.Plan
-	Outcomes window[admin.Outcome]
+	Outcomes window[reviewed]
 	// NoApproval and NoRefusal say why this admin cannot give that answer.
 	NoApproval, NoRefusal error
-	Undone                bool // some row has yet to be carried out
+	Unfinished            bool // some row has yet to be carried out
 	For                   string
 }
 
 func (c console) reviewOf(r *http.Request) (v review, err error) {
-	if v.Approval, err = c.admin.Approvals.Get(r.Context(), r.URL.Query().Get("id")); err != nil {
+	if v.Approval, err = c.admin.Approvals.Review(r.Context(), r.URL.Query().Get("id")); err != nil {
 		return v, err
 	} else if v.plan, err = c.admin.Approvals.Plan(r.Context(), v.Approval); err != nil {
 		return v, err
 	}
 	v.NoApproval, v.NoRefusal = c.admin.Approvals.MayAnswer(v.Approval, org.Approved), c.admin.Approvals.MayAnswer(v.Approval, org.Refused)
-	facts := []string{v.ID}
-	for _, o := range v.plan.Outcomes {
-		facts, v.Undone = append(append(facts, o.Result), o.Grave()...), v.Undone || o.Result == admin.Planned
+	facts, rows := []string{v.ID}, make([]reviewed, len(v.Rows))
+	for i, o := range v.plan.Outcomes {
+		rows[i] = reviewed{o, v.Rows[i]}
+		facts, v.Unfinished = append(append(facts, o.Result), o.Grave()...), v.Unfinished || o.Result == admin.Planned
 		if o.Leaver != nil {
 			facts = append(facts, leaverMark(o.Leaver))
 		}
 	}
-	v.Outcomes, v.For = windowOf(r, "from", v.plan.Outcomes), mark(facts...)
+	v.Outcomes, v.For = windowOf(r, "from", rows), mark(facts...)
 	return v, nil
 }
 

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
 )
@@ -78,10 +80,17 @@ func (c console) person(r *http.Request) (page, error) {
 		User          string
 		Latest, Other []labelled
 		Locks         map[string]admin.Lock // by device
+		Undone        []admin.Approval
 		Offboarded    bool
 		Unfinished    bool // some device has no accepted eviction
 	}{User: query.Get("user"), Locks: map[string]admin.Lock{}}
 	var err error
+	var undone []admin.Approval
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		undone, err = c.undone(r.Context(), query.Get("user"))
+		return err
+	})
 	data.roster, err = c.rosterOf(r.Context(), data.User)
 	data.Offboarded = c.admin.Staff.IsOffboarded(data.User)
 	if data.Offboarded && errors.Is(err, admin.ErrNoUser) {
@@ -112,7 +121,9 @@ func (c console) person(r *http.Request) (page, error) {
 			data.Other = append(data.Other, labelled{e, data.Labels, data.Locks[e.DeviceID]})
 		}
 	}
-	return page{Template: "person", Live: true, Data: data, Problem: cmp.Or(data.partial, partial).Err()}, err
+	unlisted := listing.Wait()
+	data.Undone = undone
+	return page{Template: "person", Live: true, Data: data, Problem: cmp.Or(cmp.Or(data.partial, partial).Err(), unlisted)}, err
 }
 
 // plan returns what an eviction would do, and the mark of that.

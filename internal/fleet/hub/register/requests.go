@@ -72,8 +72,12 @@ func (l *roles) first(kind org.NoticeKind, request *org.Notice) *org.Notice {
 	return nil
 }
 
+func isRecent(request *org.Notice, now time.Time) bool {
+	return now.Sub(time.Unix(request.Time, 0)).Abs() < requestLife
+}
+
 func (l *lists) stands(request *org.Notice, now time.Time) bool {
-	return !l.revoked[request.Admin.Key] && now.Sub(time.Unix(request.Time, 0)).Abs() < requestLife
+	return !l.revoked[request.Admin.Key] && isRecent(request, now)
 }
 
 // A Request is a notice of kind Requested, with the answer that counts or nil, and all that have been given.
@@ -81,17 +85,18 @@ type Request struct {
 	Notice, Answer *org.Notice
 	Answers        []*org.Notice
 	Overruled      *org.Notice // an approval that would count, but for a refusal
+	Revoked        bool        // its author is, so nothing more may be done on it
 }
 
-// Requests returns those of the last week whose authors are not revoked, the newest first.
+// Requests returns those of the last week, the newest first.
 func (r *Register) Requests(now time.Time) (requests []Request) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, n := range slices.Backward(r.lists.roles.requests) {
 		if n.Time < now.Add(-requestLife).Unix() {
 			break
-		} else if r.lists.stands(n, now) {
-			request := Request{Notice: n, Answer: r.lists.roles.answer(n), Answers: slices.Clone(r.lists.roles.answers[n.ID])}
+		} else if isRecent(n, now) {
+			request := Request{Notice: n, Answer: r.lists.roles.answer(n), Answers: slices.Clone(r.lists.roles.answers[n.ID]), Revoked: r.lists.revoked[n.Admin.Key]}
 			if approval := r.lists.roles.first(org.Approved, n); approval != request.Answer {
 				request.Overruled = approval
 			}

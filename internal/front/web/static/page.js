@@ -107,6 +107,13 @@ addEventListener("pageshow", ({ persisted }) => {
   location.reload();
 });
 
+// Nor must it show a question that was changed for the next page, above this page's answer.
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  for (const form of document.forms) if (form.method === "get") form.reset();
+  document.body.classList.remove("edited");
+});
+
 // A reload should neither send a form again nor repeat that something was done.
 const here = new URL(location.href);
 here.searchParams.delete("done");
