@@ -102,6 +102,23 @@ func (r *Replica) firstHand() []*copies.Report {
 	return reports
 }
 
+// sureReports returns the peers' reports as far as a deposit may rest on them: see deposit.Member.Surely.
+func (r *Replica) sureReports() []*copies.Report {
+	reports := slices.Clone(r.book.Peers)
+	for i, p := range reports {
+		var notes []*deposit.Label
+		for _, it := range r.depot.unheard {
+			if it.Note && it.Depositor == p.ID && !it.Garbage && !it.Gone {
+				notes = append(notes, it.Label)
+			}
+		}
+		if m := r.depot.members[p.ID]; m != nil {
+			reports[i] = m.Surely(p, notes)
+		}
+	}
+	return reports
+}
+
 // hearsay returns the versions whose other copies are all known only from labels.
 func (r *Replica) hearsay() (dots causal.Set) {
 	for _, m := range r.depot.members {

@@ -18,7 +18,7 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 		return nil
 	}
 	shown := r.archive.log.Dead()
-	for _, p := range r.book.Peers {
+	for _, p := range r.sureReports() {
 		shown = shown.Union(p.Content.Minus(p.Blocked))
 	}
 	awaited := r.settledOnlyHere(shown)
@@ -33,7 +33,7 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 	a, elsewhere := &r.archive, r.elsewhere()
 	headers, whole := r.depot.sound, elsewhere.Content.Union(a.tree.Strikes).Union(shown)
-	for _, p := range r.book.Peers {
+	for _, p := range r.sureReports() {
 		whole = whole.Union(p.Firm.Minus(r.book.Content)) // A peer tells of a mark before its own copy is durable.
 	}
 	lacking := headers.Minus(whole).Minus(a.log.Covered()).Minus(a.firm.Pending()).Minus(a.tree.Shown.Minus(a.tree.Files))

@@ -220,7 +220,7 @@ func (f *flow) completeReport() {
 	}
 	f.reportedAt, f.remembered = r.cfg.Now(), nil
 	if m := r.depot.members[f.session.peer]; m != nil {
-		m.Hearsay = nil
+		m.Reported()
 	}
 	f.pulling.Lead = f.report.Headers.Minus(r.archive.log.Frontier.Dots())
 	f.pulling.Goal = slices.Clone(f.pulling.Lead)

@@ -55,6 +55,28 @@ func TestOnlyLaterWordCounts(t *testing.T) {
 	}
 }
 
+func TestANoteNeedsNoNonceToDenyACopy(t *testing.T) {
+	m, report := new(Member), new(copies.Report)
+	want := func(when string, sure int, unheard ...*Label) {
+		t.Helper()
+		if got := m.Surely(report, unheard); got.Headers.Len() != sure || got.Content.Len() != sure || report.Content.Len() != 7 {
+			t.Fatalf("%s: sure of %v and %v, want %d", when, got.Headers, got.Content, sure)
+		}
+	}
+	m.Hear(reader, report, []*Label{note(1, 1, 10, copies.Nonce{}, 7)}, copies.Nonce{1})
+	restored := note(2, 1, 20, copies.Nonce{}, 2)
+	want("beside an earlier note", 7, note(1, 1, 5, copies.Nonce{}, 1))
+	want("before the note is heard", 2, restored)
+	m.Hear(reader, report, []*Label{restored}, copies.Nonce{2})
+	want("after it", 2)
+	m.Stored(report, &Label{Dots: upTo(5).Dots(), Whole: upTo(5).Dots()})
+	want("with a receipt from before the restore", 2)
+	m.Meet(copies.Nonce{3})
+	want("as a flow begins", 2)
+	m.Reported()
+	want("once it has reported", 7)
+}
+
 func TestALargeReportReplacesAllThatWasSaidBefore(t *testing.T) {
 	l := note(1, 1, 1, copies.Nonce{}, 1)
 	l.Report.Tips = nil

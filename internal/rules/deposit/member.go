@@ -36,6 +36,9 @@ type Member struct {
 	forgotten bool
 	// guess, if not nil, is its report as labels that did not count would have it.
 	guess *copies.Report
+	// most, if not nil, is what a note that did not count has said, with the labels since. It is not
+	// saved, since the note is read again.
+	most *copies.Report
 }
 
 // Greeting returns what a label says to the member.
@@ -46,6 +49,9 @@ func (m *Member) Meet(nonce copies.Nonce) {
 	m.nonce, m.run, m.guess, m.Envelopes, m.Content = nonce, 0, nil, nil, nil
 	m.forgotten, m.CutShort = false, false
 }
+
+// Reported is called once the member has told all that it has in a flow.
+func (m *Member) Reported() { m.Hearsay, m.most = nil, nil }
 
 // Forget is called when the member's copies have been struck from its report, until it tells of them
 // again. The synced contents that it may have are not deposited for it meanwhile.
@@ -74,7 +80,12 @@ func (m *Member) Hear(self circle.DeviceID, report *copies.Report, labels []*Lab
 		case i >= 0 && l.Run == m.run:
 			m.believe(report, l)
 		case i >= 0 && l.Time > m.time, len(report.Headers) == 0:
-			m.apply(m.guessing(report), l)
+			if m.apply(m.guessing(report), l); l.Report != nil {
+				m.most = new(copies.Report)
+			}
+			if m.most != nil {
+				m.apply(m.most, l)
+			}
 		}
 	}
 	m.Hearsay = report.Content.Minus(direct)
@@ -94,9 +105,12 @@ func (m *Member) believe(report *copies.Report, l *Label) {
 	if l.Count <= m.noted || l.Report != nil && l.Count < m.count {
 		return
 	} else if l.Report != nil {
-		m.noted, m.guess, m.forgotten = l.Count, nil, false
-	} else if m.guess != nil {
-		m.apply(m.guess, l)
+		m.noted, m.guess, m.most, m.forgotten = l.Count, nil, nil, false
+	}
+	for _, other := range [...]*copies.Report{m.guess, m.most} {
+		if other != nil {
+			m.apply(other, l)
+		}
 	}
 	m.count, m.time = max(m.count, l.Count), l.Time
 	m.apply(report, l)
@@ -130,6 +144,25 @@ func (m *Member) Stored(report *copies.Report, l *Label) {
 
 // Likely returns the best guess at what the member has. It is no ground for counting copies.
 func (m *Member) Likely(report *copies.Report) *copies.Report { return cmp.Or(m.guess, report) }
+
+// Surely returns the part of the member's report that no later note of its own denies, be it one that
+// did not count or one that has yet to be heard. It takes a nonce to gain a copy, and none to lose one.
+func (m *Member) Surely(report *copies.Report, unheard []*Label) *copies.Report {
+	sure := *report
+	within := func(headers, content causal.Set) {
+		sure.Headers, sure.Content = sure.Headers.Intersect(headers), sure.Content.Intersect(content)
+		sure.Firm = sure.Firm.Intersect(headers)
+	}
+	if m.most != nil {
+		within(m.most.Headers, m.most.Content)
+	}
+	for _, l := range unheard {
+		if l.Report != nil && l.Time > m.time {
+			within(l.Report.Tips.Dots(), l.Report.Gained)
+		}
+	}
+	return &sure
+}
 
 // Append encodes m.
 func (m *Member) Append(b []byte) []byte {
