@@ -16,9 +16,9 @@ import (
 const reviewDelay = 200 * time.Millisecond
 
 // cacher decides what a device with a Config.CacheSize fetches. Content is needed if it
-// is pinned, is being passed on, or is current and fewer than two other members have it. The rest is spare:
-// it is fetched while the cache is under three quarters full, and trim.go drops it once
-// the cache is over its size.
+// is pinned, is being passed on, has just been recovered, or is current and fewer than two other members
+// have it. The rest is spare: it is fetched while the cache is under three quarters full, and trim.go
+// drops it once the cache is over its size.
 type cacher struct {
 	r *Replica
 	// parked has the versions whose content is not here, and is not wanted.
@@ -110,7 +110,7 @@ func (c *cacher) scarce(among causal.Set) causal.Set {
 
 func (c *cacher) needed(among causal.Set) causal.Set {
 	return c.scarce(among.Minus(c.r.archive.history())).Union(among.Intersect(c.r.pins.Versions())).Union(among.Intersect(c.r.earlier.Dots())).
-		Union(among.Intersect(c.r.peers.passing())).Union(among.Intersect(c.r.depot.relieving()))
+		Union(among.Intersect(c.r.peers.passing())).Union(among.Intersect(c.r.depot.relieving())).Union(c.r.recovered(among))
 }
 
 // unsure reports whether a member may be about to report for the first time in this

@@ -90,7 +90,9 @@ func (s *DepotSession) takeListing(page *parcel.Listing, vouchers map[parcel.ID]
 		d.listing.Vouch(id, voucher)
 	}
 	for _, it := range gone {
-		delete(s.withheld, it)
+		if delete(s.withheld, it); !d.listing.ByMember(it) {
+			r.cache.soon() // It may have kept what was recovered.
+		}
 		if delete(s.tried, it); it.Label != nil {
 			if again := it.Label.Whole.Intersect(s.gone); len(again) > 0 { // A member takes it, and goes on lacking it.
 				s.shun(deposit.Goods{Content: again}, maxShun)

@@ -53,6 +53,20 @@ func (r *Replica) leftIn(it *deposit.Item) causal.Set {
 	return all.Minus(known).Minus(a.forkedOf(all)).Union(unheld).Minus(byMembers.Content.Minus(headless))
 }
 
+// recovered returns those of some replaced versions that a removed device's parcels still list. A cache
+// keeps what it has of them until the parcels have gone, or they would be left once more.
+func (r *Replica) recovered(among causal.Set) (dots causal.Set) {
+	if among = among.Intersect(r.archive.tree.Past); len(among) == 0 {
+		return nil
+	}
+	for _, it := range r.depot.listing.Items() {
+		if it.Label != nil && !it.Garbage && !r.depot.listing.ByMember(it) {
+			dots.AddAll(it.Label.Whole.Intersect(among))
+		}
+	}
+	return dots
+}
+
 // awaitedIn returns the versions that a parcel brings, and that are in the frontier without their envelopes.
 // A checkpoint lists them, or they have come as bare headers.
 func (r *Replica) awaitedIn(l *deposit.Label) causal.Set {

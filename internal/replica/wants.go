@@ -274,8 +274,10 @@ func (w *wants) tick() {
 	w.reviewStranded()
 	if !w.unheldAt.IsZero() && r.clock.Passed(w.unheldAt) {
 		w.unheldAt = time.Time{}
-		unheld, _ := r.book.Count(w.Current.Union(w.Large).Minus(w.Expected))
-		w.requeue(unheld)
+		queued := w.Current.Union(w.Large).Minus(w.Expected)
+		unheld, _ := r.book.Count(queued)
+		waiting := queued.Intersect(r.archive.firm.Waiting()) // Its holder may never be in reach again.
+		w.requeue(unheld.Union(waiting.Minus(r.peers.offered(waiting))))
 	}
 	if read := r.leases.TakeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
 		w.Unchecked.AddAll(read) // They may be whole now.
