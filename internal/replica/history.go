@@ -118,14 +118,11 @@ func (h *historian) thin() {
 		}
 		now, keep := r.cfg.Now(), r.cfg.Retention
 		keep.Age = h.calendar.Stretch(cmp.Or(keep.Age, folder.DefaultAge), now)
-		h.unshielded = lock.Without(&r.mu, func() map[[8]byte]bool {
-			verdict := keep.Judge(all, now.UnixNano(), r.self)
-			due, heirs = nil, causal.SetOf(verdict.Heirs...)
-			for _, k := range verdict.Expired {
-				due.Add(k.Dot)
-			}
-			return verdict.Unshielded
-		})
+		verdict := lock.Without(&r.mu, func() folder.Verdict { return keep.Judge(all, now.UnixNano(), r.self) })
+		due, heirs, h.unshielded = lock.Without(&r.mu, verdict.Due), causal.SetOf(verdict.Heirs...), verdict.Unshielded
+		if renamed := h.mayBeRenamed(due); len(renamed) > 0 {
+			due = lock.Without(&r.mu, func() causal.Set { verdict.Spare(renamed); return verdict.Due() })
+		}
 	}
 	needed := r.neededForUnits(due)
 	h.spared = h.letGo(due.Minus(needed)) || len(needed) > 0
@@ -229,11 +226,13 @@ func (h *historian) unshieldedDevices() (ids []circle.DeviceID) {
 func (h *historian) mayBeRenamed(among causal.Set) (dots causal.Set) {
 	r, tree := h.r, h.r.archive.tree
 	for _, p := range slices.Clone(r.book.Peers) {
-		if r.space.Full() || p.Headers.Includes(r.archive.log.Frontier.Dots()) {
+		known := r.archive.log.Frontier.Dots()
+		coming := len(p.Headers.Minus(known).Minus(r.archive.forked())) > 0 // Its report can come ahead of its rename.
+		if r.space.Full() || !coming && p.Headers.Includes(known) {
 			continue
 		}
 		for v := range r.each(among.Intersect(tree.Past).Intersect(p.Headers).Minus(p.Content)) {
-			if by := v.ReplacedBy(); v.Content.Stored() && tree.Strikes.Has(by) && !p.Headers.Has(by) {
+			if by := v.ReplacedBy(); v.Content.Stored() && tree.Strikes.Has(by) && (coming || !p.Headers.Has(by)) {
 				dots.Add(v.Dot)
 			}
 		}

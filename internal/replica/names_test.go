@@ -80,6 +80,10 @@ func renamedAsDeleted(t *testing.T) (w *world, n []*node, data []byte) {
 
 func TestRenameThatHasComeTooLateForTheContentIsToldOf(t *testing.T) {
 	w, n, _ := renamedAsDeleted(t)
+	for _, holder := range n[:2] {
+		holder.cfg.Retention.Bytes = 1 << 20 // With room, history would keep the file for the cache.
+		holder.Replica.cfg.Retention = holder.cfg.Retention
+	}
 	w.ageHistory()
 	w.isolate(n[1])
 	w.connect(n[0], n[2])

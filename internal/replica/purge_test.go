@@ -50,3 +50,16 @@ func TestAPurgeSparesWhatACacheMayHaveRenamed(t *testing.T) {
 		t.Error("a file is spared whose deletion every member has heard of")
 	}
 }
+
+func TestHistoryOutlastsItsAgeForWhatACacheMayHaveRenamed(t *testing.T) {
+	w, n, data := renamedAsDeleted(t)
+	w.ageHistory()
+	w.connectAll()
+	w.run(10 * lossDelay)
+	n[2].wantFile("g", data)
+	n[0].remove("g")
+	w.run(time.Second)
+	if w.ageHistory(); len(n[0].archive.tree.Past) > 0 {
+		t.Error("a file is spared whose deletion every member has heard of")
+	}
+}

@@ -151,6 +151,28 @@ type Verdict struct {
 	// Unshielded has the starts of the ids of the devices that have replaced more of
 	// their own versions than history has room to shield.
 	Unshielded map[[8]byte]bool
+	// room is what the versions that stay have left.
+	room int64
+}
+
+// Spare takes some versions back from the expired, the newest first, as far as history has room for them.
+func (v *Verdict) Spare(dots causal.Set) {
+	var fit causal.Set
+	for _, k := range slices.Backward(v.Expired) {
+		if dots.Has(k.Dot) && k.Cost <= v.room-versionCost {
+			v.room -= k.Cost + versionCost
+			fit.Add(k.Dot)
+		}
+	}
+	v.Expired = slices.DeleteFunc(v.Expired, func(k Keepsake) bool { return fit.Has(k.Dot) })
+}
+
+// Due returns the versions that have expired.
+func (v *Verdict) Due() (dots causal.Set) {
+	for _, k := range v.Expired {
+		dots.Add(k.Dot)
+	}
+	return dots
 }
 
 // Judge says which versions r no longer keeps on the device self. It takes over all.
@@ -255,4 +277,5 @@ func (v *Verdict) bound(history []Keepsake, room int64, own [8]byte) {
 			}
 		}
 	}
+	v.room = room
 }
