@@ -89,6 +89,23 @@ var scenes = map[string]scene{
 		s.heal()
 	}},
 
+	// Device 0 moves a directory that device 1 deletes, and puts its file back. Device 2 has edited that apart from both.
+	"refilled-file-edited-apart": {devices: 3, takes: 10, script: func(s stage) {
+		s.save(0, "old/report")
+		s.rest()
+		s.cut(0, 1)
+		s.cut(0, 2)
+		s.cut(1, 2)
+		s.rename(0, "old", "new")
+		s.remove(1, "old")
+		s.save(2, "old/report")
+		s.rest()
+		s.heal()
+		s.cut(0, 2)
+		s.cut(1, 2)
+		s.rest()
+	}},
+
 	// Three laptops each leave a change whose bytes the depot has lost. The owner must get through them all.
 	"several-leave-incomplete-work": {devices: 4, takes: 10, depot: true, script: func(s stage) {
 		w := s.w

@@ -72,7 +72,7 @@ func (r *refilling) fateOf(v *Version, gone causal.Set) (alone, withDir bool) {
 	return alone, withDir
 }
 
-// dropDeleted is for deletions that have come after a refill. It drafts the strikes of what that would
+// dropDeleted is for deletions and edits that have come after a refill. It drafts the strikes of what that would
 // have left out, if nobody has changed it since, and reports whether d is then empty.
 func (r *refilling) dropDeleted(d *dir, refills []*Version) (emptied bool) {
 	if d.unit != nil {
@@ -90,7 +90,11 @@ func (r *refilling) dropDeleted(d *dir, refills []*Version) (emptied bool) {
 	emptied = true
 	for name := range r.namesIn(g, nameRows) {
 		for _, v := range r.t.slot(g, name).versions() {
-			emptied = drops(v, r.t.headsOf(v.File)) && emptied
+			h := r.t.headsOf(v.File)
+			if r.isRefilled(v, refills) && r.wasEditedSince(v, h) {
+				r.strike([]*Version{v})
+			}
+			emptied = drops(v, h) && emptied
 		}
 	}
 	for name := range r.subdirs(g, false) {
@@ -102,8 +106,23 @@ func (r *refilling) dropDeleted(d *dir, refills []*Version) (emptied bool) {
 }
 
 func (r *refilling) isRefilled(v *Version, refills []*Version) bool {
-	return v.Author == r.t.hooks.Self && v.Intent.Cause == causal.ByRestore &&
+	return r.t.isOwnRestore(v) &&
 		slices.ContainsFunc(refills, func(top *Version) bool { return top.Author == v.Author && top.Intent == v.Intent })
+}
+
+// wasEditedSince reports whether another of a file's heads is an edit of the version that v repeats. A
+// move or touch of v keeps it.
+func (r *refilling) wasEditedSince(v *Version, h heads) bool {
+	if len(h) < 2 || slices.ContainsFunc(h, func(other *Version) bool { return other.Role != Edit && slices.Contains(other.Needs, v.Dot) }) {
+		return false
+	}
+	edits := dotsOf(slices.DeleteFunc(slices.Clone(h), func(other *Version) bool { return other.Role != Edit || other.Kind != File || other.Dot == v.Dot }))
+	for old := range r.t.Each(r.t.Ancestors(edits)) {
+		if old.Kind == File && old.asOrigin().ID == v.asOrigin().ID && !r.t.Ancestors(causal.SetOf(v.Dot)).Has(old.Dot) {
+			return true
+		}
+	}
+	return false
 }
 
 // wasDeletedSince reports whether v repeats one of the versions that are gone, and another device's deletion of that has come after v.
