@@ -76,14 +76,18 @@ A stricter check, that no deleted link is back under any version, failed 3 of 7,
 
 ## 100,000 schedules at 7c7dcb36
 
-21 fail, of those from 7340000000. None is traced, and some may be the check's fault.
+21 fail, of those from 7340000000. All are traced. They fail alike at 78eafea4, and pass there with these changes.
 
-| What the check says | Seeds, less 7340000000 |
-|---|---|
-| A save or rename is gone, though nothing that was kept replaced it | 21678, 32095, 32305 |
-| A device let go of a file whose replacement was unsynced | 19170 |
-| A deposited change shows on no member without its author | 5004, 32522, 67883, 92062, 97318 |
-| `recover` cannot take what was left | 20490, 43740, 62483, 67326, 94159 |
-| A replaced version is back in another directory | 46605, 60701, 77399 |
-| An undo brings back a file that it did not list | 77994 |
-| A parcel never leaves the depot | 3422, 6342, 32928 |
+| Seeds, less 7340000000 | What the trace shows | Outcome |
+|---|---|---|
+| 67883, 92062, 97318 | A deposit rested on a member that had said that it had lost its disk. | [Fixed](deposited-on-a-report-that-a-note-denies.md). |
+| 5004 | A save waited for bytes that were here. | [Fixed](save-waits-for-bytes-that-are-here.md). |
+| 20490, 43740, 62483, 67326, 94159 | A cache dropped what it had recovered. | [Fixed](recovered-history-is-left-again-on-a-cache.md). |
+| 60701 | A file that was put back stood beside its edit. | [Fixed](refilled-file-stands-beside-its-edit.md). |
+| 21678, 32095, 32305 | A deposited save was collected, and then every holder lost its disk. The check excused the put, but took a rename or a repeat of it to show without its bytes, and so to be owed. | The check. A save whose text is lost now needs the same excuse as any other: a fault that struck those bytes. |
+| 19170 | A metered device let go of its own synced save. A synced one, which it had not fetched, had replaced that, and its own unsynced one was on top. | The check: `retiredUnder`. The first version is dead. |
+| 32522 | The only other member had been evicted, and had joined again with its key, unknown to the author. | The check. `nobodyToCollect` goes by tenures, as slips do. |
+| 46605 | A moved directory got back a file as its mover had it. An editor's save by renaming had replaced that, and gone with the directory. | The check. `movedWithItsDirectory` covered only a save in place. |
+| 77399 | The same, for a file that a third device had deleted. Its later save in that directory went with it, and the refill then keeps all on purpose. | The check: the excuse `deletedBesideASave`. |
+| 77994 | An undo deleted a half-sent file, which freed an honest device's edit. That is none of the undo's doing. | The check: the excuse `anothersFreedByAnUndo`. |
+| 3422, 6342, 32928 | A device gives up a damaged parcel once it has watched it for a day. With two keepers, the check moved it on after a minute. | The check now stays for a day if it must. A device that never runs for a day still leaves such a parcel in the depot. |

@@ -123,7 +123,7 @@ func (p *process) checkDeposited(saves []*save) {
 	}
 	for _, s := range saves {
 		g := w.gapOf(s.versions, w.withDepots(stockOf(left), r.depots.keepers...))
-		if len(left) == 0 {
+		if !slices.ContainsFunc(left, func(d *device) bool { return !depositor{d.id(), p.seen}.removedIn(d.seen) }) {
 			w.excuse(nobodyToCollect)
 		} else if why := w.whyUndeposited(s, g, left); why != "" {
 			w.excuse(why)
@@ -143,11 +143,15 @@ func (w *world) depositStands(s *save, survivors []*device, excused func(excuse)
 	if s.deposit == nil {
 		return false
 	}
-	have := stockOf(survivors)
-	if w.showsIn(s, have) {
+	var g gap
+	if have := stockOf(survivors); !w.showsIn(s, have) {
+		g = w.gapOf(s.versions, have)
+	} else if s.text != nil && s.text.lost { // It shows, or a repeat of it does, without the bytes.
+		g.contents = w.watch.twin.editsOf(s.text)
+	} else {
 		return true
 	}
-	why := w.whyUndeposited(s, w.gapOf(s.versions, have), survivors)
+	why := w.whyUndeposited(s, g, survivors)
 	if why != "" {
 		excused(why)
 	}
@@ -201,6 +205,9 @@ func (w *world) checkDepots(survivors []*device) *problem {
 // keptFor is longer than a depot keeps a parcel for a cache, for a third member, or once it is damaged.
 const keptFor = 31 * 24 * time.Hour
 
+// mendedWithin is longer than a device watches a damaged parcel, at one keeper, before it gives that up.
+const mendedWithin = 25 * time.Hour
+
 // drainDepots requires that they end with nothing but notes, if need be after that time. pass lets the devices work.
 func (w *world) drainDepots(pass func()) {
 	for i := 0; w.depots != nil && w.failure == nil; i++ {
@@ -211,12 +218,19 @@ func (w *world) drainDepots(pass func()) {
 			w.fail(p.check, "%s", p.detail)
 		}
 		w.note(nil, "wait for the depot to drain")
-		w.now += keptFor
-		w.stirred = w.now
-		w.tendDepots()
+		w.skip(keptFor)
 		w.useOnly(w.depots.keepers[i%len(w.depots.keepers)]) // A damaged parcel is not passed on, and is kept until members come for it.
-		pass()
+		if pass(); w.checkEmpty() != nil {
+			w.skip(mendedWithin)
+			pass()
+		}
 	}
+}
+
+func (w *world) skip(span time.Duration) {
+	w.now += span
+	w.stirred = w.now
+	w.tendDepots()
 }
 
 // drainAwake is the pass of drainDepots for a circle that has settled.

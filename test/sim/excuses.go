@@ -22,6 +22,8 @@ const (
 	nameRestored excuse = "its name restored, and saved over"
 	// A directory outlives a deletion that was made apart from its move, and its mover has put back what it had then.
 	movedWithItsDirectory excuse = "deleted as its directory was moved"
+	// The same, for a file that a third device had deleted. That device's save beside it went with the directory, and may have had its bytes.
+	deletedBesideASave excuse = "deleted beside a save, as its directory was moved"
 	// A file is listed with no content, since each device that held it has lost it.
 	lostWithItsHolders excuse = "lost with all that held it"
 	// A rename or an undo has kept a file listed, whose holders had let it go as deleted or replaced.
@@ -64,6 +66,8 @@ const (
 	keptBySuspect excuse = "undone, and only the suspect had kept it"
 	// An undo has taken away what a later change of its suspect waited for. That shows, and the undo fails naming it as beyond history.
 	freedByAnUndo excuse = "freed by an undo, which names it"
+	// The same, where another device's save had waited. It is none of the undo's doing, so it stays and is not listed.
+	anothersFreedByAnUndo excuse = "freed by an undo, and another device's"
 	// A returning device's own undo had replaced the text, and was waiting for bytes that the circle had.
 	undoneBeforeItReturned excuse = "undone at home, by an undo that waited"
 	// Only a move keeps a synced file, so a change of its names or mode is written as an edit. It gives the file no other bytes.
@@ -74,7 +78,7 @@ const (
 	restedOnALostMember excuse = "deposited, and a lost member had a part of it"
 	// A deposited save lacks a part that a removed device had left, and that the owner chose not to recover.
 	discardedByItsOwner excuse = "deposited, and its owner discarded a part of it"
-	// Every other device that the author takes for a member has been removed or stolen.
+	// Every other device that the author takes for a member has been stolen or removed, even if it has joined again.
 	nobodyToCollect excuse = "deposited for members that are all gone"
 	// A recovery has taken every whole change, and others lack something that neither the device nor its depot has.
 	leftIncomplete excuse = "left incomplete by a removed device"

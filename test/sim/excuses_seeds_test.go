@@ -28,6 +28,23 @@ var seedDoctorings = []doctoring{
 	{keptBySuspect, "the rival replaced only the move", renamedAndUndone(func(rival *folder.Version) { rival.Replaces = rival.Replaces[:1] })},
 	{freedByAnUndo, "the change had not been waiting", freedChange(func(_ *folder.Undone, waited *causal.Set) { *waited = nil })},
 	{freedByAnUndo, "the undo names another path", freedChange(func(step *folder.Undone, _ *causal.Set) { step.Path = "other" })},
+	{anothersFreedByAnUndo, "the save had not been waiting", func(r *record, explained bool) excuse {
+		if explained {
+			return whyUnlistedByAnUndo(nil, nil, r.final, waits{others: r.saved.versions})
+		}
+		return whyUnlistedByAnUndo(nil, nil, r.final, waits{suspects: r.saved.versions})
+	}},
+	{deletedBesideASave, "the save was another device's", deletedBeside(func(r *record, other, _ *save) { other.by = r.b })},
+	{deletedBesideASave, "the save was in another directory", deletedBeside(func(_ *record, other, _ *save) { other.path = "elsewhere/other" })},
+	{deletedBesideASave, "the save did not go with the directory", deletedBeside(func(_ *record, _, rm *save) { rm.knew = nil })},
+	{"holds", "the save between was on one device", func(r *record, explained bool) excuse {
+		between, entry := r.put("report", r.report)
+		last, _ := r.put("report", entry)
+		if between.edit = entry.Dot; !explained {
+			delete(between.text.beenOn, r.b)
+		}
+		return holdsIf(r.headers.retiredUnder(last.last.Dot, r.saves).Has(r.report.Dot))
+	}},
 	{movedWithItsDirectory, "the deleter had seen the move", refilledAfter(func(r *record, move, rm *save) { rm.knew = move.versions })},
 	{movedWithItsDirectory, "the deleter lacked the edit that replaced the file", func(r *record, explained bool) excuse {
 		s, _ := r.put("report", r.report)
@@ -79,7 +96,21 @@ func freedChange(spoil func(step *folder.Undone, waited *causal.Set)) func(*reco
 		if !explained {
 			spoil(&step, &waited)
 		}
-		return whyUnlistedByAnUndo([]folder.Undone{step}, nil, r.final, waited)
+		return whyUnlistedByAnUndo([]folder.Undone{step}, nil, r.final, waits{suspects: waited})
+	}
+}
+
+// deletedBeside is refilledAfter, where a third device has deleted the report and saved another file.
+func deletedBeside(spoil func(r *record, other, rm *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		s, _ := r.add("remove", "report", nil, r.report)
+		s.by = &device{index: 2}
+		return refilledAfter(func(r *record, _, rm *save) {
+			other := &save{by: s.by, path: "other", text: new(text), edit: causal.Dot{Seq: 97}}
+			if r.saves, rm.knew = append(r.saves, other), causal.SetOf(other.edit); !explained {
+				spoil(r, other, rm)
+			}
+		})(r, false)
 	}
 }
 

@@ -152,6 +152,16 @@ func (t twin) kin(versions causal.Set, texts map[[16]byte]*text) (dots causal.Se
 	return dots
 }
 
+// editsOf returns the versions that give some file a text.
+func (t twin) editsOf(text *text) (dots causal.Set) {
+	for dot, h := range t {
+		if h.role == folder.Edit && h.content.Sum == text.ref.Sum {
+			dots.Add(dot)
+		}
+	}
+	return dots
+}
+
 // A harm is a keeper's loss of a parcel, or a lie about it.
 type harm struct {
 	*deposit.Label

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"path"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -126,8 +127,8 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 			return later.at > s.at && later.mayReturn(old.File)
 		}):
 			e.excused(nameRestored)
-		case e.refilled(s, old, f):
-			e.excused(movedWithItsDirectory)
+		case e.whyRefilled(s, old, f) != "":
+			e.excused(e.whyRefilled(s, old, f))
 		case s.movesALostFile() && !e.held(s.text):
 			e.excused(replacedByALostFile)
 		default:
@@ -137,18 +138,29 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 	return nil
 }
 
-// refilled reports whether f repeats old, and is by a device that had old in a directory as
-// it moved that. A device that had not seen the move has deleted that directory: the author of s, with s or afterwards,
-// or one that had the edit s, which then went with it.
-func (e *ending) refilled(s *save, old, f folder.Entry) bool {
-	return f.Dot != old.Dot && slices.ContainsFunc(e.saves, func(move *save) bool {
-		return move.by != s.by && move.byID == f.Version.Author &&
-			slices.ContainsFunc(move.moved, func(had folder.Entry) bool { return had.ID == old.ID }) &&
-			slices.ContainsFunc(e.saves, func(rm *save) bool {
-				after := rm.by == s.by && rm.at >= s.at || s.text != nil && s.source == nil && rm.knew.Has(s.edit)
-				return after && rm.what != renames && slices.Contains(rm.dirs, move.dirs[0]) && len(rm.knew.Intersect(move.versions)) == 0
-			})
-	})
+// whyRefilled returns the excuse, if f repeats old and is by a device that had old in a directory as it moved
+// that. A device that had not seen the move must have deleted that directory: the author of s, with s or
+// afterwards, or one that had the edit s or a save of its author's beside it, which then went with it.
+func (e *ending) whyRefilled(s *save, old, f folder.Entry) (why excuse) {
+	for _, move := range e.saves {
+		if f.Dot == old.Dot || move.by == s.by || move.byID != f.Version.Author || !slices.ContainsFunc(move.moved, func(had folder.Entry) bool { return had.ID == old.ID }) {
+			continue
+		}
+		for _, rm := range e.saves {
+			beside := func(other *save) bool {
+				return other.by == s.by && other.text != nil && path.Dir(other.path) == path.Dir(old.Path) && rm.knew.Has(other.edit) &&
+					!slices.ContainsFunc(move.moved, func(had folder.Entry) bool { return had.Dot == other.edit })
+			}
+			switch {
+			case rm.what == renames || !slices.Contains(rm.dirs, move.dirs[0]) || len(rm.knew.Intersect(move.versions)) > 0:
+			case rm.by == s.by && rm.at >= s.at, s.text != nil && s.path == old.Path && rm.knew.Has(s.edit):
+				return movedWithItsDirectory
+			case s.text == nil && slices.ContainsFunc(e.saves, beside):
+				why = deletedBesideASave
+			}
+		}
+	}
+	return why
 }
 
 // stands reports whether the survivors have an edit, and nothing that replaces it.
