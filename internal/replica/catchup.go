@@ -97,13 +97,18 @@ func (c *catchUp) noteHub() {
 
 // noteWaiting is called with a version that waits for its content.
 func (c *catchUp) noteWaiting(v *folder.Version) {
+	c.r.meter.noteBody(v.Dot)
 	if c.behind() || c.r.archive.replaying {
 		c.NoteWaiting(v, v.Content.Size <= fetch.Small)
 		c.awaitsEdits.Store(true)
 	} else if len(v.Replaces) > 0 {
 		c.NoteChange(v)
 	}
-	c.hasChanges.Store(c.HasChanges())
+	c.publishChanges()
+}
+
+func (c *catchUp) publishChanges() {
+	c.hasChanges.Store(c.HasChanges() || c.r.meter.on && len(c.r.archive.tree.Waiting) > 0)
 }
 
 // Probing reports whether a peer may yet say that this device lacks something.
@@ -201,7 +206,7 @@ func (c *catchUp) review() {
 	}
 	c.starved.Store(c.Starved)
 	c.awaitsEdits.Store(c.AwaitsEdits())
-	c.hasChanges.Store(c.HasChanges())
+	c.publishChanges()
 	c.do(due)
 	if len(c.hidden().Versions) > 0 {
 		c.fetchOverdue()

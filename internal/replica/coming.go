@@ -66,7 +66,9 @@ func (r *Replica) AwaitsEdits() bool { return r.catchUp.hasChanges.Load() }
 func (r *Replica) AwaitName(ctx context.Context, dir folder.DirID, path string, toRead bool) error {
 	if err := r.ReadyFor(ctx, dir, path); err != nil {
 		return err
-	} else if err := r.awaitCurrent(ctx, dir, path); err != nil || !toRead || !r.AwaitsEdits() {
+	} else if err := r.awaitCurrent(ctx, dir, path); err != nil || !r.AwaitsEdits() {
+		return err
+	} else if err := r.awaitUnlisted(ctx, dir, path); err != nil || !toRead {
 		return err
 	}
 	return r.awaitChanges(ctx, dir, path)
@@ -117,14 +119,37 @@ func (r *Replica) awaitChanges(ctx context.Context, dir folder.DirID, path strin
 				changes = changes.Minus(f.watched)
 			}
 		}
-		if len(changes.Intersect(tree.Waiting)) == 0 {
+		return c.fetches(changes, &demanded)
+	})
+}
+
+// awaitUnlisted is awaitChanges for a name that is absent. On a metered link nothing else would fetch what the name waits for.
+func (r *Replica) awaitUnlisted(ctx context.Context, dir folder.DirID, path string) error {
+	var demanded causal.Set
+	return r.catchUp.await(ctx, func() bool {
+		if !r.meter.on {
 			return false
 		}
-		if c.demandFor(changes, &demanded); !c.advances(demanded) {
-			c.demandEarlier(changes, &demanded)
+		view := r.archive.tree.At(dir)
+		if _, err := view.Lookup(path); err == nil {
+			return false
+		} else if !r.meter.readNames(r.archive.tree) {
+			r.clock.SignalAt(r.cfg.Now())
+			return true
 		}
-		return c.advances(demanded)
+		return r.catchUp.fetches(r.meter.names.Giving(view, path), &demanded)
 	})
+}
+
+// fetches demands what some changes are waiting for, and reports whether that is on its way.
+func (c *catchUp) fetches(changes causal.Set, demanded *causal.Set) bool {
+	if len(changes.Intersect(c.r.archive.tree.Waiting)) == 0 {
+		return false
+	}
+	if c.demandFor(changes, demanded); !c.advances(*demanded) {
+		c.demandEarlier(changes, demanded)
+	}
+	return c.advances(*demanded)
 }
 
 // demandEarlier demands all that some changes follow, of which needed gives only the nearest.

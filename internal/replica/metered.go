@@ -11,7 +11,30 @@ type meter struct {
 	on bool
 	// asked has the versions that the user has asked for.
 	asked causal.Set
+	// names is told of the waiting versions when a name is missed.
+	names folder.Unshown
 }
+
+// namesAtOnce is how many versions one call of readNames reads.
+const namesAtOnce = 128
+
+// readNames reports whether names has been told of them all.
+func (m *meter) readNames(tree *folder.Tree) bool {
+	if m.names.Noted.Len() > 2*tree.Waiting.Len() {
+		m.names = folder.Unshown{}
+	}
+	unread := tree.Waiting.Minus(m.names.Noted)
+	for _, d := range unread.Take(namesAtOnce) {
+		if v := tree.Get(d); v != nil {
+			m.names.Note(tree, v)
+		}
+		m.names.Noted.Add(d)
+	}
+	return unread.Len() <= namesAtOnce
+}
+
+// noteBody has a version read again, since only its header may have come before.
+func (m *meter) noteBody(d causal.Dot) { m.names.Noted.Remove(d) }
 
 // SetMetered says whether to fetch only what is read. A change replaces the connections, so that nothing queued on them comes.
 func (r *Replica) SetMetered(on bool) {
@@ -19,6 +42,7 @@ func (r *Replica) SetMetered(on bool) {
 	defer r.mu.Unlock()
 	if r.meter.on != on {
 		r.meter = meter{on: on}
+		r.catchUp.publishChanges()
 		r.reconnect()
 		r.cache.soon()
 		r.clock.Signal(Membership)

@@ -134,6 +134,26 @@ func (u *Unshown) Changes(among causal.Set, w View, path string, scope Scope) bo
 	return scope != OneName && u.changesIn(among, w.t, g, scope == Subtree)
 }
 
+// Giving returns the noted versions that would give or take the first name on a path which a view lacks.
+func (u *Unshown) Giving(w View, path string) (dots causal.Set) {
+	path, err := CleanPath(path)
+	if err != nil || w.t.dirs[w.dir] == nil {
+		return nil
+	}
+	g := w.t.handy(w.t.dirs[w.dir])
+	for name := range strings.SplitSeq(path, "/") {
+		if sub := g.sub(name); sub != nil {
+			g = sub
+			continue
+		}
+		for _, d := range g {
+			dots.AddAll(causal.SetOf(u.at[Link{d.id, name}]...))
+		}
+		break
+	}
+	return dots
+}
+
 func (u *Unshown) changesIn(among causal.Set, t *Tree, g group, deep bool) bool {
 	changed := func(id DirID) bool { return len(u.in[id].Intersect(among)) > 0 }
 	if !deep {
