@@ -77,7 +77,8 @@ func (r *Replica) saveReleased(file sidecar.Released) error {
 }
 
 // Retract deletes those of some versions that are withheld and current. Unlike a user's deletion,
-// it follows nothing, and so holds up as little as it can of what follows them.
+// it follows nothing, and so holds up as little as it can of what follows them. In a unit it is a change
+// of state like any other, since the seals of the states before it count what it takes.
 func (r *Replica) Retract(dots causal.Set) error {
 	for rest := slices.Clone(dots); len(rest) > 0; {
 		some := causal.SetOf(rest.Take(step)...)

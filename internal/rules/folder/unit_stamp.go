@@ -85,7 +85,7 @@ func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
 	for _, d := range drafts {
 		s.keepCopyNames(&d)
 		switch {
-		case d.stamped, d.Kind == Cuts, d.Carries(), d.GivesUp, d.Unordered, d.IsStrike() && len(d.Replaces) == 0:
+		case d.stamped, d.Kind == Cuts, d.Carries(), d.GivesUp, d.IsStrike() && len(d.Replaces) == 0:
 			s.add(d, nil, false)
 		case d.IsStrike():
 			s.addStrike(d)
@@ -276,6 +276,7 @@ func (s *stamping) addStrike(d Draft) {
 	for i, u := range order {
 		note := d
 		note.Meta, note.Replaces, note.Cuts, note.gists, note.Added = noteOf(u.top.id), nil, nil, nil, i > 0
+		note.Unordered = false // It leads to a state, which follows the one before.
 		note.replace(victims[u])
 		s.replaceRivals(&note)
 		s.add(note, u, true)

@@ -60,6 +60,9 @@ func (t *naming) MarkAbove(v *Version, dirs map[DirID]bool) {
 // Siblings returns the shown versions of m's file.
 func (t *records) Siblings(m *Meta) []*Version { return t.headsOf(m.File) }
 
+// HeadsOf returns the shown versions of v's file or directory.
+func (t *Tree) HeadsOf(v *Version) []*Version { return t.headsLike(v) }
+
 // ObjectAt returns the id of what stands at a path.
 func (t *Tree) ObjectAt(path string) (Object, bool) {
 	e, err := t.Lookup(path)

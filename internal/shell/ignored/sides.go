@@ -100,7 +100,7 @@ func (s *sides) isYoung(t *folder.Tree, v *folder.Version) bool {
 	} else if v.Young {
 		return true
 	}
-	for old := range s.withheldUnder(t, append([]*folder.Version{v}, t.Siblings(&v.Meta)...)) {
+	for old := range s.withheldUnder(t, append([]*folder.Version{v}, t.HeadsOf(v)...)) {
 		if old.Young && old.Object() == v.Object() {
 			return true
 		}
