@@ -81,5 +81,14 @@ func Distinct(name, id string, joined time.Time) string {
 	return fmt.Sprintf("%s (%s, joined %s)", name, ShortID(id), joined.Local().Format("2 Jan 2006"))
 }
 
+// ParseTime is time.ParseInLocation, but gives the first of the hours that come twice at the end of summer time.
+func ParseTime(layout, value string, in *time.Location) (time.Time, error) {
+	t, err := time.ParseInLocation(layout, value, in)
+	if early := t.Add(-time.Hour); err == nil && early.Format(layout) == t.Format(layout) && layout != time.DateOnly {
+		return early, nil
+	}
+	return t, err
+}
+
 // ShortID abbreviates an id. Commands take the abbreviation in its place.
 func ShortID(id string) string { return id[:min(len(id), 12)] }

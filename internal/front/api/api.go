@@ -57,6 +57,9 @@ type Status struct {
 	Ignoring
 	Transfers
 
+	// UndosWaiting has, by the id of each device whose undo waits for an approval, the time from which that is.
+	UndosWaiting map[string]time.Time `json:"undos_waiting,omitempty"`
+
 	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
 	PhraseRequests []string `json:"phrase_requests,omitempty"`
 	// Unlock is what this home needs in order to unlock: "local" or "hub". A locked device does not say.

@@ -29,6 +29,8 @@ type Event struct {
 	Name   string    `json:"name,omitempty"`
 	Count  int       `json:"count,omitempty"`
 	Since  time.Time `json:"since,omitzero"`
+	// Undone is set for a mass change that an undo has covered since.
+	Undone bool `json:"undone,omitempty"`
 }
 
 // serveEvents sends a line of JSON for each event.

@@ -30,6 +30,7 @@ func EventOf(d *device.Device, e news.Event) Event {
 			out.Title, out.Advice = "This device was removed from its circle", "It no longer syncs. If that is a mistake, open Lockbox and choose “Join again”."
 		}
 	case news.MassChange:
+		out.Undone = d.Events().Undone(e)
 		out.Title = cmp.Or(who, "Another device") + " changed or deleted " + text.Count(e.Count, "file") + " at once"
 		out.Advice, out.Command = "If that was not meant, open Lockbox and choose “Undo changes”.", "lockbox devices"
 		if who != "" {

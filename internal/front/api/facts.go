@@ -17,8 +17,10 @@ func (s Status) Serving() bool { return s.State == "member" || s.State == "catch
 // Headline and Reason give the verdict as a title and the sentences under it.
 func (s Status) Headline() string {
 	switch {
+	case s.Paused && s.Safe:
+		return "Paused, and safe to close the lid"
 	case s.Paused && s.Serving():
-		return "Paused"
+		return "Paused, and not yet safe to close the lid"
 	case s.Safe:
 		return "Safe to close the lid"
 	case s.State == "catching-up":

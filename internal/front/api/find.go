@@ -14,6 +14,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
 )
 
@@ -34,7 +35,8 @@ func (c *Client) Search(ctx context.Context, typed string, from int) (Found, err
 }
 
 // Deleted returns what has been deleted under a directory, newest first. A
-// deleted directory stands for all that was in it.
+// deleted directory stands for all that was in it. What a unit's own program has
+// deleted is listed only for that unit, or a directory in it.
 func (c *Client) Deleted(ctx context.Context, dir string, from int) (Found, error) {
 	return get[Found](ctx, c, at("deleted", dir), url.Values{"from": {strconv.Itoa(from)}})
 }
@@ -73,8 +75,14 @@ func (s *reader) search(r *http.Request) (Found, error) {
 
 func (s *reader) deleted(r *http.Request) (Found, error) {
 	var matches []match
-	err := s.walkEver(r.Context(), r.PathValue("path"), false, func(m match) {
-		if !m.present {
+	dir := r.PathValue("path")
+	_, inUnit := s.files.Use(path.Join(dir, "any"))
+	err := s.walkEver(r.Context(), dir, false, func(m match) {
+		if m.present {
+			return
+		}
+		_, tracked := unit.Enclosing(m.Path)
+		if use, _ := s.files.Use(m.Path); inUnit || !use.Owned && !tracked {
 			matches = append(matches, m)
 		}
 	})

@@ -76,10 +76,14 @@ func (s *Status) judgeUndos(known device.Safety) {
 			s.Notes = append(s.Notes, news+"It has brought back "+text.Files(n.Count, n.First)+".")
 		}
 		if n := u.Unapproved; n.Count > 0 {
+			if s.UndosWaiting == nil {
+				s.UndosWaiting = map[string]time.Time{}
+			}
+			s.UndosWaiting[u.Device.String()] = u.Since
 			command := "lockbox restore --device " + text.ShortID(u.Device.String()) +
 				" --since " + u.Since.Format(time.RFC3339Nano)
 			s.Problems = append(s.Problems, news+"It waits for your approval to delete "+text.Files(n.Count, n.First)+
-				". Run `"+command+"`, first with `--dry-run`.")
+				". Only that device's versions go. Run `"+command+"`, first with `--dry-run`.")
 		}
 	}
 }

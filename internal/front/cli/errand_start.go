@@ -16,7 +16,6 @@ import (
 	"strings"
 	"time"
 
-	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/base/proc"
@@ -87,7 +86,7 @@ func (r *errand) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_ = disk.WriteFile(disk.Dir(r.cfg.Home), folderFile, []byte(r.flags.Mount)) // A full disk must not stop a start.
+	noteFolder(r.cfg.Home, r.flags.Mount)
 	service.ForgetLock(r.cfg.Home)
 	installed := service.Installed(r.cfg.Home)
 	if installed != nil {

@@ -210,10 +210,7 @@ func parseTime(s string, now time.Time) (time.Time, error) {
 		}
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05 -07:00", "2006-01-02T15:04 -07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if t, err := time.ParseInLocation(layout, strings.Replace(s, " ", "T", 1), now.Location()); err == nil {
-			if early := t.Add(-time.Hour); early.Format(layout) == t.Format(layout) && layout != time.DateOnly {
-				return early, nil // That hour came twice, at the end of summer time.
-			}
+		if t, err := text.ParseTime(layout, strings.Replace(s, " ", "T", 1), now.Location()); err == nil {
 			return t, nil
 		}
 	}

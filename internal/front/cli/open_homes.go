@@ -25,7 +25,7 @@ import (
 const (
 	// furtherHome starts the name of each home that the page makes beside the default one.
 	furtherHome = string(deviceRole) + "-"
-	// folderFile, in a home, has the directory on which the page last had the folder mounted.
+	// folderFile, in a home, has the directory on which the folder was last mounted.
 	folderFile = "folder"
 	mountArg   = "--mount="
 )
@@ -109,6 +109,16 @@ func (h pageHome) Facts() web.HomeFacts {
 		f.Folder = filepath.Join(user, strings.TrimSuffix("Lockbox-"+h.label, "-"))
 	}
 	return f
+}
+
+// noteFolder lets the page propose a directory again. A full disk must not stop a start.
+func noteFolder(home, dir string) {
+	if dir != "" {
+		dir, _ = disk.Abs(dir)
+	}
+	if last, err := disk.ReadFile(disk.Dir(home), folderFile); err != nil || string(last) != dir {
+		_ = disk.WriteFile(disk.Dir(home), folderFile, []byte(dir))
+	}
 }
 
 func isMountArg(word string) bool { return strings.HasPrefix(word, mountArg) }

@@ -142,6 +142,7 @@ func (c *upCmd) serve(ctx context.Context, cfg device.Config, log *upLog, ready 
 		}
 		defer func() { err = errors.Join(err, c.stopMount(m, err)) }()
 		mounted = m
+		noteFolder(cfg.Home, c.Mount)
 	}
 	cfg.Logger.Info("listening", "device", d.Name(), "addr", d.Addr())
 	ready(d)

@@ -22,12 +22,9 @@ func (c console) unlocked(r *http.Request) (page, error) {
 		admin.Lock
 		Lost, Zone, NotCovered string
 		Asked                  time.Time
-	}{locks[0], query.Get("lost"), time.Now().Format("MST"), admin.NotCovered, time.Time{}}
+	}{locks[0], query.Get("lost"), zone(), admin.NotCovered, time.Time{}}
 	if data.Lost != "" {
-		lost, err := time.ParseInLocation("2006-01-02T15:04:05", data.Lost, time.Local)
-		if err != nil { // A browser leaves out seconds of zero.
-			lost, err = parseLocalTime(data.Lost)
-		}
+		lost, err := parseLocalTime(data.Lost)
 		if err != nil {
 			return page{}, err
 		}

@@ -64,6 +64,9 @@ func advicePatterns() (patterns []*regexp.Regexp) {
 	return patterns
 }
 
+// dialling finds the start of the system's words for a connection that failed. Its reason follows.
+var dialling = regexp.MustCompile(`dial (?:tcp|udp|unix)[46]? (\S+): (?:connect(?:ex)?: )?`)
+
 // failures has sentences for the errors that the device words as a file system does.
 var failures = map[string]string{
 	api.CodeNotFound:    "That is not in the folder any more. It may have been moved: search for it under “Files”, or look under “Deleted”",
@@ -85,6 +88,7 @@ func plainly(err error) string {
 func newWording() func(string) template.HTML {
 	patterns, command := advicePatterns(), regexp.MustCompile("`(lockbox [^`]*|--[a-z-]+)`")
 	return func(s string) template.HTML {
+		s = dialling.ReplaceAllString(s, "no connection to $1 could be made: ")
 		for i, pattern := range patterns {
 			s = pattern.ReplaceAllLiteralString(s, advice[i][1])
 		}

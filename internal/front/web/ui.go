@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
 )
 
@@ -22,7 +23,7 @@ func userSite(home Home, onDesk bool) *site {
 	u, setup := ui{home.Client(), newVeil()}, &setup{home: home}
 	label := home.Facts().Label
 	s := newSite("ui", template.FuncMap{
-		"hide": u.hide, "sentence": newWording(), "plainly": plainly, "whyNotAtLogin": setup.whyNotAtLogin,
+		"hide": u.hide, "sentence": newWording(), "plainly": plainly, "whyNotAtLogin": setup.whyNotAtLogin, "startedHere": setup.startedHere,
 		"label": func() string { return label }, "onDesk": func() bool { return onDesk },
 	})
 	s.instead = setup.closed
@@ -206,11 +207,22 @@ func (u ui) remove(r *http.Request) (string, error) {
 // parseLocalTime reads the value of a datetime-local input.
 func parseLocalTime(value string) (time.Time, error) {
 	for _, layout := range []string{"2006-01-02T15:04", "2006-01-02T15:04:05"} {
-		if t, err := time.ParseInLocation(layout, value, time.Local); err == nil && !t.IsZero() {
+		if t, err := text.ParseTime(layout, value, time.Local); err == nil && !t.IsZero() {
 			return t, nil
 		}
 	}
 	return time.Time{}, errors.New("give both a date and a time")
+}
+
+// zone names that in which parseLocalTime reads a time, whatever its date.
+func zone() string {
+	in := func(month time.Month) string {
+		return time.Date(time.Now().Year(), month, 1, 0, 0, 0, 0, time.Local).Format("MST")
+	}
+	if in(time.January) != in(time.July) {
+		return in(time.January) + " or " + in(time.July) + ", as the clocks then were"
+	}
+	return time.Now().Format("MST")
 }
 
 // undoSince undoes from the time on the screen, or lists what that would do.
@@ -229,7 +241,7 @@ func (u ui) undoing(r *http.Request) (page, error) {
 		Device      api.Device
 		Since, Zone string
 		plan
-	}{Device: device, Since: r.FormValue("since"), Zone: time.Now().Format("MST")}
+	}{Device: device, Since: r.FormValue("since"), Zone: zone()}
 	if err != nil || data.Since == "" {
 		return show("undo", data), err
 	}

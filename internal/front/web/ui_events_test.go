@@ -33,6 +33,7 @@ func TestUIUndoesAMembersMassChange(t *testing.T) {
 	b.press("Undo changes since " + event.Since.Format("15:04"))
 	b.press("Undo them")
 	b.sees("The changes are undone")
+	b.lacks("at once")
 	if files := laptop.Status().Files; files != 200 {
 		t.Errorf("%d files are back", files)
 	}

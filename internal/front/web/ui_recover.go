@@ -37,7 +37,7 @@ func (u ui) recovery(r *http.Request) (page, error) {
 		Later             int
 		Listed            bool
 		Changes           window[api.LeftChange]
-	}{device, before, time.Now().Format("MST"), mark(left.Listing), left.Caveat(), left.Later, problem == nil, windowOf(r, "from", left.Changes)}}, nil
+	}{device, before, zone(), mark(left.Listing), left.Caveat(), left.Later, problem == nil, windowOf(r, "from", left.Changes)}}, nil
 }
 
 func (u ui) recover(r *http.Request) (string, error) {

@@ -3,7 +3,6 @@ package web
 import (
 	"net/http"
 	"net/url"
-	"time"
 
 	"lockbox/internal/front/api"
 )
@@ -48,7 +47,7 @@ func (u ui) rewinding(r *http.Request) (page, error) {
 		Path, Time, Zone string
 		Trail            []string
 		plan
-	}{Path: dir, Time: r.FormValue("time"), Zone: time.Now().Format("MST"), Trail: trail(dir)}
+	}{Path: dir, Time: r.FormValue("time"), Zone: zone(), Trail: trail(dir)}
 	if err != nil || data.Time == "" {
 		return show("rewind", data), err
 	}

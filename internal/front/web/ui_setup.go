@@ -28,6 +28,7 @@ type setup struct {
 	// offered has the public key of each phrase that was shown. A circle is founded only once
 	// its phrase has been typed back, so a closed tab cannot leave one whose phrase nobody has.
 	offered sync.Map
+	shown   atomic.Bool // some phrase has been
 	// endSignOn stops the wait for a provider's tab, which may have been closed, when the form is opened again.
 	endSignOn atomic.Pointer[context.CancelFunc]
 
@@ -115,7 +116,10 @@ func (s *setup) phrase(r *http.Request) (page, error) {
 	}
 	owner, err := ownerOf(phrase)
 	s.offered.Store(owner, true)
-	p.Data = strings.Fields(phrase)
+	p.Data = struct {
+		Words []string
+		Again bool
+	}{strings.Fields(phrase), s.shown.Swap(true)}
 	return p, err
 }
 
@@ -165,6 +169,8 @@ func (s *setup) does(task Task, next string) action {
 func (s *setup) run(r *http.Request, e Errand) error {
 	if r.PostForm.Has("again") && r.PostForm.Get("again") != e.Passphrase {
 		return Outcome{Failure: "the two passphrases differ: type both again", AskedPassphrase: true}
+	} else if _, err := ownerOf(e.Passphrase); err == nil && r.PostForm.Has("again") {
+		return Outcome{Failure: "that is an owner phrase, which must stay on paper: choose other words for the passphrase", AskedPassphrase: true}
 	}
 	outcome := s.home.Do(r.Context(), e)
 	s.mu.Lock()
@@ -178,6 +184,13 @@ func (s *setup) whyNotAtLogin() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.last.NotAtLogin
+}
+
+// startedHere reports whether this page has seen the device set up, and so knows what the service manager said.
+func (s *setup) startedHere() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last.Entered
 }
 
 // keeping says what a backup needs. A recovery key is the answer to a form, and has no address.

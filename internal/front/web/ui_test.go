@@ -170,7 +170,7 @@ func TestUIDrawsAFork(t *testing.T) {
 	b.press("Remove old-laptop")
 	b.fill("Owner phrase", laptop.Phrase)
 	b.enter()
-	b.sees("but as of", "nobody else has heard yet")
+	b.sees("The device is removed here", "No other device or hub is known to have the eviction")
 
 	laptop.Stop()
 	desktop.Up()

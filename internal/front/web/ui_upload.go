@@ -57,7 +57,7 @@ func eachUpload(r *http.Request, save func(name string, content io.Reader) error
 }
 
 // put saves over one version, or over nothing if that is empty. Unlike the client, it has finished with content when it returns.
-func (u ui) put(ctx context.Context, file, over string, content io.Reader) error {
+func (u ui) put(ctx context.Context, file, over string, content io.Reader) (ignored bool, err error) {
 	body, feed := io.Pipe()
 	fed := make(chan struct{})
 	go func() {
@@ -65,19 +65,36 @@ func (u ui) put(ctx context.Context, file, over string, content io.Reader) error
 		_, err := io.Copy(feed, content)
 		feed.CloseWithError(err)
 	}()
-	_, err := u.client.Change(saved).If(over).Put(ctx, file, body)
+	change, err := u.client.Change(saved).If(over).Put(ctx, file, body)
 	body.CloseWithError(err)
 	<-fed
-	return err
+	return change.Ignored > 0, err
+}
+
+// uploadedAs names the notice for an upload.
+func uploadedAs(ignored bool) string {
+	if ignored {
+		return "uploaded-ignored"
+	}
+	return "uploaded"
 }
 
 // addUploads saves those of a form's files that would change none in a directory.
-func (u ui) addUploads(r *http.Request, dir string) (added, taken []string, err error) {
+func (u ui) addUploads(r *http.Request, dir string) (added, taken []string, anyIgnored bool, err error) {
+	var missing error
+	if _, err := u.client.List(r.Context(), dir, false); api.HasCode(err, api.CodeNotFound) { // A put would make it again.
+		missing = errors.New("nothing was uploaded, since that directory has been moved or deleted: look for it under “Files”")
+	}
 	err = eachUpload(r, func(name string, content io.Reader) error {
+		if missing != nil {
+			return missing
+		}
 		body := bufio.NewReader(content)
 		foreign, err := u.isForeignLog(r.Context(), dir, name, body, added)
 		if err == nil && !foreign {
-			err = u.put(r.Context(), path.Join(dir, name), "", body)
+			var ignored bool
+			ignored, err = u.put(r.Context(), path.Join(dir, name), "", body)
+			anyIgnored = anyIgnored || ignored
 		}
 		switch {
 		case foreign || api.IsStale(err) || api.HasCode(err, api.CodeIsDirectory):
@@ -89,7 +106,7 @@ func (u ui) addUploads(r *http.Request, dir string) (added, taken []string, err 
 		}
 		return nil
 	})
-	return added, taken, err
+	return added, taken, anyIgnored, err
 }
 
 // isForeignLog reports whether a file would be folded into a database that has not been added along with it.
@@ -116,7 +133,7 @@ func (u ui) upload(r *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	added, taken, err := u.addUploads(r, dir)
+	added, taken, ignored, err := u.addUploads(r, dir)
 	if err == nil && taken != nil {
 		const named = 5
 		err = fmt.Errorf("the name is taken for %s, and nothing was replaced. To replace a file, open its “History” and choose “Upload a new version”",
@@ -125,21 +142,23 @@ func (u ui) upload(r *http.Request) (string, error) {
 	if err != nil && added != nil {
 		err = fmt.Errorf("uploaded %s, but %w", text.Count(len(added), "file"), err)
 	}
-	return address("files", "at", u.hide(dir), "done", "uploaded"), err
+	return address("files", "at", u.hide(dir), "done", uploadedAs(ignored)), err
 }
 
 // replace saves a file over the version that its history showed.
 func (u ui) replace(r *http.Request) (string, error) {
 	p, stale := u.pastAt(r)
 	stale = cmp.Or(stale, drawnFor(r, p.For))
-	err := eachUpload(r, func(_ string, content io.Reader) error {
+	ignored := false
+	err := eachUpload(r, func(_ string, content io.Reader) (err error) {
 		if stale != nil {
 			return stale
 		}
 		stale = errors.New("only the first of those files was uploaded")
-		return u.put(r.Context(), p.Path, p.Now.Version, content)
+		ignored, err = u.put(r.Context(), p.Path, p.Now.Version, content)
+		return err
 	})
-	done := "uploaded"
+	done := uploadedAs(ignored)
 	if now, _ := u.pastAt(r); slices.ContainsFunc(now.Revisions, func(v api.Revision) bool { return v.Current && v.ConflictOf != "" }) {
 		done = "uploaded-beside"
 	}

@@ -47,7 +47,7 @@ func TestUploadedLogChangesOnlyTheDatabaseThatCameWithIt(t *testing.T) {
 		check(form.Close())
 		r := httptest.NewRequest(http.MethodPost, "/", &body)
 		r.Header.Set("Content-Type", form.FormDataContentType())
-		_, taken, err := ui{client: laptop.API}.addUploads(r, "")
+		_, taken, _, err := ui{client: laptop.API}.addUploads(r, "")
 		check(err)
 		return taken
 	}

@@ -9,9 +9,11 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
+	"lockbox/internal/rules/unit"
 )
 
 // A past is the history of a path.
@@ -139,6 +141,19 @@ type conflict struct {
 	Kept api.Revision
 }
 
+// Apart returns where the copy of a unit goes if both sides are kept. That of a repository
+// leaves its working tree, where the next commit would add it, or a clean-up delete it.
+func (c conflict) Apart() string {
+	dir, name := path.Split(c.ExactPath())
+	if i := strings.LastIndex(name, " (conflict from "); i >= 0 {
+		name = name[:i] + strings.Replace(name[i:], "conflict ", "", 1)
+	}
+	if dir != "" && slices.Contains(unit.Trackers(), path.Base(c.ExactConflictOf())) {
+		return path.Clean(dir) + name
+	}
+	return dir + name
+}
+
 // For marks the conflict as it is shown.
 func (c conflict) For() string { return mark(c.Version, c.Kept.Version) }
 
@@ -169,7 +184,7 @@ func (u ui) conflicts(r *http.Request) (page, error) {
 	}{shown, status.AwaitedSides}), err
 }
 
-// resolve drops a conflict copy, or puts it in its file's place.
+// resolve drops a conflict copy, puts it in its file's place, or sets it apart.
 func (u ui) resolve(r *http.Request) (string, error) {
 	ctx, query := r.Context(), r.URL.Query()
 	file, err := u.at(r)
@@ -186,9 +201,11 @@ func (u ui) resolve(r *http.Request) (string, error) {
 		return "", errStale
 	}
 	p, err := u.pastOf(ctx, copies[i].ExactConflictOf())
-	c := conflict{copies[i], p.Now}
+	c, done := conflict{copies[i], p.Now}, "resolved"
 	switch err = cmp.Or(err, drawnFor(r, c.For())); {
 	case err != nil:
+	case c.Type == "dir" || query.Get("keep") == "both":
+		done, err = "kept-both", u.keepBoth(r, c)
 	case query.Get("keep") != "copy":
 		_, err = u.client.Change(saved).If(c.Version).Remove(ctx, c.ExactPath(), false)
 	case u.isDir(ctx, p.Path):
@@ -199,5 +216,16 @@ func (u ui) resolve(r *http.Request) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("the conflict of %s: %w", p.Path, asStale(err))
 	}
-	return address("conflicts", "from", strconv.Itoa(start(r, "from")), "done", "resolved"), nil
+	return address("conflicts", "from", strconv.Itoa(start(r, "from")), "done", done), nil
+}
+
+// keepBoth is the only way to settle a unit's conflict here. The page cannot show what a side alone has.
+func (u ui) keepBoth(r *http.Request, c conflict) error {
+	if c.Type != "dir" || r.URL.Query().Get("keep") != "both" {
+		return errStale
+	} else if _, err := u.client.List(r.Context(), c.Apart(), false); !api.HasCode(err, api.CodeNotFound) {
+		return cmp.Or(err, fmt.Errorf("something is called %s already: rename that first", c.Apart()))
+	}
+	_, err := u.client.Change(saved).Move(r.Context(), c.ExactPath(), c.Apart())
+	return err
 }

@@ -66,6 +66,13 @@ func (t *records) UndoRecords(devices []circle.Device) (dots causal.Set) {
 	return dots
 }
 
+// Undid reports whether another device, which is not evicted, has undone what a device did between two times.
+func (t *records) Undid(device circle.DeviceID, from, to int64, evicted func(circle.DeviceID) bool) bool {
+	return slices.ContainsFunc(t.undosOf(device), func(u pastUndo) bool {
+		return u.by != device && !evicted(u.by) && u.Since <= from && to <= u.Until && !t.takenBack(u)
+	})
+}
+
 // takenBack reports whether an undo has been undone itself.
 func (t *records) takenBack(u pastUndo) bool {
 	return slices.ContainsFunc(t.undosOf(u.by), func(later pastUndo) bool {

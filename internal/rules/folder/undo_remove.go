@@ -3,6 +3,8 @@ package folder
 import (
 	"maps"
 	"slices"
+
+	"lockbox/internal/rules/causal"
 )
 
 // mayRemove asks about each of some versions, since a dry run notes those that it is asked about.
@@ -44,7 +46,12 @@ func (u *undo) removeFile(bad, good heads) bool {
 	if g := u.t.handy(u.t.dirs[at.Parent]); g != nil && !u.t.crowdedIn(g, at.Name) {
 		files = u.t.named(g, at.Name)
 	}
-	if bodies[0].Kind != Deleted && !u.approved(u.names.before(at), bodies) {
+	// Edits of a file that an undo has put back need no approval: had they come sooner, it would have replaced them.
+	late := slices.ContainsFunc(good, func(v *Version) bool {
+		return v.Role == Edit && v.Kind.hasBody() && v.isPutBack() && !v.isEcho() && v.Intent.Cause == causal.ByUndo
+	})
+	if bodies[0].Kind != Deleted && !late && !u.approved(u.names.before(at), bodies) {
+		u.takeNameBack(at, bodies)
 		return false
 	}
 	for _, v := range bad {
@@ -57,6 +64,26 @@ func (u *undo) removeFile(bad, good heads) bool {
 		u.noteRemoved(at, files, bodies)
 	}
 	return true
+}
+
+// takeNameBack makes a conflict copy of some bodies that may not be deleted yet, if they
+// have a name that another device's file would have without them.
+func (u *undo) takeNameBack(at Link, bodies []*Version) {
+	s := u.t.slot(u.t.group(u.t.dir(at.Parent)), at.Name)
+	if len(s.files) < 2 || s.files[0].copy || !slices.ContainsFunc(bodies, func(v *Version) bool { return v.Dot == s.files[0].parts[0].bodies[0].Dot }) {
+		return
+	}
+	i := slices.IndexFunc(s.files, func(f file) bool { return !u.wrote(f.parts[0].bodies[0]) })
+	if i < 0 || s.files[i].parts[0].rank() == asideRank {
+		return
+	}
+	body := s.files[i].parts[0].bodies[0]
+	m, face := slices.DeleteFunc(slices.Clone(u.t.headsOf(body.File)), u.wrote).merge().describe(body)
+	m.Role = Touch
+	m.Rank, _ = s.outrank(nil)
+	m.SetOrigin(face.inPlace())
+	u.Drafts = append(u.Drafts, Draft{Meta: m, Intent: u.intent, Needs: []causal.Dot{body.Dot}})
+	u.note(u.names.before(at), Restored)
 }
 
 // noteRemoved reports what becomes of the entries under a name once some bodies have gone.

@@ -64,6 +64,16 @@ func (all *bursts) see(f *Folder, now time.Time) (events []Event) {
 	return events
 }
 
+// end returns the date of the last change that is known of a mass change.
+func (all *bursts) end(e Event) time.Time {
+	for _, b := range *all {
+		if b.Device == e.Device && !b.From.After(e.Since) && !b.To.Before(e.Since) {
+			return b.To
+		}
+	}
+	return e.Since
+}
+
 // merge joins the bursts that are within a gap of each other, in whatever order their changes came.
 func (all *bursts) merge() {
 	slices.SortFunc(*all, func(a, b burst) int { return cmp.Or(bytes.Compare(a.Device[:], b.Device[:]), a.From.Compare(b.From)) })

@@ -90,6 +90,9 @@ func (m *Memory) See(l Look) (events []Event) {
 	return events
 }
 
+// End returns when a mass change ended, by its author's clock, or when it began if that is forgotten.
+func (m *Memory) End(e Event) time.Time { return m.Bursts.end(e) }
+
 // Fresh returns those of some events that are still worth showing: of the last week's, the
 // latest of each kind about each device.
 func Fresh(events []Event, now time.Time) (fresh []Event) {

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/mesh"
 )
 
 const (
@@ -108,7 +109,7 @@ func (c *contacts) save(home disk.FS, last bool) error {
 
 // observe notes who is in touch now, and returns all that is known. The status
 // must be of that log. onHub says that a hub has the log on disk.
-func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now time.Time) map[string]contact {
+func (c *contacts) observe(log *circle.Log, s replica.Status, links []mesh.Peer, onHub bool, now time.Time) map[string]contact {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	next := map[string]contact{hubContact: c.of[hubContact]}
@@ -125,7 +126,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 		}
 		if k.online {
 			p := s.Peers[i]
-			if k.Heard = p.Heard; p.Epoch == log.Epoch() {
+			if k.Heard = clock.Latest(p.Heard, clock.Earliest(k.Heard, now)); p.Epoch == log.Epoch() {
 				k.Heads = log.Heads()
 			}
 			if p.Agreed {
@@ -135,6 +136,9 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, onHub bool, now ti
 			if p.DiskFull {
 				k.fullAt = now
 			}
+		}
+		if i := slices.IndexFunc(links, func(p mesh.Peer) bool { return p.ID == m.ID }); i >= 0 && !k.Heard.IsZero() { // An idle member sends no frames.
+			k.Heard = clock.Latest(k.Heard, clock.Earliest(links[i].Alive, now))
 		}
 		if trace, ok := s.Traces[m.ID]; ok && !k.online {
 			k.follow(trace, log, now)
@@ -163,7 +167,7 @@ func (d *Device) observe(log *circle.Log, s replica.Status) map[string]contact {
 		end() // so that Flush answers without waiting
 		onHub = hub.Flush(ended) == nil
 	}
-	return d.contacts.observe(log, s, onHub, d.home.Now())
+	return d.contacts.observe(log, s, d.Peers(), onHub, d.home.Now())
 }
 
 // saveContacts is called at each tick, and when the device stops.

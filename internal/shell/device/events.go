@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/news"
 )
 
@@ -63,6 +64,19 @@ func (e *Events) After(id uint64) ([]news.Event, <-chan struct{}) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(e.state.Memory.Events), func(x news.Event) bool { return x.ID <= id }), e.added
+}
+
+// Undone reports whether an undo, on any member, has covered a mass change.
+func (e *Events) Undone(event news.Event) (undone bool) {
+	e.mu.Lock()
+	end := e.state.Memory.End(event)
+	e.mu.Unlock()
+	d := e.survey.d
+	gone := evicted(d.Log())
+	_ = d.replica.View(func(t *folder.Tree) { // One that has stopped knows of none.
+		undone = t.Undid(event.Device, event.Since.UnixNano(), end.UnixNano(), func(id circle.DeviceID) bool { return slices.Contains(gone, id) })
+	})
+	return undone
 }
 
 // Announce passes each event to show once, across restarts too, until ctx ends. One that

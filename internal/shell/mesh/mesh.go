@@ -213,11 +213,12 @@ func (m *Mesh) Close() error {
 type Peer struct {
 	ID      circle.DeviceID
 	Online  bool
-	Relayed bool     // the session runs through a hub
-	QUIC    bool     // it runs over UDP
-	Addr    string   // the far end of the session's connection
-	Addrs   []string // where it would be dialled
-	Err     error    // why the last dial or session failed; nil while Online
+	Relayed bool      // the session runs through a hub
+	QUIC    bool      // it runs over UDP
+	Addr    string    // the far end of the session's connection
+	Addrs   []string  // where it would be dialled
+	Err     error     // why the last dial or session failed; nil while Online
+	Alive   time.Time // when a session last had a sign of life, even a heartbeat; zero if none has
 }
 
 // Peers returns the devices that the Mesh keeps sessions with, sorted by ID.
@@ -229,7 +230,7 @@ func (m *Mesh) Peers() []Peer {
 		if !p.wanted {
 			continue
 		}
-		info := Peer{ID: p.id, Addrs: p.candidates(), Err: p.err}
+		info := Peer{ID: p.id, Addrs: p.candidates(), Err: p.err, Alive: p.alive.Round(0)}
 		if s := p.session; s.confirmed() {
 			info.Online, info.Relayed, info.Addr, info.Err = true, s.relayed, s.conn.RemoteAddr().String(), nil
 			info.QUIC = s.conn.QUIC()

@@ -1,0 +1,15 @@
+# After an undo, a returning member gave the name to the thief's bytes
+
+**Found by** a model testing the page of 0.3.0.
+
+**Symptom.** A member that was off during an undo brought more of the thief's changes, and those had the file's name. The overview asked for approval "to delete" the file, and Undo changes opened with no time.
+
+**Cause.** A version that is put back stands at its old date, so any later one of the same rank comes before it. The undo that then runs by itself took the thief's side for a file to delete, and left it for approval. A late rename took the name away altogether.
+
+**Fix.** Once an undo has run, no change that it covers has a name that another device's file would have. A late edit of a file that an undo has put back goes into history with no approval, as it would have if it had come sooner. Any other side waits for approval as a conflict copy: a touch with a higher rank gives the name back. The status has the undo's time, and the page's button uses it.
+
+**Not chosen.** Writing the honest side again with a higher rank: that needs its content, and conflicts with an edit made meanwhile. Ranking every restored file high from the start: it would also beat the honest edits that the member brings.
+
+**Left.** The thief's bytes have the name from their arrival until the device that made the undo has them too, and has run it again.
+
+**Test.** `TestWhatComesAfterAnUndoLeavesTheNameToTheRestoredFile`, `TestAnUnapprovedSideGivesUpTheName`, and `TestUIKeepsARestoredNameFromAMemberThatReturns` in Chromium.
