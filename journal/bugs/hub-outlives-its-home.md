@@ -12,4 +12,4 @@
 
 **Test.** `TestAHubStopsIfItsHomeIsTakenAway`.
 
-**Left.** What it acknowledges in those 10 s is lost with the old home, as on any disk that dies. A copy that is under 10 s old is not noticed.
+**Those 10 s** still lost what the hub acknowledged in them, and a fresh copy was not noticed. Each commit of the log, and of the depot's journal, now opens its file again by name, and fails unless that has the new bytes. It costs three system calls a commit. `TestAHubWithoutItsHomeAcceptsNoEviction` shows it.

@@ -146,17 +146,18 @@ func (a *account) lose() {
 	a.depot.passer.refill(a)
 }
 
-// shrink rewrites the circle's pages, if most of them are outdated.
+// shrink rewrites the circle's pages, if most of their file is outdated or filler, or it lacks twins.
 func (a *account) shrink(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.stored < leastStored {
+	filed, unpaired := a.depot.books.Filed(a.id)
+	if unpaired = unpaired && a.stored > 0; max(filed, int64(a.stored)) < leastStored && !unpaired {
 		return nil
 	} else if err := a.settle(ctx); err != nil {
 		return err
 	}
 	snapshot := a.book.Snapshot()
-	if snapshot.Size() > a.stored/2 {
+	if size := snapshot.Size(); size > a.stored/2 && int64(size) > filed/8 && !unpaired {
 		return nil
 	} else if err := a.depot.books.Replace(a.id, snapshot); err != nil {
 		return err

@@ -112,7 +112,10 @@ func (d *Depot) open(ctx context.Context, home disk.FS) (err error) {
 		return err
 	}
 	d.urgent, d.bulk = d.packs.NewWriter(), d.packs.NewWriter()
-	d.books, err = books.Open(d.fsys, d.packs, d.urgent)
+	d.books, err = books.Open(d.fsys, d.packs, d.urgent, func(id circle.ID) bool {
+		others, _ := d.hub.Keepers(id)
+		return len(others) == 0
+	})
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -377,5 +378,38 @@ func TestDamageIsMadeGoodFromOtherKeepers(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestASoleHubLosesNoDepositToABadSector(t *testing.T) {
+	const sector = 4096
+	for dir, pause := range map[string]time.Duration{"journal": 0, "books": 2 * time.Minute} {
+		t.Run(dir, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, w *world) {
+				h := w.Hubs[0]
+				var saves []parceltest.Save
+				for range 3 {
+					saves = append(saves, w.save(h, 1))
+					w.Pass(pause)
+				}
+				h.Stop()
+				sound := home(h)
+				for path, data := range w.files(sound + "/depot/" + dir) {
+					for at := 0; at < len(data); at += sector {
+						h.Empty()
+						w.Check(os.CopyFS(home(h), os.DirFS(sound)))
+						damaged := slices.Clone(data)
+						clear(damaged[at:min(at+sector, len(data))])
+						w.Check(os.WriteFile(home(h)+path[len(sound):], damaged, 0o600))
+						w.restart(h, func() {})
+						w.holds(h, saves...)
+						if !w.hasSlip(home(h), w.b, saves...) {
+							t.Fatalf("without the sector at %d, there is no slip", at)
+						}
+						h.Stop()
+					}
+				}
+			})
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/fleet/hub"
 	"lockbox/internal/fleet/hub/vault"
 	"lockbox/test/hubtest"
@@ -34,6 +35,30 @@ func TestAHubStopsIfItsHomeIsTakenAway(t *testing.T) {
 				}
 				if err := <-ended; !errors.Is(err, vault.ErrReplaced) {
 					t.Fatalf("the hub ends with %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAHubWithoutItsHomeAcceptsNoEviction(t *testing.T) {
+	for name, restore := range map[string]bool{"deleted": false, "replaced by a fresh copy": true} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+				h, backup := o.Hubs[0], t.TempDir()+"/backup"
+				for _, d := range o.Circle("ann", "desk", "lost") {
+					d.Stop()
+				}
+				must.Get(o.Admin.Operator.Refill(t.Context()))
+				o.Pass(time.Second)
+				home := string(h.Disk.(disk.Dir))
+				h.MayFail = true
+				o.Check(os.CopyFS(backup, os.DirFS(home)))
+				if o.Check(os.RemoveAll(home)); restore {
+					o.Check(os.Rename(backup, home))
+				}
+				if e, err := o.Admin.Evictor.Evict(t.Context(), "ann", "lost"); err == nil && e.State != admin.Pending {
+					t.Fatalf("got %+v", e)
 				}
 			})
 		})

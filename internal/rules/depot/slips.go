@@ -114,6 +114,15 @@ func Erase(slips []byte, ended []Tenure) (changed bool) {
 	return changed
 }
 
+// Mend takes, for each unsound cell of some Changes.Slips, that of an equally long copy if it is sound there.
+func Mend(slips, twin []byte) {
+	for at := 0; at+cellSize <= len(slips); at += cellSize {
+		if ours, theirs := cell(slips[at:][:cellSize]), cell(twin[at:][:cellSize]); !ours.sound() && theirs.sound() {
+			copy(ours, theirs)
+		}
+	}
+}
+
 // Holders returns the tenures of which some Changes.Slips has anything.
 func Holders(slips []byte) (tenures []Tenure) {
 	for c := range slices.Chunk(cell(slips), cellSize) {

@@ -39,6 +39,7 @@ type Books struct {
 	Unsound int
 
 	fsys    disk.FS
+	sole    func(circle.ID) bool
 	filing  [256]sync.Mutex // for the files of the circles whose ids start with that byte
 	aging   sync.Mutex      // held while old journals are changed or removed
 	journal journal
@@ -60,17 +61,19 @@ type shelf struct {
 	revision uint64 // the latest; known once the book has been read
 
 	// The circle's filing lock guards these.
-	known bool
-	size  int64  // to the end of the file's last sound block
-	filed uint64 // the revision there
+	known  bool
+	size   int64  // to the end of the file's last sound block
+	filed  uint64 // the revision there
+	paired bool   // each of the file's blocks has its twin
 }
 
 func fileOf(id circle.ID) string { return path.Join(booksDir, hex.EncodeToString(id[:])) }
 
-// Open reads the journal. All later commits include what has been put to w.
-func Open(fsys disk.FS, p *packs.Packs, w *packs.Writer) (*Books, error) {
+// Open reads the journal. All later commits include what has been put to w. Sole reports
+// whether no other hub keeps a circle, and must not block.
+func Open(fsys disk.FS, p *packs.Packs, w *packs.Writer, sole func(circle.ID) bool) (*Books, error) {
 	b := &Books{
-		Long: make(chan struct{}, 1), fsys: fsys, circles: map[circle.ID]*shelf{}, next: 1, moved: make(chan struct{}),
+		Long: make(chan struct{}, 1), fsys: fsys, sole: sole, circles: map[circle.ID]*shelf{}, next: 1, moved: make(chan struct{}),
 		journal: journal{packs: w, mu: lock.NewTurn(), due: make(chan struct{}, 1)},
 	}
 	if err := errors.Join(fsys.Mkdir(booksDir), fsys.Mkdir(journalDir), fsys.SyncDir("."), fsys.SyncDir(booksDir)); err != nil {
@@ -110,7 +113,7 @@ func (b *Books) InJournal(id circle.ID) bool {
 	return b.circles[id] != nil && len(b.circles[id].tail) > 0
 }
 
-// Unfiled returns about how much room the next Checkpoint needs.
+// Unfiled returns about how much room the next Checkpoint needs, but for twins.
 func (b *Books) Unfiled() int64 { return b.unfiled.Load() }
 
 // Read returns a circle's changes. If they are not whole, they are those that
@@ -140,6 +143,7 @@ func (b *Books) readFile(id circle.ID, s *shelf) (all chain, clean bool, err err
 		return all, false, err
 	}
 	blocks, end := parseBlocks(file)
+	blocks, s.paired = distinct(blocks)
 	for _, block := range blocks {
 		all.extend(block.parts)
 	}
@@ -154,11 +158,22 @@ func (b *Books) Replace(id circle.ID, snapshot depot.Pages) error {
 	defer b.filing[id[0]].Unlock()
 	s.known = false // After an error, either file may be there.
 	file := appendBlock(nil, nil, part{circle: id, to: s.revision, Pages: snapshot})
+	if s.paired = b.sole(id); s.paired && snapshot.Size() > 0 {
+		file = appendTwin(file, 0)
+	}
 	if err := disk.WriteFile(b.fsys, fileOf(id), file); err != nil {
 		return err
 	}
 	s.known, s.size, s.filed = true, int64(len(file)), s.revision
 	return nil
+}
+
+// Filed returns the size of a circle's file, which has been read, and whether it lacks twins that it should have.
+func (b *Books) Filed(id circle.ID) (size int64, unpaired bool) {
+	s := b.shelf(id)
+	b.filing[id[0]].Lock()
+	defer b.filing[id[0]].Unlock()
+	return s.size, !s.paired && b.sole(id)
 }
 
 // Checkpoint moves all that is durable from the journal to the circles' files. Only one may run at a time.
@@ -199,6 +214,11 @@ func (b *Books) file(id circle.ID, s *shelf, upTo Ticket) error {
 		block, filed = appendBlock(nil, nil, due...), due[len(due)-1].to
 	}
 	b.mu.Unlock()
+	if block != nil && b.sole(id) {
+		block = appendTwin(block, s.size)
+	} else if block != nil {
+		s.paired = false
+	}
 	if err := b.appendTo(fileOf(id), s.size, block); err != nil {
 		return err
 	}

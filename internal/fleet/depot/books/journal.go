@@ -131,9 +131,12 @@ func (b *Books) commit() error {
 		block := buffers.Get()
 		defer buffers.Put(block)
 		*block = appendBlock((*block)[:0], claim, parts...)
-		err := b.write(*block)
+		err := b.write(*block, slices.ContainsFunc(parts, func(p part) bool { return b.sole(p.circle) }))
 		return []disk.File{j.file}, err
 	})
+	if err == nil && len(parts) > 0 {
+		err = disk.CheckNamed(b.fsys, j.names[len(j.names)-1], j.size)
+	}
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -147,12 +150,15 @@ func (b *Books) commit() error {
 	return err
 }
 
-func (b *Books) write(block []byte) error {
+func (b *Books) write(block []byte, twice bool) error {
 	j := &b.journal
 	if j.file == nil {
 		if err := b.startJournal(); err != nil {
 			return err
 		}
+	}
+	if twice {
+		block = appendTwin(block, j.size)
 	}
 	if _, err := j.file.WriteAt(block, j.size); err != nil {
 		return errors.Join(err, j.file.Truncate(j.size))
@@ -237,15 +243,17 @@ func (b *Books) replayFile(name string, p *packs.Packs, last bool) error {
 		return err
 	}
 	blocks, end := parseBlocks(file)
+	for _, gap := range gaps(file, blocks) {
+		b.Unsound += len(gap)
+	}
+	blocks, _ = distinct(blocks)
 	if n := len(blocks) - 1; last && n >= 0 {
 		if whole, err := p.Honours(blocks[n].claim); err != nil {
 			return err
 		} else if !whole {
+			b.Unsound += end - blocks[n].start
 			blocks, end = blocks[:n], blocks[n].start
 		}
-	}
-	for _, gap := range gaps(file, blocks) {
-		b.Unsound += len(gap)
 	}
 	for _, block := range blocks {
 		for _, part := range block.parts {

@@ -190,6 +190,9 @@ func (l *Log) commit() error {
 		if _, g.err = l.tail.Write(data); g.err == nil {
 			g.err = l.fsys.Sync(l.tail.file)
 		}
+		if g.err == nil {
+			g.err = disk.CheckNamed(l.fsys, segmentName(l.tail.number), l.tail.size)
+		}
 		l.grown += int64(len(data))
 	}
 	close(g.done)
