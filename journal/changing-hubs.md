@@ -26,4 +26,17 @@ Without that flag, two hubs that are both gone could be neither removed nor join
 
 ## Two keepers that cannot reach each other
 
-Both still refuse a device that reaches them. Two sound pieces would seem to prove that no eviction was accepted. But a hub that is cut off may have lost its place without knowing, and with one keeper that missed the eviction it would open the device.
+Two sound pieces would seem to prove that no eviction was accepted, so that each keeper could give its own unasked. But a hub that is cut off may have lost its place without knowing, and with one keeper that missed the eviction it would open the device.
+
+So the two must show each other that they have the same list, and the home carries that. A signed word with no nonce would take one round less, but a thief could collect such words, unrecorded, before a change of hubs and use them after it.
+A date in the word would rest on two clocks. With nonces it takes three rounds.
+
+## A hub that is removed while out of reach
+
+It erases nothing, and nobody can make it. What matters is that its pieces stop opening the laptop.
+
+| Option | Verdict |
+|---|---|
+| Refuse the removal without `--without` | A dead hub is the usual reason to remove one, so everyone would give the flag. |
+| Every device renews its keys after any such removal | One piece is useless alone, and a renewal remounts the folder of the whole fleet. |
+| Renew once such hubs could unlock together | Chosen. The notice of the removal says who did not answer, and the keepers that stay break the seal. |

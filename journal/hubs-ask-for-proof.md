@@ -133,6 +133,8 @@ The old order is also reached with present hubs. An evicted device knows the cir
 Reserving without a pass gives no more than that. A piece leaves only for a live member or after `admin release`, a removed device's reservation replaces nothing, and a member's key cannot reserve.
 On three real hubs, a copy of an evicted home stayed shut before and after its owner's `join --keep-key`, and a second eviction shut both. `TestAReservationWithNoPassOpensNothing` has the evicted and the offboarded device.
 
+**The old order has since been [removed](bugs/entering-writes-keys-without-their-share.md).** It traded a leak, which nothing can undo, for a refusal that an upgrade or a second try ends.
+
 ## What a second reading found
 
 - A keeper that restarted beside two frozen ones refused devices for up to 30 s, without a word of an eviction that it had. It now exchanges logs first, as a full hub does.

@@ -1,11 +1,11 @@
-# Emptied hub alone is healthy
+# An emptied hub that was alone called itself healthy
 
-**Open.** Found by a model testing 0.3.0 and its fixes. An emptied hub that reaches no other hub answers `/healthz` with 200, so check that `admin hubs` shows it with peers before emptying the next.
+**Symptom.** Found by a model testing 0.3.0 and its fixes. It answered `/healthz` with 200, the next hub was emptied, and a sleeping laptop's share was lost.
 
-**Harm.** the next hub takes the second piece, and sleeping devices stay locked until `admin restore-shares`.
+**Cause.** With no peer it knew of no circle, so it counted no piece as owed.
 
-**Cause.** with no peer it knows of no circle, so it counts no piece as owed. It cannot tell itself from the first hub of a new organisation. The reference does say "from the hubs in reach".
+**Fix.** A hub notes on its disk that this is new. It is unhealthy until it has had its whole share of the logs, and has counted the pieces for those. A restart does not clear that.
 
-**How often.** 200 without pieces in 3 of 3 runs (peers stopped twice, cut once). The lockout was run once, and its control passes.
+**Test.** `TestAnEmptiedHubIsUnhealthyUntilItHasHeardEnoughOthers`.
 
-**Test.** [Its script](../../test/known/testdata/emptied-hub-alone-is-healthy.py) is expected to fail.
+**Cost.** The first hub of a new organisation cannot tell itself from an emptied one, and answers 503 until the others run. Letting the root key's home clear the note was rejected: an open console calls an emptied hub too.

@@ -1,11 +1,11 @@
-# Policy end locks backups
+# Ending the policy locked its backups
 
-**Open.** Found by a model testing 0.3.0 and its fixes. After `policy --unlock local`, a backup from the time of the hub policy needs `restore-shares` and the owner phrase.
+**Symptom.** Found by a model testing 0.3.0 and its fixes. After `policy --unlock local`, a backup from the time of the hub policy needed `restore-shares` and the owner phrase.
 
-**Harm.** Every backup from the time of the policy stops opening, with no warning. No loss: a try, `restore-shares` and the owner phrase open it, while the root key and the hubs remain.
+**Cause.** The device withdrew its share, on the belief that a piece which stays opens nothing. It opens the backups.
 
-**Cause (by reading).** `device/policy.go obey` calls `Withdraw` ("A piece that stays opens nothing", but it opens the backups), and `hub/shares.go entrust` erases every generation.
+**Fix.** The pieces stay until the device is evicted or leaves.
 
-**How often.** Every run. Plain use.
+**Test.** `TestABackupOpensAfterThePolicyHasEnded`.
 
-**Test.** [Its script](../../test/known/testdata/policy-end-locks-backups.py) is expected to fail.
+**Left.** Pieces that 0.3.0 has withdrawn still need `restore-shares`.

@@ -1,11 +1,11 @@
-# Reading a backup hides the allowance
+# Reading a backup hid an allowance
 
-**Open.** Found by a model testing 0.3.0 and its fixes. After a backup of a home is read, admins no longer see that device's offline allowance.
+**Symptom.** Found by a model testing 0.3.0 and its fixes. After an `export` of a backup, admins no longer saw the laptop's offline allowance, which went on working.
 
-**Harm.** Small. `admin devices` shows `no` with no `offline_until`, and `admin locks` does not mention the allowance, though it still works. The device is still listed as unsealed.
+**Cause.** A keeper took any unlock that stated no allowance to end it. Admins also went by whichever keeper had released last, which may never have heard of it.
 
-**Cause (by reading).** `hub/shares.go unlock` sets `Account.Offline = 0` for any unlock that states no allowance, even a copy's.
+**Fix.** An allowance that the home itself has noted ends in the account only by that home's word, its renewal or its time. Admins show one that any keeper takes to last.
 
-**How often.** Every run. Plain use (`export` of a backup).
+**Test.** `TestReadingABackupHidesNoAllowance`, `TestAKeeperThatMissedAnAllowanceDoesNotHideIt`.
 
-**Test.** [Its script](../../test/known/testdata/reading-a-backup-hides-the-allowance.py) is expected to fail.
+**Cost.** A device of 0.3.0 that ends its allowance shows it until it has renewed its keys. The feed repeats the allowance with the backup's unlock.

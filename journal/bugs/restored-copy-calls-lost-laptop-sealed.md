@@ -8,4 +8,6 @@
 
 **Test.** `TestACopysNewKeysDoNotSealTheOriginal`.
 
-**Left.** A copy that is the first to take up the policy still makes the device look sealed. Refusing that would leave every home that was ever moved to a new disk unsealed for good.
+**A copy that took up the policy first** did the same, for a home that had never had a share. It now says so in its first deposit, and the keepers note a break unless they have the device as sealed already. `TestACopyThatTakesUpThePolicyFirstDoesNotSealTheHome` shows it.
+
+**Cost.** A home that was moved to a new disk before the policy counts as unsealed until it joins again. That had been the reason to leave this. But nothing tells it from a copy whose original is in a thief's bag, and `no` is the safe error.

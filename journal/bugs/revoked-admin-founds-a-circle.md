@@ -8,4 +8,7 @@
 
 **Test.** `TestARevokedAdminFoundsNoCircle`.
 
-**Left.** A hub that has lost its disk since the revocation, or cannot reach the circle's keepers, meets old circles as new ones, and takes this one too. So does any hub while the user has a later enrolment that it has seen no circle of. Refusing there would drop real users. Hubs' countersignatures would settle it.
+**After a loss of the disks** hubs took such a circle too, for fear of dropping real users. But `revoke` first copies the hubs' notices, so the refill that brings the revocation brings the honest enrolments as well. The exception is gone: `TestARevokedAdminFoundsNoCircleAtEmptiedHubs`.
+The cost is that, after every disk is lost, a user whom that admin enrolled under 0.1.0 may have to be enrolled again.
+
+**Left.** Hubs that have all been emptied and not yet refilled know no revocation and no enrolment, and must take every circle. A hub that cannot reach the circle's keepers takes it, and so does any while the user has a later enrolment that it has seen no circle of.

@@ -6,6 +6,6 @@
 
 **Cause.** The hubs reserve nothing for a member, so the keys were written without their share, and replaced after the deposit.
 
-**Fix.** The share is deposited before any key is written. If too few keepers take it, the sign-on fails and is retracted. Keepers that refuse a reservation, as those of an earlier release do, still leave `init --enrol` and `join` the old order: those have no way to retract a founding, or cannot be members first.
+**Fix.** The share is deposited before any key is written. If too few keepers take it, the sign-on fails and is retracted. `init --enrol` and `join` [had the same fault](entering-writes-keys-without-their-share.md).
 
 **Test.** `TestASignOnWritesNoKeysWithoutTheirShare`.

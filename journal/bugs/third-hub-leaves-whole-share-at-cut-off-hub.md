@@ -8,4 +8,4 @@
 
 **Test.** `TestAThirdHubWaitsForBothThatHoldWholeShares`.
 
-**Left.** A hub that is cut off between that answer and the new list is only named, with exit status 3. One that is given up or removed while cut off keeps its shares until its disk is wiped.
+**Left.** A hub that is cut off between that answer and the new list is only named, with exit status 3. One that is given up with `--without` keeps its shares until it is [removed](unreached-hub-keeps-its-shares.md).

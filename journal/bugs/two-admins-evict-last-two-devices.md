@@ -8,4 +8,7 @@
 
 **Test.** `TestAnEvictionStopsAtAWarningThatCameAfterTheQuestion`.
 
-**Left.** Two confirmations within one round trip. That needs the keepers to agree, which hubs never do.
+**At the same moment.** We had written that two confirmations within one round trip need the keepers to agree. They need only overlap. Before it looks again, each admin tells the hubs which device it is about to evict, and is told those of the others, which count as going.
+So at least one is warned, and both may be. The cost is one more round after a confirmation. `TestOfTwoAdminsWhoConfirmAtOnceOneIsWarned` shows it.
+
+**Left.** Lists, the console, two terminals with one admin's key, and hubs of 0.3.0 announce nothing.

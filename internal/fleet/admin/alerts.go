@@ -70,7 +70,7 @@ func (fl *Fleet) countUnsealed(ctx context.Context, partial *Partial) (unsealed,
 	}
 	silent = len(list.Hubs) - answered
 	for _, t := range homes {
-		if t.sealing(list, silent, false, false).Seal != Sealed {
+		if t.sealing(list, silent, 0, false).Seal != Sealed {
 			unsealed++
 		}
 	}

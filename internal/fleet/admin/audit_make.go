@@ -51,7 +51,7 @@ func (fl *Fleet) Audit(ctx context.Context) (*Report, error) {
 }
 
 // SpoolAudit makes a report from the verified logs and confirmations. With a time, it has only the circles
-// and enrolments with something dated then or later. Its files are in dir, or else in the admin's home. The
+// and enrolments with something that is dated or has arrived then or later. Its files are in dir, or else in the admin's home. The
 // error may be a *Partial, and then the report says so too.
 func (fl *Fleet) SpoolAudit(ctx context.Context, since time.Time, dir string) (*SpooledReport, error) {
 	dir = cmp.Or(dir, string(fl.self.home.dir))
@@ -90,7 +90,8 @@ type auditor struct {
 // A heldCircle is one that some hubs have listed.
 type heldCircle struct {
 	wire.Named
-	hubs []*wire.Caller
+	hubs    []*wire.Caller
+	changed bool // a hub says so, which may be because of when something arrived
 }
 
 // listCircles returns them in the report's order.
@@ -113,7 +114,7 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 				if listed[n] == nil {
 					listed[n] = &heldCircle{Named: n}
 				}
-				listed[n].hubs = append(listed[n].hubs, hub)
+				listed[n].hubs, listed[n].changed = append(listed[n].hubs, hub), listed[n].changed || !hub.Before4()
 			}
 			return page.Next, nil
 		})
@@ -229,7 +230,8 @@ func (a *auditor) describe(ctx context.Context, batch []*heldCircle) (rows secti
 	}
 	for _, d := range dossiers {
 		evicted := bareLockRows(d)
-		if d.Summary().Changed < a.since && !slices.ContainsFunc(evicted, active) {
+		changed := slices.ContainsFunc(batch, func(c *heldCircle) bool { return c.changed && c.Circle == d.Log.ID() })
+		if !changed && d.Summary().Changed < a.since && !slices.ContainsFunc(evicted, active) {
 			continue
 		}
 		if rows.addCircle(auditFormat, d); a.locks {
@@ -277,9 +279,12 @@ func (a *auditor) finish() *Partial {
 		forgotten = stamp(u.Forgotten.Unix())
 	}
 	a.out[inHead].add(headRows(a.self.cert, auditFormat, stamp(now), without, forgotten, stamp(a.since))...)
-	notices := slices.DeleteFunc(a.self.register.Notices(), func(n *org.Notice) bool {
-		return (n.Kind == org.Enrolled || n.Kind == org.Ended || n.Kind == org.Offboarded) && n.Time > 0 && n.Time < a.since
-	})
+	var notices []*org.Notice
+	for _, n := range a.self.register.Arrivals(nil) {
+		if old := n.Time > 0 && max(n.Time, n.Heard) < a.since; !old || n.Kind != org.Enrolled && n.Kind != org.Ended && n.Kind != org.Offboarded {
+			notices = append(notices, n.Notice)
+		}
+	}
 	for row := range noticeRows(auditFormat, notices) {
 		a.out[sectionOf[row.Kind]].add(row)
 	}

@@ -84,3 +84,49 @@ func TestAnAuditSinceHasTheCirclesThatChanged(t *testing.T) {
 		wantError(t, err, "signature does not fit")
 	})
 }
+
+func TestAnAuditSinceHasWhatArrivedLate(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		desks := map[string]*hubtest.Device{}
+		for _, user := range []string{"quiet", "late"} {
+			desks[user] = must.Get(hubtest.FoundAt(time.Now().Unix(), user, must.Get(o.Admin.Staff.Enrol(user))))
+		}
+		o.Start(desks["quiet"])
+		var key []byte
+		o.Check(o.Admin.Colleagues.Add("sam", func(file []byte) error { key = file; return nil }))
+		announce(t, o)
+		home := o.Config(t.TempDir())
+		home.Network = o.Host("sam")
+		o.Cut("sam", "hub1", "hub2", "hub3")
+		sam := o.Keep(admin.Accept(home, key))
+		must.Get(sam.Staff.Enrol("unheard"))
+		o.Pass(time.Minute)
+		since := time.Now()
+		o.Heal()
+		o.Start(desks["late"])
+		o.Pass(time.Minute)
+		must.Get(sam.Operator.Refill(t.Context()))
+		for i, h := range o.Hubs { // Neither a restart nor a refill changes when something came.
+			if h.Stop(); i == 0 {
+				h.Empty()
+			}
+			h.Start()
+			o.Pass(time.Minute)
+		}
+		spooled := must.Get(o.Admin.Fleet.SpoolAudit(t.Context(), since, ""))
+		defer spooled.Close()
+		var file bytes.Buffer
+		o.Check(spooled.WriteCSV(&file))
+		report := must.Get(admin.ParseReport(file.Bytes()))
+		must.Get(report.Check(o.Admin.Hubs().Root))
+		var got []string
+		for _, row := range report.Rows {
+			if row.State == "founded" || row.Kind == "enrolment" {
+				got = append(got, row.Kind+" "+row.User)
+			}
+		}
+		if !slices.Equal(got, []string{"join late", "enrolment unheard"}) {
+			t.Fatalf("got %q", got)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -29,6 +30,8 @@ type Preview struct {
 
 	// Grave are the warnings on which a confirmation rests: all but those of who is in reach, and without their counts.
 	Grave []string `json:"-"`
+
+	home share.Home
 }
 
 // An Evictor evicts devices, and follows each eviction to its end.
@@ -39,14 +42,14 @@ func (ev *Evictor) Preview(ctx context.Context, user, nameOrID string) (*Preview
 	return ev.preview(ctx, Clue{User: user, Device: nameOrID})
 }
 
-func (ev *Evictor) preview(ctx context.Context, c Clue) (*Preview, error) {
+func (ev *Evictor) preview(ctx context.Context, c Clue, alsoGoing ...string) (*Preview, error) {
 	t, partial, err := ev.logs.find(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	ev.logs.addSeals(ctx, partial, t.view)
 	ev.logs.addLoss(t.view)
-	p := t.preview(nil)
+	p := t.preview(alsoGoing)
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
 	}
@@ -60,14 +63,23 @@ func (ev *Evictor) preview(ctx context.Context, c Clue) (*Preview, error) {
 }
 
 // Recheck fails if a preview no longer holds. Call it when the admin has taken time to confirm.
-func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) error {
-	now, err := ev.Preview(ctx, shown.Target.User, shown.Target.ID)
+func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) (err error) {
+	others := ev.intend(ctx, shown.home.Circle, shown.home.Device) // First, so that each of two admins sees the other's intent or eviction.
+	defer func() {
+		if err != nil {
+			ev.intend(ctx, shown.home.Circle)
+		}
+	}()
+	now, err := ev.preview(ctx, Clue{User: shown.Target.User, Device: shown.Target.ID}, others...)
 	if err != nil || now.Target.State == circle.Evicted.String() {
 		return err
 	} else if now.Earlier != shown.Earlier {
 		return fmt.Errorf("nothing was signed, since %q has joined again meanwhile; run this again if you still mean it", now.Target.Name)
 	}
-	return newWarnings(shown.Grave, now.Grave)
+	if err = newWarnings(shown.Grave, now.Grave); err != nil && others != nil {
+		return fmt.Errorf("%w Another admin has just confirmed an eviction in this circle", err)
+	}
+	return err
 }
 
 // fileCount finds the counts in fileWarnings. A device that runs can change them faster than an admin reads.
@@ -92,7 +104,7 @@ func newWarnings(shown, now []string) error {
 
 // preview says what follows if the target goes, along with some other devices.
 func (t target) preview(alsoGoing []string) *Preview {
-	p := &Preview{Sponsored: []Device{}, Remaining: []Device{}, Warnings: []string{}}
+	p := &Preview{Sponsored: []Device{}, Remaining: []Device{}, Warnings: []string{}, home: share.HomeOf(t.Log.ID(), t.device.ID)}
 	warn := func(format string, args ...any) { p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...)) }
 	id := t.device.ID.String()
 	for _, d := range t.devices() {

@@ -130,6 +130,9 @@ func (op *Operator) Relist(ctx context.Context, c HubChange) error {
 				site = cmp.Or(site, list.Hubs[i].Site)
 			}
 			d.change.Retired = append(d.change.Retired, list.Hubs[i].Key)
+			if !slices.ContainsFunc(d.running, func(r reply[standing]) bool { return r.addr == addr }) {
+				d.change.Unreached = append(d.change.Unreached, list.Hubs[i].Key)
+			}
 			list.Hubs = slices.Delete(list.Hubs, i, i+1)
 		}
 		for _, addr := range add {
@@ -147,6 +150,9 @@ func (op *Operator) Relist(ctx context.Context, c HubChange) error {
 		return nil
 	}, c.leaving()...)
 }
+
+// Unreached reports whether a hub did not answer when it was removed.
+func (op *Operator) Unreached(hub org.Key) bool { return op.self.register.Unreached(hub) }
 
 // A standing is what a running hub says before the list is changed.
 type standing struct {

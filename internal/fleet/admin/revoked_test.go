@@ -35,3 +35,32 @@ func TestARevokedAdminFoundsNoCircle(t *testing.T) {
 		wantConnected(t, late)
 	})
 }
+
+func TestARevokedAdminFoundsNoCircleAtEmptiedHubs(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		announce(t, o)
+		var key []byte
+		o.Check(o.Admin.Colleagues.Add("sam", func(file []byte) error { key = file; return nil }))
+		home := o.Config(t.TempDir())
+		home.Network = o.Host("sam")
+		sam := o.Keep(admin.Accept(home, key))
+		honest := must.Get(sam.Staff.Enrol("bob"))
+		if unheard := sam.Operator.Announce(t.Context()); unheard != nil {
+			t.Fatal(unheard)
+		}
+		o.Cut("sam", "hub1", "hub2", "hub3")
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		o.Pass(time.Minute)
+		for _, h := range o.Hubs {
+			h.Stop()
+			h.Empty()
+		}
+		for _, h := range o.Hubs {
+			h.Start()
+		}
+		o.Pass(time.Minute)
+		must.Get(o.Admin.Operator.Refill(t.Context()))
+		wantConnected(t, found(o, "pc", honest))
+		wantRefused(t, found(o, "laptop", must.Get(sam.Staff.Enrol("ann"))), "revoked before a hub had heard")
+	})
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -44,6 +45,7 @@ type sealTally struct {
 	vouchers          int        // the voices that have the device's word that it was sealed
 	heard             bool       // some hub has an account
 	released, offline share.Time // of the last release
+	running           share.Time // the end of an allowance that some keeper takes to last: the last release may have been to a copy, by another
 }
 
 // add counts only a present keeper's voice. A former one is told of no later allowance.
@@ -61,11 +63,15 @@ func (t *sealTally) add(told wire.HomeSeal, keeper bool) {
 	if t.seal = t.seal.Merge(told.Seal); told.Released > t.released {
 		t.released, t.offline = told.Released, told.Offline
 	}
+	if keeper && told.Offline > share.At(time.Now()) {
+		t.running = max(t.running, told.Offline)
+	}
 }
 
 // sealing calls a home sealed only if any hubs that could have given it an allowance
-// include one that has been heard. If hubs have gone since the device last ran, the rest may have no word that still counts.
-func (t sealTally) sealing(list *org.HubList, unknowing int, removed, hubsGone bool) Sealing {
+// include one that has been heard. If hubs have gone since the device last ran, the rest may have no word that still counts,
+// and if enough have gone for an unlock, no word at all.
+func (t sealTally) sealing(list *org.HubList, unknowing, hubsGone int, removed bool) Sealing {
 	enough := min(len(list.Hubs), keepers.Count) - share.Needed(list) + 1
 	switch {
 	case t.seal.Intact() && removed && t.pieces >= share.Needed(list):
@@ -74,9 +80,9 @@ func (t sealTally) sealing(list *org.HubList, unknowing int, removed, hubsGone b
 		return Sealing{Seal: Sealed, SealedFrom: t.seal.Closed.Began().Time()}
 	case t.seal.Intact() || t.voices == 0 && unknowing >= share.Needed(list):
 		return Sealing{Seal: MaybeSealed}
-	case t.offline != 0:
-		return Sealing{Seal: Allowed, OfflineUntil: t.offline.Time()}
-	case hubsGone && t.seal.Closed == 0 && t.heard:
+	case t.offline != 0 || t.running != 0:
+		return Sealing{Seal: Allowed, OfflineUntil: cmp.Or(t.offline, t.running).Time()}
+	case t.heard && t.seal.Closed == 0 && hubsGone > 0, !t.heard && hubsGone >= share.Needed(list):
 		return Sealing{Seal: MaybeSealed}
 	}
 	return Sealing{Seal: Unsealed}
@@ -87,7 +93,7 @@ type seals struct {
 	list    *org.HubList
 	silent  int              // hubs that did not answer
 	lost    map[string]int64 // when each hub last lost its records, if that was under a policy
-	retired int64            // when a hub was last removed
+	retired []int64          // when each hub was removed, if that was under a policy
 	homes   map[share.Home]sealTally
 }
 
@@ -103,7 +109,13 @@ func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State, con
 			}
 		}
 	}
-	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, state == circle.Evicted || state == circle.Left, s.retired != 0 && s.retired >= contact)
+	gone := 0
+	for _, at := range s.retired {
+		if at >= contact {
+			gone++
+		}
+	}
+	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, gone, state == circle.Evicted || state == circle.Left)
 }
 
 // askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
@@ -113,8 +125,8 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 	}
 	s := &seals{list: lib.lists.Hubs(), lost: map[string]int64{}, homes: map[share.Home]sealTally{}}
 	for _, change := range lib.self.register.Changes() {
-		if len(change.Retired) > 0 {
-			s.retired = max(s.retired, change.Time)
+		if change.Time >= lib.self.register.RuledSince() {
+			s.retired = append(s.retired, slices.Repeat([]int64{change.Time}, len(change.Retired))...)
 		}
 	}
 	type answer struct {

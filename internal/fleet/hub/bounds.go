@@ -30,5 +30,5 @@ func outOfBounds(b org.Bounds, m *wire.Unlock) *wire.Refusal {
 // restates reports whether an unlock only tells of, shortens or ends an allowance that the home was given earlier.
 // Refusing that would not end it: the home would unlock by itself, and the hub have no record.
 func restates(m *wire.Unlock, a *share.Account) bool {
-	return !m.Noted && a.Offline > now() && time.Duration(m.Offline)*time.Second <= time.Until(a.Offline.Time())+allowanceDrift
+	return (!m.Noted || m.Offline == 0) && a.Offline > now() && time.Duration(m.Offline)*time.Second <= time.Until(a.Offline.Time())+allowanceDrift
 }

@@ -291,3 +291,66 @@ func TestTheFeedHasAGapForEachHubThatWentUnread(t *testing.T) {
 		expectGaps(0)
 	})
 }
+
+func TestRemovingAllItsKeepersDoesNotUnsealAHome(t *testing.T) {
+	hubtest.Run(t, 5, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		o.Evict("ann", "laptop")
+		for _, h := range o.Ranked(g.Device)[:3] {
+			o.Pass(time.Minute)
+			o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{h.Addr}, nil))
+			o.Pass(time.Minute)
+			h.Stop()
+		}
+		if d := must.Get(o.Admin.Fleet.Devices(t.Context(), "ann"))[0]; d.Seal != admin.MaybeSealed {
+			t.Fatalf("got %+v", d)
+		}
+	})
+}
+
+func TestAKeeperThatMissedAnAllowanceDoesNotHideIt(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		hubs := o.Ranked(g.Device)
+		g.request.Offline, g.request.Noted = time.Hour, true
+		g.expectOpens(true)
+		o.Cut(g.Name, hubs[0].Host)
+		o.Distance(g.Name, hubs[2].Host, 50*time.Millisecond)
+		g.request.Offline, g.request.Noted = 0, false // A backup is read.
+		g.expectOpens(true)
+		if d := must.Get(o.Admin.Fleet.Devices(t.Context(), "ann"))[0]; d.Seal != admin.Allowed || d.OfflineUntil.IsZero() {
+			t.Fatalf("got %+v", d)
+		}
+	})
+}
+
+func TestAShareThatUnreachedHubsCouldGiveIsNotSealedUntilItIsRenewed(t *testing.T) {
+	for _, c := range []struct {
+		hubs, removed   int
+		reached, sealed bool
+	}{{2, 1, false, false}, {2, 1, true, true}, {3, 1, false, true}, {5, 2, false, false}, {5, 2, true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			hubtest.Run(t, c.hubs, func(t *testing.T, o *hubtest.Org) {
+				g := guard(t, o, o.Circle("ann", "laptop")...)
+				sealed := func() bool { return must.Get(o.Admin.Fleet.Devices(t.Context(), "ann"))[0].Seal == admin.Sealed }
+				for _, h := range o.Ranked(g.Device)[:c.removed] {
+					if !c.reached {
+						h.Stop()
+					}
+					o.Pass(time.Minute)
+					o.Check(o.Admin.Operator.ChangeHubs(t.Context(), []string{h.Addr}, nil))
+					o.Pass(time.Minute)
+					g.generation-- // The device runs, and gives its keepers the same share.
+					g.renew(0)
+				}
+				if sealed() != c.sealed {
+					t.Fatalf("the device counts as sealed: %v", sealed())
+				}
+				if g.renew(0); !sealed() {
+					t.Fatal("a new share does not seal it")
+				}
+				g.expectOpens(true)
+			})
+		})
+	}
+}

@@ -33,6 +33,7 @@ var errUnsteady = errors.New("it has yet to take over its share from the other h
 type desk struct {
 	*server
 	ledgers      ledgers
+	intents      intents
 	receipts     sync.Map // the digests for which one has been shown
 	acknowledged sync.Map // the admins who have been sent receipts for all their notices
 
@@ -40,7 +41,9 @@ type desk struct {
 	allowances map[org.Key]*rate.Limiter
 }
 
-func newDesk(s *server) *desk { return &desk{server: s, allowances: map[org.Key]*rate.Limiter{}} }
+func newDesk(s *server) *desk {
+	return &desk{server: s, allowances: map[org.Key]*rate.Limiter{}, intents: intents{circles: map[circle.ID]map[org.Key]*wire.Intend{}}}
+}
 
 func (d *desk) allowance(admin org.Key) *rate.Limiter {
 	d.mu.Lock()
@@ -126,6 +129,11 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	switch m := m.(type) {
 	case *wire.Spend:
 		return &wire.Done{}, d.chargeOrTry(ctx, admin, m.Removals, m.Trial)
+	case *wire.Intend:
+		if len(m.Devices) > circle.MaxMembers {
+			return nil, wire.ErrUnexpected
+		}
+		return d.intents.swap(admin.Key, m), nil
 	case *wire.Receipts:
 		d.redeem(m)
 		return &wire.Done{}, nil
@@ -142,7 +150,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		since, logs := d.memory.Since()
 		return &wire.Memory{
 			Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has),
-			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(),
+			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: !c.Before4(),
 		}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)

@@ -165,8 +165,8 @@ func (ev *events) addRecords(log *circle.Log, n int) {
 }
 
 // push queues what is new in a log for the store, and its records for the ring.
-func (ev *events) push(store *wal.Log, log *circle.Log, news dossier.Update) {
-	entry := wire.Encode(0, &wire.Push{Update: news})
+func (ev *events) push(store *wal.Log, log *circle.Log, news dossier.Update, arrived int64) {
+	entry := wire.Encode(uint64(arrived), &wire.Push{Update: news})
 	if ev != nil && len(news.Records) > 0 {
 		ev.addRecords(log, len(news.Records))
 		ev.mu.Lock() // They are counted in the store's order.

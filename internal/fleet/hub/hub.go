@@ -234,7 +234,7 @@ func (s *server) becomeReady(ctx context.Context, ready func()) {
 	if err != nil {
 		return
 	}
-	owed := s.shares.refill(ctx, s.shares.pieceless())
+	owed := s.shares.refillAll(ctx)
 	s.ready.Store(true)
 	s.log.Info("ready", "circles", s.store.circles.Load(), "refilled_from", reached, "hubs", len(s.list.get().Hubs))
 	if ready != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // unverified stands in the place of a call's number, in a stored entry whose signatures
-// have yet to be checked.
+// have yet to be checked. Any other entry has its room's arrived there.
 const unverified = 1
 
 // orphans are the stored records whose parents were in a damaged entry. One may be an

@@ -166,3 +166,36 @@ func TestAHubCountsThePiecesThatItLearnsOfLate(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptiedHubIsUnhealthyUntilItHasHeardEnoughOthers(t *testing.T) {
+	for _, hubs := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint(hubs), func(t *testing.T) {
+			hubtest.Run(t, hubs, func(t *testing.T, o *hubtest.Org) {
+				g := guard(t, o, o.Circle("ann", "laptop")...)
+				ranked := o.Ranked(g.Device)
+				h := ranked[0]
+				for _, keeper := range ranked[1:min(hubs, 3)] {
+					o.Cut(h.Host, keeper.Host)
+				}
+				empty(o, h)
+				for range 2 {
+					if o.Pass(time.Minute); healthy(o, h) {
+						t.Fatal("it is healthy without its piece")
+					}
+					restart(o, h)
+				}
+				o.Heal()
+				if o.Pass(time.Minute); !healthy(o, h) {
+					t.Fatal("it stays unhealthy")
+				}
+				for _, other := range ranked[1:] {
+					other.Stop()
+				}
+				restart(o, h)
+				if o.Pass(time.Minute); !healthy(o, h) {
+					t.Fatal("it has lost nothing, and is unhealthy for being alone")
+				}
+			})
+		})
+	}
+}

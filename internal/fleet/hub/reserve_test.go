@@ -2,7 +2,6 @@ package hub_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/unlock"
 	"lockbox/test/hubtest"
 )
@@ -35,7 +35,7 @@ func TestOnlyAnExpectedDeviceReservesAndNotForEver(t *testing.T) {
 			"its own sponsor":              reserve(newcomer, newcomer, newcomer),
 			"an evicted device, uninvited": reserve(d[1].Key, d[1].Key, d[1].Key),
 		} {
-			if !errors.Is(err, unlock.ErrUnreserved) {
+			if !wire.Refused(err, wire.Denied) {
 				t.Errorf("%s gets %v", who, err)
 			}
 		}

@@ -18,7 +18,7 @@ func roleFor(m wire.Message) org.Role {
 		*wire.CompareNotices, *wire.FetchNotices,
 		*wire.Hubs, *wire.Notices, *wire.Receipts: // What these three carry has its own signer.
 		return org.Auditor
-	case *wire.Submit, *wire.Spend:
+	case *wire.Submit, *wire.Spend, *wire.Intend:
 		return org.Helpdesk
 	}
 	return org.Admin

@@ -26,6 +26,7 @@ type room struct {
 
 	mu         sync.Mutex
 	summary    dossier.Summary
+	arrived    int64               // when the last record or statement came, in Unix seconds, unless that was in a refill
 	fed        uint64              // the store's, when its evictions last changed
 	sessions   []*session          // of members only, one each
 	registered []*wire.Conn        // the hubs that have been told of the sessions
@@ -116,9 +117,12 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	}
 	founded := r.dossier().Log.Len() == 0
 	next, news = r.store.orphans.rejoin(r.store.root, next, news)
+	if p := r.store.peers; news.Signed() && (from == nil || p.steady.Load() == p.roster.Load()) {
+		r.arrived = max(r.arrived, time.Now().Unix())
+	}
 	// In this order a snapshot misses nothing that was appended before it.
 	r.store.adopt(r, next, news)
-	r.store.peers.events.push(r.store.wal, next.Log, news)
+	r.store.peers.events.push(r.store.wal, next.Log, news, r.arrived)
 	r.spread(news, founded, from)
 	if len(news.Records)+len(news.Requests) > 0 {
 		for _, s := range r.sessions {
@@ -146,7 +150,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
 	pl, d := r.placement(), r.dossier()
 	// A hub that stands in for a keeper would fetch the whole log on any news.
-	standIns := from == nil && len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0
+	standIns := from == nil && news.Signed()
 	audience := slices.DeleteFunc(pl.team((*peerLink).listens), func(l *peerLink) bool { return !standIns && !pl.keeps(l) })
 	// Any hub may have been a keeper once, and have a piece to erase.
 	if from == nil && !founded && len(news.Records) > 0 && r.store.peers.register.Policy() != nil &&

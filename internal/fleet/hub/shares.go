@@ -25,6 +25,8 @@ const pleaEvery = 10 * time.Second
 
 var errNoPiece = wire.Refuse(wire.Unreachable, "it has no piece of this home's share")
 
+const behindKeepers = "it has yet to catch up with the circle's other keepers"
+
 var errNotKeeper = wire.Refuse(wire.Refilling, "it is not one of the circle's keepers")
 
 // shares keeps pieces of devices' unlock shares, and gives them back.
@@ -34,6 +36,8 @@ type shares struct {
 	marks *vault.Marks
 	// wanted has the share.Generation that each home of version 2 has just pleaded for.
 	wanted sync.Map
+	// nonces has the share.Nonce of each home that has just been given this hub's word.
+	nonces sync.Map
 	// reserving has the limiters of turnsOf.
 	reserving sync.Map
 	// unmended has the homes of which another keeper was offered a piece, and may not have made it.
@@ -96,7 +100,10 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 			e.Listed = s.list.get().Serial
 		}
 		lapsed, inherited := s.lapse(e), s.inherit(e)
-		changed := change(e, known) || foreign || returned || recast || lapsed || inherited
+		generation, holders := holdersOf(e)
+		astray := s.breakAstray(e, generation, holders)
+		changed := change(e, known) || foreign || returned || recast || lapsed || inherited || astray
+		noteFormer(e, generation, holders)
 		if known || changed {
 			s.seals.set(home, e.Account.Seal)
 		}
@@ -132,6 +139,11 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	forbidden := outOfBounds(s.register.Bounded().FleetBounds(), m)
 	allowed := false // a suspended home has an allowance
 	var unrecorded error
+	relayed := func() bool {
+		word, enough := s.hearWords(r.placement(), m)
+		refusal = &wire.Refusal{Code: wire.Refilling, Reason: behindKeepers, Word: word}
+		return enough
+	}
 	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
 		before := e.Account
 		device, known := r.dossier().Log.Device(m.Home.Device)
@@ -151,8 +163,10 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		case forbidden != nil && !restates(m, &e.Account):
 			refusal = forbidden
 			return false
-		case verdict != sure || e.Doubted || !vouched:
-			refusal = wire.Refuse(wire.Refilling, "it has yet to catch up with the circle's other keepers")
+		case e.Doubted || !vouched || verdict != sure && (c.Before4() || e.Spare):
+			refusal = wire.Refuse(wire.Refilling, behindKeepers)
+			return false
+		case verdict != sure && !relayed():
 			return false
 		case offline > 0 && e.Spare: // Two keepers must know of each allowance.
 			refusal = errNotKeeper
@@ -179,7 +193,9 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 		}
 		s.noteOpening(&e.Account, &e.Account.Released, m.Spell)
 		if end := share.At(time.Now().Add(offline)); offline == 0 {
-			e.Account.Offline = 0
+			if m.Noted || !e.Exposed() || e.Account.Offline <= now() { // A copy does not speak for the home that has the allowance.
+				e.Account.Offline = 0
+			}
 		} else if forbidden == nil || end < e.Account.Offline {
 			e.Account.Offline = end
 		}
@@ -301,7 +317,10 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	s.wanted.Delete(m.Home) // It may be renewing.
 	running := func(e *vault.Entry) {
 		s.noteOpening(&e.Account, &e.Account.Running, m.Spell)
-		exposed := e.Noted != 0 && e.Noted >= e.Account.Seal.Closed
+		if t, err := e.Ticket.Peek(); err == nil && m.FirstOfCopy && !e.Account.Seal.Intact() {
+			e.Noted = max(e.Noted, e.Account.Seal.Closed, t.Generation)
+		}
+		exposed := e.Exposed()
 		if noteSeal(e, m.Seal); m.Copy && exposed { // Its new keys change nothing on the disk of the home that it is a copy of.
 			e.Account.Seal = e.Account.Seal.Break(e.Noted)
 			e.Noted = e.Account.Seal.Broken

@@ -139,16 +139,25 @@ func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.H
 	return owed
 }
 
+// refillAll is refill for every home that lacks its piece. Only a hub that has its whole share of the logs knows which those are.
+func (s *shares) refillAll(ctx context.Context) (owed []share.Home) {
+	whole := s.peers.whole.Load()
+	if owed = s.refill(ctx, s.pieceless()); whole && !s.memory.Filled() && s.store.wal.Wait(ctx) == nil {
+		s.memory.Fill()
+	}
+	return owed
+}
+
 // keepRefilling repeats refill until ctx ends, or nothing is owed and every other hub has been pulled from.
 // So many had been when it last looked. Each further one may bring circles of which it knew nothing.
 func (s *shares) keepRefilling(ctx context.Context, owed []share.Home, reached int) {
 	for pause := recheckPause; pace.Sleep(ctx, pause); {
 		switch pulled, others := s.peers.pulledFrom(); {
-		case pulled != reached:
-			owed, reached, pause = s.refill(ctx, s.pieceless()), pulled, recheckPause
+		case pulled != reached || !s.memory.Filled() && s.peers.whole.Load():
+			owed, reached, pause = s.refillAll(ctx), pulled, recheckPause
 		case len(owed) > 0:
 			owed, pause = s.refill(ctx, owed), min(2*pause, 4*time.Second)
-		case pulled == others:
+		case pulled == others && s.memory.Filled():
 			return
 		}
 	}

@@ -81,6 +81,8 @@ func (s *store) replay(entry []byte, afterDamage bool) error {
 	merge := r.dossier().Restore
 	if afterDamage || call == unverified {
 		merge = r.dossier().Merge
+	} else {
+		r.arrived = max(r.arrived, int64(call))
 	}
 	believed := push.Update.AsOf(time.Now())
 	s.misdated = s.misdated || !slices.Equal(believed.Contacts, push.Update.Contacts)
@@ -193,7 +195,7 @@ func (s *store) adopt(r *room, next *dossier.Dossier, news dossier.Update) {
 	if len(next.Evictions) > 0 && len(news.Records)+len(news.Confirmations) > 0 {
 		s.awaited.follow(next)
 	}
-	if len(news.Records)+len(news.Confirmations)+len(news.Requests) > 0 {
+	if news.Signed() {
 		r.summary = next.Summary()
 	}
 	old := r.current.Swap(next)
@@ -249,7 +251,8 @@ func (s *store) snapshot(yield func([]byte) bool) {
 		}
 	}
 	for r := range s.all {
-		if d := r.dossier(); d.Log.Len() > 0 && !yield(wire.Encode(0, &wire.Push{Update: d.Since(nil)})) {
+		var g glance
+		if g.take(r, false) && !yield(wire.Encode(uint64(g.arrived), &wire.Push{Update: g.Since(nil)})) {
 			return
 		}
 	}

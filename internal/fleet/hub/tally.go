@@ -25,6 +25,7 @@ var errOtherRoster = wire.Refuse(wire.Refilling, "the hub and this admin have di
 type glance struct {
 	*dossier.Dossier
 	summary dossier.Summary
+	arrived int64
 	members []dossier.Listed
 }
 
@@ -32,7 +33,7 @@ type glance struct {
 func (g *glance) take(r *room, withMembers bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	g.Dossier, g.summary, g.members = r.dossier(), r.summary, g.members[:0]
+	g.Dossier, g.summary, g.arrived, g.members = r.dossier(), r.summary, r.arrived, g.members[:0]
 	if withMembers {
 		for _, m := range g.Log.Members() {
 			_, conn := r.locate(m.ID)
@@ -180,7 +181,7 @@ func (d *desk) changed(m *wire.FindChanged) *wire.Changed {
 	page := &wire.Changed{}
 	var g glance
 	page.Next = d.store.page(m.From, func(r *room) bool {
-		wanted := g.take(r, false) && (g.summary.Changed >= m.Since || d.evictedActive(g.Log, time.Unix(m.Since, 0)))
+		wanted := g.take(r, false) && (max(g.summary.Changed, g.arrived) >= m.Since || d.evictedActive(g.Log, time.Unix(m.Since, 0)))
 		if wanted {
 			page.Circles = append(page.Circles, wire.Named{Circle: r.id, User: g.User()})
 		}

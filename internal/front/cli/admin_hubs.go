@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/rules/org"
 )
 
 type adminHubConfigCmd struct {
@@ -120,6 +121,7 @@ func changeHubs(ctx context.Context, e *env, c admin.HubChange) error {
 // relist makes a change that removes and adds some hubs, and says what is left to do.
 func relist(ctx context.Context, e *env, remove, add []string, change func(*admin.Operator) error) error {
 	return e.asAdmin(func(a *admin.Admin) error {
+		before := a.Hubs().Hubs
 		if err := change(a.Operator); err != nil {
 			return err
 		}
@@ -150,7 +152,14 @@ func relist(ctx context.Context, e *env, remove, add []string, change func(*admi
 				e.printf("Once the listed hubs are up, run `lockbox admin restore-shares`, which gives them the shares of sleeping devices that they lack.")
 			}
 			for _, addr := range remove {
-				if !slices.Contains(add, addr) {
+				if slices.Contains(add, addr) {
+					continue
+				} else if i := slices.IndexFunc(before, func(h org.Hub) bool { return h.Addr == addr }); i >= 0 && a.Operator.Unreached(before[i].Key) {
+					e.printf("%s did not answer, so any circle or deposit that only it had is given up. Stop it if it runs.", addr)
+					if a.Locking.HasPolicy() {
+						e.printf("Wipe its disk, which keeps its pieces of unlock shares. Devices that such hubs could unlock count as sealed again once they have run.")
+					}
+				} else {
 					e.printf("Stop %s once its devices have left, which takes a few seconds.", addr)
 				}
 			}

@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/base/text"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/storage/identity"
 )
@@ -48,10 +47,6 @@ func (e *env) showSeal(m device.Membership, secret identity.Secret) {
 	seal, _ := describeSeal(identity.InKeyring(secret))
 	if m.Guarded {
 		e.printf("This home is sealed by %s, and by your organisation's hubs. A backup of it needs both.", seal)
-		return
-	} else if m.Unguarded != nil {
-		e.printf("This home is sealed only by %s so far, since %s.", seal, text.Safe(text.OfError(m.Unguarded)))
-		e.printf("Your organisation's hubs will seal it too once the running device reaches them. Until then an eviction would not.")
 		return
 	}
 	e.printf("This home is sealed by %s. The owner phrase does not open a backup of it.", seal)

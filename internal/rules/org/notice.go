@@ -40,9 +40,11 @@ type Statement struct {
 	Kind NoticeKind `cbor:"1,keyasint"`
 	Time int64      `cbor:"2,keyasint,omitempty"` // Unix seconds, by the signer's clock
 
-	Added   []Hub  `cbor:"5,keyasint,omitempty"`
-	Retired []Key  `cbor:"6,keyasint,omitempty"`
-	Salt    []byte `cbor:"7,keyasint,omitempty"` // with the root key, it gives the added hubs' keys
+	Added   []Hub `cbor:"5,keyasint,omitempty"`
+	Retired []Key `cbor:"6,keyasint,omitempty"`
+	// Unreached are those of Retired that did not answer, and so may keep their pieces of unlock shares.
+	Unreached []Key  `cbor:"61,keyasint,omitempty"`
+	Salt      []byte `cbor:"7,keyasint,omitempty"` // with the root key, it gives the added hubs' keys
 
 	Users   []Enrollee `cbor:"8,keyasint,omitempty"`
 	Expires int64      `cbor:"9,keyasint,omitempty"` // 0 for never

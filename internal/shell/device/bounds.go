@@ -36,7 +36,7 @@ func (l *Latch) heed(ctx context.Context, hubs unlock.Hubs, notice []byte) error
 	} else if cut {
 		// Admins see the end that was asked for last. If this fails, the next unlock tells of it.
 		_, _, _ = hubs.Fetch(ctx, unlock.Request{
-			Asker: keys.Asker(), Version: h.Version, Spell: *l.spell.Load(), Offline: longest,
+			Asker: keys.Asker(), Version: h.Version, Spell: *l.spell.Load(), Offline: longest, Noted: longest == 0 && !l.copied,
 			Plea: wire.Plea{Ticket: keys.Ticket}, Fits: func(s share.Share) bool { return s == keys.Share() },
 		})
 	}

@@ -158,6 +158,58 @@ func hidesNoAllowance(t *testing.T, image bool) {
 	}
 }
 
+func TestACopyThatTakesUpThePolicyFirstDoesNotSealTheHome(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	backup := a.down().backUpAsCopy()
+	setPolicy(helpdesk, a, org.UnlockHub)
+	backup.up().awaitSealed()
+	hubs := must.Get(backup.home.keepers(backup.latch.Home()))
+	backup.eventually("said that it is sealed", func() bool {
+		enough, _ := hubs.Deposit(a.ctx(), backup.latch.depositor(backup.keys.Load()), unlock.Everyone)
+		return enough
+	})
+	if seal := sealOf(helpdesk, backup); seal != admin.Unsealed {
+		t.Errorf("the home opens with its secret alone, and its seal is %q", seal)
+	}
+	backup.down()
+	a.up().awaitSealed()
+	a.eventually("counted as sealed", func() bool { return sealOf(helpdesk, a) == admin.Sealed })
+}
+
+func TestReadingABackupHidesNoAllowance(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	backup := a.down().backUpAsCopy()
+	must.Get(Unlock(a.ctx(), a.cfg, new(time.Hour)))
+	for _, offline := range []*time.Duration{nil, new(time.Duration)} {
+		must.Get(Unlock(a.ctx(), backup.cfg, offline))
+		if seal := sealOf(helpdesk, a); seal != admin.Allowed {
+			t.Fatalf("the home has an allowance, and its seal is %q", seal)
+		}
+	}
+	must.Get(Unlock(a.ctx(), a.cfg, new(time.Duration)))
+	if seal := sealOf(helpdesk, a); seal != admin.Unsealed {
+		t.Errorf("the home has ended its allowance, and its seal is %q", seal)
+	}
+}
+
+func TestABackupOpensAfterThePolicyHasEnded(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	backup := a.down().backUp()
+	setPolicy(helpdesk, a.up(), org.UnlockLocal)
+	a.eventually("followed the policy", func() bool { return !a.Latch().NeedsHub() })
+	a.latch.advise(a.latch.advice.Load()) // It takes this only once it has obeyed the first.
+	a.eventually("has no more to do", func() bool { return len(a.latch.advised) == 0 })
+	must.Get(Unlock(a.ctx(), backup.cfg, nil))
+	must.Get(helpdesk.Evictor.Evict(a.ctx(), "user", "a"))
+	if _, err := Unlock(a.ctx(), backup.cfg, nil); err == nil {
+		t.Error("the backup opens after the eviction")
+	}
+}
+
 func TestAnAdminIsToldOfWritesToAnOpenFile(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	a.put("ledger", "old rows", replica.All)

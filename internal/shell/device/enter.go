@@ -39,8 +39,6 @@ type Membership struct {
 	Guarded bool
 	// User is the name under which its owner has signed on, if they have.
 	User string
-	// Unguarded says why the home is not Guarded yet, though the policy is on. The running device sees to that.
-	Unguarded error
 }
 
 // Init founds a circle, and returns its owner phrase, which nothing stores. The
@@ -162,10 +160,10 @@ func (f founding) run(cfg Config) (m Membership, phrase string, err error) {
 	if err != nil {
 		return m, "", err
 	}
-	if m, err = h.enter(e.firstKeys(keys, old), old, hubs, nil, func() error {
+	if m, err = h.enter(keys, old, hubs, nil, func() error {
 		return errors.Join(h.inheritAdoption(log, nil), replica.Create(h.Disk, keys.Tenure, log))
 	}); err == nil {
-		e.finish(ctx, h, keys, log, &m)
+		e.finish(ctx, log)
 		leave()
 	}
 	return m, phrase, err
@@ -281,12 +279,14 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		e.held = old == nil && keys.Ticket != nil // They have just given it.
 	}
 	if !e.held {
-		err = h.prepare(keys, old, e)
+		if err = h.prepare(keys, old, e); err == nil {
+			err = e.depositFirst(ctx, log)
+		}
 	}
 	if err != nil {
 		return Membership{}, fmt.Errorf("%w; the circle now lists this device as %s, so join again in this home with a new invite, or evict that on a member", err, text.ShortID(keys.ID.String()))
 	}
-	m, err := h.enter(e.firstKeys(keys, old), old, hubs, welcome.Addrs, func() error {
+	m, err := h.enter(keys, old, hubs, welcome.Addrs, func() error {
 		if err := h.inheritAdoption(log, welcome.Adoption); err != nil {
 			return err
 		}
@@ -306,7 +306,7 @@ func Join(ctx context.Context, cfg Config, codeText, name string, keepKey bool) 
 		return replica.Join(h.Disk, keys.Tenure, log)
 	})
 	if err == nil {
-		e.finish(ctx, h, keys, log, &m)
+		e.finish(ctx, log)
 	}
 	return m, err
 }
@@ -319,15 +319,12 @@ func (h *home) keepGuarded(ctx context.Context, join *circle.Draft, keys, old *i
 		return err
 	}
 	if old != nil && old.ID == keys.ID { // A kept key is on the disk already.
-		if !e.held && old.Ticket != nil && !h.Key.Released { // Admins would go on taking it to be sealed.
-			return errKeptUnreleased
-		}
 		return nil
 	} else if err := h.saveRetraction(join, keys); err != nil || old != nil {
 		return err
 	}
 	// A new home has no list to lose. With these, the same code can finish a join whose welcome is lost.
-	return errors.Join(h.saveHubs(e.hubs.List()), e.firstKeys(keys, nil).Save(h.Disk, identity.JoiningFile, h.Secret))
+	return errors.Join(h.saveHubs(e.hubs.List()), keys.Save(h.Disk, identity.JoiningFile, h.Secret))
 }
 
 // extendKnown adds a sponsor's log to the one that the home knows, which may have evictions

@@ -23,8 +23,6 @@ const depositPatience = 20 * time.Second
 var ErrNeedsRelease = errors.New("this home is under its organisation's hub policy, and the new circle would not be: " +
 	"ask an admin to evict this device, run `lockbox unlock`, have them run `lockbox admin release`, and try again")
 
-var errKeptUnreleased = errors.New("the hubs cannot reserve a new unlock share for this key: join without --keep-key, or have an admin run `lockbox admin release` first")
-
 // An entrance is the way into one circle, as far as the unlock policy goes. Under the hub
 // policy, the key for the disk reaches it only once that is guarded and the keepers have the share.
 type entrance struct {
@@ -99,14 +97,15 @@ func (e *entrance) reserve(ctx context.Context, founding [][]byte, pass []byte) 
 		return nil
 	}
 	e.depositor.Records = founding
+	// Even a denial is tried again: a keeper may be about to hear of the sponsor.
 	return e.untilDeposited(ctx, func() (enough bool, err error) {
 		e.reserved, err = e.hubs.Reserve(ctx, e.depositor, pass)
 		e.held = err == nil
-		return e.held || errors.Is(err, unlock.ErrUnreserved), err
+		return e.held, err
 	})
 }
 
-// depositFirst is reserve for a founder whom the hubs know as a member already.
+// depositFirst is reserve for a device that the hubs know as a member already.
 func (e *entrance) depositFirst(ctx context.Context, log *circle.Log) error {
 	if !e.policy.NeedsHub() {
 		return nil
@@ -120,45 +119,13 @@ func (e *entrance) depositFirst(ctx context.Context, log *circle.Log) error {
 	return nil
 }
 
-// firstKeys returns the keys with which to enter. If their share could not be reserved, as with a hub of an
-// earlier release, those are as in a home from before the policy: it runs, whatever becomes of the network.
-func (e *entrance) firstKeys(keys, old *identity.Keys) *identity.Keys {
-	if keys.Ticket == nil || e.held {
-		return keys
-	}
-	first := *keys
-	first.Ticket, first.Own, first.Generation = nil, nil, 0
-	if old != nil && old.ID == keys.ID {
-		first.Own, first.Generation, first.OldKEM = old.Own, old.Generation, old.OldKEM
-	}
-	return &first
-}
-
-// finish shows the keepers that a share is now a member's. If that fails, the first unlock does. A share that
-// they lack is deposited first, and if that fails, the running device takes up the policy.
-func (e *entrance) finish(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log, m *Membership) {
-	e.depositor.Records = log.Since(nil)
-	holds := func(hub org.Key) bool { return e.deposited || slices.Contains(e.reserved, hub) }
-	if keys.Ticket != nil && !e.held {
-		if m.Unguarded = e.guardLate(ctx, h, keys, log); m.Unguarded != nil {
-			return
-		}
-		m.Guarded = true
-	} else if e.reserved == nil && !e.deposited {
+// finish shows the keepers that a share is now a member's. If that fails, the first unlock does.
+func (e *entrance) finish(ctx context.Context, log *circle.Log) {
+	if e.reserved == nil && !e.deposited {
 		return
 	}
-	_, _ = e.hubs.Deposit(ctx, e.depositor, holds)
-}
-
-// guardLate replaces firstKeys, under which nothing has been stored, once the keepers have the share.
-func (e *entrance) guardLate(ctx context.Context, h *home, keys *identity.Keys, log *circle.Log) error {
-	if err := e.depositFirst(ctx, log); err != nil {
-		return err
-	} else if err := keys.Save(h.Disk, identity.KeysFile, h.Secret); err != nil {
-		return err
-	}
-	_ = removeSpares(h.Disk, "") // Or the first start does.
-	return nil
+	e.depositor.Records = log.Since(nil)
+	_, _ = e.hubs.Deposit(ctx, e.depositor, func(hub org.Key) bool { return e.deposited || slices.Contains(e.reserved, hub) })
 }
 
 func (e *entrance) untilDeposited(ctx context.Context, try func() (enough bool, err error)) error {
@@ -166,6 +133,8 @@ func (e *entrance) untilDeposited(ctx context.Context, try func() (enough bool, 
 		enough, err := try()
 		if enough {
 			return nil
+		} else if errors.Is(err, wire.ErrNoReserving) {
+			return err
 		}
 		if e.now().After(deadline) || !pace.Sleep(ctx, firstRetry) {
 			return fmt.Errorf("too few hubs took this device's unlock share: %w", err)

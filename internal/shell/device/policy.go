@@ -274,8 +274,8 @@ func (l *Latch) follow(ctx context.Context, hub *client.Client) {
 	}
 }
 
-// obey guards the keys only once the keepers have the share, and takes the share
-// back only once the keys do without it. So a kill at any step loses nothing.
+// obey guards the keys only once the keepers have the share, so a kill at any step loses nothing.
+// The share stays with them when the policy ends, since the home's backups need it.
 func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) error {
 	keys, h := l.d.keys.Load(), l.d.home
 	if keys.Sign == nil || l.d.ctx.Err() != nil {
@@ -319,7 +319,6 @@ func (l *Latch) obey(ctx context.Context, hubs unlock.Hubs, m *wire.Policy) erro
 		h.Logger.Info("this home now unlocks without a hub")
 		l.next = nil
 		_ = errors.Join(unlock.Forget(h.Disk), disk.Discard(h.Disk, identity.NextFile)) // They hold nothing that the keys file does not.
-		_ = hubs.Withdraw(ctx, d)                                                       // A piece that stays opens nothing.
 		return nil
 	}
 	return l.replenish(ctx, hubs, m)

@@ -43,7 +43,7 @@ func (l *Latch) renew(ctx context.Context, hubs unlock.Hubs, policy *org.Notice)
 		l.next = &next
 	}
 	pending := l.depositor(l.next)
-	pending.Seal = share.Seal{}
+	pending.Seal, pending.TakingUp = share.Seal{}, d.keys.Load().Ticket == nil
 	if enough, err := hubs.Deposit(ctx, pending, unlock.Everyone); !enough {
 		return err
 	}

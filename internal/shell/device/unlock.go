@@ -98,7 +98,7 @@ func (c Config) fetchShare(ctx context.Context, g *identity.Guarded, offline *ti
 	}
 	if offline != nil {
 		r.Offline = *offline
-		r.Noted = *offline > 0 && !(&home{Config: c}).isCopy(g.Home().Device) && unlock.NoteAsking(c.Disk)
+		r.Noted = !(&home{Config: c}).isCopy(g.Home().Device) && (*offline == 0 || unlock.NoteAsking(c.Disk))
 	} else if allowance != nil {
 		r.Offline, r.Patience, r.Owner = min(allowance.Until.Sub(c.Now()), org.MaxAllowance), 0, nil
 	}

@@ -7,13 +7,18 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
-	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
+	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
 )
 
@@ -41,87 +46,49 @@ func newPlainNode(t *testing.T) *node {
 	return n
 }
 
-// runsAndSeals fails unless a home that has just entered starts, and comes under the policy. Admins may not take it to be sealed before that.
-func (n *node) runsAndSeals(helpdesk *admin.Admin, user string, m Membership) {
-	sealed := func() bool {
-		listed, _ := helpdesk.Fleet.Devices(n.ctx(), user)
-		for _, d := range listed {
-			if d.ID == m.Device.String() {
-				return d.Seal == admin.Sealed
-			}
-		}
-		return false
-	}
-	if m.Guarded == (m.Unguarded != nil) || !m.Guarded && sealed() {
-		n.t.Fatalf("it enters as %+v, and admins take it to be sealed: %v", m, sealed())
-	}
-	n.up().awaitSealed()
-	n.eventually("is known to be sealed", sealed)
-}
-
-func TestInitLeavesAHomeThatRunsOrNoMemberAtAnOldHub(t *testing.T) {
-	helpdesk, late := newOldOrg(t), 0
-	must.Get(0, helpdesk.Locking.SetPolicy(t.Context(), org.UnlockHub))
-	for writes, cut := 1, true; cut; writes++ {
-		n, user := newPlainNode(t), fmt.Sprint("user", writes)
-		cfg, failed := unplugged(n.cfg, writes)
-		m, _, err := Init(cfg, "n", must.Get(helpdesk.Staff.Enrol(user)))
-		listed, _ := helpdesk.Fleet.Devices(n.ctx(), user)
-		if cut = failed(); err != nil && len(listed) > 0 || !cut && (!m.Guarded || listed[0].Seal != admin.Sealed) {
-			t.Fatalf("after %d writes init gives %v, and the hub lists %+v", writes, err, listed)
-		} else if err == nil {
-			if n.runsAndSeals(helpdesk, user, m); !m.Guarded {
-				late++
-			}
-			n.down()
+// wantNoKeys fails if the home has a file of keys.
+func (n *node) wantNoKeys() {
+	for _, file := range []string{identity.KeysFile, identity.JoiningFile} {
+		if _, err := os.Stat(filepath.Join(n.cfg.Home, file)); !errors.Is(err, os.ErrNotExist) {
+			n.t.Errorf("%s has been written: %v", file, err)
 		}
 	}
-	if late == 0 {
-		t.Error("the network never failed during the deposit")
+}
+
+func TestUnderThePolicyNoDeviceEntersAtAnOldHub(t *testing.T) {
+	helpdesk, a := newOldOrg(t), newPlainNode(t)
+	a.init("a", must.Get(helpdesk.Staff.Enrol("user")))
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	founder, guest := newPlainNode(t), newPlainNode(t)
+	if _, _, err := Init(founder.cfg, "n", must.Get(helpdesk.Staff.Enrol("other"))); !errors.Is(err, wire.ErrNoReserving) {
+		t.Errorf("init gives %v", err)
+	}
+	if _, err := Join(guest.ctx(), guest.cfg, a.invite(), "n", false); !errors.Is(err, wire.ErrNoReserving) {
+		t.Errorf("join gives %v", err)
+	}
+	founder.wantNoKeys()
+	guest.wantNoKeys()
+	if listed, _ := helpdesk.Fleet.Devices(a.ctx(), ""); len(listed) != 1 || len(a.Log().Members()) != 1 {
+		t.Errorf("the hub lists %+v", listed)
 	}
 }
 
-func TestCrashesInInitLeaveOneMemberAtAnOldHub(t *testing.T) {
-	helpdesk := newOldOrg(t)
-	must.Get(0, helpdesk.Locking.SetPolicy(t.Context(), org.UnlockHub))
-	n, enrolment := newPlainNode(t), must.Get(helpdesk.Staff.Enrol("user"))
-	n.untilItSurvives(func(cfg Config) error {
-		_, _, err := Init(cfg, "n", enrolment)
-		return err
-	})
-	n.up().awaitSealed()
-	if listed := must.Get(helpdesk.Fleet.Devices(n.ctx(), "user")); len(listed) != 1 {
-		t.Errorf("the hub lists %d devices", len(listed))
+func TestAGuestThatTheHubsRefuseWritesNoKeys(t *testing.T) {
+	helpdesk, a, _ := newOrg(t)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	hubs := must.Get(a.home.keepers(a.latch.Home()))
+	for err := error(nil); !wire.Refused(err, wire.Denied); { // This uses up the user's turns.
+		key := org.NewKey()
+		hubs.Home.Device = circle.IDOf(key)
+		d := unlock.Depositor{Key: key, Share: share.Derive(key), Ticket: share.Sign(share.Ticket{Home: hubs.Home}, key)}
+		_, err = hubs.Reserve(t.Context(), d, passFor(hubs.Home.Device, a.keys.Load()))
 	}
-}
-
-func TestAJoinLeavesAHomeThatRunsOrNoMemberAtAnOldHub(t *testing.T) {
-	for _, how := range []string{"new home", "new key", "kept key"} {
-		t.Run(how, func(t *testing.T) {
-			helpdesk, a, b := newOldOrg(t), newPlainNode(t), newPlainNode(t)
-			if a.init("a", must.Get(helpdesk.Staff.Enrol("user"))); how == "new home" {
-				a.put("note", "kept", replica.Saved)
-			} else {
-				settle(a, b.join(a, "b", false))
-				a.down()
-				b.put("note", "kept", replica.Saved) // So it must come from this disk.
-				b.down()
-				a.up().evict(b)
-			}
-			setPolicy(helpdesk, a, org.UnlockHub)
-			a.awaitSealed()
-			for writes := 1; ; writes++ {
-				cfg, _ := unplugged(b.cfg, writes)
-				cfg.Network = onlyToHubs{cfg.Network, helpdesk.Hubs()}
-				m, err := Join(b.ctx(), cfg, a.invite(), "b", how == "kept key")
-				if members := len(a.Log().Members()); (err == nil) != (members == 2) {
-					t.Fatalf("after %d writes join gives %v, and there are %d members", writes, err, members)
-				} else if err == nil {
-					b.runsAndSeals(helpdesk, "user", m)
-					break
-				}
-			}
-			b.reads("note", "kept")
-		})
+	guest, skipped := newPlainNode(t), new(atomic.Int64)
+	guest.cfg.Now = func() time.Time { return time.Now().Add(time.Duration(skipped.Add(int64(depositPatience)))) }
+	if _, err := Join(guest.ctx(), guest.cfg, a.invite(), "n", false); err == nil || len(a.Log().Members()) != 2 {
+		t.Errorf("join gives %v, and there are %d members", err, len(a.Log().Members()))
 	}
+	guest.wantNoKeys()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type Depositor struct {
 	Records [][]byte
 	// Copy says that the device was made in another home.
 	Copy bool
+	// TakingUp says that the keys on its disk need no share yet.
+	TakingUp bool
 }
 
 // Everyone selects all the keepers.
@@ -41,35 +44,32 @@ func (h Hubs) Deposit(ctx context.Context, d Depositor, want func(org.Key) bool)
 	wanted := slices.DeleteFunc(slices.Clone(kept), func(hub org.Hub) bool { return !want(hub.Key) })
 	failed, err := h.tell(ctx, d.Key, wanted, func(hub org.Hub) wire.Message {
 		deposit := d.Share.Deposit(list, d.Ticket, h.Home, hub.Key)
-		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records, Copy: d.Copy}
+		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records, Copy: d.Copy, FirstOfCopy: d.Copy && d.TakingUp}
 	})
 	return len(kept)-len(failed) >= share.Needed(list), err
 }
 
-// ErrUnreserved means that enough keepers answer, but some take a share only from a member.
-var ErrUnreserved = errors.New("the keepers take no share before its device is a member")
-
 // Reserve gives the keepers their pieces before the device is a member. It may have a sponsor's pass, or
 // records that found a circle. Reserve returns the keepers that took theirs, and fails unless they are enough.
 func (h Hubs) Reserve(ctx context.Context, d Depositor, pass share.Signed[share.Pass]) (took []org.Key, err error) {
-	list, denied := h.List(), 0
+	list, old := h.List(), 0
 	kept := keepers.Of(list, h.Home.Circle)
 	errs := h.tellEach(ctx, d.Key, kept, func(hub org.Hub) wire.Message {
 		deposit := d.Share.Deposit(list, d.Ticket, h.Home, hub.Key)
 		return &wire.Reserve{Hubs: list.Marshal(), Spell: d.Spell, Deposit: deposit, Seal: d.Seal, Founding: d.Records, Pass: pass}
 	})
 	for i, err := range errs {
-		if refusal, _ := errors.AsType[*wire.Refusal](err); err == nil {
+		if err == nil {
 			took = append(took, kept[i].Key)
-		} else if wire.Refused(err, wire.Denied) && len(refusal.Order) == 0 { // An offboarded user's member gets no further.
-			denied++
+		} else if errors.Is(err, wire.ErrNoReserving) {
+			errs[i], old = fmt.Errorf("hub %s runs an older Lockbox", kept[i].Addr), old+1
 		}
 	}
 	switch needed := share.Needed(list); {
 	case len(took) >= needed:
 		return took, nil
-	case len(took)+denied >= needed:
-		return nil, ErrUnreserved
+	case len(kept)-old < needed:
+		return nil, wire.ErrNoReserving
 	}
 	return nil, errors.Join(errs...)
 }

@@ -31,6 +31,8 @@ const (
 	roundTime  = 6 * time.Second
 	useUpTime  = time.Second
 	roundPause = 500 * time.Millisecond
+	// carryRounds is twice what two keepers need to hear each other by way of the home, since a nonce may end meanwhile.
+	carryRounds = 4
 )
 
 // Hubs reaches one home's keepers. It is safe for concurrent use.
@@ -117,6 +119,7 @@ type fetch struct {
 	Hubs
 	Request
 	pieces    map[org.Key]share.Piece
+	words     map[org.Key]share.Signed[share.Word] // the latest from each keeper
 	once      bool
 	consent   share.Signed[share.Consent]
 	consentTo []org.Key
@@ -127,8 +130,8 @@ type fetch struct {
 // Fetch returns the share, and whether the root key allowed it to a removed
 // device. The error is a *Refusal, unless ctx has ended.
 func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, err error) {
-	f := &fetch{Hubs: h, Request: r, pieces: map[org.Key]share.Piece{}, refusal: Refusal{Home: h.Home, reasons: map[string]error{}}}
-	for deadline := time.Now().Add(r.Patience); ; {
+	f := &fetch{Hubs: h, Request: r, pieces: map[org.Key]share.Piece{}, words: map[org.Key]share.Signed[share.Word]{}, refusal: Refusal{Home: h.Home, reasons: map[string]error{}}}
+	for deadline, carried := time.Now().Add(r.Patience), 0; ; {
 		list := h.List()
 		if s, ok := f.round(ctx, list); ok {
 			if f.once {
@@ -146,6 +149,9 @@ func (h Hubs) Fetch(ctx context.Context, r Request) (s share.Share, once bool, e
 		if len(f.pieces) >= share.Needed(list) && !f.once {
 			clear(f.pieces)
 			again, f.misfit = again || !f.misfit, true
+		}
+		if len(f.words) >= share.Needed(list) && carried < carryRounds && !f.refusal.Barred() {
+			again, carried = true, carried+1
 		}
 		if again {
 			continue
@@ -181,7 +187,7 @@ func (f *fetch) useUp(ctx context.Context, list *org.HubList) {
 	defer cancel()
 	for _, hub := range keepers.Of(list, f.Home.Circle) {
 		if _, has := f.pieces[hub.Key]; !has {
-			if c, _, err := f.open(ctx, list, hub); err == nil {
+			if c, _, err := f.open(ctx, list, hub, nil); err == nil {
 				c.Close()
 			}
 		}
@@ -204,11 +210,12 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 	kept := slices.Clone(keepers.First(queue))
 	queue = slices.DeleteFunc(queue[:min(len(queue), reach)], func(h org.Hub) bool { _, has := f.pieces[h.Key]; return has })
 	answers, running := make(chan answer, len(queue)), 0
+	words := slices.Collect(maps.Values(f.words))
 	askNext := func() {
 		if len(queue) > 0 {
 			hub := queue[0]
 			queue, running = queue[1:], running+1
-			asking.Go(func() { answers <- f.ask(ctx, list, hub) })
+			asking.Go(func() { answers <- f.ask(ctx, list, hub, words) })
 		}
 	}
 	askNext()
@@ -227,7 +234,12 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 					f.refusal.unproven = append(f.refusal.unproven, a.hub.Key)
 				}
 				if slices.Contains(kept, a.hub) {
-					f.refusal.reasons[a.hub.Addr], f.refusal.lost = a.err, f.refusal.lost || a.release != nil
+					f.refusal.reasons[a.hub.Addr] = a.err
+					if refusal, _ := errors.AsType[*wire.Refusal](a.err); refusal != nil && refusal.Word != nil {
+						f.words[a.hub.Key] = refusal.Word // It has its piece.
+					} else if a.release != nil {
+						f.refusal.lost = true
+					}
 				}
 				askNext()
 				continue
@@ -246,17 +258,17 @@ func (f *fetch) round(ctx context.Context, list *org.HubList) (share.Share, bool
 	return share.Share{}, false
 }
 
-func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub) (*wire.Conn, *wire.Release, error) {
+func (f *fetch) open(ctx context.Context, list *org.HubList, hub org.Hub, words []share.Signed[share.Word]) (*wire.Conn, *wire.Release, error) {
 	hello := &wire.Unlock{Hubs: wire.ListDigest(list), Home: f.Home, Spell: f.Spell, Offline: uint32((f.Offline + time.Second - 1) / time.Second)}
-	hello.Noted, hello.Version = f.Noted, f.Version
+	hello.Noted, hello.Version, hello.Words = f.Noted, f.Version, words
 	if slices.Contains(f.consentTo, hub.Key) {
 		hello.Consent = f.consent
 	}
 	return wire.Open[wire.Release](ctx, f.Network, f.Asker, hub, nil, hello, f.Learn)
 }
 
-func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub) answer {
-	c, release, err := f.open(ctx, list, hub)
+func (f *fetch) ask(ctx context.Context, list *org.HubList, hub org.Hub, words []share.Signed[share.Word]) answer {
+	c, release, err := f.open(ctx, list, hub, words)
 	if err != nil {
 		return answer{hub: hub, err: err}
 	}

@@ -13,22 +13,23 @@ import (
 // lists is what the root key has said, in all the hub lists that it has signed.
 // A home that was restored from a backup signs lists that leave some of it out.
 type lists struct {
-	roles   roles
-	admins  map[org.Key]*org.Cert
-	revoked map[org.Key]bool // admins
-	retired map[org.Key]bool // hubs
-	changes []*org.Notice    // of kind Relisted, by serial
-	policy  *org.Notice      // the last of kind Ruled
-	sized   *org.Notice      // and of kind Sized
-	bounded *org.Notice      // and of kind Bounded
-	ruled   int64            // the time of the first of kind Ruled
-	vouched []*org.Notice    // all of that kind
-	bare    []*org.HubList   // those that came by themselves, as all of 0.1.0's do
-	grounds []*org.Notice    // the root key's, and one under each certificate: while these count, all do
+	roles     roles
+	admins    map[org.Key]*org.Cert
+	revoked   map[org.Key]bool // admins
+	retired   map[org.Key]bool // hubs
+	unreached map[org.Key]bool // those of them that did not answer when they were removed
+	changes   []*org.Notice    // of kind Relisted, by serial
+	policy    *org.Notice      // the last of kind Ruled
+	sized     *org.Notice      // and of kind Sized
+	bounded   *org.Notice      // and of kind Bounded
+	ruled     int64            // the time of the first of kind Ruled
+	vouched   []*org.Notice    // all of that kind
+	bare      []*org.HubList   // those that came by themselves, as all of 0.1.0's do
+	grounds   []*org.Notice    // the root key's, and one under each certificate: while these count, all do
 }
 
 func newLists() lists {
-	return lists{admins: map[org.Key]*org.Cert{}, revoked: map[org.Key]bool{}, retired: map[org.Key]bool{}}
+	return lists{admins: map[org.Key]*org.Cert{}, revoked: map[org.Key]bool{}, retired: map[org.Key]bool{}, unreached: map[org.Key]bool{}}
 }
 
 func (l *lists) add(n *org.Notice) {
@@ -64,6 +65,9 @@ func (l *lists) add(n *org.Notice) {
 	if n.Kind == org.Relisted {
 		for _, key := range n.Retired {
 			l.retired[key] = true
+		}
+		for _, key := range n.Unreached {
+			l.unreached[key] = true
 		}
 		l.changes = append(l.changes, n)
 		slices.SortFunc(l.changes, func(a, b *org.Notice) int { return cmp.Or(cmp.Compare(a.List.Serial, b.List.Serial), Compare(a, b)) })
@@ -163,6 +167,13 @@ func (r *Register) Allows(list *org.HubList) bool {
 	defer r.mu.RUnlock()
 	// The removals that are known may be a thief's, and the listed hubs have the notice that voids them.
 	return list.Descends(r.authority.newest) && (r.authority.awaitsRotation() || !slices.ContainsFunc(list.Hubs, r.lists.isRetired))
+}
+
+// Unreached reports whether a hub did not answer when it was removed.
+func (r *Register) Unreached(hub org.Key) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.lists.unreached[hub]
 }
 
 // Changes returns the notices of kind Relisted, by serial.

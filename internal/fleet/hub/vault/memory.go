@@ -44,9 +44,11 @@ type storedMemory struct {
 	Uninformed bool
 	// Met has the time of the first mark that each hub has ever shown, if that was since the loss.
 	Met map[org.Key]share.Time
+	// Unfilled says that the hub has not had its share of the logs from the other hubs since the loss.
+	Unfilled bool
 }
 
-// MarshalCBOR leaves out an empty Met.
+// MarshalCBOR leaves out the last fields if they are empty.
 func (s storedMemory) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&s, 4) }
 
 // UnmarshalCBOR reverses MarshalCBOR.
@@ -70,7 +72,7 @@ func OpenMemory(fsys disk.FS, era func() int64, intact bool) (*Memory, error) {
 		return m, nil
 	case !intact || !absent:
 		m.Copied = ok && stored.Born != born^m.openEra
-		m.stored = storedMemory{Since: m.opened, Logs: m.opened, Uninformed: true}
+		m.stored = storedMemory{Since: m.opened, Logs: m.opened, Uninformed: true, Unfilled: true}
 	}
 	return m, m.Save()
 }
@@ -155,4 +157,18 @@ func (m *Memory) Inform() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.stored.Uninformed = false
+}
+
+// Filled reports whether Fill has been called since the disk last lost anything.
+func (m *Memory) Filled() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.stored.Unfilled
+}
+
+// Fill notes that the hub's share of the logs is on its disk again. The next Save makes it last.
+func (m *Memory) Fill() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stored.Unfilled = false
 }

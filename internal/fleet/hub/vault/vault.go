@@ -53,7 +53,8 @@ type Entry struct {
 	Unchecked bool
 	// Reserved is when the piece came, if its device was then in no log.
 	Reserved share.Time
-	// Noted is the latest generation broken by a home that will remember having asked for the allowance.
+	// Noted is the latest generation broken by a home that will remember having asked for the allowance, or
+	// with which a copy took up the policy before that home had.
 	Noted share.Generation
 	// Spare says that the hub has held the piece while sites passed it over. An accepted eviction may leave such a piece.
 	Spare bool
@@ -63,6 +64,15 @@ type Entry struct {
 	Return *Return
 	// Listed is the serial of the hub list under which the account began, or 0 if that is not known.
 	Listed uint64
+	// Former has the hubs that an earlier deposit of this generation named as keepers, and the last does not.
+	Former []FormerKeeper
+}
+
+// A FormerKeeper has been given a piece, which may be the whole share.
+type FormerKeeper struct {
+	_     struct{} `cbor:",toarray"`
+	Hub   org.Key
+	Whole bool
 }
 
 // A Return is kept apart from the rest of an Entry, which stays that of a removed device until a log has it back.
@@ -98,6 +108,9 @@ func (e *Entry) ForgetClosed() {
 	}
 	e.Account.Seal.Closed = 0
 }
+
+// Exposed reports whether the home that is no copy may open without a share, until it next renews its keys.
+func (e *Entry) Exposed() bool { return e.Noted != 0 && e.Noted >= e.Account.Seal.Closed }
 
 // MadeFor reports whether the last deposit was with a hub that has some key. A hub of
 // 0.2.0 noted only the keys of all the keepers.

@@ -193,3 +193,6 @@ func put[T any](sorted []T, v T, compare func(a, b T) int) []T {
 	}
 	return slices.Concat(sorted[:i], []T{v}, rest)
 }
+
+// Signed reports whether the update has more than contacts.
+func (u *Update) Signed() bool { return len(u.Records)+len(u.Confirmations)+len(u.Requests) > 0 }

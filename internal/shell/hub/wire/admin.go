@@ -56,6 +56,8 @@ type Memory struct {
 	Met map[org.Key]share.Time
 	// PolicyLost says that the hub knows of a home with a share, and of no unlock policy.
 	PolicyLost bool
+	// Intents says that the hub knows the message Intend.
+	Intents bool
 }
 
 // MarshalCBOR leaves out an empty Met.

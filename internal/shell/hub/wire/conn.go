@@ -160,7 +160,7 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 	var answer *T
 	if _, reserve := hello.(*Reserve); reserve && err == nil && c.Before4() {
 		c.Close()
-		err = Refuse(Denied, "it runs an older Lockbox")
+		err = ErrNoReserving
 	} else if err == nil {
 		answer, err = Greet[T](ctx, c, c.fitted(hello), d.learn)
 	}

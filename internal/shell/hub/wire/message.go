@@ -16,6 +16,7 @@ import (
 
 	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -59,7 +60,7 @@ var kinds = []Message{
 	&Spend{}, &Receipts{},
 	&Locate{}, &Located{},
 	&ReadEvents{}, &Events{}, &Acts{}, &ListUnsealed{}, &Unsealed{},
-	&Holders{},
+	&Holders{}, &Intend{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
@@ -136,9 +137,11 @@ type Refusal struct {
 	Reason string
 	// Order is the offboarding that closes the device's circle. Versions before 4 cannot read it.
 	Order []byte
+	// Word comes with the refusal of an unlock that another keeper's word would allow. The same versions cannot read it.
+	Word share.Signed[share.Word]
 }
 
-// MarshalCBOR leaves out an empty order.
+// MarshalCBOR leaves out the last fields if they are empty.
 func (r *Refusal) MarshalCBOR() ([]byte, error) { return tuple.Marshal(r, 2) }
 
 // UnmarshalCBOR reverses MarshalCBOR.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"errors"
+
 	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -15,8 +17,10 @@ type Unlock struct {
 	Spell   share.Spell
 	Offline uint32                      // seconds for which the home means to keep the share on its disk
 	Consent share.Signed[share.Consent] // only for a hub that has asked for it
-	Noted   bool                        // the home is no copy, and has it on its disk that it asks for this allowance
+	Noted   bool                        // the home is no copy, and has it on its disk that it asks for this allowance, or is ending one
 	Version string                      // of the program that asks
+	// Words has those that the home has been refused with.
+	Words []share.Signed[share.Word]
 }
 
 // MarshalCBOR leaves out an empty consent.
@@ -51,6 +55,8 @@ type Entrust struct {
 	Seal    share.Seal
 	Records [][]byte // of the circle's log, which the keeper hears first
 	Copy    bool     // the home is a copy of another, for whose disk it cannot speak
+	// FirstOfCopy says that a copy is taking up the policy, which the home that it was made from may not have.
+	FirstOfCopy bool
 }
 
 // MarshalCBOR leaves out an empty seal and records.
@@ -59,8 +65,10 @@ func (m Entrust) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 4) }
 // UnmarshalCBOR reverses MarshalCBOR.
 func (m *Entrust) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, m, 4) }
 
+// ErrNoReserving stands for the answer to Reserve of a hub before version 4.
+var ErrNoReserving = errors.New("under the hub policy a new device needs hubs of Lockbox 0.3.0 or later: ask an admin to upgrade them")
+
 // Reserve is Entrust for a device that is about to found or join a circle. It makes no member.
-// A denial, which a hub before version 4 counts as giving, means that the device must enter first.
 type Reserve struct {
 	_       struct{} `cbor:",toarray"`
 	Hubs    []byte
@@ -97,7 +105,7 @@ func (c *Conn) fitted(hello Message) Message {
 	switch m := hello.(type) {
 	case *Unlock:
 		bare := *m
-		bare.Version = ""
+		bare.Version, bare.Words = "", nil
 		return &bare
 	case *AskPolicy:
 		bare := *m

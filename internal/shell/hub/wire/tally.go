@@ -183,7 +183,7 @@ func (n Names) All() iter.Seq2[uint64, int64] {
 	}
 }
 
-// FindChanged asks for a page of the circles in which something is undated, or dated Since or later.
+// FindChanged asks for a page of the circles in which something is undated, or is dated or has arrived Since or later.
 type FindChanged struct {
 	_     struct{} `cbor:",toarray"`
 	Since int64
