@@ -12,4 +12,4 @@
 
 **Test.** `TestAHubStopsIfItsHomeIsTakenAway`.
 
-**Those 10 s** still lost what the hub acknowledged in them, and a fresh copy was not noticed. Each commit of the log, and of the depot's journal, now opens its file again by name, and fails unless that has the new bytes. It costs three system calls a commit. `TestAHubWithoutItsHomeAcceptsNoEviction` shows it.
+**Those 10 s.** A sync already fails on a file that has been deleted. But a home that was moved aside, as before a restore, went on taking what the hub acknowledged. Each commit of the log, and of the depot's journal, now opens its file again by name, and fails unless that has the new bytes. It costs three system calls a commit. `TestAHubWithoutItsHomeAcceptsNoEviction` and `TestNothingIsDepositedInAHomeThatHasBeenReplaced` show it.

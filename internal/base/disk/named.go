@@ -5,8 +5,8 @@ import (
 	"io/fs"
 )
 
-// ErrUnnamed reports that an open file has been deleted or replaced, so that a later start would not find its bytes.
-var ErrUnnamed = errors.New("it has been deleted or replaced while in use")
+// ErrUnnamed reports that an open file has been moved or replaced, so that a later start would not find its bytes.
+var ErrUnnamed = errors.New("it has been moved or replaced while in use")
 
 // CheckNamed fails if a name no longer leads to a file that has just grown to some size. A
 // name that cannot be looked up, as when descriptors have run out, passes.

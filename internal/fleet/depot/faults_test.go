@@ -413,3 +413,17 @@ func TestASoleHubLosesNoDepositToABadSector(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingIsDepositedInAHomeThatHasBeenReplaced(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h, backup := w.Hubs[0], t.TempDir()+"/backup"
+		w.save(h, 1)
+		h.MayFail = true
+		w.Check(os.CopyFS(backup, os.DirFS(home(h))))
+		w.Check(os.Rename(home(h), backup+".old"))
+		w.Check(os.Rename(backup, home(h)))
+		if _, err := w.try(h, 1); err == nil {
+			t.Fatal("the deposit is acknowledged")
+		}
+	})
+}

@@ -42,7 +42,7 @@ func TestAHubStopsIfItsHomeIsTakenAway(t *testing.T) {
 }
 
 func TestAHubWithoutItsHomeAcceptsNoEviction(t *testing.T) {
-	for name, restore := range map[string]bool{"deleted": false, "replaced by a fresh copy": true} {
+	for name, restore := range map[string]bool{"moved aside": false, "and replaced by a fresh copy": true} {
 		t.Run(name, func(t *testing.T) {
 			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 				h, backup := o.Hubs[0], t.TempDir()+"/backup"
@@ -54,7 +54,7 @@ func TestAHubWithoutItsHomeAcceptsNoEviction(t *testing.T) {
 				home := string(h.Disk.(disk.Dir))
 				h.MayFail = true
 				o.Check(os.CopyFS(backup, os.DirFS(home)))
-				if o.Check(os.RemoveAll(home)); restore {
+				if o.Check(os.Rename(home, backup+".old")); restore {
 					o.Check(os.Rename(backup, home))
 				}
 				if e, err := o.Admin.Evictor.Evict(t.Context(), "ann", "lost"); err == nil && e.State != admin.Pending {
