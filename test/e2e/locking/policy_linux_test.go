@@ -321,7 +321,7 @@ func TestTurningThePolicyOff(t *testing.T) {
 	o.policy("local", o.desktop)
 	o.unlocks(o.laptop) // It slept through the change.
 	o.laptop.Await("follows the policy", func(s api.Status) bool { return s.Unlock == "local" })
-	o.awaitPieces(0)
+	o.awaitPieces(3) // Its backups need them.
 	o.laptop.Run("lock")
 	if l := o.lock(time.Now()); l.UnlockedSince != "unknown" {
 		t.Errorf("the admin sees %+v", l)
