@@ -82,6 +82,8 @@ type promise struct {
 	listedAt int
 	// heard has when each member had made the latest report that it had.
 	heard map[*device]int
+	// liedTo says that it took a lying thief for a member.
+	liedTo bool
 }
 
 // noteDeposited notes a save at the instant that it could be called deposited, and reports that.
@@ -94,6 +96,7 @@ func (p *process) noteDeposited(s *save) bool {
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
 	s.deposit = &promise{heard: maps.Clone(p.heard)}
+	s.deposit.liedTo = slices.ContainsFunc(w.devices, func(d *device) bool { return d.stolen != nil && d.stolen.asked != nil && p.seen.Live(d.id()) })
 	if p.visit != nil && p.replica.Status().Depot.Open > 0 {
 		s.deposit.listedAt = p.visit.began
 	}
@@ -122,10 +125,11 @@ func (p *process) checkDeposited(saves []*save) {
 		return
 	}
 	for _, s := range saves {
-		g := w.gapOf(s.versions, w.withDepots(stockOf(left), r.depots.keepers...))
+		all := w.withDepots(stockOf(left), r.depots.keepers...)
+		g := w.gapOf(s.versions, all)
 		if !slices.ContainsFunc(left, func(d *device) bool { return !depositor{d.id(), p.seen}.removedIn(d.seen) }) {
 			w.excuse(nobodyToCollect)
-		} else if why := w.whyUndeposited(s, g, left); why != "" {
+		} else if why := w.whyUndeposited(s, g, left); why != "" && w.explainsEach(s, w.lacks(s.versions, all), left) {
 			w.excuse(why)
 		} else if g.empty() && w.wasHarmed(s, w.gapOf(s.versions, stockOf(left))) { // They have refused a parcel for a lie about it.
 			w.excuse(lostByAKeeper)

@@ -48,7 +48,7 @@ func (p *process) dial(d *device) {
 	if !p.alive() || p.w.apart || q == nil || q.replica == nil || d.side != p.side || slices.Contains(p.barred, d) || (p.held|q.held)&claimCPU != 0 || !p.wants(d) {
 		return
 	}
-	c := &conn{opened: p.w.now}
+	c := &conn{opened: p.w.now, began: p.w.ledger.clock + 1}
 	a, b := &end{process: p, conn: c, peer: q.id()}, &end{process: q, conn: c, peer: p.id()}
 	a.other, b.other, c.ends = b, a, [2]*end{a, b}
 	p.w.note(p.device, "connect", d)

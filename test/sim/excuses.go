@@ -50,6 +50,8 @@ const (
 	deletedFirst excuse = "let go as deleted, before an edit of it came"
 	// A device has let go of a version that was deleted, and shows an edit of it which was made apart and is whole there.
 	deletedApart excuse = "let go as deleted, under an edit that is here"
+	// A device that has been metered has let go of a move whose bytes it never had.
+	heldWithoutBytes excuse = "let go of a move that it held without the bytes"
 	// A read found content not here, and no member that had it was steadily in reach.
 	outOfReach excuse = "read with no holder in reach"
 	// A cache counted on a copy that a thief claimed, or on a disk that had just been lost.
@@ -76,6 +78,8 @@ const (
 	lostByAKeeper excuse = "deposited, and a keeper lost a part of it"
 	// A deposited save lacks a part that another member had. That member is gone, or has lost its disk and the author has read no note of it since.
 	restedOnALostMember excuse = "deposited, and a lost member had a part of it"
+	// A deposited save lacks bytes that a thief, whom the author took for a member, had claimed to have.
+	restedOnALie excuse = "deposited, and a thief had claimed a part of it"
 	// A deposited save lacks a part that a removed device had left, and that the owner chose not to recover.
 	discardedByItsOwner excuse = "deposited, and its owner discarded a part of it"
 	// Every other device that the author takes for a member has been stolen or removed, even if it has joined again.

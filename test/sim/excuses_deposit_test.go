@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/parcel"
 )
 
 var depositDoctorings = []doctoring{
@@ -22,6 +24,27 @@ var depositDoctorings = []doctoring{
 	{restedOnALostMember, "the member got them after its loss", depositOnALostDisk(func(r *record) { r.headers[r.report.Dot].firstOn[r.b] = r.tick() })},
 	{restedOnALostMember, "the member has reported since", depositOnALostDisk(func(r *record) { r.saved.deposit.heard = map[*device]int{r.b: r.tick()} })},
 	{restedOnALostMember, "it is the author that is lost", depositOnALostDisk(func(r *record) { r.saved.by = r.b })},
+	{restedOnALie, "no liar was a member", func(r *record, explained bool) excuse {
+		r.saved.deposit, r.saved.text.boasted = &promise{liedTo: explained}, true
+		return r.whyNoBytes(&depots{})
+	}},
+	{restedOnALie, "the liar had not claimed it", func(r *record, explained bool) excuse {
+		r.saved.deposit, r.saved.text.boasted = &promise{liedTo: true}, explained
+		return r.whyNoBytes(&depots{})
+	}},
+	{"holds", "a header is missing too, which no fault struck", func(r *record, explained bool) excuse {
+		g := gap{contents: r.saved.versions}
+		if r.saved.deposit = new(promise); !explained {
+			g.headers = r.saved.versions
+		}
+		w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: &depots{harms: []harm{{&deposit.Label{Whole: r.saved.versions}, r.tick()}}}}
+		return holdsIf(w.explainsEach(r.saved, g, nil))
+	}},
+	{"holds", "the listing was true of that parcel", func(_ *record, explained bool) excuse {
+		truth := []parcel.Entry{{ID: parcel.ID{1}}, {ID: parcel.ID{2}}}
+		said := []parcel.Entry{{ID: parcel.ID{1}, Gone: explained}}
+		return holdsIf(slices.Contains(misreported(truth, said), parcel.ID{1}))
+	}},
 	{discardedByItsOwner, "other work was discarded", func(r *record, explained bool) excuse {
 		other, _ := r.put("other")
 		if r.saved.deposit = new(promise); explained {

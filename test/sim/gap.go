@@ -216,8 +216,29 @@ func (w *world) whyUndeposited(s *save, g gap, left []*device) excuse {
 		return lostByAKeeper
 	case slices.ContainsFunc(w.devices, heldPart):
 		return restedOnALostMember
+	case s.deposit.liedTo && slices.ContainsFunc(slices.Collect(g.contents.All()), func(d causal.Dot) bool { return w.ledger.texts[t[d].content.Sum].boasted }):
+		return restedOnALie
 	}
 	return ""
+}
+
+// explainsEach reports whether every part of a gap that a save cannot do without has a fault of its own. It
+// can do without bytes that have been replaced or waived, and without another save's that may pass for synced.
+func (w *world) explainsEach(s *save, g gap, left []*device) bool {
+	t := w.watch.twin
+	spare := t.waived()
+	for _, h := range t {
+		spare.AddAll(h.victims())
+	}
+	for d := range g.contents.Minus(spare).All() {
+		needed := s.versions.Has(d) || !w.ledger.texts[t[d].content.Sum].maySeemSynced()
+		if needed && w.whyUndeposited(s, gap{contents: causal.SetOf(d)}, left) == "" {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(slices.Collect(g.headers.All()), func(d causal.Dot) bool {
+		return w.whyUndeposited(s, gap{headers: causal.SetOf(d)}, left) == ""
+	})
 }
 
 // wasHarmed reports whether a keeper has lost or lied about a part of a gap, since the save's author saw its listing.

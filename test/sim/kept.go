@@ -142,8 +142,11 @@ func (e *ending) checkGone(s *save, old folder.Entry) *problem {
 // that. A device that had not seen the move must have deleted that directory: the author of s, with s or
 // afterwards, or one that had the edit s or a save of its author's beside it, which then went with it.
 func (e *ending) whyRefilled(s *save, old, f folder.Entry) (why excuse) {
+	isOld := func(had folder.Entry) bool { // A save that has been lost hides nothing.
+		return had.ID == old.ID || e.headers[had.Dot].victims().Has(old.Dot) && e.headers.waived().Has(had.Dot)
+	}
 	for _, move := range e.saves {
-		if f.Dot == old.Dot || move.by == s.by || move.byID != f.Version.Author || !slices.ContainsFunc(move.moved, func(had folder.Entry) bool { return had.ID == old.ID }) {
+		if f.Dot == old.Dot || move.by == s.by || move.byID != f.Version.Author || !slices.ContainsFunc(move.moved, isOld) {
 			continue
 		}
 		for _, rm := range e.saves {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 
 	"lockbox/internal/base/must"
@@ -160,7 +161,7 @@ func (w *world) distortBytes(data, other []byte) []byte {
 
 // distortListing adds old parcels, often the latest, hides others, and says what it likes of the rest.
 func (v *visit) distortListing(l *parcel.Listing) {
-	w, all := v.w, v.w.depots.hoard.parcels
+	w, all, truth := v.w, v.w.depots.hoard.parcels, slices.Clone(l.Entries)
 	for i := 0; i < 3 && len(all) > 0; i++ {
 		s := pick(w, all[w.rng.IntN(len(all)):])
 		p := must.Get(parcel.Parse(s.Data))
@@ -184,8 +185,20 @@ func (v *visit) distortListing(l *parcel.Listing) {
 			e.Note = !e.Note
 		}
 	}
-	for _, e := range l.Entries {
-		w.harm(e.ID)
-	}
 	l.Entries = slices.DeleteFunc(l.Entries, func(parcel.Entry) bool { return w.oneIn(4) })
+	for _, id := range misreported(truth, l.Entries) {
+		w.harm(id)
+	}
+}
+
+// misreported returns the parcels of which a listing says something else than the truth, or nothing.
+func misreported(truth, said []parcel.Entry) (ids []parcel.ID) {
+	for _, pair := range [...][2][]parcel.Entry{{truth, said}, {said, truth}} {
+		for _, e := range pair[0] {
+			if !slices.ContainsFunc(pair[1], func(other parcel.Entry) bool { return reflect.DeepEqual(e, other) }) {
+				ids = append(ids, e.ID)
+			}
+		}
+	}
+	return ids
 }

@@ -25,6 +25,8 @@ const (
 type conn struct {
 	ends   [2]*end
 	opened time.Duration
+	// began is later on the ledger's clock than all that came before it.
+	began int
 	// garbled is set once a frame is lost or out of place. TCP would not let
 	// that happen, but a replica must do nothing worse than hang up.
 	garbled bool
@@ -187,9 +189,16 @@ func (e *end) stage(l lane.Lane, f frame) func() {
 		if e.w.counts["frame"]++; e.w.trace != nil {
 			e.w.tracef("  %v > %v lane %d %s", e.other.device, e.device, l, describe(f.parsed))
 		}
-		e.received(finish())
+		if e.received(finish()); e.completesReport(f.parsed.Data) {
+			e.heard[e.other.device] = max(e.heard[e.other.device], e.conn.began)
+		}
 		clear(bytes) // shows up a replica that keeps the frame
 	}
+}
+
+// completesReport reports whether a frame that has been received was the end of an honest report.
+func (e *end) completesReport(d *protocol.Data) bool {
+	return d != nil && d.News != nil && d.News.Complete && e.alive() && d.Epoch == e.seen.Epoch() && !e.closed && !e.conn.garbled && !e.conn.tampered
 }
 
 func (e *end) received(err error) {

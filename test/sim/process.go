@@ -111,7 +111,7 @@ type process struct {
 	catchingUp  bool // after a loss
 	// collecting is set during a call of the depot's session, and recovering while a removed device's work is taken.
 	collecting, recovering bool
-	// heard has when each member deposited the latest note that this run has read, by the ledger's clock.
+	// heard has when each member made the latest report or note that this run has had, by the ledger's clock.
 	heard map[*device]int
 	// yeses has the versions that each peer has told this run it is keeping.
 	yeses map[*device]causal.Set

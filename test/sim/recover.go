@@ -77,9 +77,12 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 		}
 	}
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
-		if h := w.watch.twin[d]; here.inEffect.Has(d) && h.content.Stored() && p.lacks(h.content) && (here.current.Has(d) || w.wasHarmed(&save{deposit: new(promise)}, gap{contents: causal.SetOf(d)})) {
+		if h := w.watch.twin[d]; here.inEffect.Has(d) && h.content.Stored() && p.lacks(h.content) {
 			whole = all.offered.Has(d) && w.checkContent(slices.Concat(all.chunks, all.deposited), h.content) == nil
-			return whole && (p.cacheSize > 0 || !here.current.Has(d)), whole
+			baseless := all.offered.Has(d) && !whole // A parcel may have only its difference from a version that is lost.
+			if baseless || here.current.Has(d) || w.wasHarmed(&save{deposit: new(promise)}, gap{contents: causal.SetOf(d)}) {
+				return whole && (p.cacheSize > 0 || !here.current.Has(d)), whole
+			}
 		}
 		return here.inEffect.Has(d), w.lacks(causal.SetOf(d), all).empty()
 	})
