@@ -13,4 +13,4 @@ version. So the author knew of the deletion's header a round trip before it hear
 
 **Cost.** Such a receipt waits for the answer, one round trip at most. What the news itself names counts at once, so a fresh save does not wait. The bytes on the wire are the same.
 
-**Left,** by reading. An answer of over 8,192 tips or spans takes several frames, and its tips come before the last of what is blocked.
+**The same in a large answer,** found by reading. One of over 8,192 tips or spans takes several frames, and its tips came before the last of what is blocked. A frame with tips now names all that is blocked and has yet to be told, so a receiver of an earlier release is mended too. `TestNoPartOfALargeReportHasABlockedHeaderPassForFree`.

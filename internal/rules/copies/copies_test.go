@@ -163,6 +163,30 @@ func TestLargeReportComesInParts(t *testing.T) {
 	}
 }
 
+func TestNoPartOfALargeReportHasABlockedHeaderPassForFree(t *testing.T) {
+	for name, c := range map[string]struct{ chains, length, every uint32 }{"many chains": {20_000, 2, 2}, "scattered": {9, causal.MaxSeq, 3}} {
+		a, b := newEnds(nil)
+		for i := range c.chains {
+			chain := causal.ChainID{byte(i >> 8), byte(i)}
+			a.Frontier = append(a.Frontier, causal.Tip{Dot: causal.Dot{Chain: chain, Seq: c.length}})
+			for seq := c.every; seq <= c.length && (c.chains < 10 || i%100 == 0); seq += c.every {
+				a.Blocked.Add(causal.Dot{Chain: chain, Seq: seq})
+			}
+			a.Content.Add(causal.Dot{Chain: chain, Seq: 1})
+		}
+		a.begin()
+		b.hear()
+		for a.hear(); !a.untold.Empty(); {
+			a.tell()
+			b.hear()
+			if p := b.Peers[0]; !p.Blocked.Includes(p.Headers.Intersect(a.Blocked)) {
+				t.Fatalf("%s: a header is told, and not that it is blocked", name)
+			}
+		}
+		settle(t, a, b)
+	}
+}
+
 func TestCopiesAreCountedAmongMembers(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	all := causal.SetOfSpans(causal.Span{From: 1, To: 200})

@@ -278,9 +278,31 @@ func (b *Book) Tell(u *Untold) (n News) {
 	for _, c := range chains {
 		n.Tips = append(n.Tips, b.Frontier.Tip(c.Chain))
 	}
-	if u.chains = u.chains[len(chains):]; len(u.chains) > 0 {
-		return n
+	if u.chains = u.chains[len(chains):]; len(u.chains) == 0 {
+		b.tellContent(u, &n)
 	}
+	if len(u.dots) > 0 && (len(n.Tips) > 0 || n.Cleared.Content != 0) {
+		n.Blocked = n.Blocked.Union(b.blockedAhead(u))
+	}
+	return n
+}
+
+// blockedAhead returns what is blocked and has yet to be told. A header can count as a copy, so that must
+// not wait for a later frame. If it is scattered, all between counts as blocked until it has been told.
+func (b *Book) blockedAhead(u *Untold) causal.Set {
+	blocked := u.dots.Intersect(b.Blocked)
+	if blocked.CountSpans() <= most {
+		return blocked
+	}
+	var hull causal.Set
+	for _, part := range blocked {
+		hull.AddSpan(causal.Span{Chain: part.Chain, From: causal.Set{part}.First().Seq, To: part.Last().Seq})
+	}
+	u.dots = u.dots.Union(hull)
+	return hull
+}
+
+func (b *Book) tellContent(u *Untold, n *News) {
 	count := 0
 	for spans := 0; count < len(u.dots) && spans < most; count++ {
 		gained, lost := u.dots[count:count+1].Intersect(b.Content), u.dots[count:count+1].Minus(b.Content)
@@ -293,5 +315,4 @@ func (b *Book) Tell(u *Untold) (n News) {
 	}
 	told := u.firm.Head(most)
 	n.Firm, u.firm = told.Intersect(b.Firm), u.firm.Minus(told)
-	return n
 }
