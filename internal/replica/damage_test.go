@@ -113,6 +113,20 @@ func TestVerifyNamesAFileThatTheMediumCannotGive(t *testing.T) {
 	}
 }
 
+func TestACacheDropsNothingOnACopyThatIsOnlyInMemory(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache")
+	a, cache := n[0], n[2]
+	saved := a.put("f", random(2<<20)).Versions[0]
+	w.run(time.Second)
+	a.restart(func() { a.rot("chunks/*.pack", true) })
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	w.connectAll()
+	w.stepUntil(func() bool { return a.store.Chunks.Drops() > 0 || cache.cache.parked.Has(saved.Dot) })
+	if a.store.Chunks.Drops() == 0 {
+		t.Error("the cache has dropped its copy on one that the disk cannot give")
+	}
+}
+
 func TestFoundDamageOutlivesAKill(t *testing.T) {
 	for _, after := range []time.Duration{0, time.Second} {
 		w, n := newWorld(t, "a", "b")

@@ -8,6 +8,8 @@
 
 **Fix.** `verify`, the scrub and the audit of segments drop a file's cached pages before they read it. That works on Linux only.
 
-**Not covered.** The reading back on which a cache drops its copy still goes through the page cache. Dropping a whole pack for each chunk would cost too much.
+So does the reading back on which a cache drops its copy, once for each pack and answer. At first it did not, since doing so for each chunk would cost too much.
 
-**Test.** `TestVerifyNamesAFileThatTheMediumCannotGive`.
+**Cost.** A member that vouches for a file reads it from the disk, and loses the cached pages of those packs. That was not measured.
+
+**Tests.** `TestVerifyNamesAFileThatTheMediumCannotGive`, `TestACacheDropsNothingOnACopyThatIsOnlyInMemory`.

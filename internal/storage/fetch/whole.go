@@ -23,13 +23,14 @@ func (w *Walker) Broken(versions iter.Seq[*folder.Version]) (dots causal.Set) {
 	return dots
 }
 
-// ReadBack returns those of some versions whose chunks can all be read, and adds the chunks
-// that it reads to done.
+// ReadBack returns those of some versions whose chunks can all be read from the disk, and adds the
+// chunks that it reads to done.
 func (s *Stock) ReadBack(versions iter.Seq[*folder.Version], done *atomic.Uint64) (sound causal.Set) {
 	var buf []byte
-	failed := false
+	failed, fromMedium := false, s.Chunks.FromMedium()
 	reader := s.Walker(func(ref content.Ref) {
 		var err error
+		fromMedium(ref.ID)
 		buf, err = s.Append(buf[:0], ref.ID)
 		failed = failed || err != nil && !errors.Is(err, store.ErrDamaged)
 		done.Add(1)

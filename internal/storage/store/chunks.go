@@ -179,6 +179,21 @@ func (c *Chunks) Has(id content.ChunkID) (commit lane.Lane, ok bool) {
 	return commit, ok
 }
 
+// FromMedium returns a function that has the next read of a chunk come from the disk, and not from the
+// kernel's memory. It does so once for each pack.
+func (c *Chunks) FromMedium() func(content.ChunkID) {
+	met := map[uint32]bool{}
+	return func(id content.ChunkID) {
+		c.mu.Lock()
+		loc, _, ok := c.find(keyOf(id))
+		c.mu.Unlock()
+		if ok && !met[loc.File] {
+			met[loc.File] = true
+			c.series.uncache(loc.File)
+		}
+	}
+}
+
 // Append appends a chunk to buf. A chunk that fails its check is dropped from
 // the store, and the error is ErrDamaged. Like Has, it keeps the chunk through a
 // collection that is under way: a writer shares what it could read of its base.
