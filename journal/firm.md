@@ -284,8 +284,7 @@ Each has a test in `replica/barrier_test.go`.
 
 A link to, or a change of mode of, a file whose only copy is lost shows at once. It was still called saved after it had gone back to waiting with its file. It is now called lost.
 
-Two things remain. After a restart, a waiting change of the device's own that no member is known to hold cannot be told from a torn write, so only `sync --wait synced` or `all` waits for it, as content that is coming.
-And a change that shows by a firm mark is called saved a moment before that mark is durable.
+One thing remains. After a restart, a waiting change of the device's own that no member is known to hold cannot be told from a torn write, so only `sync --wait synced` or `all` waits for it, as content that is coming.
 
 ## What is left
 

@@ -150,6 +150,29 @@ func TestUndoIsInEffectOnlyOnceItShows(t *testing.T) {
 	b.wantFile("f", []byte(text))
 }
 
+func TestAnUndoThatShowsByItsMarkIsSavedOnlyWithThat(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "cache", "thief")
+	cache, thief := n[2], n[3]
+	cache.restart(func() { cache.cfg.CacheSize = 1 })
+	n[0].put("f", random(3<<20))
+	w.run(2 * time.Second)
+	theft := w.now
+	thief.write("f-ransom")
+	w.run(time.Second)
+	w.connectAll()
+	w.run(2 * time.Second)
+	cache.mu.Do(func() { cache.meter.on = true }) // It fetches nothing of the undo.
+	undo := cache.plan(func(p *folder.Plan) error { p.Undo(thief.self, theft.UnixNano(), func(folder.Undone) {}); return nil })
+	restored := undo.Versions[0]
+	w.stepUntil(func() bool { _, ok := cache.Reached(undo, InEffect); return ok })
+	if _, err := cache.Wait(t.Context(), undo, InEffect); err != nil || cache.Has(restored) {
+		t.Fatalf("got %v, and it has the bytes: %t", err, cache.Has(restored))
+	}
+	if c := &cache.committer; len(c.unrecorded) > 0 || c.secured < c.recorded {
+		t.Error("the undo is called saved, and its mark is not durable")
+	}
+}
+
 func TestVerifyNamesNoWholeFileForTheBytesOfItsRename(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a, b := n[0], n[1]
