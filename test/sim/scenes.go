@@ -106,6 +106,34 @@ var scenes = map[string]scene{
 		s.rest()
 	}},
 
+	// A moved directory is refilled, and deleted once more. It must not be refilled again when device 2's new file brings it back.
+	"refilled-directory-deleted-again": {devices: 3, takes: 10, script: func(s stage) {
+		s.save(0, "old/report")
+		s.rest()
+		apart := func() {
+			s.cut(0, 2)
+			s.cut(1, 2)
+		}
+		apart()
+		s.cut(0, 1)
+		s.save(0, "old/draft")
+		s.rename(0, "old", "new")
+		s.remove(1, "old")
+		s.save(2, "old/notes")
+		s.heal()
+		apart()
+		s.rest()
+		s.remove(1, "new")
+		s.rest()
+		s.heal()
+		s.cut(0, 1)
+		s.cut(0, 2)
+		s.rest()
+		s.heal()
+		s.rest()
+		s.kill(0) // A start looks at each moved directory.
+	}},
+
 	// Three laptops each leave a change whose bytes the depot has lost. The owner must get through them all.
 	"several-leave-incomplete-work": {devices: 4, takes: 10, depot: true, script: func(s stage) {
 		w := s.w

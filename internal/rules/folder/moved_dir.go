@@ -95,7 +95,8 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 
 // restoresOf returns the versions by which refills, restores and undos have brought a directory back.
 func (t *Tree) restoresOf(d *dir) (restores []*Version) {
-	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads))) {
+	own := slices.DeleteFunc(t.pastOf(object{d.id, true}), func(v *Version) bool { return !t.isOwnRestore(v) }) // It may have been deleted since.
+	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads)).Union(dotsOf(own))) {
 		if v.Intent.Cause != causal.ByUser {
 			restores = append(restores, v)
 		}
