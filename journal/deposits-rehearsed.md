@@ -15,9 +15,16 @@ The rehearsal found [one bug](bugs/deposited-after-a-save-that-settled-alone.md)
 
 **Wrong guesses.** A chunk in a depot is no content unless a parcel still lists it. A replaced save passes with its successor, so a fault that struck only the successor excuses it. A rename needs the bytes of a file that is listed without them.
 
-**Still wide.** A keeper that spoils a listing counts as lying about every parcel in it. One struck part excuses a save, though others may be missing too. A lost member's report counts only if it came as a note.
-A fault to any edit of the same text counts, since the two may share chunks, and so does damage to a member that had a part. A cache's `recover` may fail for history that it has no room for.
-`checkEarlier` asks a device that has ever been metered for the bytes of a move only if it has held an edit with them. That is not counted.
+**Narrowed later.**
+
+| It was | It is |
+|---|---|
+| A keeper that spoils a listing lies about every parcel in it. | Only about those that it adds, hides or alters: `misreported`. |
+| One struck part excuses a save, though others are missing too. | In a rehearsal each header, and each content that the save cannot do without, needs a fault of its own: `explainsEach`. |
+| A lost member's report counts only if it came as a note. | So does one that was completed in a flow. |
+| `checkEarlier` passes over a metered device's move, uncounted. | The excuse `heldWithoutBytes` counts that. |
+
+**Still wide.** At the end of a schedule, one struck part still excuses a deposit. A fault to any edit of the same text counts, since the two may share chunks, and so does damage to a member that had a part. A cache's `recover` may fail for history that it has no room for.
 
 ## Checks that failed a correct product
 
@@ -41,5 +48,4 @@ Each seed fails at 51f15d88, the last at cd228e47, and passes there with only th
 
 ## What still fails
 
-About one fresh schedule in 3,000 to 4,000 did at b93f2542. [The open seeds](bugs/simulated-schedules-fail.md#open) are listed with what each shows.
-For the tiny cache whose `recover` never ends, having `admits` ask for room changed nothing, since it never passes there.
+About one fresh schedule in 3,000 to 4,000 did at b93f2542. [The seeds](bugs/simulated-schedules-fail.md) are listed with what each shows.

@@ -11,17 +11,13 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 |---|---|---|---|
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. Tried: taking for the thief's whatever puts back its echo, while the original is in history. That mends the seed, and 12,000 pass. But by reading, it strikes the copy even where the original cannot return for want of its content, so it was left out. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
-| 7320020930 | fbed0e5e | a link is called deposited, and waits on the other member | It follows a save whose two parcels a lying keeper has lost, and still listed as whole. Probably the check, which finds the same bytes in a later parcel and so does not excuse it. Not confirmed. |
 | 7330001585 | fbed0e5e | a put is called deposited, and no member shows it | It replaces a version that the three other devices had. All three then lost their disks or content, twice. Probably the check, which finds no header lacking and so does not excuse it. Not confirmed. |
-| 7320010185; 7330025657 | fbed0e5e | `recover` goes on calling a removed device's work incomplete | Not found. Both follow the loss of several disks. The check finds nothing untaken, though in the second two waived saves still wait. |
-| 7320023586 | fbed0e5e | a damaged parcel is still in a depot after three months | Not found. Its one file is deleted, and every member has the header. |
-| 7320024029 | fbed0e5e | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes. Another member has it. |
-| 7310006230; 7330015666 | 959ed9aa; before b93f2542 | a device cannot recover what a removed one has left | In the first, a tiny cache drops a replaced version as soon as it has taken it. The second was not traced. |
-| 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. |
-| 7330017064 | before b93f2542 | a renamed file is listed, and no member has its bytes | A cache that lacked the file renamed it, and stayed apart for two months. Another device deleted it meanwhile, and the holder's history expired. The excuse `movedAsDeleted` accepts this loss, but passes over a holder that once dropped the file, and a power cut had undone that drop. With that holder counted the seed passes. The check is unchanged. |
+| 7320024029 | 78eafea4 | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes, though a member out of reach has it. Keeping what is already listed does not help, since the listing is rebuilt after the cut. Listing it until every member has denied it would. But a new device would then list each save that a removed one ever lost, and `sync` would fail on them for as long as one member is in a drawer. That was not built. |
+| 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
+| 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
 
-The seeds of the last four rows have shifted since, with no fix. The commit before b93f2542 is not in the history, and lacks one mend to a check.
+Seed 7330001585 and those of the last three rows have shifted since, with no fix. The commit before b93f2542 is not in the history, and lacks one mend to a check.
 
 ## Fixed in the product
 
@@ -91,3 +87,16 @@ A stricter check, that no deleted link is back under any version, failed 3 of 7,
 | 77399 | The same, for a file that a third device had deleted. Its later save in that directory went with it, and the refill then keeps all on purpose. | The check: the excuse `deletedBesideASave`. |
 | 77994 | An undo deleted a half-sent file, which freed an honest device's edit. That is none of the undo's doing. | The check: the excuse `anothersFreedByAnUndo`. |
 | 3422, 6342, 32928 | A device gives up a damaged parcel once it has watched it for a day. With two keepers, the check moved it on after a minute. | The check now stays for a day if it must. A device that never runs for a day still leaves such a parcel in the depot. |
+
+## Older and later seeds
+
+| Seeds | What the trace shows | Outcome |
+|---|---|---|
+| 7330017064 | A cache renamed a file that it lacked, and the holders' history expired before they met. | [Fixed](rename-on-a-cache-loses-to-a-purge.md), while history has room. The seed had shifted, so a test stands for it. |
+| 7310006230 | A tiny cache dropped what it had recovered. | [Fixed](recovered-history-is-left-again-on-a-cache.md). This one had shifted too. |
+| 7370001105 | A second refill of a moved directory. | [Fixed](moved-directory-is-refilled-twice.md). |
+| 7320020930; 7320023586 | Like 5004 and 3422 above, and not traced again. | They fail at 78eafea4, and pass there with those changes. |
+| 7320010185; 7330025657 | A parcel had only the difference of a replaced version from one that every member had lost. `recover` rightly names it. | The check, which asked for the bytes of replaced versions only after a keeper's fault. |
+| 7350016709; 7360005856 | A deposit rested on a copy that a stolen member had claimed. | The check: the excuse `restedOnALie`. |
+| 7350006612 | A refill put back the version under the mover's own save, which a power cut had torn. | The check. `movedWithItsDirectory` covers what a waived save replaced. |
+| 7370003356 | A device linked a file that it lacked, and both holders lost their disks. The link is listed as lost. | The check. `namedAbsent` covers a link as it does a rename. |

@@ -6,7 +6,7 @@ package sim
 type excuse string
 
 const (
-	// To rename a file that is elsewhere promises nothing of its bytes, but once that is synced the file must be listed as lost.
+	// To rename or link a file that is elsewhere promises nothing of its bytes, but once that is synced the file must be listed as lost.
 	namedAbsent excuse = "named a file that was elsewhere"
 	// A cache let go of the text while two others held it, and both were then lost, or were thieves.
 	droppedThenLost excuse = "dropped, and both other copies lost"

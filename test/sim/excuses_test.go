@@ -164,6 +164,11 @@ var doctorings = []doctoring{
 		r.final, r.owed, s.borrowed, s.text.lost = nil, []*save{s}, []*text{s.text}, explained
 		return r.verdict()
 	}},
+	{namedAbsent, "the link was synced, and is not listed", func(r *record, explained bool) excuse {
+		s, _ := r.add(links, "other", r.saved.text)
+		r.final, r.owed, s.borrowed, s.text.lost = nil, []*save{s}, []*text{s.text}, explained
+		return r.verdict()
+	}},
 	{waitsAtHome, "it is a rename", func(r *record, explained bool) excuse {
 		if r.saved.what, r.saved.borrowed = renames, []*text{r.saved.text}; explained {
 			r.saved.what = undoes
