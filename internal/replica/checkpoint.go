@@ -170,7 +170,7 @@ func (c *checkpoints) adopt(k *causal.Checkpoint) {
 	verdict := c.local().Judge(k, nil)
 	a.stranded.RemoveAll(verdict.Excused)
 	c.load(k)
-	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID})
+	r.health.tap(Event{Kind: CheckpointAdopted, ID: k.ID, Dots: k.Frontier.Dots()})
 
 	tree.SetNow(r.cfg.Now().UnixNano())
 	a.stranded.AddAll(verdict.Restated)

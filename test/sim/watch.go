@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"runtime/debug"
 	"slices"
 
@@ -92,6 +93,9 @@ func (p *process) tap(e replica.Event) {
 		}
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
+		for _, h := range p.w.watch.twin.within(e.Dots) { // It stands for the headers that it covers.
+			h.firstOn[p.device] = cmp.Or(h.firstOn[p.device], p.w.ledger.clock)
+		}
 	case replica.LongHold:
 		if e.Rows > replica.MaxHoldRows {
 			p.w.fail(Running, "%v held its lock for %d rows, at\n%s", p.device, e.Rows, debug.Stack())
