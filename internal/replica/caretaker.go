@@ -20,6 +20,7 @@ func (r *Replica) caretaker() folder.Caretaker {
 		Writing:  func(d causal.Dot) bool { return r.author.written.Has(d) },
 		HasHeard: r.hasHeadersOf,
 		HasAllBy: r.hasAllBy,
+		HaveHad:  r.haveHad,
 		Presence: func(id circle.DeviceID) folder.Presence {
 			switch {
 			case id == r.self || r.cfg.Salvage:
@@ -77,4 +78,18 @@ func (r *Replica) hasAllBy(id circle.DeviceID) bool {
 		r.alarms[Reconcile].Hopeful = true
 	}
 	return all
+}
+
+// haveHad is as in folder.Caretaker.
+func (r *Replica) haveHad(dots causal.Set, known func(circle.DeviceID) bool) (members []circle.DeviceID, all bool) {
+	a := &r.archive
+	for _, p := range r.book.Peers {
+		if known(p.ID) || p.Showable().Includes(dots) && a.log.Frontier.Dots().Includes(p.Headers) &&
+			len(folder.WrittenBy(a.tree, p.Headers.Intersect(a.tree.Waiting), func(by circle.DeviceID) bool { return by == p.ID })) == 0 {
+			members = append(members, p.ID)
+		} else {
+			r.alarms[Reconcile].Hopeful = true
+		}
+	}
+	return members, len(members) == len(r.book.Peers)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
 )
@@ -265,6 +266,25 @@ func TestAMovedDirectoryIsRefilledBesideANewOneOfItsName(t *testing.T) {
 	apartScene(t, "put o/p/1 old", "mv o/p p", "rm o; put p/1 new", func(s *schedule, _, _, _ *device) {
 		if all := s.agree(); !slices.Equal(slices.Sorted(maps.Values(all)), []string{"/", "new", "old"}) {
 			s.fail("there is %q", all)
+		}
+	})
+}
+
+func TestADeletedUnitKeepsItsBasisUntilEveryMemberHasHadThat(t *testing.T) {
+	apartScene(t, "put p/f 0", "put p/.lockboxunit; rm p", "put other", func(s *schedule, a, b, _ *device) {
+		hasBasis := func() (has bool) {
+			s.check(a.shared.View(func(t *folder.Tree) {
+				has = slices.ContainsFunc(slices.Collect(t.Each(t.Shown)), func(v *folder.Version) bool { return v.Name == ".lockbox-basis" })
+			}))
+			return has
+		}
+		s.connectAll()
+		s.isolate(b)
+		if s.idle(15 * time.Second); !hasBasis() {
+			s.fail("it has gone while a member was away")
+		}
+		if s.agree(); hasBasis() {
+			s.fail("it stays")
 		}
 	})
 }

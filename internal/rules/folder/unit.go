@@ -19,6 +19,7 @@ import (
 //	unit_stamp.go    An author stamps its drafts.
 //	unit_seal.go     The last of them says what the state adds up to.
 //	unit_basis.go    The first stamp lists what the directory had, and unit_apart.go keeps all else out.
+//	unit_cleared.go  That does not go for those who have had it.
 //	unit_gate.go     A version enters the view only if it continues the state that shows. Others are parked.
 //	unit_match.go    It also has to leave the unit as its seal says.
 //	unit_copy.go     After a fork, a device copies its state to a new directory, and ends the old one.
@@ -209,6 +210,7 @@ func (t *placing) recognize(d *dir) {
 	}
 	if u := t.unitIn(d); u.kind != kind {
 		u.kind, u.was = kind, cmp.Or(kind, u.was)
+		t.units.unreviewed = t.units.unreviewed || kind == unit.None && len(u.foundings) > 0
 		t.units.unarranged = t.units.unarranged || t.twins > 0
 		t.touch(d)
 	}

@@ -103,17 +103,17 @@ func (d *dir) descendsFrom(top DirID) bool {
 }
 
 // ignores reports whether v was written, other than by a repair, with no knowledge of f.
-func (u *unitDir) ignores(f *founding, v *Version) bool {
+func (t *Tree) ignores(u *unitDir, f *founding, v *Version) bool {
 	s, stamped := v.stamp()
 	if stamped && u.top.descendsFrom(s.Unit) {
 		return false
 	}
-	return v.Author != f.author && s.Role != unit.Look && v.Repeats == nil && v.carried() == nil && v.Dir != u.top.id
+	return v.Author != f.author && s.Role != unit.Look && v.Repeats == nil && v.carried() == nil && v.Dir != u.top.id && !t.knewOfUnit(u, v)
 }
 
 // isNewTo reports whether v makes a change that f's author did not have.
 func (t *Tree) isNewTo(u *unitDir, f *founding, v *Version) bool {
-	if !u.ignores(f, v) {
+	if !t.ignores(u, f, v) {
 		return false
 	}
 	switch basis := t.basisOf(f); {
@@ -145,7 +145,7 @@ func (t *Tree) wentApart(u *unitDir, f *founding, old *Version, by Removal) bool
 		if next == nil {
 			break
 		} else if next.Strike || next.Kind != Stub {
-			return u.ignores(f, next)
+			return t.ignores(u, f, next)
 		}
 		by = next.by
 	}

@@ -186,12 +186,17 @@ func (t *Tree) dropRevoked(u *unitDir) {
 	}
 }
 
-// spentBasis returns the notes to strike if this device, as release 0.3.0, has made a unit plain again.
-func (t *Tree) spentBasis(u *unitDir) (notes causal.Set) {
-	if u.by.author == t.hooks.Self && !u.active() {
-		for _, f := range u.foundings {
-			notes.AddAll(f.notes.Intersect(t.Shown))
-		}
+// spentBasis returns the notes to strike once release 0.3.0 has made a unit plain again, here or by a restore.
+func (t *Tree) spentBasis(u *unitDir) causal.Set {
+	if u.by.author == t.hooks.Self && !u.active() || t.isRestoredPlain(u) {
+		return t.basisLeft(u)
+	}
+	return nil
+}
+
+func (t *Tree) basisLeft(u *unitDir) (notes causal.Set) {
+	for _, f := range u.foundings {
+		notes.AddAll(f.notes.Intersect(t.Shown))
 	}
 	return notes
 }

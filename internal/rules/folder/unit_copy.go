@@ -36,6 +36,9 @@ type Caretaker struct {
 	HasHeard func(circle.DeviceID) bool
 	// HasAllBy, if set, reports whether no more can turn up of what a device that is Gone has written.
 	HasAllBy func(circle.DeviceID) bool
+	// HaveHad, if set, returns the other members that are known, or that have had some versions and of whose
+	// earlier work all has taken effect here. If any is left, the chores are done again once there is news.
+	HaveHad func(dots causal.Set, known func(circle.DeviceID) bool) (members []circle.DeviceID, all bool)
 	// Writing reports whether this run has written a version, and so may be about to write more.
 	Writing func(causal.Dot) bool
 	// Pause, which may change the Tree, is called every so often.
@@ -66,7 +69,8 @@ func (t *Tree) HasUnitChores() bool { return t.units.unreviewed }
 func (t *Tree) UnitsToReview() (ids []DirID) {
 	t.units.unreviewed = false
 	for _, u := range t.units.all {
-		if len(u.parked) > 0 || u.hidden || u.older || u.needsSum || u.rivals != nil || len(t.spentBasis(u))+len(t.spentNotes(u)) > 0 || u.isAsUpgraded() && !u.ended {
+		if len(u.parked) > 0 || u.hidden || u.older || u.needsSum || u.rivals != nil || t.awaitsClearing(u) ||
+			len(t.spentBasis(u))+len(t.spentNotes(u)) > 0 || u.isAsUpgraded() && !u.ended {
 			ids = append(ids, u.top.id)
 		}
 	}
@@ -86,6 +90,8 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 	switch {
 	case len(t.spentBasis(u)) > 0:
 		p.strike(slices.Collect(t.Each(t.spentBasis(u))))
+	case u.seal.Deleted && t.awaitsClearing(u) && !u.top.visible():
+		p.clearMembers(u, c)
 	case u.unfinished:
 		if h := u.top.heads; len(h) > 0 && c.abandoned(h[0].Author, h[0].Dot) {
 			p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
@@ -120,7 +126,9 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 			}
 		}
 	default:
-		p.dropIfSpare(u)
+		if p.dropIfSpare(u); p.Drafts == nil {
+			p.clearMembers(u, c)
+		}
 	}
 	return p.Drafts, later || unsummed || unjudged, err
 }
