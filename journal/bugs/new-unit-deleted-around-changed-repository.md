@@ -16,6 +16,8 @@ Whatever is saved in that directory later has a stamp, and so is never taken for
 
 With the fix, six such restores on three real devices lacked only `COMMIT_EDITMSG`, which is scratch.
 
-**Cost.** The basis of a deleted unit stays for good, like its last note. A device of 0.3.0 still strikes it, so its deletions can break a repository as before.
+That first fix broke a restore by 0.3.0, which parked its own files as late for as long as the basis stood. So the deleter strikes the basis once every member has had it, and any upgraded device does so when it meets such a restore.
 
-**Test.** The rows "marked and deleted" of `TestWorkApartLeavesWholeSides`.
+**Left.** A device of 0.3.0 strikes the basis at once, so its own deletions can break a repository as before.
+
+**Test.** The rows "marked and deleted" of `TestWorkApartLeavesWholeSides`, `TestADeletedUnitKeepsItsBasisUntilEveryMemberHasHadThat` and `TestAPlainRestoreOfADeletedUnitEndsItsBasis`.

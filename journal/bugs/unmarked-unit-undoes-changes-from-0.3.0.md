@@ -1,6 +1,6 @@
 # Unmarked unit undoes changes from 0.3.0
 
-**Open.** Found by a model testing 0.3.0 and its fixes. Upgrade every device before you remove a unit's marker, or a 0.3.0 device's next edit there becomes a conflict copy, and its next deletion is undone.
+**Found** by a model testing 0.3.0 and its fixes, after an upgraded device had removed a unit's marker.
 
 **Harm.** the 0.3.0 device's deletion is undone, its `rm -r` can fail halfway, and its edit moves to a conflict copy with only that file. No bytes were lost. It is new with 1b5be3e0, and less bad than the bugs that it fixed.
 
@@ -10,4 +10,14 @@
 
 **How often.** in each of 4 tries, if the upgraded device made the unit and removed the marker. Not if 0.3.0 removed it.
 
-**Test.** [Its script](../../test/known/testdata/unmarked-unit-undoes-changes-from-0.3.0.py) is expected to fail.
+**Fix.** A plain change is late only if its author may have lacked the founding. The device that removed the marker lists, in a note of the basis, each member that has reported the founding and whose earlier work it has all seen. Nothing of theirs is late from then on.
+
+| Also weighed | Against |
+|---|---|
+| Strike the basis once all members have had it | One laptop in a drawer would keep the bug, and a device that joins needs the basis to know what to wait for. |
+| Let each device judge by the reports that it has had | Devices would differ, and so would one device after a rebuild of its index. |
+| Write that note for every unit | A version for each member at each founding, also where all are upgraded. |
+
+**Left.** A change that 0.3.0 makes before the note is written still becomes a conflict copy, as when it reaches the other device along with the first report.
+
+**Test.** `TestAPlainChangeIsLateOnlyIfItsAuthorMayHaveLackedTheUnit`. The script that found it passes beside a real 0.3.0.

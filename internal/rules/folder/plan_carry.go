@@ -77,7 +77,12 @@ func (t *naming) Carriers(standIn func(*Version) *Version, isNew func(*Version) 
 	var walk func(group)
 	walk = func(g group) {
 		for _, d := range g {
-			if _, face := d.own(); face != nil {
+			if own, face := d.own(); face != nil && d.unit.hasRivalsForGood() { // It keeps its place among them.
+				m := d.meta()
+				m.Name = own.Name
+				add(face, m)
+				drafts[len(drafts)-1].Extra.Origin.Stand = new(d.unit.stand())
+			} else if face != nil {
 				add(face, d.meta())
 			} else if d != t.root {
 				drafts = append(drafts, Draft{Meta: d.meta()})

@@ -282,6 +282,11 @@ func (t *Tree) nameRivals(at Link, all []*unitDir) {
 	}
 }
 
+// hasRivalsForGood reports whether u is a side of a conflict whose sides would not merge in another log either.
+func (u *unitDir) hasRivalsForGood() bool {
+	return u != nil && (u.rivals != nil || u.alias != "") && !u.apart() && !slices.ContainsFunc(u.rivals, (*unitDir).apart)
+}
+
 // aliasFor returns a name for u that hides nothing, and that is not among those given to its rivals.
 func (t *Tree) aliasFor(u *unitDir, at Link, given []string) string {
 	if len(u.holds) > 0 && u.alias != "" {

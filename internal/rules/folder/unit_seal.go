@@ -14,7 +14,14 @@ import (
 
 const sealTag Tag = 33
 
-func (m *Meta) seal(of *unit.Stamp) unit.Seal { return unit.ParseSeal(m.Field(sealTag), of) }
+// seal has no sum on a carrier that shows. The other log had a move beside its edit, where this one has one version.
+func (m *Meta) seal(of *unit.Stamp) unit.Seal {
+	s := unit.ParseSeal(m.Field(sealTag), of)
+	if m.Carries() && !m.recalled() {
+		s.Known, s.Sum = false, unit.Sum{}
+	}
+	return s
+}
 
 // A summing adds up the versions of one unit. Those that say the same count once.
 type summing struct {
