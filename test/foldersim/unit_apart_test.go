@@ -153,6 +153,10 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 			repository, "put p/.lockboxunit; rm p/.git/HEAD; rm p/.git; rm p/.lockboxunit; rm p", "put p/.git/new b",
 			"p", []string{".git/HEAD=0 .git/index=0 .git/new=b .git/refs/main=0"},
 		},
+		"marked and moved into a unit": {
+			repository + "; put n.scriv/text", "put p/.lockboxunit; mv p n.scriv/p", "put p/.git/new b",
+			"p", []string{".git/HEAD=0 .git/index=0 .git/new=b .git/refs/main=0"},
+		},
 		"marked by one, and deleted by both": {
 			repository, "put p/.lockboxunit; rm p", "rm p",
 			"p", nil,
@@ -286,5 +290,11 @@ func TestADeletedUnitKeepsItsBasisUntilEveryMemberHasHadThat(t *testing.T) {
 		if s.agree(); hasBasis() {
 			s.fail("it stays")
 		}
+	})
+}
+
+func TestADirectoryThatIsMadeWhereAUnitWasIsPlain(t *testing.T) {
+	apartScene(t, "put p/.lockboxunit; put p/old; rm p; put p/f 0", "put p/a a", "put p/b b", func(s *schedule, _, _, _ *device) {
+		s.wantSides(s.agree(), "p", "a=a b=b f=0")
 	})
 }

@@ -81,7 +81,7 @@ func (p *Plan) makeParent(g group, name string) (group, error) {
 func (g group) deletedDir(name string) *dir {
 	for _, parent := range g {
 		for _, d := range parent.gone[name] {
-			if d.ghost != nil && (d.unit == nil || !d.unit.ended) {
+			if d.ghost != nil && (d.unit == nil || d.unit.mayBeMadeAgain()) {
 				return d
 			}
 		}

@@ -135,7 +135,7 @@ func (d *discarding) copyDir(g group, to Link) (err error) {
 				return err
 			}
 		}
-		for _, v := range s.versions() {
+		for _, v := range withoutBasis(s.versions()) {
 			d.copied.Add(v.Dot)
 		}
 	}

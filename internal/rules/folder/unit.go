@@ -151,6 +151,9 @@ func (u *unitDir) active() bool {
 // Whatever came after would merge into a side that was made apart.
 func (u *unitDir) isUnit() bool { return u.kind != unit.None || u.seal.Lasts || u.seal.Deleted }
 
+// mayBeMadeAgain reports whether a deleted directory can stand for a new one of its name, which has no markers yet.
+func (u *unitDir) mayBeMadeAgain() bool { return !u.ended && (u.kind != unit.None || !u.seal.Deleted) }
+
 func familyOf(id DirID, purpose string) [8]byte {
 	sum := sha256.Sum256(append(id[:], purpose...))
 	return [8]byte(sum[:])

@@ -116,19 +116,25 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 	t.touch(u.top)
 }
 
-// parkFoundingRename parks a rename that makes a unit with the rest of its founding, and reports whether v is one.
+// parkFoundingRename parks a rename that makes a unit with the rest of its founding, and reports whether it has.
 // It has no stamp, and would give a unit's name to a directory that may still lack files.
 func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
 	if !t.units.founded || v.Kind != Dir || v.InUnit() || v.Author == t.hooks.Self || unit.Named(v.Name) == unit.None {
 		return false
 	}
 	top := t.dirs[v.Dir]
-	if top == nil || top.unit == nil || !top.exists() || top.unit.stamped() || top.unit.apart() {
+	if top == nil || top.unit == nil || !top.exists() && top.ghost != nil || top.unit.stamped() || top.unit.apart() {
 		return false
 	}
 	for _, text := range top.unit.parkedStamps() {
 		p := top.unit.parked[text]
 		if p.stamp.Role == unit.Part && p.by.author == v.Author && slices.ContainsFunc(v.Needs, p.entering.Has) {
+			if !top.exists() { // Its first name has been skipped, so it has none to stay under.
+				top.unit.unfinished = true
+				t.touch(top)
+				t.show(top.unit, true, "")
+				return false
+			}
 			t.park(top.unit, text, v, victims)
 			return true
 		}

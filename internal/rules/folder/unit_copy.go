@@ -93,9 +93,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 	case u.seal.Deleted && t.awaitsClearing(u) && !u.top.visible():
 		p.clearMembers(u, c)
 	case u.unfinished:
-		if h := u.top.heads; len(h) > 0 && c.abandoned(h[0].Author, h[0].Dot) {
-			p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
-		}
+		p.giveUpUnfinished(u, c)
 	case u.hidden && !u.ended && u.heir != nil && u.heir.isEndedElsewhere(): // They would copy it again, without end.
 		later = true
 	case u.hidden && !u.ended && u.heir != nil && p.showsTorn(u.heir):
@@ -131,6 +129,21 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		}
 	}
 	return p.Drafts, later || unsummed || unjudged, err
+}
+
+// giveUpUnfinished ends a new unit that will never be completed. One that was plain before shows with what it has.
+func (p *Plan) giveUpUnfinished(u *unitDir, c Caretaker) {
+	switch h := u.top.heads; {
+	case len(h) == 0:
+	case len(u.foundings) > 0 && !u.stamped():
+		if f := u.foundings[0]; u.apart() || c.abandoned(f.author, f.notes.First()) || p.t.isRevoked(f) {
+			u.unfinished, p.t.units.unarranged = false, true
+			p.t.touch(u.top)
+			p.t.settleUnits()
+		}
+	case c.abandoned(h[0].Author, h[0].Dot):
+		p.end(u, unit.End, p.versionsIn(u.top.self[:]), nil)
+	}
 }
 
 // isEndedElsewhere reports whether another device has deleted u, which still shows here.
@@ -240,9 +253,13 @@ func (p *Plan) copyApart(u *unitDir, s *state, by byline) error {
 func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool, err error) {
 	heir := u.heir
 	level := !u.ended && heir != nil && u.tip.Line.Proves(heir.tip.Line)
+	var basis causal.Set // The unit's maker had those.
+	if f := p.t.foundingOf(u, u.tip.Line); f != nil && heir != nil {
+		basis = p.t.basisOf(f)
+	}
 	doubtful := func(v *Version) bool {
 		s, _ := v.stamp()
-		return v.Kind.hasBody() && (level || s.Unit != u.top.id) // A copy stamps such files too.
+		return v.Kind.hasBody() && (level || s.Unit != u.top.id && !basis.Has(v.Dot)) // A copy stamps such files too.
 	}
 	if u.older || !slices.ContainsFunc(left, doubtful) {
 		return false, nil
@@ -251,7 +268,7 @@ func (p *Plan) copyMissed(u *unitDir, left []*Version, c Caretaker) (later bool,
 	}
 	var missed []*Version
 	for _, m := range p.t.stateOf(u, u.top.self[:], left).members {
-		if p.pause(); m.from == nil || !doubtful(m.from) || m.look || u.was.Use(m.path).Scratch {
+		if p.pause(); m.from == nil || !doubtful(m.from) || m.look || u.was.Use(m.path).Scratch || u.was.Use(m.path).Look {
 			continue
 		} else if heir == nil || !p.t.hasBody(heir, m.path, m.meta.body()) {
 			missed = append(missed, m.from)

@@ -125,6 +125,10 @@ func (w View) stateAt(c *unitCut, dots causal.Set) (then *moment, whole bool) {
 
 // readState is stateAt, but its answer counts only if none of the versions has expired meanwhile.
 func (w View) readState(c *unitCut, dots causal.Set) (then *moment, whole bool) {
+	seal := w.sealAt(c, dots)
+	if seal.Deleted { // A look that was made apart is no part of that.
+		return w.newMoment(c.at), true
+	}
 	var order []object
 	var unwound causal.Set
 	t, shown := w.t, map[object]heads{} // Those that are parked are not among a file's heads.
@@ -157,7 +161,7 @@ func (w View) readState(c *unitCut, dots causal.Set) (then *moment, whole bool) 
 			}
 		}
 	}
-	if seal := w.sealAt(c, dots); seal.Known {
+	if seal.Known {
 		return then, worst < missing && seal.Sum == sum.sum
 	}
 	return then, worst == noDoubt

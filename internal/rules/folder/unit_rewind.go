@@ -181,6 +181,9 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 		if slices.ContainsFunc(copies, r.mayHaveBeenThere) || past == nil && slices.ContainsFunc(present, r.mayHaveBeenThere) {
 			p.tell(Undone{Action: Beyond})
 		}
+		if u := named.unit(); u != nil && r.comesOfLostSide(u, past) {
+			p.tell(Undone{Action: Beyond})
+		}
 		for _, u := range copies {
 			p.removeUnit(joinPath(path, u.alias), u.top.self[:])
 		}
@@ -211,7 +214,7 @@ func (r *rewinding) mayHaveBeenThere(u *unitDir) bool {
 		switch stood := r.then.sameAs(kin.top.self[:]) != nil; {
 		case len(all) == 0:
 		case all[0].date() > r.then.at:
-			if isFirst && !r.then.beganEarlier(all[0]) {
+			if isFirst && (!r.then.beganEarlier(all[0]) || r.then.misdates(kin.top, all[0])) {
 				return false
 			}
 		case !stood:
@@ -228,6 +231,16 @@ func (r *rewinding) mayHaveBeenThere(u *unitDir) bool {
 		}
 	}
 	return true
+}
+
+// comesOfLostSide reports whether u has come from none of the sides that its family had, but from a directory of
+// which history has nothing left. That may have been one more side, and had the name.
+func (r *rewinding) comesOfLostSide(u *unitDir, past []pastUnit) bool {
+	isKin := func(side pastUnit) bool { return side.in != nil && side.in.family() == u.family() }
+	leadsToIt := func(side pastUnit) bool { return side.in == u || u.tip.Line.Includes(side.line) }
+	return slices.ContainsFunc(past, isKin) && !slices.ContainsFunc(past, leadsToIt) && slices.ContainsFunc(r.t.units.all, func(kin *unitDir) bool {
+		return kin.ended && kin.family() == u.family() && kin.tip.Copies+1 == u.tip.Copies && len(r.t.pastOf(object{kin.top.id, true})) == 0
+	})
 }
 
 // within returns the rewinding of one side.

@@ -1,0 +1,119 @@
+package foldersim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// These scenes are about what deleted and ended units leave behind. See town_scenes_test.go.
+
+func (s *townSchedule) markedUnit(d *device) {
+	s.use(d, true, func(u *user) {
+		u.write("marked/.lockboxunit", nil)
+		u.save("marked/a")
+		u.save("marked/d/e")
+	})
+	s.level()
+}
+
+func TestAMovedUnitIsRefilledAllAtOnce(t *testing.T) {
+	townScene(t, climate{size: 4, history: "full"}, func(s *townSchedule, a, b *device) {
+		s.markedUnit(a)
+		s.use(a, true, func(u *user) { u.move("marked", "q/marked") })
+		s.use(b, true, func(u *user) { u.removeEach("marked") })
+	})
+}
+
+func TestASaveInAMovedUnitStaysApartFromItsRefill(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.markedUnit(a)
+		s.use(a, true, func(u *user) { u.move("marked", "q/marked") })
+		s.turn(a)
+		s.use(b, true, func(u *user) { u.remove("marked") })
+		s.turn(b)
+		s.use(b, true, func(u *user) { u.save("q/marked/b") })
+	})
+}
+
+func TestALookGivesARenamedCopyNoCopy(t *testing.T) {
+	townScene(t, climate{size: 5, history: "full"}, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.commit("p/.git") })
+		time.Sleep(time.Second)
+		s.use(b, true, func(u *user) { u.commit("p/.git") })
+		s.turn(a)
+		s.turn(b)
+		s.use(a, true, func(u *user) { u.look("p/.git") })
+		s.use(b, true, func(u *user) { u.move("p/.git", "q/.git") })
+	})
+}
+
+func TestAFileFromBeforeAFoundingGetsNoCopyOfItsOwn(t *testing.T) {
+	townScene(t, climate{history: "thin"}, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.found(5) })
+		s.level()
+		s.use(a, true, func(u *user) { u.move("two.app/a", "two.app/g/h") })
+		s.use(b, true, func(u *user) { u.remove("two.app/a") })
+	})
+}
+
+func TestAnUndoOfANewRepositoryBringsBackNoLookOfTheOld(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) {
+			u.look("p/.git")
+			u.removeEach("p/.git")
+		})
+		s.use(b, true, func(u *user) { u.removeEach("p/.git") })
+		then := s.snapshot()
+		s.use(b, true, func(u *user) { u.commit("p/.git") })
+		s.level()
+		s.undoSince(a, b, then)
+	})
+}
+
+func TestARestoreGoesBackPastAConflictInASideThatARestoreHasMade(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		first := s.snapshot()
+		s.fork(a, b)
+		both := s.snapshot()
+		s.restoreTo(a, first)
+		one := s.snapshot()
+		s.restoreTo(a, both)
+		spare := s.list(a).sides().paths()[0]
+		for _, d := range s.devices {
+			s.use(d, true, func(u *user) { u.save(spare + "/d") })
+		}
+		s.level()
+		s.restoreTo(a, one)
+	})
+}
+
+func TestARestoreGivesNoSideTheNameOfOneThatHasLeftHistory(t *testing.T) {
+	townScene(t, climate{size: 3, history: "thin"}, func(s *townSchedule, a, b *device) {
+		s.fork(b, a)
+		then := s.snapshot()
+		s.fork(s.devices[2], a)
+		s.restoreTo(a, then)
+		s.switchOff(a)
+		s.switchOn(a)
+		s.snapshot()
+		s.restoreTo(a, then)
+	})
+}
+
+func TestADirectoryWhoseFirstNameWasSkippedShowsWholeAsAUnit(t *testing.T) {
+	townScene(t, climate{size: 3, history: "none"}, func(s *townSchedule, a, _ *device) {
+		s.slow = true
+		for i := range 6 {
+			s.use(a, true, func(u *user) {
+				plain, top := fmt.Sprint("new", i), fmt.Sprint("made", i, ".app")
+				u.save(plain + "/a")
+				u.save(plain + "/d/e")
+				u.move(plain, top)
+			})
+			s.turn(a)
+			s.use(a, true, func(u *user) { u.putWhole(fmt.Sprint("made", i, ".app")) })
+			s.level()
+		}
+	})
+}
