@@ -1,7 +1,6 @@
 package foldersim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 )
@@ -98,22 +97,5 @@ func TestARestoreGivesNoSideTheNameOfOneThatHasLeftHistory(t *testing.T) {
 		s.switchOn(a)
 		s.snapshot()
 		s.restoreTo(a, then)
-	})
-}
-
-func TestADirectoryWhoseFirstNameWasSkippedShowsWholeAsAUnit(t *testing.T) {
-	townScene(t, climate{size: 3, history: "none"}, func(s *townSchedule, a, _ *device) {
-		s.slow = true
-		for i := range 6 {
-			s.use(a, true, func(u *user) {
-				plain, top := fmt.Sprint("new", i), fmt.Sprint("made", i, ".app")
-				u.save(plain + "/a")
-				u.save(plain + "/d/e")
-				u.move(plain, top)
-			})
-			s.turn(a)
-			s.use(a, true, func(u *user) { u.putWhole(fmt.Sprint("made", i, ".app")) })
-			s.level()
-		}
 	})
 }

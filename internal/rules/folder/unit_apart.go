@@ -48,6 +48,16 @@ func (t *Tree) weigh(u *unitDir) {
 	}
 }
 
+// weighAgain is given the new heads of something in u's directory. A unit inside it goes on changing while a founding is parked.
+func (t *placing) weighAgain(u *unitDir, h heads) {
+	for _, f := range u.foundings {
+		if f.weighed && f.odd == (causal.Dot{}) && f.author != t.hooks.Self && u.awaits(f) && !t.basisOf(f).Includes(dotsOf(h)) {
+			f.weighed = false
+			t.touch(u.top)
+		}
+	}
+}
+
 // isOdd reports whether a version, which only one of the directory and the basis has, shows that they were
 // made apart. Otherwise this device is only behind.
 func (t *Tree) isOdd(u *unitDir, f *founding, d causal.Dot) bool {

@@ -53,7 +53,7 @@ func (t *Tree) hadUnitName(u *unitDir, old *Version) bool {
 	return f != nil && slices.ContainsFunc(old.Needs, f.notes.Has)
 }
 
-// isRestoredPlain reports whether u has been deleted, and what is late in it is by a device that has brought it back.
+// isRestoredPlain reports whether u has been deleted, and late files in it are by a device that has brought it back.
 // That device parks its own files too, until the basis goes.
 func (t *Tree) isRestoredPlain(u *unitDir) bool {
 	p := u.parked[""]
@@ -63,7 +63,7 @@ func (t *Tree) isRestoredPlain(u *unitDir) bool {
 	all := t.everyVersionOf(object{u.top.id, true}, nil)
 	return slices.ContainsFunc(u.top.heads, func(back *Version) bool {
 		byIt := func(id circle.DeviceID) bool { return id == back.Author }
-		return back.Role == Edit && len(back.Replaces) == 0 && len(WrittenBy(t, p.entering, byIt)) > 0 &&
+		return back.Role == Edit && len(back.Replaces) == 0 && len(WrittenBy(t, p.entering.Intersect(t.Files), byIt)) > 0 &&
 			slices.ContainsFunc(all, func(old *Version) bool {
 				by := t.Get(old.by.Dot)
 				return by != nil && !by.Strike && old.by.Deleted && by.Order < back.Order

@@ -19,14 +19,20 @@ func (d *device) stamping(fn func(*Plan) error) {
 	})
 }
 
-// tend does the chores of units once. The circle has other members than those that have had every founding.
-func (d *device) tend(haveHad ...circle.DeviceID) {
-	c := Caretaker{
+// caretaker is that of a circle with other members than those that have had every founding.
+func (d *device) caretaker(haveHad ...circle.DeviceID) Caretaker {
+	return Caretaker{
 		Rand: d.rand, Now: d.clock,
 		Presence: func(circle.DeviceID) Presence { return Present },
+		Writing:  func(causal.Dot) bool { return false },
 		HasHeard: func(circle.DeviceID) bool { return true },
 		HaveHad:  func(causal.Set, func(circle.DeviceID) bool) ([]circle.DeviceID, bool) { return haveHad, false },
 	}
+}
+
+// tend does the chores of units once.
+func (d *device) tend(haveHad ...circle.DeviceID) {
+	c := d.caretaker(haveHad...)
 	for _, id := range d.UnitsToReview() {
 		d.do(func(p *Plan) (err error) {
 			p.Drafts, _, err = d.UnitChore(id, c)

@@ -231,7 +231,7 @@ func (t *placing) noteHeads(before, after heads) {
 		}
 		met[v.Parent] = true
 		for _, u := range t.unitsAround(v.Parent) {
-			if !u.seal.Known && !u.needsSum || newSumming(u.top.id, before...).sum != newSumming(u.top.id, after...).sum {
+			if t.weighAgain(u, after); !u.seal.Known && !u.needsSum || newSumming(u.top.id, before...).sum != newSumming(u.top.id, after...).sum {
 				t.forgetSum(u)
 			}
 		}

@@ -1,0 +1,49 @@
+package folder
+
+import (
+	"slices"
+	"testing"
+
+	"lockbox/internal/rules/circle"
+)
+
+func TestADirectoryWhoseFirstNameWasSkippedIsHiddenUntilItIsAWholeUnit(t *testing.T) {
+	for _, makerIsLost := range []bool{false, true} {
+		maker, d := newDevice(t, "A"), newDevice(t, "B")
+		maker.put("t/a", "a")
+		maker.put("t/b", "b")
+		maker.stamping(func(p *Plan) error { return p.Rename("t", "x.app", RenameOptions{}) })
+		a, b, basis, rename, note := maker.log[1], maker.log[2], maker.log[3], maker.log[4], maker.log[5]
+		rename.Needs = append(slices.Clip(rename.Needs), basis.Dot) // as a replica has it
+		for _, v := range []Version{a, basis, rename} {
+			d.receive(v)
+		}
+		d.want()
+		if !makerIsLost {
+			d.receive(b)
+			d.receive(note)
+			d.want("x.app/", "x.app/a=a", "x.app/b=b")
+			continue
+		}
+		c := d.caretaker()
+		c.Presence = func(circle.DeviceID) Presence { return Gone }
+		if drafts, _, err := d.UnitChore(rename.Dir, c); err != nil || drafts != nil {
+			t.Fatalf("the chore writes %v: %v", drafts, err)
+		}
+		d.want("x.app/", "x.app/a=a")
+	}
+}
+
+func TestARepositoryThatChangesWhileAFoundingIsParkedStaysWhole(t *testing.T) {
+	maker, other, d := newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")
+	maker.stamping(func(p *Plan) error { return p.Put("p/.git/HEAD", Write{Content: ref("head")}) })
+	meet(maker, other, d)
+	common := len(maker.log)
+	maker.mark("p")
+	maker.stamping(func(p *Plan) error { return p.Remove("p", true) })
+	other.stamping(func(p *Plan) error { return p.Put("p/.git/new", Write{Content: ref("new")}) })
+	d.receive(maker.log[common]) // the basis
+	d.pull(other)
+	d.pull(maker)
+	d.want("p/", "p/.git/", "p/.git/HEAD=head", "p/.git/new=new")
+}
