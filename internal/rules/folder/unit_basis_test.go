@@ -44,6 +44,6 @@ func TestARepositoryThatChangesWhileAFoundingIsParkedStaysWhole(t *testing.T) {
 	other.stamping(func(p *Plan) error { return p.Put("p/.git/new", Write{Content: ref("new")}) })
 	d.receive(maker.log[common]) // the basis
 	d.pull(other)
-	d.pull(maker)
+	d.receive(maker.log[common+2]) // The marker is skipped, and with it the seal.
 	d.want("p/", "p/.git/", "p/.git/HEAD=head", "p/.git/new=new")
 }
