@@ -18,6 +18,12 @@ With the fix, six such restores on three real devices lacked only `COMMIT_EDITMS
 
 That first fix broke a restore by 0.3.0, which parked its own files as late for as long as the basis stood. So the deleter strikes the basis once every member has had it, and any upgraded device does so when it meets such a restore.
 
+Three more faults turned up in testing it:
+
+- A move into a unit or a trash struck the basis too.
+- `mkdir` uses a deleted directory's id again, so a plain directory that was made where a marked one had been was a unit. It now gets a new id.
+- A third device compared its directory with the basis only once. If the repository changed there while the founding was parked, it showed the deletion all the same. It now compares again.
+
 **Left.** A device of 0.3.0 strikes the basis at once, so its own deletions can break a repository as before.
 
-**Test.** The rows "marked and deleted" of `TestWorkApartLeavesWholeSides`, `TestADeletedUnitKeepsItsBasisUntilEveryMemberHasHadThat` and `TestAPlainRestoreOfADeletedUnitEndsItsBasis`.
+**Test.** The rows "marked and deleted" of `TestWorkApartLeavesWholeSides`, `TestADirectoryThatIsMadeWhereAUnitWasIsPlain`, `TestARepositoryThatChangesWhileAFoundingIsParkedStaysWhole`, `TestADeletedUnitKeepsItsBasisUntilEveryMemberHasHadThat` and `TestAPlainRestoreOfADeletedUnitEndsItsBasis`.

@@ -9,3 +9,6 @@
 **Fix.** The receiver parks the rename with the founding. That takes an earlier name to stay under, so [two such schedules still fail](unit-schedules-fail.md).
 
 **Test.** `TestARenameThatMakesAUnitShowsWithAllItsFiles`.
+
+**The rest.** If the directory's first name had come as a stub, it had none to stay under (schedules 7000836 and 7007255). It is now hidden, like any new unit. If its maker is lost, it shows with what it has and is not deleted.
+`TestADirectoryWhoseFirstNameWasSkippedIsHiddenUntilItIsAWholeUnit` shows both.
