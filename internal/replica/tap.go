@@ -26,7 +26,7 @@ const (
 	VersionShown
 	// ContentHeld reports that all of a version's content is on this disk, if not durably.
 	ContentHeld
-	// CheckpointAdopted reports the checkpoint with the given ID.
+	// CheckpointAdopted reports the checkpoint with the given ID, and the Dots that it covers.
 	CheckpointAdopted
 	// ContentDropped reports that a cache has let go of a version's content.
 	ContentDropped

@@ -8,6 +8,8 @@
 
 **Fix.** A waived version also hands on the needs of the waiting versions that it replaces or is based on. A waiver thus frees its followers from that version alone.
 
+Seed 7380006660 of the simulator showed the same behind a cut. A cut has bases in place of needs, and those were not handed on. Now they are.
+
 **Cost.** None in formats. A device that has not been upgraded still lets such a change take effect.
 
-**Test.** `TestADiscardLetsNoHeldUpChangeTakeEffect`.
+**Tests.** `TestADiscardLetsNoHeldUpChangeTakeEffect`, `TestWaiverOfACutFreesNothingFromItsBase`.

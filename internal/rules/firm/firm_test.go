@@ -137,6 +137,21 @@ func TestWaiverFreesFollowersOfTheLostSaveAlone(t *testing.T) {
 	}
 }
 
+func TestWaiverOfACutFreesNothingFromItsBase(t *testing.T) {
+	var s State
+	s.Add(&Version{Dot: dot(0)})
+	s.Add(&Version{Dot: dot(1), Bases: []causal.Dot{dot(0)}, Empty: true})
+	s.Add(&Version{Dot: dot(2), Needs: []causal.Dot{dot(1)}, Synced: true})
+	s.Waive(causal.SetOf(dot(1), dot(2)))
+	if shown := drain(&s); shown != nil {
+		t.Fatalf("%v show before the save that the cut was made for", shown)
+	}
+	s.Waive(causal.SetOf(dot(0)))
+	if drain(&s); s.Pending().Has(dot(2)) {
+		t.Fatal("the follower waits for a save that has been waived")
+	}
+}
+
 func TestVersionThatComesAfterItsReplacerJoinsItsGroup(t *testing.T) {
 	var s State
 	s.Add(&Version{Dot: dot(0), Stub: true})

@@ -200,13 +200,13 @@ func (s *State) unwaived(needs []causal.Dot) (kept []causal.Dot) {
 	return kept
 }
 
-// needsThrough returns the needs of a version, and of the waiting ones that it replaces or is based on, which
+// needsThrough returns the needs and bases of a version, and of the waiting ones that it replaces or is based on, which
 // its header does not repeat. It leaves out the versions that have been passed, and adds to those.
 func (s *State) needsThrough(d causal.Dot, passed *causal.Set) (needs []causal.Dot) {
 	for work := []causal.Dot{d}; len(work) > 0; work = work[1:] {
 		if e := s.edges[work[0]]; e != nil && !passed.Has(work[0]) && (work[0] == d || s.Waiting().Has(work[0])) {
 			passed.Add(work[0])
-			needs, work = append(needs, e.needs...), append(append(work, e.bases...), e.replaces...)
+			needs, work = append(append(needs, e.needs...), e.bases...), append(append(work, e.bases...), e.replaces...)
 		}
 	}
 	return needs
