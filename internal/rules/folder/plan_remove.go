@@ -119,7 +119,7 @@ func (p *Plan) deleteDir(g group) (err error) {
 				}
 			}
 		}
-		for name := range p.subdirs(g, false) {
+		for name := range p.subdirsToDelete(g) {
 			walk(g.sub(name))
 		}
 		for _, d := range g {

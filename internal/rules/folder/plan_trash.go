@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -21,6 +22,17 @@ func IsTrash(dir string) bool {
 		matches, _ := path.Match(pattern, dir) // The patterns are sound.
 		return matches
 	})
+}
+
+// NotedBy returns the entry of a trash whose former path a desktop keeps in a file, if that is such a note.
+func NotedBy(note string) (string, bool) {
+	name, isNote := strings.CutSuffix(path.Base(note), ".trashinfo")
+	return path.Join(note, "../../files", name), isNote && HasTrashNotes(path.Dir(note))
+}
+
+// HasTrashNotes reports whether a directory is the one for such notes.
+func HasTrashNotes(dir string) bool {
+	return path.Base(dir) == "info" && IsTrash(path.Join(dir, "../files"))
 }
 
 // trashAt returns the depth of the trash that d is, or is in, and otherwise zero.
@@ -53,6 +65,26 @@ func (p *Plan) DiscardsDir(from, to string, in DirID) bool {
 	}
 	src, err := p.existing(from)
 	return err == nil && src.in != nil && src.sub != nil && (discards(&src, &dst) || p.t.crosses(&src, &dst))
+}
+
+// subdirsToDelete is subdirs with the conflict copies first. Deleting a unit gives each of its copies that is left a
+// new version, which a later step would not know of.
+func (w View) subdirsToDelete(g group) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		var rest []string
+		for name := range w.subdirs(g, false) {
+			if !LooksLikeCopy(name) {
+				rest = append(rest, name)
+			} else if !yield(name) {
+				return
+			}
+		}
+		for _, name := range rest {
+			if w.pause(); !yield(name) {
+				return
+			}
+		}
+	}
 }
 
 // A discarding is a move into a trash.
@@ -139,7 +171,7 @@ func (d *discarding) copyDir(g group, to Link) (err error) {
 			d.copied.Add(v.Dot)
 		}
 	}
-	for name := range d.subdirs(g, false) {
+	for name := range d.subdirsToDelete(g) {
 		if sub := slices.Clone(g.sub(name)); sub != nil && !d.walked[sub[0].id] {
 			if err := d.copyDir(sub, Link{m.Dir, name}); err != nil {
 				return err
