@@ -49,7 +49,10 @@ ext4 does the same against a local rename, in 9,192 of 136,636 tries. There were
 A program that stalls for over a second inside `link` can still meet it. No test in CI covers this, since a busy machine does just that.
 
 Later, on a busy machine, one link in seven to ten failed. The mount still refused none of those traced. Counting one more in every lookup, or in every answer to the helper, changed nothing.
-Ten more in every answer gave no failure in 692, so it is probably a program's own `stat` that gives the kernel the true count. That must stay true, so nothing was changed.
+Ten more in every answer gave no failure in 692, so it is probably a program's own `stat` that gives the kernel the true count. That must stay true.
+
+The kernel takes nothing from an answer that a notice has overtaken, and still gives it to the program. So the mount now sends a notice just before it answers a request for such a file's attributes.
+Without it 91 of 585 links failed, and with it none of 397. Ten more in the hidden answers alone, or telling no watcher, had changed nothing.
 
 ## Old versions
 

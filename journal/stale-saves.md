@@ -143,3 +143,26 @@ git's sightings no longer expire after 30 days, or a pull would copy each file o
 
 Left: with history off, a deleted version is gone after 70 seconds or a stop. The records are not synced, so a power cut can lose one. Moving to the trash leaves none.
 A process that opens a file which has no sighting of an earlier version, and reads only a part, still counted as having read it. That is now so [only for a first version](bugs/partial-read-counts-as-a-read.md).
+
+## A second reading
+
+A recorded load demanded no copy when a long-lived client reads each version and writes an unrelated line over the last. A test demanded a copy when an editor reads the last for a backup outside the folder, and saves its old buffer of one changed line.
+Their calls on the mount are the same, and we took that to mean that no rule could serve both. So units got the one answer and other directories the other, and each was wrong for somebody: 5 of 12 recorded runs had a spare copy, and a unit lost the edit.
+
+But the editor has *written* its backup, and the client has written nothing. Linux counts each process's written bytes, wherever they go, in `/proc/PID/io`.
+
+| Option | Outcome |
+|---|---|
+| Go by units | As above. |
+| Look for other open files at the read | Misses a program that reads first, as the test's does. |
+| A second reading never counts | An editor that reloads gets a copy whenever its user goes on with the other device's line. |
+| It counts freely only if the count has grown by nothing but the save | Chosen. A backup, a question to the user and a message to another process all raise it. |
+
+Any other process must now show that it saved from the new version. Lines are too coarse for that, so its save must have most of the words that were added. Before, a tie went to the save, and so did a file that was too large to compare.
+
+One case is left, and no rule can close it. A process that reads the version again, writes nothing anywhere, and saves a text with no line of the old one makes exactly the client's calls, to the mount and to all else. It has read all that it replaces.
+A backup that is written through a mapping is not counted, and falls under this too.
+
+We first asked for a copy whenever the new version's bytes were not at hand. A cache drops what it has just read, and one run in eight then had a copy inside a unit. There the reading is still enough.
+
+The cost is a spare copy when a program that stays open reloads a file and then rewrites most of the other device's change, or reloads a compressed file or one of over 8 MiB. Outside Linux no process counts as silent.

@@ -8,8 +8,7 @@
 
 **Cause.** A second reading is not believed if the save is nearer to the first, since it may have been for a backup. But a text that shares nothing with either is always nearer to the shorter one, and every file is presumed to have been empty.
 
-**Fix.** In a unit, the save must keep a line of the earlier version. A process that has read all of a version replaces it, unless something shows that it saved an older one.
+**Fix.** If the process has written nothing else since that reading, a save that keeps no line of the earlier version is a new text: see [the decision](../stale-saves.md#a-second-reading).
+The first fix said so of every save in a unit, and [lost an edit](stale-save-that-keeps-no-line-drops-an-edit.md) there.
 
-**Cost.** A program that backs a file up outside the folder, under no backup's name, and then saves an old buffer in which it has changed every line, replaces the other edit, which goes to history. That includes most compressed files. On the mount its calls are those of the first program. So [outside units the spare copy stays](stale-save-that-keeps-no-line-drops-an-edit.md).
-
-**Test.** `TestAProgramThatReadsEachVersionMayWriteSomethingNewInAUnit`.
+**Test.** `TestAProgramThatReadsEachVersionMayReplaceTheLast`.

@@ -10,3 +10,16 @@
 `refs/stash` names the tree. Without the object the other devices have a repository that fails `git fsck` and `git gc`, which is
 [a bug too](rules-reach-into-git-directory.md). And the next `git gc` here packs it into one file with all the others, which must be sent. Refusing git the read would break `git add -f`.
 So one of "never sent" and "a repository arrives whole" has to give. `git stash -u` leaves ignored files alone.
+
+## Why no fix leaves git whole
+
+The stash is a commit whose tree names a blob with the ignored bytes. The mount can do one of four things with that blob.
+
+| Choice | Outcome |
+|---|---|
+| Send it | The leak. |
+| Keep it here, and send the rest | The other devices have a ref and a log that lead to a missing object, so `fsck`, `gc` and a fetch of the stash fail there. Keeping those back too lasts until the next `gc`, which writes one pack and one `packed-refs` for everything. |
+| Keep the whole repository here | The blob outlasts `stash pop` by two weeks, or for ever without a `gc`. No commit would sync meanwhile. |
+| Refuse it | `git stash --all` fails in any tree with an ignored file. The calls are those of `git add` of a tracked file that a rule covers, which would fail too. Going by git's arguments spares that, and still breaks the stash. |
+
+A repository is whole on the other device only with every object that its refs reach, and git has been told to make this one such an object. So the leak stays, and the manual advises `--include-untracked`.

@@ -1,13 +1,17 @@
-# A partial read counts as a read
+# A partial read counted as a read
 
-Found by a model reading [the rule for stale saves](../stale-saves.md#no-excuses). A program that read the first bytes of another device's edited file, and then overwrote it, replaced the edit with no conflict copy.
+Found by a model reading [the rule for stale saves](../stale-saves.md#no-excuses). A program that read the first bytes of another device's file, and then overwrote it, replaced that with no conflict copy.
 
 **Cause.** The mount followed a process's reads only if something here was known to have an earlier version. Otherwise the first read counted, or the mere open if another process had read the file.
+A file that is open to read and write goes through the kernel's cache, whose read-ahead took in all of a small one.
 
-**Fix.** It follows them for every version from another device that is not its file's first.
+**Fix.** It follows them for every version from another device. The first fix left out a file's first version, to keep the cache for most files.
+For a handle that also writes, Linux's count of the bytes that the process has read must have grown by the file's size when it changes or closes the file.
 
-**Cost.** Each process's first reading of such a file goes to the mount, and not to the kernel's cache. It was not measured. Version control and a unit's own files are exempt.
+**Not taken.** Going round the cache for such a handle is exact, but a database that maps its file and writes it with calls must see its own writes at once.
 
-**Left.** Any read of a first version still counts, and so does opening a file to read and write it. Most files have one version, and would all lose the cache.
+**Cost.** Each process's first reading of another device's file goes to the mount, and not to the kernel's cache. Running a file, version control and a unit's own files are exempt.
 
-**Test.** `TestReadingAPartOfAnEditedFileIsNoReading`.
+**Left.** A process that reads as much from elsewhere meanwhile passes that count. For a file of over 512 KiB, read-ahead may supply the last part.
+
+**Tests.** `TestReadingAPartOfAFileIsNoReading`, `TestRewritingThroughAHandleThatHasReadAPartSparesTheFile`.

@@ -10,7 +10,9 @@ A first test had the device offline, and passed without the fix. That wait alone
 
 **Fix.** Such a rename marks the file's versions themselves, and the judge recalls them at once, which is durable (`ignored/spent.go`).
 
-**Left.** A device that ends in the moment between the rename and the recall still sends the version.
+A device that ended between the rename and the recall still sent the version, or the temporary file itself. So the ignored file now names its source, in the same write that makes it, and the judge looks for that (`TestTemporaryFileIsNotSentAfterAKillAtItsRename`).
+
+**Left.** That moment remains if the temporary file was in another directory, or the rules had yet to take its target. One that the device's end keeps from being renamed at all is a copy.
 
 **Cost.** The recall's flushes come after each such save, and not once for a whole wait. The rename does not wait for them.
 

@@ -6,6 +6,6 @@ Found by a model testing 0.3.0 and its fixes. If the lid was closed while a prog
 
 **Fix.** It saves them as a stop does. A rewrite that is still open stays a draft, on this disk, and the status names the file as unsaved.
 
-**Not changed.** `lockbox sync` still saves such a file under its name. The manual promises that, and the mount cannot tell half a rewrite from `server > log`. The version before is in history.
+`lockbox sync` [did the same](sync-saves-half-a-rewrite.md).
 
 **Test.** `TestASleepDuringARewriteKeepsTheWholeVersion`.

@@ -9,3 +9,6 @@ Found by a model testing [the fix for a spare copy](fresh-save-after-a-whole-rea
 **Left.** In a unit, where a spare copy breaks K5, such a save still replaces the version that its process has read.
 
 **Test.** `TestABackupUnderAnyNameIsNoReading` has its file of one line again.
+
+**Later.** The rule no longer depends on units, but on [whether the process has written anything else](../stale-saves.md#a-second-reading). That also keeps an edit of the very line that the stale save changes, and one to a file that is too large to compare.
+`TestABackupUnderAnyNameIsNoReading` has those cases.

@@ -10,6 +10,6 @@
 
 **Wrong guess.** Changing the stop alone did not do: the writer closed the file after its error, and that saved it.
 
-**Left.** `lockbox sync` and a sleep still save an open rewrite under its name.
+**Later.** Giving it the name was wrong: see [the same fault in `sync`](sync-saves-half-a-rewrite.md).
 
 **Tests.** `TestAStopDuringARewriteKeepsTheWholeVersion`, `TestAWriterThatAStopCutsOffReplacesNothing`.

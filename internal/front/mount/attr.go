@@ -65,13 +65,19 @@ func (a *attributes) Access(in Call, access uint32) error {
 
 func (a *attributes) GetAttr(in Call, out *Attr) error {
 	var ino uint64
+	var lost bool
 	err := a.answerAttr(in.Node, out, func(n *node) error {
 		if n.linked != nil && n.attached() {
 			a.recheck(n.spot)
 		}
-		ino = n.numberFor(in.Pid)
+		ino, lost = n.numberFor(in.Pid), a.hasLostName(n)
 		return nil
 	})
+	// The program must get the true count, and the kernel must keep its own: see countLostName. It takes nothing
+	// from an answer that a notice has overtaken. This one needs no lock that a request can hold.
+	if server := a.server.Load(); lost && server != nil {
+		(*server).DropAttrs(in.Node)
+	}
 	out.Ino, out.Cache = ino, out.Cache && out.Ino == ino
 	return err
 }

@@ -11,6 +11,10 @@ import (
 // changes says what has been done to a file since its last version.
 type changes struct {
 	rewrite bool // what it held was thrown away, so it is not whole until its program says so
+	// emptier is the handle that threw it away, if one did. emptierGone says that it has ended while others write on, as to a log.
+	emptier     *handle
+	emptierGone bool
+
 	inPlace bool // something other than an append
 	mapped  bool
 	cutOff  bool   // the mount was stopping, and refused a write

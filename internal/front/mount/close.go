@@ -15,6 +15,7 @@ func (o *opener) Flush(in CloseCall) error {
 	}
 	if closer := o.seen.closerOf(in.Pid); closer == 0 || closer.is(h.by[0]) { // A child closes only its copy.
 		o.mu.Lock()
+		o.seen.checkTally(h)
 		h.noteClose()
 		o.mu.Unlock()
 	}
@@ -63,6 +64,9 @@ func (o *opener) release(fh uint64) error {
 	if h.noteClose(); h.writes {
 		f.writers--
 	}
+	if f.changes.emptier == h {
+		f.changes.emptierGone = true
+	}
 	if h.mappable {
 		f.mappers--
 	}
@@ -84,7 +88,9 @@ func (o *opener) release(fh uint64) error {
 		}
 		o.unlink(n)
 	}
-	delete(o.handles, fh)
+	if delete(o.handles, fh); f.followed == h {
+		f.followed = nil
+	}
 	f.handles--
 	o.mu.Unlock()
 	o.saver.letGo(f)

@@ -63,7 +63,7 @@ func (s *seen) debtAt(keys []slot) *vacancy {
 	for _, key := range keys {
 		for _, debt := range s.opened.all(debtKey(key)) {
 			if e := s.entryOf(debt.version); e.Kind == folder.File || e.Kind == folder.Symlink {
-				return &vacancy{unseen: &e, known: s.knownOf(&e, key)}
+				return &vacancy{unseen: &e, known: s.knownOf(&e, key), onlyWhole: s.formerUse(&e).Owned}
 			}
 		}
 	}
@@ -226,13 +226,13 @@ func (s *seen) movedAbove(n *node) (was *folder.Version, below string) {
 
 // owe is called before a process deletes n, which is e, and leaves v.
 func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
-	if v.unseen == nil || e.Ignored || e.ConflictOf != "" || n.owned() {
+	if v.unseen == nil || e.Ignored || e.ConflictOf != "" {
 		s.setDebt(n.spot.keys(), nil)
 		return nil
 	}
 	s.setDebt(n.spot.keys(), e)
 	former, ok := s.formerPath(n, e)
-	if !ok || former == n.fullPath() {
+	if !ok || former == n.fullPath() || n.owned() {
 		return nil
 	}
 	key, name := pathKey(former), path.Base(former)
@@ -277,8 +277,6 @@ func (s *seen) setDebtsBelow(ctx context.Context, path string, owed func(*folder
 	set := func(e folder.Entry, _ files.Presence) error {
 		dir := s.folder.In(e.Parent)
 		if e.IsDir() || e.Version == nil || e.Ignored || e.ConflictOf != "" || !s.isForeign(&e) {
-			return nil
-		} else if use, _ := dir.Use(e.Name); use.Owned {
 			return nil
 		}
 		s.mu.Lock()

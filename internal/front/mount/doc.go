@@ -19,7 +19,7 @@
 //	attributes  modes, times, sizes and extended attributes
 //	opener      opens, syncs and closes files
 //	fileIO      reads, and writes through the changer
-//	saver       makes a version of an open file
+//	saver       makes a version of an open file, or of half a rewrite beside it
 //	seen        which version each process has read
 //	sources     the rules of a tree that is being copied in
 //	keeper      saves what stays open, or puts it in drafts

@@ -3,8 +3,6 @@ package mount
 import (
 	"slices"
 
-	"lockbox/internal/rules/causal"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 )
 
@@ -16,15 +14,27 @@ func (t *table) isForeign(e *folder.Entry) bool {
 	if here := t.folder.WroteHere(e); !here || e.Ignored || e.Version == nil || e.Version.Role == folder.Edit {
 		return !here
 	}
-	return t.hasWriter(e, func(author circle.DeviceID, dot causal.Dot) bool { return !t.folder.Replica().WroteHere(author, dot) })
+	return t.hasEdit(e, func(v *folder.Version) bool {
+		_, author, _ := v.Byline()
+		return !t.folder.Replica().WroteHere(author, v.Dot)
+	})
 }
 
-// hasWriter reports whether an edit that gives e its bytes counts.
-func (t *table) hasWriter(e *folder.Entry, counts func(circle.DeviceID, causal.Dot) bool) (found bool) {
+// isForeignVersion is isForeign for a version that may have gone, or be an ignored file's.
+func (s *seen) isForeignVersion(v version) bool {
+	e := s.entryOf(v)
+	if e.Version == nil {
+		return !s.folder.WasIgnored(v.place)
+	}
+	e = folder.NewEntry(e.Version, e.Meta, "")
+	return s.isForeign(&e)
+}
+
+// hasEdit reports whether an edit that gives e its bytes counts.
+func (t *table) hasEdit(e *folder.Entry, counts func(*folder.Version) bool) (found bool) {
 	_ = t.folder.Replica().View(func(tree *folder.Tree) { // A removed device saves nothing.
 		found = slices.ContainsFunc(tree.Siblings(&e.Meta), func(v *folder.Version) bool {
-			_, author, _ := v.Byline()
-			return v.Role == folder.Edit && v.Content.Sum == e.Content.Sum && counts(author, v.Dot)
+			return v.Role == folder.Edit && v.Content.Sum == e.Content.Sum && counts(v)
 		})
 	})
 	return found
@@ -32,6 +42,7 @@ func (t *table) hasWriter(e *folder.Entry, counts func(circle.DeviceID, causal.D
 
 // presumeRead is called before a process changes n, replaces it or makes it a backup.
 func (s *seen) presumeRead(by life, n *node) {
+	s.consultTracker(by, n)
 	if earlier, ok := s.presumed(by, n); ok && !anyEarlier(s.sightingsOf(n), n.stored) {
 		s.fellBehind(earlier, n)
 	}
@@ -55,18 +66,17 @@ func (s *seen) hasOneVersion(by life, n *node) bool {
 	return ok && earlier == version{place: n.stored.place}
 }
 
-// onlyRearranges reports whether moving e over target puts one of a device's files in place of another, which it has never changed.
-// That is no save: nothing was written here, and the writer of each knew of the other.
+// onlyRearranges reports whether moving e over target puts one file in place of another that one process has made with it,
+// and that has never been changed. That is no save: nothing was written here, and the two are one piece of work.
 func (s *seen) onlyRearranges(by life, e *folder.Entry, target *node) bool {
 	if e.Kind != folder.File || e.ConflictOf != "" || e.Version == nil || !s.isForeign(e) || !s.hasOneVersion(by, target) {
 		return false
 	}
 	old, err := target.parent.dir.view.Stat(s.ctx, target.name)
-	if err != nil || old.Version == nil {
+	if err != nil || old.Version == nil || s.folder.WroteHere(&old) || old.Version.Intent.Op == 0 {
 		return false
 	}
-	_, theirs, _ := old.Version.Byline()
-	return !s.folder.WroteHere(&old) && s.hasWriter(e, func(author circle.DeviceID, _ causal.Dot) bool { return author == theirs })
+	return s.hasEdit(e, func(v *folder.Version) bool { return v.Author == old.Version.Author && v.Intent == old.Version.Intent })
 }
 
 // anyEarlier reports whether a sighting is of other bytes than current, which another device has since changed.

@@ -7,7 +7,10 @@ import (
 )
 
 // A changer applies changes to the bytes of open files.
-type changer struct{ *table }
+type changer struct {
+	*table
+	seen *seen
+}
 
 // setID are the bits that a write by anyone but root clears.
 const setID = syscall.S_ISUID | syscall.S_ISGID
@@ -54,6 +57,9 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 	defer ch.mu.Unlock()
 	n.size = f.editor.Size()
 	ch.noteEdit(h)
+	for _, open := range n.unclosed {
+		ch.seen.checkTally(open)
+	}
 	n.touch(ch.now())
 	ch.setDirty(f, !n.unlinked)
 	f.writer, f.blind = h, f.blind || h.unread || h.reading != nil
@@ -111,7 +117,9 @@ func (ch *changer) resize(interrupted <-chan struct{}, h *handle, size int64) er
 		}
 		if size != was {
 			f.changes.cleared(span{From: min(size, was), To: content.MaxSize})
-			f.changes.rewrite = f.changes.rewrite || size == 0
+			if size == 0 {
+				f.changes.rewrite, f.changes.emptier, f.changes.emptierGone = true, h, false
+			}
 		}
 		return nil
 	})

@@ -37,6 +37,10 @@ type openFile struct {
 	// writer made the latest change. blind says that one was made by a process that had missed the version under it.
 	writer *handle
 	blind  bool
+	// half is what a sync has saved of a rewrite.
+	half *half
+	// followed is the handle whose reads are followed through the kernel's cache.
+	followed *handle
 	// owed is what a new file's name has just been taken from, if nobody had read that.
 	owed           *vacancy
 	overwrite      *overwrite
@@ -53,8 +57,6 @@ type openFile struct {
 	saved  bool            // the editor's bytes are all in a version
 	whole  bool            // source has been fetched, or is no longer built on
 	closed bool
-	// unfinished says that a stop is saving a rewrite which its program has not closed.
-	unfinished bool
 	// inherited is how many of the opened bytes have not been cut off.
 	inherited  int64
 	changes    changes
@@ -240,7 +242,7 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 			commits, unwatched = h.file.watch.Wrote(e, off, off+int64(done))
 		}
 		if !mapped && in.Pid != h.thread {
-			h.writer, h.thread = fi.seen.programOf(in.Pid), in.Pid
+			h.writer, h.thread = fi.seen.beginsToWrite(in.Pid), in.Pid
 		}
 		h.written = true
 		return err

@@ -26,7 +26,8 @@ type fileSystem struct {
 
 func newFileSystem(f *files.Folder, opts Options) *fileSystem {
 	t := newTable(newEnv(f, opts))
-	seen, drafter, changer := newSeen(t), &drafter{table: t}, &changer{t}
+	seen, drafter := newSeen(t), &drafter{table: t}
+	changer := &changer{t, seen}
 	sources := &sources{table: t, seen: seen}
 	saver := &saver{t, seen, drafter, sources}
 	opener := &opener{t, seen, saver, changer, map[uint64]*handle{}}

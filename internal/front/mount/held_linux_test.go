@@ -244,8 +244,9 @@ func TestClosingTheTerminalSavesOpenFiles(t *testing.T) {
 		t.Errorf("it exited with %d, or left its mount", status)
 	}
 	a.up()
-	a.expect("f", "new")
-	a.expectFiles(".", "new", "old") // Its program had not closed it.
+	a.awaitDrafts(0)
+	a.expect("f", "old") // Its program had not closed it.
+	a.expectFiles(".", "new", "old")
 }
 
 func TestLimitsAreRefusedAtOnce(t *testing.T) {

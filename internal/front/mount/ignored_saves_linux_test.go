@@ -104,3 +104,21 @@ func TestTemporaryFileOfASyncedOneIsSentThoughARuleMatches(t *testing.T) {
 		b.expect("a.conf", a.read("a.conf"))
 	}
 }
+
+func TestTemporaryFileIsNotSentAfterAKillAtItsRename(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`echo .env > .lockboxignore; echo old > .env`)
+	sync(a, b)
+	b.Stop() // A temporary file that is slow to be renamed would be sent.
+	a.killAfter(`
+f = os.open("t", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+os.write(f, b"secret")
+os.fsync(f)
+os.rename("t", ".env")`)
+	b.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	a.expect(".env", "secret")
+	b.Try(nil, "restore", "/", "--wait", "saved")
+	b.expectOutput(`grep -rl secret . || true`, "")
+}

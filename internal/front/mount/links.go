@@ -47,7 +47,7 @@ func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
 		made := nm.place(parent, name, e)
 		made.ctime = nm.now()
 		if made != n {
-			made.loan = &loan{n.ino, in.Pid, time.Now()}
+			made.loan = &loan{ino: n.ino, thread: in.Pid, since: time.Now()}
 		}
 		for _, key := range (spot{parent, name}).keys() {
 			nm.seen.opened.replace(key, nil)
@@ -101,12 +101,16 @@ func (t *table) linking() bool { return time.Since(t.linkedAt) < linkGrace }
 
 // countLostName adds to the count in an answer that no program sees: a stat then asks again.
 func (t *table) countLostName(n *node, out *Attr) {
-	lost := n.lost.parent != nil || len(n.aliases) >= int(n.links)
-	unlinking := time.Since(n.unlinkedAt) < linkGrace // The kernel may have yet to subtract that name itself.
-	if (lost || unlinking) && n.dir == nil && t.linking() {
+	if t.hasLostName(n) {
 		out.Links++
 		out.Cache = false
 	}
+}
+
+func (t *table) hasLostName(n *node) bool {
+	lost := n.lost.parent != nil || len(n.aliases) >= int(n.links)
+	unlinking := time.Since(n.unlinkedAt) < linkGrace // The kernel may have yet to subtract that name itself.
+	return (lost || unlinking) && n.dir == nil && t.linking()
 }
 
 // retire tells those who watch n that it is gone, which takes its count to zero.
@@ -122,19 +126,21 @@ func (t *table) retire(n *node) {
 	})
 }
 
-// A loan is the inode number of the file that a link has had to copy. The thread that made the link is shown
-// that number once, because a program may check it.
+// A loan is the inode number of the file that a link has had to copy, or that an open has replaced. That call's thread is shown
+// the number once, because a program may check it.
 type loan struct {
 	ino    uint64
 	thread uint32
 	since  time.Time
+	// opening says that the open has yet to come, before which only the kernel asks.
+	opening bool
 }
 
 func (n *node) onLoan() bool { return n.loan != nil && time.Since(n.loan.since) < retryTime }
 
 // numberFor returns the inode number that a thread is to see.
 func (n *node) numberFor(thread uint32) uint64 {
-	if !n.onLoan() || n.loan.thread != thread {
+	if !n.onLoan() || n.loan.thread != thread || n.loan.opening {
 		return n.ino
 	}
 	ino := n.loan.ino

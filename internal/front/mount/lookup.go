@@ -66,6 +66,7 @@ func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string,
 			b.forget(n, 0)
 			n = b.place(parent, name, &r.found.Entry)
 		}
+		r.keepPromise(thread, n)
 	}
 	b.reveal(n, out)
 	return nil

@@ -127,6 +127,7 @@ func isMember(f *files.Folder) bool {
 // run keeps the kernel's caches true until it is time to unmount.
 func (m *Mount) run(ctx context.Context, server Conn) error {
 	fs := m.fs
+	fs.server.Store(&server)
 	defer fs.unwatch()
 	defer func() {
 		if m.kept == nil {
@@ -171,6 +172,7 @@ func (m *Mount) run(ctx context.Context, server Conn) error {
 		}
 	}
 	if !removed {
+		fs.saver.awaitReleases(context.WithoutCancel(ctx))
 		err = errors.Join(err, fs.saver.saveAll(context.WithoutCancel(ctx), fs.saver.saveToStop))
 	}
 	fs.keeper.draftAll()
@@ -195,12 +197,10 @@ func (m *Mount) awaitEnd(ctx context.Context, server Conn) bool {
 	}
 }
 
-// Flush makes a version of each file that has been written and not yet saved.
-func (m *Mount) Flush(ctx context.Context) error {
-	return m.flush(ctx, m.fs.saver.saveBetweenTransactions)
-}
+// Flush makes a version of each file that has been written and not yet saved. A half-done rewrite goes beside its file.
+func (m *Mount) Flush(ctx context.Context) error { return m.flush(ctx, m.fs.saver.saveToSync) }
 
-// FlushToStop is Flush, but gives no half-done rewrite its file's name.
+// FlushToStop is Flush, but leaves a half-done rewrite in its draft.
 func (m *Mount) FlushToStop(ctx context.Context) error { return m.flush(ctx, m.fs.saver.saveToStop) }
 
 func (m *Mount) flush(ctx context.Context, save func(*openFile) error) error {
@@ -208,6 +208,7 @@ func (m *Mount) flush(ctx context.Context, save func(*openFile) error) error {
 		return nil
 	}
 	defer m.fs.settleUnits()
+	m.fs.saver.awaitReleases(ctx)
 	return errors.Join(m.fs.keeper.collectMapped(), m.fs.saver.saveAll(ctx, save))
 }
 
@@ -232,7 +233,7 @@ func (m *Mount) Unsaved() (open, failed []string, why error) {
 	defer m.fs.mu.Unlock()
 	for _, f := range m.fs.heldFiles() {
 		switch {
-		case !f.dirty, f.failure == nil && f.node.withheld() && !f.mayHaveCommits():
+		case !f.dirty, f.hasSavedHalf(), f.failure == nil && f.node.withheld() && !f.mayHaveCommits():
 		case f.failure != nil:
 			failed, why = append(failed, f.node.path()), withoutName(f.failure)
 		default:

@@ -213,6 +213,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		defer nm.forget(target, 0)
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
+	spared := false
 	switch {
 	case nm.holdsIn(target):
 		return syscall.ENOTEMPTY
@@ -223,7 +224,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 			return err
 		}
 	case nm.seen.sparesInMoving(by[0], n, &e, target):
-		opts.Base = nothing.base()
+		opts.Base, spared = nm.seen.baseToSpare(target), true
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}
@@ -269,7 +270,11 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	}
 	if n.kind == folder.File {
 		if vacated.unseen == nil { // Moving an unread version is no save, and tells nobody of it.
-			nm.seen.replaced(n, versionOf(opts.Base), sides...)
+			was := versionOf(opts.Base)
+			if spared {
+				was = nothing
+			}
+			nm.seen.replaced(n, was, sides...)
 		}
 		if n.writtenAt != 0 {
 			nm.seen.saw(n.writer, n)

@@ -24,6 +24,8 @@ type handle struct {
 
 	// reading, under the table's lock, follows its reads while it matters whether its process has read the file.
 	reading *stale.Reading
+	// tally, under that lock too, is set until it is known how much of what the kernel has read went to the process.
+	tally *tally
 	// first, under that lock too, says that nobody here had read the file, and that it has not yet.
 	first bool
 	// unread says that it was opened to write a version that its process had missed.
@@ -78,10 +80,14 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 }
 
 func (o *opener) Open(in OpenCall, out *Opened) error {
+	fetches := o.folder.Replica().AwaitsEdits()
 	if err := o.awaitReadyFor(in.Interrupted, in.Node, "", in.Flags&syscall.O_TRUNC == 0); err != nil {
 		return err
 	}
 	h, err := o.open(in.Call, in.Flags, out)
+	if fetches && errors.Is(err, syscall.ESTALE) && accessFor(in.Flags) == mayRead {
+		o.promiseNumber(in.Call)
+	}
 	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 		if err = o.changer.resize(in.Interrupted, h, 0); err != nil {
 			_ = o.release(out.Handle) // nothing was changed, so nothing is saved
@@ -124,6 +130,9 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	if err := o.openNode(in, n); err != nil {
 		return nil, err
 	}
+	if n.onLoan() && n.loan.thread == in.Pid {
+		n.loan.opening = false
+	}
 	if accessFor(flags)&mayWrite != 0 && found == n.spot {
 		o.regainName(n)
 	}
@@ -133,9 +142,11 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 	} else {
 		o.seen.presumeRead(h.by[0], n)
 	}
-	if flags&accessMode != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
+	switch {
+	case flags&openToRun != 0: // Running a file is no reading of it.
+	case flags&accessMode != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0:
 		o.seen.opens(h, n, flags&accessMode == syscall.O_RDWR)
-	} else {
+	default:
 		h.unread = o.seen.hasMissed(h.by[0], o.seen.sightingsOf(n), n.stored)
 	}
 	return o.addHandle(n.file, h, flags, out), nil
@@ -209,8 +220,12 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *Opened) *h
 	h.direct = o.coherentDirectIO && flags&accessMode == syscall.O_WRONLY && f.handles == 0 &&
 		(f.node.size == 0 || flags&syscall.O_TRUNC != 0)
 	*out = Opened{Handle: o.newID(), Direct: h.direct}
-	if h.reading != nil && !h.writes && f.writers == 0 && f.node.size <= maxReadAhead {
-		out.Direct = o.coherentDirectIO
+	// The pages that one handle brings into the cache are never asked for through another.
+	if shared := f.followed != nil && f.followed.reading != nil; !h.writes && f.writers == 0 {
+		out.Direct = o.coherentDirectIO && (shared || h.reading != nil && (f.node.size <= maxReadAhead || f.handles > 0))
+		if h.reading != nil && !out.Direct {
+			f.followed = h
+		}
 	}
 	if h.reading == nil && !h.first && !f.node.refused { // A read from the cache would go unnoticed.
 		out.KeepCache = true

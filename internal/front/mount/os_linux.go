@@ -37,6 +37,15 @@ func pathsOpenIn(id uint32) (paths []string) {
 	return paths
 }
 
+// openToRun is among the flags of the open that an exec makes.
+const openToRun = 0x20
+
+// trafficOf fails for a process that has gone or hides its counts, and on a kernel that keeps none.
+func trafficOf(id uint32) (t traffic, ok bool) {
+	_, err := fmt.Sscanf(string(readUnlessInExec(id, "io")), "rchar: %d\nwchar: %d", &t.read, &t.written)
+	return t, err == nil
+}
+
 // cachedInode returns the device and the number of a name's inode, or zeros. At the root of a mount, it asks its server nothing.
 func cachedInode(name string) (device, ino uint64) {
 	var st unix.Statx_t

@@ -5,6 +5,12 @@ package mount
 // pathsOpenIn finds none, since only Linux lists them.
 func pathsOpenIn(uint32) []string { return nil }
 
+// openToRun is no flag, since only Linux tells such an open from others.
+const openToRun = 0
+
+// trafficOf cannot tell.
+func trafficOf(uint32) (traffic, bool) { return traffic{}, false }
+
 // cachedInode finds none. It is only asked about what pathsOpenIn finds.
 func cachedInode(string) (device, ino uint64) { return 0, 0 }
 

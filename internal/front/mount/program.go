@@ -76,13 +76,7 @@ func (ps *programs) of(thread uint32) (p program) {
 	return p
 }
 
-func (s *seen) programOf(thread uint32) program {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.programs.of(thread)
-}
-
-// closerOf is programOf for a close, which may be part of an exec. It gives only the id.
+// closerOf finds who is behind a close, which may be part of an exec. It gives only the id.
 func (s *seen) closerOf(thread uint32) life {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,24 @@ var seeds = flag.Uint64("seeds", 4, "how many seeds TestRandomOperations runs")
 type side struct {
 	root string
 	open [4]*os.File
+	// emptied has the inodes that may have been emptied since the last sync.
+	emptied []uint64
+}
+
+func inodeOf(fd int) uint64 {
+	var st unix.Stat_t
+	_ = unix.Fstat(fd, &st) // A closed slot has none.
+	return st.Ino
+}
+
+// endRewrites says that the open files which have been emptied are whole. A sync saves only the others under their names.
+func (s *side) endRewrites(t *testing.T) {
+	for _, f := range s.open {
+		if f != nil && slices.Contains(s.emptied, inodeOf(int(f.Fd()))) {
+			must(t, f.Sync())
+		}
+	}
+	s.emptied = nil
 }
 
 func (s *side) closeAll() {
@@ -56,7 +75,9 @@ func (s *side) step(rng *rand.Rand) (op, outcome string) {
 		fd, err := unix.Open(path, flags|unix.O_CLOEXEC|unix.O_NOFOLLOW, mode)
 		if err == nil {
 			f.Close()
-			s.open[slot] = os.NewFile(uintptr(fd), from)
+			if s.open[slot] = os.NewFile(uintptr(fd), from); flags&unix.O_TRUNC != 0 {
+				s.emptied = append(s.emptied, inodeOf(fd))
+			}
 		}
 		return err
 	}
@@ -70,7 +91,12 @@ func (s *side) step(rng *rand.Rand) (op, outcome string) {
 		{"write", 4, func() any { return count(unix.Write(fd, data)) }},
 		{"pwrite", 4, func() any { return count(unix.Pwrite(fd, data, off)) }},
 		{"pread", 6, func() any { return fmt.Sprint(count(unix.Pread(fd, data, off)), sha256.Sum256(data)) }},
-		{"ftruncate", 1, func() any { return unix.Ftruncate(fd, off) }},
+		{"ftruncate", 1, func() any {
+			if off == 0 && f != nil {
+				s.emptied = append(s.emptied, inodeOf(fd))
+			}
+			return unix.Ftruncate(fd, off)
+		}},
 		{"punch", 1, func() any {
 			return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, int64(len(data)))
 		}},
@@ -138,6 +164,7 @@ func compareRandomOperations(t *testing.T) {
 					t.Fatalf("step %d, %s, gave %s, not %s", i, op, got, want)
 				}
 				if i%500 == 499 {
+					mounted.endRewrites(t)
 					sync(a, b)
 					expectSameTree(t, b.dir, plain.root, false)
 					expectSameTree(t, a.dir, plain.root, false)

@@ -41,3 +41,30 @@ func TestRenameTakesTheNameThatItWasGivenWhileAnotherDeviceEdits(t *testing.T) {
 		}
 	}
 }
+
+// The descriptor stands for a link that has found its source, and waits for the directory. A slow try is too late, as on any disk.
+func TestAStatDoesNotFailALinkThatCrossesAnEdit(t *testing.T) {
+	a, _ := pair(t, "python3")
+	linker := a.start(`exec python3 -uc '
+import os, sys
+for name in map(str.strip, sys.stdin):
+    found = os.open(name, os.O_PATH)
+    os.link(name, name + ".1")
+    input("linked\n")
+    assert os.stat(name + ".1").st_nlink == 1
+    os.unlink(name + ".1")
+    try: os.link(f"/proc/self/fd/{found}", name + ".2", src_dir_fd=found)
+    except FileNotFoundError: print("refused")
+    print("done")'`)
+	try := 0
+	a.world.Eventually("a link succeeds", func() error {
+		try++
+		name := fmt.Sprint("f", try)
+		a.Save(name, "old")
+		fmt.Fprintln(linker.in, name)
+		linker.await("linked")
+		a.Save(name, "new")
+		fmt.Fprintln(linker.in)
+		return errIf(linker.await("done") != nil, "the kernel has refused it")
+	})
+}

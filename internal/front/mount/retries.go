@@ -3,6 +3,7 @@ package mount
 import (
 	"time"
 
+	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/shell/files"
 )
 
@@ -18,6 +19,8 @@ type retry struct {
 	// missed is the name, if its last lookup found nothing. That may have ended the
 	// call, or the kernel may look once more before it creates the file.
 	missed spot
+	// ino is the number that it is to be shown once: see promiseNumber.
+	ino uint64
 }
 
 // retryTime is how long a thread on a busy machine may take to come back.
@@ -36,6 +39,26 @@ func (rs retries) begin(thread uint32) bool {
 		rs[thread] = retry{since: time.Now()}
 	}
 	return !again
+}
+
+// promiseNumber is called when an open for reading may have fetched the very edit that has it repeated. Its program
+// may check that it has opened the file that it has just looked at, as cp does. It takes the lock.
+func (t *table) promiseNumber(in Call) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if r, ok := t.retries[in.Pid]; ok && t.nodes[in.Node] != nil {
+		r.ino = t.nodes[in.Node].ino
+		t.retries[in.Pid] = r
+	}
+}
+
+// keepPromise is called when the thread has found n. SQLite tells its locks apart by the number, and so gets the true one.
+func (r retry) keepPromise(thread uint32, n *node) {
+	if r.ino == 0 || r.found == nil || !r.found.Local && sqlite.MayBeDatabase(r.found.Size()) {
+		return
+	} else if is, err := sqlite.IsDatabase(r.found); !is && err == nil {
+		n.loan = &loan{ino: r.ino, thread: thread, since: time.Now(), opening: true}
+	}
 }
 
 func (rs retries) end(thread uint32) {

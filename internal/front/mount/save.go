@@ -52,7 +52,9 @@ func (sv *saver) saveLocked(f *openFile) error {
 	if err == nil && f.dirty { // unless unlinked meanwhile
 		err = sv.commit(f, ref, key)
 	}
-	f.failure = err
+	if f.failure = err; err == nil {
+		sv.dropHalf(f)
+	}
 	sv.mu.Unlock()
 	if err != nil {
 		return err
@@ -148,7 +150,7 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 	}
 	f.owed = nil
 	whole := f.isAllNew() || f.editor != nil && sv.seen.onlyCompares(writer) // That skips the blocks which match its copy.
-	if f.unfinished && n.stored.exists() || whole && !f.overwrite.pending() && sv.seen.spares(next, n) {
+	if whole && !f.overwrite.pending() && sv.seen.spares(next, n) {
 		return nothing, nil
 	}
 	return sv.seen.baseOfPiece(f, next)
@@ -213,28 +215,6 @@ func (sv *saver) saveAll(ctx context.Context, save func(*openFile) error) error 
 	return errors.Join(failed...)
 }
 
-// saveToStop is for a file whose program may get no further. A rewrite that is still open never replaces the whole
-// version. If a write has been refused, or may yet be, it stays a draft, which goes beside that as after a kill.
-func (sv *saver) saveToStop(f *openFile) error {
-	f.mu.Lock()
-	if f.unfinished = sv.isHalfRewritten(f); f.unfinished && (f.changes.cutOff || !sv.closing.Load()) {
-		defer f.mu.Unlock()
-		f.unfinished = false // Its program may still close it in time.
-		sv.judgeUnfinished(f)
-		return sv.drafter.writeDraft(f)
-	}
-	f.mu.Unlock()
-	return sv.saveBetweenTransactions(f)
-}
-
-// isHalfRewritten reports whether a program has thrown away what f held, and has yet to close it. It is called with f's lock.
-func (sv *saver) isHalfRewritten(f *openFile) bool {
-	sv.mu.Lock()
-	defer sv.mu.Unlock()
-	return f.dirty && f.changes.rewrite && f.changes.refused == nil && (len(f.node.unclosed) > 0 || f.changes.cutOff || f.writer != nil && f.writer.written) &&
-		sv.drafter.sealer != nil && !f.node.withheld() && !f.savedByFolding()
-}
-
 // reclaim saves an overtaken file as it stands, so that the folder has it under
 // its name and the other version beside it. It is called with no lock of n's.
 func (sv *saver) reclaim(find func() *node) error {
@@ -293,6 +273,9 @@ func (sv *saver) letGo(f *openFile) {
 		sv.releaseUnit(f)
 	}
 	n, saved, idle := f.node, !f.dirty, !f.dirty && f.handles == 0
+	if saved {
+		sv.dropHalf(f)
+	}
 	if _, was := sv.held[f]; was && saved && f.writers == 0 {
 		sv.releaseUnit(f)
 		if delete(sv.held, f); f.masks {

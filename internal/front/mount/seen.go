@@ -25,6 +25,8 @@ type seen struct {
 	misses  misses
 	entered misses // see noteEntry
 	rereads map[life]reread
+	silent  map[life]silence
+	tracker trackerState
 }
 
 type slot struct {
@@ -36,7 +38,7 @@ type slot struct {
 var nothing = version{sum: [16]byte{1}}
 
 func newSeen(t *table) *seen {
-	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}, rereads: map[life]reread{}}
+	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}, rereads: map[life]reread{}, silent: map[life]silence{}}
 }
 
 // keys returns what the sightings at a name are filed under. No name starts with a slash.
@@ -83,8 +85,8 @@ func (s *seen) opens(h *handle, n *node, writes bool) {
 	s.noteEntry(by, n.spot)
 	switch known := s.sightingsFor(by, n); {
 	case s.hasMissed(by, known, n.stored):
-		h.reading = stale.NewReading(n.stored.size, !writes && anyBy(by, known)) // Nothing opens a file for writing to sniff it.
-	case n.foreign && !writes && !n.file.isFirstVersion && n.stored.size > 0 && !anyBy(by, known) && s.mustReadAll(by, n):
+		h.reading = stale.NewReading(n.stored.size, anyBy(by, known))
+	case n.foreign && !writes && n.stored.size > 0 && !anyBy(by, known) && s.mustReadAll(by, n):
 		h.reading = stale.NewReading(n.stored.size, false)
 	case n.foreign && len(known) == 0 && !writes && n.stored.size > 0:
 		h.first = true
@@ -94,6 +96,10 @@ func (s *seen) opens(h *handle, n *node, writes bool) {
 			delete(s.rereads, by)
 		}
 		s.sawAgain(by, n, slices.ContainsFunc(known, func(k sighting) bool { return k.isBy(by) && k.again }))
+	}
+	if writes && h.reading != nil {
+		h.reading.ThroughCache()
+		h.tally = tallyOf(by, n.stored)
 	}
 }
 
@@ -119,6 +125,7 @@ func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
 		}
 		if h.reading.IsAgain() {
 			s.noteReread(by, h.file.node)
+			s.beginSilence(by, h.file.node.stored)
 		}
 		s.sawAgain(by, h.file.node, h.reading.IsAgain())
 		h.reading = nil
@@ -207,19 +214,28 @@ type save struct {
 	at     uint64
 	// unsaved has them, if no version does.
 	unsaved io.ReaderAt
+	// target is set for a symbolic link.
+	target string
 }
 
 // asSave describes n as what a rename or a link puts at another name.
-func (n *node) asSave() *save { return &save{version: n.stored, writer: n.writer, at: n.writtenAt} }
+func (n *node) asSave() *save {
+	next := &save{version: n.stored, writer: n.writer, at: n.writtenAt}
+	if n.kind == folder.Symlink {
+		next.target = n.extra.Target
+	}
+	return next
+}
 
 func (v version) content() stale.Content { return stale.Content{Sum: v.sum, Size: v.size} }
 
 // asKnownTo describes sightings as a process had them at some moment.
 func (s *seen) asKnownTo(by life, at uint64, known []sighting, current version) []stale.Sighting {
-	remembers := s.remembers(by) // Any read may have been its.
+	remembers := s.remembers(by)
+	ours := remembers && !s.isForeignVersion(current)
 	all := make([]stale.Sighting, len(known))
 	for i, k := range known {
-		own := k.isBy(by) || remembers && k.same(current)
+		own := k.isBy(by) || remembers && k.same(current) && (ours || k.day == lasting) // Only such a program's readings last.
 		all[i] = stale.Sighting{Content: k.content(), Own: own && k.at < at, Behind: k.behind, Again: k.again && !remembers}
 	}
 	return all
@@ -253,9 +269,9 @@ func (s *seen) replaces(next *save, at spot, current version, known []sighting) 
 	}
 	sightings := s.asKnownTo(next.writer, next.at, known, current)
 	if slices.ContainsFunc(sightings, func(k stale.Sighting) bool { return k.Again }) {
-		_, inUnit := at.parent.dir.view.Use("")
+		silent, foreign := s.wasSilent(next, current), s.isForeignVersion(current)
 		for i := range sightings {
-			sightings[i].InUnit = inUnit
+			sightings[i].Silent, sightings[i].Foreign = silent, foreign
 		}
 	}
 	var earlier []stale.Content
@@ -398,6 +414,18 @@ func (s *seen) takesIn(n *node, old version, sides []folder.Entry) bool {
 // isOthersLink reports whether n is a symbolic link from another device, which a process cannot be known to have read.
 func (s *seen) isOthersLink(by life, n *node) bool {
 	return n.kind == folder.Symlink && n.foreign && !s.remembers(by) && !folder.LooksLikeCopy(n.name)
+}
+
+// baseToSpare returns the base of a rename over target that replaces nothing. If an ignored file has had the name,
+// the save may be made from that, and the base says so.
+func (s *seen) baseToSpare(target *node) *folder.Entry {
+	base := nothing
+	for _, k := range s.sightingsOf(target) {
+		if k.exists() && s.folder.WasIgnored(k.place) {
+			base.place = k.place
+		}
+	}
+	return base.base()
 }
 
 // sparesInMoving is spares for a process's rename of n, which is e, over target.

@@ -17,9 +17,12 @@ func TestTheLaterOfTwoSavesApartHasTheNameThoughTheOtherWasBlind(t *testing.T) {
 func TestMovingOneOfADevicesFilesOverAnother(t *testing.T) {
 	a, b := pair(t)
 	b.sh(`for d in plain edited ours; do mkdir $d; printf draft > $d/draft; printf B > $d/f; done; printf 2 >> edited/f`)
+	b.sh(`mkdir later; printf draft > later/draft`)
+	b.sh(`printf B > later/f`)
 	sync(b, a)
 	a.sh(`printf A >> ours/draft; for d in *; do mv $d/draft $d/f; done`)
 	a.expectFiles("plain", "draft")
+	a.expectFiles("later", "draft", "B")
 	a.expectFiles("edited", "draft", "B2")
 	a.expectFiles("ours", "draftA", "B")
 }
@@ -50,4 +53,12 @@ func TestWhatIsSetAsideIsJudgedAfterItsDirectoryHasMoved(t *testing.T) {
 	sync(b, a)
 	a.sh(`mkdir old; mv site old; mkdir site; printf A > site/f; mv old older; rm -r older`)
 	a.expectFiles("site", "A", "B")
+}
+
+func TestSwappingADirectoryCopiesOnlyTheLinksThatDiffer(t *testing.T) {
+	a, b := pair(t)
+	b.sh(`mkdir d.app; ln -s kept d.app/same; ln -s B d.app/other`)
+	sync(b, a)
+	a.sh(`cp -r d.app new; rm new/other; ln -s A new/other; mv d.app old; mv new d.app; rm -r old`)
+	a.expectOutput(`find . -type l -printf '%l\n' | sort | xargs`, "A B kept\n")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,6 +19,7 @@ type table struct {
 	notices    *notices
 	inotify    *inotifier
 	wakeKeeper chan struct{}
+	server     atomic.Pointer[Conn]
 
 	// mu guards the nodes, all below, and the state of the parts that share the
 	// table. It is held across changes to the folder, which are quick, but never

@@ -59,3 +59,21 @@ func TestRestoredRepositoryHasJustTheFilesThatItHad(t *testing.T) {
 		t.Errorf("it had\n%s\nand has\n%s", before, after)
 	}
 }
+
+func TestTheTrashsNoteOfAnIgnoredFileStaysHere(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir -p .Trash-0/files .Trash-0/info; echo '*.key' > .lockboxignore; touch secret.key plain .Trash-0/info/older.trashinfo`)
+	sync(a, b)
+	b.Stop() // A note would be sent if its move were slow.
+	a.Stop()
+	a.up()
+	a.sh(`set -C; for f in secret.key plain; do
+		note=.Trash-0/info/$f.trashinfo; : > $note; echo "Path=$f" > $note.new; mv $note.new $note; mv $f .Trash-0/files; done`)
+	b.up()
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	a.expectFiles(".Trash-0/info", "", "Path=plain\n", "Path=secret.key\n")
+	b.expectFiles(".Trash-0/info", "", "Path=plain\n")
+	b.Try(nil, "restore", "/", "--wait", "saved")
+	b.expectOutput(`grep -rl secret . || true`, "")
+}

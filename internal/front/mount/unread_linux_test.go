@@ -97,6 +97,9 @@ func TestABackupUnderAnyNameIsNoReading(t *testing.T) {
 		"beside":    {"safety", "one", `sed -i s/one/B/ f`},
 		"outside":   {a.world.Path("safety"), "one", `echo B >> f`},
 		"unit.rtfd": {a.world.Path("safety"), "title\none", `echo B >> f`},
+		"line.rtfd": {a.world.Path("safety"), "one", `echo B >> f`},
+		"same line": {a.world.Path("safety"), "title\none", `sed -i s/one/B/ f`},
+		"large":     {a.world.Path("safety"), "one", `seq 2000000 >> f; echo B >> f`},
 	} {
 		a.sh(`mkdir "$1"; echo "$2" > "$1/f"`, dir, c.text)
 		sync(a, b)
@@ -210,6 +213,8 @@ func TestAStopDuringARewriteKeepsTheWholeVersion(t *testing.T) {
 	a.world.Settle(a.Node, b.Node)
 	sync(a, b)
 	b.expectFiles(".", "whole", "half", "whole", "half")
+	b.expect("f", "whole")
+	b.expect("g", "whole")
 }
 
 func TestAWriterThatAStopCutsOffReplacesNothing(t *testing.T) {
@@ -251,19 +256,6 @@ func TestACopySparesAnEditThatACommandHasDeleted(t *testing.T) {
 	}
 }
 
-func TestReadingAPartOfAnEditedFileIsNoReading(t *testing.T) {
-	a, b := pair(t, "python3")
-	b.sh(`for d in fresh indexed whole; do mkdir $d; seq 500000 > $d/f; echo B >> $d/f; done`)
-	sync(b, a)
-	a.sh(`cat indexed/f > /dev/null; python3 -c '
-for d, size in ("fresh", 10), ("indexed", 10), ("whole", -1):
-    with open(d + "/f") as f: f.read(size)
-    with open(d + "/f", "w") as f: f.write("A")'`)
-	a.expectKept("fresh", "B")
-	a.expectKept("indexed", "B")
-	a.expectFiles("whole", "A")
-}
-
 func TestASleepDuringARewriteKeepsTheWholeVersion(t *testing.T) {
 	a, b := pair(t, "dd")
 	a.write("f", "whole")
@@ -296,25 +288,6 @@ func TestWhatCommandsHaveReadAndDeletedStaysDeleted(t *testing.T) {
 	a.sh(`echo A | tee read/f outdated/f`)
 	a.expectFiles("read", "A\n")
 	a.expectFiles("outdated", "A\n", "old\nB\n")
-}
-
-func TestAProgramThatReadsEachVersionMayWriteSomethingNewInAUnit(t *testing.T) {
-	a, b := pair(t, "python3")
-	a.sh(`mkdir unit; touch unit/.lockboxunit; echo one > unit/f`)
-	sync(a, b)
-	program := a.start(`exec python3 -uc '
-open("unit/f").read()
-input("read\n")
-open("unit/f").read()
-with open("unit/f", "w") as f: f.write("new")'`)
-	program.await("read")
-	b.sh(`echo B >> unit/f`)
-	sync(b, a)
-	fmt.Fprintln(program.in)
-	program.finish()
-	if got := a.sh(`echo */*; cat */f`); got != "unit/f\nnew" {
-		t.Errorf("the folder has %q", got)
-	}
 }
 
 func TestAUnitsFileThatWasDeletedUnreadComesBackBesideIt(t *testing.T) {

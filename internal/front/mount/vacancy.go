@@ -9,6 +9,7 @@ import (
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/stale"
+	"lockbox/internal/rules/unit"
 )
 
 // saveTime is the usual gap between one program's taking the old file away and another's
@@ -27,6 +28,8 @@ type vacancy struct {
 	aside slot
 	// lasts says that the unseen version stays as it is under its new name, unless the same process fills this one.
 	lasts bool
+	// onlyWhole says that the unseen version comes back only with all of its unit.
+	onlyWhole bool
 }
 
 // owes reports whether a process that takes the name now would be saving over an unseen version.
@@ -46,6 +49,7 @@ func (s *seen) vacate(by life, n *node, e *folder.Entry) vacancy {
 
 // vacateForGood is presumeRead and vacate for a deletion. Only the vacancy has what is presumed, or rm -r would leave records of every file.
 func (s *seen) vacateForGood(by life, n *node, e *folder.Entry) vacancy {
+	s.consultTracker(by, n)
 	v := s.vacate(by, n, e)
 	if v.unseen != nil || e.Version == nil {
 		return v
@@ -128,8 +132,10 @@ func (s *seen) owed(by life, at spot) *vacancy {
 	} else {
 		v = s.debtAt(at.keys())
 	}
-	if v != nil && !v.by.is(by) && at.owned() { // One file of a unit that has been deleted is of no use in another.
-		return nil
+	if v != nil && !v.by.is(by) && (v.onlyWhole || at.owned()) { // One file of a unit that has been deleted is of no use in another.
+		if v.onlyWhole = true; s.remembers(by) || s.owns(by, at) {
+			return nil
+		}
 	}
 	return v
 }
@@ -156,6 +162,12 @@ func (s *seen) keepUnless(next *save, v *vacancy, at spot, m dirMove) error {
 	backup := keyOf(v.unseen.File) // The writer may have read it under its new name.
 	if next != nil && v.unseen.Kind == folder.File && s.replaces(next, at, versionOf(v.unseen), slices.Concat(s.opened.all(backup), v.known)) {
 		return nil
+	}
+	if next != nil && v.unseen.Kind == folder.Symlink && next.target == v.unseen.Target() {
+		return nil
+	}
+	if whole, err := s.putUnitBehind(at, v.unseen); whole || err != nil || v.onlyWhole {
+		return err
 	}
 	to := at
 	if deleted := v.aside == (slot{}); deleted && !at.owned() { // No state of a unit had both files.
@@ -189,6 +201,24 @@ func (s *seen) reclaimBackup(by life, n *node, e *folder.Entry) error {
 		return err
 	}
 	return s.putBehind(original, e)
+}
+
+// putUnitBehind brings back the unit whose program owned e, if all of that has been deleted, and reports whether it has.
+func (s *seen) putUnitBehind(at spot, e *folder.Entry) (bool, error) {
+	past := s.entryOf(versionOf(e))
+	if use := s.formerUse(&past); !use.Owned || use.Look {
+		return false, nil
+	}
+	res, whole, err := at.parent.dir.view.PutUnitBehind(at.name, &past)
+	_, err = s.made(res, err)
+	return whole, err
+}
+
+func (s *seen) formerUse(e *folder.Entry) (use unit.Use) {
+	if e.Version != nil {
+		_ = s.folder.Replica().View(func(t *folder.Tree) { use = t.FormerUse(e.Version) }) // The save meets any failure.
+	}
+	return use
 }
 
 func (s *seen) putBehind(at spot, e *folder.Entry) error {

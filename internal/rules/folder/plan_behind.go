@@ -12,8 +12,12 @@ func (p *Plan) PutBehind(path string, e *Entry) error {
 	} else if n.in == nil {
 		return syscall.EISDIR
 	}
-	at := n.link()
-	m := Meta{Kind: e.Kind, Parent: at.Parent, Name: at.Name, Rank: asideRank, Content: e.Content, Mode: e.Mode, MTime: e.MTime}
+	return p.draftAgain(e, n.link(), asideRank)
+}
+
+// draftAgain drafts a new file that has a past version's bytes and attributes.
+func (p *Plan) draftAgain(e *Entry, at Link, rank int16) (err error) {
+	m := Meta{Kind: e.Kind, Parent: at.Parent, Name: at.Name, Rank: rank, Content: e.Content, Mode: e.Mode, MTime: e.MTime}
 	if m.File, err = p.newID(); err != nil {
 		return err
 	}

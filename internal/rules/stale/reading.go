@@ -7,6 +7,8 @@ type Reading struct {
 	unread []span
 	size   int64
 	again  bool
+	// cached says that the calls are the kernel's, which asks for whole pages and reads ahead.
+	cached bool
 	calls  int
 }
 
@@ -23,6 +25,9 @@ const (
 func NewReading(size int64, again bool) *Reading {
 	return &Reading{unread: []span{{0, size}}, size: size, again: again}
 }
+
+// ThroughCache says that the reads will be the kernel's. Their sizes then tell nothing of a sniff.
+func (r *Reading) ThroughCache() { r.cached = true }
 
 // IsAgain reports whether the process may still hold an earlier version.
 func (r *Reading) IsAgain() bool { return r.again }
@@ -42,7 +47,7 @@ func (r *Reading) Add(off, asked int64) bool {
 		r.unread = left
 	}
 	r.calls++
-	sniff := r.calls == 1 && asked > r.size+1 && asked <= maxSniff
+	sniff := !r.cached && r.calls == 1 && asked > r.size+1 && asked <= maxSniff
 	return len(r.unread) == 0 && (!r.again || !sniff)
 }
 

@@ -23,8 +23,10 @@ type Sighting struct {
 	Behind bool
 	// Again says that the process had read an earlier version too, and has not saved since.
 	Again bool
-	// InUnit says that the file is in a unit, which a needless conflict copy would spoil.
-	InUnit bool
+	// Silent says that it has written nothing but the save since that reading, which so went into no backup.
+	Silent bool
+	// Foreign says that another device wrote these bytes.
+	Foreign bool
 }
 
 // Bases returns the earlier versions that a save over current may have been made from.
@@ -97,16 +99,19 @@ func Replaces(sightings []Sighting, current, save Content, read Source, earlier 
 	})
 }
 
-// ignoresReading reports whether a process that has read current saves an edit of a version from before.
-// Those bytes then went into a backup or a comparison, and not into its buffer. An edit of a short or compressed file may keep
-// no line, and then cannot be told from a new text. Only in a unit is such a save taken for a new text.
+// ignoresReading reports whether a process that has read current may be saving an edit of a version from before.
+// Those bytes then went into a backup or a comparison, and not into its buffer. If it has been silent, a save
+// that keeps no line is a new text. Otherwise the save must show that it was made from another device's version.
 func ignoresReading(sightings []Sighting, current, save Content, read Source) bool {
-	if !slices.ContainsFunc(sightings, func(s Sighting) bool { return s.Own && s.Again }) {
+	i := slices.IndexFunc(sightings, func(s Sighting) bool { return s.Own && s.Again })
+	if i < 0 {
 		return false
 	}
+	silent := sightings[i].Silent
+	mustShow := sightings[i].Foreign && !silent
 	texts, ok := read.texts(current, save)
-	if !ok {
-		return false
+	if !ok { // A cache drops what it has read, and must not copy every file that it edits.
+		return mustShow && max(current.Size, save.Size) > MaxCompared
 	}
 	edits, ok := distance(texts[0], texts[1])
 	return !ok || slices.ContainsFunc(sightings, func(s Sighting) bool {
@@ -114,7 +119,13 @@ func ignoresReading(sightings []Sighting, current, save Content, read Source) bo
 			return false
 		}
 		old, ok := read.texts(s.Content)
-		return ok && (!s.InUnit || len(old[0].sharedWith(texts[1])) > 0) && old[0].mayBeWithin(edits-1, texts[1])
+		switch {
+		case !ok:
+			return mustShow && !texts[1].contains(lines{}, texts[0])
+		case old[0].mayBeWithin(edits-1, texts[1]):
+			return !silent || len(old[0].sharedWith(texts[1])) > 0
+		}
+		return mustShow && !texts[1].contains(old[0], texts[0]) && !texts[1].takesAfter(old[0], texts[0])
 	})
 }
 

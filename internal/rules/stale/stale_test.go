@@ -170,3 +170,28 @@ func TestDistanceAgreesWithATable(t *testing.T) {
 		}
 	}
 }
+
+// The process has read both versions, and may have saved from either.
+func TestASecondReading(t *testing.T) {
+	s := shelf{}
+	base := s.add("title", "one")
+	for name, c := range map[string]struct {
+		theirs, save   Content
+		silent, loudly bool
+	}{
+		"it has the change":            {s.add("title", "B"), s.add("A", "B"), true, true},
+		"it goes on with their line":   {s.add("title", "one two three"), s.add("title", "one two three four"), true, true},
+		"it changes the same line":     {s.add("title", "B"), s.add("title", "A"), true, false},
+		"it keeps no line":             {s.add("title", "one", "B"), s.add("A"), true, false},
+		"it is an edit of the earlier": {s.add("title", "one", "B"), s.add("title", "A"), false, false},
+		"it undoes a deletion":         {s.add("title"), s.add("title", "one", "A"), false, false},
+		"it is too large to compare":   {Content{Size: MaxCompared + 1}, s.add("A"), true, false},
+	} {
+		for silent, want := range map[bool]bool{true: c.silent, false: c.loudly} {
+			sightings := []Sighting{{Content: base, Behind: true}, {Content: c.theirs, Own: true, Again: true, Foreign: true, Silent: silent}}
+			if got := Replaces(sightings, c.theirs, c.save, s.read); got != want {
+				t.Errorf("%s, silent %v: %v", name, silent, got)
+			}
+		}
+	}
+}

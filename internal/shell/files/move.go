@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/ignored"
 )
@@ -39,6 +40,9 @@ func (f *Folder) Rename(ctx context.Context, from, to string, opts RenameOptions
 	})
 }
 
+// WasIgnored reports whether a version is or was that of an ignored file. A rename that has it as its base sends nothing.
+func (f *Folder) WasIgnored(version causal.Dot) bool { return f.ignored.WasIgnored(version) }
+
 func (f *Folder) move(from, to string, in *folder.DirID) ignored.Move {
 	return ignored.Move{FromDir: f.shared.dir, ToDir: *cmp.Or(in, &f.shared.dir), From: from, To: to, ByProgram: f.shared.forPrograms}
 }
@@ -59,6 +63,9 @@ func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Mo
 	}
 	target.condition, source.condition = nil, nil
 	w := folder.Write{Content: e.Content, Target: e.Target(), Attrs: ignored.AttrsOf(&e), Base: m.Base, Exclusive: m.NoReplace}
+	if target.ignoredBy != nil {
+		ignored.NoteSource(&w.Attrs, &e)
+	}
 	if use, _ := f.In(m.ToDir).Use(m.To); use.Look {
 		w.Meaning, w.OldMeaning = source.meaningAt(ctx, m.From, m.To), target.meaningAt(ctx, m.To, m.To)
 	}

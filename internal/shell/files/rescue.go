@@ -93,3 +93,12 @@ func (f *Folder) PutBehind(ctx context.Context, path string, e *Entry) (Result, 
 	res, err := f.shared.apply(lane.Urgent, path, func(p *folder.Plan) error { return p.PutBehind(path, e) })
 	return res, pathError("keep a copy of", path, err)
 }
+
+// PutUnitBehind is PutBehind for a file that was deleted with the whole of its unit, which all comes back. It reports whether e is one.
+func (f *Folder) PutUnitBehind(path string, e *Entry) (res Result, whole bool, err error) {
+	res, err = f.shared.changeInSteps(lane.Urgent, path, func(p *folder.Plan) (err error) {
+		whole, err = p.PutUnitBehind(path, e.Version)
+		return err
+	})
+	return res, whole, pathError("keep a copy of", path, err)
+}

@@ -77,7 +77,8 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 		s.noteRemade(slot{dir, m.Name}, m.By)
 	}
 	var n note
-	b.Copied, b.MayBeCopied = m.Unpacks || m.From == Covered || m.From != 0 && copying, m.MayUnpack
+	mayNameIgnored := !m.IsDir && s.Ruled() && s.hasTrashNotes(dir)
+	b.Copied, b.MayBeCopied = m.Unpacks || m.From == Covered || m.From != 0 && copying, m.MayUnpack || mayNameIgnored
 	if staged := ignore.Staged(m.Name); m.Anew && staged != nil {
 		_, known := s.sideBeside(dir, staged)
 		b.Copied = b.Copied || !known
@@ -86,8 +87,19 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 		n = standIn
 	} else if m.ReadsIgnored || m.From == Covered {
 		n, b.Suspect = suspect, true
+	} else if mayNameIgnored {
+		n = suspect
 	}
 	s.minder.begin(b, n)
+}
+
+// hasTrashNotes reports whether a directory is where a desktop notes a file's path, just before it moves that to the trash.
+func (s *Store) hasTrashNotes(dir folder.DirID) (has bool) {
+	_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
+		at, _, _ := t.DirPath(dir)
+		has = folder.HasTrashNotes(at)
+	})
+	return has
 }
 
 // hasIgnoredFile reports whether there is one in a shared directory.

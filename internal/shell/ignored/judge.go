@@ -201,9 +201,15 @@ func (j *Judge) takeCovered(ctx context.Context, dots causal.Set) (bool, error) 
 	}
 	var files, dirs []*Newcomer
 	var gone causal.Set
-	rulings := map[string]ruling{}
+	rulings, sources := map[string]ruling{}, map[string]map[string]bool{}
 	for _, n := range all {
-		switch covered, err := j.covers(n, rulings); {
+		dir := parentOf(n.Meant())
+		if sources[dir] == nil {
+			if sources[dir], err = s.sourcesIn(dir); err != nil {
+				return false, err
+			}
+		}
+		switch covered, err := j.covers(n, rulings, sources[dir][asSource(&n.last.Meta)]); {
 		case err != nil || ctx.Err() != nil:
 			return false, cmp.Or(err, ctx.Err())
 		case !covered:
@@ -246,12 +252,18 @@ func (j *Judge) awaitEdits(ctx context.Context) {
 }
 
 // covers reports whether the rules take a newcomer. rulings has those of the directories so far.
-func (j *Judge) covers(n *Newcomer, rulings map[string]ruling) (bool, error) {
+// spent says that it has been moved to an ignored file.
+func (j *Judge) covers(n *Newcomer, rulings map[string]ruling, spent bool) (bool, error) {
 	s, at := j.store, n.Meant()
 	if s.minder.keeps(n.last) {
 		return false, nil
-	} else if n.suspect && !n.shows {
+	} else if spent || n.suspect && !n.shows {
 		return true, nil
+	}
+	if trashed, ok := folder.NotedBy(at); ok { // It has the name of an ignored file.
+		if found, _ := s.sides.find(folder.DirID{}, trashed); exists(&found.private) && !exists(&found.shared) {
+			return true, nil
+		}
 	}
 	rules, known := rulings[parentOf(at)]
 	if !known {

@@ -162,7 +162,7 @@ func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) Side {
 		return on
 	}
 	if exists(dst.shown()) {
-		if dst.holder() == Private || src.holder() == Shared || m.Base == nil || s.sides.knows(m.Base) {
+		if dst.holder() == Private || src.holder() == Shared || m.Base == nil || isSpare(m.Base) || s.sides.knows(m.Base) {
 			return dst.holder()
 		}
 	} else if on, vacated := s.vacancies.at(dst.path); s.sides.keeps(m.Base) || vacated && on == Shared {
@@ -175,6 +175,19 @@ func (s *Store) sideAfter(m *Move, src, dst *spot, leavesCover bool) Side {
 		return Shared
 	}
 	return src.holder()
+}
+
+// isSpare reports whether a base is no version at all, and yet not an empty name. Its writer has seen the
+// target, and has that stay as a conflict copy.
+func isSpare(base *Entry) bool { return base.Dot.Seq == 0 && base.Content.Sum != [16]byte{} }
+
+// WasIgnored reports whether a version has been written on the private side.
+func (s *Store) WasIgnored(d causal.Dot) (was bool) {
+	if r := s.Private(); r != nil {
+		failed := r.View(func(t *folder.Tree) { was = t.Shown.Tip(d.Chain)+t.Past.Tip(d.Chain)+t.Stubs.Tip(d.Chain) > 0 })
+		was = was || failed != nil
+	}
+	return was
 }
 
 // revive brings back the deleted directory of a mirror that is about to move. Otherwise the

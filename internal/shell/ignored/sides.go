@@ -159,6 +159,7 @@ func AttrsOf(e *Entry) folder.Attrs {
 	maps.Copy(attrs.Xattrs, e.Xattrs())
 	delete(attrs.Xattrs, mirrorAttr)
 	delete(attrs.Xattrs, heldAttr)
+	delete(attrs.Xattrs, wasAttr)
 	return attrs
 }
 
@@ -166,7 +167,7 @@ func AttrsOf(e *Entry) folder.Attrs {
 func Unmark(e *Entry) {
 	if IsMirror(e) {
 		e.Extra = nil
-	} else if isHeld(e) {
+	} else if isHeld(e) || e.Xattrs()[wasAttr] != nil {
 		extra := *e.Extra
 		extra.Xattrs, e.Extra = AttrsOf(e).Xattrs, &extra
 	}

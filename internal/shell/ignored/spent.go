@@ -8,7 +8,32 @@ import (
 )
 
 // A new file that is renamed to an ignored one leaves its versions in history, where nothing says what they became.
-// They are spent. Only this run knows that, so they are recalled at once, however long they would have waited.
+// They are spent, and are recalled at once, however long they would have waited. In case the run ends first, the ignored
+// file says what it was made from.
+
+// wasAttr has the asSource of the shared file that a private one was made from.
+const wasAttr = "lockbox.was"
+
+// asSource names a file with certain bytes.
+func asSource(m *folder.Meta) string { return string(m.File[:]) + string(m.Content.Sum[:]) }
+
+// NoteSource has the attributes of a private file say that it is made by moving e.
+func NoteSource(attrs *folder.Attrs, e *Entry) { attrs.Xattrs[wasAttr] = []byte(asSource(&e.Meta)) }
+
+// sourcesIn returns the files that the ignored ones in a directory have been made from.
+func (s *Store) sourcesIn(dir string) (ids map[string]bool, err error) {
+	ids = map[string]bool{}
+	err = s.sides.view(func(t trees) error {
+		if t.private != nil {
+			entries, _ := t.private.List(dir) // Nothing is ignored there.
+			for i := range entries {
+				ids[string(entries[i].Xattrs()[wasAttr])] = true
+			}
+		}
+		return nil
+	})
+	return ids, err
+}
 
 // becomesIgnored reports whether a move to a side makes a shared file an ignored one, now or when the rules next judge.
 func (s *Store) becomesIgnored(src, dst *spot, to Side) bool {

@@ -1,0 +1,97 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+func needTraffic(t *testing.T) {
+	if _, err := os.Stat("/proc/self/io"); err != nil {
+		t.Skip("the kernel does not count what processes read and write")
+	}
+}
+
+func TestReadingAPartOfAFileIsNoReading(t *testing.T) {
+	needTraffic(t)
+	a, b := pair(t, "python3")
+	for _, lines := range []string{"2000", "500000"} {
+		for _, mode := range []string{"rb", "r+b"} {
+			dir := lines + mode
+			b.sh(`for d in new edited indexed whole; do mkdir -p "$1/$d"; (seq $2; echo B) > "$1/$d/f"; done; echo 2 >> "$1/edited/f"`, dir, lines)
+			sync(b, a)
+			a.sh(`cd "$1"; cat indexed/f > /dev/null; python3 -c '
+import sys
+for d, size in ("new", 10), ("edited", 10), ("indexed", 10), ("whole", -1):
+    with open(d + "/f", sys.argv[1], 0) as f: f.read(size)
+    with open(d + "/f", "w") as f: f.write("A")' "$2"`, dir, mode)
+			for _, part := range []string{"/new", "/edited", "/indexed"} {
+				a.expectKept(dir+part, "B")
+			}
+			a.expectFiles(dir+"/whole", "A")
+		}
+	}
+}
+
+func TestRewritingThroughAHandleThatHasReadAPartSparesTheFile(t *testing.T) {
+	needTraffic(t)
+	a, b := pair(t, "python3")
+	b.sh(`for d in part whole; do mkdir $d; (seq 2000; echo B) > $d/f; done`)
+	sync(b, a)
+	a.sh(`python3 -c '
+for d, size in ("part", 10), ("whole", -1):
+    with open(d + "/f", "r+b", 0) as f: f.read(size); f.seek(0); f.truncate(); f.write(b"A")'`)
+	a.expectKept("part", "B")
+	a.expectFiles("whole", "A")
+}
+
+func TestAnotherProgramsGlanceTakesNothingFromAReading(t *testing.T) {
+	a, b := pair(t, "python3")
+	b.sh(`seq 300000 | tee before > after; echo B | tee -a before after`)
+	sync(b, a)
+	a.sh(`exec 3< before; python3 -c '
+import os
+for name, glance in ("before", "head -c 10 <&3"), ("after", "head -c 10 after"):
+    with open(name) as f: os.system(glance); f.read()
+    with open(name, "w") as f: f.write("A")'`)
+	a.expectFiles(".", "A", "A")
+}
+
+// The program has read an earlier version too, and reads the last in full.
+func TestAProgramThatReadsEachVersionMayReplaceTheLast(t *testing.T) {
+	needTraffic(t)
+	a, b := pair(t, "python3")
+	const fresh, further = `"new"`, `print("reloaded") or text.replace("three", "three four")`
+	for dir, save := range map[string]string{"plain": fresh, "unit.rtfd": fresh, "editor": further} {
+		a.sh(`mkdir "$1"; echo one > "$1/f"`, dir)
+		sync(a, b)
+		program := a.start(`cd "$1"; exec python3 -uc '
+import sys
+open("f").read()
+input("read\n")
+text = open("f").read()
+text = eval(sys.argv[1])
+with open("f", "w") as f: f.write(text)' "$2"`, dir, save)
+		program.await("read")
+		b.sh(`sed -i 's/one/one two three\nB/' "$1/f"`, dir)
+		sync(b, a)
+		fmt.Fprintln(program.in)
+		program.finish()
+		a.expectOutput(`ls `+dir, "f\n")
+	}
+}
+
+func TestCpCopiesAFileWhoseEditItsOpenFetches(t *testing.T) {
+	a, b := pair(t)
+	a.write("f", "old")
+	sync(a, b)
+	b.Run("metered", "yes")
+	a.world.Eventually("the other device knows that", func() error {
+		return errIf(!strings.Contains(a.Run("devices", "--json"), `"metered"`), "it does not")
+	})
+	a.Save("f", string(noise(3_000_001)))
+	a.world.Eventually("cp gives the edit", func() error {
+		return errIf(b.sh(`cp f "$1"; wc -c < "$1"`, a.world.Path("copy")) != "3000001\n", "it does not")
+	})
+}

@@ -1,0 +1,95 @@
+package mount_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The second device has read nothing. One of its files is clean, and the other has an edit that nobody has committed.
+func TestVersionControlReplacesWhatItHasOnRecord(t *testing.T) {
+	t.Parallel()
+	for tool, c := range map[string]struct{ first, update string }{
+		"git": {`git init -q; for v in new old; do echo $v > f; git add .; git commit -qm $v; done`, `git reset -q --hard HEAD~`},
+		"hg": {
+			`hg init; for v in new older; do echo $v > f; touch -d '1 hour ago' f; hg commit -u u -qAm $v; done; hg status`,
+			`hg update -q 0`,
+		},
+		"svn": {
+			`svnadmin create "$1"; svn co -q "file://$1" .; for v in new old; do echo $v >| f; svn add -q --force f; svn ci -qm $v; done`,
+			`svn update -qr1`,
+		},
+	} {
+		t.Run(tool, func(t *testing.T) {
+			a, b := pair(t, tool)
+			b.sh(`mkdir w; cd w; `+c.first, a.world.Path("server"))
+			sync(b, a)
+			a.sh(`cd w; ` + c.update)
+			sync(a, b)
+			a.expectOutput(`cat w/*`, "new\n")
+			b.expectOutput(`cat w/*`, "new\n")
+		})
+	}
+}
+
+func TestAnotherProgramsReadExcusesNoCheckout(t *testing.T) {
+	a, b := pair(t, "git")
+	b.sh(`git init -q w; cd w; echo old > f; git add f; git commit -qm 1; echo B >> f`)
+	sync(b, a)
+	a.sh(`cd w; cat f; git reset -q --hard`)
+	a.expectFiles("w", "old\n", "old\nB\n")
+}
+
+func TestAnIgnoredFileThatIsMovedOverAnUnreadOneTakesItsName(t *testing.T) {
+	a, b := pair(t, "git")
+	b.sh(`echo '*.tmp' > .lockboxignore; mkdir d; printf B > d/f; git init -q w; cd w; touch f; git add f`)
+	sync(b, a)
+	a.sh(`printf A > d/f.tmp; mv d/f.tmp d/f; cd w/.git; printf A > index.lock; mv index.lock index`)
+	sync(a, b)
+	b.expect("d/f", "A")
+	b.expectFiles("d", "A", "B")
+	b.expect("w/.git/index", "A")
+}
+
+func TestAnEditorOfAnIgnoredFileSendsNothingOverASyncedOne(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`printf '*.tmp\n.env\n' > .lockboxignore; echo secret > .env`)
+	sync(a, b)
+	editor := a.start(`exec sh -e`)
+	editor.do(`read -r text < .env`)
+	b.sh(`sed -i 2d .lockboxignore; echo B > .env`)
+	sync(b, a)
+	b.sh(`echo .env >> .lockboxignore`)
+	sync(b, a)
+	a.eventually(".env", "B\n")
+	editor.do(`echo $text A > new.tmp; mv new.tmp .env`)
+	sync(a, b)
+	b.expectOutput(`grep -rl secret . || true`, "")
+	a.expectKept(".", "secret A")
+}
+
+func TestARepositoryThatIsDeletedAndCopiedBackSparesACommit(t *testing.T) {
+	a, b := pair(t, "git")
+	const commit = `commit() { echo 1 > $1; git add $1; git commit -qm $1; }; `
+	ways := map[string]struct{ back, want string }{
+		"copied":    {`rm -rf $1; cp -a "$2" $1`, "theirs base\n"},
+		"moved":     {`cp -a "$2" new; rm -rf $1; mv new $1`, "theirs base\n"},
+		"command":   {`cp -a "$2" $1`, "theirs base\n"},
+		"cloned":    {`rm -rf $1; git clone -q "$2" $1`, ""},
+		"unchanged": {`cp -a $1 "$2.now"; rm -rf $1; cp -a "$2.now" $1`, ""},
+	}
+	for dir, way := range ways {
+		stick := a.world.Path(dir)
+		a.sh(commit+`git init -q $1; cd $1; commit base; cp -a . "$2"; cd "$2"; commit ours`, dir, stick)
+		sync(a, b)
+		b.sh(commit+`cd $1; commit theirs`, dir)
+		sync(b, a)
+		if dir == "command" {
+			a.Run("rm", "-r", dir)
+		}
+		a.sh(way.back, dir, stick)
+		sync(a, b)
+		const logs = `cd %s; git fsck > /dev/null 2>&1
+			for d in .git\ \(*; do test -d "$d" || continue; git --git-dir "$d" fsck > /dev/null 2>&1; git --git-dir "$d" log --format=%%s | xargs; done`
+		b.expectOutput(fmt.Sprintf(logs, dir), way.want)
+	}
+}
