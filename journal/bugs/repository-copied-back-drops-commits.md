@@ -11,6 +11,6 @@ git's own `clone` or `init` there brings nothing back, and nor does an index tha
 
 **Cost.** `rm -r` of a repository writes the same records as that of any tree.
 
-**Left.** `lockbox conflicts` does not list the copy. Nothing comes back if several commands did the deleting, or if the old one is moved aside and deleted last.
+**Left.** `lockbox conflicts` does not list the copy. Nothing comes back with history off, if several commands did the deleting, or if the old one is moved aside and deleted last.
 
 **Test.** `TestARepositoryThatIsDeletedAndCopiedBackSparesACommit`.

@@ -199,8 +199,8 @@ func TestExportHasTheDrafts(t *testing.T) {
 func TestDraftFollowsARenameOverAnotherFile(t *testing.T) {
 	a, b := pair(t, "dd")
 	old := string(noise(300_000))
-	a.Put("draft", old)
-	a.Put("final", "older")
+	a.write("draft", old)
+	a.write("final", "older")
 	sync(a, b)
 	want := a.update("draft", old)
 	a.awaitDrafts(1)
