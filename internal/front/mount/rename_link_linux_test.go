@@ -3,7 +3,10 @@ package mount_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
+
+	"lockbox/internal/front/api"
 )
 
 func TestRenameTakesTheNameThatItWasGivenWhileAnotherDeviceEdits(t *testing.T) {
@@ -63,7 +66,8 @@ for name in map(str.strip, sys.stdin):
 		a.Save(name, "old")
 		fmt.Fprintln(linker.in, name)
 		linker.await("linked")
-		a.Save(name, "new")
+		_, err := a.API.Change(api.Wait{Level: api.Saved}).Put(t.Context(), name, strings.NewReader("new"))
+		must(t, err)
 		fmt.Fprintln(linker.in)
 		return errIf(linker.await("done") != nil, "the kernel has refused it")
 	})
