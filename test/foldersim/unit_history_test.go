@@ -456,3 +456,19 @@ func TestAUnitThatWasRestoredCanGoBackThereAfterManyDeletions(t *testing.T) {
 		s.want(want)
 	})
 }
+
+func TestUndoTakesBackAUnitThatAFileLeftWhileItWasPlain(t *testing.T) {
+	pastScene(t, 2, withHistory, func(s past, owner, thief, _ *device) {
+		s.next[""] = nil
+		s.save(owner, "thesis/draft")
+		s.save(owner, "thesis/text")
+		s.program(owner, func(f *files.Folder) (files.Result, error) { return f.Rename(s.ctx, "thesis/draft", "draft", files.RenameOptions{}) })
+		s.save(owner, "thesis/"+unit.MarkerName)
+		s.save(owner, "thesis/text")
+		since, want := s.moment()
+		s.save(thief, "thesis/text")
+		s.meet()
+		s.wantOutcome(s.undo(owner, thief, since), "")
+		s.want(want)
+	})
+}

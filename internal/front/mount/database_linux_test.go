@@ -481,3 +481,23 @@ func TestAnotherDevicesLogIsNotReplayedIntoAnIgnoredDatabase(t *testing.T) {
 	sync(b, a)
 	a.sh(`cmp "$1" own.db-wal`, local+"/n.db-wal")
 }
+
+func TestAnOpenDatabaseKeepsItsLogThroughAUnitsConflict(t *testing.T) {
+	a, b := pair(t, "sqlite3")
+	const db = "x.photoslibrary/sub/n.db"
+	a.sh(`mkdir -p x.photoslibrary/sub; sqlite3 "$1" 'pragma journal_mode=wal; create table t(k)'`, db)
+	sync(a, b)
+	first := session{a.start(`exec sqlite3 -bail "$PWD/` + db + `"`)}
+	first.run(`select * from t`)
+	b.sh(`sqlite3 "$1" 'insert into t values(0)'`, db)
+	sync(b)
+	first.run(`insert into t values(1)`)
+	sync(a, b)
+	a.awaitOutput(`ls | wc -l`, "2\n")
+	a.expectOutput(`sqlite3 `+db+` 'insert into t values(2); select * from t'`, "1\n2\n")
+	first.run(`insert into t values(3)`)
+	first.finish()
+	sync(a, b)
+	b.awaitOutput(`ls | wc -l`, "2\n")
+	b.expectOutput(`for f in */sub/n.db; do sqlite3 "$f" 'select group_concat(k) from t'; done | sort`, "0\n1,2,3\n")
+}

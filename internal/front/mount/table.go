@@ -290,6 +290,7 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 		t.adopt(n, e)
 	}
 	t.attach(n, spot{parent, name})
+	t.bringLogs(n, parent)
 	if n.held() {
 		t.chooseName(n)
 	}

@@ -148,12 +148,13 @@ func (w View) readState(c *unitCut, dots causal.Set) (then *moment, whole bool) 
 			shown[o] = append(shown[o], v)
 		}
 	}
-	sum := newSumming(c.in.top.id)
-	for _, o := range order {
+	placed := make([]placedHeads, len(order))
+	for i, o := range order {
 		w.pause()
-		worst = max(worst, then.addAsOf(c, o, shown[o], sum))
+		worst = max(worst, then.addAsOf(c, o, shown[o], &placed[i]))
 	}
 	then.keepParents(c.in.top.id)
+	sum := then.sumUnder(c.in.top.id, placed)
 	for _, names := range then.files {
 		for name, sides := range names {
 			if len(sides) > 1 {
@@ -219,8 +220,36 @@ func (t *records) wasDeletion(stub *Version) bool {
 	return stub.Strike
 }
 
-// addAsOf notes what a file or directory was at a cut, and adds that to a sum.
-func (m *moment) addAsOf(c *unitCut, o object, shown heads, sum *summing) doubt {
+// placedHeads are the versions that a file or directory had at a cut, and the directories that it was in.
+type placedHeads struct {
+	live heads
+	in   []DirID
+}
+
+// sumUnder leaves out what was elsewhere by then, as a file is that left the directory before that became a unit.
+func (m *moment) sumUnder(top DirID, all []placedHeads) *summing {
+	under, sum := map[DirID]bool{top: true}, newSumming(top)
+	for work := []DirID{top}; len(work) > 0; work = work[1:] {
+		for _, dirs := range m.dirs[work[0]] {
+			for i := range dirs {
+				if id := dirs[i].Dir; !under[id] {
+					under[id], work = true, append(work, id)
+				}
+			}
+		}
+	}
+	for _, p := range all {
+		if p.in == nil || slices.ContainsFunc(p.in, func(id DirID) bool { return under[id] }) {
+			for _, v := range p.live {
+				sum.add(&v.Meta)
+			}
+		}
+	}
+	return sum
+}
+
+// addAsOf notes what a file or directory was at a cut, there and in placed.
+func (m *moment) addAsOf(c *unitCut, o object, shown heads, placed *placedHeads) doubt {
 	t := m.t
 	all := slices.DeleteFunc(t.everyVersionOf(o, shown), c.later)
 	replaced := t.replacedBy(all)
@@ -228,15 +257,13 @@ func (m *moment) addAsOf(c *unitCut, o object, shown heads, sum *summing) doubt 
 	for _, member := range t.membersOf(o, live) {
 		if member.from == nil {
 			continue
-		} else if o.dir {
+		} else if placed.in = append(placed.in, member.meta.Parent); o.dir {
 			addAt(m.dirs, member.meta.link(), member.meta)
 		} else {
 			addAt(m.files, member.meta.link(), side{member.from, member.meta})
 		}
 	}
-	for _, v := range live {
-		sum.add(&v.Meta)
-	}
+	placed.live = live
 	undated := func(v *Version) bool { // A checkpoint does not say when it went.
 		return !t.isShown(v) && v.by.Dot == causal.Dot{} && v.alsoBy == nil && v.carried() == nil
 	}

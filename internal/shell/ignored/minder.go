@@ -19,6 +19,9 @@ import (
 // clockSlack is how much older than its making a file's time must be to have been set by its program.
 const clockSlack = 10 * time.Millisecond
 
+// keptTemporaries allows for a lock file and the target itself, which a program may begin after its temporary file.
+const keptTemporaries = 4
+
 // A minder is the shared replica's Minder. It tells package young what programs do. No other lock is
 // taken while its own is held.
 type minder struct {
@@ -37,6 +40,8 @@ type minder struct {
 	// begun has the entries that programs have begun, and not saved.
 	begun map[slot]begun
 	notes recent[slot, note]
+	// temporaries has the last few files that each program has begun, and that wait in case they become ignored.
+	temporaries recent[order.Program, []begun]
 	// spent has the versions that are yet to be recalled: see spent.go.
 	spent causal.Set
 	// heirs has the new files that are the last names of synced ones. No rule takes them.
@@ -92,6 +97,10 @@ func (m *minder) begin(b begun, n note) {
 	}
 	at := slot{b.Dir, b.Name}
 	m.begun[at] = b
+	if b.MayBeTemporary && b.batch != 0 {
+		last := m.temporaries.get(b.By)
+		m.temporaries.put(b.By, append(last[max(len(last)+1-keptTemporaries, 0):], b))
+	}
 	if n == standIn {
 		m.ignores.Store(true)
 	}
@@ -204,6 +213,11 @@ func (m *minder) keeps(v *folder.Version) bool {
 func (m *minder) ignored(at slot, path string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for _, b := range m.temporaries.get(m.begun[at].By) { // It may have been copied from one, as LibreOffice does.
+		if from := (slot{b.Dir, b.Name}); from != at && m.copies.Goes(b.batch) && m.notes.get(from) == 0 {
+			m.notes.put(from, suspect)
+		}
+	}
 	if b := m.begun[at]; b.batch != 0 && path != "" {
 		if m.covered[b.batch] == nil {
 			m.covered[b.batch] = &covered{before: map[order.Program][]string{}}
