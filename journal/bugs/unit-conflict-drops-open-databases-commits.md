@@ -6,6 +6,8 @@
 
 **Cause.** A conflict copies the side into a directory with a new id. The database's node was found there by its identity, but its logs are in no version, and stayed under the old directory's node. So the second SQLite began a log of its own over the same bytes.
 
-**Fix.** A path that leads to an open database leads to its logs too. When it is found in the directory that has taken the place of its own, it moves there with them.
+**First fix.** The database moved to the new directory's node with its logs. The tester then showed the rest of the kind: a new LevelDB `LOCK` was granted twice, and synced writes were lost. A file with unsaved mapped writes opened at its old size.
 
-**Test.** `TestAnOpenDatabaseKeepsItsLogThroughAUnitsConflict`. Twenty variants also kept every commit on real processes: the other device commits, adds a file, deletes the unit or swaps in a copy, before or after, and the first program closes or dies.
+**Fix.** One directory has one node. If a file is open below it, a directory's node takes the id of the copy that replaces it, as one does that goes into a trash. Everything that only this device knows of stays where programs find it.
+
+**Test.** `TestAnOpenDatabaseKeepsItsLogThroughAUnitsConflict`, `TestAnUnsavedFileStaysThroughAUnitsConflict`. Twenty variants also kept every commit on real processes: the other device commits, adds a file, deletes the unit or swaps in a copy, before or after, and the first program closes or dies.

@@ -203,31 +203,6 @@ func (t *table) dropLogs(n *node) {
 	}
 }
 
-// bringLogs is called when n has been found in a directory. If that is the copy which has taken the place of its own,
-// as in a unit's conflict, a database moves there with its logs, since SQLite finds those by their paths.
-func (t *table) bringLogs(n, parent *node) {
-	from, to := n.spot, spot{parent, n.name}
-	if n.file == nil || n.file.logs == nil || from == to || to.occupant() != n {
-		return
-	} else if now, err := from.parent.dir.view.Stat(t.ctx, ""); err != nil || now.Dir != parent.dir.id {
-		return
-	}
-	leave := func(n *node, from, to spot) {
-		t.attach(n, to)
-		t.detach(n, from)
-		t.notices.add(notice{parent: from.parent.id, name: from.name})
-		if i := slices.Index(n.opened, from); i >= 0 {
-			n.opened[i] = to
-		}
-	}
-	for _, log := range n.file.logs {
-		if at := log.node.spot; at.parent == from.parent && log.node.attached() {
-			leave(log.node, at, spot{parent, at.name})
-		}
-	}
-	leave(n, from, to)
-}
-
 // isSpare reports whether the folder has all that is worth keeping of a log whose database has no unsaved change.
 func (l *dbLog) isSpare() bool { return l.own || l.proved && !l.pending }
 

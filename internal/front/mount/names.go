@@ -255,7 +255,7 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 		nm.disown(target, at)
 	}
 	nm.attach(n, at)
-	nm.followIntoTrash(n, moved)
+	nm.takeID(n, moved)
 	if i := slices.Index(n.opened, spot{parent, from}); i >= 0 {
 		n.opened[i] = at
 	}

@@ -222,6 +222,7 @@ func (t *table) refreshTo(parent *node, name string, e folder.Entry, err error) 
 
 // reconcile reports whether the clean n is still e, which stands at one of its names.
 func (t *table) reconcile(n *node, at spot, e *folder.Entry) bool {
+	t.followCopy(n, e)
 	if !n.is(e) || linksOf(e) > n.links && at == n.spot && !n.held() && t.hasTwin(n, e) {
 		t.supersede(n, at)
 		if n.attached() {
@@ -290,7 +291,6 @@ func (t *table) place(parent *node, name string, e *folder.Entry) *node {
 		t.adopt(n, e)
 	}
 	t.attach(n, spot{parent, name})
-	t.bringLogs(n, parent)
 	if n.held() {
 		t.chooseName(n)
 	}
