@@ -462,7 +462,9 @@ func TestUndoTakesBackAUnitThatAFileLeftWhileItWasPlain(t *testing.T) {
 		s.next[""] = nil
 		s.save(owner, "thesis/draft")
 		s.save(owner, "thesis/text")
-		s.program(owner, func(f *files.Folder) (files.Result, error) { return f.Rename(s.ctx, "thesis/draft", "draft", files.RenameOptions{}) })
+		s.program(owner, func(f *files.Folder) (files.Result, error) {
+			return f.Rename(s.ctx, "thesis/draft", "draft", files.RenameOptions{})
+		})
 		s.save(owner, "thesis/"+unit.MarkerName)
 		s.save(owner, "thesis/text")
 		since, want := s.moment()
