@@ -18,6 +18,9 @@ var (
 type path struct{ attribute, filter, part string }
 
 func parsePath(s string) (path, error) {
+	if n := len(userSchema); len(s) > n && s[n] == '.' && strings.EqualFold(s[:n], userSchema) { // Some put a dot for the colon.
+		s = s[n+1:]
+	}
 	switch m := pathPattern.FindStringSubmatch(s); {
 	case m == nil:
 		return path{}, invalid("invalidPath", "%.100q is not the path of an attribute", s)

@@ -92,6 +92,8 @@ func TestEntra(t *testing.T) {
 		{"PATCH /Users/ID", ops(`{"op":"Replace","path":"active","value":"False"}`), 200, `"active":false`, true},
 		{filtered(`externalId eq "ann"`), "", 200, `"active":false`, true},
 		{"PATCH /Users/ID", ops(`{"op":"Add","path":"active","value":"True"}`), 200, `"active":true`, false},
+		{"PATCH /Users/ID", ops(`{"op":"replace","path":"urn:ietf:params:scim:schemas:core:2.0:User.active","value":false}`), 200, `"active":false`, true},
+		{"PATCH /Users/ID", ops(`{"op":"Add","path":"active","value":"True"}`), 200, `"active":true`, false},
 		{"PATCH /Users/ID?aadOptscim062020", ops(`{"op":"replace","value":{"name.givenName":"An"}},{"op":"remove","path":"emails[type eq \"work\"]"}`), 200, `"An","familyName":"Kim"},"meta"`, false},
 		{"DELETE /Users/ID", "", 204, "", true},
 		{"GET /Users/ID", "", 404, `"status":"404"`, true},

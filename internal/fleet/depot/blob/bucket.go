@@ -53,8 +53,14 @@ func Bucket(name, prefix string, getenv func(string) string) (Store, error) {
 }
 
 // Put makes one request, since the parts of a larger upload would stay behind if the hub died.
+// It then reads the last byte, since a gateway can answer 200 with an error that the library does not see.
 func (s *bucket) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	_, err := s.client.Client.PutObject(ctx, s.name, s.prefix+name, data, data.Size(), minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	if err != nil || data.Size() == 0 {
+		return err
+	} else if err = s.Read(ctx, name, make([]byte, 1), data.Size()-1); errors.Is(err, ErrLost) {
+		return fmt.Errorf("the bucket has accepted %s, and does not have it", name)
+	}
 	return err
 }
 
@@ -64,7 +70,7 @@ func (s *bucket) Read(ctx context.Context, name string, b []byte, offset int64) 
 		return err
 	}
 	clear(b)
-	body, info, _, err := s.client.GetObject(ctx, s.name, s.prefix+name, options)
+	body, info, header, err := s.client.GetObject(ctx, s.name, s.prefix+name, options)
 	switch code := minio.ToErrorResponse(err).Code; {
 	case code == minio.NoSuchKey:
 		return s.confirmLoss(ctx, name)
@@ -74,7 +80,9 @@ func (s *bucket) Read(ctx context.Context, name string, b []byte, offset int64) 
 		return err
 	}
 	defer body.Close()
-	if info.Size >= 0 {
+	if offset > 0 && header.Get("Content-Range") == "" { // Its bytes would pass for damage.
+		return fmt.Errorf("the bucket gives all of %s when it is asked for a part", name)
+	} else if info.Size >= 0 {
 		b = b[:min(int64(len(b)), info.Size)]
 	}
 	_, err = io.ReadFull(body, b)

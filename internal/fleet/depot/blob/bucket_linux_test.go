@@ -55,3 +55,35 @@ func TestABucketThatFailsHasLostNothing(t *testing.T) {
 		}
 	}
 }
+
+func serveBucket(t *testing.T, answer http.HandlerFunc) Store {
+	server := httptest.NewServer(answer)
+	t.Cleanup(server.Close)
+	return open("bucket", "hub", map[string]string{"AWS_ENDPOINT_URL": server.URL, "AWS_REGION": "here", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"})
+}
+
+func TestAnUploadThatIsAcceptedAndNotStoredFails(t *testing.T) {
+	s := serveBucket(t, func(w http.ResponseWriter, r *http.Request) {
+		switch _, _ = io.Copy(io.Discard, r.Body); {
+		case r.Method == http.MethodPut:
+			_, _ = io.WriteString(w, "<Error><Code>InternalError</Code></Error>")
+		case r.URL.Query().Has("list-type"):
+			_, _ = io.WriteString(w, "<ListBucketResult></ListBucketResult>")
+		default:
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	if err := put(t, s, "a", []byte("data")); err == nil || errors.Is(err, ErrLost) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnAnswerThatIgnoresItsRangeIsNoDamage(t *testing.T) {
+	s := serveBucket(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", "Mon, 04 Jan 2027 09:00:00 GMT")
+		_, _ = io.WriteString(w, "data")
+	})
+	if err := s.Read(t.Context(), "a", make([]byte, 2), 2); err == nil || errors.Is(err, ErrLost) {
+		t.Errorf("got %v", err)
+	}
+}
