@@ -8,6 +8,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 
 	"lockbox/internal/rules/org"
@@ -114,7 +115,18 @@ func (a *Admin) Close() error {
 func (a *Admin) Name() string { return a.self.cert.Name }
 
 // May says why this admin lacks a role's rights, or returns nil.
-func (a *Admin) May(role org.Role) error { return a.self.may(role) }
+func (a *Admin) May(role org.Role) error { return cmp.Or(a.Superseded(), a.self.may(role)) }
+
+// Superseded fails if this is the root key's home, and its admin has been revoked, which only a rotation does.
+func (a *Admin) Superseded() error {
+	if !a.self.hasRoot {
+		return nil
+	}
+	if a.self.register.IsAdmin(a.self.cert) {
+		return nil
+	}
+	return errors.New("the root key has been rotated, and this admin's key with it: start this command again, in the home that has the new ones")
+}
 
 // Hubs returns the newest hub list known, which names the organisation and its root key.
 func (a *Admin) Hubs() *org.HubList { return a.lists.Hubs() }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -214,6 +215,10 @@ func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 			}), errors.Join(unheard, err))
 		} else if err != nil {
 			return err
+		}
+		requests, _ := a.Approvals.List(ctx) // The revocation stands, and `admin approvals` reports a failure.
+		if void := slices.DeleteFunc(requests, func(r admin.Approval) bool { return r.State != admin.Void || !r.Undone() }); len(void) > 0 {
+			e.notef("Void, and not carried out: %s by revoked admins. `lockbox admin approvals` lists them.", text.Count(len(void), "request"))
 		}
 		return e.result(map[string]string{"revoked": c.Name}, func() {
 			e.printf("Every hub now refuses %s. The evictions that they made stand.", c.Name)

@@ -38,6 +38,10 @@ func Console(a *admin.Admin) http.Handler {
 		"admin": a.Name, "sentence": withCommands, "name": withSpaces,
 		"cannotRead": func() error { return a.May(org.Auditor) }, "cannotRemove": func() error { return a.May(org.Helpdesk) }, "cannotApprove": func() error { return a.May(org.Admin) },
 	})
+	s.instead = func(*http.Request) (page, bool) { // The hubs would only say that this admin is revoked.
+		err := a.Superseded()
+		return page{Template: "error", Problem: err}, err != nil
+	}
 	s.page("/{$}", c.search)
 	s.page("/person", c.person)
 	s.form("/evict", c.preview, c.evict)

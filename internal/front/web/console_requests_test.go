@@ -72,7 +72,9 @@ func TestARevokedHelpdesksRequestsStayInSight(t *testing.T) {
 	approved, refused, waiting := ask(t, desk, "offboard", "ana"), ask(t, desk, "offboard", "bob"), ask(t, desk, "offboard", "cy")
 	company.Admin.Run("admin", "approve", approved, "--yes")
 	company.Admin.Run("admin", "refuse", refused)
-	company.Admin.Run("admin", "revoke", "desk")
+	if result := company.Admin.Try(nil, "admin", "revoke", "desk"); result.Status != 0 || !strings.Contains(result.Stderr, "not carried out: 1 request") {
+		t.Fatalf("revoking gives %+v", result)
+	}
 
 	later := appoint(w, company, "later", "admin")
 	b := browse(t, w, serve(t, later, "admin", "console"))
@@ -302,6 +304,20 @@ func TestTheConsoleOfAnExpiredKeyWorksOnceThatIsRenewed(t *testing.T) {
 	b.press("Evict laptop")
 	b.press("Evict the last device")
 	wantEvictions(t, company, 1)
+}
+
+func TestAConsoleThatRunsThroughARotationAsksForARestart(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company := w.Org(1)
+	company.Circle("ana", "laptop")
+	b := openPerson(t, w, company.Admin, "ana")
+	company.Admin.Run("admin", "root", "rotate", "--yes")
+	b.sees("has been rotated", "start this command again")
+	b.press("Fleet")
+	b.sees("start this command again")
+	b.lacks("may have been revoked")
+	openPerson(t, w, company.Admin, "ana").sees("Evict")
 }
 
 func TestGoingBackShowsTheQuestionThatWasAnswered(t *testing.T) {
