@@ -72,6 +72,7 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 		u.undoUnit(&units[i])
 	}
 	u.returnDropped(units)
+	u.renameCopiesBack()
 	for v := range t.Each(made) {
 		if p.pause(); !u.absent.Has(v.Echoes()) {
 			p.strike(heads{v})
