@@ -87,3 +87,21 @@ func TestWhatACacheHasRecoveredIsNotLeftAgain(t *testing.T) {
 		t.Errorf("left again: %+v", left)
 	}
 }
+
+// The parcel of a move has none of the file's bytes, and the member that had those has lost them.
+func TestAMoveIsNoBaseForADeposit(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a, b, data := n[0], n[1], random(2<<20)
+	w.together(a, b, func() { a.put("f", data) })
+	w.visit(a, func() { a.move("f", "g") })
+	b.erase("store/chunks")
+	b.ExpectDepot(true)
+	w.visit(b)
+	data = slices.Concat(data[:1<<20], random(100), data[1<<20:])
+	save := a.put("g", data)
+	w.visit(a)
+	a.wantLevel(save, Deposited, true)
+	w.dial(b)
+	w.run(5 * lossDelay)
+	b.wantFile("g", data)
+}
