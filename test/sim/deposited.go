@@ -82,6 +82,7 @@ type promise struct {
 	listedAt int
 	// heard has when each member had made the latest report that it had.
 	heard map[*device]int
+	log   *circle.Log
 	// liedTo says that it took a lying thief for a member.
 	liedTo bool
 }
@@ -95,7 +96,7 @@ func (p *process) noteDeposited(s *save) bool {
 		return false
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
-	s.deposit = &promise{heard: maps.Clone(p.heard)}
+	s.deposit = &promise{heard: maps.Clone(p.heard), log: p.seen}
 	s.deposit.liedTo = slices.ContainsFunc(w.devices, func(d *device) bool { return d.stolen != nil && d.stolen.asked != nil && p.seen.Live(d.id()) })
 	if p.visit != nil && p.replica.Status().Depot.Open > 0 {
 		s.deposit.listedAt = p.visit.began

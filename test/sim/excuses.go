@@ -76,7 +76,7 @@ const (
 	standsForAMove excuse = "saved without its bytes, in the place of a move"
 	// A deposited save lacks a part that was in a parcel which a keeper has lost or lied about, since the author last saw its listing.
 	lostByAKeeper excuse = "deposited, and a keeper lost a part of it"
-	// A deposited save lacks a part that another member had. That member is gone, or has lost its disk and the author has read no note of it since.
+	// A deposited save lacks a part that another member had, or alone could collect. That member is gone, or has lost its disk and has not reported since.
 	restedOnALostMember excuse = "deposited, and a lost member had a part of it"
 	// A deposited save lacks bytes that a thief, whom the author took for a member, had claimed to have.
 	restedOnALie excuse = "deposited, and a thief had claimed a part of it"

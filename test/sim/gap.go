@@ -214,12 +214,25 @@ func (w *world) whyUndeposited(s *save, g gap, left []*device) excuse {
 		return discardedByItsOwner
 	case w.wasHarmed(s, g):
 		return lostByAKeeper
-	case slices.ContainsFunc(w.devices, heldPart):
+	case slices.ContainsFunc(w.devices, heldPart), w.wasSealedForTheGone(s, g, left):
 		return restedOnALostMember
 	case s.deposit.liedTo && slices.ContainsFunc(slices.Collect(g.contents.All()), func(d causal.Dot) bool { return w.ledger.texts[t[d].content.Sum].boasted }):
 		return restedOnALie
 	}
 	return ""
+}
+
+// wasSealedForTheGone reports whether a part of a gap is in a parcel that only devices could open which the
+// author took for members, and which are not left. Those that are have joined since it was sealed.
+func (w *world) wasSealedForTheGone(s *save, g gap, left []*device) bool {
+	return slices.ContainsFunc(w.depots.hoard.parcels, func(sealed *parcel.Sealed) bool {
+		if s.deposit.log == nil || slices.ContainsFunc(left, func(d *device) bool { return d.id() != s.byID && slipFor(sealed, d.id()) >= 0 }) ||
+			!slices.ContainsFunc(sealed.Slips, func(slip parcel.Slip) bool { return slip.To != s.byID && s.deposit.log.Live(slip.To) }) {
+			return false
+		}
+		label := w.labelOf(sealed)
+		return label != nil && len(label.Dots.Intersect(g.headers))+len(label.Whole.Intersect(g.contents)) > 0
+	})
 }
 
 // explainsEach reports whether every part of a gap that a save cannot do without has a fault of its own. It
