@@ -99,3 +99,35 @@ func TestARestoreGivesNoSideTheNameOfOneThatHasLeftHistory(t *testing.T) {
 		s.restoreTo(a, then)
 	})
 }
+
+func TestMovingAUnitIntoItsConflictCopyDoesNotCountAsDeletingThat(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		spare := s.fork(a, b)
+		s.use(a, true, func(u *user) { u.move("one.app", spare+"/one.app") })
+		then := s.snapshot()
+		s.use(b, true, func(u *user) { u.save(spare + "/d") })
+		s.level()
+		s.undoSince(a, b, then)
+	})
+}
+
+func TestARefillKeepsNoLookAtALaterState(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.move("p/.git", "q/.git") })
+		s.use(b, true, func(u *user) { u.commit("p/.git") })
+		s.turn(b)
+		s.use(b, true, func(u *user) { u.remove("p/.git") })
+		s.turn(a)
+		s.use(a, true, func(u *user) { u.look("q/.git") })
+	})
+}
+
+func TestARefillBringsBackNoLookThatHadLost(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.commit("p/.git") })
+		s.use(b, true, func(u *user) { u.look("p/.git") })
+		s.level()
+		s.use(a, true, func(u *user) { u.move("p/.git", "q/.git") })
+		s.use(b, true, func(u *user) { u.remove("p/.git") })
+	})
+}

@@ -5,6 +5,7 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/unit"
 )
 
 // A move outlives a deletion that was made apart. But the move of a directory is one version, which names
@@ -75,6 +76,12 @@ func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
 	if r.gather(top, r.deletion.endsUnit()); r.unsettled {
 		t.ReviewMovesAgain()
 		return nil
+	}
+	if stale := r.looksAtLaterStates(); stale != nil { // They go first, since they have the names.
+		p.Drafts = nil
+		p.strike(stale)
+		t.ReviewMovesAgain()
+		return p.Drafts
 	}
 	for _, file := range r.order {
 		p.pause()
@@ -186,7 +193,7 @@ func (r *refilling) gather(d *dir, whole bool) {
 		for _, v := range r.t.pastAt(g, name) {
 			switch {
 			case v.Order > r.move.Order || v.by.order < r.move.Order || slices.Contains(v.by.Authors, r.t.hooks.Self):
-			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot):
+			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot), r.t.wasSpareLook(v):
 			case r.t.Kept.Has(v.Dot):
 				r.unsettled = true
 			case v.Kind != Dir:
@@ -211,4 +218,20 @@ func (r *refilling) reviveDir(d *dir, was *Version) {
 		m.setName(was.link())
 		r.draft(&m, d.heads)
 	}
+}
+
+// looksAtLaterStates returns the looks that stand in the place of files which have been changed since the move.
+func (r *refilling) looksAtLaterStates() (looks []*Version) {
+	for _, file := range r.order {
+		for _, v := range r.t.headsOf(file) {
+			s, _ := v.stamp()
+			isAtIt := func(old *Version) bool {
+				return slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool { return ref.Dot == old.Dot })
+			}
+			if s.Role == unit.Look && v.Role == Edit && !slices.ContainsFunc(r.files[file], isAtIt) {
+				looks = append(looks, v)
+			}
+		}
+	}
+	return looks
 }

@@ -269,7 +269,7 @@ func (t *Tree) nameRivals(at Link, all []*unitDir) {
 	var given []string
 	for i, u := range slices.Backward(all) {
 		alias := ""
-		if i > 0 || claim(u) < 0 {
+		if i > 0 || claim(u) < 0 || claim(u) == 0 && t.isHeldAsCopy(at) {
 			alias = t.aliasFor(u, at, given)
 			given = append(given, alias)
 			t.units.copies++
@@ -280,6 +280,13 @@ func (t *Tree) nameRivals(at Link, all []*unitDir) {
 		}
 		t.show(u, false, alias)
 	}
+}
+
+// isHeldAsCopy reports whether a program is at work in a conflict copy that has a name.
+func (t *Tree) isHeldAsCopy(at Link) bool {
+	return LooksLikeCopy(at.Name) && slices.ContainsFunc(t.group(t.dir(at.Parent)).sub(at.Name), func(d *dir) bool {
+		return d.unit != nil && d.unit.alias == at.Name && len(d.unit.holds) > 0
+	})
 }
 
 // hasRivalsForGood reports whether u is a side of a conflict whose sides would not merge in another log either.

@@ -47,3 +47,41 @@ func TestARepositoryThatChangesWhileAFoundingIsParkedStaysWhole(t *testing.T) {
 	d.receive(maker.log[common+2]) // The marker is skipped, and with it the seal.
 	d.want("p/", "p/.git/", "p/.git/HEAD=head", "p/.git/new=new")
 }
+
+// A device that joins gets what came before a founding in any order.
+func TestWhatIsMovedIntoADirectoryCountsForItsSealWithAllThatItBrings(t *testing.T) {
+	for _, moved := range []string{"t/f", "t"} {
+		maker, mover := pair(t, "t/f", "p/old")
+		mover.move(moved, "p/moved")
+		maker.pull(mover)
+		move := mover.log[len(mover.log)-1]
+		maker.mark("p")
+		d := newDevice(t, "C")
+		for _, v := range maker.log {
+			if v.Dot != move.Dot {
+				d.receive(v)
+			}
+		}
+		d.receive(move)
+		d.tend()
+		d.want(maker.listing()...)
+	}
+}
+
+// With history off, a rebuild of the index finds only the last version of a directory that has been renamed.
+func TestADirectoryWithNoEarlierVersionCountsForASealWithItsEntries(t *testing.T) {
+	author, d := newDevice(t, "A"), newDevice(t, "B")
+	author.mkdir("x.app")
+	author.stamping(func(p *Plan) error { return p.Mkdir("x.app/e", Attrs{}, false) })
+	author.stamping(func(p *Plan) error { return p.Put("x.app/e/g", Write{Content: ref("g")}) })
+	author.stamping(func(p *Plan) error { return p.Rename("x.app/e", "x.app/e2", RenameOptions{}) })
+	done := d.Replay(d.id)
+	d.receive(author.log[0])
+	d.receive(author.log[2])
+	done()
+	d.Tree = reloaded(d.Tree)
+	d.forgetSum(d.units.all[0]) // as after a checkpoint
+	d.pull(&device{log: author.log[3:]})
+	d.tend()
+	d.want(author.listing()...)
+}

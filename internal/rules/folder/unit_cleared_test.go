@@ -42,7 +42,7 @@ func (d *device) tend(haveHad ...circle.DeviceID) {
 }
 
 func (d *device) mark(dir string) {
-	d.stamping(func(p *Plan) error { return p.Put(dir+"/.lockboxunit", Write{Content: ref("")}) })
+	d.stamping(func(p *Plan) error { return p.Put(dir+"/.lockboxunit", Write{Content: ref("marker")}) })
 }
 
 func TestAPlainChangeIsLateOnlyIfItsAuthorMayHaveLackedTheUnit(t *testing.T) {

@@ -68,8 +68,26 @@ func (f *forecast) unpack(lots ...*lot) {
 		}
 		f.gone.AddAll(p.leaving)
 		for v := range f.t.Each(p.entering) {
-			f.set(v, (f.t.inView(v.Dot) || f.early && f.t.wentUnparked(p, v)) && !f.gone.Has(v.Dot))
+			in := (f.t.inView(v.Dot) || f.early && f.t.wentUnparked(p, v)) && !f.gone.Has(v.Dot)
+			if in && f.read == nil {
+				f.bringAlong(v)
+			}
+			f.set(v, in)
 		}
+	}
+}
+
+// bringAlong counts what comes into the unit with v: the other heads of a file that is moved in, or the entries
+// of a directory that is moved in or has had no version here.
+func (f *forecast) bringAlong(v *Version) {
+	along := f.t.headsLike(v)
+	if v.Dir == f.top || v.Kind != Dir && v.Role != Move || slices.ContainsFunc(along, func(h *Version) bool { return f.in.Has(h.Dot) }) {
+		return
+	} else if d := f.t.dirs[v.Dir]; v.Kind == Dir && d != nil {
+		along = View{t: f.t}.versionsIn(d.self[:])
+	}
+	for _, other := range along {
+		f.set(other, !f.gone.Has(other.Dot))
 	}
 }
 
@@ -339,7 +357,7 @@ func (w View) mayBeMended(u *unitDir, p *lot, c Caretaker) bool {
 	if c.Presence(p.by.author) == Present && !c.HasHeard(p.by.author) {
 		return true
 	}
-	if f := t.foundingOf(u, line); f != nil && u.awaits(f) && c.Presence(f.author) != Gone { // A founding does not follow all its basis.
+	if f := t.foundingOf(u, line); f != nil && c.Presence(f.author) != Gone { // A founding does not follow all its basis.
 		for d := range t.basisOf(f).Minus(t.Shown).All() {
 			if !t.Replaced(d) && !t.waived(d) {
 				return true

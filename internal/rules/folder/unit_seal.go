@@ -171,8 +171,8 @@ func (s *stamping) findMixed() map[DirID]bool {
 }
 
 func (s *stamping) deletesTop(c *unitChange) bool {
-	_, rewritten := s.dirs[c.top.id]
-	return !rewritten && c.top.exists() && s.replaced.Includes(dotsOf(c.top.heads.bodies()))
+	return c.top.exists() && s.replaced.Includes(dotsOf(c.top.heads.bodies())) &&
+		!slices.ContainsFunc(s.drafts, func(d Draft) bool { return d.Kind == Dir && d.Dir == c.top.id })
 }
 
 // sumOf adds up what a unit shows. It pauses for a Job.
