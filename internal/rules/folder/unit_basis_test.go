@@ -75,7 +75,7 @@ func TestADirectoryWithNoEarlierVersionCountsForASealWithItsEntries(t *testing.T
 	author.stamping(func(p *Plan) error { return p.Mkdir("x.app/e", Attrs{}, false) })
 	author.stamping(func(p *Plan) error { return p.Put("x.app/e/g", Write{Content: ref("g")}) })
 	author.stamping(func(p *Plan) error { return p.Rename("x.app/e", "x.app/e2", RenameOptions{}) })
-	done := d.Replay(d.id)
+	done := d.Replay(author.id)
 	d.receive(author.log[0])
 	d.receive(author.log[2])
 	done()
