@@ -1,9 +1,11 @@
-# Moved old copy displaces commits got since
+# A moved, untouched copy displaced later work
 
-**Open.** Found by a model testing 0.3.0 and its fixes. If you move a copy of a repository, `get` newer commits into another copy, and then `put` the moved one, its older state takes the name and the newer commits go to a conflict copy.
+**Found** by a model testing the real programs.
 
-**Cause.** since a419d40a, `isOnlyMoved` takes any file that the copy lacks and the device has seen for a deletion. That is the safe error, so it is not reverted. Its journal entry says "a spare conflict copy", but the old side takes the name.
+**Symptom.** A copy of a repository was moved, and newer commits were got elsewhere. A `put` of the moved one made those the conflict copy. Of two moved copies of plain files, a `put` of the untouched one reverted the other's edit.
 
-**How often.** 2 of 2 on main, 1 of 1 on 0.3.0. The control, and a build without a419d40a, pass (once each).
+**Cause.** A moved copy has no notes of its own, and the device's were of the other copy. So files that it had never had passed for its deletions. Plain files passed for local files that take turns at one path.
 
-**Test.** [Its script](../../test/known/testdata/moved-old-copy-displaces-commits-got-since.py) is expected to fail.
+**Fix.** If a unit has a file that is older than the device's note on it, the files that are newer than all of its own are not its deletions. A plain file with the bytes and time of an earlier version takes no turn at a path that has been got.
+
+**Test.** `TestPutOfAMovedOldUnitKeepsWhatWasGotSince`, `TestPutOfAMovedUntouchedCopyKeepsAnothersEdit`.

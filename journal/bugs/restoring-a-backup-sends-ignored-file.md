@@ -1,11 +1,12 @@
-# Restoring a backup sends ignored file
+# Restoring a backup sent an ignored file
 
-**Open.** Found by a model testing 0.3.0 and its fixes. Restoring a backup of the files with `put` sends an ignored file whose rule has since been removed.
+**Found** by a model testing the real programs.
 
-**Harm.** An ignored secret goes to every member, with no word, after another device has dropped its rule.
+**Symptom.** An ignored `.env` outlived its rule. After `get /`, a deletion and `put --replace`, every device had it.
 
-**Cause (by reading).** `get` writes ignored files with no mark, and the checkout's notes do not record that they were ignored, so `put` goes by today's rules alone.
+**Cause.** Only the folder knew that the file was ignored, and the deletion took that away.
 
-**How often.** Every run. Plain use.
+**Fix.** The device's note on a local copy says that it is of an ignored file, and `put` saves it as one. It stops once history shows that this device has sent those bytes under that name, as `unignore` does. The mark is a reserved id, since the note has no bit to spare, and an earlier release reads it as a file that has gone.
+A moved copy is known by its modification time. A copy that an earlier release got, that `export` wrote, or that is put on another device has no mark, so only the rules protect it.
 
-**Test.** [Its script](../../test/known/testdata/restoring-a-backup-sends-ignored-file.py) is expected to fail.
+**Test.** `TestPutOfABackupSendsNothingThatWasIgnored`.

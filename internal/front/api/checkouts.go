@@ -31,22 +31,35 @@ const longestLine = 64 << 10
 // Got tells the device that items of GetTree are now at a local path. states has
 // each one's State, by its Path.
 func (c *Client) Got(ctx context.Context, top, local string, states map[string]string) error {
+	return c.got(ctx, top, url.Values{"local": {local}}, states)
+}
+
+// GotOver follows Got, for those of the items that have replaced other bytes.
+func (c *Client) GotOver(ctx context.Context, top, local string, states map[string]string) error {
+	return c.got(ctx, top, url.Values{"local": {local}, "over": {"true"}}, states)
+}
+
+func (c *Client) got(ctx context.Context, top string, query url.Values, states map[string]string) error {
 	var body strings.Builder
 	for name, state := range states {
 		body.WriteString(state + " " + name + "\x00")
 	}
-	_, err := call[struct{}](c, request(ctx, http.MethodPost, at("got", top), url.Values{"local": {local}}, strings.NewReader(body.String())))
+	_, err := call[struct{}](c, request(ctx, http.MethodPost, at("got", top), query, strings.NewReader(body.String())))
 	return err
 }
 
 func (s *writer) got(r *http.Request) (struct{}, error) {
 	const batch = 1 << 16
 	lines, tokens := bufio.NewReaderSize(r.Body, longestLine), map[string]string{}
+	note := s.checkouts.Got
+	if flag(r, "over") {
+		note = s.checkouts.GotOver
+	}
 	for {
 		line, err := lines.ReadSlice(0)
 		ended := err == io.EOF && len(line) == 0
 		if ended || len(tokens) == batch {
-			if err := s.checkouts.Got(r.URL.Query().Get("local"), r.PathValue("path"), tokens); err != nil || ended {
+			if err := note(r.URL.Query().Get("local"), r.PathValue("path"), tokens); err != nil || ended {
 				return struct{}{}, err
 			}
 			clear(tokens)
@@ -66,6 +79,14 @@ func (c *Client) Untouched(ctx context.Context, top, local string, part transfer
 	return c.untouched(ctx, top, url.Values{"local": {local}, "attrs": {strconv.FormatBool(withAttrs)}}, body)
 }
 
+// Edited is checkout.Put.Edited.
+func (c *Client) Edited(ctx context.Context, top, local, name string, file transfer.Tree) (edited, ignored bool, err error) {
+	body := transfer.Stream(file)
+	defer body.Close()
+	reply, err := call[untouched](c, request(ctx, http.MethodPost, at("untouched", top), url.Values{"local": {local}, "file": {name}}, body))
+	return !reply.Untouched, reply.Ignored, err
+}
+
 // Had reports whether an entry has been got to a local path, or put from there.
 func (c *Client) Had(ctx context.Context, top, local, name string) (bool, error) {
 	return c.untouched(ctx, top, url.Values{"local": {local}, "had": {name}}, nil)
@@ -83,6 +104,7 @@ func (c *Client) untouched(ctx context.Context, top string, query url.Values, bo
 
 type untouched struct {
 	Untouched bool `json:"untouched"`
+	Ignored   bool `json:"ignored,omitempty"`
 }
 
 func (s *writer) untouched(r *http.Request) (reply untouched, err error) {
@@ -91,6 +113,12 @@ func (s *writer) untouched(r *http.Request) (reply untouched, err error) {
 		reply.Untouched, err = s.checkouts.Had(query.Get("local"), top, query.Get("had"))
 	case flag(r, "got"):
 		reply.Untouched, err = s.checkouts.WasGot(query.Get("local"), top)
+	case query.Has("file"):
+		var edited bool
+		put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Local: query.Get("local")}
+		edited, reply.Ignored, err = put.Edited(r.Context(), top, query.Get("file"), bufio.NewReaderSize(r.Body, streamBuffer))
+		_, _ = io.Copy(io.Discard, r.Body) // The client may fail unless it can send it all.
+		reply.Untouched = !edited
 	default:
 		put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Local: query.Get("local")}
 		reply.Untouched, err = put.Untouched(r.Context(), top, bufio.NewReaderSize(r.Body, streamBuffer), flag(r, "attrs"))

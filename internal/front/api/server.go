@@ -137,12 +137,12 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/recover":   answer(writes.legacy).taking("device", "before", "listing"),
 		"DELETE /v1/recover": answer(writes.legacy).taking("device", "listing"),
 
-		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local", "had", "got", "attrs"),
+		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local", "had", "got", "attrs", "file"),
 
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
 		"DELETE /v1/files/{path...}": writes.write(writes.conditional(writes.remove), conditions, "recursive", "force"),
 		"PUT /v1/tree/{path...}":     writes.writeTree(writes.putTree, bytesBody, "local", "replace", "rules_first"),
-		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local"),
+		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local", "over"),
 		"POST /v1/mkdir/{path...}":   writes.write(writes.conditional(mkdir), conditions, "parents"),
 		"POST /v1/move/{path...}":    writes.write(writes.conditional(move), conditions, "to", "replaces"),
 		"POST /v1/restore/{path...}": writes.write(writes.conditional(writes.restore), conditions, "version", "at", "dry_run"),

@@ -127,7 +127,9 @@ func Open(home disk.FS, secret []byte, chunkSecrets [][32]byte, era int) *Ledger
 	l.unload = time.AfterFunc(keepLoaded, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.notes = nil
+		if l.notes = nil; l.save() != nil { // The disk may have room later, and the next note may never come.
+			l.unload.Reset(keepLoaded)
+		}
 	})
 	return l
 }
@@ -226,7 +228,7 @@ func (l *Ledger) find(k keys) (n note, own, found bool, err error) {
 }
 
 // record durably notes the states of files. What it cannot write it still remembers,
-// and writes with the next.
+// and writes once it can.
 func (l *Ledger) record(seen []sighting, got bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -43,8 +44,9 @@ type Put struct {
 // Admit prepares an item, whose name is relative to the top, and reports whether
 // it is to be saved.
 func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
-	if was := clean(item.Path); p.admitToUnit(ctx, name, item) {
-		return p.admitIfIgnored(name, was, item)
+	was := clean(item.Path)
+	if in := p.admitToUnit(ctx, name, item); in != nil {
+		return p.admitIfIgnored(in, name, was, item)
 	}
 	at, m := clean(item.Path), merge{Put: p, lone: name == "."}
 	k := p.Ledger.keys(path.Join(p.Local, name), at)
@@ -77,16 +79,21 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	if m.own && !p.Replace && m.base.unsynced && item.Kind != folder.Dir && m.doubt == nil {
 		m.lost, m.doubt = p.lacks(ctx, at, &now, m.base.state)
 	}
+	m.keepIgnored(item, k[0])
 	var (
 		s      state
 		attrs  outline
 		choice files.Choice
 		wrote  bool // The folder did not have these bytes.
+		stays  = item.Ignored
 	)
 	item.Done = func() {
 		if choice != files.Drop {
 			unsynced := !m.own || m.base.unsynced || s.content() != m.base.content() || wrote
 			seen := []sighting{{k, s, p.idAt(at, s), attrs, unsynced}}
+			if stays {
+				seen[0].file = ignoredID
+			}
 			p.note(choice, seen...)
 		} else if m.base.unsynced && m.doubt == nil && m.base.era == p.Ledger.era { // Its save has been replaced, and history may forget that.
 			p.note(choice, sighting{keys{k[0], k[0]}, m.base.state, m.base.file, m.base.outline, false})
@@ -103,26 +110,36 @@ func (p *Put) Admit(ctx context.Context, name string, item *files.Item) bool {
 	}
 	if m.review(ctx, item); m.known && !m.own && !p.Replace {
 		m.past, _ = p.Folder.History().Of(ctx, at) // The note alone then tells.
+	} else if !m.known && !p.Replace { // A full disk may have cost the note.
+		p.view(func(t *folder.Tree) { m.past, _ = t.At(folder.DirID{}).History(at) })
 	}
 	mtime := *item.MTime
 	item.Choose = func(now, next *files.Entry) files.Choice {
 		next.MTime = mtime
 		s, attrs = p.Ledger.stateOf(next), p.Ledger.outlineOf(next.Mode, next.Xattrs())
 		wrote = now == nil || now.Content.Sum != next.Content.Sum
-		choice = m.choose(now, next, s)
+		if choice = m.choose(now, next, s); stays && !next.Ignored {
+			p.fail(fmt.Errorf("%s is a copy of an ignored file, and a synced one has just taken its name: put it again", at))
+			choice = files.Drop
+		} else {
+			stays = next.Ignored
+		}
 		return choice
 	}
 	return true
 }
 
 // admitIfIgnored has a file of a unit weighed by itself, should it be saved apart from the rest. was is its path in the notes.
-func (p *Put) admitIfIgnored(name, was string, item *files.Item) bool {
+func (p *Put) admitIfIgnored(in *unitMerge, name, was string, item *files.Item) bool {
 	if item.Kind == folder.Dir {
 		return true
 	}
-	m, seen := merge{Put: p}, sighting{keys: p.Ledger.keys(path.Join(p.Local, name), was)}
+	m, seen := merge{Put: p}, sighting{keys: p.Ledger.keys(path.Join(p.Local, name), was), file: ignoredID}
 	var err error
 	m.base, m.own, m.known, err = p.Ledger.find(seen.keys)
+	if !in.wasIgnored {
+		m.keepIgnored(item, seen.keys[0])
+	}
 	var choice files.Choice
 	mtime := *item.MTime
 	item.Choose = func(now, next *files.Entry) files.Choice {
@@ -238,6 +255,8 @@ func (m *merge) choose(now, local *files.Entry, next state) files.Choice {
 	theirs, had := m.Ledger.stateOf(now), m.Ledger.startedWith(&m.base, local, now)
 	untouched := next == base.seenAs(next) && m.Ledger.keepsAttrs(&m.base, local, now)
 	switch {
+	case m.base.got && theirs.content() != next.content() && m.Ledger.isAmong(m.past, local, false):
+		return files.Drop // It is another copy of what was got, and so takes no turn.
 	case m.placedHere(now) && (!m.own && !m.known || m.pushedLast(theirs)):
 		return files.Replace // Local files take turns at this path, and it has no edit that was made in the folder.
 	case theirs.content() != next.content() && m.Ledger.isAmong(m.past, local, false):

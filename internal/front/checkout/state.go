@@ -88,7 +88,9 @@ func (l *Ledger) Token(e *files.Entry) string {
 
 // idOf returns the id by which e can be found after a rename. A conflict copy has none of its own.
 func idOf(e *files.Entry) folder.FileID {
-	if e.IsDir() {
+	if e.Ignored {
+		return ignoredID
+	} else if e.IsDir() {
 		return folder.FileID(e.Dir)
 	} else if e.ConflictOf != "" {
 		return folder.FileID{}
@@ -99,6 +101,10 @@ func idOf(e *files.Entry) folder.FileID {
 // Got notes that a checkout holds what the tokens describe, by their names below
 // top. With no local path it notes only that the device has seen them.
 func (l *Ledger) Got(local, top string, tokens map[string]string) error {
+	return l.got(local, top, tokens, l.keys)
+}
+
+func (l *Ledger) got(local, top string, tokens map[string]string, keysOf func(local, path string) keys) error {
 	seen := make([]sighting, 0, len(tokens))
 	for name, token := range tokens {
 		b, err := hex.DecodeString(token)
@@ -107,7 +113,7 @@ func (l *Ledger) Got(local, top string, tokens map[string]string) error {
 		}
 		at := clean(path.Join(top, name))
 		seen = append(seen, sighting{
-			keys: l.keys(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state: state(b),
+			keys: keysOf(path.Join(local, strings.TrimPrefix(at, clean(top))), at), state: state(b),
 			file: folder.FileID(b[stateSize:]), outline: l.keyed(b[tokenStart:]),
 		})
 	}

@@ -5,10 +5,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"math"
 	"path"
 	"slices"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/files"
 )
 
@@ -22,11 +24,14 @@ type unitMerge struct {
 	unit      *files.WholeUnit
 	choice    files.Choice
 	seen      []sighting
-	outline   outline // of the copy's own directory
+	state     state   // of the copy's own directory
+	outline   outline // likewise
+	// wasIgnored says that it is a copy of an ignored unit, and staysIgnored that its user has not sent that since.
+	wasIgnored, staysIgnored bool
 }
 
-// admitToUnit reports whether an item is a unit or is in one, and has that weighed once it is complete.
-func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bool {
+// admitToUnit returns the unit that an item is or is in, or nil, and has that weighed once it is complete.
+func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) *unitMerge {
 	at := clean(item.Path)
 	for dir := at; len(p.units) > 0 && dir != "."; dir = path.Dir(dir) {
 		if m := p.units[dir]; m != nil {
@@ -35,11 +40,12 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 			} else if m.was != dir {
 				m.twice = true
 			}
-			return true
+			item.Ignored = m.staysIgnored
+			return m
 		}
 	}
 	if item.Unit == nil {
-		return false
+		return nil
 	} else if p.units == nil {
 		p.units = map[string]*unitMerge{}
 	}
@@ -47,12 +53,14 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 	if to := p.movedTo(name, at, true); to != "" && !p.followed[to] && p.Folder.TakesWhole(to) {
 		m.top, item.Path, item.Was = to, to, at
 	}
+	m.keepIgnored(item)
 	if first := p.units[m.top]; first != nil {
 		first.twice, p.units[at] = true, first
-		return true
+		return first
 	}
 	p.units[at], p.units[m.top] = m, m
 	item.Unit.Done, m.outline = m.done, p.Ledger.outlineOf(*item.Mode, item.Xattrs)
+	m.state = p.Ledger.stateOf(&files.Entry{Meta: folder.Meta{Kind: folder.Dir, Mode: *item.Mode, MTime: *item.MTime, Extra: &folder.Extra{Xattrs: item.Xattrs}}})
 	m.mergeTop(ctx, item)
 	item.Unit.Choose = func(now, next map[string]*files.Entry) files.Choice {
 		if m.choice = m.choose(ctx, now, next); m.choice == files.Drop {
@@ -60,7 +68,19 @@ func (p *Put) admitToUnit(ctx context.Context, name string, item *files.Item) bo
 		}
 		return m.choice
 	}
-	return true
+	return m
+}
+
+// keepIgnored is merge.keepIgnored, for the whole unit.
+func (m *unitMerge) keepIgnored(item *files.Item) {
+	top, k := merge{Put: m.Put}, m.Ledger.keys(path.Join(m.Local, m.name), m.was)
+	var err error
+	top.base, top.own, top.known, err = m.Ledger.find(k)
+	m.fail(err)
+	if m.wasIgnored = top.wasIgnored(item); top.keepIgnored(item, k[0]) {
+		m.top = item.Path
+	}
+	m.staysIgnored = item.Ignored
 }
 
 // mergeTop has the unit's own directory keep the attributes that the copy has not changed.
@@ -97,8 +117,10 @@ func (m *unitMerge) mergeAttrs(base *note, local, now *files.Entry) {
 func (m *unitMerge) done() {
 	var top files.Entry
 	m.view(func(t *folder.Tree) { top, _ = t.Lookup(m.top) }) // It may have gone already.
-	if m.choice != files.Drop && top.IsDir() {
-		k := m.Ledger.keys(path.Join(m.Local, m.name), m.was)
+	k := m.Ledger.keys(path.Join(m.Local, m.name), m.was)
+	if m.choice != files.Drop && m.unit.Ignored {
+		m.seen = append(m.seen, sighting{keys: k, state: m.state, file: ignoredID, outline: m.outline})
+	} else if m.choice != files.Drop && top.IsDir() {
 		m.seen = append(m.seen, sighting{keys: k, state: m.Ledger.stateOf(&top), file: idOf(&top), outline: m.outline})
 	}
 	m.note(m.choice, m.seen...)
@@ -110,17 +132,10 @@ func (m *unitMerge) keysOf(at string) keys {
 
 // isOnlyMoved reports whether a copy has no notes of its own, as after a move on its disk, and yet has
 // only files that this device saw last or that the folder has had. One that lacks a file which this device
-// has seen may have had it deleted. An empty directory that neither this device nor the folder knows is new.
+// has seen may have had it deleted, unless the device has seen a later state, and the file is newer than all of the copy's.
+// An empty directory that neither this device nor the folder knows is new.
 func (m *unitMerge) isOnlyMoved(ctx context.Context, now, next map[string]*files.Entry) bool {
-	for at := range now {
-		if next[at] == nil {
-			base, _, _, err := m.Ledger.find(m.keysOf(at))
-			if m.fail(err); err != nil || base.state != (state{}) {
-				return false
-			}
-		}
-	}
-	filled := map[string]bool{}
+	filled, newest, older := map[string]bool{}, int64(math.MinInt64), false
 	for at := range next {
 		filled[path.Dir(at)] = true
 	}
@@ -133,6 +148,16 @@ func (m *unitMerge) isOnlyMoved(ctx context.Context, now, next map[string]*files
 		}
 		if m.fail(err); own || made || err != nil || !e.IsDir() && (!same || base.unsynced) && !m.isVersion(ctx, e, false) {
 			return false
+		} else if !e.IsDir() && !m.unit.IsLook(m.Folder, m.top, at) {
+			newest, older = max(newest, e.MTime), older || known && !same
+		}
+	}
+	for at, e := range now {
+		if next[at] == nil && (!older || e.MTime <= newest) {
+			base, _, _, err := m.Ledger.find(m.keysOf(at))
+			if m.fail(err); err != nil || base.state != (state{}) {
+				return false
+			}
 		}
 	}
 	return true
@@ -149,6 +174,17 @@ func (m *unitMerge) choose(ctx context.Context, now, next map[string]*files.Entr
 		base, own, _, err := m.Ledger.find(seen.keys)
 		m.fail(err)
 		ours, theirs := m.stateOrZero(next[at]), m.stateOrZero(now[at])
+		if path.Base(at) == ignore.FileName && now[at] != nil && next[at] == nil {
+			return // Rules stay.
+		} else if path.Base(at) == ignore.FileName && now[at] != nil && own && !m.Replace && ours.content() == base.content() && ours.content() != theirs.content() && !now[at].IsDir() && !next[at].IsDir() {
+			next[at].Content, next[at].Extra = now[at].Content, now[at].Extra // So do their changes, on either side of a conflict.
+			return
+		} else if m.unit.Ignored {
+			seen.file = ignoredID
+		} else if base.file == ignoredID && next[at] == nil { // The note is of another file, which is saved apart.
+			overtaken, differ = true, true
+			return
+		}
 		if e := next[at]; e != nil {
 			seen.outline = m.Ledger.outlineOf(e.Mode, e.Xattrs())
 		}

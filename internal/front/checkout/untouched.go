@@ -42,9 +42,34 @@ func (l *Ledger) WasGot(local, top string) (bool, error) {
 	return n.got, err
 }
 
+// anyPath stands for the path in the key of what was last got over a local file.
+const anyPath = "/"
+
+// GotOver notes what has been got over the other bytes of some local files, whose notes for other paths no longer describe them.
+func (l *Ledger) GotOver(local, top string, tokens map[string]string) error {
+	return l.got(local, top, tokens, func(local, _ string) keys { return keys{l.key(local, anyPath), l.key(local, anyPath)} })
+}
+
+// Edited reports whether a file of a checkout, given as a tar stream, has bytes that the folder has never had.
+// One that was never got or put there is no part of it. ignored says that it is a copy of an ignored file.
+func (p *Put) Edited(ctx context.Context, top, name string, stream io.Reader) (edited, ignored bool, err error) {
+	k := p.Ledger.key(path.Join(p.Local, name), clean(path.Join(top, name)))
+	base, own, _, err := p.Ledger.find(keys{k, k})
+	if err != nil || !own {
+		return false, false, err
+	}
+	untouched, _ := p.untouched(ctx, top, stream, false, true) // What cannot be read is kept.
+	return !untouched, base.file == ignoredID, nil
+}
+
 // Untouched reports whether a part of the checkout of top, given as a tar stream, has nothing that the folder has never had.
 // withAttrs says that its disk keeps modes and attributes.
 func (p *Put) Untouched(ctx context.Context, top string, stream io.Reader, withAttrs bool) (bool, error) {
+	return p.untouched(ctx, top, stream, withAttrs, false)
+}
+
+// untouched weighs only the bytes of a file that is in no unit.
+func (p *Put) untouched(ctx context.Context, top string, stream io.Reader, withAttrs, inNoUnit bool) (bool, error) {
 	for r := transfer.NewTarReader(stream); ; {
 		it, err := r.Next()
 		if errors.Is(err, io.EOF) && !errors.Is(err, transfer.ErrBadStream) {
@@ -66,9 +91,14 @@ func (p *Put) Untouched(ctx context.Context, top string, stream io.Reader, withA
 			now, _ := p.Folder.Stat(ctx, local.Path) // History then tells.
 			lost, err = p.lacks(ctx, local.Path, &now, base.state)
 		}
+		k = p.Ledger.key(path.Join(p.Local, it.Path), anyPath)
+		over, _, _, _ := p.Ledger.find(keys{k, k}) // They have just been loaded.
+		content := p.Ledger.stateOf(local).content()
 		if err != nil {
 			return false, err
-		} else if own && !lost && p.Ledger.stateOf(local).content() == base.content() && p.Ledger.keepsAttrs(&base, local, local) {
+		} else if own && !lost && content == base.content() && (inNoUnit || p.Ledger.keepsAttrs(&base, local, local)) {
+			continue
+		} else if inNoUnit && content == over.content() && content != base.content() {
 			continue
 		} else if own && meaning != "" {
 			if was := p.versionOf(ctx, local.Path, base); was != nil && p.Folder.MeaningOf(&was.Meta) == meaning {

@@ -17,7 +17,7 @@ import (
 
 type getCmd struct {
 	Path  string `arg:"" folder:"" help:"A file or directory in the folder."`
-	Local string `arg:"" help:"Where to write it. Files of the same name there are replaced."`
+	Local string `arg:"" help:"Where to write it. Files of the same name there are replaced, but edits to an earlier copy are kept."`
 }
 
 func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
@@ -45,7 +45,7 @@ func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 
 // getTree writes out what is at a path, and tells the device.
 func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extraction, from, local string) error {
-	states := map[string]string{}
+	states, over := map[string]string{}, map[string]string{}
 	x.Wrote = func(it *transfer.Item) {
 		if it.Path == "." && !it.Mode.IsDir() {
 			local = it.Local
@@ -54,6 +54,21 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 			mode, xattrs, _ := transfer.Attrs(it.Local) // What cannot be read cannot be put either.
 			states[it.Path] = checkout.WithOtherAttrs(it.State, uint32(mode), xattrs)
 		}
+		if it.Over {
+			over[it.Path] = it.State
+		}
+	}
+	tree := local
+	x.Edited = func(at, name string, file transfer.Tree) (edited, ignored bool) {
+		if name != "." {
+			at = tree
+		}
+		edited, ignored, err := client.Edited(ctx, from, checkoutName(at), name, file)
+		if err != nil { // It is kept, unless the device knows it for no copy.
+			had, err := client.Had(ctx, from, checkoutName(at), name)
+			return had || err != nil, true
+		}
+		return edited, ignored
 	}
 	x.Origin = originOf(ctx, client, from, local)
 	x.Removed = func(name string) { states[name] = checkout.GoneToken }
@@ -64,6 +79,9 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 	err := x.Run(client.GetTree(ctx, from), local, path.Base(from))
 	if len(states) > 0 {
 		e.noteGot(ctx, client, from, checkoutName(local), states)
+	}
+	if len(over) > 0 {
+		_ = client.GotOver(context.WithoutCancel(ctx), from, checkoutName(local), over) // At worst a later get keeps a spare copy.
 	}
 	return err
 }

@@ -33,6 +33,9 @@ type Extraction struct {
 	// the disk keeps modes and attributes. Removed, if set, is told of each entry of a unit that is replaced, before Wrote.
 	Untouched func(unit Tree, withAttrs bool) bool
 	Removed   func(path string)
+	// Edited, if set, is asked about a local file outside a unit that is to get other bytes, possibly concurrently.
+	// If that has been edited it is kept, under a name that any rules cover if it was ignored.
+	Edited func(local, path string, file Tree) (edited, ignored bool)
 	// Origin, if set, helps to tell what the target's names stand for.
 	Origin Origin
 

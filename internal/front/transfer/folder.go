@@ -182,7 +182,11 @@ func (s Sink) Save(ctx context.Context, top string, stream io.Reader) (files.Res
 	if err != nil && !errors.Is(err, io.EOF) {
 		return files.Result{}, err
 	}
-	if err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == top && s.admits(top, &first) {
+	lone := err == nil && first.Kind == folder.File && first.CopyOf == "" && first.Path == top && s.admits(top, &first)
+	if lone && first.Ignored { // Only an import can be told so.
+		first.Body = loneFile{&r.file, r}
+		return s.Folder.Import(ctx, func(yield func(files.Item, error) bool) { yield(first, nil) })
+	} else if lone {
 		// A lone file is a save that someone waits for, not an import.
 		result, err := s.Folder.Put(ctx, first.Path, loneFile{&r.file, r}, files.PutOptions{Attrs: first.Attrs, Choose: first.Choose, Review: first.Review, UnlessSame: true})
 		if err == nil && first.Done != nil {

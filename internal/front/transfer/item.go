@@ -41,6 +41,8 @@ type Item struct {
 	OtherAttrs bool
 	// Local is where an Extraction has written it.
 	Local string
+	// Over is set by an Extraction if other bytes were there.
+	Over bool
 	// CopyOf is the path of an earlier item, to which this one is a hard link.
 	CopyOf string
 	// Rules says that it holds ignore rules, or links to them. It must be saved before any later item.

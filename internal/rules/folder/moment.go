@@ -81,7 +81,7 @@ func (m *moment) standing(all []*Version) (live heads, nearest *Version) {
 		return live, nil
 	case len(made) == 0 && m.beganEarlier(all[0]):
 		return nil, all[0]
-	case slices.ContainsFunc(made, m.livedOn):
+	case slices.ContainsFunc(made, m.livedOn) && slices.ContainsFunc(all, m.mayHaveStood):
 		return nil, made[len(made)-1]
 	}
 	return nil, nil
@@ -90,6 +90,13 @@ func (m *moment) standing(all []*Version) (live heads, nearest *Version) {
 // outlasts reports whether nothing had replaced v yet.
 func (m *moment) outlasts(v *Version) bool {
 	return m.t.isShown(v) || v.by.Time > m.at
+}
+
+// mayHaveStood is false for a version that a new circle had taken over as history by the moment. It does not
+// name what replaced it, but a file that has only such versions has never been in that circle's folder.
+func (m *moment) mayHaveStood(v *Version) bool {
+	o := v.carried()
+	return o == nil || o.Went == 0 || v.Time > m.at
 }
 
 // livedOn reports whether v's file went on to the moment in versions that history has lost.

@@ -45,3 +45,17 @@ func TestRestoreListsTheConflictCopiesThatGoAndComeBack(t *testing.T) {
 		t.Errorf("going forward lists %v", report)
 	}
 }
+
+func TestRestoreInANewCircleNamesNoFileThatHadGoneBefore(t *testing.T) {
+	old, _ := pair(t, "f")
+	old.put("f.new", "second")
+	old.do(func(p *Plan) error { return p.Rename("f.new", "f", RenameOptions{}) })
+	founder := newDevice(t, "A")
+	founder.clock = old.clock
+	founder.commit(old.Carriers(func(*Version) *Version { return nil }, func(*Version) bool { return false }))
+	then := founder.clock
+	founder.put("f", "mistake")
+	if report := founder.rewind(then, nil); !slices.Equal(report, []Undone{{Path: "f", Action: Restored}}) {
+		t.Errorf("the restore lists %v", report)
+	}
+}

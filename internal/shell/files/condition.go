@@ -39,8 +39,8 @@ const (
 type Chooser func(now, next *Entry) Choice
 
 // adjust makes w follow the choice, and reports whether it is to be saved.
-func (choose Chooser) adjust(now *Entry, w *folder.Write) bool {
-	next := Entry{Meta: folder.Meta{Kind: folder.File, Content: w.Content, Extra: &folder.Extra{Target: w.Target, Xattrs: w.Xattrs}}}
+func (choose Chooser) adjust(now *Entry, w *folder.Write, ignored bool) bool {
+	next := Entry{Ignored: ignored, Meta: folder.Meta{Kind: folder.File, Content: w.Content, Extra: &folder.Extra{Target: w.Target, Xattrs: w.Xattrs}}}
 	if w.Target != "" {
 		next.Kind = folder.Symlink
 	}

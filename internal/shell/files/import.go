@@ -33,6 +33,8 @@ type Item struct {
 	Was string
 	// CoveredBy is the path of a rules file that covers it at its source. It is ignored if the folder lacks that file.
 	CoveredBy string
+	// Ignored keeps it on this device whatever the rules say, unless a synced entry has its path.
+	Ignored bool
 	// Alone says that another item may have its path. Each is then weighed against what the earlier has saved.
 	Alone bool
 	// Done, if set, is called once the item is saved, or dropped by Choose. Calls may be concurrent.

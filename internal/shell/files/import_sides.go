@@ -38,13 +38,13 @@ func (s *splitImport) add(item Item) error {
 		s.renamed[item.Was] = item.Path
 	}
 	units := &s.shares.units
-	from := ignored.Source{Was: item.Was, InRepository: units.surround(item.Path)}
+	from := ignored.Source{Was: item.Was, Ignored: item.Ignored, InRepository: units.surround(item.Path)}
 	if u := units.find(item.Path); u != nil && u.Kind.Use(u.within(item.Path)).Scratch {
 		return nil
 	} else if u != nil {
 		from.Unit, from.Kind = u.top, u.Kind
 	}
-	if item.CoveredBy != "" {
+	if item.CoveredBy != "" && !from.Ignored {
 		_, err := s.f.shared.stat(item.CoveredBy)
 		from.Ignored = err != nil
 	}

@@ -24,7 +24,7 @@ type WholeUnit struct {
 	Kind unit.Kind
 	// Choose, if set, is shown what is under the directory and what is to be, by their paths in the folder.
 	// now is nil if there is no such directory. It returns Replace, KeepBoth or Drop, and may be asked again.
-	// It may change the attributes in next.
+	// It may change the attributes in next, and give a file there the content of the one in now.
 	Choose func(now, next map[string]*Entry) Choice
 	// Done, if set, is called once the last choice has been followed.
 	Done func()
@@ -231,6 +231,9 @@ func (u *unitImport) choose(now map[string]*Entry, entries []folder.UnitEntry) C
 	for i := range entries[1:] {
 		e := &entries[1+i]
 		chosen := next[u.top+"/"+e.Path]
+		if chosen.Content != e.Content || chosen.Target() != e.Target {
+			e.Write = folder.Write{Content: chosen.Content, Target: chosen.Target()}
+		}
 		e.Attrs = Attrs{Mode: &chosen.Mode, MTime: &chosen.MTime, Xattrs: map[string][]byte{}}
 		maps.Copy(e.Xattrs, chosen.Xattrs())
 	}
@@ -271,6 +274,9 @@ func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, err
 	} else if onlyRules {
 		u = u.keeping(now, entries)
 		entries = u.sorted()
+	} else if rules := rulesAmong(now); len(rules) > 0 { // A new directory would lack them.
+		u = u.keeping(rules, entries)
+		entries = u.sorted()
 	}
 	d := u.compare(now, entries)
 	small := len(d.written)+len(d.removed) <= max(maxInPlace, len(entries)/8)
@@ -291,6 +297,21 @@ func (u *unitImport) save(ctx context.Context, f *Folder, l *layer) (Result, err
 		err = f.ignored.KeepAt(u.top, old.Dir)
 	}
 	return res, err
+}
+
+// rulesAmong returns the rules files of some entries, and what they link to.
+func rulesAmong(entries map[string]*Entry) map[string]*Entry {
+	rules := map[string]*Entry{}
+	for at, e := range entries {
+		if path.Base(at) != ignore.FileName {
+			continue
+		}
+		for e != nil && !e.IsDir() && rules[at] == nil {
+			rules[at], at = e, path.Join(path.Dir(at), e.Target())
+			e = entries[at]
+		}
+	}
+	return rules
 }
 
 // keeping returns an import of some entries, and of those in now that they lack.

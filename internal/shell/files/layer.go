@@ -241,7 +241,7 @@ func (l *layer) put(p *folder.Plan, path string, w folder.Write, old *Entry, cho
 	if now != nil {
 		l.present(now)
 	}
-	if choose != nil && !choose.adjust(now, &w) {
+	if choose != nil && !choose.adjust(now, &w, l.ignoredBy != nil) {
 		return nil
 	}
 	if w.Base == nil && now != nil && !now.Ignored && now.Author != l.r.Self() && now.ID != old.ID {

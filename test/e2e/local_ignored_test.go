@@ -1,0 +1,101 @@
+//go:build linux
+
+package e2e
+
+import (
+	"os"
+	"testing"
+)
+
+func wantHeld(t *testing.T, n *node, data string) {
+	t.Helper()
+	all := contents(t, n)
+	for _, held := range all {
+		if held == data {
+			return
+		}
+	}
+	t.Errorf("no file has %q: %v", data, all)
+}
+
+func TestPutKeepsACopyOfAnIgnoredFileFromItsNamesake(t *testing.T) {
+	t.Parallel()
+	for _, top := range []string{"plain", "unit"} {
+		t.Run(top, func(t *testing.T) {
+			w, a, b := pair(t)
+			must(t, os.Mkdir(w.Path(top), 0o700))
+			if top == "unit" {
+				w.WriteFile("unit/.lockboxunit", "")
+			}
+			w.WriteFile(top+"/.lockboxignore", ".env\n")
+			w.WriteFile(top+"/example", "TOKEN=")
+			w.WriteFile(top+"/.env", "TOKEN=")
+			putCopy(a, w.Path(top), top)
+			w.Settle(a, b)
+			b.Run("mv", top+"/example", top+"/.env", patient)
+			w.Settle(a, b)
+			for _, data := range []string{"secret 1", "secret 2"} {
+				w.WriteFile(top+"/.env", data)
+				putCopy(a, w.Path(top), top)
+				wantHeld(t, a, data)
+			}
+			a.Run("put", w.WriteFile(top+"/.env", "secret 3"), top+"/.env", "--replace")
+			wantHeld(t, a, "secret 3")
+			w.Settle(a, b)
+			wantNoSecret(t, b)
+		})
+	}
+}
+
+func TestPutOfABackupSendsNothingThatWasIgnored(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put(".lockboxignore", ".env\nsent\n*.photoslibrary\n")
+	a.Put("p/main", "code")
+	for _, name := range []string{"p/.env", "p/keys.photoslibrary/key"} {
+		a.Run("put", w.WriteFile("source", "secret"), name)
+	}
+	a.Run("put", w.WriteFile("source", "first"), "sent")
+	a.Put(".lockboxignore", "*.log\n")
+	a.Run("get", "/", w.Path("backup"))
+	a.Run("unignore", "sent", patient)
+	w.WriteFile("backup/sent", "second")
+	a.Run("rm", "-r", "p")
+	putCopy(a, w.Path("backup"), "/")
+	a.Run("rm", "-r", "p")
+	must(t, os.Rename(w.Path("backup"), w.Path("moved")))
+	a.Run("put", "--replace", w.Path("moved"), "/", patient)
+	w.Settle(a, b)
+	wantVersions(t, contents(t, a), "*.log\n", "code", "second", "secret", "secret")
+	wantVersions(t, contents(t, b), "*.log\n", "code", "second")
+}
+
+func TestAUnitKeepsTheFoldersRulesThroughAConflictByPut(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []string{"none", "stale"} {
+		t.Run(rules, func(t *testing.T) {
+			w, a, b := pair(t)
+			must(t, os.Mkdir(w.Path("u"), 0o700))
+			w.WriteFile("u/.lockboxunit", "")
+			if w.WriteFile("u/f", "base"); rules == "stale" {
+				w.WriteFile("u/.lockboxignore", "*.log\n")
+			}
+			putCopy(a, w.Path("u"), "u")
+			w.Settle(a, b)
+			b.Put("u/.lockboxignore", "*.key\n")
+			b.Put("u/f", "B's")
+			w.Settle(a, b)
+			w.WriteFile("u/f", "A's")
+			if change := putCopy(a, w.Path("u"), "u"); change.Conflicts != 1 {
+				t.Errorf("the first put reports %+v", change)
+			}
+			w.WriteFile("u/f", "A's next")
+			w.WriteFile("u/my.key", "secret")
+			if change := putCopy(a, w.Path("u"), "u"); change.Conflicts != 0 {
+				t.Errorf("the second put reports %+v", change)
+			}
+			w.Settle(a, b)
+			wantNoSecret(t, b)
+			wantHeld(t, a, "secret")
+		})
+	}
+}

@@ -1,0 +1,86 @@
+//go:build linux
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestPutOfAMovedUntouchedCopyKeepsAnothersEdit(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("t/f", "base")
+	for _, name := range []string{"edited", "untouched"} {
+		a.Run("get", "t", w.Path("got"))
+		must(t, os.Rename(w.Path("got"), w.Path(name)))
+	}
+	w.WriteFile("edited/f", "edit")
+	putCopy(a, w.Path("edited"), "t")
+	putCopy(a, w.Path("untouched"), "t")
+	wantVersions(t, contents(t, a), "edit")
+}
+
+func TestPutOfAMovedOldUnitKeepsWhatWasGotSince(t *testing.T) {
+	w, a, b := pair(t)
+	must(t, os.Mkdir(w.Path("u.photoslibrary"), 0o700))
+	then := time.Now().Add(-time.Hour)
+	must(t, os.Chtimes(w.WriteFile("u.photoslibrary/head", "one"), then, then))
+	putCopy(b, w.Path("u.photoslibrary"), "u.photoslibrary")
+	w.Settle(a, b)
+	a.Run("get", "u.photoslibrary", w.Path("first.photoslibrary"))
+	must(t, os.Rename(w.Path("first.photoslibrary"), w.Path("moved.photoslibrary")))
+	b.Put("u.photoslibrary/object", "new")
+	b.Put("u.photoslibrary/head", "two")
+	w.Settle(a, b)
+	a.Run("get", "u.photoslibrary", w.Path("second.photoslibrary"))
+	putCopy(a, w.Path("moved.photoslibrary"), "u.photoslibrary")
+	wantVersions(t, contents(t, a), "new", "two")
+}
+
+func TestGetKeepsEditsThatWereNeverPut(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("t/.lockboxignore", "key\n")
+	for _, name := range []string{"t/edited", "t/untouched", "t/put", "lone", "other"} {
+		a.Put(name, "base "+name)
+	}
+	a.Run("put", w.WriteFile("source", "key"), "t/key")
+	a.Run("get", "t", w.Path("t"))
+	w.WriteFile("t/put", "was put")
+	putCopy(a, w.Path("t"), "t")
+	w.WriteFile("t/edited", "edit")
+	w.WriteFile("t/key", "secret")
+	for _, name := range []string{"t/untouched", "t/put", "t/new"} {
+		a.Put(name, "later")
+	}
+	w.WriteFile("t/new", "no copy")
+	must(t, os.Mkdir(w.Path("one"), 0o700))
+	for range 2 {
+		a.Run("get", "t", w.Path("t"))
+		a.Run("get", "other", w.Path("one/lone"))
+		a.Run("get", "lone", w.Path("one"))
+	}
+	w.WriteFile("one/lone", "lone edit")
+	a.Run("get", "lone", w.Path("one"))
+	for pattern, want := range map[string]string{
+		"t/edited": "base t/edited", "t/edited (*": "edit", "t/key.ignored-here-*": "secret", "t/untouched*": "later",
+		"t/put*": "later", "t/new*": "later", "one/lone": "base lone", "one/lone (*": "lone edit",
+	} {
+		if names, _ := filepath.Glob(w.Path(pattern)); len(names) != 1 {
+			t.Errorf("%s matches %q", pattern, names)
+		} else if data, _ := os.ReadFile(names[0]); string(data) != want {
+			t.Errorf("%s has %q", names[0], data)
+		}
+	}
+}
+
+func TestPutOfAnUntouchedCopyNeedsNoNote(t *testing.T) {
+	w, a, b := pair(t)
+	b.Put("f", "base")
+	b.Run("get", "f", w.Path("copy"))
+	b.Put("f", "edit")
+	w.Settle(a, b)
+	putCopy(a, w.Path("copy"), "f")
+	wantVersions(t, contents(t, a), "edit")
+}
