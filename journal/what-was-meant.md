@@ -27,7 +27,7 @@ Either error gives a state that existed, the command lists it, and a second `res
 
 A script that writes a report and deletes last week's makes the same calls as `git commit`, which writes a commit and deletes `MERGE_HEAD`: one process saves, and then deletes another's file.
 Taking back the first is wanted, and the second starts a merge again. No rule on calls and times parts them, and one on names knows only some programs. A second reading agreed, so it is [a limit](../docs/limits.md#files).
-The command says that it has left files out.
+The command names such files, and fails.
 
 The random test found a fault that was older: when a restore's step ended between a file and the directory of which it was a conflict copy, the directory stayed deleted.
 

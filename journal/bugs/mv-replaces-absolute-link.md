@@ -4,7 +4,7 @@
 
 **Cause.** The device follows links within the folder, and an absolute target is a path on the local machine.
 
-**Fix.** The command asks the local system where the target is. It moves into a directory of this home's mount, and refuses any other directory. A link to a file or to nothing is replaced, as in a shell.
+**Fix.** The command asks the local system where the target is. It moves into a directory of this home's mount, and refuses any other directory. A link to a file or to nothing is replaced, as in a shell. A relative link that leads through such a link is followed name by name.
 
 **Test.** `TestMoveFollowsAnAbsoluteLinkToADirectory`.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more call to the device for each `mv`.
 
-**Left.** The API's own `move` still replaces such a link, and `mv` a relative link that leads through one.
+**Left.** The API's own `move` still replaces such a link.

@@ -107,11 +107,11 @@ func TestMoveFollowsAnAbsoluteLinkToADirectory(t *testing.T) {
 	top := w.Path("Lockbox")
 	a.Stop()
 	a.Up("--mount", top)
-	for _, name := range []string{"one", "two", "three", "four", "dir/other"} {
+	for _, name := range []string{"one", "two", "three", "four", "five", "six", "dir/other", "dir/sub/other"} {
 		a.Put(name, name)
 	}
 	a.Run("sync", "--wait=saved")
-	for name, target := range map[string]string{"in": filepath.Join(top, "dir"), "out": w.Dir, "dead": filepath.Join(top, "none")} {
+	for name, target := range map[string]string{"in": filepath.Join(top, "dir"), "out": w.Dir, "dead": filepath.Join(top, "none"), "via": "in", "below": "via/sub"} {
 		must(t, os.Symlink(target, filepath.Join(top, name)))
 	}
 	a.Run("sync", "--wait=saved")
@@ -121,7 +121,9 @@ func TestMoveFollowsAnAbsoluteLinkToADirectory(t *testing.T) {
 	a.Run("mv", "one", "in")
 	a.Run("mv", "two", "three", "in")
 	a.Run("mv", "four", "dead")
-	for at, want := range map[string]string{"dir/one": "one", "dir/two": "two", "dir/three": "three", "dead": "four"} {
+	a.Run("mv", "five", "via")
+	a.Run("mv", "six", "below")
+	for at, want := range map[string]string{"dir/one": "one", "dir/two": "two", "dir/three": "three", "dead": "four", "dir/five": "five", "dir/sub/six": "six"} {
 		if got := a.Cat(at); got != want {
 			t.Errorf("%s has %q", at, got)
 		}

@@ -140,6 +140,10 @@ func leftOver(done Change) error {
 	if count, paths := done.pathsWith(folder.Busy); count != "" {
 		reasons = append(reasons, fmt.Sprintf("%s (%s) changed meanwhile, or may yet; do this again once nothing writes there", count, paths))
 	}
+	if count, paths := done.pathsWith(folder.PassedOver); count != "" {
+		reasons = append(reasons, fmt.Sprintf("a program has since deleted %s (%s) just after a save, as one does with a journal that must not come back; "+
+			"if that was a mistake, restore each by name, or use `--at TIME`", count, paths))
+	}
 	if reasons == nil {
 		return nil
 	}

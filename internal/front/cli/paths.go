@@ -100,24 +100,43 @@ func (e *env) folderPath(ctx context.Context, typed string) (string, error) {
 	return found.Path, nil
 }
 
-// throughAbsoluteLink returns the directory of the folder that is meant by a link with an absolute
+// throughAbsoluteLink returns the directory of the folder that is meant by a link that has or leads through an absolute
 // target, and any other path as it is. The device follows only relative links, which mean the same everywhere.
 func (e *env) throughAbsoluteLink(ctx context.Context, client *api.Client, name string) (string, error) {
-	history, _ := client.History(ctx, name) // The command itself meets a failure.
-	if len(history) == 0 || !history[0].Current || !path.IsAbs(history[0].Target) || !isDir(history[0].Target) {
+	local := absoluteEnd(ctx, client, name)
+	if local == "" || !isDir(local) {
 		return name, nil
 	}
 	home, err := e.home(deviceRole)
 	if err != nil {
 		return "", err
 	}
-	found, err := place.Of(history[0].Target)
+	found, err := place.Of(local)
 	if err != nil {
 		return "", err
 	} else if found == nil || !sameFile(home, found.Home) {
 		return "", fmt.Errorf("%s leads out of the folder: delete the link first, if it is to be replaced", name)
 	}
 	return found.Path + "/.", nil
+}
+
+// absoluteEnd returns the local path that a link leads to by way of an absolute target, or "" if it meets none.
+func absoluteEnd(ctx context.Context, client *api.Client, link string) string {
+	const maxLinks = 40
+	dir, rest := path.Dir(link), []string{path.Base(link)}
+	for links := 0; len(rest) > 0 && links < maxLinks; {
+		at := path.Join(dir, rest[0])
+		history, _ := client.History(ctx, at) // The command itself meets a failure.
+		switch rest = rest[1:]; {
+		case len(history) == 0 || !history[0].Current || history[0].Target == "":
+			dir = at
+		case path.IsAbs(history[0].Target):
+			return strings.Join(append([]string{history[0].Target}, rest...), "/")
+		default:
+			links, rest = links+1, append(strings.Split(history[0].Target, "/"), rest...)
+		}
+	}
+	return ""
 }
 
 // wayIn returns the shortest start of a local path that leads into a mount.

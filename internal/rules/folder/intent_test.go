@@ -122,6 +122,25 @@ func TestRestoreTakesBackAMirrorBeforeAnOlderDeletion(t *testing.T) {
 	a.want("d/", "d/a=old", "d/b=old", "d/note=new", "d/unwanted=old")
 }
 
+func TestRestoreNamesTheLaterDeletionsThatItPassesOver(t *testing.T) {
+	a, _ := pair(t, "d/a", "d/earlier", "d/unwanted")
+	a.run("+d/note", "-d/earlier")
+	a.wait(time.Hour)
+	a.run("-d/unwanted")
+	a.wait(time.Hour)
+	a.run("+d/lock", "+d/note", "-d/a", "-d/lock")
+	a.run("+d/later")
+	var report []Undone
+	a.do(func(p *Plan) error {
+		p.Bound(nil, func(step Undone) { report = append(report, step) })
+		return p.Restore("d", "")
+	})
+	report = slices.DeleteFunc(SortUndone(report), func(step Undone) bool { return step.Action == LeftOut })
+	if !slices.Equal(report, []Undone{{Path: "d/a", Action: PassedOver}, {Path: "d/unwanted", Action: Restored}}) {
+		t.Errorf("the restore lists %v", report)
+	}
+}
+
 func TestRestorePassesOverAFoldedLog(t *testing.T) {
 	a, _ := pair(t, "d/report", "d/app.db-wal")
 	database := ref("pages")

@@ -17,6 +17,8 @@ type undeletion struct {
 	log   sweep.Log
 	end   sweep.Change
 	sweep sweep.Sweep
+	// passed has the later deletions that may be the ones that were meant.
+	passed map[sweep.Change]bool
 	// whole says that top itself has been deleted.
 	whole          bool
 	found, leftOut bool
@@ -43,7 +45,10 @@ func (p *Plan) undelete(top group) error {
 		p.pause()
 	}
 	if !known {
-		u.end, _ = u.log.LastOpen(pace)
+		var found bool
+		if u.end, found = u.log.LastOpen(pace); found {
+			u.passed = u.log.PassedOver(u.end, pace)
+		}
 	}
 	u.sweep = u.log.EndingAt(u.end, known, pace)
 	u.atOnce(u.top, func() {
@@ -207,6 +212,10 @@ func (u *undeletion) swept(v *Version) bool {
 	return time.Duration(v.went-u.end.Seen).Abs() < scratchTime
 }
 
+func (u *undeletion) wasPassedOver(v *Version) bool {
+	return v.Kind.hasBody() && !u.units.spent.Has(v.Dot) && slices.ContainsFunc(u.t.endsOf(v), func(end sweep.Change) bool { return u.passed[end] })
+}
+
 // reviveDirs brings back those of some directories with one path that went in the sweep.
 func (u *undeletion) reviveDirs(g group) (found bool) {
 	for _, d := range g {
@@ -241,7 +250,9 @@ func (u *undeletion) revive(g group) {
 		past = t.asWholeFiles(past)
 		if len(past) > 0 && u.undeleteName(&n, t.deletedWith(t.lastGone(past), past)) {
 			u.found = true
-		} else if sides(t.lastDeleted(g, name)) != nil {
+		} else if last := t.lastDeleted(g, name); slices.ContainsFunc(last, u.wasPassedOver) {
+			u.tell(Undone{Path: t.linkPath(n.link()), Action: PassedOver})
+		} else if sides(last) != nil {
 			u.tell(Undone{Path: t.linkPath(n.link()), Action: LeftOut})
 			u.leftOut = true
 		}

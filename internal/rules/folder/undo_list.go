@@ -27,6 +27,8 @@ const (
 	Busy Action = "busy"
 	// Unsure means that a change stays, though its date may be false.
 	Unsure Action = "unsure"
+	// PassedOver means that a file stays deleted, though it went after those that come back: its program may have been tidying up.
+	PassedOver Action = "passed-over"
 	// LeftOut means that a file stays deleted, since it did not go with those that come back.
 	LeftOut Action = "left-out"
 )

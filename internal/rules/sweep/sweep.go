@@ -158,6 +158,20 @@ func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
 	return end, false
 }
 
+// PassedOver returns the deletions since end that were taken for tidying, though their program had not made the file.
+// Nothing tells those from a script's mistake.
+func (l *Log) PassedOver(end Change, pace func()) map[Change]bool {
+	passed := map[Change]bool{}
+	for _, events := range l.events {
+		for i := range events {
+			if pace(); events[i].Open && !events[i].Own && events[i].Cause == causal.ByUser && events[i].after(&end) {
+				passed[events[i].Change] = true
+			}
+		}
+	}
+	return passed
+}
+
 // A Sweep is some deletions by one device.
 type Sweep struct {
 	ops      map[operation]bool
