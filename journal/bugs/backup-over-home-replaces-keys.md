@@ -11,8 +11,10 @@
 **Not chosen.** Having `up` use the spare. It would give a new circle's files to the old one, which its user may have left because of a thief. `status` names the directory and the two commands.
 Nor a full copy of the keys: it would have to follow every erasure and renewal, also those that 0.2.0 makes. A spare cannot sign, never changes, and goes with its index.
 
-**Left.** A home under the hub policy has no spare, since its local secret alone must open nothing. The later tenure's device stays a member until it is evicted.
+**Under the hub policy** there was at first no spare, since the local secret alone must open nothing. It is now guarded by the later tenure's share, which `export`, `init` and `join` fetch. So evicting that device seals it, and its files cannot leave the organisation by `init` or `join`.
+
+**Left.** The later tenure's device stays a member until it is evicted.
 
 **Cost.** One small write at the first start after a return, and one read at each later start.
 
-**Test.** `TestBackupWithEarlierKeysCopiedOverAHomeLosesNoLaterSave`, `TestJoinAfterABackupKeepsTheEvictionsOfTheLaterTenure`, `TestASealedHomeHasNoSpareKey`.
+**Test.** `TestBackupWithEarlierKeysCopiedOverAHomeLosesNoLaterSave`, `TestJoinAfterABackupKeepsTheEvictionsOfTheLaterTenure`, `TestASealedHomeHasNoSpareKey`, `TestUnderThePolicyABackupCopiedOverAHomeLosesNoLaterSave`.

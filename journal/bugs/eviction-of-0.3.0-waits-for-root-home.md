@@ -9,3 +9,6 @@
 **How often.** 2 of 2; the control passes. It needs every disk lost before that admin, upgraded, has reached an upgraded hub. Set LOCKBOX_030_BIN to run it.
 
 **Test.** [Its script](../../test/known/testdata/eviction-of-0.3.0-waits-for-root-home.py) is expected to fail.
+
+**Why no fix was found.** Take two histories. In one, Sam's eviction was accepted under 0.3.0. In the other, Sam was revoked, and then signed the same record with the same date. With every hub's disk gone, and the root key's home and the members away, all that can be reached is the same bytes in both: 0.3.0 gave Sam no receipt.
+Taking the record lets a revoked admin evict anyone, for good. Putting it off delays an eviction until any of those parties calls, and `refill` says so. The same holds for a root key's home that is restored from before a revocation.

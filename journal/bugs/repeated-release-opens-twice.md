@@ -10,6 +10,6 @@
 
 **Wrong guess.** The hubs' testimony was to say which that is, but it calls a released piece unsound. Their accounts say whether they hold any piece, also under 0.2.0.
 
-**Left.** If that hub is down the second time, both have one. The command then exits 3 and names it.
+If that hub was down the second time, both had one. A second release is now refused while a hub is absent, no hub in reach has the first, and that has not run out. The cost is a wait for that hub, or of up to a day, even if the first was used.
 
-**Test.** `TestARepeatedReleaseOpensOnce`.
+**Test.** `TestARepeatedReleaseOpensOnce`, `TestReleasesWithEachHubDownInTurnOpenOnce`.

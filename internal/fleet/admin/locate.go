@@ -32,7 +32,11 @@ type Ambiguous struct {
 var ErrOldHubs = errors.New("the hubs run an older Lockbox, which finds a device only by its user")
 
 // A Clue names a device: by its id or its serial number, with or without its user, or by its user and name.
-type Clue struct{ User, Device, Serial string }
+type Clue struct {
+	User, Device, Serial string
+	// Patient waits for slow hubs even if the others know the device, as when no eviction is to follow.
+	Patient bool
+}
 
 // IsID reports whether some text could be a device's id, or enough of its start.
 func IsID(text string) bool {
@@ -127,7 +131,7 @@ func (ev *Evictor) owners(ctx context.Context, m *wire.Locate) (users []string, 
 // Identify is Preview for a clue. As with names, it never chooses between two devices, even if one is out already.
 func (ev *Evictor) Identify(ctx context.Context, c Clue) (*Preview, error) {
 	if c.User != "" && c.Device != "" && c.Serial == "" {
-		p, err := ev.Preview(ctx, c.User, c.Device)
+		p, err := ev.preview(ctx, c)
 		if IsNotFound(err) && len(ev.self.register.Entries(c.User)) > 0 {
 			if lost := ev.logs.askUnheard(ctx, nil); lost.forgetful() {
 				err = fmt.Errorf("no device %q of %q was found, but %w", c.Device, c.User, lost)
@@ -140,7 +144,7 @@ func (ev *Evictor) Identify(ctx context.Context, c Clue) (*Preview, error) {
 	if err = cmp.Or(err, c.settledBy(devices, partial)); err != nil {
 		return nil, err
 	}
-	return ev.preview(ctx, Clue{User: devices[0].User, Device: devices[0].ID, Serial: c.Serial})
+	return ev.preview(ctx, Clue{User: devices[0].User, Device: devices[0].ID, Serial: c.Serial, Patient: c.Patient})
 }
 
 // settledBy fails unless the devices that fit a clue are one, which may be in several of its user's circles.

@@ -434,6 +434,12 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	if maps.DeleteFunc(found, func(h share.Home, _ *lodged) bool { return h != home }); len(found) == 0 {
 		return device, fmt.Errorf("%s has not asked a hub since it was removed: have its owner run `lockbox unlock` or `lockbox up` on it, and try again", t.device.Name)
 	}
+	before := r.holders(ctx, home)
+	if earlier := time.Unix(lk.self.register.ReleasedAt(t.device.ID), 0); time.Since(earlier) < share.ReleaseLasts && before == nil &&
+		share.Unsplit(r.list) && slices.ContainsFunc(r.list.Hubs, func(h org.Hub) bool { return !r.reaches(h.Key) }) {
+		return device, fmt.Errorf("%w: the absent hub may still have the release of %s, and a second would let the home open twice: "+
+			"start that hub or remove it, or wait until %s", ErrNoHub, spell(earlier), spell(earlier.Add(share.ReleaseLasts)))
+	}
 	notice := org.Statement{Kind: org.Released, Time: time.Now().Unix(), User: t.User(), Keys: []org.Key{org.Key(t.device.ID)}}
 	for _, ending := range lk.self.register.Endings(t.User()) { // An offboarding ends any release that is not later.
 		notice.Time = max(notice.Time, ending.Time+1)
@@ -444,7 +450,7 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	if _, err := lk.pool.consult(ctx); err != nil {
 		return device, err
 	}
-	found[home].sound, found[home].before = nil, r.holders(ctx, home)
+	found[home].sound, found[home].before = nil, before
 	r.deposit(ctx, found, true)
 	if len(found[home].sound) < share.Needed(r.list) {
 		err = fmt.Errorf("%w: too few of its keepers took the release, so try again when they are back", ErrNoHub)

@@ -38,7 +38,7 @@ func (lib *library) find(ctx context.Context, c Clue) (t choice, partial *Partia
 		if views, partial, err = lib.gather(ctx, c.User, n); err == nil {
 			t, err = lib.pick(ctx, c, views, partial)
 		}
-		if partial == nil || err == nil && t.device.State == circle.Member && (!t.claimed || !partial.couldHideACircle()) {
+		if partial == nil || !c.Patient && err == nil && t.device.State == circle.Member && (!t.claimed || !partial.couldHideACircle()) {
 			break
 		}
 	}

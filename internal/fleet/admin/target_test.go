@@ -110,3 +110,20 @@ func TestALeaversOldDeviceAdmitsNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestADryRunWaitsForFarHubs(t *testing.T) {
+	hubtest.Run(t, 4, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("ann", "desk", "laptop")
+		o.Check(o.Admin.Close())
+		for _, h := range o.Ranked(d[0])[2:] {
+			o.Distance("admin", h.Host, 300*time.Millisecond)
+		}
+		for _, patient := range []bool{false, true} {
+			a := o.Keep(admin.Open(o.Config(o.Home)))
+			p := must.Get(a.Evictor.Identify(t.Context(), admin.Clue{User: "ann", Device: "laptop", Patient: patient}))
+			if o.Check(a.Close()); (p.Partial == nil) != patient {
+				t.Errorf("patient: %v, and the view is %v", patient, p.Partial)
+			}
+		}
+	})
+}

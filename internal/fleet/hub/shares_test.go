@@ -357,3 +357,22 @@ func TestADamagedLedgerEntryHoldsUpOnlyItsOwnCircle(t *testing.T) {
 		member.expectOpens(true)
 	})
 }
+
+func TestReleasesWithEachHubDownInTurnOpenOnce(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "desk", "laptop")...)
+		o.Evict("ann", "laptop")
+		g.expectOpens(false)
+		for _, h := range o.Hubs {
+			h.Stop()
+			if _, err := o.Admin.Locking.Release(t.Context(), "ann", "laptop"); err == nil {
+				t.Fatal("the absent hub is not named")
+			}
+			restart(o, h)
+		}
+		o.Hubs[0].Stop()
+		g.expectOpens(true)
+		restart(o, o.Hubs[0])
+		g.expectOpens(false)
+	})
+}

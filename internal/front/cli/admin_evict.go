@@ -42,7 +42,7 @@ func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
 }
 
 func (c *adminEvictCmd) clue() admin.Clue {
-	return admin.Clue{User: c.User, Device: c.Device, Serial: c.Serial}
+	return admin.Clue{User: c.User, Device: c.Device, Serial: c.Serial, Patient: c.DryRun}
 }
 
 func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) error {

@@ -65,6 +65,9 @@ type Config struct {
 	Rand    io.Reader // must be safe for concurrent use
 	Now     func() time.Time
 
+	// laterGuarded says that the keys have adopted the spare of a later membership, which is under the hub policy.
+	laterGuarded bool
+
 	exporting bool // Disk keeps its changes in memory, and may be a backup's
 }
 

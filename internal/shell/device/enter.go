@@ -408,9 +408,7 @@ func (h *home) enter(keys, old *identity.Keys, hubs *org.HubList, book mesh.Book
 		}
 	}
 	_ = errors.Join(disk.Discard(h.Disk, identity.NextFile), unlock.Forget(h.Disk)) // They open only the old keys.
-	if keys.Ticket != nil {
-		_ = removeSpares(h.Disk, "") // Or the first start does.
-	}
+	_ = h.dropSpares(keys)                                                          // Or the first start does.
 	h.noteBirth(keys.ID)
 	h.discardRetractions(keys.ID)
 	return Membership{Circle: keys.Circle, Device: keys.ID, Kept: old != nil, Guarded: keys.Ticket != nil}, nil

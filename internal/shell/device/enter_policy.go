@@ -59,7 +59,7 @@ func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, 
 
 // checkDeparture keeps a guarded home's files from moving beyond its organisation's reach.
 func (h *home) checkDeparture(old *identity.Keys, oldLog *circle.Log, e entrance) error {
-	if old == nil || old.Ticket == nil || h.Key.Released {
+	if !h.laterGuarded && (old == nil || old.Ticket == nil || h.Key.Released) {
 		return nil
 	}
 	if cert := oldLog.Enrolment(); e.policy == nil || cert != nil && cert.Root != e.policy.Root() {

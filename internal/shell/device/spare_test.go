@@ -1,11 +1,13 @@
 package device
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/ignore"
@@ -124,5 +126,40 @@ func TestAStartRemovesASpareThatASealedHomeHasKept(t *testing.T) {
 	b.check(before.KeepSpare(b.home.Disk, store.IndexDir(before.Tenure), b.home.Secret))
 	if b.home.sealed() || !b.down().up().home.sealed() {
 		t.Error("the spare goes unnoticed, or stays")
+	}
+}
+
+func TestUnderThePolicyABackupCopiedOverAHomeLosesNoLaterSave(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	copyOver := b.down().snapshot()
+	a.evict(b)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	b.join(a, "b", false).awaitSealed()
+	b.eventually("erased its old keys", func() bool { return len(b.keys.Load().OldKEM) == 0 })
+	a.down()
+	b.put("thesis", "long", replica.Saved)
+	if !b.home.sealed() {
+		t.Error("the local secret alone opens a key")
+	}
+	later := b.ID()
+	b.down()
+	copyOver()
+	b.exports(map[string]string{"thesis": "long"})
+	leaving := b.cfg
+	leaving.LeaveOrg = true
+	if _, _, err := Refound(leaving, "b", nil); !errors.Is(err, ErrNeedsRelease) {
+		t.Errorf("taking those files out of the organisation gives %v", err)
+	}
+
+	spares := must.Get(filepath.Glob(filepath.Join(b.cfg.Home, "store", "index-*", "key")))
+	sealedOff := b.backUp()
+	b.join(a.up(), "b", false).reads("thesis", "long")
+
+	must.Get(helpdesk.Evictor.Evict(a.ctx(), "user", later.String()))
+	sealedOff.Device = must.Get(OpenForExport(sealedOff.cfg))
+	defer sealedOff.down()
+	if _, err := sealedOff.Files().Stat(a.ctx(), "thesis"); err == nil || len(spares) != 1 {
+		t.Errorf("with the spares %v, the eviction of the later device leaves its file readable: %v", spares, err)
 	}
 }

@@ -183,14 +183,22 @@ func (h *home) unguard(g *identity.Guarded) (*identity.Keys, error) {
 
 // unguardJoining returns the keys of an unfinished join, or nil if their share is not to be had.
 func (h *home) unguardJoining(g *identity.Guarded) *identity.Keys {
+	keys, _ := h.unguardOther(g)
+	return keys
+}
+
+// unguardOther opens keys that are not the home's present ones, with a share of their own.
+func (h *home) unguardOther(g *identity.Guarded) (*identity.Keys, error) {
 	hubs, err := h.keepers(g.Home())
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	r := unlock.Request{Asker: g.Asker, Version: h.Version, Spell: share.NewSpell(), Plea: wire.Plea{Ticket: g.Ticket}, Fits: g.Fits}
-	s, _, _ := hubs.Fetch(context.Background(), r) // Without it, the keys do not open.
-	keys, _ := g.Open(s)
-	return keys
+	s, _, err := hubs.Fetch(context.Background(), r)
+	if err != nil {
+		return nil, err
+	}
+	return g.Open(s)
 }
 
 // sealed reports whether the disk holds no key that the local secret alone opens.

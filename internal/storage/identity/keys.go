@@ -126,13 +126,18 @@ const keysFields = 7
 
 // Save seals the keys and durably replaces the named file with them.
 func (k *Keys) Save(home disk.FS, name string, with Secret) error {
+	return k.saveAs(k, home, name, with)
+}
+
+// saveAs is Save under the guard of other keys, if they have one.
+func (k *Keys) saveAs(other *Keys, home disk.FS, name string, with Secret) error {
 	plain, err := k.marshal()
 	if err != nil {
 		return err
 	}
 	defer clear(plain)
-	if k.Ticket != nil {
-		if plain, err = k.guard(plain); err != nil {
+	if other.Ticket != nil {
+		if plain, err = other.guard(plain); err != nil {
 			return err
 		}
 	}
@@ -157,6 +162,10 @@ func Load(home disk.FS, name string, with Secret) (*Keys, error) {
 		return nil, err
 	}
 	defer clear(plain)
+	return parseFile(plain)
+}
+
+func parseFile(plain []byte) (*Keys, error) {
 	if len(plain) > 0 && plain[0] == guardedVersion {
 		return nil, parseGuarded(plain[1:])
 	}

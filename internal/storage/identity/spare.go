@@ -19,15 +19,26 @@ import (
 // stays for the same reason, and goes with it. A spare is sealed as the keys are, and cannot sign.
 func spareName(dir string) string { return path.Join(dir, "key") }
 
-// KeepSpare makes sure of a sound spare in the keys' index directory. They must not be guarded.
+// KeepSpare makes sure of a sound spare in the keys' index directory. If they are guarded, it is too, by the same share.
 func (k *Keys) KeepSpare(home disk.FS, dir string, with Secret) error {
 	spare := &Keys{ID: k.ID, KEM: k.KEMs()[0], Circle: k.Circle, Tenure: k.Tenure}
 	if sealed, err := disk.ReadFile(home, spareName(dir)); err == nil && sealedLast(with, sealed) {
-		if kept, err := openSpare(home, with, sealed); err == nil && spare.has(kept.KEM) {
+		kept, err := openSpare(home, with, sealed)
+		if g, guarded := errors.AsType[*Guarded](err); guarded {
+			kept, err = g.Open(k.Share())
+		}
+		if err == nil && spare.has(kept.KEM) && bytes.Equal(kept.Ticket, k.Ticket) {
 			return nil
 		}
 	}
-	return spare.Save(home, spareName(dir), with)
+	return spare.saveAs(k, home, spareName(dir), with)
+}
+
+// GuardedSpare returns an index directory's spare if that needs a share, or nil.
+func GuardedSpare(home disk.FS, dir string, with Secret) *Guarded {
+	_, err := Load(home, spareName(dir), with)
+	g, _ := errors.AsType[*Guarded](err)
+	return g
 }
 
 // HasSpare reports whether an index directory may have one.
@@ -42,8 +53,8 @@ func RemoveSpare(home disk.FS, dir string) error {
 }
 
 // AdoptSpare has the keys open an index directory as one of an earlier tenure, and returns its spare.
-// That is nil if it has none. The error is ErrLocked if another secret has sealed it.
-func (k *Keys) AdoptSpare(home disk.FS, dir string, with Secret) (*Keys, error) {
+// That is nil if it has none. The error is ErrLocked if another secret has sealed it. A guarded one is given to unguard.
+func (k *Keys) AdoptSpare(home disk.FS, dir string, with Secret, unguard func(*Guarded) (*Keys, error)) (*Keys, error) {
 	sealed, err := disk.ReadFile(home, spareName(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -51,6 +62,9 @@ func (k *Keys) AdoptSpare(home disk.FS, dir string, with Secret) (*Keys, error) 
 	var spare *Keys
 	if err == nil {
 		spare, err = openSpare(home, with, sealed)
+	}
+	if g, guarded := errors.AsType[*Guarded](err); guarded {
+		spare, err = unguard(g)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", spareName(dir), err)
@@ -74,7 +88,7 @@ func openSpare(home disk.FS, with Secret, sealed []byte) (*Keys, error) {
 		return nil, err
 	}
 	defer clear(plain)
-	return parseKeys(plain)
+	return parseFile(plain)
 }
 
 // sealedLast reports whether a file is sealed as the last one that a secret has opened or sealed.
