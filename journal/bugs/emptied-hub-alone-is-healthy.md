@@ -4,7 +4,7 @@
 
 **Cause.** With no peer it knew of no circle, so it counted no piece as owed.
 
-**Fix.** A hub notes on its disk that this is new. It is unhealthy until it has had its whole share of the logs, and has counted the pieces for those. A restart does not clear that.
+**Fix.** A hub notes on its disk that this is new. It is unhealthy until it has had its whole share of the logs, and has counted the pieces for those. A restart does not clear that. `admin hubs` had said `ready` even of a hub that knew of missing pieces, and now goes by the same test.
 
 **Test.** `TestAnEmptiedHubIsUnhealthyUntilItHasHeardEnoughOthers`.
 

@@ -242,7 +242,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 			return nil, errStalled
 		}
 		return &wire.Health{
-			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil,
+			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil && d.shares.lacking() == nil,
 			Devices: int(d.devices.Load()), Circles: int(d.store.circles.Load()), Peers: d.peers.connected(),
 		}, nil
 	}

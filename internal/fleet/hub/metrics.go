@@ -93,11 +93,8 @@ func (s *server) serveStatus(ctx context.Context, listener net.Listener) error {
 		if refusal := s.unready(); refusal != nil {
 			http.Error(w, refusal.Reason, http.StatusServiceUnavailable)
 			return
-		} else if !s.memory.Filled() {
-			http.Error(w, "its disk is new, and too few of the other hubs have answered for it to know what it lacks", http.StatusServiceUnavailable)
-			return
-		} else if n := s.shares.owed.Load(); n > 0 {
-			http.Error(w, fmt.Sprintf("it lacks pieces of unlock shares, which it gets once all their other keepers answer (devices to go: %d)", n), http.StatusServiceUnavailable)
+		} else if err := s.shares.lacking(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		} else if n := s.depot.Refilling(); n > 0 {
 			http.Error(w, fmt.Sprintf("its depot is refilling from the other hubs (circles to go: %d)", n), http.StatusServiceUnavailable)

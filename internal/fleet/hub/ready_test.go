@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/fleet/admin"
 	"lockbox/test/hubtest"
 )
@@ -15,6 +17,42 @@ import (
 func healthy(o *hubtest.Org, h *hubtest.Hub) bool {
 	code, _ := get(o, "http://"+h.Host+":9400/healthz")
 	return code == http.StatusOK
+}
+
+func listedAsReady(t *testing.T, o *hubtest.Org, h *hubtest.Hub) bool {
+	return slices.ContainsFunc(o.Admin.Fleet.Health(t.Context()), func(told admin.HubHealth) bool { return told.Addr == h.Addr && told.State == "ready" })
+}
+
+// hungShares is a disk on which no file of a share can be made until it is let go.
+type hungShares struct {
+	disk.FS
+	letGo chan struct{}
+}
+
+func (d hungShares) Create(name string) (disk.File, error) {
+	if strings.HasPrefix(name, "shares/") {
+		<-d.letGo
+	}
+	return d.FS.Create(name)
+}
+
+func TestAHubThatCannotWriteItsSharesIsNotReady(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		h := o.Ranked(g.Device)[0]
+		hung := hungShares{h.Disk, make(chan struct{})}
+		h.Disk = hung
+		restart(o, h)
+		o.Pass(time.Minute)
+		g.expectOpens(true)
+		if o.Pass(10 * time.Second); healthy(o, h) || listedAsReady(t, o, h) {
+			t.Error("it passes for ready")
+		}
+		close(hung.letGo)
+		if o.Pass(time.Second); !healthy(o, h) {
+			t.Error("it stays unhealthy")
+		}
+	})
 }
 
 func TestAnOwnersEvictionPassesAHungDisk(t *testing.T) {
@@ -124,7 +162,7 @@ func TestAHubIsUnhealthyWhileAPieceAwaitsAnAbsentKeeper(t *testing.T) {
 		guard(t, o, o.Circle("ann", "laptop")...)
 		o.Hubs[1].Stop()
 		empty(o, o.Hubs[0])
-		if o.Pass(time.Minute); healthy(o, o.Hubs[0]) {
+		if o.Pass(time.Minute); healthy(o, o.Hubs[0]) || listedAsReady(t, o, o.Hubs[0]) {
 			t.Fatal("it is healthy without its piece")
 		}
 		restart(o, o.Hubs[1])

@@ -89,7 +89,7 @@ func (s *shares) checkHome() error {
 func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool) bool) error {
 	self := org.KeyOf(s.key)
 	s.metrics.pieceReads.Add(1)
-	return s.vault.Update(home, func(e *vault.Entry, known bool) bool {
+	tended := func(e *vault.Entry, known bool) bool {
 		foreign := e.Piece != nil && !e.Piece.Whole && !e.MadeFor(self)
 		if foreign {
 			e.DropPiece()
@@ -108,7 +108,8 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 			s.seals.set(home, e.Account.Seal)
 		}
 		return changed
-	})
+	}
+	return s.timed(func() error { return s.vault.Update(home, tended) })
 }
 
 // get returns a home's entry, or nil.

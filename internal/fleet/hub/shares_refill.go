@@ -5,6 +5,8 @@ package hub
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -17,6 +19,16 @@ import (
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
 )
+
+// lacking says why the hub may not have all its pieces yet, or returns nil.
+func (s *shares) lacking() error {
+	if !s.memory.Filled() {
+		return errors.New("its disk is new, and too few of the other hubs have answered for it to know what it lacks")
+	} else if n := s.owed.Load(); n > 0 {
+		return fmt.Errorf("it lacks pieces of unlock shares, which it gets once all their other keepers answer (devices to go: %d)", n)
+	}
+	return nil
+}
 
 // pieceless returns the members of this hub's circles of whose shares it has no piece. Some have no share at all.
 func (s *shares) pieceless() []share.Home {
