@@ -18,3 +18,4 @@ Nor a full copy of the keys: it would have to follow every erasure and renewal, 
 **Cost.** One small write at the first start after a return, and one read at each later start.
 
 **Test.** `TestBackupWithEarlierKeysCopiedOverAHomeLosesNoLaterSave`, `TestJoinAfterABackupKeepsTheEvictionsOfTheLaterTenure`, `TestASealedHomeHasNoSpareKey`, `TestUnderThePolicyABackupCopiedOverAHomeLosesNoLaterSave`.
+`TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare` tried old keys with the hub in reach, which now gives a member's share for the spare, on its record. It tries them with no network.

@@ -8,6 +8,4 @@
 
 **Test.** `TestAnOwnersEvictionPassesAHungDisk`.
 
-**Left.** Only the log and the marks are timed, so a hang of the directory of shares alone is not seen.
-
 **A hang of `shares/` alone** was not timed, so such a hub gave no piece and passed for ready. Each use of a share's file is now timed too. `TestAHubThatCannotWriteItsSharesIsNotReady` shows it.

@@ -81,9 +81,9 @@ func (f *freeBlocks) loot(n *node) (found []*identity.Keys) {
 	return found
 }
 
-// opens reports whether some keys read a file from a copy of a stopped home.
+// opens reports whether some keys read a file from a copy of a stopped home, with no hub.
 func (n *node) opens(keys *identity.Keys, path string) bool {
-	cfg := Config{Home: filepath.Join(n.t.TempDir(), "copy"), Secret: n.cfg.Secret}
+	cfg := Config{Home: filepath.Join(n.t.TempDir(), "copy"), Secret: n.cfg.Secret, Network: &unplugging{Network: link.TCP{}}}
 	n.check(os.CopyFS(cfg.Home, os.DirFS(n.cfg.Home)))
 	bare := *keys
 	bare.Ticket = nil
