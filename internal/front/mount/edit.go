@@ -3,6 +3,7 @@ package mount
 import (
 	"syscall"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
 )
 
@@ -35,9 +36,11 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 		ch.rebase(f)
 	}
 	if f.editor == nil {
-		ch.mu.Lock()
-		f.lease = n.parent.dir.view.LeaseFor(n.name, f.source).Until(ch.ctx)
-		ch.mu.Unlock()
+		lease, err := ch.leaseFor(f)
+		if err != nil {
+			return err
+		}
+		f.lease = lease.Until(ch.ctx)
 		if f.base = (content.Ref{}); f.source != nil {
 			f.base = f.source.Content
 			f.source.Lend(f.lease)
@@ -72,6 +75,15 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 		ch.notices.add(notice{inode: n.id, pages: true})
 	}
 	return err
+}
+
+func (ch *changer) leaseFor(f *openFile) (*replica.Lease, error) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if f.secret && f.source == nil {
+		return ch.folder.IgnoredLease()
+	}
+	return f.node.parent.dir.view.LeaseFor(f.node.name, f.source), nil
 }
 
 // rebase lets go of the chunks that earlier saves needed, or a database that

@@ -37,6 +37,8 @@ type openFile struct {
 	// writer made the latest change. blind says that one was made by a process that had missed the version under it.
 	writer *handle
 	blind  bool
+	// secret says that it is new, and is to be ignored whatever has had its name: see holdsIgnored.
+	secret bool
 	// half is what a sync has saved of a rewrite.
 	half *half
 	// followed is the handle whose reads are followed through the kernel's cache.

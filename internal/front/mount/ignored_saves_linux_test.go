@@ -122,3 +122,31 @@ os.rename("t", ".env")`)
 	b.Try(nil, "restore", "/", "--wait", "saved")
 	b.expectOutput(`grep -rl secret . || true`, "")
 }
+
+// Both editors save as vim does. One's file has got a synced namesake, and the other's has been sent by its user.
+func TestAnEditorThatMovesANamesakeAsideSendsNothing(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`mkdir kept sent; echo .env | tee kept/.lockboxignore > sent/.lockboxignore; echo B > kept/example; echo secret > kept/.env; echo plain > sent/.env`)
+	sync(a, b)
+	editor := a.start(`exec python3 -uc '
+import os
+texts = {f: open(f).read() for f in ("kept/.env", "sent/.env")}
+input("read\n")
+for f, text in texts.items():
+    os.rename(f, f + "~")
+    with open(f, "w") as new: new.write(text + "A\n")
+    os.unlink(f + "~")'`)
+	editor.await("read")
+	a.sh(`rm sent/.lockboxignore`)
+	a.Run("unignore", "sent/.env")
+	sync(a, b)
+	b.sh(`mv kept/example kept/.env; echo B >> sent/.env`)
+	sync(b, a)
+	fmt.Fprintln(editor.in)
+	editor.finish()
+	sync(a, b)
+	b.expectOutput(`grep -rl secret . || true`, "")
+	b.expectKept("kept", "B")
+	a.expectKept("kept", "A")
+	b.expectFiles("sent", "plain\nA\n", "plain\nB\n")
+}

@@ -68,7 +68,7 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 		now := o.now()
 		n := o.place(parent, name, &folder.Entry{Meta: folder.Meta{Kind: folder.File, Mode: in.Mode & 0o7777, MTime: now}, Time: now})
 		n.file, n.maker = &openFile{node: n}, by[0]
-		n.file.owed = o.seen.owed(by[0], n.spot)
+		n.file.owed, n.file.secret = o.seen.owed(by[0], n.spot), o.seen.holdsIgnored(by[0], n.spot)
 		n.file.changes.rewrite = in.Flags&syscall.O_APPEND == 0 && o.seen.justVacated(n.slot(), now) && !n.isUnitLog()
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.Opened)
 		o.setDirty(n.file, true)

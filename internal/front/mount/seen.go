@@ -416,18 +416,6 @@ func (s *seen) isOthersLink(by life, n *node) bool {
 	return n.kind == folder.Symlink && n.foreign && !s.remembers(by) && !folder.LooksLikeCopy(n.name)
 }
 
-// baseToSpare returns the base of a rename over target that replaces nothing. If an ignored file has had the name,
-// the save may be made from that, and the base says so.
-func (s *seen) baseToSpare(target *node) *folder.Entry {
-	base := nothing
-	for _, k := range s.sightingsOf(target) {
-		if k.exists() && s.folder.WasIgnored(k.place) {
-			base.place = k.place
-		}
-	}
-	return base.base()
-}
-
 // sparesInMoving is spares for a process's rename of n, which is e, over target.
 func (s *seen) sparesInMoving(by life, n *node, e *folder.Entry, target *node) bool {
 	if target == nil {
