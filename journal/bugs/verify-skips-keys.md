@@ -10,6 +10,9 @@
 
 Always writing the keys would have been simpler, but would undo a move to another secret. That changes both the header and the body, where damage leaves one as it was.
 
-**Not covered.** The pins, drafts and the keys of the ignored files. The log has two copies, and a start mends either from the other.
+A later tester showed the same for the keys of the ignored files, which have no other copy, and for the pins. Both are now mended from memory too.
+Those keys are sealed again under the secret that they had. The device's newest would hide from the next start that they are due to be replaced.
 
-**Test.** `TestVerifyMendsTheKeys`.
+**Not covered.** The draft of a file that is open. A start reports a damaged one, and saves what is left of it. The log has two copies, and a start mends either from the other.
+
+**Tests.** `TestVerifyMendsTheKeys` and `TestVerifyMendsThePinsAndTheKeysOfIgnoredFiles`.

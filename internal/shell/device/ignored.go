@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -44,6 +45,14 @@ type ignoredFiles struct {
 	changed chan struct{}
 	// unopened is why an export goes without the ignored files.
 	unopened error
+	// stored is what the file of keys has, and is nil until there is one.
+	stored atomic.Pointer[sealedKeys]
+}
+
+// sealedKeys are keys, and the secret that has last opened or sealed their file.
+type sealedKeys struct {
+	keys   identity.Keys
+	secret identity.Secret
 }
 
 func ignoredSecret(keys *identity.Keys) identity.Secret {
@@ -90,7 +99,9 @@ func (g *ignoredFiles) loadKeys() (keys *identity.Keys, stale bool, err error) {
 		secrets = append(secrets, ignoredSecret(&identity.Keys{KEM: kem}))
 	}
 	for i, secret := range secrets {
-		keys, err = identity.Load(g.disk(), identity.KeysFile, secret)
+		if keys, err = identity.Load(g.disk(), identity.KeysFile, secret); err == nil {
+			g.stored.Store(&sealedKeys{*keys, secret})
+		}
 		if stale = i > 0; !errors.Is(err, identity.ErrLocked) {
 			break
 		}
@@ -160,7 +171,12 @@ func (g *ignoredFiles) found(old *identity.Keys) (*identity.Keys, error) {
 }
 
 func (g *ignoredFiles) save(keys *identity.Keys) error {
-	return keys.Save(g.disk(), identity.KeysFile, ignoredSecret(g.d.keys.Load()))
+	secret := ignoredSecret(g.d.keys.Load())
+	err := keys.Save(g.disk(), identity.KeysFile, secret)
+	if err == nil {
+		g.stored.Store(&sealedKeys{*keys, secret})
+	}
+	return err
 }
 
 func (g *ignoredFiles) config(keys *identity.Keys) replica.Config {

@@ -244,6 +244,21 @@ func (p *Keeper) change(edit func(cache.Pins) cache.Pins) error {
 	return nil
 }
 
+// Mend reads the stored list from the medium, writes it again if it is damaged, and reports whether it was.
+// One that is Lost stays so, since there is nothing to write. It is called without the lock.
+func (p *Keeper) Mend() (damaged bool, err error) {
+	p.saving.Lock()
+	stored, err := sidecar.CheckPins(p.cfg.Disk, p.cfg.KEM)
+	unreadable := errors.Is(err, sidecar.ErrPinsUnreadable)
+	p.cfg.Lock.Do(func() { damaged = !p.lost && (unreadable || err == nil && !stored && p.Any()) })
+	if p.saving.Unlock(); damaged {
+		return true, p.change(func(list cache.Pins) cache.Pins { return list })
+	} else if err != nil && !unreadable {
+		return false, fmt.Errorf("check the pins: %w", err)
+	}
+	return false, nil
+}
+
 // Has reports whether an entry is pinned, or lies in a tree that is. Call it
 // with the lock.
 func (p *Keeper) Has(e *folder.Entry) bool { return p.cfg.Tree.Within(&e.Meta, p.objects) }

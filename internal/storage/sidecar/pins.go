@@ -54,6 +54,16 @@ func ReadPins(home disk.FS, keys []hpke.PrivateKey) (pins cache.Pins, stale bool
 	return nil, false, ErrPinsUnreadable
 }
 
+// CheckPins is ReadPins from the medium, and reports whether there are any.
+func CheckPins(home disk.FS, keys []hpke.PrivateKey) (stored bool, err error) {
+	if f, err := home.Open(pinsName); err == nil {
+		f.DropCache()
+		_ = f.Close() // Nothing was written.
+	}
+	pins, _, err := ReadPins(home, keys)
+	return len(pins) > 0, err
+}
+
 // SealPins returns what WritePins takes.
 func SealPins(pins cache.Pins, key hpke.PrivateKey, rand io.Reader) ([]byte, error) {
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
