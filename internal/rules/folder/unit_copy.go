@@ -175,6 +175,7 @@ func (c *Caretaker) hasAbandoned(u *unitDir) bool {
 func (t *Tree) tidy(u *unitDir) {
 	unreviewed := t.units.unreviewed
 	t.dropRevoked(u)
+	t.dropHollowParts(u)
 	t.thaw(u) // A restart ends all holds.
 	t.units.unreviewed = unreviewed
 	for _, text := range u.parkedStamps() {

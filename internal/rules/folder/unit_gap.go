@@ -236,3 +236,21 @@ func (u *unitDir) lacksFiles(line unit.Line) bool {
 	}
 	return false
 }
+
+// dropHollowParts stops waiting for the rest of some changes, if all that is parked with a stamp is parts that had been
+// replaced when they came. That is as if they had yet to come. Release 0.3.0 parked those that were only history.
+func (t *Tree) dropHollowParts(u *unitDir) {
+	stamps := slices.DeleteFunc(u.parkedStamps(), func(text string) bool { return text == "" })
+	matters := func(text string) bool {
+		p := u.parked[text]
+		skipped := p.by == byline{} // by skipStates
+		return p.stamp.Role != unit.Part || len(p.entering)+len(p.leaving)+len(p.awaits) > 0 || p.broken || skipped
+	}
+	if u.unfinished || slices.ContainsFunc(stamps, matters) {
+		return
+	}
+	for _, text := range stamps {
+		delete(u.parked, text)
+		t.touch(u.top)
+	}
+}

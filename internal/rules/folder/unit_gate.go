@@ -133,6 +133,9 @@ func (t *Tree) pass(e effect, v *Version, victims []removed) {
 			t.enclose(u, t.dir(v.Parent))
 		}
 	}
+	if s.Role == unit.Part && v == nil && len(victims)+len(kept)+len(e.overtaken) == 0 && t.forgotten(cause.Dot) {
+		return // It is only history. The checkpoint may have forgotten the rest of its change, so nothing may wait for that.
+	}
 	skipped, lacked := t.skippedIn(u, e.skipped)
 	if t.intact(cause.Dot) {
 		e.absent = nil
