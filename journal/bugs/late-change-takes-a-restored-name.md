@@ -11,5 +11,6 @@
 **Not chosen.** Writing the honest side again with a higher rank: that needs its content, and conflicts with an edit made meanwhile. Ranking every restored file high from the start: it would also beat the honest edits that the member brings.
 
 **Left.** The thief's bytes have the name from their arrival until the device that made the undo has them too, and has run it again.
+Units are not fixed: a side that the thief changed later than the undo keeps the name, and the status says nothing of it.
 
 **Test.** `TestWhatComesAfterAnUndoLeavesTheNameToTheRestoredFile`, `TestAnUnapprovedSideGivesUpTheName`, and `TestUIKeepsARestoredNameFromAMemberThatReturns` in Chromium.
