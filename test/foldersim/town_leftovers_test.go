@@ -131,3 +131,15 @@ func TestARefillBringsBackNoLookThatHadLost(t *testing.T) {
 		s.use(b, true, func(u *user) { u.remove("p/.git") })
 	})
 }
+
+func TestARefillBringsBackNoLookThatAChoreHasDropped(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.commit("p/.git") })
+		s.turn(a)
+		s.use(b, true, func(u *user) { u.look("p/.git") })
+		s.use(a, true, func(u *user) { u.remove("p/.git") })
+		s.turn(b)
+		s.use(b, true, func(u *user) { u.move("p/.git", "q/.git") })
+		s.turn(a)
+	})
+}

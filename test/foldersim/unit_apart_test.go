@@ -298,3 +298,11 @@ func TestADirectoryThatIsMadeWhereAUnitWasIsPlain(t *testing.T) {
 		s.wantSides(s.agree(), "p", "a=a b=b f=0")
 	})
 }
+
+func TestAMoveIntoANewUnitThatLosesToAnotherIsNotLeftParked(t *testing.T) {
+	apartScene(t, "put p/f 0; put q/f 1; put q/.lockboxunit", "put p/.lockboxunit; mv q r", "mv q p/q", func(s *schedule, _, _, _ *device) {
+		if all := s.agree(); !slices.Contains(slices.Collect(maps.Values(all)), "1") {
+			s.fail("there is %q", all)
+		}
+	})
+}

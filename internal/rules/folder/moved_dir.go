@@ -190,10 +190,12 @@ func (r *refilling) gather(d *dir, whole bool) {
 		gone = r.staysDeleted(g)
 	}
 	for name := range r.namesIn(g, historyRows) {
-		for _, v := range r.t.pastAt(g, name) {
+		had := slices.DeleteFunc(r.t.pastAt(g, name), func(v *Version) bool {
+			return v.Order > r.move.Order || v.by.order < r.move.Order || slices.Contains(v.by.Authors, r.t.hooks.Self)
+		})
+		for _, v := range withoutSpareLooks(had, func(v *Version) (*Version, string) { return v.ifEdit(), name }) {
 			switch {
-			case v.Order > r.move.Order || v.by.order < r.move.Order || slices.Contains(v.by.Authors, r.t.hooks.Self):
-			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot), r.t.wasSpareLook(v):
+			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot):
 			case r.t.Kept.Has(v.Dot):
 				r.unsettled = true
 			case v.Kind != Dir:

@@ -81,18 +81,30 @@ func (t *Tree) acceptDeletions(u *unitDir) {
 	}
 }
 
-// spentRevivals returns the plain versions that are parked in an ended unit, if they only bring back its directories.
+// spentRevivals returns the plain versions that are parked in an ended unit, if none has anything to keep.
 func (t *Tree) spentRevivals(u *unitDir) causal.Set {
 	p := u.parked[""]
 	if p == nil || !u.ended {
 		return nil
 	}
 	for v := range t.Each(p.entering) {
-		if d := t.dirs[v.Dir]; v.Kind != Dir || len(v.Replaces) > 0 || d == nil || d.ghost == nil {
+		if !t.keepsNothing(u, v) {
 			return nil
 		}
 	}
 	return p.entering
+}
+
+// keepsNothing reports whether v only holds a name, brings back one of u's directories, or moves in
+// one that has been moved elsewhere too.
+func (t *Tree) keepsNothing(u *unitDir, v *Version) bool {
+	d := t.dirs[v.Dir]
+	if v.Kind != Dir || d == nil {
+		return v.Kind == Deleted && !v.IsNote()
+	}
+	return len(v.Replaces) == 0 && d.ghost != nil || slices.ContainsFunc(d.heads.bodies(), func(other *Version) bool {
+		return t.Shown.Has(other.Dot) && other.Moves >= v.Moves && other.Dot != v.Dot && t.liesOutside(u.top.id, other.Parent)
+	})
 }
 
 // endShown drafts the end of a unit that no copy has hidden.

@@ -84,3 +84,10 @@ func (t *Tree) hasOnlyLooks(d *dir) bool {
 		return v.Kind.hasBody() && !v.isLook()
 	})
 }
+
+func (v *Version) ifEdit() *Version {
+	if v == nil || v.Role != Edit {
+		return nil
+	}
+	return v
+}
