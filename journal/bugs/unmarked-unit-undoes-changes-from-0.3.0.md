@@ -18,6 +18,9 @@
 | Let each device judge by the reports that it has had | Devices would differ, and so would one device after a rebuild of its index. |
 | Write that note for every unit | A version for each member at each founding, also where all are upgraded. |
 
+The note has the stamp of a look, and at first did not follow its state. In an `rm -r` it overtook the marker's deletion, failed the seal, and had the deleted directory come back.
+No simulation showed that, but a fuzzer on real processes did. `TestTheListOfClearedMembersFollowsTheStateThatItIsStampedWith` checks it.
+
 **Left.** A change that 0.3.0 makes before the note is written still becomes a conflict copy, as when it reaches the other device along with the first report.
 
 **Test.** `TestAPlainChangeIsLateOnlyIfItsAuthorMayHaveLackedTheUnit`. The script that found it passes beside a real 0.3.0.

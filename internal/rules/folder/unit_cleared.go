@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/unit"
 )
@@ -103,6 +104,7 @@ func (p *Plan) listCleared(u *unitDir, members []circle.DeviceID) {
 	stamp := u.tip
 	stamp.Role, stamp.Size = unit.Look, 0
 	d := Draft{Meta: Meta{Kind: Deleted, Parent: u.top.id, Name: basisName, File: u.basisFile(clearedFile)}}
+	d.Follows = []causal.Dot{u.last} // A look that came before its state would stand for that.
 	d.SetField(stampTag, stamp.Encode())
 	d.SetField(sealTag, u.seal.Encode(&stamp))
 	d.SetField(clearedTag, string(ids))

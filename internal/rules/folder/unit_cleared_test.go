@@ -91,3 +91,13 @@ func TestAPlainRestoreOfADeletedUnitEndsItsBasis(t *testing.T) {
 		t.Error("the basis stands, so release 0.3.0 goes on hiding what it has restored")
 	}
 }
+
+func TestTheListOfClearedMembersFollowsTheStateThatItIsStampedWith(t *testing.T) {
+	a, old := pair(t, "u/a")
+	a.mark("u")
+	a.stamping(func(p *Plan) error { return p.Remove("u/.lockboxunit", false) })
+	drafts, _, err := a.UnitChore(a.stat("u").Dir, a.caretaker(old.id))
+	if err != nil || len(drafts) != 1 || !slices.Contains(drafts[0].Follows, a.log[len(a.log)-1].Dot) {
+		t.Errorf("the chore drafts %+v: %v", drafts, err)
+	}
+}
