@@ -63,7 +63,7 @@ Three cases still go by stamps alone:
 |---|---|
 | Copy the directory to a plain one | Not built. Only a timer could tell an unmarking from the first step of `rm -r`. |
 | Whatever has ever had a stamp is a unit | It would make units again of directories that have been plain since 0.3.0, with no basis. |
-| **A state with a seal is a unit** | The author says so, and older states keep their meaning. A change that deletes the directory has no seal, which also tells a deleted side from an emptied one. |
+| **A state with a seal is a unit** | The author says so, and older states keep their meaning. A change that deletes the directory at first had no seal. It [now says so](bugs/new-unit-deleted-around-changed-repository.md). |
 
 The cost is that a directory which once passed for a unit stays one. Its conflicts are whole copies, which is the safe error.
 

@@ -10,24 +10,28 @@
 | 2 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 1 each | [A save in the wrong side](save-enters-empty-unit-of-same-name.md), [a copy's name](unit-merges-with-copy-of-its-name.md), and [a copy with only an index](look-gives-deleted-side-a-copy.md) |
 
-## Open
+Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 12000001, and 9 in 10,000 from 13000001, with fixes in between.
 
-These fail at the commit that added this page, and did so at 78fee653.
+| Schedules | Fixed |
+|---|---|
+| 8101065, 8300478, 9000494, 9003658, and by its story 7001999 | [A deleted unit was plain](new-unit-deleted-around-changed-repository.md), and so was its refill. `TestAMovedUnitIsRefilledAllAtOnce` and `TestASaveInAMovedUnitStaysApartFromItsRefill` show it. |
+| 9007298, 11001141, 11002287, 12000708, 12003892 | [A copy with one file](ended-unit-leaves-copy-of-one-file.md) |
+| 7004073, 11002288, 12003178 | [Where a side came from](restore-misjudges-where-a-side-came-from.md) |
+| 13001770, 13003141, 13006935 | [Looks in a refill](refill-mixes-looks-into-repository.md) |
+| 7000836, 7007255 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
+| 8300809, 13000264, 13000827 | [A deleted state's look](undo-revives-look-of-deleted-repository.md), [a wrong seal](moving-unit-into-its-copy-seals-that-as-deleted.md), and [a held copy](held-copy-merges-with-unit-of-its-name.md) |
+
+## Open
 
     go test ./test/foldersim -run UnitsWithADepot -args -seeds 1 -shown -seed SEED -without MASK
 
 | Seed | Mask | What happens |
 |---|---|---|
-| 7000836 | 986187 | A directory that a rename makes a unit shows in part, until the rest comes. Its first name came as a stub, so it has none to stay under. It would have to be hidden, but the chores delete what is hidden. |
-| 7007255 | 16636043 | The same, and meanwhile it merges with a unit of that name. |
-| 7001999 | 16708573 | One device puts a marked unit in the trash and makes it again, while another moves it. Two spare copies have one file each. Not traced. |
-| 7004073 | 14345613 | After two restores and a conflict in a restored copy, a third restore refuses with `beyond-history`, though history is whole. Not traced. |
-| 8101065 | 16768406 | One device moves a marked unit, and another puts it in the trash. That one then saves in the moved directory before its refill. After a turn, a third device neither shows nor lists that work. Not traced. |
-| 8101346 | 16769544 | With history off and a damaged depot, two looks in a conflict leave an `index (conflict from …)`. Not traced. |
-| 8300478 | 203505 | One device moves a marked unit, and another deletes it and then saves in the moved directory. The mover shows that save along with the old files. Not traced. |
-| 8300049 | 16775683 | A device makes a repository where one had been deleted. An undo of that succeeds, and brings back the deleted one. Not traced. |
-| 8300809 | 16756583 | The same, but only an index comes back. |
+| 11000719 | 16000051 | A device copies another's side, and ends the parked versions. A power cut takes content that it had just fetched, but leaves the end. The copy is given up, so that side neither shows nor is listed until its author copies it. Marking a copy firm whenever its source is might close that, but it would pass for synced too soon. |
+| 8300049, 13003299 | 16775683, 16775948 | On a cache, an undo fails for a unit with `not-here`. A later undo of another device also takes back what the first was meant for, as it does after `built-on`. The test expects it not to. Which is right has not been decided. |
+| 9001622, 11001137 | 16774079, 16775415 | A lost device's half-sent change stays parked while the members only take turns. It is given up only once all are in reach at once. |
+| 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
+| 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |
+| 13009025 | 16776770 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
 
-`TestMarkersAndMovesAmongPartitions` fails at seed 8200219, where a repository differs from its seal. Not traced.
-
-At 7c7dcb36, 4 of 10,000 fresh schedules from 9000001 fail: 9000494, 9001622, 9003658 and 9007298. None is traced.
+Two more no longer fail at their seeds, though no fix was made for them. In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.
