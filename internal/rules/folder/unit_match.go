@@ -326,7 +326,7 @@ func (w View) judgeHeldBack(u *unitDir, c Caretaker) (later bool) {
 		return true
 	}
 	// With no state to stay in, there is none to copy, and so nothing would have the author copy its own.
-	stays := u.top.visible() && !u.hidden && !t.isNested(u)
+	stays := u.top.visible() && !u.hidden && !t.isNested(u) && t.isKnownState(u, versions)
 	if stragglers != nil {
 		f := t.forecastOf(u, versions)
 		whole := !u.seal.Known || f.matches(u.seal.Sum)
@@ -349,6 +349,20 @@ func (w View) judgeHeldBack(u *unitDir, c Caretaker) (later bool) {
 	t.thaw(u)
 	t.settleUnits()
 	return false
+}
+
+// isKnownState reports whether the versions that u shows are a state that some device has had. A join, a replay or a
+// checkpoint can leave a part of one, and a refusal would put that in the unit's place on every device.
+// Without a sum to tell by, only a device that has had a hand in it can say so.
+func (t *Tree) isKnownState(u *unitDir, versions []*Version) bool {
+	seal := u.seal
+	if last := t.Get(u.last); !seal.Known && last != nil && last.Kind != Stub {
+		seal = last.seal(&u.tip)
+	}
+	if seal.Known {
+		return newSumming(u.top.id, versions...).matches(seal.Sum)
+	}
+	return !u.seal.Deleted && slices.ContainsFunc(versions, func(v *Version) bool { return v.Author == t.hooks.Self })
 }
 
 // mayBeMended reports whether a version on the way to a lot's state may yet take effect. It pauses for a Job.

@@ -81,3 +81,29 @@ func TestADeletionWithNoStampHoldsBackNoStateBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// What a joiner shows would take the unit's place on every device.
+func TestAPartOfAStateIsNeverCopiedForTheSakeOfASeal(t *testing.T) {
+	for name, spoil := range map[string]func(a, b *device){
+		"a checkpoint has taken a file": func(_, b *device) { b.Remove(b.stat(".git/0").Version, Removal{}) },
+		"a directory has outlived a deletion": func(a, b *device) {
+			a.stamping(func(p *Plan) error { return p.Remove(".git", true) })
+			b.pull(a)
+			b.mkdir(".git/refs")
+			a.clock = b.clock
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := sharedRepository(t, 2)
+			spoil(a, b)
+			a.putStamped(".git/ref")
+			written := len(b.log)
+			b.pull(a)
+			b.tend()
+			b.stat(".git/ref")
+			if own := slices.IndexFunc(b.log[written:], func(v Version) bool { return v.Author == b.id }); own >= 0 {
+				t.Errorf("it has written %+v", b.log[written+own])
+			}
+		})
+	}
+}

@@ -29,6 +29,7 @@ type stamping struct {
 	dirs     map[DirID]Link // where the drafts put directories
 	born     map[DirID]bool
 	mixed    map[DirID]bool // as in findMixed
+	written  map[DirID]bool // as in reviveParent
 	replaced causal.Set
 	victims  map[causal.Ref]*Version // those that have been read
 	summed   uint64                  // as in sealAfter
@@ -76,8 +77,11 @@ func (t *Tree) Stamp(drafts []Draft, by Author) ([]Draft, error) {
 		return drafts, nil
 	}
 	s := t.newStamping(by)
-	s.born, s.drafts = born, make([]Draft, 0, len(drafts))
+	s.born, s.drafts, s.written = born, make([]Draft, 0, len(drafts)), map[DirID]bool{}
 	for i := range drafts {
+		if drafts[i].Kind == Dir && drafts[i].Role != Touch {
+			s.written[drafts[i].Dir] = true
+		}
 		for _, ref := range drafts[i].Replaces {
 			s.replaced.Add(ref.Dot)
 		}
@@ -151,7 +155,23 @@ func (s *stamping) addVersion(d Draft) {
 	if d.Kind.hasBody() && d.Role != Touch && use.Look {
 		s.replaceRivals(&d)
 	}
+	if !look {
+		s.reviveParent(&d, u)
+	}
 	s.add(d, u, !look)
+}
+
+// reviveParent makes it a part of the change to bring back the deleted directory of u in which a draft puts something.
+// A chore would do so after the seal, and outside any state.
+func (s *stamping) reviveParent(d *Draft, u *unitDir) {
+	in := s.t.dirs[d.Parent]
+	if d.Role == Touch || d.Kind == Deleted || in == nil || in.exists() || in.ghost == nil || s.written[in.id] {
+		return
+	}
+	if around, _ := s.t.locate(in.ghost.Parent, ""); around == u {
+		s.written[in.id] = true
+		s.addVersion(Draft{Meta: *in.ghost, Added: true})
+	}
 }
 
 // addOutside adds a draft that is in no unit. If it makes one, that gets its first state. Otherwise it would
