@@ -55,7 +55,7 @@ Three cases still go by stamps alone:
 
 - A state with no sum, as from 0.3.0.
 - One change to a unit of over 512 entries, after something with no stamp has changed it here. To wait for the chore would stop the unit on a full disk, or during a long catch-up.
-- A mismatch that nothing more can mend, where no state shows to stay in. Nothing would have the author copy its side, so it would never show. `verify` names it.
+- A mismatch that nothing more can mend, where no state shows to stay in, or [only a part of one](bugs/receiver-copies-a-part-of-a-state.md). Nothing would have the author copy its side, so it would never show. `verify` names it.
 
 ## When a marker goes
 
