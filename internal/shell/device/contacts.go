@@ -137,7 +137,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, links []mesh.Peer,
 				k.fullAt = now
 			}
 		}
-		if i := slices.IndexFunc(links, func(p mesh.Peer) bool { return p.ID == m.ID }); i >= 0 && !k.Heard.IsZero() { // An idle member sends no frames.
+		if i := slices.IndexFunc(links, func(p mesh.Peer) bool { return p.ID == m.ID }); i >= 0 && !k.Heard.IsZero() && !links[i].Alive.IsZero() { // An idle member sends no frames.
 			k.Heard = clock.Latest(k.Heard, clock.Earliest(links[i].Alive, now))
 		}
 		if trace, ok := s.Traces[m.ID]; ok && !k.online {
