@@ -36,10 +36,12 @@ func (p *Plan) PutFolded(path string, w Write, log *Version) error {
 		return err
 	}
 	place := foldedPlace(log, old.Kind == File)
-	if p.t.isCut(place) { // A carrier would go straight to history.
+	d := &p.Drafts[p.Subject]
+	if u, _ := p.t.locate(d.Parent, ""); u != nil && u.stamped() { // The unit's state says what it comes after.
+		return nil
+	} else if p.t.isCut(place) { // A carrier would go straight to history.
 		return nil
 	}
-	d := &p.Drafts[p.Subject]
 	id, author, time := log.Byline()
 	d.SetOrigin(&Origin{ID: sha256.Sum256(id[:]), Author: author, Time: time, Place: place})
 	if old.Kind != File {

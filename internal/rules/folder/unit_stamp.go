@@ -346,6 +346,9 @@ func (s *stamping) finish(c *unitChange) error {
 			return err
 		}
 		stamp.Role, stamp.Line = unit.Change, stamp.Line.Next(s.t.life().Writer(s.Device, stamp.Unit), tag)
+		if line := s.afterFold(c); line != nil && !inParts {
+			stamp.Line = line
+		}
 		if c.ended {
 			stamp.Family, stamp.Copies = c.nextFamily(), 0
 		}

@@ -147,5 +147,34 @@ func (p *Plan) afterUpgrade(u *unitDir, tag [6]byte, versions []*Version) {
 	u.writing = stamp.Encode()
 }
 
+// maxFoldRuns leaves a line room for the runs of devices.
+const maxFoldRuns = 13
+
+// afterFold returns the state that the upgrade's fold of a log leads to, or nil if a change is none. It is named by the state
+// before and by the change, so a device that is upgraded later is merely behind. Only the maker of a copy writes these there.
+// Each has a writer of its own, since a writer's older runs lose their tags, and would then stand for any device's state.
+func (s *stamping) afterFold(c *unitChange) unit.Line {
+	line, top := c.tip.Line, c.top.heads
+	if len(line) == 0 || len(line) >= maxFoldRuns || line[0].Writer != upgrader || c.ended || len(top) != 1 || top[0].Author != s.Device {
+		return nil
+	}
+	said := fmt.Append(nil, line)
+	for _, i := range c.drafts {
+		d := &s.drafts[i]
+		if !d.Folds {
+			return nil
+		} else if d.Kind.hasBody() {
+			said = fmt.Appendf(said, "+%q %x %o", s.t.linkPath(d.link()), d.Content.Sum, d.Mode)
+		}
+		for _, ref := range d.Replaces {
+			if old := s.named(ref); old != nil && old.Kind.hasBody() {
+				said = fmt.Appendf(said, "-%q %x", s.t.linkPath(old.link()), old.Content.Sum)
+			}
+		}
+	}
+	sum := sha256.Sum256(said)
+	return line.Next([4]byte(sum[:]), [6]byte(sum[4:]))
+}
+
 // HasDeletedCopy reports whether an upgrade's copy is to be deleted. No other chore should revive its parent first.
 func (t *Tree) HasDeletedCopy() bool { return slices.ContainsFunc(t.units.all, t.wasDeleted) }

@@ -289,6 +289,8 @@ type Draft struct {
 	Follows []causal.Dot
 	// Added is set by Stamp on a draft that it was not given.
 	Added bool
+	// Folds says that the upgrade writes it to fold a database's log, as any device with the same files would.
+	Folds bool
 	// stamped is set on the drafts that make a whole unit, which Stamp leaves alone.
 	stamped bool
 	// oldMeaning is from its Write.

@@ -27,6 +27,7 @@ const TieAttr = "user.lockbox.database"
 // all that it can, and may be run again after a failure or a crash.
 func (f *Folder) FoldOldLogs(ctx context.Context) error {
 	f = f.folding()
+	f.shared.upgrading = true
 	var logs, copies []Entry
 	var cuts []folder.Cut
 	failed := f.Walk(ctx, "", true, func(e Entry, _ Presence) error {

@@ -30,6 +30,8 @@ type layer struct {
 	condition   *condition
 	// noStandIns shows a file's current version even if only its last whole one can be read.
 	noStandIns bool
+	// upgrading marks each draft as one that Folds.
+	upgrading bool
 	// ignoredBy is the shared replica, if r is the private one.
 	ignoredBy *replica.Replica
 }
@@ -81,6 +83,9 @@ func (l *layer) apply(on lane.Lane, path string, fn func(*folder.Plan) error) (R
 		}
 		if len(plan.Drafts) == 0 {
 			res.Entry, _ = plan.Lookup(path)
+		}
+		for i := range plan.Drafts {
+			plan.Drafts[i].Folds = l.upgrading
 		}
 		linked = plan.MayBeLinked()
 		return plan.Drafts, nil

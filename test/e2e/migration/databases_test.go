@@ -120,6 +120,37 @@ func TestDevicesThatUpgradeApartFoldTheirDatabasesAlike(t *testing.T) {
 	}
 }
 
+func TestALateUpgradeOfAUnitWithALogIsMerelyBehind(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `for d in deleted edited idle apart; do make $d.photoslibrary; log $d.photoslibrary 1; done`)
+	w.Settle(a, b)
+	a.Run("sync", "--wait=all")
+	a.Stop()
+	onMount(t, w, b, `log apart.photoslibrary 3`)
+	b.Stop()
+
+	upgrade()
+	a.Up("--mount", mountOf(w, a))
+	onMount(t, w, a, `rm -r deleted.photoslibrary; rewrite edited.photoslibrary 2; rewrite apart.photoslibrary 2`)
+	b.Up()
+	for _, n := range []*node{a, b, a, b} {
+		n.Run("sync", "--wait=all")
+	}
+	for _, n := range []*node{a, b} {
+		out := w.Path(n.Name + "-out")
+		n.Run("get", "/", out)
+		var got []string
+		names, _ := filepath.Glob(out + "/*/*") // The pattern is valid.
+		for _, name := range names {
+			said, _ := exec.Command("sqlite3", name, "select distinct v from t").CombinedOutput()
+			got = append(got, strings.TrimSpace(path.Base(path.Dir(name))[:4]+"="+string(said)))
+		}
+		if slices.Sort(got); !slices.Equal(got, []string{"apar=2", "apar=3", "edit=2", "idle=1"}) {
+			t.Errorf("%s has %q", n.Name, got)
+		}
+	}
+}
+
 func TestUpgradeFoldsTheSidesOfAConflict(t *testing.T) {
 	w, a, b, upgrade := oldCircle(t)
 	onMount(t, w, a, `for d in rivals astray rescued both; do make $d; done; make torn delete`)
