@@ -1,6 +1,6 @@
 # A late upgrade brought back a bundle that had a database
 
-**Found** by a model testing 0.3.0.
+**Found** by a model testing 0.3.0. **Partly open.**
 
 **Symptom.** Two devices of 0.2.1 were level. One was upgraded, deleted a photo library and added to another. When the second was upgraded, the first library came back, and the other got a conflict copy.
 
@@ -12,5 +12,6 @@ In a unit the folded database is no carrier, since one has no stamp, and would b
 **Not taken.** Folding before the copy would have moved the files' layer inside the replica's start. Using the upgrade's own writer would have cost the first run its tag after two folds, and any other state would then have passed for an earlier one.
 
 **Left.** A unit still forks if it has more than six logs, or if one device was upgraded by 0.3.0.
+A deleted unit can still come back, with or without a log. It seems that the second device hears of the first's copy before its deletion, and ends it for its own. [That script](../../test/known/testdata/late-upgrade-revives-deleted-bundle.py) needs luck.
 
 **Test.** `TestALateUpgradeOfAUnitWithALogIsMerelyBehind`.

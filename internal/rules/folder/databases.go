@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/sqlite"
 )
 
 // Up to format 3 a database's log was synced beside it, and the upgrade folds the two into one
@@ -26,6 +29,29 @@ func foldedPlace(log *Version, replaces bool) Cut {
 // only if the log's own run has replaced it, as no upgrade can have.
 func OutgrownLog(log *Version) (_ Cut, ok bool) {
 	return foldedPlace(log, true), log.carried() == nil && log.by.Dot.Chain == log.Chain
+}
+
+// DeletedLogs yields the cuts of what any device folds from a log that was deleted, along with its database, before
+// format 4. It pauses for a Job.
+func (w View) DeletedLogs() iter.Seq[Cut] {
+	t := w.t
+	wasDeleted := func(v *Version) bool {
+		return v.Kind == File && v.carried() == nil && v.by.Deleted && v.by.Dot != causal.Dot{} && v.by.intent == causal.Intent{} && len(t.headsOf(v.File)) == 0
+	}
+	return func(yield func(Cut) bool) {
+		for log := range t.Each(slices.Clone(t.Past)) {
+			if name, _ := sqlite.SplitName(log.at.Name); name != "" && t.dirs[log.at.Parent] != nil && wasDeleted(log) {
+				g := t.group(t.dirs[log.at.Parent])
+				withIt := func(db *Version) bool {
+					return wasDeleted(db) && db.by.Dot.Chain == log.by.Dot.Chain && db.Time <= log.by.Time
+				}
+				if t.slot(g, name).files == nil && slices.ContainsFunc(t.lastDeleted(g, name), withIt) && !yield(foldedPlace(log, true)) {
+					return
+				}
+			}
+			w.pause()
+		}
+	}
 }
 
 // PutFolded is Put for the upgrade, of a database with a log folded in. It takes the name from

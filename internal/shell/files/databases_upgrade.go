@@ -48,6 +48,13 @@ func (f *Folder) FoldOldLogs(ctx context.Context) error {
 			failed = cmp.Or(failed, err)
 		}
 	}
+	deleted, err := readInSteps(&f.shared, func(p *folder.Plan, emit func(folder.Cut)) error {
+		for cut := range p.DeletedLogs() {
+			emit(cut)
+		}
+		return nil
+	})
+	cuts, failed = append(cuts, deleted...), cmp.Or(failed, err)
 	for part := range slices.Chunk(cuts, 256) {
 		cut, err := f.shared.apply(lane.Bulk, "", func(p *folder.Plan) error {
 			p.Cut(part)
@@ -56,7 +63,7 @@ func (f *Folder) FoldOldLogs(ctx context.Context) error {
 		res.add(&cut)
 		failed = cmp.Or(failed, err)
 	}
-	_, err := f.Wait(ctx, res, replica.Saved, 0)
+	_, err = f.Wait(ctx, res, replica.Saved, 0)
 	return cmp.Or(failed, err)
 }
 

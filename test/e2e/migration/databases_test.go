@@ -122,7 +122,7 @@ func TestDevicesThatUpgradeApartFoldTheirDatabasesAlike(t *testing.T) {
 
 func TestALateUpgradeOfAUnitWithALogIsMerelyBehind(t *testing.T) {
 	w, a, b, upgrade := oldCircle(t)
-	onMount(t, w, a, `for d in deleted edited idle apart; do make $d.photoslibrary; log $d.photoslibrary 1; done`)
+	onMount(t, w, a, `for d in edited idle apart; do make $d.photoslibrary; log $d.photoslibrary 1; done`)
 	w.Settle(a, b)
 	a.Run("sync", "--wait=all")
 	a.Stop()
@@ -131,7 +131,7 @@ func TestALateUpgradeOfAUnitWithALogIsMerelyBehind(t *testing.T) {
 
 	upgrade()
 	a.Up("--mount", mountOf(w, a))
-	onMount(t, w, a, `rm -r deleted.photoslibrary; rewrite edited.photoslibrary 2; rewrite apart.photoslibrary 2`)
+	onMount(t, w, a, `rewrite edited.photoslibrary 2; rewrite apart.photoslibrary 2`)
 	b.Up()
 	for _, n := range []*node{a, b, a, b} {
 		n.Run("sync", "--wait=all")
@@ -148,6 +148,30 @@ func TestALateUpgradeOfAUnitWithALogIsMerelyBehind(t *testing.T) {
 		if slices.Sort(got); !slices.Equal(got, []string{"apar=2", "apar=3", "edit=2", "idle=1"}) {
 			t.Errorf("%s has %q", n.Name, got)
 		}
+	}
+}
+
+func TestADeviceThatSleptThroughADeletionFoldsNothingBack(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `for d in deleted logged rewritten restored; do make $d; log $d 1; done`)
+	w.Settle(a, b)
+	a.Run("sync", "--wait=all")
+	b.Stop()
+	onMount(t, w, a, `rm */n.db*`)
+	locally(a, "restore", "restored")
+	a.Stop()
+	b.Up("--mount", mountOf(w, b))
+	onMount(t, w, b, `log logged 2; rewrite rewritten 2`)
+	b.Stop()
+
+	upgrade()
+	a.Up()
+	b.Up()
+	for _, n := range []*node{a, b, a, b} {
+		n.Run("sync", "--wait=all")
+	}
+	for _, n := range []*node{a, b} {
+		wantFolded(t, n, map[string]string{"logged": "2", "rewritten": "2", "restored": "1"})
 	}
 }
 
