@@ -12,6 +12,6 @@ In a unit the folded database is no carrier, since one has no stamp, and would b
 **Not taken.** Folding before the copy would have moved the files' layer inside the replica's start. Using the upgrade's own writer would have cost the first run its tag after two folds, and any other state would then have passed for an earlier one.
 
 **Left.** A unit still forks if it has more than six logs, or if one device was upgraded by 0.3.0.
-A deleted unit can still come back, with or without a log. It seems that the second device hears of the first's copy before its deletion, and ends it for its own. [That script](../../test/known/testdata/late-upgrade-revives-deleted-bundle.py) needs luck.
+A deleted unit can still come back, with or without a log. It seems that the second device hears of the first's copy before its deletion, and ends it for its own. [A test](../../test/e2e/migration/known_test.go) shows that in most runs. The script that first showed this bug passes, and no variant of it has shown the rest, for a reason that is not known.
 
 **Test.** `TestALateUpgradeOfAUnitWithALogIsMerelyBehind`.
