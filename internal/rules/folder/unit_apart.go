@@ -202,6 +202,8 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 		if f := t.guard(u); f != nil && t.dirs[at].descendsFrom(u.top.id) && t.isNewTo(u, f, v) {
 			u.late = true
 			return u
+		} else if f != nil && u.late && u.parked[""] != nil && v.isLookAfter(u, u.parked[""].entering) {
+			return u
 		}
 	}
 	if d := t.dirs[v.Parent]; d != nil && (d == t.root || d.exists() || d.ghost != nil) {
@@ -222,6 +224,20 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 	return nil
 }
 
+// isLookAfter reports whether v is a look at a unit inside u, in a state that one of some versions has led to.
+func (v *Version) isLookAfter(u *unitDir, dots causal.Set) bool {
+	s, _ := v.stamp()
+	return s.Role == unit.Look && s.Unit != u.top.id && slices.ContainsFunc(v.followed(), dots.Has)
+}
+
+// followsNew reports whether v follows a change that f's author did not have.
+func (t *Tree) followsNew(u *unitDir, f *founding, v *Version) bool {
+	return slices.ContainsFunc(v.followed(), func(d causal.Dot) bool {
+		old := t.Get(d)
+		return old != nil && t.isNewTo(u, f, old)
+	})
+}
+
 // takeLate is called as u's plain changes are about to show. It moves the late ones from their lot to a new one, or returns nil.
 func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 	if slices.Contains(t.units.changed, u.top) {
@@ -234,6 +250,11 @@ func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 	for v := range t.Each(p.entering.Intersect(t.Shown.Union(t.Kept))) {
 		// What has been moved out may go once the unit is copied.
 		if t.isNewTo(u, f, v) && !p.leaving.Has(v.Dot) && (!u.hidden || !t.isOutside(u.top.id, v)) {
+			late.entering.Add(v.Dot)
+		}
+	}
+	for v := range t.Each(p.entering.Intersect(t.Shown).Minus(p.leaving)) {
+		if v.isLookAfter(u, p.entering) && t.followsNew(u, f, v) {
 			late.entering.Add(v.Dot)
 		}
 	}

@@ -84,6 +84,7 @@ func (t *Tree) UnitChore(id DirID, c Caretaker) (drafts []Draft, later bool, err
 		return nil, false, nil
 	}
 	u, p := t.dirs[id].unit, View{t: t, pacer: c.Pause}.Plan(c.Rand, 0)
+	p.acceptSettled(u)
 	unsummed := p.findSum(u, c.Now)
 	t.tidy(u)
 	unjudged := p.judgeHeldBack(u, c)

@@ -1,0 +1,47 @@
+package folder
+
+import (
+	"slices"
+
+	"lockbox/internal/rules/unit"
+)
+
+// A newcomer meets the plain changes and the founding of an old conflict in any order, and may be left showing a
+// mixture that no device has had. No copy has that state, so the ends would have it copy the mixture.
+
+// acceptSettled ends u and the units around it, if they show nothing but what others have settled. It pauses for a Job.
+func (p *Plan) acceptSettled(u *unitDir) {
+	t := p.t
+	for _, around := range t.unitsAround(u.top.id) {
+		if last := around.last; t.isEndedForCopies(around) && p.showsOnlyReplaced(around) && around.last == last && t.isEndedForCopies(around) {
+			around.ended, t.units.unarranged = true, true
+			t.touch(around.top)
+			t.thaw(around)
+			t.settleUnits()
+		}
+	}
+}
+
+// isEndedForCopies reports whether u's founding has met work that was made apart, and other devices have ended
+// it, each for a copy that is here.
+func (t *Tree) isEndedForCopies(u *unitDir) bool {
+	if u.ended || u.hidden || len(u.holds) > 0 || !u.apart() && !u.late || !u.isEndedElsewhere() {
+		return false
+	}
+	for _, p := range u.parked {
+		keeps := func(other *unitDir) bool {
+			return other != u && !other.ended && other.family() == u.family() && other.tip.Line.Proves(p.stamp.Line)
+		}
+		if p.stamp.Role >= unit.End && !slices.ContainsFunc(t.units.all, keeps) {
+			return false
+		}
+	}
+	return true
+}
+
+// showsOnlyReplaced reports whether all that u shows has been replaced, and none of it is this device's work. It pauses for a Job.
+func (w View) showsOnlyReplaced(u *unitDir) bool {
+	return !slices.ContainsFunc(w.versionsIn(u.top.self[:]), func(v *Version) bool {
+		return !v.IsNote() && (w.t.Shown.Has(v.Dot) || v.Author == w.t.hooks.Self)
+	})
+}
