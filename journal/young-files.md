@@ -75,7 +75,7 @@ The whole run took 19.7 s of CPU, against 27.3 s (medians). The later build also
 - A program that stays running, and makes two files in a new directory, has them synced ten seconds later. One that never rests waits for five minutes of pauses.
 - Files that the rules take are saved twice. Peers learn how many versions there were, and when.
 - `sync` ends the wait for a script's copy, and so sends what has come before the rules. It [no longer does](bugs/stalled-unpack-sends-ignored-file.md) for `tar` and the like.
-- That a link is the last name of a synced file is known only in memory. After a restart a rule may take it. Its bytes stay here, and in the others' history.
+- After a restart, [only history](bugs/rule-takes-a-linked-file-after-a-restart.md) shows that a link is the last name of a synced file.
 
 ## What no design can close
 

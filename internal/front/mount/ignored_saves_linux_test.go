@@ -150,3 +150,12 @@ for f, text in texts.items():
 	a.expectKept("kept", "A")
 	b.expectFiles("sent", "plain\nA\n", "plain\nB\n")
 }
+
+func TestALateRuleSparesTheLastNameOfASyncedFileAfterARestart(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`echo moved > moved; echo linked > linked`)
+	apart(a, b, func() {
+		a.sh(`echo new > new; for f in moved linked new; do ln $f $f.log; done; rm moved new`)
+	}, func() { b.write(".lockboxignore", "*.log") })
+	b.expectFiles(".", "*.log", "moved\n", "linked\n")
+}

@@ -128,6 +128,21 @@ func (t *records) leavesLink(v *Version) bool {
 	return t.linkedEdit(&v.Meta, v.by.Authors[0], v.inodeOn(v.by.Authors[0])) != nil
 }
 
+// LinkedFrom returns the edit to which v is a link on this device, if this device has since deleted that one's file. Otherwise it returns nil.
+func (t *naming) LinkedFrom(v *Version) *Version {
+	inode, on := v.linkedBy()
+	if inode == "" || on != t.hooks.Self || len(t.headsOf(FileID([]byte(inode)))) > 0 {
+		return nil
+	}
+	first := Meta{Kind: v.Kind, File: FileID([]byte(inode))}
+	for _, old := range t.pastOf(first.object()) {
+		if old.Role == Edit && old.Content == v.Content && old.by.Deleted && slices.Contains(old.by.Authors, on) {
+			return old
+		}
+	}
+	return nil
+}
+
 // withInode returns those of some files that have an inode here, and are no conflict copies.
 func (t *naming) withInode(ids []FileID, i Inode) (parts []part) {
 	has := func(v *Version) bool { return v.inodeOn(t.hooks.Self) == i }

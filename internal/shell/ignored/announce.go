@@ -186,6 +186,18 @@ func (s *Store) heirsOf(t *folder.Tree, e *Entry) (heirs []folder.FileID) {
 	return heirs
 }
 
+// isHeir reports whether history shows a version to be a link to a file that had left the device, and has been deleted here.
+// The note that noteRemoval makes of that does not outlast the run.
+func (s *Store) isHeir(v *folder.Version) (is bool) {
+	_ = s.sides.shared.View(func(t *folder.Tree) { // A device that has stopped sends nothing.
+		if v != nil {
+			source := t.LinkedFrom(v)
+			is = source != nil && !s.sides.shared.Withholds(source.Dot)
+		}
+	})
+	return is
+}
+
 // noteRemade keeps a file synced if a program makes it again just after deleting it.
 func (s *Store) noteRemade(name slot, by order.Program) {
 	if gone, ok := s.removals.find(s.sides.shared.Now(), vacancyKey(name)); !ok || gone.by != by {

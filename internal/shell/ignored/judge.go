@@ -255,7 +255,7 @@ func (j *Judge) awaitEdits(ctx context.Context) {
 // spent says that it has been moved to an ignored file.
 func (j *Judge) covers(n *Newcomer, rulings map[string]ruling, spent bool) (bool, error) {
 	s, at := j.store, n.Meant()
-	if s.minder.keeps(n.last) {
+	if s.minder.keeps(n.last) || n.shows && s.isHeir(n.Version) {
 		return false, nil
 	} else if spent || n.suspect && !n.shows {
 		return true, nil
