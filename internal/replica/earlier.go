@@ -28,8 +28,8 @@ func (a *archive) noteRetired(v *folder.Version) {
 
 // Earlier puts a file's last whole version in the place of an entry that could not be read,
 // since only members that are out of reach have its content. It leaves alone a file that
-// goes with another, as a database does with its log, and one in a repository, where the
-// next commit would take it for an edit. Call it inside View.
+// goes with another, as a database does with its log or a program's later save, and one in a
+// repository, where the next commit would take it for an edit. Call it inside View.
 func (r *Replica) Earlier(e *folder.Entry) {
 	old := r.lastWhole(e)
 	if old == nil || !r.committer.has(old.Dot) {
@@ -39,10 +39,17 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	inReach := slices.ContainsFunc(r.peers.onlineIDs(), func(id circle.DeviceID) bool { return slices.Contains(holders, id) })
 	// A restart forgets who holds what, so any member that is away may have it. So may an author that has been removed.
 	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || !r.log.Live(e.Version.Author)
-	if elsewhere && !inReach && !r.depot.offered().Has(e.Dot) && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.InRepository(e.Parent) {
+	if elsewhere && !inReach && !r.depot.offered().Has(e.Dot) && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.InRepository(e.Parent) && !r.outrun(e) {
 		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
 		e.ID, e.Author, e.Time = old.Byline()
 	}
+}
+
+// outrun reports whether the program that gave e its bytes has since saved another file, which can be read here.
+func (r *Replica) outrun(e *folder.Entry) bool {
+	return !r.cfg.Salvage && slices.ContainsFunc(r.archive.editsUnder(&e.Meta), func(v *folder.Version) bool {
+		return v.Content == e.Content && r.earlier.Outrun(v, r.book.Content)
+	})
 }
 
 // lastWhole returns what has been kept for an entry whose content is not here, or nil.

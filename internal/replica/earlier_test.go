@@ -365,3 +365,37 @@ func TestRefilledStoreKeepsItsLastWholeVersionUnderLaterSaves(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingStandsInBesideALaterSaveOfTheSameProgram(t *testing.T) {
+	for name, c := range map[string]struct{ before, sameProgram, standsIn bool }{
+		"later":              {sameProgram: true},
+		"earlier":            {before: true, sameProgram: true, standsIn: true},
+		"by another program": {standsIn: true},
+	} {
+		w, n := newWorld(t, "a", "b", "c")
+		a, old := n[0], n[0].put("data", random(4<<10)).Versions[0]
+		saveManifest := func() {
+			a.inOrder = c.sameProgram
+			a.put("manifest", []byte("new"))
+			w.run(time.Millisecond)
+		}
+		halfSent(w, n, func() {
+			if c.before {
+				saveManifest()
+			}
+			a.inOrder = true
+			a.put("data", random(3<<20))
+			if w.run(time.Millisecond); !c.before {
+				saveManifest()
+			}
+			a.inOrder = false
+		})
+		if manifest := must.Get(n[2].archive.tree.Lookup("manifest")); !n[2].Has(manifest.Version) {
+			t.Fatalf("%s: the manifest has not come", name)
+		}
+		e := must.Get(n[2].archive.tree.Lookup("data"))
+		if n[2].Earlier(&e); (e.Content == old.Content) != c.standsIn {
+			t.Errorf("%s: the old data stands in: %t", name, !c.standsIn)
+		}
+	}
+}

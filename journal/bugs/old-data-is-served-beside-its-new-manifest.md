@@ -1,11 +1,15 @@
-# Old data is served beside its new manifest
+# Old data was served beside its new manifest
 
-**Open.** Found by a model testing 0.3.0 and its fixes. A device that goes offline during a download can serve a program's later file beside the old version of its earlier one.
+**Found by** a model testing 0.3.0 and its fixes, with recorded load under delay and loss (seed 601). A paused device showed it again in 2 of about 30 recorded runs.
 
-**Harm.** WRONG, in plain use: three devices, and one that goes out of reach during a download. Its programs read a later file beside the old bytes of an earlier one, with no error, until a holder is back. Found by the checker under delay and loss (seed 601).
+**Symptom.** A program rewrote a large file and then a small one. A third device had fetched only the small one when it went out of reach. It served that beside the old bytes of the large one, with no error.
 
-**Cause (read; the control has no third device).** saves that are firm on two other members take effect here without their content. The small one is fetched first. replica/earlier.go `Earlier` then serves the large one's last whole version. It checks `Accompanied` and `InRepository`, but not whether a shown version follows the absent one.
+**Cause.** Saves that are on two other members take effect without their content, and small ones are fetched first. `Earlier` then gave the large one's last whole version. It knew of companions by name, and of repositories, but not of one program's order.
 
-**How often.** 3 of 3. Controls pass, 2 of 2.
+**Fix.** Nothing stands in for a save if a later one by the same program is whole here. The header's `Op` says which program that was. The device reads back along the author's chains only when it is about to serve a stand-in, and remembers the answer while nothing arrives.
 
-**Test.** [Its script](../../test/known/testdata/old-data-is-served-beside-its-new-manifest.py) is expected to fail.
+**Weighed, and not built.** Serving the old manifest too would keep both readable. But programs may have read the new one already, and a file must never step back.
+
+**Cost.** Offline, such a file fails to read where it gave its earlier version. `history` and `export` still have that.
+
+**Test.** `TestNothingStandsInBesideALaterSaveOfTheSameProgram`.

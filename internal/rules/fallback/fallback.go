@@ -26,6 +26,7 @@ type Keeper struct {
 	// forerunners has, for files with no whole version yet, the last of the file whose place each took.
 	forerunners map[folder.FileID]causal.Dot
 	lent        causal.Set // the values of forerunners
+	leads       leads
 }
 
 // Dots returns them all. Callers must not change the set.
