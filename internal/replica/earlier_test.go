@@ -367,8 +367,12 @@ func TestRefilledStoreKeepsItsLastWholeVersionUnderLaterSaves(t *testing.T) {
 }
 
 func TestNothingStandsInBesideALaterSaveOfTheSameProgram(t *testing.T) {
-	for name, c := range map[string]struct{ before, sameProgram, standsIn bool }{
+	for name, c := range map[string]struct {
+		before, sameProgram, standsIn bool
+		ending                        string
+	}{
 		"later":              {sameProgram: true},
+		"a backup":           {sameProgram: true, standsIn: true, ending: ".bak"},
 		"earlier":            {before: true, sameProgram: true, standsIn: true},
 		"by another program": {standsIn: true},
 	} {
@@ -376,7 +380,7 @@ func TestNothingStandsInBesideALaterSaveOfTheSameProgram(t *testing.T) {
 		a, old := n[0], n[0].put("data", random(4<<10)).Versions[0]
 		saveManifest := func() {
 			a.inOrder = c.sameProgram
-			a.put("manifest", []byte("new"))
+			a.put("manifest"+c.ending, []byte("new"))
 			w.run(time.Millisecond)
 		}
 		halfSent(w, n, func() {
@@ -390,7 +394,7 @@ func TestNothingStandsInBesideALaterSaveOfTheSameProgram(t *testing.T) {
 			}
 			a.inOrder = false
 		})
-		if manifest := must.Get(n[2].archive.tree.Lookup("manifest")); !n[2].Has(manifest.Version) {
+		if manifest := must.Get(n[2].archive.tree.Lookup("manifest" + c.ending)); !n[2].Has(manifest.Version) {
 			t.Fatalf("%s: the manifest has not come", name)
 		}
 		e := must.Get(n[2].archive.tree.Lookup("data"))

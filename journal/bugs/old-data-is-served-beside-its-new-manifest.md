@@ -8,6 +8,8 @@
 
 **Fix.** Nothing stands in for a save if a later one by the same program is whole here. The header's `Op` says which program that was. The device reads back along the author's chains only when it is about to serve a stand-in, and remembers the answer while nothing arrives.
 
+**Wrong guess.** At first any later save counted. An older case then failed, in which an editor makes a backup between two saves and all its files must stay readable offline. Backups, which already count as no companion, and renames are now left out.
+
 **Weighed, and not built.** Serving the old manifest too would keep both readable. But programs may have read the new one already, and a file must never step back.
 
 **Cost.** Offline, such a file fails to read where it gave its earlier version. `history` and `export` still have that.

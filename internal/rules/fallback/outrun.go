@@ -39,6 +39,7 @@ func (e *Keeper) Outrun(v *folder.Version, here causal.Set) bool {
 }
 
 // read goes back along each chain of an author's. The parts of an import follow nothing, and so have no order to keep.
+// Nor does a program read a backup along with its files.
 func (l *leads) read(tree *folder.Tree, author circle.DeviceID, since int64) {
 	l.since[author] = since
 	var done causal.ChainID
@@ -48,7 +49,7 @@ func (l *leads) read(tree *folder.Tree, author circle.DeviceID, since int64) {
 			case v == nil:
 			case v.Author != author || v.Time <= since:
 				done = span.Chain
-			case len(v.Needs) > 0:
+			case len(v.Needs) > 0 && v.Role == folder.Edit && !folder.IsBackupName(v.Name):
 				by := program{author, v.Intent.Op}
 				l.latest[by] = max(l.latest[by], v.Time)
 			}
