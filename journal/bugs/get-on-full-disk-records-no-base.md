@@ -8,4 +8,4 @@
 
 **Fix.** Notes are written again every five seconds until that succeeds. A file with the bytes and time of an earlier version counts as untouched even with no note, so it needs `--replace`.
 
-**Test.** `TestPutOfAnUntouchedCopyNeedsNoNote`. No test has the full disk.
+**Test.** `TestPutOfAnUntouchedCopyNeedsNoNote`, `TestNotesAreWrittenOnceThereIsRoom`.

@@ -127,8 +127,9 @@ func Open(home disk.FS, secret []byte, chunkSecrets [][32]byte, era int) *Ledger
 	l.unload = time.AfterFunc(keepLoaded, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.notes = nil; l.save() != nil { // The disk may have room later, and the next note may never come.
-			l.unload.Reset(keepLoaded)
+		// A full disk may have room by now, and the next note may never come. Loading finds the file's end, and sets the timer again.
+		if l.notes = nil; len(l.unsaved) > 0 && l.load() == nil {
+			_ = l.save()
 		}
 	})
 	return l

@@ -4,7 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
@@ -35,6 +38,38 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 		name := strconv.Itoa(i)
 		if n, own, _, err := l.find(l.keys("/copy/"+name, "t/"+name)); err != nil || !own || n != (note{state{rounds - 1, byte(i)}, folder.FileID{1}, "mo", true, i%2 == 0, false, 0}) {
 			t.Fatalf("file %d has %v, %v, %v", i, n, own, err)
+		}
+	}
+}
+
+type fullDisk struct {
+	disk.FS
+	full atomic.Bool
+}
+
+func (d *fullDisk) Sync(files ...disk.File) error {
+	if d.full.Load() {
+		return syscall.ENOSPC
+	}
+	return d.FS.Sync(files...)
+}
+
+func TestNotesAreWrittenOnceThereIsRoom(t *testing.T) {
+	home := &fullDisk{FS: disk.Dir(t.TempDir())}
+	home.full.Store(true)
+	l := Open(home, make([]byte, 32), nil, 0)
+	if l.record([]sighting{{keys: l.keys("/copy", "f"), state: state{1}}}, true) == nil {
+		t.Fatal("a full disk takes the note")
+	}
+	home.full.Store(false)
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		l.mu.Lock()
+		data, _ := disk.ReadFile(home, fileName) // It may not be there yet.
+		l.mu.Unlock()
+		if notes, _ := split(data); len(notes) == 2 {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal("the note is never written")
 		}
 	}
 }
