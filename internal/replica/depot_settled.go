@@ -29,7 +29,8 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 }
 
 // settledOnlyHere returns the settled versions whose headers are elsewhere, and neither their bytes, their
-// marks nor a successor that would take effect. It adds the waived ones until every waiver is elsewhere.
+// marks nor a successor that would take effect. Until every waiver is elsewhere it adds the waived ones, and
+// those that pass only with a successor, which may follow one.
 func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 	a, elsewhere := &r.archive, r.elsewhere()
 	headers, whole := r.depot.sound, elsewhere.Content.Union(a.tree.Strikes).Union(shown)
@@ -60,7 +61,7 @@ func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 		}
 	}
 	if len(a.tree.Waivers.Minus(headers)) > 0 {
-		lacking = lacking.Union(a.firm.Waived().Minus(whole))
+		lacking = lacking.Union(a.firm.Waived().Union(a.firm.Spared().Intersect(a.firm.Pending())).Minus(whole))
 	}
 	return lacking
 }

@@ -15,7 +15,8 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 7320024029 | 78eafea4 | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes, though a member out of reach has it. Keeping what is already listed does not help, since the listing is rebuilt after the cut. Listing it until every member has denied it would. But a new device would then list each save that a removed one ever lost, and `sync` would fail on them for as long as one member is in a drawer. That was not built. |
 | 7390006924 | The commit "Let no discarded change take effect behind a cut" | a chmod is called deposited, and waits on the other members | A member with history off deleted the file, and deposited the chmod as a bare header ahead of its own deletion, which was not yet durable. A label does not say that a header is bare, so the author counted it. It takes a power cut there, and the loss of the author. |
 | 7390010856 | The same | a put is called deposited, and waits on the only other member | That member had just joined, and was fetching saves that had settled in a circle of one. Its report was not yet complete. Why those did not count as awaited is not found. |
-| 7400110763 | The commit "Excuse a deposit that only a departed member could collect" | a put is called deposited, and waits on the only other member | The author had waived a later save of the same file as an earlier one that the put follows. The member lacks that waiver, and the bytes of both. Not traced further. |
+| 7400118447 | The commit "Excuse a deposit that only a departed member could collect" | a parcel never leaves | It has one chmod, and both other members have released it. Not traced. |
+| 7400123339 | The same | `recover` goes on calling a removed device's work incomplete | It names a file that is listed, and whose bytes this device lacks, after two old disks. The check finds nothing untaken. Not traced. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
@@ -102,6 +103,7 @@ A stricter check, that no deleted link is back under any version, failed 3 of 7,
 | 7390003533 | A deposit built on a move. | [Fixed](deposit-builds-on-a-move.md). |
 | 7390007078 | A parcel was for a member that had left, unknown to the author, and another joined just after. | The check: `wasSealedForTheGone`. |
 | 7390011410 | A merge of the log ran inside an fsync of Upkeep's, which had the gate, on the simulator's only thread. | The simulator, which now holds the log meanwhile. |
+| 7400110763 | A put followed a save that passes only with its successor. A waiver had just freed that, on the author alone. | [Fixed](deposited-before-its-waiver.md). |
 | 7320020930; 7320023586 | Like 5004 and 3422 above, and not traced again. | They fail at 78eafea4, and pass there with those changes. |
 | 7320010185; 7330025657 | A parcel had only the difference of a replaced version from one that every member had lost. `recover` rightly names it. | The check, which asked for the bytes of replaced versions only after a keeper's fault. |
 | 7350016709; 7360005856 | A deposit rested on a copy that a stolen member had claimed. | The check: the excuse `restedOnALie`. |

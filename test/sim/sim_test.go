@@ -57,3 +57,8 @@ func TestReplayIsExact(t *testing.T) {
 		}
 	}
 }
+
+// A put follows a save that passes only with its successor, which a waiver has just freed on the author alone.
+func TestADepositWaitsForTheWaiverThatFreesItsPast(t *testing.T) {
+	sweep(t, Sweep{First: 7400110763, Seeds: 1})
+}
