@@ -17,6 +17,8 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 7390010856 | The same | a put is called deposited, and waits on the only other member | That member had just joined, and was fetching saves that had settled in a circle of one. Its report was not yet complete. Why those did not count as awaited is not found. |
 | 7400118447 | The commit "Excuse a deposit that only a departed member could collect" | a parcel never leaves | It has one chmod, and both other members have released it. Not traced. |
 | 7400123339 | The same | `recover` goes on calling a removed device's work incomplete | It names a file that is listed, and whose bytes this device lacks, after two old disks. The check finds nothing untaken. Not traced. |
+| 7400126218 | The same | a device never stops counting three changes as incoming | Not traced. |
+| 7400126281 | The same | a device has let go of a file, though what replaced it is unsynced or not here | Not traced. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
@@ -109,3 +111,5 @@ A stricter check, that no deleted link is back under any version, failed 3 of 7,
 | 7350016709; 7360005856 | A deposit rested on a copy that a stolen member had claimed. | The check: the excuse `restedOnALie`. |
 | 7350006612 | A refill put back the version under the mover's own save, which a power cut had torn. | The check. `movedWithItsDirectory` covers what a waived save replaced. |
 | 7370003356 | A device linked a file that it lacked, and both holders lost their disks. The link is listed as lost. | The check. `namedAbsent` covers a link as it does a rename. |
+
+No 100,000 were played after these changes. The last sweep, of 34,000 from 7400100000, failed five: one is fixed, and four are open above.
