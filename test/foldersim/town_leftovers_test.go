@@ -143,3 +143,8 @@ func TestARefillBringsBackNoLookThatAChoreHasDropped(t *testing.T) {
 		s.turn(a)
 	})
 }
+
+func TestAnUndoGivesNoSideAnEarlierNameOfItsRival(t *testing.T) {
+	t.Parallel()
+	playTown(t, 14002529, 16771075)
+}

@@ -42,7 +42,9 @@ func (u *undo) renameCopiesBack() {
 		m, _ := in.top.own()
 		now, back := m.link(), m.link()
 		for _, r := range renamings {
-			if r.by.link() != back || r.by.isPutBack() && !u.itWrote(r.by) { // An undo has only gone part of the way.
+			if side := u.t.stampedAt(r.by.Dir); side != in && side != nil && !side.ended && side.heir == nil { // It is a rival, and no source.
+				continue
+			} else if r.by.link() != back || r.by.isPutBack() && !u.itWrote(r.by) { // An undo has only gone part of the way.
 				continue
 			} else if !u.itWrote(r.by) || u.isOwnUndo(r.by.Intent) || r.by.Dir == in.top.id {
 				break
