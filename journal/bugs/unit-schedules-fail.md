@@ -30,7 +30,7 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 11000719 | 16000051 | A device copies another's side, and ends the parked versions. A power cut takes content that it had just fetched, but leaves the end. The copy is given up, so that side neither shows nor is listed until its author copies it. Marking a copy firm whenever its source is might close that, but it would pass for synced too soon. |
 | 8300049, 13003299 | 16775683, 16775948 | On a cache, an undo fails for a unit with `not-here`. A later undo of another device also takes back what the first was meant for, as it does after `built-on`. The test expects it not to. Which is right has not been decided. |
 | 9001622, 11001137, 14003202 | 16774079, 16775415, 16220119 | A lost device's half-sent change stays parked while the members only take turns. It is given up only once all are in reach at once. |
-| 14004891, 14005127 | 10977667, 16767650 | A device saves two files in a directory whose marker has yet to come. A conflict copy shows with only the second. Not traced. |
+| 14004891, 14005127 | 10977667, 16767650 | A device saves two files in a directory whose marker has yet to come. Each can get a conflict copy of its own. Both seeds fail at 78eafea4 too. Not traced. |
 | 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
 | 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |
 | 13009025 | 16776770 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
