@@ -10,7 +10,7 @@
 | 2 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 1 each | [A save in the wrong side](save-enters-empty-unit-of-same-name.md), [a copy's name](unit-merges-with-copy-of-its-name.md), and [a copy with only an index](look-gives-deleted-side-a-copy.md) |
 
-Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 12000001, and 9 in 10,000 from 13000001, with fixes in between.
+Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 12000001, 9 in 10,000 from 13000001, and 6 in 10,000 from 14000001, with fixes in between.
 
 | Schedules | Fixed |
 |---|---|
@@ -18,6 +18,7 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 9007298, 11001141, 11002287, 12000708, 12003892 | [A copy with one file](ended-unit-leaves-copy-of-one-file.md) |
 | 7004073, 11002288, 12003178 | [Where a side came from](restore-misjudges-where-a-side-came-from.md) |
 | 13001770, 13003141, 13006935 | [Looks in a refill](refill-mixes-looks-into-repository.md) |
+| 14002529 | [A rival's name](undo-gives-side-its-rivals-earlier-name.md) |
 | 7000836, 7007255 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 8300809, 13000264, 13000827 | [A deleted state's look](undo-revives-look-of-deleted-repository.md), [a wrong seal](moving-unit-into-its-copy-seals-that-as-deleted.md), and [a held copy](held-copy-merges-with-unit-of-its-name.md) |
 
@@ -33,6 +34,7 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 14004891, 14005127 | 10977667, 16767650 | A device saves two files in a directory whose marker has yet to come. Each can get a conflict copy of its own. Both seeds fail at 78eafea4 too. Not traced. |
 | 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
 | 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |
-| 13009025 | 16776770 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
+| 13009025, 14006751 | 16776770, 13494400 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
+| 14009808 | 15130613 | It fails as `mixed`. Not traced. |
 
 Two more no longer fail at their seeds, though no fix was made for them. In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.
