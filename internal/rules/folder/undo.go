@@ -103,6 +103,8 @@ type undo struct {
 	units   unitPasts
 	spared  causal.Set
 	dropped []droppedSide
+	// movedOlder has the families of the units whose move in an older format is reported as not undone.
+	movedOlder map[[8]byte]bool
 }
 
 type comeback struct {

@@ -34,7 +34,7 @@ func (u *undo) renameCopiesBack() {
 	}
 	for _, in := range all {
 		u.pause()
-		if _, moved := u.names.will[in.top.id]; moved || in.ended || in.hidden || in.heir != nil || u.names.gone[in.top.id] || !in.top.exists() {
+		if _, moved := u.names.will[in.top.id]; moved || in.ended || in.hidden || in.heir != nil || u.names.gone[in.top.id] || !in.top.exists() || u.movedOlder[in.family()] {
 			continue
 		}
 		renamings := families[in.family()]

@@ -13,6 +13,7 @@ func (u *undo) surveyOlderMoves(found []unitUndo, families map[[8]byte][]deed) [
 		return found
 	}
 	stuck := map[[8]byte]bool{}
+	u.movedOlder = map[[8]byte]bool{}
 	for v := range t.Each(slices.Clone(t.Shown.Union(t.Past))) {
 		if u.pause(); v.InUnit() || v.Kind != Dir && (!v.Kind.hasBody() || v.Moves == 0) || !u.itWrote(v) {
 			continue
@@ -33,7 +34,7 @@ func (u *undo) surveyOlderMoves(found []unitUndo, families map[[8]byte][]deed) [
 		u.spared.AddAll(dotsOf(all))
 		for _, in := range ends {
 			if !slices.ContainsFunc(families[in.family()], func(d deed) bool { return d.kind == restored }) {
-				stuck[in.family()] = stuck[in.family()] || from != to
+				stuck[in.family()], u.movedOlder[in.family()] = stuck[in.family()] || from != to, true
 				u.note(t.linkPath(all[i-1].link()), Beyond)
 				u.note(t.linkPath(v.link()), Beyond)
 			}
