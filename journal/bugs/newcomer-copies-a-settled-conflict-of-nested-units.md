@@ -10,7 +10,8 @@
 2. A look at a nested repository was never late, even after a commit that was. So one side's index entered the other side. That needs no newcomer: it showed in 195 of 200 scenes, mostly as the wrong index under the right name.
 
 **Fix.** A device accepts the ends if the founding has met work made apart, each end has its copy here, and all that shows has been replaced and is others' work. That is the outcome on those who settled it.
-A look that follows a late change is late too.
+A look is late too if it was made in a state that the nested unit has not reached.
+Asking only whether it follows a parked change was tried first. That missed a second look, and 1 of 6 runs on real processes still failed. With the test of the state, 8 of 8 passed.
 
 To accept such ends in any unit was not tried. A whole state must still be able to outlast a partial copy of it.
 

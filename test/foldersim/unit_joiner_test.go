@@ -23,7 +23,7 @@ func TestANewcomerAddsNothingToASettledConflictOfNestedUnits(t *testing.T) {
 				s.script(b, "put p/.git/HEAD 0; put p/.git/index 0; put p/a 0; mkdir p/u; put p/u/.lockboxunit; put p/u/f 0; put p/u/w.app/f 0")
 				s.agree()
 				s.isolate(c)
-				s.script(c, "mv p/u/f f; put p/c c; put p/.git/index staged; put p/.git/new c; put p/.git/index looked")
+				s.script(c, "mv p/u/f f; put p/c c; put p/.git/index staged; put p/.git/new c; put p/.git/index second; put p/.git/index looked")
 				s.script(a, "mv p/u/w.app w.app; mv p p.app")
 				before := s.agree()
 				s.wantSides(before, "p.app",

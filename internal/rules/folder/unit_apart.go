@@ -118,7 +118,15 @@ func (t *Tree) ignores(u *unitDir, f *founding, v *Version) bool {
 	if stamped && u.top.descendsFrom(s.Unit) {
 		return false
 	}
-	return v.Author != f.author && s.Role != unit.Look && v.Repeats == nil && v.carried() == nil && v.Dir != u.top.id && !t.knewOfUnit(u, v)
+	changes := s.Role != unit.Look || t.isUnreached(&s)
+	return v.Author != f.author && changes && v.Repeats == nil && v.carried() == nil && v.Dir != u.top.id && !t.knewOfUnit(u, v)
+}
+
+// isUnreached reports whether a stamp's unit neither shows its state nor has parked it. A look in that
+// state has what a change wrote, and is late with that.
+func (t *Tree) isUnreached(s *unit.Stamp) bool {
+	top := t.dirs[s.Unit]
+	return top != nil && top.unit != nil && top.unit.isAhead(s.Line) && !top.unit.awaitsCopy(s.Line)
 }
 
 // isNewTo reports whether v makes a change that f's author did not have.
@@ -202,8 +210,6 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 		if f := t.guard(u); f != nil && t.dirs[at].descendsFrom(u.top.id) && t.isNewTo(u, f, v) {
 			u.late = true
 			return u
-		} else if f != nil && u.late && u.parked[""] != nil && v.isLookAfter(u, u.parked[""].entering) {
-			return u
 		}
 	}
 	if d := t.dirs[v.Parent]; d != nil && (d == t.root || d.exists() || d.ghost != nil) {
@@ -224,20 +230,6 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 	return nil
 }
 
-// isLookAfter reports whether v is a look at a unit inside u, in a state that one of some versions has led to.
-func (v *Version) isLookAfter(u *unitDir, dots causal.Set) bool {
-	s, _ := v.stamp()
-	return s.Role == unit.Look && s.Unit != u.top.id && slices.ContainsFunc(v.followed(), dots.Has)
-}
-
-// followsNew reports whether v follows a change that f's author did not have.
-func (t *Tree) followsNew(u *unitDir, f *founding, v *Version) bool {
-	return slices.ContainsFunc(v.followed(), func(d causal.Dot) bool {
-		old := t.Get(d)
-		return old != nil && t.isNewTo(u, f, old)
-	})
-}
-
 // takeLate is called as u's plain changes are about to show. It moves the late ones from their lot to a new one, or returns nil.
 func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 	if slices.Contains(t.units.changed, u.top) {
@@ -250,11 +242,6 @@ func (t *Tree) takeLate(u *unitDir, p *lot) *lot {
 	for v := range t.Each(p.entering.Intersect(t.Shown.Union(t.Kept))) {
 		// What has been moved out may go once the unit is copied.
 		if t.isNewTo(u, f, v) && !p.leaving.Has(v.Dot) && (!u.hidden || !t.isOutside(u.top.id, v)) {
-			late.entering.Add(v.Dot)
-		}
-	}
-	for v := range t.Each(p.entering.Intersect(t.Shown).Minus(p.leaving)) {
-		if v.isLookAfter(u, p.entering) && t.followsNew(u, f, v) {
 			late.entering.Add(v.Dot)
 		}
 	}
