@@ -7,15 +7,13 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 Models found these while they wrote and tested the fixes. Seen, and not traced:
 
-- At 7c7dcb36, recorded load through a depot was clean in 7 of 12 runs, from seed 950001. Each of the others had a conflict copy after an overwrite on the mount, in a directory that was changed by turns. In one (950012) the file under the name was also empty.
 - Beside 0.3.0, recorded load showed a unit merged file by file, and a conflict copy without its empty files. That was before the seal decided what shows.
 - A synced `rm -r` once left its directory, empty, on every device. `sync` once succeeded without a deposited write while keepers restarted. Neither showed in a second run.
 - `sync --wait deposited` times out after an index is rebuilt, and sometimes on a device that was killed just after joining.
 - Two lost devices that worked by turns need one `recover` for each turn. Until then the error says that the depot lacks what it has, and mentions `--discard`.
-- `get` overwrites a plain file's edits that were never put, and fails for good once a file has become a directory. Of two moved copies, a `put` of the untouched one reverts the other's edit.
-- After a conflict by `put`, the new side lacks rules that only the folder's had, so the next `put` sends what they covered.
+- `get` fails for good once a file has become a directory. Of two moved copies that are both edited, the second `put` replaces the first one's edit. `export` overwrites edited plain files, and its copies have no mark of being ignored.
 - `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`. A repeated one remakes a unit's copy, and lists its files as removed.
-- A hand-written `index.lock` that is renamed over another device's `.git/index` lands at an ignored name, which 0.3.0 did not do. Git itself works. After `recover`, a unit's two sides once traded names around a restart.
+- After `recover`, a unit's two sides once traded names around a restart.
 - On a small cache, a second `recover` can exit 0 while work stays left (seed 7310006230 at 959ed9aa). One fix made it fail wrongly elsewhere.
 - A side that was dropped as equal to its rival can show again, in an older state, as a spare copy.
 - A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files. A unit that one device moves, while another deletes it file by file, can be refilled in part.
@@ -27,22 +25,32 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - With a spare laptop in a drawer, a chain of differences pins every earlier parcel, until the quota refuses a day's work.
 - After an index was rebuilt, the headers of 9,000 files filled a depot of 3 MB, which 0.3.0 did not do.
 - With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
-- A `get` on a full disk records no base, so a later `put` of that untouched copy takes the name.
 - Under Wine, `put dir\.ENV` sends a file past the rule `.env`.
-- 600 silent connections keep an admin out of a hub with 256 open files. `admin hubs` says `ready` for a hub that lacks pieces, or waits for the root key's home.
+- 600 silent connections keep an admin out of a hub with 256 open files. `admin hubs` says `ready` for a hub that waits for the root key's home.
 - A suspension does not end an unused release, and the manual does not say that it should.
 - `admin reinstate` leaves a freed name suspended while the server is down. Repeating an eviction that emptied hubs have put off signs another record.
+- `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A `Cargo.lock` in a working tree under a bare repository's `worktrees/` never syncs. A few odd patterns, such as `a**/`, match otherwise than in git.
+- Keeping a `.git` conflict copy while another device deletes the project left a copy of the deleted side in mid-commit, in 6 of 30 runs. After a refill, leftover `COMMIT_EDITMSG` files bring back dropped conflict directories on that device.
+- Devices once disagreed after a former unit's name became a file and `restore --at` ran. Beside 0.3.0, a unit twice showed a state that no device had, for a short time.
+- An expired admin's `refill` delivers its evictions, but says "on 0 hubs" and exits 1. `verify` reports nothing for a flipped bit in what is probably a segment's table of wraps.
+- `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
+- A metered device that was restarted after another's edit of 3 MB once did not get it by `cp` within 40 s.
 
 By reading:
 
+- A program that reads a file a second time, writes nothing else, and then saves a text that keeps no line, replaces the edit. So does one whose backup goes through a mapping. A partial read of a small file that is open to write passes, if the process reads as much elsewhere.
+- A kill can still send a temporary file that was in another directory than its ignored target. `sync` saves half a file under its name if that was deleted and made again. `conflicts` does not list a repository that comes back beside its older copy.
+- A hub that is cut off between answering `hubs remove` and getting the list keeps its pieces, and nobody renews. A backup with a shorter allowance shortens the one that admins see. If both copies of a block of a sole hub's books are damaged, only its log says so.
+- An upload makes its directory again if that is renamed meanwhile. Restore to a date replaces an edit that comes between its check and its change. An undo goes back only one name if the thief renamed a unit both before and after a conflict.
+- A unit with over six SQLite logs, or one that 0.3.0 has upgraded, still forks at a late upgrade.
 - [The seal](unit-seals.md) does not gate a state with no sum, nor one change to a large unit whose sum is forgotten. After a rollback, a forgotten change of modes alone still merges.
 - The root record still notes what is not pending as firm. A due checkpoint can wait for the next change. `sync` beside a writer that outruns the link may never end.
 - A member's save that a removed device carried is dropped if it follows a dropped change. A pin on a metered link may fetch too few of the saves that an edit follows.
 - A move of more than about 50 entries across a unit's edge goes in steps, each a state. A held unit can still change sides for a caller with no process id.
-- A backup outside the folder under an unusual name counts as a read. Trashing and pasting, `rsync --delete` over a repository, and a loose ref copied over `packed-refs` were not tried.
+- Trashing and pasting, `rsync --delete` over a repository, and a loose ref copied over `packed-refs` were not tried.
 - A deposit that ends between the check of `hubs remove` and the new list may be only at that hub. A former personal hub that was down at `adopt` serves until a device tells it.
 - Replaced versions stay in the depot while the only collector is metered or nearly full. One bad bit in a capsule voids every slip that shares it.
-- An unlock through a keeper and a former keeper, both removed since, may read `no`. A hang of only `shares/` is not timed, and if every hub's commits take over 7.5 s, all turn devices away.
+- An unlock through a keeper and a former keeper, both removed since, may read `no`. If every hub's commits take over 7.5 s, all turn devices away.
 - An uninformed hub waits for the root key's home for good, even if that is lost.
 - On macOS the record of a lock outlasts a new login. No lock, and no packaged hub, has run under a real systemd.
 - `offboard`'s error about another name hides one about absent hubs. Logs that come through the API are not checked for a super-journal.
@@ -64,8 +72,6 @@ Losses:
 
 Fleet policy and rotation:
 
-- `admin hubs replace ADDR ADDR` on an organisation's only hub erases every share. Sleeping devices then need `restore-shares` and the phrase.
-- A console that runs from the root's home through a rotation says that its admin has been revoked, and not that it needs a restart.
 - `admin root` goes on counting a running device of 0.2.1 until a hub next advises it, which can take an hour.
 - A device of 0.2.1 that is refused an allowance quotes the reason, but advises `restore-shares`.
 - Not tried: a rotation with thousands of devices connected, all of which renew their keys at once.
@@ -80,7 +86,6 @@ Stalls and nuisances:
 - [The whole fleet](three-regions.md#the-answers), on overloaded machines: three rewraps took over ten minutes, 2,586 saves were never called deposited, and a hub reached its limit of open files.
 - For the first 4.5 s that [a keeper is cut off](depot-keepers.md#doing-without-a-keeper), no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
-- One device stayed locked with two keepers in reach. The link between them was probably cut.
 
 ## Sign-on and the directory
 
@@ -149,8 +154,6 @@ Stalls and nuisances:
 - With 120,000 enrolled, the first evictions after `admin serve` starts are [three to twelve times slower](admin-api.md#cost) than with 1,000. The server's first copy of the fleet's evictions is suspected.
 - Read only: a device that SIGTERM ends in the moment of locking leaves the holder of its old memory for ten seconds, and that memory is not zeroed.
 - `front/web` failed once, just after an offboarding. By its logs the test was `TestConsoleShowsRisksAndOffboards`. The cause is not traced.
-- With four hubs, all up and 300 ms away, an ordinary `evict --dry-run` once said "2 of 4" and exited 3.
-- A home that joined again under this release, and took up the hub policy under 0.2.0, keeps `index-*/key` (its KEM seed under the local secret alone) while admins are told `sealed_by_eviction: yes`. `export` was refused. Nobody tried to open anything with that file.
 - Under the hub policy, `init` by an offboarded user first says "connect to the network and try again".
 - Read only: `keep` trusts a file's name, so `refill` does not mend a damaged entry of the ledger while the hubs still have the record.
 - Read only: `refill` exited 0 if a hub took the ledger but listed its evictions too late. It [now exits 3](bugs/refill-hides-failed-copy.md), which was not tried with a slow hub.
