@@ -7,3 +7,5 @@
 **Fix.** It leaves out those of directories that still stand by themselves.
 
 **Test.** `TestAnUndoGivesNoSideAnEarlierNameOfItsRival` replays that schedule, and so may shift. A shorter scene did not show the fault.
+
+The same undo also took back a rename from before an upgrade, which it had just listed as `beyond-history`. It leaves those alone again, as `TestAnUndoDeletesNothingThatFormat3MovedAcrossAUnitsEdge` requires.

@@ -35,6 +35,6 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
 | 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |
 | 13009025, 14006751 | 16776770, 13494400 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
-| 14009808 | 15130613 | It fails as `mixed`. Not traced. |
+| 14009808 | 15130613 | A unit that has lost its marker is moved, and `restore --at` puts it back. Work apart in it then merges file by file, probably since the restore makes a plain directory. |
 
 Two more no longer fail at their seeds, though no fix was made for them. In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.

@@ -29,7 +29,9 @@ func (u *undo) renamingsOf(top *dir) (all []renaming) {
 func (u *undo) renameCopiesBack() {
 	all, families := slices.SortedFunc(maps.Keys(u.units), func(a, b *unitDir) int { return byID(a.top, b.top) }), map[[8]byte][]renaming{}
 	for _, in := range all {
-		families[in.family()] = append(families[in.family()], u.renamingsOf(in.top)...)
+		if u.olderUnitAt(in.top.id) == nil { // surveyOlderMoves has named those, as left alone.
+			families[in.family()] = append(families[in.family()], u.renamingsOf(in.top)...)
+		}
 		u.pause()
 	}
 	for _, in := range all {
