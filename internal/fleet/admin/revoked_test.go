@@ -49,6 +49,17 @@ func TestARevokedAdminFoundsNoCircleAtEmptiedHubs(t *testing.T) {
 			t.Fatal(unheard)
 		}
 		o.Cut("sam", "hub1", "hub2", "hub3")
+		foundNow := func(user string) *hubtest.Device {
+			d := must.Get(hubtest.FoundAt(time.Now().Unix(), user, must.Get(sam.Staff.Enrol(user))))
+			o.Start(d)
+			o.Pass(time.Second)
+			return d
+		}
+		served := []*hubtest.Device{foundNow("cat"), found(o, "undated", must.Get(sam.Staff.Enrol("dan")))} // No notice lists these.
+		wantConnected(t, served...)
+		for _, d := range served {
+			d.Stop()
+		}
 		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
 		o.Pass(time.Minute)
 		for _, h := range o.Hubs {
@@ -61,6 +72,11 @@ func TestARevokedAdminFoundsNoCircleAtEmptiedHubs(t *testing.T) {
 		o.Pass(time.Minute)
 		must.Get(o.Admin.Operator.Refill(t.Context()))
 		wantConnected(t, found(o, "pc", honest))
-		wantRefused(t, found(o, "laptop", must.Get(sam.Staff.Enrol("ann"))), "revoked before a hub had heard")
+		wantRefused(t, foundNow("ann"), "revoked before a hub had heard")
+		for _, d := range served {
+			o.Start(d)
+		}
+		o.Pass(time.Second)
+		wantConnected(t, served...)
 	})
 }
