@@ -151,3 +151,23 @@ func TestHubsThatFailAJoinWithAKeptKeyLeaveNoMember(t *testing.T) {
 	b.up().reads("note", "kept")
 	b.awaitSealed()
 }
+
+func TestHubsThatFailAJoinWithANewKeyLeaveNoMemberAndLoseNoFile(t *testing.T) {
+	helpdesk, a, b := newOrg(t)
+	a.down()
+	b.put("note", "kept", replica.Saved) // So it must come from this disk.
+	b.down()
+	a.up().evict(b)
+	setPolicy(helpdesk, a, org.UnlockHub)
+	a.awaitSealed()
+	admitted := func() bool { return len(a.Log().Members()) == 2 }
+	for writes := 1; !admitted(); writes++ {
+		cfg, failed := unplugged(b.cfg, writes)
+		cfg.Network = onlyToHubs{cfg.Network, helpdesk.Hubs()}
+		if _, err := Join(b.ctx(), cfg, a.invite(), "b", false); (err == nil) != admitted() || err != nil && !failed() {
+			t.Fatalf("after %d writes join gives %v, and the device is a member: %v", writes, err, admitted())
+		}
+	}
+	b.up().reads("note", "kept")
+	b.awaitSealed()
+}
