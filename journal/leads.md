@@ -14,9 +14,9 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - `get` fails for good once a file has become a directory. Of two moved copies that are both edited, the second `put` replaces the first one's edit. `export` overwrites edited plain files, and its copies have no mark of being ignored.
 - `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`. A repeated one remakes a unit's copy, and lists its files as removed.
 - After `recover`, a unit's two sides once traded names around a restart.
-- On a small cache, a second `recover` can exit 0 while work stays left (seed 7310006230 at 959ed9aa). One fix made it fail wrongly elsewhere.
+- `recover` can call work incomplete for a replaced move whose bytes are lost, though the file is whole.
 - A side that was dropped as equal to its rival can show again, in an older state, as a spare copy.
-- A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files. A unit that one device moves, while another deletes it file by file, can be refilled in part.
+- A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files.
 - `verify` can pass on a device whose unit is as broken as that of one where it fails. `admin serve` logs nothing when its role expires.
 - On three devices, saves by unlinking beside renames lost synced lines in 2 of 6 rounds, on 0.3.0. So did some orders of vim's steps on two.
 - An append that failed with `ENOSPC` is saved once there is room, and in a unit gave a conflict copy of one file. One recorded run with full disks was flagged, and not read.
@@ -42,6 +42,9 @@ By reading:
 - A kill can still send a temporary file that was in another directory than its ignored target. `sync` saves half a file under its name if that was deleted and made again. `conflicts` does not list a repository that comes back beside its older copy.
 - A hub that is cut off between answering `hubs remove` and getting the list keeps its pieces, and nobody renews. A backup with a shorter allowance shortens the one that admins see. If both copies of a block of a sole hub's books are damaged, only its log says so.
 - An upload makes its directory again if that is renamed meanwhile. Restore to a date replaces an edit that comes between its check and its change. An undo goes back only one name if the thief renamed a unit both before and after a conflict.
+- A device that has only received a unit can still publish a part of a state, by taking its directory for apart or by copying a torn side. A joiner whose ends wait for content may copy a mixture of nested sides. A bystander whose state has no sum does not notice a rolled-back home.
+- A change by 0.3.0 in an unmarked unit still gets a conflict copy if it comes before any upgraded device has noted that its author knew the unit.
+- A device that never runs for 24 hours never gives up a damaged parcel. `verify` does not read the draft of an open file.
 - A unit with over six SQLite logs, or one that 0.3.0 has upgraded, still forks at a late upgrade.
 - [The seal](unit-seals.md) does not gate a state with no sum, nor one change to a large unit whose sum is forgotten. After a rollback, a forgotten change of modes alone still merges.
 - The root record still notes what is not pending as firm. A due checkpoint can wait for the next change. `sync` beside a writer that outruns the link may never end.
@@ -159,4 +162,3 @@ Stalls and nuisances:
 - Read only: `refill` exited 0 if a hub took the ledger but listed its evictions too late. It [now exits 3](bugs/refill-hides-failed-copy.md), which was not tried with a slow hub.
 - Read only: `enrol` records an enrolment before it refuses a bad `--out`.
 - Not tried from outside: altered audits, staff lists, and the fix to [the first eviction](bugs/first-evict-skips-added-hubs.md).
-- After every hub has lost its disk, a device may not deposit again all that its later saves follow, so [`recover` needs another member on](outside-check.md#seed-9419-recover-on-a-member-that-is-alone).

@@ -131,7 +131,9 @@ func (b *Books) commit() error {
 		block := buffers.Get()
 		defer buffers.Put(block)
 		*block = appendBlock((*block)[:0], claim, parts...)
-		err := b.write(*block, slices.ContainsFunc(parts, func(p part) bool { return b.sole(p.circle) }))
+		// Only a commit that brings slips or chunks has a twin here, since a full disk must have room for every receipt.
+		twice := slices.ContainsFunc(parts, func(p part) bool { return (len(p.Slips) > 0 || len(claim) > 0) && b.sole(p.circle) })
+		err := b.write(*block, twice)
 		return []disk.File{j.file}, err
 	})
 	if err == nil && len(parts) > 0 {
