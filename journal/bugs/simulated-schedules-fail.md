@@ -19,6 +19,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 7400123339 | The same | `recover` goes on calling a removed device's work incomplete | It names a file that is listed, and whose bytes this device lacks, after two old disks. The check finds nothing untaken. Not traced. |
 | 7400126218 | The same | a device never stops counting three changes as incoming | Not traced. |
 | 7400126281 | The same | a device has let go of a file, though what replaced it is unsynced or not here | Not traced. |
+| 7400135932 | 78eafea4, and since | a put is called deposited, and waits on the only other member | It follows saves whose bytes only its author has, and which the author's later deletion replaces. The member had taken that deletion in a flow, and had yet to make it durable. No disk was lost and no keeper lied, so no excuse applies. It takes a power cut there within that commit, and the loss of the author. Which of the member's words the author counted is not found. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
@@ -112,4 +113,24 @@ A stricter check, that no deleted link is back under any version, failed 3 of 7,
 | 7350006612 | A refill put back the version under the mover's own save, which a power cut had torn. | The check. `movedWithItsDirectory` covers what a waived save replaced. |
 | 7370003356 | A device linked a file that it lacked, and both holders lost their disks. The link is listed as lost. | The check. `namedAbsent` covers a link as it does a rename. |
 
-No 100,000 were played after these changes. The last sweep, of 34,000 from 7400100000, failed five: one is fixed, and four are open above.
+No 100,000 were played after these changes. The last sweep, of 36,000 from 7400100000, failed six: one is fixed, and five are open above.
+
+## The second reading of those checks
+
+A model that had not written them held each against the promise. Six were wider than their seeds need, and are narrowed. None is undone.
+
+| Check | Verdict |
+|---|---|
+| `depositStands` | The three saves that were "gone" were traced again at 78eafea4. Each had been synced, and both of its holders then lost their content, so the product is not at fault. **Narrowed:** a text also counts as lost when a sound holder has let it go as history, and any old fault to its kin would have excused that. `whyBytesLost` refuses it. |
+| `namedAbsent`, for links | **Narrowed** likewise: a synced link whose bytes a sound holder let go is a loss. |
+| `wasSealedForTheGone` | **Narrowed.** It never asked whether those that are left had joined since, so it excused a parcel that had left a member out. In its seed the author had admitted the newcomer 5 ms before it called the save deposited. So for that instant the promise does not hold to the letter, as it does not under `nobodyToCollect`: the one member that the parcel was for had left, unknown to the author. |
+| `restedOnALie` | **Narrowed.** A claim that a thief made only after the save was called deposited excused it too. It still does not ask whom the thief had told. |
+| `retiredUnder` | **Narrowed.** It let a device drop both its own synced save and the synced one above it, under an unsynced edit. It now applies only if the device has never had that one. |
+| `drainDepots`, which stays for a day | **Narrowed** to schedules in which a keeper has lost, damaged or lied about a parcel. It can hide only a parcel that stays, and no loss. |
+| `nobodyToCollect` | Stands. A slip ends with its tenure, and the excuse needs the member's own log to have a removal that the author has not seen. |
+| `movedWithItsDirectory`, both changes; `deletedBesideASave` | Stand. They accept only a file that is back, by its mover's hand, as the manual says. The text that replaced it must still be accounted for. |
+| `anothersFreedByAnUndo` | Stands. It overlooks only entries that are new and had been waiting. Whatever goes from the folder must still be listed. |
+| `checkIncomplete`, for history without a base | Stands. It judges only whether `recover` is right to say incomplete, and a current version was already treated so. It does not ask why the base is missing, which is left to the rehearsal. |
+| A checkpoint counts as its headers | Stands. A member that has adopted one reports those headers. Bytes must still have been on that member. |
+
+Each narrowing but that of `drainDepots` has a doctored record: `TestEachExcuseIsNarrow` and `TestAParcelForTheGoneExcusesOnlyALaterMember`. Of those that stand, only `deletedBesideASave` and `anothersFreedByAnUndo` have one for what is new. The seeds of the narrowed checks still pass, those from 7340000000 with the product of 78eafea4 too.

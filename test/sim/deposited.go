@@ -83,8 +83,8 @@ type promise struct {
 	// heard has when each member had made the latest report that it had.
 	heard map[*device]int
 	log   *circle.Log
-	// liedTo says that it took a lying thief for a member.
-	liedTo bool
+	// claimed has the texts that thieves had claimed by then, if it took a lying one for a member.
+	claimed map[*text]bool
 }
 
 // noteDeposited notes a save at the instant that it could be called deposited, and reports that.
@@ -97,7 +97,9 @@ func (p *process) noteDeposited(s *save) bool {
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
 	s.deposit = &promise{heard: maps.Clone(p.heard), log: p.seen}
-	s.deposit.liedTo = slices.ContainsFunc(w.devices, func(d *device) bool { return d.stolen != nil && d.stolen.asked != nil && p.seen.Live(d.id()) })
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.stolen != nil && d.stolen.asked != nil && p.seen.Live(d.id()) }) {
+		s.deposit.claimed = w.ledger.boasts()
+	}
 	if p.visit != nil && p.replica.Status().Depot.Open > 0 {
 		s.deposit.listedAt = p.visit.began
 	}
@@ -148,19 +150,24 @@ func (w *world) depositStands(s *save, survivors []*device, excused func(excuse)
 	if s.deposit == nil {
 		return false
 	}
-	var g gap
+	var why excuse
 	if have := stockOf(survivors); !w.showsIn(s, have) {
-		g = w.gapOf(s.versions, have)
-	} else if s.text != nil && s.text.lost { // It shows, or a repeat of it does, without the bytes.
-		g.contents = w.watch.twin.editsOf(s.text)
+		why = w.whyUndeposited(s, w.gapOf(s.versions, have), survivors)
 	} else {
-		return true
+		why = w.whyBytesLost(s, survivors)
 	}
-	why := w.whyUndeposited(s, g, survivors)
 	if why != "" {
 		excused(why)
 	}
 	return why == ""
+}
+
+// whyBytesLost returns the excuse, if a deposited save or a repeat of it shows without bytes that faults have taken.
+func (w *world) whyBytesLost(s *save, survivors []*device) excuse {
+	if s.text == nil || !s.text.lost || s.text.expired {
+		return ""
+	}
+	return w.whyUndeposited(s, gap{contents: w.watch.twin.editsOf(s.text)}, survivors)
 }
 
 // anyStore reads each chunk from the first place that has it.
@@ -225,7 +232,7 @@ func (w *world) drainDepots(pass func()) {
 		w.note(nil, "wait for the depot to drain")
 		w.skip(keptFor)
 		w.useOnly(w.depots.keepers[i%len(w.depots.keepers)]) // A damaged parcel is not passed on, and is kept until members come for it.
-		if pass(); w.checkEmpty() != nil {
+		if pass(); len(w.depots.harms) > 0 && w.checkEmpty() != nil {
 			w.skip(mendedWithin)
 			pass()
 		}

@@ -24,12 +24,19 @@ var depositDoctorings = []doctoring{
 	{restedOnALostMember, "the member got them after its loss", depositOnALostDisk(func(r *record) { r.headers[r.report.Dot].firstOn[r.b] = r.tick() })},
 	{restedOnALostMember, "the member has reported since", depositOnALostDisk(func(r *record) { r.saved.deposit.heard = map[*device]int{r.b: r.tick()} })},
 	{restedOnALostMember, "it is the author that is lost", depositOnALostDisk(func(r *record) { r.saved.by = r.b })},
+	{restedOnALostMember, "the listed bytes are not lost", shownWithoutBytes(func(r *record) { r.saved.text.lost = false })},
+	{restedOnALostMember, "a sound holder let go of the listed bytes", shownWithoutBytes(func(r *record) { r.saved.text.expired = true })},
+	{restedOnALostMember, "no holder of the listed bytes was lost", shownWithoutBytes(func(r *record) { r.b.lostAt = 0 })},
 	{restedOnALie, "no liar was a member", func(r *record, explained bool) excuse {
-		r.saved.deposit, r.saved.text.boasted = &promise{liedTo: explained}, true
+		if r.saved.deposit, r.saved.text.boasted = new(promise), true; explained {
+			r.saved.deposit.claimed = r.boasts()
+		}
 		return r.whyNoBytes(&depots{})
 	}},
-	{restedOnALie, "the liar had not claimed it", func(r *record, explained bool) excuse {
-		r.saved.deposit, r.saved.text.boasted = &promise{liedTo: true}, explained
+	{restedOnALie, "the liar claimed it only afterwards", func(r *record, explained bool) excuse {
+		r.saved.text.boasted = explained
+		r.saved.deposit = &promise{claimed: r.boasts()}
+		r.saved.text.boasted = true
 		return r.whyNoBytes(&depots{})
 	}},
 	{"holds", "a header is missing too, which no fault struck", func(r *record, explained bool) excuse {
@@ -92,6 +99,19 @@ func depositOnALostDisk(spoil func(*record)) func(*record, bool) excuse {
 	}
 }
 
+// shownWithoutBytes has the report listed with no content, which only a member that has lost its disk had.
+func shownWithoutBytes(spoil func(*record)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		h := r.headers[r.report.Dot]
+		h.firstOn[r.b], h.held[r.b], r.b.lostAt = r.tick(), r.tick(), r.tick()
+		if r.saved.deposit, r.saved.text.lost = new(promise), true; !explained {
+			spoil(r)
+		}
+		w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: new(depots), devices: []*device{r.a, r.b}}
+		return w.whyBytesLost(r.saved, w.devices)
+	}
+}
+
 // leftBehind has one change taken and one incomplete, or else each taken and whole as given.
 func leftBehind(otherwise ...[2]bool) func(*record, bool) excuse {
 	return func(_ *record, explained bool) excuse {
@@ -128,4 +148,32 @@ func TestADepositMustShowWithoutItsAuthor(t *testing.T) {
 			t.Errorf("%s: got %v, and excused %t", name, w.failure, excused)
 		}
 	}
+}
+
+// A parcel that is said to have no slip for a member is the depositor's fault, unless that member has joined since.
+func TestAParcelForTheGoneExcusesOnlyALaterMember(t *testing.T) {
+	w := newWorld(Schedule{Seed: 1, Scene: "doctored"}, nil)
+	w.perform(scene{devices: 3, depot: true, script: func(s stage) {
+		w.keepApart()
+		w.endShift(w.devices[1])
+		w.endShift(w.devices[2])
+		s.save(0, "report")
+		s.until(func() bool { return w.ledger.saves[0].deposit != nil })
+		saved, member := w.ledger.saves[0], w.devices[2]
+		parcels := slices.Clone(w.depots.hoard.parcels)
+		defer copy(w.depots.hoard.parcels, parcels)
+		for i, sealed := range parcels {
+			without := *sealed
+			without.Slips = slices.DeleteFunc(slices.Clone(sealed.Slips), func(slip parcel.Slip) bool { return slip.To == member.id() })
+			w.depots.hoard.parcels[i] = &without
+		}
+		g, later := gap{headers: saved.versions}, new(device)
+		later.key, later.kems = w.newIdentity()
+		if w.wasSealedForTheGone(saved, g, []*device{member}) {
+			t.Error("a member that was left out is excused")
+		}
+		if !w.wasSealedForTheGone(saved, g, []*device{later}) {
+			t.Error("a member that joined later is not excused")
+		}
+	}})
 }

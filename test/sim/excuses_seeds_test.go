@@ -43,7 +43,15 @@ var seedDoctorings = []doctoring{
 		if between.edit = entry.Dot; !explained {
 			delete(between.text.beenOn, r.b)
 		}
-		return holdsIf(r.headers.retiredUnder(last.last.Dot, r.saves).Has(r.report.Dot))
+		return holdsIf(r.headers.retiredUnder(r.a, last.last.Dot, r.saves).Has(r.report.Dot))
+	}},
+	{"holds", "the device has had the save between", func(r *record, explained bool) excuse {
+		between, entry := r.put("report", r.report)
+		last, _ := r.put("report", entry)
+		if between.edit = entry.Dot; !explained {
+			r.headers[entry.Dot].held[r.a] = r.tick()
+		}
+		return holdsIf(r.headers.retiredUnder(r.a, last.last.Dot, r.saves).Has(r.report.Dot))
 	}},
 	{movedWithItsDirectory, "the deleter had seen the move", refilledAfter(func(r *record, move, rm *save) { rm.knew = move.versions })},
 	{movedWithItsDirectory, "the deleter lacked the edit that replaced the file", func(r *record, explained bool) excuse {

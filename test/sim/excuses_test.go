@@ -169,6 +169,11 @@ var doctorings = []doctoring{
 		r.final, r.owed, s.borrowed, s.text.lost = nil, []*save{s}, []*text{s.text}, explained
 		return r.verdict()
 	}},
+	{namedAbsent, "a sound holder let go of what was linked", func(r *record, explained bool) excuse {
+		s, _ := r.add(links, "other", r.saved.text)
+		r.final, r.owed, s.borrowed, s.text.lost, s.text.expired = nil, []*save{s}, []*text{s.text}, true, !explained
+		return r.verdict()
+	}},
 	{waitsAtHome, "it is a rename", func(r *record, explained bool) excuse {
 		if r.saved.what, r.saved.borrowed = renames, []*text{r.saved.text}; explained {
 			r.saved.what = undoes

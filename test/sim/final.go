@@ -183,7 +183,7 @@ func (w *world) readable(final []folder.Entry, survivors []*device, excused func
 			return nil, problemf(Honest, "%s is listed, though nobody has its content and no fault explains that", e.Path)
 		}
 		excused(why)
-		t.lost, t.secured = true, t.secured && why != movedAsDeleted
+		t.lost, t.expired, t.secured = true, why == movedAsDeleted, t.secured && why != movedAsDeleted
 	}
 	return left, nil
 }

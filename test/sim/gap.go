@@ -216,22 +216,31 @@ func (w *world) whyUndeposited(s *save, g gap, left []*device) excuse {
 		return lostByAKeeper
 	case slices.ContainsFunc(w.devices, heldPart), w.wasSealedForTheGone(s, g, left):
 		return restedOnALostMember
-	case s.deposit.liedTo && slices.ContainsFunc(slices.Collect(g.contents.All()), func(d causal.Dot) bool { return w.ledger.texts[t[d].content.Sum].boasted }):
+	case slices.ContainsFunc(slices.Collect(g.contents.All()), func(d causal.Dot) bool { return s.deposit.claimed[w.ledger.texts[t[d].content.Sum]] }):
 		return restedOnALie
 	}
 	return ""
 }
 
 // wasSealedForTheGone reports whether a part of a gap is in a parcel that only devices could open which the
-// author took for members, and which are not left. Those that are have joined since it was sealed.
+// author took for members, and which are not left. Those that are must have joined since that part was sealed.
 func (w *world) wasSealedForTheGone(s *save, g gap, left []*device) bool {
+	if s.deposit.log == nil {
+		return false
+	}
+	left = slices.DeleteFunc(slices.Clone(left), func(d *device) bool { return d.id() == s.byID })
+	early := func(dot causal.Dot) bool {
+		return slices.ContainsFunc(w.depots.depositors[dot], func(by depositor) bool {
+			return !slices.ContainsFunc(left, func(d *device) bool { return by.log.Live(d.id()) })
+		})
+	}
 	return slices.ContainsFunc(w.depots.hoard.parcels, func(sealed *parcel.Sealed) bool {
-		if s.deposit.log == nil || slices.ContainsFunc(left, func(d *device) bool { return d.id() != s.byID && slipFor(sealed, d.id()) >= 0 }) ||
+		if slices.ContainsFunc(left, func(d *device) bool { return slipFor(sealed, d.id()) >= 0 }) ||
 			!slices.ContainsFunc(sealed.Slips, func(slip parcel.Slip) bool { return slip.To != s.byID && s.deposit.log.Live(slip.To) }) {
 			return false
 		}
 		label := w.labelOf(sealed)
-		return label != nil && len(label.Dots.Intersect(g.headers))+len(label.Whole.Intersect(g.contents)) > 0
+		return label != nil && slices.ContainsFunc(slices.Collect(label.Dots.Intersect(g.headers).Union(label.Whole.Intersect(g.contents)).All()), early)
 	})
 }
 

@@ -96,7 +96,7 @@ func (e *ending) checkText(s *save, accounted map[*text]bool) *problem {
 		there := slices.ContainsFunc(e.final, func(f folder.Entry) bool { return e.textOf(f) == t })
 		switch {
 		case t == nil, there, accounted[t] && (s.brings == nil && s.what != links || e.removed(t, s.at, accounted)):
-		case slices.Contains(s.borrowed, t) && !e.held(t) && (s.holders == nil || (s.source != nil || s.what == links) && t.lost):
+		case slices.Contains(s.borrowed, t) && !e.held(t) && (s.holders == nil || (s.source != nil || s.what == links && !t.expired) && t.lost):
 			e.excused(namedAbsent)
 		case slices.Contains(s.borrowed, t) && t.boasted && !slices.ContainsFunc(s.holders, func(id circle.DeviceID) bool { return !slices.Contains(e.thieves, id) }):
 			e.excused(syncedByLies)

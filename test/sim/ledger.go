@@ -28,6 +28,15 @@ func (l *ledger) tick() int { l.clock++; return l.clock }
 
 func (l *ledger) textOf(e folder.Entry) *text { return l.texts[e.Content.Sum] }
 
+// boasts returns the texts that a thief has claimed so far.
+func (l *ledger) boasts() map[*text]bool {
+	claimed := map[*text]bool{}
+	for _, t := range l.texts {
+		claimed[t] = t.boasted
+	}
+	return claimed
+}
+
 // A text is a content, under whatever names it comes to have.
 type text struct {
 	data []byte
@@ -41,8 +50,9 @@ type text struct {
 	// alone is set if the only member of a circle has held it, and boasted if a thief
 	// has claimed to. Either can pass for a second copy.
 	alone, boasted bool
-	// lost is set if it is listed at the end, and no survivor has it.
-	lost bool
+	// lost is set if it is listed at the end, and no survivor has it. expired is too, if no fault
+	// took it: a sound holder let it go as history.
+	lost, expired bool
 	// droppedBy has the caches that have let go of it. secured is set if an honest one
 	// did while it was current.
 	droppedBy []*device
