@@ -26,6 +26,8 @@ type handle struct {
 	reading *stale.Reading
 	// tally, under that lock too, is set until it is known how much of what the kernel has read went to the process.
 	tally *tally
+	// read, under that lock too, is the version that has been read whole through it.
+	read version
 	// first, under that lock too, says that nobody here had read the file, and that it has not yet.
 	first bool
 	// unread says that it was opened to write a version that its process had missed.

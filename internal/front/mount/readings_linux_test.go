@@ -82,6 +82,24 @@ with open("f", "w") as f: f.write(text)' "$2"`, dir, save)
 	}
 }
 
+func TestABusyProgramMayRewriteWhatItHasReadThroughTheSameDescriptor(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "one\n")
+	sync(a, b)
+	program := a.start(`exec python3 -uc '
+open("f").read()
+input("read\n")
+with open("f", "r+") as f:
+    print(len(f.read()))
+    f.seek(0), f.truncate(), f.write("new")'`)
+	program.await("read")
+	b.sh(`echo two three >> f`)
+	sync(b, a)
+	fmt.Fprintln(program.in)
+	program.finish()
+	a.expectOutput(`ls; cat f`, "f\nnew")
+}
+
 func TestCpCopiesAFileWhoseEditItsOpenFetches(t *testing.T) {
 	a, b := pair(t)
 	a.write("f", "old")

@@ -145,6 +145,9 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 	if f.editor != nil {
 		next.unsaved = f.editor
 	}
+	if f.writer != nil {
+		next.through = f.writer.read
+	}
 	if err := sv.seen.rescue(f.owed, n.spot, next); err != nil {
 		return version{}, err
 	}

@@ -128,7 +128,7 @@ func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
 			s.beginSilence(by, h.file.node.stored)
 		}
 		s.sawAgain(by, h.file.node, h.reading.IsAgain())
-		h.reading = nil
+		h.reading, h.read = nil, h.file.node.stored
 	}
 }
 
@@ -212,6 +212,8 @@ type save struct {
 	// writer is the process that wrote them, or zero. at is when, among the ids of nodes.
 	writer life
 	at     uint64
+	// through is the version that was read through the very handle that wrote them, if one was.
+	through version
 	// unsaved has them, if no version does.
 	unsaved io.ReaderAt
 	// target is set for a symbolic link.
