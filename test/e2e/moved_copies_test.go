@@ -84,3 +84,36 @@ func TestPutOfAnUntouchedCopyNeedsNoNote(t *testing.T) {
 	putCopy(a, w.Path("copy"), "f")
 	wantVersions(t, contents(t, a), "edit")
 }
+
+func TestGetKeepsEditsAfterARenameInTheFolder(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("up/t/.lockboxignore", "key\n")
+	for _, name := range []string{"up/t/edited", "up/t/untouched", "lone"} {
+		a.Put(name, "base")
+	}
+	a.Run("put", w.WriteFile("source", "key"), "up/t/key")
+	a.Run("get", "up/t", w.Path("t"))
+	a.Run("get", "lone", w.Path("lone"))
+	w.WriteFile("t/edited", "edit")
+	w.WriteFile("t/key", "secret")
+	w.WriteFile("lone", "lone edit")
+	w.Settle(a, b)
+	b.Put("up/t/untouched", "later")
+	for _, move := range [][2]string{{"up/t", "up/u"}, {"up", "over"}, {"lone", "single"}} {
+		b.Run("mv", move[0], move[1])
+	}
+	w.Settle(a, b)
+	for range 2 {
+		a.Run("get", "over/u", w.Path("t"))
+		a.Run("get", "single", w.Path("lone"))
+	}
+	for pattern, want := range map[string]string{
+		"t/edited": "base", "t/edited (*": "edit", "t/key.ignored-here-*": "secret", "t/untouched*": "later", "lone": "base", "lone (*": "lone edit",
+	} {
+		if names, _ := filepath.Glob(w.Path(pattern)); len(names) != 1 {
+			t.Errorf("%s matches %q", pattern, names)
+		} else if data, _ := os.ReadFile(names[0]); string(data) != want {
+			t.Errorf("%s has %q", names[0], data)
+		}
+	}
+}

@@ -51,25 +51,32 @@ func (l *Ledger) GotOver(local, top string, tokens map[string]string) error {
 }
 
 // Edited reports whether a file of a checkout, given as a tar stream, has bytes that the folder has never had.
-// One that was never got or put there is no part of it. ignored says that it is a copy of an ignored file.
+// One that was never got or put there, under any name that top has had, is no part of it. ignored says that it is a copy of an ignored file.
 func (p *Put) Edited(ctx context.Context, top, name string, stream io.Reader) (edited, ignored bool, err error) {
-	k := p.Ledger.key(path.Join(p.Local, name), clean(path.Join(top, name)))
-	base, own, _, err := p.Ledger.find(keys{k, k})
-	if err != nil || !own {
-		return false, false, err
+	tops := []string{clean(top)}
+	for i := 0; i < len(tops); i++ {
+		k := p.Ledger.key(path.Join(p.Local, name), clean(path.Join(tops[i], name)))
+		base, own, _, err := p.Ledger.find(keys{k, k})
+		if err != nil {
+			return false, false, err
+		} else if own {
+			untouched, _ := p.untouched(ctx, top, tops[i], stream, false, true) // What cannot be read is kept.
+			return !untouched, base.file == ignoredID, nil
+		} else if i == 0 {
+			p.view(func(t *folder.Tree) { tops = append(tops, t.FormerPaths(tops[0])...) })
+		}
 	}
-	untouched, _ := p.untouched(ctx, top, stream, false, true) // What cannot be read is kept.
-	return !untouched, base.file == ignoredID, nil
+	return false, false, nil
 }
 
 // Untouched reports whether a part of the checkout of top, given as a tar stream, has nothing that the folder has never had.
 // withAttrs says that its disk keeps modes and attributes.
 func (p *Put) Untouched(ctx context.Context, top string, stream io.Reader, withAttrs bool) (bool, error) {
-	return p.untouched(ctx, top, stream, withAttrs, false)
+	return p.untouched(ctx, top, top, stream, withAttrs, false)
 }
 
-// untouched weighs only the bytes of a file that is in no unit.
-func (p *Put) untouched(ctx context.Context, top string, stream io.Reader, withAttrs, inNoUnit bool) (bool, error) {
+// untouched weighs only the bytes of a file that is in no unit. noted is what top was called when the notes were made.
+func (p *Put) untouched(ctx context.Context, top, noted string, stream io.Reader, withAttrs, inNoUnit bool) (bool, error) {
 	for r := transfer.NewTarReader(stream); ; {
 		it, err := r.Next()
 		if errors.Is(err, io.EOF) && !errors.Is(err, transfer.ErrBadStream) {
@@ -84,7 +91,7 @@ func (p *Put) untouched(ctx context.Context, top string, stream io.Reader, withA
 			return false, err
 		}
 		local.Path = clean(path.Join(top, it.Path))
-		k := p.Ledger.key(path.Join(p.Local, it.Path), local.Path)
+		k := p.Ledger.key(path.Join(p.Local, it.Path), clean(path.Join(noted, it.Path)))
 		base, own, _, err := p.Ledger.find(keys{k, k})
 		lost := false
 		if err == nil && own && base.unsynced {
