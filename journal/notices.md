@@ -13,7 +13,7 @@ A file that comes and is replaced between two looks is not counted.
 
 "At once" goes by the author's clock, since a month's honest work arrives at once too. A thief who spaces out false dates is therefore not told of.
 No rule can tell the two apart: a thief who stays offline, and dates each change after the device's last honest one, sends just what an owner's month away would.
-Counting by arrival would tell of both, and so offer to undo every long absence. Catching only impossible dates would not help, since the thief chooses them.
+Counting by arrival would tell of both, and so offer to undo every long absence. Catching impossible dates would only bound the thief, to 199 files for each minute since the device was last in touch. It has not been tried, and a thief who waits out real minutes needs no false date.
 An undo is a mass change to the other devices: exempting it would exempt a thief's. Deletions known only from a checkpoint have no author or date, and count as one burst.
 
 Escaping file names would not keep them out of a notification centre's database, so the rules are never given one. On Linux the device's name is in the title, which has no markup.

@@ -129,13 +129,18 @@ func TestARequestSaysWhichDeviceItMeansAndWhatBecameOfIt(t *testing.T) {
 	company.GiveSerial(lost, "ana", "PF-LOST")
 	twin.ID = twin.Status().Device
 	awaitDevice(w, company, twin, func(admin.Device) bool { return true })
+	var joined time.Time
+	awaitDevice(w, company, lost, func(d admin.Device) bool {
+		joined = d.Joined
+		return true
+	})
 	spendLimit(company, desk, 5)
 	id := ask(t, desk, "evict", "ana", lost.ID)
 
 	b := openPerson(t, w, company.Admin, "ana")
 	b.sees("Requests that nobody has answered", "evict 1 device of ana: laptop ("+lost.ID[:12])
 	b.press("Review")
-	b.sees("serial number PF-LOST", "joined "+time.Now().Format("2 Jan 2006"), "You cannot undo this")
+	b.sees("serial number PF-LOST", "joined "+joined.Local().Format("2 Jan 2006"), "You cannot undo this")
 	b.inspect("review-device")
 	lost.Stop()
 	b.press("Approve and evict")
