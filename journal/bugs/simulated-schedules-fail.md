@@ -20,6 +20,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 7400126218 | The same | a device never stops counting three changes as incoming | Not traced. |
 | 7400126281 | The same | a device has let go of a file, though what replaced it is unsynced or not here | Not traced. |
 | 7400135932 | 78eafea4, and since | a put is called deposited, and waits on the only other member | It follows saves whose bytes only its author has, and which the author's later deletion replaces. The member had taken that deletion in a flow, and had yet to make it durable. No disk was lost and no keeper lied, so no excuse applies. It takes a power cut there within that commit, and the loss of the author. Which of the member's words the author counted is not found. |
+| 7500100530 | 78eafea4, and since | a put is called deposited, and the only other member lists it without its bytes | The put had been replaced, and was deposited bare. Its successors wait on that member, which had lost its content, and it lacks two later changes of the author's. Not traced further. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
@@ -134,3 +135,4 @@ A model that had not written them held each against the promise. Six were wider 
 | A checkpoint counts as its headers | Stands. A member that has adopted one reports those headers. Bytes must still have been on that member. |
 
 Each narrowing but that of `drainDepots` has a doctored record: `TestEachExcuseIsNarrow` and `TestAParcelForTheGoneExcusesOnlyALaterMember`. Of those that stand, only `deletedBesideASave` and `anothersFreedByAnUndo` have one for what is new. The seeds of the narrowed checks still pass, those from 7340000000 with the product of 78eafea4 too.
+Of 6,000 schedules from 7500000000 none failed, with a `wasSealedForTheGone` that was narrower still. Of 3,000 from 7500100000 one did, which is open above and owes nothing to these changes.
