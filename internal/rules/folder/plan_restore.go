@@ -60,7 +60,7 @@ func (p *Plan) undeleteName(n *node, past []*Version) bool {
 	}
 	p.tell(Undone{Path: p.t.linkPath(n.link()), Action: Restored})
 	asItWas := n.slot.files == nil && n.slot.holds == nil && !slices.ContainsFunc(all, func(s side) bool {
-		return p.livesElsewhere(s.File, n) || s.meta.link() != s.at
+		return p.livesElsewhere(s.File, n) || s.meta.link() != s.at || !n.in.hasDir(s.at.Parent)
 	})
 	if asItWas {
 		for _, s := range all {

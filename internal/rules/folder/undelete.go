@@ -23,6 +23,7 @@ type undeletion struct {
 	whole          bool
 	found, leftOut bool
 	units          unitSweeps
+	err            error
 }
 
 var errOnlyTidied = fmt.Errorf("%w, but for what programs deleted as they saved, or an undo did: "+
@@ -51,13 +52,19 @@ func (p *Plan) undelete(top group) error {
 		}
 	}
 	u.sweep = u.log.EndingAt(u.end, known, pace)
-	u.atOnce(u.top, func() {
-		if u.whole && !u.reviveDirs(u.top) && u.top.home().ghost != nil {
-			u.reviveDir(u.top.home())
-		}
-		u.revive(u.top)
-	})
+	if to, names := p.t.remadeAbove(u.top.home()); to != nil {
+		u.asOneChange(func() { u.reviveBelow(to, names) })
+	} else {
+		u.atOnce(u.top, func() {
+			if u.whole && !u.reviveDirs(u.top) && u.top.home().ghost != nil {
+				u.reviveDir(u.top.home())
+			}
+			u.revive(u.top)
+		})
+	}
 	switch {
+	case u.err != nil:
+		return u.err
 	case u.found:
 		return nil
 	case u.leftOut:
@@ -216,10 +223,14 @@ func (u *undeletion) wasPassedOver(v *Version) bool {
 	return v.Kind.hasBody() && !u.units.spent.Has(v.Dot) && slices.ContainsFunc(u.t.endsOf(v), func(end sweep.Change) bool { return u.passed[end] })
 }
 
+func (u *undeletion) wasSwept(d *dir) bool {
+	return slices.ContainsFunc(u.t.pastOf(object{d.id, true}), u.swept)
+}
+
 // reviveDirs brings back those of some directories with one path that went in the sweep.
 func (u *undeletion) reviveDirs(g group) (found bool) {
 	for _, d := range g {
-		if !d.exists() && d.ghost != nil && slices.ContainsFunc(u.t.pastOf(object{d.id, true}), u.swept) {
+		if !d.exists() && d.ghost != nil && u.wasSwept(d) {
 			u.reviveDir(d)
 			found = true
 		}
@@ -240,9 +251,32 @@ func (u *undeletion) reviveDir(d *dir) {
 
 // revive brings back what the sweep took from under g.
 func (u *undeletion) revive(g group) {
+	if to := g.inPlaceOfUnit(); to != nil {
+		u.asOneChange(func() { u.reviveInto(g, to) })
+		return
+	}
+	u.reviveFiles(g, g)
+	for name := range u.subdirs(g, true) {
+		for _, sub := range u.subdirsAt(g, name) {
+			u.reviveSubdir(sub)
+		}
+	}
+}
+
+func (u *undeletion) reviveSubdir(sub group) {
+	u.atOnce(sub, func() {
+		if !sub.home().exists() {
+			u.reviveDirs(sub)
+		}
+		u.revive(sub)
+	})
+}
+
+// reviveFiles brings back the files that the sweep took from g, and puts them in to.
+func (u *undeletion) reviveFiles(g, to group) {
 	t := u.t
 	for name := range u.namesIn(g, historyRows) {
-		n := t.child(g, name)
+		n := t.child(to, name)
 		if n.found() {
 			continue
 		}
@@ -255,16 +289,6 @@ func (u *undeletion) revive(g group) {
 		} else if sides(last) != nil {
 			u.tell(Undone{Path: t.linkPath(n.link()), Action: LeftOut})
 			u.leftOut = true
-		}
-	}
-	for name := range u.subdirs(g, true) {
-		for _, sub := range u.subdirsAt(g, name) {
-			u.atOnce(sub, func() {
-				if !sub.home().exists() {
-					u.reviveDirs(sub)
-				}
-				u.revive(sub)
-			})
 		}
 	}
 }
