@@ -7,6 +7,7 @@
 **Cause.** That fix gives a new id to a directory that is made where a marked unit was deleted. The restore left out the names that the new directory had, and put the rest back into the old one. A plain directory does not merge with a unit of its name.
 
 **Fix.** The restore puts the files into the directory that has the name, with new subdirectories, in one change. The old unit stays deleted, and the marker makes a unit of the new directory. A nested unit whose name has been taken is left out, and counted as that.
+The files get new ids. With their old ones, as in the first attempt, each showed as a conflict copy inside the side of a device that had edited it apart.
 Listing the new directory as merged with the old unit was weighed and not tried: it would have left two directories under one name for good.
 
 **Test.** `TestARestoreFillsTheDirectoryThatWasMadeWhereAUnitWasDeleted`.

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strings"
@@ -81,7 +82,10 @@ func (p *Plan) undeleteName(n *node, past []*Version) bool {
 	var rank int16
 	for i, s := range all {
 		m, victims := s.meta, []*Version(nil)
-		if p.livesElsewhere(m.File, n) {
+		if at := n.link(); !n.in.hasDir(s.at.Parent) { // Another device may still have the file in its side of the deleted unit.
+			id := sha256.Sum256(slices.Concat(s.ID[:], at.Parent[:], []byte(at.Name)))
+			m.File = FileID(id[:])
+		} else if p.livesElsewhere(m.File, n) {
 			m.File = FileID(s.ID[:])
 		}
 		if m.setName(n.link()); i == 0 {

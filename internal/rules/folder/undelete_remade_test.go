@@ -26,6 +26,7 @@ func TestARestoreFillsTheDirectoryThatWasMadeWhereAUnitWasDeleted(t *testing.T) 
 			for _, path := range all {
 				a.putStamped(path)
 			}
+			old, _ := a.Lookup("u/e/deep/g")
 			a.stamping(func(p *Plan) error { return p.Remove("u", true) })
 			for _, path := range c.made {
 				a.putStamped(path)
@@ -46,6 +47,9 @@ func TestARestoreFillsTheDirectoryThatWasMadeWhereAUnitWasDeleted(t *testing.T) 
 				d.tend()
 				d.want(model.listing()...)
 				d.check()
+			}
+			if now, _ := a.Lookup("u/e/deep/g"); now.File == old.File {
+				t.Error("a restored file would meet the edits that were made apart in the old unit")
 			}
 			outside := func(path string) bool { return !strings.HasPrefix(path, "u/") }
 			if slices.ContainsFunc(told, outside) || !slices.Contains(told, "u/e/deep/g") {
