@@ -23,3 +23,9 @@ The stash is a commit whose tree names a blob with the ignored bytes. The mount 
 | Refuse it | `git stash --all` fails in any tree with an ignored file. The calls are those of `git add` of a tracked file that a rule covers, which would fail too. Going by git's arguments spares that, and still breaks the stash. |
 
 A repository is whole on the other device only with every object that its refs reach, and git has been told to make this one such an object. So the leak stays, and the manual advises `--include-untracked`.
+
+## A second reader
+
+Another model accepts that no fix both keeps the bytes here and leaves the stash working and the repository whole. It does not accept that the leak cannot be prevented.
+The last row is a fix of the leak: a `git stash --all` that fails before it removes anything loses nothing. It is passed over because it breaks a working command, and would go by a program's arguments, which libgit2 and other clients do not show.
+So this is a choice between two promises, and stays a known issue.

@@ -60,9 +60,7 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 	defer ch.mu.Unlock()
 	n.size = f.editor.Size()
 	ch.noteEdit(h)
-	for _, open := range n.unclosed {
-		ch.seen.checkTally(open)
-	}
+	ch.seen.checkTallies(n)
 	n.touch(ch.now())
 	ch.setDirty(f, !n.unlinked)
 	f.writer, f.blind = h, f.blind || h.unread || h.reading != nil

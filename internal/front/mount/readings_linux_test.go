@@ -46,6 +46,29 @@ for d, size in ("part", 10), ("whole", -1):
 	a.expectFiles("whole", "A")
 }
 
+// The program keeps the file open, as it would for a lock.
+func TestReplacingAnOpenFileOfWhichAPartWasReadSparesIt(t *testing.T) {
+	needTraffic(t)
+	a, b := pair(t, "python3")
+	for dir, save := range map[string]string{
+		"renamed": `write("new"); os.rename("new", "f")`,
+		"deleted": `os.unlink("f"); write("f")`,
+		"backup":  `os.rename("f", "f~"); write("f"); os.unlink("f~")`,
+	} {
+		b.sh(`for d in part whole; do mkdir -p $1/$d; (seq 2000; echo B) > $1/$d/f; done`, dir)
+		sync(b, a)
+		a.sh(`cd $1; python3 -c '
+import os, sys
+def write(name):
+    with open(name, "w") as new: new.write("A")
+for d, size in ("part", 10), ("../whole", -1):
+    os.chdir(d)
+    with open("f", "r+b", 0) as f: f.read(size); exec(sys.argv[1])' "$2"`, dir, save)
+		a.expectKept(dir+"/part", "B")
+		a.expectFiles(dir+"/whole", "A")
+	}
+}
+
 func TestAnotherProgramsGlanceTakesNothingFromAReading(t *testing.T) {
 	a, b := pair(t, "python3")
 	b.sh(`seq 300000 | tee before > after; echo B | tee -a before after`)

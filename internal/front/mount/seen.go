@@ -260,6 +260,7 @@ func (s *seen) spares(next *save, n *node) bool {
 
 // sparesAsSighted is spares with nothing presumed.
 func (s *seen) sparesAsSighted(next *save, n *node) bool {
+	s.checkTallies(n)
 	known := s.sightingsFor(next.writer, n)
 	return anyBehind(known) && !s.replaces(next, n.spot, n.stored, known)
 }

@@ -70,7 +70,14 @@ func tallyOf(by life, of version) *tally {
 	return nil
 }
 
-// checkTally is called when h's file is changed, or h is closed. It takes back a reading that only the kernel has made.
+// checkTallies is called when n is changed, replaced or taken from its name.
+func (s *seen) checkTallies(n *node) {
+	for _, h := range n.unclosed {
+		s.checkTally(h)
+	}
+}
+
+// checkTally is called then, and when h is closed. It takes back a reading that only the kernel has made.
 func (s *seen) checkTally(h *handle) {
 	t, by := h.tally, h.by[0]
 	if t == nil || h.reading != nil {

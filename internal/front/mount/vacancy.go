@@ -39,6 +39,7 @@ func (v vacancy) owes(by life, now int64) bool {
 
 // vacate is called before a process takes n, which is e, from its name. The result is for leave.
 func (s *seen) vacate(by life, n *node, e *folder.Entry) vacancy {
+	s.checkTallies(n)
 	v := vacancy{at: s.now(), by: by}
 	if known := s.sightingsFor(by, n); e.Version != nil && s.hasMissed(by, known, n.stored) {
 		v.unseen, v.known = new(*e), known
