@@ -160,7 +160,7 @@ But the editor has *written* its backup, and the client has written nothing. Lin
 
 Any other process must now show that it saved from the new version. Lines are too coarse for that, so its save must have most of the words that were added. Before, a tie went to the save, and so did a file that was too large to compare.
 
-One case is left, and no rule can close it. A process that reads the version again, writes nothing anywhere, and saves a text with no line of the old one makes exactly the client's calls, to the mount and to all else. It has read all that it replaces.
+One case is left, and no rule can close it. A process that reads the version again, writes nothing anywhere, and saves a text with no line and few words of the old one makes exactly the client's calls, to the mount and to all else. It has read all that it replaces.
 A backup that is written through a mapping is not counted, and falls under this too.
 
 We first asked for a copy whenever the new version's bytes were not at hand. A cache drops what it has just read, and one run in eight then had a copy inside a unit. There the reading is still enough.

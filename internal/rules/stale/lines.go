@@ -47,33 +47,6 @@ func (l lines) contains(from, to lines) bool {
 	return ok1 && ok2 && ok3 && change > 0 && change+rest == whole
 }
 
-// takesAfter reports whether l has most of the words that were added between two versions, and lacks most of those
-// that were removed. Unlike contains, it lets l go on with the very lines that were changed.
-func (l lines) takesAfter(from, to lines) bool {
-	words := map[uint64][3]int32{}
-	for i, text := range []lines{from, to, l} {
-		for word := range bytes.FieldsSeq(text.data) {
-			hash := maphash.Bytes(seed, word)
-			counts := words[hash]
-			counts[i]++
-			words[hash] = counts
-		}
-	}
-	var added, kept, removed, back int32
-	for _, counts := range words {
-		was, then, now := counts[0], counts[1], counts[2]
-		if then > was {
-			added, kept = added+then-was, kept+max(0, min(now, then)-was)
-		} else {
-			removed, back = removed+was-then, back+max(0, min(now, was)-then)
-		}
-	}
-	if added == 0 { // An unrelated text lacks the removed words too.
-		return 2*back < removed && len(l.sharedWith(to)) > 0
-	}
-	return 2*kept > added && 2*back <= removed
-}
-
 // mayBeWithin reports whether so many edits may turn l into other.
 func (l lines) mayBeWithin(edits int, other lines) bool {
 	common := 0

@@ -101,7 +101,7 @@ func Replaces(sightings []Sighting, current, save Content, read Source, earlier 
 
 // ignoresReading reports whether a process that has read current may be saving an edit of a version from before.
 // Those bytes then went into a backup or a comparison, and not into its buffer. If it has been silent, a save
-// that keeps no line is a new text. Otherwise the save must show that it was made from another device's version.
+// that keeps neither a line nor most words is a new text. Otherwise the save must show that it was made from another device's version.
 func ignoresReading(sightings []Sighting, current, save Content, read Source) bool {
 	i := slices.IndexFunc(sightings, func(s Sighting) bool { return s.Own && s.Again })
 	if i < 0 {
@@ -122,6 +122,8 @@ func ignoresReading(sightings []Sighting, current, save Content, read Source) bo
 		switch {
 		case !ok:
 			return mustShow && !texts[1].contains(lines{}, texts[0])
+		case silent && sightings[i].Foreign && texts[1].undoes(old[0], texts[0]) && !texts[1].contains(old[0], texts[0]):
+			return true
 		case old[0].mayBeWithin(edits-1, texts[1]):
 			return !silent || len(old[0].sharedWith(texts[1])) > 0
 		}

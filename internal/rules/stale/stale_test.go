@@ -195,3 +195,26 @@ func TestASecondReading(t *testing.T) {
 		}
 	}
 }
+
+// The process has read both versions of a file of one line, and has written nothing else.
+func TestASilentComparisonExcusesNoStaleSave(t *testing.T) {
+	s := shelf{}
+	base := s.add(`{"a":1,"b":1,"c":1,"d":1,"e":1}`)
+	for name, c := range map[string]struct {
+		theirs, save string
+		replaces     bool
+	}{
+		"it lacks their key":     {`{"a":1,"x":1,"b":1,"c":1,"d":1,"e":1}`, `{"a":1,"b":2,"c":1,"d":1,"e":1}`, false},
+		"it has their key":       {`{"a":1,"x":1,"b":1,"c":1,"d":1,"e":1}`, `{"a":1,"x":1,"b":2,"c":1,"d":1,"e":1}`, true},
+		"it lacks their value":   {`{"a":2,"b":1,"c":1,"d":1,"e":1}`, `{"a":1,"b":2,"c":1,"d":1,"e":1}`, false},
+		"it has their value":     {`{"a":2,"b":1,"c":1,"d":1,"e":1}`, `{"a":2,"b":2,"c":1,"d":1,"e":1}`, true},
+		"it changes their value": {`{"a":2,"b":1,"c":1,"d":1,"e":1}`, `{"a":3,"b":1,"c":1,"d":1,"e":1}`, true},
+		"it is a new text":       {`{"a":1,"x":1,"b":1,"c":1,"d":1,"e":1}`, `{"a":1,"y":1}`, true},
+	} {
+		theirs := s.add(c.theirs)
+		sightings := []Sighting{{Content: base, Behind: true}, {Content: theirs, Own: true, Again: true, Foreign: true, Silent: true}}
+		if got := Replaces(sightings, theirs, s.add(c.save), s.read); got != c.replaces {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
