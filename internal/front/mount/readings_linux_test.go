@@ -19,17 +19,19 @@ func TestReadingAPartOfAFileIsNoReading(t *testing.T) {
 	for _, lines := range []string{"2000", "500000"} {
 		for _, mode := range []string{"rb", "r+b"} {
 			dir := lines + mode
-			b.sh(`for d in new edited indexed whole; do mkdir -p "$1/$d"; (seq $2; echo B) > "$1/$d/f"; done; echo 2 >> "$1/edited/f"`, dir, lines)
+			b.sh(`for d in new edited indexed whole edited-indexed edited-whole; do mkdir -p "$1/$d"; (seq $2; echo B) > "$1/$d/f"; done
+				echo 2 | tee -a "$1"/edited*/f`, dir, lines)
 			sync(b, a)
-			a.sh(`cd "$1"; cat indexed/f > /dev/null; python3 -c '
+			a.sh(`cd "$1"; cat *indexed/f > /dev/null; python3 -c '
 import sys
-for d, size in ("new", 10), ("edited", 10), ("indexed", 10), ("whole", -1):
+for d, size in ("new", 10), ("edited", 10), ("indexed", 10), ("whole", -1), ("edited-indexed", 10), ("edited-whole", -1):
     with open(d + "/f", sys.argv[1], 0) as f: f.read(size)
     with open(d + "/f", "w") as f: f.write("A")' "$2"`, dir, mode)
-			for _, part := range []string{"/new", "/edited", "/indexed"} {
+			for _, part := range []string{"/new", "/edited", "/indexed", "/edited-indexed"} {
 				a.expectKept(dir+part, "B")
 			}
 			a.expectFiles(dir+"/whole", "A")
+			a.expectFiles(dir+"/edited-whole", "A")
 		}
 	}
 }
@@ -103,6 +105,7 @@ with open("f", "w") as f: f.write(text)' "$2"`, dir, save)
 		program.finish()
 		a.expectOutput(`ls `+dir, "f\n")
 	}
+	a.expectOutput(`echo *; cat */f`, "editor plain unit.rtfd\none two three four\nB\nnewnew")
 }
 
 func TestABusyProgramMayRewriteWhatItHasReadThroughTheSameDescriptor(t *testing.T) {
