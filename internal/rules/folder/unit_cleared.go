@@ -61,14 +61,19 @@ func (t *Tree) isRestoredPlain(u *unitDir) bool {
 	if !u.late || p == nil {
 		return false
 	}
-	all := t.everyVersionOf(object{u.top.id, true}, nil)
+	var deletions []*Version
+	for _, old := range t.everyVersionOf(object{u.top.id, true}, nil) {
+		if by := t.Get(old.by.Dot); by != nil && !by.Strike && old.by.Deleted {
+			deletions = append(deletions, by)
+		}
+	}
+	if last := t.Get(u.last); last != nil && u.seal.Deleted { // With history off, nothing else tells of it.
+		deletions = append(deletions, last)
+	}
 	return slices.ContainsFunc(u.top.heads, func(back *Version) bool {
 		byIt := func(id circle.DeviceID) bool { return id == back.Author }
 		return back.Role == Edit && len(back.Replaces) == 0 && len(WrittenBy(t, p.entering.Intersect(t.Files), byIt)) > 0 &&
-			slices.ContainsFunc(all, func(old *Version) bool {
-				by := t.Get(old.by.Dot)
-				return by != nil && !by.Strike && old.by.Deleted && by.Order < back.Order
-			})
+			slices.ContainsFunc(deletions, func(by *Version) bool { return by.Order < back.Order })
 	})
 }
 

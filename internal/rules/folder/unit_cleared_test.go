@@ -73,10 +73,16 @@ func TestAUnitIsPlainToTheDeviceThatHasTakenItsName(t *testing.T) {
 }
 
 func TestAPlainRestoreOfADeletedUnitEndsItsBasis(t *testing.T) {
+	t.Run("with history", func(t *testing.T) { restorePlain(t, func(*device) {}) })
+	t.Run("without", func(t *testing.T) { restorePlain(t, (*device).forgetDirs) })
+}
+
+func restorePlain(t *testing.T, afterDeletion func(*device)) {
 	a, old := pair(t, "u/a")
 	a.mark("u")
 	a.stamping(func(p *Plan) error { return p.Remove("u", true) })
 	old.pull(a)
+	afterDeletion(a)
 	old.do(func(p *Plan) error {
 		for _, v := range a.log[:2] { // the directory and its file
 			p.Drafts = append(p.Drafts, Draft{Meta: v.Meta})
