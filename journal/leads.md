@@ -38,7 +38,7 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 
 By reading:
 
-- A program that reads a file a second time, writes nothing else, and then saves a text that keeps no line, replaces the edit. So does one whose backup goes through a mapping. A partial read of a small file that is open to write passes, if the process reads as much elsewhere.
+- A program that reads a file a second time, writes nothing else, and then saves a text that keeps no line and at most half the words, replaces the edit. So does one whose backup goes through a mapping. A partial read of a small file that is open to write passes, if the process reads as much elsewhere.
 - A kill can still send a temporary file that was in another directory than its ignored target. `sync` saves half a file under its name if that was deleted and made again. `conflicts` does not list a repository that comes back beside its older copy.
 - A hub that is cut off between answering `hubs remove` and getting the list keeps its pieces, and nobody renews. A backup with a shorter allowance shortens the one that admins see. If both copies of a block of a sole hub's books are damaged, only its log says so.
 - An upload makes its directory again if that is renamed meanwhile. Restore to a date replaces an edit that comes between its check and its change. An undo goes back only one name if the thief renamed a unit both before and after a conflict.
@@ -52,7 +52,7 @@ By reading:
 - The root record still notes what is not pending as firm. A due checkpoint can wait for the next change. `sync` beside a writer that outruns the link may never end.
 - A member's save that a removed device carried is dropped if it follows a dropped change. A pin on a metered link may fetch too few of the saves that an edit follows.
 - A move of more than about 50 entries across a unit's edge goes in steps, each a state. A held unit can still change sides for a caller with no process id.
-- Trashing and pasting, `rsync --delete` over a repository, and a loose ref copied over `packed-refs` were not tried.
+- Trashing and pasting, and a loose ref copied over `packed-refs` were not tried.
 - A deposit that ends between the check of `hubs remove` and the new list may be only at that hub. A former personal hub that was down at `adopt` serves until a device tells it.
 - Replaced versions stay in the depot while the only collector is metered or nearly full. One bad bit in a capsule voids every slip that shares it.
 - An unlock through a keeper and a former keeper, both removed since, may read `no`. If every hub's commits take over 7.5 s, all turn devices away.

@@ -6,8 +6,10 @@
 
 **Cause.** A second reading counted only if the process had written nothing else since, as it may have gone into a backup. A server, or any program that logs, is never so silent.
 
-**Fix.** A save through the descriptor that read the version counts as a silent one. It still makes a copy if it keeps a line of an earlier version and is nearer to that.
+**First fix.** A save through the descriptor that read the version counted as a silent one. A tester then lost an edit with it: a program backed the file up through that descriptor, and saved its old buffer with the same line changed.
 
-**Left.** A program that backs a file up through the descriptor by which it then writes an old buffer, and keeps no line of that, replaces the edit. It stays in history.
+**Fix.** Such a save replaces the version if it is a new text: it has under half the lines of each earlier version, and takes no change back. Otherwise the stricter rule stands.
 
-**Test.** `TestABusyProgramMayRewriteWhatItHasReadThroughTheSameDescriptor`, and `TestSmoke`.
+**Left.** A program that backs a file up through the descriptor by which it then writes an old buffer, and has changed most lines of that, replaces the edit. It stays in history.
+
+**Test.** `TestABusyProgramMayRewriteWhatItHasReadThroughTheSameDescriptor`, `TestABackupThroughTheDescriptorOfAStaleSaveIsNoReading`, and `TestSmoke`.

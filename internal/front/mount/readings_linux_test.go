@@ -126,6 +126,25 @@ with open("f", "r+") as f:
 	a.expectOutput(`ls; cat f`, "f\nnew")
 }
 
+func TestABackupThroughTheDescriptorOfAStaleSaveIsNoReading(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`mkdir d; printf 'title\none\n' > d/f`)
+	sync(a, b)
+	program := a.start(`exec python3 -uc '
+import sys
+text = open("d/f").read()
+input("read\n")
+with open("d/f", "r+") as f:
+    with open(sys.argv[1], "w") as backup: backup.write(f.read())
+    f.seek(0), f.truncate(), f.write(text.replace("one", "A"))' "$1"`, a.world.Path("backup"))
+	program.await("read")
+	b.sh(`sed -i s/one/B/ d/f`)
+	sync(b, a)
+	fmt.Fprintln(program.in)
+	program.finish()
+	a.expectKept("d", "B")
+}
+
 func TestCpCopiesAFileWhoseEditItsOpenFetches(t *testing.T) {
 	a, b := pair(t)
 	a.write("f", "old")

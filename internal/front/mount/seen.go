@@ -275,6 +275,7 @@ func (s *seen) replaces(next *save, at spot, current version, known []sighting) 
 		silent, foreign := s.wasSilent(next, current), s.isForeignVersion(current)
 		for i := range sightings {
 			sightings[i].Silent, sightings[i].Foreign = silent, foreign
+			sightings[i].InPlace = next.through.exists() && next.through.same(current)
 		}
 	}
 	var earlier []stale.Content

@@ -41,12 +41,8 @@ func (s *seen) beginsToWrite(thread uint32) program {
 	return by
 }
 
-// wasSilent reports whether next is all that its process has written since it read current. One that reads
-// and writes through one descriptor has opened the file to change it, whatever else it does meanwhile.
+// wasSilent reports whether next is all that its process has written since it read current.
 func (s *seen) wasSilent(next *save, current version) bool {
-	if next.through.exists() && next.through.same(current) {
-		return true
-	}
 	quiet, ok := s.silent[next.writer]
 	if !ok || !quiet.of.same(current) {
 		return false

@@ -25,6 +25,8 @@ type Sighting struct {
 	Again bool
 	// Silent says that it has written nothing but the save since that reading, which so went into no backup.
 	Silent bool
+	// InPlace says that the save went through the descriptor of that reading.
+	InPlace bool
 	// Foreign says that another device wrote these bytes.
 	Foreign bool
 }
@@ -112,6 +114,8 @@ func ignoresReading(sightings []Sighting, current, save Content, read Source) bo
 	texts, ok := read.texts(current, save)
 	if !ok { // A cache drops what it has read, and must not copy every file that it edits.
 		return mustShow && max(current.Size, save.Size) > MaxCompared
+	} else if sightings[i].InPlace && isNewText(sightings, texts[0], texts[1], read) {
+		return false
 	}
 	edits, ok := distance(texts[0], texts[1])
 	return !ok || slices.ContainsFunc(sightings, func(s Sighting) bool {
@@ -128,6 +132,19 @@ func ignoresReading(sightings []Sighting, current, save Content, read Source) bo
 			return !silent || len(old[0].sharedWith(texts[1])) > 0
 		}
 		return mustShow && !texts[1].contains(old[0], texts[0]) && !texts[1].takesAfter(old[0], texts[0])
+	})
+}
+
+// isNewText reports whether a save is made from none of the earlier versions that have been seen: it has
+// fewer than half the lines of each, and takes back no change since.
+func isNewText(sightings []Sighting, current, save lines, read Source) bool {
+	return !slices.ContainsFunc(sightings, func(s Sighting) bool {
+		old, ok := read.texts(s.Content)
+		if !s.Behind || !ok {
+			return false
+		}
+		shared := len(old[0].sharedWith(save))
+		return shared > 0 && 2*shared >= len(old[0].order) || save.undoes(old[0], current)
 	})
 }
 
