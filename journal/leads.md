@@ -47,6 +47,7 @@ By reading:
 - A device that never runs for 24 hours never gives up a damaged parcel. `verify` does not read the draft of an open file.
 - The twins of a sole hub's books are not counted in its reserve at a checkpoint. With the policy off, an emptied hub whose fellows hold different generations of a share may stay `refilling`.
 - For an instant a save is called deposited though its parcel's only recipient has left, unknown to the author (seed 7390007078).
+- `get` sets aside an edited `.lockboxignore`, so a later `put` sends what only its new lines covered. It still overwrites a copy's edits after a rename that history has dropped.
 - A unit with over six SQLite logs, or one that 0.3.0 has upgraded, still forks at a late upgrade.
 - [The seal](unit-seals.md) does not gate a state with no sum, nor one change to a large unit whose sum is forgotten. After a rollback, a forgotten change of modes alone still merges.
 - The root record still notes what is not pending as firm. A due checkpoint can wait for the next change. `sync` beside a writer that outruns the link may never end.

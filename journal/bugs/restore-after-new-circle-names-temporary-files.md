@@ -9,3 +9,5 @@
 **Fix.** A file that has only such versions was never in the new circle's folder, so it was not there at any time since. For a time before the new circle it is still named.
 
 **Test.** `TestRestoreInANewCircleNamesNoFileThatHadGoneBefore`.
+
+**Left.** A second tester found that the temporary file of a save by rename is still named. That is not traced, and [its script](../../test/known/testdata/restore-after-new-circle-names-a-saves-temporary-file.py) is expected to fail.
