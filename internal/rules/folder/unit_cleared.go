@@ -67,7 +67,7 @@ func (t *Tree) isRestoredPlain(u *unitDir) bool {
 			deletions = append(deletions, by)
 		}
 	}
-	if last := t.Get(u.last); last != nil && u.seal.Deleted { // With history off, nothing else tells of it.
+	if last := t.Get(u.last); last != nil && u.seal.Deleted && len(t.pastOf(object{u.top.id, true})) == 0 { // History is off.
 		deletions = append(deletions, last)
 	}
 	return slices.ContainsFunc(u.top.heads, func(back *Version) bool {
