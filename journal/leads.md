@@ -35,6 +35,8 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - An expired admin's `refill` delivers its evictions, but says "on 0 hubs" and exits 1. `verify` reports nothing for a flipped bit in what is probably a segment's table of wraps.
 - `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
 - A metered device that was restarted after another's edit of 3 MB once did not get it by `cp` within 40 s.
+- About half of 20 runs of random restores were flagged, and most were not reduced. In two that passed at 78eafea4, `restore --at` left an empty unit, and beside 0.3.0 succeeded without a unit's conflict copy. After an undo of 0.3.0's rename to a bundle, `verify` called the unit unsound.
+- Five of nine runs of random projects were flagged, none for a lost write. A refill of an empty store added an empty directory. With history off, 0.3.0's `rm -r` of a marked unit can leave empty directories.
 
 By reading:
 
