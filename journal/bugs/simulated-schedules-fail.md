@@ -136,3 +136,5 @@ A model that had not written them held each against the promise. Six were wider 
 
 Each narrowing but that of `drainDepots` has a doctored record: `TestEachExcuseIsNarrow` and `TestAParcelForTheGoneExcusesOnlyALaterMember`. Of those that stand, only `deletedBesideASave` and `anothersFreedByAnUndo` have one for what is new. The seeds of the narrowed checks still pass, those from 7340000000 with the product of 78eafea4 too.
 Of 6,000 schedules from 7500000000 none failed, with a `wasSealedForTheGone` that was narrower still. Of 3,000 from 7500100000 one did, which is open above and owes nothing to these changes.
+
+At 1cbc6f93, 4 of 13,468 schedules from 7600000000 failed, and are not traced: 7600004101, 7600006897, 7600010342, 7600011146.

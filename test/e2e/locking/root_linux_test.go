@@ -208,14 +208,16 @@ func TestAKilledRotationIsFinishedByASecondRun(t *testing.T) {
 	o := &office{World: w, Org: w.Org(2), t: t}
 	o.hire()
 	resumed := 0
-	for changes := 1; o.killRotation(changes); changes++ {
-		var r admin.Rotation
-		if o.Admin.JSON(&r, "admin", "root", "rotate", "--yes"); r.Resumed {
-			resumed++
-		}
-		t.Logf("killed after %d changes: %+v", changes, r)
-		for _, hub := range o.Hubs {
-			o.Eventually(hub.Name+" has the new key", func() error { return hasRoot(hub, r.Root) })
+	for pass := 0; pass < 20 && resumed == 0; pass++ { // On a busy machine the command can outrun its kills.
+		for changes := 1; o.killRotation(changes); changes++ {
+			var r admin.Rotation
+			if o.Admin.JSON(&r, "admin", "root", "rotate", "--yes"); r.Resumed {
+				resumed++
+			}
+			t.Logf("killed after %d changes: %+v", changes, r)
+			for _, hub := range o.Hubs {
+				o.Eventually(hub.Name+" has the new key", func() error { return hasRoot(hub, r.Root) })
+			}
 		}
 	}
 	if resumed == 0 {
