@@ -199,7 +199,11 @@ func (o *office) killRotation(changes int) bool {
 		}
 		_ = cmd.Process.Kill() // It may have ended.
 	}()
-	return cmd.Wait() != nil && !cmd.ProcessState.Exited()
+	err = cmd.Wait()
+	if err != nil && cmd.ProcessState.Exited() {
+		o.t.Fatalf("the rotation failed by itself: %v", err)
+	}
+	return err != nil
 }
 
 func TestAKilledRotationIsFinishedByASecondRun(t *testing.T) {
