@@ -15,8 +15,10 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/test/proctest"
 )
 
 // Client is the id under which the provider knows Lockbox. It also knows one called "other".
@@ -42,6 +44,7 @@ func Start(t testing.TB) (issuer string) {
 			t.Logf("the provider logged:\n%s", &log)
 		}
 	})
+	defer time.AfterFunc(proctest.Patience, func() { _ = cmd.Process.Kill() }).Stop()
 	for lines := bufio.NewScanner(output); !strings.HasPrefix(issuer, "http://"); issuer = lines.Text() {
 		if !lines.Scan() {
 			t.Fatal("the provider did not start")

@@ -1,6 +1,6 @@
 // An OpenID provider on loopback that takes any login and password. It prints its address.
 // A login that starts with "unverified" or "expired" gets a token like that. "A as B" is the account A, renamed to B.
-import { generateKeyPairSync } from "node:crypto";
+import { createPrivateKey, generateKeyPairSync } from "node:crypto";
 import { createServer } from "node:http";
 import Provider from "oidc-provider";
 
@@ -22,7 +22,14 @@ const findAccount = (_, id) => ({
 	}),
 });
 
-const { privateKey } = generateKeyPairSync("rsa", { modulusLength: 2048 });
+// The key goes by way of PEM. Node 20 deadlocks if it collects a generator's job while it exports that job's own key.
+const privateKey = createPrivateKey(
+	generateKeyPairSync("rsa", {
+		modulusLength: 2048,
+		privateKeyEncoding: { type: "pkcs8", format: "pem" },
+		publicKeyEncoding: { type: "spki", format: "pem" },
+	}).privateKey,
+);
 
 const server = createServer().listen(0, "127.0.0.1", () => {
 	const issuer = `http://127.0.0.1:${server.address().port}`;

@@ -6,7 +6,7 @@ import (
 )
 
 // sourceRelease is the newest heading of the changelog.
-const sourceRelease = "0.3.0"
+const sourceRelease = "0.3.1"
 
 // release is set by the linker in packaged builds.
 var release string
