@@ -71,7 +71,7 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J82 | After an undo, two sides of a conflict came back swapped. | Swapped sides do not repeat: its script, once. The other two not examined. |
 | J83 | A hub that is cut off while running lists the fleet as of the cut, and can call a newer user unknown. | Removal fixed: `TestHubsThatAloneHaveACircleAreNotRemoved`. Listing as of the cut: by reading, such an answer names the absent hubs; not run. |
 | J84 | Two staff lists joined into one file can offboard the wrong column, such as the managers, if the second header looks like a row. | Fixed for lists with known logins: `TestNobodysRowIsPassedOverOrReadUnderOtherHeadings`. |
-| J85 | Two admins who confirm within one round trip evict a circle's last two devices with no warning. | Fixed for `admin evict` of one device: `TestOfTwoAdminsWhoConfirmAtOnceOneIsWarned`. Open for lists and the console. |
+| J85 | Two admins who confirm within one round trip evict a circle's last two devices with no warning. | Fixed: `TestOfTwoAdminsWhoConfirmAtOnceOneIsWarned`, `TestAdminsWhoConfirmListsAtOnceAreWarned`, `TestTheConsoleWarnsOfAnotherAdminWhoIsConfirming`. |
 | J86 | The API's `move` replaces an absolute symbolic link to a directory, where it should move the file into it. | `mv` fixed: `TestMoveFollowsAnAbsoluteLinkToADirectory`. Open: the API's `move`, since the device would have to read its own mount. No script. |
 | J88 | With four hubs up and 300 ms away, `evict --dry-run` said "2 of 4" and exited 3. | Fixed: `TestADryRunWaitsForFarHubs` (shows both behaviours). |
 | J90 | A hub whose clock was ahead makes devices seem to have been in touch later than they were. | Open (believing a device's clock would let a thief blur the answer); the 0.2.1 half is a true limit. |

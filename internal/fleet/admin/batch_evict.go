@@ -47,7 +47,7 @@ func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, er
 func (ev *Evictor) plan(ctx context.Context, p *Plan) error {
 	return p.eachUser(ctx, ev.logs, p.byUser, func(ctx context.Context, rows []*Outcome, found lookup) error {
 		if found.err == nil {
-			ev.planRows(ctx, rows, found.views, found.partial, p.asked)
+			ev.planRows(ctx, rows, found.views, found.partial, p.asked, nil)
 			return nil
 		}
 		for _, o := range rows {
@@ -57,8 +57,8 @@ func (ev *Evictor) plan(ctx context.Context, p *Plan) error {
 	})
 }
 
-// planRows plans one user's rows, and warns of what they would do together.
-func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial, asked int64) {
+// planRows plans one user's rows, and warns of what they would do together, and with other admins' evictions.
+func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view, partial *Partial, asked int64, others map[circle.ID][]string) {
 	ev.logs.addLoss(views...)
 	var going []string
 	targets := map[*Outcome]target{}
@@ -83,7 +83,7 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 		going = append(going, o.DeviceID)
 	}
 	for o, t := range targets {
-		o.Preview = t.preview(going)
+		o.Preview = t.preview(slices.Concat(going, others[t.Log.ID()]))
 		o.Warnings = o.Preview.Warnings
 	}
 }
@@ -122,6 +122,29 @@ func (p *Plan) with(results ...string) (byUser [][]*Outcome) {
 
 // RecheckAll is Recheck for a plan. Each row that has a new warning, or could no longer be planned, becomes a bad one.
 func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
+	own := p.intents()
+	err := ev.recheckRows(ctx, p, ev.intend(ctx, own))
+	if err != nil || p.Wait != "" { // A request evicts nothing.
+		ev.withdraw(ctx, own, nil)
+	} else {
+		ev.withdraw(ctx, own, p.intents())
+	}
+	return err
+}
+
+// RecheckWhole is RecheckAll for a plan that is carried out whole or not at all. It fails if a row has become a bad one.
+func (ev *Evictor) RecheckWhole(ctx context.Context, p *Plan) error {
+	planned := slices.Concat(p.with(Planned)...)
+	if err := ev.RecheckAll(ctx, p); err != nil {
+		return err
+	} else if i := slices.IndexFunc(planned, func(o *Outcome) bool { return o.Result == Bad }); i >= 0 {
+		ev.withdraw(ctx, p.intents(), nil)
+		return fmt.Errorf("%s's %s: %s", planned[i].User, planned[i].name, planned[i].Error)
+	}
+	return nil
+}
+
+func (ev *Evictor) recheckRows(ctx context.Context, p *Plan, others map[circle.ID][]string) error {
 	return p.eachUser(ctx, ev.logs, p.with(Planned), func(ctx context.Context, rows []*Outcome, found lookup) error {
 		if found.err != nil {
 			return found.err
@@ -130,11 +153,11 @@ func (ev *Evictor) RecheckAll(ctx context.Context, p *Plan) error {
 		for _, o := range rows {
 			again = append(again, &Outcome{User: o.User, Device: o.DeviceID})
 		}
-		ev.planRows(ctx, again, found.views, found.partial, p.asked)
+		ev.planRows(ctx, again, found.views, found.partial, p.asked, others)
 		for i, o := range rows {
 			if again[i].Result == Bad {
 				o.Result, o.Error = Bad, again[i].Error
-			} else if err := newWarnings(o.Grave(), again[i].Grave()); err != nil {
+			} else if err := newWarningsBeside(others[o.Preview.home.Circle], o.Grave(), again[i].Grave()); err != nil {
 				o.fail(err)
 			}
 		}

@@ -64,10 +64,11 @@ func (ev *Evictor) preview(ctx context.Context, c Clue, alsoGoing ...string) (*P
 
 // Recheck fails if a preview no longer holds. Call it when the admin has taken time to confirm.
 func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) (err error) {
-	others := ev.intend(ctx, shown.home.Circle, shown.home.Device) // First, so that each of two admins sees the other's intent or eviction.
+	own := intents{shown.home.Circle: {shown.home.Device}}
+	others := ev.intend(ctx, own)[shown.home.Circle] // First, so that each of two admins sees the other's intent or eviction.
 	defer func() {
-		if err != nil {
-			ev.intend(ctx, shown.home.Circle)
+		if err != nil || shown.NeedsApproval { // A request evicts nothing.
+			ev.withdraw(ctx, own, nil)
 		}
 	}()
 	now, err := ev.preview(ctx, Clue{User: shown.Target.User, Device: shown.Target.ID}, others...)
@@ -76,10 +77,7 @@ func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) (err error) {
 	} else if now.Earlier != shown.Earlier {
 		return fmt.Errorf("nothing was signed, since %q has joined again meanwhile; run this again if you still mean it", now.Target.Name)
 	}
-	if err = newWarnings(shown.Grave, now.Grave); err != nil && others != nil {
-		return fmt.Errorf("%w Another admin has just confirmed an eviction in this circle", err)
-	}
-	return err
+	return newWarningsBeside(others, shown.Grave, now.Grave)
 }
 
 // fileCount finds the counts in fileWarnings. A device that runs can change them faster than an admin reads.

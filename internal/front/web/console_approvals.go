@@ -81,7 +81,10 @@ func (c console) review(r *http.Request) (page, error) {
 
 func (c console) second(r *http.Request) (string, error) {
 	v, err := c.reviewOf(r)
-	if err = cmp.Or(err, v.NoApproval, drawnFor(r, v.For)); err != nil {
+	if err = cmp.Or(err, v.NoApproval, drawnFor(r, v.For)); err == nil && !v.Offboards {
+		err = c.admin.Evictor.RecheckWhole(r.Context(), v.plan) // Another admin may be confirming too.
+	}
+	if err != nil {
 		return "", err
 	}
 	err = c.admin.Approvals.CarryOut(r.Context(), v.Approval, v.plan)

@@ -159,6 +159,9 @@ func (c console) evict(r *http.Request) (string, error) {
 	p, marked, err := c.plan(r)
 	var e admin.Eviction
 	if err = cmp.Or(err, drawnFor(r, marked)); err == nil {
+		err = c.admin.Evictor.Recheck(r.Context(), p) // Another admin may be confirming too.
+	}
+	if err == nil {
 		e, err = c.admin.Evictor.Evict(r.Context(), p.Target.User, p.Target.ID)
 	}
 	switch request, held := heldAt(err); {
