@@ -26,13 +26,12 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - After an index was rebuilt, the headers of 9,000 files filled a depot of 3 MB, which 0.3.0 did not do.
 - With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
 - Under Wine, `put dir\.ENV` sends a file past the rule `.env`.
-- 600 silent connections keep an admin out of a hub with 256 open files. `admin hubs` says `ready` for a hub that waits for the root key's home.
 - A suspension does not end an unused release, and the manual does not say that it should.
-- `admin reinstate` leaves a freed name suspended while the server is down. Repeating an eviction that emptied hubs have put off signs another record.
+- Repeating an eviction that emptied hubs have put off signs another record.
 - `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A `Cargo.lock` in a working tree under a bare repository's `worktrees/` never syncs. A few odd patterns, such as `a**/`, match otherwise than in git.
 - Keeping a `.git` conflict copy while another device deletes the project left a copy of the deleted side in mid-commit, in 6 of 30 runs. After a refill, leftover `COMMIT_EDITMSG` files bring back dropped conflict directories on that device.
 - Devices once disagreed after a former unit's name became a file and `restore --at` ran. Beside 0.3.0, a unit twice showed a state that no device had, for a short time.
-- An expired admin's `refill` delivers its evictions, but says "on 0 hubs" and exits 1. `verify` reports nothing for a flipped bit in what is probably a segment's table of wraps.
+- `verify` reports nothing for a flipped bit in what is probably a segment's table of wraps.
 - `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
 - A metered device that was restarted after another's edit of 3 MB once did not get it by `cp` within 40 s.
 - About half of 20 runs of random restores were flagged, and most were not reduced. In two that passed at 78eafea4, `restore --at` left an empty unit, and beside 0.3.0 succeeded without a unit's conflict copy. After an undo of 0.3.0's rename to a bundle, `verify` called the unit unsound.
@@ -61,7 +60,7 @@ By reading:
 - An unlock through a keeper and a former keeper, both removed since, may read `no`. If every hub's commits take over 7.5 s, all turn devices away.
 - An uninformed hub waits for the root key's home for good, even if that is lost.
 - On macOS the record of a lock outlasts a new login. No lock, and no packaged hub, has run under a real systemd.
-- `offboard`'s error about another name hides one about absent hubs. Logs that come through the API are not checked for a super-journal.
+- Logs that come through the API are not checked for a super-journal.
 - The whole fleet's saves that never settled, and its three slow rewraps, did not repeat with 24 starved devices.
 
 ## The simulator's seeds
@@ -100,7 +99,7 @@ Stalls and nuisances:
 [The journal](names-and-people.md) has the fixes.
 
 - A sign-on that is not yet listed is known by its account only to its own server, and is never listed if its user is offboarded first. That is a known issue. By reading, one account that signs on under two names at two servers in the same instant also gets two circles.
-- A restored home answers 404 for people who were provisioned after its backup, and a directory may take that for a deletion done.
+- A restored home cannot suspend people who were provisioned after its backup. It [refuses their deletion](bugs/restored-directory-takes-a-deletion-for-done.md), but a directory that looks them up first gets a 404, and may leave it at that.
 - A directory that gives a newcomer a leaver's `externalId`, or reuses their record without one, reinstates the leaver. Someone renamed before the directory was connected is not suspended under the old name.
 - Every comparison of registers sends all ids, and a directory that sends one change at a time adds a notice for each. The 120,000 deactivations and the rollout have not been run again.
 - After all hubs are emptied, sign-on waits for each token with the role `admin`. Only its server refills for it, and `admin refill` in that home does not.
@@ -165,5 +164,4 @@ Stalls and nuisances:
 - Under the hub policy, `init` by an offboarded user first says "connect to the network and try again".
 - Read only: `keep` trusts a file's name, so `refill` does not mend a damaged entry of the ledger while the hubs still have the record.
 - Read only: `refill` exited 0 if a hub took the ledger but listed its evictions too late. It [now exits 3](bugs/refill-hides-failed-copy.md), which was not tried with a slow hub.
-- Read only: `enrol` records an enrolment before it refuses a bad `--out`.
 - Not tried from outside: altered audits, staff lists, and the fix to [the first eviction](bugs/first-evict-skips-added-hubs.md).

@@ -102,6 +102,8 @@ func (st *Staff) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Durati
 	}
 	if dryRun || users == nil {
 		return nil
+	} else if err := checkWritable(dir); err != nil {
+		return err
 	}
 	files, err := st.EnrolEach(users, lifetime)
 	if err != nil {
@@ -114,6 +116,15 @@ func (st *Staff) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Durati
 		}
 	}
 	return nil
+}
+
+// checkWritable comes before an enrolment is recorded, since that cannot be taken back.
+func checkWritable(dir string) error {
+	f, err := os.CreateTemp(dir, ".probe")
+	if err != nil {
+		return fmt.Errorf("cannot write enrolments into %s: %w", dir, err)
+	}
+	return errors.Join(f.Close(), os.Remove(f.Name()))
 }
 
 // readEnrolment returns the user's enrolment at path, or nil if there is no file.

@@ -123,8 +123,15 @@ func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, tho
 	if err == nil && !hub.Before4() && (unsynced == nil && unflushed == nil || p.self.may(org.Admin) != nil) {
 		_, err = wire.Call[wire.Missing](ctx, hub, &wire.Check{}) // The hub may now tell others that it has all of this home's.
 	}
+	if err == nil && wire.Refused(unsynced, wire.Denied) && p.self.may(org.Auditor) != nil {
+		return ErrOnlyLedger
+	}
 	return errors.Join(err, unsynced)
 }
+
+// ErrOnlyLedger means that a refill has delivered the evictions, and can do no more.
+var ErrOnlyLedger = errors.New("this admin's certificate has expired, so the hubs took no enrolments, offboardings or other notices, and listed no evictions: " +
+	"run this again once the holder of the root key has run `lockbox admin renew`")
 
 // stockLedger gives a hub its part of the ledger: first as a keeper, and then, once
 // the other hubs have had a moment to answer, as a stand-in.

@@ -203,6 +203,7 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 	var unreached error
 	var stocked []reply[wire.Done]
+	var expired bool
 	for list := (*org.HubList)(nil); list != op.lists.Hubs(); { // A list that is learnt on the way changes each hub's part.
 		var links []*hubLink
 		list, links = op.pool.roster()
@@ -213,12 +214,16 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 				unreached = errors.Join(unreached, absence)
 			} else if failure := op.pool.stockWhileWell(ctx, l, caller); failure != nil && (caller.Ended() || errors.Is(failure, errUnwell)) {
 				unreached = errors.Join(unreached, failure)
-			} else if failure != nil {
+			} else if failure != nil && !errors.Is(failure, ErrOnlyLedger) {
 				err = errors.Join(err, failure)
 			} else {
-				stocked = append(stocked, reply[wire.Done]{addr: l.hub.Addr})
+				stocked, expired = append(stocked, reply[wire.Done]{addr: l.hub.Addr}), expired || failure != nil
 			}
 		}
+	}
+	if expired {
+		err = errors.Join(err, op.self.ledger.damage(func(circle.ID) bool { return true }))
+		return len(stocked), errors.Join(cmp.Or(err, ErrOnlyLedger), unreached)
 	}
 	var copied []reply[wire.Index]
 	if len(stocked) > 0 {

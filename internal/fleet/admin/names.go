@@ -3,6 +3,8 @@ package admin
 // A circle keeps the name under which it was founded, so one person may have several.
 
 import (
+	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +42,45 @@ func (st *Staff) Name(people ...[]org.Enrollee) error {
 func (st *Staff) IsNamed(name string) bool {
 	_, since := st.self.register.Bearer(name)
 	return since != 0
+}
+
+// Nobodys is what Name enters for a name that has been freed.
+func Nobodys(name string) org.Enrollee {
+	return org.Enrollee{Name: name, Key: sha256.Sum256([]byte("lockbox nobody\x00" + dossier.Fold(name)))}
+}
+
+// IsNobodys reports whether a name has never been entered, or has been freed.
+func (st *Staff) IsNobodys(name string) bool {
+	bearer, since := st.self.register.Bearer(name)
+	return since == 0 || bearer == Nobodys(name).Key
+}
+
+// GivenUpBy is what Name enters for a freed name that is suspended along with its former bearer. It is no name of theirs, nor of anyone else.
+func GivenUpBy(person org.Key, name string) org.Enrollee {
+	return org.Enrollee{Name: name, Key: masked(person, name)}
+}
+
+// masked is its own inverse, so a name that has been given up leads back to the person.
+func masked(key org.Key, name string) org.Key {
+	mask := sha256.Sum256([]byte("lockbox given up\x00" + dossier.Fold(name)))
+	subtle.XORBytes(key[:], key[:], mask[:])
+	return key
+}
+
+// ReinstatedWith returns a test for the names that reinstating some users covers: theirs, and those that they have given up.
+// It leaves out another name that has been offboarded, which may be someone else's by now.
+func (st *Staff) ReinstatedWith(users ...string) func(name string) bool {
+	given, people := map[string]bool{}, map[org.Key]bool{}
+	for _, user := range users {
+		given[dossier.Fold(user)] = true
+		if person, since := st.self.register.Bearer(user); since != 0 {
+			people[person] = true
+		}
+	}
+	return func(name string) bool {
+		bearer, _ := st.self.register.Bearer(name)
+		return given[dossier.Fold(name)] || (people[bearer] || people[masked(bearer, name)]) && !st.IsOffboarded(name)
+	}
 }
 
 // NamesOf returns the names that Name has entered for a person, and for nobody else since.

@@ -48,5 +48,6 @@ func (p *hubPool) consult(ctx context.Context) (*Partial, error) {
 func IsWaiting(err error) bool {
 	_, unheard := errors.AsType[*Unheard](err)
 	partial, _ := SplitPartial(err)
-	return unheard || partial != nil || errors.Is(err, ErrPending) || errors.Is(err, ErrFewHubs) || errors.Is(err, ErrUnpublished) || errors.Is(err, ErrUnrotated) || errors.Is(err, ErrForgotten)
+	return unheard || partial != nil || errors.Is(err, ErrPending) || errors.Is(err, ErrFewHubs) || errors.Is(err, ErrUnpublished) || errors.Is(err, ErrUnrotated) || errors.Is(err, ErrForgotten) ||
+		errors.Is(err, ErrOnlyLedger)
 }

@@ -219,7 +219,11 @@ func (st *Staff) Offboard(ctx context.Context, leavers ...*Leaver) error {
 	for _, l := range leavers {
 		left = append(left, st.enrolledAs(l.User))
 	}
-	return cmp.Or(errors.Join(left...), err)
+	other := errors.Join(left...)
+	if other != nil && err != nil { // Not wrapped, since waiting for the hubs would not finish the job.
+		return fmt.Errorf("%w. Also: %s", other, err.Error())
+	}
+	return cmp.Or(other, err)
 }
 
 func (st *Staff) offboardNames(ctx context.Context, leavers []*Leaver) error {

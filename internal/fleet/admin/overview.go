@@ -72,13 +72,21 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 	h, err := r.value, r.err
 	switch {
 	case err == nil && !h.Ready:
-		return HubHealth{Addr: l.hub.Addr, State: "refilling", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
+		return HubHealth{Addr: l.hub.Addr, State: "refilling", Error: awaitedBy(ctx, r.caller), Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
 	case wire.Refused(err, wire.Denied):
 		return HubHealth{Addr: l.hub.Addr, State: "refused", Error: err.Error()}
 	case err != nil:
 		return HubHealth{Addr: l.hub.Addr, State: "down", Error: err.Error()}
 	}
 	return HubHealth{Addr: l.hub.Addr, State: "ready", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
+}
+
+// awaitedBy says what an admin must do for a hub that is not ready, if anything.
+func awaitedBy(ctx context.Context, hub *wire.Caller) string {
+	if memory, err := askMemory(ctx, hub); err != nil || memory == nil || !memory.Uninformed {
+		return ""
+	}
+	return "it takes no new eviction until it hears from another hub, or from `lockbox admin refill` in the root key's home, which admins are revoked"
 }
 
 // Overview describes the fleet, as far as the hubs that answer know it.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,6 +147,25 @@ func TestANewNoticeHoldsUpNoneThatHubsHadTaken(t *testing.T) {
 		kim := o.Keep(admin.Accept(o.Config(t.TempDir()), keys["kim"]))
 		if got, _ := kim.Staff.Enrolments(t.Context(), ""); len(got) != taken {
 			t.Errorf("the hubs have %d enrolments, want %d", len(got), taken)
+		}
+	})
+}
+
+func TestAHubThatWaitsForTheRootKeysHomeIsNotReady(t *testing.T) {
+	withSam(t, func(t *testing.T, o *hubtest.Org, sam *admin.Admin, _ admin.Config) {
+		o.Check(o.Admin.Close())
+		loseEveryDisk(o)
+		o.Pass(time.Minute)
+		for _, h := range sam.Fleet.Health(t.Context()) {
+			if h.State != "refilling" || !strings.Contains(h.Error, "root key's home") {
+				t.Errorf("before the refill: %+v", h)
+			}
+		}
+		must.Get(o.Keep(admin.Open(o.Config(o.Home))).Operator.Refill(t.Context()))
+		for _, h := range sam.Fleet.Health(t.Context()) {
+			if h.State != "ready" || h.Error != "" {
+				t.Errorf("after the refill: %+v", h)
+			}
 		}
 	})
 }

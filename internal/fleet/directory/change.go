@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ var (
 	ErrTaken   = errors.New("that userName is taken")
 	ErrInvalid = errors.New("that user cannot be kept")
 	ErrUnsure  = errors.New("nothing is changed, since the hubs cannot say whether that userName is free")
+	ErrLost    = errors.New("nobody is suspended, since this server has lost the user with that id, as after a restore of its home: " +
+		"run `lockbox admin offboard` with their name, and have the directory send everyone again")
 )
 
 func unsure(why error) error {
@@ -108,8 +111,22 @@ func (d *Directory) Delete(ctx context.Context, id string) error {
 	})
 	if errors.Is(err, ErrUnknown) && d.isUnheard(id) { // A directory takes "unknown" for success.
 		return cmp.Or(d.deliver(context.WithoutCancel(ctx)), err)
+	} else if errors.Is(err, ErrUnknown) && d.hasLost(id) {
+		d.Log.Warn("the directory deleted a user whom this home has lost, so nobody is suspended", "id", id)
+		return ErrLost
 	}
 	return err
+}
+
+func newID() string { return strings.ToLower(rand.Text()) }
+
+var issuedID = regexp.MustCompile(`^[a-z2-7]{26,}$`)
+
+// hasLost reports whether an id is one of newID's, and no record's. The records of the deleted are kept for ever.
+func (d *Directory) hasLost(id string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return issuedID.MatchString(id) && !slices.ContainsFunc(d.people.records, func(r *record) bool { return r != nil && r.ID == id })
 }
 
 func (d *Directory) isUnheard(id string) bool {
@@ -153,7 +170,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.Now().UTC().Truncate(time.Second)
-	old := &record{Person: Person{ID: strings.ToLower(rand.Text()), Active: true, Created: now}, place: len(d.people.records)}
+	old := &record{Person: Person{ID: newID(), Active: true, Created: now}, place: len(d.people.records)}
 	if id != nil {
 		old = d.people.find(d.people.byID, *id)
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 )
@@ -115,7 +116,7 @@ func (d *Directory) freeUnused(r *record, wasActive bool, inUse map[string]bool)
 			return question{name: n.Name, optional: true}
 		default:
 			if n.Freed = true; d.staff.IsNamed(n.Name) {
-				freed = append(freed, []org.Enrollee{{Name: n.Name, Key: sha256.Sum256([]byte("lockbox nobody\x00" + dossier.Fold(n.Name)))}})
+				freed = append(freed, []org.Enrollee{admin.Nobodys(n.Name)})
 			}
 		}
 	}
@@ -209,11 +210,13 @@ func (d *Directory) checkReleased(leaver *record, inUse map[string]bool) error {
 }
 
 // namings returns what the register must know of a record's names. Sign-on has to hear of a rename, or of a name
-// that has changed hands, and a leaver has to be known again should these files be lost.
+// that has changed hands, and a leaver has to be known again should these files be lost. An admin who reinstates one has to find the freed names too.
 func (d *Directory) namings(r *record) (names []org.Enrollee) {
 	for _, n := range r.Names {
 		if !n.Freed {
 			names = append(names, org.Enrollee{Name: n.Name, Key: r.key()})
+		} else if !r.Active && d.staff.IsNobodys(n.Name) {
+			names = append(names, admin.GivenUpBy(r.key(), n.Name))
 		}
 	}
 	if len(names) == 1 && (r.Active || r.Known == "") && !d.staff.IsNamed(names[0].Name) {

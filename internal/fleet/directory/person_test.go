@@ -191,3 +191,43 @@ func TestTheUnusedFormerNamesOfAnOldRecordAreFreedAtTheStart(t *testing.T) {
 		}
 	})
 }
+
+func TestOffboardingTellsOfAnotherNameAndOfAbsentHubs(t *testing.T) {
+	inCompany(t, 3, "ann", func(c *company) {
+		ctx, staff := c.t.Context(), c.Admin.Staff
+		c.Check(c.rename("ann", "ann.new"))
+		c.Circle("ann.new", "tablet")[0].Stop()
+		c.Hubs[0].Stop()
+		c.Hubs[1].Stop()
+		err := staff.Offboard(ctx, must.Get(staff.PreviewOffboarding(ctx, "ann.new")))
+		if c.expectError(err, admin.ErrOtherName); admin.IsWaiting(err) || !strings.Contains(err.Error(), "not yet on two hubs") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestReinstatingCoversAFreedNameUntilItIsSomeoneElses(t *testing.T) {
+	inCompany(t, 1, "", func(c *company) {
+		c.Check(errors.Join(c.add("smith"), c.rename("smith", "brown"), c.rename("smith", "jones"), c.setActive(false, "smith")))
+		c.Check(errors.Join(c.addAs("brown", "newcomer"), c.setActive(false, "brown")))
+		c.restart()
+		c.Pass(time.Minute)
+		sam := c.colleague().Staff
+		must.Get(sam.Suspensions(c.t.Context()))
+		if !sam.ReinstatedWith("Jones")("smith") || sam.ReinstatedWith("jones")("brown") || sam.ReinstatedWith("smith")("jones") || sam.OtherNames("smith") != nil {
+			t.Error("the names are mixed up")
+		}
+	})
+}
+
+func TestDeletingSomeoneWhomTheHomeHasLostIsNoSuccess(t *testing.T) {
+	inCompany(t, 1, "ann", func(c *company) {
+		c.Check(c.remove("ann"))
+		restore := c.backUp()
+		c.Check(c.add("bob"))
+		restore()
+		c.expectError(c.remove("bob"), directory.ErrLost)
+		c.expectError(c.remove("ann"), directory.ErrUnknown)
+		c.expectError(c.Delete(c.t.Context(), "bob"), directory.ErrUnknown)
+	})
+}

@@ -28,6 +28,23 @@ func (a accepted) drop(c net.Conn) {
 	<-a
 }
 
+// admit waits for room for one more, and reports whether there is. If there is none, it has one that is silent give way.
+func (a accepted) admit(ctx context.Context, giveWay chan<- struct{}) bool {
+	for {
+		if len(a) < cap(a) {
+			giveWay = nil
+		}
+		select {
+		case a <- struct{}{}:
+			return true
+		case giveWay <- struct{}{}:
+			giveWay = nil
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
 // accept serves connections until ctx ends, and waits for them.
 func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
@@ -44,9 +61,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	})
 	defer turns.close()
 	for {
-		select {
-		case open <- struct{}{}:
-		case <-ctx.Done():
+		if !open.admit(ctx, turns.giveWay) {
 			return
 		}
 		raw, err := listener.Accept()

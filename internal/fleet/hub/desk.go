@@ -150,7 +150,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		since, logs := d.memory.Since()
 		return &wire.Memory{
 			Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has),
-			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: !c.Before4(),
+			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: !c.Before4(), Uninformed: !c.Before4() && !d.memory.Informed(),
 		}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
@@ -242,7 +242,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 			return nil, errStalled
 		}
 		return &wire.Health{
-			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil && d.shares.lacking() == nil,
+			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil && d.shares.lacking() == nil && d.memory.Informed(),
 			Devices: int(d.devices.Load()), Circles: int(d.store.circles.Load()), Peers: d.peers.connected(),
 		}, nil
 	}

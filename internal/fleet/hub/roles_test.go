@@ -260,3 +260,19 @@ func TestAnExpiredKeyOnlyRefillsUntilItIsRenewed(t *testing.T) {
 		o.Check(desk.call(t, 0, desk.eviction(all[2])))
 	})
 }
+
+func TestAnExpiredKeysRefillSaysWhatItDelivered(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		all := laptops(o, 1)
+		desk, eye := appoint(t, o, "desk", org.Helpdesk, time.Minute), appoint(t, o, "eye", org.Auditor, time.Hour)
+		must.Get(desk.Evictor.Evict(t.Context(), "u0", "u0"))
+		all[0].Stop()
+		o.Check(o.Admin.Close())
+		o.Pass(time.Minute)
+		refillBy(t, desk)
+		if hubs, err := desk.Operator.Refill(t.Context()); hubs != 2 || !admin.IsWaiting(err) || !strings.Contains(err.Error(), "has expired") {
+			t.Errorf("on %d hubs: %v", hubs, err)
+		}
+		wantEvictions(t, eye.Admin, 1)
+	})
+}

@@ -31,6 +31,9 @@ const (
 	// evictions, which would otherwise wait for a core behind every device.
 	headStart    = 1500 * time.Millisecond
 	firstDevices = 100
+	// A client's first record follows its connection at once. One that has not sent it after
+	// silentAfter gives way if the hub can accept no more, since an admin may be next.
+	silentAfter = 50 * time.Millisecond
 
 	tlsHeader = 5
 	tlsRecord = 16 << 10
@@ -42,6 +45,7 @@ const (
 type turns struct {
 	*server
 	open    accepted
+	giveWay chan struct{}  // the clients that are silent receive from it, the oldest first
 	shake   func(net.Conn) // runs a handshake
 	opens   time.Time
 	opening *time.Timer
@@ -76,7 +80,7 @@ type waiter struct {
 }
 
 func newTurns(s *server, open accepted, shake func(net.Conn)) *turns {
-	t := &turns{server: s, open: open, shake: shake, opens: time.Now().Add(headStart)}
+	t := &turns{server: s, open: open, giveWay: make(chan struct{}), shake: shake, opens: time.Now().Add(headStart)}
 	t.opening = time.AfterFunc(headStart, func() { t.change(func() {}) })
 	return t
 }
@@ -143,7 +147,7 @@ func (t *turns) work(q *queue, w *waiter) {
 
 // join waits for a client's first TLS record, so that a silent one holds no turn, and puts it in line.
 func (t *turns) join(raw net.Conn) error {
-	first, err := readRecord(raw)
+	first, err := t.firstRecord(raw)
 	if err != nil {
 		return err
 	}
@@ -209,6 +213,26 @@ func (w *waiter) leave() {
 	w.timer.Stop()
 	w.line.Remove(w.place)
 	w.line, w.place = nil, nil
+}
+
+// firstRecord is readRecord, but fails if the client has to give way.
+func (t *turns) firstRecord(raw net.Conn) ([]byte, error) {
+	read, gaveWay := make(chan struct{}), make(chan bool)
+	silence := time.AfterFunc(silentAfter, func() {
+		select {
+		case <-t.giveWay:
+			_ = raw.Close()
+			gaveWay <- true
+		case <-read:
+			gaveWay <- false
+		}
+	})
+	first, err := readRecord(raw)
+	if close(read); !silence.Stop() && <-gaveWay {
+		t.metrics.shed.Add(1)
+		return nil, errFull
+	}
+	return first, err
 }
 
 func readRecord(raw net.Conn) ([]byte, error) {

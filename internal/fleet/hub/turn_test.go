@@ -121,3 +121,27 @@ func TestAMemberThatMissedAnEvictionGetsIntoAQuietHubThatIsShortOfFiles(t *testi
 		}
 	})
 }
+
+func TestSilentConnectionsKeepNoAdminOut(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "desk", "stolen")
+		o.Limits.Files = 256
+		restart(o, o.Hubs[0])
+		o.Check(o.Admin.Close())
+		for range 600 {
+			go func() {
+				if c, err := o.Host("crowd").Dial(t.Context(), o.Hubs[0].Addr); err == nil {
+					_, _ = io.ReadAll(c)
+					_ = c.Close()
+				}
+			}()
+		}
+		o.Pass(20 * time.Millisecond)
+		began := time.Now()
+		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+		if e := o.Evict("ann", "stolen"); e.State == admin.Pending || time.Since(began) > 2*time.Second {
+			t.Errorf("after %v, got %+v", time.Since(began), e)
+		}
+		o.Pass(time.Minute)
+	})
+}

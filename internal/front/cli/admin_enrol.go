@@ -38,11 +38,14 @@ func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
 			return c.enrolAll(ctx, e, a, lifetime)
 		}
 		consultHubs(ctx, e, a)
-		file, err := a.Staff.EnrolFor(c.User, lifetime)
-		if err != nil {
+		err := streamPrivate(c.Out, func(w io.Writer) error { // Nobody is enrolled unless the file can be made.
+			file, err := a.Staff.EnrolFor(c.User, lifetime)
+			if err == nil {
+				_, err = w.Write(file)
+			}
 			return err
-		}
-		if err := writePrivate(c.Out, file); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 		announceEnrolments(ctx, e, a)

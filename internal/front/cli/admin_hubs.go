@@ -69,7 +69,7 @@ func printHubs(e *env, hubs []admin.HubHealth) {
 	}
 	for _, h := range hubs {
 		counts := []string{fmt.Sprint(h.Devices), fmt.Sprint(h.Circles), fmt.Sprint(h.Peers)}
-		if h.Error != "" {
+		if h.State == "down" || h.State == "refused" {
 			counts = []string{"?", "?", "?"}
 		}
 		rows = append(rows, slices.Concat([]string{h.Addr, h.Site}[:named], []string{h.State}, counts, []string{h.Error}))

@@ -10,7 +10,6 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
-	"lockbox/internal/shell/hub/dossier"
 )
 
 type adminSuspendedCmd struct {
@@ -64,19 +63,16 @@ func (c *adminReinstateCmd) Run(ctx context.Context, e *env) (err error) {
 		if _, err := admin.SplitPartial(partial); err != nil {
 			return err
 		}
-		named := map[string]bool{}
 		for _, user := range c.Users {
-			if named[dossier.Fold(user)] = true; a.Staff.Standing(user).Notice == nil {
+			if a.Staff.Standing(user).Notice == nil {
 				return errors.Join(fmt.Errorf("%q is not suspended, so nothing was changed: see `lockbox admin suspended`", user), partial)
 			} else if !a.Staff.IsSuspended(user) {
 				e.notef("%s has been reinstated already.", user)
 			}
-			for _, other := range a.Staff.OtherNames(user) {
-				named[other] = true
-			}
 		}
+		named := a.Staff.ReinstatedWith(c.Users...)
 		list = slices.DeleteFunc(list, func(s admin.Suspension) bool {
-			return !named[dossier.Fold(s.User)] && (c.Since == "" || s.Since.Before(since.Truncate(time.Second)))
+			return !named(s.User) && (c.Since == "" || s.Since.Before(since.Truncate(time.Second)))
 		})
 		if c.DryRun {
 			return e.listing(list, partial, suspensionColumns, func() [][]string { return suspensionRows(list) })

@@ -136,6 +136,8 @@ func refusalOf(err error) *refusal {
 		return &refusal{http.StatusNotFound, "", err.Error()}
 	case errors.Is(err, directory.ErrTaken):
 		return &refusal{http.StatusConflict, "uniqueness", err.Error()}
+	case errors.Is(err, directory.ErrLost):
+		return &refusal{http.StatusConflict, "", err.Error()}
 	case errors.Is(err, directory.ErrInvalid):
 		return &refusal{http.StatusBadRequest, "invalidValue", err.Error()}
 	case errors.Is(err, directory.ErrUnheard), errors.Is(err, directory.ErrUnsure):

@@ -2,6 +2,8 @@ package hubs
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -109,5 +111,22 @@ func TestARevocationNamesAHubThatIsDown(t *testing.T) {
 	var admins []admin.Colleague
 	if o.Admin.JSON(&admins, "admin", "admins"); len(admins) != 2 || admins[0].Revoked || !admins[1].Revoked {
 		t.Errorf("the admins are %+v", admins)
+	}
+}
+
+func TestNobodyIsEnrolledIfTheFileCannotBeMade(t *testing.T) {
+	w, o := newOrg(t, 1)
+	for _, out := range []string{w.Path("missing/ann.enrol"), filepath.Dir(w.Path("ann.enrol"))} {
+		wantExit(t, o.Admin.Try(nil, "admin", "enrol", "ann", "--out", out), 1, filepath.Dir(w.Path("ann.enrol")))
+	}
+	if closed := w.Path("closed"); os.Getuid() > 0 { // Root can write anywhere.
+		if err := os.Mkdir(closed, 0o500); err != nil {
+			t.Fatal(err)
+		}
+		wantExit(t, o.Admin.Try(nil, "admin", "enrol", "--from", w.WriteFile("staff.csv", "user\nbob\n"), "--out", closed), 1, closed)
+	}
+	var list []admin.Enrolment
+	if o.Admin.JSON(&list, "admin", "enrolments"); len(list) != 0 {
+		t.Errorf("enrolled: %+v", list)
 	}
 }

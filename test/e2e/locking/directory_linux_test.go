@@ -196,6 +196,28 @@ func TestReinstatingOneNameReinstatesThePerson(t *testing.T) {
 	}
 }
 
+func TestReinstatingWithTheServerDownCoversAFreedName(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, 1)
+	server := o.Admin.ServeAPI()
+	users := directoryClient(t, server, server.Token("okta", "scim"))
+	u, err := users.Create(t.Context(), scimsdk.CreateUser{UserName: "smith", GivenName: "Jo", FamilyName: "Smith", Active: true})
+	must(t, err)
+	for _, active := range []bool{true, false} {
+		_, err = users.Replace(t.Context(), u.ID, scimsdk.ReplaceUser{UserName: "jones", GivenName: "Jo", FamilyName: "Jones", Active: active})
+		must(t, err)
+	}
+	server.Kill()
+	var list []admin.Suspension
+	if o.Admin.JSON(&list, "admin", "suspended", "--all"); len(list) != 2 {
+		t.Fatalf("suspended: %+v", list)
+	}
+	o.Admin.Run("admin", "reinstate", "jones")
+	if o.Admin.JSON(&list, "admin", "suspended", "--all"); len(list) != 0 {
+		t.Errorf("still suspended: %+v", list)
+	}
+}
+
 func TestAnOffboardingEndsAnUnusedRelease(t *testing.T) {
 	t.Parallel()
 	o := newOffice(t, 3)

@@ -58,6 +58,8 @@ type Memory struct {
 	PolicyLost bool
 	// Intents says that the hub knows the message Intend.
 	Intents bool
+	// Uninformed says that the hub takes nothing new from an admin, until it hears which are revoked.
+	Uninformed bool
 }
 
 // MarshalCBOR leaves out an empty Met.
