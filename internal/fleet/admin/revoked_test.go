@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -26,7 +27,9 @@ func TestARevokedAdminFoundsNoCircle(t *testing.T) {
 		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
 		o.Pass(5 * time.Second)
 		wantConnected(t, found(o, "pc", announced), found(o, "desk", enrol(t, o, "ann", time.Hour)))
-		late := found(o, "laptop", must.Get(sam.Staff.Enrol("ann")))
+		late := must.Get(hubtest.FoundAt(time.Now().Unix(), "laptop", must.Get(sam.Staff.Enrol("ann"))))
+		o.Start(late)
+		o.Pass(time.Second)
 		wantRefused(t, late, "revoked before a hub had heard")
 
 		enrol(t, o, "ann", time.Hour) // It may have been written honestly, with no hub in reach.
@@ -78,5 +81,39 @@ func TestARevokedAdminFoundsNoCircleAtEmptiedHubs(t *testing.T) {
 		}
 		o.Pass(time.Second)
 		wantConnected(t, served...)
+	})
+}
+
+func TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		announce(t, o)
+		home := o.Config(t.TempDir())
+		home.Network = o.Host("copy")
+		o.Check(os.CopyFS(home.Home, os.DirFS(o.Home)))
+		o.Cut("copy", "hub1", "hub2", "hub3")
+		unlisting := o.Keep(admin.Open(home)).Staff // as 0.1.0 was
+		foundAt := func(unix int64, user string) *hubtest.Device {
+			d := must.Get(hubtest.FoundAt(unix, user, must.Get(unlisting.Enrol(user))))
+			o.Start(d)
+			o.Pass(time.Second)
+			return d
+		}
+		served := []*hubtest.Device{foundAt(0, "ann"), foundAt(time.Now().Unix(), "bob")}
+		wantConnected(t, served...)
+		for _, d := range served {
+			d.Stop()
+		}
+		loseEveryDisk(o)
+		o.Pass(time.Minute)
+		must.Get(o.Admin.Operator.Refill(t.Context()))
+		o.Check(o.Admin.Close())
+		must.Get(admin.RotateRoot(t.Context(), o.Config(o.Home), func(admin.Handover) error { return nil }))
+		o.Pass(time.Minute)
+		for _, d := range served {
+			o.Start(d)
+		}
+		o.Pass(5 * time.Second)
+		wantConnected(t, served...)
+		wantRefused(t, foundAt(time.Now().Unix(), "cy"), "revoked before a hub had heard")
 	})
 }

@@ -144,7 +144,7 @@ func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.
 }
 
 // checkIssuer refuses a new circle whose enrolment no hub had heard of when its admin was revoked. Hubs may have
-// served such a circle until then, so one that has lost its disk since takes it, unless it was founded later.
+// served such a circle until then, so one takes it if it was founded before both that and the hub's disk.
 // One that is not sure of its fellows cannot tell such a circle from an old one.
 func (s *server) checkIssuer(first *circle.Log, v verdict) error {
 	user := first.Enrolment()
@@ -153,7 +153,8 @@ func (s *server) checkIssuer(first *circle.Log, v verdict) error {
 	}
 	changes := s.register.Changes()
 	i := slices.IndexFunc(changes, func(n *org.Notice) bool { return slices.Contains(n.List.RevokedAdmins(), user.Issuer.Key) })
-	if _, since := s.memory.Since(); i < 0 || changes[i].Time < since && first.Records()[0].Time <= changes[i].Time {
+	founded := first.Records()[0].Time
+	if _, since := s.memory.Since(); i < 0 || founded < since && founded <= changes[i].Time {
 		return nil
 	} else if slices.ContainsFunc(s.register.Entries(user.Name), func(e register.Entry) bool { return e.Time > changes[i].Time && e.Open(time.Now()) && !s.hasFounded(e) }) {
 		return nil // An admin has enrolled the user again, as the refusal asks.
