@@ -31,7 +31,6 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A `Cargo.lock` in a working tree under a bare repository's `worktrees/` never syncs. A few odd patterns, such as `a**/`, match otherwise than in git.
 - Keeping a `.git` conflict copy while another device deletes the project left a copy of the deleted side in mid-commit, in 6 of 30 runs. After a refill, leftover `COMMIT_EDITMSG` files bring back dropped conflict directories on that device.
 - Devices once disagreed after a former unit's name became a file and `restore --at` ran. Beside 0.3.0, a unit twice showed a state that no device had, for a short time.
-- `verify` reports nothing for a flipped bit in what is probably a segment's table of wraps.
 - `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
 - A metered device that was restarted after another's edit of 3 MB once did not get it by `cp` within 40 s.
 - About half of 20 runs of random restores were flagged, and most were not reduced. In two that passed at 78eafea4, `restore --at` left an empty unit, and beside 0.3.0 succeeded without a unit's conflict copy. After an undo of 0.3.0's rename to a bundle, `verify` called the unit unsound.

@@ -202,11 +202,11 @@ func (w *rewrapper) check() (err error) {
 
 // audit returns how many envelopes it has checked. The caller holds busy. It lets go of the
 // lock meanwhile.
-func (w *rewrapper) audit(signatures bool) (checked int, err error) {
+func (w *rewrapper) audit(signatures bool) (audit.Findings, error) {
 	found, err := w.audited().Audit(signatures)
 	if found.Condemned {
 		w.r.cfg.Wake(Rewrap)
 	}
 	w.r.archive.lose(found.Lost)
-	return found.Checked, err
+	return found, err
 }

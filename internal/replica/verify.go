@@ -19,6 +19,8 @@ type Report struct {
 	Checked int
 	// Damaged and Repaired count versions.
 	Damaged, Repaired int
+	// Flawed says that a segment has damage, and will be rewritten. That may have cost no version, as in one copy of its table.
+	Flawed bool
 	// Lost has the paths of the damaged files that no online member supplied. A
 	// version in history has its id after its path.
 	Lost           []string
@@ -54,8 +56,8 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	})
 	r.rewrapper.busy.Lock()
 	r.mu.Do(func() {
-		checked, auditErr := r.rewrapper.audit(true)
-		report.Checked += checked
+		audited, auditErr := r.rewrapper.audit(true)
+		report.Checked, report.Flawed = report.Checked+audited.Checked, audited.Condemned
 		err = errors.Join(err, auditErr, r.wants.recheck(), r.checkpoints.verify(), r.health.check(), ctx.Err())
 	})
 	r.rewrapper.busy.Unlock()

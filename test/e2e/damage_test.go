@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -240,4 +242,29 @@ func TestIdleDevicesWriteAndSendNothing(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestVerifyTellsOfADamagedTable(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put("f", "1")
+	b.Stop()
+	a.Await("has rewrapped", func(s api.Status) bool { return s.StaleEnvelopes == 0 })
+	const flaw = "has a damaged record"
+	if said := a.Run("verify"); strings.Contains(said, flaw) {
+		t.Fatalf("with no damage: %s", said)
+	}
+	w.Eventually("verify tells of it", func() error { // A rewrite may come between the flip and the reading.
+		segments, _ := filepath.Glob(a.Home + "/store/index-*/*.seg")
+		for _, name := range segments {
+			if f, err := os.OpenFile(name, os.O_WRONLY, 0); err == nil {
+				_, err = f.WriteAt([]byte("rot"), 600) // in the first of the two copies
+				must(t, errors.Join(err, f.Close()))
+			}
+		}
+		if said := a.Run("verify"); !strings.Contains(said, flaw) {
+			return errors.New(said)
+		}
+		return nil
+	})
+	wantFiles(t, map[string]string{"f": "1"}, a)
 }

@@ -278,6 +278,8 @@ type Verification struct {
 	Damaged        int `json:"damaged"`
 	Repaired       int `json:"repaired"`
 	StaleEnvelopes int `json:"stale_envelopes"`
+	// Flawed says that a file of the store has damaged records, even if no version needed them.
+	Flawed bool `json:"flawed,omitempty"`
 	// Unreadable names the files that are still damaged.
 	Unreadable []string `json:"unreadable"`
 	// UnsoundUnits names the units that do not have just the files that their last writer had.

@@ -136,7 +136,7 @@ func spell[T fmt.Stringer](values []T) []string {
 func (s *reader) verify(r *http.Request) (Verification, error) {
 	report, err := s.device.Verify(r.Context())
 	return Verification{
-		Checked: report.Checked, Damaged: report.Damaged, Repaired: report.Repaired, StaleEnvelopes: report.StaleEnvelopes,
+		Checked: report.Checked, Damaged: report.Damaged, Repaired: report.Repaired, Flawed: report.Flawed, StaleEnvelopes: report.StaleEnvelopes,
 		Unreadable: append([]string{}, report.Lost...), Poll: pollOf(s.device.Log(), s.device.Replica().Self(), report.Asked),
 		UnsoundUnits: report.UnsoundUnits,
 	}, err

@@ -43,6 +43,9 @@ func (verifyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	err = e.result(report, func() {
 		e.printf("Checked %s: %d damaged, %d repaired, %d not yet rewrapped.",
 			text.Count(report.Checked, "object"), report.Damaged, report.Repaired, report.StaleEnvelopes)
+		if report.Flawed && report.Damaged == 0 {
+			e.printf("A file of the store has a damaged record. No version needed it, and that file is being written again.")
+		}
 		show := pathPrinter()
 		for _, path := range report.Unreadable {
 			e.printf("Still damaged: %s", show(path))

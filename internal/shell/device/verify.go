@@ -27,7 +27,7 @@ func (d *Device) Verify(ctx context.Context) (replica.Report, error) {
 		var more replica.Report
 		more, err = r.Verify(ctx)
 		report.Checked, report.Damaged, report.Repaired = report.Checked+more.Checked, report.Damaged+more.Damaged, report.Repaired+more.Repaired
-		report.Lost = append(report.Lost, more.Lost...)
+		report.Lost, report.Flawed = append(report.Lost, more.Lost...), report.Flawed || more.Flawed
 	}
 	report.Damaged, report.Repaired = report.Damaged+mended, report.Repaired+mended
 	return report, err
