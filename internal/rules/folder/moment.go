@@ -76,12 +76,13 @@ func (m *moment) standing(all []*Version) (live heads, nearest *Version) {
 			live = append(live, v)
 		}
 	}
+	leadsToGap := func(v *Version) bool { return m.livedOn(v) && !slices.ContainsFunc(made, v.wasCarriedBefore) }
 	switch {
 	case live.bodies() != nil:
 		return live, nil
 	case len(made) == 0 && m.beganEarlier(all[0]):
 		return nil, all[0]
-	case slices.ContainsFunc(made, m.livedOn) && slices.ContainsFunc(all, m.mayHaveStood):
+	case slices.ContainsFunc(made, leadsToGap) && slices.ContainsFunc(all, m.mayHaveStood):
 		return nil, made[len(made)-1]
 	}
 	return nil, nil
@@ -97,6 +98,12 @@ func (m *moment) outlasts(v *Version) bool {
 func (m *moment) mayHaveStood(v *Version) bool {
 	o := v.carried()
 	return o == nil || o.Went == 0 || v.Time > m.at
+}
+
+// wasCarriedBefore reports whether a new circle took v over as history, and next is a version of its file from
+// after its end. v does not name what replaced it, so it is for next to tell what became of the file.
+func (v *Version) wasCarriedBefore(next *Version) bool {
+	return v.recalled() && next.Role == Edit && next.date() > v.date() && next.date() >= v.by.Time
 }
 
 // livedOn reports whether v's file went on to the moment in versions that history has lost.

@@ -59,3 +59,21 @@ func TestRestoreInANewCircleNamesNoFileThatHadGoneBefore(t *testing.T) {
 		t.Errorf("the restore lists %v", report)
 	}
 }
+
+func TestRestoreInANewCircleBringsBackNothingThatWasRenamedAndThenDeleted(t *testing.T) {
+	old, _ := pair(t, "f")
+	old.mkdir("first")
+	old.move("first", "second")
+	old.put("g", "one")
+	old.put("g", "two")
+	founder := newDevice(t, "A")
+	founder.clock = old.clock
+	founder.commit(old.Carriers(func(*Version) *Version { return nil }, func(*Version) bool { return false }))
+	founder.remove("second")
+	founder.remove("g")
+	then := founder.clock
+	founder.put("f", "mistake")
+	if report := founder.rewind(then, nil); !slices.Equal(report, []Undone{{Path: "f", Action: Restored}}) {
+		t.Errorf("the restore lists %v", report)
+	}
+}
