@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"lockbox/test/proctest"
 )
 
 func TestPutOfAMovedUntouchedCopyKeepsAnothersEdit(t *testing.T) {
@@ -107,13 +109,61 @@ func TestGetKeepsEditsAfterARenameInTheFolder(t *testing.T) {
 		a.Run("get", "over/u", w.Path("t"))
 		a.Run("get", "single", w.Path("lone"))
 	}
-	for pattern, want := range map[string]string{
+	wantLocal(t, w, map[string]string{
 		"t/edited": "base", "t/edited (*": "edit", "t/key.ignored-here-*": "secret", "t/untouched*": "later", "lone": "base", "lone (*": "lone edit",
-	} {
+	})
+}
+
+// wantLocal checks that each pattern matches one local file, with some text.
+func wantLocal(t *testing.T, w *proctest.World, texts map[string]string) {
+	t.Helper()
+	for pattern, want := range texts {
 		if names, _ := filepath.Glob(w.Path(pattern)); len(names) != 1 {
 			t.Errorf("%s matches %q", pattern, names)
 		} else if data, _ := os.ReadFile(names[0]); string(data) != want {
 			t.Errorf("%s has %q", names[0], data)
 		}
 	}
+}
+
+func TestGetFollowsAFileThatBecomesADirectoryAndBack(t *testing.T) {
+	w, a, _ := pair(t)
+	for _, name := range []string{"t/edited", "t/untouched", "t/doc.app", "t/dir/f"} {
+		a.Put(name, "base")
+	}
+	a.Run("get", "t", w.Path("t"))
+	w.WriteFile("t/edited", "edit")
+	w.WriteFile("t/dir/f", "edit within")
+	w.WriteFile("t/foreign", "no copy")
+	a.Run("rm", "-r", "t/edited", "t/untouched", "t/doc.app", "t/dir")
+	for _, name := range []string{"t/edited/f", "t/untouched/f", "t/doc.app/f", "t/dir"} {
+		a.Put(name, "new")
+	}
+	for range 2 {
+		a.Run("get", "t", w.Path("t"))
+	}
+	a.Put("t/foreign/f", "new")
+	wantFailure(t, a.Try(nil, "get", "t", w.Path("t")), 1, "in the way")
+	wantLocal(t, w, map[string]string{
+		"t/edited/f": "new", "t/edited (*": "edit", "t/untouched/f": "new", "t/untouched*": "", "t/doc.app/f": "new", "t/doc*": "",
+		"t/dir": "new", "t/dir.ignored-here-*/f": "edit within", "t/foreign": "no copy",
+	})
+}
+
+func TestExportKeepsEditsToAnEarlierCopy(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("t/edited", "base")
+	a.Put("t/untouched", "base")
+	a.Stop()
+	a.Run("export", w.Path("out"))
+	a.Run("export", w.Path("lone"), "--path", "t/untouched")
+	w.WriteFile("out/t/edited", "edit")
+	a.Up()
+	a.Put("t/untouched", "later")
+	a.Stop()
+	for range 2 {
+		a.Run("export", w.Path("out"))
+		a.Run("export", w.Path("lone"), "--path", "t/untouched")
+	}
+	wantLocal(t, w, map[string]string{"out/t/edited": "base", "out/t/edited (*": "edit", "out/t/untouched*": "later", "lone*": "later"})
 }

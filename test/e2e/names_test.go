@@ -75,7 +75,15 @@ func TestNothingLeadsOutOfTheFolderOrTheTarget(t *testing.T) {
 	w.Settle(a, b)
 	b.Run("get", "/", w.Path("target"))
 	apart(w, a, b, func() { locally(a, "rm", "d"); a.Save("d/evil", "x") }, func() {})
+	b.Run("get", "/", w.Path("target"))
+	if info, err := os.Lstat(w.Path("target/d")); err != nil || !info.IsDir() {
+		t.Errorf("the copy of the link has not made way: %v, %v", info, err)
+	}
+	// A link that the user has made is neither followed nor replaced, in a copy or elsewhere.
+	must(t, errors.Join(os.RemoveAll(w.Path("target/d")), os.Symlink(outside, w.Path("target/d"))))
 	wantFailure(t, b.Try(nil, "get", "/", w.Path("target")), 1, "in the way")
+	must(t, errors.Join(os.Mkdir(w.Path("other"), 0o700), os.Symlink(outside, w.Path("other/d"))))
+	wantFailure(t, b.Try(nil, "get", "/", w.Path("other")), 1, "in the way")
 	if got := w.ReadTree(outside); len(got) > 0 {
 		t.Errorf("get wrote %q outside its target", got)
 	}

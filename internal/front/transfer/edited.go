@@ -14,7 +14,73 @@ import (
 	"lockbox/internal/rules/sqlite"
 )
 
+// makeRoomForDirectory puts an empty directory in the place of an earlier copy of a file or link.
+// A link that the user has made stays, since it may say where the files are meant to go.
+func (x *Extraction) makeRoomForDirectory(l leaf) error {
+	info := x.copyOfOtherKind(l)
+	if info == nil {
+		return nil
+	}
+	dir, err := x.root.OpenRoot(l.dir.path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if info.Mode().IsRegular() {
+		err = x.keepEdits(dir, l, "")
+	} else if edited, _ := x.askEdited(l, info); edited {
+		return nil
+	}
+	if err == nil {
+		if err = dir.Remove(l.name); err == nil || errors.Is(err, fs.ErrNotExist) {
+			return dir.Mkdir(l.name, 0o700)
+		}
+	}
+	return fmt.Errorf("%s: %w", l.dir.shownPath(l.name), pathless(err))
+}
+
+// makeRoomForFile moves an earlier copy of a directory out of the way, since nothing replaces the files in it.
+// The rules may cover some of those only under its old name, so it gets one that any rules cover.
+func (x *Extraction) makeRoomForFile(dir *os.Root, l leaf) error {
+	if x.copyOfOtherKind(l) == nil {
+		return nil
+	}
+	local, aside := x.localPath(l), asideFor(l.name, true)
+	if err := renameIfFree(dir, l.name, aside); err != nil {
+		return err
+	}
+	x.Warn(fmt.Sprintf("%s is no directory in the folder, and what it held is now in %s", local, filepath.Join(filepath.Dir(local), aside)))
+	return nil
+}
+
+// copyOfOtherKind describes what has a leaf's name, if that has been got or put, and just one of the two is a directory.
+func (x *Extraction) copyOfOtherKind(l leaf) fs.FileInfo {
+	if x.Edited == nil || x.Origin == nil || l.item.Path == "." || !l.dir.before[l.name] {
+		return nil
+	}
+	info, err := x.root.Lstat(filepath.Join(l.dir.path, l.name))
+	if err != nil || info.IsDir() == l.item.Mode.IsDir() || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+		return nil
+	} else if had, _ := x.Origin.Had(l.item.Path); !had { // It is then reported as in the way.
+		return nil
+	}
+	return info
+}
+
+func (x *Extraction) localPath(l leaf) string {
+	return filepath.Join(x.root.Name(), l.dir.path, l.name)
+}
+
+// askEdited calls Edited for the file or link that has a leaf's name.
+func (x *Extraction) askEdited(l leaf, info fs.FileInfo) (edited, ignored bool) {
+	return x.Edited(x.localPath(l), l.item.Path, func(yield func(*Item, error) bool) {
+		it := scanLeaf(x.localPath(l), l.item.Path, info.Mode().Type())
+		yield(it, it.Err)
+	})
+}
+
 // keepEdits moves out of the way a local file that temp is to replace, with its logs, if it has edits that the folder lacks.
+// temp is not looked at if the item is no file.
 func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
 	if x.Edited == nil || l.dir.unit != nil || !l.dir.before[l.name] {
 		return nil
@@ -23,7 +89,7 @@ func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
 	if err != nil || !info.Mode().IsRegular() && info.Mode().Type() != fs.ModeSymlink {
 		return nil //nolint:nilerr // The rename reports what matters.
 	}
-	local := filepath.Join(x.root.Name(), l.dir.path, l.name)
+	local := x.localPath(l)
 	logs := slices.DeleteFunc(slices.Clone(sqlite.Logs[:]), func(suffix string) bool { return !HasLog(local, suffix) })
 	if len(logs) == 0 && info.Mode().IsRegular() && l.item.Mode.IsRegular() && info.Size() == l.item.Size && sameBytes(dir, l.name, temp) {
 		return nil
@@ -31,10 +97,7 @@ func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
 		return errInUse
 	}
 	l.item.Over = true
-	edited, ignored := x.Edited(local, l.item.Path, func(yield func(*Item, error) bool) {
-		it := scanLeaf(local, l.item.Path, info.Mode().Type())
-		yield(it, it.Err)
-	})
+	edited, ignored := x.askEdited(l, info)
 	if !edited {
 		return nil
 	}

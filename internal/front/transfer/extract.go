@@ -233,7 +233,9 @@ func (x *Extraction) list(dir *directory) error {
 }
 
 func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
-	if l.item.Unit != unit.None && l.dir.unit == nil {
+	if err := x.makeRoomForDirectory(l); err != nil {
+		return nil, err
+	} else if l.item.Unit != unit.None && l.dir.unit == nil {
 		return x.stage(l)
 	}
 	dir := &directory{path: filepath.Join(l.dir.path, l.name), own: l.item.Path, item: l.item, unit: l.dir.unit}

@@ -40,6 +40,9 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 		}
 	}
 	if err == nil {
+		err = x.makeRoomForFile(dir, l)
+	}
+	if err == nil {
 		err = x.keepEdits(dir, l, temp)
 	}
 	if err == nil {
