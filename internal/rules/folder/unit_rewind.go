@@ -258,7 +258,8 @@ func (p *Plan) rewindingOfUnit(then *moment) *rewinding {
 
 // putSide gives the directory at path a side's entries. now and home are as for rewind.
 func (r *rewinding) putSide(path string, now group, home DirID, side *pastUnit) {
-	if u := now.unit(); u != nil && len(side.line) > 0 && u.tip.Line.End() == side.line.End() {
+	// Release 0.3.0 changes a unit that has lost its marker with no stamps, so there the same line is not the same state.
+	if u := now.unit(); u != nil && u.kind != unit.None && len(side.line) > 0 && u.tip.Line.End() == side.line.End() {
 		return
 	}
 	r.newIDs = home != side.tops[0].Dir

@@ -38,6 +38,8 @@ type deed struct {
 	// dot is that of one of its versions.
 	dot    causal.Dot
 	author circle.DeviceID
+	// moves is set for a move with no stamp, which may have come from outside.
+	moves bool
 }
 
 // deedsIn returns the changes to a unit's directory, in no order. It pauses for a Job.
@@ -51,7 +53,7 @@ func (u *undo) deedsIn(in *unitDir) (all []deed) {
 		}
 		d := deed{in: in, kind: u.kindOf(v), first: v.date(), last: v.date(), came: v.came, dot: v.Dot, author: v.Author}
 		if !stamped {
-			if v.Dir != in.top.id {
+			if d.moves = v.Role == Move || v.Kind == Dir && v.Moves > 0; v.Dir != in.top.id {
 				all = append(all, d)
 			}
 			continue
@@ -219,10 +221,13 @@ func (u *undo) stateBefore(x *unitUndo, i int) (side pastUnit) {
 func (s *pastUnit) isNothing() bool { return s.whole && len(s.then.dirs)+len(s.then.files) == 0 }
 
 // wasPlain reports whether the device itself has made a unit of a directory. Until then it
-// could move files in and out, which only an undo by files follows.
+// could move files in and out, which only an undo by files follows. A directory that has
+// stamps already was plain only to release 0.3.0, whose moves then have none.
 func (u *undo) wasPlain(x *unitUndo) bool {
 	first, builtOn := x.firstToGo()
-	if first < 0 || builtOn || x.deeds[first].in != x.unitDir || x.deeds[first].turn > 2 {
+	if first < 0 || builtOn || x.deeds[first].in != x.unitDir {
+		return false
+	} else if x.deeds[first].turn > 2 && !slices.ContainsFunc(x.deeds[first:], func(d deed) bool { return isBad(d) && d.moves }) {
 		return false
 	}
 	side, name := u.stateBefore(x, first), ""
