@@ -47,10 +47,10 @@ func TestGetReplacesAUnitWhateverElseFails(t *testing.T) {
 	w, a, _ := pair(t)
 	a.Put("t/x.app/ref", "old")
 	a.Put("t/x.app/loose", "old")
-	a.Put("t/notes/1", "note")
+	w.WriteFile("t/notes/1", "no copy")
 	a.Run("get", "t", w.Path("t"))
 	a.Run("get", "t/x.app", w.Path("top"))
-	a.Run("rm", "-r", "t/x.app/ref", "t/x.app/loose", "t/notes", patient)
+	a.Run("rm", "-r", "t/x.app/ref", "t/x.app/loose", patient)
 	a.Put("t/x.app/ref/sub", "new")
 	a.Put("t/notes", "a file")
 	if r := a.Try(nil, "get", "t", w.Path("t")); r.Status == 0 {
