@@ -6,6 +6,6 @@
 
 **Cause.** The `put` made a new directory, and the undo skipped the ended one in silence.
 
-**Fix.** The undo follows a unit's line through all its directories. Plain `restore DIR` and the list of deleted files still do not. See [taking a unit back](../taking-a-unit-back.md).
+**Fix.** The undo follows a unit's line through all its directories. The list of deleted files still does not. See [taking a unit back](../taking-a-unit-back.md).
 
 **Test.** `TestUndoTakesAUnitBackWhole`.

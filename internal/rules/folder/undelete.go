@@ -23,6 +23,7 @@ type undeletion struct {
 	whole          bool
 	found, leftOut bool
 	units          unitSweeps
+	omissions      []omission
 	err            error
 }
 
@@ -36,6 +37,7 @@ func (p *Plan) undelete(top group) error {
 	}
 	u := undeletion{Plan: p, top: slices.Clone(top), whole: top[0].parent != nil && !top.home().exists()}
 	u.gather(u.top)
+	u.gatherOmissions()
 	u.judgeUnits()
 	var known bool
 	if last := p.t.lastOfDirs(u.top); u.whole && last != nil {
@@ -60,6 +62,7 @@ func (p *Plan) undelete(top group) error {
 				u.reviveDir(u.top.home())
 			}
 			u.revive(u.top)
+			u.reviveOmissions()
 		})
 	}
 	switch {

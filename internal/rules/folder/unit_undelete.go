@@ -71,6 +71,10 @@ func (u *undeletion) logDeletion(g group, name string, v *Version, d sweep.Delet
 func (u *undeletion) judgeUnits() {
 	for _, d := range u.units.deletions {
 		u.pause()
+		d.saves.Joins(d.Change)
+	}
+	for _, d := range u.units.deletions {
+		u.pause()
 		if d.saves.Outdates(d.Change) {
 			u.units.spent.Add(d.of)
 			d.Open = false

@@ -22,6 +22,8 @@ const (
 	// maxGap is the longest time between two operations of one sweep.
 	maxGap = int64(10 * time.Second)
 	second = int64(time.Second)
+	// oneStep covers the versions of one write, which are dated a nanosecond apart.
+	oneStep = int64(time.Millisecond)
 )
 
 // A Change is a save or a deletion.
@@ -60,6 +62,11 @@ type moment struct {
 	second int64
 }
 
+type step struct {
+	author circle.DeviceID
+	number int64
+}
+
 type event struct {
 	Deletion
 	save bool
@@ -71,13 +78,15 @@ type Log struct {
 	// saves has the times of each operation's saves. They are in order if sorted is set.
 	saves  map[operation][]int64
 	sorted bool
+	// lone has the steps of users' saves that name no operation.
+	lone map[step]bool
 	// lastSave is a user's last, and lastDeletion anyone's.
 	lastSave, lastDeletion Change
 }
 
 func (l *Log) add(e event) {
 	if l.events == nil {
-		l.events, l.saves = map[moment][]event{}, map[operation][]int64{}
+		l.events, l.saves, l.lone = map[moment][]event{}, map[operation][]int64{}, map[step]bool{}
 	}
 	at := moment{e.Author, e.Time / second}
 	l.events[at] = append(l.events[at], e)
@@ -92,6 +101,8 @@ func (l *Log) Saved(c Change) {
 	if c.Op != 0 {
 		l.saves[c.operation()] = append(l.saves[c.operation()], c.Time)
 		l.sorted = false
+	} else {
+		l.lone[step{c.Author, c.Time / oneStep}] = true
 	}
 	if c.after(&l.lastSave) {
 		l.lastSave = c
@@ -103,6 +114,14 @@ func (l *Log) Deleted(d Deletion) {
 	l.add(event{Deletion: d})
 	if d.after(&l.lastDeletion) {
 		l.lastDeletion = d.Change
+	}
+}
+
+// Joins has the saves that were written in one step with a deletion count as its operation's. Those
+// of a unit's put name none, and come just before its deletions.
+func (l *Log) Joins(c Change) {
+	if at := c.Time / oneStep; c.Op != 0 && (l.lone[step{c.Author, at}] || l.lone[step{c.Author, at - 1}]) {
+		l.saves[c.operation()], l.sorted = append(l.saves[c.operation()], c.Time), false
 	}
 }
 
