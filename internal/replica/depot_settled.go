@@ -21,17 +21,18 @@ func (r *Replica) depositedWithPast(among causal.Set) causal.Set {
 	for _, p := range r.sureReports() {
 		shown = shown.Union(p.Content.Minus(p.Blocked))
 	}
-	awaited := r.settledOnlyHere(shown)
+	awaited, carried := r.settledOnlyHere(shown)
 	if len(awaited) == 0 {
 		return dots
 	}
-	return dots.Minus(followers(r.archive.tree, dots.Minus(shown), awaited, shown))
+	return dots.Minus(followers(r.archive.tree, dots.Minus(shown), awaited, carried, shown))
 }
 
 // settledOnlyHere returns the settled versions whose headers are elsewhere, and neither their bytes, their
 // marks nor a successor that would take effect. Until every waiver is elsewhere it adds the waived ones, and
-// those that pass only with a successor, which may follow one.
-func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
+// those that pass only with a successor, which may follow one. carried has the rest of those that pass only
+// with a successor: each waits for whatever that one does.
+func (r *Replica) settledOnlyHere(shown causal.Set) (awaited, carried causal.Set) {
 	a, elsewhere := &r.archive, r.elsewhere()
 	headers, whole := r.depot.sound, elsewhere.Content.Union(a.tree.Strikes).Union(shown)
 	for _, p := range r.sureReports() {
@@ -57,13 +58,15 @@ func (r *Replica) settledOnlyHere(shown causal.Set) causal.Set {
 	}
 	for ; len(passing) > 0; passing = passing[1:] {
 		if lacking.Remove(passing[0]) {
+			carried.Add(passing[0])
 			passing = append(passing, replaced[passing[0]]...)
 		}
 	}
+	spared := a.firm.Spared().Intersect(a.firm.Pending()).Minus(whole)
 	if len(a.tree.Waivers.Minus(headers)) > 0 {
-		lacking = lacking.Union(a.firm.Waived().Union(a.firm.Spared().Intersect(a.firm.Pending())).Minus(whole))
+		lacking = lacking.Union(a.firm.Waived().Minus(whole)).Union(spared)
 	}
-	return lacking
+	return lacking, carried.Union(spared.Minus(a.firm.Empty()))
 }
 
 // endingIn returns those of some versions that are among the ends, or that one of those replaces, if only
@@ -88,8 +91,9 @@ func endingIn(tree *folder.Tree, among, ends causal.Set) causal.Set {
 }
 
 // followers returns those of some versions that follow or replace an awaited one, other than by way of
-// one that is shown. If a step's worth of rows does not tell, it returns them all.
-func followers(tree *folder.Tree, among, awaited, shown causal.Set) (found causal.Set) {
+// one that is shown. A carried one counts as following its successor. If a step's worth of rows does not
+// tell, it returns them all.
+func followers(tree *folder.Tree, among, awaited, carried, shown causal.Set) (found causal.Set) {
 	users, met := map[causal.Dot][]causal.Dot{}, slices.Clone(among)
 	work := among.Take(folder.StepRows + 1)
 	for i := 0; i < len(work); i++ {
@@ -103,6 +107,9 @@ func followers(tree *folder.Tree, among, awaited, shown causal.Set) (found causa
 		past := slices.Clone(v.Needs)
 		for _, ref := range v.Replaces {
 			past = append(past, ref.Dot)
+		}
+		if by := v.ReplacedBy(); carried.Has(v.Dot) && by != (causal.Dot{}) {
+			past = append(past, by)
 		}
 		for _, d := range past {
 			if users[d] = append(users[d], v.Dot); !met.Has(d) && !shown.Has(d) && !awaited.Has(d) {

@@ -74,6 +74,32 @@ func TestADeletionThatWouldWaitMakesNoChangeDeposited(t *testing.T) {
 	laptop.wantLevel(change, Deposited, true)
 }
 
+// The change follows a draft, which passes only with its deletion. That follows the video, whose own
+// deletion the desktop has not had.
+func TestAChangeIsNotDepositedBehindADeletionThatWaits(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.together(laptop, desktop, func() { laptop.put("note", random(100)) })
+	desktop.SetMetered(true)
+	laptop.inOrder = true
+	var change *Receipt
+	w.together(laptop, desktop, func() {
+		laptop.put("draft", random(3<<20))
+		change = laptop.plan(func(p *folder.Plan) error { return p.Remove("note", false) })
+		laptop.put("video", random(3<<20))
+		laptop.remove("draft")
+	})
+	laptop.wantLevel(change, Deposited, false)
+	laptop.remove("video")
+	w.run(time.Second)
+	if !desktop.archive.firm.Waiting().Has(change.last) {
+		t.Fatal("the change does not wait on the desktop")
+	}
+	laptop.wantLevel(change, Deposited, false)
+	w.visit(laptop)
+	laptop.wantLevel(change, Deposited, true)
+}
+
 func TestALargeDeletionOfUnsentFilesIsDeposited(t *testing.T) {
 	w, n := newTown(t, "laptop", "desktop")
 	laptop := n[0]
