@@ -122,7 +122,9 @@ func (b *barrier) fetched(r *Replica) bool {
 	// This is asked after every frame, so what is quickest to find comes first.
 	awaits := func(coming causal.Set) bool { return len(coming.Intersect(b.awaited)) > 0 }
 	for f := range r.peers.flows() {
-		if !f.reported() || awaits(f.pulling.Lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.pulling.Outstanding() && r.catchUp.Partial {
+		if !f.reported() && slices.Contains(b.passedOver, f.session.peer) {
+			continue
+		} else if !f.reported() || awaits(f.pulling.Lead) || awaits(f.unasked()) || f.hasCheckpoint() || f.pulling.Outstanding() && r.catchUp.Partial {
 			return false
 		}
 	}

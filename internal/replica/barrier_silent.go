@@ -32,5 +32,13 @@ func (r *Replica) PassOverSilent(t *Receipt) (silent []circle.DeviceID, passed b
 		return silent, false
 	}
 	b.passedOver = append(b.passedOver, silent...)
+	for f := range r.peers.flows() {
+		f.passedOver = f.passedOver || slices.Contains(silent, f.session.peer)
+	}
+	r.catchUp.review()
 	return silent, true
 }
+
+// mute reports whether the peer has been passed over before it had reported all that it has, with the files that it
+// was about to let out. A start then ends as if it were out of reach.
+func (f *flow) mute() bool { return f.passedOver && (!f.reported() || f.meeting.theirs) }

@@ -144,7 +144,7 @@ func (c *catchUp) awaitsOthers(pending func(*Session) bool) bool {
 		// A stranger may be about to show that it has joined.
 		_, known := r.log.Device(s.peer)
 		mayBeMember := s.member || !r.log.Live(r.self) || !known && c.Recent(r.cfg.Now())
-		return mayBeMember && !s.paused() && pending(s) && (s.flow != nil && s.flow.owes() || !r.clock.Passed(s.heard.Add(s.patience())))
+		return mayBeMember && !s.paused() && pending(s) && (s.flow != nil && s.flow.owes() && !s.flow.mute() || !r.clock.Passed(s.heard.Add(s.patience())))
 	})
 }
 

@@ -36,9 +36,11 @@ type flow struct {
 	lookups  lookup.Peer
 	pulling  pull.Peer
 	// noted is set once the device has been told that the peer has news.
-	noted     bool
-	comparing compare.Peer
-	vouching  fence.Peer
+	noted bool
+	// passedOver is set once a barrier has stopped waiting for the peer's report.
+	passedOver bool
+	comparing  compare.Peer
+	vouching   fence.Peer
 
 	peer    uplink.Peer
 	outbox  outbox

@@ -12,4 +12,10 @@
 
 **Test.** `TestSyncPassesOverAMemberWhoseDiskHangs`.
 
-**Still open.** If the disk hung before the others connected, `sync` fails and names that member. A model testing the fix saw it once, and [its script](../../test/known/testdata/sync-stalls-on-member-hung-before-it-connects.py) is expected to fail.
+## If it hung before the others connected
+
+A model that tested the fix saw `sync` still fail, and name that member. The member had begun a flow, had said that it was about to let out a file, and then said no more. A first fix covered only a member that had not reported at all, and the script still failed. A start waits for the rest of a report as long as the connection lives, since a link may be slow. A barrier waits for the start, and for every report.
+
+Now neither waits for the report of a member that a barrier has passed over. The device is "catching up" until the first such `sync`. If the member has reported a change that only it has, `sync` still fails and names it, which is true.
+
+**Test.** `TestSyncPassesOverAMemberThatHangsBeforeItHasReported`.
