@@ -103,6 +103,29 @@ func TestLastWholeVersionComesIntoANewTenure(t *testing.T) {
 	})
 }
 
+// The save deletes the file and writes it anew, as git and tar do.
+func TestTheForerunnerOfAnAbsentFileComesBackWithItsDevice(t *testing.T) {
+	w, n := newWorld(t, "desktop", "a", "b", "tablet")
+	desktop, a, b, tablet := n[0], n[1], n[2], n[3]
+	w.isolate(desktop)
+	old := a.write("f0").Versions[0]
+	w.run(time.Second)
+	w.isolate(tablet)
+	a.remove("f")
+	next := a.put("f", random(tooLarge))
+	w.run(5 * time.Second)
+	tablet.hearOf(next, a)
+	w.run(2 * reconnectTime)
+	tablet.wantStandIn("f", old)
+	desktop.evict(a)
+	desktop.evict(b)
+	tablet.evictAndRejoin(desktop)
+	w.connect(tablet, desktop)
+	w.run(time.Minute)
+	tablet.wantNoAttic()
+	desktop.wantFile("f", []byte("f0"))
+}
+
 // cutOffAtCheckpoint connects a device until it has taken a checkpoint, and little else.
 func (n *node) cutOffAtCheckpoint(from *node) {
 	w := n.w

@@ -87,6 +87,7 @@ func replayAttic(r *Replica, home attic.Home, dir string, founder bool) (*attic.
 			old.Borrowed[v.Content] = true
 		}
 	}
+	old.Forerunners = g.earlier.Forerunners()
 	old.Unshown = a.own(a.tree.Waiting)
 	for _, v := range slices.Collect(a.tree.Each(a.tree.Waiting)) {
 		v = a.tree.Get(v.Dot) // Showing another may have changed it.

@@ -142,8 +142,20 @@ func (c *Copy) copyStray(s folder.Stray) error {
 		return err
 	} else if last, ok := c.readable(s); ok && !c.knows(last.Body) {
 		_, err = c.write(last, c.beside)
+	} else if old := c.forerunner(s); !ok && !known && old != nil && !c.knows(old) {
+		_, err = c.write(s.At(old), c.beside)
 	}
 	return err
+}
+
+// forerunner returns the whole version that was read in a stray's place, since its save began by deleting that, or nil.
+func (c *Copy) forerunner(s folder.Stray) *folder.Version {
+	if d, ok := c.Old.Forerunners[s.File]; ok {
+		if v := c.Old.Tree.Get(d); v != nil && v.Kind == folder.File && c.whole(v) {
+			return v
+		}
+	}
+	return nil
 }
 
 // copyUnit brings back a unit whole, unless the circle has had that state.

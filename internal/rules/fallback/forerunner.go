@@ -31,6 +31,9 @@ func (e *Keeper) Forerunner(id folder.FileID) *folder.Version {
 	return nil
 }
 
+// Forerunners returns them all, by the files that they stand in for.
+func (e *Keeper) Forerunners() map[folder.FileID]causal.Dot { return maps.Clone(e.forerunners) }
+
 func (e *Keeper) lend(to folder.FileID, d causal.Dot) {
 	if e.forerunners == nil {
 		e.forerunners = map[folder.FileID]causal.Dot{}

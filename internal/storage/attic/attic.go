@@ -50,6 +50,8 @@ type Folder struct {
 	lostPlaces []folder.Cut // in format 1
 	// Borrowed has the content of the edits that were made here without all of it.
 	Borrowed map[content.Ref]bool
+	// Forerunners has, for the files that were never whole here, the versions of other files that were read in their place.
+	Forerunners map[folder.FileID]causal.Dot
 }
 
 // ReadFormat1 reads an earlier tenure's index of format 1.
