@@ -74,6 +74,15 @@ func (a *archive) hearFirm(ground Ground, dots causal.Set) {
 	a.advance()
 }
 
+// isPending reports whether that very version is in the tree, and has yet to settle.
+func (a *archive) isPending(h *causal.Signed) bool {
+	if !a.firm.Pending().Has(h.Dot) {
+		return false
+	}
+	v := a.tree.Get(h.Dot)
+	return v != nil && v.ID == h.ID
+}
+
 // noteFirm adds versions to the report, and to what the next mark records.
 func (a *archive) noteFirm(dots causal.Set) {
 	r := a.r

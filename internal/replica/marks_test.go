@@ -108,3 +108,29 @@ func TestRemovalDuringARewriteIsNoFailureOfTheDisk(t *testing.T) {
 		t.Errorf("the device has stopped: %v", err)
 	}
 }
+
+// A rewrite moves a segment's marks into its versions. The index has the video, and is older than its mark.
+func TestAMarkOutlivesTheRewriteOfItsSegmentAndAKill(t *testing.T) {
+	w, n := newWorld(t, "author", "b", "c")
+	author, b := n[0], n[1]
+	b.SetMetered(true)
+	w.isolate(author)
+	w.run(time.Second)
+	author.inOrder = true
+	video := author.put("video", random(3<<20)).Versions[0]
+	author.mkdir("later")
+	w.connect(author, b)
+	w.run(time.Second)
+	must.Get(0, b.snapshots.save(true))
+	w.connect(author, n[2])
+	w.stepUntil(func() bool { return !b.archive.firm.Pending().Has(video.Dot) })
+	b.mu.Do(func() {
+		must.Get(0, b.committer.secureMarks())
+		b.archive.shelf.Condemn(b.archive.tree.Get(video.Dot).Segment)
+	})
+	b.Do(Rewrap)
+	b.kill()
+	if b.open(); b.archive.firm.Pending().Has(video.Dot) || len(b.archive.tree.Waiting) > 0 {
+		t.Errorf("the mark is lost\n%s", Describe(b.Replica))
+	}
+}

@@ -392,11 +392,15 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 		r.rewrapper.auditDue = r.rewrapper.auditDue || c.Flawed && saved != nil
 		marks := sync.OnceValue(func() causal.Set { return s.marksOf(num, c) })
 		var tweaks []causal.Dot
+		firm := slices.Clone(c.Firm)
 		a.tree.Batch(func() {
 			for i := range c.Items {
 				x := &arrival{Item: c.Items[i]}
 				if x.Firm = x.Firm || c.Firm.Has(x.Header.Dot); x.Proven && x.Received {
 					proven.Add(x.Header.Dot)
+				}
+				if x.Firm && a.isPending(&x.Header) { // A rewrite has moved the mark here, since the index was saved.
+					firm.Add(x.Header.Dot)
 				}
 				if !s.torn(x, marks) && (x.Envelope.IsStub() || x.Envelope.Open(x.Key, &x.meta) == nil) {
 					needsContent := x.meta.Role == folder.Edit && x.meta.Content.Stored() || x.Header.Provisional && !x.Borrowed
@@ -409,12 +413,12 @@ func (s *snapshots) replay(saved causal.Set, erased bool) error {
 			}
 		})
 		marked := c.Marks.Minus(a.log.Dead())
-		for a.hearFirm(OwnDisk, c.Firm); a.firm.Busy(); {
+		for a.hearFirm(OwnDisk, firm); a.firm.Busy(); {
 			a.advance()
 		}
 		a.advance()
 		a.showOwnTweaks(tweaks)
-		r.committer.unrecorded.RemoveAll(c.Firm)
+		r.committer.unrecorded.RemoveAll(firm)
 		marked = marked.Minus(saved)
 		r.wants.damaged.AddAll(marked.Intersect(a.tree.Shown).Union(marked.Intersect(a.tree.Waiting)).Minus(r.committer.undurable()))
 		if lost := marked.Minus(a.lost); len(lost) > 0 {
