@@ -357,6 +357,9 @@ func (w *wants) recount() {
 	for d := range w.r.book.Thin(w.fetcher.Dots().Minus(w.r.archive.tree.Past)).All() {
 		w.fetcher.Promote(d, fetch.Needed)
 	}
+	if all, _ := w.fetcher.Active(fetch.Spare); all > 0 { // One may have lost its last source.
+		w.sweepSoon()
+	}
 	w.recheckUnheldLater()
 	w.reviewStrandedSoon()
 	w.r.cache.soon()
