@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -24,6 +25,13 @@ func Frontier(r *Replica) causal.Set {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.archive.log.Frontier.Dots()
+}
+
+// Held returns the versions whose contents are in the device's report.
+func Held(r *Replica) causal.Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.book.Content)
 }
 
 // Inspect reads v's envelope from the disk.

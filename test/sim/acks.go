@@ -143,10 +143,10 @@ func (p *process) listsAnUnheldFile() bool {
 	})
 }
 
-// inReach returns this device and the members that it is connected to.
+// inReach returns this device and the members that it is connected to, unless either has paused.
 func (p *process) inReach() []*device {
 	return slices.DeleteFunc(slices.Clone(p.w.devices), func(d *device) bool {
-		return d != p.device && (d.proc == nil || !slices.ContainsFunc(p.replica.Status().Peers, func(s replica.PeerStatus) bool { return s.ID == d.id() }))
+		return d != p.device && (d.proc == nil || d.paused || p.paused || !slices.ContainsFunc(p.replica.Status().Peers, func(s replica.PeerStatus) bool { return s.ID == d.id() }))
 	})
 }
 

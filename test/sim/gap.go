@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
@@ -29,7 +30,9 @@ type stock struct {
 	headers causal.Set
 	// inEffect has those that do not wait, and current those of them that nothing has replaced.
 	inEffect, current causal.Set
-	chunks            anyStore
+	// held has the versions whose contents they report.
+	held   causal.Set
+	chunks anyStore
 	// offered has the contents that a depot lists, and deposited the chunks that it has.
 	offered   causal.Set
 	deposited anyStore
@@ -40,6 +43,7 @@ func stockOf(members []*device) (s stock) {
 	for _, d := range members {
 		r := d.proc.replica
 		frontier := replica.Frontier(r)
+		s.held = s.held.Union(replica.Held(r))
 		s.chunks = append(s.chunks, r.Lease(lane.Urgent).Local().Get)
 		_ = r.View(func(t *folder.Tree) { // One that has stopped shows nothing.
 			done := frontier.Minus(t.Waiting)
@@ -59,10 +63,16 @@ func stockOf(members []*device) (s stock) {
 // gapOf is lacks, with that of the successors of the lacking contents, since a save may pass with its successor.
 func (w *world) gapOf(versions causal.Set, s stock) gap {
 	g, more := w.lacks(versions, s), slices.Clone(versions)
-	for dot, h := range w.watch.twin {
-		if len(h.victims().Intersect(g.contents)) > 0 {
-			more.Add(dot)
+	for passing := g.contents; len(passing) > 0; {
+		var bare causal.Set // Nobody offers these, so they too pass only with a successor, whatever chunks they share.
+		for dot, h := range w.watch.twin {
+			if len(h.victims().Intersect(passing)) == 0 {
+				continue
+			} else if more.Add(dot); h.role == folder.Edit && h.content.Stored() && !s.offered.Has(dot) && !s.inEffect.Has(dot) && !s.held.Has(dot) {
+				bare.Add(dot)
+			}
 		}
+		passing = bare
 	}
 	if versions.Includes(more) {
 		return g
@@ -223,7 +233,8 @@ func (w *world) whyUndeposited(s *save, g gap, left []*device) excuse {
 }
 
 // wasSealedForTheGone reports whether a part of a gap is in a parcel that only devices could open which the
-// author took for members, and which are not left. Those that are must have joined since that part was sealed.
+// author took for members, and which are not left. Those that are must have joined since that part
+// was sealed, if only again: a slip ends with its tenure.
 func (w *world) wasSealedForTheGone(s *save, g gap, left []*device) bool {
 	if s.deposit.log == nil {
 		return false
@@ -231,16 +242,23 @@ func (w *world) wasSealedForTheGone(s *save, g gap, left []*device) bool {
 	left = slices.DeleteFunc(slices.Clone(left), func(d *device) bool { return d.id() == s.byID })
 	early := func(dot causal.Dot) bool {
 		return slices.ContainsFunc(w.depots.depositors[dot], func(by depositor) bool {
-			return !slices.ContainsFunc(left, func(d *device) bool { return by.log.Live(d.id()) })
+			return !slices.ContainsFunc(left, func(d *device) bool {
+				return by.log.Live(d.id()) && !(depositor{d.id(), by.log}).removedIn(s.deposit.log)
+			})
 		})
 	}
 	return slices.ContainsFunc(w.depots.hoard.parcels, func(sealed *parcel.Sealed) bool {
-		if slices.ContainsFunc(left, func(d *device) bool { return slipFor(sealed, d.id()) >= 0 }) ||
-			!slices.ContainsFunc(sealed.Slips, func(slip parcel.Slip) bool { return slip.To != s.byID && s.deposit.log.Live(slip.To) }) {
+		label := w.labelOf(sealed)
+		if label == nil {
 			return false
 		}
-		label := w.labelOf(sealed)
-		return label != nil && slices.ContainsFunc(slices.Collect(label.Dots.Intersect(g.headers).Union(label.Whole.Intersect(g.contents)).All()), early)
+		void := s.deposit.log.RemovedSince(must.Get(parcel.Parse(sealed.Data)).Heads)
+		opens := func(id circle.DeviceID) bool { return slipFor(sealed, id) >= 0 && !slices.Contains(void, id) }
+		if slices.ContainsFunc(left, func(d *device) bool { return opens(d.id()) }) ||
+			!slices.ContainsFunc(sealed.Slips, func(slip parcel.Slip) bool { return slip.To != s.byID && s.deposit.log.Live(slip.To) && opens(slip.To) }) {
+			return false
+		}
+		return slices.ContainsFunc(slices.Collect(label.Dots.Intersect(g.headers).Union(label.Whole.Intersect(g.contents)).All()), early)
 	})
 }
 
