@@ -26,6 +26,7 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J22 | Two devices change a directory apart before either knows it as a unit. | True limit: both changes are plain saves, and may have merged on a third device before any marker exists (units.md). |
 | J23 | With history off, a device is lost just as its side of a unit's conflict arrives. | True limit: with history off the common bytes are on no member (units.md). |
 | J24 | A copied SQLite log is folded into any database of the same shape, or any version of an encrypted one. | True limit for a plain log (it does not name its database) and a log that comes late; the SQLCipher half is open, not attempted. |
+| J25 | An upgrade and a `restore` can fold one SQLite log at the same time, and nothing keeps them apart. | Open, by reading: a start folds before it serves, so only the later pass, as on a cache, can meet a `restore`. Both save against the version that they read, skip a result that is there, and remove the log only if it is unchanged. No test forces the race. The half about a hot journal is not examined. |
 | J26 | Writes through a memory mapping are lost with no error if the disk fills after the file is closed and the device is killed, or if power fails within five seconds despite a bare `sync`. | Fixed for the full disk: `TestMappingOfAClosedFileOutlastsAFullDiskAndAKill`; true limit for a bare sync (the kernel neither waits nor tells). |
 | J27 | On Windows, a save that fails at close, or a deletion that fails, is never reported to the program. | True limit, by reading windows-mount.md: WinFsp drops the errors of close and delete. Not run. |
 | J28 | A lost laptop's deposited work is dropped if every member that could open it is removed before one runs `recover`. | Open for evictions, which warn; not examined further. `leave` first collects such deposits. |
@@ -47,10 +48,12 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J46 | A revoked admin, or the old root home after a rotation, can still write enrolments and so found a circle in any user's name. | Fixed but for unrefilled hubs: `TestARevokedAdminFoundsNoCircle`,...AtEmptiedHubs; rest open: its script is among the known issues. Old root home after a rotation not run. |
 | J47 | A thief of the root key who rotates first owns the organisation. | Open, not tried: needs a commitment to the next key (a new format). |
 | J48 | Only hubs enforce roles. | Open, not tried: as J45. |
+| J49 | Answers that members carry for each other are not signed. | Open, not tried: signed answers need a new format, and a member that lies is outside the promises until it is evicted. |
 | J50 | An evicted laptop can still unlock if its keepers are rolled back to snapshots, or two that hold its pieces missed the eviction and all that had it are gone. | True limit, by reading: every hub in reach is byte for byte as before the eviction. |
 | J51 | Admins can be told that a laptop is sealed or locked when it is not, if an image of its disk that has an offline allowance is started. | True limit, by reading: such an image is the laptop, byte for byte. |
 | J52 | Every home made by sign-on is first written under the local secret alone, so a free disk block may hold keys that let a thief act as the device. | Fixed: `TestASignOnWritesNoKeysWithoutTheirShare`. |
 | J53 | A device that wakes, starts or is restored waits only 5 s for a hub, or 0.5 s for members, and then syncs with an evicted laptop that it has not heard about. | Narrowed: `TestAThiefGetsNothingWhileASlowMemberIsOnItsWay`. With nobody in reach the wait must still end. |
+| J56 | Nothing stops a flood of connections. | In part: connections that send nothing give way at a full hub (`TestSilentConnectionsKeepNoAdminOut`). A flood that speaks was not tried, and the threat model still excludes it. |
 | J57 | A device of 0.2.1 misses an eviction that only a cut-off keeper has, and hears of no eviction at all after rival phrases have been replaced. | True limit, by reading: a released program cannot learn a new record. |
 | J58 | With two hubs, `admin release` run twice, with a different hub down each time, lets an evicted home open twice. | Fixed: `TestReleasesWithEachHubDownInTurnOpenOnce`. |
 | J59 | An accepted eviction is gone if every hub loses its disk and the admin's home is restored from before it, while no member has heard. | True limit, by reading: no disk has the record any more. |
@@ -82,8 +85,10 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J95 | A device stayed locked with two keepers in reach. | Fixed: `TestTwoKeepersThatAreApartUnlockAMember`. |
 | J96 | If two of a circle's keepers restart together while the third is down, they serve no depot until it is started or removed. | True limit, by reading: both may be from snapshots, and the eviction only on the third. |
 | J97 | After all hubs are emptied, sign-on waits for every token with the role `admin` to refill. | Open, by reading: a refusal that names the tokens; starting their server ends it. Not run. |
+| J102 | With two sites, one has two of a circle's keepers, so losing it locks those users out. | True limit, by argument: if each of two sites could unlock alone, the one that missed an eviction would unlock the evicted laptop. The manual asks for a third site. The half about 0.2.1 is not examined. |
 | J103 | Outside Linux, no new connection is made on a path that silently drops packets over 1,200 bytes. | Open: its script is among the limits. No fix tried. |
 | J110 | A home whose only segment is one unreadable block does not start. | Open: one unreadable segment cannot be told from a disk that is away. Read, no script. |
+| J111 | `admin serve` ended by itself during a trial under faults. | Does not repeat: the server outlasted 28 kills, emptyings and freezes of hubs, and freezes of itself, in 100 s. `SIGHUP` ends it with no word, which fits the guess. |
 | J112 | Rewrap within 10 minutes: three took 10 to 12 minutes in the run of the whole fleet. | Open: as J92. |
 | J114 | Agreement within 60 seconds: two devices with no hub that evict each other while apart never agree. | True limit, by reading: the owner's record and a thief's are the same bytes. |
 | J115 | Real devices are dropped: an eviction by id through a restored hub voids the joins that the target has sponsored since. | True limit, by reading: a join that the eviction does not cite looks like a thief's. |
@@ -99,6 +104,7 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J135 | `TestConsoleShowsRisksAndOffboards` failed just after an offboarding. | Does not repeat: 80 runs of `TestConsoleShowsRisksAndOffboards` with -race, at a load of about 190, all passed. Not traced. |
 | J141 | `TestUnits` can fail by its own fault: it counts a state as saved after a call that wrote nothing. | Open: by reading, unitSchedule.change still owes a state after a call that wrote nothing. Test unchanged. |
 | J142 | `test/foldersim` excuses a listed file that vanishes during an unrelated call, if its content never came and its author lost power (`dropLost`). | Open: by reading, dropLost is still there. Test unchanged. |
+| J144 | The test of the fleet's counts compares only while two recounts agree, after a mismatch that was not traced. | Does not repeat: 15 runs of `TestQuickAnswersEqualARecountUnderFaults`, as it stands, passed. The mismatch was a contact time a second apart, and is still not traced. |
 
 ## Not examined
 
@@ -107,13 +113,10 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J16 | A synced rename was undone after two homes were restored from backups. |
 | J17 | A device that had just joined again was counted as the holder of two files. |
 | J20 | After an eviction and a new join, LevelDB's last unsynced writes are in an `unfinished` file beside the store, and in neither side of its conflict. |
-| J25 | An upgrade and a `restore` can fold one SQLite log at the same time, and nothing keeps them apart. |
 | J31 | A kill just after a store found that a backup had mixed its packs may forget that. |
 | J44 | A copy's ignore rules are missed if the program has over 128 open files, or the source is a file system mounted inside the folder. |
-| J49 | Answers that members carry for each other are not signed. |
 | J54 | A stolen member can invent millions of chains, until a checkpoint or report is too large to pass between the survivors. |
 | J55 | Bare headers on disk are not verified at start, so one written into a home hides files there and makes peers hang up. |
-| J56 | Nothing stops a flood of connections. |
 | J61 | A plaintext marker was found in two homes. |
 | J67 | `sync` can report success on a device that is still catching up. |
 | J71 | `git fsck` found commits missing while two devices worked in one repository. |
@@ -128,14 +131,12 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J99 | A file is never passed along two caches in a row, so a device behind them cannot read it. |
 | J100 | On older kernels a frozen device may hold up `sync` for the whole machine. |
 | J101 | A device that is killed during a copy from an overlay stacked on its mount can wedge: `cp` hangs, and `up` refuses until `umount -f`. |
-| J102 | With two sites, one has two of a circle's keepers, so losing it locks those users out. |
 | J104 | A program that takes every byte of a full disk as it is freed drains the reserve. |
 | J105 | After an unmount under load, the next start did not mount. |
 | J106 | `sync` waited about 60 s with every member online, after one flipped byte on a cache. |
 | J107 | `--timeout` does not fire on a stuck wait while other large saves keep flowing to that member. |
 | J108 | A name with hundreds of conflict copies takes tens of milliseconds to change, and looking up each copy is quadratic. |
 | J109 | With five other addresses on a machine, as with Docker networks, an invite can lack the one that works. |
-| J111 | `admin serve` ended by itself during a trial under faults. |
 | J113 | Rewrap within 10 minutes: on a btrfs that another program keeps full, an evicted device's wraps stay if the store is in a snapshot or was written by 0.2.1. |
 | J117 | Undoing a thief's changes does not reach back past a unit's conflict or the upgrade. |
 | J118 | A cache of 20 MB held 73 MB after 15 s. |
@@ -153,6 +154,5 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J139 | `TestACacheKeepsWhatWasLastRead` failed: a file that had just been read never became local. |
 | J140 | `TestPowerCutsLoseNoSyncedWrite` failed once, and that stays unexplained. |
 | J143 | Three tests of sleep try again with a new file, and would miss an occasional stall. |
-| J144 | The test of the fleet's counts compares only while two recounts agree, after a mismatch that was not traced. |
 | J145 | `TestSmoke` no longer tries a join against an eviction, or two lost disks in a circle, after failing on starved cores. |
 | J146 | Tests skip in silence without root, FUSE, loop devices, birth times or the older releases: power cuts, full disks, `syncfs` and upgrades. |
