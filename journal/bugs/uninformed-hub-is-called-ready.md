@@ -8,4 +8,7 @@
 
 `/healthz` stays at 200. The hub serves devices, and a supervisor that restarted it would gain nothing.
 
-**Test.** `TestAHubThatWaitsForTheRootKeysHomeIsNotReady`.
+**The same kind.** While trying the fix we saw `admin enrolments` print an empty list at such hubs, and exit 0. It and `admin suspended` are now partial while every hub in reach is in that state. That costs `suspended` one more round.
+After the root key's home has refilled them, what only a third admin's home has is still missing with no word.
+
+**Test.** `TestAHubThatWaitsForTheRootKeysHomeIsNotReady`, `TestListsFromTheRegisterArePartialUntilTheHubsAreRefilled`.

@@ -127,7 +127,7 @@ func (st *Staff) enrolments(ctx context.Context, user string, neverStarted bool)
 		e.Unknown = !e.Started && (partial.couldHideACircle() || m.postdates(known[i:i+1]))
 		list = append(list, e)
 	}
-	return list, partial.Err()
+	return list, m.withRegister(partial).Err()
 }
 
 // starters is headcount.users, for one user or with none for all.

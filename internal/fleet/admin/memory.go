@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,6 +164,16 @@ func (v *view) heardSince(unix int64, except ...circle.DeviceID) (some bool) {
 		}
 	}
 	return some
+}
+
+// withRegister adds to an answer that rests on the register whether the hubs have yet to get that back.
+func (m memory) withRegister(partial *Partial) *Partial {
+	if len(m.told) == 0 || slices.ContainsFunc(m.told, func(told *wire.Memory) bool { return !told.Uninformed }) {
+		return partial
+	}
+	p := *cmp.Or(partial, &Partial{Absent: []string{}, Hubs: len(m.list.Hubs)})
+	p.unrefilled = true
+	return &p
 }
 
 // refilledBy reports whether every hub has had an admin's ledger.

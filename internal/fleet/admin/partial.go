@@ -25,6 +25,8 @@ type Partial struct {
 	Forgotten time.Time `json:"records_lost,omitzero"`
 
 	confined bool // to too few sites to have all of a circle's keepers
+	// unrefilled says that no hub has heard from the root key's home since it lost its disk, so the register may lack anything.
+	unrefilled bool
 }
 
 func (p *Partial) Error() string {
@@ -34,6 +36,9 @@ func (p *Partial) Error() string {
 	}
 	if !p.Forgotten.IsZero() {
 		reasons = append(reasons, p.Doubt()+": once all have had time to connect, or if the hubs are new, run `lockbox admin hubs vouch`")
+	}
+	if p.unrefilled {
+		reasons = append(reasons, "the hubs have new disks, and lack what other admins have done until `lockbox admin refill` has run in the root key's home")
 	}
 	return fmt.Sprintf("this answer is partial, from %d of %d hubs: %s", p.Hubs-len(p.Absent), p.Hubs, strings.Join(reasons, "; "))
 }

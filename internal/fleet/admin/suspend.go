@@ -232,5 +232,5 @@ func (st *Staff) Suspensions(ctx context.Context) ([]Suspension, error) {
 		}
 		all[i] = Suspension{User: s.Name, By: s.Notice.Admin.Name, Since: when(s.Since), Due: when(s.Due), State: state}
 	}
-	return all, partial.Err()
+	return all, st.pool.recallWithout(ctx, partial).withRegister(partial).Err()
 }

@@ -169,3 +169,23 @@ func TestAHubThatWaitsForTheRootKeysHomeIsNotReady(t *testing.T) {
 		}
 	})
 }
+
+func TestListsFromTheRegisterArePartialUntilTheHubsAreRefilled(t *testing.T) {
+	withSam(t, func(t *testing.T, o *hubtest.Org, sam *admin.Admin, home admin.Config) {
+		o.Check(sam.Close())
+		o.Circle("ann", "desk")
+		o.Check(errors.Join(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ann", Suspend: true}), o.Admin.Close()))
+		loseEveryDisk(o)
+		o.Pass(time.Minute)
+		sam = o.Keep(admin.Open(home))
+		for _, err := range []error{errOf(sam.Staff.Enrolments(t.Context(), "")), errOf(sam.Staff.Suspensions(t.Context()))} {
+			if partial, _ := admin.SplitPartial(err); partial == nil || !strings.Contains(err.Error(), "root key's home") {
+				t.Errorf("got %v", err)
+			}
+		}
+		must.Get(o.Keep(admin.Open(o.Config(o.Home))).Operator.Refill(t.Context()))
+		if len(must.Get(sam.Staff.Enrolments(t.Context(), ""))) != 1 || len(must.Get(sam.Staff.Suspensions(t.Context()))) != 1 {
+			t.Error("a list is short")
+		}
+	})
+}
