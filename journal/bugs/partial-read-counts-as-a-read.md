@@ -14,6 +14,6 @@ A model testing that fix found that a program which kept the file open, as for a
 **Cost.** Each process's first reading of another device's file goes to the mount, and not to the kernel's cache. Running a file, version control and a unit's own files are exempt.
 At a load of about 100, reading 2,000 small files again took 0.6 to 1.8 s against 0.6 to 1.0, and 100 MB 0.5 to 0.9 s against 0.4 to 0.7.
 
-**Left.** A process that reads as much from elsewhere meanwhile passes that count. For a file of over 512 KiB, read-ahead may supply the last part. So it may for any file that is read through a mapping.
+**Left.** A process that reads as much from elsewhere meanwhile passes that count. For a file of over 512 KiB, read-ahead may supply the last part.
 
 **Tests.** `TestReadingAPartOfAFileIsNoReading`, `TestRewritingThroughAHandleThatHasReadAPartSparesTheFile`, `TestReplacingAnOpenFileOfWhichAPartWasReadSparesIt`.

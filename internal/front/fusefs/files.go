@@ -25,7 +25,9 @@ func (a *adapter) Create(c cancel, in *fuse.CreateIn, name string, out *fuse.Cre
 }
 
 func (a *adapter) Read(c cancel, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	n, err := a.core.Read(call(c, &in.InHeader), in.Fh, buf[:in.Size], int64(in.Offset))
+	read := call(c, &in.InHeader)
+	read.ForCache = in.ReadFlags&fuse.READ_LOCKOWNER == 0 // Only a program's own call has an owner.
+	n, err := a.core.Read(read, in.Fh, buf[:in.Size], int64(in.Offset))
 	if err != nil {
 		return nil, fuse.Status(a.core.IOErrno(err))
 	}

@@ -29,6 +29,8 @@ type Call struct {
 	Pid uint32
 	// Superuser callers are not bound by modes.
 	Superuser bool
+	// ForCache says that a read is the kernel's own, for a mapping or ahead of its caller.
+	ForCache bool
 	// Unique names the request to Host.AnswerEarly.
 	Unique uint64
 	// Interrupted is closed when the caller gets a signal.

@@ -106,7 +106,7 @@ func (fi *fileIO) Read(in Call, fh uint64, buf []byte, off int64) (int, error) {
 	fi.mu.Lock()
 	h := fi.opener.handles[fh]
 	f, distant := h.file, h.file.distant
-	fi.seen.reads(in.Pid, h, off, len(buf))
+	fi.seen.reads(in, h, off, len(buf))
 	fi.mu.Unlock()
 	if !distant {
 		return fi.read(f, buf, off)

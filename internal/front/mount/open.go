@@ -21,6 +21,7 @@ type handle struct {
 	mappable bool // for writing
 	direct   bool
 	appends  bool
+	uncached bool // for reading: its program's calls all reach the mount
 
 	// reading, under the table's lock, follows its reads while it matters whether its process has read the file.
 	reading *stale.Reading
@@ -225,7 +226,7 @@ func (o *opener) addHandle(f *openFile, h *handle, flags uint32, out *Opened) *h
 	// The pages that one handle brings into the cache are never asked for through another.
 	if shared := f.followed != nil && f.followed.reading != nil; !h.writes && f.writers == 0 {
 		out.Direct = o.coherentDirectIO && (shared || h.reading != nil && (f.node.size <= maxReadAhead || f.handles > 0))
-		if h.reading != nil && !out.Direct {
+		if h.uncached = out.Direct; h.reading != nil && !out.Direct {
 			f.followed = h
 		}
 	}

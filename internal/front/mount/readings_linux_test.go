@@ -158,3 +158,38 @@ func TestCpCopiesAFileWhoseEditItsOpenFetches(t *testing.T) {
 		return errIf(b.sh(`cp f "$1"; wc -c < "$1"`, a.world.Path("copy")) != "3000001\n", "it does not")
 	})
 }
+
+func TestAGlanceThroughAMappingIsNoReading(t *testing.T) {
+	a, b := pair(t, "python3")
+	if !hasCoherentDirectIO() {
+		t.Skip("this kernel passes every read through its cache")
+	}
+	const mapped = `mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)`
+	ways := map[string]string{
+		"glance":  mapped + `[0]; text = b"A"`,
+		"advice":  `os.posix_fadvise(f.fileno(), 0, 0, os.POSIX_FADV_WILLNEED); ` + mapped + `[0]; text = b"A"`,
+		"read":    mapped + `[0]; f.read(); text = b"A"`,
+		"amended": `text = ` + mapped + `[:] + b"A\n"`,
+	}
+	for dir, way := range ways {
+		b.sh(`mkdir $1; (seq 2000; echo B) > $1/f`, dir)
+		sync(b, a)
+		a.sh(`cd $1; python3 -c '
+import mmap, os, sys
+with open("f", "rb", 0) as f: exec(sys.argv[1])
+with open("new", "wb") as new: new.write(text)
+os.rename("new", "f")' "$2"`, dir, way)
+	}
+	a.expectKept("glance", "B")
+	a.expectKept("advice", "B")
+	a.expectFiles("read", "A")
+	a.expectOutput(`ls amended; tail -n 2 amended/f`, "f\nB\nA\n")
+}
+
+// hasCoherentDirectIO reports whether the kernel is 6.6 or later.
+func hasCoherentDirectIO() bool {
+	var major, minor int
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	_, _ = fmt.Sscanf(string(release), "%d.%d", &major, &minor)
+	return major > 6 || major == 6 && minor >= 6
+}

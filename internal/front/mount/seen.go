@@ -113,13 +113,16 @@ func (s *seen) onlyCompares(by life) bool {
 }
 
 // reads is told of each read that reaches the mount.
-func (s *seen) reads(thread uint32, h *handle, off int64, size int) {
+func (s *seen) reads(in Call, h *handle, off int64, size int) {
 	if h.first {
 		h.first = false
 		s.saw(h.by[0], h.file.node)
 	}
+	if in.ForCache && h.uncached && !s.remembers(h.by[0]) { // Nothing says how much of a mapping its process looks at.
+		return
+	}
 	if h.reading != nil && !h.file.dirty && h.reading.Add(off, int64(size)) {
-		by := s.programs.of(thread)[0]
+		by := s.programs.of(in.Pid)[0]
 		if h.reading.IsAgain() && slices.ContainsFunc(pathsOpenIn(by.id()), stale.IsBackup) { // The bytes go there, and into no buffer.
 			return
 		}

@@ -150,7 +150,7 @@ func TestAFileWhoseReadsAreFollowedCanBeMappedAndRun(t *testing.T) {
 	sync(b, a)
 	a.sh(`./f; python3 -c '
 import mmap
-with open("f") as f, mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ) as m: assert m[:] == open("/bin/true", "rb").read()
+with open("f", "rb") as f, mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ) as m: assert m[:] == f.read() == open("/bin/true", "rb").read()
 with open("f", "w") as f: f.write("A")'`)
 	a.expectFiles(".", "A")
 }
