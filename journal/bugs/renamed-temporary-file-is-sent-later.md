@@ -12,7 +12,11 @@ A first test had the device offline, and passed without the fix. That wait alone
 
 A device that ended between the rename and the recall still sent the version, or the temporary file itself. So the ignored file now names its source, in the same write that makes it, and the judge looks for that (`TestTemporaryFileIsNotSentAfterAKillAtItsRename`).
 
-**Left.** That moment remains if the temporary file was in another directory, or the rules had yet to take its target. One that the device's end keeps from being renamed at all is a copy.
+At first the judge looked only in the temporary file's own directory, and a target that the rules had yet to take names no source. Each still sent the secret, in 4 of 4 kills.
+For what an earlier run was withholding, it now looks at all ignored files, and recalls a file that has gone if one that it takes has had the same bytes (`TestTemporaryFileIsNotSentAfterAKillWhereverItWas`).
+That costs a walk of the ignored files after such a restart. A new file that was copied to such a target and deleted, all before the restart, leaves no history.
+
+**Left.** A temporary file that the device's end keeps from being renamed at all is a copy.
 
 **Cost.** The recall's flushes come after each such save, and not once for a whole wait. The rename does not wait for them.
 

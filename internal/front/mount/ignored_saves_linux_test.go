@@ -123,6 +123,33 @@ os.rename("t", ".env")`)
 	b.expectOutput(`grep -rl secret . || true`, "")
 }
 
+func TestTemporaryFileIsNotSentAfterAKillWhereverItWas(t *testing.T) {
+	for name, c := range map[string]struct{ first, temporary, target string }{
+		"another directory": {``, "tmp/t", "old.env"},
+		"a new target":      {`os.mkdir("d"); open("d/key", "w").close(); open("d/.lockboxignore", "w").write("key")`, "d/t", "d/key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			a.sh(`echo '*.env' > .lockboxignore; echo old > old.env; mkdir tmp; echo 1 > tmp/other`)
+			sync(a, b)
+			b.Stop()
+			a.killAfter(fmt.Sprintf(`%s
+f = os.open(%[2]q, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+os.write(f, b"secret")
+os.fsync(f)
+os.rename(%[2]q, %[3]q)`, c.first, c.temporary, c.target))
+			b.up()
+			a.world.Settle(a.Node, b.Node)
+			sync(a, b)
+			if a.sh(`cat `+c.target+` || true`) != "secret" {
+				t.Skip("the kill has undone the rename, and so left an ordinary file")
+			}
+			b.Try(nil, "restore", "/", "--wait", "saved")
+			b.expectOutput(`grep -rl secret . || true`, "")
+		})
+	}
+}
+
 // Both editors save as vim does. One's file has got a synced namesake, and the other's has been sent by its user.
 func TestAnEditorThatMovesANamesakeAsideSendsNothing(t *testing.T) {
 	a, b := pair(t, "python3")

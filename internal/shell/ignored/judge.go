@@ -199,8 +199,7 @@ func (j *Judge) takeCovered(ctx context.Context, dots causal.Set) (bool, error) 
 	if err != nil {
 		return false, err
 	}
-	var files, dirs []*Newcomer
-	var gone causal.Set
+	var covered, inherited []*Newcomer
 	rulings, sources := map[string]ruling{}, map[string]map[string]bool{}
 	for _, n := range all {
 		dir := parentOf(n.Meant())
@@ -209,10 +208,23 @@ func (j *Judge) takeCovered(ctx context.Context, dots causal.Set) (bool, error) 
 				return false, err
 			}
 		}
-		switch covered, err := j.covers(n, rulings, sources[dir][asSource(&n.last.Meta)]); {
+		switch takes, err := j.covers(n, rulings, sources[dir][asSource(&n.last.Meta)]); {
 		case err != nil || ctx.Err() != nil:
 			return false, cmp.Or(err, ctx.Err())
-		case !covered:
+		case takes:
+			covered = append(covered, n)
+		case n.Kind == folder.File && s.inherited.Has(n.last.Dot) && !s.staysSynced(n):
+			inherited = append(inherited, n)
+		}
+	}
+	spent, err := s.spentEarlier(inherited, covered)
+	if err != nil {
+		return false, err
+	}
+	var files, dirs []*Newcomer
+	var gone causal.Set
+	for _, n := range slices.Concat(covered, spent) {
+		switch {
 		case !n.shows:
 			gone.AddAll(n.Dots)
 		case n.IsDir():
@@ -251,11 +263,15 @@ func (j *Judge) awaitEdits(ctx context.Context) {
 	}
 }
 
+func (s *Store) staysSynced(n *Newcomer) bool {
+	return s.minder.keeps(n.last) || n.shows && s.isHeir(n.Version)
+}
+
 // covers reports whether the rules take a newcomer. rulings has those of the directories so far.
 // spent says that it has been moved to an ignored file.
 func (j *Judge) covers(n *Newcomer, rulings map[string]ruling, spent bool) (bool, error) {
 	s, at := j.store, n.Meant()
-	if s.minder.keeps(n.last) || n.shows && s.isHeir(n.Version) {
+	if s.staysSynced(n) {
 		return false, nil
 	} else if spent || n.suspect && !n.shows {
 		return true, nil

@@ -22,6 +22,8 @@ type Newcomer struct {
 	shows, young, suspect bool
 	// last is the latest of its versions.
 	last *folder.Version
+	// sums has those of the bytes that it has had.
+	sums [][16]byte
 }
 
 // newcomers returns those that some withheld versions have made, parents first.
@@ -45,7 +47,9 @@ func newcomers(r *replica.Replica, m *minder, dots causal.Set) ([]*Newcomer, err
 			}
 			said, _ := m.about(slot{v.Parent, v.Name})
 			n.young, n.suspect = n.young || v.Young, n.suspect || said == suspect || m.isSpent(v.Dot)
-			n.Dots.Add(v.Dot)
+			if n.Dots.Add(v.Dot); v.Content.Size > 0 {
+				n.sums = append(n.sums, v.Content.Sum)
+			}
 		}
 	}
 	all := slices.DeleteFunc(slices.Collect(maps.Values(found)), func(n *Newcomer) bool { return !n.young })

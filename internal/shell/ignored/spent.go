@@ -3,6 +3,7 @@ package ignored
 import (
 	"slices"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -32,6 +33,44 @@ func (s *Store) sourcesIn(dir string) (ids map[string]bool, err error) {
 		}
 		return nil
 	})
+	return ids, err
+}
+
+// spentEarlier returns those of an earlier run's files that it moved to an ignored one in any directory, or over one that is
+// only now found covered. All that shows the second is that the file has gone, and the covered one has had its bytes.
+func (s *Store) spentEarlier(files, covered []*Newcomer) ([]*Newcomer, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	sources, err := s.allSources()
+	taken := map[[16]byte]bool{}
+	for _, n := range covered {
+		for _, sum := range n.sums {
+			taken[sum] = true
+		}
+	}
+	return slices.DeleteFunc(files, func(n *Newcomer) bool {
+		return !sources[asSource(&n.last.Meta)] && (n.shows || !taken[n.last.Content.Sum])
+	}), err
+}
+
+// allSources is sourcesIn for the whole folder.
+func (s *Store) allSources() (map[string]bool, error) {
+	ids, r := map[string]bool{}, s.Private()
+	if r == nil {
+		return ids, nil
+	}
+	var rest causal.Set
+	err := r.View(func(t *folder.Tree) { rest = slices.Clone(t.Shown) })
+	for err == nil && len(rest) > 0 {
+		some := causal.SetOf(rest.Take(namesPerLock)...)
+		rest.RemoveAll(some)
+		err = r.ViewFor(lane.Bulk, func(t *folder.Tree) {
+			for v := range t.Each(some) {
+				ids[string(v.Xattrs()[wasAttr])] = true
+			}
+		})
+	}
 	return ids, err
 }
 

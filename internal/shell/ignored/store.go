@@ -16,8 +16,10 @@ import (
 	"sync"
 
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/withhold"
 )
 
 // Entry describes a file, link or directory.
@@ -28,6 +30,8 @@ type Store struct {
 	sides   *sides
 	start   func() (*replica.Replica, error)
 	release func(Selection)
+	// inherited has the versions that an earlier run was withholding.
+	inherited causal.Set
 
 	// mu is read-locked from choosing a side until that has answered. It is locked to
 	// move mirrors, and to move files between the sides.
@@ -65,6 +69,7 @@ func New(shared, private *replica.Replica, start func() (*replica.Replica, error
 	s.rules.onChange = s.minder.Wake
 	if start != nil {
 		shared.SetMinder(s.minder)
+		s.inherited = shared.Due(func(withhold.Batch) bool { return false }, true).Dots
 	}
 	s.review = newReview(s.sides, s.rules)
 	shared.Watch(func(dir folder.DirID, name string) {
