@@ -120,3 +120,32 @@ func TestClosingAMappedFileFailsWithoutRoomForIt(t *testing.T) {
 		t.Errorf("closing gave %v", err)
 	}
 }
+
+func TestAnAppendThatFailsOnAFullDiskChangesNothing(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	for _, size := range []string{"10", "100000"} {
+		a := onSmallDisk(t)
+		a.sh(`echo whole > log; touch -d @1000 log; sync log`)
+		before := a.Run("history", "log")
+		program := a.start(`exec python3 -uc '
+import os, sys
+log = os.open("log", os.O_WRONLY | os.O_APPEND)
+input("open\n")
+try: os.write(log, os.urandom(int(sys.argv[1])))
+except OSError: input("full\n")
+os.close(log)' "$1"`, size)
+		program.await("open")
+		a.fill()
+		fmt.Fprintln(program.in)
+		program.await("full")
+		must(t, unix.Mount("", a.Home, "", unix.MS_REMOUNT, "size=200m"))
+		fmt.Fprintln(program.in)
+		program.finish()
+		a.Run("sync", "--wait", "saved")
+		a.expectOutput(`ls; cat log; stat -c %Y log`, "log\nwhole\n1000\n")
+		if after := a.Run("history", "log"); strings.Count(after, "\n") != strings.Count(before, "\n") {
+			t.Errorf("the history has become\n%s", after)
+		}
+	}
+}

@@ -61,8 +61,11 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 	n.size = f.editor.Size()
 	ch.noteEdit(h)
 	ch.seen.checkTallies(n)
+	wasDirty, mtime := f.dirty, n.mtime
 	n.touch(ch.now())
-	ch.setDirty(f, !n.unlinked)
+	if ch.setDirty(f, !n.unlinked); !wasDirty {
+		f.firstChange, f.cleanMTime = f.changedAt, mtime
+	}
 	f.writer, f.blind = h, f.blind || h.unread || h.reading != nil
 	ch.findModel(f)
 	if n.mode&setID != 0 && !ch.superuser {

@@ -26,6 +26,8 @@ type openFile struct {
 	dirtySince                time.Time
 	changedAt                 uint64 // orders the saves of a flush
 	recordedAt                uint64 // the changedAt that its draft has
+	firstChange               uint64 // the changedAt of the edit that made it dirty
+	cleanMTime                int64  // its time before that
 	heir                      heir
 	failure                   error   // of the last attempt to save it
 	modeSet, xattrsSet        bool    // by a program here, and in no version yet
@@ -272,6 +274,7 @@ func (fi *fileIO) writeParts(h *handle, in WriteCall, parts [][]byte) (int, erro
 }
 
 // takeBack fails a write that is in no draft. The file gets back its size, or an append that is repeated would be there twice.
+// If that was its only change, it is as it was saved.
 func (fi *fileIO) takeBack(f *openFile, written span, size int64, why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -279,10 +282,23 @@ func (fi *fileIO) takeBack(f *openFile, written span, size int64, why error) {
 		return
 	}
 	f.changes.refuse(written.From, why)
-	if written.To > size && f.editor.Size() == written.To && f.editor.Truncate(size) == nil {
-		fi.mu.Lock()
-		defer fi.mu.Unlock()
-		f.node.size = size
+	if written.To <= size || f.editor.Size() != written.To || f.editor.Truncate(size) != nil {
+		return
+	}
+	fi.mu.Lock()
+	n := f.node
+	n.size = size
+	// A version with the same bytes would still conflict with another device's.
+	unchanged := written.From >= size && f.dirty && f.firstChange == f.changedAt && !f.modeSet && !f.xattrsSet && f.mappers == 0
+	if unchanged {
+		n.mtime = f.cleanMTime
+		fi.setDirty(f, false)
+		fi.notices.add(notice{inode: n.id})
+	}
+	fi.mu.Unlock()
+	if unchanged {
+		f.changes, f.saved = changes{}, true
+		fi.saver.drafter.dropDraft(f)
 	}
 }
 
