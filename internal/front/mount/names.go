@@ -134,7 +134,7 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 		vacated := nm.seen.vacateForGood(by[0], n, &e)
 		// A program that has read the file, as gzip has, deletes what it read and not what has come since.
 		hasRead := slices.ContainsFunc(vacated.known, func(k sighting) bool { return k.isBy(by[0]) && k.exists() })
-		spare := hasRead && n.links == 1
+		spare, overlaid := hasRead && n.links == 1, vacated.unseen != nil && !e.Ignored && n.owned()
 		if !spare {
 			if err := nm.seen.owe(n, &e, vacated); err != nil {
 				return err
@@ -151,10 +151,14 @@ func (nm *namer) remove(in Call, parent *node, name string, wantDir bool) error 
 		if nm.seen.leave(n, vacated); n.links == 1 && !folder.LooksLikeCopy(name) {
 			nm.seen.outlive(keyOf(n.fileID), by[0], n)
 		}
+		var unkept error
 		if spare {
-			if err := nm.seen.claim(by[0], spot{parent, name}, nil); err != nil {
-				nm.log.Warn("a program has deleted a version that it had not seen, which is now only in history", "error", withoutName(err))
-			}
+			unkept = nm.seen.claim(by[0], spot{parent, name}, nil)
+		} else if overlaid {
+			unkept = nm.seen.noteDeletion(by, slot{parent.dir.id, name}, versionOf(&e))
+		}
+		if unkept != nil {
+			nm.log.Warn("a program has deleted a version that it had not seen, which is now only in history", "error", withoutName(unkept))
 		}
 	}
 	nm.disown(n, spot{parent, name})
@@ -224,7 +228,11 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 			return err
 		}
 	case nm.seen.sparesInMoving(by[0], n, &e, target):
-		opts.Base, spared = nm.seen.baseToSpare(target), true
+		if spared, err = nm.seen.stillSpares(by, target); err != nil {
+			return err
+		} else if spared {
+			opts.Base = nm.seen.baseToSpare(target)
+		}
 	case target != nil && target.held():
 		opts.Base = target.stored.base()
 	}

@@ -105,7 +105,7 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 		by = cmp.Or(h.writer, h.by)
 	}
 	sides := sv.seen.sidesOf(n)
-	base, err := sv.baseOf(f, by[0], ref)
+	base, err := sv.baseOf(f, by, ref)
 	if err != nil {
 		return err
 	}
@@ -139,8 +139,8 @@ func (sv *saver) commit(f *openFile, ref content.Ref, key content.Key) error {
 }
 
 // baseOf returns the version that a save of f replaces. One that keeps some of the opened bytes is made from those.
-func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, error) {
-	n := f.node
+func (sv *saver) baseOf(f *openFile, by program, ref content.Ref) (version, error) {
+	n, writer := f.node, by[0]
 	next := &save{version: version{sum: ref.Sum, size: ref.Size}, writer: writer, at: f.changedAt}
 	if f.editor != nil {
 		next.unsaved = f.editor
@@ -154,7 +154,10 @@ func (sv *saver) baseOf(f *openFile, writer life, ref content.Ref) (version, err
 	f.owed = nil
 	whole := f.isAllNew() || f.editor != nil && sv.seen.onlyCompares(writer) // That skips the blocks which match its copy.
 	if whole && !f.overwrite.pending() && sv.seen.spares(next, n) {
-		return nothing, nil
+		if spares, err := sv.seen.stillSpares(by, n); err != nil || spares {
+			return nothing, err
+		}
+		return n.stored, nil
 	}
 	return sv.seen.baseOfPiece(f, next)
 }

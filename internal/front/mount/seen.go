@@ -20,13 +20,14 @@ type seen struct {
 	opened   opened
 	programs programs
 	// vacated has the names that files have lately left, in case another is about to come.
-	vacated map[nameHash]vacancy
-	pruneAt int
-	misses  misses
-	entered misses // see noteEntry
-	rereads map[life]reread
-	silent  map[life]silence
-	tracker trackerState
+	vacated  map[nameHash]vacancy
+	pruneAt  int
+	misses   misses
+	entered  misses // see noteEntry
+	rereads  map[life]reread
+	silent   map[life]silence
+	tracker  trackerState
+	overlays map[overlayKey]*overlay
 }
 
 type slot struct {
@@ -38,7 +39,10 @@ type slot struct {
 var nothing = version{sum: [16]byte{1}}
 
 func newSeen(t *table) *seen {
-	return &seen{table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{}, rereads: map[life]reread{}, silent: map[life]silence{}}
+	return &seen{
+		table: t, opened: opened{last: map[nameHash][]sighting{}, log: t.log}, vacated: map[nameHash]vacancy{},
+		rereads: map[life]reread{}, silent: map[life]silence{}, overlays: map[overlayKey]*overlay{},
+	}
 }
 
 // keys returns what the sightings at a name are filed under. No name starts with a slash.

@@ -74,6 +74,8 @@ func TestARepositoryThatIsDeletedAndCopiedBackSparesACommit(t *testing.T) {
 		"copied":    {`rm -rf $1; cp -a "$2" $1`, "theirs base\n"},
 		"moved":     {`cp -a "$2" new; rm -rf $1; mv new $1`, "theirs base\n"},
 		"command":   {`cp -a "$2" $1`, "theirs base\n"},
+		"in-parts":  {`rm -rf "$1/.git/objects"; rm -rf "$1"; cp -a "$2" "$1"`, "theirs base\n"},
+		"by-files":  {`find $1 -type f -exec rm {} ';'; rm -r $1; cp -a "$2" $1`, "theirs base\n"},
 		"cloned":    {`rm -rf $1; git clone -q "$2" $1`, ""},
 		"unchanged": {`cp -a $1 "$2.now"; rm -rf $1; cp -a "$2.now" $1`, ""},
 	}
@@ -92,4 +94,48 @@ func TestARepositoryThatIsDeletedAndCopiedBackSparesACommit(t *testing.T) {
 			for d in .git\ \(*; do test -d "$d" || continue; git --git-dir "$d" fsck > /dev/null 2>&1; git --git-dir "$d" log --format=%%s | xargs; done`
 		b.expectOutput(fmt.Sprintf(logs, dir), way.want)
 	}
+}
+
+func TestMirroringAnOldRepositoryOverANewerOneSparesACommit(t *testing.T) {
+	a, b := pair(t, "git", "rsync")
+	const commit = `commit() { echo 1 > $1; git add $1; git commit -qm $1; }; `
+	for dir, flags := range map[string]string{
+		"during": "--delete", "before": "--delete-before", "after": "--delete-after", "delay": "--delete-delay", "inplace": "--delete --inplace",
+	} {
+		stick := a.world.Path(dir)
+		a.sh(commit+`git init -q $1; cd $1; commit base; cp -a . "$2"; cd "$2"; commit ours`, dir, stick)
+		sync(a, b)
+		b.sh(commit+`cd $1; commit theirs`, dir)
+		sync(b, a)
+		a.expectOutput(fmt.Sprintf(`rsync -aI %s %q/ %s 2>&1`, flags, stick, dir), "")
+		sync(a, b)
+		const logs = `cd %s; for d in .git .git\ *; do git --git-dir "$d" fsck > /dev/null 2>&1; git --git-dir "$d" log --all --format=%%s | sort | xargs; done`
+		if got := b.sh(fmt.Sprintf(logs, dir)); got != "base ours\nbase theirs\n" && got != "base ours\nbase ours theirs\n" {
+			t.Errorf("after rsync %s, the commits are %q", flags, got)
+		}
+	}
+}
+
+func TestMirroringAnOldRepositorySparesACommitWithNoHistory(t *testing.T) {
+	a, b := pair(t, "git", "rsync")
+	a.Stop()
+	a.Up("--mount", a.dir, "--history-days", "0")
+	const commit = `commit() { echo $1 > $1; git add $1; git commit -qm $1; }; `
+	stick := a.world.Path("stick")
+	a.sh(commit+`git init -q r; cd r; commit base; cp -a . "$1"`, stick)
+	sync(a, b)
+	b.sh(commit + `cd r; commit theirs`)
+	sync(b, a)
+	a.sh(`rsync -aI --delete-before "$1/" r`, stick)
+	sync(a, b)
+	b.expectOutput(`cd r; for d in .git .git\ *; do git --git-dir "$d" fsck > /dev/null 2>&1; git --git-dir "$d" log --format=%s | xargs; done`, "base\ntheirs base\n")
+}
+
+func TestMirroringDeletesARepositoryThatItsSourceLacks(t *testing.T) {
+	a, b := pair(t, "git", "rsync")
+	b.sh(`git init -q d/r; cd d/r; echo 1 > f; git add f; git commit -qm one`)
+	sync(b, a)
+	a.sh(`mkdir "$1"; rsync -a --delete "$1/" d`, a.world.Path("empty"))
+	sync(a, b)
+	b.expectOutput(`find d`, "d\n")
 }

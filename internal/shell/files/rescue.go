@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
@@ -101,4 +102,13 @@ func (f *Folder) PutUnitBehind(path string, e *Entry) (res Result, whole bool, e
 		return err
 	})
 	return res, whole, pathError("keep a copy of", path, err)
+}
+
+// PutUnitBeside keeps a copy of the unit from which deleted has gone, as it was before. It returns the versions that the copy has.
+func (f *Folder) PutUnitBeside(deleted *folder.Version) (res Result, copied causal.Set, err error) {
+	res, err = f.shared.changeInSteps(lane.Urgent, "", func(p *folder.Plan) (err error) {
+		copied, err = p.PutUnitBeside(deleted, func(name string) bool { return ignore.Staged(name) != nil })
+		return err
+	})
+	return res, copied, pathError("keep a copy of", deleted.Name, err)
 }
