@@ -45,6 +45,10 @@ func (p *Plan) RestoreAt(path string, at int64) error {
 		return ErrNotDir
 	}
 	r := rewinding{then: then, unknownAt: map[DirID][]string{}, stranded: map[[8]byte]string{}, sides: map[DirID][]pastUnit{}}
+	r.isLastOfIt = func(m *Meta) bool {
+		return slices.ContainsFunc(m.Former(), func(id Object) bool { return then.unknown[id] != Link{} }) ||
+			len(r.stranded) > 0 && p.t.hasLeft(m, at, func(u *unitDir) bool { return r.stranded[u.family()] != "" })
+	}
 	for _, l := range then.unknown {
 		r.unknownAt[l.Parent] = append(r.unknownAt[l.Parent], l.Name)
 	}
@@ -146,6 +150,13 @@ type rewinding struct {
 	// settled has the units that have been dealt with, and stranded the paths of those that cannot go back, by family.
 	settled  map[DirID]bool
 	stranded map[[8]byte]string
+	// isLastOfIt, if set, reports whether a file has crossed a unit's edge since, and cannot go back where it was.
+	isLastOfIt func(*Meta) bool
+}
+
+// mustStay reports whether f is all that the folder has of a file that had another id.
+func (r *rewinding) mustStay(f file) bool {
+	return r.isLastOfIt != nil && r.isLastOfIt(&f.parts[0].meta)
 }
 
 // rewind gives the directory at path the entries of some past ones. now is nil if the drafts make
@@ -220,7 +231,7 @@ func (s slot) versions() []*Version {
 func (r *rewinding) removeFiles(path string, g group, name string) bool {
 	files := r.t.named(g, name)
 	for _, f := range files {
-		if _, unknown := r.then.unknown[f.parts[0].meta.File]; unknown || r.unseen(f) {
+		if _, unknown := r.then.unknown[f.parts[0].meta.File]; unknown || r.unseen(f) || r.mustStay(f) {
 			return false
 		}
 	}
@@ -309,7 +320,7 @@ func (r *rewinding) tellCopies(dir string, g group, at Link, was []side) {
 // belongsElsewhere reports whether f had another name than l, and cannot be put back there.
 func (r *rewinding) belongsElsewhere(f file, l Link) bool {
 	had, stuck := r.then.unknown[f.parts[0].meta.File]
-	return stuck && had != l && had != f.parts[0].at
+	return stuck && had != l && had != f.parts[0].at || r.mustStay(f)
 }
 
 // putDir has a directory stand under a name in g with the attributes that it had, and returns its id.

@@ -35,19 +35,27 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	p.report = report
 	u := undo{Plan: p, suspect: suspect{device: device, since: since}, names: newOutlook(t)}
 	u.coming, u.undone = map[causal.Dot]causal.Dot{}, map[circle.DeviceID][]pastUndo{}
+	u.refused = map[[8]byte]bool{}
 	units := u.surveyUnits()
 	dirs, files := u.survey()
 	// What is to go is listed first, under the names that the user knows. It is struck only once all is
 	// back. A later step, or a second run after a crash, would take the strike of a side that the device
 	// set apart for another's deletion of the original.
 	var made causal.Set
-	files = slices.DeleteFunc(files, func(o object) bool {
-		p.pause()
+	var movedOut []object
+	onlyGoes := func(o object) bool {
 		needless, bringBack := u.rewind(t.headsOf(o.id), t.pastOf(o))
 		for _, v := range needless {
 			made.Add(v.Dot)
 		}
 		return bringBack == nil
+	}
+	files = slices.DeleteFunc(files, func(o object) bool {
+		if p.pause(); len(units) > 0 && u.wasMovedOut(o, func(*unitDir) bool { return true }) {
+			movedOut = append(movedOut, o) // It goes only once it is back in its unit.
+			return true
+		}
+		return onlyGoes(o)
 	})
 	// A directory returns before its files, and goes after them.
 	var needless []heads
@@ -70,6 +78,12 @@ func (p *Plan) Undo(device circle.DeviceID, since int64, report func(Undone)) {
 	}
 	for i := range units {
 		u.undoUnit(&units[i])
+	}
+	for _, o := range movedOut {
+		if p.pause(); len(u.refused) == 0 || !u.wasMovedOut(o, func(in *unitDir) bool { return u.refused[in.family()] }) {
+			onlyGoes(o)
+			u.tellReturns()
+		}
 	}
 	u.returnDropped(units)
 	u.renameCopiesBack()
@@ -105,6 +119,8 @@ type undo struct {
 	dropped []droppedSide
 	// movedOlder has the families of the units whose move in an older format is reported as not undone.
 	movedOlder map[[8]byte]bool
+	// refused has the families of the other units that are left as they are.
+	refused map[[8]byte]bool
 }
 
 type comeback struct {

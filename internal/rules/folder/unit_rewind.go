@@ -144,12 +144,19 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 			at.Name = u.rivals[i].top.name
 		}
 	}
+	holder := g.sub(at.Name).unit()
+	was, namesakes := r.withoutNamesakes(holder, was)
+	for _, plain := range namesakes {
+		r.putNamesake(path, holder, at, plain)
+	}
 	past, full := r.sidesOf(was), joinPath(path, at.Name)
 	named := slices.Clone(g.sub(at.Name))
 	var copies []*unitDir
 	if u := named.unit(); u != nil && u.alias == "" {
 		// A copy whose name was a directory's own is that directory's to rewind.
-		copies = slices.DeleteFunc(slices.Clone(u.rivals), func(rival *unitDir) bool { return r.then.hadDir(g, was, rival.alias) })
+		copies = slices.DeleteFunc(slices.Clone(u.rivals), func(rival *unitDir) bool {
+			return r.then.hadDir(g, was, rival.alias) || rival.top.isPlain() && r.settled[rival.top.id]
+		})
 	}
 	present := slices.Clone(copies)
 	for _, d := range named {
@@ -246,7 +253,7 @@ func (r *rewinding) comesOfLostSide(u *unitDir, past []pastUnit) bool {
 // within returns the rewinding of one side.
 func (r *rewinding) within(p *Plan, side *pastUnit) *rewinding {
 	in := p.rewindingOfUnit(side.then)
-	if in.settled = r.settled; side.then == r.then {
+	if in.settled, in.isLastOfIt = r.settled, r.isLastOfIt; side.then == r.then {
 		in.unknownAt = r.unknownAt
 	}
 	return in

@@ -255,6 +255,7 @@ func (u *undo) undoUnit(x *unitUndo) {
 	var later *pastUnit
 	if builtOn && (first >= 0 || x.top.visible()) {
 		if first, later = u.underLaterWork(x, first); later == nil {
+			u.refused[x.family()] = true
 			defer func() { u.note(u.names.after(cmp.Or(u.names.will[x.top.id], at)), BuiltOn) }()
 		}
 	}
@@ -292,7 +293,16 @@ func (u *undo) undoUnit(x *unitUndo) {
 		}
 		u.weighDrafts(x.unitDir)
 	})
-	u.names.gone[x.top.id] = needless && done
+	if u.names.gone[x.top.id] = needless && done; !done {
+		u.refused[x.family()] = true
+	}
+}
+
+// wasMovedOut reports whether a file has only the device's versions, and has come by those out of one of some units.
+func (u *undo) wasMovedOut(o object, wanted func(*unitDir) bool) bool {
+	h := u.t.headsOf(o.id)
+	return slices.ContainsFunc(h, func(v *Version) bool { return u.t.hasLeft(&v.Meta, u.since, wanted) }) &&
+		!slices.ContainsFunc(u.t.everyVersionOf(o, nil), func(v *Version) bool { return !u.wrote(v) })
 }
 
 // undoTop takes back the renaming or deletion of a unit's own directory.

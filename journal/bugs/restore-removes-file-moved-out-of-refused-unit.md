@@ -1,0 +1,13 @@
+# A restore or an undo removed a file that had left a unit which it refused
+
+**Found by** a model testing the real programs. Release 0.3.0 did not do it.
+
+**Symptom.** A file is moved out of a unit. `restore --at` or an undo then refuses the unit, as busy or beyond history, but removed the file from its new place. It was only in history.
+
+**Cause.** A file gets a new id as it crosses a unit's edge, so it passed for one that was made since.
+
+**Fix.** It names its former ids, for pins. A restore keeps it if it is newer than the time, and one of those was in a unit that stays, or is a file that cannot go back. An undo weighs such a file after the units. If history has nothing of a former id, any refused unit keeps the file.
+
+**Left.** By reading: an undo still removes a file that was moved from a refused unit into another unit, and either does if the file was moved over another.
+
+**Test.** `TestWhatHasLeftAUnitStaysUntilThatGoesBack`.
