@@ -313,7 +313,7 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 	}
 	if o != nil && o.Went > 0 {
 		v.came, v.went = min(o.Went, t.now), min(o.Went, t.now)
-	} else if o != nil && by.Deleted {
+	} else if o != nil && by.Deleted && (v.Kind != Dir || next == nil || !next.IsNote()) { // A unit's directory stands until the change shows.
 		by.Deleted = !t.succeeded(v, at)
 	}
 	if v.Kind == Stub || v.Kind == Cuts || at == (Link{}) || o != nil && !t.Kept.Has(v.Dot) && t.leaveToTwin(v) {

@@ -77,3 +77,21 @@ func TestRestoreInANewCircleBringsBackNothingThatWasRenamedAndThenDeleted(t *tes
 		t.Errorf("the restore lists %v", report)
 	}
 }
+
+func TestAUnitThatIsDeletedInANewCircleComesBackWithItsEmptyDirectories(t *testing.T) {
+	old, _ := pair(t, "u/a")
+	old.mkdir("u/refs")
+	old.mark("u")
+	founder := newDevice(t, "A")
+	founder.clock = old.clock
+	founder.commit(old.Carriers(func(*Version) *Version { return nil }, func(*Version) bool { return false }))
+	want := founder.listing()
+	founder.do(func(p *Plan) (err error) {
+		if err = p.Remove("u", true); err == nil { // Its directories then stand until its last note.
+			p.Drafts, err = founder.Stamp(p.Drafts, Author{Device: founder.id, Rand: founder.rand, Bulk: true})
+		}
+		return err
+	})
+	founder.stamping(func(p *Plan) error { return p.Restore("u", "") })
+	founder.want(want...)
+}

@@ -76,3 +76,24 @@ func TestAnUndoPutsBackWhatWasMovedIntoAFormerUnit(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUndoOfAMoveFromBeforeTheMarkerLeavesTheUnitSound(t *testing.T) {
+	for _, from := range []string{"o/g", "o"} {
+		a, b := pair(t, "u/a", "o/g")
+		want, since := a.listing(), max(a.clock, b.clock)+1
+		b.clock = since
+		b.move(from, "u/moved")
+		b.mark("u")
+		a.pull(b)
+		a.stamping(func(p *Plan) error {
+			p.Undo(b.id, since, func(Undone) {})
+			return nil
+		})
+		a.want(want...)
+		a.stamping(func(p *Plan) error { return p.Put("u/more", Write{}) })
+		b.pull(a)
+		if unsound := slices.Concat(a.UnsoundUnits(nil), b.UnsoundUnits(nil)); unsound != nil {
+			t.Errorf("after %s has gone back, %q differ from their seals", from, unsound)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/unit"
 )
 
@@ -85,7 +86,7 @@ func (s *stamping) sealAfter(c *unitChange) unit.Seal {
 	switch {
 	case s.deletesTop(c):
 		return unit.Seal{Deleted: true}
-	case s.mixed[c.top.id]:
+	case s.mixed[c.top.id], s.undoesEarlierMove(c):
 		return unit.Seal{Lasts: true}
 	case s.born[c.top.id]:
 		return s.sealFrom(c, nil)
@@ -100,6 +101,17 @@ func (s *stamping) sealAfter(c *unitChange) unit.Seal {
 		return unit.Seal{Lasts: true}
 	}
 	return s.sealFrom(c, View{t: s.t}.versionsIn(c.top.self[:]))
+}
+
+// undoesEarlierMove reports whether a change takes back a move from before the unit was one. What
+// has been moved then leaves with versions that the drafts do not name.
+func (s *stamping) undoesEarlierMove(c *unitChange) bool {
+	return s.drafts[0].Intent.Cause == causal.ByUndo && slices.ContainsFunc(c.drafts, func(i int) bool {
+		return slices.ContainsFunc(s.drafts[i].Replaces, func(ref causal.Ref) bool {
+			old := s.named(ref)
+			return old != nil && old.Moves > 0 && !old.InUnit()
+		})
+	})
 }
 
 // nextSeal goes on from the last sum, if it can. It cannot once a version that counts by its name comes or
