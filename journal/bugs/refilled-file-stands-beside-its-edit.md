@@ -11,3 +11,9 @@
 **Not covered.** It takes the mover, and the original in its history.
 
 **Test.** The scene `refilled-file-edited-apart`.
+
+## The mover's own edit
+
+Seed 7600010342 at de8bb129 showed the same where the mover had made the edit, and its disk had then been put back from a backup. Only other devices' changes counted as coming after a refill. The old bytes stood beside the edit, or came back if that had been deleted. The mover's own now count too.
+
+**Test.** `TestARefillGivesWayToItsAuthorsForgottenEdit`.

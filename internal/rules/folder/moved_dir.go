@@ -13,12 +13,12 @@ import (
 
 // noteDeletion is called with each version that takes effect, and those that it takes from the view.
 func (t *Tree) noteDeletion(v *Version, victims []removed) {
-	if v == nil || v.Author == t.hooks.Self {
+	if v == nil {
 		return
 	} else if v.Kind == File && v.Role == Edit && len(victims) < len(v.Replaces) && slices.ContainsFunc(t.headsOf(v.File), t.isOwnRestore) {
 		t.movesReviewed, t.units.unreviewed = false, true // A refill may have put back what it replaces.
 	}
-	if !v.Strike && !v.IsNote() || v.Intent.Op == 0 && !t.units.founded {
+	if v.Author == t.hooks.Self || !v.Strike && !v.IsNote() || v.Intent.Op == 0 && !t.units.founded {
 		return
 	}
 	renamed := func(old removed) bool { return old.Kind == Dir && old.Moves > 0 }

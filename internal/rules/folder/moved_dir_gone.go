@@ -125,12 +125,13 @@ func (r *refilling) wasEditedSince(v *Version, h heads) bool {
 	return false
 }
 
-// wasDeletedSince reports whether v repeats one of the versions that are gone, and another device's deletion of that has come after v.
+// wasDeletedSince reports whether v repeats one of the versions that are gone, and what took that away has come after v.
+// That may be this device's own change, if its disk has been put back from a backup.
 func (r *refilling) wasDeletedSince(v *Version, gone causal.Set) bool {
 	return slices.ContainsFunc(r.t.pastAt(r.t.dir(v.Parent).self[:], v.Name), func(old *Version) bool {
 		repeats := old.asOrigin().ID == v.asOrigin().ID || v.Kind == Dir && old.Dir == v.Dir
 		return gone.Has(old.Dot) && repeats && slices.ContainsFunc(r.replacers(old), func(by *Version) bool {
-			return by.Order > v.Order && by.Author != v.Author && !r.deleters[by.Author]
+			return by.Order > v.Order && !r.deleters[by.Author]
 		})
 	})
 }
