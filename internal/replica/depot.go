@@ -57,6 +57,8 @@ type depot struct {
 	history causal.Set
 	// refusal says why something that is due is not being deposited.
 	refusal error
+	// unfinished has the recoveries of this run that have left changes which may follow another removed device's.
+	unfinished []unfinished
 	// hurrying counts the calls of DepositAll.
 	hurrying int
 }

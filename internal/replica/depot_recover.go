@@ -70,9 +70,13 @@ type recovery struct {
 	before time.Time
 	// membersOnly leaves out all that the removed device itself has written.
 	membersOnly bool
-	taken       causal.Set
+	// only, unless nil, has the versions that the user has agreed to.
+	only  map[folder.VersionID]bool
+	taken causal.Set
 	// copiedTo is the directory with copies of the whole saves that cannot show, if there are any.
 	copiedTo string
+	// unadmitted counts the changes that follow headers which are not here.
+	unadmitted int
 	// stalled says that some changes could not be admitted. unshown has those that were, and cannot show.
 	stalled bool
 	unshown causal.Set
@@ -83,7 +87,7 @@ type recovery struct {
 // unless each shows, or a successor does.
 func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.Time) (int, error) {
 	x := &recovery{r: r, of: id, before: before}
-	partial, err := x.take(ctx)
+	partial, err := x.takeByTurns(ctx)
 	if err == nil && partial {
 		err = errLeftElsewhere
 	} else if err == nil {
@@ -100,7 +104,7 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 func (x *recovery) take(ctx context.Context) (partial bool, err error) {
 	r := x.r
 	err = r.openLeft(ctx, x.of, func(l *legacy) {
-		x.legacy = l
+		x.legacy, x.unshown = l, nil
 		x.admit()
 		partial = r.depot.awaitsKeepers()
 	})
@@ -119,11 +123,11 @@ func (x *recovery) late(at int64) bool {
 
 // unwanted returns the test for a version that the user has not asked for. No thief can sign for a member
 // that has never been removed, so what the parcels carry for those is always wanted.
-func (x *recovery) unwanted() func(author circle.DeviceID, at int64) bool {
+func (x *recovery) unwanted() func(id folder.VersionID, author circle.DeviceID, at int64) bool {
 	log := x.r.log
 	removed := log.RemovedSince(nil)
-	return func(author circle.DeviceID, at int64) bool {
-		return x.late(at) && (author == x.of || !log.Live(author) || slices.Contains(removed, author))
+	return func(id folder.VersionID, author circle.DeviceID, at int64) bool {
+		return x.only != nil && !x.only[id] || x.late(at) && (author == x.of || !log.Live(author) || slices.Contains(removed, author))
 	}
 }
 
@@ -136,14 +140,14 @@ func (x *recovery) admit() {
 		unsupplied.Remove(v.Header.Dot)
 		v.Firm, v.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
 	}
-	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(x.versions, func(v *arrival) bool { return unwanted(v.Header.Author, v.Header.Time) })}
+	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(x.versions, func(v *arrival) bool { return unwanted(v.Header.ID, v.Header.Author, v.Header.Time) })}
 	for again := true; again; {
 		s.retryStalled() // Members' changes may lie between its own.
 		again = s.admit(d) || x.takeCheckpoint(d.versions)
 	}
 	r.closeCheckpoints()
 	for v := range r.each(x.left) {
-		if !unwanted(v.Author, v.Time) {
+		if !unwanted(v.ID, v.Author, v.Time) {
 			x.taken.Add(v.Dot)
 		}
 	}
@@ -154,6 +158,7 @@ func (x *recovery) admit() {
 	r.cache.unpark(s.recovering)
 	r.askFor(x.taken)
 	s.offer()
+	x.remember(d.versions)
 	x.stalled = len(d.versions)+len(unsupplied)+len(r.leftUnread(x.of)) > 0
 }
 
@@ -211,7 +216,7 @@ func (x *recovery) verdict() error {
 	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(waiting).Union(awaited)); err != nil && x.copiedTo != "" {
 		return fmt.Errorf("%w. Those that are whole, and only wait for another, have been copied to %q", err, text.Safe(x.copiedTo))
 	} else if err != nil || x.stalled {
-		return cmp.Or(err, ErrLeftIncomplete)
+		return x.namingOthers(cmp.Or(err, ErrLeftIncomplete))
 	}
 	unfit, _ := r.book.Count(x.taken.Intersect(x.session.recovering).Intersect(r.cache.parked).Intersect(tree.Past))
 	return naming(errLeftUnfit, tree, unfit)
