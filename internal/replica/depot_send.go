@@ -282,6 +282,9 @@ func (s *DepotSession) advance(x *load) bool {
 		r.gauges.noteSent(cargo{dots: x.Whole, forAll: x.lane == lane.Bulk})
 	case x.lane == lane.Bulk && !s.committed(x):
 		return false
+	case s.baredEarly(x):
+		r.cfg.Wake(CommitBulk)
+		return false
 	default:
 		s.seal(x)
 	}
@@ -290,6 +293,19 @@ func (s *DepotSession) advance(x *load) bool {
 
 func (s *DepotSession) committed(x *load) bool {
 	return s.r.book.Content.Includes(x.Whole) && s.r.book.Frontier.Within(x.Dots).Includes(x.Dots)
+}
+
+// baredEarly reports whether a load has only the header of another device's version, for a successor that is not yet
+// durable here. A label does not say that a header is bare, so its author would count it, and a power cut could
+// leave it waiting everywhere.
+func (s *DepotSession) baredEarly(x *load) bool {
+	r, tree := s.r, s.r.archive.tree
+	for v := range tree.Each(x.Dots.Intersect(tree.Stubs).Minus(tree.Strikes)) {
+		if by := v.ReplacedBy(); v.Author != r.self && by.Seq > 0 && len(r.archive.uncommitted(r.archive.log.Frontier.Within(causal.SetOf(by)))) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // vouch signs for the early parcels whose labels have come true. Whoever collects one is then its second copy.

@@ -114,3 +114,35 @@ func TestALargeDeletionOfUnsentFilesIsDeposited(t *testing.T) {
 	w.visit(laptop)
 	laptop.wantLevel(last, Deposited, true)
 }
+
+// The desktop has deleted the file, so it strikes the change of mode at once, and keeps only its header.
+func TestABareHeaderIsNotDepositedAheadOfTheCommitOfItsSuccessor(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop", "phone")
+	laptop, desktop := n[0], n[1]
+	desktop.reboot(func() { desktop.cfg.Retention = noHistory })
+	laptop.put("note", random(100))
+	w.shift(laptop, desktop, n[2], laptop, desktop)
+	desktop.remove("note")
+	w.run(time.Second)
+	change := laptop.plan(func(p *folder.Plan) error { return p.SetAttrs("note", folder.Attrs{Mode: new(uint32(0o700))}) })
+	desktop.stalled = true
+	w.connect(laptop, desktop)
+	w.stepUntil(func() bool { return desktop.archive.tree.Get(change.last) != nil })
+	desktop.Do(CommitUrgent)
+	desktop.Do(CommitBulk)
+	w.isolate(laptop)
+	w.run(time.Second)
+	desktop.mu.Do(func() { must.Get(0, desktop.reconciler.write(desktop.archive.tree.Chores())) })
+	if desktop.mu.Do(func() { desktop.historian.letGo(desktop.archive.tree.Past) }); !desktop.archive.tree.Stubs.Has(change.last) {
+		t.Fatalf("the change is no bare header\n%s", Describe(desktop.Replica))
+	}
+	deposited := func() bool { return desktop.depot.listing.For(n[2].self).Headers.Has(change.last) }
+	w.dial(desktop)
+	if w.run(5 * time.Second); deposited() {
+		t.Fatal("the header is deposited, and its successor is not durable")
+	}
+	desktop.stalled = false
+	if w.run(5 * time.Second); !deposited() {
+		t.Fatal("the header is never deposited")
+	}
+}

@@ -13,10 +13,8 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
 | 7330001585 | fbed0e5e | a put is called deposited, and no member shows it | It replaces a version that the three other devices had. All three then lost their disks or content, twice. Probably the check, which finds no header lacking and so does not excuse it. Not confirmed. |
 | 7320024029 | 78eafea4 | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes, though a member out of reach has it. Keeping what is already listed does not help, since the listing is rebuilt after the cut. Listing it until every member has denied it would. But a new device would then list each save that a removed one ever lost, and `sync` would fail on them for as long as one member is in a drawer. That was not built. |
-| 7390006924 | The commit "Let no discarded change take effect behind a cut" | a chmod is called deposited, and waits on the other members | A member with history off deleted the file, and deposited the chmod as a bare header ahead of its own deletion, which was not yet durable. A label does not say that a header is bare, so the author counted it. It takes a power cut there, and the loss of the author. |
-| 7400118447 | The commit "Excuse a deposit that only a departed member could collect" | a parcel never leaves | It has one chmod, and both other members have released it. Not traced. |
-| 7400123339 | The same | `recover` goes on calling a removed device's work incomplete | It names a file that is listed, and whose bytes this device lacks, after two old disks. The check finds nothing untaken. Not traced. |
-| 7400126281 | The same | a device has let go of a file, though what replaced it is unsynced or not here | Not traced. |
+| 7400118447 | de8bb129 | a parcel never leaves | It has one chmod, whose bytes went with two evicted devices. The two that are left never meet. A device keeps a parcel whose base it lacks while any member is away, since that one may have it. It costs 652 bytes of quota. |
+| 7400126281 | de8bb129 | a metered device has let go of a file, though what replaced it is not here | It had deleted the file, and a move that was made apart kept it. A synced edit then replaced that move. Only an edit is kept to stand in, so the device could not read the file offline. Others had it, and nothing was lost. No fix was tried. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
@@ -147,3 +145,6 @@ Each was traced there. Unless its row says otherwise, it passes there with its c
 | 7500100530 | A save passed only with a line of successors, of which the last followed headers that the member had lost with its disk, and had not said so. One successor, which nobody offered, had the bytes of a version that was offered, so the check ended the line there. | The check. `gapOf` goes on past a successor that no member reports and no depot offers. |
 | 7600006897 | A device had lost its copy, and `sync` said so. The one other holder had paused, and the check took it to be in reach. | The check. A member is out of reach while either end has paused. |
 | 7390010856 | Traced on its own commit, since it has shifted. The parcels were for a member that had been admitted and never started, and the one that was left had joined since. | The check, which `wasSealedForTheGone` has mended since. That product passes under today's checks, and plays alike up to the fault. |
+| 7390006924 | A bare header was deposited ahead of the commit of its successor. | [Fixed](bare-header-deposited-before-its-successor.md). The fix shifts the seed. |
+| 7600010342 | A mover with an old disk put back a file that it had since edited. | [Fixed](refilled-file-stands-beside-its-edit.md#the-movers-own-edit). |
+| 7400123339 | A removed device's parcel named the content of a member's move, whose bytes two old disks had taken. `recover` rightly names that file. | The check. `checkIncomplete` counts the current contents that a device has carried without their headers. |

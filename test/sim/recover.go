@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/parcel"
 )
 
 // maxRecoveries is how often the owner tries, once the faults have ended.
@@ -74,6 +76,11 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 	for dot, h := range w.watch.twin.within(here.headers) {
 		if h.Author == id {
 			left.Add(dot)
+		}
+	}
+	for _, sealed := range p.visit.keeper.Parcels() { // It may have carried a member's content without the header.
+		if label := w.labelOf(sealed); label != nil && must.Get(parcel.Parse(sealed.Data)).Depositor == id {
+			left.AddAll(label.Whole.Intersect(here.current))
 		}
 	}
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
