@@ -66,5 +66,5 @@ func (x *recovery) namingOthers(err error) error {
 		return err
 	}
 	other, _ := x.r.log.Device(left[i].Device)
-	return fmt.Errorf("%w, unless it is among what %s has left. Recovering that takes these too", err, text.Safe(other.Name))
+	return fmt.Errorf("%w, unless it is among what %s has left (recovering that takes these too)", err, text.Safe(other.Name))
 }
