@@ -1,13 +1,17 @@
 package mount
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
@@ -49,7 +53,12 @@ func (k kernel) put(path, content string) {
 
 func (k kernel) walk(path string) uint64 {
 	k.t.Helper()
-	e := Entry{Node: RootID}
+	return k.walkFrom(RootID, path)
+}
+
+func (k kernel) walkFrom(dir uint64, path string) uint64 {
+	k.t.Helper()
+	e := Entry{Node: dir}
 	for name := range strings.SplitSeq(path, "/") {
 		if err := k.Lookup(callOn(e.Node), name, &e); err != nil {
 			k.t.Fatal(err)
@@ -126,6 +135,52 @@ func TestWorkBeginsInTheUnitThatHasTheName(t *testing.T) {
 			// A program whose working directory is there comes the same way again.
 			k.expect(k.Lookup(callOn(dir), "lock", &Entry{}), syscall.ENOENT)
 			k.expect(begin(k, dir, file), nil)
+		})
+	}
+}
+
+// putSide makes a side of a conflict that takes the name u.app, unless another keeps it.
+func (k kernel) putSide() {
+	r := k.folder.Replica()
+	entries := []folder.UnitEntry{{IsDir: true}, {Path: "sub", IsDir: true}, {Path: "sub/f"}, {Path: "z" + rand.Text()}} // Equal sides are one.
+	must.Get(r.Change(lane.Bulk, func(t *folder.Tree) ([]folder.Draft, error) {
+		p := t.At(folder.DirID{}).Plan(rand.Reader, time.Now().UnixNano())
+		err := p.PutUnit("u.app", entries, r.Self(), false)
+		return p.Drafts, err
+	}))
+}
+
+// repeatOpen has an open for writing begin again, and returns the directory that it has then reached.
+func (k kernel) repeatOpen() (top uint64) {
+	k.putSide()
+	first := k.walk("u.app/sub/f")
+	k.putSide()
+	k.expect(k.openToWrite(first), syscall.ESTALE)
+	return k.walk("u.app")
+}
+
+func TestAUnitKeepsItsNameWhileACallIsRepeated(t *testing.T) {
+	k := newKernel(t)
+	top := k.repeatOpen()
+	k.putSide()
+	file := k.walkFrom(top, "sub/f")
+	k.expect(k.openToWrite(file), nil)
+	if k.walk("u.app/sub/f") != file {
+		t.Error("the path leads to another side than the one that is held")
+	}
+}
+
+func TestARepeatedCallHoldsNoSideThatHasLostItsName(t *testing.T) {
+	t.Parallel()
+	for _, noticed := range []bool{false, true} {
+		t.Run(fmt.Sprint("noticed=", noticed), func(t *testing.T) {
+			k := newKernel(t)
+			top := k.repeatOpen()
+			k.settleUnits()
+			if k.putSide(); noticed {
+				k.expect(k.Lookup(Call{Node: RootID}, "u.app", &Entry{}), nil)
+			}
+			k.expect(k.openToWrite(k.walkFrom(top, "sub/f")), syscall.ESTALE)
 		})
 	}
 }

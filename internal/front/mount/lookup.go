@@ -51,10 +51,12 @@ func (b *browser) Lookup(in Call, name string, out *Entry) error {
 // lookupAgain finds a name for a thread that is repeating its call, and keeps the
 // very version that it answers with.
 func (b *browser) lookupAgain(thread uint32, r retry, parent *node, name string, out *Entry) error {
+	r.astray = r.astray || b.hasLostWay(parent, r.walked)
+	b.keepWay(spot{parent, name})
 	n, err := b.child(parent, name)
-	if err != nil {
+	if r.walked = time.Now(); err != nil {
 		b.retries.end(thread)
-		b.retries[thread] = retry{since: r.since, missed: spot{parent, name}}
+		b.retries[thread] = retry{since: r.since, walked: r.walked, astray: r.astray, missed: spot{parent, name}}
 		return err
 	}
 	r.missed, r.at = spot{}, spot{parent, name}

@@ -19,6 +19,9 @@ type retry struct {
 	// missed is the name, if its last lookup found nothing. That may have ended the
 	// call, or the kernel may look once more before it creates the file.
 	missed spot
+	// walked is when it last looked up a name. astray says that one on its way had been taken from its directory by then.
+	walked time.Time
+	astray bool
 	// ino is the number that it is to be shown once: see promiseNumber.
 	ino uint64
 }
@@ -36,7 +39,7 @@ func (rs retries) begin(thread uint32) bool {
 	r, again := rs[thread]
 	again = again && r.missed == spot{}
 	if !again {
-		rs[thread] = retry{since: time.Now()}
+		rs[thread] = retry{since: time.Now(), walked: time.Now()}
 	}
 	return !again
 }

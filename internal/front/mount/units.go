@@ -35,7 +35,7 @@ type restingUnit struct {
 
 // enterUnit is called before a request that may hold the unit which dir is in. That keeps its name until done is called.
 // If it has just lost the name, the kernel may have come by that, and the program's next call would reach another side
-// than the one that it holds. So the thread is made to look again.
+// than the one that it holds. So the thread is made to look again. The kernel does that only once: see keepWay.
 func (t *table) enterUnit(thread uint32, dir *node) (done func(), _ error) {
 	hold := t.folder.Replica().HoldUnitName(dir.dir.id)
 	if hold == nil {
@@ -46,11 +46,56 @@ func (t *table) enterUnit(thread uint32, dir *node) (done func(), _ error) {
 		t.recheck(n.spot)
 		moved = moved || time.Since(n.shedAt) < retryTime
 	}
-	if _, again := t.retries[thread]; moved && !again && thread != 0 && t.retries.begin(thread) {
+	done = func() {
+		if _, repeats := t.retries[thread]; repeats { // Its path may begin in the unit, and so not pass keepWay.
+			t.rest(dir.dir.id)
+		}
 		hold.LetGo()
+	}
+	r, again := t.retries[thread]
+	if again && (r.astray || t.hasLostWay(dir, r.walked)) { // Either the call fails, or that was an earlier one.
+		t.retries.end(thread)
+		again = false
+	}
+	if moved && !again && thread != 0 && t.retries.begin(thread) {
+		done()
 		return nil, syscall.ESTALE
 	}
-	return hold.LetGo, nil
+	return done, nil
+}
+
+// keepWay is called before a thread that is repeating its call looks up a name. A unit that has the name keeps it.
+func (t *table) keepWay(at spot) {
+	for kept := (folder.DirID{}); ; {
+		e, err := at.parent.dir.view.Stat(t.ctx, at.name)
+		if err != nil || !e.IsDir() || e.Dir == kept || !t.rest(e.Dir) {
+			return
+		}
+		kept = e.Dir
+	}
+}
+
+// hasLostWay reports whether dir, or one above it, has lost a name since some time, which now leads elsewhere.
+func (t *table) hasLostWay(dir *node, since time.Time) bool {
+	for n := range dir.lineage {
+		if !n.shedAt.After(since) {
+			continue
+		}
+		named, _ := n.lost.parent.dir.view.Stat(t.ctx, n.lost.name) // What is missing has no id.
+		if now, err := n.dir.view.Stat(t.ctx, ""); err == nil && now.Dir != named.Dir {
+			return true
+		}
+	}
+	return false
+}
+
+// rest has the unit that a directory is or is in keep its name for a moment, and reports whether there is one.
+func (t *table) rest(dir folder.DirID) bool {
+	hold := t.folder.Replica().HoldUnit(dir)
+	if hold != nil {
+		t.loosen(hold)
+	}
+	return hold != nil
 }
 
 // holdUnit is called when f comes to be held.
