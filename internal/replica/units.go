@@ -105,7 +105,9 @@ func (rc *reconciler) tendUnits() error {
 			}
 			if err == nil && len(drafts) > 0 {
 				again, rc.tended = true, rc.tended+1
-				err = rc.write(drafts)
+				if err = r.secureFetched(drafts); err == nil {
+					err = rc.write(drafts)
+				}
 			}
 			if err != nil {
 				return err

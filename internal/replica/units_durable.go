@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 )
 
@@ -101,6 +103,28 @@ func (r *Replica) laneThatSaves(v *folder.Version, l lane.Lane) lane.Lane {
 		return lane.Bulk
 	}
 	return l
+}
+
+// secureFetched makes durable the content that some drafts copy, if it has just come from another device. The end of
+// the originals follows, and a power cut must not leave that without the copy. It lets go of the lock meanwhile.
+func (r *Replica) secureFetched(drafts []folder.Draft) error {
+	copied := map[content.Ref]bool{}
+	for i := range drafts {
+		if drafts[i].Content.Stored() {
+			copied[drafts[i].Content] = true
+		}
+	}
+	if len(copied) == 0 {
+		return nil
+	}
+	for v := range r.each(r.committer.undurable()) {
+		if v.Author != r.self && copied[v.Content] {
+			err := lock.Without(&r.mu, func() error { return r.store.Commit(lane.Bulk) })
+			r.health.diskError(err)
+			return err
+		}
+	}
+	return nil
 }
 
 // holdUntilSaved is called with each new version. If peers had a change that a power cut took from its author, that

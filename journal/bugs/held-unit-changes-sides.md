@@ -10,6 +10,6 @@ A first prototype covered only opens.
 
 **Cost.** Inside units, one lookup for each directory of the path, at each such request. It was not measured.
 
-**Left.** The kernel repeats a call only once. If the sides change during a call that is already being repeated for another reason, or the mount cannot tell the caller's thread, the hold can still land on the old side.
+**Left.** The kernel repeats a call only once. A change of sides during the repetition [was fixed later](recorded-load-merges-a-units-side.md). If the mount cannot tell the caller's thread, the hold can still land on the old side.
 
 **Test.** `TestWorkBeginsInTheUnitThatHasTheName`. The script that found it passed all 36 rounds of six runs.

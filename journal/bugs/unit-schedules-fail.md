@@ -21,6 +21,7 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 14002529 | [A rival's name](undo-gives-side-its-rivals-earlier-name.md) |
 | 7000836, 7007255 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 8300809, 13000264, 13000827 | [A deleted state's look](undo-revives-look-of-deleted-repository.md), [a wrong seal](moving-unit-into-its-copy-seals-that-as-deleted.md), and [a held copy](held-copy-merges-with-unit-of-its-name.md) |
+| 11000719 | [A power cut after a copy](power-cut-drops-copy-of-others-side.md) |
 
 ## Open
 
@@ -28,7 +29,6 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 
 | Seed | Mask | What happens |
 |---|---|---|
-| 11000719 | 16000051 | A device copies another's side, and ends the parked versions. A power cut takes content that it had just fetched, but leaves the end. The copy is given up, so that side neither shows nor is listed until its author copies it. Marking a copy firm whenever its source is might close that, but it would pass for synced too soon. |
 | 8300049, 13003299 | 16775683, 16775948 | On a cache, an undo fails for a unit with `not-here`. A later undo of another device also takes back what the first was meant for, as it does after `built-on`. The test expects it not to. Which is right has not been decided. |
 | 9001622, 11001137, 14003202 | 16774079, 16775415, 16220119 | A lost device's half-sent change stays parked while the members only take turns. It is given up only once all are in reach at once. |
 | 14004891, 14005127 | 10977667, 16767650 | A device saves two files in a directory whose marker has yet to come. Each can get a conflict copy of its own. Both seeds fail at 78eafea4 too. Not traced. |
