@@ -348,3 +348,47 @@ func TestALookGivesADeletedSideNoCopy(t *testing.T) {
 	t.Parallel()
 	playTown(t, 7003271, 14931007)
 }
+
+func TestAUnitThatHasLostItsMarkerIsRestoredAsOne(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) {
+			u.mkdir("marked")
+			u.write("marked/.lockboxunit", nil)
+			u.save("marked/a")
+			u.remove("marked/.lockboxunit")
+		})
+		then := s.snapshot()
+		s.use(a, true, func(u *user) { u.move("marked", "p/marked") })
+		s.level()
+		s.restoreTo(a, then)
+		s.use(a, true, func(u *user) { u.save("marked/b") })
+		s.use(b, true, func(u *user) { u.save("marked/c") })
+	})
+}
+
+// Of two equal sides b drops one, and its user deletes the other. Random ids decide which, so there are several units.
+func TestADeletedUnitDoesNotComeBackByItsEqualSide(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		each := func(d *device, do func(u *user, top string)) {
+			s.use(d, true, func(u *user) {
+				for i := range 6 {
+					do(u, fmt.Sprint("equal/", i, ".app"))
+				}
+			})
+		}
+		each(a, func(u *user, top string) {
+			u.save(top + "/f")
+			u.save(top + "/g")
+		})
+		s.level()
+		for _, d := range []*device{a, b} {
+			each(d, func(u *user, top string) { u.remove(top + "/g") })
+			s.turn(d)
+		}
+		each(b, (*user).remove)
+		s.turn(b)
+		if s.level(); len(s.list(a).sides()) != 2 {
+			s.fail("some have come back: %q", s.list(a).sides())
+		}
+	})
+}

@@ -176,7 +176,7 @@ func (r *rewinding) rewindUnit(path string, g group, at Link, was []Meta) (stays
 		for i, side := range past {
 			in := r.within(p, &side)
 			if i == 0 {
-				in.putSide(full, named, in.putDir(full, g, at, side.tops[0]), &side)
+				in.putSide(full, named, in.putTop(full, g, at, &side), &side)
 			} else if j := slices.IndexFunc(copies, func(u *unitDir) bool { return u.tip.Line.Proves(side.line) }); j >= 0 {
 				in.putSide(joinPath(path, copies[j].alias), copies[j].top.self[:], copies[j].top.id, &side)
 				copies = slices.Delete(copies, j, j+1)
@@ -261,6 +261,16 @@ func (r *rewinding) within(p *Plan, side *pastUnit) *rewinding {
 
 func (p *Plan) rewindingOfUnit(then *moment) *rewinding {
 	return &rewinding{Plan: p, then: then, inUnit: true, used: map[object]bool{}, entered: map[DirID]bool{}}
+}
+
+// putTop is putDir for a side. A new directory is a unit too, though the side had lost its markers.
+func (r *rewinding) putTop(path string, g group, at Link, side *pastUnit) DirID {
+	first := len(r.Drafts)
+	id := r.putDir(path, g, at, side.tops[0])
+	if len(r.Drafts) > first && len(side.line) > 0 {
+		r.Drafts[first].copiesUnit = side.in.isUnit()
+	}
+	return id
 }
 
 // putSide gives the directory at path a side's entries. now and home are as for rewind.
