@@ -23,8 +23,9 @@ func (r *Replica) caretaker() folder.Caretaker {
 		HaveHad:  r.haveHad,
 		Presence: func(id circle.DeviceID) folder.Presence {
 			switch {
-			case id == r.self || r.cfg.Salvage:
+			case r.cfg.Salvage:
 				return folder.Gone
+			case id == r.self:
 			case r.log.Live(id) && slices.Contains(r.peers.onlineIDs(), id):
 				return folder.Present
 			case r.log.Live(id):
@@ -53,12 +54,16 @@ func (r *Replica) hasHeadersOf(id circle.DeviceID) bool {
 }
 
 // hasWorkComing reports whether the depot or a member has, or may have, what some of a removed device's changes wait for.
+// This device's own count too, if they have come back to it after the loss of its store.
 func (r *Replica) hasWorkComing(id circle.DeviceID) bool {
-	if items, _ := r.leftBy(id); len(items)+len(r.leftUnread(id)) > 0 {
+	a := &r.archive
+	waiting := a.firm.Waiting()
+	if id == r.self {
+		waiting = waiting.Intersect(a.returned)
+	} else if items, _ := r.leftBy(id); len(items)+len(r.leftUnread(id)) > 0 {
 		return true
 	}
-	a := &r.archive
-	waiting := folder.WrittenBy(a.tree, a.firm.Waiting().Minus(a.firm.Waived()), func(by circle.DeviceID) bool { return by == id })
+	waiting = folder.WrittenBy(a.tree, waiting.Minus(a.firm.Waived()), func(by circle.DeviceID) bool { return by == id })
 	if len(waiting) == 0 {
 		return false
 	}
@@ -66,7 +71,9 @@ func (r *Replica) hasWorkComing(id circle.DeviceID) bool {
 	return !hopeless.Includes(waiting) || !r.knowsDepot()
 }
 
-func (r *Replica) knowsDepot() bool { return !r.depot.expected || r.depot.collected() }
+func (r *Replica) knowsDepot() bool {
+	return (r.depot.told || !r.cfg.MayHaveDepot) && !r.depot.expected || r.depot.collected()
+}
 
 // hasAllBy reports whether no more can turn up of what a device that is gone has written.
 func (r *Replica) hasAllBy(id circle.DeviceID) bool {

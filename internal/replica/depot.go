@@ -30,7 +30,8 @@ const (
 
 // depot is what the device knows of its circle's depot, from one session to the next.
 type depot struct {
-	expected bool
+	// expected is as ExpectDepot has said, and told is set once it has.
+	expected, told bool
 	// dialUntil is how long a session is waited for, and absent is set from a failed dial until the next session.
 	dialUntil time.Time
 	absent    bool
@@ -90,11 +91,13 @@ func (r *Replica) ExpectDepot(expected bool) {
 	defer r.mu.Unlock()
 	d := &r.depot
 	d.end()
-	d.expected, d.absent, d.dialUntil = expected, false, time.Time{}
+	d.expected, d.told, d.absent, d.dialUntil = expected, true, false, time.Time{}
 	d.listing, d.sound, d.refusal = deposit.Listing{}, nil, nil
 	if expected {
 		d.awaitDial(r.cfg.Now())
 		r.noteMembers()
+	} else if r.cfg.MayHaveDepot {
+		r.alarms[Reconcile].Nudge()
 	}
 }
 

@@ -79,6 +79,8 @@ type Config struct {
 	Salvage bool
 	// Offline says that no session will come, so that none is waited for.
 	Offline bool
+	// MayHaveDepot says that the circle is not known to have none, until ExpectDepot says so.
+	MayHaveDepot bool
 	// Wake asks for a call of Do. It must not block or call back.
 	Wake func(Job)
 	// Tap, if set, observes events. It must not block or call back.

@@ -22,6 +22,8 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 7000836, 7007255 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 8300809, 13000264, 13000827 | [A deleted state's look](undo-revives-look-of-deleted-repository.md), [a wrong seal](moving-unit-into-its-copy-seals-that-as-deleted.md), and [a held copy](held-copy-merges-with-unit-of-its-name.md) |
 | 11000719 | [A power cut after a copy](power-cut-drops-copy-of-others-side.md) |
+| 14004891, 14005127 | [Late saves](late-saves-are-copied-one-by-one.md) |
+| 14009808 | [A restore of an unmarked unit](restore-makes-unmarked-unit-plain.md) |
 
 ## Open
 
@@ -31,10 +33,8 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 |---|---|---|
 | 8300049, 13003299 | 16775683, 16775948 | On a cache, an undo fails for a unit with `not-here`. A later undo of another device also takes back what the first was meant for, as it does after `built-on`. The test expects it not to. Which is right has not been decided. |
 | 9001622, 11001137, 14003202 | 16774079, 16775415, 16220119 | A lost device's half-sent change stays parked while the members only take turns. It is given up only once all are in reach at once. |
-| 14004891, 14005127 | 10977667, 16767650 | A device saves two files in a directory whose marker has yet to come. Each can get a conflict copy of its own. Both seeds fail at 78eafea4 too. Not traced. |
 | 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
 | 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |
 | 13009025, 14006751 | 16776770, 13494400 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
-| 14009808 | 15130613 | A unit that has lost its marker is moved, and `restore --at` puts it back. Work apart in it then merges file by file, probably since the restore makes a plain directory. |
 
 Two more no longer fail at their seeds, though no fix was made for them. In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.

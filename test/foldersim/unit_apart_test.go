@@ -306,3 +306,21 @@ func TestAMoveIntoANewUnitThatLosesToAnotherIsNotLeftParked(t *testing.T) {
 		}
 	})
 }
+
+// b's saves reach the unit's maker one at a time, by way of a third device.
+func TestLateSavesThatComeOneByOneAreNotCopiedOneByOne(t *testing.T) {
+	apartScene(t, "put p/f 0", "put p/.lockboxunit", "put p/one 1", func(s *schedule, a, b, c *device) {
+		for _, next := range []string{"put p/two 2", "put other"} {
+			s.settleOnly(b, c)
+			s.isolate(b)
+			s.settleOnly(a, c)
+			s.isolate(a)
+			s.script(b, next)
+		}
+		for _, side := range sidesAt(s.texts(a), "p") {
+			if !slices.Contains([]string{".lockboxunit= f=0", "f=0 one=1", "f=0 one=1 two=2"}, side) {
+				s.fail("no device has had %q", side)
+			}
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/unit"
 )
 
@@ -297,18 +298,22 @@ func (p *Plan) stampShown(u *unitDir) error {
 // to do so. It stands for no state. If history lacks some of the basis, it waits for as long as they are members.
 func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 	t := p.t
-	f := t.foundingOf(u, u.tip.Line)
-	if f == nil || len(u.parked) != 1 || u.parked[""] == nil || len(t.spentRevivals(u)) > 0 {
+	if len(u.parked) != 1 || u.parked[""] == nil || len(t.spentRevivals(u)) > 0 {
 		return false, nil
 	}
-	dots := u.parked[""].entering.Intersect(t.Shown).Minus(t.basisOf(f))
+	f, dots := t.lateOf(u)
+	if f == nil {
+		return false, nil
+	}
 	late := slices.Collect(t.Each(dots))
-	nearest, common := Gone, t.basisOf(f).Minus(t.Ancestors(dots))
+	nearest, common := Gone, t.basisOf(f).Minus(t.Ancestors(dots)).Minus(dots)
 	for _, v := range late {
 		nearest = min(nearest, c.Presence(v.Author))
 	}
 	if late == nil || nearest == Present || nearest == Away && (len(common) == 0 || !t.Past.Includes(common)) {
 		return nearest == Present, nil
+	} else if nearest == Away && slices.ContainsFunc(late, t.isOnlyListed) { // The saves that follow it would show without it.
+		return true, nil
 	}
 	all := slices.Clone(late)
 	for old := range t.Each(common.Intersect(t.Past)) {
@@ -317,7 +322,7 @@ func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 		}
 		p.pause()
 	}
-	s := t.stateOf(u, u.top.self[:], all)
+	s := t.stateOf(u, u.top.self[:], append(all, p.endedLate(u, f, late)...))
 	if line := lineOf(s); len(s.members) > 0 {
 		if err := p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: late[0].Author})); err != nil {
 			return false, err
@@ -325,4 +330,45 @@ func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 	}
 	p.end(u, unit.End, late, nil)
 	return false, nil
+}
+
+// lateOf returns the plain changes that are parked in an ended unit, and the founding whose basis they have changed.
+// A save of the basis is one too, if it has turned up after that founding was given up for want of it.
+func (t *Tree) lateOf(u *unitDir) (*founding, causal.Set) {
+	dots := u.parked[""].entering.Intersect(t.Shown)
+	for _, f := range u.foundings {
+		if u.ended && len(t.basisOf(f).Intersect(dots).Intersect(t.Files)) > 0 && t.keeperOf(u, f.line) == nil {
+			return f, dots
+		}
+	}
+	f := t.foundingOf(u, u.tip.Line)
+	if f == nil {
+		return nil, nil
+	}
+	return f, dots.Minus(t.basisOf(f))
+}
+
+// isOnlyListed reports whether v's content has yet to come from its author.
+func (t *records) isOnlyListed(v *Version) bool {
+	return t.lacksContent(v) && t.hooks.Synced != nil && !t.hooks.Synced(v.Dot)
+}
+
+// endedLate returns the earlier late changes by the authors of some, which went when they were copied. It pauses for a Job.
+func (w View) endedLate(u *unitDir, f *founding, late []*Version) (earlier []*Version) {
+	t, authors := w.t, map[circle.DeviceID]bool{}
+	for _, v := range late {
+		authors[v.Author] = true
+	}
+	var ended causal.Set
+	for _, note := range t.headsOf(FileID(u.top.id)) {
+		for i := 0; i < len(note.Replaces) && note.endsUnit(); i++ {
+			ended.Add(note.Replaces[i].Dot)
+		}
+	}
+	for old := range t.Each(ended.Intersect(t.Past).Minus(t.Ancestors(dotsOf(late)))) {
+		if w.pause(); authors[old.Author] && old.Kind != Stub && !old.InUnit() && t.isNewTo(u, f, old) && len(old.alsoBy) == 0 {
+			earlier = append(earlier, old)
+		}
+	}
+	return earlier
 }

@@ -119,7 +119,9 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 // parkFoundingRename parks a rename that makes a unit with the rest of its founding, and reports whether it has.
 // It has no stamp, and would give a unit's name to a directory that may still lack files.
 func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
-	if !t.units.founded || v.Kind != Dir || v.InUnit() || v.Author == t.hooks.Self || unit.Named(v.Name) == unit.None {
+	if !t.units.founded || v.Kind != Dir || v.InUnit() || unit.Named(v.Name) == unit.None {
+		return false
+	} else if v.Author == t.hooks.Self && (t.hooks.Returned == nil || !t.hooks.Returned(v.Dot)) {
 		return false
 	}
 	top := t.dirs[v.Dir]

@@ -20,9 +20,9 @@ type Presence uint8
 const (
 	// Present is that of a member in reach.
 	Present Presence = iota
-	// Away is that of any other member, and of a removed device whose work is still on its way.
+	// Away is that of any other member. A removed device has it too while its work is on its way, and so has this one.
 	Away
-	// Gone is that of any other removed device, and of this device itself.
+	// Gone is theirs otherwise.
 	Gone
 )
 

@@ -101,7 +101,7 @@ func (h *home) replicaConfig(keys *identity.Keys) replica.Config {
 	}
 	cfg := replica.Config{
 		Disk: h.Disk, Circle: keys.Circle, Tenure: keys.Tenure, Sign: sign, KEM: keys.KEMs(), Former: keys.FormerIDs(),
-		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize,
+		Now: h.Now, Rand: h.Rand, Retention: h.Retention, CacheSize: h.CacheSize, MayHaveDepot: true,
 	}
 	if keys.Own != nil {
 		cfg.Inbox = keys.KEM
