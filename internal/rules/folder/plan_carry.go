@@ -36,17 +36,12 @@ func carrier(v *Version, m Meta) Meta {
 // The drafts for the versions that isNew names are marked as New.
 func (t *naming) Carriers(standIn func(*Version) *Version, isNew func(*Version) bool) (drafts []Draft) {
 	var revived causal.Set
+	// add is for what is in the view. That may be past too, if its unit has parked what replaces it.
 	add := func(v *Version, m Meta) {
-		if m = carrier(v, m); t.Past.Has(v.Dot) {
-			o := m.Extra.Origin
-			m.setName(v.at)
-			o.Went, o.By = v.went, Removal{Authors: v.by.Authors, Time: v.by.Time, Deleted: v.by.Deleted}
-			if v.by.Deleted {
-				o.Grave = v.deletion("").ID
-			}
-		} else if old := v.carried(); old != nil && m.File == v.File {
-			m.Extra.Origin.Place = old.Place
+		if m = carrier(v, m); v.carried() != nil && m.File == v.File {
+			m.Extra.Origin.Place = v.carried().Place
 		}
+		revived.Add(v.Dot)
 		drafts = append(drafts, Draft{Meta: m, New: isNew(v)})
 	}
 	// A rename or a change of attributes stands beside the edit that gave the bytes. Its
@@ -94,7 +89,10 @@ func (t *naming) Carriers(standIn func(*Version) *Version, isNew func(*Version) 
 				add(v, v.Meta)
 			}
 			for _, f := range s.files {
-				addFile(&f.parts[0], f.copy)
+				first, face := len(drafts), f.parts[0].face
+				if addFile(&f.parts[0], f.copy); len(s.files) > 1 && face.isPutBack() { // Its own date is only that of a copy.
+					drafts[first].Extra.Origin.Stand = new(face.stand())
+				}
 			}
 		}
 		for _, name := range g.dirNames(subsOf) {
@@ -103,9 +101,17 @@ func (t *naming) Carriers(standIn func(*Version) *Version, isNew func(*Version) 
 	}
 	walk(t.root.self[:])
 	for v := range t.Each(t.Past.Minus(revived)) {
-		if v.Kind != Deleted {
-			add(v, v.Meta)
+		if v.Kind == Deleted {
+			continue
 		}
+		m := carrier(v, v.Meta)
+		m.setName(v.at)
+		o := m.Extra.Origin
+		o.Went, o.By = v.went, Removal{Authors: v.by.Authors, Time: v.by.Time, Deleted: v.by.Deleted}
+		if v.by.Deleted {
+			o.Grave = v.deletion("").ID
+		}
+		drafts = append(drafts, Draft{Meta: m, New: isNew(v)})
 	}
 	return drafts
 }

@@ -130,6 +130,13 @@ func (p *Plan) bringBack(past, victims heads, stands bool, adjust func(*Meta)) {
 		if adjust(&m); !stands && v.Role == past.bodies()[0].Role {
 			m.Role = Edit
 		}
+		// A file that left a directory before that became a unit must not come back as a change to the unit.
+		if to := past.most(moves); v.Kind != Dir && to.Parent != m.Parent && to.Moves > m.Moves {
+			from, _ := p.t.locate(m.Parent, "")
+			if now, _ := p.t.locate(to.Parent, ""); from != nil && from != now {
+				m.setName(to.link())
+			}
+		}
 		m.SetOrigin(v.inPlace())
 		replaced := heads{v}
 		if bodies := past.bodies(); bodies == nil || v == bodies[0] { // The victims go only once its bytes have come.

@@ -97,3 +97,21 @@ func TestAnUndoOfAMoveFromBeforeTheMarkerLeavesTheUnitSound(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoPutsBackAFileThatHadLeftBeforeTheMarker(t *testing.T) {
+	a, b := pair(t, "u/keep", "u/d/f")
+	a.move("u/d/f", "out")
+	a.mark("u")
+	b.pull(a)
+	want, since := a.listing(), max(a.clock, b.clock)+1
+	b.clock = since
+	b.stamping(func(p *Plan) error { return p.Remove("out", false) })
+	a.pull(b)
+	a.stamping(func(p *Plan) error {
+		p.Undo(b.id, since, func(Undone) {})
+		return nil
+	})
+	if a.want(want...); a.stat("out").InUnit() {
+		t.Error("a file outside the unit has its stamp")
+	}
+}
