@@ -11,6 +11,9 @@
 **Not chosen.** Writing the honest side again with a higher rank: that needs its content, and conflicts with an edit made meanwhile. Ranking every restored file high from the start: it would also beat the honest edits that the member brings.
 
 **Left.** The thief's bytes have the name from their arrival until the device that made the undo has them too, and has run it again.
-Units are not fixed: a side that the thief changed later than the undo keeps the name, and the status says nothing of it.
 
-**Test.** `TestWhatComesAfterAnUndoLeavesTheNameToTheRestoredFile`, `TestAnUnapprovedSideGivesUpTheName`, and `TestUIKeepsARestoredNameFromAMemberThatReturns` in Chromium.
+**Units.** There a late change is parked until it has been copied to a side of its own, and the undo ran again before that, and not after. It now also waits for the parked changes. That side needs no approval if a rival is an undo's work.
+The first try failed 3 of 10 runs, and asked to delete the restored side, since the thief's also had the earlier state in its past. An undo's side now never gives way to one that ends in the device's change. That passed 38 of 38 runs of real processes.
+By reading, a copy of the thief's side that another member makes late can still come after the last run.
+
+**Test.** `TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval`, `TestWhatComesAfterAnUndoLeavesTheNameToTheRestoredFile`, `TestAnUnapprovedSideGivesUpTheName`, and `TestUIKeepsARestoredNameFromAMemberThatReturns` in Chromium.

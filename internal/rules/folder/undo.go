@@ -119,6 +119,8 @@ type undo struct {
 	dropped []droppedSide
 	// movedOlder has the families of the units whose move in an older format is reported as not undone.
 	movedOlder map[[8]byte]bool
+	// families has the changes to all the directories of each unit.
+	families map[[8]byte][]deed
 	// refused has the families of the other units that are left as they are.
 	refused map[[8]byte]bool
 }

@@ -124,6 +124,7 @@ func (u *undo) surveyUnits() (found []unitUndo) {
 	for _, in := range all {
 		families[in.family()] = append(families[in.family()], u.deedsIn(in)...)
 	}
+	u.families = families
 	for _, in := range all {
 		if in.ended || in.heir != nil {
 			u.spared.AddAll(u.units[in])
@@ -268,7 +269,7 @@ func (u *undo) undoUnit(x *unitUndo) {
 	side := u.stateBefore(x, first)
 	rivals := slices.DeleteFunc(slices.Clone(x.rivals), func(r *unitDir) bool { return u.names.gone[r.top.id] })
 	needless := side.isNothing() || later == nil && len(side.line) > 0 && slices.ContainsFunc(rivals, func(r *unitDir) bool {
-		return r.tip.Line.Proves(side.line) && r.family() == x.family()
+		return r.tip.Line.Proves(side.line) && r.family() == x.family() && (x.lastDeed() != undoDeed || u.lastDeedIn(r) != badDeed)
 	})
 	if !x.top.visible() && (needless || x.lastDeed() == undoDeed) {
 		return
@@ -291,7 +292,7 @@ func (u *undo) undoUnit(x *unitUndo) {
 				u.keepBeside(cmp.Or(u.names.will[x.top.id], own.link()), later)
 			}
 		}
-		u.weighDrafts(x.unitDir)
+		u.weighDrafts(x.unitDir, needless && !side.isNothing() && u.cameLate(x, rivals))
 	})
 	if u.names.gone[x.top.id] = needless && done; !done {
 		u.refused[x.family()] = true
@@ -321,12 +322,12 @@ func (u *undo) dropSide(x *unitDir, at Link, rivals []*unitDir) {
 	}
 }
 
-// weighDrafts asks leave for all that the drafts delete from a unit. It drops them if an earlier undo has written the same, and
-// that only waits for content.
-func (u *undo) weighDrafts(in *unitDir) {
+// weighDrafts asks leave for all that the drafts delete from a unit, unless they have that. It drops them if an
+// earlier undo has written the same, and that only waits for content.
+func (u *undo) weighDrafts(in *unitDir, hasLeave bool) {
 	for i := range u.Drafts {
 		for _, ref := range u.Drafts[i].Replaces {
-			if u.Drafts[i].IsStrike() && u.terms.MayRemove != nil && !u.terms.MayRemove(ref.Dot) {
+			if u.Drafts[i].IsStrike() && !hasLeave && u.terms.MayRemove != nil && !u.terms.MayRemove(ref.Dot) {
 				u.note("", Unapproved)
 			}
 		}

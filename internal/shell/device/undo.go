@@ -269,7 +269,7 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 	}
 	online := x.agreed()
 	if len(without(online, met)) == 0 && !slices.ContainsFunc(open, func(u openUndo) bool {
-		return len(without(online, u.Covered)) > 0 || u.Unfinished && (u.waiting == nil || !x.replica.WaitingFrom(u.Device).Includes(u.waiting))
+		return len(without(online, u.Covered)) > 0 || u.Unfinished && (u.waiting == nil || !x.replica.UnshownFrom(u.Device).Includes(u.waiting))
 	}) {
 		return online, nil
 	}
@@ -284,7 +284,7 @@ func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.De
 		if !x.isEvicted(u.Device) {
 			continue
 		}
-		waiting := x.replica.WaitingFrom(u.Device)
+		waiting := x.replica.UnshownFrom(u.Device)
 		again := files.Undo{Device: u.Device, Since: u.Since, Approved: new(causal.Set), OnlyNew: true}
 		result, err := x.files.History().Undo(ctx, again)
 		if err == nil {
