@@ -128,3 +128,15 @@ func TestANewPhraseGoesToAPipeOrAConsoleButNotToNUL(t *testing.T) {
 	l.Wrapper = []string{"sh", "-c", `script --quiet --return --command "stty cols 200 rows 50; wine '$0' $1 --yes" /dev/null`}
 	l.Run("phrase")
 }
+
+func TestAFileIsPutUnderTheNameThatItsDiskLists(t *testing.T) {
+	w, l, desktop := newPair(t)
+	l.Put("d/.lockboxignore", ".env\n")
+	w.WriteFile("local/.env", "secret")
+	l.Run("put", dos(w.Path("local/.ENV")), "d/")
+	l.Put("d/last", "last")
+	arrives(w, desktop, "d/last", "last")
+	if listing := desktop.Run("ls", "d"); strings.Contains(strings.ToLower(listing), ".env") {
+		t.Errorf("another device has %q", listing)
+	}
+}

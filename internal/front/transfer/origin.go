@@ -129,13 +129,28 @@ func namesOf(entries []os.DirEntry) []string {
 
 // OwnName returns a local file's name in the folder. origin is that of its directory.
 func OwnName(origin Origin, local string) (string, error) {
-	n, err := newNaming(origin, filepath.Dir(local), ".", []string{filepath.Base(local)})
+	listed := listedName(local)
+	n, err := newNaming(origin, filepath.Dir(local), ".", []string{listed})
 	if err != nil {
 		return "", err
 	}
-	name, err := n.own(filepath.Base(local))
+	name, err := n.own(listed)
 	if errors.Is(err, localname.ErrCut) { // The folder no longer has the name, so the alias takes its place.
 		err = nil
 	}
 	return name, err
+}
+
+// listedName returns a file's name in the case in which its directory lists it. Ignore rules go by that, and not by what was typed.
+func listedName(local string) string {
+	typed := filepath.Base(local)
+	if _, err := os.Lstat(local); err != nil {
+		return typed
+	}
+	entries, _ := os.ReadDir(filepath.Dir(local)) // A file may be readable where its directory is not.
+	names := slices.DeleteFunc(namesOf(entries), func(name string) bool { return !strings.EqualFold(name, typed) })
+	if len(names) != 1 {
+		return typed
+	}
+	return names[0]
 }
