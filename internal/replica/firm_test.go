@@ -119,11 +119,12 @@ func TestAnUndeletionAsksForTheLastSaveWhileItsAuthorMayHaveIt(t *testing.T) {
 	w.visit(b)
 	report := b.book.Peers[0] // A power cut has kept the author from sending a newer one.
 	report.Content = report.Content.Minus(causal.SetOf(last.Dot))
+	var admits bool
 	wantSize := func(want int64) {
 		t.Helper()
 		err := b.View(func(tree *folder.Tree) {
 			p := tree.At(folder.DirID{}).Plan(b.cfg.Rand, w.now.UnixNano())
-			p.Bound(b.Reach, func(folder.Undone) {})
+			p.Bound(b.Reach, func(step folder.Undone) { admits = admits || step.Action == folder.Beyond })
 			if err := p.Restore("f", ""); err != nil {
 				t.Error(err)
 			} else if got := p.Drafts[0].Content.Size; got != want {
@@ -134,10 +135,14 @@ func TestAnUndeletionAsksForTheLastSaveWhileItsAuthorMayHaveIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	wantSize(last.Content.Size)
+	if wantSize(last.Content.Size); admits {
+		t.Error("it calls the last save lost")
+	}
 	b.evict(author)
 	w.run(time.Minute)
-	wantSize(2)
+	if wantSize(2); !admits {
+		t.Error("it does not say that this is not the last save")
+	}
 }
 
 func TestLastWholeVersionStaysReadableUntilItsSuccessorIsHere(t *testing.T) {

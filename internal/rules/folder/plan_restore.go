@@ -39,6 +39,9 @@ func (p *Plan) Restore(path, id string) error {
 		return syscall.ENOENT
 	}
 	if earlier := p.earlier(&n, history); len(earlier) > 0 {
+		if last := sides(p.t.lastDeleted(n.in, n.name)); !n.isFile() && last != nil && last[0].body() != earlier[0].body() {
+			p.passesOver(heads{last[0].Version}, n.link()) // What comes back is not what was deleted.
+		}
 		return p.putBack(path, &earlier[0].Entry)
 	}
 	return ErrNoEarlier
