@@ -284,3 +284,22 @@ func TestTimeoutBoundsTheFetchBeforeAMove(t *testing.T) {
 	c.Run("mv", "f", "g", "--timeout", "5m")
 	c.expect("g", "f"+content)
 }
+
+func TestACacheBringsBackADeletedFileOnlyIfADeviceHasItsBytes(t *testing.T) {
+	a, b, c, content := withoutContent(t, "kept", "purged")
+	c.sh(`rm kept purged`)
+	sync(c, a, b)
+	for _, d := range []*device{a, b} {
+		d.Run("history", "--purge", "purged", "--yes")
+	}
+	a.write("later", "1") // Its report follows that of the purge.
+	b.write("last", "1")
+	a.world.Settle(a.Node, b.Node, c.Node)
+	sync(a, b, c)
+	c.sh(`echo new > kept; echo new > purged`)
+	c.expectOutput(`ls purged*`, "purged\n")
+	sync(c, a, b)
+	if a.sh(`cat kept\ *`) != "kept"+content {
+		t.Error("the copy has other bytes")
+	}
+}

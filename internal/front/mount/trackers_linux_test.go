@@ -139,3 +139,18 @@ func TestMirroringDeletesARepositoryThatItsSourceLacks(t *testing.T) {
 	sync(a, b)
 	b.expectOutput(`find d`, "d\n")
 }
+
+func TestADeletedRepositorysSettingsStayOutOfTheWorkingTree(t *testing.T) {
+	a, b := pair(t, "git")
+	for dir, way := range map[string]struct{ anew, beside string }{
+		"init":   {`git init -q`, ""},
+		"copied": {`cp -a "$2/.git" .git`, "1\n"},
+	} {
+		stick := b.world.Path(dir)
+		b.sh(`git init -q $1; cd $1; echo 1 > f; git add f; git commit -qm one; cp -a . "$2"; git remote add origin https://TOKEN@example.com/r`, dir, stick)
+		sync(b, a)
+		a.sh(`cd $1; rm -rf .git; `+way.anew+`; git add .`, dir, stick)
+		a.expectOutput(`cd `+dir+`; git ls-files`, "f\n")
+		a.expectOutput(`cd `+dir+`; grep -chs TOKEN .git\ */config || true`, way.beside)
+	}
+}

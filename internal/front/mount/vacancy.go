@@ -138,6 +138,10 @@ func (s *seen) owed(by life, at spot) *vacancy {
 			return nil
 		}
 	}
+	if v != nil && s.remembers(by) && s.formerTracker(v.unseen) == unit.ToolOf(s.programs.process(by.id()).name).Tracker {
+		s.setDebt(at.keys(), nil) // A new repository's own program gives it new settings.
+		return nil
+	}
 	return v
 }
 
@@ -165,6 +169,9 @@ func (s *seen) keepUnless(next *save, v *vacancy, at spot, m dirMove) error {
 		return nil
 	}
 	if next != nil && v.unseen.Kind == folder.Symlink && next.target == v.unseen.Target() {
+		return nil
+	}
+	if s.isPurged(v.unseen) {
 		return nil
 	}
 	if whole, err := s.putUnitBehind(at, v.unseen); whole || err != nil || v.onlyWhole {
@@ -204,10 +211,20 @@ func (s *seen) reclaimBackup(by life, n *node, e *folder.Entry) error {
 	return s.putBehind(original, e)
 }
 
-// putUnitBehind brings back the unit whose program owned e, if all of that has been deleted, and reports whether it has.
+// isPurged reports whether every member has let go of a file's bytes. A cache's history lists versions that it never had.
+func (s *seen) isPurged(e *folder.Entry) (purged bool) {
+	r := s.folder.Replica()
+	_ = r.View(func(t *folder.Tree) { // The save meets any failure.
+		v := t.Get(e.Dot)
+		purged = v != nil && e.Content.Size > 0 && r.Reach(v) == folder.Nowhere && len(r.Holders(v)) == 0
+	})
+	return purged
+}
+
+// putUnitBehind brings back the repository that e was in, or the unit whose program owned e, if all of that has been deleted, and reports whether it has.
 func (s *seen) putUnitBehind(at spot, e *folder.Entry) (bool, error) {
 	past := s.entryOf(versionOf(e))
-	if use := s.formerUse(&past); !use.Owned || use.Look {
+	if use := s.formerUse(&past); !use.Owned && s.formerTracker(e) == "" || use.Look {
 		return false, nil
 	}
 	res, whole, err := at.parent.dir.view.PutUnitBehind(at.name, &past)
@@ -220,6 +237,14 @@ func (s *seen) formerUse(e *folder.Entry) (use unit.Use) {
 		_ = s.folder.Replica().View(func(t *folder.Tree) { use = t.FormerUse(e.Version) }) // The save meets any failure.
 	}
 	return use
+}
+
+// formerTracker returns the one of unit.Trackers that a deleted version was in, under whatever name.
+func (s *seen) formerTracker(e *folder.Entry) (tracker string) {
+	if past := s.entryOf(versionOf(e)); past.Version != nil {
+		_ = s.folder.Replica().View(func(t *folder.Tree) { tracker = t.FormerKind(past.Version).Tracker() }) // The save meets any failure.
+	}
+	return tracker
 }
 
 func (s *seen) putBehind(at spot, e *folder.Entry) error {

@@ -32,6 +32,14 @@ func (t *naming) FormerUse(v *Version) unit.Use {
 	return use
 }
 
+// FormerKind returns that of the unit from which a version has been deleted.
+func (t *naming) FormerKind(v *Version) unit.Kind {
+	if top, _, _ := t.formerUnit(v); top != nil {
+		return top.unit.was
+	}
+	return unit.None
+}
+
 // FormerTop returns the top of the unit that a name is or was in.
 func (t *naming) FormerTop(at Link) (DirID, bool) {
 	if top, _, _ := t.formerUnitAt(at); top != nil {

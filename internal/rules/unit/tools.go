@@ -38,6 +38,16 @@ func ToolOf(name string) Tool {
 	return Tool{}
 }
 
+// Tracker returns that of the Tool which keeps units of a kind, if one does.
+func (k Kind) Tracker() string {
+	for _, tool := range tools {
+		if int(k) < len(table) && slices.Contains(table[k].names, tool.Tracker) {
+			return tool.Tracker
+		}
+	}
+	return ""
+}
+
 // Visits reports whether some arguments have it put another commit in place for a time.
 func (t Tool) Visits(arguments []string) bool {
 	return slices.ContainsFunc(arguments, func(word string) bool { return slices.Contains(t.visits, word) })
