@@ -216,7 +216,7 @@ func (s *seen) isPurged(e *folder.Entry) (purged bool) {
 	r := s.folder.Replica()
 	_ = r.View(func(t *folder.Tree) { // The save meets any failure.
 		v := t.Get(e.Dot)
-		purged = v != nil && e.Content.Size > 0 && r.Reach(v) == folder.Nowhere && len(r.Holders(v)) == 0
+		purged = v != nil && e.Content.Size > 0 && r.IsPurged(v)
 	})
 	return purged
 }
