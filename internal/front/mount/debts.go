@@ -38,15 +38,41 @@ func pathKey(p string) slot {
 	return slot{name: p}
 }
 
-// setDebt records what is owed under a name's keys, which may be nothing.
-func (s *seen) setDebt(keys []slot, unseen *folder.Entry) {
+// endDebts records that nothing is owed under a name's keys.
+func (s *seen) endDebts(keys []slot) {
+	for _, key := range keys {
+		s.opened.replace(debtKey(key), nil)
+	}
+}
+
+// endDebtsFor ends those that another device's e, which has had the name since, makes up for.
+func (s *seen) endDebtsFor(keys []slot, e *folder.Entry) {
+	for _, key := range keys {
+		s.opened.replace(debtKey(key), slices.DeleteFunc(slices.Clone(s.opened.all(debtKey(key))), func(debt sighting) bool {
+			return debt.sameBytes(e) || s.isBuiltOn(debt.version)
+		}))
+	}
+}
+
+// isBuiltOn reports whether an edit has replaced a version that was also deleted.
+func (s *seen) isBuiltOn(v version) (edited bool) {
+	_ = s.folder.Replica().View(func(t *folder.Tree) { // The debt then stays.
+		if past := t.Get(v.place); past != nil {
+			edited = slices.ContainsFunc(append([]causal.Dot{past.ReplacedBy()}, past.AlsoReplacedBy()...), func(d causal.Dot) bool {
+				next := t.Get(d)
+				return next != nil && next.Kind == folder.File && next.Role == folder.Edit && !next.Strike
+			})
+		}
+	})
+	return edited
+}
+
+// addDebt records that a version is owed under a name's keys. So are up to maxOrphans earlier ones.
+func (s *seen) addDebt(keys []slot, unseen *folder.Entry) {
+	s.endDebtsFor(keys, unseen)
 	var debts []slot
 	for _, key := range keys {
 		debts = append(debts, debtKey(key))
-		s.opened.replace(debtKey(key), nil)
-	}
-	if unseen == nil {
-		return
 	}
 	s.opened.set(sighting{version: versionOf(unseen), day: lasting}, debts...)
 	var above []slot
@@ -58,16 +84,17 @@ func (s *seen) setDebt(keys []slot, unseen *folder.Entry) {
 	s.opened.set(sighting{version: some, day: dayOf(s.now()) + tenYears}, above...)
 }
 
-// debtAt returns the debt under a name's keys, or nil. A save that has not read it must have all its lines.
-func (s *seen) debtAt(keys []slot) *vacancy {
+// withDebts adds those under a name's keys to some that are owed there. A save that has not read one must have all its lines.
+func (s *seen) withDebts(owed []*vacancy, keys []slot) []*vacancy {
 	for _, key := range keys {
 		for _, debt := range s.opened.all(debtKey(key)) {
-			if e := s.entryOf(debt.version); e.Kind == folder.File || e.Kind == folder.Symlink {
-				return &vacancy{unseen: &e, known: s.knownOf(&e, key), onlyWhole: s.formerUse(&e).Owned}
+			listed := slices.ContainsFunc(owed, func(v *vacancy) bool { return v.unseen.Dot == debt.place })
+			if e := s.entryOf(debt.version); !listed && (e.Kind == folder.File || e.Kind == folder.Symlink) {
+				owed = append(owed, &vacancy{unseen: &e, known: s.knownOf(&e, key), onlyWhole: s.formerUse(&e).Owned})
 			}
 		}
 	}
-	return nil
+	return owed
 }
 
 // knownOf returns the sightings that bear on a version which has left a key.
@@ -145,14 +172,14 @@ func (s *seen) claimThrough(at spot, target string) error {
 
 func (s *seen) claimAs(n *node, to string, m dirMove) error {
 	keys := []slot{pathKey(to)}
-	if v := s.debtAt(keys); v != nil && m.dir != nil && m.dir.isSide() {
-		s.setDebt(keys, nil)
-	} else if v != nil {
-		if err := s.keepUnless(n.asSave(), v, n.spot, m); err != nil {
+	for _, v := range s.withDebts(nil, keys) {
+		if m.dir != nil && m.dir.isSide() {
+			break
+		} else if err := s.keepUnless(n.asSave(), v, n.spot, m); err != nil {
 			return err
 		}
-		s.setDebt(keys, nil)
 	}
+	s.endDebts(keys)
 	if n.dir != nil {
 		return s.claimBelow(n, to, m)
 	}
@@ -226,11 +253,15 @@ func (s *seen) movedAbove(n *node) (was *folder.Version, below string) {
 
 // owe is called before a process deletes n, which is e, and leaves v.
 func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
-	if v.unseen == nil || e.Ignored || e.ConflictOf != "" {
-		s.setDebt(n.spot.keys(), nil)
+	switch {
+	case e.Ignored || e.ConflictOf != "" || v.unseen == nil && !n.foreign:
+		s.endDebts(n.spot.keys())
+		return nil
+	case v.unseen == nil:
+		s.endDebtsFor(n.spot.keys(), e)
 		return nil
 	}
-	s.setDebt(n.spot.keys(), e)
+	s.addDebt(n.spot.keys(), e)
 	former, ok := s.formerPath(n, e)
 	if !ok || former == n.fullPath() || n.owned() {
 		return nil
@@ -243,7 +274,7 @@ func (s *seen) owe(n *node, e *folder.Entry, v vacancy) error {
 		dir, name = s.dirNode(there.Parent), there.Name
 	}
 	if dir == nil {
-		s.setDebt([]slot{key}, e)
+		s.addDebt([]slot{key}, e)
 		return nil
 	}
 	v.known = slices.Concat(v.known, s.knownOf(e, key)[1:])
@@ -283,9 +314,9 @@ func (s *seen) setDebtsBelow(ctx context.Context, path string, owed func(*folder
 		defer s.mu.Unlock()
 		keys := []slot{{e.Parent, e.Name}, pathKey(strings.TrimLeft(e.Path, "/"))}
 		if owed(&e) {
-			s.setDebt(keys, &e)
+			s.addDebt(keys, &e)
 		} else if _, err := dir.Stat(s.noWait, e.Name); err == nil { // A program may just have deleted it unread.
-			s.setDebt(keys, nil)
+			s.endDebtsFor(keys, &e)
 		}
 		return nil
 	}

@@ -46,7 +46,7 @@ type openFile struct {
 	// followed is the handle whose reads are followed through the kernel's cache.
 	followed *handle
 	// owed is what a new file's name has just been taken from, if nobody had read that.
-	owed           *vacancy
+	owed           []*vacancy
 	overwrite      *overwrite
 	isFirstVersion bool
 	log            *dbLog // set while it is a database's log

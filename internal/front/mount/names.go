@@ -218,6 +218,11 @@ func (nm *namer) rename(by program, parent *node, from string, newParent *node, 
 	}
 	opts := folder.RenameOptions{NoReplace: noReplace, Base: &old, To: &newParent.dir.id}
 	spared := false
+	if n.dir == nil && !noReplace {
+		if err := nm.seen.claimOver(by[0], target, n.asSave()); err != nil {
+			return err
+		}
+	}
 	switch {
 	case nm.holdsIn(target):
 		return syscall.ENOTEMPTY

@@ -153,6 +153,11 @@ func (sv *saver) baseOf(f *openFile, by program, ref content.Ref) (version, erro
 	}
 	f.owed = nil
 	whole := f.isAllNew() || f.editor != nil && sv.seen.onlyCompares(writer) // That skips the blocks which match its copy.
+	if whole {
+		if err := sv.seen.claimOver(writer, n, next); err != nil {
+			return version{}, err
+		}
+	}
 	if whole && !f.overwrite.pending() && sv.seen.spares(next, n) {
 		if spares, err := sv.seen.stillSpares(by, n); err != nil || spares {
 			return nothing, err
@@ -167,7 +172,7 @@ func (sv *saver) baseOf(f *openFile, by program, ref content.Ref) (version, erro
 func (sv *saver) judgeUnfinished(f *openFile) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	if f.owed == nil {
+	if len(f.owed) == 0 {
 		return
 	}
 	next := &save{version: nothing, writer: cmp.Or(f.writer.writer, f.writer.by)[0], at: sv.newID()}

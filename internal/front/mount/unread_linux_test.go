@@ -323,3 +323,43 @@ func TestARefusedDeletionOwesNothing(t *testing.T) {
 	a.sh(`echo A > d/f`)
 	a.expectFiles("d", "A\n")
 }
+
+// The name is filled again from elsewhere, between the two halves of a save.
+func TestAnUnreadDeletionIsOwedThoughAnotherVersionTakesItsName(t *testing.T) {
+	a, b := pair(t, "python3")
+	for dir, rest := range map[string]string{
+		"deleted":     `os.unlink("f"); write("f")`,
+		"read":        `os.system("gzip f"); write("f")`,
+		"overwritten": `write("f")`,
+		"renamed":     `write("new"); os.rename("new", "f")`,
+	} {
+		b.sh(`mkdir $1; echo first > $1/f`, dir)
+		sync(b, a)
+		program := a.start(`cd $1; exec python3 -uc '
+import os, sys
+def write(name):
+    with open(name, "w") as new: new.write("A")
+os.unlink("f")
+input("deleted\n")
+exec(sys.argv[1])' "$2"`, dir, rest)
+		program.await("deleted")
+		sync(a, b)
+		b.sh(`echo second > $1/f`, dir)
+		sync(b, a)
+		fmt.Fprintln(program.in)
+		program.finish()
+		a.expectKept(dir, "first")
+		if dir != "read" {
+			a.expectKept(dir, "second")
+		}
+	}
+}
+
+func TestAnUnreadDeletionIsNotOwedOnceItsFileHasBeenEdited(t *testing.T) {
+	a, b := pair(t)
+	b.sh(`echo first > f`)
+	sync(b, a)
+	apart(a, b, func() { a.sh(`rm f`) }, func() { b.sh(`echo second >> f`) })
+	a.sh(`rm f; echo A > f`)
+	a.expectFiles(".", "A\n", "first\nsecond\n")
+}

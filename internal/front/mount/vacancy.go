@@ -125,40 +125,55 @@ func (s *seen) justVacated(at slot, now int64) bool {
 	return ok && now-v.at <= saveTime
 }
 
-// owed returns the vacancy at a name that a process is about to take, if an unseen version has left it.
-func (s *seen) owed(by life, at spot) *vacancy {
-	var v *vacancy
+// owed returns the vacancies of the unseen versions that have left a name, which a process is about to take.
+func (s *seen) owed(by life, at spot) []*vacancy {
+	var all []*vacancy
 	if recent := s.vacated[at.slot().hash()]; recent.owes(by, s.now()) {
-		v = &recent
-	} else {
-		v = s.debtAt(at.keys())
+		all = append(all, &recent)
 	}
-	if v != nil && !v.by.is(by) && (v.onlyWhole || at.owned()) { // One file of a unit that has been deleted is of no use in another.
-		if v.onlyWhole = true; s.remembers(by) || s.owns(by, at) {
-			return nil
+	return slices.DeleteFunc(s.withDebts(all, at.keys()), func(v *vacancy) bool {
+		if !v.by.is(by) && (v.onlyWhole || at.owned()) { // One file of a unit that has been deleted is of no use in another.
+			if v.onlyWhole = true; s.remembers(by) || s.owns(by, at) {
+				return true
+			}
 		}
-	}
-	if v != nil && s.remembers(by) && s.formerTracker(v.unseen) == unit.ToolOf(s.programs.process(by.id()).name).Tracker {
-		s.setDebt(at.keys(), nil) // A new repository's own program gives it new settings.
-		return nil
-	}
-	return v
+		if by != 0 && s.formerKind(v.unseen).IsKeptBy(s.programs.process(by.id()).name) {
+			s.endDebts(at.keys()) // Its own program gives a new repository new settings.
+			return true
+		}
+		return false
+	})
 }
 
 // claim runs before anything takes an empty name: next, or if that is nil, something that is no file.
 func (s *seen) claim(by life, at spot, next *save) error { return s.rescue(s.owed(by, at), at, next) }
 
-// rescue puts back the version that is owed at a name, as a conflict copy, unless next replaces it.
-func (s *seen) rescue(v *vacancy, at spot, next *save) error {
-	if v == nil {
+// claimOver is claim for a name that another device's n has filled, between the two halves of a save.
+func (s *seen) claimOver(by life, n *node, next *save) error {
+	if n == nil || !n.foreign || !n.attached() {
 		return nil
 	}
-	if err := s.keepUnless(next, v, at, dirMove{}); err != nil {
-		return err
+	v := s.vacated[n.slot().hash()]
+	if !v.owes(by, s.now()) || v.aside != (slot{}) || n.stored.sameBytes(v.unseen) || n.owned() || s.isBuiltOn(versionOf(v.unseen)) {
+		return nil
 	}
-	s.vacated[at.slot().hash()] = vacancy{at: v.at}
-	s.setDebt(at.keys(), nil)
-	s.opened.replace(v.aside, nil)
+	return s.claim(by, n.spot, next)
+}
+
+// rescue puts back the versions that are owed at a name, as conflict copies, unless next replaces them.
+func (s *seen) rescue(owed []*vacancy, at spot, next *save) error {
+	for _, v := range owed {
+		if err := s.keepUnless(next, v, at, dirMove{}); err != nil {
+			return err
+		}
+	}
+	for _, v := range owed {
+		s.opened.replace(v.aside, nil)
+	}
+	if len(owed) > 0 {
+		s.vacated[at.slot().hash()] = vacancy{at: owed[0].at}
+		s.endDebts(at.keys())
+	}
 	return nil
 }
 
@@ -224,7 +239,7 @@ func (s *seen) isPurged(e *folder.Entry) (purged bool) {
 // putUnitBehind brings back the repository that e was in, or the unit whose program owned e, if all of that has been deleted, and reports whether it has.
 func (s *seen) putUnitBehind(at spot, e *folder.Entry) (bool, error) {
 	past := s.entryOf(versionOf(e))
-	if use := s.formerUse(&past); !use.Owned && s.formerTracker(e) == "" || use.Look {
+	if use := s.formerUse(&past); !use.Owned && !s.formerKind(e).IsTracker() || use.Look {
 		return false, nil
 	}
 	res, whole, err := at.parent.dir.view.PutUnitBehind(at.name, &past)
@@ -239,12 +254,12 @@ func (s *seen) formerUse(e *folder.Entry) (use unit.Use) {
 	return use
 }
 
-// formerTracker returns the one of unit.Trackers that a deleted version was in, under whatever name.
-func (s *seen) formerTracker(e *folder.Entry) (tracker string) {
+// formerKind returns that of the unit from which a version has been deleted.
+func (s *seen) formerKind(e *folder.Entry) (kind unit.Kind) {
 	if past := s.entryOf(versionOf(e)); past.Version != nil {
-		_ = s.folder.Replica().View(func(t *folder.Tree) { tracker = t.FormerKind(past.Version).Tracker() }) // The save meets any failure.
+		_ = s.folder.Replica().View(func(t *folder.Tree) { kind = t.FormerKind(past.Version) }) // The save meets any failure.
 	}
-	return tracker
+	return kind
 }
 
 func (s *seen) putBehind(at spot, e *folder.Entry) error {

@@ -38,14 +38,15 @@ func ToolOf(name string) Tool {
 	return Tool{}
 }
 
-// Tracker returns that of the Tool which keeps units of a kind, if one does.
-func (k Kind) Tracker() string {
-	for _, tool := range tools {
-		if int(k) < len(table) && slices.Contains(table[k].names, tool.Tracker) {
-			return tool.Tracker
-		}
+// IsTracker reports whether a Tool keeps the units of a kind.
+func (k Kind) IsTracker() bool { return k == git || k == mercurial || k == subversion }
+
+// IsKeptBy reports whether a process's name is that of the program of a kind's units. A new one has no marker to show that by.
+func (k Kind) IsKeptBy(name string) bool {
+	if k.IsTracker() {
+		return slices.Contains(table[k].names, ToolOf(name).Tracker)
 	}
-	return ""
+	return k == borg && name == "borg" || k == restic && name == "restic"
 }
 
 // Visits reports whether some arguments have it put another commit in place for a time.
