@@ -6,7 +6,7 @@
 
 **Cause.** Rules spared only `.git`, `.hg` and `.svn`. A rule that came or went later also left half of any store on each side.
 
-**Fix.** What a store's program needs is on the side of the store's markers (`ignore.Rules.Spares` and `Strands`). A file that a copy brings ahead of the markers is sent when they come (`ignored.strays`).
+**Fix.** What a store's program needs is on the side of the store's markers (`ignore.Rules.Spares` and `Strands`). A file that a copy brings ahead of the markers is sent when they come (`ignored.strays`), unless [it was there long before](new-store-sends-files-ignored-earlier.md).
 
 Two simpler rules were turned down unbuilt. Sparing all of every unit would send the `.env` of a project that is marked with `.lockboxunit`, or is named `shop.app`. Sparing LevelDB's names everywhere would send `202701.log`.
 

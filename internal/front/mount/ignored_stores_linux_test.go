@@ -1,6 +1,12 @@
 package mount_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/young"
+)
 
 func (d *device) expectOutput(script, want string) {
 	d.t.Helper()
@@ -74,4 +80,27 @@ func TestDirectoryBuiltInScratchIsSynced(t *testing.T) {
 	a.sh(`mkdir -p wc/.svn/tmp/new/sub; echo old > wc/.svn/tmp/new/sub/f; mv wc/.svn/tmp/new wc/lib; echo work >> wc/lib/sub/f`)
 	sync(a, b)
 	b.expect("wc/lib/sub/f", "old\nwork\n")
+}
+
+func TestANewStoreTakesInOnlyWhatItsOwnCopyHasBrought(t *testing.T) {
+	a, b := pair(t, "git", "python3")
+	a.sh(`mkdir -p p/logs p/modules/api db; echo 1 > db/other; printf '*.log\n.env\n' > .lockboxignore`)
+	sync(a, b)
+	a.sh(`echo secret | tee p/logs/app.log > p/modules/api/.env`)
+	stalled := a.start(`exec python3 -uc '
+with open("db/000003.log", "w") as f: f.write("rows")
+input("stalled\n")
+for name in "MANIFEST-000002", "CURRENT":
+    with open("db/" + name, "w") as f: f.write("1")'`)
+	stalled.await("stalled")
+	sync(a, b)
+	time.Sleep(young.RestTime) // Any longer does as well.
+	fmt.Fprintln(stalled.in)
+	stalled.finish()
+	a.sh(`cd p; git init -q --bare`)
+	a.world.Eventually("the store's log is sent", func() error {
+		sync(a, b)
+		return errIf(b.sh(`cat db/000003.log || true`) != "rows", "it is not")
+	})
+	b.expectOutput(`grep -rl secret . || true`, "")
 }

@@ -76,6 +76,7 @@ func (o *opener) Create(in OpenCall, name string, out *Created) error {
 		n.file.writer = o.addHandle(n.file, &handle{by: by}, in.Flags, &out.Opened)
 		o.setDirty(n.file, true)
 		o.noteNew(n.file)
+		o.seen.noteGuard(by[0], n.spot, in.Flags)
 		o.noteLock(by[0], n.spot)
 		o.reveal(n, &out.Entry)
 		return nil
@@ -143,6 +144,7 @@ func (o *opener) open(in Call, flags uint32, out *Opened) (*handle, error) {
 		n.offerAsModel()
 		o.seen.noteVisit(h.by[0], n.spot)
 	} else {
+		o.seen.noteGuard(h.by[0], n.spot, flags)
 		o.seen.presumeRead(h.by[0], n)
 	}
 	switch {

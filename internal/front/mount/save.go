@@ -153,7 +153,9 @@ func (sv *saver) baseOf(f *openFile, by program, ref content.Ref) (version, erro
 	}
 	f.owed = nil
 	whole := f.isAllNew() || f.editor != nil && sv.seen.onlyCompares(writer) // That skips the blocks which match its copy.
-	if whole {
+	if f.writer != nil && f.writer.by[0] != writer && n.attached() && sv.seen.hasEntered(f.writer.by[0], n.spot) {
+		return n.stored, nil
+	} else if whole {
 		if err := sv.seen.claimOver(writer, n, next); err != nil {
 			return version{}, err
 		}

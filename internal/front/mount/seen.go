@@ -429,7 +429,7 @@ func (s *seen) isOthersLink(by life, n *node) bool {
 
 // sparesInMoving is spares for a process's rename of n, which is e, over target.
 func (s *seen) sparesInMoving(by life, n *node, e *folder.Entry, target *node) bool {
-	if target == nil {
+	if target == nil || s.hasEntered(by, target.spot) {
 		return false
 	} else if s.isOthersLink(by, target) {
 		return e.ConflictOf == "" && e.Target() != target.extra.Target

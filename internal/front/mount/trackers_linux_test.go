@@ -154,3 +154,34 @@ func TestADeletedRepositorysSettingsStayOutOfTheWorkingTree(t *testing.T) {
 		a.expectOutput(`cd `+dir+`; grep -chs TOKEN .git\ */config || true`, way.beside)
 	}
 }
+
+func TestAStoresOwnProgramMayMakeItAfresh(t *testing.T) {
+	a, b := pair(t, "python3")
+	const fill = `mkdir -p $1/data; for f in config hints.1 data/0; do echo $2 > $1/$f; done`
+	b.sh(`store() { ` + fill + `; }; store own B; store other B`)
+	sync(b, a)
+	for dir, program := range map[string]string{"own": "borg", "other": "shell"} {
+		a.sh(`cp /bin/sh "$2"; rm -r $1; "$2" -c "$3" sh $1 A`, dir, a.world.Path(program), fill)
+	}
+	a.expectOutput(`ls | cut -c-15`, "other\nother (conflict\nown\n")
+}
+
+// As in Chromium, one process opens and renames the files, and another writes them. It destroys a store without reading it.
+func TestAProgramOfSeveralProcessesOwnsItsStore(t *testing.T) {
+	a, b := pair(t, "python3")
+	b.sh(`for d in used destroyed; do mkdir $d; for f in CURRENT MANIFEST-1 3.log; do echo B > $d/$f; done; done`)
+	sync(b, a)
+	a.sh(`python3 -c '
+import os, subprocess
+def write(name):
+    with open(name, "w") as f: subprocess.run(["echo", "A"], stdout=f)
+os.chdir("used")
+open("CURRENT").read()
+write("2.dbtmp"), os.rename("2.dbtmp", "CURRENT"), write("3.log")
+os.chdir("../destroyed")
+os.open("LOCK", os.O_RDWR | os.O_CREAT)
+names = "CURRENT", "MANIFEST-1", "3.log"
+for name in names: os.unlink(name)
+for name in names: write(name)'`)
+	a.expectOutput(`find . -name '*conflict*'`, "")
+}

@@ -137,8 +137,13 @@ func (s *seen) owed(by life, at spot) []*vacancy {
 				return true
 			}
 		}
-		if by != 0 && s.formerKind(v.unseen).IsKeptBy(s.programs.process(by.id()).name) {
-			s.endDebts(at.keys()) // Its own program gives a new repository new settings.
+		if s.entered.has(miss{slot{dir: at.parent.dir.id}, by.id()}) { // Its store may be between two sets of markers.
+			if past := s.entryOf(versionOf(v.unseen)); s.formerUse(&past).Owned {
+				return true
+			}
+		}
+		if kind := s.formerKind(v.unseen); by != 0 && kind != unit.None && kind.IsKeptBy(describeProcess(by.id()).name) { // An exec may have renamed it.
+			s.endDebts(at.keys()) // Its own program makes a new one.
 			return true
 		}
 		return false

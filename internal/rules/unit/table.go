@@ -158,6 +158,9 @@ func IsMarker(name string, isDir bool) bool {
 	return false
 }
 
+// IsGuard reports whether a store's program locks a file of some name, even if it is only to destroy the store.
+func IsGuard(name string) bool { return name == "LOCK" }
+
 // Trackers returns the names of the units that describe the files beside them, as a repository does
 // its working tree. A file of such a name says that the unit is elsewhere.
 func Trackers() []string { return trackers }

@@ -73,6 +73,9 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	if _, isLog := ignore.DatabaseOf(m.Name); isLog && !m.IsDir { // It is part of another file.
 		b.state = nil
 	}
+	if unit.IsMarker(m.Name, m.IsDir) {
+		s.strays.beforeMarker(dir, m.Name, m.By)
+	}
 	if m.Remakes {
 		s.noteRemade(slot{dir, m.Name}, m.By)
 	}

@@ -187,6 +187,19 @@ func (m *minder) about(at slot) (n note, waits bool) {
 	return m.notes.get(at), m.begun[at].batch != 0
 }
 
+func (m *minder) begunAt(at slot) begun {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.begun[at]
+}
+
+// isOver reports whether any copy that an entry was part of has ended.
+func (m *minder) isOver(b begun) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.copies.Goes(b.batch) && m.now().Sub(b.at) >= young.RestTime
+}
+
 func (m *minder) note(at slot, n note) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

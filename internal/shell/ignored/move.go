@@ -109,7 +109,7 @@ func (s *Store) Rename(m Move, rename func(from, to Place) error) (send Selectio
 		s.minder.spend(spent)
 	}
 	if err == nil && to == Private && !exists(&dst.private) && slices.Contains(ignore.Staged(src.path), dst.path) {
-		s.strays.note(dst.path, isDir)
+		s.strays.note(dst.path, isDir, begun{})
 	}
 	switch {
 	case err != nil:

@@ -177,8 +177,8 @@ func (s *Store) Write(dir folder.DirID, name string, to Intent, write func(Place
 		return err
 	}
 	if on == Private && !exists(&at.private) {
+		s.strays.note(at.path, to.Dir, s.minder.begunAt(slot{dir, name}))
 		s.noteIgnored(slot{dir, name}, at.path)
-		s.strays.note(at.path, to.Dir)
 	}
 	s.vacancies.refilled(at.path)
 	return nil

@@ -94,7 +94,7 @@ func (s *Sorter) Sort(ctx context.Context, name string, isDir bool, from Source)
 		on = Side(!exists(&at.shared) && (covered || exists(&at.private) && (!at.private.IsDir() || !isDir)))
 	}
 	if on == Private {
-		s.store.strays.note(name, isDir)
+		s.store.strays.note(name, isDir, begun{})
 	}
 	if !dir.open[on] {
 		s.drain()

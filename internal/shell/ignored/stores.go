@@ -8,6 +8,7 @@ import (
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
+	"lockbox/internal/rules/order"
 	"lockbox/internal/rules/unit"
 )
 
@@ -67,12 +68,33 @@ type strays struct {
 
 	mu    sync.Mutex
 	paths recent[string, bool]
+	// makers has how programs began them.
+	makers recent[string, begun]
 }
 
-// note is called with a path that is getting an entry on the private side.
-func (s *strays) note(name string, isDir bool) {
+// note is called with a path that is getting an entry on the private side. made is zero if no program is known to make that.
+func (s *strays) note(name string, isDir bool, made begun) {
 	if ignore.MayJoinStore(name, isDir) {
-		s.set(name, true)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.paths.put(name, true)
+		s.makers.put(name, begun{Entry: made.Entry, at: made.at, batch: made.batch})
+	}
+}
+
+// beforeMarker is called when a program begins a marker in a directory. What other work has left there is no part of its store.
+func (s *strays) beforeMarker(dir folder.DirID, name string, by order.Program) {
+	at, err := s.store.sides.find(dir, name)
+	if err != nil { // The write reports that.
+		return
+	}
+	for _, stray := range s.around(at.path) {
+		s.mu.Lock()
+		made := s.makers.get(stray)
+		s.mu.Unlock()
+		if stray != at.path && made.By != 0 && made.By != by && s.store.minder.isOver(made) {
+			s.set(stray, false)
+		}
 	}
 }
 
