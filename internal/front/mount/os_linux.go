@@ -46,6 +46,12 @@ func trafficOf(id uint32) (t traffic, ok bool) {
 	return t, err == nil
 }
 
+// isHidden reports whether the system keeps a process's counts and open files from this one, as it does if that forbids dumps.
+func isHidden(id uint32) bool {
+	_, err := os.Readlink("/proc/" + strconv.FormatUint(uint64(id), 10) + "/root")
+	return errors.Is(err, os.ErrPermission)
+}
+
 // cachedInode returns the device and the number of a name's inode, or zeros. At the root of a mount, it asks its server nothing.
 func cachedInode(name string) (device, ino uint64) {
 	var st unix.Statx_t
@@ -85,8 +91,8 @@ func setAside(name string, from, length int64) error {
 // The system's list comes in pieces, and loses lines if other locks go meanwhile. That of each of the
 // writer's files is exact, but a process may hide those.
 func isLockedForWriting(writer uint32, ino uint64, from int64) bool {
-	has := func(list string) bool { return listsLock(list, "WRITE", ino, from) }
-	return inTime(func() bool { return slices.ContainsFunc(lockListsOf(writer), has) }) || has("/proc/locks")
+	has := func(list string) bool { return listsLock(list, "WRITE", 0, ino, from) }
+	return inTime(func() bool { return slices.ContainsFunc(lockListsOf(writer), has) }) || has(allLocks)
 }
 
 // findReader reports whether a thread's process has a POSIX read lock on an inode, which starts
@@ -94,11 +100,13 @@ func isLockedForWriting(writer uint32, ino uint64, from int64) bool {
 func (h *lockHolder) findReader(thread uint32, ino uint64, from int64) bool {
 	last := *h
 	found := inTime(func() lockHolder {
-		if last != "" && listsLock(string(last), "READ", ino, from) {
+		if last != "" && last != allLocks && listsLock(string(last), "READ", 0, ino, from) {
 			return last
+		} else if isHidden(thread) && listsLock(allLocks, "READ", describeProcess(thread).id, ino, from) {
+			return allLocks
 		}
 		for _, list := range lockListsOf(thread) {
-			if listsLock(list, "READ", ino, from) {
+			if listsLock(list, "READ", 0, ino, from) {
 				return lockHolder(list)
 			}
 		}
@@ -113,12 +121,15 @@ func lockListsOf(id uint32) []string {
 	return lists
 }
 
-func listsLock(list, kind string, ino uint64, from int64) bool {
+const allLocks = "/proc/locks"
+
+// listsLock takes any process's lock if holder is zero.
+func listsLock(list, kind string, holder uint32, ino uint64, from int64) bool {
 	inode, start := ":"+strconv.FormatUint(ino, 10), strconv.FormatInt(from, 10)
 	locks, _ := os.ReadFile(list) // Without it, none is known.
 	for line := range strings.Lines(string(locks)) {
 		f := strings.Fields(strings.TrimPrefix(line, "lock:"))
-		if len(f) == 8 && f[3] == kind && strings.HasSuffix(f[5], inode) && f[6] == start {
+		if len(f) == 8 && f[3] == kind && strings.HasSuffix(f[5], inode) && f[6] == start && (holder == 0 || f[4] == strconv.FormatUint(uint64(holder), 10)) {
 			return true
 		}
 	}

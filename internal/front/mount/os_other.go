@@ -11,6 +11,9 @@ const openToRun = 0
 // trafficOf cannot tell.
 func trafficOf(uint32) (traffic, bool) { return traffic{}, false }
 
+// isHidden is false: no process is known any better than another.
+func isHidden(uint32) bool { return false }
+
 // cachedInode finds none. It is only asked about what pathsOpenIn finds.
 func cachedInode(string) (device, ino uint64) { return 0, 0 }
 

@@ -57,11 +57,15 @@ type tally struct {
 	of version
 	// due is the least that the process will have read, once it has read all of that.
 	due int64
+	// hidden says that the process keeps its count to itself, and so cannot show that.
+	hidden bool
 }
 
 func tallyOf(by life, of version) *tally {
 	if now, ok := trafficOf(by.id()); ok {
-		return &tally{of, now.read + of.size}
+		return &tally{of: of, due: now.read + of.size}
+	} else if isHidden(by.id()) {
+		return &tally{of: of, hidden: true}
 	}
 	return nil
 }
@@ -80,7 +84,7 @@ func (s *seen) checkTally(h *handle) {
 		return
 	}
 	h.tally = nil
-	if now, ok := trafficOf(by.id()); !ok || now.read >= t.due {
+	if now, ok := trafficOf(by.id()); !t.hidden && (!ok || now.read >= t.due) {
 		return
 	}
 	h.unread = true
