@@ -1,11 +1,11 @@
-# Three saves at once can drop one
+# Three saves at once dropped one
 
-**Open.** Found by a model that followed the lead about saves by unlinking. Within some milliseconds, one device saves a file by renaming it to `f~` and writing anew, a second by deleting it and writing anew, and a third overwrites it.
-One of the three saves is then only in history.
+Found by a model that followed the lead about saves by unlinking. Within some milliseconds, one device saved a file by renaming it to `f~` and writing anew, a second by deleting it and writing anew, and a third overwrote it.
+One of the three saves was then only in history, in 5 of about 11,000 such rounds on a loaded machine.
 
-It showed in 5 of about 11,000 such rounds, on a loaded machine. In the three that were read, the lost save was the overwrite, and history has the second device's deletion of it, with no conflict copy.
+**Cause (likely, not traced).** In the three that were read, the second device had deleted the lost version, and the first device's save was a conflict copy of the second's.
+That is what [a name that is filled between a save's two halves](second-unread-deletion-forgets-the-first.md) left. All five were on builds without that fix, and 12,000 rounds with it lost nothing. Those had more logging and less load, so this is no proof.
 
-**Cause.** Not traced. It did not show in 12,000 further rounds with the deletions and copies logged, nor in 1,200 rounds whose steps were spread at random over times at which the devices were paused. So it probably needs a change to arrive during a call.
-Saves by deleting beside saves by renaming over, and by `f~` on two devices, lost nothing, but no more did 0.3.0 in the same runs.
+**What showed nothing.** Steps that were spread at random over times at which the devices were paused, in 1,200 rounds with the fix. Saves by deleting beside saves by renaming over, and by `f~` on two devices, but 0.3.0 passed those runs too.
 
-**Test.** None: it is too rare for a script that is expected to fail.
+**Test.** The case `overwritten` of `TestAnUnreadDeletionIsOwedThoughAnotherVersionTakesItsName` has that order, with no race.
