@@ -97,7 +97,7 @@ func (c *catchUp) noteHub() {
 
 // noteWaiting is called with a version that waits for its content.
 func (c *catchUp) noteWaiting(v *folder.Version) {
-	c.r.meter.noteBody(v.Dot)
+	c.r.noteBody(v)
 	if c.behind() || c.r.archive.replaying {
 		c.NoteWaiting(v, v.Content.Size <= fetch.Small)
 		c.awaitsEdits.Store(true)

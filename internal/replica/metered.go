@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"math"
+	"slices"
+
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
 )
@@ -11,7 +14,9 @@ type meter struct {
 	on bool
 	// asked has the versions that the user has asked for.
 	asked causal.Set
-	// names is told of the waiting versions when a name is missed.
+	// arrivals has what must come before the waiting versions that would enter a pinned directory can show.
+	arrivals causal.Set
+	// names is told of the waiting versions when a name is missed, or something is pinned.
 	names folder.Unshown
 }
 
@@ -33,8 +38,13 @@ func (m *meter) readNames(tree *folder.Tree) bool {
 	return unread.Len() <= namesAtOnce
 }
 
-// noteBody has a version read again, since only its header may have come before.
-func (m *meter) noteBody(d causal.Dot) { m.names.Noted.Remove(d) }
+// noteBody has a waiting version read again, since only its header may have come before. On a metered link
+// the pins are told of it, for it may never show unless they ask for it.
+func (r *Replica) noteBody(v *folder.Version) {
+	if r.meter.names.Noted.Remove(v.Dot); r.meter.on {
+		r.pins.Changed(v)
+	}
+}
 
 // SetMetered says whether to fetch only what is read. A change replaces the connections, so that nothing queued on them comes.
 func (r *Replica) SetMetered(on bool) {
@@ -98,10 +108,39 @@ func (r *Replica) askForFollowed(v *folder.Version) {
 	}
 }
 
-// askForUpdates asks for the edits of the files that are pinned, with what they follow. It lets go of the lock meanwhile.
+// askForArrivals asks for what is waiting to enter a pinned directory, with all that it follows. The pins do not
+// cover it, since it has no name there yet. known is false if the waiting versions have not all been read.
+func (r *Replica) askForArrivals() (known bool) {
+	m, a := &r.meter, &r.archive
+	if !m.on || !r.pins.Any() {
+		m.arrivals = nil
+		return true
+	} else if !m.readNames(a.tree) {
+		return false
+	}
+	m.arrivals = m.arrivals.Intersect(a.tree.Waiting)
+	fresh := m.names.Entering(r.pins.HasDir).Intersect(a.tree.Waiting).Minus(m.arrivals)
+	for _, d := range slices.Backward(slices.Collect(fresh.All())) { // The last of a program's saves follows the others.
+		if !m.arrivals.Has(d) {
+			m.arrivals.AddAll(causal.SetOf(append(a.firm.Awaited(d, math.MaxInt), d)...))
+		}
+	}
+	r.askFor(m.arrivals)
+	return true
+}
+
+// absentArrivals returns the content that those wait for, and that some member or depot has offered.
+func (r *Replica) absentArrivals() causal.Set {
+	return r.peers.offered(r.meter.arrivals.Intersect(r.archive.tree.Waiting).Minus(r.book.Content))
+}
+
+// askForUpdates asks for the edits of the files that are pinned, and for new ones, with what they follow. It lets go of the lock meanwhile.
 func (r *Replica) askForUpdates() {
 	if !r.meter.on {
 		return
+	}
+	for !r.askForArrivals() {
+		r.mu.Yield()
 	}
 	var updates causal.Set
 	for v := range r.each(r.archive.tree.Waiting.Intersect(r.pins.Versions()).Minus(r.meter.asked)) {

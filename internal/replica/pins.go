@@ -34,6 +34,9 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 	return r.clock.Await(ctx, func() (bool, error) {
 		if err := r.health.usable(); err != nil || r.pins.Sorting() {
 			return false, err
+		} else if !r.askForArrivals() {
+			r.clock.SignalAt(r.cfg.Now())
+			return false, nil
 		}
 		w := &r.wants
 		left := dots.Intersect(r.pins.Versions()).Intersect(r.archive.tree.Shown).Minus(r.book.Content)
@@ -55,7 +58,7 @@ func (r *Replica) AwaitPinned(ctx context.Context, dots causal.Set) error {
 // pinnedEditsComing reports whether one of some versions is about to be replaced by an edit that waits for content.
 func (r *Replica) pinnedEditsComing(dots causal.Set) bool {
 	a := &r.archive
-	var needed causal.Set
+	needed := r.absentArrivals()
 	for d := range a.tree.Waiting.Intersect(r.pins.Versions()).All() {
 		if len(a.tree.Ancestors(causal.SetOf(d)).Intersect(dots)) > 0 {
 			needed.AddAll(r.withFollowed(d))

@@ -154,7 +154,7 @@ func (r *Replica) Status() Status {
 	s.AbsentThin += r.book.Thin(updates).Minus(thin).Len()
 	s.Unfit, s.UnfitPaths = unfit.Len(), somePaths(a.tree, unfit)
 	if r.pins.Any() {
-		s.PinnedAbsent = absent.Intersect(r.pins.Versions()).Len()
+		s.PinnedAbsent = absent.Intersect(r.pins.Versions()).Union(r.absentArrivals()).Len()
 	}
 	if r.cache.on() {
 		s.SecondCopies = r.cache.scarce(a.tree.Files.Intersect(r.book.Content)).Len()

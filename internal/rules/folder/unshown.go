@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -32,6 +33,9 @@ type Unshown struct {
 	// at has the names that would be given or taken, and ways those of them that are of directories.
 	at, ways map[Link][]causal.Dot
 	replaces map[Object][]causal.Dot
+	// entering has the versions that would give a name in a directory, and below the directories among what they name.
+	entering map[DirID]causal.Set
+	below    map[DirID][]DirID
 }
 
 // Note tells u of a waiting version. The cost follows how many that replaces, directly or by
@@ -40,6 +44,7 @@ func (u *Unshown) Note(t *Tree, v *Version) {
 	if u.in == nil {
 		u.in, u.replaces = map[DirID]causal.Set{}, map[Object][]causal.Dot{}
 		u.at, u.ways = map[Link][]causal.Dot{}, map[Link][]causal.Dot{}
+		u.entering, u.below = map[DirID]causal.Set{}, map[DirID][]DirID{}
 	}
 	if u.Noted.Add(v.Dot); v.Kind == Stub && !v.Strike {
 		u.Nameless.Add(v.Dot)
@@ -48,6 +53,7 @@ func (u *Unshown) Note(t *Tree, v *Version) {
 		return
 	}
 	u.noteNames(t, v, v.Dot)
+	u.noteEntry(v)
 	var passed causal.Set
 	for refs := slices.Clone(v.Replaces); len(refs) > 0; refs = refs[1:] {
 		switch old := t.Named(refs[0]); {
@@ -80,6 +86,33 @@ func (u *Unshown) noteNames(t *Tree, v *Version, by causal.Dot) {
 			u.noteName(Link{d.parent.id, d.name}, true, by)
 		}
 	}
+}
+
+func (u *Unshown) noteEntry(v *Version) {
+	if v.Kind == Stub || v.Kind == Cuts {
+		return
+	}
+	for _, l := range v.Names() {
+		entering := u.entering[l.Parent]
+		entering.Add(v.Dot)
+		if u.entering[l.Parent] = entering; v.Kind == Dir {
+			u.below[l.Parent] = append(u.below[l.Parent], v.Dir)
+		}
+	}
+}
+
+// Entering returns the noted versions that would give a name in a directory for which covered holds,
+// or in one that they would put there.
+func (u *Unshown) Entering(covered func(DirID) bool) (dots causal.Set) {
+	met := map[DirID]bool{}
+	work := slices.DeleteFunc(slices.Collect(maps.Keys(u.entering)), func(id DirID) bool { return !covered(id) })
+	for ; len(work) > 0; work = work[1:] {
+		if id := work[0]; !met[id] {
+			met[id], work = true, append(work, u.below[id]...)
+			dots.AddAll(u.entering[id])
+		}
+	}
+	return dots
 }
 
 func (u *Unshown) noteName(l Link, isDir bool, by causal.Dot) {

@@ -87,7 +87,7 @@ func (p *Keeper) sortAll() {
 	p.cfg.Unsorted(true)
 }
 
-// Changed is called with each version that enters the view, or leaves it.
+// Changed is called with each version that enters the view or leaves it, and may be with one that waits.
 func (p *Keeper) Changed(v *folder.Version) {
 	if len(p.list) == 0 && !p.kept[v.Object()] {
 		return
@@ -262,6 +262,11 @@ func (p *Keeper) Mend() (damaged bool, err error) {
 // Has reports whether an entry is pinned, or lies in a tree that is. Call it
 // with the lock.
 func (p *Keeper) Has(e *folder.Entry) bool { return p.cfg.Tree.Within(&e.Meta, p.objects) }
+
+// HasDir is Has for a directory.
+func (p *Keeper) HasDir(id folder.DirID) bool {
+	return p.cfg.Tree.Within(&folder.Meta{Kind: folder.Dir, Dir: id}, p.objects)
+}
 
 // MayCover returns those of some versions that are covered, or have yet to be sorted.
 func (p *Keeper) MayCover(among causal.Set) causal.Set {
