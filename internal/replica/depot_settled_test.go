@@ -146,3 +146,25 @@ func TestABareHeaderIsNotDepositedAheadOfTheCommitOfItsSuccessor(t *testing.T) {
 		t.Fatal("the header is never deposited")
 	}
 }
+
+// The laptop changes the mode of a save that only it has. The desktop has saved over that.
+func TestAChangeOfModeIsDepositedWithBytesThatNoEditHasAnyMore(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	desktop.SetMetered(true)
+	w.together(laptop, desktop, func() { laptop.put("note", random(3<<20)) })
+	desktop.SetMetered(false)
+	other := desktop.put("other", random(5000)).Versions[0]
+	desktop.plan(func(p *folder.Plan) error { return p.Put("note", folder.CopyOf(&other.Meta)) })
+	w.visit(desktop)
+	laptop.inOrder = true
+	change := laptop.plan(func(p *folder.Plan) error { return p.SetAttrs("note", folder.Attrs{Mode: new(uint32(0o700))}) })
+	later := laptop.put("later", []byte("text"))
+	w.shift(laptop)
+	laptop.wantLevel(change, Deposited, true)
+	laptop.wantLevel(later, Deposited, true)
+	w.shift(desktop)
+	if len(desktop.archive.firm.Waiting()) > 0 {
+		t.Errorf("what was deposited waits\n%s", Describe(desktop.Replica))
+	}
+}

@@ -15,6 +15,9 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 | 7320024029 | 78eafea4 | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes, though a member out of reach has it. Keeping what is already listed does not help, since the listing is rebuilt after the cut. Listing it until every member has denied it would. But a new device would then list each save that a removed one ever lost, and `sync` would fail on them for as long as one member is in a drawer. That was not built. |
 | 7400118447 | de8bb129 | a parcel never leaves | It has one chmod, whose bytes went with two evicted devices. The two that are left never meet. A device keeps a parcel whose base it lacks while any member is away, since that one may have it. It costs 652 bytes of quota. |
 | 7400126281 | de8bb129 | a metered device has let go of a file, though what replaced it is not here | It had deleted the file, and a move that was made apart kept it. A synced edit then replaced that move. Only an edit is kept to stand in, so the device could not read the file offline. Others had it, and nothing was lost. No fix was tried. |
+| 7710011098 | The commit "Judge slips by tenure and paused members as out of reach in the simulator" | a device never catches up, in a circle that meets in pairs | It doubts a name whose version waits behind a lost save, which nobody waives. Another member is in doubt too. Not traced further. |
+| 7710008494 | The same | a replaced version is back, as a conflict copy | The refill of a moved directory stands beside an edit that came an hour later. Probably the original had left the mover's history. Not confirmed. |
+| 7720008244 | The commit "Deposit no bare header ahead of its successor's commit" | a replaced version is back | Not traced. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
@@ -148,3 +151,5 @@ Each was traced there. Unless its row says otherwise, it passes there with its c
 | 7390006924 | A bare header was deposited ahead of the commit of its successor. | [Fixed](bare-header-deposited-before-its-successor.md). The fix shifts the seed. |
 | 7600010342 | A mover with an old disk put back a file that it had since edited. | [Fixed](refilled-file-stands-beside-its-edit.md#the-movers-own-edit). |
 | 7400123339 | A removed device's parcel named the content of a member's move, whose bytes two old disks had taken. `recover` rightly names that file. | The check. `checkIncomplete` counts the current contents that a device has carried without their headers. |
+
+After the first of these changes 3 of 14,000 schedules from 7710000000 failed, and after the rest 1 of 12,000 from 7720000000. Seed 7710011657 is [fixed](touch-deposited-without-its-bytes.md), and the others are open above.
