@@ -2,6 +2,7 @@ package replica
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -55,4 +56,46 @@ func TestJoiningAgainRevivesNoLostSaveOfAUnit(t *testing.T) {
 	w.run(10 * lossDelay)
 	a.wantSides(sound)
 	b.wantSides(sound)
+}
+
+func TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach(t *testing.T) {
+	w, n := townWithRepository(t, "a", "b")
+	a, b := n[0], n[1]
+	b.gitCommit(1)
+	want := b.sides()[".git"]
+	w.visit(b)
+	b.reboot(func() { must.Get(0, os.RemoveAll(filepath.Join(b.home, "store/chunks"))) })
+	w.connectAll()
+	w.run(10 * lossDelay)
+	w.dial(a)
+	w.dial(b)
+	w.run(10 * lossDelay)
+	a.wantSides(want)
+	b.wantSides(want)
+}
+
+// History does not keep every note by which a has deleted a file.
+func TestALostDevicesSideOfADeletedUnitIsRebuiltAfterARestart(t *testing.T) {
+	w, n := townWithRepository(t, "a", "b")
+	a, b := n[0], n[1]
+	names := strings.Fields("HEAD config a b c d e f g h i j k l m n o p q r s t object0 index main")
+	w.together(a, b, func() {
+		for _, name := range append([]string{"gone"}, names...) {
+			b.put(".git/"+name, random(20))
+		}
+		b.remove(".git/gone")
+	})
+	b.gitCommit(1)
+	want := b.sides()[".git"]
+	w.visit(b)
+	w.remove(a, b)
+	for _, name := range names {
+		a.remove(".git/" + name)
+	}
+	a.remove(".git")
+	w.run(time.Minute)
+	a.reboot()
+	w.run(time.Minute)
+	w.visit(a, func() { must.Get(0, a.recover(b)) })
+	a.wantSides(want)
 }

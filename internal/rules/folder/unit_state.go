@@ -262,8 +262,38 @@ func (w View) rebuild(u *unitDir, line unit.Line, seal unit.Seal) (_ *state, who
 	})
 	if seal.Known {
 		whole = sound && newSumming(u.top.id, left...).sum == seal.Sum
+		if !whole && sound && !traced {
+			left, whole = w.fillFromHistory(u, line, seal, left, found.Union(dead))
+		}
 	}
 	return t.stateOf(u, u.top.self[:], left), whole
+}
+
+// fillFromHistory adds to a part of a state the files that went by way of versions which are no longer here, and
+// reports whether that has given the seal's sum. Those that went here last did so after the fork. It pauses for a Job.
+func (w View) fillFromHistory(u *unitDir, line unit.Line, seal unit.Seal, part []*Version, met causal.Set) (_ []*Version, whole bool) {
+	t := w.t
+	leadsThere := func(v *Version) bool {
+		s, ok := v.stampIn(u)
+		return ok && s.Role < unit.End && line.Includes(s.Line)
+	}
+	var gone []*Version
+	for v := range t.Each(t.Past.Minus(met)) {
+		if w.pause(); v.IsNote() || !leadsThere(v) || v.Role == Edit && v.Content.Stored() && t.hooks.Held != nil && !t.hooks.Held(v.Dot) {
+			continue
+		} else if by := t.Get(v.by.Dot); by == nil || !leadsThere(by) {
+			gone = append(gone, v)
+		}
+	}
+	slices.SortStableFunc(gone, func(a, b *Version) int { return cmp.Compare(b.went, a.went) })
+	sum := newSumming(u.top.id, part...)
+	for i, v := range gone {
+		if sum.add(&v.Meta); sum.sum == seal.Sum {
+			touches := slices.DeleteFunc(gone[i+1:], func(o *Version) bool { return o.Role != Touch || o.went < v.went }) // No sum covers those.
+			return slices.Concat(part, gone[:i+1], touches), true
+		}
+	}
+	return part, false
 }
 
 // knowsAllReplaced reports whether the Tree has all that some versions replace, back to states that have shown.
