@@ -9,6 +9,7 @@ The files were still in history. Two earlier guesses were wrong: a struck basis,
 
 **Cost.** One pass over history for such a side. It was not measured.
 
-**Left.** A side whose seal has no sum is rebuilt as before.
+**Left.** A side whose seal has no sum is rebuilt as before. So is one that would need an index from history, since the sum covers only its name.
+A first version took that too, and in seed 16000106 of `TestUnitsWithADepot` gave a side an earlier index.
 
 **Test.** `TestALostDevicesSideOfADeletedUnitIsRebuiltAfterARestart`.

@@ -281,6 +281,8 @@ func (w View) fillFromHistory(u *unitDir, line unit.Line, seal unit.Seal, part [
 	for v := range t.Each(t.Past.Minus(met)) {
 		if w.pause(); v.IsNote() || !leadsThere(v) || v.Role == Edit && v.Content.Stored() && t.hooks.Held != nil && !t.hooks.Held(v.Dot) {
 			continue
+		} else if unit.MayBeLook(v.Name) { // The sum has only its name, and so cannot tell it from a later one.
+			continue
 		} else if by := t.Get(v.by.Dot); by == nil || !leadsThere(by) {
 			gone = append(gone, v)
 		}
