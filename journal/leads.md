@@ -10,22 +10,21 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - Beside 0.3.0, recorded load showed a unit merged file by file, and a conflict copy without its empty files. That was before the seal decided what shows.
 - A synced `rm -r` once left its directory, empty, on every device. `sync` once succeeded without a deposited write while keepers restarted. Neither showed in a second run.
 - `sync --wait deposited` times out after an index is rebuilt, and sometimes on a device that was killed just after joining.
-- Two lost devices that worked by turns need one `recover` for each turn. Until then the error says that the depot lacks what it has, and mentions `--discard`.
-- `get` fails for good once a file has become a directory. Of two moved copies that are both edited, the second `put` replaces the first one's edit. `export` overwrites edited plain files, and its copies have no mark of being ignored.
+- The agreement to `recover` two devices that worked by turns is only in memory, so a restart between the two calls needs the first again.
+- `export`'s copies have no mark of being ignored, and it refuses where a file has become a directory. The list of deleted files lacks what a large `put` left out.
 - `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`. A repeated one remakes a unit's copy, and lists its files as removed.
 - After `recover`, a unit's two sides once traded names around a restart.
 - `recover` can call work incomplete for a replaced move whose bytes are lost, though the file is whole.
 - A side that was dropped as equal to its rival can show again, in an older state, as a spare copy.
 - A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files.
 - `verify` can pass on a device whose unit is as broken as that of one where it fails. `admin serve` logs nothing when its role expires.
-- On three devices, saves by unlinking beside renames lost synced lines in 2 of 6 rounds, on 0.3.0. So did some orders of vim's steps on two.
-- An append that failed with `ENOSPC` is saved once there is room, and in a unit gave a conflict copy of one file. One recorded run with full disks was flagged, and not read.
+- On 0.3.0, some orders of vim's steps on two devices lost synced lines. That did not repeat, there or since. [A like race on three](bugs/three-saves-at-once-drop-one.md) has a likely cause, which is fixed.
+- On btrfs with full disks, the API briefly lacked a device's own SQLite commit in two recorded runs. In one, a mount ended with a `-wal` file and a database that differs from the API's. Nobody has read that record.
 - After a thief swapped a directory in for a bundle's conflict copy, an undo exited 0 with other content.
 - `put --wait deposited` exits 3 in the middle of an upload on a slow link with seconds of buffer.
 - With a spare laptop in a drawer, a chain of differences pins every earlier parcel, until the quota refuses a day's work.
 - After an index was rebuilt, the headers of 9,000 files filled a depot of 3 MB, which 0.3.0 did not do.
 - With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
-- Under Wine, `put dir\.ENV` sends a file past the rule `.env`.
 - A suspension does not end an unused release, and the manual does not say that it should.
 - Repeating an eviction that emptied hubs have put off signs another record.
 - `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A `Cargo.lock` in a working tree under a bare repository's `worktrees/` never syncs. A few odd patterns, such as `a**/`, match otherwise than in git.
@@ -33,13 +32,20 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - Devices once disagreed after a former unit's name became a file and `restore --at` ran. Beside 0.3.0, a unit twice showed a state that no device had, for a short time.
 - `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
 - A metered device that was restarted after another's edit of 3 MB once did not get it by `cp` within 40 s.
-- About half of 20 runs of random restores were flagged, and most were not reduced. In two that passed at 78eafea4, `restore --at` left an empty unit, and beside 0.3.0 succeeded without a unit's conflict copy. After an undo of 0.3.0's rename to a bundle, `verify` called the unit unsound.
+- About 230 runs of random restores left these untraced, most seen once or twice. `rm -r` of a former unit gave "Directory not empty". `restore --at` left an empty copy of a bundle, and swapped the sides of a conflict after a chmod. `restore DIR` gave an older file after two new circles. A rebuilt index revived a former unit that 0.3.0 had deleted. An undo said `busy` with no program running. Some left spare copies.
+- `restore --at` can remove a refused unit's conflict copy. After an upgrade from 0.2.1 it gives `beyond-history` around hard links.
+- A backup of a device of 0.3.0 did not unlock after `policy --unlock local` and a new key for the only hub. After all hubs were lost and then changed, `admin release` once said that a device had not asked, though it had.
+- `rsync --delete`, or `rm -r` and copying back, drops an unread conflict copy, though the main version returns. Moving an ignored `.env` into a bundle sends it.
+- `get` overwrites edits in a local copy that has been moved, drops new empty directories in a unit, and fails if several edited names share their first 100 bytes.
 - Five of nine runs of random projects were flagged, none for a lost write. A refill of an empty store added an empty directory. With history off, 0.3.0's `rm -r` of a marked unit can leave empty directories.
 
 By reading:
 
 - A program that reads a file a second time, writes nothing else, and then saves a text that keeps no line and at most half the words, replaces the edit. So does one whose backup goes through a mapping. A partial read of a small file that is open to write passes, if the process reads as much elsewhere.
-- A kill can still send a temporary file that was in another directory than its ignored target. `sync` saves half a file under its name if that was deleted and made again. `conflicts` does not list a repository that comes back beside its older copy.
+- A glance through a mapping still counts as a reading before Linux 6.6, on other systems, and while the file is open to write. A name keeps only four unread versions that were deleted. A cache revives a purged file while a member has been off since before the deletion. A file that `put` or `rsync` left ignored is sent if its directory becomes a store in that run. A second `rsync --delete` removes the copy that the first has left.
+- A lost device's side of a repository that was deleted here can lack files after a restart, if that side left the index alone or has no sum. An undo removes a file that was moved from a refused unit into another unit.
+- Once the root key's home has refilled emptied hubs, `admin enrolments` and `suspended` lack, in silence, what only a third admin's home has. `--yes` and the API tell no other admin of an eviction that is being confirmed.
+- `sync` saves half a file under its name if that was deleted and made again. `conflicts` does not list a repository that comes back beside its older copy.
 - A hub that is cut off between answering `hubs remove` and getting the list keeps its pieces, and nobody renews. A backup with a shorter allowance shortens the one that admins see. If both copies of a block of a sole hub's books are damaged, only its log says so.
 - An upload makes its directory again if that is renamed meanwhile. Restore to a date replaces an edit that comes between its check and its change. An undo goes back only one name if the thief renamed a unit both before and after a conflict.
 - A device that has only received a unit can still publish a part of a state, by taking its directory for apart or by copying a torn side. A joiner whose ends wait for content may copy a mixture of nested sides. A bystander whose state has no sum does not notice a rolled-back home.

@@ -6,6 +6,8 @@
 
 **Cause.** A change with one copy shows only with its content. A metered link fetches what the pins cover, and they cover only what has a name that shows. So each waited for the other.
 
+A second find had the same shape: an edit of a pinned file was never fetched as its second copy, and the older test passed only because a third member had it.
+
 **Fix.** Whatever is waiting to get a name in a pinned directory, or in a directory that is waiting to enter one, is fetched with all that it follows. `pin` waits for that, and `status` counts it. The pins also hear of a version as it begins to wait, where they heard only once it showed.
 Asking for every waiting version would have been simpler, but one pin would then undo the metering.
 
