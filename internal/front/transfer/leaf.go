@@ -9,12 +9,23 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
 
 // tempName matches the name that a file or a unit has until it is whole. One that a killed get leaves is never put.
 var tempName = regexp.MustCompile(`^\.lockbox-[A-Z2-7]{26}$|\.tmp-10cb0c5-[0-9a-f]{24}$`)
+
+var errNoLinks = errors.New("symbolic links cannot be made here")
+
+// symlink is replaced by tests, whose disks all have links.
+var symlink = (*os.Root).Symlink
+
+// refusesLinks reports whether an error from making a link says that no later try would make it either.
+func refusesLinks(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || slices.ContainsFunc(linkRefusals, func(refusal error) bool { return errors.Is(err, refusal) })
+}
 
 // tempFor returns a name that a mount takes for a working copy of another, and so ignores if it would ignore that.
 func tempFor(name string) string {
@@ -35,8 +46,10 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	case l.item.Mode.IsRegular():
 		err = x.writeFile(dir, temp, l.item)
 	default:
-		if err = dir.Symlink(l.item.Target, temp); err == nil {
+		if err = symlink(dir, l.item.Target, temp); err == nil {
 			err = setLinkTime(dir, temp, l.item.MTime)
+		} else if refusesLinks(err) {
+			err = fmt.Errorf("%w: %w", errNoLinks, errors.Unwrap(err))
 		}
 	}
 	if err == nil {

@@ -5,10 +5,14 @@ package transfer
 import (
 	"errors"
 	"os"
+	"syscall"
 	"time"
 )
 
 const neverBlock = 0
+
+// linkRefusals has Windows' ERROR_INVALID_FUNCTION, as on FAT, and ERROR_PRIVILEGE_NOT_HELD.
+var linkRefusals = []error{syscall.Errno(1), syscall.Errno(1314)}
 
 func getXattrs(*os.File) (map[string][]byte, error) { return nil, nil }
 

@@ -16,6 +16,9 @@ import (
 // also spares the runtime four calls to fcntl for each file.
 const neverBlock = unix.O_NONBLOCK
 
+// linkRefusals has what Linux says on FAT and exFAT.
+var linkRefusals = []error{unix.EPERM}
+
 // getXattrs returns a file's attributes in the user namespace.
 func getXattrs(f *os.File) (map[string][]byte, error) {
 	fd := int(f.Fd())

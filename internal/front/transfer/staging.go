@@ -68,9 +68,9 @@ func (x *Extraction) checkTarget(u *stagedUnit, local string, old []LocalEntry, 
 	return fmt.Errorf("%s has other files, and a repository, bundle or other unit is written as a whole: name a new directory for it", local)
 }
 
-// failIn notes a failure in a directory, which may be nil.
+// failIn notes a failure in a directory, which may be nil. A unit without its links is as whole as a disk with none can hold it.
 func (x *Extraction) failIn(dir *directory, err error) {
-	if x.failures.Add(err); dir != nil && dir.unit != nil {
+	if x.failures.Add(err); dir != nil && dir.unit != nil && !errors.Is(err, errNoLinks) {
 		dir.unit.failed.Store(true)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"lockbox/internal/rules/unit"
@@ -33,6 +34,33 @@ func TestUnitIsLeftAsItWasIfAnyOfItFails(t *testing.T) {
 			if !errors.Is(err, broken) || string(got) != "old" || !slices.Equal(namesOf(entries), []string{"branch"}) {
 				t.Errorf("%s has %q and the branch %q, after %v", top, namesOf(entries), got, err)
 			}
+		}
+	}
+}
+
+func TestAUnitGoesWithoutItsLinksOnlyToADiskThatHasNone(t *testing.T) {
+	t.Cleanup(func() { symlink = (*os.Root).Symlink })
+	for refusal, want := range map[syscall.Errno]string{
+		syscall.EPERM: "new", syscall.ENOSYS: "new", syscall.ENOTSUP: "new", syscall.ENOSPC: "old", syscall.EIO: "old",
+	} {
+		symlink = func(_ *os.Root, target, name string) error {
+			return &os.LinkError{Op: "symlinkat", Old: target, New: name, Err: refusal}
+		}
+		top := func() *Item { return &Item{Path: "x.app", Mode: os.ModeDir | 0o700, Unit: unit.Named("x.app")} }
+		used, fresh := t.TempDir(), t.TempDir()
+		_, err := extract(used, dir("."), top(), file("x.app/branch", "old"))
+		must(t, err)
+		for _, target := range []string{used, fresh} {
+			_, err = extract(target, dir("."), top(), file("x.app/branch", "new"), link("x.app/hook", "branch"))
+			if !errors.Is(err, refusal) || !strings.Contains(err.Error(), "x.app/hook") {
+				t.Errorf("%v: the link is not named: %v", refusal, err)
+			}
+		}
+		if got := contents(t, used)["x.app/branch"]; got != want {
+			t.Errorf("%v: the earlier copy has %q", refusal, got)
+		}
+		if got := contents(t, fresh)["x.app/branch"]; (got == "new") != (want == "new") {
+			t.Errorf("%v: the new copy has %q", refusal, got)
 		}
 	}
 }

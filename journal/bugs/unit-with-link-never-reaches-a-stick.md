@@ -1,0 +1,13 @@
+# One symbolic link kept a repository off a stick
+
+**Found** by a model testing the fixes for 0.3.0, which had no such fault.
+
+**Symptom.** A repository had a hook that was a link. `get` onto exFAT left a new copy with no `.git`, and never updated an earlier one. Windows' build did the same under Wine.
+
+**Cause.** [Since a unit is staged](failed-get-breaks-repository.md), any failure in it counted as a tear, even one that no later try could mend.
+
+**Fix.** If the disk or the system takes no links, the unit takes its place without them, and the command names each and fails. Any other failure to make a link, as on a full disk, still leaves the old unit. A `put` of the copy keeps the link in the folder.
+
+**Cost.** A bundle that needs its links does not work on such a disk, as in 0.3.0. Windows' two codes of refusal are untested: Wine gives a third, "not supported".
+
+**Test.** `TestAUnitGoesWithoutItsLinksOnlyToADiskThatHasNone`.
