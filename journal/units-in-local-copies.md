@@ -10,7 +10,7 @@ Fourteen scripts came from those two, and from the ways in which `put` weighed l
 The new unit is built under a temporary name. The old one is judged only then, since a download can be long. It is first renamed to its conflict name, so a kill between the two renames leaves it whole and in sight.
 A unit that is itself the target may be a mount point or a working directory, so there the entries change places. A kill in the middle of that can still split it.
 
-With no old unit, the part that could be had is kept under a name that `put` ignores. Dropping it would have made `export` of a damaged home save less than before.
+With no old unit, the part that could be had is kept under a name that `put` leaves out. Dropping it would have made `export` of a damaged home save less than before.
 
 ## What was changed locally
 

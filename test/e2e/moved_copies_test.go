@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -165,5 +166,27 @@ func TestExportKeepsEditsToAnEarlierCopy(t *testing.T) {
 		a.Run("export", w.Path("out"))
 		a.Run("export", w.Path("lone"), "--path", "t/untouched")
 	}
-	wantLocal(t, w, map[string]string{"out/t/edited": "base", "out/t/edited (*": "edit", "out/t/untouched*": "later", "lone*": "later"})
+	wantLocal(t, w, map[string]string{"out/t/edited": "base", "out/t/edited.ignored-here-* (*": "edit", "out/t/untouched*": "later", "lone*": "later"})
+}
+
+func TestWhatAnExportSetsAsideOfIgnoredFilesIsNeverSent(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put(".lockboxignore", "/key\n/doc.app/key\n")
+	a.Put("doc.app/f", "plain")
+	for _, text := range []string{"secret", "another secret"} {
+		a.Put("key", text)
+		a.Put("doc.app/key", text)
+		a.Stop()
+		a.Run("export", w.Path("out"))
+		a.Up()
+	}
+	a.Run("put", "--replace", w.Path("out"), "/", patient)
+	w.Settle(a, b)
+	b.Run("get", "/", w.Path("theirs"))
+	for name, text := range w.ReadTree(w.Path("theirs")) {
+		if strings.Contains(text, "secret") {
+			t.Errorf("the other device has %s", name)
+		}
+	}
+	wantLocal(t, w, map[string]string{"out/key?*": "secret", "out/doc*(*/key": "secret"})
 }

@@ -25,13 +25,13 @@ type Source struct {
 	Folder *files.Folder
 	// Frugal reads nothing ahead, so that a consumer that stalls holds little memory.
 	Frugal bool
-	// State, if set, gives each item its State.
+	// State, if set, gives each item its State, and has it say whether it is ignored.
 	State func(*files.Entry) string
 }
 
-// FromFolder returns the file or tree at a path in the folder.
+// FromFolder returns the file or tree at a path in the folder. Its items say whether they are ignored.
 func FromFolder(ctx context.Context, f *files.Folder, top string) Tree {
-	return Source{Folder: f}.Tree(ctx, top)
+	return Source{Folder: f, State: func(*files.Entry) string { return "" }}.Tree(ctx, top)
 }
 
 // Tree returns the file or tree at a path. A small file that cannot be read ahead

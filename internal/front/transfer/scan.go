@@ -49,6 +49,8 @@ func ScanExcept(top string, origin Origin, refuse func(local string) error) Tree
 			inUnit, ruled, around := whole != nil, inForce, in
 			if in.use(name).Scratch {
 				return nil
+			} else if kind.IsDir() && isPart(path.Base(name)) {
+				return now(&Item{Path: name, Err: fmt.Errorf("%s is left out: %w", local, errPart)})
 			} else if early[name] && !inUnit || tempName.MatchString(path.Base(name)) {
 				return nil
 			} else if !kind.IsDir() {

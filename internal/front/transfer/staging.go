@@ -3,8 +3,6 @@ package transfer
 import (
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -86,12 +84,12 @@ func (d *directory) shownPath(name string) string {
 // finishUnit puts a unit in the place of what was there. If that had changes of its own, it stays beside it.
 func (x *Extraction) finishUnit(u *stagedUnit) error {
 	local := filepath.Join(x.root.Name(), u.place())
-	sum := sha256.Sum256([]byte(u.at.name))
-	part := filepath.Join(u.at.dir.path, ".lockbox-"+base32.StdEncoding.EncodeToString(sum[:])[:26])
+	part := partFor(u)
+	needless := x.hasAllOf(u.temp, part)
 	var old, scratch []LocalEntry
-	err := x.removeAll(part)
+	var err error
 	existed := u.at.name == "." || u.at.dir.before[u.at.name]
-	if existed && err == nil {
+	if existed {
 		old, scratch, err = listUnit(x.Origin, local, u.top.Path, u.top.Unit)
 	}
 	switch {
@@ -100,7 +98,7 @@ func (x *Extraction) finishUnit(u *stagedUnit) error {
 	case u.failed.Load() && old != nil:
 		return errors.Join(fmt.Errorf("%s is left as it was, since its files make sense only together", local), x.removeAll(u.temp))
 	case u.failed.Load(): // It may be all that can be saved of a damaged home.
-		return cmp.Or(x.root.Rename(u.temp, part), fmt.Errorf("%s is not whole, so what there is of it is in %s", local, filepath.Join(x.root.Name(), part)))
+		return cmp.Or(x.keepPart(u, part, needless), fmt.Errorf("%s is not whole, so what there is of it is in %s", local, filepath.Join(x.root.Name(), part)))
 	case existed:
 		err = x.replaceUnit(u, local, old, scratch)
 	default:
@@ -110,6 +108,11 @@ func (x *Extraction) finishUnit(u *stagedUnit) error {
 	}
 	if err = errors.Join(err, x.removeAll(u.temp)); err != nil {
 		return err
+	}
+	if !needless {
+		x.warnOfPart(u, part)
+	} else if err = x.removeAll(part); err != nil {
+		x.failures.Add(err) // The new one is in place even so.
 	}
 	if u.at.name != "." {
 		x.finishDirectories([]*directory{{path: u.place(), item: u.top}})
@@ -228,7 +231,7 @@ func (x *Extraction) removeAll(name string) error {
 func scanUnit(origin Origin, local string, top *Item) Tree {
 	return func(yield func(*Item, error) bool) {
 		for it, err := range ScanExcept(local, unitOrigin{origin, top}, func(string) error { return nil }) {
-			if err == nil && errors.Is(it.Err, errUnsupported) {
+			if err == nil && (errors.Is(it.Err, errUnsupported) || errors.Is(it.Err, errPart)) {
 				continue
 			} else if err == nil {
 				it = new(*it) // The scan still uses that of the top.
