@@ -185,3 +185,20 @@ for name in names: os.unlink(name)
 for name in names: write(name)'`)
 	a.expectOutput(`find . -name '*conflict*'`, "")
 }
+
+func TestGitKeepsAnUnreadEditInAWorkingTreeInsideABareRepository(t *testing.T) {
+	a, b := pair(t, "git")
+	ways := map[string]string{"reset": `git reset -q --hard`, "removed": `rm f; git checkout -q f`}
+	a.sh(`git init -q -b main "$1"; cd "$1"; echo 1 > f; git add f; git commit -qm one`, a.world.Path("source"))
+	for dir := range ways {
+		a.sh(`git clone -q --bare "$2" $1; git -C $1 worktree add -q main main`, dir, a.world.Path("source"))
+	}
+	sync(a, b)
+	b.sh(`for d in reset removed; do echo work-in-$d >> $d/main/f; done; git init -q --bare anew`)
+	sync(b, a)
+	for dir, way := range ways {
+		a.sh(`cd $1/main; `+way, dir)
+		a.expectOutput(`grep -rh work-in-`+dir+` . || true`, "work-in-"+dir+"\n")
+	}
+	a.expectOutput(`rm -rf anew; git init -q --bare anew; ls -d anew*`, "anew\n")
+}

@@ -12,18 +12,22 @@ import (
 
 // formerUnit returns the top of the unit in which a past version was, how deep it was there, and how the unit's program used it.
 func (t *naming) formerUnit(v *Version) (top *dir, depth int, use unit.Use) {
-	return t.formerUnitAt(v.at)
+	top, depth, path := t.formerUnitAt(v.at)
+	if top != nil {
+		use = top.unit.was.Use(path)
+	}
+	return top, depth, use
 }
 
-func (t *naming) formerUnitAt(at Link) (top *dir, depth int, use unit.Use) {
-	name := at.Name
+func (t *naming) formerUnitAt(at Link) (top *dir, depth int, path string) {
+	path = at.Name
 	for top = t.dirs[at.Parent]; top != nil && depth < MaxDepth; top, depth = top.parent, depth+1 {
 		if top.unit != nil && top.unit.was != unit.None {
-			return top, depth, top.unit.was.Use(name)
+			return top, depth, path
 		}
-		name = top.name + "/" + name
+		path = top.name + "/" + path
 	}
-	return nil, 0, use
+	return nil, 0, ""
 }
 
 // FormerUse says how a unit's program used a version that has been deleted.
@@ -32,9 +36,9 @@ func (t *naming) FormerUse(v *Version) unit.Use {
 	return use
 }
 
-// FormerKind returns that of the unit from which a version has been deleted.
+// FormerKind returns that of the unit from which a version has been deleted, unless that only housed it.
 func (t *naming) FormerKind(v *Version) unit.Kind {
-	if top, _, _ := t.formerUnit(v); top != nil {
+	if top, _, path := t.formerUnitAt(v.at); top != nil && !top.unit.was.OnlyHouses(top.name, path) {
 		return top.unit.was
 	}
 	return unit.None

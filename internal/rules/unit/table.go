@@ -161,6 +161,13 @@ func IsMarker(name string, isDir bool) bool {
 // IsGuard reports whether a store's program locks a file of some name, even if it is only to destroy the store.
 func IsGuard(name string) bool { return name == "LOCK" }
 
+var gitSettings = paths(`config(?:\.worktree)?|description`, `(?:hooks|info)/.+`)
+
+// OnlyHouses reports whether a path in a unit of some name is no part of its program's store. A bare repository may have working trees inside it.
+func (k Kind) OnlyHouses(name, path string) bool {
+	return k == git && Named(name) != git && !k.Use(path).Owned && !gitSettings.MatchString(path)
+}
+
 // Trackers returns the names of the units that describe the files beside them, as a repository does
 // its working tree. A file of such a name says that the unit is elsewhere.
 func Trackers() []string { return trackers }
