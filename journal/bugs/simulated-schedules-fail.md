@@ -153,3 +153,14 @@ Each was traced there. Unless its row says otherwise, it passes there with its c
 | 7400123339 | A removed device's parcel named the content of a member's move, whose bytes two old disks had taken. `recover` rightly names that file. | The check. `checkIncomplete` counts the current contents that a device has carried without their headers. |
 
 After the first of these changes 3 of 14,000 schedules from 7710000000 failed, and after the rest 1 of 12,000 from 7720000000. Seed 7710011657 is [fixed](touch-deposited-without-its-bytes.md), and the others are open above.
+
+A model that had not written these four changes of checks read each against its promise.
+
+| Check | Verdict |
+|---|---|
+| `wasSealedForTheGone` | **Narrowed.** It took a member that the author had not heard of for one that had joined again, and so excused a depositor that knew that member and left it out. It now needs a removal in the author's log. `TestAParcelForTheGoneExcusesOnlyALaterMember` has the doctored record. |
+| `gapOf` | Stands. It already followed a line of successors whose bytes are lacking, and now also does where such a one shares its chunks. |
+| `inReach` | Stands. A paused member counts as offline, and both of its users judge only an error that `sync` gave. |
+| `checkIncomplete` | Stands. What it adds must also have been taken if it is whole. |
+
+It also read the six narrowings above. Each accepts no more than before.

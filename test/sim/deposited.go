@@ -28,7 +28,12 @@ type depositor struct {
 
 // removedIn reports whether a log has ended that tenure, even if the key has since joined again.
 func (d depositor) removedIn(log *circle.Log) bool {
-	return !log.Live(d.id) || slices.ContainsFunc(log.Records(), func(r *circle.Record) bool {
+	return !log.Live(d.id) || d.evictedIn(log)
+}
+
+// evictedIn is removedIn, but for a log that has yet to hear of the device.
+func (d depositor) evictedIn(log *circle.Log) bool {
+	return slices.ContainsFunc(log.Records(), func(r *circle.Record) bool {
 		return r.Kind == circle.Evict && r.Subject == d.id && !d.log.Has(r.ID)
 	})
 }

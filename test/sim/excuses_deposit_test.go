@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/parcel"
 )
@@ -174,6 +175,14 @@ func TestAParcelForTheGoneExcusesOnlyALaterMember(t *testing.T) {
 		}
 		if !w.wasSealedForTheGone(saved, g, []*device{later}) {
 			t.Error("a member that joined later is not excused")
+		}
+		log := saved.deposit.log
+		defer func() { saved.deposit.log = log }()
+		saved.deposit.log = must.Get(circle.Empty(log.ID()).Merge(log.Since(nil)[:log.Len()-1]))
+		if saved.deposit.log.Live(member.id()) || !saved.deposit.log.Live(w.devices[1].id()) {
+			t.Error("the last record is not the member's join")
+		} else if w.wasSealedForTheGone(saved, g, []*device{member}) {
+			t.Error("a member that the depositor knew and left out is excused, since the author had not heard of it")
 		}
 	}})
 }
