@@ -213,7 +213,9 @@ func (c *cacher) makingRoom() bool {
 // undecided reports whether the Cache job may be about to have some of the versions fetched.
 func (c *cacher) undecided(among causal.Set) bool {
 	r := c.r
-	if !c.on() {
+	if r.meter.on && r.pins.Any() && len(r.pins.MayCover(among.Minus(r.book.Content)).Minus(r.pins.Versions())) > 0 {
+		return true // The pins have yet to sort it.
+	} else if !c.on() {
 		return false
 	}
 	parked := c.parked.Intersect(among).Minus(r.archive.tree.Past)

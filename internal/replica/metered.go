@@ -14,7 +14,7 @@ type meter struct {
 	on bool
 	// asked has the versions that the user has asked for.
 	asked causal.Set
-	// arrivals has what must come before the waiting versions that would enter a pinned directory can show.
+	// arrivals has what must come before the waiting versions that would come under a pin can show.
 	arrivals causal.Set
 	// names is told of the waiting versions when a name is missed, or something is pinned.
 	names folder.Unshown
@@ -108,8 +108,8 @@ func (r *Replica) askForFollowed(v *folder.Version) {
 	}
 }
 
-// askForArrivals asks for what is waiting to enter a pinned directory, with all that it follows. The pins do not
-// cover it, since it has no name there yet. known is false if the waiting versions have not all been read.
+// askForArrivals asks for what is waiting to enter a pinned directory or to take a pinned name, with all that it follows.
+// The pins do not cover it, since it has no name there yet. known is false if the waiting versions have not all been read.
 func (r *Replica) askForArrivals() (known bool) {
 	m, a := &r.meter, &r.archive
 	if !m.on || !r.pins.Any() {
@@ -119,7 +119,7 @@ func (r *Replica) askForArrivals() (known bool) {
 		return false
 	}
 	m.arrivals = m.arrivals.Intersect(a.tree.Waiting)
-	fresh := m.names.Entering(r.pins.HasDir).Intersect(a.tree.Waiting).Minus(m.arrivals)
+	fresh := m.names.Entering(r.pins.HasDir).Union(r.takingPinnedNames()).Intersect(a.tree.Waiting).Minus(m.arrivals)
 	for _, d := range slices.Backward(slices.Collect(fresh.All())) { // The last of a program's saves follows the others.
 		if !m.arrivals.Has(d) {
 			m.arrivals.AddAll(causal.SetOf(append(a.firm.Awaited(d, math.MaxInt), d)...))
@@ -127,6 +127,20 @@ func (r *Replica) askForArrivals() (known bool) {
 	}
 	r.askFor(m.arrivals)
 	return true
+}
+
+// takingPinnedNames returns the waiting versions that would put something at a pinned path, as when
+// a program saves by deleting a file and writing another.
+func (r *Replica) takingPinnedNames() (dots causal.Set) {
+	tree := r.archive.tree
+	for _, path := range r.pins.Paths() {
+		for v := range tree.Each(r.meter.names.Giving(tree.At(folder.DirID{}), path).Intersect(tree.Waiting).Minus(r.meter.arrivals)) {
+			if v.Kind != folder.Stub {
+				dots.Add(v.Dot)
+			}
+		}
+	}
+	return dots
 }
 
 // absentArrivals returns the content that those wait for, and that some member or depot has offered.

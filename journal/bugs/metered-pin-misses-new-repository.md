@@ -14,3 +14,9 @@ Asking for every waiting version would have been simpler, but one pin would then
 **Cost.** What the same program saved earlier, outside the pin, is fetched too.
 
 **Test.** `TestAMeteredDeviceFetchesWhatComesUnderItsPins`.
+
+## A pinned file that is written anew
+
+A model that tested the fix found this, which is as old. `git checkout` deletes a file and writes another. With only that file pinned, the deletion showed and the new file waited, since no pinned directory was to get it. Offline the file did not exist, and `status` said safe.
+
+Whatever is waiting to take a pinned name is now fetched too. A waiting deletion alone fetches nothing. **Test:** the case "a file written anew".

@@ -268,6 +268,16 @@ func (p *Keeper) HasDir(id folder.DirID) bool {
 	return p.cfg.Tree.Within(&folder.Meta{Kind: folder.Dir, Dir: id}, p.objects)
 }
 
+// Paths returns the names that the pins hold, whether or not anything stands there.
+func (p *Keeper) Paths() (paths []string) {
+	for _, h := range slices.Concat(p.list...) {
+		if h.Path != "" {
+			paths = append(paths, h.Path)
+		}
+	}
+	return paths
+}
+
 // MayCover returns those of some versions that are covered, or have yet to be sorted.
 func (p *Keeper) MayCover(among causal.Set) causal.Set {
 	if p.moved {
