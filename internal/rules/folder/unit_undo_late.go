@@ -24,6 +24,17 @@ func (t *Tree) ParkedFrom(author circle.DeviceID) (dots causal.Set) {
 	return dots
 }
 
+// WaitingCopies returns the versions that found a copy of a unit, and have yet to take effect.
+// Any member may have made one of a side that an undo is to take back.
+func (t *Tree) WaitingCopies() (dots causal.Set) {
+	for v := range t.Each(t.Waiting) {
+		if v.foundsCopy() {
+			dots.Add(v.Dot)
+		}
+	}
+	return dots
+}
+
 // cameLate reports whether a rival of x is what an undo has made of the same unit. To
 // delete x then needs no approval: had it come sooner, that undo would have replaced it.
 func (u *undo) cameLate(x *unitUndo, rivals []*unitDir) bool {

@@ -46,3 +46,27 @@ func TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval(t *testing.T) {
 		t.Errorf("the undo lists %v", report)
 	}
 }
+
+func TestAnotherMembersCopyOfASideIsAwaitedUntilItTakesEffect(t *testing.T) {
+	a, b := pair(t, "u/f")
+	a.mark("u")
+	b.pull(a)
+	a.stamping(func(p *Plan) error { return p.Put("u/f", Write{Content: ref("one")}) })
+	b.stamping(func(p *Plan) error { return p.Put("u/f", Write{Content: ref("two")}) })
+	a.pull(b)
+	b.pull(a)
+	before := len(b.log)
+	b.tend()
+	for _, v := range b.log[before:] {
+		a.Add(&v, false)
+	}
+	if a.WaitingCopies().Len() == 0 {
+		t.Fatalf("none of %d waiting versions is taken for a copy", a.Waiting.Len())
+	}
+	for _, v := range b.log[before:] {
+		a.Show(a.Get(v.Dot))
+	}
+	if n := a.WaitingCopies().Len(); n > 0 {
+		t.Errorf("%d are still awaited", n)
+	}
+}
