@@ -11,4 +11,4 @@
 **After a loss of the disks** hubs took such a circle too, for fear of dropping real users. But `revoke` first copies the hubs' notices, so the refill that brings the revocation brings the listed enrolments as well. The exception now covers only a founding that is not dated after the revocation: `TestARevokedAdminFoundsNoCircleAtEmptiedHubs`.
 Dropping it altogether [shut out real users](emptied-hub-refuses-a-circle-it-served.md).
 
-**Left.** Hubs that have all been emptied and not yet refilled know no revocation and no enrolment, and must take every circle. A hub takes a founding that is undated, or [backdated to before its disk](rotation-shuts-out-old-circles.md). A hub that cannot reach the circle's keepers takes it, and so does any while the user has a later enrolment that it has seen no circle of.
+**Left.** Hubs that have all been emptied and not yet refilled know no revocation and no enrolment, and must take every circle. After [a loss of disks](undated-founding-passes-a-revocation.md) a hub takes an undated or backdated founding. A hub that cannot reach the circle's keepers takes it, and so does any while the user has a later enrolment that it has seen no circle of.

@@ -6,12 +6,13 @@
 
 **Cause.** Hubs took an unlisted circle of a revoked admin only if their disks were newer than the revocation. A loss before the revocation hides a sleeping circle just as well.
 
-**Fix.** A hub takes it if its founding is dated before both the revocation and the hub's disk, whichever came first. The foundings of 0.1.0 are undated, and so count as earlier.
-Invariant: a loss of the hubs' disks shuts out no circle that they served before the revocation.
+**Fix.** A hub takes it if its founding is dated before both the revocation and the loss, and a listed enrolment is older than the loss. The foundings of 0.1.0 are undated, and so count as earlier.
+The first fix asked for no such enrolment, and so [let a revoked admin past every hub](undated-founding-passes-a-revocation.md).
 
-**Cost.** A hub cannot tell a lost disk from its first one. So a revoked admin who founds with 0.1.0, or sets a clock back to before the hubs first started, gets an empty circle past them, which admins can list and evict.
-We looked for a sign that an organisation began after 0.1.0, to keep the stricter rule there. Neither `init` nor a certificate has a date.
+**Cost.** After such a loss, a revoked admin who founds with 0.1.0, or sets a clock back, gets an empty circle past the hubs, which admins can list and evict.
+We looked for a sign that an organisation began after 0.1.0. Neither `init` nor a certificate has a date.
 
-**Left.** An unused file of 0.1.0 is refused after a rotation, until its user is enrolled again. That release kept no record of it, and its circle is founded after the revocation, so it is byte for byte what the thief of the old key would bring. The manual now says so.
+**Left.** If only 0.1.0 had enrolled anyone before the loss, as in the case that was found, the hubs cannot tell their disks from their first, and Ann must be enrolled again.
+An unused file of 0.1.0 is refused after a rotation, until its user is enrolled again. That release kept no record of it, and its circle is founded after the revocation, so it is byte for byte what the thief of the old key would bring. The manual now says so.
 
-**Test.** `TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed`. The refused circle of `TestARevokedAdminFoundsNoCircle` is now dated, as each is that a release after 0.1.0 founds.
+**Test.** `TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed`.

@@ -4,10 +4,10 @@
 
 **Cause.** Each held its descriptor for 8 s before the hub could tell who it was, and the admin waited behind them in the kernel.
 
-**Fix.** A hub that can accept no more closes the oldest connection that has sent no first record for 50 ms. With room to spare it still waits 8 s.
+**Fix.** A hub with no room for a new connection closes the oldest that has sent nothing for 500 ms. The first fix [dropped slow clients](full-hub-drops-slow-clients.md). With room to spare it still waits 8 s.
 
-**Cost.** A timer and two channels for each connection until its first record, not measured. At a full hub, a client whose first packet is lost may have to dial again.
+**Cost.** A timer and two channels for each connection until its first byte, not measured.
 
-**Left.** Devices are still turned away while silent connections fill the reserve, and nothing stops a flood that sends a first record.
+**Left.** Devices are still turned away while silent connections fill the reserve, and nothing stops a flood that sends a byte.
 
 **Test.** `TestSilentConnectionsKeepNoAdminOut`.

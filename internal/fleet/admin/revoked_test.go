@@ -10,6 +10,14 @@ import (
 	"lockbox/test/hubtest"
 )
 
+// foundAt is found with a date.
+func foundAt(o *hubtest.Org, unix int64, name string, enrolment []byte) *hubtest.Device {
+	d := must.Get(hubtest.FoundAt(unix, name, enrolment))
+	o.Start(d)
+	o.Pass(time.Second)
+	return d
+}
+
 func TestARevokedAdminFoundsNoCircle(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		announce(t, o)
@@ -27,10 +35,11 @@ func TestARevokedAdminFoundsNoCircle(t *testing.T) {
 		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
 		o.Pass(5 * time.Second)
 		wantConnected(t, found(o, "pc", announced), found(o, "desk", enrol(t, o, "ann", time.Hour)))
-		late := must.Get(hubtest.FoundAt(time.Now().Unix(), "laptop", must.Get(sam.Staff.Enrol("ann"))))
-		o.Start(late)
-		o.Pass(time.Second)
+		late := found(o, "laptop", must.Get(sam.Staff.Enrol("ann")))
 		wantRefused(t, late, "revoked before a hub had heard")
+		for _, date := range []time.Time{time.Now(), time.Now().AddDate(-1, 0, 0)} {
+			wantRefused(t, foundAt(o, date.Unix(), "tablet", must.Get(sam.Staff.Enrol("cy"))), "revoked before a hub had heard")
+		}
 
 		enrol(t, o, "ann", time.Hour) // It may have been written honestly, with no hub in reach.
 		late.Stop()
@@ -92,13 +101,8 @@ func TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed(t *testing.T) {
 		o.Check(os.CopyFS(home.Home, os.DirFS(o.Home)))
 		o.Cut("copy", "hub1", "hub2", "hub3")
 		unlisting := o.Keep(admin.Open(home)).Staff // as 0.1.0 was
-		foundAt := func(unix int64, user string) *hubtest.Device {
-			d := must.Get(hubtest.FoundAt(unix, user, must.Get(unlisting.Enrol(user))))
-			o.Start(d)
-			o.Pass(time.Second)
-			return d
-		}
-		served := []*hubtest.Device{foundAt(0, "ann"), foundAt(time.Now().Unix(), "bob")}
+		enrol(t, o, "dee", time.Hour) // Its date shows that the organisation is older than the next disks.
+		served := []*hubtest.Device{found(o, "ann", must.Get(unlisting.Enrol("ann"))), foundAt(o, time.Now().Unix(), "bob", must.Get(unlisting.Enrol("bob")))}
 		wantConnected(t, served...)
 		for _, d := range served {
 			d.Stop()
@@ -114,6 +118,27 @@ func TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed(t *testing.T) {
 		}
 		o.Pass(5 * time.Second)
 		wantConnected(t, served...)
-		wantRefused(t, foundAt(time.Now().Unix(), "cy"), "revoked before a hub had heard")
+		wantRefused(t, foundAt(o, time.Now().Unix(), "cy", must.Get(unlisting.Enrol("cy"))), "revoked before a hub had heard")
+	})
+}
+
+func TestDisksThatWereReplacedInTurnExcuseNoRevokedAdmin(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		var key []byte
+		o.Check(o.Admin.Colleagues.Add("sam", func(file []byte) error { key = file; return nil }))
+		home := o.Config(t.TempDir())
+		home.Network = o.Host("sam")
+		sam := o.Keep(admin.Accept(home, key))
+		o.Cut("sam", "hub1", "hub2", "hub3")
+		wantConnected(t, found(o, "desk", enrol(t, o, "ann", time.Hour)))
+		for _, h := range o.Hubs {
+			h.Stop()
+			h.Empty()
+			h.Start()
+			o.Pass(time.Minute)
+		}
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		o.Pass(5 * time.Second)
+		wantRefused(t, found(o, "laptop", must.Get(sam.Staff.Enrol("cy"))), "revoked before a hub had heard")
 	})
 }

@@ -61,17 +61,18 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	})
 	defer turns.close()
 	for {
-		if !open.admit(ctx, turns.giveWay) {
-			return
-		}
 		raw, err := listener.Accept()
 		if err != nil {
-			if <-open; ctx.Err() != nil {
+			if ctx.Err() != nil {
 				return
 			}
 			s.log.Warn("cannot accept a connection", "err", err)
 			pace.Sleep(ctx, acceptPause)
 			continue
+		}
+		if !open.admit(ctx, turns.giveWay) { // Only now, so that nobody gives way unless another has come.
+			_ = raw.Close()
+			return
 		}
 		conns.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()

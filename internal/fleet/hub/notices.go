@@ -144,7 +144,7 @@ func (s *server) checkEnrolment(d *session, first *circle.Log, v verdict) *wire.
 }
 
 // checkIssuer refuses a new circle whose enrolment no hub had heard of when its admin was revoked. Hubs may have
-// served such a circle until then, so one takes it if it was founded before both that and the hub's disk.
+// served such a circle until then, so one takes it if it was founded before both that and a loss of the disks.
 // One that is not sure of its fellows cannot tell such a circle from an old one.
 func (s *server) checkIssuer(first *circle.Log, v verdict) error {
 	user := first.Enrolment()
@@ -153,10 +153,15 @@ func (s *server) checkIssuer(first *circle.Log, v verdict) error {
 	}
 	changes := s.register.Changes()
 	i := slices.IndexFunc(changes, func(n *org.Notice) bool { return slices.Contains(n.List.RevokedAdmins(), user.Issuer.Key) })
-	founded := first.Records()[0].Time
-	if _, since := s.memory.Since(); i < 0 || founded < since && founded <= changes[i].Time {
+	if i < 0 {
 		return nil
-	} else if slices.ContainsFunc(s.register.Entries(user.Name), func(e register.Entry) bool { return e.Time > changes[i].Time && e.Open(time.Now()) && !s.hasFounded(e) }) {
+	}
+	founded, revoked := first.Records()[0].Time, changes[i].Time
+	since, logs := s.memory.Since()
+	// The founder chooses the date, so that excuses nothing unless a notice shows that these disks are not the first.
+	if founded <= revoked && (revoked < since || founded < logs && s.register.EnrolledBefore(logs)) {
+		return nil
+	} else if slices.ContainsFunc(s.register.Entries(user.Name), func(e register.Entry) bool { return e.Time > revoked && e.Open(time.Now()) && !s.hasFounded(e) }) {
 		return nil // An admin has enrolled the user again, as the refusal asks.
 	}
 	return fmt.Errorf("this circle's enrolment is by %q, who was revoked before a hub had heard of it: ask an admin to enrol you again", user.Issuer.Name)

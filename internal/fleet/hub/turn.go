@@ -31,9 +31,9 @@ const (
 	// evictions, which would otherwise wait for a core behind every device.
 	headStart    = 1500 * time.Millisecond
 	firstDevices = 100
-	// A client's first record follows its connection at once. One that has not sent it after
-	// silentAfter gives way if the hub can accept no more, since an admin may be next.
-	silentAfter = 50 * time.Millisecond
+	// A client that has sent no byte after silentAfter gives way if another waits at a
+	// full hub, since that may be an admin. It leaves time to send a lost packet again.
+	silentAfter = 500 * time.Millisecond
 
 	tlsHeader = 5
 	tlsRecord = 16 << 10
@@ -147,7 +147,7 @@ func (t *turns) work(q *queue, w *waiter) {
 
 // join waits for a client's first TLS record, so that a silent one holds no turn, and puts it in line.
 func (t *turns) join(raw net.Conn) error {
-	first, err := t.firstRecord(raw)
+	first, err := t.readRecord(raw)
 	if err != nil {
 		return err
 	}
@@ -215,8 +215,8 @@ func (w *waiter) leave() {
 	w.line, w.place = nil, nil
 }
 
-// firstRecord is readRecord, but fails if the client has to give way.
-func (t *turns) firstRecord(raw net.Conn) ([]byte, error) {
+// readFirst reads a client's first bytes, but fails if it has to give way.
+func (t *turns) readFirst(raw net.Conn, p []byte) (int, error) {
 	read, gaveWay := make(chan struct{}), make(chan bool)
 	silence := time.AfterFunc(silentAfter, func() {
 		select {
@@ -227,18 +227,20 @@ func (t *turns) firstRecord(raw net.Conn) ([]byte, error) {
 			gaveWay <- false
 		}
 	})
-	first, err := readRecord(raw)
+	n, err := raw.Read(p)
 	if close(read); !silence.Stop() && <-gaveWay {
 		t.metrics.shed.Add(1)
-		return nil, errFull
+		return 0, errFull
 	}
-	return first, err
+	return n, err
 }
 
-func readRecord(raw net.Conn) ([]byte, error) {
+func (t *turns) readRecord(raw net.Conn) ([]byte, error) {
 	_ = raw.SetReadDeadline(time.Now().Add(helloTimeout)) // A closed connection fails the read too.
 	record := make([]byte, tlsHeader)
-	if _, err := io.ReadFull(raw, record); err != nil {
+	if n, err := t.readFirst(raw, record); err != nil {
+		return nil, err
+	} else if _, err := io.ReadFull(raw, record[n:]); err != nil {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint16(record[tlsHeader-2:]))

@@ -1,13 +1,16 @@
 package hub_test
 
 import (
+	"errors"
 	"io"
+	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 	"lockbox/test/hubtest"
 )
@@ -144,4 +147,47 @@ func TestSilentConnectionsKeepNoAdminOut(t *testing.T) {
 		}
 		o.Pass(time.Minute)
 	})
+}
+
+// A slow client is waited for by a hub that it makes full, and by one that has others waiting.
+func TestASlowClientIsNotTakenForASilentOne(t *testing.T) {
+	const room = 224 // with 256 files
+	for name, c := range map[string]struct {
+		before, after int    // other clients
+		early         []byte // what it sends at once
+		delay         time.Duration
+	}{
+		"in the last place":       {before: room - 1, delay: 3 * time.Second},
+		"whose packet was lost":   {after: 600, delay: 400 * time.Millisecond},
+		"whose record comes late": {after: 600, early: []byte{22}, delay: 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+				o.Check(o.Admin.Close())
+				o.Limits.Files = 256
+				restart(o, o.Hubs[0])
+
+				stall(t, o, c.before, []byte(wire.Express)...)
+				slow, err := o.Host("far").Dial(t.Context(), o.Hubs[0].Addr)
+				o.Check(err)
+				defer slow.Close()
+				_, err = slow.Write(c.early)
+				o.Check(err)
+				o.Pass(time.Millisecond)
+				for range c.after {
+					go func() {
+						if c, err := o.Host("crowd").Dial(t.Context(), o.Hubs[0].Addr); err == nil {
+							_, _ = io.ReadAll(c)
+							_ = c.Close()
+						}
+					}()
+				}
+				o.Check(slow.SetReadDeadline(time.Now().Add(c.delay)))
+				if _, err := slow.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Errorf("the hub did not wait for it: %v", err)
+				}
+				o.Pass(time.Minute)
+			})
+		})
+	}
 }
