@@ -101,7 +101,7 @@ func TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed(t *testing.T) {
 		o.Check(os.CopyFS(home.Home, os.DirFS(o.Home)))
 		o.Cut("copy", "hub1", "hub2", "hub3")
 		unlisting := o.Keep(admin.Open(home)).Staff // as 0.1.0 was
-		enrol(t, o, "dee", time.Hour) // Its date shows that the organisation is older than the next disks.
+		enrol(t, o, "dee", time.Hour)               // Its date shows that the organisation is older than the next disks.
 		served := []*hubtest.Device{found(o, "ann", must.Get(unlisting.Enrol("ann"))), foundAt(o, time.Now().Unix(), "bob", must.Get(unlisting.Enrol("bob")))}
 		wantConnected(t, served...)
 		for _, d := range served {
