@@ -8,6 +8,6 @@
 
 **Fix.** What is in the view is carried as it shows, and once. A home that was stuck goes on from its old store, which is still there.
 
-**Left.** The old store, read again, can show another state of a unit than the device did. In one random history, a bundle with a former unit inside had been deleted and restored. That restore failed its seal there, and the new circle had the bundle empty.
+**Left.** The old store, read again, can show another state of a unit than the device did. [One such case](new-circle-empties-restored-bundle.md) is fixed.
 
 **Test.** `TestANewCircleHasWhatShowedThoughItsDeletionWasParked`.

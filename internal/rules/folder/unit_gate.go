@@ -346,6 +346,8 @@ func (t *Tree) unpack(u *unitDir, p *lot, stamped bool) {
 			if t.change(v.object(), []*Version{v}); stamped {
 				t.advance(u, &p.stamp, v)
 			}
+		} else if stamped && p.stamp.Role == unit.Change && v.IsNote() && t.wentUnparked(p, v) {
+			t.advance(u, &p.stamp, v) // It has gone with a unit around u, and its parts still wait for it.
 		}
 	}
 	for _, old := range slices.Collect(t.Each(p.leaving)) {
