@@ -67,6 +67,8 @@ func (t *Tree) isOdd(u *unitDir, f *founding, d causal.Dot) bool {
 		return false
 	case v == nil:
 		return t.forgotten(d) && !t.covered(f.notes.First())
+	case !t.basisOf(f).Has(d) && v.IsNote() && (t.dirs[v.Parent] == nil || !t.dirs[v.Parent].visible()):
+		return false // It has outlived a unit inside u, and so is in no basis.
 	case !t.basisOf(f).Has(d):
 		return t.inView(d) && t.isNewTo(u, f, v) && !t.isOutside(u.top.id, t.placer(v)) && !u.drops(f, d)
 	case t.Shown.Has(d):

@@ -25,6 +25,11 @@ func (t *Tree) Replay(self circle.DeviceID) (done func()) {
 			}
 			t.thaw(u)
 		}
+		for _, u := range t.units.all {
+			if u.apart() { // A unit inside it may only just have caught up.
+				t.thaw(u)
+			}
+		}
 		t.units.unarranged = t.HasUnits()
 		t.settleUnits()
 	}

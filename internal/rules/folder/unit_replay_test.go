@@ -34,3 +34,33 @@ func TestAReplayCompletesAnInnerUnitsChangeThatHasGoneWithTheOuter(t *testing.T)
 		}
 	}
 }
+
+func TestAReplayShowsAUnitThatWasMadeAroundADeletedOne(t *testing.T) {
+	a, b := pair(t, "u/a", "u/in/b")
+	b.mark("u/in")
+	a.pull(b)
+	a.stamping(func(p *Plan) error { return p.Remove("u/in", true) })
+	a.mark("u")
+	a.stamping(func(p *Plan) error { return p.Put("u/work", Write{Content: ref("new")}) })
+	b.pull(a)
+	again := newDevice(t, "B")
+	done := again.Replay(b.id)
+	again.pull(b)
+	done()
+	again.want("u/", "u/.lockboxunit=marker", "u/a=old", "u/work=new")
+}
+
+func TestAReplayWeighsAFoundingOnceTheUnitsInsideHaveCaughtUp(t *testing.T) {
+	a, b := pair(t, "u/a", "u/in/b")
+	b.mark("u/in")
+	a.pull(b)
+	a.stamping(func(p *Plan) error { return p.Put("u/in/.lockboxunit", Write{Content: ref("new")}) })
+	a.mark("u")
+	b.pull(a)
+	again := newDevice(t, "B")
+	done := again.Replay(b.id)
+	again.pull(b)
+	slices.Reverse(again.units.all) // An index has them in the order of their ids.
+	done()
+	again.want(b.listing()...)
+}
