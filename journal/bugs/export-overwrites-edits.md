@@ -10,4 +10,6 @@
 
 **Not chosen.** Notes, as `get` makes them: `export` never writes to a home, which may be a backup.
 
-**Test.** `TestExportKeepsEditsToAnEarlierCopy`.
+**A regression.** The fix also set aside an empty file, such as `mktemp` makes for the export. The full checks found that, in a test of upgrades. One with no SQLite log is now replaced.
+
+**Tests.** `TestExportKeepsEditsToAnEarlierCopy`, `TestExportSetsNoEmptyFileAside`.

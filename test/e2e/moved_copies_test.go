@@ -190,3 +190,11 @@ func TestWhatAnExportSetsAsideOfIgnoredFilesIsNeverSent(t *testing.T) {
 	}
 	wantLocal(t, w, map[string]string{"out/key?*": "secret", "out/doc*(*/key": "secret"})
 }
+
+func TestExportSetsNoEmptyFileAside(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("f", "text")
+	a.Stop()
+	a.Run("export", w.WriteFile("made", ""), "--path", "f")
+	wantLocal(t, w, map[string]string{"made*": "text"})
+}

@@ -164,7 +164,9 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 			return same && err == nil
 		}
 		// An export leaves no note, so only a file that history has is known to have no edits. Any other may have been ignored.
-		x.Edited = func(_, _ string, file transfer.Tree) (edited, ignored bool) { return !x.Untouched(file, false), true }
+		x.Edited = func(local, _ string, file transfer.Tree) (edited, ignored bool) {
+			return !transfer.HoldsNothing(local) && !x.Untouched(file, false), true
+		}
 		return x.Run(tree, c.Local, path.Base(c.Path))
 	})
 	done()

@@ -79,6 +79,13 @@ func (x *Extraction) askEdited(l leaf, info fs.FileInfo) (edited, ignored bool) 
 	})
 }
 
+// HoldsNothing reports whether a local file is empty and has no SQLite log, like one that mktemp has made.
+func HoldsNothing(local string) bool {
+	info, err := os.Lstat(local)
+	return err == nil && info.Mode().IsRegular() && info.Size() == 0 &&
+		!slices.ContainsFunc(sqlite.Logs[:], func(suffix string) bool { return HasLog(local, suffix) })
+}
+
 // keepEdits moves out of the way a local file that temp is to replace, with its logs, if it has edits that the folder lacks.
 // temp is not looked at if the item is no file.
 func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
