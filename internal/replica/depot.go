@@ -36,6 +36,7 @@ type depot struct {
 	dialUntil time.Time
 	absent    bool
 	behind    bool // a keeper gave that reason, when all were last tried in vain
+	none      bool // each of them then said that it has no depot
 	session   *DepotSession
 	// passedOver counts the keepers in a row that have been given up for not supplying what they list.
 	passedOver int
@@ -92,7 +93,7 @@ func (r *Replica) ExpectDepot(expected bool) {
 	d := &r.depot
 	d.end()
 	d.expected, d.told, d.absent, d.dialUntil = expected, true, false, time.Time{}
-	d.listing, d.sound, d.refusal = deposit.Listing{}, nil, nil
+	d.listing, d.sound, d.refusal, d.none = deposit.Listing{}, nil, nil, false
 	if expected {
 		d.awaitDial(r.cfg.Now())
 		r.noteMembers()
@@ -239,6 +240,9 @@ func (r *Replica) Collect(ctx context.Context) (asked []string, err error) {
 
 // NoteDepotsBehind says whether a keeper has refused for not having caught up. Call it before DepotUnreachable.
 func (r *Replica) NoteDepotsBehind(behind bool) { r.mu.Do(func() { r.depot.behind = behind }) }
+
+// NoteNoDepots says whether every keeper has answered that it has no depot.
+func (r *Replica) NoteNoDepots(none bool) { r.mu.Do(func() { r.depot.none = none }) }
 
 // WhyNoDepot returns the error for a Collect that none has answered.
 func (r *Replica) WhyNoDepot() error {

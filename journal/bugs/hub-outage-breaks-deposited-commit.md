@@ -4,8 +4,10 @@ Found by a model testing the fixes to 0.3.0, which fails too. A laptop deposited
 
 **Cause.** Only the members were asked before the saves were waived, so a depot out of reach counted as an empty one. A plain file takes effect as usual when it turns up. A unit's state had been copied in parts and ended by then.
 
-**Fix.** A device waives no save of its own in a unit until the depot has said what it holds.
+**Fix.** A device waives no save of its own in a unit until the depot has said what it holds, or every keeper has said that it has no depot.
 
-**Cost.** If such a save is really lost, the changes that follow it wait until a hub with a depot is in reach. Meanwhile the members are asked again and again.
+**A regression.** At first only a depot's word would do, so with `--depot off` the unit never synced again. Its author saw that by reading, and it repeated on real processes. A keeper refuses in the same words when its bucket is down, but then still takes deposits, and so does not count.
 
-**Test.** `TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach`.
+**Cost.** If such a save is really lost, the changes that follow it wait until a hub is in reach. Hubs of 0.2.1 do not count. Meanwhile the members are asked again and again.
+
+**Tests.** `TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach`, `TestAUnitSyncsAgainAfterALostSaveThoughTheHubHasNoDepot`.

@@ -111,6 +111,7 @@ func (c *depotCaller) round(ctx context.Context, paused time.Duration) (again bo
 		keepers = slices.Concat(keepers[:i], keepers[i+1:], keepers[i:i+1])
 	}
 	var failing, denying []org.Hub
+	defer func() { c.replica.NoteNoDepots(len(denying) > 0 && len(denying) == len(keepers)) }()
 	for i, all := 0, len(keepers); i < len(keepers); i++ {
 		keeper, epoch := keepers[i], c.replica.Log().Epoch()
 		lasted, err := c.call(ctx, keeper, keepers[min(i+1, all):all], c.replica.ConnectDepot)
