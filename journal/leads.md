@@ -37,6 +37,8 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - A backup of a device of 0.3.0 did not unlock after `policy --unlock local` and a new key for the only hub. After all hubs were lost and then changed, `admin release` once said that a device had not asked, though it had.
 - `rsync --delete`, or `rm -r` and copying back, drops an unread conflict copy, though the main version returns. Moving an ignored `.env` into a bundle sends it.
 - After another device's `git gc`, the copy that `rsync --delete-after` leaves has that device's commit in no log. With `*.log` ignored, a copy of a LevelDB store that is done again after ten seconds leaves its log unsent, and `status` names it.
+- A `put` of a unit from a disk that could not take its links makes a needless conflict, and the side without links has the name.
+- After `unpin`, a metered device still fetches what it had asked for. A full hub with others waiting closes a client whose first byte takes over 500 ms. An enrolment that was written before the hubs first started looks to them like a loss of their disks. All three are by reading.
 - `get` overwrites edits in a local copy that has been moved, drops new empty directories in a unit, and fails if several edited names share their first 100 bytes.
 - Five of nine runs of random projects were flagged, none for a lost write. A refill of an empty store added an empty directory. With history off, 0.3.0's `rm -r` of a marked unit can leave empty directories.
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"regexp"
 	"slices"
 	"time"
 
@@ -67,7 +68,15 @@ func (j *judge) written(item trace.Item, node string, by time.Duration) bool {
 	begun := func(c *trace.Change) bool {
 		return c != nil && (c.Start <= by || node != "" && c.Node != node && c.Start <= by+j.Skew)
 	}
-	return begun(w) && (w.New.Path == item.Path || j.file(w.New.Path) == j.file(item.Path) && begun(move))
+	return begun(w) && (w.New.Path == item.Path || leftUnfinished(w, item.Path) || j.file(w.New.Path) == j.file(item.Path) && begun(move))
+}
+
+var unfinishedMark = regexp.MustCompile(` \(unfinished [^)]*\)`)
+
+// leftUnfinished reports whether a path is where the mount keeps a rewrite that a kill or a full disk has cut short.
+func leftUnfinished(w *trace.Change, path string) bool {
+	failed := w.Outcome == trace.Failed || w.Outcome == trace.NoSpace
+	return w.Via == "mount" && failed && unfinishedMark.ReplaceAllString(path, "") == w.New.Path
 }
 
 // mayBeGone reports whether anyone had begun to take a read's path away.

@@ -66,6 +66,9 @@ var sceneFaults = []fault{
 	{"a write follows another device's link", linkSpread, marksBothNames},
 	{"a write shows in a file that no link has led to", linkSpread, marksAlso("other")},
 	{"so too if that was recovered", linkSpread, marksAlso("other (unfinished 2027-01-05 14.30.00)")},
+	{"a confirmed rewrite is left unfinished", invented, all(leftBeside("note (unfinished 1)"), rewrites("mount", trace.Saved))},
+	{"a failed rewrite by the API is left unfinished", invented, all(leftBeside("note (unfinished 1)"), rewrites("api", failed))},
+	{"a failed rewrite is left beside another file", invented, all(leftBeside("doc (unfinished 1)"), rewrites("mount", failed))},
 	{"a save through the mount leaves a copy, with no rival", cameBack, all(leavesBase, byMount, savedBy(right, "a"))},
 	{"what it replaced keeps the name", cameBack, all(ends(note, base, left, right, secret), byMount)},
 
@@ -98,11 +101,18 @@ var sceneExcuses = []excuse{
 
 	{"the other file was recovered from it", linkSpread, marksAlso("other"), marksAlso(note.Path + " (unfinished 1)")},
 	{"a save through the mount spares a conflict copy", cameBack, leavesBase, byMount},
+	{"a rewrite through the mount had failed", invented, leftBeside("note (unfinished 1)"), rewrites("mount", failed)},
 	{"the writer had made the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Node = "a" }},
 	{"the write came before the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Span = span(1460) }},
 
 	{"a later save of the secret got no answer", ignoredLost, all(savesSecret(1300, trace.Saved, "e1"), holdsSecret("e2")), savesSecret(1400, failed, "e2")},
 	{"a secret went with the whole home", ignoredLost, savesSecret(1300, trace.Saved, "e1"), loses(trace.Loss{Span: span(1400), Node: "b", Whole: true})},
+}
+
+func leftBeside(path string) doctor { return adds(1, trace.Item{Path: path, Sum: "cut"}) }
+
+func rewrites(via string, outcome trace.Outcome) doctor {
+	return all(changes(1400, "a", outcome, note, trace.Item{Path: note.Path, Sum: "cut"}), func(t *trace.Trace) { t.Changes[len(t.Changes)-1].Via = via })
 }
 
 func replacedByALostSave(t *trace.Trace) {

@@ -1,0 +1,11 @@
+# The judge called an unfinished file invented
+
+**Found by** the last outside check of 0.3.1, in seeds 992002 and 992007.
+
+**Symptom.** "Bytes that nobody had written to the file", of `ledger2 (unfinished …).txt`.
+
+**Cause.** The fault was the judge's. In all three cases a client had written those very bytes over the file on the mount, and a kill or a full disk had failed its save. The manual says that such a rewrite goes beside the file. The judge knew that name only for appends. `TestPromisesHoldFromOutside` could have failed so too.
+
+**Fix.** The bytes count as written if a save through the mount wrote them to that file, and failed.
+
+**Tests.** Four doctored records. A confirmed save, one by the API, and one beside another file are still violations.
