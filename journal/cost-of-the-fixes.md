@@ -36,3 +36,21 @@ All four were played again on 7e33fc7c, the last change to the code, with the sa
 | `rough-day` | 503 | 19,823 |
 | `harrowgate --scale 0.02 --hubs 5` | 3,575 | 7,269 |
 | `blackout --scale 0.02 --hubs 5` | 3,595 | 3,710 |
+
+## The fixes since 0.3.0
+
+51f15d88 and d306652f were each timed three times, in turn, on a virtual machine of 32 cores that ran nothing else. The commands were `lockbox-lab bench --scale=0.25 save small large rewrap` and `lockbox-lab bench-mount --files 5000`. These are medians, with ranges.
+
+| Figure | 51f15d88 | d306652f |
+|---|---|---|
+| 4 KiB to synced, 300 ms apart, p50, ms | 3.56 (3.44 to 4.25) | 3.36 (3.19 to 3.63) |
+| The same, p99, ms | 8.23 (5.91 to 9.32) | 5.29 (5.11 to 6.03) |
+| 5,000 files on two devices, s | 0.396 (0.387 to 0.414) | 0.493 (0.460 to 0.689) |
+| 1 GB on two devices, s | 1.49 (1.34 to 2.04) | 1.31 (1.30 to 1.34) |
+| Eviction to rewrapped, 5,000 files, s | 0.153 (0.135 to 0.232) | 0.144 (0.135 to 0.153) |
+| On the mount, 4 KiB to synced, p50, ms | 2.80 (2.75 to 3.78) | 3.62 (2.60 to 4.06) |
+| `cp -r` of 5,000 files onto it, s | 4.08 (3.65 to 4.20) | 3.84 (3.11 to 5.43) |
+| Writing and syncing 1 GiB there, s | 3.03 (2.19 to 3.42) | 2.57 (2.21 to 2.61) |
+
+Only the small files differ by more than the ranges. On a quieter machine they took 0.351 s (0.338 to 0.354), and 0.506 s (0.488 to 0.518) at 74e42cf9. Which fix costs that is not known.
+These rows have no hub, unit, cache or ignore rule, and read no other device's file on the mount. Most of the fixes are there, and most were not timed.

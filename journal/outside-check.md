@@ -710,3 +710,49 @@ The seeds were the odd ones from 9501 to 9513 and, after the fix below, from 952
 | 9505, 9525 | As in 9419, the headers would not go in. In 9505 they followed something that no listed parcel had, after all hubs had lost their disks. Once the others were on, `recover` succeeded, and the audit found nothing lost. | **Open.** [The promise](../docs/promises.md#deposited) lets a deposit build on what another member has. But it also says that the next device gives a depot back what it has lost, and the author did not. Why is not traced. One guess, only read: `Member.Lacks` leaves out what was synced before a report was forgotten. |
 
 That 9419 too would have ended well is inferred from those two. Its homes are gone.
+
+## Release 0.3.1
+
+These ran on de901cb6, with fresh seeds, none of them twice. `--from` is 0.3.0. No run lost a write that was owed, or left plaintext or a wrap for an evicted key. Of 89 runs, 12 failed.
+
+| Check | Seeds | Flags | Runs | Failed |
+|---|---|---|---|---|
+| `depot_check.py`: by turns and together, with units and databases | 991001 to 991020 | | 20 | 991001, 991007, 991014 |
+| `lockbox-lab outside` | 992001, 992020 | `--shifts --bucket`, one with `--disks` | 2 | |
+| | 992005, 992014, 992025, 992026, 992032 | `--shifts`, four with `--disks`, `--caches` or `--locks` | 5 | |
+| | 992003, 992004, 992010, 992022, 992024, 992031 | `--from`, five with some of the other flags | 6 | 992022, 992031 |
+| | 992007, 992013, 992021, 992023, 992027, 992033 | `--disks`, three with `--caches` or `--locks` | 6 | 992007, 992021, 992033 |
+| | 992002, 992008, 992029 | `--caches`, `--locks` or both | 3 | 992002 |
+| | 992011, 992015, 992017, 992028, 992030 | None, `--rough` or `--loss 0.02` | 5 | 992028, 992030 |
+| Two mounts by turns against a plain directory, with kills, a join, an export and a new circle. Half upgrade from 0.3.0. | 993003 to 993044 | | 42 | 993032 |
+
+The first check had 44,047 acknowledged writes. The second had 35,263 changes, 1,435 deposits, 356,289 reads, 1,656 outages, 132 lost disks and 160 changes of membership.
+The third is not in the repository. Two earlier seeds of it are not counted, since it then expected `COMMIT_EDITMSG` to sync.
+The record of 991002 was falsified in 15 ways and that of 992001 in two. The judges caught all 17.
+
+### Failures
+
+| Seed | Whose | What happened | State |
+|---|---|---|---|
+| 992007, 992021, 992031, 992033 | The product's | On a full disk, an append to a file that was open to read and write failed. The unchanged old text was saved all the same, and took the name from a later edit, which became a conflict copy. In 992033 the mount only served the old text after the API had the new. | A regression from 0.3.0, [since fixed](bugs/failed-append-makes-a-version.md). Its script passes, but these seeds were not played again. |
+| 991001 | The product's | A device lost its content after an unsynced `put` of a unit. A spare conflict copy had that `put`'s deletion and none of its edits, a state that no device had. The sound side kept the name. | **Open.** A script repeats it, and `verify` passes. 0.3.0 fails that script too. |
+| 991014 | The product's | A device deposited saves, handed them to a member that had no hub in reach, and left. A third device's `sync` collected from the depot, and lacked them until later. | **Open.** A script repeats it, on 0.3.0 too. There `status` counts the save, and `recover` takes it. |
+| 993032 | The product's | After a kill, `verify` on one device named a marked unit inside another, though its files were right. | **Open.** A script repeats it about one time in two, with no upgrade. The cause is not traced. |
+| 992028 | The product's | An undo went on after a member brought more of the thief's changes, and one file did not get its name back. Its bytes were under two of the thief's names. | **Open.** Seven histories by hand did not repeat it. |
+| 992022, 992030, and the rest of 992028 | The check's | Files that the thief made, and that came after the undo, stayed. | The manual has them wait for a second command, which the check never gives. `status` was not recorded. |
+| 992002, and a part of 992007 | The check's | The judge took an `unfinished` file for invented bytes. They were those of a client's unconfirmed write, just before a kill or a power cut. | The manual allows the file, and [the judge now does](bugs/judge-calls-unfinished-file-invented.md). |
+| 991007 | Not known | A program read a file through the mount and overwrote it. The old version, which had been restored and moved, stayed as a conflict copy. | It may be the rule for a second reading. A replay by hand made no copy. |
+
+Four small fixes came after these runs: that append, [an empty file at an export](bugs/export-overwrites-edits.md), and two for [a lost save beside a hub with no depot](bugs/hub-outage-breaks-deposited-commit.md).
+
+Of the project's 545 scripts of earlier bugs, 541 passed on de901cb6. The four that failed are known issues: `git-stash-all-sends-ignored-file`, `unpacking-into-used-directory-sends-ignored`, `sleeping-device-revives-old-names-at-upgrade` and `restored-device-without-udp-serves-old`.
+
+### Not checked
+
+No run checked these:
+
+- Windows, packages, the service, the pages and notices;
+- sign-on, the directory, roles, the admin's API and events, fleet policies and the root's rotation;
+- personal hubs, proxies, discovery on a LAN, metered links and limits on speed;
+- offline allowances, the recovery key, the thinning of history and `restore --at`;
+- wrong clocks, a member that lies, upgrades from before 0.3.0, and scale.

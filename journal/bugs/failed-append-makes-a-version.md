@@ -6,6 +6,8 @@ Found by a model testing full disks. In a unit it gave a conflict with another d
 
 **Fix.** If that append was its only change, the file is as it was saved: it has its old time, and no draft.
 
+**A second case.** The fix passed over a file that was open to read too, since that can be mapped. The last outside check failed four runs on it: the old text took the name from another device's edit. A write through a mapping marks the file as changed when it arrives, so the exception has gone.
+
 **Left.** A failed write over existing bytes is not taken back, and may be saved. A plain disk allows that too.
 
 **Test.** `TestAnAppendThatFailsOnAFullDiskChangesNothing`.

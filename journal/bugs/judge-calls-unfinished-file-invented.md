@@ -8,4 +8,6 @@
 
 **Fix.** The bytes count as written if a save through the mount wrote them to that file, and failed.
 
+A second reader notes that this is a little wider than the manual. It does not ask what failed the save, and takes a failed `write` on a full disk, whose rewrite the mount should drop, like a failed `fsync`.
+
 **Tests.** Four doctored records. A confirmed save, one by the API, and one beside another file are still violations.

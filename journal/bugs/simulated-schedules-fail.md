@@ -164,3 +164,12 @@ A model that had not written these four changes of checks read each against its 
 | `checkIncomplete` | Stands. What it adds must also have been taken if it is whole. |
 
 It also read the six narrowings above. Each accepts no more than before.
+
+## The last sweep of 0.3.1
+
+At de901cb6, 5 of 54,438 schedules from 7800000000 failed. The sweep was stopped there, short of its 100,000. None is traced, so each may be the product's fault or a check's.
+
+| Seeds | The check says |
+|---|---|
+| 7800004061, 7800005582, 7800011164, 7800036208 | A change was called deposited, and without its author no member shows it. |
+| 7800035117 | A file that an undo made is gone, though nothing that was kept replaced it. |

@@ -38,3 +38,5 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 13009025, 14006751 | 16776770, 13494400 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
 
 Two more no longer fail at their seeds, though no fix was made for them. In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.
+
+At de901cb6, 4 of 10,000 schedules from 15000000 failed: 15002134, 15005675, 15006695 and 15007278. None is traced. In the two that were read, a unit was in a state that no program had left, once a `.git` with only its index.

@@ -80,8 +80,8 @@ func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.
 	h.pipes.Add(1)
 	defer h.pipes.Add(-1)
 	switch log := h.Log(id); {
-	case h.outOfFiles():
-		h.depot.Refuse(c.Pipe(), parcel.Unavailable)
+	case h.outOfFiles(): // To call the depot unavailable would say that it holds nothing.
+		c.Pipe().Close()
 	case log.Live(device) && (h.closed(log) != nil || h.register.CheckEnded(log) != nil):
 		h.depot.Refuse(c.Pipe(), parcel.Denied)
 	default:

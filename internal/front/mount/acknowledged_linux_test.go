@@ -124,17 +124,17 @@ func TestClosingAMappedFileFailsWithoutRoomForIt(t *testing.T) {
 func TestAnAppendThatFailsOnAFullDiskChangesNothing(t *testing.T) {
 	t.Parallel()
 	need(t, "python3")
-	for _, size := range []string{"10", "100000"} {
+	for _, c := range [][]string{{"10", "O_WRONLY"}, {"100000", "O_WRONLY"}, {"10", "O_RDWR"}} {
 		a := onSmallDisk(t)
 		a.sh(`echo whole > log; touch -d @1000 log; sync log`)
 		before := a.Run("history", "log")
 		program := a.start(`exec python3 -uc '
 import os, sys
-log = os.open("log", os.O_WRONLY | os.O_APPEND)
+log = os.open("log", getattr(os, sys.argv[2]) | os.O_APPEND)
 input("open\n")
 try: os.write(log, os.urandom(int(sys.argv[1])))
 except OSError: input("full\n")
-os.close(log)' "$1"`, size)
+os.close(log)' "$@"`, c...)
 		program.await("open")
 		a.fill()
 		fmt.Fprintln(program.in)

@@ -289,7 +289,7 @@ func (fi *fileIO) takeBack(f *openFile, written span, size int64, why error) {
 	n := f.node
 	n.size = size
 	// A version with the same bytes would still conflict with another device's.
-	unchanged := written.From >= size && f.dirty && f.firstChange == f.changedAt && !f.modeSet && !f.xattrsSet && f.mappers == 0
+	unchanged := written.From >= size && f.dirty && f.firstChange == f.changedAt && !f.modeSet && !f.xattrsSet
 	if unchanged {
 		n.mtime = f.cleanMTime
 		fi.setDirty(f, false)

@@ -17,6 +17,10 @@ with world() as w:
     do("touch project/.lockboxunit", a.up(True).mount)
     a.run("rm", "-r", "project", "--wait", "saved")
     w.bin = new
-    meet(a, b.up(True))
+    b.up(True)
+    until(lambda: a.status()["peers_online"] and b.status()["peers_online"], "the devices connect")
+    for device, w.bin in [(a, old), (b, new)] * 3:
+        device.run("sync", "--wait", "all", "--timeout", "30s")
+        time.sleep(0.5)
     logs = [attempt("git fsck && git log --format=%s", git.parent) for git in b.mount.glob("project*/.git")]
     verdict((0, "apart\nbase") not in logs, f"git says {logs}")
