@@ -8,7 +8,7 @@ Found by a model testing the fixes to 0.3.0, which fails too. A laptop deposited
 
 **A regression.** At first only a depot's word would do, so with `--depot off` the unit never synced again. Its author saw that by reading, and it repeated on real processes. A keeper refuses in the same words when its bucket is down, but then still takes deposits, and so does not count.
 
-A second reader then lost the commit beside a hub that was out of open files, which refused in those words too. Such a hub now hangs up. That script passes, and no Go test holds that.
+A second reader then lost the commit beside a hub that was out of open files, which refused in those words too. Such a hub now hangs up (`TestAHubThatIsOutOfFilesDoesNotDenyItsDepot`).
 
 **Left.** Hubs that hold the deposit, and run with `--depot off` for a while, are believed. So is a full hub of 0.3.0. [A known script](../../test/known/testdata/depot-turned-off-breaks-deposited-commit.py) shows the first.
 

@@ -126,6 +126,21 @@ func TestRelaysLeaveFilesForAdminsAndDevices(t *testing.T) {
 	})
 }
 
+// A device that is told twice that a depot is unavailable takes it to hold nothing.
+func TestAHubThatIsOutOfFilesDoesNotDenyItsDepot(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Limits.Files, o.Limits.Devices = 8, 4
+		restart(o, o.Hubs...)
+		d := o.Circle("ann", "a", "b", "c", "d")[0]
+		pipe, err := d.DialDepot(t.Context(), d.Keepers()[0])
+		o.Check(err)
+		defer pipe.Close()
+		if frame, err := pipe.Receive(nil); err == nil {
+			t.Errorf("the hub answered %x", frame)
+		}
+	})
+}
+
 func TestHubsCanBeEmptiedAsSoonAsEachIsHealthy(t *testing.T) {
 	for _, hubs := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint(hubs), func(t *testing.T) {
