@@ -123,10 +123,27 @@ func lockListsOf(id uint32) []string {
 
 const allLocks = "/proc/locks"
 
-// listsLock takes any process's lock if holder is zero.
+// lockReadings bounds how often allLocks is read in search of one lock.
+const lockReadings = 8
+
+// listsLock takes any process's lock if holder is zero. The kernel gives allLocks in pieces, and skips a lock
+// if another ends between two. So one that is absent is looked for again, until two readings agree.
 func listsLock(list, kind string, holder uint32, ino uint64, from int64) bool {
+	var last []byte
+	for range lockReadings {
+		locks, _ := os.ReadFile(list) // Without it, none is known.
+		if hasLock(locks, kind, holder, ino, from) {
+			return true
+		} else if list != allLocks || bytes.Equal(locks, last) {
+			break
+		}
+		last = locks
+	}
+	return false
+}
+
+func hasLock(locks []byte, kind string, holder uint32, ino uint64, from int64) bool {
 	inode, start := ":"+strconv.FormatUint(ino, 10), strconv.FormatInt(from, 10)
-	locks, _ := os.ReadFile(list) // Without it, none is known.
 	for line := range strings.Lines(string(locks)) {
 		f := strings.Fields(strings.TrimPrefix(line, "lock:"))
 		if len(f) == 8 && f[3] == kind && strings.HasSuffix(f[5], inode) && f[6] == start && (holder == 0 || f[4] == strconv.FormatUint(uint64(holder), 10)) {
