@@ -1,9 +1,12 @@
-# `sync` passes over a leaver's deposit
+# `sync` passed over a leaver's deposit
 
-**Open.** Found by a model's [last outside check of 0.3.1](../outside-check.md#release-031).
+Found by a model's [last outside check of 0.3.1](../outside-check.md#release-031). Release 0.3.0 does it too.
 
-**Symptom.** A device deposited a save, handed it to a member that had no hub in reach, and left. A third device's `sync` succeeded without it. `status` counted it, and `recover` took it. Release 0.3.0 does it too.
+**Symptom.** A device deposited a save, handed it to a member that had no hub in reach, and left. A third device's `sync` succeeded without it. `status` counted it, and `recover` took it.
 
-**Cause.** Not traced. A removed device's deposits wait for `recover`, and the member that had the save had yet to deposit it again. No fix was tried.
+**Cause.** A removed device's deposits wait for `recover`, since nobody can check when a hub took them. The member that had the save had yet to deposit it again, and `sync` did not look at what was left.
 
-**Test.** [A known script](../../test/known/testdata/leavers-deposit-is-not-collected.py), which is expected to fail.
+**Fix.** `sync` fails, and names `recover`, while the depot has changes of a device that has left and this one lacks them. It does not take them unasked: whoever finds a laptop that has left could still use its key at a hub that has not heard.
+An evicted device's work does not fail a `sync`. It may be a thief's, and its owner may never want it.
+
+**Test.** `TestSyncFailsWhileALeaversDepositIsNotHere`.

@@ -2,9 +2,11 @@ package api
 
 import (
 	"errors"
+	"fmt"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/device"
 )
 
@@ -86,6 +88,19 @@ func leftWork(known device.Safety) (problems []string) {
 			"`lockbox recover "+text.ShortID(left.Device.String())+"` lists what it left, and asks.")
 	}
 	return problems
+}
+
+// leftByLeaver fails a sync while the depot has changes of a device that has left. That called them deposited, and
+// then handed them to a member which is out of reach, so its user expects them here.
+func leftByLeaver(r *replica.Replica) error {
+	for _, left := range r.Left() {
+		if d, _ := r.Log().Device(left.Device); d.State == circle.Left {
+			message := fmt.Sprintf("%q has left the circle, and this device lacks %s that it deposited: switch another member on, or run `lockbox recover %s`",
+				text.Safe(d.Name), text.Count(left.Changes, "change"), text.ShortID(d.ID.String()))
+			return &Error{Code: CodeIncomplete, Saved: &Change{}, Message: message}
+		}
+	}
+	return nil
 }
 
 // uncollected warns, before an act that rests on knowing all that the members have saved, if no depot has answered in full.

@@ -70,3 +70,33 @@ func TestARestoredDeviceSaysWhatTheDepotCannotSupply(t *testing.T) {
 		t.Error(out)
 	}
 }
+
+func TestSyncFailsWhileALeaversDepositIsNotHere(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices, hub := w.Circle("laptop", "desktop", "server"), w.Node("hub")
+	laptop, desktop, server := devices[0], devices[1], devices[2]
+	laptop.Run("adopt", hub.RunPersonalHub())
+	for _, n := range []*node{desktop, server} {
+		n.Await("is on the hub", func(s api.Status) bool { return s.HubConnected })
+		n.Stop()
+	}
+	laptop.Await("is alone with the depot", alone)
+	laptop.Deposit("thesis", "finished")
+	hub.Stop()
+	server.Up()
+	w.Settle(laptop, server)
+	laptop.Run("leave", "--yes")
+	laptop.Stop()
+
+	// The hub hears of the departure from the server, which then has no leave to deposit anything.
+	server.Run("pause")
+	hub.Up()
+	desktop.Up()
+	desktop.Await("has found what is left", func(s api.Status) bool { return s.LeftBy(laptop.ID) == 1 })
+	server.Stop()
+	says(t, desktop.Try(nil, "sync", "--wait=deposited", patience), 1, "has left the circle", "lockbox recover")
+	desktop.Run("recover", "laptop", "--yes")
+	desktop.Run("sync", "--wait=deposited", patience)
+	reads(t, desktop, "thesis", "finished")
+}
