@@ -10,8 +10,9 @@ Found by a model testing the fixes to 0.3.0, which fails too. A laptop deposited
 
 A second reader then lost the commit beside a hub that was out of open files, which refused in those words too. Such a hub now hangs up (`TestAHubThatIsOutOfFilesDoesNotDenyItsDepot`).
 
-**Left.** Hubs that hold the deposit, and run with `--depot off` for a while, are believed. So is a full hub of 0.3.0. [A known script](../../test/known/testdata/depot-turned-off-breaks-deposited-commit.py) shows the first.
+**A hub that was turned off.** Hubs that held the deposit, and ran with `--depot off` for a while, were still believed. Such a hub now answers with a code of its own, "shut", and so does one that cannot read the circle's book. The device stops calling its saves deposited, and gives none up.
+The first attempt answered "not caught up" whenever the circle had a book. That counted notes, so a hub that had ever been used could never deny its depot. It also left `status` saying "Safe", and blamed the other hubs.
 
 **Cost.** If such a save is really lost, the changes that follow it wait until a hub is in reach. Hubs of 0.2.1 do not count. Meanwhile the members are asked again and again.
 
-**Tests.** `TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach`, `TestAUnitSyncsAgainAfterALostSaveThoughTheHubHasNoDepot`.
+**Tests.** `TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach`, `TestAUnitSyncsAgainAfterALostSaveThoughTheHubHasNoDepot`, `TestADepotThatIsOffIsUnavailableOnlyIfItHasNothing`, `TestADepositIsNotSafeWhileItsDepotIsTurnedOff`.

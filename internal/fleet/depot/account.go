@@ -3,6 +3,7 @@ package depot
 import (
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -73,11 +74,13 @@ func (a *account) use(from origin, f func(*rules.Book)) (books.Ticket, error) {
 	return a.ticket, err
 }
 
+var errUnreadBook = errors.New("read the book")
+
 func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 	d := a.depot
 	if a.book == nil {
 		if err := a.load(); err != nil {
-			return fmt.Errorf("read the book of circle %v: %w", a.id, err)
+			return fmt.Errorf("%w of circle %v: %w", errUnreadBook, a.id, err)
 		}
 	}
 	seq := a.book.Seq()

@@ -220,7 +220,7 @@ func TestADepotThatIsOffStillErases(t *testing.T) {
 		h.Depot.Off = true
 		h.Start()
 		w.Pass(5 * time.Second)
-		w.refuses(h, w.a, parcel.Unavailable)
+		w.refuses(h, w.a, parcel.Shut)
 		other := newWorld(t, w.Org, "bob")
 		if c := other.call(w.Hubs[1], other.a); c.Deposit(c.NewSave(0, 0)) != nil || c.Partial.Load() {
 			t.Error("a new circle waits for the hub that has no depot")
@@ -231,6 +231,20 @@ func TestADepotThatIsOffStillErases(t *testing.T) {
 		}
 		w.Pass(time.Second)
 		w.holds(w.Hubs[2], first, second)
+	})
+}
+
+func TestADepotThatIsOffIsUnavailableOnlyIfItHasNothing(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h := w.Hubs[0]
+		save := w.save(h, 1)
+		w.restart(h, func() { h.Depot.Off = true })
+		w.refuses(h, w.a, parcel.Shut)
+		w.restart(h, func() { h.Depot.Off = false })
+		w.holds(h, save)
+		w.release(h, save)
+		w.restart(h, func() { h.Depot.Off = true })
+		w.refuses(h, w.a, parcel.Unavailable)
 	})
 }
 

@@ -37,8 +37,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 			err = t.account.fill(ctx, outs, s, map[uint64]bool{})
 		}
 		if err != nil {
-			t.fail(ctx, err)
-			outs = []rules.Output{{Frame: &parcel.Refusal{Code: parcel.Unavailable}}}
+			outs = []rules.Output{{Frame: &parcel.Refusal{Code: t.fail(ctx, err)}}}
 		}
 		err = errors.Join(err, t.send(outs, &s.batch))
 		scratches.Put(s)

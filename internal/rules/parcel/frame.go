@@ -132,6 +132,7 @@ const (
 	Off                         // the quota is zero; the same holds
 	TooLarge
 	Bad
+	Shut // it may hold parcels of the circle, but is turned off or cannot read its book: try another
 )
 
 var reasons = [...]string{
@@ -145,17 +146,18 @@ var reasons = [...]string{
 	Off:         "the depot is turned off",
 	TooLarge:    "the parcel is too large",
 	Bad:         "the parcel is malformed, or not this device's",
+	Shut:        "the hub has deposits of this circle, but its depot is turned off or its disk fails",
 }
 
 func (c Code) String() string {
-	if c == 0 || c > Bad {
+	if c == 0 || c > Shut {
 		return fmt.Sprintf("the depot refuses with code %d", uint8(c))
 	}
 	return reasons[c]
 }
 
 // Ends reports whether a refusal with this code is the depot's last frame.
-func (c Code) Ends() bool { return c <= Broken }
+func (c Code) Ends() bool { return c <= Broken || c == Shut }
 
 // A Refusal answers the Deposit with that ID, or with none speaks of the conversation.
 type Refusal struct {

@@ -179,6 +179,17 @@ func TestAFullDepotRefusesAndEmpties(t *testing.T) {
 	reads(t, desktop, "second", second)
 }
 
+func TestADepositIsNotSafeWhileItsDepotIsTurnedOff(t *testing.T) {
+	h := newHome(t)
+	h.laptop.Deposit("note", "x")
+	h.hub.Stop()
+	h.hub.Up("--depot", "off")
+	h.laptop.Await("knows that nobody can collect the note", func(s api.Status) bool { return !s.Safe && s.OnlyHere() == 1 })
+	h.hub.Stop()
+	h.hub.Up()
+	h.laptop.Await("has its deposit again", func(s api.Status) bool { return s.Safe })
+}
+
 func TestADepositIsNotSafeOnceItsDepotIsRemoved(t *testing.T) {
 	h := newHome(t)
 	says(t, h.laptop.Try(strings.NewReader("x"), "put", "-", "note", "--wait=deposited"), 0, "")
