@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/circle"
 )
@@ -11,10 +12,44 @@ import (
 // later hello, so in its next session this device lets it speak first, and answers in kind.
 // Nothing is ever said in protocol 1 unasked, since the peer may have been upgraded meanwhile.
 
-func (s *Session) outdated() bool { return s.theirs != nil && s.theirs.Outdated }
+func (s *Session) outdated() bool {
+	return s.theirs != nil && (s.theirs.Outdated || s.theirs.Before04 && slices.Contains(s.r.peers.named, s.peer))
+}
 
-// owesNotice reports whether it is time to send an outdated member an empty frame of this
-// protocol. That makes it hang up and say that it must be upgraded, so the logs must agree first.
+// HubNamesOutdated takes a hub's word on which members are too old to sync. Only a hub can tell
+// release 0.3.0 from 0.3.1. A member whose own hello shows a later release is believed over it.
+func (r *Replica) HubNamesOutdated(members []circle.DeviceID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.Equal(members, r.peers.named) {
+		return
+	}
+	r.peers.named = slices.Clone(members)
+	for _, s := range r.peers.sessions {
+		if s.outdated() {
+			s.endFlow()
+			s.link.Wake(lane.Urgent)
+		} else {
+			s.startFlow()
+		}
+	}
+	r.catchUp.review()
+	r.clock.Signal(Membership)
+}
+
+// outdatedMembers returns those that have shown themselves to be outdated, or that a hub has named.
+func (r *Replica) outdatedMembers() []circle.DeviceID {
+	all := slices.Clone(r.peers.outdated)
+	for _, id := range r.peers.named {
+		if r.log.Live(id) && !slices.Contains(all, id) {
+			all = append(all, id)
+		}
+	}
+	return all
+}
+
+// owesNotice reports whether it is time to send an outdated member its notice.
+// That makes it hang up, so the logs must agree first.
 func (s *Session) owesNotice() bool {
 	return s.outdated() && s.member && !s.closed && !s.noticed && s.theirs.Epoch == s.r.log.Epoch()
 }
@@ -35,7 +70,11 @@ func (s *Session) noteProtocol(h *protocol.Hello) {
 	if h.Outdated && log.Live(s.peer) {
 		p.outdated = append(p.outdated, s.peer)
 	}
-	if p.takeFirst(s.peer); h.First {
+	if !h.Before04 {
+		p.named = slices.DeleteFunc(p.named, func(old circle.DeviceID) bool { return old == s.peer })
+	}
+	p.takeFirst(s.peer)
+	if h.First {
 		p.first = append(p.first[max(0, len(p.first)-len(p.outdated)-maxOutsiders):], s.peer)
 	}
 }

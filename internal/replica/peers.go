@@ -19,6 +19,8 @@ type peers struct {
 	depot    *depot
 	// outdated has the members whose last frame was of an older protocol.
 	outdated []circle.DeviceID
+	// named has those that a hub calls too old to sync.
+	named []circle.DeviceID
 	// first has the devices, members or not, that spoke protocol 1 in their last session.
 	first []circle.DeviceID
 

@@ -55,7 +55,7 @@ func (s *Session) next(l lane.Lane, buf []byte) (frame []byte, retry bool) {
 	}
 	if l == lane.Urgent && s.owesNotice() {
 		s.noticed = true
-		return s.stamp(l, protocol.BeginData(buf, r.log.Epoch())), false
+		return s.stamp(l, protocol.AppendNotice(buf)), false
 	}
 	f := s.flow
 	if f == nil {

@@ -97,6 +97,8 @@ type PeerStatus struct {
 	DiskFull bool
 	// Paused and Metered are what it has last given to SetPaused and SetMetered.
 	Paused, Metered bool
+	// OlderProtocol says that it runs 0.2.1 or earlier.
+	OlderProtocol bool
 	// Ignored is what it has last given to SetIgnored.
 	Ignored int
 	// Heard is when it last sent a frame.
@@ -120,7 +122,7 @@ func (r *Replica) Status() Status {
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: r.attic.any(), Foreign: r.attic.foreign,
 		DiskFull: r.space.KnownFull() || r.wants.short() && !r.space.Fits(smallFile), Refusing: r.space.KnownFull(), PinsLost: r.pins.Lost(),
-		Unshielded: r.historian.unshieldedDevices(), Outdated: slices.Clone(r.peers.outdated),
+		Unshielded: r.historian.unshieldedDevices(), Outdated: r.outdatedMembers(),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}
@@ -195,7 +197,7 @@ func (r *Replica) peerStatuses() (peers []PeerStatus) {
 		peer := PeerStatus{ID: session.peer, Heard: session.heard}
 		if h := session.theirs; h != nil {
 			peer.Agreed, peer.DiskFull, peer.Ignored = h.Epoch == epoch, h.Full, int(h.Ignored)
-			peer.Paused, peer.Metered = h.Paused, h.Metered
+			peer.Paused, peer.Metered, peer.OlderProtocol = h.Paused, h.Metered, h.Outdated
 			if peer.Epoch, peer.Rewrapped = h.Epoch, h.Rewrapped; h.Ack == epoch {
 				peer.Epoch = epoch
 			}

@@ -91,9 +91,6 @@ func (p *hubPool) offerActs(ctx context.Context, names []string) bool {
 			team = append(team, links[place])
 		}
 		replies, _ := round(ctx, team, everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
-			if hub.Before4() {
-				return nil, errOldHub
-			}
 			return wire.Call[wire.Done](ctx, hub, m)
 		})
 		if need -= len(replies); need <= 0 {

@@ -85,9 +85,6 @@ type doubtedSeal struct {
 
 func (fl *Fleet) askUnsealed(ctx context.Context, partial *Partial, question *wire.ListUnsealed) (homes map[wire.HomePrint]doubtedSeal, answered int, err error) {
 	replies, failures := round(ctx, fl.pool.present(partial), everyHub, fullQuorum, func(ctx context.Context, hub *wire.Caller) (*wire.Unsealed, error) {
-		if hub.Before4() {
-			return nil, errOldHub
-		}
 		return wire.Call[wire.Unsealed](ctx, hub, question)
 	})
 	if len(replies) == 0 {

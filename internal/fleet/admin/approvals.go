@@ -315,9 +315,6 @@ func (b base) spendOrTry(ctx context.Context, rows []org.Enrollee, trial bool) e
 		m.Removals = append(m.Removals, wire.RemovalOf(row))
 	}
 	replies, failures := b.pool.deliver(ctx, circle.ID(b.self.cert.Key), func(ctx context.Context, addr string, hub *wire.Caller) (*wire.Done, error) {
-		if hub.Before4() {
-			return nil, fmt.Errorf("the hub %s runs an older Lockbox, which knows no roles", addr)
-		}
 		return wire.Call[wire.Done](ctx, hub, m)
 	}, func(string) bool { return true })
 	if i := slices.IndexFunc(failures, func(err error) bool { return wire.Refused(err, wire.Rationed) }); i >= 0 {

@@ -90,8 +90,7 @@ type auditor struct {
 // A heldCircle is one that some hubs have listed.
 type heldCircle struct {
 	wire.Named
-	hubs    []*wire.Caller
-	changed bool // a hub says so, which may be because of when something arrived
+	hubs []*wire.Caller
 }
 
 // listCircles returns them in the report's order.
@@ -104,7 +103,7 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 	listed := map[wire.Named]*heldCircle{}      // A hub that gives a circle the wrong user cannot hide it.
 	a.hubs, err = each(ctx, a.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
 		return &wire.Done{}, eachPage(func(from uint16) (uint16, error) {
-			page, err := findChanged(ctx, hub, a.since, from)
+			page, err := wire.Call[wire.Changed](ctx, hub, &wire.FindChanged{Since: a.since, From: from})
 			if err != nil {
 				return 0, err
 			}
@@ -114,7 +113,7 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 				if listed[n] == nil {
 					listed[n] = &heldCircle{Named: n}
 				}
-				listed[n].hubs, listed[n].changed = append(listed[n].hubs, hub), listed[n].changed || !hub.Before4()
+				listed[n].hubs = append(listed[n].hubs, hub)
 			}
 			return page.Next, nil
 		})
@@ -124,22 +123,6 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 	}
 	a.list, a.locks = a.lists.Hubs(), a.locking.HasPolicy()
 	return slices.SortedFunc(maps.Values(listed), func(x, y *heldCircle) int { return compareNamed(x.Named, y.Named) }), err
-}
-
-// findChanged takes every circle from a hub that does not know the question.
-func findChanged(ctx context.Context, hub *wire.Caller, since int64, from uint16) (*wire.Changed, error) {
-	if !hub.Before4() {
-		return wire.Call[wire.Changed](ctx, hub, &wire.FindChanged{Since: since, From: from})
-	}
-	page, err := wire.Call[wire.Listings](ctx, hub, &wire.List{From: from})
-	if err != nil {
-		return nil, err
-	}
-	all := &wire.Changed{Next: page.Next}
-	for _, l := range page.Circles {
-		all.Circles = append(all.Circles, wire.Named{Circle: l.Circle, User: l.User})
-	}
-	return all, nil
 }
 
 // addCircles works on a few batches at once, and spools them in order.
@@ -222,20 +205,10 @@ func (a *auditor) fetch(ctx context.Context, batch []*heldCircle) (dossiers []*d
 func (a *auditor) describe(ctx context.Context, batch []*heldCircle) (rows sectionRows) {
 	dossiers := a.fetch(ctx, batch)
 	heard := a.hear(ctx, dossiers)
-	active := func(bare Row) bool {
-		return slices.ContainsFunc(heard.accounts[bare.home()], func(signed share.Signed[share.Account]) bool {
-			account, _ := signed.Peek() // The testimony has checked it.
-			return account.ActiveSince(time.Unix(a.since, 0))
-		})
-	}
 	for _, d := range dossiers {
-		evicted := bareLockRows(d)
-		changed := slices.ContainsFunc(batch, func(c *heldCircle) bool { return c.changed && c.Circle == d.Log.ID() })
-		if !changed && d.Summary().Changed < a.since && !slices.ContainsFunc(evicted, active) {
-			continue
-		}
-		if rows.addCircle(auditFormat, d); a.locks {
-			for _, row := range evicted {
+		rows.addCircle(auditFormat, d)
+		if a.locks {
+			for _, row := range bareLockRows(d) {
 				rows[inLocks] = append(append(rows[inLocks], row), heard.accountRows(row)...)
 			}
 		}

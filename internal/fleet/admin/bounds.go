@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"lockbox/internal/rules/org"
@@ -26,9 +25,6 @@ func (op *Operator) SetBounds(ctx context.Context, change func(org.Bounds) org.B
 	if err := bounds.Check(); err != nil || bounds == last.FleetBounds() && partial.Err() == nil {
 		return err
 	}
-	if err := refuseOlder(replies, "enforces no fleet policy"); err != nil && bounds.Tightens(last.FleetBounds()) {
-		return err
-	}
 	bounded := org.Statement{Kind: org.Bounded, Time: time.Now().Unix(), Bounds: &bounds}
 	if last != nil {
 		bounded.Time = max(bounded.Time, last.Time+1)
@@ -40,14 +36,4 @@ func (op *Operator) SetBounds(ctx context.Context, change func(org.Bounds) org.B
 		return err
 	}
 	return partial.Err()
-}
-
-// refuseOlder fails if a hub of 0.2.1 or earlier has replied, and says how that falls short.
-func refuseOlder[T any](replies []reply[T], shortcoming string) error {
-	for _, r := range replies {
-		if r.caller.Before4() {
-			return fmt.Errorf("the hub %s runs an older Lockbox, which %s: upgrade the hubs first", r.addr, shortcoming)
-		}
-	}
-	return nil
 }

@@ -120,7 +120,7 @@ func (p *hubPool) restock(ctx context.Context, l *hubLink, hub *wire.Caller, tho
 	done()
 	unsynced := <-notices
 	// An expired key can bring only its ledger.
-	if err == nil && !hub.Before4() && (unsynced == nil && unflushed == nil || p.self.may(org.Admin) != nil) {
+	if err == nil && (unsynced == nil && unflushed == nil || p.self.may(org.Admin) != nil) {
 		_, err = wire.Call[wire.Missing](ctx, hub, &wire.Check{}) // The hub may now tell others that it has all of this home's.
 	}
 	if err == nil && wire.Refused(unsynced, wire.Denied) && p.self.may(org.Auditor) != nil {

@@ -76,7 +76,7 @@ func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*vie
 		return
 	}
 	replies, _ := round(ctx, lib.pool.present(partial), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Left, error) {
-		return askLeft(ctx, hub, ask)
+		return wire.Call[wire.Left](ctx, hub, ask)
 	})
 	for _, r := range replies {
 		for _, w := range r.value.Work {
@@ -85,12 +85,4 @@ func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*vie
 			}
 		}
 	}
-}
-
-// askLeft answers for a hub of an earlier release, which has no depot.
-func askLeft(ctx context.Context, hub *wire.Caller, ask *wire.ListLeft) (*wire.Left, error) {
-	if hub.Before4() {
-		return &wire.Left{}, nil
-	}
-	return wire.Call[wire.Left](ctx, hub, ask)
 }

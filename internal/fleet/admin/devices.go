@@ -44,9 +44,15 @@ func (d Device) AtRisk() bool {
 	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
 }
 
-// Below reports whether the device is a member that has not said that it runs the least version or a later one.
+// Below reports whether the device is a member that has not said that it runs the least version or a later one,
+// or that is too old to sync.
 func (d Device) Below(b org.Bounds) bool {
-	return d.State == circle.Member.String() && b.Outdates(d.Version)
+	return d.State == circle.Member.String() && b.Outdates(d.Version) || d.TooOld()
+}
+
+// TooOld reports whether the device is a member whose release is too old to sync.
+func (d Device) TooOld() bool {
+	return d.State == circle.Member.String() && org.TooOldToSync(d.Version)
 }
 
 // UnseenFor reports whether the device is a member that no hub has heard from for so long.

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -20,8 +19,6 @@ const (
 	// registerWait is enough to fetch and verify a large fleet's register.
 	registerWait = time.Minute
 )
-
-var errOldHub = errors.New("the hub runs an older Lockbox")
 
 // pull takes a page from each hub that answers, and the notices of the same time.
 func (f *Feed) pull(ctx context.Context) (more bool, unread []string, err error) {
@@ -86,9 +83,6 @@ func (f *Feed) readHubs(ctx context.Context, marks map[string]eventlog.Mark, lim
 		links := f.pool.connect()
 		replies, failures := roundOf(asking, links, everyHub, 1, func(ctx context.Context, l *hubLink) reply[wire.Events] {
 			return call(ctx, l, func(ctx context.Context, hub *wire.Caller) (*wire.Events, error) {
-				if hub.Before4() {
-					return nil, errOldHub
-				}
 				return wire.Call[wire.Events](ctx, hub, &wire.ReadEvents{After: marks[l.hub.Addr].Place, Limit: limit})
 			})
 		})

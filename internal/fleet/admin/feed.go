@@ -53,14 +53,7 @@ func (lib *library) followFeeds(ctx context.Context, partial *Partial) {
 	maps.Copy(marks, before)
 	sent := slices.Collect(maps.Values(before)) // Each hub knows its own.
 	page := func(ctx context.Context, hub *wire.Caller, from uint16) (*wire.Fed, error) {
-		if !hub.Before4() {
-			return wire.Call[wire.Fed](ctx, hub, &wire.Feed{After: sent, From: from})
-		}
-		index, err := findEvicted(ctx, hub, from)
-		if err != nil {
-			return nil, err
-		}
-		return &wire.Fed{Index: *index}, nil
+		return wire.Call[wire.Fed](ctx, hub, &wire.Feed{After: sent, From: from})
 	}
 	firstPages, _ := round(ctx, lib.pool.present(partial), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Fed, error) { return page(ctx, hub, 0) })
 	c := copier{pool: lib.pool, wanted: ledger.lacks, done: map[dossier.Digest]bool{}}

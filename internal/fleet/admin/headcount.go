@@ -46,9 +46,7 @@ func (lib *library) takeHeadcount(ctx context.Context, sieves []dossier.Sieve, f
 		h.apart.add(r.caller, r.value.listings)
 		h.parts, h.apart.hubs = append(h.parts, r.value.counts), append(h.apart.hubs, reply[wire.Done]{addr: r.addr, caller: r.caller})
 	}
-	if errors.Is(err, errNoOutline) {
-		h.apart, err = lib.takeCensus(ctx)
-	} else if err == nil {
+	if err == nil {
 		err = h.apart.settle(ctx, lib)
 	}
 	if err != nil {

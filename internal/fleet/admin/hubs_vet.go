@@ -35,7 +35,7 @@ func askHolders(ctx context.Context, running []reply[standing], leaving []string
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
 	for _, r := range running {
-		if !slices.Contains(leaving, r.addr) || r.caller.Before4() {
+		if !slices.Contains(leaving, r.addr) {
 			continue
 		}
 		switch holders, err := wire.Call[wire.Holders](ctx, r.caller, &wire.Handover{}); {

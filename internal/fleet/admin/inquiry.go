@@ -15,11 +15,7 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-var (
-	// errNoOutline makes the caller list everything, which any release can do.
-	errNoOutline   = errors.New("a hub runs Lockbox 0.2.1 or earlier")
-	errReconnected = errors.New("the connection to a hub was lost in the middle of a question")
-)
+var errReconnected = errors.New("the connection to a hub was lost in the middle of a question")
 
 // An outline is one hub's answer in the first round.
 type outline struct {
@@ -33,8 +29,6 @@ func inquire[T any](ctx context.Context, p *hubPool, question wire.Outline, newe
 		outlines, err := each(ctx, p, everyHub, func(ctx context.Context, hub *wire.Caller) (*outline, error) { return p.outline(ctx, hub, question) })
 		if err != nil {
 			return nil, nil, err
-		} else if slices.ContainsFunc(outlines, func(r reply[outline]) bool { return r.value == nil }) {
-			return nil, nil, errNoOutline
 		}
 		for !slices.ContainsFunc(outlines, func(r reply[outline]) bool { return r.value.list != p.lists.Hubs() }) {
 			list := outlines[0].value.list
@@ -60,11 +54,7 @@ func inquire[T any](ctx context.Context, p *hubPool, question wire.Outline, newe
 	}
 }
 
-// outline returns nil for a hub that does not know the question.
 func (p *hubPool) outline(ctx context.Context, hub *wire.Caller, question wire.Outline) (*outline, error) {
-	if hub.Before4() {
-		return nil, nil
-	}
 	for told := false; ; told = true {
 		list := p.lists.Hubs()
 		question.Roster = wire.RosterOf(list)

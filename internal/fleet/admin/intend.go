@@ -29,7 +29,7 @@ func (ev *Evictor) intend(ctx context.Context, own intents) map[circle.ID][]stri
 	var mu sync.Mutex
 	others := map[circle.ID][]string{}
 	_, _ = round(ctx, ev.pool.connect(), everyHub, fullQuorum, func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
-		if memory, err := askMemory(ctx, hub); err != nil || memory == nil || !memory.Intents {
+		if memory, err := askMemory(ctx, hub); err != nil || !memory.Intents {
 			return &wire.Done{}, err
 		}
 		calls, ctx := errgroup.WithContext(ctx)

@@ -59,9 +59,6 @@ func (h *hubLists) adopt(list *org.HubList) {
 }
 
 func (h *hubLists) tell(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
-	if hub.Version1() {
-		return nil, errors.New("a hub runs an older Lockbox: upgrade the hubs first")
-	}
 	return &wire.Done{}, h.syncNotices(ctx, hub)
 }
 

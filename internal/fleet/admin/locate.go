@@ -28,9 +28,6 @@ type Ambiguous struct {
 	Candidates []Device
 }
 
-// ErrOldHubs means that no hub in reach can find a device without its user.
-var ErrOldHubs = errors.New("the hubs run an older Lockbox, which finds a device only by its user")
-
 // A Clue names a device: by its id or its serial number, with or without its user, or by its user and name.
 type Clue struct {
 	User, Device, Serial string
@@ -108,13 +105,10 @@ func describeAll(targets []target) (devices []Device) {
 // owners returns the users who, on any hub's word, have a device that fits.
 func (ev *Evictor) owners(ctx context.Context, m *wire.Locate) (users []string, partial *Partial, err error) {
 	replies, err := each(ctx, ev.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Located, error) {
-		if hub.Before4() {
-			return nil, nil
-		}
 		return wire.Call[wire.Located](ctx, hub, m)
 	})
-	if replies = slices.DeleteFunc(replies, func(r reply[wire.Located]) bool { return r.value == nil }); len(replies) == 0 {
-		return nil, nil, cmp.Or(err, ErrOldHubs)
+	if len(replies) == 0 {
+		return nil, nil, err
 	}
 	for _, r := range replies {
 		for _, user := range r.value.Users[:min(len(r.value.Users), wire.MaxLocated)] {

@@ -63,19 +63,15 @@ func (lib *library) shareMemory(ctx context.Context, partial *Partial, views []*
 
 // lookUp is gather for many users, with one call to each hub.
 func (lib *library) lookUp(ctx context.Context, users []string) []lookup {
-	var old, unsure atomic.Bool
+	var unsure atomic.Bool
 	replies, err := each(ctx, lib.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-		if hub.Before4() {
-			old.Store(true)
-			return &wire.Index{}, nil
-		}
 		index, err := readPages(ctx, hub, func(uint16) wire.Message { return &wire.FindUsers{Users: users} })
 		unsure.CompareAndSwap(false, wire.Refused(err, wire.Denied))
 		return index, err
 	})
 	found := make([]lookup, len(users))
 	// A hub that lacks part of its share answers only for the users whom it knows.
-	if old.Load() || unsure.Load() && len(lib.lists.Hubs().Hubs)-len(replies) >= quorum(lib.lists.Hubs()) {
+	if unsure.Load() && len(lib.lists.Hubs().Hubs)-len(replies) >= quorum(lib.lists.Hubs()) {
 		var singly errgroup.Group
 		singly.SetLimit(rowsAtOnce)
 		for i, user := range users {

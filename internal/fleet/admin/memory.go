@@ -19,7 +19,7 @@ import (
 // ErrForgotten means that a result stands, but that the hubs may have lost something which bears on it.
 var ErrForgotten = errors.New("the hubs have lost their records")
 
-// A memory is what the hubs that answer say of their own losses. Those of 0.2.0 say nothing.
+// A memory is what the hubs that answer say of their own losses.
 type memory struct {
 	list *org.HubList
 	told []*wire.Memory
@@ -29,16 +29,8 @@ type memory struct {
 	sites map[*wire.Memory]string
 }
 
-// askMemory returns nil for a hub that does not know the question.
 func askMemory(ctx context.Context, hub *wire.Caller) (*wire.Memory, error) {
-	if hub.Version1() {
-		return nil, nil
-	}
-	told, err := wire.Call[wire.Memory](ctx, hub, &wire.Whole{})
-	if wire.Refused(err, wire.Denied) {
-		return nil, nil
-	}
-	return told, err
+	return wire.Call[wire.Memory](ctx, hub, &wire.Whole{})
 }
 
 func (p *hubPool) recall(ctx context.Context) (memory, error) {
@@ -78,9 +70,7 @@ func (p *hubPool) passOnMemory(ctx context.Context) {
 func (p *hubPool) memoryOf(replies []reply[wire.Memory]) memory {
 	m, byAddr := memory{list: p.lists.Hubs(), added: map[*wire.Memory]bool{}}, map[string]*wire.Memory{}
 	for _, r := range replies {
-		if r.value != nil {
-			m.told, byAddr[r.addr] = append(m.told, r.value), r.value
-		}
+		m.told, byAddr[r.addr] = append(m.told, r.value), r.value
 	}
 	changes := p.lists.self.register.Changes()
 	m.sites = map[*wire.Memory]string{}

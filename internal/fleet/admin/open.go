@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"lockbox/internal/rules/circle"
@@ -19,8 +18,7 @@ func (ev *Evictor) Open(ctx context.Context, user string) ([]Eviction, error) {
 func (ev *Evictor) newestOpen(ctx context.Context, user string, newest int) (evictions []Eviction, rest int, err error) {
 	if user == "" {
 		evictions, rest, err = ev.mayBeOpen(ctx, newest)
-	}
-	if user != "" || errors.Is(err, errNoOutline) {
+	} else {
 		evictions, err = ev.Evictions(ctx, user)
 	}
 	return slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Open() }), rest, err

@@ -43,9 +43,6 @@ func (st *Staff) Enforce(ctx context.Context) (evictions []Eviction, err error) 
 }
 
 func findClosed(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-	if hub.Before4() {
-		return &wire.Index{}, nil
-	}
 	return wire.Call[wire.Index](ctx, hub, &wire.FindClosed{})
 }
 

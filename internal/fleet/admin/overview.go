@@ -83,7 +83,7 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 
 // awaitedBy says what an admin must do for a hub that is not ready, if anything.
 func awaitedBy(ctx context.Context, hub *wire.Caller) string {
-	if memory, err := askMemory(ctx, hub); err != nil || memory == nil || !memory.Uninformed {
+	if memory, err := askMemory(ctx, hub); err != nil || !memory.Uninformed {
 		return ""
 	}
 	return "it takes no new eviction until it hears from another hub, or from `lockbox admin refill` in the root key's home, which admins are revoked"

@@ -30,7 +30,7 @@ func (h *hubLists) askStanding(ctx context.Context, hub *wire.Caller) (*standing
 	err := errors.Join(h.syncNotices(ctx, hub), h.offer(ctx, hub, h.Hubs()))
 	_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
 	health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
-	left, leftErr := askLeft(ctx, hub, &wire.ListLeft{})
+	left, leftErr := wire.Call[wire.Left](ctx, hub, &wire.ListLeft{})
 	memory, memoryErr := askMemory(ctx, hub)
 	if err = errors.Join(err, probeErr, leftErr, memoryErr); err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error, leaving 
 		if err := edit(d); err != nil {
 			return err
 		}
-		return errors.Join(keepsLogs(d.last, &d.HubList, reached), readSites(d.last, &d.HubList, reached))
+		return keepsLogs(d.last, &d.HubList, reached)
 	})
 	if err != nil {
 		return err

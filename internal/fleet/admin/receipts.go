@@ -43,7 +43,7 @@ func (l ledger) keepReceipts(m *wire.Receipts) {
 
 // showReceipts gives a hub the receipts for some records or notices that it is about to be sent.
 func (l ledger) showReceipts(ctx context.Context, hub *wire.Caller, items [][]byte) error {
-	if !l.receipted || hub.Before4() {
+	if !l.receipted {
 		return nil
 	}
 	m := &wire.Receipts{}

@@ -27,11 +27,9 @@ type part struct {
 func (l ledger) refill(ctx context.Context, hub *wire.Caller, p part, thorough bool) error {
 	var from place
 	leave := func(place) {}
-	if !hub.Before4() {
-		if mark, err := wire.Call[wire.Bookmark](ctx, hub, &p.scope); err == nil { // It may have another list.
-			from, p.scope.Term = mark.Place, mark.Term
-			leave = func(at place) { p.scope.Place = at; hub.Tell(&p.scope) }
-		}
+	if mark, err := wire.Call[wire.Bookmark](ctx, hub, &p.scope); err == nil { // It may have another list.
+		from, p.scope.Term = mark.Place, mark.Term
+		leave = func(at place) { p.scope.Place = at; hub.Tell(&p.scope) }
 	}
 	if thorough {
 		from = place{}

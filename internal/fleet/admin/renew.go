@@ -17,12 +17,8 @@ func (me *credentials) may(need org.Role) error {
 
 // Appoint is Add for someone with a role, whose certificate expires.
 func (co *Colleagues) Appoint(ctx context.Context, name string, role org.Role, until time.Time, deliver func(file []byte) error) error {
-	replies, err := ask[wire.Health](ctx, co.pool, &wire.Probe{}, everyHub)
-	if err != nil {
+	if _, err := ask[wire.Health](ctx, co.pool, &wire.Probe{}, everyHub); err != nil {
 		return fmt.Errorf("check that the hubs know of roles: %w", err)
-	}
-	if err := refuseOlder(replies, "knows no roles"); err != nil {
-		return err
 	}
 	return co.add(name, role, until.Unix(), deliver)
 }

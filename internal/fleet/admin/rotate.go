@@ -61,13 +61,9 @@ func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Hando
 		return nil
 	}
 	// What the old key has signed stands only if this home knows of it, and this may be a restored one.
-	replies, err := each(ctx, b.pool, everyHub, b.lists.tell)
-	if err != nil {
+	if _, err := each(ctx, b.pool, everyHub, b.lists.tell); err != nil {
 		_, replaced := b.self.rootKeys()
 		return cmp.Or(replaced, err)
-	}
-	if err := refuseOlder(replies, "would go on obeying the old key"); err != nil {
-		return err
 	}
 	if err := confirm(b.carryOver(b.lists.draftAfter(b.lists.Hubs()), k)); err != nil {
 		return err

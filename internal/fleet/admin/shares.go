@@ -262,7 +262,7 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 			if s, err := secret(); err == nil { // A device that sealed nonsense harms only itself.
 				batches[hub.Key].Deposits = append(batches[hub.Key].Deposits, s.Deposit(r.list, l.signed, home, hub.Key))
 			}
-			if !once && !l.standing() && !l.moved && !r.hubs[hub.Key].Before4() {
+			if !once && !l.standing() && !l.moved {
 				batches[hub.Key].Lost = append(batches[hub.Key].Lost, home)
 			}
 			if once && share.Unsplit(r.list) { // Each whole share would be an unlock of its own.
@@ -297,7 +297,7 @@ func (r *restorer) addBeside(batches map[org.Key]*share.Restoration, l *lodged, 
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(g.ticket) })
 		for _, hub := range hubs {
 			has := slices.Contains(g.sound, hub.Key) || slices.Contains(g.beside, hub.Key)
-			if c := r.hubs[hub.Key]; g == l.generation || has || c.Version1() || c.Version2() {
+			if g == l.generation || has {
 				continue
 			}
 			if s, err := secret(); err == nil {

@@ -45,27 +45,10 @@ func (op *Operator) awaitSteady(ctx context.Context) error {
 			return fmt.Errorf("%d hubs do not answer, and moving keepers now could lock people out: check the network, start them, or remove those that are gone for good", down)
 		case i < 0:
 			return nil
-		case replies[i].caller.Before4():
-			return knowsNoSites(replies[i].addr)
 		case time.Now().After(deadline):
 			return fmt.Errorf("%s has yet to copy the circles that the last change gave it: wait, start the hubs that are down, or remove those that are gone for good", replies[i].addr)
 		case !pace.Sleep(ctx, redialPause):
 			return ctx.Err()
 		}
 	}
-}
-
-// readSites refuses to change sites while a hub runs that would go on with other keepers.
-func readSites(last, next *org.HubList, running []reply[standing]) error {
-	i := slices.IndexFunc(running, func(r reply[standing]) bool { return r.caller.Before4() })
-	if i >= 0 && slices.ContainsFunc(next.Hubs, func(h org.Hub) bool {
-		return h.Site != "" && !slices.ContainsFunc(last.Hubs, func(old org.Hub) bool { return old.Addr == h.Addr && old.Site == h.Site })
-	}) {
-		return knowsNoSites(running[i].addr)
-	}
-	return nil
-}
-
-func knowsNoSites(addr string) error {
-	return fmt.Errorf("%s runs an older Lockbox, which knows no sites: upgrade the hubs first", addr)
 }

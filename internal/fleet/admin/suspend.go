@@ -121,11 +121,6 @@ func (st *Staff) confirmTurns(ctx context.Context) error {
 	if list := st.lists.Hubs(); compareWithHalf(list, absent(list, replies)) < 0 {
 		return fmt.Errorf("%w (%w)", ErrFewHubs, cmp.Or(cmp.Or(failures...), ErrNoHub))
 	}
-	for _, r := range replies {
-		if r.caller.Before4() {
-			return fmt.Errorf("the hub %s runs an older Lockbox, which knows no suspensions: upgrade the hubs", r.addr)
-		}
-	}
 	return nil
 }
 

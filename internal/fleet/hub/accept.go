@@ -126,6 +126,9 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	if s.personal != nil && !s.personal.allows(hello) {
 		return errPersonal
 	}
+	if c.TooOldFor(hello) {
+		return errTooOld
+	}
 	switch hello := hello.(type) {
 	case *wire.Claim:
 		return s.claim(c, hello)
@@ -191,6 +194,8 @@ func (s *server) unready() *wire.Refusal {
 	}
 	return s.unlisted()
 }
+
+var errTooOld = wire.Refuse(wire.Denied, "that hub runs a newer Lockbox: upgrade this one")
 
 var errRefilling = wire.Refuse(wire.Refilling, "it is refilling from the other hubs")
 

@@ -79,9 +79,17 @@ func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {
 func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.DeviceID, id circle.ID) {
 	h.pipes.Add(1)
 	defer h.pipes.Add(-1)
+	if c.Before5() {
+		var done func()
+		ctx, done = h.store.probation.begin(ctx, device)
+		defer done()
+		defer context.AfterFunc(ctx, c.Close)()
+	}
 	switch log := h.Log(id); {
 	case h.outOfFiles(): // To call the depot unavailable would say that it holds nothing.
 		c.Pipe().Close()
+	case c.Before5() && isOutdated(h.store.dossier(id).Contact(device)):
+		h.depot.Refuse(c.Pipe(), parcel.Denied)
 	case log.Live(device) && (h.closed(log) != nil || h.register.CheckEnded(log) != nil):
 		h.depot.Refuse(c.Pipe(), parcel.Denied)
 	default:

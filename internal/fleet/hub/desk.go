@@ -87,22 +87,12 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 		if !d.register.IsAdmin(cert) {
 			return notAdmin
 		}
-		switch m.(type) {
-		case *wire.Ping:
+		if _, ping := m.(*wire.Ping); ping {
 			c.Send(m)
 			continue
-		case *wire.List, *wire.Search, *wire.Survey:
-			if c.Version1() { // It would take this hub's share for the whole fleet.
-				c.Write(call, wire.Refuse(wire.Denied, "the hubs run a newer Lockbox: upgrade this one to list or search the fleet"))
-				continue
-			}
 		}
 		calls.Go(func() error {
-			reply := answer(d.handle(ctx, c, cert, m))
-			if c.Before4() {
-				reply = d.shares.forOldAdmin(m, reply)
-			}
-			c.Write(call, reply)
+			c.Write(call, answer(d.handle(ctx, c, cert, m)))
 			return nil
 		})
 	}
@@ -150,7 +140,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		since, logs := d.memory.Since()
 		return &wire.Memory{
 			Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has),
-			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: !c.Before4(), Uninformed: !c.Before4() && !d.memory.Informed(),
+			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: true, Uninformed: !d.memory.Informed(),
 		}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
@@ -158,7 +148,6 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 			d.sendReceipts(c, actsAmong(admin, offered.Notices...))
 		}
 		d.list.catchUp()
-		d.ledgers.note(d.peers.follow(), admin.Key, nil, c.Before4())
 		d.peers.change(func() {}) // A notice may show that the hub started from an old list.
 		// No admin goes unlisted, and all that the reply names is then durable.
 		return reply, cmp.Or(err, d.register.Take(org.CertNotice(admin)))
@@ -204,7 +193,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Bookmark:
 		return d.ledgers.bookmark(d.peers.follow(), admin.Key, d.store.drops.Load(), m), nil
 	case *wire.Check:
-		if len(m.Records) == 0 { // It ends a refill. Older admins do not say when they have finished.
+		if len(m.Records) == 0 { // It ends a refill.
 			d.ledgers.note(d.peers.follow(), admin.Key, nil, true)
 			d.acknowledgeNotices(c, admin)
 			return &wire.Missing{}, nil
@@ -215,10 +204,10 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		}
 		d.acknowledge(c, admin, circles) // The admin may have missed a receipt, or had none from an earlier release.
 		missing := slices.DeleteFunc(m.Records, d.store.has)
-		d.ledgers.note(d.peers.follow(), admin.Key, missing, c.Before4())
+		d.ledgers.note(d.peers.follow(), admin.Key, missing, false)
 		return &wire.Missing{Records: missing}, d.durable(ctx)
 	case *wire.ListShares:
-		return d.shares.listShares(m, !c.Version1() && !c.Version2())
+		return d.shares.listShares(m)
 	case *wire.ListLeft:
 		return depotHost{d.server}.listLeft(m)
 	case *wire.ListSeals:

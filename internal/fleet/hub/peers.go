@@ -2,7 +2,6 @@ package hub
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +23,6 @@ const (
 	firstRedial = 50 * time.Millisecond
 	lastRedial  = time.Second
 )
-
-var errOldHub = errors.New("it runs an older Lockbox, with which this hub cannot share logs: upgrade it")
 
 // peers is a hub's links with the others. There are two connections between
 // each pair. A hub asks on the one that it dialled, and is sent news on it too.
@@ -184,10 +181,7 @@ func (p *peers) keep(ctx context.Context, l *peerLink) {
 	for pause, warned := firstRedial, false; ; pause = min(2*pause, lastRedial) {
 		reached := false
 		c, _, err := wire.Open[wire.Done](ctx, p.network, p.key, l.hub, func() { reached = true }, &wire.Peer{Hubs: p.list.get().Marshal()}, p.list.learn)
-		if err == nil && c.Version1() {
-			c.Close()
-			err, reached = errOldHub, false
-		} else if err == nil {
+		if err == nil {
 			p.log.Info("connected to a hub", "hub", l.hub.Addr)
 			err = p.replicate(ctx, c, l)
 			pause, warned = firstRedial, false

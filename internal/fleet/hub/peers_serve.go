@@ -19,9 +19,6 @@ func (p *peers) serve(ctx context.Context, c *wire.Conn, key org.Key) *wire.Refu
 	if l == nil {
 		return unlisted
 	}
-	if c.Version1() {
-		return wire.Refuse(wire.Denied, "that hub runs a newer Lockbox: upgrade this one")
-	}
 	c.Patience = peerPatience
 	c.Send(&wire.Done{})
 	if old := l.in.Swap(c); old != nil {
@@ -74,10 +71,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		if d := p.store.dossier(m.Have.Circle); d.Log.Len() > 0 && d.Digest != m.Have.Digest {
 			findings.Update = d.Since(m.Have.Heads)
 		}
-		if !c.Before4() {
-			findings.Standing = p.standingNotice(p.store.dossier(m.Have.Circle).Log)
-		}
-		if m.Have.Circle == (circle.ID{}) && !c.Before4() { // See askInformed.
+		findings.Standing = p.standingNotice(p.store.dossier(m.Have.Circle).Log)
+		if m.Have.Circle == (circle.ID{}) { // See askInformed.
 			findings.Uninformed = !p.memory.Informed()
 			c.Send(&wire.Hubs{List: p.list.get().Marshal()})
 		}

@@ -35,7 +35,7 @@ type reliance struct {
 // seekPromises keeps asking another hub, on the connection that brings its news, until ctx ends.
 func (p *peers) seekPromises(ctx context.Context, l *peerLink, peer *wire.Caller, behind func(circle.ID) bool) {
 	defer l.relied.Store(nil)
-	for asked := time.Now(); !peer.Before4() && pace.Sleep(ctx, promiseEvery-time.Since(asked)); {
+	for asked := time.Now(); pace.Sleep(ctx, promiseEvery-time.Since(asked)); {
 		ro := p.roster.Load()
 		p.mu.Lock()
 		caughtUp := l.caughtUp && l.pulled == ro
@@ -91,7 +91,7 @@ func (g *pledge) fence(news *wire.Conn) {
 	if !time.Now().Before(g.until) {
 		return
 	}
-	if g.sent, g.owed = g.sent+1, g.until; news != nil && !news.Before4() {
+	if g.sent, g.owed = g.sent+1, g.until; news != nil {
 		news.Send(&wire.Fence{Number: g.sent})
 	}
 }

@@ -83,7 +83,7 @@ func (p *peers) pullShare(ctx context.Context, l *peerLink, peer *wire.Caller, r
 
 // askDepot tells the depot, once in a run, what it is to expect from another hub.
 func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller, ro *roster) error {
-	if peer.Before4() || l.depotAsked.Load() != nil {
+	if l.depotAsked.Load() != nil {
 		return nil
 	}
 	laden, err := wire.Call[wire.Laden](ctx, peer, &wire.Laden{})

@@ -55,7 +55,7 @@ func (p *peers) spend(ctx context.Context, m *wire.Spend) error {
 	for _, place := range pl.order {
 		if l := pl.links[place]; l == nil {
 			inReach = append(inReach, nil)
-		} else if c := l.out.Load(); c != nil && l.heard() && !c.Before4() {
+		} else if c := l.out.Load(); c != nil && l.heard() {
 			inReach = append(inReach, c)
 		}
 	}

@@ -45,9 +45,6 @@ func (d *desk) acknowledgeNotices(c *wire.Conn, admin *org.Cert) {
 }
 
 func (d *desk) sendReceipts(c *wire.Conn, taken [][]byte) {
-	if c.Before4() {
-		return
-	}
 	for batch := range slices.Chunk(taken, receiptsAtOnce) {
 		m := &wire.Receipts{}
 		for _, data := range batch {

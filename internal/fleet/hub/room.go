@@ -124,6 +124,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	r.store.adopt(r, next, news)
 	r.store.peers.events.push(r.store.wal, next.Log, news, r.arrived)
 	r.spread(news, founded, from)
+	r.noteReleases(next, news)
 	if len(news.Records)+len(news.Requests) > 0 {
 		for _, s := range r.sessions {
 			if next.Log.Live(s.device) {

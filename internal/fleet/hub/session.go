@@ -68,7 +68,8 @@ type session struct {
 	differs  time.Time // since when its log has not been ours, or zero
 	addrs    []string
 	stamp    int64
-	requests []wire.Asking // as last sent
+	requests []wire.Asking     // as last sent
+	outdated []circle.DeviceID // likewise
 
 	tickets []wire.Token // the relay's lock guards these
 }
@@ -113,6 +114,7 @@ func (s *session) welcome(d *dossier.Dossier) {
 			m.Confirmed = append(m.Confirmed, c)
 		}
 	}
+	s.tellOutdated(d) // First, since the device sends files once it is welcome.
 	s.conn.Send(m)
 	s.tellRequests(d)
 }

@@ -104,7 +104,7 @@ func (c *comparison) differences(ctx context.Context, l *peerLink) (homes []shar
 	peer := l.out.Load()
 	if peer == nil {
 		return nil
-	} else if peer.Before4() || peer.Overdue() {
+	} else if peer.Overdue() {
 		return c.homes
 	}
 	ctx, cancel := context.WithTimeout(ctx, wire.Silence)

@@ -15,7 +15,7 @@ import (
 )
 
 // listShares answers an admin. With displaced, a home's ticket is followed by those of its other generations.
-func (s *shares) listShares(m *wire.ListShares, displaced bool) (page *wire.Shares, err error) {
+func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
 	homes := m.Homes
 	if len(homes) == 0 {
 		if homes, err = s.vault.Homes(m.Shelf); err != nil {
@@ -35,9 +35,7 @@ func (s *shares) listShares(m *wire.ListShares, displaced bool) (page *wire.Shar
 		// The root key is not asked to remake what no keeper may hold.
 		case e.Ticket != nil && (len(m.Homes) > 0 || !s.knowsRemoved(home) && !s.outOfTouch(e)):
 			page.Held = append(page.Held, wire.Held{Ticket: e.Ticket, Testimony: testimony(e)})
-			if displaced {
-				page.Held = append(page.Held, heldBeside(e)...)
-			}
+			page.Held = append(page.Held, heldBeside(e)...)
 		}
 	}
 	return page, nil

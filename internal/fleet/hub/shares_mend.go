@@ -45,7 +45,7 @@ func (s *shares) offerMend(ctx context.Context, m *wire.Mend) {
 	kept, _ := s.partners(m.Home)
 	for _, l := range kept {
 		peer := l.out.Load()
-		if peer == nil || peer.Version2() || peer.Before4() && m.Seal != (share.Seal{}) {
+		if peer == nil {
 			continue
 		}
 		failed := peer.Overdue()
@@ -53,10 +53,8 @@ func (s *shares) offerMend(ctx context.Context, m *wire.Mend) {
 			_, err := wire.Call[wire.Done](ctx, peer, m)
 			failed = err != nil
 		}
-		if failed || peer.Before4() { // Which is Done even if it has failed.
-			s.unmended.Store(m.Home, true)
-		}
 		if failed {
+			s.unmended.Store(m.Home, true)
 			s.reoffers.LoadOrStore(m.Home, 0)
 		}
 	}
@@ -209,7 +207,7 @@ func (s *shares) askPart(ctx context.Context, l *peerLink, m *wire.AskPart) *wir
 	defer cancel()
 	for {
 		changed := s.peers.watch()
-		if peer := l.out.Load(); peer != nil && !peer.Version2() && !peer.Overdue() && (!peer.Before4() || m.Partner == org.Key{}) {
+		if peer := l.out.Load(); peer != nil && !peer.Overdue() {
 			part, _ := wire.Call[wire.Part](ctx, peer, m)
 			return part
 		} else if peer != nil || l.in.Load() == nil {
@@ -263,11 +261,7 @@ func (s *shares) part(ctx context.Context, asker *peerLink, m *wire.AskPart) (*w
 		return nil, errNoPart
 	}
 	ticket, _ := held.Ticket.Peek() // It was checked when the piece came.
-	subject := ticket.Identity()
-	if between.Before4() {
-		subject = held.Ticket
-	}
-	secret, err := between.Secret(slices.Concat(asker.hub.Key[:], subject))
+	secret, err := between.Secret(slices.Concat(asker.hub.Key[:], ticket.Identity()))
 	if err != nil {
 		return nil, err
 	}

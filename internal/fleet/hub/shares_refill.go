@@ -84,7 +84,7 @@ func (s *shares) holdings(ctx context.Context, homes []share.Home) map[share.Hom
 	for l, homes := range shared {
 		calls.Go(func() {
 			peer := l.out.Load()
-			absent := peer == nil || peer.Before4() || peer.Overdue()
+			absent := peer == nil || peer.Overdue()
 			var told []wire.Testimony
 			if !absent {
 				told = testimonies(ctx, peer, homes)

@@ -12,18 +12,14 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/hub/vault"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
 // passOnPauses wait for a home's deposits with the other hubs, which may be far away.
 var passOnPauses = []time.Duration{time.Second, 6 * time.Second}
-
-var errOldAdmin = wire.Refuse(wire.Full, "it has passed the record on, but is not one of the circle's keepers: upgrade Lockbox, which finds those by their sites")
 
 // passedOver reports whether this hub is no keeper, but is to hold a piece under a ticket.
 func (s *shares) passedOver(pl *placement, t share.Ticket) bool {
@@ -124,34 +120,4 @@ func (s *shares) tendPassedOver(ctx context.Context, t share.Ticket) error {
 		}
 	}
 	return s.erase(t.Home)
-}
-
-// misleads reports whether an admin who knows no sites would take this hub's word on a circle
-// for a keeper's, under the policy that counts only those.
-func (s *shares) misleads(id circle.ID) bool {
-	return s.register.Policy().NeedsHub() && slices.Contains(keysOf(keepers.PassedOver(s.list.get(), id)), org.KeyOf(s.key))
-}
-
-// forOldAdmin keeps from such an admin the parts of a reply by which they would call an eviction
-// accepted, a disk sealed, or a share standing.
-func (s *shares) forOldAdmin(call, reply wire.Message) wire.Message {
-	switch m := reply.(type) {
-	case *wire.Done:
-		if submit, ok := call.(*wire.Submit); ok && slices.ContainsFunc(submit.Updates, func(u dossier.Update) bool { return s.misleads(u.Circle) }) {
-			return errOldAdmin
-		}
-	case *wire.Index:
-		m.Entries = slices.DeleteFunc(m.Entries, func(e wire.Entry) bool { return len(e.Evictions) > 0 && s.misleads(e.Circle) })
-	case *wire.Seals:
-		m.Homes = slices.DeleteFunc(m.Homes, func(h wire.HomeSeal) bool { return s.misleads(h.Home.Circle) })
-	case *wire.Shares:
-		m.Held = slices.DeleteFunc(m.Held, func(h wire.Held) bool {
-			if ticket, err := h.Ticket.Peek(); err == nil {
-				return s.misleads(ticket.Home.Circle)
-			}
-			account, _ := h.Account.Peek() // This hub has just signed it.
-			return s.misleads(account.Home.Circle)
-		})
-	}
-	return reply
 }

@@ -43,6 +43,8 @@ type store struct {
 
 	misdated bool        // the disk had dates that had yet to come
 	latest   []circle.ID // of the disk's last entries with records
+
+	probation probation
 }
 
 type bucket struct {

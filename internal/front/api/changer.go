@@ -69,13 +69,7 @@ func (c Changer) Remove(ctx context.Context, path string, recursive bool) (Chang
 // RemoveAny is Remove that accepts a path which is gone already. It still waits for that to be synced.
 func (c Changer) RemoveAny(ctx context.Context, path string, recursive bool) (Change, error) {
 	query := url.Values{"recursive": {strconv.FormatBool(recursive)}, "force": {"true"}}
-	change, err := c.write(ctx, http.MethodDelete, at("files", path), query, nil)
-	if HasCode(err, CodeBadRequest) { // The device may still run an earlier release, which knows no force.
-		if change, err = c.Remove(ctx, path, recursive); HasCode(err, CodeNotFound) {
-			return change, nil
-		}
-	}
-	return change, err
+	return c.write(ctx, http.MethodDelete, at("files", path), query, nil)
 }
 
 // Mkdir makes a directory.

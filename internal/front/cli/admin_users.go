@@ -36,7 +36,7 @@ type adminDevicesCmd struct {
 	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
 	Unsynced bool     `help:"Only members that have reported unsynced files. Ignored files are not counted."`
 	Unsealed bool     `help:"Only members whose files an eviction would not seal."`
-	Outdated bool     `help:"Only members that are not known to run the least version that the policy requires."`
+	Outdated bool     `help:"Only members that are too old to sync, or not known to run the least version that the policy requires."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
@@ -70,6 +70,8 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 				}
 				if !d.Asked.IsZero() {
 					d.Reason = "asks for a new phrase"
+				} else if d.TooOld() {
+					d.Reason = "too old to sync"
 				}
 				row := []string{
 					d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8],

@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"errors"
 	"html/template"
 	"math"
 	"net/http"
@@ -91,9 +90,7 @@ func (c console) locate(ctx context.Context, typed string) (devices []admin.Devi
 			continue
 		}
 		found, err := c.admin.Evictor.Locate(ctx, clue)
-		if devices = append(devices, found...); !errors.Is(err, admin.ErrOldHubs) {
-			failure = cmp.Or(failure, err)
-		}
+		devices, failure = append(devices, found...), cmp.Or(failure, err)
 	}
 	return devices, failure
 }

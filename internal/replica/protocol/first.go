@@ -32,5 +32,5 @@ func AppendFirstHello(b []byte, h *Hello) []byte {
 func parseFirstHello(body []byte) (*Hello, error) {
 	var h firstHello
 	err := cbor.Unmarshal(body, &h)
-	return &Hello{Epoch: h.Epoch, Heads: h.Heads, Records: h.Records, Ack: h.Ack, Rewrapped: h.Rewrapped, Outdated: true, First: true}, err
+	return &Hello{Epoch: h.Epoch, Heads: h.Heads, Records: h.Records, Ack: h.Ack, Rewrapped: h.Rewrapped, Outdated: true, First: true, Before04: true}, err
 }

@@ -20,9 +20,11 @@ const (
 	// helloVersion is that of a hello, which has not changed. So a device that speaks only
 	// protocol 2 or 3 still exchanges logs with this one, and hears of evictions.
 	helloVersion = 2
+	// noticeVersion is above that of every outdated device.
+	noticeVersion = 5
 	// Every hello's Supports has these. Without the first, a device of protocol 3 would
 	// tell its user that this one is the older.
-	firmMarks, format4 = "firm", "format-4"
+	firmMarks, format4, release04 = "firm", "format-4", "0.4"
 	// MaxFrame bounds a frame.
 	MaxFrame = 2 << 20
 
@@ -84,12 +86,14 @@ type Hello struct {
 	Metered bool `cbor:"32,keyasint,omitempty"`
 	// Outdated is set by Parse if the sender speaks an earlier protocol, and First if that is protocol 1.
 	Outdated, First bool `cbor:"-"`
+	// Before04 is set by Parse if the sender runs 0.3.1 or earlier. Nothing tells 0.3.0 from that.
+	Before04 bool `cbor:"-"`
 }
 
 // AppendHello appends a whole frame, which still needs its Counts.
 func AppendHello(b []byte, h *Hello) []byte {
 	stated := *h
-	stated.Supports = append(slices.Clip(h.Supports), firmMarks, format4)
+	stated.Supports = append(slices.Clip(h.Supports), firmMarks, format4, release04)
 	body, err := cbor.Marshal(&stated)
 	if err != nil {
 		panic(err) // a Hello holds nothing that cannot be encoded
@@ -97,11 +101,16 @@ func AppendHello(b []byte, h *Hello) []byte {
 	return append(begin(b, kindHello), body...)
 }
 
+// AppendNotice appends a whole frame that makes an outdated device hang up, and say that it must be upgraded.
+func AppendNotice(b []byte) []byte {
+	return append(append(b, make([]byte, countsSize)...), noticeVersion, kindData)
+}
+
 func parseHello(body []byte) (*Hello, error) {
 	h := new(Hello)
 	err := cbor.Unmarshal(body, h)
-	h.Outdated = !slices.Contains(h.Supports, format4)
-	h.Supports = slices.DeleteFunc(h.Supports, func(s string) bool { return s == firmMarks || s == format4 })
+	h.Outdated, h.Before04 = !slices.Contains(h.Supports, format4), !slices.Contains(h.Supports, release04)
+	h.Supports = slices.DeleteFunc(h.Supports, func(s string) bool { return s == firmMarks || s == format4 || s == release04 })
 	if len(h.Supports) == 0 {
 		h.Supports = nil
 	}

@@ -120,7 +120,8 @@ func TestOnlyTheHelloOfProtocol1MeansAnything(t *testing.T) {
 	}
 	hello := Hello{Epoch: circle.Epoch{1}, Heads: []circle.RecordID{{2}}, Records: [][]byte{{3}}, Ack: circle.Epoch{4}, Ready: true}
 	got, err := Parse(AppendFirstHello(nil, &hello))
-	if hello.Ready, hello.Outdated, hello.First = false, true, true; err != nil || !reflect.DeepEqual(got.Hello, &hello) {
+	hello.Ready, hello.Outdated, hello.First, hello.Before04 = false, true, true, true
+	if err != nil || !reflect.DeepEqual(got.Hello, &hello) {
 		t.Errorf("its hello gives %+v and %v", got.Hello, err)
 	}
 }

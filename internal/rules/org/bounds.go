@@ -19,7 +19,9 @@ const (
 	MaxAllowance = 90 * day
 	// firstToSay is the first release that gives its version when it enters a circle or unlocks.
 	firstToSay = "0.3.0"
-	maxVersion = 64
+	// firstToSync is the oldest release with which files are exchanged.
+	firstToSync = "0.3.1"
+	maxVersion  = 64
 )
 
 // Bounds are what an organisation asks of all its devices.
@@ -61,9 +63,9 @@ func (b Bounds) Outdates(version string) bool {
 	return b.MinVersion != "" && semver.Compare(tagged(version), tagged(b.MinVersion)) < 0
 }
 
-// Tightens reports whether b forbids anything that some earlier bounds allow.
-func (b Bounds) Tightens(earlier Bounds) bool {
-	return b.MaxOffline < earlier.MaxOffline || b.Outdates(earlier.MinVersion)
+// TooOldToSync reports whether a version names a release that is sent nothing but logs.
+func TooOldToSync(version string) bool {
+	return semver.IsValid(tagged(version)) && Bounds{MinVersion: firstToSync}.Outdates(version)
 }
 
 // VersionRule words the least version, to follow "your organisation".

@@ -132,7 +132,7 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, links []mesh.Peer,
 			if p.Agreed {
 				k.Ignored = p.Ignored
 			}
-			k.Upgraded = (k.Upgraded || p.Agreed) && !slices.Contains(s.Outdated, m.ID)
+			k.Upgraded = (k.Upgraded || p.Agreed) && !p.OlderProtocol
 			if p.DiskFull {
 				k.fullAt = now
 			}

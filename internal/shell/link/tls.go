@@ -25,8 +25,10 @@ const (
 	ProtoSpare  = "lockbox-spare/1" // ProtoSync, with a greeting that may come much later
 	ProtoStripe = "lockbox-stripe/2"
 	ProtoInvite = "lockbox-invite/1"
-	ProtoHub    = "lockbox-hub/4"
-	// ProtoHub3 lacks leases, standing orders and the proofs for unlocking.
+	ProtoHub    = "lockbox-hub/5"
+	// ProtoHub4 lacks the list of outdated members.
+	ProtoHub4 = "lockbox-hub/4"
+	// ProtoHub3 also lacks leases, standing orders and the proofs for unlocking.
 	ProtoHub3 = "lockbox-hub/3"
 	// ProtoHub2 also lacks the count of ignored files.
 	ProtoHub2 = "lockbox-hub/2"

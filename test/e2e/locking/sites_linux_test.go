@@ -21,16 +21,6 @@ func lastRelease(t *testing.T) string {
 	return program
 }
 
-func TestSitesWaitForEveryHubToBeUpgraded(t *testing.T) {
-	released := lastRelease(t)
-	w := proctest.New(t)
-	current := w.Binary
-	w.Binary = released
-	org := w.Org(1)
-	org.Admin.Program = current
-	refuses(t, org.Admin, "upgrade the hubs first", "admin", "hubs", "site", org.Hubs[0].Addr, "eu")
-}
-
 // crowdKeepers puts all the hubs that 0.2.1 takes for the keepers in one site, and returns them.
 func (o *office) crowdKeepers() (site []*node) {
 	list, err := admin.ReadHubs(o.Admin.Home)
@@ -40,25 +30,6 @@ func (o *office) crowdKeepers() (site []*node) {
 		site = append(site, o.Hubs[slices.IndexFunc(o.Hubs, func(n *node) bool { return n.Addr == keeper.Addr })])
 	}
 	return site
-}
-
-func TestAnAdminWhoKnowsNoSitesTakesNoOtherHubsWordForAKeepers(t *testing.T) {
-	released := lastRelease(t)
-	o := newOffice(t, 5)
-	sam := o.Node("sam")
-	sam.Program = released
-	o.Admin.Run("admin", "add", "sam", "--out", o.Path("sam.key"))
-	sam.Run("admin", "accept", o.Path("sam.key"))
-	site := o.crowdKeepers()
-	o.stop(o.laptop, o.desktop)
-	o.stop(slices.DeleteFunc(slices.Clone(o.Hubs), func(n *node) bool { return slices.Contains(site, n) })...)
-	sam.Try(nil, "admin", "evict", "ana", "laptop", "--yes")
-	if listed := sam.Try(nil, "admin", "evictions", "ana"); !strings.Contains(listed.Stdout, admin.Pending) {
-		t.Errorf("one keeper has the eviction, which is listed as %+v", listed)
-	}
-	if listed := sam.Try(nil, "admin", "devices", "ana"); strings.Count(listed.Stdout, "not known to be sealed") != 2 {
-		t.Errorf("one keeper answers, and the devices are listed as %+v", listed)
-	}
 }
 
 func TestDevicesThatKnowNoSitesFollowThePolicyAndAreEvicted(t *testing.T) {

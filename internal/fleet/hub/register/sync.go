@@ -47,9 +47,6 @@ func (r *Register) Sync(ctx context.Context, hub *wire.Caller) error {
 
 // pull also returns the ids of the notices that the hub lacks.
 func (r *Register) pull(ctx context.Context, hub *wire.Caller) (lacked []org.NoticeID, err error) {
-	if hub.Version1() { // It keeps no register.
-		return nil, nil
-	}
 	ours, sum := r.index()
 	answer, err := wire.Call[wire.NoticeIDs](ctx, hub, &wire.CompareNotices{Sum: sum})
 	if err != nil || answer.Equal {

@@ -36,7 +36,7 @@ const (
 const Express = "lockbox-express"
 
 // Protocols are the versions of the hub protocol, the newest first.
-var Protocols = []string{link.ProtoHub, link.ProtoHub3, link.ProtoHub2, link.ProtoHub1}
+var Protocols = []string{link.ProtoHub, link.ProtoHub4, link.ProtoHub3, link.ProtoHub2, link.ProtoHub1}
 
 // ErrWrongKey means that something other than the listed hub answered.
 var ErrWrongKey = errors.New("what answers there does not hold that hub's key: check the address, and that the hub runs with its newest configuration")
@@ -161,6 +161,9 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 	if _, reserve := hello.(*Reserve); reserve && err == nil && c.Before4() {
 		c.Close()
 		err = ErrNoReserving
+	} else if err == nil && c.TooOldFor(hello) {
+		c.Close()
+		err = ErrOldHub
 	} else if err == nil {
 		answer, err = Greet[T](ctx, c, c.fitted(hello), d.learn)
 	}
@@ -292,7 +295,23 @@ func (c *Conn) Version1() bool { return c.protocol == link.ProtoHub1 }
 func (c *Conn) Version2() bool { return c.protocol == link.ProtoHub2 }
 
 // Before4 reports whether the other end lacks the messages of the fourth version.
-func (c *Conn) Before4() bool { return c.protocol != link.ProtoHub }
+func (c *Conn) Before4() bool { return c.Before5() && c.protocol != link.ProtoHub4 }
+
+// Before5 is Before4 for the fifth.
+func (c *Conn) Before5() bool { return c.protocol != link.ProtoHub }
+
+// ErrOldHub is what a hub or an admin gets from dialling a hub before version 4.
+var ErrOldHub = errors.New("it runs Lockbox 0.2.1 or earlier: upgrade the hubs first")
+
+// TooOldFor reports whether the other end's version rules out a connection with this hello.
+// The first three versions are spoken only with devices, which must go on hearing of evictions.
+func (c *Conn) TooOldFor(hello Message) bool {
+	switch hello.(type) {
+	case *Peer, *Admin:
+		return c.Before4()
+	}
+	return false
+}
 
 // Resumed reports whether the handshake rested on a ticket.
 func (c *Conn) Resumed() bool { return c.tls.ConnectionState().DidResume }

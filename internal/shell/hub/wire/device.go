@@ -171,6 +171,13 @@ type Requests struct {
 	Asking []Asking
 }
 
+// Outdated lists the members that last reported a release which is too old to sync. A hub sends it
+// before Welcome if there are any, and whenever they change. Versions before 5 cannot read it.
+type Outdated struct {
+	_       struct{} `cbor:",toarray"`
+	Devices []circle.DeviceID
+}
+
 // Asking is one request, without the draft that would give its code away.
 type Asking struct {
 	_      struct{} `cbor:",toarray"`

@@ -61,6 +61,7 @@ var kinds = []Message{
 	&Locate{}, &Located{},
 	&ReadEvents{}, &Events{}, &Acts{}, &ListUnsealed{}, &Unsealed{},
 	&Holders{}, &Intend{},
+	&Outdated{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
