@@ -72,6 +72,7 @@ type Spread struct {
 	Count int     `json:"count"`
 	Never int     `json:"never"`
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
@@ -144,7 +145,7 @@ func spread(waits []check.Wait) Spread {
 	slices.Sort(took)
 	finite, _ := slices.BinarySearch(took, check.Never)
 	rank := func(permille int) float64 { return millis(took[(len(took)*permille+999)/1000-1]) }
-	return Spread{Count: len(took), Never: len(took) - finite, P50: rank(500), P99: rank(990), P999: rank(999), Max: rank(1000)}
+	return Spread{Count: len(took), Never: len(took) - finite, P50: rank(500), P90: rank(900), P99: rank(990), P999: rank(999), Max: rank(1000)}
 }
 
 // split sorts waits by when they began, into steps that cover the load.

@@ -14,8 +14,8 @@ import (
 func (r *Report) Table() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s, seed %d: %d circles, %d devices, %d machine(s)\n\n", text.Safe(r.Workload), r.Seed, r.Circles, r.Devices, r.Machines)
-	const row = "%-18s %8v %10s %10s %10s %10s %7v\n"
-	fmt.Fprintf(&b, row, "wait (ms)", "count", "p50", "p99", "p99.9", "max", "never")
+	const row = "%-18s %8v %10s %10s %10s %10s %10s %7v\n"
+	fmt.Fprintf(&b, row, "wait (ms)", "count", "p50", "p90", "p99", "p99.9", "max", "never")
 	type line struct {
 		name string
 		Spread
@@ -29,7 +29,7 @@ func (r *Report) Table() string {
 		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"hub killed", r.HubKilled}, {"hub frozen", r.HubFrozen},
 		{"other saves", r.Other}, {"generator late", r.Late},
 	}...) {
-		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P99), figure(line.P999), figure(line.Max), line.Never)
+		fmt.Fprintf(&b, row, line.name, line.Count, figure(line.P50), figure(line.P90), figure(line.P99), figure(line.P999), figure(line.Max), line.Never)
 	}
 	if r.Days != nil {
 		b.WriteString(r.shares())
