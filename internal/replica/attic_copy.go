@@ -20,8 +20,8 @@ func (t *attics) copy(c *rejoin.Copy) (err error) {
 	if c.SameCircle || !t.founder() {
 		unseen := a.log.Covered().Minus(a.log.Dead()).Minus(a.log.Pending()).Minus(a.kept())
 		err = c.Missing(len(unseen.Minus(a.tree.Expected(unseen)))+len(a.missing.Intersect(a.tree.Waiting)) > 0)
-	} else if err = r.reconciler.write(asFirm(unknown(a.tree, c.All()))); err == nil {
-		err = noteBroken(r)
+	} else {
+		err = t.carry(c)
 	}
 	if err != nil {
 		return err
@@ -29,6 +29,16 @@ func (t *attics) copy(c *rejoin.Copy) (err error) {
 	r.catchUp.Suspect(r.holdings(), c.Old.Unshown) // It may have lost them along with their marks.
 	r.catchUp.do(r.catchUp.Forfeit(r.holdings(), c.Old.Lost(r.cfg.Circle, a.tree)))
 	return nil
+}
+
+// carry saves an attic's whole folder in a circle that this device has founded.
+func (t *attics) carry(c *rejoin.Copy) error {
+	if err := t.r.reconciler.write(asFirm(unknown(t.r.archive.tree, c.All()))); err != nil {
+		return err
+	} else if err := c.Parked(); err != nil {
+		return err
+	}
+	return noteBroken(t.r)
 }
 
 // founder reports whether this device has founded the circle that it is in.

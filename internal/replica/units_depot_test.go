@@ -126,11 +126,8 @@ func TestAStateThatHasLostAFileEndsNoOther(t *testing.T) {
 	b.restart(func() {})
 	w.connectAll()
 	w.run(10 * lossDelay)
-	for _, n := range n {
-		if sides := n.sides(); sides[".git"] != sound || len(sides) != 2 {
-			t.Errorf("%s has %q", n.name, sides)
-		}
-	}
+	a.wantSides(sound)
+	b.wantSides(sound)
 }
 
 // The program's ids lead to the copy only while the old directory stays hidden.

@@ -1,11 +1,11 @@
-# Checkpoint undoes deletion beside new unit
+# A checkpoint undid a deletion beside a new unit
 
-**Open.** Found by a model testing 0.3.0 and its fixes. With history off, files that you delete come back with no conflict copy if another device makes their directory a unit meanwhile, and your device stays away until after a checkpoint.
+**Found by** a model testing 0.3.0 and its fixes.
 
-**Harm.** deleted files come back, with no conflict. No bytes are lost.
+**Symptom.** Files that one device deleted came back with no conflict copy, if another made their directory a unit meanwhile, and the first stayed away until after a checkpoint. History off was blamed at first, but it shows with history on too.
 
-**Cause.** the maker parks the deletions as late and copies its side. `copyLate` leaves a side that only deleted to its author. That hears of the founding under a checkpoint that has forgotten its strikes, so `isOdd` and `wentApart` (`!t.covered(...)`) take it to be behind, and the end shows. A fix needs the maker to copy that side before it ends the directory, or the deleter to remember its strikes. Neither was tried. The first would give a spare copy to every deletion that is half delivered. To put off the maker's copy would let the seal catch it, but a device that joined meanwhile would lack the deleted files.
+**Cause.** The maker parks the deletions as late, copies its own side, and left a side that only deleted to its author. That hears of the founding under a checkpoint that has forgotten its strikes, and takes itself to be behind.
 
-**How often.** 2 of 2 runs, with history off on the deleter. With history on there, 0 of 3.
+**Fix.** Whoever ends the directory first copies that side (`copyDeletions`). A deletion that is half delivered may so get a spare copy.
 
-**Test.** [Its script](../../test/known/testdata/checkpoint-undoes-deletion-beside-new-unit.py) is expected to fail.
+**Test.** `TestADeletionBesideANewUnitOutlastsACheckpoint`.

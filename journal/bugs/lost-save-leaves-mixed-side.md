@@ -1,9 +1,9 @@
-# A lost save leaves a mixed side of a unit
+# A lost save left a side that no device had
 
-**Open.** Found by a model's [last outside check of 0.3.1](../outside-check.md#release-031).
+**Symptom.** A device changed a unit, and lost the content before it had synced. Its side then showed with the deletions and without the saves, as an ordinary conflict copy that `verify` passed. If the loss was found only after the side had been copied, it kept the unit's name on that device.
 
-**Symptom.** A device lost its content after an unsynced `put` of a unit, which another device changed meanwhile. The conflict copy had that `put`'s deletion and none of its edits. `verify` passed. Release 0.3.0 does it too.
+**Cause.** Every copy got a fresh seal and the unit's name. And nobody gave up a copy that awaited a lost part while its author was a member.
 
-**Cause.** Not traced. A deletion needs no content, so it probably outlives the waiver of the rest. No fix was tried.
+**Fix.** [Such a side is named as incomplete](../incomplete-units.md), or dropped if it has nothing of its own.
 
-**Test.** [A known script](../../test/known/testdata/lost-save-leaves-mixed-side.py), which is expected to fail.
+**Tests.** `TestASideThatHasLostAFileIsNamedAsIncomplete` and `TestAnIncompleteSideWithNothingOfItsOwnGoes`.

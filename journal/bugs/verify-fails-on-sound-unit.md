@@ -1,9 +1,11 @@
-# `verify` fails on a sound unit
+# `verify` failed on a sound unit
 
-**Open.** Found by a model's [last outside check of 0.3.1](../outside-check.md#release-031).
+**Found by** a model's [last outside check of 0.3.1](../outside-check.md#release-031).
 
-**Symptom.** After work by turns on nested units, and a kill, `verify` named a unit on one device. Both had the same files. It showed in about half of that check's replays, and in one of three runs of the script here.
+**Symptom.** After work by turns on nested units, and a kill, `verify` named a unit on one device. Both had the same files.
 
-**Cause.** Not traced. No fix was tried.
+**Cause.** A change inside a nested unit has the outer one's stamp, and makes the inner one forget its sum. A replay can show the inner one's last state after that change, and so take its old sum for true.
 
-**Test.** [A known script](../../test/known/testdata/verify-fails-on-sound-unit.py), which is expected to fail.
+**Fix.** `verify` compares only outermost units, whose seals cover all their files. The gate already did so.
+
+**Test.** `TestAUnitInsideAnotherIsVerifiedByTheOuterSeal`.

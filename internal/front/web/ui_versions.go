@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/unit"
 )
 
@@ -147,6 +148,8 @@ func (c conflict) Apart() string {
 	dir, name := path.Split(c.ExactPath())
 	if i := strings.LastIndex(name, " (conflict from "); i >= 0 {
 		name = name[:i] + strings.Replace(name[i:], "conflict ", "", 1)
+	} else if whole, ok := strings.CutSuffix(name, folder.IncompleteMark); ok {
+		name = whole + " (incomplete copy)"
 	}
 	if dir != "" && slices.Contains(unit.Trackers(), path.Base(c.ExactConflictOf())) {
 		return path.Clean(dir) + name

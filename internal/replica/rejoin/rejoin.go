@@ -84,8 +84,28 @@ func (c *Copy) Missing(gap bool) (err error) {
 	for i := 0; i < len(units) && err == nil; i++ {
 		err = c.copyUnit(units[i])
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.Parked()
 }
+
+// Parked saves the sides of units that the attic keeps out of its view, each beside its unit.
+func (c *Copy) Parked() error {
+	for _, u := range c.Old.Tree.ParkedUnits() {
+		if !c.SameCircle { // Nobody else has what is not here.
+			u = u.Without(func(v *folder.Version) bool { return v.Content.Stored() && !c.whole(v) }, c.lastWhole)
+		}
+		if c.unread != nil {
+			return c.unread
+		} else if err := c.copyUnit(u); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Copy) lastWhole(v *folder.Version) *folder.Version { return c.Old.Tree.LastWhole(v, c.whole) }
 
 func (c *Copy) whole(v *folder.Version) bool {
 	if c.Old.Whole.Has(v.Dot) {
@@ -163,7 +183,7 @@ func (c *Copy) copyUnit(u folder.StrayUnit) error {
 	tree := c.Tree
 	u = u.Without(func(v *folder.Version) bool { // The circle knows of the loss. A copy would pass for synced.
 		return v.Content.Stored() && tree.Waiting.Has(v.Dot) && c.Device.Copies(v.Dot) == 0 && !c.whole(v)
-	}, func(v *folder.Version) *folder.Version { return c.Old.Tree.LastWhole(v, c.whole) })
+	}, c.lastWhole)
 	if !slices.ContainsFunc(u.Changes, func(v *folder.Version) bool { return !c.knows(v) || tree.Waiting.Has(v.Dot) }) {
 		return nil
 	}

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"fmt"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -325,13 +324,31 @@ func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 		p.pause()
 	}
 	s := t.stateOf(u, u.top.self[:], append(all, p.endedLate(u, f, late)...))
-	if line := lineOf(s); len(s.members) > 0 {
-		if err := p.copyState(s, unit.Stamp{Line: line}, standOf(fmt.Sprint(line), byline{author: late[0].Author})); err != nil {
+	s.whole = t.Past.Includes(common)
+	if len(s.members) > 0 {
+		if err := p.copyApart(s, byline{author: late[0].Author}); err != nil {
 			return false, err
 		}
 	}
 	p.end(u, unit.End, late, nil)
 	return false, nil
+}
+
+// copyDeletions drafts a copy of a late side that has only deleted, before u is ended. Its author may hear of
+// that end under a checkpoint which has forgotten the deletions, and would then take itself to be behind.
+func (p *Plan) copyDeletions(u *unitDir) error {
+	t, late, f := p.t, u.parked[""], p.t.guard(u)
+	if !u.late || late == nil || f == nil || len(late.entering) > 0 || len(late.leaving) == 0 {
+		return nil
+	}
+	left := t.basisOf(f).Minus(late.leaving)
+	deleters := t.Get(late.leaving.First()).by.Authors
+	s := t.stateOf(u, u.top.self[:], slices.Collect(t.Each(left.Intersect(t.Shown.Union(t.Past)))))
+	s.whole = len(s.versions) == left.Len()
+	if !s.whole || len(s.members) == 0 || len(deleters) == 0 { // It has no file of its own.
+		return nil
+	}
+	return p.copyApart(s, byline{author: deleters[0]})
 }
 
 // lateOf returns the plain changes that are parked in an ended unit, and the founding whose basis they have changed.

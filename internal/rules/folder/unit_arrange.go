@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"strings"
 
 	"lockbox/internal/rules/unit"
 )
@@ -171,7 +172,7 @@ func (t *Tree) findHeirs() {
 		}
 	}
 	for _, u := range t.units.all {
-		u.heir, u.rivals, u.related = nil, nil, false
+		u.heir, u.rivals, u.related, u.incomplete = nil, nil, false, false
 		for _, other := range families[u.family()] {
 			if u.related = u.related || other != u; other != u && !u.apart() && other.succeeds(cmp.Or(u.heir, u)) {
 				u.heir = other
@@ -275,6 +276,10 @@ func (t *Tree) nameRivals(at Link, all []*unitDir) {
 			t.units.copies++
 			u.related = true
 		}
+		if alias == "" && strings.HasSuffix(at.Name, IncompleteMark) {
+			t.units.copies++
+			u.incomplete, u.related = true, true
+		}
 		if len(all) > 1 {
 			u.rivals, u.related = slices.Delete(slices.Clone(all), i, i+1), true
 		}
@@ -356,7 +361,7 @@ func (t *Tree) show(u *unitDir, hidden bool, alias string) {
 // eachUnitCopy emits the units that are conflict copies.
 func (t *Tree) eachUnitCopy(emit func(Entry)) {
 	for _, u := range t.units.all {
-		if u.alias == "" {
+		if u.alias == "" && !u.incomplete {
 			continue
 		}
 		if path, rooted := t.dirPath(u.top); rooted {

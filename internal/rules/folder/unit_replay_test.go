@@ -64,3 +64,20 @@ func TestAReplayWeighsAFoundingOnceTheUnitsInsideHaveCaughtUp(t *testing.T) {
 	done()
 	again.want(b.listing()...)
 }
+
+// The replay shows the outer unit's change first, and then takes the inner one's last seal for true.
+func TestAUnitInsideAnotherIsVerifiedByTheOuterSeal(t *testing.T) {
+	a, b := pair(t, "u/a", "u/in/b")
+	b.mark("u/in")
+	a.pull(b)
+	a.mark("u")
+	a.stamping(func(p *Plan) error { return p.Put("u/in/c", Write{Content: ref("new")}) })
+	again := newDevice(t, "A")
+	done := again.Replay(a.id)
+	again.pull(a)
+	done()
+	again.want(a.listing()...)
+	if unsound := again.UnsoundUnits(nil); unsound != nil {
+		t.Errorf("%q are unsound", unsound)
+	}
+}

@@ -123,10 +123,25 @@ func (t *Tree) lacking(u *unitDir, line unit.Line, c Caretaker) (lacks, mayCome 
 	return lacks, mayCome
 }
 
-// showsTorn reports whether u lacks a file of the state that it shows, since its content has been given
-// up, or else differs from that state's seal. It pauses for a Job.
+// awaitsLostPart reports whether the change that makes u rests on a version that has been given up.
+func (t *Tree) awaitsLostPart(u *unitDir) bool {
+	for _, p := range u.parked {
+		if p.stamp.Line.End() == u.filling && slices.ContainsFunc(slices.Collect(p.awaits.Intersect(t.Waiting).All()), t.waived) {
+			return true
+		}
+	}
+	return false
+}
+
+// showsTorn reports whether u lacks a file of the state that it shows, since its content has been given up, or else
+// differs from that state's seal. A loss from before all its sides parted is none of theirs. It pauses for a Job.
 func (w View) showsTorn(u *unitDir) bool {
-	if w.anyWaiting(u, u.tip.Line, w.t.waived, func(*Version) bool { return true }) {
+	isOwn := func(lost *Version) bool {
+		s, _ := lost.stamp()
+		sides := slices.DeleteFunc(u.parkedStamps(), func(text string) bool { return u.parked[text].stamp.Line.Includes(u.tip.Line) })
+		return len(sides) == 0 || slices.ContainsFunc(sides, func(text string) bool { return !u.parked[text].stamp.Line.Includes(s.Line) })
+	}
+	if w.anyWaiting(u, u.tip.Line, w.t.waived, isOwn) {
 		return true
 	}
 	fails, _ := w.failsSeal(u)

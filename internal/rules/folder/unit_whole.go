@@ -49,7 +49,7 @@ func (p *Plan) PutUnit(at string, entries []UnitEntry, by circle.DeviceID, repla
 	if stamp.Unit, err = p.newID(); err != nil {
 		return err
 	}
-	s := &state{top: entries[0].Meta(p.now)}
+	s := &state{top: entries[0].Meta(p.now), whole: true}
 	s.top.Parent, s.top.Name, stand.Tag = n.in.home().id, n.name, string(stamp.Unit[:])
 	if old := n.sub.unit(); old != nil && replace {
 		own, _ := old.top.own()
@@ -119,12 +119,7 @@ func (t *Tree) StrayUnits(all []Stray) (units []StrayUnit, rest []Stray) {
 			rest = append(rest, s)
 			continue
 		}
-		found := StrayUnit{top: s, state: View{t: t}.shownState(u)}
-		for _, m := range found.state.members {
-			if m.from != nil && !m.look {
-				found.Changes = append(found.Changes, m.from)
-			}
-		}
+		found := strayUnit(s, View{t: t}.shownSide(u))
 		if last := t.Get(u.last); last != nil {
 			found.Changes = append(found.Changes, last)
 		}
@@ -133,13 +128,48 @@ func (t *Tree) StrayUnits(all []Stray) (units []StrayUnit, rest []Stray) {
 	return units, rest
 }
 
+func strayUnit(top Stray, s *state) StrayUnit {
+	u := StrayUnit{top: top, state: s}
+	for _, m := range s.members {
+		if m.from != nil && !m.look {
+			u.Changes = append(u.Changes, m.from)
+		}
+	}
+	return u
+}
+
+// ParkedUnits returns the sides that are kept out of the view, and that no copy has.
+func (t *Tree) ParkedUnits() (units []StrayUnit) {
+	w := View{t: t}
+	for _, u := range t.units.all {
+		var sides []*state
+		for _, last := range u.parkedSides() {
+			line := last.stamp.Line
+			if by := t.keeperOf(u, line); by == nil || last.straggles && !by.tip.Line.Names(line) {
+				sides = append(sides, w.parkedSide(u, last, len(last.awaits) > 0))
+			}
+		}
+		if late := u.parked[""]; late != nil && len(late.entering.Intersect(t.Files)) > 0 {
+			all := dotsOf(w.versionsIn(u.top.self[:])).Minus(late.leaving).Union(late.entering.Intersect(t.Shown))
+			sides = append(sides, t.stateOf(u, u.top.self[:], slices.Collect(t.Each(all))))
+		}
+		for _, s := range sides {
+			if len(s.members) > 0 {
+				units = append(units, strayUnit(Stray{Entry: Entry{Meta: s.top, Path: t.linkPath(s.top.link())}}, s))
+			}
+		}
+	}
+	return units
+}
+
 // Without returns u with some lost saves left out. earlier returns the version that takes the place of one, or nil.
 func (u StrayUnit) Without(lost func(*Version) bool, earlier func(*Version) *Version) StrayUnit {
-	s := &state{top: u.state.top}
+	s := &state{top: u.state.top, whole: u.state.whole}
 	u.Changes = slices.DeleteFunc(slices.Clone(u.Changes), lost)
 	for _, m := range u.state.members {
 		if m.from != nil && lost(m.from) {
-			if m.from = earlier(m.from); m.from == nil {
+			m.from, s.whole = earlier(m.from), false
+			if m.from == nil {
 				continue
 			}
 			m.meta.Content, u.Changes = m.from.Content, append(u.Changes, m.from)

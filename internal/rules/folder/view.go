@@ -64,9 +64,9 @@ func (g group) entry(path string) Entry {
 	}
 	e.Meta = d.meta()
 	e.Dir = g[0].id
-	if d.unit != nil && d.unit.alias != "" {
+	if d.unit != nil && (d.unit.alias != "" || d.unit.incomplete) {
 		own, _ := d.own()
-		e.ConflictOf = strings.TrimSuffix(path, d.name) + own.Name
+		e.ConflictOf = strings.TrimSuffix(path, d.name) + strings.TrimSuffix(own.Name, IncompleteMark)
 		e.Author = d.unit.stand().Author // as in its name: whoever has made the copy is no matter
 	}
 	return e

@@ -1,0 +1,100 @@
+package folder
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"lockbox/internal/rules/unit"
+)
+
+// A state that is not known to be one that a device has had is no side of a conflict. Its copy has a name that says
+// so, and that no program opens by itself. It has no sum and no family, so it vouches for nothing and replaces nothing.
+
+// IncompleteMark ends the name of such a copy.
+const IncompleteMark = " (incomplete)"
+
+// asIncomplete returns what copyState writes in place of a state that is not whole.
+func (s *state) asIncomplete(id DirID, by byline) (*state, unit.Stamp, Stand) {
+	part, line := *s, lineOf(s)
+	part.top.Name = clip(strings.TrimSuffix(s.top.Name, IncompleteMark), MaxName-len(IncompleteMark)) + IncompleteMark
+	return &part, unit.Stamp{Unit: id, Line: line}, standOf(fmt.Sprint(line), byline{author: by.author})
+}
+
+// shownSide is shownState, and finds out whether that is whole. It pauses for a Job.
+func (w View) shownSide(u *unitDir) *state {
+	s := w.shownState(u)
+	s.whole = !w.showsTorn(u)
+	return s
+}
+
+// parkedSide returns the state that a lot leads to. lacks says that it rests on versions which have not taken effect. It pauses for a Job.
+func (w View) parkedSide(u *unitDir, last *lot, lacks bool) *state {
+	seal := w.t.sealOf(last)
+	s := w.rebuild(u, last.stamp.Line, seal)
+	if !u.older && !seal.Lasts && s.hasOnlyLooks() { // That side has deleted the unit.
+		s.members = nil
+	}
+	s.whole = s.whole && !lacks && last.stamp.Role != unit.Part && (seal.Known || !u.lacksFiles(last.stamp.Line))
+	return s
+}
+
+// hasNothingBeyond reports whether a state of u has had every version of s, and so has kept or replaced each.
+func (t *Tree) hasNothingBeyond(u *unitDir, s *state, line unit.Line) bool {
+	f := t.foundingOf(u, line)
+	return !slices.ContainsFunc(s.versions, func(v *Version) bool {
+		if stamp, ok := v.stampIn(u); ok {
+			return !v.IsNote() && !line.Names(stamp.Line)
+		}
+		return !v.IsNote() && v.Dir != u.top.id && (f == nil || !t.basisOf(f).Has(v.Dot))
+	})
+}
+
+// isOutdone reports whether a whole copy of u has come from all that is in s. It pauses for a Job.
+func (w View) isOutdone(u *unitDir, s *state) bool {
+	return slices.ContainsFunc(slices.Clone(w.t.units.all), func(other *unitDir) bool {
+		isCopy := other != u && !other.ended && !other.unfinished && other.stamped() && other.family() == u.family()
+		return isCopy && w.t.hasNothingBeyond(u, s, other.tip.Line) && !w.showsTorn(other)
+	})
+}
+
+// copyTorn drafts the end of u, which shows a state that is not whole. If that has nothing of its own, a whole
+// side takes its place, and otherwise an incomplete copy.
+func (p *Plan) copyTorn(u *unitDir, s *state) (err error) {
+	if !p.isOutdone(u, s) {
+		if last, side := p.wholeSideFrom(u, s); last != nil {
+			err = p.copySide(u, last, side)
+		} else {
+			err = p.copyState(s, unit.Stamp{}, Stand{Author: u.by.author})
+		}
+	}
+	p.endShown(u)
+	return err
+}
+
+// wholeSideFrom returns a parked side that has come from all that is in s, and that can be rebuilt here. It pauses for a Job.
+func (w View) wholeSideFrom(u *unitDir, s *state) (*lot, *state) {
+	for _, last := range u.parkedSides() {
+		if last.straggles || !w.t.sealOf(last).Known || !w.t.hasNothingBeyond(u, s, last.stamp.Line) {
+			continue
+		}
+		if side := w.parkedSide(u, last, false); side.whole && len(side.members) > 0 {
+			return last, side
+		}
+	}
+	return nil, nil
+}
+
+// parkedSides returns the lots with a stamp from which no other goes on, the latest first.
+func (u *unitDir) parkedSides() (sides []*lot) {
+	for _, text := range slices.Backward(u.parkedStamps()) {
+		p := u.parked[text]
+		if text == "" || p.stamp.Role > unit.Part || len(p.entering) == 0 || len(p.stamp.Line) == 0 || u.isOvertaken(p.stamp.Line) {
+			continue
+		}
+		if p.stamp.Role == unit.Change || !u.awaitsCopy(p.stamp.Line) {
+			sides = append(sides, p)
+		}
+	}
+	return sides
+}
