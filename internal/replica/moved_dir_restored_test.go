@@ -45,3 +45,28 @@ func TestARefillGivesWayToItsAuthorsForgottenEdit(t *testing.T) {
 		}
 	}
 }
+
+// An edit outlives the directory's deletion. When the deleter then deletes that too, it is no part of the first.
+func TestARefillLeavesWhatTheDeleterDeletedAfterTheDirectory(t *testing.T) {
+	w, n := newWorld(t, "mover", "editor", "deleter")
+	mover, editor, deleter := n[0], n[1], n[2]
+	mover.put("old/report", []byte("first"))
+	mover.put("old/other", []byte("other"))
+	w.run(time.Second)
+	w.isolate(mover)
+	w.isolate(editor)
+	mover.move("old", "new")
+	editor.put("old/report", []byte("second"))
+	deleter.plan(func(p *folder.Plan) error { return p.Remove("old", true) })
+	w.connect(editor, deleter)
+	w.run(5 * time.Second)
+	deleter.remove("old/report")
+	w.run(time.Second)
+	w.connectAll()
+	w.run(time.Minute)
+	for _, d := range n {
+		if d.wantFile("new/other", []byte("other")); d.archive.tree.Files.Len() != 1 {
+			t.Errorf("%s has %d files", d.name, d.archive.tree.Files.Len())
+		}
+	}
+}

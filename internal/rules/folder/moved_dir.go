@@ -170,6 +170,7 @@ type refilling struct {
 	*Plan
 	move, deletion *Version
 	deleters       map[circle.DeviceID]bool
+	lastDeletion   uint64 // the Order of the last of theirs
 	files          map[FileID]heads
 	order          []FileID
 	// unsettled says that some unit has yet to show its deletion, or to be copied.
