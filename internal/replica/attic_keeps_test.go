@@ -212,7 +212,6 @@ func TestNewCircleDoesNotReviveALostSave(t *testing.T) {
 func TestFileThatWaitsInTheCircleComesBack(t *testing.T) {
 	w, n := newWorld(t, "a", "laptop")
 	a, laptop := n[0], n[1]
-	laptop.restart(func() { laptop.cfg.Retention = noHistory })
 	w.connectAll()
 	w.between(a, laptop).urgentOnly, laptop.inOrder = true, true
 	laptop.put("scratch", random(tooLarge))
@@ -220,6 +219,7 @@ func TestFileThatWaitsInTheCircleComesBack(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(laptop)
 	laptop.remove("scratch")
+	laptop.expireAll()
 	laptop.collector.Demand()
 	if w.run(5 * time.Second); !a.archive.tree.Waiting.Has(result.Dot) {
 		t.Fatal("the result does not wait")
@@ -460,4 +460,19 @@ func TestAtticStaysIfItsContentCannotBeLookedAt(t *testing.T) {
 	failing = false
 	tablet.open()
 	w.wantEverywhere([]*node{desktop, tablet}, string(data))
+}
+
+// A thief may have made the deletion, and the laptop's history has the only copy of a save that the circle lists.
+func TestDeletionThatTheCircleNeverHeardOfTakesNoSaveAtARejoin(t *testing.T) {
+	w, n := newWorld(t, "a", "laptop")
+	a, laptop, video := n[0], n[1], random(tooLarge)
+	w.between(a, laptop).urgentOnly = true
+	laptop.put("video", video)
+	w.run(time.Second)
+	w.isolate(laptop)
+	laptop.remove("video")
+	laptop.collector.Demand()
+	w.run(5 * time.Second)
+	laptop.evictAndRejoin(a)
+	w.wantEverywhere(n, string(video))
 }

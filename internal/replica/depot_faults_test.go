@@ -11,7 +11,6 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
-	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -84,14 +83,13 @@ func TestAFullDiskReleasesNothing(t *testing.T) {
 func TestAnEditWhoseBaseHasBeenFreedIsDepositedWhole(t *testing.T) {
 	w, n := newTown(t, "a", "b")
 	a, b, data := n[0], n[1], random(2<<20)
-	b.cfg.Retention.Age = folder.None
-	b.reboot()
 	w.visit(a, func() { a.put("f", data) })
 	w.visit(b)
 	data = slices.Concat(data[:1<<20], random(100), data[1<<20:])
 	w.visit(a, func() { a.put("f", data) })
 	b.remove("f")
 	w.run(depotDialTime)
+	b.expireAll()
 	b.mu.Do(func() { b.collector.Demand() })
 	w.run(5 * time.Second)
 	b.wantPacksUnder(1 << 20)

@@ -209,9 +209,7 @@ func TestDeviceThatMissedACheckpointKeepsItsEditsAndLosesTheDeleted(t *testing.T
 	a.remove("d")
 	a.remove("e")
 	a.write("f1", "f2", "k1")
-	w.run(time.Second)
-	w.now = w.now.Add(2 * folder.DefaultAge)
-	w.run(time.Second)
+	w.loseHistory(n[:2]...)
 	if w.checkpoint(a); len(a.archive.tree.Stubs) > 0 {
 		t.Fatalf("%v are not forgotten", a.archive.tree.Stubs)
 	}

@@ -107,7 +107,7 @@ func TestWaitingEditKeepsItsDeletedDirectoryPastHistory(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(author)
 	b.plan(func(p *folder.Plan) error { return p.Remove("dir", true) })
-	w.ageHistory()
+	w.loseHistory(b)
 	if !b.archive.tree.Waiting.Has(edit.Dot) || len(b.archive.tree.Past) > 0 {
 		t.Fatal("the edit does not wait, or history is left")
 	}
@@ -124,7 +124,7 @@ func TestFileWhoseLastTwoVersionsAreLostIsListedAsLost(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(away)
 	second := author.write("f1").Versions[0]
-	w.ageHistory()
+	w.loseHistory(author, gone)
 	w.checkpoint(author)
 	w.isolate(gone)
 	last := author.write("f2").Versions[0]
@@ -183,7 +183,7 @@ func TestMarkOutlivesACheckpointThatTakesBackItsWord(t *testing.T) {
 	w.run(time.Second)
 	w.isolate(away)
 	synced := a.write("f1").Versions[0].Dot
-	w.ageHistory()
+	w.loseHistory(n[:2]...)
 	w.checkpoint(a)
 	for _, text := range []string{"g0", "h0"} { // No start will read the mark again.
 		a.restart(func() {})

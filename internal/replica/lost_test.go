@@ -212,6 +212,15 @@ func (w *world) ageHistory() {
 	w.run(5 * time.Second)
 }
 
+// loseHistory is ageHistory with no floor, as on full disks.
+func (w *world) loseHistory(holders ...*node) {
+	w.run(time.Second)
+	for _, n := range holders {
+		n.expireAll()
+	}
+	w.ageHistory()
+}
+
 type tightDisk struct {
 	disk.FS
 	free *int64

@@ -80,11 +80,7 @@ func renamedAsDeleted(t *testing.T) (w *world, n []*node, data []byte) {
 
 func TestRenameThatHasComeTooLateForTheContentIsToldOf(t *testing.T) {
 	w, n, _ := renamedAsDeleted(t)
-	for _, holder := range n[:2] {
-		holder.cfg.Retention.Bytes = 1 << 20 // With room, history would keep the file for the cache.
-		holder.Replica.cfg.Retention = holder.cfg.Retention
-	}
-	w.ageHistory()
+	w.loseHistory(n[:2]...)
 	w.isolate(n[1])
 	w.connect(n[0], n[2])
 	w.run(10 * lossDelay)
@@ -109,8 +105,7 @@ func TestRenameThatHasComeTooLateForTheContentIsToldOf(t *testing.T) {
 
 func TestRenameRescuesAFileThatOneMemberStillHas(t *testing.T) {
 	w, n, data := renamedAsDeleted(t)
-	n[0].restart(func() { n[0].cfg.Retention.Age = folder.None })
-	w.now = w.now.Add(upkeepPeriod)
+	n[0].expireAll()
 	if w.run(5 * time.Second); len(n[0].archive.tree.Past) > 0 {
 		t.Fatal("the history is still there")
 	}

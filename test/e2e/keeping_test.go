@@ -67,13 +67,14 @@ func TestSizesAndPinsOutlastTheFlagsAndTheStore(t *testing.T) {
 	c.Run("pin", "album/01")
 	c.Stop()
 	must(t, os.RemoveAll(filepath.Join(c.Home, "store")))
-	c.Up("--history-days", "0")
+	c.Up("--history-size", "0")
 	c.Run("sync")
 	awaitPinned(w, c, "album/01")
-	c.Stop()
-	c.Up()
 	c.Put("note", "old")
 	c.Put("note", "new")
+	c.Run("sync", "--wait", "all")
+	c.Stop()
+	c.Up() // A start thins history.
 	w.Eventually("there is still no history", func() error {
 		var history []api.Revision
 		if c.JSON(&history, "history", "note"); len(history) != 1 {

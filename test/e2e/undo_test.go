@@ -177,7 +177,7 @@ func TestUndoFailsUnlessItIsDone(t *testing.T) {
 	wantFiles(t, map[string]string{"report": "thief"}, a)
 }
 
-func TestZeroDaysKeepsNoHistory(t *testing.T) {
+func TestZeroDaysKeepsADayOfHistoryUnlessItIsPurged(t *testing.T) {
 	w, a, b := pair(t)
 	a.Stop()
 	a.Up("--history-days=0")
@@ -185,6 +185,12 @@ func TestZeroDaysKeepsNoHistory(t *testing.T) {
 	a.Put("note", "1")
 	b.Run("rm", "video", patient)
 	b.Put("note", "2")
+	a.Stop()
+	a.Up() // A start thins history.
+	a.Run("sync")
+	wantPast(t, a, "note", "2", "1")
+	wantFailure(t, a.Try(nil, "restore", "/", "--at", "25h"), 1, "history")
+	a.Run("history", "--purge", "--yes")
 	w.Eventually("history and its space are gone", func() error {
 		var used int64
 		_ = filepath.WalkDir(a.Home, func(_ string, d fs.DirEntry, _ error) error {

@@ -121,8 +121,6 @@ func TestDraftThatDoesNotOpenIsKeptAndCounted(t *testing.T) {
 
 func TestDraftFindsItsBase(t *testing.T) {
 	a, b := pair(t, "dd")
-	a.Stop()
-	a.Up("--mount", a.dir, "--history-days", "0")
 	a.sh(`mkdir renamed edited walled displaced; echo f > displaced/.lockboxignore`)
 	old, want := map[string]string{}, map[string]string{}
 	for i, dir := range []string{"renamed", "edited", "walled", "displaced"} {
@@ -136,6 +134,7 @@ func TestDraftFindsItsBase(t *testing.T) {
 	a.awaitDrafts(len(old))
 	b.sh(load + `load edited/f; mv renamed/f renamed/g; printf B > edited/f; rm -r walled; ln -s elsewhere walled; printf B > displaced/g; mv displaced/g displaced/f`)
 	b.Run("sync", "--wait", "all")
+	a.Run("history", "--purge", "--yes")
 	a.kill()
 	a.up()
 	a.world.Settle(a.Node, b.Node)

@@ -57,8 +57,6 @@ func TestStaleOverwriteInAnyOrder(t *testing.T) {
 
 func TestOneDevicesOwnWorkMakesNoCopies(t *testing.T) {
 	a, _ := pair(t)
-	a.Stop()
-	a.Up("--mount", a.dir, "--history-days", "0")
 	a.sh(`echo 'i/' > .lockboxignore`)
 	for _, top := range []string{"s", "i"} {
 		a.sh(`mkdir -p "$1/d"; echo original > "$1/d/f"`, top)
@@ -66,6 +64,7 @@ func TestOneDevicesOwnWorkMakesNoCopies(t *testing.T) {
 		for _, other := range []string{`mkdir e; echo 1 > e/f; rm -r d; mv e d`, `mkdir e; echo 2 > e/f; mv d old; mv e d`, `rm d/f; echo 3 > d/f`, `mv d/f g; echo 4 > g; ln g d/f; rm g`} {
 			editor.do(`read -r buffer < d/f`)
 			a.sh(`cd "$1"; `+other, top)
+			a.Run("history", "--purge", "--yes")
 			editor.do(`echo A > d/f`)
 			a.expectFiles(top+"/d", "A\n")
 		}

@@ -46,14 +46,7 @@ for at in reversed(range(0, len(data), 20000)): os.pwrite(f, data[at:at+20000], 
 			for dir, save := range ways {
 				a.sh(`cd "$1"; `+save, dir, copies[dir])
 			}
-			if days == "0" {
-				a.sh(`echo x > mark`)
-				sync(a, b)
-				a.sh(`rm mark`)
-				a.world.Eventually("history has been thinned", func() error {
-					return errIf(a.Try(nil, "history", "mark").Status == 0, "it has not")
-				})
-			}
+			restart()
 			a.sh(`cp "$1" later/f`, copies["later"])
 			restart()
 			sync(a, b)

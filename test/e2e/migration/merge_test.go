@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -188,10 +187,10 @@ func TestABackupMergesAfterACheckpoint(t *testing.T) {
 func TestANewDeviceWaitsForNoCarrierThatHasExpired(t *testing.T) {
 	t.Parallel()
 	h := thaw(t, archive)
-	for _, n := range h.nodes {
-		n.Serve[slices.Index(n.Serve, keepHistory)] = "--history-days=0"
-	}
 	pair := h.up("desktop", "drawer")
+	for _, n := range pair {
+		n.Run("history", "--purge", "/", "--yes")
+	}
 	stop(pair...)
 	h.up("desktop", "drawer")
 	added := h.Node("added")
