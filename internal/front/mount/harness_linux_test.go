@@ -179,7 +179,7 @@ type program struct {
 // start runs a script in the mount, in a session of its own.
 func (d *device) start(script string, args ...string) *program {
 	p := &program{Cmd: d.shell(script, args...), t: d.t}
-	p.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	p.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	var err error
 	p.in, err = p.StdinPipe()
 	must(d.t, err)
