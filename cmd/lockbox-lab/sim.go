@@ -22,7 +22,8 @@ type simCommand struct {
 	Workers     int    `help:"Schedules to run at once. Default: one for each core."`
 	MaxFailures int    `default:"20" help:"Stop after this many failures; 0 for no limit."`
 	Only        string `hidden:"" help:"Report failures of this check alone."`
-	JSON        bool   `name:"json" help:"Print the report as JSON."`
+	JSON        bool   `name:"json" xor:"output" help:"Print the report as JSON."`
+	Digests     bool   `xor:"output" help:"Print each schedule's digest as it ends. Builds that behave alike give equal ones."`
 	Trace       bool   `help:"Replay the first seed alone, and print all that happens."`
 	CrashAt     int    `help:"Replay the first seed alone, with a power cut at this disk change."`
 }
@@ -41,10 +42,14 @@ func (c *simCommand) Run(ctx context.Context) error {
 	// A schedule leaves nothing behind, so the heap is tiny and the collector
 	// would otherwise run all the time.
 	debug.SetGCPercent(1000)
-	report := sim.Sweep{
+	sweep := sim.Sweep{
 		Scene: c.Scene, First: c.Seed, Seeds: c.Seeds, Workers: cmp.Or(c.Workers, runtime.GOMAXPROCS(0)),
 		EveryWrite: c.EveryWrite, MaxFailures: c.MaxFailures, Only: sim.Check(c.Only),
-	}.Run(ctx)
+	}
+	if c.Digests {
+		sweep.Each = func(s sim.Schedule, r sim.Result) { fmt.Printf("digest %016x %s\n", r.Digest, s.Name()) }
+	}
+	report := sweep.Run(ctx)
 	if c.JSON {
 		if err := json.NewEncoder(os.Stdout).Encode(report); err != nil {
 			return err

@@ -13,6 +13,7 @@
 //	pairs.go                        a circle whose members meet only two at a time
 //	depot.go, visit.go              the hub's depots and sessions with them, with lying_hub.go
 //	shifts.go                       a circle whose members never meet
+//	promises.go                     random scripts that aim at the verdict "deposited"
 //	deposited.go, recover.go        the depot's checks, with rehearsal.go and gap.go
 //	watch.go, acks.go, answers.go   the checks during the run, with shown.go
 //	ledger.go, final.go, kept.go    the checks at its end, with followed.go and twin.go
@@ -57,6 +58,18 @@ func (s Schedule) Flags() string {
 	return fmt.Sprintf("--trace --seed=%d --scene=%s --crash-at=%d", s.Seed, s.Scene, s.CrashAt)
 }
 
+// Name says which schedule it is, in a report.
+func (s Schedule) Name() string {
+	name := fmt.Sprint("seed ", s.Seed)
+	if s.Scene != "" {
+		name += " of " + s.Scene
+	}
+	if s.CrashAt > 0 {
+		name += fmt.Sprint(", crash at ", s.CrashAt)
+	}
+	return name
+}
+
 // A Failure is the first check that a schedule broke.
 type Failure struct {
 	Schedule
@@ -65,10 +78,7 @@ type Failure struct {
 }
 
 func (f *Failure) Error() string {
-	if f.CrashAt > 0 {
-		return fmt.Sprintf("seed %d, crash at %d: %s: %s", f.Seed, f.CrashAt, f.Check, f.Detail)
-	}
-	return fmt.Sprintf("seed %d: %s: %s", f.Seed, f.Check, f.Detail)
+	return fmt.Sprintf("%s: %s: %s", f.Name(), f.Check, f.Detail)
 }
 
 // Result is the outcome of one schedule.

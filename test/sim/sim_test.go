@@ -32,6 +32,16 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
+func TestASweepAlsoPlaysTheScenesThatAimAtDeposits(t *testing.T) {
+	digests := map[Schedule]uint64{}
+	sweep(t, Sweep{First: 1, Seeds: 10, Each: func(s Schedule, r Result) { digests[s] = r.Digest }})
+	for _, scene := range append([]string{""}, aimedAtDeposits...) {
+		if s := (Schedule{Seed: 10, Scene: scene}); digests[s] != Run(s, nil).Digest {
+			t.Errorf("the sweep has not given the digest of %s", s.Name())
+		}
+	}
+}
+
 func TestScenes(t *testing.T) {
 	for _, name := range Scenes() {
 		t.Run(name, func(t *testing.T) { sweep(t, Sweep{Scene: name, First: 1, Seeds: scenes[name].takes}) })

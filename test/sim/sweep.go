@@ -17,7 +17,8 @@ const hangTime = 5 * time.Minute
 type Sweep struct {
 	First, Seeds uint64
 	Workers      int
-	// Scene, unless empty, is played in place of random scripts.
+	// Scene, unless empty, is played in place of random scripts. Without one, every tenth
+	// seed also plays each scene of aimedAtDeposits.
 	Scene string
 	// EveryWrite runs each seed again for each of its disk changes, cutting the
 	// power at that change.
@@ -26,6 +27,8 @@ type Sweep struct {
 	MaxFailures int
 	// Only, unless empty, has failures of other checks ignored.
 	Only Check
+	// Each, unless nil, is called as each schedule ends, for one at a time.
+	Each func(Schedule, Result)
 }
 
 // A Report sums up a Sweep.
@@ -46,6 +49,9 @@ func (s Sweep) Run(ctx context.Context) Report {
 		mu.Lock()
 		defer mu.Unlock()
 		report.Schedules++
+		if s.Each != nil {
+			s.Each(schedule, r)
+		}
 		for what, n := range r.Counts {
 			report.Counts[what] += n
 		}
@@ -62,16 +68,29 @@ func (s Sweep) Run(ctx context.Context) Report {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= s.Seeds && ctx.Err() == nil; n = taken.Add(1) {
 				seed := s.First + n - 1
-				plain := run(Schedule{Seed: seed, Scene: s.Scene})
-				for at := 1; s.EveryWrite && plain.Failure == nil && at <= plain.DiskChanges && ctx.Err() == nil; at++ {
-					run(Schedule{seed, s.Scene, at})
+				for _, scene := range s.scenesOf(n) {
+					plain := run(Schedule{Seed: seed, Scene: scene})
+					for at := 1; s.EveryWrite && plain.Failure == nil && at <= plain.DiskChanges && ctx.Err() == nil; at++ {
+						run(Schedule{seed, scene, at})
+					}
 				}
 			}
 		})
 	}
 	workers.Wait()
-	slices.SortFunc(report.Failures, func(a, b *Failure) int { return cmp.Or(cmp.Compare(a.Seed, b.Seed), a.CrashAt-b.CrashAt) })
+	slices.SortFunc(report.Failures, func(a, b *Failure) int {
+		return cmp.Or(cmp.Compare(a.Seed, b.Seed), cmp.Compare(a.Scene, b.Scene), a.CrashAt-b.CrashAt)
+	})
 	return report
+}
+
+// scenesOf returns what the nth seed plays, counting from 1. The scenes are beside its random script, so that
+// adding one shifts no seed.
+func (s Sweep) scenesOf(n uint64) []string {
+	if s.Scene != "" || n%10 != 0 {
+		return []string{s.Scene}
+	}
+	return append([]string{""}, aimedAtDeposits...)
 }
 
 // runGuarded abandons the goroutine of a schedule that is stuck in the replica.
