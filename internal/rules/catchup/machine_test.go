@@ -129,3 +129,21 @@ func TestMembersVouchForACheckpointsVersionsOneAtATime(t *testing.T) {
 		t.Error("the next checkpoint does not ask again")
 	}
 }
+
+// The lost save's author may be the one that asks, and waives it only once the peer's answer has been carried to it.
+func TestAMarkThatWaitsBehindALostSaveHoldsUpNoAnswer(t *testing.T) {
+	h, peer := empty(), &copies.Report{Firm: y}
+	h.Firm.Add(&firm.Version{Dot: x.First()})
+	h.Firm.Add(&firm.Version{Dot: y.First(), Needs: []causal.Dot{x.First()}})
+	if h.LevelWith(peer) {
+		t.Error("it is level before the mark has come")
+	}
+	h.Firm.Synced(y)
+	if h.LevelWith(peer) {
+		t.Error("it is level, and can pass on neither the mark nor the content")
+	}
+	h.Copies.Content = y
+	if !h.LevelWith(peer) {
+		t.Error("it is not level, though the peer has nothing more to give")
+	}
+}
