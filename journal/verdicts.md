@@ -6,6 +6,8 @@
 The verdict is the two together. The planner deposits whatever is not elsewhere, so a save that is refused the verdict is also sent. `recover` asks `WouldWait` about what is anywhere.
 `WouldWait` agrees with a fresh `firm.State` on 5,000 random histories of eight versions. "Synced" still has its own formulas, in `receipt.go` and `status.go`.
 
+The verdict has since left `WouldWait` for [a stand-in](stand-in.md).
+
 | Question | Option | Why not, or why |
 |---|---|---|
 | A member that has not reported | Count its note though the nonce is wrong | It spares a rebuilt index one upload of its headers, but the note may be from before a lost disk. |

@@ -44,7 +44,7 @@
 //	depot_session.go  the frames, and the check that both gates make
 //	depot_plan.go     what the members that are away lack, and who deposits it
 //	depot_send.go     chunks, and then the gate out: a parcel with slips for today's members
-//	depot_level.go    it is deposited
+//	depot_level.go    it is deposited, if it passes in depot_standin.go
 //	depot_collect.go  a member wakes; its gate in admits the headers, and wants.go fetches the rest
 //	depot_note.go     that member leaves its report, and releases the parcel
 //	depot_hear.go     the author wakes, and reads the report: synced

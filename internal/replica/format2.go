@@ -16,7 +16,7 @@ func convertIndex(a *archive, unproven causal.Set) {
 	pending, spared, givenUp := c.Pending, c.Spared, c.GivenUp
 	versions := slices.SortedFunc(tree.Each(pending), func(a, b *folder.Version) int { return cmp.Compare(a.Order, b.Order) })
 	for _, v := range versions {
-		f := a.facts(v)
+		f := a.facts(v, a.firm.Pending())
 		for _, ref := range v.Replaces {
 			if spared.Has(ref.Dot) && !slices.Contains(f.Replaces, ref.Dot) {
 				f.Replaces = append(f.Replaces, ref.Dot)

@@ -110,6 +110,9 @@ func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &r.archive
+	if r.depot.expected {
+		r.lookUntilLevel(func() { r.deposited(a.unsynced(a.owed())) })
+	}
 	thin, incoming := a.unsynced(a.owed()), r.wants.coming()
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
 	thin = thin.Minus(gone) // They are not on this device either, and count as absent.

@@ -168,3 +168,79 @@ func TestAChangeOfModeIsDepositedWithBytesThatNoEditHasAnyMore(t *testing.T) {
 		t.Errorf("what was deposited waits\n%s", Describe(desktop.Replica))
 	}
 }
+
+// The desktop has the headers, and a checkpoint that lists both changes as pending.
+func TestADeletionThatIsOnlyHereFreesNothingUnderACheckpoint(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.together(laptop, desktop, func() {
+		laptop.put("note", random(100))
+		laptop.put("note", random(100))
+	})
+	laptop.expireAll() // The checkpoint needs something to forget.
+	desktop.SetMetered(true)
+	laptop.inOrder = true
+	var change *Receipt
+	w.together(laptop, desktop, func() {
+		laptop.put("video", random(3<<20))
+		change = laptop.plan(func(p *folder.Plan) error { return p.Remove("note", false) })
+		w.run(time.Second)
+		w.checkpoint(laptop)
+	})
+	if !laptop.archive.log.Pending().Has(change.last) {
+		t.Fatal("no checkpoint lists the change as pending")
+	}
+	laptop.remove("video")
+	w.run(time.Second)
+	laptop.wantLevel(change, Deposited, false)
+	w.visit(laptop)
+	laptop.wantLevel(change, Deposited, true)
+}
+
+func TestTheFirstStatusCountsAllOfALargeDeposit(t *testing.T) {
+	const files = 2*folder.StepRows + 10
+	w, n := newTown(t, "laptop", "desktop")
+	laptop := n[0]
+	w.together(laptop, n[1], func() { laptop.put("note", random(100)) })
+	for i := range files {
+		laptop.put(fmt.Sprint("photo", i), random(100))
+	}
+	w.visit(laptop)
+	if s := laptop.Status(); s.Deposited != files {
+		t.Errorf("%d of %d are deposited", s.Deposited, files)
+	}
+}
+
+func TestAMembersNewCopyDoesNotEmptyTheStandIn(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.together(laptop, desktop, func() { laptop.put("note", random(100)) })
+	video := laptop.put("video", random(3<<20))
+	w.visit(laptop)
+	laptop.wantLevel(video, Deposited, true)
+	starts := laptop.depot.standIn.starts
+	desktop.SetMetered(true)
+	w.together(laptop, desktop, func() { desktop.put("list", random(100)) })
+	if s := laptop.Status(); s.Deposited != 1 || laptop.depot.standIn.starts != starts {
+		t.Errorf("%d are deposited, after %d more starts", s.Deposited, laptop.depot.standIn.starts-starts)
+	}
+}
+
+// The desktop would park the later save, since it continues a state that lacks the video's bytes.
+func TestASaveInAUnitIsNotDepositedAheadOfItsState(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.together(laptop, desktop, func() { laptop.put("talk.key/index", random(100)) })
+	desktop.SetMetered(true)
+	var later *Receipt
+	w.together(laptop, desktop, func() {
+		laptop.put("talk.key/media/video", random(3<<20))
+		later = laptop.put("talk.key/notes/first", []byte("text"))
+	})
+	laptop.wantLevel(later, Deposited, false)
+	w.visit(laptop)
+	laptop.wantLevel(later, Deposited, true)
+	desktop.SetMetered(false)
+	w.visit(desktop)
+	desktop.wantFile("talk.key/notes/first", []byte("text"))
+}
