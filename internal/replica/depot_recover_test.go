@@ -158,3 +158,24 @@ func TestRecoveryTakesAHeaderWhoseContentAMemberHasDeposited(t *testing.T) {
 	desktop.wantFile("video", video)
 	desktop.wantFile("note", []byte("last"))
 }
+
+// The copy has the bytes of the report. Its own successor never left the laptop.
+func TestAReplacedSaveShowsOnceItsBytesHaveComeWithAnother(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, data := n[0], n[1], random(3<<20)
+	desktop.SetMetered(true)
+	laptop.inOrder = true
+	report := laptop.put("report", data).Versions[0]
+	w.visit(laptop)
+	w.together(laptop, desktop, func() {
+		laptop.plan(func(p *folder.Plan) error { return p.Put("copy", folder.CopyOf(&report.Meta)) })
+		laptop.put("copy", random(3<<20))
+	})
+	w.remove(desktop, laptop)
+	desktop.SetMetered(false)
+	w.run(time.Minute)
+	w.visit(desktop, func() { _ = desktop.recover(laptop) }) // What it says of the lost save is not the point.
+	w.run(time.Minute)
+	desktop.wantFile("report", data)
+	desktop.wantFile("copy", data)
+}

@@ -182,10 +182,20 @@ func (w *wants) recheckMoves(of *folder.Version) {
 // a version that no member offers can come with any other, and no fetch would find them.
 // The longer the queues, the later.
 func (w *wants) recheckUnheldLater() {
-	if w.unheldAt.IsZero() && len(w.Current)+len(w.Large) > 0 {
-		w.unheldAt = w.r.cfg.Now().Add(lossDelay + time.Duration(w.Current.Len()+w.Large.Len())*time.Millisecond)
+	if !w.unheldAt.IsZero() {
+		return
+	}
+	if queued := w.Current.Len() + w.Large.Len() + w.putOffUnoffered().Len(); queued > 0 {
+		w.unheldAt = w.r.cfg.Now().Add(lossDelay + time.Duration(queued)*time.Millisecond)
 		w.r.clock.WakeAt(w.unheldAt)
 	}
+}
+
+// putOffUnoffered returns the waiting versions that were put off for a successor, and that no peer in reach has.
+// That successor may be lost, and they then show as soon as their bytes are here.
+func (w *wants) putOffUnoffered() causal.Set {
+	waiting := w.History.Intersect(w.r.archive.firm.Waiting())
+	return waiting.Minus(w.r.peers.offered(waiting))
 }
 
 // retired is called when v has become history.
@@ -278,6 +288,10 @@ func (w *wants) tick() {
 		unheld, _ := r.book.Count(queued)
 		waiting := queued.Intersect(r.archive.firm.Waiting()) // Its holder may never be in reach again.
 		w.requeue(unheld.Union(waiting.Minus(r.peers.offered(waiting))))
+		if putOff := w.putOffUnoffered(); len(putOff) > 0 {
+			w.Unchecked.AddAll(putOff)
+			w.sweepSoon()
+		}
 	}
 	if read := r.leases.TakeRead().Minus(r.book.Content).Minus(w.fetcher.Dots()); len(read) > 0 {
 		w.Unchecked.AddAll(read) // They may be whole now.
