@@ -138,10 +138,13 @@ func (w *world) checkSettled() *problem {
 		for _, s := range d.proc.waiting {
 			if len(survivors) == 1 {
 				break
-			} else if s.whyNeverSynced(func(t *text) bool { return t.heldByAny(survivors) }) == "" {
+			}
+			held := func(t *text) bool { return t.heldByAny(survivors) }
+			why := cmp.Or(s.whyNeverSynced(held), s.whyLostBeforeItsReceipt(w.ledger.saves, held))
+			if why == "" {
 				return problemf(Durable, "%v is never called synced", s)
 			}
-			excused(neverSynced)
+			excused(why)
 		}
 	}
 	end := ending{
@@ -191,6 +194,17 @@ func (w *world) readable(final []folder.Entry, survivors []*device, excused func
 func (s *save) whyNeverSynced(held func(*text) bool) excuse {
 	if slices.ContainsFunc(s.borrowed, func(t *text) bool { return !held(t) }) {
 		return neverSynced
+	}
+	return ""
+}
+
+// whyLostBeforeItsReceipt returns the excuse, if a cache has rightly dropped one file of an import while another lacked
+// a second copy, and no survivor has the first.
+func (s *save) whyLostBeforeItsReceipt(saves []*save, held func(*text) bool) excuse {
+	if slices.ContainsFunc(saves, func(part *save) bool {
+		return part.receipt == s.receipt && part.text != nil && part.text.secured && !held(part.text)
+	}) {
+		return droppedThenLost
 	}
 	return ""
 }

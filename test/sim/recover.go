@@ -33,7 +33,7 @@ func (p *process) recoverLeft() bool {
 	if discard { // This excuses the loss of nothing that was called deposited.
 		p.checkIncomplete(id)
 	} else if discard = w.oneIn(8); discard {
-		w.depots.discarded.AddAll(w.leftBy(id))
+		w.depots.discarded.AddAll(w.leftBy(id).Union(w.contentsLeftBy(id, w.depots.hoard.parcels)))
 	}
 	p.recovering = true
 	p.block(steadyFor, func(ctx context.Context) (err error) {
@@ -66,6 +66,16 @@ func (w *world) leftBy(id circle.DeviceID) (dots causal.Set) {
 	return dots
 }
 
+// contentsLeftBy returns the versions whose bytes a device has put in some parcels. Their headers may have gone another way.
+func (w *world) contentsLeftBy(id circle.DeviceID, parcels []*parcel.Sealed) (dots causal.Set) {
+	for _, sealed := range parcels {
+		if label := w.labelOf(sealed); label != nil && must.Get(parcel.Parse(sealed.Data)).Depositor == id {
+			dots.AddAll(label.Whole)
+		}
+	}
+	return dots
+}
+
 // checkIncomplete judges a recovery that goes on saying that some changes need what is nowhere.
 func (p *process) checkIncomplete(id circle.DeviceID) {
 	if p.visit == nil {
@@ -78,11 +88,7 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 			left.Add(dot)
 		}
 	}
-	for _, sealed := range p.visit.keeper.Parcels() { // It may have carried a member's content without the header.
-		if label := w.labelOf(sealed); label != nil && must.Get(parcel.Parse(sealed.Data)).Depositor == id {
-			left.AddAll(label.Whole.Intersect(here.current))
-		}
-	}
+	left.AddAll(w.contentsLeftBy(id, p.visit.keeper.Parcels()).Intersect(here.current))
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
 		if h := w.watch.twin[d]; here.inEffect.Has(d) && h.content.Stored() && p.lacks(h.content) {
 			whole = all.offered.Has(d) && w.checkContent(slices.Concat(all.chunks, all.deposited), h.content) == nil

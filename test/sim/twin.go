@@ -186,6 +186,19 @@ func (t twin) asSent(to []*device) twin {
 	return sent
 }
 
+// handingOnNeeds returns t with each waived version needing what those under it need, which its header does not
+// repeat. A waiver frees what follows from that version alone.
+func (t twin) handingOnNeeds(waived causal.Set) twin {
+	handed := maps.Clone(t)
+	for dot, h := range t.within(waived) {
+		for old := range t.under(dot).All() {
+			h.Needs = slices.Concat(h.Needs, t[old].Needs)
+		}
+		handed[dot] = h
+	}
+	return handed
+}
+
 // mayBeBare reports whether anything has ever replaced a version, so that its header may travel alone.
 func (t twin) mayBeBare(dot causal.Dot) bool {
 	for _, h := range t {
@@ -209,7 +222,7 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, ex
 	surely := func(h twinHeader) bool {
 		return slices.ContainsFunc(survivors, func(s *device) bool { return h.held[s] > max(s.lostAt, s.damagedAt) && !s.proc.lacks(h.content) })
 	}
-	sure, surelyReplaced := t.asSent(survivors).inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
+	sure, surelyReplaced := t.asSent(survivors).handingOnNeeds(waived).inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
 	maybe, maybeReplaced := t.mayBeInEffect(surely, texts, true)
 	must.Get(0, d.proc.replica.View(func(tree *folder.Tree) {
 		if back := tree.Shown.Minus(maybe.Minus(surelyReplaced)); len(back) > 0 {
