@@ -1,6 +1,9 @@
 package foldersim
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -32,6 +35,21 @@ func TestARefillLeavesWhatOthersHaveDeleted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARefillDropsBothSidesOfAConflictThatAnotherHasDeleted(t *testing.T) {
+	apartScene(t, "put o/p/1 1; put o/p/2 2", "put o/p/1 a", "put o/p/1 b", func(s *schedule, a, b, c *device) {
+		sides := slices.DeleteFunc(slices.Sorted(maps.Keys(s.agree())), func(name string) bool { return !strings.HasPrefix(name, "o/p/1") })
+		s.isolate(a)
+		s.isolate(b)
+		s.script(a, "mv o/p p")
+		s.script(b, "rm o")
+		for _, side := range slices.Backward(sides) {
+			s.check(s.command(c, "rm", side))
+		}
+		s.settleOnly(a, b)
+		s.wantSides(s.agree(), "p", "2=2")
+	})
 }
 
 func TestARefillTakesBackWhatTheDeleterHadFromOthers(t *testing.T) {
