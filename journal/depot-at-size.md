@@ -58,8 +58,8 @@ A deletion follows every unsynced change of its program.
 
 A schedule has up to 30 steps among two to five devices: sittings, lids shut with no warning, meetings, saves from a few bytes to three quotas, rewrites, edits and deletions.
 Half also have restores, a join, calls from the spare, long gaps, an eviction, and a thief who floods, withdraws and signs for what it has never had. Checks 4, 7 and 8 apply until the first restore, join, theft or call from the spare,
-and 4 and 8 until some member's own room is full. The tests play 300 schedules and 31 mutants in about 12 CPU seconds. A sweep of 100,000 passed.
-An earlier run of it failed once, because a device did not look again after its own deposit had displaced a parcel with a restored member's stale receipt. Whatever leaves the depot may be due again at once.
+and 4 and 8 until some member's own room is full. The tests play 300 schedules and 31 mutants in about 12 CPU seconds. A sweep of 100,000 passed, and so did 100,000 fresh ones.
+An earlier sweep failed once, because a device did not look again after its own deposit had displaced a parcel with a restored member's stale receipt. Whatever leaves the depot may be due again at once.
 
 ## Rules of the design that failed
 
