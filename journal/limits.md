@@ -8,7 +8,6 @@ A model that reviewed 0.2.1's known issues found twelve that no design closes, o
 | stale-hub-evict-drops-members | Letting an eviction spare joins that it does not cite | A thief with the phrase could then admit a device after the eviction. It would also change what a stored log means. |
 | emptied-hub-obeys-revoked-admin, emptied-hub-learns-no-revocation | Waiting for the root key | That was tried, and kept out honest evictions. Certificates that expire would bound it, and not close it. |
 | git-stash-sends-ignored-file | Keeping the object back | The repository would not arrive whole, and the next `gc` packs the object with the rest. |
-| restored-device-without-udp-serves-old | A longer wait, or faster dials | Either narrows the 30 s, at a cost to every offline start or every idle device. A disk that is rolled back whole still looks like any offline laptop. |
 | small-saves-fill-peers-disk | A margin that grows with the folder | The names can come after the content, and a current file is never dropped without `--cache-size`. |
 | mapping-closed-first-lost-on-full-disk | Reserving room at the open | That refuses any database larger than the free space. |
 | running-lone-backup-fails-export | Ignoring the record in a copied home | The copy does lack a save, and a backup that lacks a segment would pass. |

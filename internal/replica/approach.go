@@ -13,6 +13,9 @@ import (
 func (r *Replica) DialAnswered(member circle.DeviceID, trip time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.book.Peer(member) != nil {
+		r.catchUp.noteReached()
+	}
 	r.contact.Answered(member, r.cfg.Now())
 	if r.catchUp.DialAnswered(member, trip, r.cfg.Now()) && r.book.Peer(member) != nil && !slices.Contains(r.peers.connectedIDs(), member) {
 		r.catchUp.noteNews()
@@ -23,6 +26,7 @@ func (r *Replica) DialAnswered(member circle.DeviceID, trip time.Duration) {
 func (r *Replica) ExpectsMember() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
 	return r.catchUp.expectsCall() || r.cfg.Now().Before(r.catchUp.dialsUntil())
 }
 

@@ -25,8 +25,7 @@ func (r *Replica) SetPaused(paused bool) {
 		s.endIfSilenced()
 	}
 	r.depot.end()
-	r.depot.absent = paused
-	r.depot.awaitDial(r.cfg.Now())
+	r.depot.dialAfresh(r.cfg.Now(), paused)
 	r.peers.sayHello()
 	r.clearSessions()
 	r.catchUp.review()

@@ -26,10 +26,11 @@ func TestLoneDeviceWaitsToBeDialledOnlyIfItIsACopy(t *testing.T) {
 			must.Get(0, os.WriteFile(name, data, 0o600))
 		}
 	})
-	if w.run(3 * time.Second); a.readyNow() == nil {
-		t.Error("it answers before a member that has joined since could dial it")
+	w.run(32 * time.Second)
+	if a.readyNow() == nil {
+		t.Error("it answers before a member that has joined since could dial it, with no UDP")
 	}
-	w.run(time.Second)
+	w.run(2 * time.Second)
 	must.Get(0, a.readyNow())
 	a.restart(func() {})
 	must.Get(0, a.readyNow())

@@ -104,6 +104,10 @@ func (u *unconfirmed) wraps() bool {
 func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
+	if r.book.Peer(peer) != nil {
+		r.catchUp.noteReached()
+	}
 	p, now := &r.peers, r.cfg.Now()
 	s := &Session{r: r, peer: peer, link: link, heard: now}
 	if i := slices.IndexFunc(p.sessions, func(old *Session) bool { return old.peer == peer }); i >= 0 {
@@ -233,10 +237,12 @@ func (s *Session) hear(h *protocol.Hello) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
 	if s.closed {
 		return ErrClosed
 	}
 	if r.log != before {
+		r.catchUp.noteReached()
 		r.catchUp.noteNews()
 	}
 	if len(rebuttal) > 0 {

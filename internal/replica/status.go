@@ -109,6 +109,7 @@ type PeerStatus struct {
 func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
 	a := &r.archive
 	if r.depot.expected {
 		r.lookUntilLevel(func() { r.deposited(a.unsynced(a.owed())) })

@@ -17,20 +17,30 @@ func (p *process) redial(delay time.Duration) {
 	p.w.after(delay, func() {
 		p.do(0, 0, func() {
 			p.dialling = false
-			missing := !p.dialHub()
-			missing = !p.dialDepot() || missing
-			for _, d := range p.w.devices {
-				if p.wants(d) {
-					missing = true
-					p.w.after(p.w.upTo(4*p.w.climate.latency), func() { p.dial(d) })
-				}
-			}
-			if missing {
-				p.w.after(8*p.w.climate.latency, func() { p.do(0, 0, p.replica.DialsSettled) })
-				p.redial(redialTime)
-			}
+			p.dialAll()
 		})
 	})
+}
+
+// dialAll is one round of dials.
+func (p *process) dialAll() {
+	p.round++
+	round, missing := p.round, !p.dialHub()
+	missing = !p.dialDepot() || missing
+	for _, d := range p.w.devices {
+		if p.wants(d) {
+			missing = true
+			p.w.after(p.w.upTo(4*p.w.climate.latency), func() { p.dial(d) })
+		}
+	}
+	if missing {
+		p.w.after(8*p.w.climate.latency, func() {
+			if p.round == round { // The dials of a later one are still under way.
+				p.do(0, 0, p.replica.DialsSettled)
+			}
+		})
+		p.redial(redialTime)
+	}
 }
 
 // wants reports whether p would dial d. It knows every address, as if from a hub.

@@ -43,7 +43,7 @@ func (p *process) freeze() {
 	})
 }
 
-// thaw lets it go on. Its timers and its users' calls may come before its shell notices, and starts afresh.
+// thaw lets it go on. Its timers and its users' calls may come before its shell notices, and dials afresh.
 func (p *process) thaw() {
 	w := p.w
 	if !p.frozen || !p.alive() {
@@ -52,17 +52,12 @@ func (p *process) thaw() {
 	w.note(p.device, "thaw")
 	p.frozen, w.stirred = false, w.now
 	p.release(claimCPU)
+	p.do(0, 0, func() { p.replica.Woke() })
 	w.after(w.upTo(w.climate.jobDelay), func() {
 		p.do(0, 0, func() {
-			for _, e := range p.ends() {
-				e.hangUp()
-			}
-			if p.visit != nil {
-				p.visit.hangUp()
-			}
 			p.loseHub()
 			p.replica.DepotMayAnswer()
-			p.redial(0)
+			p.dialAll()
 		})
 	})
 }

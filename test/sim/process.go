@@ -98,6 +98,7 @@ type process struct {
 	alarm  [replica.JobCount]time.Time
 
 	dialling bool
+	round    int // of dials
 	hubUp    bool
 	visit    *visit // nil with no depot in reach
 	waiting  []*save

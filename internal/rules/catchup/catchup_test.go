@@ -46,7 +46,7 @@ func TestOnlyEarlyNewsStartsADeviceAgain(t *testing.T) {
 	if !s.News(began.Add(time.Second)) || !s.Starting {
 		t.Error("early news does not")
 	}
-	if s.Starting, s.Met = false, true; s.News(began.Add(time.Second)) || !s.CallsUntil().IsZero() {
+	if s.Starting, s.Met = false, true; s.News(began.Add(time.Second)) || !s.CallsUntil(false).IsZero() {
 		t.Error("a device that has met a member still waits for one")
 	}
 }

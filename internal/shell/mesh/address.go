@@ -111,6 +111,9 @@ func (m *Mesh) followAddresses() {
 	if lost && !inTouch && m.cfg.Moved != nil {
 		m.cfg.Moved()
 	}
+	if m.cfg.Readdressed != nil {
+		m.cfg.Readdressed()
+	}
 	m.reached()
 	if m.hub != nil {
 		if m.hub.Changed(); lost {

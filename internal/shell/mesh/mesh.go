@@ -55,6 +55,8 @@ type Config struct {
 	// Moved, if set, is called when Woke or the loss of an address ends every session,
 	// before any new one starts.
 	Moved func()
+	// Readdressed, if set, is called when the machine's addresses have changed, before any dial from the new ones.
+	Readdressed func()
 	// Reached, if set, is called at a sign that a time alone is over: a new address, or
 	// the first pong or handshake. It must not block.
 	Reached func()

@@ -70,8 +70,10 @@ func TestDevicesSleepOutsideTheirSpans(t *testing.T) {
 	equal(t, "the desktop's time offline", seconds(c, Offline, 1), []float64{0, 40, 70, 140, 170, 200})
 	equal(t, "asleep before the load, but not in setup", []bool{c.Running(1, -30*second), c.Running(1, Setup)}, []bool{false, true})
 	equal(t, "dormant", []bool{c.Dormant(0), c.Dormant(1), c.Dormant(2)}, []bool{false, false, true})
-	equal(t, "notices", c.Notices(0), []Notice{{28 * second, 30 * second}, {At: 100 * second}, {128 * second, 130 * second}, {At: 200 * second}})
-	equal(t, "with no warning", c.Notices(1), []Notice{{At: 40 * second}, {At: 140 * second}, {At: 200 * second}})
+	equal(t, "notices", c.Notices(0), []Notice{
+		{At: 28 * second, Sleep: 30 * second}, {At: 100 * second, Woke: true}, {At: 128 * second, Sleep: 130 * second}, {At: 200 * second, Woke: true},
+	})
+	equal(t, "with no warning", c.Notices(1), []Notice{{At: 40 * second, Woke: true}, {At: 140 * second, Woke: true}, {At: 200 * second, Woke: true}})
 
 	c = lived(t, `"away":1`, `"away":0`)
 	equal(t, "a server's sleep at midnight", len(seconds(c, Pause, 2))+len(c.Notices(2)), 0)

@@ -213,7 +213,10 @@ func (c *Circle) Awake(slot int, t time.Duration) time.Duration {
 
 // A Notice is what a machine tells its programs: that it will sleep at some later time, or
 // with none that it has woken or changed network.
-type Notice struct{ At, Sleep time.Duration }
+type Notice struct {
+	At, Sleep time.Duration
+	Woke      bool
+}
 
 // Notices returns those that a device gets, in time order.
 func (c *Circle) Notices(slot int) (notices []Notice) {
@@ -225,9 +228,9 @@ func (c *Circle) Notices(slot int) (notices []Notice) {
 		before, _ := d.latest(func(s stay) bool { return s.covers(t - 1) })
 		after, _ := d.latest(func(s stay) bool { return s.covers(t) })
 		if c.Asleep(slot, t) && c.Running(slot, t-1) && d.warning > 0 {
-			notices = append(notices, Notice{c.Awake(slot, max(0, t-d.warning)), t})
+			notices = append(notices, Notice{At: c.Awake(slot, max(0, t-d.warning)), Sleep: t})
 		} else if c.Running(slot, t) && (c.Asleep(slot, t-1) || t < c.End && before.place != after.place) {
-			notices = append(notices, Notice{At: t})
+			notices = append(notices, Notice{At: t, Woke: c.Asleep(slot, t-1)})
 		}
 	}
 	slices.SortStableFunc(notices, func(a, b Notice) int { return cmp.Compare(a.At, b.At) })

@@ -21,8 +21,10 @@ func (l *life) runNotices() {
 		}
 		switch r := l.current(); {
 		case r == nil || max(n.At, n.Sleep) <= born:
-		case n.Sleep == 0:
+		case n.Woke:
 			r.Woke()
+		case n.Sleep == 0:
+			r.Moved()
 		default:
 			l.tasks.Go(func() {
 				ctx, cancel := context.WithDeadline(l.ctx, l.clock.Zero().Add(n.Sleep))
