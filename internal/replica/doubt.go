@@ -69,6 +69,15 @@ func (r *Replica) DoubtAt(dir folder.DirID, path string, scope folder.Scope) err
 	return nil
 }
 
+// An unfitUpdateError is ErrCatchingUp for a file that no member can bring up to date.
+type unfitUpdateError struct{}
+
+func (unfitUpdateError) Unwrap() error { return ErrCatchingUp }
+
+func (unfitUpdateError) Error() string {
+	return "another device has changed this file, and this disk has no room for the new version: free some space"
+}
+
 // Doubt says why a version that has been found may not be the current one. With nil it is
 // DoubtAt for the whole folder. Call it inside View.
 func (r *Replica) Doubt(v *folder.Version) error {
@@ -79,7 +88,12 @@ func (r *Replica) Doubt(v *folder.Version) error {
 	case r.cfg.Salvage:
 	case !c.Filled && v.Kind != folder.Dir && !r.author.justSaved(v):
 		return ErrCatchingUp // A version may arrive before what replaced it.
-	case c.hidden().Replaces(r.archive.tree, v), c.overtaken(v):
+	case c.hidden().Replaces(r.archive.tree, v):
+		return ErrCatchingUp
+	case !c.overtaken(v):
+	case len(c.needed(c.FoundTo(v)).Intersect(r.wants.Unfit)) > 0:
+		return unfitUpdateError{}
+	default:
 		return ErrCatchingUp
 	}
 	return nil

@@ -40,8 +40,7 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	// A restart forgets who holds what, so any member that is away may have it. So may an author that has been removed.
 	elsewhere := len(holders) > 0 || len(slices.Collect(r.peers.flows())) < len(r.book.Peers) || !r.log.Live(e.Version.Author)
 	if elsewhere && !inReach && !r.depot.offered().Has(e.Dot) && !r.wants.reconnecting() && !tree.Accompanied(at) && !tree.InRepository(e.Parent) && !r.outrun(e) {
-		e.Content, e.MTime, e.Dot, e.Version = old.Content, old.MTime, old.Dot, old
-		e.ID, e.Author, e.Time = old.Byline()
+		e.ShowAs(old)
 	}
 }
 
@@ -67,7 +66,7 @@ func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 	} else if old = tree.Get(kept[0]); old == nil || !tree.MayReadAs(e.Version, old) {
 		return nil
 	}
-	if !r.cfg.Salvage && r.stepsBack(old, edits) { // An export says which files are old.
+	if !r.cfg.Salvage && (old.IsPart() || r.stepsBack(old, edits)) { // An export says which files are old.
 		return nil
 	}
 	return old

@@ -12,7 +12,9 @@ A file that a shell has emptied for a program which has yet to write counts too.
 
 **Cost.** The other devices have such a log under the `unfinished` name, and so has this one after a stop. The kernel tells late of a last close, so `sync` and a stop wait up to a second for one.
 
-**Left.** A file that was deleted and made again is saved under its name, as any new file is. So is one that a later ignore rule covers, since its half would stay here.
-Saving the first beside its name was built, and not kept. The deletion has gone out by then, so no whole version is spared: the other devices just lack the name, though `sync` has succeeded. Both tests of random operations failed on that.
+**A file that is deleted and made again** was at first still saved under its name, since the deletion has gone out by then and no whole version is spared. But the other devices then took half a file for the whole.
+It is now a rewrite like any other, and they lack the name until its program closes it. The tests of random operations sync such a file themselves, as they do an emptied one.
 
-**Tests.** `TestASyncDuringARewriteSavesItBesideTheWholeVersion`, `TestDeletingAHalfRewrittenFileDeletesWhatASyncHasSavedOfIt`, `TestAStopDuringARewriteKeepsTheWholeVersion`.
+**Left.** A file that a later ignore rule covers is saved under its name, since its half would stay here.
+
+**Tests.** `TestASyncDuringARewriteSavesItBesideTheWholeVersion`, `TestASyncGivesNoNameToHalfAFileThatIsBeingMadeAgain`, `TestDeletingAHalfRewrittenFileDeletesWhatASyncHasSavedOfIt`, `TestAStopDuringARewriteKeepsTheWholeVersion`.

@@ -78,7 +78,7 @@ func (sv *saver) saveBetweenTransactions(f *openFile) error {
 		case asked && !c.awaited: // It has been saved meanwhile.
 			return nil
 		case !sv.mayBeTorn(f) && (!c.abandoned || !sqlite.IsUnsound(f.contents())):
-			return sv.saveLocked(f)
+			return sv.saveUnasked(f)
 		case c.cutOff: // Its draft goes beside it.
 			return nil
 		default:

@@ -19,7 +19,7 @@ var seeds = flag.Uint64("seeds", 4, "how many seeds TestRandomOperations runs")
 type side struct {
 	root string
 	open [4]*os.File
-	// emptied has the inodes that may have been emptied since the last sync.
+	// emptied has the inodes that may have been emptied, or made in place of a file that has gone, since the last sync.
 	emptied []uint64
 }
 
@@ -69,13 +69,15 @@ func (s *side) step(rng *rand.Rand) (op, outcome string) {
 	}
 	open := func() any {
 		var st unix.Stat_t
-		if unix.Lstat(path, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
+		found := unix.Lstat(path, &st) == nil
+		if found && st.Mode&unix.S_IFMT == unix.S_IFDIR {
 			return nil
 		}
 		fd, err := unix.Open(path, flags|unix.O_CLOEXEC|unix.O_NOFOLLOW, mode)
 		if err == nil {
 			f.Close()
-			if s.open[slot] = os.NewFile(uintptr(fd), from); flags&unix.O_TRUNC != 0 {
+			s.open[slot] = os.NewFile(uintptr(fd), from)
+			if flags&unix.O_TRUNC != 0 || !found && flags&unix.O_APPEND == 0 {
 				s.emptied = append(s.emptied, inodeOf(fd))
 			}
 		}

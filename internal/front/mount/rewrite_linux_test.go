@@ -29,6 +29,27 @@ func TestASyncDuringARewriteSavesItBesideTheWholeVersion(t *testing.T) {
 	}
 }
 
+func TestASyncGivesNoNameToHalfAFileThatIsBeingMadeAgain(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "whole")
+	sync(a, b)
+	writer := a.start(`exec python3 -c '
+import os
+os.unlink("f")
+f = os.open("f", os.O_WRONLY | os.O_CREAT)
+while piece := os.read(0, 4):
+    os.write(f, piece)'`)
+	fmt.Fprint(writer.in, "half")
+	a.eventually("f", "half")
+	sync(a, b)
+	b.expectOutput(`test -e f || cat f\ \(unfinished*`, "half")
+	fmt.Fprint(writer.in, "rest")
+	writer.finish()
+	sync(a, b)
+	b.expect("f", "halfrest")
+	b.expectFiles(".", "halfrest")
+}
+
 func TestDeletingAHalfRewrittenFileDeletesWhatASyncHasSavedOfIt(t *testing.T) {
 	a, b := pair(t, "dd")
 	a.write("f", "whole")

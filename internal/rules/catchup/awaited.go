@@ -63,6 +63,9 @@ func (m *Machine) NoteChange(v *folder.Version) {
 	}
 }
 
+// Changes returns those that have been noted.
+func (m *Machine) Changes() causal.Set { return m.changes.all }
+
 // HasChanges reports whether any of those may still be waiting.
 func (m *Machine) HasChanges() bool { return len(m.changes.all) > 0 }
 

@@ -124,6 +124,8 @@ type Write struct {
 	Inode Inode
 	// Meaning is for a file that looks rewrite. OldMeaning is that of the one which it replaces.
 	Meaning, OldMeaning unit.Meaning
+	// Part says that its writer has not finished: see IsPart.
+	Part bool
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
 	// UnlessSame makes no version if that content and modification time, and
@@ -185,6 +187,7 @@ func (p *Plan) Put(path string, w Write) error {
 	}
 	d.SetField(inodeTag, string(w.Inode))
 	d.setMeaning(w.Meaning)
+	d.setPart(w.Part)
 	d.oldMeaning = w.OldMeaning
 	if p.written == nil {
 		p.written = map[Link]int{}

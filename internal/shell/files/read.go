@@ -25,6 +25,11 @@ func (f *Folder) Stat(ctx context.Context, path string) (Entry, error) {
 	return readingAtAfter(ctx, f, f.readyFor(path, false), "stat", path, func(l *layer) (Entry, error) { return l.stat(path) })
 }
 
+// StatToRead is Stat for a caller that goes on to read the version that it finds.
+func (f *Folder) StatToRead(ctx context.Context, path string) (Entry, error) {
+	return readingAtAfter(ctx, f, f.readyFor(path, true), "stat", path, func(l *layer) (Entry, error) { return l.stat(path) })
+}
+
 // List describes what is in a directory, sorted by name.
 func (f *Folder) List(ctx context.Context, path string) ([]Entry, error) {
 	return f.listAfter(ctx, f.readyAt(path, folder.Entries), path)
@@ -108,12 +113,17 @@ func (f *Folder) Open(ctx context.Context, path string) (*File, error) {
 	return readingAtAfter(ctx, f, f.readyFor(path, true), "open", path, func(l *layer) (*File, error) { return l.openPath(ctx, path) })
 }
 
+// hasBody reports whether an entry's version is in the folder or its history, or is about to be.
+func hasBody(t *folder.Tree, e *Entry) bool {
+	return t.Shown.Has(e.Dot) || t.Past.Has(e.Dot) || t.Waiting.Has(e.Dot)
+}
+
 // OpenEntry opens the bytes that e describes, wherever the file has gone since.
 // They must still be in the folder or its history.
 func (f *Folder) OpenEntry(ctx context.Context, e *Entry) (*File, error) {
 	return readingAfter(ctx, f, f.readyAt("", folder.OneName), "open", e.Path, func() (*File, error) {
 		return f.at(ignored.Place{Side: ignored.Side(e.Ignored)}).open(ctx, func(t *folder.Tree) (Entry, error) {
-			if !t.Shown.Has(e.Dot) && !t.Past.Has(e.Dot) {
+			if !hasBody(t, e) {
 				return Entry{}, syscall.ENOENT
 			}
 			return *e, nil

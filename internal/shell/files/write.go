@@ -25,8 +25,8 @@ type PutOptions struct {
 	Follow folder.FileID
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
-	// UnlessSame is as in folder.Write.
-	UnlessSame bool
+	// UnlessSame and Part are as in folder.Write.
+	UnlessSame, Part bool
 	// Choose, if set, takes the place of Base.
 	Choose Chooser
 	// Review is optional, and not for Commit.
@@ -37,7 +37,7 @@ type PutOptions struct {
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
-	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive, UnlessSame: o.UnlessSame}
+	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive, UnlessSame: o.UnlessSame, Part: o.Part}
 }
 
 // Put saves all that r yields as path, making its parents.
@@ -78,7 +78,7 @@ func (f *Folder) Edit(ctx context.Context, path string, opts PutOptions, edit fu
 var errBaseGone = errors.New("the version to edit is no longer in history; start from the current one")
 
 func pinBase(t *folder.Tree, lease *replica.Lease, base *Entry) error {
-	if base.Version != nil && !t.Shown.Has(base.Dot) && !t.Past.Has(base.Dot) {
+	if base.Version != nil && !hasBody(t, base) {
 		return errBaseGone
 	}
 	lease.PinEntry(base)

@@ -1,0 +1,11 @@
+# A state that a long copy passed through was given as the file
+
+**Found by** a model that replayed public reports on small disks.
+
+**Symptom.** `get` exited 0 with 55 MB of a 120 MB video, on a device with no room for it all, or when the whole did not fit the depot. A device that had been off refused the file, and said to bring another member online, though one was.
+
+**Cause.** Nothing said that such a version was only a part, so it stood for its successor like any earlier version.
+
+**Fix.** [Parts are marked](../parts.md). An update that has no room says so.
+
+**Tests.** `TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot`, `TestAFileThatIsLargerThanTheDiskIsReadWhole`, and those in `replica/later_test.go`.
