@@ -76,7 +76,7 @@ The cost is that a directory which once passed for a unit stays one. Its conflic
 | **The mover brings back what it had at the move** | It knows that from its own order of arrival. The result is that of moving each file, and a repository comes back in a state that it had. |
 
 The end of a unit counts as such a deletion too, for a directory that was moved out before its device knew of the unit.
-It writes the directory again to say that this is done. If the mover keeps no history, or never syncs again, the files are only in the others' history.
+It writes the directory again to say that this is done. [Other devices now do so too](refill-by-any-device.md).
 
 ## What the new schedules found
 

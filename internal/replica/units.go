@@ -114,20 +114,24 @@ func (rc *reconciler) tendUnits() error {
 			}
 		}
 	}
-	return rc.refillMoved()
+	return rc.refill()
 }
 
-// refillMoved puts back what other devices have deleted with directories that this one has moved. It lets go of the lock meanwhile.
-func (rc *reconciler) refillMoved() error {
+// refill puts back what deletions have taken from directories that have outlived them. It lets go of the lock meanwhile.
+func (rc *reconciler) refill() error {
 	r, tree := rc.r, rc.r.archive.tree
-	for _, id := range tree.MovedDirs() {
-		drafts, err := tree.Stamp(tree.Refill(id, r.caretaker()), folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: true})
+	for _, id := range tree.DirsToRefill() {
+		drafts, later := tree.Refill(id, r.caretaker())
+		if later {
+			r.alarms[Reconcile].Later()
+		}
+		drafts, err := tree.Stamp(drafts, folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: true})
 		if err == nil && len(drafts) > 0 {
 			rc.tended++
 			err = rc.write(drafts)
 		}
 		if err != nil {
-			tree.ReviewMovesAgain()
+			tree.ReviewRefillsAgain()
 			return err
 		}
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** The move of a directory is one version, and names nothing in it.
 
-**Fix.** The device that moved it [brings back what it had at the move](../unit-seals.md#a-moved-directory-against-a-deletion), once. That takes its history, and it must sync again.
+**Fix.** The device that moved it [brings back what it had at the move](../unit-seals.md#a-moved-directory-against-a-deletion), once. While it was off, the others showed an empty directory and said "Safe". Now [any device with the history does it](../refill-by-any-device.md).
 
-**Test.** `TestWorkApartLeavesWholeSides`, "a directory moved out of a deleted one", and `TestAMovedDirectoryIsRefilledOnlyOnce`.
+**Test.** `TestWorkApartLeavesWholeSides`, "a directory moved out of a deleted one", `TestAMovedDirectoryIsRefilledOnlyOnce`, `TestAMovedDirectoryIsRefilledWithoutItsMover` and `TestAMovedUnitIsRefilledOnlyByADeviceThatHasAllOfIt`.

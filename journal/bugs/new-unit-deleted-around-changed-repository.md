@@ -24,6 +24,6 @@ Three more faults turned up in testing it:
 - `mkdir` uses a deleted directory's id again, so a plain directory that was made where a marked one had been was a unit. It now gets a new id.
 - A third device compared its directory with the basis only once. If the repository changed there while the founding was parked, it showed the deletion all the same. It now compares again.
 
-**Left.** A device of 0.3.0 strikes the basis at once, so its own deletions can break a repository as before.
+A device of 0.3.0 strikes the basis at once, so its own deletions still broke a repository. Any upgraded device now [puts back what they took](../refill-by-any-device.md#a-deletion-that-passes-a-units-gate): `TestADeletionWithNoStampLeavesAChangedUnitWhole`.
 
 **Test.** The rows "marked and deleted" of `TestWorkApartLeavesWholeSides`, `TestADirectoryThatIsMadeWhereAUnitWasIsPlain`, `TestARepositoryThatChangesWhileAFoundingIsParkedStaysWhole`, `TestADeletedUnitKeepsItsBasisUntilEveryMemberHasHadThat` and `TestAPlainRestoreOfADeletedUnitEndsItsBasis`.

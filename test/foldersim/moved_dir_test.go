@@ -125,3 +125,44 @@ func (s *schedule) settleOnly(some ...*device) {
 	s.devices = all
 	s.idle(15 * time.Second)
 }
+
+// The mover hands its move to a third device, and goes out of reach.
+func TestAMovedDirectoryIsRefilledWithoutItsMover(t *testing.T) {
+	const project = "put o/p/old; rm o/p/old; put o/p/1 1; put o/p/d/2 2; put o/p/.git/HEAD 3; put o/p/.git/refs/main 4"
+	const want = ".git/HEAD=3 .git/refs/main=4 1=1 d/2=2"
+	for name, onB := range map[string]string{"at once": "rm o", "file by file": "rm o/p/.git/HEAD; rm o/p/1; rm o/p/.git; rm o/p/d; rm o/p; rm o"} {
+		t.Run("by the deleter, "+name, func(t *testing.T) {
+			apartScene(t, project, "mv o/p p", onB, func(s *schedule, a, b, c *device) {
+				s.settleOnly(a, c)
+				s.isolate(a)
+				s.settleOnly(b, c)
+				s.wantSides(s.texts(b), "p", want)
+				s.wantSides(s.texts(c), "p", want)
+				s.script(b, "rm p/1")
+				s.wantSides(s.agree(), "p", ".git/HEAD=3 .git/refs/main=4 d/2=2")
+			})
+		})
+		t.Run("by a third device, "+name, func(t *testing.T) {
+			apartScene(t, project, "mv o/p p", onB, func(s *schedule, a, b, c *device) {
+				s.settleOnly(b, c)
+				s.isolate(b)
+				s.carryOnly(a, c)
+				s.idle(15 * time.Second)
+				s.wantSides(s.texts(c), "p", want)
+				s.wantSides(s.agree(), "p", want)
+			})
+		})
+	}
+}
+
+// carryOnly connects two devices until the second has the first one's move, and then cuts off the first.
+func (s *schedule) carryOnly(mover, to *device) {
+	all := s.devices
+	s.devices = []*device{mover, to}
+	s.connectAll()
+	for has := false; !has; s.step() {
+		_, has = s.look(to)["p"]
+	}
+	s.devices = all
+	s.isolate(mover)
+}

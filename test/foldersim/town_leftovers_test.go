@@ -56,6 +56,11 @@ func TestAFileFromBeforeAFoundingGetsNoCopyOfItsOwn(t *testing.T) {
 	})
 }
 
+func TestAParkedDeletionGivesTheFirstFilesOfAUnitNoCopy(t *testing.T) {
+	t.Parallel()
+	playTown(t, 16001827, 16105776)
+}
+
 func TestAnUndoOfANewRepositoryBringsBackNoLookOfTheOld(t *testing.T) {
 	townScene(t, plainly, func(s *townSchedule, a, b *device) {
 		s.use(a, true, func(u *user) {

@@ -83,6 +83,6 @@ type Tree struct {
 	splitsDue bool // as in split_late.go
 	vacated   map[Link]vacancy
 	ids       idSource
-	// movesReviewed is as in moved_dir.go.
-	movesReviewed bool
+	// refillsReviewed is as in moved_dir.go.
+	refillsReviewed bool
 }

@@ -2,216 +2,293 @@ package folder
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/sweep"
 	"lockbox/internal/rules/unit"
 )
 
-// A move outlives a deletion that was made apart. But the move of a directory is one version, which names
-// nothing in it. So the device that made it brings back, from history, what the directory had as it moved.
+// A move outlives a deletion that was made apart. But the move of a directory is one version, which names nothing
+// in it. So any device with the history refills the directory: it brings back what that had here before it met either.
 
 // noteDeletion is called with each version that takes effect, and those that it takes from the view.
 func (t *Tree) noteDeletion(v *Version, victims []removed) {
-	if v == nil {
-		return
-	} else if v.Kind == File && v.Role == Edit && len(victims) < len(v.Replaces) && slices.ContainsFunc(t.headsOf(v.File), t.isOwnRestore) {
-		t.movesReviewed, t.units.unreviewed = false, true // A refill may have put back what it replaces.
-	}
-	if v.Author == t.hooks.Self || !v.Strike && !v.IsNote() || v.Intent.Op == 0 && !t.units.founded {
-		return
-	}
-	renamed := func(old removed) bool { return old.Kind == Dir && old.Moves > 0 }
-	if len(victims) < len(v.Replaces) || slices.ContainsFunc(victims, renamed) {
-		t.movesReviewed, t.units.unreviewed = false, true
+	if v != nil && t.mayContest(v, victims) {
+		t.refillsReviewed, t.units.unreviewed = false, true
 	}
 }
 
-// MovedDirs returns the directories for which Refill may have something to do.
-func (t *Tree) MovedDirs() (ids []DirID) {
-	if t.movesReviewed {
+func (t *Tree) mayContest(v *Version, victims []removed) bool {
+	missesSome := len(victims) < len(v.Replaces)
+	switch {
+	case v.Kind == File: // A refill may have put back what it replaces.
+		return v.Role == Edit && missesSome && slices.ContainsFunc(t.headsOf(v.File), t.isOwnRestore)
+	case v.Kind == Dir:
+		return v.Moves > 0 && missesSome || v.mayBeRevival() && t.dirs[v.Dir] != nil && t.dirs[v.Dir].unit != nil
+	case v.Author == t.hooks.Self || !v.Strike && !v.IsNote() || v.Intent.Op == 0 && !t.units.founded:
+		return false
+	}
+	return missesSome || slices.ContainsFunc(victims, func(old removed) bool { return old.Kind == Dir && old.Moves > 0 })
+}
+
+// DirsToRefill returns the directories for which Refill may have something to do.
+func (t *Tree) DirsToRefill() (ids []DirID) {
+	if t.refillsReviewed {
 		return nil
 	}
-	t.movesReviewed = true
-	var moved group
+	t.refillsReviewed = true
+	var found group
 	for _, d := range t.dirs {
-		if d.exists() && d.heads.most(moves).Moves > 0 {
-			moved = append(moved, d)
+		if d.exists() && d.heads.most(moves).Moves > 0 || d.mayBeRevivedUnit() {
+			found = append(found, d)
 		}
 	}
-	slices.SortFunc(moved, byID)
-	for _, d := range moved {
+	slices.SortFunc(found, byID)
+	for _, d := range found {
 		ids = append(ids, d.id)
 	}
 	return ids
 }
 
-// ReviewMovesAgain is called if the drafts of Refill could not be written.
-func (t *Tree) ReviewMovesAgain() { t.movesReviewed = false }
+// ReviewRefillsAgain is called if the drafts of Refill could not be written.
+func (t *Tree) ReviewRefillsAgain() { t.refillsReviewed = false }
 
-// Refill returns the drafts, to be stamped and written in bulk, that put back what another device has
-// deleted with a directory that this one has moved.
-func (t *Tree) Refill(id DirID, c Caretaker) []Draft {
+// Refill returns the drafts, to be stamped and written in bulk, that put back what a deletion took from a directory
+// which has outlived it. With none, later says that another device has the first turn.
+func (t *Tree) Refill(id DirID, c Caretaker) (drafts []Draft, later bool) {
 	p := View{t: t, pacer: c.Pause}.Plan(c.Rand, c.Now)
 	p.pause()
 	top := t.dirs[id]
-	if top == nil {
-		return nil
+	if outer, _ := t.locate(id, ""); top == nil || outer != nil && outer != top.unit {
+		return nil, false
 	}
-	r := refilling{Plan: p, files: map[FileID]heads{}}
-	restores := t.restoresOf(top)
-	r.move, r.deletion = t.contestedMove(top, restores)
-	refilled := r.move == nil
-	if refilled && restores != nil {
-		r.move, r.deletion = t.contestedMove(top, nil)
+	r := refilling{Plan: p, Caretaker: c, files: map[FileID]heads{}}
+	if r.refillMoved(top); r.winner == nil && top.mayBeRevivedUnit() {
+		r.refillChanged(top.unit)
 	}
-	if outer, _ := t.locate(id, ""); r.move == nil || outer != nil && outer != top.unit {
-		return nil
+	if r.later || r.unsettled {
+		t.ReviewRefillsAgain()
 	}
-	if r.findDeleters(top); refilled {
-		r.dropDeleted(top, restores)
-		return p.Drafts
-	}
-	p.begin(causal.ByRestore)
-	if r.gather(top, r.deletion.endsUnit()); r.unsettled {
-		t.ReviewMovesAgain()
-		return nil
-	}
-	if stale := r.looksAtLaterStates(); stale != nil { // They go first, since they have the names.
-		p.Drafts = nil
-		p.strike(stale)
-		t.ReviewMovesAgain()
-		return p.Drafts
-	}
-	for _, file := range r.order {
-		p.pause()
-		at := r.files[file].merge().name
-		if in := t.dirs[at.Parent]; in != nil && len(t.headsOf(file)) == 0 {
-			if n := t.child(in.self[:], at.Name); !n.found() { // A file in a directory that has merged with it is a rival.
-				p.undeleteName(&n, r.files[file])
-			}
-		}
-	}
-	if !top.exists() || top.unit != nil && top.unit.hidden {
-		return nil
-	}
-	own, _ := top.own()
-	p.draft(&own, top.heads) // It says that this has been done.
-	return p.Drafts
-}
-
-// restoresOf returns the versions by which refills, restores and undos have brought a directory back.
-func (t *Tree) restoresOf(d *dir) (restores []*Version) {
-	own := slices.DeleteFunc(t.pastOf(object{d.id, true}), func(v *Version) bool { return !t.isOwnRestore(v) }) // It may have been deleted since.
-	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads)).Union(dotsOf(own))) {
-		if v.Intent.Cause != causal.ByUser {
-			restores = append(restores, v)
-		}
-	}
-	return restores
-}
-
-// contestedMove returns this device's last move of a directory, and a deletion of it that was made without
-// knowing of that. They are nil if there is none, or if the directory has had one of the restores since.
-func (t *Tree) contestedMove(d *dir, restores []*Version) (move, deletion *Version) {
-	all := slices.Concat(t.pastOf(object{d.id, true}), d.heads)
-	var restored uint64
-	for _, v := range all {
-		if v.Intent.Cause == causal.ByUser && t.isOwnMove(v) && (move == nil || v.Order > move.Order) {
-			move = v
-		}
-	}
-	if move == nil {
-		return nil, nil
-	}
-	for _, v := range restores {
-		restored = max(restored, v.Order)
-	}
-	for _, v := range all {
-		if by := t.deletionOf(v, max(move.Order, restored)); by != nil && v != move && !t.Ancestors(causal.SetOf(v.Dot)).Has(move.Dot) {
-			return move, by
-		}
-	}
-	return nil, nil
-}
-
-func (t *Tree) isOwnRestore(v *Version) bool {
-	return v.Author == t.hooks.Self && v.Intent.Cause == causal.ByRestore
-}
-
-func (t *Tree) isOwnMove(v *Version) bool {
-	return v.Author == t.hooks.Self && v.Role == Edit && v.carried() == nil && slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
-		old := t.Named(ref)
-		return old != nil && old.Kind == Dir && old.link() != v.link()
-	})
-}
-
-// deletionOf returns another device's deletion of a directory's version, if that came after some Order.
-// It is a user's, by hand or by a restore, or the end of a unit that the directory was in there.
-func (t *Tree) deletionOf(v *Version, after uint64) *Version {
-	for by := range t.Each(causal.SetOf(v.alsoBy...)) {
-		if t.deletesDir(by, v.Dir) && by.Order > after {
-			return by
-		}
-	}
-	if by := t.Get(v.by.Dot); by != nil && t.deletesDir(by, v.Dir) && by.Order > after {
-		return by
-	}
-	return nil
-}
-
-func (t *Tree) deletesDir(by *Version, id DirID) bool {
-	byUser := (by.Strike || by.IsNote()) && by.Intent.Op != 0 && (by.Intent.Cause == causal.ByUser || by.Intent.Cause == causal.ByRestore)
-	return by.Author != t.hooks.Self && (byUser || by.endsUnit() && by.Parent != id)
+	return p.Drafts, r.later
 }
 
 // A refilling is the work of one call of Refill.
 type refilling struct {
 	*Plan
-	move, deletion *Version
-	deleters       map[circle.DeviceID]bool
-	lastDeletion   uint64 // the Order of the last of theirs
-	files          map[FileID]heads
-	order          []FileID
+	Caretaker
+	contest
+	// cut is the Order at which the directory had what comes back.
+	cut uint64
+	// had has all of that, and files those that are no directories.
+	had   []*Version
+	files map[FileID]heads
+	order []FileID
 	// unsettled says that some unit has yet to show its deletion, or to be copied.
 	unsettled bool
+	// leftOut says that history here lacks some of a unit, which another device may have.
+	leftOut, later bool
 }
 
-// gather drafts the directories that d had at the move, and notes the files. A unit that has anything
-// left after a user's deletion, or that has a copy, is whole as it is. With whole, even what was deleted by itself comes back.
+func (r *refilling) refillMoved(top *dir) {
+	restores := r.t.restoresOf(top)
+	if r.contest = r.t.contestOf(top); r.winner == nil {
+		return
+	}
+	r.deletion = r.nextDeletion(restores)
+	if r.deletion == nil {
+		if r.deletion = r.deletions[0]; slices.ContainsFunc(restores, r.t.isOwnRestore) {
+			r.findCut(top)
+			r.dropDeleted(top, restores)
+		}
+		return
+	}
+	if r.later = r.isOthersTurn(r.winner.Author, r.deletion.Author, max(r.winner.came, r.deletion.came)); r.later {
+		return
+	}
+	r.findCut(top)
+	r.begin(causal.ByRestore)
+	r.gather(top, r.deletion.endsUnit())
+	r.putBack(top, r.isMover())
+}
+
+func (r *refilling) isMover() bool { return r.winner.Author == r.t.hooks.Self }
+
+// nextDeletion returns one that this device has yet to take back, or nil. The mover has had all that it moved, and a deleter all
+// that it deleted. So each makes good what a lesser witness may have left out, and is not stopped by that one's refill.
+func (r *refilling) nextDeletion(restores []*Version) *Version {
+	self := r.t.hooks.Self
+	var restored uint64
+	for _, v := range restores {
+		switch {
+		case v.Intent.Cause == causal.ByRestore && v.Author != self && v.Author != r.winner.Author && (r.isMover() || r.deleters[self]):
+		case !r.isMover() && r.t.Ancestors(causal.SetOf(v.Dot)).Has(r.winner.Dot): // It may have come ahead of the deletion.
+			return nil
+		default:
+			restored = max(restored, v.Order)
+		}
+	}
+	for _, by := range r.deletions {
+		// The files of a unit that has been ended are in its copy, and only the mover knows which it had.
+		if by.Order > restored && (r.isMover() || !by.endsUnit()) {
+			return by
+		}
+	}
+	return nil
+}
+
+// turnTime is how long a device leaves a refill to a better witness that is in reach. Two refills only cost spare versions.
+const turnTime = 5 * time.Second
+
+// isOthersTurn is given who has outlived a deletion, who has made that, and since when both are known here.
+func (r *refilling) isOthersTurn(winner, deleter circle.DeviceID, since int64) bool {
+	var wait time.Duration
+	for _, id := range [...]circle.DeviceID{winner, deleter} {
+		if id == r.t.hooks.Self {
+			break
+		} else if r.Presence(id) == Present {
+			wait += turnTime
+		}
+	}
+	return time.Duration(r.Now-since).Abs() < wait
+}
+
+// findCut takes the move, or the start of the deletion's sweep if that has come here first. It pauses for a Job.
+func (r *refilling) findCut(top *dir) {
+	if r.cut = r.winner.Order; r.isMover() {
+		return
+	}
+	u := undeletion{Plan: r.Plan, top: top.self[:], whole: true}
+	u.gather(u.top)
+	u.judgeUnits()
+	u.end = sweep.Change{Author: r.deletion.Author, Intent: r.deletion.Intent, Time: r.deletion.Time}
+	u.sweep = u.log.EndingAt(u.end, true, r.pause)
+	r.cut = min(r.cut, r.deletion.Order)
+	r.eachPast(top, func(v *Version) {
+		if slices.ContainsFunc(r.t.endsOf(v), u.sweep.Has) && v.by.order > 0 {
+			r.cut = min(r.cut, v.by.order)
+		}
+	})
+}
+
+// eachPast visits the past versions under d. It pauses for a Job.
+func (r *refilling) eachPast(d *dir, visit func(*Version)) {
+	g := group(d.self[:])
+	for name := range r.namesIn(g, historyRows) {
+		for _, v := range r.t.pastAt(g, name) {
+			visit(v)
+		}
+	}
+	for name := range r.subdirs(g, true) {
+		for _, sub := range slices.Clone(g.everSub(name)) {
+			r.eachPast(sub, visit)
+		}
+	}
+}
+
+// gather notes what d had at the cut. A unit that has anything left after a user's deletion, or that has a copy, or
+// that another device has brought back, is whole as it is. With whole, even what was deleted by itself comes back.
 func (r *refilling) gather(d *dir, whole bool) {
 	byEnd := r.deletion.endsUnit()
-	if u := d.unit; u != nil && u.stamped() && (u.ended || !r.t.hasOnlyLooks(d) && !byEnd) {
+	u := d.unit
+	if u != nil && u.stamped() && (u.ended || !r.t.hasOnlyLooks(d) && !byEnd || r.cameBack(object{d.id, true})) {
 		r.unsettled = r.unsettled || !u.ended && len(u.parked) > 0
 		return
 	}
-	g, whole := group(d.self[:]), whole || d.unit != nil
+	g, first := group(d.self[:]), len(r.had)
 	var gone causal.Set
-	if !whole {
+	if !whole && u == nil {
 		gone = r.staysDeleted(g)
 	}
 	for name := range r.namesIn(g, historyRows) {
 		had := slices.DeleteFunc(r.t.pastAt(g, name), func(v *Version) bool {
-			return v.Order > r.move.Order || v.by.order < r.move.Order || slices.Contains(v.by.Authors, r.t.hooks.Self)
+			return v.Order > r.cut || v.by.order < r.cut || slices.Contains(v.by.Authors, r.winner.Author)
 		})
 		for _, v := range withoutSpareLooks(had, func(v *Version) (*Version, string) { return v.ifEdit(), name }) {
 			switch {
-			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot):
+			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot), r.cameBack(v.object()):
 			case r.t.Kept.Has(v.Dot):
 				r.unsettled = true
-			case v.Kind != Dir:
-				if r.files[v.File] = append(r.files[v.File], v); len(r.files[v.File]) == 1 {
-					r.order = append(r.order, v.File)
-				}
-			case v.Role == Edit:
-				r.reviveDir(r.t.dir(v.Dir), v)
+			case r.isMover() || r.t.isHeld(v):
+				r.had = append(r.had, v)
 			}
 		}
 	}
 	for name := range r.subdirs(g, true) {
 		for _, sub := range slices.Clone(g.everSub(name)) {
-			r.gather(sub, whole)
+			r.gather(sub, whole || u != nil)
 		}
+	}
+	if u != nil && u.stamped() && !whole && !r.isSealed(u, r.had[first:]) {
+		r.leftOut = true
+		r.had = slices.DeleteFunc(r.had[:first], func(v *Version) bool { return v.Kind == Dir && v.Dir == d.id })
+	}
+}
+
+// cameBack reports whether another device has restored a file or directory since the cut. It may have been deleted again.
+func (r *refilling) cameBack(o object) bool {
+	return slices.ContainsFunc(r.t.everyVersionOf(o, nil), func(v *Version) bool {
+		return v.Intent.Cause == causal.ByRestore && v.Author != r.t.hooks.Self && v.Order > r.cut
+	})
+}
+
+func (t *records) isHeld(v *Version) bool {
+	return v.Role != Edit || !v.Content.Stored() || t.hooks.Held == nil || t.hooks.Held(v.Dot)
+}
+
+// isSealed reports whether some versions of u match its last seal before the cut. With no sum, only the mover and the deleters can tell.
+func (r *refilling) isSealed(u *unitDir, versions []*Version) bool {
+	var latest uint64
+	var seal unit.Seal
+	for _, v := range slices.Concat(versions, r.t.pastOf(object{id: u.top.id})) {
+		s, ok := v.stampIn(u)
+		if last := s.Line.End().Last; ok && v.Order < r.cut && (last > latest || last == latest && !seal.Known) {
+			latest, seal = last, v.seal(&s)
+		}
+	}
+	if !seal.Known {
+		return r.isMover() || r.deleters[r.t.hooks.Self]
+	}
+	return newSumming(u.top.id, slices.Concat(versions, r.versionsIn(u.top.self[:]))...).matches(seal.Sum)
+}
+
+// putBack drafts what has been gathered, and a version of top that says that all is done. With always, even if there was nothing to do.
+func (r *refilling) putBack(top *dir, always bool) {
+	if r.unsettled {
+		return
+	}
+	for _, v := range r.had {
+		if v.Kind != Dir {
+			if r.files[v.File] = append(r.files[v.File], v); len(r.files[v.File]) == 1 {
+				r.order = append(r.order, v.File)
+			}
+		}
+	}
+	if stale := r.looksAtLaterStates(); stale != nil { // They go first, since they have the names.
+		r.strike(stale)
+		r.unsettled = true
+		return
+	}
+	for _, v := range r.had {
+		if r.pause(); v.Kind == Dir && v.Role == Edit {
+			r.reviveDir(r.t.dir(v.Dir), v)
+		}
+	}
+	for _, file := range r.order {
+		r.pause()
+		at := r.files[file].merge().name
+		if in := r.t.dirs[at.Parent]; in != nil && len(r.t.headsOf(file)) == 0 {
+			if n := r.t.child(in.self[:], at.Name); !n.found() { // A file in a directory that has merged with it is a rival.
+				r.undeleteName(&n, r.files[file])
+			}
+		}
+	}
+	if !top.exists() || top.unit != nil && top.unit.hidden {
+		r.Drafts = nil
+	} else if !r.leftOut && (always || r.Drafts != nil) {
+		own, _ := top.own()
+		r.draft(&own, top.heads)
 	}
 }
 

@@ -1,0 +1,110 @@
+package folder
+
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
+
+// A contest is the move of a directory, and the deletions of it that were made without knowing of that.
+type contest struct {
+	winner    *Version
+	deletions []*Version
+	// deleters has their authors, and lastDeletion the Order of the last.
+	deleters     map[circle.DeviceID]bool
+	lastDeletion uint64
+	// deletion is the one that is being taken back.
+	deletion *Version
+}
+
+// contestOf returns a directory's latest, whose winner is nil if there is none. If a deletion has lost to several
+// devices' moves, that is this device's or else the last.
+func (t *Tree) contestOf(d *dir) (latest contest) {
+	all := slices.Concat(t.pastOf(object{d.id, true}), d.heads)
+	if !slices.ContainsFunc(all, func(v *Version) bool { return t.deletionsOf(v) != nil }) {
+		return contest{}
+	}
+	moves := slices.DeleteFunc(slices.Clone(all), func(v *Version) bool { return v.Intent.Cause != causal.ByUser || !t.isMove(v) })
+	slices.SortFunc(moves, func(a, b *Version) int {
+		return cmp.Or(btoi(b.Author == t.hooks.Self)-btoi(a.Author == t.hooks.Self), cmp.Compare(b.Order, a.Order))
+	})
+	met := map[circle.DeviceID]bool{}
+	for _, move := range moves {
+		if met[move.Author] {
+			continue
+		}
+		met[move.Author] = true
+		if c := t.contestWith(move, all); c.lastDeletion > latest.lastDeletion {
+			latest = c
+		}
+	}
+	return latest
+}
+
+// contestWith is given all the versions of a directory.
+func (t *Tree) contestWith(move *Version, all []*Version) contest {
+	c := contest{winner: move, deleters: map[circle.DeviceID]bool{}}
+	moved := t.Ancestors(causal.SetOf(move.Dot))
+	for _, v := range all {
+		line := t.Ancestors(causal.SetOf(v.Dot))
+		if line.Add(v.Dot); line.Has(move.Dot) {
+			continue
+		}
+		for _, by := range t.deletionsOf(v) {
+			// The mover has not had what comes later. Elsewhere only a common version tells that the deletion is of what was moved.
+			apart := by.Order > move.Order
+			if move.Author != t.hooks.Self {
+				apart = len(line.Intersect(moved)) > 0
+			}
+			if apart && by.Author != move.Author {
+				c.deletions = append(c.deletions, by)
+				c.deleters[by.Author], c.lastDeletion = true, max(c.lastDeletion, by.Order)
+			}
+		}
+	}
+	slices.SortStableFunc(c.deletions, func(a, b *Version) int {
+		return btoi(b.Author == t.hooks.Self) - btoi(a.Author == t.hooks.Self)
+	})
+	return c
+}
+
+func (t *Tree) isMove(v *Version) bool {
+	return v.Role == Edit && v.carried() == nil && slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
+		old := t.Named(ref)
+		return old != nil && old.Kind == Dir && old.link() != v.link()
+	})
+}
+
+// deletionsOf returns those of a directory's version: a user's, by hand or by a restore, and the ends of units that it was in.
+func (t *Tree) deletionsOf(v *Version) (deletions []*Version) {
+	for _, by := range t.replacers(v) {
+		byUser := (by.Strike || by.IsNote()) && by.Intent.Op != 0 && (by.Intent.Cause == causal.ByUser || by.Intent.Cause == causal.ByRestore)
+		if byUser || by.endsUnit() && by.Parent != v.Dir {
+			deletions = append(deletions, by)
+		}
+	}
+	return deletions
+}
+
+func (t *Tree) replacers(v *Version) []*Version {
+	return slices.Collect(t.Each(causal.SetOf(append(slices.Clip(v.alsoBy), v.by.Dot)...)))
+}
+
+// restoresOf returns the versions by which refills, restores and undos have brought a directory back.
+func (t *Tree) restoresOf(d *dir) (restores []*Version) {
+	past := slices.DeleteFunc(t.pastOf(object{d.id, true}), func(v *Version) bool { // It may have been deleted since.
+		return v.Intent.Cause != causal.ByRestore
+	})
+	for v := range t.Each(t.Ancestors(dotsOf(d.heads)).Union(dotsOf(d.heads)).Union(dotsOf(past))) {
+		if v.Intent.Cause != causal.ByUser {
+			restores = append(restores, v)
+		}
+	}
+	return restores
+}
+
+func (t *Tree) isOwnRestore(v *Version) bool {
+	return v.Author == t.hooks.Self && v.Intent.Cause == causal.ByRestore
+}
