@@ -1,6 +1,7 @@
 package locking
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -132,6 +133,7 @@ func TestTheLastReleaseGoesOnAcrossRotations(t *testing.T) {
 	o.awaitSeal(admin.Sealed)
 	bobs, sam := o.Org.Circle("bob", "asleep", "upgraded", "lost", "mislaid"), o.Node("sam")
 	o.stop(bobs...)
+	sam.Program = cmp.Or(os.Getenv("LOCKBOX_031"), current) // The hubs serve no admin of 0.2.1.
 
 	o.Admin.Program = current
 	refuses(t, o.Admin, "upgrade the hubs first", "admin", "root", "rotate", "--yes")
