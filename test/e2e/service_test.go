@@ -5,6 +5,7 @@ package e2e
 import (
 	"bufio"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"regexp"
@@ -292,4 +293,42 @@ func TestUninstallingForTheDefaultHomeLeavesAnothersService(t *testing.T) {
 		t.Errorf("uninstall says: %s", out)
 	}
 	work.Run("service", "uninstall")
+}
+
+// runServices has the desktop's systemctl run the one unit that it is told to restart, after a pause in which a command that does not wait is gone.
+func (d *desktop) runServices() {
+	d.world.WriteFile("user/bin/systemctl", `#!/bin/sh
+case $2 in
+restart)
+	command=$(sed -n 's/^ExecStart=//p' "$HOME/.config/systemd/user/$3")
+	(sleep 1; [ -e "$HOME/broken" ] || eval exec "$command") >/dev/null 2>&1 &
+	echo $! >"$HOME/pid";;
+show)
+	pid=$(cat "$HOME/pid")
+	if grep -qs '^State:.[^Z]' "/proc/$pid/status"; then echo "$pid"; else echo 0; fi;;
+esac
+`)
+}
+
+func TestServiceInstallReturnsOnceTheDeviceRunsOrSaysWhyItDoesNot(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n := newDesktop(t, w), w.Node("laptop")
+	session.runServices()
+	n.Env = slices.Concat(n.Env, session.env)
+	n.Init()
+	install := []string{"service", "install", "--no-lan", "--listen", n.Addr}
+
+	broken := w.WriteFile("user/broken", "")
+	wantFailure(t, n.Try(nil, install...), 1, "journalctl")
+	must(t, os.Remove(broken))
+
+	taken, err := net.Listen("tcp", n.Addr)
+	must(t, err)
+	wantFailure(t, n.Try(nil, install...), 1, "address already in use")
+	must(t, taken.Close())
+
+	t.Cleanup(func() { n.Try(nil, "down") })
+	n.Run(install...)
+	n.Run("status")
 }

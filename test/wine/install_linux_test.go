@@ -127,7 +127,8 @@ func retries(t *testing.T, w *proctest.World, l laptop) {
 	must(t, err)
 	defer taken.Close()
 	var service struct{ File string }
-	l.JSON(&service, "service", "install", "--no-lan", "--listen", l.Addr)
+	l.JSON(&service, "service", "install", "--no-lan", "--listen", "127.0.0.1:0")
+	contains(t, l.Try(nil, "service", "install", "--no-lan", "--listen", l.Addr).Stderr, l.Addr)
 	log := onC(strings.NewReplacer(`C:\`, "", `\`, "/", ".json", ".log").Replace(service.File))
 	w.Eventually("the service has failed", func() error {
 		if said, _ := os.ReadFile(log); !regexp.MustCompile(`lockbox: .*` + l.Addr).Match(said) {

@@ -20,6 +20,7 @@ import (
 
 	"lockbox/internal/base/wipe"
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/service"
 )
 
 // commonFlags are the flags of every command.
@@ -161,6 +162,9 @@ func (e *env) runCommand(args []string) int {
 		return 0
 	}
 	e.notef("lockbox: %v", err)
+	if e.daemon {
+		service.NoteFailure(err)
+	}
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.status
 	}

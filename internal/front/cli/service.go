@@ -56,6 +56,11 @@ func (c *serviceInstallCmd) Run(ctx context.Context, e *env, client *api.Client)
 	if err != nil {
 		return err
 	}
+	if runs, err := awaitService(ctx, client, home, spec); err != nil {
+		return err
+	} else if !runs {
+		e.notef("The device is not running yet, since the service manager starts nothing here.")
+	}
 	return e.result(map[string]string{"file": file}, func() {
 		e.printf("The device now starts at login, by %s.", file)
 		if statusErr == nil {

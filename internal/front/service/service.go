@@ -72,7 +72,7 @@ func Install(spec Spec) (file string, err error) {
 	}
 	dir, name := filepath.Split(m.file)
 	first := m.home() == ""
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(dir, 0o700), forgetFailure(spec)); err != nil {
 		return "", err
 	}
 	if err := disk.WriteFile(disk.Dir(dir), name, []byte(m.render(spec))); err != nil {
