@@ -444,6 +444,9 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	for _, ending := range lk.self.register.Endings(t.User()) { // An offboarding ends any release that is not later.
 		notice.Time = max(notice.Time, ending.Time+1)
 	}
+	if s := lk.self.register.Standing(t.User()); s.Suspended() { // So does a suspension, while it lasts.
+		notice.Time = max(notice.Time, s.Since+1)
+	}
 	if err := lk.self.register.Take(notice.SignAsRoot(r.list, r.roots...)); err != nil {
 		return device, err
 	}

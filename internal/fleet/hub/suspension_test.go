@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/unlock"
 	"lockbox/test/hubtest"
@@ -71,5 +72,29 @@ func TestKeepersThatMissedASuspensionReleaseNothingAsTheyStart(t *testing.T) {
 		}
 		tries.Wait()
 		g.expectSuspended(t.Context())
+	})
+}
+
+func TestASuspensionWithholdsAnEarlierReleaseWhileItLasts(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "desk", "laptop")...)
+		o.Evict("ann", "laptop")
+		g.expectOpens(false)
+		must.Get(o.Admin.Locking.Release(t.Context(), "ann", "laptop"))
+		o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ann", Suspend: true}))
+		g.expectOpens(false)
+		o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ann"}))
+		g.expectOpens(true)
+	})
+}
+
+func TestAReleaseThatFollowsASuspensionOpens(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "desk", "laptop")...)
+		o.Evict("ann", "laptop")
+		o.Check(o.Admin.Staff.Rule(t.Context(), admin.Ruling{User: "ann", Suspend: true}))
+		g.expectOpens(false)
+		must.Get(o.Admin.Locking.Release(t.Context(), "ann", "laptop"))
+		g.expectOpens(true)
 	})
 }

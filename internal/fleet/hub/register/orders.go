@@ -42,8 +42,8 @@ func (r *Register) Order(log *circle.Log) (n *org.Notice, from time.Time) {
 	return nil, from
 }
 
-// EndsRelease reports whether an offboarding of a circle has followed the release of one of its devices,
-// which this hub was given at some time. That shows by the order of their coming, or of their dates.
+// EndsRelease reports whether an offboarding of a circle, or a suspension that is in force, has followed the release
+// of one of its devices, which this hub was given at some time. That shows by the order of their coming, or of their dates.
 func (r *Register) EndsRelease(log *circle.Log, device circle.DeviceID, given time.Time) bool {
 	user := log.Enrolment()
 	if user == nil {
@@ -51,9 +51,14 @@ func (r *Register) EndsRelease(log *circle.Log, device circle.DeviceID, given ti
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return slices.ContainsFunc(r.roll.orders[dossier.Fold(user.Name)], func(o held) bool {
-		return o.heard > given.Unix() || o.Time >= r.roll.released[org.Key(device)]
-	})
+	follows := func(heard, dated int64) bool {
+		return heard > given.Unix() || dated >= r.roll.released[org.Key(device)]
+	}
+	name := dossier.Fold(user.Name)
+	if s := r.roll.standings[name]; s.Suspended() && follows(s.heard, s.Since) {
+		return true
+	}
+	return slices.ContainsFunc(r.roll.orders[name], func(o held) bool { return follows(o.heard, o.Time) })
 }
 
 // ReleasedAt returns the date of a device's latest release, or zero.

@@ -90,7 +90,7 @@ func (l *roll) add(n *org.Notice, heard int64) {
 	case org.Named:
 		l.addNames(n)
 	case org.Suspended, org.Reinstated:
-		l.standings.add(n)
+		l.standings.add(n, heard)
 	case org.Ended, org.Offboarded:
 		name := dossier.Fold(n.User)
 		l.endings[name] = append(l.endings[name], n)

@@ -17,6 +17,7 @@ type Standing struct {
 	Since  int64 // the date of the turn's first revision that is known
 
 	first uint32 // that revision
+	heard int64  // when this register first held a notice of the turn
 }
 
 // Suspended reports whether the suspension is in force.
@@ -28,12 +29,12 @@ func (s Standing) Activated() bool { return !s.Suspended() && s.Revision > 0 }
 // standings are by folded name.
 type standings map[string]Standing
 
-func (all standings) add(n *org.Notice) {
+func (all standings) add(n *org.Notice, heard int64) {
 	for _, turn := range n.Turns {
 		name := dossier.Fold(turn.Name)
 		s := all[name]
 		if turn.Number > s.Number {
-			s = Standing{turn, n, n.Time, turn.Revision}
+			s = Standing{turn, n, n.Time, turn.Revision, heard}
 		} else if turn.Number < s.Number {
 			continue
 		}
@@ -43,6 +44,7 @@ func (all standings) add(n *org.Notice) {
 		if cmp.Or(cmp.Compare(turn.Revision, s.first), cmp.Compare(n.Time, s.Since)) < 0 {
 			s.Since, s.first = n.Time, turn.Revision
 		}
+		s.heard = min(s.heard, heard)
 		all[name] = s
 	}
 }
