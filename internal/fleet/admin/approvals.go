@@ -35,6 +35,9 @@ const (
 	Moot = "moot"
 )
 
+// ErrUnconfirmed means that a refusal is signed, but that an approval could miss it.
+var ErrUnconfirmed = errors.New("the refusal is saved here, but no more than half of the hubs have it")
+
 // Held is the error of an eviction or an offboarding that was not made, and waits for a second admin.
 type Held struct {
 	Reason   string   `json:"reason"`
@@ -55,11 +58,14 @@ type Approval struct {
 	Rows       []Subject `json:"rows"`
 	State      string    `json:"state"`
 	AnsweredBy string    `json:"answered_by,omitempty"`
-	ApprovedBy string    `json:"approved_by,omitempty"` // if it is Crossed, when AnsweredBy is who refused
+	// Unconfirmed says that it is refused, but that too few hubs answer to show that nobody can approve it.
+	Unconfirmed bool   `json:"unconfirmed,omitempty"`
+	ApprovedBy  string `json:"approved_by,omitempty"` // if it is Crossed, when AnsweredBy is who refused
 
 	notice  *org.Notice
 	answers []*org.Notice
-	revoked bool // its author is
+	revoked bool     // its author is
+	partial *Partial // of the round that it was read in
 }
 
 // A Subject is a person to offboard, or one of their devices to evict.
@@ -126,7 +132,9 @@ func (ap *Approvals) filed(ctx context.Context) ([]Approval, *Partial, error) {
 	}
 	all := []Approval{}
 	for _, r := range ap.self.register.Requests(time.Now()) {
-		all = append(all, approvalOf(r))
+		a := approvalOf(r)
+		a.partial, a.Unconfirmed = partial, a.State == Declined && compareWithHalf(ap.lists.Hubs(), partial) <= 0
+		all = append(all, a)
 	}
 	return all, partial, nil
 }
@@ -240,12 +248,12 @@ func (ap *Approvals) CarryOut(ctx context.Context, a Approval, p *Plan) error {
 }
 
 // Answer signs an answer to a request, and fails if the opposite one has been given. An approval lifts this
-// admin's limit for its rows, and the caller then evicts or offboards them. The error may be an *Unheard.
+// admin's limit for its rows, and the caller then evicts or offboards them. The error may be an *Unheard, or ErrUnconfirmed.
 //
-// It looks before it signs, and again once the hubs have its answer. So of two admins who answer
-// at once, and reach one hub, at least one learns of the other.
+// It looks before it signs, and again once the hubs have its answer. An approval needs half of the hubs, and a
+// refusal is confirmed by more than half, with a vote for each site. So of two admins who answer at once, at least one learns of the other.
 func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKind) error {
-	a, err := ap.Find(ctx, a.ID, answer)
+	a, err := ap.findAmongEnough(ctx, a.ID, answer)
 	if err != nil {
 		return err
 	}
@@ -257,12 +265,24 @@ func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKi
 		}
 	}
 	unheard := ap.pool.announce(ctx)
-	if _, err := ap.Find(ctx, a.ID, answer); err != nil {
+	if a, err := ap.findAmongEnough(ctx, a.ID, answer); err != nil {
 		return err
+	} else if a.Unconfirmed {
+		return fmt.Errorf("%w, so the request can still be approved at the others: refuse it again when they are back", ErrUnconfirmed)
 	} else if unheard != nil {
 		return unheard
 	}
 	return nil
+}
+
+// findAmongEnough is Find, but allows no approval while the absent hubs could have confirmed a refusal.
+func (ap *Approvals) findAmongEnough(ctx context.Context, id string, answer org.NoticeKind) (Approval, error) {
+	a, err := ap.Find(ctx, id, answer)
+	if err == nil && answer == org.Approved && compareWithHalf(ap.lists.Hubs(), a.partial) < 0 {
+		err = fmt.Errorf("nothing was carried out, since that request may have been refused at the absent hubs. "+
+			"Approve it when half of them answer, or evict by name what cannot wait: %w", a.partial)
+	}
+	return a, err
 }
 
 // reserve comes before some removals are signed, since whatever is in the ledger will be delivered.

@@ -49,5 +49,5 @@ func IsWaiting(err error) bool {
 	_, unheard := errors.AsType[*Unheard](err)
 	partial, _ := SplitPartial(err)
 	return unheard || partial != nil || errors.Is(err, ErrPending) || errors.Is(err, ErrFewHubs) || errors.Is(err, ErrUnpublished) || errors.Is(err, ErrUnrotated) || errors.Is(err, ErrForgotten) ||
-		errors.Is(err, ErrOnlyLedger)
+		errors.Is(err, ErrOnlyLedger) || errors.Is(err, ErrUnconfirmed)
 }

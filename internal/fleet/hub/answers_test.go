@@ -2,6 +2,8 @@ package hub_test
 
 import (
 	"encoding/hex"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -46,4 +48,34 @@ func TestARefusalThatComesTooLateSaysSo(t *testing.T) {
 		}
 		wantRefused(t, o.Admin.Approvals.Answer(t.Context(), request, org.Approved), "may have been carried out")
 	})
+}
+
+func TestARefusalIsConfirmedOnlyIfNoApprovalCanMissIt(t *testing.T) {
+	for _, reached := range []int{1, 2} {
+		t.Run(fmt.Sprint(reached, " hubs"), func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				desk, request := askToOffboard(t, o)
+				plan := must.Get(o.Admin.Approvals.Plan(t.Context(), request))
+				o.Pass(time.Second)
+				for _, h := range o.Hubs[reached:] {
+					h.Stop()
+				}
+				if err := desk.Approvals.Answer(t.Context(), request, org.Refused); errors.Is(err, admin.ErrUnconfirmed) != (reached == 1) {
+					t.Fatalf("the refusal gives %v", err)
+				} else if reached == 1 {
+					return
+				}
+				o.Check(errors.Join(desk.Close(), o.Admin.Close()))
+				o.Hubs[0].Stop()
+				o.Hubs[1].Stop()
+				o.Hubs[2].Start()
+				o.Pass(time.Minute)
+				root := o.Keep(admin.Open(o.Config(o.Home)))
+				wantRefused(t, root.Approvals.CarryOut(t.Context(), request, plan), "may have been refused at the absent hubs")
+				if root.Staff.IsOffboarded("u0") {
+					t.Error("it has been carried out")
+				}
+			})
+		})
+	}
 }
