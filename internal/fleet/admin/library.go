@@ -69,6 +69,12 @@ func newLibrary(pool *hubPool) *library {
 
 // gather returns a user's circles or, with no user, all that have evictions.
 func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *Partial, error) {
+	views, partial, err := lib.collect(ctx, user, n)
+	return views, partial, lib.doubtAbsence(ctx)(user, err)
+}
+
+// collect is gather, but does not ask why a user has no circle.
+func (lib *library) collect(ctx context.Context, user string, n need) ([]*view, *Partial, error) {
 	replies, err := each(ctx, lib.pool, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
 		return readIndex(ctx, hub, user)
 	})
@@ -278,7 +284,7 @@ func (lib *library) lacksAnEviction(l dossier.Listing) bool {
 
 // circlesOf is gather for a user who may have no circle.
 func (lib *library) circlesOf(ctx context.Context, user string) ([]*view, *Partial, error) {
-	views, partial, err := lib.gather(ctx, user, everyHub)
+	views, partial, err := lib.collect(ctx, user, everyHub)
 	return views, partial, lookup{err: err}.failure()
 }
 

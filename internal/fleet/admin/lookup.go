@@ -92,8 +92,10 @@ func (lib *library) lookUp(ctx context.Context, users []string) []lookup {
 	for _, v := range views {
 		byUser[dossier.Fold(v.User())] = append(byUser[dossier.Fold(v.User())], v)
 	}
+	doubt := lib.doubtAbsence(ctx)
 	for i, user := range users {
 		found[i] = lib.conclude(user, lookup{byUser[dossier.Fold(user)], partial, err})
+		found[i].err = doubt(user, found[i].err)
 	}
 	return found
 }

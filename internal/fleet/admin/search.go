@@ -45,5 +45,9 @@ func (fl *Fleet) Search(ctx context.Context, typed string, limit int) ([]User, e
 		x, y := text.Key(a.Name), text.Key(b.Name)
 		return cmp.Or(query.Rank(x)-query.Rank(y), strings.Compare(x, y), strings.Compare(dossier.Fold(a.Name), dossier.Fold(b.Name)))
 	})
-	return users[:min(len(users), limit)], absent(fl.lists.Hubs(), replies).Err()
+	partial := absent(fl.lists.Hubs(), replies)
+	if len(users) == 0 {
+		partial = fl.logs.askUnheard(ctx, partial)
+	}
+	return users[:min(len(users), limit)], partial.Err()
 }

@@ -6,7 +6,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"lockbox/internal/fleet/hub/register"
@@ -88,6 +91,28 @@ func (lib *library) askUnheard(ctx context.Context, partial *Partial) *Partial {
 		}
 		return h.parts
 	})
+}
+
+// doubtAbsence returns a function that replaces an ErrNoUser, if the hubs may have lost that user's
+// circle or the register that lists them. It asks the hubs once, however many users it is given.
+func (lib *library) doubtAbsence(ctx context.Context) func(user string, err error) error {
+	unheard := sync.OnceValue(func() *Partial { return lib.askUnheard(ctx, nil) })
+	unrefilled := sync.OnceValue(func() *Partial { return lib.pool.recallWithout(ctx, nil).withRegister(nil) })
+	return func(user string, err error) error {
+		if !errors.Is(err, ErrNoUser) {
+			return err
+		}
+		var doubt *Partial
+		if entries := lib.self.register.Entries(user); len(entries) == 0 {
+			doubt = unrefilled()
+		} else if p := unheard(); p.forgetful() && slices.ContainsFunc(entries, func(e register.Entry) bool { return e.Time < p.Forgotten.Unix() }) {
+			doubt = p
+		}
+		if doubt == nil {
+			return err
+		}
+		return fmt.Errorf("no device of %q was found, but %w", user, doubt)
+	}
 }
 
 // Loss returns what makes answers about the whole fleet partial though every hub answers, or nil.
