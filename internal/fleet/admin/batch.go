@@ -36,9 +36,10 @@ type Outcome struct {
 	Leaver   *Leaver   `json:"leaver,omitempty"`
 	Preview  *Preview  `json:"-"` // of an eviction that is planned
 
-	doubtful bool
-	name     string          // the device's own
-	earlier  circle.RecordID // the device's last eviction, when the row was planned
+	doubtful  bool
+	unsettled *unsettled      // set if its name rests on other rows
+	name      string          // the device's own
+	earlier   circle.RecordID // the device's last eviction, when the row was planned
 }
 
 // Grave returns the warnings on which a confirmation rests.

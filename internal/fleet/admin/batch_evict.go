@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -64,6 +65,9 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 	targets := map[*Outcome]target{}
 	for _, o := range rows {
 		t, err := ev.logs.pick(ctx, Clue{User: o.User, Device: o.Device}, views, partial)
+		if u, ok := errors.AsType[*unsettled](err); ok {
+			t, o.unsettled, err = u.choice, u, nil
+		}
 		if err == nil && t.rejoined() && asked <= removedAt(t.Log, t.device.ID) {
 			err = errRejoined(o.Device)
 		}
@@ -82,6 +86,11 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 		}
 		going = append(going, o.DeviceID)
 	}
+	failUnsettled(rows)
+	maps.DeleteFunc(targets, func(o *Outcome, _ target) bool { return o.Result == Bad })
+	going = slices.DeleteFunc(going, func(id string) bool {
+		return slices.ContainsFunc(rows, func(o *Outcome) bool { return o.DeviceID == id && o.Result == Bad })
+	})
 	for o, t := range targets {
 		o.Preview = t.preview(slices.Concat(going, others[t.Log.ID()]))
 		o.Warnings = o.Preview.Warnings
@@ -161,6 +170,7 @@ func (ev *Evictor) recheckRows(ctx context.Context, p *Plan, others map[circle.I
 				o.fail(err)
 			}
 		}
+		failUnsettled(rows)
 		return nil
 	})
 }

@@ -173,7 +173,7 @@ func (t target) missedEvictionOf(d circle.Device) bool {
 //
 // The result is Doubtful if it may be about the wrong device, for all that the hubs in reach can know.
 func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
-	t, partial, err := ev.logs.find(ctx, Clue{User: user, Device: nameOrID})
+	t, partial, err := ev.logs.find(ctx, Clue{User: user, Device: nameOrID, Ordered: true})
 	if err != nil {
 		return Eviction{}, err
 	}

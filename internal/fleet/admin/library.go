@@ -54,6 +54,7 @@ type library struct {
 	submits chan struct{}
 	copyDue chan struct{}
 	copying atomic.Bool // keepCopying runs
+	lobby   lobby
 
 	mu       sync.Mutex
 	dossiers map[circle.ID]*dossier.Dossier
@@ -62,7 +63,7 @@ type library struct {
 func newLibrary(pool *hubPool) *library {
 	return &library{
 		self: pool.self, lists: pool.lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{},
-		copyDue: make(chan struct{}, 1),
+		copyDue: make(chan struct{}, 1), lobby: lobby{waiting: map[*unsettled]chan struct{}{}},
 		submits: make(chan struct{}, submitsForEachHub*len(pool.lists.Hubs().Hubs)),
 	}
 }

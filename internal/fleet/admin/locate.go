@@ -33,6 +33,8 @@ type Clue struct {
 	User, Device, Serial string
 	// Patient waits for slow hubs even if the others know the device, as when no eviction is to follow.
 	Patient bool
+	// Ordered says that the eviction follows with no further question, so that it can go along with others: see lobby.
+	Ordered bool
 }
 
 // IsID reports whether some text could be a device's id, or enough of its start.
@@ -138,7 +140,8 @@ func (ev *Evictor) Identify(ctx context.Context, c Clue) (*Preview, error) {
 	if err = cmp.Or(err, c.settledBy(devices, partial)); err != nil {
 		return nil, err
 	}
-	return ev.preview(ctx, Clue{User: devices[0].User, Device: devices[0].ID, Serial: c.Serial, Patient: c.Patient})
+	c.User, c.Device = devices[0].User, devices[0].ID
+	return ev.preview(ctx, c)
 }
 
 // settledBy fails unless the devices that fit a clue are one, which may be in several of its user's circles.

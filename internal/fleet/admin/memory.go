@@ -145,15 +145,19 @@ func (lib *library) mayLackEndOf(v *view, except ...circle.DeviceID) bool {
 
 // heardSince reports whether some member is connected or has been since a time, and so has every other but those excepted.
 // One alone proves nothing, since it may be as far behind as the hubs.
-func (v *view) heardSince(unix int64, except ...circle.DeviceID) (some bool) {
+func (v *view) heardSince(unix int64, except ...circle.DeviceID) bool {
+	silent := v.silentSince(unix)
+	return len(silent) < len(v.Log.Members()) && !slices.ContainsFunc(silent, func(id circle.DeviceID) bool { return !slices.Contains(except, id) })
+}
+
+// silentSince returns the members that are not connected, and have not been since a time.
+func (v *view) silentSince(unix int64) (silent []circle.DeviceID) {
 	for _, d := range v.Log.Members() {
-		if slices.Contains(v.online, d.ID) || v.LastContact(d.ID) >= unix {
-			some = true
-		} else if !slices.Contains(except, d.ID) {
-			return false
+		if !slices.Contains(v.online, d.ID) && v.LastContact(d.ID) < unix {
+			silent = append(silent, d.ID)
 		}
 	}
-	return some
+	return silent
 }
 
 // withRegister adds to an answer that rests on the register whether the hubs have yet to get that back.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -41,6 +42,9 @@ func (lib *library) find(ctx context.Context, c Clue) (t choice, partial *Partia
 		if partial == nil || !c.Patient && err == nil && t.device.State == circle.Member && (!t.claimed || !partial.couldHideACircle()) {
 			break
 		}
+	}
+	if u, ok := errors.AsType[*unsettled](err); ok && c.Ordered && lib.lobby.meet(ctx, u) {
+		return u.choice, partial, nil
 	}
 	return t, partial, err
 }
@@ -86,7 +90,7 @@ func choose(user, nameOrID string, found []target, partial *Partial) (target, er
 }
 
 // pick is choose, but takes no name or serial number that a device may also have in a circle, or in the
-// end of a log, which the hubs have lost with their disks.
+// end of a log, which the hubs have lost with their disks. The error may be an *unsettled.
 func (lib *library) pick(ctx context.Context, c Clue, views []*view, partial *Partial) (choice, error) {
 	t, err := choose(c.User, c.Device, matches(views, c.Device), partial)
 	if err != nil || t.hasID(c.Device) && c.Serial == "" {
@@ -97,11 +101,25 @@ func (lib *library) pick(ctx context.Context, c Clue, views []*view, partial *Pa
 		claim = fmt.Sprintf("with the serial number %q", c.Serial)
 	}
 	// A lost device will never connect, so the target's own silence is left to a warning.
-	if len(spare) > 0 && t.memory().postdates(spare) || t.device.State == circle.Member && lib.mayLackEndOf(t.view, t.device.ID) {
-		return choice{}, fmt.Errorf("%q may have another device %s, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
-			c.User, claim, spell(when(t.memory().since())), ids([]target{t}))
+	lostCircle := len(spare) > 0 && t.memory().postdates(spare)
+	if !lostCircle && (t.device.State != circle.Member || !lib.mayLackEndOf(t.view, t.device.ID)) {
+		return choice{t, true}, ctx.Err()
 	}
-	return choice{t, true}, ctx.Err()
+	err = fmt.Errorf("%q may have another device %s, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
+		c.User, claim, spell(when(t.memory().since())), ids([]target{t}))
+	silent := t.silentSince(t.memory().since())
+	if lostCircle || len(silent) == len(t.Log.Members()) {
+		return choice{}, err
+	}
+	silent = slices.DeleteFunc(silent, func(id circle.DeviceID) bool { return id == t.device.ID })
+	return choice{}, &unsettled{fmt.Errorf("%w, or evict it along with %s, from one list, if that is lost too", err, strings.Join(t.labels(silent), " and ")), choice{t, true}, silent}
+}
+
+func (v *view) labels(devices []circle.DeviceID) (labels []string) {
+	for _, id := range devices {
+		labels = append(labels, v.Log.Label(id))
+	}
+	return labels
 }
 
 func ids(targets []target) string {

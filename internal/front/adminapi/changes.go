@@ -69,8 +69,8 @@ func (res result) given(err error) (*result, error) {
 	return &res, nil
 }
 
-// identify keeps to the device that an earlier try has found.
-func (c *call) identify() (*admin.Admin, *admin.Preview, error) {
+// identify keeps to the device that an earlier try has found. ordered is as in admin.Clue.
+func (c *call) identify(ordered bool) (*admin.Admin, *admin.Preview, error) {
 	clue, bad := c.clue()
 	a, err := c.signer()
 	if err = cmp.Or(bad, err); err != nil {
@@ -78,6 +78,7 @@ func (c *call) identify() (*admin.Admin, *admin.Preview, error) {
 	} else if c.attempt != nil && c.attempt.Aim != nil {
 		clue = admin.Clue{User: c.attempt.Aim.User, Device: c.attempt.Aim.Device}
 	}
+	clue.Ordered = ordered
 	preview, err := a.Evictor.Identify(c.ctx, clue)
 	return a, preview, err
 }
@@ -101,7 +102,7 @@ func (c *call) settle(a *admin.Admin, target aim, out bool) error {
 }
 
 func (c *call) evict() (*result, error) {
-	a, p, err := c.identify()
+	a, p, err := c.identify(true)
 	if err != nil {
 		return nil, err
 	}

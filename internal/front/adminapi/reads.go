@@ -134,7 +134,7 @@ func (c *call) evictions() (any, error) {
 }
 
 func (c *call) previewEviction() (any, error) {
-	_, preview, err := c.identify()
+	_, preview, err := c.identify(false)
 	return preview, err
 }
 
