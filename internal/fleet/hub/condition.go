@@ -18,7 +18,7 @@ func (s *session) noteCondition(c *dossier.Condition, serial string) {
 		c.Stamp = max(c.Stamp, old.Stamp+1)
 	}
 	c.Claims = old.Claiming(serial, c.Stamp)
-	_ = s.room.merge(dossier.Update{Contacts: []dossier.Contact{{Device: s.device, Time: s.heard.Time, Condition: c}}}, nil) // A contact is never refused.
+	_ = s.room.merge(dossier.Update{Contacts: []dossier.Contact{{Device: s.device, Time: s.heard.Load(), Condition: c}}}, nil) // A contact is never refused.
 }
 
 // tellRequests says which members are asking for a new phrase, unless the device

@@ -197,6 +197,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.shares.makeMarks(ctx) })
 		parts.Go(func() { depotHost{s}.follow(ctx) })
 		parts.Go(func() { s.store.beat(ctx) })
+		parts.Go(func() { s.store.keepSeats(ctx, cfg.Disk) })
 		parts.Go(func() { s.events.run(ctx, s.shares) })
 		parts.Go(func() { s.peers.regroup(ctx) })
 		parts.Go(func() { s.peers.recheck(ctx) })

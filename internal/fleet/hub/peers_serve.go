@@ -24,7 +24,13 @@ func (p *peers) serve(ctx context.Context, c *wire.Conn, key org.Key) *wire.Refu
 	if old := l.in.Swap(c); old != nil {
 		old.Close()
 	}
-	defer p.store.forget(c)
+	var heard time.Time
+	defer func() {
+		if ctx.Err() != nil { // It is this hub that goes.
+			heard = time.Time{}
+		}
+		p.store.forget(c, heard)
+	}()
 	defer l.in.CompareAndSwap(c, nil)
 	c.Send(&wire.Hubs{List: p.list.get().Marshal()}) // It may have changed since the hello.
 	if !l.answers() {
@@ -35,6 +41,7 @@ func (p *peers) serve(ctx context.Context, c *wire.Conn, key org.Key) *wire.Refu
 		if err != nil {
 			return nil
 		}
+		heard = p.pauses.sentAt()
 		if list := p.list.get(); !list.IsHub(key) {
 			c.Write(0, &wire.Hubs{List: list.Marshal()})
 			return unlisted

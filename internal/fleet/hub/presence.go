@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -146,10 +147,13 @@ func (r *room) hearOf(via *wire.Conn, online []wire.Introduction) {
 	}
 }
 
-// forget drops the hosts that registered over a connection which has ended.
-func (s *store) forget(via *wire.Conn) {
+// forget drops the hosts that registered over a connection which has ended, and was last heard at some time.
+func (s *store) forget(via *wire.Conn, heard time.Time) {
 	for r := range s.all {
 		r.mu.Lock()
+		if i := slices.IndexFunc(r.hosts, func(h host) bool { return h.via == via }); i >= 0 && r.placement().keeps(nil) {
+			_ = r.mergeLocked(dossier.Update{Contacts: r.hosts[i].contactsAt(heard)}, nil) // A contact is never refused.
+		}
 		if r.dismiss(via) {
 			r.brief()
 			r.introduce()

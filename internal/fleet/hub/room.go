@@ -51,6 +51,10 @@ func (r *room) queued() *circle.Log {
 func (r *room) merge(u dossier.Update, from *peerLink) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.mergeLocked(u, from)
+}
+
+func (r *room) mergeLocked(u dossier.Update, from *peerLink) error {
 	now := time.Now()
 	r.undate(now) // This hub's own clock may have been put right.
 	next, news, err := r.dossier().Merge(r.store.root, u.AsOf(now))
@@ -104,9 +108,9 @@ func (r *room) contactNow(device circle.DeviceID) dossier.Contact {
 	return dossier.Contact{Device: device, Time: now}
 }
 
-// touch notes a contact.
-func (r *room) touch(c dossier.Contact) {
-	_ = r.merge(dossier.Update{Contacts: []dossier.Contact{c}}, nil) // A contact is never refused.
+// touch notes some contacts.
+func (r *room) touch(contacts ...dossier.Contact) {
+	_ = r.merge(dossier.Update{Contacts: contacts}, nil) // A contact is never refused.
 }
 
 // commit adopts a dossier and spreads what is new in it. Members hear before

@@ -28,7 +28,7 @@ const (
 	devicePatience = wire.Silence + time.Second
 	// deviceFrame holds circle.MaxStanding records of the usual size twice over.
 	deviceFrame = 4 << 20
-	// contactEvery bounds how old a last contact is after a hub has crashed.
+	// contactEvery is how often a session's contact enters the dossier.
 	contactEvery = time.Hour
 	strangerTime = time.Minute
 
@@ -56,9 +56,9 @@ type session struct {
 	guarded atomic.Bool  // its keys need its share
 	asking  atomic.Int32 // vouchers that it waits for
 
-	watching bool            // it is attached to another hub
-	skipped  int             // beats in a row; only the store's beat uses it
-	heard    dossier.Contact // its last message whose date is known; only its reader uses it
+	watching bool         // it is attached to another hub
+	skipped  int          // beats in a row; only the store's beat uses it
+	heard    atomic.Int64 // the date of its last message whose date is known
 	leasing  sync.Mutex
 	lease    *wire.Lease // as last sent
 
@@ -119,6 +119,10 @@ func (s *session) welcome(d *dossier.Dossier) {
 	s.tellRequests(d)
 }
 
+func (s *session) contact() dossier.Contact {
+	return dossier.Contact{Device: s.device, Time: s.heard.Load()}
+}
+
 func (s *session) introduction() wire.Introduction {
 	return wire.Introduction{Device: s.device, Stamp: s.stamp, Addrs: s.addrs}
 }
@@ -169,8 +173,8 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	}
 	// A message is a contact, and so is a member's hanging up. The hub's own wait is none, and nor
 	// is what answers a removal, which may be the kernel of a device that has died.
-	d.heard = d.room.contactNow(device)
-	defer func() { d.room.touch(d.heard) }()
+	d.heard.Store(d.room.contactNow(device).Time)
+	defer func() { d.room.touch(d.contact()) }()
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
 	if !d.watching {
@@ -182,7 +186,7 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	for read, current := time.Now(), time.Now(); ; {
 		// A device that only changes hubs is no news to the disk of every hub.
 		if time.Since(time.Unix(d.room.dossier().LastContact(device), 0)).Abs() > contactEvery {
-			d.room.touch(d.heard)
+			d.room.touch(d.contact())
 		}
 		call, m, err := c.Read()
 		// A session ends with the first message that is read after its removal, which shows that the device was there to hear.
@@ -192,7 +196,7 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 			current = time.Now().Add(wire.BeatEvery)
 		}
 		if read = time.Now(); !read.Before(current) && (err == nil || !last && !errors.Is(err, os.ErrDeadlineExceeded)) {
-			d.heard = d.room.contactNow(device)
+			d.heard.Store(d.room.contactNow(device).Time)
 		}
 		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
@@ -203,7 +207,7 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 		if last {
 			return errNotMember
 		} else if !d.seated.Load() && d.showsRemoval(m) {
-			d.heard.Time++ // as contactNow does
+			d.heard.Add(1) // as contactNow does
 			return errNotMember
 		} else if d.watching && s.crowded() {
 			return errFull
