@@ -29,7 +29,7 @@ it cannot tell a dead laptop from one that is offline. Joins already had the ans
 ## The register
 
 A notice for each person would make 120,000 files for every admin command to read, and 1.9 MB of ids for hubs to compare after each sign-on. That is arithmetic, and was not run.
-With no notice, emptied hubs could not show who had signed on. So enrolments wait in the home, and are listed 64 at a time, or sooner within a ration.
+With no notice, emptied hubs could not show who had signed on. So enrolments wait in the home, and are listed 64 at a time, or sooner within a ration. The ration [went later](enrolments-at-each-session.md).
 
 The first version also put every founding record in the ledger, to refill emptied hubs. It was dropped on reading: 120,000 records at 3,000 a minute would go
 ahead of other admins' evictions, and a circle with only its first record makes the fleet's count look whole when it is not.

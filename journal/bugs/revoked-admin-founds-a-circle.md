@@ -12,3 +12,5 @@
 Dropping it altogether [shut out real users](emptied-hub-refuses-a-circle-it-served.md).
 
 **Left.** Hubs that have all been emptied and not yet refilled know no revocation and no enrolment, and must take every circle. After [a loss of disks](undated-founding-passes-a-revocation.md) a hub takes an undated or backdated founding. A hub that cannot reach the circle's keepers takes it, and so does any while the user has a later enrolment that it has seen no circle of.
+
+**Later.** The exception for a founding's date [was deleted](../enrolments-at-each-session.md).

@@ -15,4 +15,6 @@ We looked for a sign that an organisation began after 0.1.0. Neither `init` nor 
 **Left.** If only 0.1.0 had enrolled anyone before the loss, as in the case that was found, the hubs cannot tell their disks from their first, and Ann must be enrolled again.
 An unused file of 0.1.0 is refused after a rotation, until its user is enrolled again. That release kept no record of it, and its circle is founded after the revocation, so it is byte for byte what the thief of the old key would bring. The manual now says so.
 
-**Test.** `TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed`.
+**Test.** It became `TestAfterALossOfDisksAndARotationNoDateClearsACircle`.
+
+**Later.** The exception for a founding's date [was deleted](../enrolments-at-each-session.md).

@@ -14,3 +14,5 @@ Invariant: a founder's date alone excuses nothing.
 **Left.** By reading, an enrolment that was written before the hubs first started looks like a loss.
 
 **Test.** `TestARevokedAdminFoundsNoCircle`, with an undated, a dated and a backdated founding, and `TestDisksThatWereReplacedInTurnExcuseNoRevokedAdmin`.
+
+**Later.** The exception for a founding's date [was deleted](../enrolments-at-each-session.md).

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -89,11 +90,86 @@ func TestARevokedAdminFoundsNoCircleAtEmptiedHubs(t *testing.T) {
 			o.Start(d)
 		}
 		o.Pass(time.Second)
-		wantConnected(t, served...)
+		wantBackOnceEnrolled(t, o, served...)
 	})
 }
 
-func TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed(t *testing.T) {
+// wantBackOnceEnrolled checks that some circles are refused until their users are enrolled again, and not when those files expire.
+func wantBackOnceEnrolled(t *testing.T, o *hubtest.Org, devices ...*hubtest.Device) {
+	t.Helper()
+	for _, d := range devices {
+		wantRefused(t, d, "revoked before a hub had heard")
+		enrol(t, o, d.Log().Enrolment().Name, time.Minute)
+		d.Stop()
+		o.Start(d)
+	}
+	o.Pass(5 * time.Minute)
+	wantConnected(t, devices...)
+}
+
+// revocableAdmin returns an admin whom no hub can hear.
+func revocableAdmin(t *testing.T, o *hubtest.Org) *admin.Admin {
+	sam := adminOn(t, o, "sam")
+	o.Cut("sam", "hub1", "hub2", "hub3")
+	o.Pass(5 * time.Second)
+	return sam
+}
+
+func TestHubsThatTookARevokedAdminsCircleUnawaresStopServingIt(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		sam := revocableAdmin(t, o)
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		o.Cut("admin", "hub1", "hub2", "hub3")
+		o.Pass(5 * time.Second)
+		emptyHubs(o)
+		var taken []*hubtest.Device
+		for _, date := range []int64{0, time.Now().AddDate(-1, 0, 0).Unix(), time.Now().Unix()} {
+			taken = append(taken, foundAt(o, date, "laptop", must.Get(sam.Staff.Enrol(fmt.Sprint("ann", date)))))
+		}
+		wantConnected(t, taken...)
+		o.Check(sam.Close())
+		o.Heal()
+		o.Pass(time.Minute)
+		must.Get(o.Admin.Operator.Refill(t.Context()))
+		o.Pass(time.Minute)
+		for _, d := range taken {
+			wantRefused(t, d, "revoked before a hub had heard")
+		}
+	})
+}
+
+func TestARevocationSparesTheCirclesThatTheHubsWereServing(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		served := found(o, "laptop", must.Get(revocableAdmin(t, o).Staff.Enrol("ann")))
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		for _, h := range o.Hubs {
+			h.Stop()
+			h.Empty()
+			h.Start()
+			o.Pass(time.Minute)
+		}
+		wantConnected(t, served)
+	})
+}
+
+func TestAHubThatIsCutOffTakesNoRevokedAdminsCircle(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		sam := revocableAdmin(t, o)
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		o.Pass(5 * time.Second)
+		o.Hubs[1].Stop()
+		o.Hubs[2].Stop()
+		o.Pass(time.Minute)
+		d := foundAt(o, 0, "laptop", must.Get(sam.Staff.Enrol("ann")))
+		o.Pass(time.Minute)
+		o.Hubs[1].Start()
+		o.Hubs[2].Start()
+		o.Pass(2 * time.Minute)
+		wantRefused(t, d, "revoked before a hub had heard")
+	})
+}
+
+func TestAfterALossOfDisksAndARotationNoDateClearsACircle(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		announce(t, o)
 		home := o.Config(t.TempDir())
@@ -117,8 +193,9 @@ func TestARotationAfterALossOfDisksShutsOutNoCircleThatWasServed(t *testing.T) {
 			o.Start(d)
 		}
 		o.Pass(5 * time.Second)
-		wantConnected(t, served...)
-		wantRefused(t, foundAt(o, time.Now().Unix(), "cy", must.Get(unlisting.Enrol("cy"))), "revoked before a hub had heard")
+		wantRefused(t, foundAt(o, 0, "cy", must.Get(unlisting.Enrol("cy"))), "revoked before a hub had heard")
+		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+		wantBackOnceEnrolled(t, o, served...)
 	})
 }
 

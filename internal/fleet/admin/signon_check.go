@@ -105,8 +105,23 @@ func (s *SignOns) checkOwn(views []*view, account org.Account, unlisted []newcom
 	return nil
 }
 
-// checkAlone refuses a circle that the hubs have, if another of its user's has come meanwhile, or a bar.
-func (s *SignOns) checkAlone(ctx context.Context, user string, own circle.ID) error {
+// checkAlone refuses a circle that the hubs have, if another of its user's has come meanwhile under any name, or a bar.
+func (s *SignOns) checkAlone(ctx context.Context, user string, own newcomer) error {
+	// A round reads before it writes, so only the second is sure to show a server that has raced this one.
+	if err := cmp.Or(s.consult(), s.consult()); err != nil {
+		return err
+	}
+	former, _ := s.formerNames(user, s.self.register.SignOns(own.account))
+	for _, name := range append(former, user) {
+		if err := s.checkOnly(ctx, name, own.ID()); err != nil {
+			return err
+		}
+	}
+	return s.checkStanding(user)
+}
+
+// checkOnly fails unless it is known that no other circle of one name has a member.
+func (s *SignOns) checkOnly(ctx context.Context, user string, own circle.ID) error {
 	replies, err := each(ctx, s.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
 		index, err := readIndex(ctx, hub, user)
 		if err == nil { // If it were fetched, the library would grow with every sign-on.
@@ -121,7 +136,7 @@ func (s *SignOns) checkAlone(ctx context.Context, user string, own circle.ID) er
 	if s.checkNoMembers(others) != nil {
 		return fmt.Errorf("%w: another device of yours is signing on at this moment, so wait for it, and try again", ErrMayHave)
 	}
-	return cmp.Or(s.checkReach(absent(s.lists.Hubs(), replies), err), s.consult(), s.checkStanding(user))
+	return s.checkReach(absent(s.lists.Hubs(), replies), err)
 }
 
 // consult exchanges notices with enough hubs. Callers share a round that began after they all came.

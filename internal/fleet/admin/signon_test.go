@@ -3,8 +3,6 @@ package admin_test
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -20,7 +18,6 @@ func serveSignOn(t *testing.T, o *hubtest.Org, a *admin.Admin) *admin.SignOns {
 	announce(t, o)
 	s := must.Get(a.Staff.SignOns())
 	a.Connect()
-	go s.KeepListing(t.Context())
 	o.Pass(5 * time.Second)
 	return s
 }
@@ -138,7 +135,7 @@ func TestSignOnAfterTheHubsAreEmptied(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		east, west := serveSignOn(t, o, adminOn(t, o, "east")), serveSignOn(t, o, adminOn(t, o, "west"))
 		o.Cut("west", "hub1", "hub2", "hub3")
-		for i := range 20 { // The last are not listed yet.
+		for i := range 20 {
 			o.Check(signOn(t, east, fmt.Sprint("user", i), "laptop"))
 		}
 		for _, h := range o.Hubs {
@@ -175,24 +172,47 @@ func TestAnEnrolmentFileMayHaveFoundedACircle(t *testing.T) {
 	})
 }
 
-func TestARolloutIsListedInBatches(t *testing.T) {
+func TestARolloutIsListedAsItIsAnswered(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		const users = 90
-		s := serveSignOn(t, o, o.Admin)
-		files := func() int { return len(must.Get(os.ReadDir(filepath.Join(o.Home, "register")))) }
-		before := files()
+		s := serveSignOn(t, o, adminOn(t, o, "east"))
+		errs := make([]error, users)
+		var rush sync.WaitGroup
 		for i := range users {
-			o.Check(signOn(t, s, fmt.Sprint("user", i), "laptop"))
+			rush.Go(func() { errs[i] = signOn(t, s, fmt.Sprint("user", i), "laptop") })
 		}
-		if n := files() - before; n != 16+1 {
-			t.Errorf("%d notices", n)
+		rush.Wait()
+		o.Check(errors.Join(errs...))
+		if listed := must.Get(o.Admin.Staff.Enrolments(t.Context(), "")); len(listed) != users || !listed[0].Started {
+			t.Errorf("another admin has %d listed, the first as %+v", len(listed), listed[0])
 		}
 		must.Get(offboard(t, o, "user89"))
-		o.Pass(11 * time.Minute)
-		if listed := must.Get(o.Admin.Staff.Enrolments(t.Context(), "")); len(listed) != users-1 || !listed[0].Started {
-			t.Errorf("%d are listed, the first as %+v", len(listed), listed[0])
-		}
 		wantIs(t, signOn(t, s, "user89", "desktop"), admin.ErrBarred)
+	})
+}
+
+func TestRacingSignOnsUnderTwoNamesFoundOneCircleAtMost(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		servers := []*admin.SignOns{serveSignOn(t, o, adminOn(t, o, "east")), serveSignOn(t, o, adminOn(t, o, "west"))}
+		for _, h := range o.Hubs {
+			o.Distance("east", h.Host, 30*time.Millisecond)
+			o.Distance("west", h.Host, 30*time.Millisecond)
+		}
+		for lead := range 12 {
+			errs := make([]error, 2)
+			var race sync.WaitGroup
+			for i, s := range servers {
+				a := hubtest.NewApplicant(fmt.Sprint("user", lead), "laptop")
+				a.User += fmt.Sprint(".", i)
+				race.Go(func() {
+					time.Sleep(time.Duration(i*lead*25) * time.Millisecond)
+					errs[i] = a.SignOn(t.Context(), s)
+				})
+			}
+			if race.Wait(); errs[0] == nil && errs[1] == nil {
+				t.Errorf("two circles, %d ms apart", lead*25)
+			}
+		}
 	})
 }
 
@@ -235,9 +255,10 @@ func TestSignOnKnowsAnAccountUnderANewName(t *testing.T) {
 			a.User += ".new"
 			return a.SignOn(t.Context(), s)
 		}
-		for i := range 20 { // The last are not listed yet.
+		for i := range 20 {
 			o.Check(signOn(t, east, fmt.Sprint("user", i), "laptop"))
 		}
+		wantIs(t, renamed(west, "user19"), admin.ErrHasCircle)
 		wantIs(t, renamed(west, "user0"), admin.ErrHasCircle)
 		wantIs(t, renamed(east, "user19"), admin.ErrHasCircle)
 		evict := func(user string) { o.Evict(user, must.Get(o.Admin.Fleet.Devices(t.Context(), user))[0].ID) }
@@ -259,7 +280,7 @@ func TestSignOnKnowsAnAccountUnderANewName(t *testing.T) {
 func TestANamesakeIsNotToldToHaveAnothersDevicesEvicted(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		server := serveSignOn(t, o, o.Admin)
-		for i := range 20 { // The first are listed at once, and the last are not.
+		for i := range 20 {
 			first, second := fmt.Sprint("İlker", i), fmt.Sprint("ilker", i)
 			o.Check(signOn(t, server, first, "laptop"))
 			if err := signOn(t, server, second, "desktop"); !strings.Contains(fmt.Sprint(err), "another account has signed on as "+first) {

@@ -11,9 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/circle"
@@ -21,24 +18,18 @@ import (
 	"lockbox/internal/shell/hub/dossier"
 )
 
-const (
-	unlistedDir = "unlisted"
-	// These ration the notices that are not full.
-	listEvery, listBurst = 10 * time.Minute, 16
-	listPoll             = 10 * time.Second
-)
+const unlistedDir = "unlisted"
 
 // unlisted holds the circles that sign-ons have founded, a file for each, until the register lists their enrolments.
-// Every admin command reads the whole register, and hubs compare all of it after each change, so a rollout gets many to a notice.
+// That is before they are answered. Those that wait at one time share a notice.
 type unlisted struct {
 	self    *credentials
 	sending sync.Map      // the ids of those that are on their way to the hubs
 	listing chan struct{} // full while some are being listed
-	ration  *rate.Limiter
 }
 
 func newUnlisted(self *credentials) *unlisted {
-	return &unlisted{self: self, listing: make(chan struct{}, 1), ration: rate.NewLimiter(rate.Every(listEvery), listBurst)}
+	return &unlisted{self: self, listing: make(chan struct{}, 1)}
 }
 
 func unlistedPrefix(user string) string { return fmt.Sprintf("%016x-", dossier.NamePrint(user)) }
@@ -96,23 +87,8 @@ func (u *unlisted) read(user string, of org.Account) (logs []newcomer, err error
 	return logs, err
 }
 
-// list enters enrolments in the register, if that is urgent, or they fill a notice, or the ration allows.
-func (u *unlisted) list(urgent bool) error {
-	names, err := u.names()
-	sent := len(names)
-	for range u.sending.Range {
-		sent--
-	}
-	if !urgent && sent < UsersInNotice && u.ration.Tokens() < 1 {
-		return err
-	}
-	return u.eachBatch(func(batch []newcomer) error {
-		if len(batch) < UsersInNotice && !urgent && !u.ration.Allow() {
-			return nil
-		}
-		return u.enter(batch)
-	})
-}
+// list enters in the register every enrolment that has been sent.
+func (u *unlisted) list() error { return u.eachBatch(u.enter) }
 
 // flush lists them all, for a hub that may have been emptied. They also go into the ledger, since a crash may have left one unsent.
 func (u *unlisted) flush() error {

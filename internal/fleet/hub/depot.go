@@ -90,7 +90,7 @@ func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.
 		c.Pipe().Close()
 	case c.Before5() && isOutdated(h.store.dossier(id).Contact(device)):
 		h.depot.Refuse(c.Pipe(), parcel.Denied)
-	case log.Live(device) && (h.closed(log) != nil || h.register.CheckEnded(log) != nil):
+	case log.Live(device) && h.shutOut(log) != nil:
 		h.depot.Refuse(c.Pipe(), parcel.Denied)
 	default:
 		h.depot.Serve(ctx, c.Pipe(), id, device)

@@ -30,7 +30,6 @@ func (f signOnFlags) mountSignOn(_ context.Context, s serving) error {
 	server, err := signonapi.New(s.admin, provider, s.log)
 	if err == nil {
 		server.Route(s.HandlePublic)
-		s.Background(func(ctx context.Context) error { server.KeepListing(ctx); return nil })
 	}
 	return err
 }

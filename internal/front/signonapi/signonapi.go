@@ -39,7 +39,7 @@ type Server struct {
 	turns   chan struct{}
 }
 
-// New returns a server that acts as an admin. The caller must check the provider, and run KeepListing.
+// New returns a server that acts as an admin. The caller must check the provider.
 func New(a *admin.Admin, provider Provider, log *slog.Logger) (*Server, error) {
 	signOns, err := a.Staff.SignOns()
 	if err != nil {
@@ -47,9 +47,6 @@ func New(a *admin.Admin, provider Provider, log *slog.Logger) (*Server, error) {
 	}
 	return &Server{signOns, a.Hubs().Root, &tokens{Provider: provider, client: signon.NewHTTPClient()}, log, make(chan struct{}, stepsAtOnce)}, nil
 }
-
-// KeepListing tells the other admins who has signed on, until ctx ends.
-func (s *Server) KeepListing(ctx context.Context) { s.signOns.KeepListing(ctx) }
 
 // Route adds the routes, which need none of the API's tokens.
 func (s *Server) Route(handle func(pattern string, h http.Handler)) {
