@@ -28,7 +28,11 @@ type Status struct {
 	Unsynced, UnsyncedChanges int
 	// Deposited and DepositedChanges count those of them that are deposited.
 	Deposited, DepositedChanges int
-	Depot                       DepotStatus
+	// Arriving and ArrivingChanges count those of the rest that this device is storing as a second copy.
+	Arriving, ArrivingChanges int
+	Depot                     DepotStatus
+	// TooLarge names the file among them, if any, of a Depot.Refusal of that type.
+	TooLarge []string
 	// Left has the removed devices that have left work in the depot.
 	Left []LeftWork
 	// Traces has one for each member of which this run has read a parcel.
@@ -145,7 +149,9 @@ func (r *Replica) Status() Status {
 	}
 	deposited := r.deposited(thin)
 	s.Deposited, s.DepositedChanges = min(s.Unsynced, deposited.Intersect(a.tree.Files).Len()), deposited.Len()
-	s.Depot, s.Left = r.depotStatus(), r.leftWork()
+	arriving := r.arriving(thin.Minus(deposited))
+	s.Arriving, s.ArrivingChanges = min(s.Unsynced-s.Deposited, arriving.Intersect(a.tree.Files).Len()), arriving.Len()
+	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
 	s.Traces = maps.Clone(r.depot.traces)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
@@ -289,8 +295,12 @@ func (r *Replica) OnlyOffline() (count int, paths []string) {
 func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	only := r.onlyOn(id)
+	return only.Len(), somePaths(r.archive.tree, only)
+}
+
+func (r *Replica) onlyOn(id circle.DeviceID) (only causal.Set) {
 	tree := r.archive.tree
-	var only causal.Set
 	if p := r.book.Peer(id); p != nil {
 		current := tree.Shown.Union(tree.Waiting).Union(p.Headers.Minus(r.archive.log.Frontier.Dots()))
 		// Its report may have been forgotten. What it wrote and nobody is known to hold is there, if anywhere.
@@ -311,8 +321,7 @@ func (r *Replica) OnlyOn(id circle.DeviceID) (count int, paths []string) {
 		}
 	}
 	// A header that has yet to come may be a file's. Moves, directories and deletions are not.
-	only = only.Intersect(tree.Files.Union(tree.Waiting)).Union(only.Minus(r.archive.log.Frontier.Dots()))
-	return only.Len(), somePaths(tree, only)
+	return only.Intersect(tree.Files.Union(tree.Waiting)).Union(only.Minus(r.archive.log.Frontier.Dots()))
 }
 
 // MaybeOnlyOn counts the files that no member is known to hold, and that no other member wrote, unless

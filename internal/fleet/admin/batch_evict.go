@@ -103,10 +103,11 @@ func errRejoined(device string) error {
 
 func userOf(rows []*Outcome) string { return rows[0].User }
 
-// eachUser passes on each of some groups of rows, with its user's circles and their seals.
+// eachUser passes on each of some groups of rows, with its user's circles and what is at stake in them.
 func (p *Plan) eachUser(ctx context.Context, lib *library, byUser [][]*Outcome, f func(context.Context, []*Outcome, lookup) error) error {
 	return inBatches(ctx, lib, byUser, userOf, func(ctx context.Context, batch [][]*Outcome, found []lookup) error {
-		lib.addAllSeals(ctx, found)
+		all := pooled(found)
+		lib.addStakes(ctx, all.partial, all.views...)
 		for i, rows := range batch {
 			if err := f(ctx, rows, found[i]); err != nil {
 				return err

@@ -2,9 +2,13 @@ package admin_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/test/hubtest"
 )
@@ -39,6 +43,35 @@ func TestEvictingADeviceThatHasJustGoneIsNoContact(t *testing.T) {
 			o.Check(err)
 			if d := devices[0]; d.LastContact.After(cut) {
 				t.Errorf("cut off at %v, it was last in contact at %v", cut, d.LastContact)
+			}
+		}
+	})
+}
+
+func TestDepositedFilesPutNoDeviceAtRisk(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		deposited := map[string]*uint32{"all": new(uint32(3)), "some": new(uint32(2)), "untold": nil}
+		for _, d := range o.Circle("ann", "all", "some", "untold") {
+			d.Stop()
+			listed, _ := d.Log().Device(d.ID)
+			d.Condition = func() dossier.Condition {
+				return dossier.Condition{Version: "1", System: "linux", Unsynced: 3, Deposited: deposited[listed.Name]}
+			}
+			o.Start(d)
+		}
+		o.Pass(time.Minute)
+		atRisk := &admin.Selection{Sieve: dossier.Sieve{Unsynced: true}}
+		must.Get(o.Admin.Fleet.Select(t.Context(), 10, atRisk))
+		if d := atRisk.Devices; atRisk.Total != 2 || len(d) != 2 || d[0].Name != "some" || d[1].Name != "untold" {
+			t.Errorf("at risk are %+v", atRisk)
+		}
+		for name, want := range map[string]string{
+			"all":    "it had 3 files in the depot",
+			"some":   "it had 1 file on no other device. Evicting it leaves the only copy there. At its last contact it had 2 files in the depot",
+			"untold": "it had 3 files on no other device, and did not say how many of them are in the depot",
+		} {
+			if got := strings.Join(must.Get(o.Admin.Evictor.Preview(t.Context(), "ann", name)).Warnings, " "); !strings.HasPrefix(got, "At its last contact "+want) {
+				t.Errorf("%s: %s", name, got)
 			}
 		}
 	})

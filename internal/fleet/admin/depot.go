@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"lockbox/internal/base/text"
@@ -68,16 +69,20 @@ func (e Eviction) LeftBehind() string {
 func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*view) {
 	ask, byCircle := &wire.ListLeft{}, map[circle.ID]*view{}
 	for _, v := range views {
-		if len(v.Evictions) > 0 {
+		if slices.ContainsFunc(v.Log.Records(), removes) {
 			ask.Circles, byCircle[v.Log.ID()], v.left = append(ask.Circles, v.Log.ID()), v, map[circle.DeviceID]LeftWork{}
 		}
 	}
 	if len(ask.Circles) == 0 {
 		return
 	}
-	replies, _ := round(ctx, lib.pool.present(partial), everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Left, error) {
+	hubs := lib.pool.present(partial)
+	replies, _ := round(ctx, hubs, everyHub, 1, func(ctx context.Context, hub *wire.Caller) (*wire.Left, error) {
 		return wire.Call[wire.Left](ctx, hub, ask)
 	})
+	for _, v := range byCircle {
+		v.leftUnknown = len(replies) < len(hubs)
+	}
 	for _, r := range replies {
 		for _, w := range r.value.Work {
 			if v := byCircle[w.Circle]; v != nil && w.Parcels > v.left[w.Device].Parcels {

@@ -29,8 +29,11 @@ type Device struct {
 	// the first release gives none.
 	Version  string `json:"version,omitempty"`
 	System   string `json:"system,omitempty"`
-	Unsynced *int   `json:"unsynced,omitempty"` // files of which it has the only copy, apart from ignored ones
-	// Ignored counts those. It is known only of one user's devices, and if neither they nor their hubs run 0.2.0.
+	Unsynced *int   `json:"unsynced,omitempty"` // files that no other device has, apart from ignored ones
+	// Deposited counts those of them that a depot has. It is not known if the device or its hubs run 0.3.1, and
+	// a listing of the whole fleet has it only where there are any unsynced.
+	Deposited *int `json:"deposited,omitempty"`
+	// Ignored counts the files that it does not sync. It is known only of one user's devices, and if neither they nor their hubs run 0.2.0.
 	Ignored int `json:"ignored,omitempty"`
 	// Serial is the serial number that it gave last. A listing of the whole fleet lacks it too.
 	Serial string `json:"serial,omitempty"`
@@ -39,9 +42,14 @@ type Device struct {
 	Sealing
 }
 
-// AtRisk reports whether the device is a member that has said it has unsynced files.
-func (d Device) AtRisk() bool {
+// HasUnsynced reports whether the device is a member that has said it has unsynced files.
+func (d Device) HasUnsynced() bool {
 	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
+}
+
+// AtRisk reports whether some of those are not known to be in a depot either.
+func (d Device) AtRisk() bool {
+	return d.HasUnsynced() && (d.Deposited == nil || *d.Deposited < *d.Unsynced)
 }
 
 // Below reports whether the device is a member that has not said that it runs the least version or a later one,
@@ -115,6 +123,9 @@ func describe(l dossier.Listing, seals *seals) (devices []Device) {
 		if c := d.Condition; c != nil {
 			device.Version, device.System, device.Unsynced = c.Version, c.System, new(int(c.Unsynced))
 			device.Ignored, device.Serial = int(c.Ignored), c.Serial()
+			if c.Deposited != nil {
+				device.Deposited = new(int(c.Unsynced - c.OnlyCopies()))
+			}
 		}
 		if d.Asked != 0 { // A thief's wild date must not hide the request.
 			device.Asked = cmp.Or(when(d.Asked), when(1))

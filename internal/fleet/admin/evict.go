@@ -10,7 +10,7 @@ import (
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
-	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/rules/stakes"
 )
 
 // A Preview says what evicting a device would do.
@@ -47,7 +47,7 @@ func (ev *Evictor) preview(ctx context.Context, c Clue, alsoGoing ...string) (*P
 	if err != nil {
 		return nil, err
 	}
-	ev.logs.addSeals(ctx, partial, t.view)
+	ev.logs.addStakes(ctx, partial, t.view)
 	ev.logs.addLoss(t.view)
 	p := t.preview(alsoGoing)
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, partial); partial != nil {
@@ -116,21 +116,15 @@ func (t target) preview(alsoGoing []string) *Preview {
 			}
 		}
 	}
-	files := p.Target.fileWarnings()
-	if holders := t.lostHolders(alsoGoing); holders != nil && len(p.Remaining) > 0 {
-		files = append(files, p.Target.sharedOnlyWith(holders))
-	}
-	p.Warnings = append(files, p.Warnings...)
+	p.Warnings = append(t.fileWarnings(p.Target, alsoGoing), p.Warnings...)
 	p.Consequences = evictionConsequences(p.Target, t.device.State == circle.Member && len(p.Remaining) == 0)
-	switch {
-	case t.device.State == circle.Evicted:
+	switch t.device.State {
+	case circle.Evicted:
 		p.Warnings = []string{"It has been evicted already."}
-	case t.device.State == circle.Left:
+	case circle.Left:
 		warn("It has left this circle, and may have taken its files into another.")
-	case len(p.Remaining) == 0:
-		warn("No member would be left, and no other device has the files.")
-	case len(p.Remaining) == 1:
-		warn("One member would be left, so files would have a single copy until another joins. If that member keeps only a cache, some may have none.")
+	default:
+		p.Warnings = append(p.Warnings, stakes.Eviction{Staying: len(p.Remaining)}.Remainder()...)
 	}
 	if t.device.State == circle.Member && t.lostAt != 0 {
 		warn("The hubs may have lost records of before %s, and not every member has connected since. A newer device may have taken this one's name, "+
@@ -141,30 +135,6 @@ func (t target) preview(alsoGoing []string) *Preview {
 		warn("No other member is online. Each learns of the eviction when it returns.")
 	}
 	return p
-}
-
-// recountTime is ample for a connected device to hear of a removal and count its files again, in seconds.
-const recountTime = 5
-
-// lostHolders names the devices that the target's last count took for members, and that will be none.
-func (t target) lostHolders(alsoGoing []string) (labels []string) {
-	online, contact := slices.Contains(t.online, t.device.ID), t.LastContact(t.device.ID)
-	for _, d := range t.Log.Devices() {
-		going := d.State == circle.Member && slices.Contains(alsoGoing, d.ID.String())
-		gone := d.State != circle.Member && !online && (d.State == circle.Held || removedAt(t.Log, d.ID)+recountTime > contact || t.missedEvictionOf(d))
-		if d.ID != t.device.ID && t.device.State == circle.Member && (going || gone) {
-			labels = append(labels, t.Log.Label(d.ID))
-		}
-	}
-	return labels
-}
-
-// missedEvictionOf reports whether the target has yet to confirm seeing a device's eviction. The
-// record's date does not show that, since its signer may have been offline, or have a slow clock.
-func (t target) missedEvictionOf(d circle.Device) bool {
-	eviction := target{t.view, d}.lastEviction()
-	return d.State == circle.Evicted && t.Confirmation(eviction, t.device.ID).Stage < dossier.Seen &&
-		slices.ContainsFunc(dossier.Awaited(t.Log, eviction), func(m circle.Device) bool { return m.ID == t.device.ID })
 }
 
 // Evict signs an eviction on the newest log that the hubs hold, and returns

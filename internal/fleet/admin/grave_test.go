@@ -1,12 +1,14 @@
 package admin
 
-import "testing"
+import (
+	"testing"
+
+	"lockbox/internal/rules/stakes"
+)
 
 func TestACountThatChangesIsNoNewWarning(t *testing.T) {
 	warnings := func(unsynced, ignored int) []string {
-		d := Device{Unsynced: &unsynced}
-		d.Ignored = ignored
-		return grave(d.fileWarnings())
+		return grave(stakes.Eviction{Reported: true, Alone: stakes.Files{Count: unsynced}, Deposited: unsynced, Ignored: ignored}.Losses())
 	}
 	if err := newWarnings(warnings(1, 1), warnings(2, 12_000)); err != nil {
 		t.Error(err)

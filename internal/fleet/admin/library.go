@@ -35,15 +35,16 @@ var ErrNoUser = errors.New("no device of that user has reached a hub")
 // A view is one circle as all the hubs that answered know it.
 type view struct {
 	*dossier.Dossier
-	online   []circle.DeviceID
-	holders  map[circle.RecordID]int      // hubs on which each eviction is durable
-	silent   int                          // hubs that did not answer
-	siblings bool                         // those may keep another circle of its user, who has an enrolment to spare
-	seals    *seals                       // once addSeals has asked
-	lostAt   int64                        // once addLoss has asked: when the hubs may have lost the end of the log, or 0
-	left     map[circle.DeviceID]LeftWork // once addLeft has asked
-	memory   func() memory                // for one user's circles
-	alike    []string                     // the hubs that listed just this dossier
+	online      []circle.DeviceID
+	holders     map[circle.RecordID]int      // hubs on which each eviction is durable
+	silent      int                          // hubs that did not answer
+	siblings    bool                         // those may keep another circle of its user, who has an enrolment to spare
+	seals       *seals                       // once addSeals has asked
+	lostAt      int64                        // once addLoss has asked: when the hubs may have lost the end of the log, or 0
+	left        map[circle.DeviceID]LeftWork // once addLeft has asked
+	leftUnknown bool                         // a hub failed to tell it
+	memory      func() memory                // for one user's circles
+	alike       []string                     // the hubs that listed just this dossier
 }
 
 // A library holds the circles' logs that have been fetched and verified, and adds to them.

@@ -118,9 +118,14 @@ func inBatches[T any](ctx context.Context, lib *library, items []T, user func(T)
 
 // addAllSeals is addSeals for a batch.
 func (lib *library) addAllSeals(ctx context.Context, found []lookup) {
-	var all lookup
+	all := pooled(found)
+	lib.addSeals(ctx, all.partial, all.views...)
+}
+
+// pooled returns the views of a batch together.
+func pooled(found []lookup) (all lookup) {
 	for _, l := range found {
 		all.views, all.partial = append(all.views, l.views...), cmp.Or(all.partial, l.partial)
 	}
-	lib.addSeals(ctx, all.partial, all.views...)
+	return all
 }

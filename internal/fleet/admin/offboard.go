@@ -113,7 +113,7 @@ func (st *Staff) PreviewOffboarding(ctx context.Context, user string) (*Leaver, 
 
 func (st *Staff) leaver(ctx context.Context, user string) (*Leaver, error) {
 	views, partial, err := st.logs.gather(ctx, user, everyHub)
-	st.logs.addSeals(ctx, partial, views...)
+	st.logs.addStakes(ctx, partial, views...)
 	return st.leaverOf(user, lookup{views, partial, err})
 }
 
@@ -155,8 +155,13 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
 	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
 	l.Already = l.Signed && l.Pending == 0 && !partial.couldHideACircle()
+	var going []string
 	for _, d := range l.Devices {
-		for _, warning := range d.fileWarnings() {
+		going = append(going, d.ID)
+	}
+	for _, d := range l.Devices {
+		v := views[slices.IndexFunc(views, func(v *view) bool { return v.Log.ID().String() == d.Circle })]
+		for _, warning := range v.fileWarnings(d, going) {
 			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
 		}
 	}

@@ -49,7 +49,7 @@ func (f *fleet) change() {
 		_, _ = f.Admin.Evictor.Evict(f.t.Context(), d.Log().Enrolment().Name, d.ID.String()) // Its hubs may be away.
 	default:
 		if d.Stop(); rand.IntN(2) == 0 {
-			condition := dossier.Condition{Version: fmt.Sprint(rand.IntN(3)), System: "linux", Unsynced: rand.Uint32N(2)}
+			condition := dossier.Condition{Version: fmt.Sprint(rand.IntN(3)), System: "linux", Unsynced: rand.Uint32N(3), Deposited: new(rand.Uint32N(2))}
 			d.Condition = func() dossier.Condition { return condition }
 			f.Start(d)
 		}

@@ -1,6 +1,6 @@
 package admin
 
-// Every sentence that tells an admin what becomes of a device's files is here, so that
+// Every sentence that tells an admin what becomes of a device's files is here or in package stakes, so that
 // the commands and the console cannot disagree.
 
 import (
@@ -20,6 +20,7 @@ const NotCovered = "This does not cover a laptop that was taken while unlocked, 
 const (
 	reopens       = "Only `lockbox admin release`, in the root key's home, lets it open them again."
 	stillUnlocked = "It is online, and so unlocked: whoever has it can read its files until it hears."
+	leftUnknown   = "Not every hub could say whether a removed device has left work there. Work that only this device can open would be lost with it."
 	// Uncounted goes wherever the want of a warning could be read as "nothing would be lost".
 	Uncounted = "Files that a device ignores, or has saved since a minute before its last contact, may be on no other device, and yet not be counted here."
 	// OffboardingMany is what follows from offboarding a list, whose rows have their own warnings.
@@ -71,15 +72,8 @@ func (s Sealing) whyUnsealed() string {
 	return ""
 }
 
-// fileWarnings are what an admin must know of a device's files before evicting it.
-func (d Device) fileWarnings() []string {
-	warnings := []string{}
-	if d.State != circle.Left.String() && d.Unsynced != nil && *d.Unsynced > 0 {
-		warnings = append(warnings, fmt.Sprintf("At its last contact it had %s on no other device. %s", text.Count(*d.Unsynced, "file"), d.onlyCopyFate()))
-	}
-	if d.Ignored > 0 {
-		warnings = append(warnings, fmt.Sprintf("At its last contact it had %s, which no device syncs. %s", text.Count(d.Ignored, "ignored file"), d.onlyCopyFate()))
-	}
+// sealWarnings say how an eviction would fall short of sealing a device's files.
+func (d Device) sealWarnings() (warnings []string) {
 	switch why := d.whyUnsealed(); {
 	case d.Seal == MaybeSealed:
 		warnings = append(warnings, "Evicting it may not seal its files: "+why+".")
@@ -89,19 +83,6 @@ func (d Device) fileWarnings() []string {
 		warnings = append(warnings, stillUnlocked)
 	}
 	return warnings
-}
-
-func (s Sealing) onlyCopyFate() string {
-	if s.Seal == Sealed {
-		return "Evicting it seals the only copy."
-	}
-	return "Evicting it leaves the only copy there."
-}
-
-// sharedOnlyWith warns that a device took for second copies those on devices which are out, or about to be.
-func (d Device) sharedOnlyWith(labels []string) string {
-	return fmt.Sprintf("The members that stay may not have the files that it shared only with %s, which no count here includes. %s",
-		strings.Join(labels, " and "), strings.Replace(d.onlyCopyFate(), "the only copy", "the last copy of those", 1))
 }
 
 // fate says what an eviction does to the files that a device holds.

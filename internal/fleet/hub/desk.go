@@ -92,7 +92,11 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 			continue
 		}
 		calls.Go(func() error {
-			c.Write(call, answer(d.handle(ctx, c, cert, m)))
+			reply := answer(d.handle(ctx, c, cert, m))
+			if page, ok := reply.(*wire.Listings); ok && !c.Before5() {
+				page.AddDeposited()
+			}
+			c.Write(call, reply)
 			return nil
 		})
 	}

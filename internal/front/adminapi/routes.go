@@ -32,7 +32,7 @@ func routes() []route {
 		id: "listMembers", method: get, path: "/v1/members", need: Auditor, read: (*call).members, answer: members{},
 		about: "Page through the fleet's members, by user. Serial numbers are left out.",
 		params: []param{
-			{name: "unsynced", about: "Only those that have reported unsynced files.", oneOf: []string{"true"}},
+			{name: "unsynced", about: "Only those that have reported unsynced files that are not in the depot.", oneOf: []string{"true"}},
 			{name: "not_seen_days", about: "Only those that no hub has heard from for so long.", max: 3650},
 			{name: "version", about: "Only those that run this version."},
 			{name: "from", about: "How many to pass over.", max: 1 << 30}, limit,

@@ -38,6 +38,9 @@ type Status struct {
 	// Deposited and DepositedChanges are the parts of Unsynced and UnsyncedChanges that a depot holds.
 	Deposited        int `json:"deposited"`
 	DepositedChanges int `json:"deposited_changes"`
+	// Arriving is the part of Unsynced that another member has, and that this device is still storing.
+	Arriving        int `json:"arriving"`
+	arrivingChanges int
 	// Depot is DepotReady or another of those states. It is empty with no hub, or no other member.
 	Depot string     `json:"depot,omitempty"`
 	Left  []LeftWork `json:"left,omitempty"`
@@ -69,7 +72,7 @@ type Status struct {
 
 	// HeldOpen counts the files in Unsynced whose changes the mount has yet to save.
 	HeldOpen int `json:"held_open"`
-	// Unsaved has the first of their paths, and of those that it has failed to save.
+	// Unsaved has the first of their paths, of those that it has failed to save, and of the uploads under way.
 	Unsaved       []string `json:"unsaved,omitempty"`
 	mountProblems []string
 	// Safe is the answer, and Verdict gives it in words.

@@ -46,8 +46,12 @@ func depotState(s device.Status) string {
 	return DepotReady
 }
 
-// OnlyHere counts the files that are neither synced nor deposited.
-func (s Status) OnlyHere() int { return s.Unsynced - s.Deposited }
+// OnlyHere counts the files that no other member has, nor a depot.
+func (s Status) OnlyHere() int { return s.Unsynced - s.Deposited - s.Arriving }
+
+func (s Status) changesOnlyHere() int {
+	return s.UnsyncedChanges - s.DepositedChanges - s.arrivingChanges
+}
 
 // LeftBy counts the changes that a removed device has left.
 func (s Status) LeftBy(id string) int {
@@ -68,6 +72,13 @@ func (s *Status) addDepot(known device.Status) {
 
 // depotObstacles says why a depot that is in reach takes no more.
 func (s *Status) depotObstacles(known device.Safety) []string {
+	if e, ok := errors.AsType[*replica.TooLarge](known.Depot.Refusal); ok && s.Depot == DepotFull {
+		if len(known.TooLarge) == 0 { // It has been deleted, or has reached a member.
+			return nil
+		}
+		return []string{"The depot holds " + text.Bytes(e.Quota) + ", which is too little for " + text.Files(1, known.TooLarge) +
+			". Have another device on at the same time as this one, or ask for a larger depot."}
+	}
 	switch s.Depot {
 	case DepotFull:
 		return []string{"The depot is full, so new changes wait here until another device is on. Switch the others on, which also empties it."}

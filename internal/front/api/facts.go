@@ -74,6 +74,9 @@ func (s Status) Facts(now time.Time) [][]string {
 	} else if s.HubError != "" {
 		rows = append(rows, []string{"Hub", "not connected: " + s.HubError})
 	}
+	if s.Depot == DepotFull { // It may be empty, and too small for a file.
+		s.Depot = "no room for all that waits"
+	}
 	if s.Depot != "" && s.Deposited > 0 {
 		rows = append(rows, []string{"Depot", s.Depot + "; it holds " + text.Count(s.Deposited, "file") + " that no other device is known to have"})
 	} else if s.Depot != "" {

@@ -17,9 +17,11 @@ type circleServer struct {
 	device  *device.Device
 	mount   Mount
 	company company
+	uploads *uploads
 }
 
 func (s *circleServer) status(*http.Request) (Status, error) {
+	uploading := s.uploads.underWay() // First, so that one which ends meanwhile is in the next count.
 	now := s.device.Safety()
 	digest := now.Log.RecipientDigest()
 	status := Status{
@@ -27,6 +29,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		Epoch: now.Log.EpochString(), RecipientDigest: hex.EncodeToString(digest[:]), Members: []string{},
 		PeersOnline: now.PeersOnline, HubConnected: now.HubConnected,
 		Files: now.Files, Ignored: now.Ignored, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
+		Arriving: now.Arriving, arrivingChanges: now.ArrivingChanges,
 		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
 		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,
 		Absent: now.Absent, AbsentUnsynced: now.AbsentThin, Unheld: now.Unheld, Stored: now.Stored, CacheSize: now.CacheSize,
@@ -48,6 +51,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 	status.addDepot(now.Status)
 	status.addAwaitedSides(now.Status)
 	status.addMount(s.mount)
+	status.addUploads(uploading)
 	for _, other := range now.Others {
 		if other.Heard.After(status.LastHeard) {
 			status.LastHeard = other.Heard

@@ -29,6 +29,7 @@ type writer struct {
 	mount     Mount
 	company   company
 	logger    *slog.Logger
+	uploads   *uploads
 }
 
 // write makes a handler that changes the folder, and answers once the change
@@ -108,6 +109,7 @@ func staysHere(result files.Result) bool {
 // putFile replaces only a version that If-Match names. Any other survives as a
 // conflict copy, where refusing would leave the client holding an unsaved edit.
 func (s *writer) putFile(r *http.Request) (files.Result, error) {
+	defer s.uploads.begin(r)()
 	p, err := parsePrecondition(r)
 	if err != nil {
 		return files.Result{}, err

@@ -93,8 +93,9 @@ func Serve(ctx context.Context, l net.Listener, d *device.Device, mount Mount, l
 
 func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.Handler {
 	checkouts := OpenCheckouts(d)
-	circle := &circleServer{d, mount, company{d}}
-	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log}
+	arriving := &uploads{paths: map[*http.Request]string{}}
+	circle := &circleServer{d, mount, company{d}, arriving}
+	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log, arriving}
 	reads := &reader{device: d, files: d.Files(), mount: mount, checkouts: checkouts}
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,10 +89,12 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Catching up: this device does not have the whole folder yet."
 	case s.OnlyHere() > 0:
 		s.Verdict = "Not synced: " + text.Count(s.OnlyHere(), "file") + " only on this device. " + s.whyUnsynced(obstacles)
-	case s.UnsyncedChanges > s.DepositedChanges:
-		s.Verdict = "Not synced: " + text.Count(s.UnsyncedChanges-s.DepositedChanges, "change") + " only on this device. " + s.whyUnsynced(obstacles)
+	case s.changesOnlyHere() > 0:
+		s.Verdict = "Not synced: " + text.Count(s.changesOnlyHere(), "change") + " only on this device. " + s.whyUnsynced(obstacles)
 	case s.AbsentUnsynced > 0:
 		s.Verdict = "Not synced: " + s.whyAbsent(slices.Concat(unfitFiles(known), fetching, obstacles))
+	case s.arrivingChanges > 0:
+		s.Verdict = "Not synced: this device is still storing " + text.Count(s.arrivingChanges, "change") + " from the others. " + cmp.Or(append(obstacles, "`lockbox sync` waits until that is done.")...)
 	case known.LostSaves > 0:
 		s.Verdict = "Not synced: " + text.Count(known.LostSaves, "save") + " lost on this device. `lockbox verify` says which."
 	case known.Vanished > 0:

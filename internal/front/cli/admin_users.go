@@ -47,7 +47,7 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		devices, err := a.Fleet.Devices(ctx, c.User)
 		bounds := a.Operator.KnownBounds()
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
-			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.AtRisk() || c.Unsealed && !d.Exposed() ||
+			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.HasUnsynced() || c.Unsealed && !d.Exposed() ||
 				c.Outdated && !d.Below(bounds)
 		})
 		if c.Unsynced {
@@ -67,6 +67,9 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 				unsynced := "?"
 				if d.Unsynced != nil {
 					unsynced = fmt.Sprint(*d.Unsynced)
+				}
+				if d.Deposited != nil && *d.Deposited > 0 {
+					unsynced += fmt.Sprintf(" (%d deposited)", *d.Deposited)
 				}
 				if !d.Asked.IsZero() {
 					d.Reason = "asks for a new phrase"

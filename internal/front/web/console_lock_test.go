@@ -89,6 +89,7 @@ func TestConsoleAndCommandsSayWhatAnEvictionSeals(t *testing.T) {
 	w := proctest.New(t)
 	company := w.Org(3)
 	company.Admin.Run("admin", "policy", "--unlock", "hub")
+	company.Admin.Run("admin", "policy", "--depot-size", "0") // So the laptop does have the only copies.
 	devices := company.Circle("ana", "laptop", "desktop")
 	laptop, desktop := devices[0], devices[1]
 	desktop.Run("unlock", "--offline-for=90d")

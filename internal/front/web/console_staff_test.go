@@ -38,6 +38,7 @@ func TestConsoleShowsRisksAndOffboards(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
 	company := w.Org(1)
+	company.Admin.Run("admin", "policy", "--depot-size", "0") // A deposited file would be no risk.
 	devices := company.Circle(hostile, "laptop", "drawer")
 	devices[1].Stop()
 	devices[0].Save("draft", "only here")

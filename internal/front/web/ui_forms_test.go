@@ -126,7 +126,7 @@ func TestUIRemovesAndUndoesOnlyWhatWasShown(t *testing.T) {
 	laptop.Run("evict", "desktop", "--yes")
 	b.fill("Owner phrase", laptop.Phrase)
 	b.enter()
-	b.sees("was not removed", askedAgain, "One member will be left")
+	b.sees("was not removed", askedAgain, "One member would be left")
 	if members := laptop.Status().Members; len(members) != 2 {
 		t.Fatalf("the members are %v", members)
 	}

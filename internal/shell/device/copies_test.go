@@ -229,6 +229,7 @@ func warns(helpdesk *admin.Admin, n *node, text string) bool {
 
 func TestAnAdminIsToldOfWhatADeviceStoppedWith(t *testing.T) {
 	helpdesk, a, b := newOrg(t)
+	a.check(helpdesk.Operator.SetDepotSize(a.ctx(), 0)) // Or the last save might be deposited.
 	a.put(".lockboxignore", "*.key\n", replica.All)
 	b.down()
 	a.put("wallet.key", "ignored", replica.Saved)

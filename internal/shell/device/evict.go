@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/stakes"
 )
 
 // gatherWait bounds the search for a newer log, which must never hold up an
@@ -30,9 +31,6 @@ type EvictionPlan struct {
 	Target circle.Device
 	// Sponsored are the members that the target admitted. They stay members.
 	Sponsored []circle.Device
-	// OnlyThere counts versions that only the target is known to hold.
-	OnlyThere int
-	onlyPaths []string
 	// Ignored counts the files that the target kept to itself, when it last said.
 	Ignored int
 	// LastWrite is when the target last changed the folder, by its own clock.
@@ -54,7 +52,6 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	o.gather(ctx)
 	s := o.d.Status()
 	p := EvictionPlan{Hub: s.HubConnected, LastWrite: o.lastWrite(target)}
-	p.OnlyThere, p.onlyPaths = o.d.replica.OnlyOn(target)
 	if p.Ignored = o.d.observe(s.Log, s.Status)[target.String()].Ignored; target == o.d.id {
 		p.Ignored = s.Ignored
 	}
@@ -75,21 +72,28 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	if target == o.d.id && s.Absent > 0 {
 		p.add("%s", absentWarning(s.Absent))
 	}
-	if count, paths := o.d.replica.MaybeOnlyOn(target); count > 0 {
-		p.add("No member is known to hold %s, which may be on %s alone.", text.Files(count, paths), text.Safe(s.Log.Label(target)))
-	}
-	for _, id := range o.d.replica.LeftOnlyFor(target) {
-		p.add("Only %s can open the last work of %s, which is lost with it. If you still have it, run `lockbox recover %s` there first.",
-			text.Safe(s.Log.Label(target)), text.Safe(s.Log.Label(id)), text.ShortID(id.String()))
-	}
+	risk := o.stakesOf(s.Log, target, p.Ignored, remaining)
+	p.Warnings = append(p.Warnings, risk.Losses()...)
 	if s.State == replica.CatchingUp && target != o.d.id {
 		p.add("This device has not caught up, so some files may be on %s alone.", text.Safe(p.Target.Name))
 	} else if o.d.replica.Unheard(target) {
 		p.add("This device has not heard what %s holds, so some files may be on that device alone.", text.Safe(p.Target.Name))
 	}
 	p.Effects = effects(remaining, o.d.latch.NeedsHub())
-	p.warn(s.Log, o.d.id, remaining, o.d.home.Now())
+	p.warn(o.d.id, risk, o.d.home.Now())
 	return p, nil
+}
+
+// stakesOf gathers what this device knows of the files that an eviction puts at risk.
+func (o *Owner) stakesOf(log *circle.Log, target circle.DeviceID, ignored, remaining int) stakes.Eviction {
+	r := o.d.replica
+	e := stakes.Eviction{Name: text.Safe(log.Label(target)), Ignored: ignored, Staying: remaining}
+	e.Alone, e.Deposited = r.AtStakeOn(target)
+	e.Unheld.Count, e.Unheld.Paths = r.MaybeOnlyOn(target)
+	for _, id := range r.LeftOnlyFor(target) {
+		e.Legacies = append(e.Legacies, stakes.Legacy{Author: text.Safe(log.Label(id)), AuthorID: id.String(), Readers: []string{e.Name}})
+	}
+	return e
 }
 
 func effects(remaining int, hubPolicy bool) []string {
@@ -106,6 +110,7 @@ func effects(remaining int, hubPolicy bool) []string {
 	return []string{
 		"It gets nothing new from any device that has heard of this.",
 		keeps,
+		"Whatever it has saved and passed neither to a member nor to the depot is on it alone, and may not be counted here.",
 		"If it turns up again, you can add it back with a new code.",
 		"Afterwards you can undo its changes, as far back as history goes.",
 	}
@@ -148,8 +153,8 @@ func (p *EvictionPlan) add(format string, args ...any) {
 	p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...))
 }
 
-func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int, now time.Time) {
-	name := text.Safe(log.Label(p.Target.ID))
+func (p *EvictionPlan) warn(self circle.DeviceID, risk stakes.Eviction, now time.Time) {
+	name := risk.Name
 	if p.Target.State == circle.Evicted {
 		p.add("%s is evicted already, as far as this device knows.", name)
 	}
@@ -159,22 +164,12 @@ func (p *EvictionPlan) warn(log *circle.Log, self circle.DeviceID, remaining int
 	for _, m := range p.Sponsored {
 		p.add("%s admitted %s (%.8s), which stays a member. Evict it too if it is not yours.", name, text.Safe(m.Name), m.ID)
 	}
-	if p.OnlyThere > 0 {
-		p.add("Only %s is known to hold %s.", name, text.Files(p.OnlyThere, p.onlyPaths))
-	}
-	if p.Ignored > 0 {
-		p.add("%s has %s, which no other device holds.", name, text.Count(p.Ignored, "ignored file"))
-	}
 	if now.Sub(p.LastWrite) < recentWrite {
 		p.add("%s changed the folder %s. If that was not you, `lockbox restore --device %.8s --since TIME` undoes it.",
 			name, text.Ago(p.LastWrite, now), p.Target.ID)
 	}
-	switch {
-	case remaining == 0:
-		p.add("No member will be left. `lockbox init` on this home then starts a new circle with the same files.")
-	case remaining == 1:
-		p.add("One member will be left, so no file has a second copy until you add a device.")
-	case p.Reached == 0 && !p.Hub:
+	p.Warnings = append(p.Warnings, risk.Remainder()...)
+	if risk.Staying > 1 && p.Reached == 0 && !p.Hub {
 		p.add("No other member or hub is in reach. Until they hear of this, they go on syncing with %s.", name)
 	}
 }

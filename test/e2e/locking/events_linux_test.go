@@ -128,6 +128,7 @@ func TestTheAPIGivesEventsAndTheFleetsCounts(t *testing.T) {
 	await("token.add", "token:siem")
 	o.desktop.Run("unlock", "--offline-for=2d")
 	o.laptop.Stop()
+	o.Admin.Run("admin", "policy", "--depot-size", "0") // A deposited file would have a second copy.
 	o.desktop.Save("draft", "only here")
 	counts := func(want ...string) {
 		t.Helper()

@@ -2,6 +2,7 @@ package dossier
 
 import (
 	"errors"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,12 +17,25 @@ type Condition struct {
 	_        struct{} `cbor:",toarray"`
 	Version  string
 	System   string
-	Unsynced uint32 // files of which it has the only copy
+	Unsynced uint32 // files that no other device has
 	Stamp    int64  // when a hub heard this, in Unix nanoseconds; the later wins
 	// Ignored counts the files that it does not sync. It is encoded beside the rest, where 0.2.0 passes over it.
 	Ignored uint32 `cbor:"-"`
 	// Claims are encoded likewise, and outlast the condition that they came with.
 	Claims []Claim `cbor:"-"`
+	// Deposited counts those of Unsynced that a depot has, and is encoded likewise. Devices of 0.3.1 and
+	// earlier do not give it, and hubs of those releases drop it.
+	Deposited *uint32 `cbor:"-"`
+}
+
+// OnlyCopies counts the files that are not known to be anywhere else. The condition may be nil.
+func (c *Condition) OnlyCopies() uint32 {
+	if c == nil {
+		return 0
+	} else if c.Deposited == nil {
+		return c.Unsynced
+	}
+	return c.Unsynced - min(*c.Deposited, c.Unsynced)
 }
 
 // Valid reports whether the texts are short and fit to print.
@@ -31,12 +45,13 @@ func (c *Condition) Valid() bool {
 
 // Same reports whether two conditions, which may be nil, differ only in their stamps.
 func (c *Condition) Same(other *Condition) bool {
-	return c == other || c != nil && other != nil && c.Version == other.Version && c.System == other.System && c.Unsynced == other.Unsynced && c.Ignored == other.Ignored
+	return c == other || c != nil && other != nil && c.Version == other.Version && c.System == other.System &&
+		c.Unsynced == other.Unsynced && c.Ignored == other.Ignored && reflect.DeepEqual(c.Deposited, other.Deposited)
 }
 
-// Follows reports whether c is later than other, or is what other was before a hub of 0.2.0 passed it on. Either may be nil.
+// Follows reports whether c is later than other, or is what other was before an older hub passed it on. Either may be nil.
 func (c *Condition) Follows(other *Condition) bool {
-	return c != nil && (other == nil || c.Stamp > other.Stamp || c.Stamp == other.Stamp && c.Ignored > other.Ignored)
+	return c != nil && (other == nil || c.Stamp > other.Stamp || c.Stamp == other.Stamp && (c.Ignored > other.Ignored || c.Deposited != nil && other.Deposited == nil))
 }
 
 // A Contact says when a hub last heard from a device. It is a hub's word only.
@@ -47,10 +62,12 @@ type Contact struct {
 }
 
 // MarshalCBOR writes an array, which has a third element only if there is a condition, and a
-// fourth and fifth only as far as that has ignored files and claims.
+// fourth to sixth only as far as that has ignored files, claims and a count of deposits.
 func (c Contact) MarshalCBOR() ([]byte, error) {
 	if c.Condition == nil {
 		return cbor.Marshal([]any{c.Device, c.Time})
+	} else if c.Condition.Deposited != nil {
+		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored, c.Condition.Claims, c.Condition.Deposited})
 	} else if len(c.Condition.Claims) > 0 {
 		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored, c.Condition.Claims})
 	} else if c.Condition.Ignored > 0 {
@@ -69,11 +86,10 @@ func (c *Contact) UnmarshalCBOR(data []byte) error {
 	for i, into := range []any{&c.Device, &c.Time, &c.Condition}[:min(len(fields), 3)] {
 		err = errors.Join(err, cbor.Unmarshal(fields[i], into))
 	}
-	if len(fields) > 3 && c.Condition != nil {
-		err = errors.Join(err, cbor.Unmarshal(fields[3], &c.Condition.Ignored))
-	}
-	if len(fields) > 4 && c.Condition != nil {
-		err = errors.Join(err, cbor.Unmarshal(fields[4], &c.Condition.Claims))
+	if c.Condition != nil {
+		for i, into := range []any{&c.Condition.Ignored, &c.Condition.Claims, &c.Condition.Deposited}[:min(max(len(fields)-3, 0), 3)] {
+			err = errors.Join(err, cbor.Unmarshal(fields[3+i], into))
+		}
 	}
 	return err
 }

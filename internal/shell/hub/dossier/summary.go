@@ -60,8 +60,8 @@ func NamePrint(name string) uint64 {
 type Sieve struct {
 	_           struct{} `cbor:",toarray"`
 	Version     *string  // empty for those that have given none
-	Unsynced    bool
-	UnseenSince *int64 // Unix seconds
+	Unsynced    bool     // it has files that are in no depot either
+	UnseenSince *int64   // Unix seconds
 }
 
 // Passes reports whether the sieve chooses a device.
@@ -71,7 +71,7 @@ func (s Sieve) Passes(d Listed) bool {
 		seen = d.Joined
 	}
 	return d.State == circle.Member && (s.Version == nil || *s.Version == d.Version()) &&
-		(!s.Unsynced || d.Condition != nil && d.Condition.Unsynced > 0) && (s.UnseenSince == nil || !d.Online && seen <= *s.UnseenSince)
+		(!s.Unsynced || d.Condition.OnlyCopies() > 0) && (s.UnseenSince == nil || !d.Online && seen <= *s.UnseenSince)
 }
 
 // Version returns the one that the device has reported, or "".

@@ -170,9 +170,39 @@ type List struct {
 
 // Listings answers List.
 type Listings struct {
-	_       struct{} `cbor:",toarray"`
 	Circles []dossier.Listing
 	Next    uint16
+	// Deposited has that count of each condition with unsynced files, which a listing's own form lacks.
+	// Admins before version 5 cannot read it.
+	Deposited map[circle.DeviceID]uint32
+}
+
+// AddDeposited fills in that field.
+func (m *Listings) AddDeposited() {
+	m.Deposited = map[circle.DeviceID]uint32{}
+	for _, l := range m.Circles {
+		for _, d := range l.Devices {
+			if c := d.Condition; c != nil && c.Unsynced > 0 && c.Deposited != nil {
+				m.Deposited[d.ID] = *c.Deposited
+			}
+		}
+	}
+}
+
+// MarshalCBOR leaves out the last field if it is nil.
+func (m Listings) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 2) }
+
+// UnmarshalCBOR reverses MarshalCBOR, and puts each count back in its condition.
+func (m *Listings) UnmarshalCBOR(data []byte) error {
+	err := tuple.Unmarshal(data, m, 2)
+	for _, l := range m.Circles {
+		for _, d := range l.Devices {
+			if n, ok := m.Deposited[d.ID]; ok && d.Condition != nil {
+				d.Condition.Deposited = &n
+			}
+		}
+	}
+	return err
 }
 
 // Survey asks for the state of the fleet.

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/stakes"
+)
+
+// This file tells apart the reasons for which a file has no second copy, since they put it at different risks.
+
+// AtStakeOn divides the files of OnlyOn into those that a depot holds, and the rest.
+func (r *Replica) AtStakeOn(id circle.DeviceID) (alone stakes.Files, deposited int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	only := r.onlyOn(id)
+	held := only.Intersect(r.depot.offered())
+	if id == r.self {
+		held = r.deposited(only)
+	}
+	only = only.Minus(held)
+	return stakes.Files{Count: only.Len(), Paths: somePaths(r.archive.tree, only)}, held.Len()
+}
+
+// arriving returns those of some unsynced versions that another member has written, and still has.
+// This device is to be their second copy, and is not their only one.
+func (r *Replica) arriving(thin causal.Set) (dots causal.Set) {
+	a := &r.archive
+	vouched := r.depot.listing.For(r.self)
+	content, headers := vouched.Content, vouched.Headers
+	for _, p := range r.book.Peers {
+		content, headers = content.Union(p.Content), headers.Union(p.Headers)
+	}
+	dots = thin.Intersect(content.Union(thin.Intersect(headers).Minus(a.tree.Files)))
+	return dots.Minus(a.own(dots))
+}
+
+// A TooLarge is the ErrDepotFull of a file for which even an empty depot has no room.
+type TooLarge struct {
+	Dot   causal.Dot
+	Quota int64
+}
+
+func (e *TooLarge) Error() string {
+	return fmt.Sprintf("a file is too large for the depot, which holds %s: have another member online at the same time, or ask for a larger --depot-size", text.Bytes(e.Quota))
+}
+
+// Is lets it be retried and waited for like any want of room.
+func (e *TooLarge) Is(target error) bool { return target == ErrDepotFull }
+
+// explain tells a depot that is full from a load that is too large for it. A depot keeps a sixteenth for small saves.
+func (s *DepotSession) explain(x *load, why error) error {
+	if quota := s.r.depot.listing.Quota; errors.Is(why, ErrDepotFull) && x.large && len(x.Whole) > 0 && x.size > quota-quota/16 {
+		return &TooLarge{x.Whole.Take(1)[0], quota}
+	}
+	return why
+}
+
+// tooLarge names the file that the depot has refused for its size, if it is among some versions.
+func (r *Replica) tooLarge(among causal.Set) []string {
+	if e, ok := errors.AsType[*TooLarge](r.depot.refusal); ok {
+		return somePaths(r.archive.tree, among.Intersect(causal.SetOf(e.Dot)))
+	}
+	return nil
+}
