@@ -4,3 +4,56 @@
 
 Before any speed work: when the fleet does its main job through its three faults, are the machines busy, is it a tail, or do they wait? `three-regions.json` at a tenth is 38,000 devices.
 It collapsed at 1,600 devices a core, and one machine of 32 cores has not played more than 3% of it. So this asks 48 cores for the devices, and a machine for each of the eight hubs, so that their time can be told apart.
+
+## The first table
+
+This is **a tenth of the target, not the whole**, which cost 690 core-hours and did not settle when it was [last played](three-regions.md). It is one run, at a9b2c7ad: 12,000 circles and 38,027 devices, with
+six machines of 8 cores for the devices, seven of 2 cores and one of 4 for the hubs. They are virtual AMD EPYC machines, whose traffic passes through a tunnel on their own cores.
+
+    lockbox-lab run test/workloads/three-regions.json --scale 0.1 --hubs-apart --per-process 1000 --profile --hosts ... --shard N
+
+The load is open loop, and lasts 480 s whatever the speed. Setup took 260 s, and settling 195 s more. So the limits are those of single requests. A save's is the lab's floor: one round trip, its bytes and one fsync.
+
+| Phase | Count | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| Save to deposited | 88,676 | 31 ms for half, 96 ms for 99% | 72 ms | 775 ms | 14.1 s | 4 never |
+| Save to synced, with a member in reach | 32,634 | 55 ms; 209 ms | 60 ms | 124 ms | 3.5 s | 22.6 s |
+| Sitting down, to the file being there | 23,017 | Two round trips and the bytes: about 0.1 s, estimated | 0.81 s | 2.2 s | 6.8 s | 60 over 10 s |
+| Eviction to seen, by members in reach | 1,002 | One and a half round trips through the hubs: about 0.3 s, estimated | none in reach | 0.60 s | 1.4 s | 1.9 s |
+| Eviction to rewrapped, from a member's return | 1,002 | A dial and an fsync: about 0.3 s, estimated | 6.7 s | 15.6 s | 20.0 s | 24.0 s |
+| A killed hub's device has another | 1,761 | The same | 6.5 s | 8.4 s | 9.4 s | 14.9 s |
+| A device's final state is read, after the load | 38,027 | Not counted: the lab starts dormant devices in turns | 161 s | 220 s | | 229 s |
+
+93.9% of saves were there, of a possible 94.2%. Each machine's `/proc` was read every 2 s. These are means over the machines, in percent of their cores:
+
+| | Computing | In the kernel, with the network | Waiting for the disk | Taken by the host | Idle | Sent, Mbit/s | Written, MB/s |
+|---|---|---|---|---|---|---|---|
+| Devices, before the first fault | 13 | 13 | 1 | 7 | 66 | 47 | 4 |
+| Devices, the whole load | 18 | 15 | 1 | 7 | 59 | 70 | 7 |
+| Devices, settling | 41 | 29 | 5 | 7 | 18 | 204 | 19 |
+| Hubs of 2 cores, before the first fault | 17 | 32 | 2 | 7 | 42 | 59 | 5 |
+| The same, the whole load | 25 | 36 | 1 | 10 | 28 | 92 | 6 |
+| The same, settling | 36 | 40 | 1 | 18 | 6 | 96 | 3 |
+
+The six machines of devices were 31 to 35% busy, so none was a straggler. The hubs were 51 to 74% busy, and some task of theirs was waiting for a core for half of the load.
+
+## What it says
+
+- **The typical save waits for the network, and is near its limit:** 1.1 times to a member, and 2.3 times to a depot. The disks hardly count.
+- **The tail is faults.** Before the first, the p99 of a synced save was 0.2 to 0.5 s in every 10 s. It was 9.3 s while the emptied hubs refilled, which took them 70 s, 11.6 s after the cut region returned, and 19.7 s as the crashed devices started.
+  Of 2,490 saves that took over twice their floor, 1,812 were in circles that crashed. Most lost their time on the way or before the receipt, and 209 had no session.
+  The four saves that were never deposited were on laptops that were then lost. The next slowest, at 288 s, were all of one device, and are not traced.
+- **Evictions' and failovers' seconds are probably waiting, not work.** The devices' machines had room. The likely causes are fixed timers, such as a hub's silence and the pauses between dials. They were not traced.
+- **Hubs are the first to fill.** With 210 saves a second over the whole fleet, the eight machines used about 10 cores. By one hub's profile, 23% of its time is system calls, 13% the lab's delay line, 10% handshakes, 8% other keepers' visits and 12% allocation.
+  One machine had 19,169 files open, against a limit of 20,000 for a process.
+- **Devices pay for idling.** In one process's profile, the scheduler has 23%, and `Replica.Status` 13%, mostly for two polls. The clients' operations, saves included, have 4%.
+
+So the order is: fewer connections and system calls between hubs; shorter waits after a fault; the depot's round trips at a sitting; and then the polls.
+
+## One check failed
+
+*Same* failed for one circle of 12,000. Its three dormant devices started during the settling, at a load average of about 600. The lab stopped them 15 to 19 s later, before any had met the fourth, whose last three saves were deposited and not yet synced.
+Two listed those files and could not read them, and the third did not list them. Nothing was lost: the author and the depot had all three.
+
+By reading, the lab stopped them too soon. It holds a circle back while a save awaits its receipt, but counts those for each run of a device, and this author had crashed since. It does not ask whether a listed file's content is there.
+That is not mended, and the run was not repeated.
