@@ -110,9 +110,13 @@ func (op *Operator) change(ctx context.Context, edit func(*draft) error, leaving
 	for began := time.Now(); ; {
 		err := op.pool.publish(ctx, edit, leaving...)
 		mayPass := errors.Is(err, errPassing) && time.Since(began) <= settleWait || errors.Is(err, errAway) && time.Since(began) <= awayWait
-		if !mayPass || !pace.Sleep(ctx, redialPause) {
-			return err
+		if mayPass && pace.Sleep(ctx, redialPause) {
+			continue
 		}
+		if err != nil && !errors.Is(err, ErrUnpublished) { // They stay.
+			op.pool.drain(context.WithoutCancel(ctx), leaving, false)
+		}
+		return err
 	}
 }
 

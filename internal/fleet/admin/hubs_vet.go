@@ -48,11 +48,43 @@ func askHolders(ctx context.Context, running []reply[standing], leaving []string
 	return nil
 }
 
+func (p *hubPool) linksTo(addrs []string) []*hubLink {
+	return slices.DeleteFunc(slices.Clone(p.connect()), func(l *hubLink) bool { return !slices.Contains(addrs, l.hub.Addr) })
+}
+
+// drain has the hubs that are to leave take no deposits, or take them again. One that ended between a hub's
+// standing and the new list would be only there. It returns those that have answered.
+func (p *hubPool) drain(ctx context.Context, leaving []string, on bool) []reply[wire.Done] {
+	if len(leaving) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lateWait)
+	defer cancel()
+	links := p.linksTo(leaving)
+	done, _ := round(ctx, links, everyHub, len(links), func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+		if hub.Before5() {
+			return &wire.Done{}, nil
+		}
+		return wire.Call[wire.Done](ctx, hub, &wire.Drain{On: on})
+	})
+	return done
+}
+
+// undrained fails if a running hub that is to leave may still take deposits.
+func undrained(running []reply[standing], leaving []string, drained []reply[wire.Done]) error {
+	for _, r := range running {
+		if slices.Contains(leaving, r.addr) && !slices.ContainsFunc(drained, func(d reply[wire.Done]) bool { return d.addr == r.addr }) {
+			return fmt.Errorf("%s still takes deposits, and so %w: try again or, to give that up, stop it first", r.addr, errPassing)
+		}
+	}
+	return nil
+}
+
 // refuseHung fails if a hub that is to leave says that its disk hangs. It has no standing, and would pass for stopped.
 func (p *hubPool) refuseHung(ctx context.Context, leaving []string) error {
 	ctx, cancel := context.WithTimeout(ctx, lateWait)
 	defer cancel()
-	links := slices.DeleteFunc(slices.Clone(p.connect()), func(l *hubLink) bool { return !slices.Contains(leaving, l.hub.Addr) })
+	links := p.linksTo(leaving)
 	hung, _ := round(ctx, links, everyHub, len(links), func(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
 		if _, err := wire.Call[wire.Health](ctx, hub, &wire.Probe{}); !wire.Refused(err, wire.Full) {
 			return nil, errors.New("it tells of no hang")

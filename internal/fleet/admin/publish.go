@@ -45,8 +45,9 @@ func (p *hubPool) publish(ctx context.Context, edit func(*draft) error, leaving 
 	}
 	// A home restored from a backup learns here of what it missed. The hubs may
 	// all be down, which is one reason to change them; then amend follows later.
+	drained := p.drain(ctx, leaving, true)
 	reached, _ := each(ctx, p, everyHub, p.lists.askStanding)
-	if err := errors.Join(askHolders(ctx, reached, leaving), p.refuseHung(ctx, leaving)); err != nil {
+	if err := errors.Join(undrained(reached, leaving, drained), askHolders(ctx, reached, leaving), p.refuseHung(ctx, leaving)); err != nil {
 		return err
 	}
 	next, err := p.lists.relist(func(d *draft) error {

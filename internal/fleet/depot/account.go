@@ -74,6 +74,12 @@ func (a *account) use(from origin, f func(*rules.Book)) (books.Ticket, error) {
 	return a.ticket, err
 }
 
+// awaitUse returns once a call of use that is under way has ended.
+func (a *account) awaitUse() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+}
+
 var errUnreadBook = errors.New("read the book")
 
 func (a *account) useLocked(from origin, f func(*rules.Book)) error {

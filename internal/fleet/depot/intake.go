@@ -67,7 +67,7 @@ func (a *account) takeTurn() (end func()) {
 
 func (t *talk) take(ctx context.Context, in rules.Input) error {
 	d := t.account.depot
-	if chunk, ok := in.Frame.(*parcel.Chunk); ok && t.bulk {
+	if chunk, ok := in.Frame.(*parcel.Chunk); ok && t.bulk && !t.drained() {
 		if stored, err := t.storeAhead(chunk); stored || err != nil {
 			return err
 		}
@@ -84,6 +84,9 @@ func (t *talk) take(ctx context.Context, in rules.Input) error {
 }
 
 func (t *talk) put(data []byte) rules.Place {
+	if t.drained() {
+		return rules.Place{}
+	}
 	t.intake.urgent += len(data)
 	d := t.account.depot
 	return d.put(d.urgent, data, t.bulk)

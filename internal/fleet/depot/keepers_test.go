@@ -293,3 +293,35 @@ func TestAHubThatIsBehindWithPassingOnIsNotRemoved(t *testing.T) {
 		})
 	}
 }
+
+// The far hub keeps the admin waiting, after the old one has said that it has no last copy.
+func TestAHubTakesNoDepositWhileItIsBeingRemoved(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		next, old := w.Hubs[0], w.Hubs[1]
+		held := []parceltest.Save{w.save(old, 1)}
+		w.Pass(time.Minute)
+		w.Distance(old.Host, next.Host, 400*time.Millisecond)
+		w.Distance("admin", next.Host, 200*time.Millisecond)
+		removed := make(chan error, 1)
+		go func() { removed <- w.Admin.Operator.ChangeHubs(t.Context(), []string{old.Addr}, nil) }()
+		for len(removed) == 0 {
+			if s, err := w.try(old, 2); err == nil {
+				held = append(held, s)
+			}
+			w.Pass(100 * time.Millisecond)
+		}
+		w.Check(<-removed)
+		old.Stop()
+		w.Pass(time.Second)
+		w.holds(next, held...)
+	})
+}
+
+func TestAHubWhoseRemovalIsRefusedTakesDepositsAgain(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		if err := w.Admin.Operator.ChangeHubs(t.Context(), []string{w.Hubs[0].Addr}, nil); err == nil {
+			t.Fatal("the last hub is removed")
+		}
+		w.save(w.Hubs[0], 1)
+	})
+}

@@ -214,6 +214,9 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return d.shares.listShares(m)
 	case *wire.ListLeft:
 		return depotHost{d.server}.listLeft(m)
+	case *wire.Drain:
+		d.depot.Drain(m.On)
+		return &wire.Done{}, nil
 	case *wire.ListSeals:
 		return d.shares.listSeals(m)
 	case *wire.Restore:

@@ -234,6 +234,12 @@ type ListLeft struct {
 	Circles []circle.ID
 }
 
+// Drain has a hub that an admin is about to remove refuse its members' deposits for a while, or take them again.
+type Drain struct {
+	_  struct{} `cbor:",toarray"`
+	On bool
+}
+
 // Left answers ListLeft.
 type Left struct {
 	_    struct{} `cbor:",toarray"`

@@ -62,6 +62,7 @@ var kinds = []Message{
 	&ReadEvents{}, &Events{}, &Acts{}, &ListUnsealed{}, &Unsealed{},
 	&Holders{}, &Intend{},
 	&Outdated{},
+	&Drain{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
