@@ -21,6 +21,9 @@ import (
 // ErrLeftIncomplete says that TakeLeft has taken all that it can until another device supplies more.
 var ErrLeftIncomplete = errors.New("that device's whole changes were taken, but others need something that neither the depot nor this device has")
 
+// ErrLeftCarries says that DiscardLeft would drop a member's changes, which that member has called deposited.
+var ErrLeftCarries = errors.New("switch that member on first, remove it too if it is lost, or recover them all")
+
 var errLeftUnfit = fmt.Errorf("%w: room in its cache for the earlier versions, so give it a larger --cache-size, or use another device", ErrLeftIncomplete)
 
 // hopeless returns the waiting versions that cannot show with all that is known to be anywhere, and
@@ -77,6 +80,8 @@ type recovery struct {
 	copiedTo string
 	// unadmitted counts the changes that follow headers which are not here.
 	unadmitted int
+	// stalledFor is a member that has written one of those, or nil.
+	stalledFor *circle.Device
 	// stalled says that some changes could not be admitted. unshown has those that were, and cannot show.
 	stalled bool
 	unshown causal.Set
@@ -159,6 +164,10 @@ func (x *recovery) admit() {
 	r.askFor(x.taken)
 	s.offer()
 	x.remember(d.versions)
+	if x.membersOnly && len(d.versions) > 0 {
+		author, _ := r.log.Device(d.versions[0].Header.Author)
+		x.stalledFor = &author
+	}
 	x.stalled = len(d.versions)+len(unsupplied)+len(r.leftUnread(x.of)) > 0
 }
 
@@ -223,11 +232,13 @@ func (x *recovery) verdict() error {
 }
 
 // DiscardLeft has the depot drop what a removed device has left, for all members, and gives up
-// its changes that are held up here. It first takes what that carried for members. It returns how many changes it has dropped.
+// its changes that are held up here. It first takes what that carried for members, and drops nothing if it cannot. It returns how many changes it has dropped.
 func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes int, err error) {
 	carried := &recovery{r: r, of: id, membersOnly: true}
 	if _, err := carried.take(ctx); err != nil && !errors.Is(err, errLeftWithheld) { // What no keeper supplies can only be dropped.
 		return 0, err
+	} else if carried.stalledFor != nil {
+		return 0, fmt.Errorf("nothing is dropped, since that device also deposited changes of %s, which follow its own: %w", text.Safe(carried.stalledFor.Name), ErrLeftCarries)
 	}
 	var discarded []*deposit.Item
 	var session *DepotSession

@@ -179,3 +179,26 @@ func TestAReplacedSaveShowsOnceItsBytesHaveComeWithAnother(t *testing.T) {
 	desktop.wantFile("report", data)
 	desktop.wantFile("copy", data)
 }
+
+func TestADiscardDropsNoMembersSaveThatFollowsTheDiscarded(t *testing.T) {
+	w, n := newTown(t, "author", "carrier", "heir")
+	author, carrier, heir, data := n[0], n[1], n[2], random(100_000)
+	w.together(author, carrier, func() {
+		carrier.put("report", random(10))
+		w.run(time.Second)
+		author.put("report", data)
+	})
+	w.visit(carrier)
+	w.remove(heir, carrier)
+	w.visit(heir, func() {
+		err := heir.during(func(ctx context.Context) error {
+			_, err := heir.DiscardLeft(ctx, carrier.self)
+			return err
+		})
+		if !errors.Is(err, ErrLeftCarries) {
+			t.Errorf("the discard gives %v", err)
+		}
+		must.Get(0, heir.recover(carrier))
+	})
+	heir.wantFile("report", data)
+}

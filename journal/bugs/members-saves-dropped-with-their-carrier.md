@@ -8,6 +8,8 @@
 
 **Fix.** Both take the versions that a member has signed, if it has never been removed. Their marks are ignored, as in any recovery.
 
-**Cost.** `--discard` now fetches the parcels first. Until one of the two is run, `status` still counts those saves as left. One that follows a dropped header is still dropped, and its author deposits it again.
+**Cost.** `--discard` now fetches the parcels first. Until one of the two is run, `status` still counts those saves as left.
 
-**Test.** `TestWhatARemovedDeviceCarriedForAMemberIsKept`.
+**One that follows a dropped header** was still dropped. Its author had called it deposited, and would deposit it again only if it was ever switched on. `--discard` now drops nothing while there is such a save, and names the member. To keep just those parcels would not do, since the save needs the thief's headers too.
+
+**Tests.** `TestWhatARemovedDeviceCarriedForAMemberIsKept`, `TestADiscardDropsNoMembersSaveThatFollowsTheDiscarded`.

@@ -72,6 +72,7 @@ var causes = []struct {
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errRelisted, http.StatusPreconditionFailed, "changed", ""},
 	{replica.ErrLeftIncomplete, http.StatusConflict, CodeIncomplete, "switch the other members on, recover any other removed device, and run this again; if none has it, `--discard` drops the rest"},
+	{replica.ErrLeftCarries, http.StatusConflict, CodeIncomplete, ""},
 	{replica.ErrDepotBehind, http.StatusServiceUnavailable, "no-depot", "try again, and if a hub stays down, have an admin start it or take it off the list"},
 	{replica.ErrNoDepot, http.StatusServiceUnavailable, "no-depot", "`lockbox doctor` says why"},
 	{errTaken, http.StatusPreconditionFailed, "exists", ""},
