@@ -78,6 +78,6 @@ func (m *Machine) AboutToWaive(h *Holdings, inReach []circle.DeviceID, forsaken 
 	byMembers := func(dots causal.Set) causal.Set { return folder.WrittenBy(h.Tree, dots, h.Members.Live) }
 	waiting := h.Firm.Waiting()
 	return len(h.own(m.Inquire(h, inReach).near.Intersect(waiting))) > 0 ||
-		len(inReach) == len(h.Copies.Peers) && len(byMembers(forsaken.Intersect(waiting))) > 0 ||
-		len(h.Tree.Shown.Intersect(waiting).Minus(byMembers(h.Firm.Placeholders()))) > 0
+		len(inReach) == len(h.Copies.Peers) && len(byMembers(forsaken.Intersect(waiting)))+len(h.Orphans()) > 0 ||
+		len(h.Tree.Shown.Intersect(waiting).Minus(h.Firm.Placeholders())) > 0
 }
