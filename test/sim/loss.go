@@ -93,3 +93,36 @@ func (w *world) loseDisk(d *device, kind loss) {
 		d.disk, d.seen, d.indexed = simdisk.New(w.rng), nil, nil
 	}
 }
+
+// playRestoredHomes has files renamed and synced, and then two homes put back from older backups. Those work
+// on, often with each other and out of the third's reach.
+func playRestoredHomes(s stage) {
+	w, restored := s.w, s.w.devices[1:]
+	w.climate.gap = 300 * time.Millisecond
+	w.chores(pick(w, w.devices), 6)
+	for range 1 + w.rng.IntN(2) {
+		for _, d := range restored {
+			w.run(w.upTo(2 * time.Second))
+			d.backup = d.disk.Synced()
+			for range 1 + w.rng.IntN(3) {
+				w.rename()
+				w.run(w.upTo(time.Second))
+			}
+		}
+		if s.rest(); w.oneIn(3) {
+			s.sleep()
+			s.rest()
+		}
+		if !w.oneIn(3) {
+			s.cut(0, 1)
+			s.cut(0, 2)
+		}
+		w.lose(func() loss { return oldDisk }, restored...)
+		w.run(w.upTo(20 * time.Second))
+		for range w.rng.IntN(3) {
+			w.chores(pick(w, w.devices), 3)
+		}
+		s.heal()
+		w.run(w.upTo(20 * time.Second))
+	}
+}
