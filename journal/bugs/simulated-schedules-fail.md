@@ -2,7 +2,7 @@
 
 But for the seeds from 7310000000 to 7339999999, this page is as of 0.2.1. [Local links](../local-links.md) says what format 4 has changed.
 
-**Partly open. Found by** sweeps of fresh seeds. Replay one with `lockbox-lab sim --trace --seed=N`. A change to the product can shift a schedule, so each names a commit on which it failed.
+**Partly open.** None of the open schedules that have been traced loses a save. **Found by** sweeps of fresh seeds. Replay one with `lockbox-lab sim --trace --seed=N`. A change to the product can shift a schedule, so each names a commit on which it failed.
 Each fix was tried on that commit too, since a pass on a later one proves nothing.
 
 ## Open
@@ -11,18 +11,14 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 |---|---|---|---|
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. Tried: taking for the thief's whatever puts back its echo, while the original is in history. That mends the seed, and 12,000 pass. But by reading, it strikes the copy even where the original cannot return for want of its content, so it was left out. |
 | `TestHonestDevicesInAnyOrder` 29493 | 80268bb | a write to one name of a linked file swaps two sides under another | Sides that were made apart had different orders under the two names. The write gives them one, on purpose: see `Plan.ledBy`. Every side stays. |
-| 7330001585 | fbed0e5e | a put is called deposited, and no member shows it | It replaces a version that the three other devices had. All three then lost their disks or content, twice. Probably the check, which finds no header lacking and so does not excuse it. Not confirmed. |
-| 7320024029 | 78eafea4 | a device denies a synced file | After a power cut it lacked the bytes, and the author was evicted. A removed author's new file is not listed without its bytes, though a member out of reach has it. Keeping what is already listed does not help, since the listing is rebuilt after the cut. Listing it until every member has denied it would. But a new device would then list each save that a removed one ever lost, and `sync` would fail on them for as long as one member is in a drawer. That was not built. |
 | 7400118447 | de8bb129 | a parcel never leaves | It has one chmod, whose bytes went with two evicted devices. The two that are left never meet. A device keeps a parcel whose base it lacks while any member is away, since that one may have it. It costs 652 bytes of quota. |
 | 7400126281 | de8bb129 | a metered device has let go of a file, though what replaced it is not here | It had deleted the file, and a move that was made apart kept it. A synced edit then replaced that move. Only an edit is kept to stand in, so the device could not read the file offline. Others had it, and nothing was lost. No fix was tried. |
-| 7710011098 | The commit "Judge slips by tenure and paused members as out of reach in the simulator" | a device never catches up, in a circle that meets in pairs | It doubts a name whose version waits behind a lost save, which nobody waives. Another member is in doubt too. Not traced further. |
-| 7710008494 | The same | a replaced version is back, as a conflict copy | The refill of a moved directory stands beside an edit that came an hour later. Probably the original had left the mover's history. Not confirmed. |
-| 7720008244 | The commit "Deposit no bare header ahead of its successor's commit" | a replaced version is back | Not traced. |
+| 7710008494 | The same | a replaced version is back, as a conflict copy | The refill of a moved directory stands beside an edit that came an hour later. The mover's history had expired as the edit came, so the refill could not give way. Both stay. |
 | 7330015666 | before b93f2542 | a device cannot recover what a removed one has left | Not traced. |
 | 7310036538; 7330012447 | 959ed9aa; before b93f2542 | a deleted version, and a replaced one, is back in another directory | Not traced. The five like them below were all refills of a moved directory. |
 | 7330025531 | b93f2542 | not recorded | Not traced. |
 
-Seed 7330001585 and those of the last three rows have shifted since, with no fix. The commit before b93f2542 is not in the history, and lacks one mend to a check.
+The seeds of the last three rows have shifted since, with no fix. The commit before b93f2542 is not in the history, and lacks one mend to a check.
 
 ## Fixed in the product
 
@@ -167,9 +163,32 @@ It also read the six narrowings above. Each accepts no more than before.
 
 ## The last sweep of 0.3.1
 
-At de901cb6, 5 of 54,438 schedules from 7800000000 failed. The sweep was stopped there, short of its 100,000. None is traced, so each may be the product's fault or a check's.
+At de901cb6, 5 of 54,438 schedules from 7800000000 failed. The sweep was stopped there, short of its 100,000. Those and the rest below fail at 1f58a3c9, unless a row names another commit.
 
-| Seeds | The check says |
+| Seed | What the trace shows | Outcome |
+|---|---|---|
+| 7800005582 | A deletion on the author alone freed a change that a checkpoint lists as pending. | [Fixed](deposited-under-a-checkpoint.md). |
+| 7800004061 | Two collectors of a checkpoint waited for each other. | [Fixed](partial-collectors-wait-for-each-other.md). |
+| 7800036208 | A deposit waited behind a disputed version. | [Fixed](deposit-waits-behind-a-disputed-version.md). |
+| 7320024029 | A device denied a synced file once its author was evicted. | [Fixed](removed-authors-synced-file-is-denied.md). |
+| 7710011098, at ed169b7b | A courier refused the answer that would have freed a lost save. | [Fixed](answer-waits-behind-a-lost-save.md). |
+| 7720008244, before 0.3.1 | A refill kept both sides of a deleted conflict. | [Fixed](refilled-conflict-comes-back.md). |
+| `half-told-hard` 196, 997 | A replaced save waited for bytes that had come with another. | [Fixed](replaced-save-waits-for-bytes-that-are-here.md). |
+| 7800011164 | A member was put back from a backup, and could not say so. A rename left as a bare header, and its successor needs two headers which that member had reported and lost. | The check. `gapOf` follows a bare header to its successor. |
+| 7800035117 | An undo brought back bytes that two devices held, and both lost their disks. The receipt names the holders of the undo's last version, which has no bytes. | The check: the excuse `broughtBackThenLost`. |
+| 7900003878 | A cache dropped some files of an import, while two others of it lacked a second copy. Both holders were then evicted, so the import is rightly never called synced. | The check: `whyLostBeforeItsReceipt`. |
+| `half-told-hard` 41 | `recover --discard` waived a directory and the deletion before it. That deletion replaces a save which follows a lost one, so the directory [rightly waits](discard-applies-what-it-drops.md). | The check. The twin's waived versions hand on the needs of those under them. |
+| `half-told-hard` 1332 | The owner discarded a parcel that had a save's bytes, and not its header. | The check, which counted only headers as discarded. |
+| `in-pairs` 615 | A file was edited twice apart. One side was renamed away, and the other deleted with a directory that a third device had moved. The mover put back the file as it had it. | The check. `movedWithItsDirectory` covers a deleted rival of the edit. |
+| 7330001585, at fbed0e5e | A put replaces a version that two members had reported in their notes. Both then lost their disks, and had not said so. | Outside the promise. The check of that day took the header to be in the depot. The seed has shifted, so no check was changed for it. |
+
+A model that had not written the first two changes of checks read them against the promise.
+
+| Check | Verdict |
 |---|---|
-| 7800004061, 7800005582, 7800011164, 7800036208 | A change was called deposited, and without its author no member shows it. |
-| 7800035117 | A file that an undo made is gone, though nothing that was kept replaced it. |
+| `gapOf`, for bare headers | Stands. It adds only the successors of a header that waits bare in the save's own past, and what the save itself lacks must still have a fault for each part. With two successors, a fault to either would do, as it already does for a lacking content. |
+| `broughtBackThenLost` | Stands. Every device that ever had the bytes must have lost its disk since both the undo and its own copy, and the file must be listed as lost. |
+
+The product of 0.3.1 fails the same 12 of 1,500 schedules of `half-told` with those two as without.
+
+A synced rename was once seen undone after two homes were put back from backups, with no record kept. The scene `homes-restored` aims at that, and 1,500 schedules of it passed. A rename that only those two homes had is lost with them, which may be all that was seen.

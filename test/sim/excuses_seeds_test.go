@@ -63,6 +63,18 @@ var seedDoctorings = []doctoring{
 			}
 		})(r, false)
 	}},
+	{movedWithItsDirectory, "the directory went with an edit of another file", func(r *record, explained bool) excuse {
+		s, _ := r.put("report", r.report)
+		s.by, s.edit = &device{index: 2}, s.last.Dot
+		_, rival := r.put("report", r.report)
+		r.owed = r.owed[:len(r.owed)-1]
+		if !explained {
+			rival.File[0]++
+		}
+		return refilledAfter(func(r *record, _, rm *save) {
+			r.final, rm.replaces = append(r.final, folder.Entry{Meta: folder.Meta{Content: s.text.ref}, Version: new(folder.Version)}), append(rm.replaces, rival)
+		})(r, false)
+	}},
 	{movedWithItsDirectory, "the mover had seen the file deleted", refilledAfter(func(_ *record, move, _ *save) { move.moved = nil })},
 	{movedWithItsDirectory, "another directory was deleted", refilledAfter(func(_ *record, _, rm *save) { rm.dirs = []folder.DirID{{2}} })},
 }
