@@ -16,6 +16,8 @@ Each of its ten callers decided for itself whether what it had was whole, and fo
 
 Such a copy is named `NAME (incomplete)`. That is its real name, so release 0.3.1 shows it too. It has no sum and no family. `conflicts` lists it, and the mount hides it from git as it does any copy.
 
+`recover` copies the whole files of a change that cannot show. It gives their unit the same name, since schedule 16108902 made a sealed bundle of one such file.
+
 ## Dropping it
 
 A side with nothing of its own is only noise. The prototype dropped it if any parked change had come from all its files. By reading, that is unsafe: two torn devices would each drop theirs for the other's,

@@ -61,9 +61,19 @@ func (x *recovery) heldUpSaves() (saves []heldUpSave) {
 		}
 	}
 	for v := range r.each(edits.Minus(tree.Ancestors(edits))) {
-		saves = append(saves, heldUpSave{v, names.describe(v).Path})
+		saves = append(saves, heldUpSave{v, names.pathAside(v)})
 	}
 	return saves
+}
+
+// pathAside returns v's path, in which its unit is named as incomplete. The copy of that has only the changed files.
+func (n *leftNames) pathAside(v *folder.Version) string {
+	whole := n.describe(v).Path
+	top := path.Dir(n.describe(&folder.Version{Meta: folder.Meta{Kind: folder.File, Parent: v.UnitDir(), Name: v.Name}}).Path)
+	if inside, ok := strings.CutPrefix(whole, top+"/"); ok {
+		return path.Join(path.Dir(top), folder.IncompleteName(path.Base(top)), inside)
+	}
+	return whole
 }
 
 // planCopy saves v's bytes at a name, or beside whatever else has that. It plans nothing if they are there already.

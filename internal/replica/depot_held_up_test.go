@@ -38,6 +38,24 @@ func TestRecoveryCopiesWholeSavesThatCannotShow(t *testing.T) {
 	}
 }
 
+func TestRecoveryNamesThePartOfAUnitAsIncomplete(t *testing.T) {
+	w, laptop, desktop := notesBehindAVideo(t)
+	data := random(100)
+	w.visit(laptop, func() {
+		laptop.mkdir("p")
+		laptop.mkdir("p/.git")
+		laptop.mkdir("p/.git/refs")
+		laptop.put("p/.git/refs/main", data)
+	})
+	w.remove(desktop, laptop)
+	w.visit(desktop, func() {
+		if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) {
+			t.Errorf("recovery says %v", err)
+		}
+	})
+	desktop.wantFile("Recovered from laptop/p/.git (incomplete)/refs/main", data)
+}
+
 func TestWhatARemovedDeviceCarriedForAMemberIsKept(t *testing.T) {
 	for name, discard := range map[string]bool{"before": false, "discard": true} {
 		t.Run(name, func(t *testing.T) {

@@ -8,6 +8,7 @@ The side's own author did it too, with no join, if it had been away since its de
 
 **Fix.** A device accepts that end if a copy of its state has been dropped as spare, and all that it shows has been replaced (`isEndedAsSpare`).
 
-**Left.** An author that has copied its side before it hears of the drop still brings the unit back. That copy cannot go on the word of the drop, since two devices may each have dropped one twin for the other.
+An author that had copied its side before it heard of the drop still brought the unit back. That copy cannot go on the word of the drop alone, since two devices may each have dropped one twin for the other.
+It now goes if the twin that was kept has been deleted (`deletedTwin`).
 
-**Test.** `TestADeletedUnitDoesNotComeBackByItsEqualSide`.
+**Tests.** `TestADeletedUnitDoesNotComeBackByItsEqualSide` and `TestADeletedUnitDoesNotComeBackByACopyOfItsEqualSide`.

@@ -1,6 +1,7 @@
 package foldersim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -152,4 +153,23 @@ func TestARefillBringsBackNoLookThatAChoreHasDropped(t *testing.T) {
 func TestAnUndoGivesNoSideAnEarlierNameOfItsRival(t *testing.T) {
 	t.Parallel()
 	playTown(t, 14002529, 16771075)
+}
+
+// The power goes at any step of the commit that would have saved the files and the founding.
+func TestAPowerCutLeavesNoNewUnitWithoutItsFirstFiles(t *testing.T) {
+	for _, way := range []int{4, 5} {
+		t.Run(fmt.Sprint(way), func(t *testing.T) {
+			townScene(t, plainly, func(s *townSchedule, a, _ *device) {
+				for range 12 {
+					s.use(a, true, func(u *user) { u.remove("two.app") })
+					s.use(a, false, func(u *user) { u.found(way) })
+					for range s.IntN(3) {
+						s.advance()
+					}
+					s.switchOff(a)
+					s.switchOn(a)
+				}
+			}, 8)
+		})
+	}
 }

@@ -71,6 +71,9 @@ type sides map[string]string
 func (l listing) sides() sides {
 	all := sides{}
 	for _, name := range l.paths() {
+		if strings.Contains(name, folder.IncompleteMark) { // It claims to be no state, and counts for none.
+			continue
+		}
 		top := name
 		for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
 			if _, ok := all[dir]; ok {
@@ -198,6 +201,11 @@ func (w *town) inspect(d *device) {
 	for top, state := range shown {
 		if !w.knows(state) && !w.knowsButForALook(state) {
 			w.fail("mixed: on %s, %s is in a state that no program has left:%s", d.name, top, state)
+		}
+	}
+	for name := range l {
+		if strings.HasSuffix(name, folder.IncompleteMark) && !w.bereft {
+			w.fail("incomplete: %s has %s, though nothing has been lost", d.name, name)
 		}
 	}
 	if h := w.holds[d]; h != nil && w.stateAt(d, h.dir) != h.state {

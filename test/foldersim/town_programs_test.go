@@ -223,6 +223,9 @@ const waysToFound = 6
 // rearrange is what a person does to a unit as a whole, once its program has ended.
 func (u *user) rearrange(top, other string) {
 	u.letGo(u.on)
+	if l := u.list(u.on); !l.has(top) || !l.has(other) { // The hold has kept those names.
+		return
+	}
 	switch name := path.Base(top); u.IntN(9) {
 	case 0:
 		u.remove(top)

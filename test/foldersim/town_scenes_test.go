@@ -14,9 +14,13 @@ import (
 
 // These scenes are the hearts of schedules of TestUnitsWithADepot that have failed. All its checks apply.
 
-func townScene(t *testing.T, c climate, fn func(s *townSchedule, a, b *device)) {
+// townScene plays a scene with the usual seeds, and with some at which it has failed.
+func townScene(t *testing.T, c climate, fn func(s *townSchedule, a, b *device), failedAt ...uint64) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds/8; seed++ {
+		failedAt = append(failedAt, seed)
+	}
+	for _, seed := range failedAt {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c.size, c.meetings = max(c.size, 2), seed%2 == 0

@@ -271,6 +271,7 @@ func (s *townSchedule) lose(d *device) {
 // evict loses a device. Another evicts it, and recovers what it has left with the depot.
 func (w *town) evict(lost *device) {
 	w.switchOff(lost)
+	w.bereft = true
 	w.devices = slices.DeleteFunc(w.devices, func(d *device) bool { return d == lost })
 	by, owner, id := pick(w.schedule, w.devices...), ed25519.NewKeyFromSeed(make([]byte, 32)), lost.shared.Self()
 	w.note("%s evicts %s", by.name, lost.name)

@@ -21,6 +21,8 @@ type town struct {
 	holds  map[*device]*hold
 	// slow says that time passes between frames, so that chores run in the middle of a transfer.
 	slow bool
+	// bereft says that a device has been lost, and so may have left a part of a state.
+	bereft bool
 	// lastSize is that of the latest file.
 	lastSize int64
 }

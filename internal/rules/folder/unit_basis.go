@@ -121,15 +121,17 @@ func (t *Tree) noteBasis(u *unitDir, s *unit.Stamp, v *Version) {
 func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
 	if !t.units.founded || v.Kind != Dir || v.InUnit() || unit.Named(v.Name) == unit.None {
 		return false
-	} else if v.Author == t.hooks.Self && (t.hooks.Returned == nil || !t.hooks.Returned(v.Dot)) {
-		return false
 	}
 	top := t.dirs[v.Dir]
 	if top == nil || top.unit == nil || !top.exists() && top.ghost != nil || top.unit.stamped() || top.unit.apart() {
 		return false
 	}
+	madeHere := v.Author == t.hooks.Self && (t.hooks.Returned == nil || !t.hooks.Returned(v.Dot))
 	for _, text := range top.unit.parkedStamps() {
 		p := top.unit.parked[text]
+		if madeHere && t.tornBasis(top.unit, p.stamp.Line) == nil {
+			continue
+		}
 		if p.stamp.Role == unit.Part && p.by.author == v.Author && slices.ContainsFunc(v.Needs, p.entering.Has) {
 			if !top.exists() { // Its first name has been skipped, so it has none to stay under.
 				top.unit.unfinished = true
@@ -142,6 +144,19 @@ func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
 		}
 	}
 	return false
+}
+
+// tornBasis returns the saves that a power cut may have taken from under the founding which leads to a state,
+// if this device made that and never called it saved.
+func (t *Tree) tornBasis(u *unitDir, line unit.Line) causal.Set {
+	for _, f := range u.foundings {
+		if t.units.replaying != nil && f.author == t.hooks.Self && f.line.End() == line.End() && !t.intact(f.notes.First()) {
+			if lacked := t.basisOf(f).Intersect(t.Waiting); len(lacked) > 0 {
+				return lacked
+			}
+		}
+	}
+	return nil
 }
 
 func (m *Meta) basis() causal.Set {

@@ -14,10 +14,15 @@ import (
 // IncompleteMark ends the name of such a copy.
 const IncompleteMark = " (incomplete)"
 
+// IncompleteName returns the name for a part of a unit.
+func IncompleteName(name string) string {
+	return clip(strings.TrimSuffix(name, IncompleteMark), MaxName-len(IncompleteMark)) + IncompleteMark
+}
+
 // asIncomplete returns what copyState writes in place of a state that is not whole.
 func (s *state) asIncomplete(id DirID, by byline) (*state, unit.Stamp, Stand) {
 	part, line := *s, lineOf(s)
-	part.top.Name = clip(strings.TrimSuffix(s.top.Name, IncompleteMark), MaxName-len(IncompleteMark)) + IncompleteMark
+	part.top.Name = IncompleteName(s.top.Name)
 	return &part, unit.Stamp{Unit: id, Line: line}, standOf(fmt.Sprint(line), byline{author: by.author})
 }
 

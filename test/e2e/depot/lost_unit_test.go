@@ -28,7 +28,8 @@ func TestAUnitSyncsAgainAfterALostSaveThoughTheHubHasNoDepot(t *testing.T) {
 	h.laptop.Await("has the desktop, and has caught up", func(s api.Status) bool { return s.PeersOnline == 1 && s.State == "member" })
 	h.laptop.Put("doc.pages/c", "later")
 	h.Eventually("the later save shows", func() error {
-		if names := h.desktop.Run("ls", "-R"); !strings.Contains(names, ".pages/c") { // It is in a copy if it came before the waiver.
+		names := h.desktop.Run("ls", "-R") // It is in the side that lacks b if it came before the waiver.
+		if !strings.Contains(names, "doc.pages/a") || !strings.Contains(names, ".pages/c") && !strings.Contains(names, "doc.pages (incomplete)/c") {
 			return errors.New(names)
 		}
 		return nil
