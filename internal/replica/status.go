@@ -110,14 +110,16 @@ type PeerStatus struct {
 }
 
 // Status costs in step with how scattered the versions are, not with their number.
-func (r *Replica) Status() Status {
+func (r *Replica) Status() (s Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.catchUp.noticeSleep()
+	r.lookUntilLevel(func() { s = r.status() })
+	return s
+}
+
+func (r *Replica) status() Status {
 	a := &r.archive
-	if r.depot.expected {
-		r.lookUntilLevel(func() { r.deposited(a.unsynced(a.owed())) })
-	}
 	thin, incoming := a.unsynced(a.owed()), r.wants.coming()
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
 	thin = thin.Minus(gone) // They are not on this device either, and count as absent.

@@ -15,4 +15,4 @@ The first attempt answered "not caught up" whenever the circle had a book. That 
 
 **Cost.** If such a save is really lost, the changes that follow it wait until a hub is in reach. Hubs of 0.2.1 do not count. Meanwhile the members are asked again and again.
 
-**Tests.** `TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach`, `TestAUnitSyncsAgainAfterALostSaveThoughTheHubHasNoDepot`, `TestADepotThatIsOffIsUnavailableOnlyIfItHasNothing`, `TestADepositIsNotSafeWhileItsDepotIsTurnedOff`.
+**Tests.** `TestADepositedCommitIsNotGivenUpWhileTheDepotIsOutOfReach`, `TestAUnitSyncsAgainAfterALostSaveThoughTheHubHasNoDepot`, `TestADepotThatIsOffIsUnavailableOnlyIfItHasNothing`, `TestADepotThatCannotReadItsBookIsShutAndNotUnavailable`, `TestADepositIsNotSafeWhileItsDepotIsTurnedOff`.

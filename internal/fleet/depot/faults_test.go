@@ -427,3 +427,24 @@ func TestNothingIsDepositedInAHomeThatHasBeenReplaced(t *testing.T) {
 		}
 	})
 }
+
+// booklessDisk cannot open the circles' books.
+type booklessDisk struct{ disk.Dir }
+
+func (d booklessDisk) Open(name string) (disk.File, error) {
+	if strings.HasPrefix(name, "depot/books/") {
+		return nil, syscall.EMFILE
+	}
+	return d.Dir.Open(name)
+}
+
+func TestADepotThatCannotReadItsBookIsShutAndNotUnavailable(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h := w.Hubs[0]
+		save, sound := w.save(h, 1), h.Disk.(disk.Dir)
+		w.restart(h, func() { h.Disk = booklessDisk{sound} })
+		w.refuses(h, w.a, parcel.Shut)
+		w.restart(h, func() { h.Disk = sound })
+		w.holds(h, save)
+	})
+}
