@@ -27,6 +27,26 @@ func TestHistoryOutlivesAFastClock(t *testing.T) {
 	}
 }
 
+func TestAFastClockThinsNoRecentSaves(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	for range 30 {
+		a.put("f", random(100))
+		w.run(time.Minute)
+	}
+	a.restart(func() {})
+	w.run(5 * time.Second)
+	recent := a.archive.tree.Past.Len()
+	a.restart(func() { w.now = w.now.Add(365 * 24 * time.Hour) })
+	if w.run(5 * time.Second); a.archive.tree.Past.Len() != recent || recent < 29 {
+		t.Fatalf("the leap has left %d of %d versions", a.archive.tree.Past.Len(), recent)
+	}
+	w.now = w.now.Add(25 * time.Hour)
+	if w.run(5 * time.Second); a.archive.tree.Past.Len() > 12 {
+		t.Errorf("a day later there are still %d", a.archive.tree.Past.Len())
+	}
+}
+
 func TestDeletionOnAFullDiskTakesTheEarlierVersionsAlong(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a, free := n[0], int64(1<<40)

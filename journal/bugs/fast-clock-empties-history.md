@@ -12,7 +12,7 @@ This also covers a device's own changes under a slow clock.
 
 Asking the other members for the time would not help a device that is alone, and needs a new message.
 
-**Not covered.** A fast clock still thins a burst of quick saves to one a day and the last ten, as a real day would.
+A fast clock at first still thinned a burst of quick saves to one a day and the last ten. For thinning a leap now counts for nothing (`TestAFastClockThinsNoRecentSaves`). A clock that is under a day fast is no leap, since it looks like a night.
 
 **Cost.** A device that is seldom on keeps history for longer: with one short run a week, for about 30 weeks.
 

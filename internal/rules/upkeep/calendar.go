@@ -20,6 +20,8 @@ type Calendar struct {
 	last time.Time
 	// leaps has the spans that do not count, oldest first.
 	leaps []span
+	// credit is what each leap has counted for, just before its span.
+	credit time.Duration
 }
 
 type span struct{ from, to int64 }
@@ -33,7 +35,8 @@ func (c *Calendar) Begin(seen int64) { c.seen = seen }
 // Stretch returns how far back, by the clock, so much time reaches if leaps do not count. Within
 // a run it goes by now's monotonic reading, which stops while the machine sleeps.
 func (c *Calendar) Stretch(age time.Duration, now time.Time) time.Duration {
-	wall, believed := now.UnixNano(), c.seen+int64(age/leapsPerAge)
+	c.credit = age / leapsPerAge
+	wall, believed := now.UnixNano(), c.seen+int64(c.credit)
 	if !c.last.IsZero() {
 		believed += int64(now.Sub(c.last))
 	}
@@ -49,6 +52,16 @@ func (c *Calendar) Stretch(age time.Duration, now time.Time) time.Duration {
 	}
 	slices.Reverse(kept)
 	c.leaps = kept
+	return age
+}
+
+// Reach returns how far back from the last Stretch a short time reaches, for which a leap counts for nothing.
+func (c *Calendar) Reach(age time.Duration) time.Duration {
+	for _, leap := range slices.Backward(c.leaps) {
+		if c.seen-leap.to < int64(age) {
+			age += time.Duration(leap.to-leap.from) + c.credit
+		}
+	}
 	return age
 }
 
