@@ -15,8 +15,8 @@ That left three kinds of damage passing for a torn end: to a record's length, to
 
 **A wrong turn.** At first every read gave zeros for a block that the disk refused. An unreadable last block then hid the trailer, and passed for a torn end. Only the second file is now read so.
 
-**Left.** The trailer is not synced. Damage to the last state, together with a power cut that loses the trailer, still looks like a torn end.
+At first the trailer was not synced, so damage to the last state, with a power cut, still looked like a torn end. It is now, unless the disk has no room for it.
 
-**Cost.** One more write of 32 bytes for each state, and no more syncs. Release 0.2.0 takes the trailer for a torn end.
+**Cost.** One more write of 32 bytes for each state, and a second fsync. Release 0.2.0 takes the trailer for a torn end.
 
-**Test.** `TestDamageIsToldFromATornEnd`, `TestDamageToAnyByteIsReportedAndCostsOneRecord`, `TestUnreadableEndIsNoTornEnd`, `TestWritesBeyondTheDamageInADraftAreKept`.
+**Test.** `TestDamageIsToldFromATornEnd`, `TestDamageToAnyByteIsReportedAndCostsOneRecord`, `TestUnreadableEndIsNoTornEnd`, `TestDamageToTheLastStateIsReportedAfterAPowerCut`, `TestWritesBeyondTheDamageInADraftAreKept`.

@@ -94,3 +94,26 @@ func TestUnreadableEndIsNoTornEnd(t *testing.T) {
 		t.Error("its readable states are not offered")
 	}
 }
+
+// syncedSizes notes how long a file was when it was last synced, which is what a power cut leaves.
+type syncedSizes struct {
+	disk.FS
+	last int64
+}
+
+func (d *syncedSizes) Sync(files ...disk.File) error {
+	d.last = must.Get(files[0].Size())
+	return d.FS.Sync(files...)
+}
+
+func TestDamageToTheLastStateIsReportedAfterAPowerCut(t *testing.T) {
+	home, key := &syncedSizes{FS: disk.Dir(t.TempDir())}, make([]byte, 32)
+	name, data, bounds := threeStates(home, key)
+	data[bounds[2]+30] ^= 1
+	must.Get(0, disk.WriteFile(home, path.Join(dirName, name), data[:home.last]))
+	l := &leftover{Left: &Left{home: home}, name: name}
+	must.Get(0, l.loadWith(NewSealer(key)))
+	if l.loss() == nil {
+		t.Error("the damage passes for a torn end")
+	}
+}

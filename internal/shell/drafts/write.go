@@ -270,7 +270,10 @@ func (d *Draft) appendTo(file disk.File, s *State, from io.ReaderAt, c Changes, 
 	if err := d.home.Sync(file); err != nil {
 		return err
 	}
-	_, _ = file.WriteAt(appendSealed(b.sealed[:0], d.sealer, nil, d.name, trailerIndex), d.size) // The state is durable without it.
+	// The state is durable without the trailer, for which a full disk may have no room.
+	if _, err := file.WriteAt(appendSealed(b.sealed[:0], d.sealer, nil, d.name, trailerIndex), d.size); err == nil {
+		_ = d.home.Sync(file)
+	}
 	return nil
 }
 
