@@ -8,8 +8,9 @@
 
 **Fix.** A draft names only a place where the mount has seen that file. It is found by its random name, beside the open databases. If it is nowhere to be seen, the draft goes beside the database.
 
-**Left.** A super-journal outside the folder is also deleted if SQLite rolls the main database back while the device is down. The next start takes that for a commit. This is from reading.
+A super-journal outside the folder is also deleted if SQLite rolls the main database back while the device is down, and the next start took that for a commit. Such a draft now goes beside the database too.
+The main database cannot settle it: its change counter rises with any later transaction.
 
-**Cost.** A spare `unfinished` file in that last case.
+**Cost.** In those cases a transaction that did commit is beside its database, as `unfinished`, and not in it.
 
-**Test.** `TestKillOfTheDeviceCommitsNothingThroughABindMount`.
+**Test.** `TestKillOfTheDeviceCommitsNothingThroughABindMount`, `TestAMissingSuperJournalOutsideTheFolderProvesNoCommit`.

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -166,6 +167,33 @@ func TestKillOfTheDeviceCommitsNothingThroughABindMount(t *testing.T) {
 	a.world.Settle(a.Node, b.Node)
 	sync(a, b)
 	b.expectDatabases(values, "0", "0")
+}
+
+// While the device is down, a rollback of the main database deletes the super-journal just as a commit does.
+func TestAMissingSuperJournalOutsideTheFolderProvesNoCommit(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]string{"rolled back": "error=EIO:when=1", "committed": "when=1"} {
+		t.Run(name, func(t *testing.T) {
+			need(t, "strace")
+			a, b, local := copyOfDatabase(t, "delete")
+			trace := a.world.Path("trace")
+			p := a.start(`exec strace -D -o "$1" -e trace=/^unlink -e inject=/^unlink:signal=STOP:$2 sqlite3 "$3/n.db" "$4"`,
+				trace, inject, local, `attach '`+a.path("n.db")+`' as o; begin; update t set v = 1; update o.t set v = 1; commit`)
+			a.world.Eventually("the program stops", func() error {
+				said, _ := os.ReadFile(trace) // It may not be there yet.
+				return errIf(!strings.Contains(string(said), "stopped by"), "it has not")
+			})
+			a.kill()
+			p.kill()
+			_ = p.Wait() // It was killed.
+			must(t, exec.Command("sqlite3", local+"/n.db", "select count(*) from t").Run())
+			a.up()
+			a.world.Settle(a.Node, b.Node)
+			sync(a, b)
+			wantLocalValues(b, "n.db", "0")
+			b.expectOutput(`sqlite3 n*unfinished*.db "select distinct v from t"`, "1\n")
+		})
+	}
 }
 
 // commitUnsummed commits 300 rows, in frames that an old SQLite gives no checksums.
