@@ -47,11 +47,15 @@ func paths(patterns ...string) *regexp.Regexp {
 // gitDirs matches the start of a path in a repository, a linked work tree's part of it, or a submodule's.
 const gitDirs = `(?:worktrees/[^/]+/|modules/.+/)?`
 
+// gitLocked matches what git locks there. A bare repository may have a working tree in the same place, with its Cargo.lock.
+const gitLocked = `(?:(?:refs|logs|reftable|objects|info|rebase-merge|sequencer)/.+|` +
+	`[A-Z_]+|index(?:\..+)?|next-index-\d+|config(?:\.worktree)?|packed-refs|shallow|gc\.pid|gc\.log|gitdir)`
+
 var table = [...]row{
 	git: {
 		names:   []string{".git"},
 		markers: [][]string{{"HEAD", "objects/", "refs/"}},
-		locks:   paths(gitDirs + `(?:(?:refs|logs|reftable|objects|info|rebase-merge|sequencer)/.+|[^/]+)\.lock`),
+		locks:   paths(`[^/]+\.lock`, gitDirs+gitLocked+`\.lock`),
 		scratch: paths(gitDirs + `(?:[A-Z]+_EDITMSG|FETCH_HEAD|gc\.pid|gc\.log|lfs/tmp/.+)`),
 		looks:   paths(gitDirs + `index`),
 		owned: paths(`[A-Z_]+|index|packed-refs|shallow|info/refs`,
@@ -83,7 +87,7 @@ var table = [...]row{
 		markers: [][]string{{"config", "data/", "hints.*"}},
 		locks:   paths(`lock\.(?:exclusive|roster)`),
 		scratch: paths(`lock\.(?:exclusive|roster).*`),
-		owned:   paths(`data/.+|nonce|(?:hints|index|integrity)\..+`),
+		owned:   paths(`data/.+|nonce|config\.old|(?:hints|index|integrity)\..+`),
 	},
 	bundle: {
 		extensions: []string{

@@ -29,6 +29,8 @@ func TestUse(t *testing.T) {
 		git: {
 			"index.lock": lock, "modules/a/b/refs/heads/x.lock": lock, "worktrees/w/COMMIT_EDITMSG": scratch, "index": look,
 			"refs/heads/index": owned, "modules/m/refs/heads/FETCH_HEAD": owned, "config": {}, "checkout/Cargo.lock": {},
+			"worktrees/w/Cargo.lock": owned, "modules/m/yarn.lock": owned, "worktrees/w/index.lock": lock, "worktrees/w/HEAD.lock": lock,
+			"modules/m/config.lock": lock, "modules/m/packed-refs.lock": lock, "worktrees/w/next-index-7.lock": lock,
 		},
 		mercurial: {"wlock": lock, "cache/tags2": scratch, ".dirstate-x1~": scratch, "dirstate": look, "store/data/cache/a.i": owned, "hgrc": {}},
 		levelDB:   {"LOG.old": scratch, "000003.ldb": owned, "000003.log": {Owned: true, Log: true}},
