@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -97,5 +99,63 @@ func TestAUnitKeepsTheFoldersRulesThroughAConflictByPut(t *testing.T) {
 			wantNoSecret(t, b)
 			wantHeld(t, a, "secret")
 		})
+	}
+}
+
+func TestRulesThatGetHasSetAsideStillCoverWhatIsPut(t *testing.T) {
+	w, a, b := pair(t)
+	w.WriteFile("source/plain/.lockboxignore", "*.log\n")
+	w.WriteFile("source/linked/.gitignore", "*.log\n")
+	must(t, os.Symlink(".gitignore", w.Path("source/linked/.lockboxignore")))
+	putCopy(b, w.Path("source"), "t")
+	w.Settle(a, b)
+	a.Run("get", "t", w.Path("got"))
+	must(t, os.Rename(w.Path("got"), w.Path("moved")))
+	a.Run("get", "t", w.Path("got"))
+	for _, top := range []string{"got", "moved"} {
+		for _, rules := range []string{"/plain/.lockboxignore", "/linked/.gitignore"} {
+			w.WriteFile(top+rules, "*.log\n"+top+".key\n")
+			w.WriteFile(filepath.Dir(top+rules)+"/d/"+top+".key", "secret")
+			w.WriteFile(filepath.Dir(top+rules)+"/d/"+top+".txt", "shared")
+		}
+		a.Run("get", "t", w.Path(top))
+		putCopy(a, w.Path(top), "t")
+	}
+	w.Settle(a, b)
+	for _, name := range []string{"t/plain/d/got", "t/plain/d/moved", "t/linked/d/got", "t/linked/d/moved"} {
+		if b.Try(nil, "cat", name+".key").Status == 0 || a.Cat(name+".key") != "secret" || b.Cat(name+".txt") != "shared" {
+			t.Errorf("%s.key has been sent, or a file is missing", name)
+		}
+	}
+}
+
+func TestPutOfAnExportSendsNothingThatWasIgnored(t *testing.T) {
+	w, a, b := pair(t)
+	secrets := []string{"above.key", "cache/d/f", "d/odd [1]*\n .key", "no rule now", "still.log"}
+	a.Put(".lockboxignore", "*.key\ncache/\n")
+	a.Put("t/.lockboxignore", "no rule now\n*.log\n")
+	a.Put("t/d/shared", "shared")
+	for _, name := range secrets {
+		a.Run("put", w.WriteFile("secret", "secret"), "t/"+name)
+	}
+	a.Put("t/.lockboxignore", "*.log\n")
+	a.Stop()
+	for range 2 {
+		a.Run("export", w.Path("out"), "--path", "t")
+	}
+	if list := string(w.ReadFile("out/.lockboxignore.ignored-here-export")); strings.Count(list, "\n") != 4 {
+		t.Errorf("the list is %q", list)
+	}
+	a.Up()
+	b.Run("rm", ".lockboxignore", patient)
+	putCopy(b, w.Path("out"), "again")
+	w.Settle(a, b)
+	for _, name := range secrets {
+		if a.Try(nil, "cat", "again/"+name).Status == 0 || b.Cat("again/"+name) != "secret" {
+			t.Errorf("%q has been sent, or is missing", name)
+		}
+	}
+	if a.Cat("again/d/shared") != "shared" {
+		t.Error("a synced file has not been sent")
 	}
 }

@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,7 +70,7 @@ func TestGetKeepsEditsThatWereNeverPut(t *testing.T) {
 	a.Run("get", "lone", w.Path("one"))
 	for pattern, want := range map[string]string{
 		"t/edited": "base t/edited", "t/edited (*": "edit", "t/key.ignored-here-*": "secret", "t/untouched*": "later",
-		"t/put*": "later", "t/new*": "later", "one/lone": "base lone", "one/lone (*": "lone edit",
+		"t/put*": "later", "t/new": "later", "t/new.ignored-here-*": "no copy", "one/lone": "base lone", "one/lone (*": "lone edit",
 	} {
 		if names, _ := filepath.Glob(w.Path(pattern)); len(names) != 1 {
 			t.Errorf("%s matches %q", pattern, names)
@@ -197,4 +199,49 @@ func TestExportSetsNoEmptyFileAside(t *testing.T) {
 	a.Stop()
 	a.Run("export", w.WriteFile("made", ""), "--path", "f")
 	wantLocal(t, w, map[string]string{"made*": "text"})
+}
+
+func TestGetKeepsTheEditsOfACopyThatHasBeenMoved(t *testing.T) {
+	w, a, _ := pair(t)
+	for _, name := range []string{"edited", "untouched"} {
+		a.Put("t/"+name, "base")
+	}
+	a.Run("get", "t", w.Path("one"))
+	must(t, os.Rename(w.Path("one"), w.Path("two")))
+	w.WriteFile("two/edited", "edit")
+	w.WriteFile("two/empty", "")
+	for _, name := range []string{"untouched", "empty"} {
+		a.Put("t/"+name, "later")
+	}
+	a.Run("get", "t", w.Path("two"))
+	got := map[string]string{}
+	for name := range w.ReadTree(w.Path("two")) {
+		got[name] = string(w.ReadFile("two/" + name))
+	}
+	wantVersions(t, got, "base", "edit", "later", "later")
+}
+
+func TestEachOfSeveralEditedCopiesIsKeptThoughItHasBeenMoved(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("t/f", "base")
+	names := []string{"stays", "one", "two"}
+	for _, name := range names {
+		a.Run("get", "t", w.Path(name))
+	}
+	for i, name := range names {
+		if i > 0 {
+			must(t, os.Rename(w.Path(name), w.Path(name+" moved")))
+			name += " moved"
+		}
+		w.WriteFile(name+"/f", names[i])
+		putCopy(a, w.Path(name), "t")
+	}
+	wantVersions(t, contents(t, a), names...)
+
+	for _, name := range []string{"first", "second", "third"} { // With no copy left to come, new local files take turns again.
+		putCopy(a, w.WriteFile(name, name), "t/f")
+	}
+	if all := slices.Collect(maps.Values(contents(t, a))); slices.Contains(all, "first") || slices.Contains(all, "second") {
+		t.Errorf("the folder has %q", all)
+	}
 }

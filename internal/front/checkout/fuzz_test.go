@@ -16,7 +16,7 @@ func FuzzLedger(f *testing.F) {
 		must.Get(0, disk.WriteFile(home, fileName, data))
 		l := Open(home, secret, nil, 0)
 		file := sighting{keys: l.keys("/copy", "f"), state: state{1}, outline: l.outlineOf(1, nil)}
-		must.Get(0, l.record([]sighting{file}, true))
+		must.Get(0, l.record([]sighting{file}, wasGot))
 		if n, own, _, err := Open(home, secret, nil, 0).find(file.keys); err != nil || !own || n.state != file.state {
 			t.Fatalf("the note reads %v, %v", n, err)
 		}

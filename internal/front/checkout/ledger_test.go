@@ -25,7 +25,11 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 			name := strconv.Itoa(i)
 			seen = append(seen, sighting{l.keys("/copy/"+name, "t/"+name), state{round, byte(i)}, folder.FileID{1}, "mo", i%2 == 0})
 		}
-		if err := l.record(seen, round == 0); err != nil {
+		how := wasPutOver
+		if round == 0 {
+			how = wasGot
+		}
+		if err := l.record(seen, how); err != nil {
 			t.Fatal(err)
 		}
 		data, _ := os.ReadFile(filepath.Join(home, fileName))
@@ -58,7 +62,7 @@ func TestNotesAreWrittenOnceThereIsRoom(t *testing.T) {
 	home := &fullDisk{FS: disk.Dir(t.TempDir())}
 	home.full.Store(true)
 	l := Open(home, make([]byte, 32), nil, 0)
-	if l.record([]sighting{{keys: l.keys("/copy", "f"), state: state{1}}}, true) == nil {
+	if l.record([]sighting{{keys: l.keys("/copy", "f"), state: state{1}}}, wasGot) == nil {
 		t.Fatal("a full disk takes the note")
 	}
 	home.full.Store(false)
@@ -92,7 +96,7 @@ func TestNotesOfAnEarlierFormatAreConvertedOnce(t *testing.T) {
 		t.Errorf("the attributes come to %q", merged)
 	}
 
-	must.Get(0, l.record([]sighting{{keys: k, state: state{1}}}, true))
+	must.Get(0, l.record([]sighting{{keys: k, state: state{1}}}, wasGot))
 	must.Get(0, disk.WriteFile(home, oldFileName, old)) // as after a kill before its removal
 	if n, _, _, _ := Open(home, secret, nil, 0).find(k); n.state != (state{1}) {
 		t.Errorf("the old note is back: %v", n)

@@ -117,7 +117,7 @@ func (l *Ledger) got(local, top string, tokens map[string]string, keysOf func(lo
 			file: folder.FileID(b[stateSize:]), outline: l.keyed(b[tokenStart:]),
 		})
 	}
-	return l.record(seen, true)
+	return l.record(seen, wasGot)
 }
 
 func clean(name string) string { return path.Clean("/" + name)[1:] }

@@ -167,7 +167,18 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 		x.Edited = func(local, _ string, file transfer.Tree) (edited, ignored bool) {
 			return !transfer.HoldsNothing(local) && !x.Untouched(file, false), true
 		}
-		return x.Run(tree, c.Local, path.Base(c.Path))
+		var ignored []*transfer.Item
+		x.Wrote = func(it *transfer.Item) {
+			if it.Ignored {
+				ignored = append(ignored, &transfer.Item{Path: it.Path, Mode: it.Mode})
+			}
+		}
+		err := x.Run(tree, c.Local, path.Base(c.Path))
+		list, unlisted := transfer.KeepIgnored(c.Local, ignored)
+		if list != "" {
+			x.Warn(list + " names the ignored files that no rule there covers, so that `lockbox put` does not send them")
+		}
+		return errors.Join(err, unlisted)
 	})
 	done()
 	if err := errors.Join(err, d.Shortfall(c.Path)); err != nil {

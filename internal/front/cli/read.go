@@ -17,7 +17,7 @@ import (
 
 type getCmd struct {
 	Path  string `arg:"" folder:"" help:"A file or directory in the folder."`
-	Local string `arg:"" help:"Where to write it. Files of the same name there are replaced, but edits to an earlier copy are kept."`
+	Local string `arg:"" help:"Where to write it. Files of the same name there are replaced, and set aside first unless the folder has had their bytes."`
 }
 
 func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
@@ -54,7 +54,7 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 			mode, xattrs, _ := transfer.Attrs(it.Local) // What cannot be read cannot be put either.
 			states[it.Path] = checkout.WithOtherAttrs(it.State, uint32(mode), xattrs)
 		}
-		if it.Over {
+		if it.Over || it.Path == "." && !it.Mode.IsDir() { // The next get to that name may be of another file.
 			over[it.Path] = it.State
 		}
 	}
@@ -64,11 +64,10 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 			at = tree
 		}
 		edited, ignored, err := client.Edited(ctx, from, checkoutName(at), name, file)
-		if err != nil { // It is kept, unless the device knows it for no copy.
-			had, err := client.Had(ctx, from, checkoutName(at), name)
-			return had || err != nil, true
+		if err != nil {
+			return true, true
 		}
-		return edited, ignored
+		return edited && !(ignored && transfer.HoldsNothing(filepath.Join(at, name))), ignored
 	}
 	x.Origin = originOf(ctx, client, from, local)
 	x.Removed = func(name string) { states[name] = checkout.GoneToken }

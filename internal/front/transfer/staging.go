@@ -182,7 +182,15 @@ func asideFor(local string, ignored bool) string {
 	if ignored {
 		name = ignore.AsideName(name, rand.Text())
 	}
-	return dir + name + " (conflict from get " + time.Now().Format("2006-01-02 150405.000") + ")"
+	return dir + name + asideMark + time.Now().Format("2006-01-02 150405.000") + ")"
+}
+
+const asideMark = " (conflict from get "
+
+// isAsideOf reports whether asideFor may have given one name for another.
+func isAsideOf(aside, name string) bool {
+	was, _, ok := strings.Cut(aside, asideMark)
+	return ok && ignore.BeforeAside(was) == name
 }
 
 // moveEntries moves all of a directory's entries but temporary ones into another, which it makes if need be, or else none.

@@ -14,11 +14,17 @@ var (
 	asideTag = regexp.MustCompile(regexp.QuoteMeta(asideMark) + `[0-9a-z]+`)
 )
 
+// BeforeAside takes AsideName back. It leaves any other name as it is.
+func BeforeAside(name string) string {
+	if !isAside(name) {
+		return name
+	}
+	return asideTag.ReplaceAllString(name, "")
+}
+
 // IsLitter reports whether a file has such a name, or had before AsideName.
 func IsLitter(name string) bool {
-	if name = path.Base(name); isAside(name) {
-		name = asideTag.ReplaceAllString(name, "")
-	}
+	name = BeforeAside(path.Base(name))
 	return litter.MatchString(name) && // The working copies of _config.yml start like Finder's files.
 		(!strings.HasPrefix(name, "._") || Originals(name) == nil && Staged(name) == nil)
 }

@@ -1,0 +1,106 @@
+package transfer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lockbox/internal/rules/ignore"
+)
+
+// A local tree can have rules that are in no rules file of the folder: an edited one that get has set aside,
+// and an export's list. What they cover is put as ignored, for as long as they are there.
+
+// keptName is that of an export's list. Any rules cover it, so the folder never has it.
+const keptName = ignore.FileName + ".ignored-here-export"
+
+// withKept adds a directory's list, and what get has set aside of its rules files.
+func (r *localRules) withKept(top, dir string, rules []*Item) *localRules {
+	names := []string{path.Join(dir, keptName)}
+	for _, it := range rules {
+		in, name := path.Split(it.Path)
+		entries, _ := os.ReadDir(filepath.Join(top, filepath.FromSlash(in))) // Its own scan meets any failure.
+		for _, e := range entries {
+			if isAsideOf(e.Name(), name) {
+				names = append(names, in+e.Name())
+			}
+		}
+	}
+	for _, name := range names {
+		if local := filepath.Join(top, filepath.FromSlash(name)); isRegular(local) {
+			r = r.with(dir, scanLeaf(local, name, 0))
+		}
+	}
+	return r
+}
+
+func isRegular(local string) bool {
+	info, err := os.Lstat(local)
+	return err == nil && info.Mode().IsRegular()
+}
+
+// treeRules are all the rules in one directory of a local tree.
+type treeRules struct{ own, kept *localRules }
+
+// covering returns the path of a rules file by which an entry is ignored, or "".
+func (r treeRules) covering(name string, isDir bool) string {
+	if r.kept.covering(name, isDir) != "" {
+		return keptName
+	}
+	return r.own.covering(name, isDir)
+}
+
+// rulesIn reads those of a directory and of the ones above it. known has the earlier answers.
+func rulesIn(top, dir string, known map[string]treeRules) treeRules {
+	r, ok := known[dir]
+	if ok {
+		return r
+	} else if dir != "." {
+		r = rulesIn(top, path.Dir(dir), known)
+	}
+	files := scanRules(top, path.Join(dir, ignore.FileName), 0)
+	for _, file := range files {
+		r.own = r.own.with(dir, file)
+	}
+	r.kept = r.kept.withKept(top, dir, files)
+	known[dir] = r
+	return r
+}
+
+// asPattern escapes what a rule would not take literally. No rule can name a line's end.
+var asPattern = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, " ", `\ `, "\n", "?", "\r", "?")
+
+// KeepIgnored lists, at the top of a local tree, those of some ignored items that its rules do not cover.
+// It returns the list's path, or "" if it has had nothing to add.
+func KeepIgnored(top string, items []*Item) (list string, _ error) {
+	slices.SortFunc(items, func(a, b *Item) int { return cmp.Compare(a.Path, b.Path) })
+	known, listed, text := map[string]treeRules{}, map[string]bool{}, ""
+	for _, it := range items {
+		dir, isDir := path.Dir(it.Path), it.Mode.IsDir()
+		switch {
+		case it.Path == ".", ignore.IsLitter(it.Path), ignore.Rules{}.Cover(it.Path, isDir):
+		case listed[dir]:
+			listed[it.Path] = true
+		case rulesIn(top, dir, known).covering(it.Path, isDir) == "":
+			listed[it.Path], text = true, text+"/"+asPattern.Replace(it.Path)+"\n"
+		}
+	}
+	if text == "" {
+		return "", nil
+	}
+	list = filepath.Join(top, keptName)
+	earlier, _ := os.ReadFile(list) // There is usually none.
+	err := os.WriteFile(list, append(earlier, text...), 0o600)
+	if len(earlier)+len(text) > ignore.MaxSize {
+		err = errors.Join(err, errors.New("the list is too long to apply"))
+	}
+	if err != nil {
+		return "", fmt.Errorf("the files are written, but a put of them may send the ignored ones, so write rules for those first: %w", err)
+	}
+	return list, nil
+}
