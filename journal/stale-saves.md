@@ -166,3 +166,27 @@ A backup that is written through a mapping is not counted, and falls under this 
 We first asked for a copy whenever the new version's bytes were not at hand. A cache drops what it has just read, and one run in eight then had a copy inside a unit. There the reading is still enough.
 
 The cost is a spare copy when a program that stays open reloads a file and then rewrites most of the other device's change, or reloads a compressed file or one of over 8 MiB. Outside Linux no process counts as silent.
+
+## One rule
+
+Five known issues of 0.3.1 were excuses of one kind: a move among one process's files, a link that leads out of the folder, a mirror that only deletes, a moved local copy, and a deletion with nothing mounted.
+The rule is now that whatever takes the place of unread bytes leaves a copy, outside any unit. A plain deletion goes to history, which [has a floor](history-floor.md), and gets no further guesses.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Should a deletion of unread bytes leave a copy too? | No. | Each `rm` of another device's file would leave one. |
+| What comes back beside a link that leads out? | The directory, as one conflict copy. | The prototype put each file beside the link under a name that spelt its path. That scatters a large tree, and by reading it dropped a repository inside, whose files come back only whole. |
+| Where does the copy of a file that a unit's program owns go? | It stays inside, where git shows it as a branch to merge. | Copying the whole unit at the first such save was rejected [before](bugs/rsync-delete-of-old-repository-drops-commit.md). |
+| Is an unknown local file a moved copy? | It may be, as many times as the path has been [got to another place](bugs/second-moved-copy-replaces-firsts-edit.md). | Always, once the path has been read: each `put` of a temporary file then left a copy. |
+
+These are the conflict copies after six turns on two devices, in one run each:
+
+| Way | 0.3.1 | Now |
+|---|---|---|
+| vim, `sed -i`, an append, SQLite, git's commit and gc, vim with backups in a marked unit | 0 | 0 |
+| Editing a copy and moving it back; `rm -r` of the other's directory | 0 | 0 |
+| `get`, an edit and `put`, also with the copy moved; `cat`, an edit and one `put` or two; two files got to one name | 0 | 0 |
+| `echo > f` unread in a marked unit | 6, inside | 6, beside |
+| `rsync -au --delete` of a packed repository over the other's | 6 | 6 |
+| `mv draft final`, both the other's and unread | 0 | 6 |
+| A link out of the folder in place of the other's unread directory | 0 | 6 directories |

@@ -6,6 +6,6 @@ Found by a model testing 0.3.0 and its fixes. After `rm -r site; ln -s v2 site`,
 
 **Fix.** Making or moving a symbolic link claims it too, for the directory that the link leads to (`claimThrough`). A directory that was moved aside, and is deleted last, finds its successor through links.
 
-**Left.** A link that leads out of the folder, to an ignored directory, or as yet to nothing, has nowhere to put the copy. The deletion then stands as any other does, and the debt stays.
+A link that leads out of the folder, or as yet to nothing, has nowhere to put the copy, and at first the deletion stood. Now the deleted directory comes back beside the link (`payBelow`).
 
-**Test.** The three ways with a link in `TestASaveInTwoHalvesSparesTheEditAcrossARestart`.
+**Test.** The three ways with a link in `TestASaveInTwoHalvesSparesTheEditAcrossARestart`, and `TestALinkThatLeadsOutOfTheFolderBringsBackAnUnreadDirectory`.

@@ -8,6 +8,6 @@ Found by a model testing the fixes to 0.3.0. After `lockbox rm -r site`, copying
 
 **Cost.** One more walk of what is deleted, and a few records for each such file. One more record for each version of another device that the API serves. It was not measured.
 
-**Left.** A deletion while nothing is mounted leaves no record.
+A device with nothing mounted at first kept no record. It now keeps the same one (`FollowCommands`, `TestADeletionWithNothingMountedIsRememberedAtTheNextMount`).
 
 **Test.** `TestACopySparesAnEditThatACommandHasDeleted`, `TestWhatCommandsHaveReadAndDeletedStaysDeleted`.

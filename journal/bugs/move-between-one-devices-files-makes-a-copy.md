@@ -10,3 +10,5 @@
 The cost is that the target goes to history unread, as in 0.3.0 and as with `rm`, and the moved bytes then count as saved here. The target still stays as a copy if it has been edited, if the moved bytes are from any other device, or if the mover had found the name empty.
 
 **Test.** `TestMovingOneOfADevicesFilesOverAnother`.
+
+**Since then** the exception has gone, and [every such move keeps a copy](unread-file-is-replaced-with-no-copy.md).

@@ -9,3 +9,5 @@ Found by a model reading the rule for stale saves. After `mv draft final`, a `fi
 **Left.** That much cannot be told from the earlier case: the mover's device gets the same versions and the same call, and knows nothing of a file that is open elsewhere.
 
 **Test.** `TestMovingOneOfADevicesFilesOverAnother`.
+
+**Since then** the exception has gone, and [every such move keeps a copy](unread-file-is-replaced-with-no-copy.md).

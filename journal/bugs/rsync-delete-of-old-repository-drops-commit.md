@@ -18,6 +18,7 @@ Its files then need no conflict copies in the unit, and those made so far go. Th
 **Cost.** One header for each file of the unit. The content is shared. A mirror of a newer state that has been packed gets such a copy too.
 
 **Left.** The copy also has what rsync had written by then, so its commit may be on a branch named as a conflict copy. `conflicts` does not list it, and a second `rsync --delete` deletes it, as it does any conflict copy.
-A run that only deletes is a deletion. So is one that a restart of the device cuts between its deletions and its saves.
+With `-u` rsync replaces nothing, and the commit was lost again. So a unit that has outlived rsync's deletions is copied when that ends (`TestAMirrorThatOnlyDeletesSparesACommit`).
+Any other program that only deletes has made a deletion. So has a run that a restart of the device cuts between its deletions and its saves.
 
 **Tests.** `TestMirroringAnOldRepositoryOverANewerOneSparesACommit`, `TestMirroringAnOldRepositorySparesACommitWithNoHistory`, `TestMirroringDeletesARepositoryThatItsSourceLacks`.

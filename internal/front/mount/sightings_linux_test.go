@@ -176,10 +176,10 @@ func TestOpenFileFollowsARenameOverAnother(t *testing.T) {
 	for _, name := range []string{"over/final", "twice/final", "edited/final", "saved/draft"} {
 		b.expect(name, "EDIT!\n")
 	}
-	b.expectFiles("saved", "EDIT!\n", "B\n", "draft\n", "older\n")
-	b.expectFiles("over", "EDIT!\n", "old\n")
-	b.expectFiles("twice", "EDIT!\n", "older\n") // The first move was a save by the desktop, which has not read final.
-	b.expectFiles("edited", "EDIT!\n", "draft\nB\n", "old\n")
+	b.expectFiles("saved", "EDIT!\n", "B\n", "draft\n", "old\n", "older\n") // Each move keeps the unread file that it replaces.
+	b.expectFiles("over", "EDIT!\n", "old\n", "older\n")
+	b.expectFiles("twice", "EDIT!\n", "old\n", "older\n")
+	b.expectFiles("edited", "EDIT!\n", "draft\nB\n", "old\n", "older\n")
 }
 
 func TestOpenFileFollowsARenameThatHistoryHasForgotten(t *testing.T) {
@@ -198,5 +198,5 @@ func TestOpenFileFollowsARenameThatHistoryHasForgotten(t *testing.T) {
 	_, err := f.WriteString("EDIT!")
 	must(t, errors.Join(err, f.Close()))
 	sync(a, b)
-	b.expectFiles(".", "EDIT!\n", "done\n")
+	b.expectFiles(".", "EDIT!\n", "done\n", "older\n")
 }

@@ -21,7 +21,7 @@ func TestMovingOneOfADevicesFilesOverAnother(t *testing.T) {
 	b.sh(`printf B > later/f`)
 	sync(b, a)
 	a.sh(`printf A >> ours/draft; for d in *; do mv $d/draft $d/f; done`)
-	a.expectFiles("plain", "draft")
+	a.expectFiles("plain", "draft", "B")
 	a.expectFiles("later", "draft", "B")
 	a.expectFiles("edited", "draft", "B2")
 	a.expectFiles("ours", "draftA", "B")

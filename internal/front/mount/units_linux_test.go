@@ -152,7 +152,7 @@ func TestChangesToAUnitWaitForItsProgram(t *testing.T) {
 			sync(a, b)
 			shell := a.start(`exec sh`)
 			shell.do(c.hold)
-			b.sh(`cat u/f; echo new > u/f`)
+			b.sh(`read -r old < u/f; echo new > u/f`)
 			sync(b, a)
 			a.expect("u/f", "old\n")
 			shell.do(c.letGo)

@@ -3,6 +3,7 @@ package mount_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -101,7 +102,8 @@ func TestABackupUnderAnyNameIsNoReading(t *testing.T) {
 		"same line": {a.world.Path("safety"), "title\none", `sed -i s/one/B/ f`},
 		"large":     {a.world.Path("safety"), "one", `seq 2000000 >> f; echo B >> f`},
 	} {
-		a.sh(`mkdir "$1"; echo "$2" > "$1/f"`, dir, c.text)
+		dir = filepath.Join("in "+strings.TrimSuffix(dir, ".rtfd"), dir) // A unit's copy goes beside it.
+		a.sh(`mkdir -p "$1"; echo "$2" > "$1/f"`, dir, c.text)
 		sync(a, b)
 		editor := a.start(`cd "$1"; exec python3 -uc '
 import os, sys
@@ -116,7 +118,7 @@ os.unlink(sys.argv[1])' "$2"`, dir, c.backup)
 		sync(b, a)
 		fmt.Fprintln(editor.in)
 		editor.finish()
-		a.expectKept(dir, "B")
+		a.expectKept(filepath.Dir(dir), "B")
 	}
 }
 

@@ -85,6 +85,20 @@ func (p *Plan) PutUnitBeside(v *Version, temporary func(name string) bool) (caus
 	return r.copied, err
 }
 
+// PutDirBehind is PutUnitBehind for the directory that had a name, whether or not it was a unit. v was at any depth of it.
+func (p *Plan) PutDirBehind(name string, v *Version) error {
+	n, err := p.resolve(name, enterEver)
+	if err != nil {
+		return err
+	}
+	for top, depth := p.t.dirs[v.Parent], 0; top != nil && depth < MaxDepth; top, depth = top.parent, depth+1 {
+		if slices.Contains(n.ever(), top) {
+			return (&reviving{Plan: p, by: v.by, anyLeft: true}).copyUnit(top, n.in.home(), v)
+		}
+	}
+	return nil
+}
+
 // A reviving copies what one operation has deleted.
 type reviving struct {
 	*Plan
@@ -95,6 +109,8 @@ type reviving struct {
 	// temporary is set if what still shows is copied too.
 	temporary func(name string) bool
 	copied    causal.Set
+	// anyLeft says that a directory is copied for its files' sake, even if another operation has deleted it.
+	anyLeft bool
 }
 
 // findRun takes in the other commands that have done nothing in a unit but delete, since it was last changed.
@@ -180,7 +196,7 @@ func (r *reviving) copyDir(g group, to Link) (err error) {
 	} else if len(shown) > 0 {
 		now := shown.home().meta()
 		m.Mode, m.MTime = now.Mode, now.MTime
-	} else if m.Mode = 0o755; r.temporary == nil || !r.tookFrom(g) { // With history off, a deleted directory has no version.
+	} else if m.Mode = 0o755; r.temporary == nil && !r.anyLeft || !r.tookFrom(g) { // After a purge, a deleted directory has no version.
 		return nil
 	}
 	if m.Dir, err = r.newID(); err != nil {

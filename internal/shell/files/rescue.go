@@ -104,6 +104,12 @@ func (f *Folder) PutUnitBehind(path string, e *Entry) (res Result, whole bool, e
 	return res, whole, pathError("keep a copy of", path, err)
 }
 
+// PutDirBehind brings back, as a conflict copy, what was deleted together with e from the directory that had a name.
+func (f *Folder) PutDirBehind(name string, e *Entry) (Result, error) {
+	res, err := f.shared.changeInSteps(lane.Urgent, name, func(p *folder.Plan) error { return p.PutDirBehind(name, e.Version) })
+	return res, pathError("keep a copy of", name, err)
+}
+
 // PutUnitBeside keeps a copy of the unit from which deleted has gone, as it was before. It returns the versions that the copy has.
 func (f *Folder) PutUnitBeside(deleted *folder.Version) (res Result, copied causal.Set, err error) {
 	res, err = f.shared.changeInSteps(lane.Urgent, "", func(p *folder.Plan) (err error) {
