@@ -67,7 +67,8 @@ func (e *env) getTree(ctx context.Context, client *api.Client, x *transfer.Extra
 		if err != nil {
 			return true, true
 		}
-		return edited && !(ignored && transfer.HoldsNothing(filepath.Join(at, name))), ignored
+		placeholder := ignored && transfer.HoldsNothing(filepath.Join(at, name))
+		return edited && !placeholder, ignored
 	}
 	x.Origin = originOf(ctx, client, from, local)
 	x.Removed = func(name string) { states[name] = checkout.GoneToken }

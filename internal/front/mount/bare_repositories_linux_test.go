@@ -4,7 +4,7 @@ import "testing"
 
 func TestABareRepositoryThatIsMadeAgainSyncsItsConfig(t *testing.T) {
 	a, b := pair(t, "git")
-	a.sh(`git init -q other; git init -q --bare r.git; git -C r.git config user.name first`)
+	a.sh(`touch .DS_Store; git init -q --bare r.git; touch r.git/config.lock; rm r.git/config.lock`)
 	a.sh(`rm -r r.git; mkdir r.git; cd r.git; echo '[core]' > config.lock; mv config.lock config; git init -q --bare`)
 	sync(a, b)
 	b.expect("r.git/config", a.read("r.git/config"))

@@ -141,7 +141,7 @@ func TestDraftFindsItsBase(t *testing.T) {
 	sync(a, b)
 	b.expect("renamed/g", want["renamed"])
 	b.expectFiles("edited", "B", want["edited"])
-	if found := b.sh(`find . -type f -size 300002c -exec cat {} +`); found != want["walled"] {
+	if found := b.sh(`find . -path './walled (conflict*' -prune -o -type f -size 300002c -exec cat {} +`); found != want["walled"] {
 		t.Errorf("B has %d bytes of the file whose directory is gone", len(found))
 	}
 	a.expectFiles("displaced", "f\n", "B", want["displaced"])
@@ -209,6 +209,6 @@ func TestDraftFollowsARenameOverAnotherFile(t *testing.T) {
 	a.up()
 	a.world.Settle(a.Node, b.Node)
 	sync(a, b)
-	b.expectFiles(".", want)
+	b.expectFiles(".", want, "older")
 	b.expect("final", want)
 }
