@@ -37,7 +37,9 @@ Measured with three hubs and the server in one process, 20 ms apart on a simulat
 | 2 | 1,000 | 50 | 30 → 293 | 96 → 153 | 9 → 12 |
 | 20,000 | 200 | 1 | 19 → 200 | 79 → 98 | 254 → 429 |
 
-The last row is what matters. Each round sends and sorts the id of every notice, so a sign-on's CPU grows with their number, and a slow rollout now makes one for each person.
-Reading the register, which every admin command does, took 0.06 s of CPU with 1,000 such files and 0.87 s with 20,000.
-By arithmetic, 120,000 lone sign-ons end at over 2 s of CPU each, and 5 s for each command. The ration kept that to about 2,000 notices.
-The remedy is to compare registers by ranges of ids, and to gather their files, neither of which changes what is signed.
+The last row is what matters: a sign-on's CPU grows with the number of notices, and a slow rollout now makes one for each person. We took that for the sorting and sending of ids.
+A profile with 5,000 showed otherwise: over half of the time is the server's listing of `register/`, once for each hub in each round, and the ids are under a tenth.
+Reading the register, which every admin command does, took 0.06 s of CPU with 1,000 such files and 0.87 s with 20,000, spread over the cores.
+By arithmetic, 120,000 lone sign-ons end at over 2 s of CPU each, and 5 s for each command. A run of that size was given up in its set-up. The ration kept the register to about 2,000 notices.
+
+The remedy is to gather the files. It is not built, since a file has one time of arrival for all its notices, by which the events are ordered, and so that needs a new form of file.

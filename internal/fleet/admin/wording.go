@@ -19,7 +19,7 @@ const NotCovered = "This does not cover a laptop that was taken while unlocked, 
 
 const (
 	reopens       = "Only `lockbox admin release`, in the root key's home, lets it open them again."
-	stillUnlocked = "It is online, and so unlocked: whoever has it can read its files until it hears."
+	stillUnlocked = "It is online, and so unlocked, unless it has only just gone to sleep: whoever has it can read its files until it hears."
 	leftUnknown   = "Not every hub could say whether a removed device has left work there. Work that only this device can open would be lost with it."
 	// Uncounted goes wherever the want of a warning could be read as "nothing would be lost".
 	Uncounted = "Files that a device ignores, or has saved since a minute before its last contact, may be on no other device, and yet not be counted here."
