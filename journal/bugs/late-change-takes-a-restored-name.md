@@ -15,6 +15,7 @@
 **Units.** There a late change is parked until it has been copied to a side of its own, and the undo ran again before that, and not after. It now also waits for the parked changes. That side needs no approval if a rival is an undo's work.
 The first try failed 3 of 10 runs, and asked to delete the restored side, since the thief's also had the earlier state in its past. An undo's side now never gives way to one that ends in the device's change. That passed 38 of 38 runs of real processes.
 On a metered link, another member's copy of the thief's side waited for content, and took the name after the last run, with no word. A model that tested the fix saw that in 6 of 10 runs. The undo now also waits for every copy of a unit that has yet to take effect, and 11 of 11 runs passed. It stays open for longer by that.
-By reading, a copy that has not even arrived can still come after the last run. A late change that comes through the depot has the name until a member connects.
+A copy could still come after the last run, and so could a change by way of the depot. The undo now has [no last run](../late-undos.md).
+The thief also kept a name that a file returned to in the same run, or that an honest file had got by a rename. A second round gives back the first, and a later stand the second.
 
-**Test.** `TestAnotherMembersCopyOfASideIsAwaitedUntilItTakesEffect`, `TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval`, `TestWhatComesAfterAnUndoLeavesTheNameToTheRestoredFile`, `TestAnUnapprovedSideGivesUpTheName`, and `TestUIKeepsARestoredNameFromAMemberThatReturns` in Chromium.
+**Test.** `TestAnotherMembersCopyOfASideIsNewsOnceItTakesEffect`, `TestAnUndoCoversWhatComesByWayOfADepot`, `TestAnUndoCoversWhatIsRecoveredAfterIt`, `TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval`, `TestWhatComesAfterAnUndoLeavesTheNameToTheRestoredFile`, `TestAnUnapprovedSideGivesUpTheName`, and `TestUIKeepsARestoredNameFromAMemberThatReturns` in Chromium.

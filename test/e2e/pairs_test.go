@@ -204,7 +204,7 @@ func TestLeaveWarnsOfAnUndoThatIsOpen(t *testing.T) {
 	a.Run("evict", "gamma", "--yes")
 	locally(a, "restore", "--device", "gamma", "--since", since)
 	plan, err := a.API.PlanLeave(t.Context())
-	if must(t, err); !says(plan.Warnings, "yet to undo what offline members may have taken from gamma") {
+	if must(t, err); !says(plan.Warnings, "goes on undoing any more changes by gamma") {
 		t.Errorf("leave warns %q", plan.Warnings)
 	}
 }

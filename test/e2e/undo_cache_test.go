@@ -4,11 +4,11 @@ package e2e
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 
@@ -28,30 +28,20 @@ func TestUndoGoesOnWhenTheHolderOfAFileReturns(t *testing.T) {
 	lost.Stop()
 	away.Stop()
 
-	// note returns what is stored of the open undos.
-	note := func() string {
-		data, _ := os.ReadFile(filepath.Join(a.Home, "undos-1"))
-		return string(data)
-	}
-	await := func(what string, holds func() bool) {
-		w.Eventually(what, func() error {
-			if !holds() {
-				return errors.New(note())
-			}
-			return nil
+	says := func(news string) {
+		a.Await("says that the undo "+news, func(s api.Status) bool {
+			return strings.Contains(strings.Join(slices.Concat(s.Problems, s.Notes), "\n"), news)
 		})
 	}
 	a.Up(slowCache...)
 	holder.Up()
 	a.Run("evict", "gamma", "--yes")
 	locally(a, "restore", "--device=gamma", "--since", since)
-	await("the undo has covered the holder", func() bool { return !strings.Contains(note(), `"Covered":null`) })
 	holder.Stop()
-	before := note()
 	away.Up(slowCache...)
-	await("the undo has met the thief's change", func() bool { return note() != before })
+	says("has yet to take back 1 file (report)")
 	holder.Up()
-	await("the undo tells of it", func() bool { return strings.Contains(note(), `"Restored":{"Count":1}`) })
+	says("has brought back 1 file (report)")
 	w.Eventually("the report is back", func() error {
 		if holder.Cat("report") != report {
 			return errors.New("it is still the thief's")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -340,8 +339,8 @@ func approveLateUndo(t *testing.T, w *proctest.World, a *node) {
 	command, _, _ = strings.Cut(command, "`")
 	a.Run(strings.Fields("restore --device" + command)...)
 	w.Eventually("the undo has ended", func() error {
-		if _, err := os.Stat(filepath.Join(a.Home, "undos-1")); err == nil {
-			return errors.New("it is still open")
+		if s := a.Status(); len(s.UndosWaiting) > 0 || strings.Contains(strings.Join(s.Problems, "\n"), "undo") {
+			return fmt.Errorf("it still waits: %q", s.Problems)
 		}
 		return nil
 	})

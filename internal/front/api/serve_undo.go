@@ -75,15 +75,23 @@ func (s *Status) judgeUndos(known device.Safety) {
 		if n := u.Restored; n.Count > 0 {
 			s.Notes = append(s.Notes, news+"It has brought back "+text.Files(n.Count, n.First)+".")
 		}
+		command := "`lockbox restore --device " + text.ShortID(u.Device.String()) + " --since " + u.Since.Format(time.RFC3339Nano) + "`"
+		undo := "The undo of changes by " + label(known, u.Device)
 		if n := u.Unapproved; n.Count > 0 {
+			s.Problems = append(s.Problems, news+"It waits for your approval to delete "+text.Files(n.Count, n.First)+
+				". Only that device's versions go. Run "+command+", first with `--dry-run`.")
+		}
+		if n := u.Left; n.Count > 0 {
+			s.Problems = append(s.Problems, undo+" has yet to take back "+text.Files(n.Count, n.First)+". Run "+command+", first with `--dry-run`, which says why.")
+		}
+		if n := u.Beyond; n.Count > 0 {
+			s.Notes = append(s.Notes, undo+" cannot take back "+text.Files(n.Count, n.First)+", since this device's history lacks what was there before. Try "+command+" on another.")
+		}
+		if u.Unapproved.Count+u.Left.Count > 0 {
 			if s.UndosWaiting == nil {
 				s.UndosWaiting = map[string]time.Time{}
 			}
 			s.UndosWaiting[u.Device.String()] = u.Since
-			command := "lockbox restore --device " + text.ShortID(u.Device.String()) +
-				" --since " + u.Since.Format(time.RFC3339Nano)
-			s.Problems = append(s.Problems, news+"It waits for your approval to delete "+text.Files(n.Count, n.First)+
-				". Only that device's versions go. Run `"+command+"`, first with `--dry-run`.")
 		}
 	}
 }

@@ -66,6 +66,7 @@ func (t *lineage) victim(ref causal.Ref, by *Version) *Version {
 // takeEffect replaces what v replaces, and what the waiting ones among those do
 // in turn. v enters the view, unless it is a strike or has been replaced by gone.
 func (t *Tree) takeEffect(v *Version, gone *Removal) {
+	t.news.note(v)
 	t.noteOldNames(v)
 	if _, ok := v.givers(); ok {
 		t.rows.Put(key(givenRows, nil, dotKey(v.Dot)), nothing)
@@ -304,6 +305,7 @@ func countFiles(claims []claim) (n int) {
 // retire makes v past, or a stub if history has no use for it. next is the
 // version that is taking effect, if it is at hand.
 func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
+	t.news.noteOf(by.Authors...)
 	if v.went, v.by = t.now, by; v.Strike {
 		t.Strikes.Add(v.Dot)
 	}
@@ -339,6 +341,8 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 func (t *lineage) file(v *Version, at Link, by Removal, next *Version) Keepsake {
 	v.at, v.by = at, by
 	k := describe(v, next)
+	// An undo's note tells its later runs where it has been, for as long as history has what it took back.
+	k.protected = k.protected || v.IsNote() && v.Intent.Cause == causal.ByUndo
 	if t.leavesLink(v) {
 		k.Cost, k.Guessed = 0, false
 	}

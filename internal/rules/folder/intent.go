@@ -73,9 +73,16 @@ func (t *records) Undid(device circle.DeviceID, from, to int64, evicted func(cir
 	})
 }
 
-// takenBack reports whether an undo has been undone itself.
-func (t *records) takenBack(u pastUndo) bool {
-	return slices.ContainsFunc(t.undosOf(u.by), func(later pastUndo) bool {
-		return later.Since <= u.at && u.at < later.at
+// HasTakenBack reports whether a member has undone one device's undo of another.
+func (t *records) HasTakenBack(by, of circle.DeviceID, isMember func(circle.DeviceID) bool) bool {
+	return slices.ContainsFunc(t.undosOf(of), func(u pastUndo) bool {
+		return u.by == by && slices.ContainsFunc(t.undosOf(by), func(later pastUndo) bool { return later.takesBack(u) && isMember(later.by) })
 	})
 }
+
+// takenBack reports whether an undo has been undone itself.
+func (t *records) takenBack(u pastUndo) bool {
+	return slices.ContainsFunc(t.undosOf(u.by), func(later pastUndo) bool { return later.takesBack(u) })
+}
+
+func (u pastUndo) takesBack(earlier pastUndo) bool { return u.Since <= earlier.at && earlier.at < u.at }

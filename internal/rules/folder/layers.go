@@ -35,6 +35,7 @@ type records struct {
 	miscounted bool
 	// hasInodes spares a folder that has never had a hard link the search for them.
 	hasInodes bool
+	news      news
 }
 
 // lineage knows what has replaced a version, by name or by a cut, and what keeping

@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -63,6 +64,8 @@ type outlook struct {
 	t *Tree
 	// was and will have the names of the directories that the undo moves or brings back.
 	was, will map[DirID]Link
+	// stands has the stands with which they return.
+	stands map[DirID]Stand
 	// filled has the directories that get something back, and leaving the versions that lose their names.
 	filled  map[DirID]bool
 	leaving causal.Set
@@ -70,7 +73,11 @@ type outlook struct {
 }
 
 func newOutlook(t *Tree) outlook {
-	return outlook{t: t, was: map[DirID]Link{}, will: map[DirID]Link{}, filled: map[DirID]bool{}, gone: map[DirID]bool{}}
+	return outlook{t: t, was: map[DirID]Link{}, will: map[DirID]Link{}, stands: map[DirID]Stand{}, filled: map[DirID]bool{}, gone: map[DirID]bool{}}
+}
+
+func (o *outlook) clone() outlook {
+	return outlook{o.t, maps.Clone(o.was), maps.Clone(o.will), maps.Clone(o.stands), maps.Clone(o.filled), slices.Clone(o.leaving), maps.Clone(o.gone)}
 }
 
 // before and after return a name's path as it is before the undo, and after.

@@ -31,6 +31,9 @@ func (u *undo) removeFile(bad, good heads) bool {
 	if bodies == nil {
 		return true // Touches of nothing.
 	}
+	if slices.ContainsFunc(good, func(v *Version) bool { return v.isEcho() && bodies[0].isEcho() && v.original() == bodies[0].original() }) {
+		return false // Another device has set the same side apart, and to strike one echo deletes both.
+	}
 	sameBytes := func(v *Version) bool { return v.body() == bodies[0].body() }
 	if slices.ContainsFunc(good, func(v *Version) bool { return v.Role == Edit && sameBytes(v) }) && len(bodies) == 1 {
 		if m, _ := good.merge().describe(good.bodies()[0]); m.link() != names[0] {
@@ -44,13 +47,14 @@ func (u *undo) removeFile(bad, good heads) bool {
 	at := names[0]
 	files := []file{{name: at.Name, parts: []part{{bodies: bodies}}}}
 	if g := u.t.handy(u.t.dirs[at.Parent]); g != nil && !u.t.crowdedIn(g, at.Name) {
-		files = u.t.named(g, at.Name)
+		files = u.namedBefore(g, at.Name)
 	}
 	// Edits of a file that an undo has put back need no approval: had they come sooner, it would have replaced them.
 	late := slices.ContainsFunc(good, func(v *Version) bool {
 		return v.Role == Edit && v.Kind.hasBody() && v.isPutBack() && !v.isEcho() && v.Intent.Cause == causal.ByUndo
 	})
-	if bodies[0].Kind != Deleted && !late && !u.approved(u.names.before(at), bodies) {
+	deletes := bodies[0].Kind != Deleted && !u.onlySetApart(bodies)
+	if deletes && !late && !u.approved(u.names.before(at), bodies) {
 		u.takeNameBack(at, bodies)
 		return false
 	}
@@ -60,10 +64,31 @@ func (u *undo) removeFile(bad, good heads) bool {
 	if rest := sides(good); rest != nil && (rest[0].meta.link() != at || rest[0].Role != Edit) {
 		u.noteReturn(&rest[0].meta, slices.Concat(bad, good))
 	}
-	if bodies[0].Kind != Deleted && len(files) > 0 {
+	if deletes && len(files) > 0 {
 		u.noteRemoved(at, files, bodies)
+	} else if bodies[0].Kind == Deleted && len(files) > 0 && files[0].copy && files[0].parts[0].rank() != asideRank && !u.wrote(files[0].parts[0].face) {
+		u.returns = append(u.returns, comeback{Undone{Action: Restored, From: u.names.before(Link{at.Parent, files[0].name})}, at})
 	}
 	return true
+}
+
+// onlySetApart reports whether some bodies are only the echo of another device's side, which comes back as it was.
+func (u *undo) onlySetApart(bodies []*Version) bool {
+	if len(bodies) > 1 || !bodies[0].isEcho() {
+		return false
+	}
+	old := u.t.Named(bodies[0].original())
+	return old != nil && old.Kind.hasBody() && old.File != bodies[0].File && !u.wrote(old) && u.removed(old)
+}
+
+// namedBefore returns the files under a name as a dry run finds them: without those that this run has put there.
+func (u *undo) namedBefore(g group, name string) []file {
+	all := u.t.named(g, name)
+	files := slices.DeleteFunc(slices.Clone(all), func(f file) bool { return f.parts[0].face.Intent == u.intent })
+	if len(files) > 0 && !all[0].copy {
+		files[0].name, files[0].copy = name, false
+	}
+	return files
 }
 
 // takeNameBack makes a conflict copy of some bodies that may not be deleted yet, if they
@@ -81,7 +106,9 @@ func (u *undo) takeNameBack(at Link, bodies []*Version) {
 	m, face := slices.DeleteFunc(slices.Clone(u.t.headsOf(body.File)), u.wrote).merge().describe(body)
 	m.Role = Touch
 	m.Rank, _ = s.outrank(nil)
-	m.SetOrigin(face.inPlace())
+	origin := face.inPlace()
+	origin.Stand.Time++ // A move may be the face, and its rank would count instead.
+	m.SetOrigin(origin)
 	u.Drafts = append(u.Drafts, Draft{Meta: m, Intent: u.intent, Needs: []causal.Dot{body.Dot}})
 	u.note(u.names.before(at), Restored)
 }
@@ -94,6 +121,9 @@ func (u *undo) noteRemoved(at Link, files []file, bodies []*Version) {
 	stays := func(f file) bool {
 		return has(f, func(v *Version) bool { return !u.wrote(v) && !u.names.leaving.Has(v.Dot) })
 	}
+	movesBack := func(f file) bool {
+		return slices.ContainsFunc(f.parts[0].tweaks, func(v *Version) bool { return v.Role == Move && u.wrote(v) })
+	}
 	goes := func(v *Version) bool {
 		return slices.ContainsFunc(bodies, func(b *Version) bool { return b.Dot == v.Dot })
 	}
@@ -103,7 +133,7 @@ func (u *undo) noteRemoved(at Link, files []file, bodies []*Version) {
 			continue
 		}
 		u.note(path(f), Removed)
-		if i := slices.IndexFunc(files, stays); i > 0 && !f.copy && files[i].parts[0].rank() != asideRank {
+		if i := slices.IndexFunc(files, func(heir file) bool { return stays(heir) && !movesBack(heir) }); i > 0 && !f.copy && files[i].parts[0].rank() != asideRank {
 			u.returns = append(u.returns, comeback{Undone{Action: Restored, From: path(files[i])}, at})
 		}
 	}

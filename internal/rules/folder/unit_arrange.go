@@ -158,10 +158,7 @@ func (t *Tree) arrange() {
 // placeOf returns the name that u's versions give it, in the directory that stands for its parent.
 func (t *naming) placeOf(u *unitDir) Link {
 	own, _ := u.top.own()
-	if g := t.handy(t.dirs[own.Parent]); g != nil {
-		own.Parent = g[0].id
-	}
-	return own.link()
+	return t.inMerged(own.link())
 }
 
 func (t *Tree) findHeirs() {

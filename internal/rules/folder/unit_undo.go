@@ -13,6 +13,45 @@ import (
 // An undo takes a unit back to its state before the device's changes. unit_undo_beside.go keeps others' later work.
 // Those changes may lie in any of the directories that the unit has been copied through.
 
+// A unitsUndo is what an undo knows of units.
+type unitsUndo struct {
+	units    unitPasts
+	allUnits []*unitDir
+	shownAs  map[*unitDir]showing
+	// spared has those of the units' versions that go back only with their whole unit.
+	spared  causal.Set
+	dropped []droppedSide
+	// movedOlder has the families of the units whose move in an older format is reported as not undone.
+	movedOlder map[[8]byte]bool
+	// families has the changes to all the directories of each unit.
+	families map[[8]byte][]deed
+	// formerNames has those from which the device has moved units. Some have been copied since.
+	formerNames       map[*unitDir]Link
+	renamedBeforeCopy map[*unitDir]bool
+	// crossed is set if some unit has a file that was moved into it.
+	crossed bool
+	unitFates
+}
+
+// unitFates are what has become of units so far.
+type unitFates struct {
+	// refused has the families that keep some of the changes, and returned those of which a side has gone back.
+	refused, returned map[[8]byte]bool
+	// stands has the new ones, for placeUnits.
+	stands map[*unitDir]Stand
+	// sides has those of each name, if any side has been dropped. claimed has the names to which such a one has returned.
+	sides   map[Link][]*sidePlan
+	claimed map[Link]bool
+}
+
+func newUnitsUndo() unitsUndo {
+	return unitsUndo{shownAs: map[*unitDir]showing{}, formerNames: map[*unitDir]Link{}, renamedBeforeCopy: map[*unitDir]bool{}, unitFates: newUnitFates()}
+}
+
+func newUnitFates() unitFates {
+	return unitFates{map[[8]byte]bool{}, map[[8]byte]bool{}, map[*unitDir]Stand{}, map[Link][]*sidePlan{}, map[Link]bool{}}
+}
+
 // A deedKind says what a change is to an undo. Of the versions of one change, the highest counts.
 type deedKind int
 
@@ -47,6 +86,7 @@ func (u *undo) deedsIn(in *unitDir) (all []deed) {
 	places := map[unit.Run]int{}
 	for v := range u.t.Each(u.units[in]) {
 		u.pause()
+		u.crossed = u.crossed || v.Former() != nil && u.t.isShown(v)
 		s, stamped := v.stampIn(in)
 		if by := u.t.Get(v.by.Dot); by != nil && by.Strike && !v.IsNote() && v.Dir != in.top.id && u.itRemoved(v) && !u.isOwnUndo(by.Intent) {
 			all = append(all, deed{in: in, kind: badDeed, first: by.Time, last: by.Time, came: v.went})
@@ -107,6 +147,7 @@ func (u *undo) kindOf(v *Version) deedKind {
 // A unitUndo is a unit whose state has come by way of the device's changes.
 type unitUndo struct {
 	*unitDir
+	line unit.Line
 	// deeds has all that has led to that state, oldest first.
 	deeds []deed
 	// surveyed is its last change before those were listed.
@@ -124,16 +165,21 @@ func (u *undo) surveyUnits() (found []unitUndo) {
 	for _, in := range all {
 		families[in.family()] = append(families[in.family()], u.deedsIn(in)...)
 	}
-	u.families = families
+	u.allUnits, u.families = all, families
 	for _, in := range all {
+		u.inheritDeeds(in)
+	}
+	for _, in := range all {
+		u.shownAs[in] = in.showing()
+		u.dropped = append(u.dropped, u.uncopiedIn(in)...)
 		if in.ended || in.heir != nil {
 			u.spared.AddAll(u.units[in])
 			if at := u.droppedAt(in); at != 0 {
-				u.dropped = append(u.dropped, droppedSide{u.ledTo(in, families[in.family()]), at})
+				u.dropped = append(u.dropped, droppedSide{unitUndo: u.ledTo(in, in.tip.Line), at: at})
 			}
 			continue
 		}
-		x := u.ledTo(in, families[in.family()])
+		x := u.ledTo(in, in.tip.Line)
 		if x.surveyed = surveyed[in]; slices.ContainsFunc(x.deeds, isBad) && !u.wasPlain(&x) {
 			u.spared.AddAll(u.units[in])
 			found = append(found, x)
@@ -142,13 +188,13 @@ func (u *undo) surveyUnits() (found []unitUndo) {
 	return u.surveyOlderMoves(found, families)
 }
 
-// ledTo picks from a family's deeds those that have led to the state of one of its directories.
-func (u *undo) ledTo(in *unitDir, family []deed) unitUndo {
-	x := unitUndo{unitDir: in, deeds: slices.DeleteFunc(slices.Clone(family), func(d deed) bool {
+// ledTo picks from a family's deeds those that have led to a state of one of its directories.
+func (u *undo) ledTo(in *unitDir, line unit.Line) unitUndo {
+	x := unitUndo{unitDir: in, line: line, deeds: slices.DeleteFunc(slices.Clone(u.families[in.family()]), func(d deed) bool {
 		if d.in == in {
-			return !in.tip.Line.Includes(d.stamp.Line)
+			return !line.Includes(d.stamp.Line)
 		}
-		return !in.tip.Line.Proves(d.stamp.Line) || len(d.stamp.Line) == 0 && !d.in.ended && d.in.heir == nil
+		return !line.Proves(d.stamp.Line) || len(d.stamp.Line) == 0 && !d.in.ended && d.in.heir == nil
 	})}
 	slices.SortStableFunc(x.deeds, func(a, b deed) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.first, b.first)) })
 	u.discountSetAside(&x)
@@ -162,6 +208,10 @@ func (x *unitUndo) lastDeed() (kind deedKind) {
 		kind = cmp.Or(d.kind, kind)
 	}
 	return kind
+}
+
+func (x *unitUndo) hasBeenUndone() bool {
+	return slices.ContainsFunc(x.deeds, func(d deed) bool { return d.kind == undoDeed })
 }
 
 // firstToGo returns the place of the earliest of the changes that can be taken back, or -1. builtOn says that
@@ -248,94 +298,11 @@ func (u *undo) wasPlain(x *unitUndo) bool {
 	}) == unit.None
 }
 
-// undoUnit pauses for a Job.
-func (u *undo) undoUnit(x *unitUndo) {
-	own, _ := x.top.own()
-	at := Link{own.Parent, cmp.Or(x.alias, own.Name)}
-	first, builtOn := x.firstToGo()
-	var later *pastUnit
-	if builtOn && (first >= 0 || x.top.visible()) {
-		if first, later = u.underLaterWork(x, first); later == nil {
-			u.refused[x.family()] = true
-			defer func() { u.note(u.names.after(cmp.Or(u.names.will[x.top.id], at)), BuiltOn) }()
-		}
-	}
-	if first < 0 {
-		if x.top.visible() {
-			u.undoTop(x.top)
-		}
-		return
-	}
-	side := u.stateBefore(x, first)
-	rivals := slices.DeleteFunc(slices.Clone(x.rivals), func(r *unitDir) bool { return u.names.gone[r.top.id] })
-	needless := side.isNothing() || later == nil && len(side.line) > 0 && slices.ContainsFunc(rivals, func(r *unitDir) bool {
-		return r.tip.Line.Proves(side.line) && r.family() == x.family() && (x.lastDeed() != undoDeed || u.lastDeedIn(r) != badDeed)
-	})
-	if !x.top.visible() && (needless || x.lastDeed() == undoDeed) {
-		return
-	}
-	outer := u.Plan
-	done := outer.wholly(u.names.after(at), []*unitDir{x.unitDir}, func(p *Plan) {
-		u.Plan = p
-		defer func() { u.Plan = outer }()
-		if x.hidden || x.last != x.surveyed {
-			u.note("", Busy)
-		} else if needless {
-			u.dropSide(x.unitDir, at, rivals)
-		} else {
-			u.undoTop(x.top)
-			side.line = nil // What has no stamp may differ.
-			r := p.rewindingOfUnit(side.then)
-			if r.putSide(u.names.after(cmp.Or(u.names.will[x.top.id], at)), x.top.self[:], x.top.id, &side); r.err != nil {
-				u.note("", Busy)
-			} else if later != nil {
-				u.keepBeside(cmp.Or(u.names.will[x.top.id], own.link()), later)
-			}
-		}
-		u.weighDrafts(x.unitDir, needless && !side.isNothing() && u.cameLate(x, rivals))
-	})
-	if u.names.gone[x.top.id] = needless && done; !done {
-		u.refused[x.family()] = true
-	}
-}
-
-// wasMovedOut reports whether a file has only the device's versions, and has come by those out of one of some units.
-func (u *undo) wasMovedOut(o object, wanted func(*unitDir) bool) bool {
-	h := u.t.headsOf(o.id)
-	return slices.ContainsFunc(h, func(v *Version) bool { return u.t.hasLeft(&v.Meta, u.since, wanted) }) &&
-		!slices.ContainsFunc(u.t.everyVersionOf(o, nil), func(v *Version) bool { return !u.wrote(v) })
-}
-
 // undoTop takes back the renaming or deletion of a unit's own directory.
 func (u *undo) undoTop(top *dir) {
 	if needless, bringBack := u.rewind(top.heads, u.t.pastOf(object{top.id, true})); bringBack != nil {
 		bringBack()
 		u.strike(needless)
 		u.tellReturns()
-	}
-}
-
-// dropSide deletes a unit that has nothing of its own but the device's changes. The first of its rivals gets the name.
-func (u *undo) dropSide(x *unitDir, at Link, rivals []*unitDir) {
-	if u.removeUnit(u.names.before(at), x.top.self[:]); x.alias == "" && len(rivals) > 0 {
-		u.tell(Undone{Path: u.names.after(at), Action: Restored, From: u.names.before(Link{at.Parent, rivals[0].alias})})
-	}
-}
-
-// weighDrafts asks leave for all that the drafts delete from a unit, unless they have that. It drops them if an
-// earlier undo has written the same, and that only waits for content.
-func (u *undo) weighDrafts(in *unitDir, hasLeave bool) {
-	for i := range u.Drafts {
-		for _, ref := range u.Drafts[i].Replaces {
-			if u.Drafts[i].IsStrike() && !hasLeave && u.terms.MayRemove != nil && !u.terms.MayRemove(ref.Dot) {
-				u.note("", Unapproved)
-			}
-		}
-	}
-	for v := range u.t.Each(u.terms.Waiting.Intersect(u.t.Waiting)) {
-		if _, ok := v.stampIn(in); ok && v.Intent.Cause == causal.ByUndo {
-			u.Kept, u.Drafts = append(u.Kept, v), nil
-		}
-		u.pause()
 	}
 }

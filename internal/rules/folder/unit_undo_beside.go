@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"lockbox/internal/rules/unit"
 )
 
 // If other devices have built on the changes that an undo takes back, the unit goes back all the same. The
@@ -52,17 +54,34 @@ func (u *undo) discountSetAside(x *unitUndo) {
 		if x.deeds[i].kind != undoDeed {
 			continue
 		}
-		if h := lastHonest(x.deeds[:i]); h >= 0 && len(x.deeds[h].stamp.Line) > 0 && slices.ContainsFunc(u.t.units.all, func(other *unitDir) bool {
-			return other.tip.Line.Proves(x.deeds[h].stamp.Line) && other.family() != x.family() && other != x.deeds[h].in
-		}) {
+		if h := lastHonest(x.deeds[:i]); h >= 0 && u.hasCopyOf(x.deeds[h].stamp.Line, x.unitDir, x.deeds[h].in) {
 			discount(x.deeds[:i])
 		}
 	}
 }
 
+// hasCopyOf reports whether a state of a unit has been put beside it. source, if set, is where that was made.
+func (u *undo) hasCopyOf(line unit.Line, of, source *unitDir) bool {
+	return len(line) > 0 && slices.ContainsFunc(u.t.units.all, func(other *unitDir) bool {
+		return other.tip.Line.Proves(line) && other.family() != of.family() && other != source
+	})
+}
+
+// isKeptApart reports whether a user has kept both: this side under a name of its own, and one that an undo has taken back.
+func (u *undo) isKeptApart(x *unitUndo) bool {
+	renamings := u.renamingsOf(x.top)
+	return renamings != nil && !u.itWrote(renamings[len(renamings)-1].by) && slices.ContainsFunc(u.t.units.all, func(other *unitDir) bool {
+		if other.family() != x.family() || !other.top.visible() || other.hidden || u.t.placeOf(other) == u.t.placeOf(x.unitDir) {
+			return false
+		}
+		taken := u.ledTo(other, other.tip.Line)
+		return taken.hasBeenUndone()
+	})
+}
+
 // underLaterWork is for a unit that others have built on. first is what firstToGo gave. It returns the earliest of all
-// the device's changes, and the state to keep beside. That is nil, and first stays, unless the user has seen that work listed
-// and there is a whole state to go back to. It pauses for a Job.
+// the device's changes, and the state to keep beside. That is nil, and first stays, unless there is a whole state
+// to go back to, and the user has seen that work listed or it is in a conflict copy already. It pauses for a Job.
 func (u *undo) underLaterWork(x *unitUndo, first int) (int, *pastUnit) {
 	all := unitUndo{deeds: slices.Clone(x.deeds)}
 	discount(all.deeds)
@@ -80,17 +99,53 @@ func (u *undo) underLaterWork(x *unitUndo, first int) (int, *pastUnit) {
 		later.then, later.whole = u.stateAt(&unitCut{in: x.unitDir, state: x.tip, at: math.MaxInt64}, u.units[x.unitDir].Intersect(u.t.Shown))
 		later.whole = len(x.parked) == 0 // It shows, so history need have nothing of it.
 	}
-	if !later.whole || u.terms.MayRemove != nil && !u.terms.MayRemove(work.dot) {
+	losesName := u.shownAs[x.unitDir].alias == "" && !u.hasCopyOf(work.stamp.Line, x.unitDir, work.in)
+	if !later.whole || losesName && u.terms.MayRemove != nil && !u.terms.MayRemove(work.dot) {
 		return first, nil
 	}
-	top, _ := x.top.own()
-	top.Dir = later.in.top.id
-	later.tops, later.stand = []Meta{top}, standOf(fmt.Sprint(later.line.End()), byline{work.author, work.last})
+	later.credit(x.unitDir, &work)
 	return earliest, &later
 }
 
-// keepBeside drafts the copy. It pauses for a Job.
-func (u *undo) keepBeside(at Link, later *pastUnit) {
+// credit makes s ready to stand beside a unit, as the work of a deed's author.
+func (s *pastUnit) credit(beside *unitDir, work *deed) {
+	top, _ := beside.top.own()
+	top.Dir = s.in.top.id
+	s.tops, s.stand = []Meta{top}, standOf(fmt.Sprint(s.line.End()), byline{work.author, work.last})
+}
+
+// overwrittenWork returns the states that others made between the device's changes, from one of those on and before their last.
+// The changes that followed may have taken from them. It pauses for a Job.
+func (u *undo) overwrittenWork(x *unitUndo, first int) (states []pastUnit) {
+	var work *deed
+	for i := first; i < lastHonest(x.deeds); i++ {
+		if d := &x.deeds[i]; d.kind == honestDeed {
+			work = d
+		} else if isBad(*d) && work != nil {
+			state := u.stateBefore(x, i)
+			isCopy := func(other *unitDir) bool {
+				return other.family() != x.family() && other.tip.Line.End() == state.line.End()
+			}
+			if state.whole && !state.isNothing() && len(state.line) > 0 && !slices.ContainsFunc(u.t.units.all, isCopy) {
+				state.credit(x.unitDir, work)
+				states = append(states, state)
+			}
+			work = nil
+		}
+	}
+	return states
+}
+
+// keepBeside drafts the copy. One that will be spare is not listed, and only tells later runs that the work is dealt with.
+// It pauses for a Job.
+func (u *undo) keepBeside(at Link, later *pastUnit, spare bool) {
+	tell := u.report
+	defer func() { u.report = tell }()
+	u.report = func(step Undone) {
+		if !spare || step.Action != Restored {
+			tell(step)
+		}
+	}
 	dir := strings.TrimSuffix(strings.TrimSuffix(u.names.after(at), at.Name), "/")
 	later.stand.Time = 0 // It never takes the name.
 	r := u.rewindingOfUnit(later.then)

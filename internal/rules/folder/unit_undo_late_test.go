@@ -29,7 +29,8 @@ func TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval(t *testing.T) {
 	undo(UndoTerms{})
 	thief.clock = a.clock + 1
 	edit("more")
-	if a.pull(thief); a.ParkedFrom(thief.id).Len() == 0 {
+	a.TakeNewsOf(thief.id)
+	if a.pull(thief); !a.TakeNewsOf(thief.id) {
 		t.Error("nothing says that the undo has more to do")
 	}
 	for range 2 {
@@ -38,7 +39,7 @@ func TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval(t *testing.T) {
 		a.tend()
 		thief.tend()
 	}
-	if meet(a, thief); a.ParkedFrom(thief.id).Len() > 0 || a.stat("u/f").Content != ref("more") {
+	if meet(a, thief); !a.TakeNewsOf(thief.id) || a.stat("u/f").Content != ref("more") {
 		t.Fatalf("the late side does not have the name in %q", a.listing())
 	}
 	report := undo(UndoTerms{Self: a.id, OnlyNew: true, MayRemove: func(causal.Dot) bool { return false }})
@@ -47,7 +48,7 @@ func TestAUnitsChangeThatComesAfterAnUndoGoesWithNoApproval(t *testing.T) {
 	}
 }
 
-func TestAnotherMembersCopyOfASideIsAwaitedUntilItTakesEffect(t *testing.T) {
+func TestAnotherMembersCopyOfASideIsNewsOnceItTakesEffect(t *testing.T) {
 	a, b := pair(t, "u/f")
 	a.mark("u")
 	b.pull(a)
@@ -55,18 +56,22 @@ func TestAnotherMembersCopyOfASideIsAwaitedUntilItTakesEffect(t *testing.T) {
 	b.stamping(func(p *Plan) error { return p.Put("u/f", Write{Content: ref("two")}) })
 	a.pull(b)
 	b.pull(a)
-	before := len(b.log)
+	before, thief := len(b.log), newID("thief")
 	b.tend()
+	if !a.TakeNewsOf(thief) {
+		t.Error("nothing is known at first, and that is no news")
+	}
+	a.put("other", "honest")
 	for _, v := range b.log[before:] {
 		a.Add(&v, false)
 	}
-	if a.WaitingCopies().Len() == 0 {
-		t.Fatalf("none of %d waiting versions is taken for a copy", a.Waiting.Len())
+	if a.TakeNewsOf(thief) {
+		t.Error("an honest save, or a copy that waits, is news")
 	}
 	for _, v := range b.log[before:] {
 		a.Show(a.Get(v.Dot))
 	}
-	if n := a.WaitingCopies().Len(); n > 0 {
-		t.Errorf("%d are still awaited", n)
+	if !a.TakeNewsOf(thief) {
+		t.Error("the copy is no news")
 	}
 }

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -25,9 +24,23 @@ func (u *undo) renamingsOf(top *dir) (all []renaming) {
 	return all
 }
 
-// renameCopiesBack takes back the device's renames of units that have been copied since. It pauses for a Job.
-func (u *undo) renameCopiesBack() {
-	all, families := slices.SortedFunc(maps.Keys(u.units), func(a, b *unitDir) int { return byID(a.top, b.top) }), map[[8]byte][]renaming{}
+// inMerged returns a name as it is in the directory that stands for its parent.
+func (t *naming) inMerged(l Link) Link {
+	if g := t.handy(t.dirs[l.Parent]); g != nil {
+		l.Parent = g[0].id
+	}
+	return l
+}
+
+// findFormerNames finds the names that units had before the device renamed them. It pauses for a Job.
+func (u *undo) findFormerNames(found []unitUndo) {
+	trial := u.rehearsal()
+	for i := range found {
+		u.pause()
+		trial.undoTop(found[i].top)
+	}
+	u.names.stands = trial.names.stands
+	all, families := u.allUnits, map[[8]byte][]renaming{}
 	for _, in := range all {
 		if u.olderUnitAt(in.top.id) == nil { // surveyOlderMoves has named those, as left alone.
 			families[in.family()] = append(families[in.family()], u.renamingsOf(in.top)...)
@@ -36,13 +49,16 @@ func (u *undo) renameCopiesBack() {
 	}
 	for _, in := range all {
 		u.pause()
-		if _, moved := u.names.will[in.top.id]; moved || in.ended || in.hidden || in.heir != nil || u.names.gone[in.top.id] || !in.top.exists() || u.movedOlder[in.family()] {
+		if to, moves := trial.names.will[in.top.id]; moves {
+			u.formerNames[in] = to
+			continue
+		} else if in.ended || in.heir != nil || u.movedOlder[in.family()] {
 			continue
 		}
 		renamings := families[in.family()]
 		slices.SortStableFunc(renamings, func(a, b renaming) int { return timeOrder(a.by, b.by) })
 		m, _ := in.top.own()
-		now, back := m.link(), m.link()
+		back := m.link()
 		for _, r := range renamings {
 			if side := u.t.stampedAt(r.by.Dir); side != in && side != nil && !side.ended && side.heir == nil { // It is a rival, and no source.
 				continue
@@ -53,12 +69,29 @@ func (u *undo) renameCopiesBack() {
 			}
 			back = r.from
 		}
-		if to := u.t.dirs[back.Parent]; back == now || to == nil || to.descendsFrom(in.top.id) {
+		if to := u.t.dirs[back.Parent]; back != m.link() && to != nil && !to.descendsFrom(in.top.id) {
+			u.formerNames[in], u.renamedBeforeCopy[in] = back, true
+		}
+	}
+}
+
+// placeUnits gives units their former names, and their new stands. It pauses for a Job.
+func (u *undo) placeUnits() {
+	for _, in := range u.allUnits {
+		u.pause()
+		back, renamed := u.formerNames[in], u.renamedBeforeCopy[in]
+		stand, reordered := u.stands[in]
+		_, moved := u.names.will[in.top.id]
+		if !renamed && !reordered || moved || in.ended || in.hidden || in.heir != nil || u.names.gone[in.top.id] || !in.top.exists() {
 			continue
 		}
-		m.setName(back)
-		m.Moves += oneMove
-		u.noteReturn(&m, in.top.heads)
+		m, _ := in.top.own()
+		m.SetOrigin(&Origin{Stand: new(cmp.Or(stand, in.stand()))})
+		if renamed {
+			m.setName(back)
+			m.Moves += oneMove
+			u.noteReturn(&m, in.top.heads)
+		}
 		u.draft(&m, in.top.heads)
 		u.tellReturns()
 	}

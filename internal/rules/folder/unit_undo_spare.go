@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -14,6 +15,45 @@ import (
 type droppedSide struct {
 	unitUndo
 	at int64
+	// uncopied is set if it was lost for want of a copy instead.
+	uncopied bool
+}
+
+// uncopiedIn returns the sides that were made apart in a directory, and show nowhere. Nobody copies one that
+// the device had deleted, or had taken back to a state from which another has gone on. It pauses for a Job.
+func (u *undo) uncopiedIn(in *unitDir) (sides []droppedSide) {
+	family := u.families[in.family()]
+	for _, d := range family {
+		goesOn := func(next deed) bool {
+			return next.kind != noDeed && next.turn > d.turn && next.stamp.Line.Proves(d.stamp.Line)
+		}
+		if d.in == in && (in.ended || !in.tip.Line.Includes(d.stamp.Line)) && isBad(d) && d.stamp.Role == unit.Change && len(d.stamp.Line) > 0 && !in.awaitsCopy(d.stamp.Line) &&
+			!slices.ContainsFunc(family, goesOn) && u.t.keeperOf(in, d.stamp.Line) == nil {
+			sides = append(sides, droppedSide{u.ledTo(in, d.stamp.Line), d.last, true})
+		}
+		u.t.rows.Charge(1)
+		u.pause()
+	}
+	return sides
+}
+
+// inheritDeeds is for a side that an undo with a later time has returned, in a family of its own. If its state
+// was the device's, the changes that had led there count as its own. It pauses for a Job.
+func (u *undo) inheritDeeds(in *unitDir) {
+	own := u.families[in.family()]
+	i := slices.IndexFunc(own, func(d deed) bool { return d.in == in && d.turn%2 == 0 })
+	if i < 0 || own[i].kind != undoDeed || in.tip.Copies > 0 || own[i].turn <= 2 {
+		return
+	}
+	founding := own[i].stamp.Line
+	for _, source := range u.allUnits {
+		u.pause()
+		family := u.families[source.family()]
+		if source.family() != in.family() && slices.ContainsFunc(family, func(d deed) bool { return isBad(d) && d.stamp.Line.End() == founding.End() }) {
+			u.families[in.family()] = append(u.ledTo(source, founding).deeds, own...)
+			return
+		}
+	}
 }
 
 // droppedAt returns when a directory was last ended as spare, or zero. It pauses for a Job.
@@ -35,12 +75,12 @@ func (u *undo) returnDropped(found []unitUndo) {
 	}
 	var back []unit.Line
 	for i := range u.dropped {
-		x, spoilt := &u.dropped[i], false
+		x, spoilt := &u.dropped[i], u.dropped[i].uncopied
 		top, _ := x.top.own()
 		var inUse *unitDir
 		for j := range all {
 			if u.pause(); u.t.hasHadName(all[j].top, top.link()) {
-				spoilt = spoilt || all[j].wasSpoiltAt(x.at)
+				spoilt = spoilt || u.wasSpoiltAt(&all[j], x.at)
 				if h := lastHonest(all[j].deeds); h >= 0 && all[j].deeds[h].last > x.at && all[j].top.exists() {
 					inUse = all[j].unitDir
 				}
@@ -52,6 +92,23 @@ func (u *undo) returnDropped(found []unitUndo) {
 	}
 }
 
+// hasDealtWith reports whether x was last as an undo had left it, which was meant for all of the device's changes there.
+func (u *undo) hasDealtWith(x *unitUndo) bool {
+	first, _ := x.firstToGo()
+	return x.lastDeed() == undoDeed && (first < 0 || u.hasCovered(x.deeds[first:]))
+}
+
+// withCopies adds to some sides the copies that have been put beside them.
+func withCopies(sides []*sidePlan) (all []*sidePlan) {
+	for _, s := range sides {
+		all = append(all, s)
+		if s.later != nil && s.goesBack {
+			all = append(all, &sidePlan{goesBack: true, before: *s.later})
+		}
+	}
+	return all
+}
+
 // hasHadName reports whether any version of d puts it at l, or under that name in a directory that merges with l's.
 func (t *Tree) hasHadName(d *dir, l Link) bool {
 	return slices.ContainsFunc(t.everyVersionOf(object{d.id, true}, nil), func(v *Version) bool {
@@ -60,15 +117,15 @@ func (t *Tree) hasHadName(d *dir, l Link) bool {
 }
 
 // wasSpoiltAt reports whether the state that x had at a time rested on the device's changes.
-func (x *unitUndo) wasSpoiltAt(at int64) bool {
+func (u *undo) wasSpoiltAt(x *unitUndo, at int64) bool {
 	then := unitUndo{deeds: slices.DeleteFunc(slices.Clone(x.deeds), func(d deed) bool { return d.first > at && d.came > at })}
 	first, builtOn := then.firstToGo()
-	return first >= 0 || builtOn
+	return first >= 0 && !u.hasDealtWith(&then) || builtOn
 }
 
 // statesOwed returns a dropped side's state before the device's changes, and the last that others built on those.
 func (u *undo) statesOwed(x *droppedSide) (states []pastUnit) {
-	end := deed{in: x.unitDir, kind: badDeed, turn: 2*x.tip.Line.End().Last + 1, first: x.at, last: x.at}
+	end := deed{in: x.unitDir, kind: badDeed, turn: 2*x.line.End().Last + 1, first: x.at, last: x.at}
 	all := unitUndo{unitDir: x.unitDir, deeds: append(slices.Clone(x.deeds), end)}
 	last, _ := all.firstToGo()
 	discounted := unitUndo{deeds: slices.Clone(all.deeds)}
@@ -85,26 +142,40 @@ func (u *undo) statesOwed(x *droppedSide) (states []pastUnit) {
 func (u *undo) returnSide(x *droppedSide, inUse *unitDir, back []unit.Line) []unit.Line {
 	top, _ := x.top.own()
 	at, stand := top.link(), Stand{}
-	if past := heads(u.t.pastOf(object{x.top.id, true})).bodies(); past != nil {
+	if h := lastHonest(x.deeds); x.uncopied && h >= 0 {
+		stand = standOf(fmt.Sprint(x.deeds[h].stamp.Line.End()), byline{x.deeds[h].author, x.deeds[h].last})
+	} else if past := heads(u.t.pastOf(object{x.top.id, true})).bodies(); past != nil {
 		stand = u.t.byAge(past)[0].stand()
 		stand.Time-- // It had the higher id, and so lost a tie.
 	}
 	path := u.names.after(at)
 	u.wholly(path, nil, func(p *Plan) {
-		for _, side := range u.statesOwed(x) {
+		for i, side := range u.statesOwed(x) {
 			has := func(line unit.Line) bool { return len(side.line) > 0 && line.Proves(side.line) }
 			kept := func(other *unitDir) bool { return !other.ended && !other.unfinished && has(other.tip.Line) }
 			if side.isNothing() || slices.ContainsFunc(back, has) || slices.ContainsFunc(u.t.units.all, kept) {
 				continue
+			} else if side.whole && u.willBeSpare(&side, withCopies(u.sides[u.t.inMerged(at)])) {
+				continue
+			} else if h := lastHonest(x.deeds); i > 0 && h >= 0 { // What others built on the changes never takes the name.
+				stand = standOf(fmt.Sprint(side.line.End()), byline{author: x.deeds[h].author})
 			}
 			top.Dir = side.in.top.id
 			side.tops, side.stand, back = []Meta{top}, stand, append(back, side.line)
+			if place := u.t.inMerged(at); !u.claimed[place] && !slices.ContainsFunc(u.sides[place], (*sidePlan).stays) {
+				u.claimed[place] = true
+				tell := p.report
+				p.report = func(step Undone) { // It has the name to itself.
+					p.report = tell
+					tell(Undone{Path: path, Action: step.Action})
+				}
+			}
 			r := p.rewindingOfUnit(side.then)
 			r.settled = map[DirID]bool{}
 			if r.putBeside(strings.TrimSuffix(strings.TrimSuffix(path, at.Name), "/"), at, inUse, &side, side.line); r.err != nil {
 				p.tell(Undone{Action: Busy})
 			}
-			stand.Time = 0 // What others built on the changes never takes the name.
+			u.returned[x.family()] = true
 		}
 	})
 	return back

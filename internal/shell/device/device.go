@@ -144,7 +144,7 @@ func (d *Device) open(m mode) error {
 	}
 	d.files = files.Of(d.ignored.Store, content.NewCodec(keys.ChunkSecret, h.Rand))
 	d.files.ExpectOldLogs(d.mayHaveOldLogs())
-	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LastingKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1)}
+	d.undoer = &Undoer{replica: d.replica, files: d.files, disk: h.Disk, key: d.LastingKey(undosFile), logger: h.Logger, added: make(chan struct{}, 1), mu: make(turn, 1)}
 	d.undoer.load()
 	d.events = loadEvents(d)
 	if d.drafts, err = drafts.Find(h.Disk, d.files, draftKeys(keys), h.Logger); err != nil {

@@ -29,9 +29,9 @@ func (o *Owner) PlanLeave() (warnings []string) {
 	if absent := o.d.replica.Status().Absent; absent > 0 {
 		warnings = append(warnings, absentWarning(absent))
 	}
-	for _, id := range o.d.undoer.unfinished() {
-		warnings = append(warnings, "This device has yet to undo what offline members may have taken from "+text.Safe(o.d.Log().Label(id))+
-			". Once they are back, run `lockbox restore --device` again on another.")
+	for _, id := range o.d.undoer.watched() {
+		warnings = append(warnings, "This device goes on undoing any more changes by "+text.Safe(o.d.Log().Label(id))+
+			" that turn up. Run `lockbox restore --device` on another, so that it takes over.")
 	}
 	if n := o.d.ignored.Count(); n > 0 {
 		warnings = append(warnings, "This device has "+text.Count(n, "ignored file")+", which no other will get.")

@@ -10,11 +10,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/pace"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
@@ -24,34 +24,30 @@ import (
 
 const (
 	undosFile = "undos-1"
-	// undoPatience bounds a wait without progress, and spaces the tries after one.
-	undoPatience = 30 * time.Second
-	undoGap      = time.Second
 	// listLife is how long a dry run's list binds the undo that follows it.
 	listLife = time.Hour
-	// newsLife is how long the status tells of what an undo has brought back later.
-	newsLife = 7 * 24 * time.Hour
 )
 
-// An openUndo is the undo of an evicted device's changes, of which members that
-// were away may still bring more. A member takes no more once it has heard of the
-// eviction, so the undo ends when each has handed over what it has.
+// An openUndo is the undo of an evicted device's changes, of which more may come: from a member that was away, from
+// a depot, or by a recovery. It is kept for as long as the device is evicted. undo_follow.go runs it again.
 type openUndo struct {
+	LateUndo
+	// Asked is when the user last ran it, and RestoredAt when it last brought something back by itself.
+	Asked, RestoredAt time.Time
+	// weighed is false from the user's command, or from news of the device, until the next run has ended.
+	weighed bool
+}
+
+// A LateUndo is what an undo has found since its command ended.
+type LateUndo struct {
 	Device circle.DeviceID
 	Since  time.Time
-	// Covered has the members whose versions were all here at a run of the undo.
-	Covered []circle.DeviceID
-	// Unfinished is set if some of the device's versions had yet to take effect at the last run.
-	// waiting has them, unless that was before a restart.
-	Unfinished bool
-	waiting    causal.Set
-
-	// Restored counts what has come back since the user's command, last at RestoredAt.
-	Restored   SomePaths
-	RestoredAt time.Time
-	// Unapproved counts what only another command will delete.
-	Unapproved SomePaths
+	// Restored counts what has come back since. The others are of the last run: what only another command will
+	// delete, what else that may take back, and what history lacks.
+	Restored, Unapproved, Left, Beyond SomePaths
 }
+
+func (u *LateUndo) isIncomplete() bool { return u.Unapproved.Count+u.Left.Count+u.Beyond.Count > 0 }
 
 // SomePaths is a count of paths, with the first few unless the device has restarted. No name is stored in the clear.
 type SomePaths struct {
@@ -64,28 +60,6 @@ func (s *SomePaths) add(path string) {
 	if s.Count++; len(s.First) < most {
 		s.First = append(slices.Clip(s.First), path)
 	}
-}
-
-// note takes in the report of a run that no user has asked for.
-func (u *openUndo) note(report []folder.Undone, now time.Time) {
-	u.Unapproved = SomePaths{}
-	for _, step := range report {
-		switch step.Action {
-		case folder.Unapproved:
-			u.Unapproved.add(step.Path)
-		case folder.Restored:
-			u.Restored.add(step.Path)
-			u.RestoredAt = now
-		default:
-		}
-	}
-}
-
-// A LateUndo is what an undo has found since its command ended.
-type LateUndo struct {
-	Device               circle.DeviceID
-	Since                time.Time
-	Restored, Unapproved SomePaths
 }
 
 // A shownList is what a dry run has said that it would delete.
@@ -104,12 +78,18 @@ type Undoer struct {
 	logger  *slog.Logger
 	added   chan struct{}
 
-	mu    sync.Mutex // held while an undo runs
+	mu    turn // held while an undo runs
 	list  []openUndo
 	shown map[circle.DeviceID]shownList
 
 	late atomic.Pointer[[]LateUndo]
 }
+
+// A turn is a lock that may be held during a wait. A test's fake clock would stand still behind a sync.Mutex.
+type turn chan struct{}
+
+func (t turn) Lock()   { t <- struct{}{} }
+func (t turn) Unlock() { <-t }
 
 // Undoer returns the device's.
 func (d *Device) Undoer() *Undoer { return d.undoer }
@@ -143,30 +123,34 @@ func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Ti
 		return result, err
 	}
 	delete(x.shown, author)
-	if !x.isEvicted(author) {
+	if author == x.replica.Self() { // That takes back its undos too, and leaves no record of it.
+		x.list = slices.DeleteFunc(x.list, func(u openUndo) bool { return !u.Asked.Before(since) })
+		return result, x.save()
+	} else if !x.isEvicted(author) {
 		return result, nil
 	}
 	i := slices.IndexFunc(x.list, func(u openUndo) bool { return u.Device == author })
+	open := openUndo{LateUndo: LateUndo{Device: author, Since: since}, Asked: x.replica.Now()}
 	if i < 0 {
-		x.list = append(x.list, openUndo{Device: author, Since: since})
-	} else if !since.After(x.list[i].Since) {
-		x.list[i] = openUndo{Device: author, Since: since}
+		x.list = append(x.list, open)
+	} else if since.After(x.list[i].Since) { // The wider one goes on.
+		x.list[i].Asked, x.list[i].weighed = open.Asked, false
+	} else {
+		x.list[i] = open
 	}
-	select {
-	case x.added <- struct{}{}:
-	default:
-	}
+	pace.Poke(x.added)
 	if err := x.save(); err != nil {
 		return result, fmt.Errorf("the undo is made, but may not go on after a restart: %w", err)
 	}
 	return result, nil
 }
 
-// unfinished returns the devices whose undos are open.
-func (x *Undoer) unfinished() (ids []circle.DeviceID) {
-	open, _ := x.prune() // The list is right even if it cannot be stored.
-	for _, u := range open {
-		if !x.hasMetAll(u) || u.Unapproved.Count > 0 {
+// watched returns the devices whose undos still look for more.
+func (x *Undoer) watched() (ids []circle.DeviceID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for i := range x.list {
+		if u := &x.list[i]; x.isEvicted(u.Device) && x.isAwake(u) {
 			ids = append(ids, u.Device)
 		}
 	}
@@ -184,142 +168,16 @@ func (x *Undoer) found() []LateUndo {
 func (x *Undoer) publish() {
 	var late []LateUndo
 	for _, u := range x.list {
-		if u.Restored.Count+u.Unapproved.Count > 0 {
-			late = append(late, LateUndo{u.Device, u.Since, u.Restored, u.Unapproved})
+		if u.Restored.Count > 0 || u.isIncomplete() {
+			late = append(late, u.LateUndo)
 		}
 	}
 	x.late.Store(&late)
 }
 
-// hasMetAll reports whether no member can bring more of the changes.
-func (x *Undoer) hasMetAll(u openUndo) bool {
-	for _, m := range x.replica.Log().Members() {
-		if m.ID != x.replica.Self() && !slices.Contains(u.Covered, m.ID) {
-			return false
-		}
-	}
-	return !u.Unfinished
-}
-
 func (x *Undoer) isEvicted(id circle.DeviceID) bool {
 	dev, known := x.replica.Log().Device(id)
 	return known && dev.State == circle.Evicted
-}
-
-// follow runs until ctx ends.
-func (x *Undoer) follow(ctx context.Context) {
-	var met []circle.DeviceID
-	for ctx.Err() == nil {
-		changed := x.replica.Changed(replica.Membership)
-		var retry <-chan time.Time
-		var progress <-chan struct{}
-		progressed := x.replica.Changed(replica.Progress)
-		var err error
-		if met, err = x.repeat(ctx, met); err == nil {
-			_, err = x.prune()
-		}
-		if err != nil {
-			x.logger.Debug("cannot go on with an undo yet", "error", err)
-			retry = time.After(undoPatience)
-		} else if x.awaitsVersions() {
-			progress = progressed
-		}
-		select {
-		case <-progress:
-			select { // Many may be about to take effect.
-			case <-time.After(undoGap):
-			case <-ctx.Done():
-			}
-		case <-changed:
-		case <-x.added:
-		case <-retry:
-		case <-ctx.Done():
-		}
-	}
-}
-
-func (x *Undoer) awaitsVersions() bool {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return slices.ContainsFunc(x.list, func(u openUndo) bool { return u.Unfinished })
-}
-
-// without returns the ids that are not among those to drop.
-func without(ids, drop []circle.DeviceID) []circle.DeviceID {
-	return slices.DeleteFunc(slices.Clone(ids), func(id circle.DeviceID) bool { return slices.Contains(drop, id) })
-}
-
-// agreed returns the online members that have this device's log.
-func (x *Undoer) agreed() (ids []circle.DeviceID) {
-	for _, p := range x.replica.Status().Peers {
-		if p.Agreed {
-			ids = append(ids, p.ID)
-		}
-	}
-	return ids
-}
-
-// repeat runs the open undos again if a member is online that one has yet to
-// cover, or that was not there last time, and may have met an absent one since. So it
-// does if more of the device's versions have taken effect. It returns the members that were there throughout.
-func (x *Undoer) repeat(ctx context.Context, met []circle.DeviceID) ([]circle.DeviceID, error) {
-	open, err := x.prune()
-	if len(open) == 0 || err != nil {
-		return nil, err
-	}
-	online := x.agreed()
-	if len(without(online, met)) == 0 && !slices.ContainsFunc(open, func(u openUndo) bool {
-		return len(without(online, u.Covered)) > 0 || u.Unfinished && (u.waiting == nil || !x.replica.UnshownFrom(u.Device).Includes(u.waiting))
-	}) {
-		return online, nil
-	}
-	headers := files.Result{Receipts: []files.Receipt{{Receipt: x.replica.HeaderBarrier()}}}
-	if _, err := x.files.Wait(ctx, headers, replica.Synced, undoPatience); err != nil {
-		return nil, err
-	}
-	online = without(online, without(online, x.agreed()))
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for i, u := range x.list {
-		if !x.isEvicted(u.Device) {
-			continue
-		}
-		waiting := x.replica.UnshownFrom(u.Device)
-		again := files.Undo{Device: u.Device, Since: u.Since, Approved: new(causal.Set), OnlyNew: true}
-		result, err := x.files.History().Undo(ctx, again)
-		if err == nil {
-			_, err = x.files.Wait(ctx, result, replica.Saved, undoPatience)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(result.Undone) > 0 {
-			x.logger.Info("went on with an undo", "device", u.Device, "steps", len(result.Undone))
-		}
-		x.list[i].note(result.Undone, x.replica.Now())
-		x.list[i].Covered = append(u.Covered, without(online, u.Covered)...)
-		if slices.ContainsFunc(result.Undone, func(step folder.Undone) bool { return step.Action == folder.NotHere }) {
-			x.list[i].Covered = nil // A member that was covered earlier may be the one with the content.
-		}
-		x.list[i].Unfinished, x.list[i].waiting = len(waiting) > 0, waiting
-	}
-	return online, x.save()
-}
-
-// prune drops the undos that have covered every member and have nothing to tell, or whose device is
-// back, and returns the rest.
-func (x *Undoer) prune() ([]openUndo, error) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	n := len(x.list)
-	x.list = slices.DeleteFunc(x.list, func(u openUndo) bool {
-		quiet := u.Unapproved.Count == 0 && x.replica.Now().Sub(u.RestoredAt) > newsLife
-		return !x.isEvicted(u.Device) || x.hasMetAll(u) && quiet
-	})
-	if len(x.list) < n {
-		return slices.Clone(x.list), x.save()
-	}
-	return slices.Clone(x.list), nil
 }
 
 // tag keeps someone who can write to the home from having files deleted.
@@ -349,5 +207,10 @@ func (x *Undoer) load() {
 	}
 	if len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], x.tag(data[sha256.Size:])) || json.Unmarshal(data[sha256.Size:], &x.list) != nil {
 		x.logger.Warn("the note of an unfinished undo is unreadable: run `lockbox restore --device` again once every member has been online")
+	}
+	for i := range x.list {
+		if x.list[i].Asked.IsZero() { // Release 0.3.1 has written it.
+			x.list[i].Asked = x.replica.Now()
+		}
 	}
 }

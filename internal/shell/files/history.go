@@ -120,13 +120,25 @@ func (h History) Undo(ctx context.Context, u Undo) (Result, error) {
 // deletes a half-sent file that they follow.
 func (h History) undoInRounds(u Undo, mayRemove func(causal.Dot) bool) (all Result, _ error) {
 	all.Receipts = h.f.shared.earlierTries(causal.ByUndo)
-	for range h.f.shared.r.UndoRounds(u.Device) {
+	round := func() error {
 		res, report, err := applyInSteps(&h.f.shared, lane.Bulk, "/", h.undoing(u, mayRemove))
-		if err != nil {
-			return Result{}, err
-		}
 		all.add(&res)
 		all.Undone = folder.SortUndone(append(all.Undone, report...))
+		return err
+	}
+	for range h.f.shared.r.UndoRounds(u.Device) {
+		if err := round(); err != nil {
+			return Result{}, err
+		}
+	}
+	did := func(a folder.Action) bool {
+		return slices.ContainsFunc(all.Undone, func(step folder.Undone) bool { return step.Action == a })
+	}
+	if did(folder.Restored) && did(folder.Unapproved) { // What is back may have found its name taken by what must stay.
+		u.OnlyNew = true
+		if err := round(); err != nil {
+			return Result{}, err
+		}
 	}
 	return all, nil
 }
