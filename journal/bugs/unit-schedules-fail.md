@@ -31,7 +31,6 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 
 | Seed | Mask | What happens |
 |---|---|---|
-| 8300049, 13003299 | 16775683, 16775948 | On a cache, an undo fails for a unit with `not-here`. A later undo of another device also takes back what the first was meant for, as it does after `built-on`. The test expects it not to. Which is right has not been decided. |
 | 9001622, 11001137, 14003202 | 16774079, 16775415, 16220119 | A lost device's half-sent change stays parked while the members only take turns. It is given up only once all are in reach at once. |
 | 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
 | 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |

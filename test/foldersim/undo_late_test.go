@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/files"
 	"lockbox/test/bubble"
 )
@@ -254,4 +255,22 @@ func TestWhatHasMovedBetweenUnitsStaysUntilItsOwnGoesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUndoTakesBackNothingThatAnotherHadLeftBeforeItsTime(t *testing.T) {
+	pastScene(t, 1, withHistory, func(s past, owner, first, second *device) {
+		since, _ := s.moment()
+		s.save(first, unitName+"/a")
+		s.meet()
+		top, err := owner.files.Stat(s.ctx, unitName)
+		s.check(err)
+		hold := owner.files.In(top.Dir).HoldUnit()
+		s.wantOutcome(s.undo(owner, first, since), folder.Busy)
+		hold.LetGo()
+		since, want := s.moment()
+		s.save(second, unitName+"/b")
+		s.meet()
+		s.wantOutcome(s.undo(owner, second, since), "")
+		s.want(want)
+	})
 }

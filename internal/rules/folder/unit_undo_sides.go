@@ -181,7 +181,7 @@ func (u *undo) planSide(s *sidePlan) {
 		return
 	}
 	// A copy is named for whoever had changed it last.
-	if h := lastHonest(s.deeds[:first]); h >= 0 && s.was.visible && s.stand.Author == u.device && s.tip.Copies > 0 && u.renamingsOf(s.top) == nil {
+	if h := lastHonest(s.deeds[:first]); h >= 0 && s.was.visible && s.stand.Author == u.device && s.deeds[first].in != s.unitDir && u.renamingsOf(s.top) == nil {
 		s.credited, s.stand = true, standOf(fmt.Sprint(s.before.line.End()), byline{s.deeds[h].author, s.deeds[h].last})
 	}
 }
