@@ -102,6 +102,6 @@ The last was chosen. It also skips the fsync of a file that `cachestat` calls cl
 
 - It rests on how the kernel's direct write behaves, which is no promised interface. Only Linux 7.3 was tried. If five rounds in a row fail or stay silent, the device logs a warning, and `syncfs` is as it was.
 - Every run was as root, with and without `allow_other`. By reading, a mount in a user namespace that does not map the machine's root never gets the flusher's request, and the check at the close would not show that.
-- The kernel drops the answer's error, so `syncfs` cannot report a failure. `status` does.
+- The kernel drops the answer's error, so [a failure goes another way](bugs/syncfs-succeeds-on-a-failed-disk.md). A device that is killed reports none.
 - By reading, on a kernel whose bare `sync` still waits for FUSE's inodes, it rings the bell too. A frozen device would then hold it up until it is continued or killed.
 - A `syncfs` misses mapped pages while a failed helper is being replaced, between the announcement of a sleep and the waking, and just after an open that has waited 250 ms for the bell.

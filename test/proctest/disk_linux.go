@@ -70,15 +70,20 @@ func (d *Disk) mount() {
 	d.world.check(os.Chmod(d.dir, 0o700))
 }
 
+// Fail makes every later write and fsync give an error.
+func (d *Disk) Fail() {
+	root, err := os.Open(d.dir)
+	d.world.check(err)
+	d.world.check(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush))
+	d.world.check(root.Close())
+}
+
 // CutPower kills the node that uses the disk, and brings back what had reached the image.
 func (d *Disk) CutPower(n *Node) {
 	w, canary := d.world, filepath.Join(d.dir, "canary")
 	n.Pause()
 	written := os.WriteFile(canary, []byte(neverSynced), 0o600) == nil // The disk may be full.
-	root, err := os.Open(d.dir)
-	w.check(err)
-	w.check(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, ext4NoLogFlush))
-	w.check(root.Close())
+	d.Fail()
 	n.Kill()
 
 	// It mounts a copy, as another mount namespace may keep the old one alive.

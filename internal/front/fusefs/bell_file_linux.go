@@ -12,11 +12,11 @@ import (
 	"lockbox/internal/base/must"
 )
 
-// This file answers for the bell's file and its directory, of which the folder knows nothing.
+// This file answers for the bell's file, the one for failSyncfs and their directory, of which the folder knows nothing.
 
 const (
-	bellDirID, bellID = rootAlias + 1, rootAlias + 2
-	bellPages         = 2
+	bellDirID, bellID, faultID = rootAlias + 1, rootAlias + 2, rootAlias + 3
+	bellPages                  = 2
 )
 
 // From the kernel's fuse.h.
@@ -60,10 +60,12 @@ func (b *bell) serve(request []byte) bool {
 	switch {
 	case r.op == opLookup && node == fuse.FUSE_ROOT_ID && string(in) == b.dir+"\x00":
 		r.body = b.entry(bellDirID)
-	case node != bellDirID && node != bellID:
+	case node != bellDirID && node != bellID && node != faultID:
 		return false
 	case r.op == opForget:
 		return true
+	case r.op == opLookup && string(in) == faultName+"\x00":
+		r.body = b.entry(faultID)
 	case r.op == opLookup:
 		r.body = b.entry(bellID)
 	case r.op == opGetAttr, r.op == opSetAttr:
@@ -72,6 +74,8 @@ func (b *bell) serve(request []byte) bool {
 		r.body = fuse.OpenOut{OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	case r.op == opRead:
 		r.body = make([]byte, os.Getpagesize())
+	case r.op == opWrite && node == faultID:
+		r.status = fuse.EIO
 	case r.op == opWrite:
 		r.body = fuse.WriteOut{Size: uint32(bellPages * os.Getpagesize())}
 	case r.op == opXattr:
@@ -79,7 +83,7 @@ func (b *bell) serve(request []byte) bool {
 	case r.op != opFlush && r.op != opRelease:
 		r.status = fuse.EPERM // ENOSYS would speak for the whole mount.
 	}
-	if slices.Contains([]uint32{opWrite, opRead, opSetAttr}, r.op) {
+	if node != faultID && slices.Contains([]uint32{opWrite, opRead, opSetAttr}, r.op) {
 		select {
 		case b.held <- r:
 			return true
@@ -94,7 +98,7 @@ func (b *bell) entry(node uint64) fuse.EntryOut {
 	attr := fuse.Attr{Ino: node, Mode: unix.S_IFREG | 0o600, Size: uint64(bellPages * os.Getpagesize()), Nlink: 1, Owner: b.conn.fs.owner}
 	if node == bellDirID {
 		attr.Mode = unix.S_IFDIR | 0o700
-	} else if b.shrunk.Load() {
+	} else if node == bellID && b.shrunk.Load() {
 		attr.Size /= bellPages
 	}
 	return fuse.EntryOut{NodeId: node, EntryValid: math.MaxInt32, AttrValid: math.MaxInt32, Attr: attr}

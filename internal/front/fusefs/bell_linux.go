@@ -81,9 +81,9 @@ func (b *bell) cover(stall func()) {
 			if !b.asleep.Load() {
 				continue
 			}
-			b.conn.fs.core.SyncAll()
+			b.syncAll(b.conn.fs.core)
 		case <-late:
-			b.conn.fs.core.SyncAll()
+			b.syncAll(b.conn.fs.core)
 		case <-b.ready:
 		case <-b.ended:
 		}
@@ -185,7 +185,8 @@ func (b *bell) round() error {
 			err = b.dirty()
 			b.set.Store(err == nil)
 		}
-		if b.admitted((*mount.FS).SyncAll); rung {
+		b.admitted(b.syncAll)
+		if rung {
 			b.reply(ring)
 		}
 	}
@@ -196,6 +197,12 @@ func (b *bell) round() error {
 		return errBellSilent
 	}
 	return err
+}
+
+func (b *bell) syncAll(fs *mount.FS) {
+	if fs.SyncAll() != nil {
+		b.conn.failSyncfs()
+	}
 }
 
 func (b *bell) admitted(do func(*mount.FS)) {

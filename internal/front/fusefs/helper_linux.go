@@ -28,6 +28,8 @@ type step struct {
 	Paused uint32
 	// Notice, if set, is the whole step: a message for the kernel.
 	Notice []byte
+	// Fault, if set, is the whole step: see failSyncfs.
+	Fault string
 	// Bell, if it has a stage, is the whole step.
 	Bell bellStep
 
@@ -107,6 +109,8 @@ func RunHelper(in io.Reader, out io.Writer) error {
 			notice.begin(s.Notice, func() { _ = answers.Encode(true) }) // If that fails, the input ends too.
 		case s.Bell.Stage != 0:
 			err = answers.Encode(ringer.take(s.Bell) == nil)
+		case s.Fault != "":
+			err = answers.Encode(errors.Is(writePage(s.Fault), unix.EIO))
 		case s.SyncFS != "":
 			err = answers.Encode(syncFS(s.SyncFS) == nil)
 		case s.Greet:

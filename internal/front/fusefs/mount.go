@@ -42,7 +42,11 @@ func (m *mounted) DropAttrs(node uint64) bool          { return m.conn.InodeNoti
 func (m *mounted) DropPages(node uint64)               { m.conn.InodeNotify(node, 0, 0) }
 func (m *mounted) DropName(parent uint64, name string) { m.conn.EntryNotify(parent, name) }
 func (m *mounted) Unmounted() <-chan struct{}          { return m.conn.unmounted() }
-func (m *mounted) Detach() error                       { return detach(m.where()) }
+
+func (m *mounted) Detach() error {
+	m.conn.beforeDetach()
+	return detach(m.where())
+}
 
 func (m *mounted) FollowSleep(ctx context.Context, beforeSleep func()) {
 	if m.followsSleep {

@@ -48,4 +48,6 @@ func (c *conn) close() {}
 func detach(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE) }
 
 // followSleep has nothing to do, since macOS does not freeze processes to sleep.
+func (c *conn) beforeDetach() {}
+
 func (c *conn) followSleep(context.Context, func()) {}

@@ -1,8 +1,12 @@
 package mount
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
+
+	"lockbox/internal/replica"
 )
 
 // Changes returns a count that rises with each change that is made through the mount, and with each open that makes MayBeMapped true.
@@ -42,8 +46,8 @@ func (fs *FS) CollectMapped() {
 }
 
 // SyncAll makes durable all that a kill would keep. It makes no version, so a Driver may call it at any moment.
-func (fs *FS) SyncAll() {
-	_ = fs.awaitLatest() // A disk that fails stops the device.
+func (fs *FS) SyncAll() error {
+	failed := fs.awaitLatest()
 	fs.mu.Lock()
 	unsaved := slices.DeleteFunc(fs.heldFiles(), func(f *openFile) bool { return !f.dirty && f.log == nil })
 	runEnds := fs.latestAt.Add(runGap)
@@ -54,9 +58,16 @@ func (fs *FS) SyncAll() {
 			fs.mu.Lock()
 			f.failure = err
 			fs.mu.Unlock()
+			failed = err
 		}
 	}
-	_ = fs.awaitLatest() // One of them may have been saved meanwhile.
+	return cmp.Or(failed, fs.awaitLatest()) // One of them may have been saved meanwhile.
+}
+
+// HasFailed reports whether the device has stopped for a fault, as of its disk.
+func (fs *FS) HasFailed() bool {
+	err := fs.folder.Replica().Err()
+	return err != nil && !errors.Is(err, replica.ErrClosed)
 }
 
 // syncDraft is called with no lock.

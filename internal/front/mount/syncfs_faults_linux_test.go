@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -71,5 +72,44 @@ func TestTheHiddenFileIsClosedBeforeSleep(t *testing.T) {
 			t.Error("the helper has yet to close its file, for which it needs the device")
 		}
 		logind.Announce(false)
+	}
+}
+
+// syncfsAtALine opens f for an update, and calls syncfs for each line that it reads.
+const syncfsAtALine = `
+import ctypes, errno, os, sys
+root, f = os.open(".", os.O_RDONLY), os.open("f", os.O_RDWR)
+for line in sys.stdin:
+    if line == "write\n": os.write(f, b"new")
+    elif ctypes.CDLL(None, use_errno=True).syncfs(root): print(errno.errorcode[ctypes.get_errno()])
+    print("done")`
+
+func (p *program) answerTo(line string) string {
+	p.t.Helper()
+	fmt.Fprintln(p.in, line)
+	return strings.Join(p.await("done"), " ")
+}
+
+func TestSyncfsFailsIfTheDiskHas(t *testing.T) {
+	t.Parallel()
+	for name, stops := range map[string]bool{"the device runs": false, "the device has stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			d, disk := onOwnDisk(t, "laptop")
+			p := d.start(`exec python3 -uc "$1"`, syncfsAtALine)
+			p.answerTo("write")
+			if got := p.answerTo("syncfs"); got != "" {
+				t.Fatalf("with a sound disk, syncfs gives %s", got)
+			}
+			p.answerTo("write")
+			disk.Fail()
+			if stops {
+				d.Try(strings.NewReader("bytes"), "put", "-", "g", "--wait", "saved")
+				d.world.Eventually("the folder is unmounted", func() error { return errIf(d.mounted(), "it is there") })
+			}
+			if got := p.answerTo("syncfs"); got != "EIO" {
+				t.Errorf("with a failed disk, syncfs gives %q", got)
+			}
+			d.kill()
+		})
 	}
 }
