@@ -141,6 +141,18 @@ func TestRestoreNamesTheLaterDeletionsThatItPassesOver(t *testing.T) {
 	}
 }
 
+func TestARestoreThatBringsNothingBackNamesWhatItLeaves(t *testing.T) {
+	a, _ := pair(t, "d/photo")
+	a.run("+d/note", "-d/photo")
+	a.run("+d/later")
+	err := a.try(func(p *Plan) error { return p.Restore("d", "") })
+	if !errors.Is(err, ErrNoEarlier) || !strings.Contains(err.Error(), "(d/photo)") {
+		t.Errorf("the restore gives %v", err)
+	}
+	a.restore("d/photo", "")
+	a.want("d/", "d/later=new", "d/note=new", "d/photo=old")
+}
+
 func TestRestorePassesOverAFoldedLog(t *testing.T) {
 	a, _ := pair(t, "d/report", "d/app.db-wal")
 	database := ref("pages")

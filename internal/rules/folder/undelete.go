@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/rules/sweep"
@@ -20,15 +21,14 @@ type undeletion struct {
 	// passed has the later deletions that may be the ones that were meant.
 	passed map[sweep.Change]bool
 	// whole says that top itself has been deleted.
-	whole          bool
-	found, leftOut bool
-	units          unitSweeps
-	omissions      []omission
-	err            error
+	whole bool
+	found bool
+	// leftOut has the deleted files that are taken for tidying.
+	leftOut   []string
+	units     unitSweeps
+	omissions []omission
+	err       error
 }
-
-var errOnlyTidied = fmt.Errorf("%w, but for what programs deleted as they saved, or an undo did: "+
-	"give a file's name, or --at TIME", ErrNoEarlier)
 
 // undelete fails if nothing at or under top was there to bring back. It pauses for a Job.
 func (p *Plan) undelete(top group) error {
@@ -70,8 +70,9 @@ func (p *Plan) undelete(top group) error {
 		return u.err
 	case u.found:
 		return nil
-	case u.leftOut:
-		return errOnlyTidied
+	case u.leftOut != nil:
+		return fmt.Errorf("%w, but for what programs deleted as they saved, or an undo did%s: give a file's name, or --at TIME",
+			ErrNoEarlier, text.Naming(len(u.leftOut), u.leftOut))
 	}
 	return ErrNoEarlier
 }
@@ -291,7 +292,7 @@ func (u *undeletion) reviveFiles(g, to group) {
 			u.tell(Undone{Path: t.linkPath(n.link()), Action: PassedOver})
 		} else if sides(last) != nil {
 			u.tell(Undone{Path: t.linkPath(n.link()), Action: LeftOut})
-			u.leftOut = true
+			u.leftOut = append(u.leftOut, t.linkPath(n.link()))
 		}
 	}
 }

@@ -148,7 +148,8 @@ func (u *undeletion) reviveOmissions() {
 			}
 			switch {
 			case e.owned || !u.sweep.Has(o.by) || at.Parent == DirID{}:
-				if u.leftOut = true; e.sides == nil {
+				u.leftOut = append(u.leftOut, e.path)
+				if e.sides == nil {
 					continue
 				} else if o.by.Seen >= u.end.Seen && (o.last || !e.owned) {
 					u.tell(Undone{Path: e.path, Action: PassedOver})
