@@ -27,7 +27,7 @@ var (
 	ErrInvalid = errors.New("that user cannot be kept")
 	ErrUnsure  = errors.New("nothing is changed, since the hubs cannot say whether that userName is free")
 	ErrLost    = errors.New("nobody is suspended, since this server has lost the user with that id, as after a restore of its home: " +
-		"run `lockbox admin offboard` with their name, and have the directory send everyone again")
+		"have the directory send everyone again and, if this one has left, run `lockbox admin offboard` with their name")
 )
 
 func unsure(why error) error {
@@ -100,7 +100,12 @@ func (d *Directory) Create(ctx context.Context, edit func(*Person) error) (Perso
 // Update changes a person, and returns once any suspension or reinstatement that
 // follows is confirmed. The error is edit's, a refusal, ErrUnheard or the disk's.
 func (d *Directory) Update(ctx context.Context, id string, edit func(*Person) error) (Person, error) {
-	return d.change(ctx, &id, func(r *record) error { return edit(&r.Person) })
+	p, err := d.change(ctx, &id, func(r *record) error { return edit(&r.Person) })
+	if errors.Is(err, ErrUnknown) && d.hasLost(id) { // It is "unknown" that makes a directory create them again.
+		d.Log.Warn("the directory changed a user whom this home has lost, so nobody is suspended", "id", id)
+		err = fmt.Errorf("%w: %w", err, ErrLost)
+	}
+	return p, err
 }
 
 // Delete deactivates a person, and forgets all but their user names and externalId.

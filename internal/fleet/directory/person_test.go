@@ -227,6 +227,8 @@ func TestDeletingSomeoneWhomTheHomeHasLostIsNoSuccess(t *testing.T) {
 		c.Check(c.add("bob"))
 		restore()
 		c.expectError(c.remove("bob"), directory.ErrLost)
+		c.expectError(c.setActive(false, "bob"), directory.ErrLost)
+		c.expectError(c.setActive(false, "bob"), directory.ErrUnknown)
 		c.expectError(c.remove("ann"), directory.ErrUnknown)
 		c.expectError(c.Delete(c.t.Context(), "bob"), directory.ErrUnknown)
 	})
