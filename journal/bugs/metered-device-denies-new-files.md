@@ -8,6 +8,8 @@
 
 **Fix.** No name is denied while a change that gives it can be fetched. A lookup that misses finds those changes in `folder.Unshown`, demands what they follow, and waits while that makes progress.
 
+`get DIR` at first gave only what was listed, one file of four, and succeeded. It now demands all that is to enter that directory (`TestAMeteredDeviceGetsAllOfADirectory`).
+
 **Left.** A listing still leaves such names out. These were weighed, and not built:
 
 | Option | Why not |

@@ -115,6 +115,22 @@ func (u *Unshown) Entering(covered func(DirID) bool) (dots causal.Set) {
 	return dots
 }
 
+// EnteringUnder is Entering for a view's directory, and all that is under it.
+func (u *Unshown) EnteringUnder(w View, path string) causal.Set {
+	n, err := w.existing(path)
+	if err != nil {
+		return nil
+	}
+	return u.Entering(func(id DirID) bool {
+		for d := w.t.dirs[id]; d != nil; d = d.parent {
+			if slices.Contains(n.sub, d) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func (u *Unshown) noteName(l Link, isDir bool, by causal.Dot) {
 	in := u.in[l.Parent]
 	in.Add(by)

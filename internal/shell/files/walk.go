@@ -26,11 +26,12 @@ func (f *Folder) WalkToCopy(ctx context.Context, path string, fn func(Entry, Pre
 	return cmp.Or((&walker{ctx: ctx, f: f, recursive: true, toCopy: true, fn: fn}).walk(path), outdated)
 }
 
-// awaitCurrent has a reader's wait for each outdated file under path. It leaves other failures to the caller's walk.
+// awaitCurrent has a reader's wait for each outdated or unlisted file under path. It leaves other failures to the caller's walk.
 func (f *Folder) awaitCurrent(ctx context.Context, path string) error {
 	if f.readyAt(path, folder.Subtree)(ctx) != nil || !f.shared.r.AwaitsEdits() {
 		return nil
 	}
+	_ = f.shared.r.AwaitUnlistedUnder(ctx, f.shared.dir, path) // The walk meets any failure again.
 	var outdated []error
 	_ = (&walker{ctx: ctx, f: f, recursive: true, bare: true, fn: func(e Entry, _ Presence) error {
 		_ = f.readyFor(e.Path, true)(ctx) // Stat meets any failure again.

@@ -71,3 +71,32 @@ func TestAMeteredDeviceFetchesANameThatItDoesNotList(t *testing.T) {
 		t.Errorf("content has come unasked: %+v", s)
 	}
 }
+
+func TestAMeteredDeviceGetsAllOfADirectory(t *testing.T) {
+	h := newHome(t)
+	h.desktop.Up()
+	h.desktop.Run("metered", "yes")
+	h.laptop.Stop()
+	h.laptop.Up("--mount", h.Path("here"))
+	h.laptop.Await("knows of the link", noting("desktop is on a metered link"))
+	h.laptop.Run("mkdir", "d")
+	h.Eventually("the folder is mounted", func() error { _, err := os.Stat(h.Path("here/d")); return err })
+	must.Get(0, os.Mkdir(h.Path("here/d/sub"), 0o700))
+	files := map[string]string{}
+	for _, name := range []string{"d/first", "d/second", "d/sub/third", "d/fourth", "unread"} { // Each follows the one before.
+		files[name] = proctest.Random(50_000)
+		must.Get(0, os.WriteFile(h.Path("here/"+name), []byte(files[name]), 0o600))
+	}
+	h.laptop.Run("sync", "--wait=deposited", patience)
+	h.desktop.Run("sync", "--wait=deposited", patience)
+	h.desktop.Run("get", "d", h.Path("d"))
+	delete(files, "unread")
+	for name, want := range files {
+		if got, err := os.ReadFile(h.Path(name)); string(got) != want {
+			t.Errorf("%s has %.20q: %v", name, got, err)
+		}
+	}
+	if s := h.laptop.Status(); s.Unsynced == 0 {
+		t.Errorf("content has come unasked: %+v", s)
+	}
+}
