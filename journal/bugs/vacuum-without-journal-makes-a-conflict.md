@@ -17,6 +17,6 @@
 
 So it traded a spare copy for an edit that is left only in history, and was taken out. Counting the later reads was not built: a restore with a large cache gets no copy either, so reads do not seem to tell the two apart.
 
-**Lead.** That `.restore` leaves no copy with a journal or a write-ahead log, or if the database fits SQLite's cache. The same holds in 0.3.0.
+A `.restore` is now [judged by its outcome](sqlite-restore-drops-unread-edit.md), but only as the first transaction, and not if the database is encrypted. So the attempt would still give up copies that matter.
 
 **Test.** [The script](../../test/known/testdata/vacuum-without-journal-makes-a-conflict.py), which is expected to fail.

@@ -58,7 +58,7 @@ func (sv *saver) beforeTransaction(in Call, name string) {
 		return
 	}
 	f, ino, dirty := n.file, n.ino, n.file.dirty && n.size > 0
-	due := !n.stored.exists() || time.Since(f.dirtySince) >= keepAfter
+	due := !n.stored.exists() || n.foreign || time.Since(f.dirtySince) >= keepAfter
 	sv.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()

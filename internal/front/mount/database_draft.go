@@ -132,6 +132,8 @@ func (dr *drafter) undraftedCommits(log *openFile) (*openFile, sqlite.Tail, erro
 		return nil, sqlite.Tail{}, nil
 	case l.rewound || (l.edited || l.db.unfolded) && l.last.tail.End() == 0 || !l.db.node.stored.exists():
 		return nil, sqlite.Tail{}, errNeedsFold
+	case l.db.node.foreign: // See judgeTransaction.
+		return nil, sqlite.Tail{}, errNeedsFold
 	case l.drafted.End() > 0:
 		return l.db, l.drafted, nil
 	default:

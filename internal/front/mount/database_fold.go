@@ -170,7 +170,9 @@ func (fo *folding) foldNew() (done bool, err error) {
 			return false, nil
 		}
 		defer closeSource(base)
-		if err := fo.publishOver(base.Content, patch); err != nil {
+		if err := fo.judgeTransaction(fo.db, patch); err != nil {
+			return true, err
+		} else if err := fo.publishOver(base.Content, patch); err != nil {
 			return true, err
 		}
 		fo.state.applies, last.done = true, true
@@ -207,6 +209,9 @@ func (fo *folding) isPrivate() bool {
 func (fo *folding) foldAll(patch sqlite.Patch) error {
 	local, key, err := fo.db.seal()
 	l := &fo.state
+	if err == nil && l.own {
+		err = fo.judgeTransaction(fo.db, patch)
+	}
 	switch {
 	case err != nil:
 	case !patch.Empty():

@@ -74,6 +74,7 @@ const databaseHeader = 100
 type header struct {
 	page, usable         int
 	pages, commits       uint32
+	schemas              uint32 // counts the changes of the schema
 	firstFree, freePages uint32
 	hasPointerMaps       bool
 }
@@ -89,7 +90,7 @@ func readHeader(db File) (header, error) {
 		return header{}, errUnsound
 	}
 	h := header{
-		page: page, usable: page - int(b[20]), pages: uint32At(b, 28), commits: uint32At(b, 24),
+		page: page, usable: page - int(b[20]), pages: uint32At(b, 28), commits: uint32At(b, 24), schemas: uint32At(b, 40),
 		firstFree: uint32At(b, 32), freePages: uint32At(b, 36), hasPointerMaps: uint32At(b, 52) != 0,
 	}
 	if h.pages == 0 || h.commits != uint32At(b, 92) { // An old SQLite has written it, and has left the size as it was.
@@ -103,11 +104,11 @@ func check(db File) (unused int, err error) {
 	h, err := readHeader(db)
 	if err != nil {
 		return 0, err
-	} else if int64(h.pages) > db.Size()/int64(h.page) {
-		return 0, errUnsound
 	}
-	c := &checker{db: db, header: h, used: make([]bool, int(h.pages)+1)}
-	c.reserve()
+	c, err := newChecker(db, h)
+	if err != nil {
+		return 0, err
+	}
 	if err := c.walkFreeList(); err != nil {
 		return 0, err
 	}
@@ -126,6 +127,15 @@ type checker struct {
 	db File
 	header
 	used []bool // by page number
+}
+
+func newChecker(db File, h header) (*checker, error) {
+	if int64(h.pages) > db.Size()/int64(h.page) {
+		return nil, errUnsound
+	}
+	c := &checker{db: db, header: h, used: make([]bool, int(h.pages)+1)}
+	c.reserve()
+	return c, nil
 }
 
 // reserve marks the page of the locks, and the pointer maps.
@@ -189,31 +199,49 @@ func (c *checker) walkFreeList() error {
 
 // walkTrees goes through the schema, and then through each table and index.
 func (c *checker) walkTrees() error {
-	schema := tree{checker: c, keepsRows: true}
-	if err := schema.walk(1, 0); err != nil {
+	schema, err := c.readSchema()
+	if err != nil {
 		return err
 	}
 	lengths := map[string]int{} // by table
-	for _, row := range schema.rows {
-		table, root, sql, ok := parseSchemaRow(row)
-		if !ok {
-			return errUnsound
-		} else if root == 0 { // a view, a trigger or a virtual table
+	for _, e := range schema {
+		if e.root == 0 { // a view, a trigger or a virtual table
 			continue
 		}
 		t := tree{checker: c}
-		if err := t.walk(root, 0); err != nil {
+		if err := t.walk(e.root, 0); err != nil {
 			return err
 		}
-		if strings.Contains(sql, "where") { // An index may then have only some rows.
+		if strings.Contains(e.sql, "where") { // An index may then have only some rows.
 			continue
 		}
-		if length, seen := lengths[table]; seen && length != t.length {
+		if length, seen := lengths[e.table]; seen && length != t.length {
 			return errUnsound
 		}
-		lengths[table] = t.length
+		lengths[e.table] = t.length
 	}
 	return nil
+}
+
+type schemaEntry struct {
+	table, sql string
+	root       uint32
+}
+
+func (c *checker) readSchema() (entries []schemaEntry, err error) {
+	var rows [][]byte
+	schema := tree{checker: c, visit: func(row []byte) { rows = append(rows, row) }}
+	if err := schema.walk(1, 0); err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		table, root, sql, ok := parseSchemaRow(row)
+		if !ok {
+			return nil, errUnsound
+		}
+		entries = append(entries, schemaEntry{table, sql, root})
+	}
+	return entries, nil
 }
 
 // parseSchemaRow returns three of a row's five columns. sql is in lower case, and without the zeros of UTF-16.

@@ -225,6 +225,8 @@ func FuzzFold(f *testing.F) {
 			}
 			_, err = sqlite.IsPair(bytes.NewReader(db), suffix, bytes.NewReader(log))
 			check(t, err)
+			_, err = sqlite.Supplants(bytes.NewReader(db), patch.Over(bytes.NewReader(db)), patch.Covers)
+			check(t, err)
 			fits, err := patch.Fits(bytes.NewReader(db))
 			if check(t, err); fits || patch.Over(bytes.NewReader(db)).Size() < 1<<20 {
 				fold(t, patch, db)

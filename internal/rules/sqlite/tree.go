@@ -16,11 +16,11 @@ const maxDepth = 20
 // A tree is a table or an index that is being checked.
 type tree struct {
 	*checker
-	keepsRows bool
+	// visit, if set, is given each row.
+	visit func(row []byte)
 
 	isTable bool
 	length  int
-	rows    [][]byte
 	lastKey int64
 }
 
@@ -106,13 +106,13 @@ func (t *tree) checkPayload(cell []byte, size uint64) error {
 			return err
 		}
 		part := page[4:][:min(rest, uint64(len(page)-4))]
-		if t.keepsRows {
+		if t.visit != nil {
 			row = append(row, part...)
 		}
 		link, rest = page, rest-uint64(len(part))
 	}
-	if t.keepsRows {
-		t.rows = append(t.rows, row)
+	if t.visit != nil {
+		t.visit(row)
 	}
 	return nil
 }
