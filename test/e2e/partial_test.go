@@ -5,7 +5,10 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"lockbox/test/proctest"
 )
 
 func TestMovingSeveralNeedsADirectory(t *testing.T) {
@@ -39,6 +42,24 @@ func TestCommandsDoNotGuessWhileCatchingUp(t *testing.T) {
 	a.Up()
 	w.Settle(a, b)
 	wantFiles(t, map[string]string{"docs/kept": "1", "work/kept": "2", "work/new": "3"}, a, b)
+}
+
+func TestSyncFailsWhileANameIsInDoubt(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices, report := w.Circle("alpha", "beta", "erased"), proctest.Random(100_000)
+	erased := devices[2]
+	devices[0].Put("report", report)
+	w.Settle(devices...)
+	for _, n := range slices.Backward(devices) {
+		n.Stop()
+	}
+	must(t, os.RemoveAll(filepath.Join(erased.Home, "store", "chunks")))
+	erased.Up()
+	wantFailure(t, erased.Try(nil, "sync", patient), 1, "catching up")
+	devices[0].Up()
+	w.Eventually("the sync passes", func() error { return erased.Machine.Run("sync", patient) })
+	wantFiles(t, map[string]string{"report": report}, erased)
 }
 
 func TestPutOfARangeIsRefused(t *testing.T) {

@@ -28,6 +28,7 @@ type account struct {
 	laden      atomic.Bool   // it holds some bytes, or has yet to be read
 	damaged    atomic.Bool   // as its book last said
 	seq        atomic.Uint64 // likewise
+	visits     atomic.Uint64 // in which it has begun to collect
 	bulkTurn   chan struct{}
 	refilled   atomic.Bool  // the other keepers have been asked in this run
 	whole      atomic.Bool  // and enough of them have given all that they hold

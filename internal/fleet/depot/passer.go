@@ -130,6 +130,12 @@ func (p *passer) passAhead(a *account) {
 
 func (p *passer) refill(a *account) { p.orderAll(routeKey{pull: true}, a, 0, nil) }
 
+func (p *passer) ask(hub org.Key, a *account) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.order(routeKey{hub: hub, pull: true}, a, 0)
+}
+
 // catchUp waits a moment for the other keepers' small parcels, the first time that a circle is served.
 // They offer all of theirs to a hub that starts, but may take minutes to come to this circle.
 func (p *passer) catchUp(ctx context.Context, a *account) {

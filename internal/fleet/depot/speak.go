@@ -24,6 +24,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		var outs []rules.Output
 		var ticket books.Ticket
 		ticket, err = t.account.use(secondHand, func(b *rules.Book) {
+			t.answerPoll()
 			outs, more = t.next(b)
 			over = t.party.Over()
 		})

@@ -90,7 +90,7 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 		}
 		defer a.collecting.Store(false)
 	}
-	key := routeKey{hub: from, bulk: bulk}
+	key, number := routeKey{hub: from, bulk: bulk}, a.visits.Add(1)
 	a.mu.Lock()
 	if a.cursors == nil {
 		a.cursors = map[routeKey]parcel.Cursor{}
@@ -122,6 +122,7 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 		cursors[key] = cursor
 		a.mu.Unlock()
 		a.exhausted(!collector.Partial, from)
+		a.noteGiven(from, number)
 	case parcel.Full: // The other holds more, and members must be told.
 		a.mu.Lock()
 		a.doubt()

@@ -36,7 +36,11 @@ func (p *passer) work(r *route) {
 		if p.noteDepot(r, err); code == parcel.Stale {
 			p.depot.hub.Consult(p.ctx, e.account.id)
 		}
-		if pause := p.finish(r, e, code, err); pause > 0 {
+		pause := p.finish(r, e, code, err)
+		if r.pull && (err != nil || code != 0 && code != parcel.Stale && code.Ends()) { // A poll that comes later finds the pause.
+			e.account.noteRefused(r.hub, code == parcel.Denied)
+		}
+		if pause > 0 {
 			p.depot.log.Debug("the depot cannot reach another keeper", "err", err)
 			p.wait(pace.Jitter(pause), r.met)
 		}

@@ -151,11 +151,16 @@ func (c *Conversation) take(b *Book, in Input, put Put) bool {
 		}
 	case *parcel.Release:
 		b.heed(f.ID, f.Receipt)
+	case *parcel.Poll: // The shell answers.
+		return !c.hello.Bulk
 	default:
 		return false
 	}
 	return true
 }
+
+// Answer sends the answer to a Poll, after a listing of all that the book has by then.
+func (c *Conversation) Answer(f *parcel.Polled) { c.reply(f) }
 
 func (c *Conversation) reply(f parcel.Frame) {
 	c.replies, c.owed = append(c.replies, f), c.owed+cost(f)

@@ -31,6 +31,8 @@ const (
 	kindRefusal
 	kindVisit
 	kindDone
+	kindPoll
+	kindPolled
 )
 
 // A Codec is one end of one conversation. It sends a capsule once and then
@@ -92,6 +94,12 @@ func (c *Codec) read(r *compact.Reader) Frame {
 		return f
 	case kindDone:
 		return &Done{Code(r.Byte())}
+	case kindPoll:
+		return &Poll{r.Uvarint()}
+	case kindPolled:
+		f := &Polled{Number: r.Uvarint()}
+		r.Flags(&f.Short)
+		return f
 	}
 	return nil
 }
@@ -148,6 +156,14 @@ func (f *Visit) append(b []byte, _ *capsules) []byte {
 }
 
 func (f *Done) append(b []byte, _ *capsules) []byte { return append(b, kindDone, byte(f.Code)) }
+
+func (f *Poll) append(b []byte, _ *capsules) []byte {
+	return binary.AppendUvarint(append(b, kindPoll), f.Number)
+}
+
+func (f *Polled) append(b []byte, _ *capsules) []byte {
+	return compact.AppendFlags(binary.AppendUvarint(append(b, kindPolled), f.Number), f.Short)
+}
 
 // capsules are those that have been sent in full, in one direction. It starts again when it is full.
 type capsules []*Capsule

@@ -117,6 +117,16 @@ type Release struct {
 	Receipt Receipt
 }
 
+// Poll asks the depot to collect from the circle's other keepers. Polled answers once it has listed all that
+// they held, whatever has been asked since. Of several that have no answer, only the last gets one.
+type Poll struct{ Number uint64 }
+
+// Polled has the Number of a Poll. Short says that some keeper could not be asked.
+type Polled struct {
+	Number uint64
+	Short  bool
+}
+
 // A Code says why a depot refuses.
 type Code uint8
 

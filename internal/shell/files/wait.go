@@ -60,8 +60,8 @@ func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Durati
 	return err
 }
 
-// SyncWith is Sync, and returns the members that it has asked.
-func (f *Folder) SyncWith(ctx context.Context, level replica.Level, idle time.Duration) ([]circle.DeviceID, error) {
+// SyncWith is Sync, and returns its barrier, which says who was asked.
+func (f *Folder) SyncWith(ctx context.Context, level replica.Level, idle time.Duration) (*replica.Receipt, error) {
 	if err := f.SendMoved(ctx); err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (f *Folder) SyncWith(ctx context.Context, level replica.Level, idle time.Du
 	if r := f.ignored.Private(); r != nil && err == nil {
 		_, err = r.Wait(ctx, r.Barrier(replica.Saved), replica.Saved)
 	}
-	return barrier.Asked(), err
+	return barrier, err
 }
 
 // An UnansweredError is ErrStalled for a sync that some connected members have not answered.

@@ -41,6 +41,8 @@ type Visits struct {
 // A Pipe carries the frames of package parcel. One goroutine receives, and any may send.
 type Pipe struct {
 	Hub org.Hub // that was dialled
+	// Before5 is that of its Conn.
+	Before5 bool
 	// Arriving, if set before Receive, is called as each part of a frame comes.
 	Arriving func()
 
@@ -76,7 +78,7 @@ func (d dial) pipe(ctx context.Context, hello Message) (*Pipe, error) {
 
 // Pipe gives up a connection that a hub has accepted. Nothing may be queued on it.
 func (c *Conn) Pipe() *Pipe {
-	p := &Pipe{stream: c.Stream(), turn: make(chan struct{}, 1), closed: make(chan struct{})}
+	p := &Pipe{Before5: c.Before5(), stream: c.Stream(), turn: make(chan struct{}, 1), closed: make(chan struct{})}
 	p.sent.Store(new(time.Now()))
 	return p
 }
