@@ -63,7 +63,7 @@ func (t *testimony) witnessRows() []Row {
 
 // lockRows answers for the device of a bare row.
 func (t *testimony) lockRows(format int, bare Row) []Row {
-	lock, row := t.lock(bare.User, decodeID(bare.Circle), circle.Device{ID: decodeID(bare.DeviceID), Name: bare.Device}, time.Time{}, format, time.UTC), bare
+	lock, row := t.lock(bare.User, decodeID(bare.Circle), circle.Device{ID: decodeID(bare.DeviceID), Name: bare.Device}, presence{}, format, time.UTC), bare
 	if row.State = lock.State + ": " + lock.Summary; lock.State == Locked {
 		row.Time = stamp(lock.LockedSince.Unix())
 	}

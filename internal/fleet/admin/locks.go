@@ -48,6 +48,7 @@ type Lock struct {
 	Answer        string `json:"answer,omitempty"` // the same, as a sentence
 
 	finding share.Finding
+	online  bool
 }
 
 // Since returns the lock with its answer for the time at which the device was lost.
@@ -57,6 +58,9 @@ func (l Lock) Since(lost time.Time) (Lock, error) {
 	}
 	l.UnlockedSince = l.finding.UnlockedSince(share.At(lost))
 	l.Answer = answers[l.UnlockedSince]
+	if l.online && l.UnlockedSince == share.Unknown {
+		l.Answer += " A hub lists it as online, but would for half a minute after a sleep: ask again then."
+	}
 	return l, nil
 }
 
@@ -126,9 +130,14 @@ func testimonyOf(list *org.HubList, replies []reply[wire.Shares]) *testimony {
 	return t
 }
 
-// lock words its findings as a report of some format does, with its times in a zone. contact
-// is the device's last, or zero to go by signed evidence alone.
-func (t *testimony) lock(user string, id circle.ID, device circle.Device, contact time.Time, format int, zone *time.Location) Lock {
+// A presence is the hubs' unsigned word on a device. The zero presence leaves only signed evidence.
+type presence struct {
+	contact time.Time // its last
+	online  bool
+}
+
+// lock words its findings as a report of some format does, with its times in a zone.
+func (t *testimony) lock(user string, id circle.ID, device circle.Device, seen presence, format int, zone *time.Location) Lock {
 	var accounts []share.Account
 	for _, signed := range t.accounts[share.HomeOf(id, device.ID)] {
 		account, _ := signed.Peek() // add has checked it.
@@ -144,9 +153,12 @@ func (t *testimony) lock(user string, id circle.ID, device circle.Device, contac
 	} else {
 		f = share.JudgeAt(share.At(t.at), t.list, id, answered, accounts)
 	}
-	f = f.WithContact(share.At(contact))
+	f = f.WithContact(share.At(seen.contact))
+	if seen.online {
+		f = f.WithPresence(share.At(t.at))
+	}
 	l := Lock{
-		User: user, Circle: id.String(), Device: device.Name, DeviceID: device.ID.String(), Pieces: f.Pieces, finding: f,
+		User: user, Circle: id.String(), Device: device.Name, DeviceID: device.ID.String(), Pieces: f.Pieces, finding: f, online: seen.online,
 		LockedSince: f.LockedSince().Time(), LastRelease: f.Released.Time(), Confirmed: f.Locked.Time(),
 		OfflineUntil: f.Offline.Time(), LastRefused: f.Refused.Time(),
 	}
@@ -196,11 +208,8 @@ func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, er
 	}
 	var locks []Lock
 	for _, t := range targets {
-		contact := when(t.LastContact(t.device.ID))
-		if t.device.State == circle.Member && slices.Contains(t.online, t.device.ID) {
-			contact = time.Now()
-		}
-		locks = append(locks, heard.lock(t.User(), t.Log.ID(), t.device, contact, auditFormat, time.Local))
+		seen := presence{when(t.LastContact(t.device.ID)), t.device.State == circle.Member && slices.Contains(t.online, t.device.ID)}
+		locks = append(locks, heard.lock(t.User(), t.Log.ID(), t.device, seen, auditFormat, time.Local))
 	}
 	return locks, cmp.Or(partial, heard.partial()).Err()
 }

@@ -168,6 +168,33 @@ func TestAHubThatHasGoneTakesNoAllowanceWithIt(t *testing.T) {
 	}
 }
 
+func TestALaptopThatSleepsWithNoWordIsNotCalledUnlocked(t *testing.T) {
+	for sleeps, want := range map[bool]string{true: share.Unknown, false: share.Yes} {
+		t.Run(fmt.Sprint(sleeps), func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				g := guard(t, o, o.Circle("ann", "laptop")...)
+				o.Start(g.Device)
+				o.Pass(time.Minute)
+				if sleeps {
+					o.Cut("laptop", o.Hubs[0].Host, o.Hubs[1].Host, o.Hubs[2].Host)
+				}
+				o.Pass(time.Second)
+				lost, answer := time.Now(), ""
+				for range 40 {
+					answer = must.Get(must.Get(o.Admin.Locking.Locks(t.Context(), "ann", "laptop"))[0].Since(lost)).UnlockedSince
+					if answer != share.Unknown && answer != want {
+						t.Fatalf("after %v the answer is %s", time.Since(lost), answer)
+					}
+					o.Pass(time.Second)
+				}
+				if answer != want {
+					t.Errorf("in the end it is %s", answer)
+				}
+			})
+		})
+	}
+}
+
 func TestHubsThatHaveGoneHideNoUnlock(t *testing.T) {
 	for _, size := range []struct{ hubs, added int }{{1, 1}, {3, 2}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

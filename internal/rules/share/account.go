@@ -198,6 +198,14 @@ func (f Finding) WithContact(t Time) Finding {
 	return f
 }
 
+// WithPresence adds that a hub still counts the device as connected. That rules out a lock as a contact would.
+// But it may have gone to sleep with no word, so it is known to have been running only contactLag ago.
+func (f Finding) WithPresence(now Time) Finding {
+	g := f.WithContact(now)
+	g.Seen, g.Opened = min(g.Seen, max(f.Seen, now-contactLag)), min(g.Opened, max(f.Opened, now-contactLag))
+	return g
+}
+
 // LockedSince returns the time from which the home is known to have stayed
 // locked, or 0.
 func (f Finding) LockedSince() Time {

@@ -110,6 +110,17 @@ func TestJudge(t *testing.T) {
 	}
 }
 
+func TestAHubsListShowsOnlyThatADeviceWasLatelyUnlocked(t *testing.T) {
+	const now = 3_600_000
+	for _, f := range []Finding{{Opened: 1, Covered: 1}, {Opened: 1, Covered: 1, Locked: 2, Seal: Seal{Closed: First}}} {
+		for lost, want := range map[Time]string{now - contactLag: Yes, now - contactLag + 1: Unknown, now: Unknown} {
+			if got := f.WithPresence(now).UnlockedSince(lost); got != want {
+				t.Errorf("%+v, %d ms ago: got %s", f, now-lost, got)
+			}
+		}
+	}
+}
+
 func TestAContactShowsThatADeviceWasUnlocked(t *testing.T) {
 	const minute = 60_000
 	locked := Finding{Opened: 1, Covered: 1, Locked: 10 * minute, Seal: Seal{Closed: First}}

@@ -115,7 +115,13 @@ func TestHasItBeenUnlockedSince(t *testing.T) {
 		}
 	}
 	running := time.Now()
-	expect(running, "yes", admin.Unconfirmed) // It is online.
+	o.Eventually("it has stayed online", func() error {
+		if l := o.lock(running); l.UnlockedSince == "unknown" {
+			return errors.New(l.Answer)
+		}
+		return nil
+	})
+	expect(running, "yes", admin.Unconfirmed)
 	refuses(t, o.Admin, "has yet to come", "admin", "locks", "ana", "laptop", "--since", time.Now().Add(time.Hour).Format(time.RFC3339))
 	nextSecond()
 	thief := o.steal()
