@@ -10,4 +10,4 @@
 
 **Test.** `TestRestoreInANewCircleNamesNoFileThatHadGoneBefore`.
 
-**Left.** A second tester found that the temporary file of a save by rename is still named. That is not traced, and [its script](../../test/known/testdata/restore-after-new-circle-names-a-saves-temporary-file.py) is expected to fail.
+The temporary file of a save by rename was still named for such a time. A directory is now [not restored to one](restore-in-new-circle-gives-later-name.md).

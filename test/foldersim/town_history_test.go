@@ -2,7 +2,6 @@ package foldersim
 
 import (
 	"context"
-	"maps"
 	"path"
 	"slices"
 	"time"
@@ -76,7 +75,7 @@ func (s *townSchedule) goBack(d *device, want sides, call func(context.Context) 
 	if err == nil && !slices.ContainsFunc(res.Undone, func(step folder.Undone) bool {
 		return step.Action != folder.Restored && step.Action != folder.Removed
 	}) {
-		if !slices.Equal(got.placed(), want.placed()) && (s.history != "thin" || !lacksOnlyDeleted(got, want, before)) {
+		if !slices.Equal(got.placed(), want.placed()) {
 			s.fail("astray: %s has %q, want %q", d.name, got, want)
 		}
 	} else if s.history == "full" && !s.cache && !s.checkpoints {
@@ -101,14 +100,4 @@ func (s sides) placed() (all []string) {
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
-}
-
-// lacksOnlyDeleted is the excuse of a thin history, which knows nothing of a side that was deleted and has expired.
-func lacksOnlyDeleted(got, want, before sides) bool {
-	rest := maps.Clone(want)
-	maps.DeleteFunc(rest, func(top, state string) bool {
-		_, wasThere := before[top]
-		return !wasThere && !slices.Contains(got.states(), state) && !slices.Contains(before.states(), state)
-	})
-	return len(rest) < len(want) && slices.Equal(got.states(), rest.states())
 }

@@ -249,6 +249,8 @@ type Change struct {
 	Conflicts int `json:"conflicts,omitempty"`
 	// Undone lists what an undo or a restore did, or would do.
 	Undone []Undone `json:"undone,omitempty"`
+	// Listing stands for the dry run of a restore to a time. A restore that is given it replaces nothing that has come since.
+	Listing string `json:"listing,omitempty"`
 	// Unsure has the paths at which an undo leaves a change that is dated before its
 	// time, but arrived after it.
 	Unsure []string `json:"unsure,omitempty"`

@@ -94,6 +94,8 @@ type Restoring struct {
 	// At, in place of a Version, makes the path what it was then.
 	At     time.Time
 	DryRun bool
+	// Listing, if set, is that of a dry run with the same At.
+	Listing string
 }
 
 // RestoreWith is Restore with more choices.
@@ -104,6 +106,9 @@ func (c Changer) RestoreWith(ctx context.Context, path string, how Restoring) (C
 	}
 	if how.DryRun {
 		query.Set("dry_run", "true")
+	}
+	if how.Listing != "" {
+		query.Set("listing", how.Listing)
 	}
 	return c.write(ctx, http.MethodPost, at("restore", path), query, nil)
 }

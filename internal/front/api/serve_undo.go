@@ -44,28 +44,48 @@ func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 	return result, err
 }
 
-func (s *writer) restore(f *files.Folder, r *http.Request) (result files.Result, err error) {
+func (s *writer) restore(r *http.Request) (done written, err error) {
 	ctx, name, query := r.Context(), r.PathValue("path"), r.URL.Query()
 	var at time.Time
 	if query.Has("at") {
 		switch at, err = time.Parse(time.RFC3339, query.Get("at")); {
 		case err != nil || at.IsZero():
-			return result, badRequest("at must be an RFC 3339 time")
+			return done, badRequest("at must be an RFC 3339 time")
 		case query.Get("version") != "":
-			return result, badRequest("give a version or a time, and not both")
+			return done, badRequest("give a version or a time, and not both")
 		case at.After(s.device.Replica().Now()):
-			return result, badRequest("%s is in the future, so nothing was restored", text.Time(at))
+			return done, badRequest("%s is in the future, so nothing was restored", text.Time(at))
 		}
+	} else if query.Has("listing") {
+		return done, badRequest("a listing goes only with a time")
 	}
-	s.gatherHistory(ctx)
-	switch {
-	case flag(r, "dry_run"):
-		result.Undone, err = f.History().PlanRestore(ctx, name, query.Get("version"), at)
-		return result, err
-	case !at.IsZero():
-		return f.History().RestoreAt(ctx, name, at)
-	}
-	return f.History().Restore(ctx, name, query.Get("version"))
+	done.Result, err = s.conditional(func(f *files.Folder, _ *http.Request) (result files.Result, err error) {
+		s.gatherHistory(ctx)
+		history := f.History()
+		if query.Has("listing") {
+			seen, err := s.listings.get(query.Get("listing"))
+			if err != nil {
+				return result, err
+			}
+			history = history.Over(seen)
+		}
+		switch {
+		case flag(r, "dry_run"):
+			if !at.IsZero() {
+				shown, err := history.Shown()
+				if err != nil {
+					return result, err
+				}
+				done.listing = s.listings.add(shown)
+			}
+			result.Undone, err = history.PlanRestore(ctx, name, query.Get("version"), at)
+			return result, err
+		case !at.IsZero():
+			return history.RestoreAt(ctx, name, at)
+		}
+		return history.Restore(ctx, name, query.Get("version"))
+	})(r)
+	return done, err
 }
 
 // judgeUndos tells of what undos have found since their commands ended.

@@ -30,6 +30,7 @@ type writer struct {
 	company   company
 	logger    *slog.Logger
 	uploads   *uploads
+	listings  *listings
 }
 
 // write makes a handler that changes the folder, and answers once the change
@@ -45,6 +46,7 @@ func (s *writer) write(change func(*http.Request) (files.Result, error), takes .
 type written struct {
 	files.Result
 	skipped, conflicts, covered int
+	listing                     string
 	// waited, if set, is told before the answer whether the change has reached a second device.
 	waited func(synced bool)
 }
@@ -66,6 +68,7 @@ func (s *writer) writeTree(change func(*http.Request) (written, error), takes ..
 			done.Version = result.Entry.ID.String()
 			w.Header().Set("ETag", etag(result.Entry))
 		}
+		done.Listing = result.listing
 		done.report(result.Undone)
 		done, err = s.company.await(r.Context(), done, wait, func(ctx context.Context, level replica.Level, idle time.Duration) error {
 			_, err := s.files.Wait(ctx, result.Result, level, idle)

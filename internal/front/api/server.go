@@ -95,7 +95,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 	checkouts := OpenCheckouts(d)
 	arriving := &uploads{paths: map[*http.Request]string{}}
 	circle := &circleServer{d, mount, company{d}, arriving}
-	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log, arriving}
+	writes := &writer{d, d.Files(), checkouts, mount, company{d}, log, arriving, new(listings)}
 	reads := &reader{device: d, files: d.Files(), mount: mount, checkouts: checkouts}
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
@@ -146,7 +146,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/got/{path...}":     answer(writes.got).taking(bytesBody, "local", "over"),
 		"POST /v1/mkdir/{path...}":   writes.write(writes.conditional(mkdir), conditions, "parents"),
 		"POST /v1/move/{path...}":    writes.write(writes.conditional(move), conditions, "to", "replaces"),
-		"POST /v1/restore/{path...}": writes.write(writes.conditional(writes.restore), conditions, "version", "at", "dry_run"),
+		"POST /v1/restore/{path...}": writes.writeTree(writes.restore, conditions, "version", "at", "dry_run", "listing"),
 
 		"POST /v1/unignore/{path...}": writes.writeTree(writes.unignore),
 		"POST /v1/undo":               writes.write(writes.undo, "device", "since", "dry_run"),

@@ -14,7 +14,7 @@ type plan struct {
 	For                string
 	Changes, Deletions int
 	Planned            bool
-	Steps              window[api.Undone]
+	Steps              window[stepRow]
 }
 
 // markOfSteps may be given the versions that are now at the steps' paths.
@@ -34,14 +34,15 @@ func planOf(r *http.Request, query url.Values, change api.Change, versions map[s
 	for _, path := range change.Unsure {
 		steps = append(steps, api.Undone{Path: path, Action: "unsure"})
 	}
+	rows := stepRows(steps)
 	// What needs a look comes first, and not on a later page.
-	slices.SortStableFunc(steps, func(a, b api.Undone) int {
+	slices.SortStableFunc(rows, func(a, b stepRow) int {
 		return cmp.Or(trueFirst(a.Removes(), b.Removes()), trueFirst(a.Action != "restore", b.Action != "restore"))
 	})
 	query["from"] = r.URL.Query()["from"]
 	r = r.Clone(r.Context())
 	r.URL.RawQuery = query.Encode()
-	return plan{markOfSteps(change, versions), len(change.Undone), change.Removals(), problem == nil, windowOf(r, "from", steps)}
+	return plan{markOfSteps(change, versions), len(change.Undone), change.Removals(), problem == nil, windowOf(r, "from", rows)}
 }
 
 // stillPlanned fails unless a fresh dry run gives the list that the form was drawn with.

@@ -34,10 +34,10 @@ func (u ui) recovery(r *http.Request) (page, error) {
 		Device            api.Device
 		Before, Zone, For string
 		Caveat            string
-		Later             int
+		Total, Later      int
 		Listed            bool
-		Changes           window[api.LeftChange]
-	}{device, before, zone(), mark(left.Listing), left.Caveat(), left.Later, problem == nil, windowOf(r, "from", left.Changes)}}, nil
+		Changes           window[leftRow]
+	}{device, before, zone(), mark(left.Listing), left.Caveat(), len(left.Changes), left.Later, problem == nil, windowOf(r, "from", leftRows(left.Changes))}}, nil
 }
 
 func (u ui) recover(r *http.Request) (string, error) {

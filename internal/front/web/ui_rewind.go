@@ -7,22 +7,22 @@ import (
 	"lockbox/internal/front/api"
 )
 
-// rewindTo restores the directory in the address to the time on the screen, or lists what that would do.
-func (u ui) rewindTo(r *http.Request, dryRun bool) (api.Change, error) {
+// rewindTo restores the directory in the address to the time on the screen, as how qualifies that.
+func (u ui) rewindTo(r *http.Request, how api.Restoring) (api.Change, error) {
 	dir, err := u.at(r)
 	if err != nil {
 		return api.Change{}, err
 	}
-	at, err := parseLocalTime(r.FormValue("time"))
+	how.At, err = parseLocalTime(r.FormValue("time"))
 	if err != nil {
 		return api.Change{}, err
 	}
-	return u.client.Change(saved).RestoreWith(r.Context(), dir, api.Restoring{At: at, DryRun: dryRun})
+	return u.client.Change(saved).RestoreWith(r.Context(), dir, how)
 }
 
 // planRewind also returns the versions that would be replaced, by path. The list does not change if a listed file does.
 func (u ui) planRewind(r *http.Request) (api.Change, map[string]string, error) {
-	change, problem := u.rewindTo(r, true)
+	change, problem := u.rewindTo(r, api.Restoring{DryRun: true})
 	if len(change.Undone) == 0 {
 		return change, nil, problem
 	}
@@ -56,11 +56,11 @@ func (u ui) rewinding(r *http.Request) (page, error) {
 	return page{Template: "rewind", Data: data, Problem: problem}, nil
 }
 
-// rewind acts only if the time on the screen gives the list on the page.
+// rewind acts only if the time on the screen gives the list on the page, and leaves what is saved meanwhile.
 func (u ui) rewind(r *http.Request) (string, error) {
 	change, versions, err := u.planRewind(r)
 	if err = stillPlanned(r, change, versions, err); err == nil {
-		_, err = u.rewindTo(r, false)
+		_, err = u.rewindTo(r, api.Restoring{Listing: change.Listing})
 	}
 	at := r.URL.Query().Get("at")
 	if dir, _ := u.reveal(at); !u.isDir(r.Context(), dir) { // It was made after that time.

@@ -32,18 +32,19 @@ type Plan struct {
 	Process uint64
 
 	View
-	rand    io.Reader
-	salt    [6]byte
-	now     int64
-	intent  causal.Intent        // see begin
-	made    map[Link]*dir        // directories that the drafts make
-	written map[Link]int         // the draft that writes a file
-	revived map[FileID][]Link    // the names of the deleted files that the drafts bring back
-	parted  []FileID             // files in conflict from which the drafts take a side
-	reach   func(*Version) Reach // see Bound
-	report  func(Undone)
-	terms   UndoTerms
-	standIn func(*Entry) // see Showing
+	rand         io.Reader
+	salt         [6]byte
+	now          int64
+	intent       causal.Intent        // see begin
+	made         map[Link]*dir        // directories that the drafts make
+	written      map[Link]int         // the draft that writes a file
+	revived      map[FileID][]Link    // the names of the deleted files that the drafts bring back
+	parted       []FileID             // files in conflict from which the drafts take a side
+	reach        func(*Version) Reach // see Bound
+	report       func(Undone)
+	terms        UndoTerms
+	restoreTerms RestoreTerms
+	standIn      func(*Entry) // see Showing
 }
 
 // Plan starts a change. rand names new files and directories, and now is the

@@ -17,10 +17,13 @@ import (
 
 // History is the versions that this device keeps after they are replaced or deleted.
 // Ignored files have none.
-type History struct{ f *Folder }
+type History struct {
+	f    *Folder
+	seen *causal.Set // see Over
+}
 
 // History returns the folder's history, with the same paths and conditions.
-func (f *Folder) History() History { return History{f} }
+func (f *Folder) History() History { return History{f: f} }
 
 // Of returns the versions of path that this device holds, newest first. The path may have been
 // deleted. After an ignored file come the versions of a synced one that had its name.

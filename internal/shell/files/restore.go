@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -23,6 +24,18 @@ func (h History) RestoreAt(ctx context.Context, path string, at time.Time) (Resu
 	return h.restore(ctx, path, "", at)
 }
 
+// Shown returns the versions that show now.
+func (h History) Shown() (shown causal.Set, err error) {
+	err = h.f.shared.r.View(func(t *folder.Tree) { shown = slices.Clone(t.Shown.Union(t.Kept)) })
+	return shown, err
+}
+
+// Over returns the same History, but one whose RestoreAt replaces only some versions. It reports any other as Busy.
+func (h History) Over(seen causal.Set) History {
+	h.seen = &seen
+	return h
+}
+
 func (h History) restore(ctx context.Context, path, id string, at time.Time) (Result, error) {
 	l := &h.f.shared
 	return h.f.writing(ctx, "restore", path, func() (Result, error) {
@@ -31,7 +44,7 @@ func (h History) restore(ctx context.Context, path, id string, at time.Time) (Re
 			if !at.IsZero() { // Any other goes further back each time.
 				earlier = l.earlierTries(causal.ByRestore)
 			}
-			res, report, err := applyInSteps(l, lane.Urgent, path, l.restoring(path, id, at))
+			res, report, err := applyInSteps(l, lane.Urgent, path, h.restoring(path, id, at))
 			res.Undone = folder.SortUndone(report)
 			res.Receipts = append(earlier, res.Receipts...)
 			if err == nil {
@@ -54,7 +67,7 @@ func (l *layer) earlierTries(cause causal.Cause) []Receipt {
 func (h History) PlanRestore(ctx context.Context, path, id string, at time.Time) ([]folder.Undone, error) {
 	l := &h.f.shared
 	return reading(ctx, h.f, "restore", path, func() ([]folder.Undone, error) {
-		report, err := readInSteps(l, l.restoring(path, id, at))
+		report, err := readInSteps(l, h.restoring(path, id, at))
 		return folder.SortUndone(report), err
 	})
 }
@@ -62,7 +75,11 @@ func (h History) PlanRestore(ctx context.Context, path, id string, at time.Time)
 var errTooLongAgo = fmt.Errorf("this device's history does not go back to that time: %w", syscall.EINVAL)
 
 // restoring fails on a device that lacks some history, as any choice from that must.
-func (l *layer) restoring(path, id string, at time.Time) func(*folder.Plan, func(folder.Undone)) error {
+func (h History) restoring(path, id string, at time.Time) func(*folder.Plan, func(folder.Undone)) error {
+	l, terms := &h.f.shared, folder.RestoreTerms{Seen: h.seen}
+	if began := l.r.Log().Records()[0].Date(); !began.IsZero() {
+		terms.Began = began.Add(time.Second).UnixNano() // The date is rounded down.
+	}
 	return func(p *folder.Plan, report func(folder.Undone)) error {
 		p.Bound(l.r.Reach, report)
 		switch doubt := l.r.DoubtHistory(); {
@@ -73,6 +90,7 @@ func (l *layer) restoring(path, id string, at time.Time) func(*folder.Plan, func
 		case !l.r.Retention().Covers(l.r.Now().Sub(at)):
 			return errTooLongAgo
 		}
+		p.Restoring(terms)
 		return p.RestoreAt(path, unixNano(at))
 	}
 }
