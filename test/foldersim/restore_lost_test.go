@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 )
 
 func TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft(t *testing.T) {
@@ -27,4 +28,16 @@ func TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestoreThatIsRepeatedFindsTheSideThatItHasPutBack(t *testing.T) {
+	sidesScene(t, func(s *schedule, a, _ *device, run func(*device, string)) {
+		then, want := s.snapshot()
+		run(a, "rm COPY")
+		s.agree()
+		s.restoreTo(a, then, want)
+		if again := s.backTo(want, func() (files.Result, error) { return a.files.History().RestoreAt(s.ctx, "", then) }); len(again) > 0 {
+			s.fail("a second restore does %v", again)
+		}
+	})
 }

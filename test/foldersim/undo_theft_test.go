@@ -37,6 +37,7 @@ type robbed struct {
 	thief          circle.DeviceID
 	since, noticed time.Time
 	start          outcome
+	firstNames     []string
 	// owed has the texts that must outlive the undo. under has those that each of the thief's has taken the place of, and deleted those that it has left nothing of.
 	owed    map[string]bool
 	under   map[string][]string
@@ -64,6 +65,7 @@ func (story theft) play(t *testing.T, seed uint64) *robbed {
 		r.meet(s.devices...)
 	}
 	r.start, r.since, r.noticed = r.outcome(), time.Now(), time.Now()
+	r.firstNames = slices.Sorted(maps.Keys(r.texts(r.owner)))
 	for _, f := range r.start {
 		r.owed[f.text] = true
 	}
@@ -94,7 +96,7 @@ func (r *robbed) work(d *device, words []string) {
 	before := r.texts(d)
 	for i, word := range words {
 		top, inside, _ := strings.Cut(word, "/")
-		for _, name := range slices.Sorted(maps.Keys(before)) {
+		for _, name := range slices.Concat(r.firstNames, slices.Sorted(maps.Keys(before))) {
 			if strings.Contains(top, "~") && copyMark.ReplaceAllString(name, "~") == top {
 				words[i] = path.Join(name, inside)
 			}
