@@ -24,6 +24,8 @@ Only the last was built.
 The mount marks a version that it makes unasked, by its timer, a `sync` or a stop, of a file that is new or has been appended to. A program's own `fsync` or `close` says that the file is whole, as it does for a rewrite.
 The mark is a tagged field, so 0.3.1 ignores it, and it holds the content's sum, so no later content inherits it.
 
+A database that SQLite has open is never marked, since each version is a commit. My first version marked it, because its own bytes had no change but appends, and a test of lost writers then found it unreadable.
+
 While nothing later is known, a part is the file: it may be a log. Once a later header is here, listings and readers get that version, as they would any file that is not on this disk.
 It is read from whoever has it, or fails with the holder's name. That is one place, `replica/later.go`, under the mount, `get`, the API and the page.
 
