@@ -10,6 +10,9 @@
 
 **Cost.** The upgrade reads each past version once more.
 
-**Left.** It needs the deletion in some upgraded device's history. A unit that was renamed meanwhile [still has both names](../../test/known/testdata/sleeping-device-revives-old-names-at-upgrade.py).
+**Left.** It needs the deletion in some upgraded device's history.
 
-**Test.** `TestADeviceThatSleptThroughADeletionFoldsNothingBack`.
+**A unit that was renamed meanwhile had both names,** since the sleeper's upgrade copied it under the old one. Any device now gives such a copy the last name of the directory that it was made from.
+It is then a rival of the others' copy, and goes if the two are equal. To delete it at once, as after a deletion, would have needed proof that it has no work of its own. A copy that has been changed since the upgrade keeps its name.
+
+**Tests.** `TestADeviceThatSleptThroughADeletionFoldsNothingBack` and `TestALateUpgradeBringsNoOldNameOfAUnitBack`.

@@ -25,6 +25,20 @@ func TestAMovedUnitIsRefilledAllAtOnce(t *testing.T) {
 	})
 }
 
+func TestAMovedUnitOutlivesTwoDeletions(t *testing.T) {
+	townScene(t, climate{size: 3, history: "full"}, func(s *townSchedule, a, b *device) {
+		s.markedUnit(a)
+		want := s.list(a).sides()["marked"]
+		s.use(a, true, func(u *user) { u.removeEach("marked") })
+		s.use(b, true, func(u *user) { u.remove("marked") })
+		s.use(s.devices[2], true, func(u *user) { u.move("marked", "q/marked") })
+		s.level()
+		if got := s.list(a).sides(); len(got) != 3 || got["q/marked"] != want {
+			s.fail("there is %q", got)
+		}
+	})
+}
+
 func TestASaveInAMovedUnitStaysApartFromItsRefill(t *testing.T) {
 	townScene(t, plainly, func(s *townSchedule, a, b *device) {
 		s.markedUnit(a)
@@ -60,6 +74,11 @@ func TestAFileFromBeforeAFoundingGetsNoCopyOfItsOwn(t *testing.T) {
 func TestAParkedDeletionGivesTheFirstFilesOfAUnitNoCopy(t *testing.T) {
 	t.Parallel()
 	playTown(t, 16001827, 16105776)
+}
+
+func TestNoSideIsRebuiltUnderANameThatItHasLost(t *testing.T) {
+	t.Parallel()
+	playTown(t, 16110365, 16715741)
 }
 
 func TestAnUndoOfANewRepositoryBringsBackNoLookOfTheOld(t *testing.T) {

@@ -21,7 +21,8 @@ func (r *recount) isPast(g group, name string) bool {
 func (t *naming) beginRecount() {
 	r := &recount{ahead: make(map[*dir]bool, len(t.dirs))}
 	for _, d := range t.dirs {
-		if r.ahead[d] = d.listed || d.parent == nil; d.parent == nil {
+		isTop := d.parent == nil || d.isLeftToLooks()
+		if r.ahead[d] = d.listed || isTop; isTop {
 			r.todo = append(r.todo, d.self[:])
 		}
 	}

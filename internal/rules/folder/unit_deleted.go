@@ -13,6 +13,31 @@ import (
 // maxLeftOver bounds the directories that are searched for looks.
 const maxLeftOver = 256
 
+// isLeftToLooks reports whether d is a deleted unit that still has entries. Any change would have given it another state,
+// so those are looks. It is not listed while it waits for the chore that drops them, or else brings it back.
+func (d *dir) isLeftToLooks() bool {
+	return d.unit != nil && d.unit.seal.Deleted && !d.exists() && d.names > 0 && len(d.subs) == 0
+}
+
+// releaseDeleted empties the view of a unit that has been deleted. The deletion does not name a file
+// if it names a look at that instead, which another side may have struck before it could show.
+// It reports whether there was any.
+func (t *Tree) releaseDeleted(u *unitDir) (released bool) {
+	if !u.seal.Deleted || u.ended {
+		return false
+	}
+	parked := u.parkedDots()
+	for _, p := range u.parked {
+		for _, old := range slices.Collect(t.Each(p.leaving.Intersect(t.Kept).Minus(parked))) {
+			if !old.IsNote() && old.Dir != u.top.id {
+				t.release(u, old)
+				released = true
+			}
+		}
+	}
+	return released
+}
+
 // dropLooksIn returns the drafts that empty a deleted directory, if only looks keep it. They belong to the
 // state that lacks those files, so a side that was made apart keeps them.
 func (t *Tree) dropLooksIn(top *dir) (drafts []Draft) {
@@ -60,18 +85,27 @@ func (m *Meta) isLook() bool {
 }
 
 // acceptDeletions ends the conflict in a unit that every side has deleted.
+// It may have been moved too, and then awaits its refill.
 func (t *Tree) acceptDeletions(u *unitDir) {
-	if u.top.visible() {
+	if u.top.visible() && (!u.seal.Deleted || u.hidden || !t.hasOnlyLooks(u.top)) {
 		return
 	}
 	var notes []*Version
 	for _, text := range u.parkedStamps() {
 		p := u.parked[text]
-		for v := range t.Each(p.entering) {
+		if u.top.visible() && (p.stamp.Role >= unit.End || len(p.leaving.Intersect(dotsOf(u.top.heads))) > 0) {
+			return
+		}
+		for v := range t.Each(p.entering.Intersect(t.Shown)) {
 			if !v.IsNote() || v.seal(&p.stamp).Lasts || u.judge(text, &p.stamp) != unit.Fork || !u.awaitsCopy(p.stamp.Line) {
 				return
 			}
 			notes = append(notes, v)
+		}
+	}
+	for _, p := range u.parked {
+		for _, old := range slices.Collect(t.Each(p.leaving)) {
+			t.release(u, old)
 		}
 	}
 	clear(u.parked)

@@ -40,8 +40,31 @@ func (w View) parkedSide(u *unitDir, last *lot, lacks bool) *state {
 	if !u.older && !seal.Lasts && s.hasOnlyLooks() { // That side has deleted the unit.
 		s.members = nil
 	}
+	if at, named := w.t.lastName(u.top); named {
+		s.top.setName(at)
+	}
 	s.whole = s.whole && !lacks && last.stamp.Role != unit.Part && (seal.Known || !u.lacksFiles(last.stamp.Line))
 	return s
+}
+
+// lastName returns the name that a directory has, or had as it was deleted, if that is known. A rename just before may never have shown here.
+func (t *Tree) lastName(d *dir) (_ Link, known bool) {
+	if own, _ := d.own(); d.exists() {
+		return own.link(), true
+	}
+	var last *Version
+	for _, v := range t.pastOf(object{d.id, true}) {
+		deletes := func(by *Version) bool { return (by.Strike || by.IsNote()) && slices.Contains(by.Replaces, v.Ref()) }
+		if (last == nil || v.Moves >= last.Moves) && slices.ContainsFunc(t.replacers(v), deletes) {
+			last = v
+		}
+	}
+	if last == nil {
+		return Link{}, false
+	} else if d.ghost != nil && d.ghost.Moves >= last.Moves {
+		return d.ghost.link(), true
+	}
+	return last.link(), true
 }
 
 // hasNothingBeyond reports whether a state of u has had every version of s, and so has kept or replaced each.

@@ -3,7 +3,6 @@ package folder
 import (
 	"slices"
 
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/unit"
 )
 
@@ -23,95 +22,6 @@ func (p *Plan) acceptSettled(u *unitDir) {
 			t.settleUnits()
 		}
 	}
-}
-
-// acceptDeletion shows a parked deletion of u that has come from the state which shows, if others have replaced all of that.
-// A gap or another side may hold it back, but a deletion cannot lack files. A copy of that old state would outlive it. It pauses for a Job.
-func (w View) acceptDeletion(u *unitDir) {
-	t, last := w.t, u.last
-	isSpent := func(v *Version) bool { return v.IsNote() || v.isLook() || !t.Shown.Has(v.Dot) }
-	if t.parkedDeletion(u) == nil || !every(w.versionsIn(u.top.self[:]), isSpent) || u.last != last {
-		return
-	}
-	deletion := t.parkedDeletion(u)
-	if deletion == nil {
-		return
-	}
-	way := slices.DeleteFunc(u.parkedStamps(), func(text string) bool {
-		s := &u.parked[text].stamp
-		return text == "" || s.Role >= unit.End || !deletion.stamp.Line.Includes(s.Line)
-	})
-	if !every(way, func(text string) bool { return every(slices.Collect(t.Each(u.parked[text].entering)), isSpent) }) {
-		return // Some of it has yet to come.
-	}
-	for _, text := range way {
-		p := u.parked[text]
-		delete(u.parked, text)
-		t.unpack(u, p, true)
-	}
-	for _, p := range u.parked {
-		for _, old := range slices.Collect(t.Each(p.leaving.Minus(p.entering))) {
-			if !old.IsNote() && !t.isParked(u, old.Dot) {
-				t.release(u, old)
-			}
-		}
-	}
-	t.units.unarranged, t.units.unreviewed = true, true
-	t.settleUnits()
-}
-
-func every[T any](list []T, test func(T) bool) bool {
-	return !slices.ContainsFunc(list, func(x T) bool { return !test(x) })
-}
-
-func (t *Tree) isParked(u *unitDir, d causal.Dot) bool {
-	for _, p := range u.parked {
-		if p.entering.Has(d) {
-			return true
-		}
-	}
-	return false
-}
-
-// parkedDeletion returns the lot that completes such a deletion, if u has forked, or nil. A copy that never came whole
-// counts too: only its deletion says that the directory which it was made from is needless.
-func (t *Tree) parkedDeletion(u *unitDir) *lot {
-	shows := u.stamped() && u.top.visible() && !u.hidden
-	neverShown := !u.stamped() && u.foundings == nil && (u.unfinished || !u.top.visible())
-	if !shows && !neverShown || u.ended || u.older || u.late || u.apart() || u.busy() || u.refusesAny() || !u.forked() {
-		return nil
-	}
-	for _, p := range u.parkedSides() {
-		if p.stamp.Role == unit.Change && p.stamp.Line.Names(u.tip.Line) && t.sealOf(p).Deleted {
-			return p
-		}
-	}
-	return nil
-}
-
-// deletedTwin returns a unit that has been deleted since another copy of u's state was dropped for its sake, or nil.
-// That drop alone says nothing, since two devices may each have dropped one twin for the other.
-func (t *Tree) deletedTwin(u *unitDir) *unitDir {
-	if u.tip.Size == 0 || u.ended || u.hidden || len(u.holds) > 0 || len(u.top.heads) != 1 || len(u.top.heads[0].Replaces) > 0 {
-		return nil
-	}
-	for _, other := range t.units.all {
-		if !other.ended || other.tip.Family != u.tip.Family {
-			continue
-		}
-		for _, note := range t.headsOf(FileID(other.top.id)) {
-			if s, _ := note.stamp(); s.Role != unit.Spare || !s.Line.Names(u.tip.Line) {
-				continue
-			}
-			for kept := range t.Each(causal.SetOf(note.Needs...)) {
-				s, _ := kept.stamp()
-				if d := t.dirs[s.Unit]; d != nil && d.unit != nil && d.unit != other && d.unit.seal.Deleted && d.unit.tip.Line.Names(s.Line) && !d.visible() {
-					return d.unit
-				}
-			}
-		}
-	}
-	return nil
 }
 
 // isEndedForCopies reports whether u's founding has met work that was made apart, and other devices have ended

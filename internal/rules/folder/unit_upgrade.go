@@ -100,6 +100,48 @@ func (t *Tree) wasDeleted(u *unitDir) bool {
 	return r.Finish() == nil
 }
 
+// renamedApart returns the last rename of the directory that u is an upgrade's copy of, if u's maker had yet to hear of that, or else nil.
+func (t *Tree) renamedApart(u *unitDir) (last *Version) {
+	sources := t.sources(u)
+	if sources == "" || u.hidden || len(u.holds) > 0 || len(u.top.heads) != 1 || len(u.top.heads[0].Replaces) > 0 {
+		return nil
+	}
+	r := compact.NewReader([]byte(sources))
+	compact.ReadList(r, readCut)
+	tops := causal.ReadSet(r)
+	met := slices.Clone(tops)
+	for work := slices.Collect(t.Each(tops)); len(work) > 0; work = work[1:] {
+		for _, by := range t.replacers(work[0]) {
+			if met.Has(by.Dot) || by.Strike || by.InUnit() {
+				continue
+			}
+			met.Add(by.Dot)
+			work = append(work, by)
+			if by.Kind == Dir && by.Role == Edit && by.Moves > u.top.heads[0].Moves && (last == nil || by.Moves > last.Moves) {
+				last = by
+			}
+		}
+	}
+	if last == nil || last.link() == u.top.heads[0].link() || t.dirs[last.Parent] == nil {
+		return nil
+	} else if was := t.dirs[last.Dir]; was != nil && was.unit != nil && was.unit.foundings != nil { // That rename made a unit, and u is the plain side.
+		return nil
+	} else if outer, _ := t.locate(last.Parent, ""); outer != nil {
+		return nil
+	}
+	return last
+}
+
+// followRenameOfSource drafts that rename for u. It is then a rival of the other devices' copy, and goes if the two are equal.
+func (p *Plan) followRenameOfSource(u *unitDir) {
+	rename := p.t.renamedApart(u)
+	m, _ := u.top.own()
+	m.setName(rename.link())
+	m.Moves = rename.Moves
+	m.SetField(stampTag, "")
+	p.draft(&m, u.top.heads)
+}
+
 // ledToDeletion reports whether a strike has replaced a version, directly or through others.
 func (t *records) ledToDeletion(d causal.Dot) bool {
 	var met causal.Set

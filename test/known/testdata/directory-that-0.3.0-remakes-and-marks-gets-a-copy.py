@@ -7,6 +7,7 @@ With CONTROL=1 both devices are upgraded."""
 
 # Needs luck.
 
+import copy
 import os
 import subprocess
 import time
@@ -23,6 +24,10 @@ with world() as w:
     bins = {a: new, b: new if os.environ.get("CONTROL") else Path(os.environ["LOCKBOX_030_BIN"]), c: new}
     for device, w.bin in bins.items():
         device.stop(), device.up(True, ["--history-days", "0"])
+
+    w.bin = new
+    b.world = copy.copy(w)  # B's commands must be of its own release.
+    b.world.bin = bins[b]
 
     def work(device, script):
         env = {**device.env, "PATH": f"{bins[device]}:/usr/bin"}
