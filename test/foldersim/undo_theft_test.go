@@ -151,6 +151,10 @@ func (r *robbed) noteTheft(before, after map[string]string) {
 	r.deleted = append(r.deleted, slices.DeleteFunc(gone, func(text string) bool { return count(after, text) > 0 })...)
 }
 
+func isEmpty(texts map[string]string, dir string) bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Keys(texts)), func(name string) bool { return strings.HasPrefix(name, dir+"/") })
+}
+
 func count(texts map[string]string, text string) (n int) {
 	for _, has := range texts {
 		if has == text {
@@ -210,7 +214,9 @@ func (r *robbed) approve(since time.Time) (listed []folder.Undone) {
 	}
 	for _, step := range listed {
 		came := slices.ContainsFunc(slices.Collect(maps.Keys(after)), func(name string) bool { return covers(step.Path, name) })
-		if step.Action == folder.Restored && !came || step.Action == folder.Removed && after[step.Path] != "" && after[step.Path] == before[step.Path] {
+		// Another directory may take the place of one that goes, and what was in that is listed too.
+		stays := after[step.Path] != "" && after[step.Path] == before[step.Path] && (after[step.Path] != "/" || isEmpty(after, step.Path))
+		if step.Action == folder.Restored && !came || step.Action == folder.Removed && stays {
 			r.complain("promise: %v is not done: %q became %q", step, before, after)
 		}
 	}

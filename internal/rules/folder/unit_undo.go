@@ -300,9 +300,12 @@ func (u *undo) wasPlain(x *unitUndo) bool {
 
 // undoTop takes back the renaming or deletion of a unit's own directory.
 func (u *undo) undoTop(top *dir) {
-	if needless, bringBack := u.rewind(top.heads, u.t.pastOf(object{top.id, true})); bringBack != nil {
+	needless, bringBack := u.rewind(top.heads, u.t.pastOf(object{top.id, true}))
+	if bringBack != nil {
 		bringBack()
-		u.strike(needless)
-		u.tellReturns()
+	} else if !slices.ContainsFunc(top.heads.bodies(), func(v *Version) bool { return !u.wrote(v) }) { // Otherwise a rename has come beside what an earlier undo put back.
+		return
 	}
+	u.strike(needless)
+	u.tellReturns()
 }

@@ -35,9 +35,11 @@ func (t *naming) inMerged(l Link) Link {
 // findFormerNames finds the names that units had before the device renamed them. It pauses for a Job.
 func (u *undo) findFormerNames(found []unitUndo) {
 	trial := u.rehearsal()
-	for i := range found {
+	for _, in := range u.allUnits {
 		u.pause()
-		trial.undoTop(found[i].top)
+		if in.top.visible() || slices.ContainsFunc(found, func(x unitUndo) bool { return x.unitDir == in }) {
+			trial.undoTop(in.top)
+		}
 	}
 	u.names.stands = trial.names.stands
 	all, families := u.allUnits, map[[8]byte][]renaming{}
@@ -49,16 +51,18 @@ func (u *undo) findFormerNames(found []unitUndo) {
 	}
 	for _, in := range all {
 		u.pause()
-		if to, moves := trial.names.will[in.top.id]; moves {
+		to, moves := trial.names.will[in.top.id]
+		if moves {
 			u.formerNames[in] = to
-			continue
-		} else if in.ended || in.heir != nil || u.movedOlder[in.family()] {
+		}
+		if in.ended || in.heir != nil || u.movedOlder[in.family()] {
 			continue
 		}
 		renamings := families[in.family()]
 		slices.SortStableFunc(renamings, func(a, b renaming) int { return timeOrder(a.by, b.by) })
 		m, _ := in.top.own()
-		back := m.link()
+		now := cmp.Or(to, m.link())
+		back := now
 		for _, r := range renamings {
 			if side := u.t.stampedAt(r.by.Dir); side != in && side != nil && !side.ended && side.heir == nil { // It is a rival, and no source.
 				continue
@@ -69,9 +73,16 @@ func (u *undo) findFormerNames(found []unitUndo) {
 			}
 			back = r.from
 		}
-		if to := u.t.dirs[back.Parent]; back != m.link() && to != nil && !to.descendsFrom(in.top.id) {
+		if parent := u.t.dirs[back.Parent]; back != now && parent != nil && !parent.descendsFrom(in.top.id) {
 			u.formerNames[in], u.renamedBeforeCopy[in] = back, true
 		}
+	}
+}
+
+// nameBeforeCopy gives m, a directory that is put back, the name from before its unit was copied, if the device had renamed it then too.
+func (u *undo) nameBeforeCopy(m *Meta) {
+	if in := u.t.stampedAt(m.Dir); m.Kind == Dir && u.renamedBeforeCopy[in] {
+		m.setName(u.formerNames[in])
 	}
 }
 

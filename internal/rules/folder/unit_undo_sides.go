@@ -138,6 +138,8 @@ func (u *undo) undoSides(all []*sidePlan) {
 	for _, s := range all {
 		if from := u.names.before(s.was.link()); done && s.stays() && s.was.visible && from != s.path && (s.was.alias != "" || !s.named) {
 			u.tell(Undone{Path: s.path, Action: Restored, From: from})
+		} else if done && s.stays() && !s.was.visible {
+			u.note(s.path, Restored)
 		}
 	}
 }
