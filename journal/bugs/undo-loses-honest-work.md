@@ -13,3 +13,6 @@
 A wider undo also left the thief's bytes in a side that an earlier one had returned, since that side began a new family.
 
 **Test.** Each is a story in `TestUndosOfTheftsThatAreEasyToGetWrong`, but for `TestWhatHasMovedBetweenUnitsStaysUntilItsOwnGoesBack`.
+
+**Also.** If the thief changed a unit and deleted it while a member moved it, the refill passed for a user's restore, and the earlier changes stayed. A refill now leaves each file to its author's account.
+A late rename of a unit stayed beside the name that an undo had put back, and one from before a conflict needed a second run.

@@ -121,7 +121,7 @@ func (r *robbed) work(d *device, words []string) {
 		if count(after, had) < count(before, had) {
 			given = append(given, had)
 		}
-		if after[name] != had {
+		if after[name] != had && (words[0] != "mv" || before[words[1]] != "/") {
 			given = append(given, slices.DeleteFunc(slices.Clone(r.under[had]), func(old string) bool { return count(after, old) > 0 })...)
 		}
 	}

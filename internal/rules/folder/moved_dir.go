@@ -59,6 +59,7 @@ func (t *Tree) ReviewRefillsAgain() { t.refillsReviewed = false }
 // which has outlived it. With none, later says that another device has the first turn.
 func (t *Tree) Refill(id DirID, c Caretaker) (drafts []Draft, later bool) {
 	p := View{t: t, pacer: c.Pause}.Plan(c.Rand, c.Now)
+	p.refills = true
 	p.pause()
 	top := t.dirs[id]
 	if outer, _ := t.locate(id, ""); top == nil || outer != nil && outer != top.unit {

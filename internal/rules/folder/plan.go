@@ -44,6 +44,7 @@ type Plan struct {
 	report       func(Undone)
 	terms        UndoTerms
 	restoreTerms RestoreTerms
+	refills      bool
 	standIn      func(*Entry) // see Showing
 }
 

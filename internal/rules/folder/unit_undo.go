@@ -113,7 +113,11 @@ func (u *undo) deedsIn(in *unitDir) (all []deed) {
 	}
 	slices.SortStableFunc(all, func(a, b deed) int { return cmp.Compare(a.first, b.first) })
 	var turn uint64
+	refilled := u.t.contestOf(in.top).winner != nil
 	for i := range all {
+		if refilled && i > 0 && all[i].kind == restored && isBad(all[i-1]) { // No user has chosen that state.
+			all[i].kind = noDeed
+		}
 		if turn = max(turn, all[i].turn); all[i].turn == 0 {
 			all[i].turn = turn + 1
 		}
