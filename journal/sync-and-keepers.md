@@ -34,6 +34,17 @@ The same reading of the code gave four more ways to a false success.
 
 A sync that can reach nobody still succeeds if it has nothing to send, and says whom it has not asked. Scripts on a laptop with no network rely on that.
 
+## Result
+
+One run of each, with real processes on a busy machine.
+
+| Test | 0.3.1 | Now |
+|---|---|---|
+| An edit waits behind 30 MB, at a keeper with an uplink of 8 Mbit/s | `sync` exits 0 after 2 s, and the old text is read | It exits 0 after 63 s, with the new |
+| Wakings by turns in which `sync` passed without a save | 1 of 54 | 0 of 224 |
+
+The second is too small a sample to prove anything about the silent five in 1,667.
+
 ## Cost
 
 Two visits between keepers for each such `sync`, and one more round trip to the farthest of them. A keeper that has just frozen holds it up until it counts as silent.
