@@ -130,7 +130,8 @@ func TestAnotherDevicesGitLeavesTheLockAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a, b := pair(t, "git")
 			a.sh(`git init -qb main r; cd r; echo 1 > f; git add .; git commit -qm one`)
-			a.sh(`cd r; echo 2 > f; cp .git/index "$1"; GIT_INDEX_FILE="$1" git add f
+			// With the same size in the same second, a copy of the index from the next second would hide the edit from git.
+			a.sh(`cd r; echo two > f; cp .git/index "$1"; GIT_INDEX_FILE="$1" git add f
 				GIT_INDEX_FILE="$1" git write-tree; cp "$1" .git/index.lock`, a.world.Path("next"))
 			sync(a, b)
 			b.sh(`cd r/.git; cp index index.lock; ` + end)
