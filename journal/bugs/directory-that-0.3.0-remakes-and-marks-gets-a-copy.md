@@ -9,3 +9,5 @@
 **Why the fix stays.** Without the longer-lived basis, repositories break, which is worse.
 
 **Test.** [Its script](../../test/known/testdata/directory-that-0.3.0-remakes-and-marks-gets-a-copy.py) is expected to fail, with luck.
+
+**Since hubs turn 0.3.0 away,** it takes a circle with no hub, or a way through a device of 0.3.1. With history's floor, one run of the script still gave 1 copy among 12 directories.
