@@ -28,6 +28,7 @@ and a parked side may never be rebuilt. So it goes only if a whole copy is here,
 | Guess | What happened |
 |---|---|
 | A device knows of its loss before it copies its side. | Damage is found when the content is sent, which is after the copy. The copy then stayed unfinished on every other device, and broken under the unit's name on its own. Another device now ends a new unit that awaits a part which has been given up, and so its author copies it again. |
+| The search for a whole side can come after the last check. | By reading, and then in `TestASaveInATornUnitOutlivesTheSearchForAWholeSide`: it pauses, and a save meanwhile was ended with no copy. All that pauses now comes first. |
 | Any loss on the way to a state makes it incomplete. | By reading: a unit that lost a file as it was made would have had no side with its name at any later conflict. A loss that all sides share now counts for none. |
 
 ## Sides that nobody else will copy

@@ -6,6 +6,6 @@
 
 **Cause.** The maker parks the deletions as late, copies its own side, and left a side that only deleted to its author. That hears of the founding under a checkpoint that has forgotten its strikes, and takes itself to be behind.
 
-**Fix.** Whoever ends the directory first copies that side (`copyDeletions`). A deletion that is half delivered may so get a spare copy.
+**Fix.** Whoever ends the directory first copies that side (`lateDeletions`). A deletion that is half delivered may so get a spare copy.
 
 **Test.** `TestADeletionBesideANewUnitOutlastsACheckpoint`.

@@ -25,17 +25,28 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 14004891, 14005127 | [Late saves](late-saves-are-copied-one-by-one.md) |
 | 14009808 | [A restore of an unmarked unit](restore-makes-unmarked-unit-plain.md) |
 
+From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed at 1f58a3c9. Then about 30,000 from 16100000 were played as the fixes below were made, and 12 failed: 3 of those in an undo.
+
+| Schedules | Fixed |
+|---|---|
+| 15002134, 16001827 | A parked deletion made a founding look revoked, and `copyMissed` took the unit's first files for missed saves: `TestAParkedDeletionGivesTheFirstFilesOfAUnitNoCopy` |
+| 13009025, 14006751, 16114770, and by its story 8101346 | [An index that outlived its repository](deleted-repository-shows-its-index.md) |
+| 16108902 | [A part of a bundle that `recover` copied](../incomplete-units.md) |
+| 16109956 | [A power cut under a founding](power-cut-leaves-new-unit-without-files.md) |
+| 16110365 | [A side with an old name](rebuilt-side-has-an-old-name.md) |
+| 16121344, 16121583 | A first try at the index's fix left an end parked. They led to [a move that two deletions undid](two-deletions-undo-a-units-move.md). |
+| 16107477 | The test's fault: its user went on with names that a hold had kept, and made a plain directory that the oracle took for a unit. |
+
 ## Open
 
     go test ./test/foldersim -run UnitsWithADepot -args -seeds 1 -shown -seed SEED -without MASK
 
+Any change to the replica may shift a schedule.
+
 | Seed | Mask | What happens |
 |---|---|---|
-| 9001622, 11001137, 14003202 | 16774079, 16775415, 16220119 | A lost device's half-sent change stays parked while the members only take turns. It is given up only once all are in reach at once. |
-| 13001830 | 16576291 | With history off, two devices delete a copy that a third has yet to show. There it stays hidden and parked. |
-| 8101346 | 16769544 | With history off, a look that arrives as a stub does not release the index that an end has kept. The next look shows beside that, as a conflict copy. |
-| 13009025, 14006751 | 16776770, 13494400 | A program holds a deleted repository that only a look keeps. A chore drops the look under it. |
+| 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all are in reach at once. The unit shows whole meanwhile, and `recover` has named the change. |
+| 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 
-Two more no longer fail at their seeds, though no fix was made for them. In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.
-
-At de901cb6, 4 of 10,000 schedules from 15000000 failed: 15002134, 15005675, 15006695 and 15007278. None is traced. In the two that were read, a unit was in a state that no program had left, once a `.git` with only its index.
+Three no longer fail at their seeds, though no fix was made for them. In 13001830, with history off, two devices deleted a copy that a third had yet to show, and it stayed parked there. [A later fix](stale-copy-outlives-deletion.md) fits that.
+In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.

@@ -334,21 +334,28 @@ func (p *Plan) copyLate(u *unitDir, c Caretaker) (later bool, err error) {
 	return false, nil
 }
 
-// copyDeletions drafts a copy of a late side that has only deleted, before u is ended. Its author may hear of
-// that end under a checkpoint which has forgotten the deletions, and would then take itself to be behind.
-func (p *Plan) copyDeletions(u *unitDir) error {
-	t, late, f := p.t, u.parked[""], p.t.guard(u)
+// lateDeletions returns a late side that has only deleted, if history has all of it, and its author. It is copied before u is ended. That
+// author may hear of the end under a checkpoint which has forgotten the deletions, and would then take itself to be behind. It pauses for a Job.
+func (w View) lateDeletions(u *unitDir) (_ *state, author circle.DeviceID) {
+	t, late, f := w.t, u.parked[""], w.t.guard(u)
 	if !u.late || late == nil || f == nil || len(late.entering) > 0 || len(late.leaving) == 0 {
-		return nil
+		return nil, author
 	}
 	left := t.basisOf(f).Minus(late.leaving)
-	deleters := t.Get(late.leaving.First()).by.Authors
-	s := t.stateOf(u, u.top.self[:], slices.Collect(t.Each(left.Intersect(t.Shown.Union(t.Past)))))
-	s.whole = len(s.versions) == left.Len()
-	if !s.whole || len(s.members) == 0 || len(deleters) == 0 { // It has no file of its own.
-		return nil
+	if first := t.Get(late.leaving.First()); first != nil && len(first.by.Authors) > 0 {
+		author = first.by.Authors[0]
 	}
-	return p.copyApart(s, byline{author: deleters[0]})
+	var versions []*Version
+	for v := range t.Each(left.Intersect(t.Shown.Union(t.Past))) {
+		w.pause()
+		versions = append(versions, v)
+	}
+	s := t.stateOf(u, u.top.self[:], versions)
+	s.whole = len(versions) == left.Len()
+	if !s.whole || len(s.members) == 0 || author == (circle.DeviceID{}) {
+		return nil, author
+	}
+	return s, author
 }
 
 // lateOf returns the plain changes that are parked in an ended unit, and the founding whose basis they have changed.

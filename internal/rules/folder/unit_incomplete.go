@@ -86,31 +86,39 @@ func (w View) isOutdone(u *unitDir, s *state) bool {
 	})
 }
 
-// copyTorn drafts the end of u, which shows a state that is not whole. If that has nothing of its own, a whole
-// side takes its place, and otherwise an incomplete copy.
-func (p *Plan) copyTorn(u *unitDir, s *state) (err error) {
-	if !p.isOutdone(u, s) {
-		if last, side := p.wholeSideFrom(u, s); last != nil {
-			err = p.copySide(u, last, side)
-		} else {
-			err = p.copyState(s, unit.Stamp{}, Stand{Author: u.by.author})
-		}
-	}
-	p.endShown(u)
-	return err
+// A relief is a whole side that has come from all that a torn state has. The zero relief is none.
+type relief struct {
+	// copied says that it has its copy. Otherwise it is parked as last, and has been rebuilt as side.
+	copied bool
+	last   *lot
+	side   *state
 }
 
-// wholeSideFrom returns a parked side that has come from all that is in s, and that can be rebuilt here. It pauses for a Job.
-func (w View) wholeSideFrom(u *unitDir, s *state) (*lot, *state) {
+// reliefFor finds one for s, which u shows. It pauses for a Job.
+func (w View) reliefFor(u *unitDir, s *state) relief {
+	if w.isOutdone(u, s) {
+		return relief{copied: true}
+	}
 	for _, last := range u.parkedSides() {
 		if last.straggles || !w.t.sealOf(last).Known || !w.t.hasNothingBeyond(u, s, last.stamp.Line) {
 			continue
 		}
 		if side := w.parkedSide(u, last, false); side.whole && len(side.members) > 0 {
-			return last, side
+			return relief{last: last, side: side}
 		}
 	}
-	return nil, nil
+	return relief{}
+}
+
+// copyTorn drafts the end of u, which shows a state that is not whole. Its relief takes its place, or else an incomplete copy.
+func (p *Plan) copyTorn(u *unitDir, s *state, instead relief) (err error) {
+	if instead.side != nil {
+		err = p.copySide(u, instead.last, instead.side)
+	} else if !instead.copied {
+		err = p.copyApart(s, u.by)
+	}
+	p.endShown(u)
+	return err
 }
 
 // parkedSides returns the lots with a stamp from which no other goes on, the latest first.

@@ -59,3 +59,29 @@ func TestARepositoryThatComesWithItsUpgradeGetsNoBrokenSide(t *testing.T) {
 		}
 	}
 }
+
+// The chore pauses while it looks for a whole side to take the place of one that fails its seal.
+func TestASaveInATornUnitOutlivesTheSearchForAWholeSide(t *testing.T) {
+	for at := 1; ; at++ {
+		a, b := sharedRepository(t, 3)
+		b.stamping(func(p *Plan) error { return p.Remove(".git/0", false) })
+		a.putStamped(".git/theirs")
+		b.pull(a)
+		torn, pauses := b.units.all[0], 0
+		torn.seal.Sum[0]++
+		p := View{t: b.Tree, pacer: func() {
+			if pauses++; pauses == at {
+				b.putStamped(".git/saved")
+			}
+		}}.Plan(b.rand, 0)
+		if err := p.copyShown(torn); err != nil {
+			t.Fatal(err)
+		} else if pauses < at {
+			return
+		}
+		b.commit(p.Drafts)
+		if !slices.ContainsFunc(b.listing(), func(path string) bool { return strings.Contains(path, "/saved") }) {
+			t.Fatalf("after a save in pause %d there is %q", at, b.listing())
+		}
+	}
+}
