@@ -126,8 +126,11 @@ func TestAStateThatHasLostAFileEndsNoOther(t *testing.T) {
 	b.restart(func() {})
 	w.connectAll()
 	w.run(10 * lossDelay)
-	a.wantSides(sound)
-	b.wantSides(sound)
+	for _, n := range n {
+		if sides := n.sides(); sides[".git"] != sound || len(sides) != 1 {
+			t.Errorf("%s has %q", n.name, sides)
+		}
+	}
 }
 
 // The program's ids lead to the copy only while the old directory stays hidden.

@@ -204,7 +204,7 @@ func (w *town) inspect(d *device) {
 		}
 	}
 	for name := range l {
-		if strings.HasSuffix(name, folder.IncompleteMark) && !w.bereft {
+		if strings.Contains(name, folder.IncompleteMark) && !w.bereft {
 			w.fail("incomplete: %s has %s, though nothing has been lost", d.name, name)
 		}
 	}

@@ -76,6 +76,15 @@ var seedDoctorings = []doctoring{
 		})(r, false)
 	}},
 	{movedWithItsDirectory, "the mover had seen the file deleted", refilledAfter(func(_ *record, move, _ *save) { move.moved = nil })},
+	{movedWithItsDirectory, "another device put back a file that was deleted by itself", func(r *record, explained bool) excuse {
+		return refilledAfter(func(r *record, move, rm *save) {
+			move.moved, move.byID[0] = nil, 1
+			if !explained {
+				ofDir := *rm
+				r.saves, rm.dirs = append(r.saves, &ofDir), nil
+			}
+		})(r, false)
+	}},
 	{movedWithItsDirectory, "another directory was deleted", refilledAfter(func(_ *record, _, rm *save) { rm.dirs = []folder.DirID{{2}} })},
 }
 

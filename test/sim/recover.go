@@ -33,7 +33,11 @@ func (p *process) recoverLeft() bool {
 	if discard { // This excuses the loss of nothing that was called deposited.
 		p.checkIncomplete(id)
 	} else if discard = w.oneIn(8); discard {
-		w.depots.discarded.AddAll(w.leftBy(id).Union(w.contentsLeftBy(id, w.depots.hoard.parcels)))
+		for dot := range w.leftBy(id).Union(w.contentsLeftBy(id, w.depots.hoard.parcels)).All() {
+			if !p.seen.Live(w.watch.twin[dot].Author) { // What it carried for members is taken first.
+				w.depots.discarded.Add(dot)
+			}
+		}
 	}
 	p.recovering = true
 	p.block(steadyFor, func(ctx context.Context) (err error) {

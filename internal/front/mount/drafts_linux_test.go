@@ -144,6 +144,7 @@ func TestDraftFindsItsBase(t *testing.T) {
 	if found := b.sh(`find . -path './walled (conflict*' -prune -o -type f -size 300002c -exec cat {} +`); found != want["walled"] {
 		t.Errorf("B has %d bytes of the file whose directory is gone", len(found))
 	}
+	b.expectOutput(`cat walled\ \(conflict*/f`, old["walled"]) // The link has taken the place of a file that B never read.
 	a.expectFiles("displaced", "f\n", "B", want["displaced"])
 	b.expectFiles("displaced", "f\n", "B")
 }

@@ -21,13 +21,13 @@ for at in reversed(range(0, len(data), 20000)): os.pwrite(f, data[at:at+20000], 
 		"backwards": backwards,
 		"delta":     `rsync --no-whole-file "$2" f`,
 	}
-	for _, days := range []string{"0", "30"} {
-		t.Run(days+" days of history", func(t *testing.T) {
+	for name, flags := range map[string][]string{"least history": {"--history-days=0", "--history-size=0"}, "usual history": nil} {
+		t.Run(name, func(t *testing.T) {
 			a, b := pair(t, "dd", "python3", "rsync")
 			restart := func() {
 				for _, d := range []*device{a, b} {
 					d.Stop()
-					d.Up("--mount", d.dir, "--history-days", days)
+					d.Up(append(flags, "--mount", d.dir)...)
 				}
 				a.world.Settle(a.Node, b.Node)
 			}
@@ -46,7 +46,8 @@ for at in reversed(range(0, len(data), 20000)): os.pwrite(f, data[at:at+20000], 
 			for dir, save := range ways {
 				a.sh(`cd "$1"; `+save, dir, copies[dir])
 			}
-			restart()
+			a.Run("sync", "--wait", "all") // Now nothing is kept for an absent member's sake.
+			restart()                      // A start thins history.
 			a.sh(`cp "$1" later/f`, copies["later"])
 			restart()
 			sync(a, b)
