@@ -166,3 +166,25 @@ func (s *schedule) carryOnly(mover, to *device) {
 	s.devices = all
 	s.isolate(mover)
 }
+
+// The other devices take the first deletions for a part of the directory's.
+func TestTheMoverDeletesAgainWhatItHadSeenDeleted(t *testing.T) {
+	apartScene(t, "put o/tmp 1; mv o/tmp o/1; put o/2 2; put o/d/3 3; put o/4 4", "put other a", "rm o/1; rm o/d; rm o/4", func(s *schedule, a, b, c *device) {
+		s.connectAll()
+		for has := true; has; s.step() {
+			_, has = s.look(a)["o/4"]
+		}
+		s.isolate(a)
+		s.isolate(b)
+		s.script(a, "mv o p")
+		s.script(b, "rm o/2; rm o")
+		s.carryOnly(a, c)
+		s.settleOnly(b, c)
+		s.wantSides(s.texts(c), "p", "1=1 2=2 4=4 d/3=3")
+		s.script(c, "put p/4 edited")
+		all := s.agree()
+		if s.wantSides(all, "p", "2=2 4=edited"); all["p/d"] != "" {
+			s.fail("there is %q", all)
+		}
+	})
+}

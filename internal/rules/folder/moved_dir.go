@@ -23,6 +23,8 @@ func (t *Tree) noteDeletion(v *Version, victims []removed) {
 func (t *Tree) mayContest(v *Version, victims []removed) bool {
 	missesSome := len(victims) < len(v.Replaces)
 	switch {
+	case v.Intent.Cause == causal.ByRestore && v.Kind != Stub && !v.IsNote(): // It may be a refill that has too much.
+		return true
 	case v.Kind == File: // A refill may have put back what it replaces.
 		return v.Role == Edit && missesSome && slices.ContainsFunc(t.headsOf(v.File), t.isOwnRestore)
 	case v.Kind == Dir:
@@ -114,7 +116,7 @@ func (r *refilling) refillMoved(top *dir) {
 	r.putBack(top, r.isMover())
 }
 
-func (r *refilling) isMover() bool { return r.winner.Author == r.t.hooks.Self }
+func (r *refilling) isMover() bool { return r.t.wroteHere(r.winner) }
 
 // nextDeletion returns one that this device has yet to take back, or nil. The mover has had all that it moved, and a deleter all
 // that it deleted. So each makes good what a lesser witness may have left out, and is not stopped by that one's refill.

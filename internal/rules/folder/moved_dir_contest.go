@@ -55,7 +55,7 @@ func (t *Tree) contestWith(move *Version, all []*Version) contest {
 		for _, by := range t.deletionsOf(v) {
 			// The mover has not had what comes later. Elsewhere only a common version tells that the deletion is of what was moved.
 			apart := by.Order > move.Order
-			if move.Author != t.hooks.Self {
+			if !t.wroteHere(move) {
 				apart = len(line.Intersect(moved)) > 0
 			}
 			if apart && by.Author != move.Author {
@@ -68,6 +68,11 @@ func (t *Tree) contestWith(move *Version, all []*Version) contest {
 		return btoi(b.Author == t.hooks.Self) - btoi(a.Author == t.hooks.Self)
 	})
 	return c
+}
+
+// wroteHere reports whether v's Order tells what its author had. It does not if v has come back from a peer.
+func (t *records) wroteHere(v *Version) bool {
+	return v.Author == t.hooks.Self && (t.hooks.Returned == nil || !t.hooks.Returned(v.Dot))
 }
 
 func (t *Tree) isMove(v *Version) bool {

@@ -126,10 +126,9 @@ func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
 	if top == nil || top.unit == nil || !top.exists() && top.ghost != nil || top.unit.stamped() || top.unit.apart() {
 		return false
 	}
-	madeHere := v.Author == t.hooks.Self && (t.hooks.Returned == nil || !t.hooks.Returned(v.Dot))
 	for _, text := range top.unit.parkedStamps() {
 		p := top.unit.parked[text]
-		if madeHere && t.tornBasis(top.unit, p.stamp.Line) == nil {
+		if t.wroteHere(v) && t.tornBasis(top.unit, p.stamp.Line) == nil {
 			continue
 		}
 		if p.stamp.Role == unit.Part && p.by.author == v.Author && slices.ContainsFunc(v.Needs, p.entering.Has) {
