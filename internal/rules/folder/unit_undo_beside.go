@@ -136,18 +136,21 @@ func (u *undo) overwrittenWork(x *unitUndo, first int) (states []pastUnit) {
 	return states
 }
 
-// keepBeside drafts the copy. One that will be spare is not listed, and only tells later runs that the work is dealt with.
-// It pauses for a Job.
-func (u *undo) keepBeside(at Link, later *pastUnit, spare bool) {
+// keepBeside drafts the copy. One that has a twin is not listed, and only tells later runs that the work is dealt with.
+// Either of the two may be dropped, so it takes the twin's stand. It pauses for a Job.
+func (u *undo) keepBeside(at Link, later *pastUnit, twin *sidePlan) {
 	tell := u.report
 	defer func() { u.report = tell }()
 	u.report = func(step Undone) {
-		if !spare || step.Action != Restored {
+		if twin == nil || step.Action != Restored {
 			tell(step)
 		}
 	}
 	dir := strings.TrimSuffix(strings.TrimSuffix(u.names.after(at), at.Name), "/")
 	later.stand.Time = 0 // It never takes the name.
+	if twin != nil {
+		later.stand = twin.stand
+	}
 	r := u.rewindingOfUnit(later.then)
 	r.settled = map[DirID]bool{}
 	if r.putBeside(dir, at, nil, later, later.line); r.err != nil {

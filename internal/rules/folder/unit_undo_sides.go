@@ -115,6 +115,8 @@ func (u *undo) undoUnits(found []unitUndo) {
 	for _, place := range places {
 		if stirred[place] {
 			u.undoSides(at[place])
+		} else {
+			u.placeSides(at[place])
 		}
 		if len(u.dropped) > 0 {
 			u.sides[place] = at[place]
@@ -243,10 +245,12 @@ func (u *undo) undoSide(s *sidePlan, all []*sidePlan) {
 			u.rewindSide(s)
 		}
 		for i := range s.between {
-			u.keepBeside(u.nameAfter(s.unitDir), &s.between[i], u.willBeSpare(&s.between[i], all))
+			if u.twinOf(&s.between[i], withCopies(all)) == nil {
+				u.keepBeside(u.nameAfter(s.unitDir), &s.between[i], nil)
+			}
 		}
 		if s.later != nil {
-			u.keepBeside(u.nameAfter(s.unitDir), s.later, u.willBeSpare(s.later, all))
+			u.keepBeside(u.nameAfter(s.unitDir), s.later, u.twinOf(s.later, all))
 		}
 		// A side that comes after the undo needs no approval: had it come sooner, that would have replaced it.
 		unapproved = !u.weighDrafts(s.unitDir, s.keeper != nil && (s.lastDeed() == undoDeed || s.keeper.hasBeenUndone()))
@@ -298,15 +302,15 @@ func (u *undo) dropSide(s *sidePlan, all []*sidePlan) {
 	u.report = tell
 }
 
-// willBeSpare reports whether a copy of a state would be dropped at once, since a side will have the same files. It pauses for a Job.
-func (u *undo) willBeSpare(later *pastUnit, all []*sidePlan) bool {
-	kept := later.state(u.aside())
-	return slices.ContainsFunc(all, func(s *sidePlan) bool {
-		if s.goesBack {
-			return s.stays() && kept.equals(s.before.state(u.aside()))
+// twinOf returns a side that will have the same files as a state, or nil. A copy of that would be dropped as spare. It pauses for a Job.
+func (u *undo) twinOf(past *pastUnit, all []*sidePlan) *sidePlan {
+	kept := past.state(u.aside())
+	for _, s := range all {
+		if s.stays() && (s.goesBack && kept.equals(s.before.state(u.aside())) || !s.goesBack && kept.equals(u.shownState(s.unitDir))) {
+			return s
 		}
-		return s.stays() && kept.equals(u.shownState(s.unitDir))
-	})
+	}
+	return nil
 }
 
 // state pauses for a Job.

@@ -98,6 +98,23 @@ func (u *undo) hasDealtWith(x *unitUndo) bool {
 	return x.lastDeed() == undoDeed && (first < 0 || u.hasCovered(x.deeds[first:]))
 }
 
+// noteIfNamed is called before p lists a side as a conflict copy. If that will take the name instead, it has p say so.
+func (u *undo) noteIfNamed(p *Plan, at Link, stand Stand) {
+	place, path, tell := u.t.inMerged(at), u.names.after(at), p.report
+	i := slices.IndexFunc(u.sides[place], func(s *sidePlan) bool { return s.named })
+	if u.claimed[place] || i >= 0 && u.sides[place][i].stand.Time >= stand.Time {
+		return
+	}
+	u.claimed[place] = true
+	if i >= 0 {
+		tell(Undone{Path: u.names.after(Link{at.Parent, u.t.copyName(u.sides[place][i].stand, at.Name, 1, false)}), Action: Restored, From: path})
+	}
+	p.report = func(step Undone) {
+		p.report = tell
+		tell(Undone{Path: path, Action: step.Action})
+	}
+}
+
 // withCopies adds to some sides the copies that have been put beside them.
 func withCopies(sides []*sidePlan) (all []*sidePlan) {
 	for _, s := range sides {
@@ -155,20 +172,15 @@ func (u *undo) returnSide(x *droppedSide, inUse *unitDir, back []unit.Line) []un
 			kept := func(other *unitDir) bool { return !other.ended && !other.unfinished && has(other.tip.Line) }
 			if side.isNothing() || slices.ContainsFunc(back, has) || slices.ContainsFunc(u.t.units.all, kept) {
 				continue
-			} else if side.whole && u.willBeSpare(&side, withCopies(u.sides[u.t.inMerged(at)])) {
+			} else if side.whole && u.twinOf(&side, withCopies(u.sides[u.t.inMerged(at)])) != nil {
 				continue
 			} else if h := lastHonest(x.deeds); i > 0 && h >= 0 { // What others built on the changes never takes the name.
 				stand = standOf(fmt.Sprint(side.line.End()), byline{author: x.deeds[h].author})
 			}
 			top.Dir = side.in.top.id
 			side.tops, side.stand, back = []Meta{top}, stand, append(back, side.line)
-			if place := u.t.inMerged(at); !u.claimed[place] && !slices.ContainsFunc(u.sides[place], (*sidePlan).stays) {
-				u.claimed[place] = true
-				tell := p.report
-				p.report = func(step Undone) { // It has the name to itself.
-					p.report = tell
-					tell(Undone{Path: path, Action: step.Action})
-				}
+			if inUse == nil {
+				u.noteIfNamed(p, at, stand)
 			}
 			r := p.rewindingOfUnit(side.then)
 			r.settled = map[DirID]bool{}
