@@ -43,6 +43,11 @@ But a late commit may be the owner's own, made offline after a time that was cho
 - That a dropped side which an undo had already taken back needs no second look. It had been dropped for having the same files as the thief's side, which then went too.
 - That a returned side could be known by its line. One from before the first stamp has none, and it was returned, dropped as spare and returned again without end. Sides are now compared by their files first.
 
+## Numbers
+
+Of 1,200 fresh random thefts after these fixes, 3 failed, and of 1,000 more 5. None had lost a text. Two left a name with the thief, and one let a spare copy pass the name to another side: those are fixed, and are stories in the test.
+In the others the list named a side by the wrong one of its names. Some of that is left, where a side that was dropped as spare returns beside one that a member has renamed, as at seed 9407.
+
 ## Cost
 
 A pass over the folder at each start, and at each conflict of any unit, for 30 days. While something waits, another every 30 s, or less often if that would be over a twentieth of the time.

@@ -243,6 +243,27 @@ func TestAnUndoLeavesAMembersWorkInTheSideThatItsUserHasKept(t *testing.T) {
 	}
 }
 
+func TestAnUndoListsNoWorkOfAMembersAsDeleted(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			r := theft{"B put u.app/f B-1", "meet A B", "meet B C", "C put u.app/h C-1"}.play(t, 1)
+			defer r.end()
+			if early { // The undo's side is then the later, and C's is a copy already.
+				r.approve(r.since)
+			}
+			r.meet(r.devices...)
+			listed := r.approve(r.since)
+			moves := func(step folder.Undone) bool {
+				return (early || step.From == "u.app") && strings.Contains(step.Path, "conflict from C")
+			}
+			removes := func(step folder.Undone) bool { return step.Action == folder.Removed }
+			if !slices.ContainsFunc(listed, moves) || slices.ContainsFunc(listed, removes) || r.wrong != "" {
+				t.Errorf("it lists %v; %s", listed, r.wrong)
+			}
+		})
+	}
+}
+
 func TestWhatHasMovedBetweenUnitsStaysUntilItsOwnGoesBack(t *testing.T) {
 	for _, move := range []string{"a.app/moved", "z.app/moved", "z.app/f", "f"} {
 		t.Run(move, func(t *testing.T) {

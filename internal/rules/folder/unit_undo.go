@@ -24,7 +24,8 @@ type unitsUndo struct {
 	// movedOlder has the families of the units whose move in an older format is reported as not undone.
 	movedOlder map[[8]byte]bool
 	// families has the changes to all the directories of each unit.
-	families map[[8]byte][]deed
+	families  map[[8]byte][]deed
+	lastDeeds map[[8]byte][]deed // the answers of lastDeedsOf
 	// formerNames has those from which the device has moved units. Some have been copied since.
 	formerNames       map[*unitDir]Link
 	renamedBeforeCopy map[*unitDir]bool
@@ -45,7 +46,10 @@ type unitFates struct {
 }
 
 func newUnitsUndo() unitsUndo {
-	return unitsUndo{shownAs: map[*unitDir]showing{}, formerNames: map[*unitDir]Link{}, renamedBeforeCopy: map[*unitDir]bool{}, unitFates: newUnitFates()}
+	return unitsUndo{
+		lastDeeds: map[[8]byte][]deed{}, shownAs: map[*unitDir]showing{}, formerNames: map[*unitDir]Link{},
+		renamedBeforeCopy: map[*unitDir]bool{}, unitFates: newUnitFates(),
+	}
 }
 
 func newUnitFates() unitFates {

@@ -136,6 +136,25 @@ func (u *undo) overwrittenWork(x *unitUndo, first int) (states []pastUnit) {
 	return states
 }
 
+// listAsSetAside has the Plan list a side's work as moved to its copy, and nothing of that as deleted.
+func (u *undo) listAsSetAside(s *sidePlan) {
+	from, tell, at := u.names.before(s.was.link()), u.report, u.nameAfter(s.unitDir)
+	at.Name = u.t.copyName(s.later.stand, at.Name, 1, false)
+	to := u.names.after(at)
+	u.report = func(step Undone) {
+		inside, isInside := strings.CutPrefix(step.Path+"/", from+"/")
+		if !isInside {
+			inside, isInside = strings.CutPrefix(step.Path+"/", s.path+"/")
+		}
+		if step.Action == Restored && step.Path == to && s.was.visible && to != from {
+			step.From = from
+		}
+		if step.Action != Removed || !isInside || !s.later.has(inside) {
+			tell(step)
+		}
+	}
+}
+
 // keepBeside drafts the copy. One that has a twin is not listed, and only tells later runs that the work is dealt with.
 // Either of the two may be dropped, so it takes the twin's stand. It pauses for a Job.
 func (u *undo) keepBeside(at Link, later *pastUnit, twin *sidePlan) {

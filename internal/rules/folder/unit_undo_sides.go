@@ -237,6 +237,13 @@ func (u *undo) undoSide(s *sidePlan, all []*sidePlan) {
 	done := outer.wholly(u.names.after(s.was.link()), []*unitDir{s.unitDir}, func(p *Plan) {
 		u.Plan = p
 		defer func() { u.Plan = outer }()
+		var twin *sidePlan
+		if s.later != nil {
+			twin = u.twinOf(s.later, all)
+		}
+		if s.later != nil && twin == nil {
+			u.listAsSetAside(s)
+		}
 		if s.hidden || s.last != s.surveyed {
 			u.note("", Busy)
 		} else if s.goes() {
@@ -250,7 +257,7 @@ func (u *undo) undoSide(s *sidePlan, all []*sidePlan) {
 			}
 		}
 		if s.later != nil {
-			u.keepBeside(u.nameAfter(s.unitDir), s.later, u.twinOf(s.later, all))
+			u.keepBeside(u.nameAfter(s.unitDir), s.later, twin)
 		}
 		// A side that comes after the undo needs no approval: had it come sooner, that would have replaced it.
 		unapproved = !u.weighDrafts(s.unitDir, s.keeper != nil && (s.lastDeed() == undoDeed || s.keeper.hasBeenUndone()))
@@ -290,8 +297,6 @@ func (u *undo) dropSide(s *sidePlan, all []*sidePlan) {
 	stays := func(string) bool { return false }
 	if i := slices.IndexFunc(all, func(heir *sidePlan) bool { return heir.stays() && heir.path == u.names.after(s.was.link()) }); i >= 0 {
 		stays = func(inside string) bool { return all[i].willHave(u.t, inside) }
-	} else if s.later != nil && s.was.alias == u.t.copyName(s.later.stand, u.nameAfter(s.unitDir).Name, 1, false) {
-		stays = s.later.has
 	}
 	u.report = func(step Undone) {
 		if step.Action != Removed || !stays(strings.Trim(strings.TrimPrefix(step.Path, path), "/")) {

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,19 +23,31 @@ type droppedSide struct {
 // uncopiedIn returns the sides that were made apart in a directory, and show nowhere. Nobody copies one that
 // the device had deleted, or had taken back to a state from which another has gone on. It pauses for a Job.
 func (u *undo) uncopiedIn(in *unitDir) (sides []droppedSide) {
-	family := u.families[in.family()]
-	for _, d := range family {
-		goesOn := func(next deed) bool {
-			return next.kind != noDeed && next.turn > d.turn && next.stamp.Line.Proves(d.stamp.Line)
-		}
-		if d.in == in && (in.ended || !in.tip.Line.Includes(d.stamp.Line)) && isBad(d) && d.stamp.Role == unit.Change && len(d.stamp.Line) > 0 && !in.awaitsCopy(d.stamp.Line) &&
-			!slices.ContainsFunc(family, goesOn) && u.t.keeperOf(in, d.stamp.Line) == nil {
+	for _, d := range u.lastDeedsOf(in.family()) {
+		if d.in == in && (in.ended || !in.tip.Line.Includes(d.stamp.Line)) && isBad(d) && d.stamp.Role == unit.Change &&
+			!in.awaitsCopy(d.stamp.Line) && u.t.keeperOf(in, d.stamp.Line) == nil {
 			sides = append(sides, droppedSide{u.ledTo(in, d.stamp.Line), d.last, true})
 		}
-		u.t.rows.Charge(1)
-		u.pause()
 	}
 	return sides
+}
+
+// lastDeedsOf returns the changes to a family from which no other has gone on. It pauses for a Job.
+func (u *undo) lastDeedsOf(family [8]byte) []deed {
+	if last, known := u.lastDeeds[family]; known {
+		return last
+	}
+	var last []deed
+	for _, d := range slices.SortedStableFunc(slices.Values(u.families[family]), func(a, b deed) int { return cmp.Compare(b.turn, a.turn) }) {
+		u.t.rows.Charge(1 + len(last))
+		u.pause()
+		goesOn := func(next deed) bool { return next.turn > d.turn && next.stamp.Line.Proves(d.stamp.Line) }
+		if d.kind != noDeed && len(d.stamp.Line) > 0 && !slices.ContainsFunc(last, goesOn) {
+			last = append(last, d)
+		}
+	}
+	u.lastDeeds[family] = last
+	return last
 }
 
 // inheritDeeds is for a side that an undo with a later time has returned, in a family of its own. If its state
@@ -188,6 +201,7 @@ func (u *undo) returnSide(x *droppedSide, inUse *unitDir, back []unit.Line) []un
 				p.tell(Undone{Action: Busy})
 			}
 			u.returned[x.family()] = true
+			u.sides[u.t.inMerged(at)] = append(u.sides[u.t.inMerged(at)], &sidePlan{goesBack: true, before: side})
 		}
 	})
 	return back
