@@ -24,7 +24,7 @@ A device that speaks version 5, or whose hello has the new word, is believed ove
 
 - With no hub, nothing can tell the two releases apart, and they sync. The hub's word is not stored, so the same goes for a start with every hub out of reach.
 - What 0.3.0 wrote still arrives: from its home once that is upgraded, from earlier parcels, and through a member of 0.3.1. So the rules that read such versions stay, and the cut frees no code in `folder`.
-- A device of 0.3.0 says that it must be upgraded only when it meets an upgraded member. A hub has no message that it would show, short of a refusal that would also stop evictions. Admins see it in `admin devices`.
+- A device of 0.3.0 says that it must be upgraded only in its log, and only when it meets an upgraded member. A hub has no message that it would show, short of a refusal that would also stop evictions. Admins see it in `admin devices`.
 
 ## Hubs and admins of 0.2.1
 

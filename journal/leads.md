@@ -1,33 +1,39 @@
 # Leads that nobody has followed
 
-The first sections have what the fixes to 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
+The first sections have what the fixes to 0.3.1 and 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
+
+## Left open by the fixes to 0.3.1
+
+- Each sign-on adds a file to the register, which each round lists and each command reads. At 20,000 a sign-on costs 0.4 s of CPU, and at 120,000 it would cost over 2 s. Gathering the files needs a time of arrival for each notice.
+- The wait at a waking has not been timed in `rough-day`, nor the second fsync of a draft.
+- The stand-in's search for groups is not cut into steps.
+- `service install` has met only a script in place of `systemctl`.
+- By reading, a last contact can be dated up to 8.5 s late, which `admin locks` takes for running.
+- The lab can stop a dormant device before it has a crashed member's deposits, and then [fails its check](where-the-time-goes.md#one-check-failed).
 
 ## Left open by the fixes to 0.3.0
 
 Models found these while they wrote and tested the fixes. Seen, and not traced:
 
 - Beside 0.3.0, recorded load showed a unit merged file by file, and a conflict copy without its empty files. That was before the seal decided what shows.
-- A synced `rm -r` once left its directory, empty, on every device. `sync` once succeeded without a deposited write while keepers restarted. Neither showed in a second run.
+- A synced `rm -r` once left its directory, empty, on every device. It did not show in a second run.
 - `sync --wait deposited` times out after an index is rebuilt, and sometimes on a device that was killed just after joining.
 - The agreement to `recover` two devices that worked by turns is only in memory, so a restart between the two calls needs the first again.
-- `export`'s copies have no mark of being ignored, and it refuses where a file has become a directory. The list of deleted files lacks what a large `put` left out.
-- `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`. A repeated one remakes a unit's copy, and lists its files as removed.
+- `export` refuses where a file has become a directory. The list of deleted files lacks what a large `put` left out.
+- `restore --at` once swapped the sides of a conflict between a file and a link, and once gave a false `beyond-history`.
 - After `recover`, a unit's two sides once traded names around a restart.
 - `recover` can call work incomplete for a replaced move whose bytes are lost, though the file is whole.
 - A side that was dropped as equal to its rival can show again, in an older state, as a spare copy.
 - A power cut just after an unsaved `tar` whose marker came last leaves the marker without the files.
 - `verify` can pass on a device whose unit is as broken as that of one where it fails. `admin serve` logs nothing when its role expires.
 - On 0.3.0, some orders of vim's steps on two devices lost synced lines. That did not repeat, there or since. [A like race on three](bugs/three-saves-at-once-drop-one.md) has a likely cause, which is fixed.
-- On btrfs with full disks, the API briefly lacked a device's own SQLite commit in two recorded runs. In one, a mount ended with a `-wal` file and a database that differs from the API's. Nobody has read that record.
-- After a thief swapped a directory in for a bundle's conflict copy, an undo exited 0 with other content.
 - `put --wait deposited` exits 3 in the middle of an upload on a slow link with seconds of buffer.
 - With a spare laptop in a drawer, a chain of differences pins every earlier parcel, until the quota refuses a day's work.
 - After an index was rebuilt, the headers of 9,000 files filled a depot of 3 MB, which 0.3.0 did not do.
 - With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
-- A suspension does not end an unused release, and the manual does not say that it should.
 - Repeating an eviction that emptied hubs have put off signs another record.
-- `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A `Cargo.lock` in a working tree under a bare repository's `worktrees/` never syncs. A few odd patterns, such as `a**/`, match otherwise than in git.
+- `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A few odd patterns, such as `a**/`, match otherwise than in git.
 - Keeping a `.git` conflict copy while another device deletes the project left a copy of the deleted side in mid-commit, in 6 of 30 runs. After a refill, leftover `COMMIT_EDITMSG` files bring back dropped conflict directories on that device.
 - Devices once disagreed after a former unit's name became a file and `restore --at` ran. Beside 0.3.0, a unit twice showed a state that no device had, for a short time.
 - `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
@@ -39,31 +45,30 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - After another device's `git gc`, the copy that `rsync --delete-after` leaves has that device's commit in no log. With `*.log` ignored, a copy of a LevelDB store that is done again after ten seconds leaves its log unsent, and `status` names it.
 - A `put` of a unit from a disk that could not take its links makes a needless conflict, and the side without links has the name.
 - After `unpin`, a metered device still fetches what it had asked for. A full hub with others waiting closes a client whose first byte takes over 500 ms. An enrolment that was written before the hubs first started looks to them like a loss of their disks. All three are by reading.
-- `get` overwrites edits in a local copy that has been moved, drops new empty directories in a unit, and fails if several edited names share their first 100 bytes.
+- `get` drops new empty directories in a unit, and fails if several edited names share their first 100 bytes.
 - Five of nine runs of random projects were flagged, none for a lost write. A refill of an empty store added an empty directory. With history off, 0.3.0's `rm -r` of a marked unit can leave empty directories.
 
 By reading:
 
 - A program that reads a file a second time, writes nothing else, and then saves a text that keeps no line and at most half the words, replaces the edit. So does one whose backup goes through a mapping. A partial read of a small file that is open to write passes, if the process reads as much elsewhere.
 - A glance through a mapping still counts as a reading before Linux 6.6, on other systems, and while the file is open to write. A name keeps only four unread versions that were deleted. A cache revives a purged file while a member has been off since before the deletion. A file that `put` or `rsync` left ignored is sent if its directory becomes a store in that run. A second `rsync --delete` removes the copy that the first has left.
-- A lost device's side of a repository that was deleted here can lack files after a restart, if that side left the index alone or has no sum. An undo removes a file that was moved from a refused unit into another unit.
+- A lost device's side of a repository that was deleted here can lack files after a restart, if that side left the index alone or has no sum.
 - Once the root key's home has refilled emptied hubs, `admin enrolments` and `suspended` lack, in silence, what only a third admin's home has. `--yes` and the API tell no other admin of an eviction that is being confirmed.
-- `sync` saves half a file under its name if that was deleted and made again. `conflicts` does not list a repository that comes back beside its older copy.
+- `conflicts` does not list a repository that comes back beside its older copy.
 - A hub that is cut off between answering `hubs remove` and getting the list keeps its pieces, and nobody renews. A backup with a shorter allowance shortens the one that admins see. If both copies of a block of a sole hub's books are damaged, only its log says so.
-- An upload makes its directory again if that is renamed meanwhile. Restore to a date replaces an edit that comes between its check and its change. An undo goes back only one name if the thief renamed a unit both before and after a conflict.
+- An upload makes its directory again if that is renamed meanwhile.
 - A device that has only received a unit can still publish a part of a state, by taking its directory for apart or by copying a torn side. A joiner whose ends wait for content may copy a mixture of nested sides. A bystander whose state has no sum does not notice a rolled-back home.
 - A change by 0.3.0 in an unmarked unit still gets a conflict copy if it comes before any upgraded device has noted that its author knew the unit.
 - A device that never runs for 24 hours never gives up a damaged parcel. `verify` does not read the draft of an open file.
 - The twins of a sole hub's books are not counted in its reserve at a checkpoint. With the policy off, an emptied hub whose fellows hold different generations of a share may stay `refilling`.
 - For an instant a save is called deposited though its parcel's only recipient has left, unknown to the author (seed 7390007078).
-- `get` sets aside an edited `.lockboxignore`, so a later `put` sends what only its new lines covered. It still overwrites a copy's edits after a rename that history has dropped.
 - A unit with over six SQLite logs, or one that 0.3.0 has upgraded, still forks at a late upgrade.
 - [The seal](unit-seals.md) does not gate a state with no sum, nor one change to a large unit whose sum is forgotten. After a rollback, a forgotten change of modes alone still merges.
 - The root record still notes what is not pending as firm. A due checkpoint can wait for the next change. `sync` beside a writer that outruns the link may never end.
-- A member's save that a removed device carried is dropped if it follows a dropped change. A pin on a metered link may fetch too few of the saves that an edit follows.
+- A pin on a metered link may fetch too few of the saves that an edit follows.
 - A move of more than about 50 entries across a unit's edge goes in steps, each a state. A held unit can still change sides for a caller with no process id.
 - Trashing and pasting, and a loose ref copied over `packed-refs` were not tried.
-- A deposit that ends between the check of `hubs remove` and the new list may be only at that hub. A former personal hub that was down at `adopt` serves until a device tells it.
+- A former personal hub that was down at `adopt` serves until a device tells it.
 - Replaced versions stay in the depot while the only collector is metered or nearly full. One bad bit in a capsule voids every slip that shares it.
 - An unlock through a keeper and a former keeper, both removed since, may read `no`. If every hub's commits take over 7.5 s, all turn devices away.
 - An uninformed hub waits for the root key's home for good, even if that is lost.
@@ -106,7 +111,7 @@ Stalls and nuisances:
 
 [The journal](names-and-people.md) has the fixes.
 
-- A sign-on that is not yet listed is known by its account only to its own server, and is never listed if its user is offboarded first. That is a known issue. By reading, one account that signs on under two names at two servers in the same instant also gets two circles.
+- By reading, one account that signs on under two names at two servers in the same instant also gets two circles.
 - A restored home cannot suspend people who were provisioned after its backup. It [refuses their deletion](bugs/restored-directory-takes-a-deletion-for-done.md), but a directory that looks them up first gets a 404, and may leave it at that.
 - A directory that gives a newcomer a leaver's `externalId`, or reuses their record without one, reinstates the leaver. Someone renamed before the directory was connected is not suspended under the old name.
 - Every comparison of registers sends all ids, and a directory that sends one change at a time adds a notice for each. The 120,000 deactivations and the rollout have not been run again.
@@ -116,12 +121,11 @@ Stalls and nuisances:
 ## Lost and restored disks
 
 - An emptied device that refills from a stale member (known) also loses `evict`'s warning "some files may be on a alone".
-- `sync` on a clone once exited 0 while saying "Catching up: this device does not have the whole folder yet" (A9).
 - By reading: a clone or restored home waives the other copy's pending save as its own (`Holdings.unheld`).
 - Seen only in the simulator (1100015219 at 75f5229b): a device that has lost its content, and the mark of a synced chmod, lists the file with its old mode until the bytes are back. `Unshown` leaves out touches.
 - A lone device that has lost envelopes under a checkpoint forgets the loss once a second device joins: `verify` passes again. `status` never told of it.
-- A device that filled from one in doubt stayed `catching-up` after the absent author was evicted, until a third member came on. Its `sync` said "Everything is synced" meanwhile.
-- `sync` waited about 60 s with every member online, after a flipped byte on a cache ([one such wait](bugs/cache-stops-dropping-for-a-minute.md) is fixed, but may not be that one). A synced rename was undone after two homes were restored from backups. Each was seen once.
+- A device that filled from one in doubt stayed `catching-up` after the absent author was evicted, until a third member came on.
+- `sync` waited about 60 s with every member online, after a flipped byte on a cache ([one such wait](bugs/cache-stops-dropping-for-a-minute.md) is fixed, but may not be that one). A synced rename was undone after two homes were restored from backups. Each was seen once, and 1,500 schedules of the scene `homes-restored` did not repeat the second.
 - A plaintext marker was once found in two homes. Chance is [the likeliest cause](outside-check.md#a-marker-in-two-homes).
 - Read only: a kill between `table.Discard` and the next save of the index may forget that packs were mixed. After an old store a rightful stand-in may be refused.
 - Read only: `Skips` takes an own side of a conflict whose trail is broken, as after 64 saves, for a version between.
@@ -154,13 +158,11 @@ Stalls and nuisances:
 - The search for a copy's source reads only 128 of a program's open files (`pathsOpenIn`).
 - A source on another file system that is mounted inside the folder has its rules missed (seen once, on a63074bc too).
 - `ignored.clearTarget` removes a shared directory with no `DoubtAt` when the source is an ignored one. With an old store an earlier check refused it. A state with doubt about one name only was not reached.
-- Read only: an ignored file with several names that is moved over a held one makes all of them held, so one that no rule covers any more would be sent.
 - Not tried: a kill while a source's rules are being read, a directory renamed while its files wait, a paused second Lockbox mount, and an overlay.
 
 ## Restore
 
 - After two earlier restores, a conflict copy whose file had been moved away came back under the plain name, as in 0.2.0. No bytes are missing.
-- After an undo, two sides came back swapped. It was seen twice, and neither history did it again.
 - Undone bytes come back as a spare copy if the undoer had moved the file away and back.
 - Not tried: `put` of trees, and symbolic links.
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// sourceRelease is the newest heading of the changelog.
+// sourceRelease is the newest release in the changelog.
 const sourceRelease = "0.3.1"
 
 // release is set by the linker in packaged builds.
