@@ -27,17 +27,22 @@ func (c *committer) begin() {
 	a.advanceAll()
 	r.book.Blocked = r.book.Content.Intersect(a.firm.Unsteady(r.book.Content))
 	for v := range a.tree.Each(a.tree.Waiting.Minus(r.book.Content)) {
-		if v.Role != folder.Edit {
+		if mayBeTweak(v) {
 			r.book.Blocked.Add(v.Dot)
 		}
 	}
+}
+
+// mayBeTweak reports whether v is a move or touch, or a bare header, which does not say.
+func mayBeTweak(v *folder.Version) bool {
+	return v.Role != folder.Edit || v.Kind == folder.Stub && !v.Strike
 }
 
 // noteBare is called with a version that has come without its content. If no member has the
 // bytes of a move or touch, its header counts as a copy, and so that can be blocked too:
 // while it is pending, or has settled on marks that are yet to be written.
 func (c *committer) noteBare(v *folder.Version, x *arrival) {
-	if (x.from != nil || x.collected) && !x.notes.Held && v.Role != folder.Edit && (c.r.archive.firm.Pending().Has(v.Dot) || len(c.unrecorded) > 0) {
+	if (x.from != nil || x.collected) && !x.notes.Held && mayBeTweak(v) && (c.r.archive.firm.Pending().Has(v.Dot) || len(c.unrecorded) > 0) {
 		c.r.book.Blocked.Add(v.Dot)
 		c.tell(nil, causal.SetOf(v.Dot))
 	}

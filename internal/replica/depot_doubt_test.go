@@ -105,3 +105,30 @@ func TestAMoveIsNoBaseForADeposit(t *testing.T) {
 	w.run(5 * lossDelay)
 	b.wantFile("g", data)
 }
+
+// The member's next note takes the place of the one that a has read, and is slow to come.
+func TestANoteGoesOnDenyingUntilTheNextIsRead(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	a, b := n[0], n[1]
+	restore := b.backUp()
+	b.ExpectDepot(true)
+	old := a.put("old", random(100))
+	w.run(3 * time.Second)
+	w.isolate(b)
+	restore()
+	b.ExpectDepot(true)
+	w.visit(b)
+	p := w.connect(a, b)
+	w.stepUntil(a.peers.anyFlow)
+	p.frozen = true
+	w.dial(a)
+	denied := func() bool { return !a.sureReports()[0].Headers.Has(old.last) }
+	w.stepUntil(denied)
+	for _, it := range a.depot.unheard {
+		it.Gone = true // as the listing says
+	}
+	a.mu.Do(a.hearLabels)
+	if !denied() {
+		t.Error("a deposit may rest on the old report again")
+	}
+}

@@ -108,7 +108,7 @@ func (r *Replica) sureReports() []*copies.Report {
 	for i, p := range reports {
 		var notes []*deposit.Label
 		for _, it := range r.depot.unheard {
-			if it.Note && it.Depositor == p.ID && !it.Garbage && !it.Gone {
+			if it.Note && it.Depositor == p.ID && !it.Garbage {
 				notes = append(notes, it.Label)
 			}
 		}
@@ -176,22 +176,34 @@ func (r *Replica) hearLabels() {
 		p := r.book.Peers[i]
 		inReach := slices.Contains(r.peers.inReach(), p.ID)
 		var labels []*deposit.Label
+		last := lastNote(d.unheard, p.ID)
+		spent := func(it *deposit.Item) bool { return it.Gone && it != last } // That one may deny copies until the next is read.
 		d.unheard = slices.DeleteFunc(d.unheard, func(it *deposit.Item) bool {
 			if it.Depositor == p.ID && !inReach && !it.Garbage {
 				if !it.Vouched() {
-					return it.Gone || it.Verdict(r.self) == parcel.Stored
+					return spent(it) || it.Verdict(r.self) == parcel.Stored
 				}
 				labels = append(labels, it.Label)
 			}
 			if it.Depositor == p.ID {
 				d.listing.Heard(it)
 			}
-			return it.Depositor == p.ID && (!inReach || it.Gone || !it.Note) || !r.depot.listing.ByMember(it)
+			return it.Depositor == p.ID && (!inReach || spent(it) || !it.Note) || !r.depot.listing.ByMember(it)
 		})
 		if labels != nil {
 			r.hear(p, labels)
 		}
 	}
+}
+
+// lastNote returns a member's note that was read last, or nil.
+func lastNote(read []*deposit.Item, by circle.DeviceID) *deposit.Item {
+	for _, it := range slices.Backward(read) {
+		if it.Note && it.Depositor == by {
+			return it
+		}
+	}
+	return nil
 }
 
 func (r *Replica) hear(p *copies.Report, labels []*deposit.Label) {

@@ -9,8 +9,10 @@
 **Fix.** It takes a nonce to gain a copy, and none to lose one. A deposit rests only on the part of a report that no later note denies: `Member.Surely`. That holds until the member has reported in a flow, or in a note that counts.
 The first attempt used the guess for this. But a receipt from before the restore adds to that, and the start of a flow clears it.
 
+**Again, between two notes.** In seed 8140000824 at 04c8f19c, the member's next note took the place of the one that had been read. The denial went with the old note, and for one round trip the old report stood again. The last note that was read now denies until another has been.
+
 **Not covered.** The count of copies still waits for a note that counts, since a hub could replay an old one.
 
 **Cost.** Such a save is not called deposited until its past has been deposited too, or a flow that hangs has ended.
 
-**Tests.** `TestNoDepositRestsOnWhatAMembersNoteDenies`, `TestANoteNeedsNoNonceToDenyACopy`.
+**Tests.** `TestNoDepositRestsOnWhatAMembersNoteDenies`, `TestANoteNeedsNoNonceToDenyACopy`, `TestANoteGoesOnDenyingUntilTheNextIsRead`.

@@ -192,3 +192,11 @@ A model that had not written the first two changes of checks read them against t
 The product of 0.3.1 fails the same 12 of 1,500 schedules of `half-told` with those two as without.
 
 A synced rename was once seen undone after two homes were put back from backups, with no record kept. The scene `homes-restored` aims at that, and 1,500 schedules of it passed. A rename that only those two homes had is lost with them, which may be all that was seen.
+
+### Sweeps since
+
+| Seed | Commit | What the trace shows | Outcome |
+|---|---|---|---|
+| 8140000824 | 04c8f19c | A member's note stopped denying its lost copies as the next took its place. | [Fixed](deposited-on-a-report-that-a-note-denies.md). |
+| 8151001283 | 1f58a3c9 | A touch was called synced by a bare header that waited. | [Fixed](touch-synced-by-a-bare-header.md). |
+| `half-told-hard` 8140001279 | 04c8f19c | A placeholder's mode was changed, and its author, which had renamed the file away, struck that. The author then lost the only copy. The strike is synced, and so the change is. | The check: the excuse `struckWithItsFile`. |
