@@ -54,6 +54,7 @@ func TestRemovingTheOnlyHolderIsAnnouncedFirst(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
 	org := w.Org(1)
+	org.Admin.Run("admin", "policy", "--depot-size", "0") // A deposited file would have a second copy.
 	a, b := org.Circle("ada", "alpha")[0], w.Node("beta")
 	a.Save("only-here", "1")
 	b.Join(a)
