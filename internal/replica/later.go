@@ -16,25 +16,18 @@ import (
 
 var errFollows = fmt.Errorf("%w: its latest state waits for an earlier save by the same program", ErrNotHere)
 
-// Later puts the latest known state of a file in the place of a part of it, and reports whether it has. The error
-// is ErrCatchingUp while the device has yet to find that state. Call it inside View.
-func (r *Replica) Later(e *folder.Entry) (bool, error) {
-	part := r.outgrownPart(e)
-	if part == nil {
-		return false, nil
-	} else if !r.catchUp.noteAllWaiting() {
-		return false, ErrCatchingUp
-	}
-	latest := r.latestState(part)
+// Later puts the latest known state of a file in the place of a part of it, and reports whether it has. Call it inside View.
+func (r *Replica) Later(e *folder.Entry) bool {
+	latest := r.latestState(r.outgrownPart(e))
 	if latest == nil {
-		return false, nil
+		return false
 	}
 	// A reader has waited for what was on its way as it came: see awaitChanges. This state is news since then.
 	if first := r.followed(latest); len(first) > 0 && r.catchUp.advances(first) {
-		return false, nil
+		return false
 	}
 	e.ShowAs(latest)
-	return true, nil
+	return true
 }
 
 // LaterByID is Later for the state that has an id, which it may have given before.
@@ -78,6 +71,7 @@ func (r *Replica) laterStates(part *folder.Version) []*folder.Version {
 	if part == nil {
 		return nil
 	}
+	r.catchUp.noteAllWaiting()
 	tree := r.archive.tree
 	states := slices.DeleteFunc(slices.Collect(tree.Each(r.mayYetCome(r.catchUp.ChangesTo(part)))), func(v *folder.Version) bool {
 		return v.Strike || v.Kind != folder.File || v.Role != folder.Edit
@@ -104,14 +98,12 @@ func (r *Replica) followed(v *folder.Version) causal.Set {
 	return first.Minus(a.tree.Ancestors(causal.SetOf(v.Dot))).Minus(r.catchUp.ChangesTo(v))
 }
 
-// noteAllWaiting tells the machine of the waiting versions that came in an earlier run. It takes a step's
-// worth, and reports whether that was all.
-func (c *catchUp) noteAllWaiting() bool {
+// noteAllWaiting tells the machine of the waiting versions that it has not been given, as those of an earlier run. It
+// takes them in one hold, since a listing cannot wait between steps. Each is read only once.
+func (c *catchUp) noteAllWaiting() {
 	tree := c.r.archive.tree
-	rest := tree.Waiting.Minus(c.Changes())
-	for v := range tree.Each(causal.SetOf(rest.Take(step)...)) {
+	for v := range tree.Each(tree.Waiting.Minus(c.Changes())) {
 		c.NoteChange(v)
 	}
 	c.publishChanges()
-	return rest.Len() <= step
 }
