@@ -3,8 +3,11 @@ package device
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +27,16 @@ type node struct {
 }
 
 func newNode(t *testing.T) *node {
-	return &node{t: t, cfg: Config{Home: filepath.Join(t.TempDir(), "home"), Secret: identity.RawKey([32]byte{1}), Listen: "127.0.0.1:0"}}
+	return &node{t: t, cfg: Config{Home: filepath.Join(t.TempDir(), "home"), Secret: identity.RawKey([32]byte{1}), Listen: ownLoopback() + ":0"}}
+}
+
+// ownLoopback draws an address at which no other test listens. A device that restarts is found only at
+// its old port, which at 127.0.0.1 any socket may have been given meanwhile. macOS has no other address.
+func ownLoopback() string {
+	if runtime.GOOS == "darwin" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }
 
 // newCircle returns running devices that are all in touch.
