@@ -66,3 +66,10 @@ A model that did not write them has read each. None changes what the ledger dema
 | A former member's save may be called lost with no waiver | As strict. The device must still have lost its copy, with no holder in reach. |
 | A link that replaces nothing may name bytes that are not here | A wider excuse, for what the product now allows. Such a link takes no version away. It had no case in `TestEachExcuseIsNarrow`, and now has one. |
 | The owner discards left work after four failed recoveries | As strict about what was called deposited. Weaker otherwise: a `recover` that can never take other work no longer fails a schedule, and is not counted. That was 1 schedule of 300 (9100000173), in which the error said that the work follows changes which are not here. |
+
+## After 0.3.1
+
+| Retired | What it expected, and why that is now wrong | Replaced by | Read |
+|---|---|---|---|
+| `c6-zero-days` | That `--history-days 0 --history-size 1MB` frees a deleted file at once. History now has [a floor](history-floor.md). | `TestZeroDaysKeepsADayOfHistoryUnlessItIsPurged`, which wants the last day's versions, and the space back after a purge | yes |
+| `edit-misses-rename-over-a-file` | That a move over a file which its device has never read leaves no copy of it | `TestOpenFileFollowsARenameOverAnother`, which wants the same edit under the same name, and exactly that copy besides | yes |
