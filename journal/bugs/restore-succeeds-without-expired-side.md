@@ -7,5 +7,6 @@
 **Cause.** With no version of its directory left, the side was not known to have been there. The first guess was that the copy's new family hid it, but that only made it worse.
 
 **Fix.** A deleted unit keeps its last name and the note that deleted it. If that note is later than the time and history has nothing else, the name is `beyond-history`, and its sides are left alone. The excuse is gone.
+Without it, seed 16132168 showed a unit whose parents had left history too. The outermost of those is named.
 
 **Test.** `TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft`.

@@ -30,6 +30,25 @@ func TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft(t *testing.T) {
 	}
 }
 
+func TestRestoreNamesADirectoryThatHasLeftHistoryWithAUnitInIt(t *testing.T) {
+	pastScene(t, 1, func(_ int, cfg *replica.Config) { cfg.Retention.Bytes = 1 }, func(s past, a, _, _ *device) {
+		s.next[""] = nil
+		s.save(a, "old/projects/"+unitName+"/f")
+		s.connectAll()
+		s.idle(20 * time.Second)
+		then := time.Now()
+		s.idle(time.Second)
+		s.isolate(a)
+		s.remove(a, "old")
+		s.connectAll()
+		s.idle(20 * time.Second)
+		time.Sleep(3 * folder.LeastAge) // of the bubble's clock
+		s.connectAll()
+		s.idle(20 * time.Second)
+		s.wantOutcome(s.restore(a, then), folder.Beyond)
+	})
+}
+
 func TestARestoreThatIsRepeatedFindsTheSideThatItHasPutBack(t *testing.T) {
 	sidesScene(t, func(s *schedule, a, _ *device, run func(*device, string)) {
 		then, want := s.snapshot()
