@@ -34,6 +34,7 @@ The first try gave the result a wrong seal on the deleter, which took the sum of
 
 - A file that was deleted in the same sweep as its directory comes back, though the mover had seen it go. A sweep goes on over gaps of ten seconds, or of a minute within one program.
   At first that was for good, which a second reader found. The mover now deletes such a file again, unless it has been changed or is in a unit: `TestTheMoverDeletesAgainWhatItHadSeenDeleted`.
+- A refill that is cut off half sent can stop the others, and a unit in it then stays empty until its author is back.
 - If the deleter had edited a file first, and both refill, the two versions conflict.
 - A directory that was moved out of a unit's side, which was then copied and ended, still waits for its mover. Its files are in that copy meanwhile.
 

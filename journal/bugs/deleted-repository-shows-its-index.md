@@ -8,6 +8,8 @@
 
 **Fix.** A deleted unit is not listed for the sake of its looks. And once a deletion shows, all that other sides have replaced leaves the view.
 
+At first `mkdir` used the unlisted directory again, index and all, which schedule 16135276 found. It now makes a new one.
+
 **Not taken.** Keeping looks on their device until the next real change would end this whole kind. It needs versions that never leave, and release 0.3.1 would still send its own.
 
-**Tests.** `TestALookNeverShowsADeletedRepository` and `TestADeletionOfALookTakesTheIndexThatWasLookedAt`.
+**Tests.** `TestALookNeverShowsADeletedRepository`, `TestANewRepositoryGetsNoLookAtTheDeletedOne` and `TestADeletionOfALookTakesTheIndexThatWasLookedAt`.

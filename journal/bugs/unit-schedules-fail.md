@@ -25,12 +25,12 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 14004891, 14005127 | [Late saves](late-saves-are-copied-one-by-one.md) |
 | 14009808 | [A restore of an unmarked unit](restore-makes-unmarked-unit-plain.md) |
 
-From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed at 1f58a3c9. Then about 30,000 from 16100000 were played as the fixes below were made, and 12 failed: 3 of those in an undo.
+From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed at 1f58a3c9. Then about 38,000 from 16100000 were played as the fixes below were made, and 14 failed: 4 of those in an undo or a restore.
 
 | Schedules | Fixed |
 |---|---|
 | 15002134, 16001827 | A parked deletion made a founding look revoked, and `copyMissed` took the unit's first files for missed saves: `TestAParkedDeletionGivesTheFirstFilesOfAUnitNoCopy` |
-| 13009025, 14006751, 16114770, and by its story 8101346 | [An index that outlived its repository](deleted-repository-shows-its-index.md) |
+| 13009025, 14006751, 16114770, 16135276, and by its story 8101346 | [An index that outlived its repository](deleted-repository-shows-its-index.md) |
 | 16108902 | [A part of a bundle that `recover` copied](../incomplete-units.md) |
 | 16109956 | [A power cut under a founding](power-cut-leaves-new-unit-without-files.md) |
 | 16110365 | [A side with an old name](rebuilt-side-has-an-old-name.md) |

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"lockbox/internal/replica"
 )
 
 // A third device works in a directory that one device has moved and another, which it has not met, has deleted.
@@ -155,16 +158,21 @@ func TestAMovedDirectoryIsRefilledWithoutItsMover(t *testing.T) {
 	}
 }
 
-// carryOnly connects two devices until the second has the first one's move, and then cuts off the first.
+// carryOnly connects two devices until the second has the first one's move, and then cuts off the first. That does no chores meanwhile.
 func (s *schedule) carryOnly(mover, to *device) {
 	all := s.devices
 	s.devices = []*device{mover, to}
 	s.connectAll()
 	for has := false; !has; s.step() {
 		_, has = s.look(to)["p"]
+		synctest.Wait()
+		mover.shared.mu.Lock()
+		mover.shared.due[replica.Reconcile], mover.shared.again[replica.Reconcile] = false, time.Time{}
+		mover.shared.mu.Unlock()
 	}
 	s.devices = all
 	s.isolate(mover)
+	mover.shared.cfg.Wake(replica.Reconcile)
 }
 
 // The other devices take the first deletions for a part of the directory's.

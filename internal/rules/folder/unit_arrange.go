@@ -115,7 +115,7 @@ func (t *Tree) arrange() {
 			hidden = append(hidden, u)
 		case u.alias != "" && u.top.isPlain() && u.top.visible():
 			aside = append(aside, u)
-		case !u.top.visible() || !u.stamped() && !u.apart() || at.Name == "":
+		case !u.top.visible() || u.top.isLeftToLooks() || !u.stamped() && !u.apart() || at.Name == "":
 			t.show(u, false, "")
 		default:
 			if rivals[at] = append(rivals[at], u); len(rivals[at]) == 1 {

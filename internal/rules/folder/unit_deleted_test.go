@@ -34,6 +34,19 @@ func TestALookNeverShowsADeletedRepository(t *testing.T) {
 	}
 }
 
+func TestANewRepositoryGetsNoLookAtTheDeletedOne(t *testing.T) {
+	a, b := sharedIndex(t)
+	a.look()
+	b.removeRepository()
+	b.pull(a)
+	b.stamping(func(p *Plan) error { return p.Mkdir(".git", Attrs{}, false) })
+	b.want(".git/")
+	b.putStamped(".git/HEAD")
+	b.want(".git/", ".git/HEAD=.git/HEAD")
+	meet(a, b)
+	a.want(".git/", ".git/HEAD=.git/HEAD")
+}
+
 // The look is struck on the other side of a fork before it shows, so the deletion finds nothing of it to take.
 func TestADeletionOfALookTakesTheIndexThatWasLookedAt(t *testing.T) {
 	a, b := sharedIndex(t)
