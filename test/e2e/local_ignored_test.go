@@ -159,3 +159,30 @@ func TestPutOfAnExportSendsNothingThatWasIgnored(t *testing.T) {
 		t.Error("a synced file has not been sent")
 	}
 }
+
+func TestPutOfAPartOfAnExportHeedsItsList(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put(".lockboxignore", "*.key\ncache/\n")
+	a.Put("t/d/e/shared", "shared")
+	for _, name := range []string{"d/e/a.key", "cache/d/f"} {
+		a.Run("put", w.WriteFile("secret", "secret"), "t/"+name)
+	}
+	a.Stop()
+	a.Run("export", w.Path("out"), "--path", "t")
+	a.Up()
+	b.Run("rm", ".lockboxignore", patient)
+	for _, part := range []string{"d", "d/e", "d/e/a.key", "cache", "cache/d", "cache/d/f"} {
+		putCopy(b, w.Path("out/"+part), strings.ReplaceAll(part, "/", "-"))
+	}
+	must(t, os.Symlink(w.Path("out/d"), w.Path("link")))
+	putCopy(b, w.Path("link"), "linked")
+	w.Settle(a, b)
+	for _, name := range []string{"d/e/a.key", "d-e/a.key", "d-e-a.key", "cache/d/f", "cache-d/f", "cache-d-f", "linked/e/a.key"} {
+		if a.Try(nil, "cat", name).Status == 0 || b.Cat(name) != "secret" {
+			t.Errorf("%q has been sent, or is missing", name)
+		}
+	}
+	if a.Cat("d/e/shared") != "shared" || a.Cat("d-e/shared") != "shared" {
+		t.Error("a synced file has not been sent")
+	}
+}

@@ -45,11 +45,36 @@ func isRegular(local string) bool {
 }
 
 // treeRules are all the rules in one directory of a local tree.
-type treeRules struct{ own, kept *localRules }
+type treeRules struct {
+	own, kept *localRules
+	above     []outerList
+}
+
+// An outerList is that of an export of which a tree is a part.
+type outerList struct {
+	rules *localRules
+	top   string // the tree's path in the export
+}
+
+// listsAbove reads the lists in the directories above a tree's top.
+func listsAbove(top string) (lists []outerList, _ error) {
+	dir, err := filepath.Abs(top)
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil { // It fails on some of Windows' drives.
+		dir = resolved
+	}
+	for within := ""; err == nil && dir != filepath.Dir(dir); {
+		dir, within = filepath.Dir(dir), path.Join(filepath.Base(dir), within)
+		if rules := (*localRules)(nil).withKept(dir, ".", nil); rules != nil {
+			lists = append(lists, outerList{rules, within})
+		}
+	}
+	return lists, err
+}
 
 // covering returns the path of a rules file by which an entry is ignored, or "".
 func (r treeRules) covering(name string, isDir bool) string {
-	if r.kept.covering(name, isDir) != "" {
+	listed := func(l outerList) bool { return l.rules.covering(path.Join(l.top, name), isDir) != "" }
+	if r.kept.covering(name, isDir) != "" || slices.ContainsFunc(r.above, listed) {
 		return keptName
 	}
 	return r.own.covering(name, isDir)
