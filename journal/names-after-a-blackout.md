@@ -30,4 +30,4 @@ by evicting one by its id and then the other by name. The workload passes with a
 ## Left
 
 This shares the hole that a single name has always had. If a silent device that goes has itself admitted a namesake, and that is the lost one, the namesake is held and the older device is evicted too.
-Nothing in reach can show that, and the preview warns of it. Two separate commands do not meet: they need a list, or one id.
+Nothing in reach can show that, and the preview warns of it. It is [an open bug](../test/known/testdata/eviction-by-name-after-lost-disks-hits-older-namesake.py): refusing the name whenever any member is silent would end it, and undo the workload. Two separate commands do not meet: they need a list, or one id.
