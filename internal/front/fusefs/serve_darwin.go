@@ -47,7 +47,7 @@ func (c *conn) close() {}
 // detach unmounts dir even if it is in use.
 func detach(dir string) error { return unix.Unmount(dir, unix.MNT_FORCE) }
 
-// followSleep has nothing to do, since macOS does not freeze processes to sleep.
 func (c *conn) beforeDetach() {}
 
+// followSleep has nothing to do, since macOS does not freeze processes to sleep.
 func (c *conn) followSleep(context.Context, func()) {}
