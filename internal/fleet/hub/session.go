@@ -59,6 +59,7 @@ type session struct {
 	watching bool         // it is attached to another hub
 	skipped  int          // beats in a row; only the store's beat uses it
 	heard    atomic.Int64 // the date of its last message whose date is known
+	advising sync.Mutex
 	leasing  sync.Mutex
 	lease    *wire.Lease // as last sent
 

@@ -108,13 +108,7 @@ func (s *shares) clearDoubt(ctx context.Context, home share.Home) {
 
 // advise tells a device the policy, and where to put its share back.
 func (s *shares) advise(ctx context.Context, d *session) {
-	policy, m := s.register.Policy(), &wire.Policy{}
-	if policy != nil {
-		m.Notice = policy.Marshal()
-	}
-	if bounded := s.register.Bounded(); bounded != nil && !d.conn.Before4() {
-		m.Bounds = bounded.Marshal()
-	}
+	m := &wire.Policy{}
 	if d.guarded.Load() {
 		list, answers := s.poll(ctx, share.HomeOf(d.room.id, d.device))
 		maps.DeleteFunc(answers, func(_ org.Key, answer *wire.Testimony) bool { return answer == nil })
@@ -135,6 +129,15 @@ func (s *shares) advise(ctx context.Context, d *session) {
 				m.Lacking = append(m.Lacking, hub)
 			}
 		}
+	}
+	d.advising.Lock() // A device keeps only the last advice, so none may follow one with a newer policy.
+	defer d.advising.Unlock()
+	policy := s.register.Policy()
+	if policy != nil {
+		m.Notice = policy.Marshal()
+	}
+	if bounded := s.register.Bounded(); bounded != nil && !d.conn.Before4() {
+		m.Bounds = bounded.Marshal()
 	}
 	if (policy != nil || d.guarded.Load() || m.Bounds != nil) && !d.conn.Version1() {
 		d.conn.Send(m)
