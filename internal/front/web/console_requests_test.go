@@ -256,7 +256,7 @@ func TestAnswersGivenAtHubsThatAreApartReadCrossed(t *testing.T) {
 	b := browse(t, w, serve(t, second, "admin", "console"))
 	b.reloadsTo("review?id="+id, "waits for a second admin")
 	b.press("Refuse")
-	b.sees("refused by second", company.Hubs[0].Addr)
+	b.sees("second has refused this, but too few hubs answer to confirm that", company.Hubs[0].Addr)
 	company.Hubs[0].Up()
 	b.reloadsTo("review?id="+id, "It was refused by second while helpdesk approved it")
 	b.reloadsTo("review?id="+id, "Offboarded by admin helpdesk")

@@ -49,11 +49,13 @@ var advice = [][2]string{
 	{"`lockbox restore PATH` brings back", "a file's “History” brings back"},
 	{"run `lockbox unignore PATH`", "choose “Unignore” beside it, under “Files”"},
 	{"`lockbox recover *` lists what it left", "“Recover changes” lists what it left"},
-	{"run `lockbox recover *` there first", "choose “Recover changes” there first"},
+	{"If you can, run `lockbox recover *`", "If you can, choose “Recover changes”"},
+	{"`lockbox recover`, on a device that stays", "“Recover changes”, on a device that stays"},
 	{"`lockbox recover` can take", "“Recover changes” can take"},
 	{": `lockbox sync` waits for them", ""},
 	{"`lockbox restore --device * --since TIME` undoes it", "choose “Undo changes” beside it"},
-	{"Run `*lockbox restore --device * --since *`, first with `--dry-run`", "Choose “Undo changes” beside that device"},
+	{"`lockbox restore --device * --since *`", "“Undo changes”"},
+	{", first with `--dry-run`", ""},
 	{"compare `lockbox log` on both", "compare “Circle” on both"},
 }
 
