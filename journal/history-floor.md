@@ -29,8 +29,9 @@ of 2 MiB rewritten five times, the packs hold two versions after 30 days, where 
 returned or been evicted (`TestAnAbsentMemberPinsOneCopyUntilItReturnsOrIsEvicted`). A device with `--history-days 0` now frees
 a deleted file after a day, or at a purge, where it took seconds.
 
-The floor goes by the members' last reports, which are in the index. After a rebuild of the index, an absent member pins nothing there
-until it has reported again. Taking no report for "lists everything" would stop all expiry where two members never meet.
+The floor goes by the members' last reports, which are in the index. At first an absent member [pinned nothing after a rebuild](bugs/rebuilt-index-frees-what-an-absent-member-lists.md).
+Taking no report for "lists everything" would stop all expiry where two members never meet. So each member is taken to list all that the device had when its index was
+rebuilt or first filled, until it is known to have heard what replaced that. It then pins the history of that moment besides one folder, and nothing later.
 
 ## What the change turned up
 

@@ -81,3 +81,45 @@ func TestAnAbsentMemberPinsOneCopyUntilItReturnsOrIsEvicted(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberWhoseReportIsLostPinsWhatWasThereUntilItReports(t *testing.T) {
+	losses := map[string]func(a *node){
+		"index": func(a *node) { a.restart(a.dropIndex) },
+		"store": func(a *node) { a.erase("store") },
+	}
+	for lost, lose := range losses {
+		t.Run(lost, func(t *testing.T) {
+			w, n := newWorld(t, "a", "b", "cache")
+			a, b, cache, data := n[0], n[1], n[2], random(1<<20)
+			listed := a.put("f", data).Versions[0]
+			w.run(5 * time.Second)
+			w.isolate(cache)
+			cache.erase("store/chunks")
+			cache.move("f", "g")
+			lose(a)
+			w.connect(a, b)
+			w.run(time.Minute)
+			a.restart(func() {})
+			w.connect(a, b)
+			a.remove("f")
+			for range 3 {
+				a.put("later", random(1<<20))
+				w.run(time.Second)
+			}
+			w.ageHistory()
+			a.collector.Demand()
+			if w.run(5 * time.Second); a.archive.tree.Past.Len() != 1 || !a.stock.Walker(nil).Whole(listed.Content) {
+				t.Fatalf("history has %v, and the member lists %v", a.archive.tree.Past, listed.Dot)
+			}
+			w.isolate(b)
+			w.connect(a, cache)
+			w.run(10 * lossDelay)
+			cache.wantFile("g", data)
+			a.remove("g")
+			w.connectAll()
+			if w.ageHistory(); len(a.archive.tree.Past) > 0 {
+				t.Errorf("history still has %v", a.archive.tree.Past)
+			}
+		})
+	}
+}
