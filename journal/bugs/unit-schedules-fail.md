@@ -25,7 +25,7 @@ Later sweeps found 6 failures in 4,000 schedules from 11000001, 3 in 5,000 from 
 | 14004891, 14005127 | [Late saves](late-saves-are-copied-one-by-one.md) |
 | 14009808 | [A restore of an unmarked unit](restore-makes-unmarked-unit-plain.md) |
 
-From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed at 1f58a3c9. Then about 38,000 from 16100000 were played as the fixes below were made, and 14 failed: 4 of those in an undo or a restore.
+From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed at 1f58a3c9. Then 43,250 from 16100000 were played as the fixes below were made, and 16 failed: 6 of those in an undo or a restore.
 
 | Schedules | Fixed |
 |---|---|
@@ -47,6 +47,9 @@ Any change to the replica may shift a schedule.
 |---|---|---|
 | 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all are in reach at once. The unit shows whole meanwhile, and `recover` has named the change. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
+| 16141943 | 16776787 | With thin history, a bundle that `restore --at` brings back shows empty on a peer, as the restore arrives. The cause is not traced. |
+| 16141883 | 14498492 | `restore --at` gives the wrong sides where a conflict copy has had a conflict of its own. The cause is not traced. |
+| 16132168 | 7012027 | With thin history, `restore --at` succeeds without a unit that has expired. |
 
 Three no longer fail at their seeds, though no fix was made for them. In 13001830, with history off, two devices deleted a copy that a third had yet to show, and it stayed parked there. [A later fix](stale-copy-outlives-deletion.md) fits that.
 In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.
