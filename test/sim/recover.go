@@ -34,7 +34,8 @@ func (p *process) recoverLeft() bool {
 		p.checkIncomplete(id)
 	} else if discard = w.oneIn(8); discard {
 		for dot := range w.leftBy(id).Union(w.contentsLeftBy(id, w.depots.hoard.parcels)).All() {
-			if !p.seen.Live(w.watch.twin[dot].Author) { // What it carried for members is taken first.
+			// What it carried for other members is taken first. Its own key may have joined again.
+			if author := w.watch.twin[dot].Author; author == id || !p.seen.Live(author) {
 				w.depots.discarded.Add(dot)
 			}
 		}
