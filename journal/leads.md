@@ -7,6 +7,10 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 - Each sign-on adds a file to the register, which each round lists and each command reads. At 20,000 a sign-on costs 0.4 s of CPU, and at 120,000 it would cost over 2 s. Gathering the files needs a time of arrival for each notice.
 - The wait at a waking has not been timed in `rough-day`, nor the second fsync of a draft.
+- By reading, two evictions through the API that settle each other's names then go on separately. If one is held or refused, the other still evicts by name.
+- By reading, `restore --at` removes a file that was moved out of a refused unit over another file. The cost of an open undo's pass at each start is not measured.
+- A refill that is cut off half sent can stop other devices from refilling, so a unit in it is empty until its author is back. That was seen once, in a test.
+- By reading, a unit's state whose sum has been forgotten is not compared with its last seal before it is copied. A purge after a rebuild frees a deleted file that an absent cache may have renamed.
 - The stand-in's search for groups is not cut into steps.
 - `service install` has met only a script in place of `systemctl`.
 - By reading, a last contact can be dated up to 8.5 s late, which `admin locks` takes for running.
@@ -34,7 +38,7 @@ Models found these while they wrote and tested the fixes. Seen, and not traced:
 - With `journal_mode=OFF` and `synchronous=OFF`, commits just before a fatal transaction are only in the malformed copy.
 - Repeating an eviction that emptied hubs have put off signs another record.
 - `sed -i f; mv f g; echo > f` keeps the device's own edit as a conflict copy. A file that is moved out of a unit's scratch name can stay ignored. A few odd patterns, such as `a**/`, match otherwise than in git.
-- Keeping a `.git` conflict copy while another device deletes the project left a copy of the deleted side in mid-commit, in 6 of 30 runs. After a refill, leftover `COMMIT_EDITMSG` files bring back dropped conflict directories on that device.
+- After a refill, leftover `COMMIT_EDITMSG` files bring back dropped conflict directories on that device.
 - Devices once disagreed after a former unit's name became a file and `restore --at` ran. Beside 0.3.0, a unit twice showed a state that no device had, for a short time.
 - `restore` of a deleted conflict copy of a conflict copy says "no such file". A metered device says that the depot cannot supply a change which is there.
 - A metered device that was restarted after another's edit of 3 MB once did not get it by `cp` within 40 s.

@@ -1,0 +1,6 @@
+"""An undo's list names a conflict copy that then has another name. Any change may shift the schedule."""
+# Needs luck.
+
+from replay import replay
+
+replay("is not done", "go", "test", "./test/foldersim", "-run", "ALateUndoEnds", "-args", "-seed", "9407", "-seeds", "1")
