@@ -35,6 +35,7 @@ From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed 
 | 16109956 | [A power cut under a founding](power-cut-leaves-new-unit-without-files.md) |
 | 16110365 | [A side with an old name](rebuilt-side-has-an-old-name.md) |
 | 16121344, 16121583 | A first try at the index's fix left an end parked. They led to [a move that two deletions undid](two-deletions-undo-a-units-move.md). |
+| 16132168 | With thin history, `restore --at` succeeded without a unit that had expired with its parents. It now names them. |
 | 16107477 | The test's fault: its user went on with names that a hold had kept, and made a plain directory that the oracle took for a unit. |
 
 ## Open
@@ -49,7 +50,6 @@ Any change to the replica may shift a schedule.
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 | 16141943 | 16776787 | With thin history, a bundle that `restore --at` brings back shows empty on a peer, as the restore arrives. The cause is not traced. |
 | 16141883 | 14498492 | `restore --at` gives the wrong sides where a conflict copy has had a conflict of its own. The cause is not traced. |
-| 16132168 | 7012027 | With thin history, `restore --at` succeeds without a unit that has expired. |
 
 Three no longer fail at their seeds, though no fix was made for them. In 13001830, with history off, two devices deleted a copy that a third had yet to show, and it stayed parked there. [A later fix](stale-copy-outlives-deletion.md) fits that.
 In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.
