@@ -11,7 +11,7 @@ No new loss, leak or race.
 |---|---|---|
 | `ls` failed with "catching up" beside an outgrown part, while over 128 saves were waiting | Yes | [Fixed](bugs/listing-fails-beside-a-part.md) |
 | After the depot is turned off, `sync` can keep exiting 3 | Yes, as a stall | Open, with a script |
-| A part is given as the file once its author is evicted, though a member that is away has the rest | No: the fix for parts leaves it | Open, with a script |
+| A part is given as the file once its author is evicted, though a member that is away has the rest | No: the fix for parts leaves it | [Fixed](parts.md#an-evicted-author) |
 
 **The depot that is off.** With a size of 0 a keeper refuses the other keepers' parcels too. If they differ then, a poll is never answered, or the listing stays partial,
 and `sync` waits for both. It showed in 5 of 9 runs that turned off a full depot as devices reconnected, in none of 4 in which it was at rest, and in none of 3 that left it on. That cause is by reading: I did not find which parcels differed.

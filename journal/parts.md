@@ -33,9 +33,26 @@ It is read from whoever has it, or fails with the holder's name. That is one pla
 |---|---|
 | The later state follows another file that is on its way | It waits for both. |
 | It follows one that cannot come | An error, since it would overtake that. |
-| It has been given up, or was lost with an evicted device | The part, which is all that is left. |
+| It has been given up | The part, which is all that is left. |
+| Its author has been evicted | An error, until every member has denied having it. Then the part. |
 | `export` | The part, since that saves what it can. It names the file, and fails. |
 | A file in a unit | The last whole state of the unit, as before. |
+
+## An evicted author
+
+At first its later state counted as lost if nobody was known to hold it. So `cat` gave 64 KB of 1.3 MB while a member that was off had the rest.
+Now the members are asked, face to face or by notes in the depot, as for an evicted device's new files (`catchup/rests.go`). With no other member the part is given at once.
+
+| Option | Why not |
+|---|---|
+| Waive the later state once all have denied it | By reading: a waiver frees what follows the save, which may be the deletion of the original of the copy. |
+| Keep a set of such states for good | It needs a new field in the record of catching up. |
+| Keep each member's denial, which that record has room for | Chosen. Nothing is written to the folder, so `recover` takes the rest as before. |
+
+My first version put the state in the question only while it reviewed losses. Nothing began that review on a device that met only the depot, so the part stayed unreadable there.
+
+The denials lapse when the members change, when the index is rebuilt, and at a start that finds other checkpoints than they were kept under. The part is then unreadable until each member has answered again.
+A rest that only the depot has does not count once all have denied it: the part is given until `recover` is run.
 
 ## Cost
 

@@ -22,6 +22,9 @@ func (r *Replica) Later(e *folder.Entry) bool {
 	if latest == nil {
 		return false
 	}
+	if !r.log.Live(latest.Author) {
+		r.alarms[Reconcile].Later() // The members may have yet to be asked for it.
+	}
 	// A reader has waited for what was on its way as it came: see awaitChanges. This state is news since then.
 	if first := r.followed(latest); len(first) > 0 && r.catchUp.advances(first) {
 		return false
@@ -81,11 +84,13 @@ func (r *Replica) laterStates(part *folder.Version) []*folder.Version {
 }
 
 // mayYetCome returns those of some versions that wait, apart from saves that have been given up, or were lost with a former member.
+// The rest of a part is lost only once every member has denied it.
 func (r *Replica) mayYetCome(among causal.Set) causal.Set {
 	a := &r.archive
 	waiting := among.Intersect(a.tree.Waiting).Minus(a.firm.Waived())
 	unheld, _ := r.book.Count(waiting)
-	return waiting.Minus(unheld.Minus(folder.WrittenBy(a.tree, unheld, r.log.Live)))
+	left := unheld.Minus(folder.WrittenBy(a.tree, unheld, r.log.Live))
+	return waiting.Minus(left).Union(r.catchUp.UndeniedRests(r.holdings(), left))
 }
 
 // followed returns the changes to other files that a waiting version follows, and that are waiting too.

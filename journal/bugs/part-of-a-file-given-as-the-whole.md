@@ -6,6 +6,6 @@
 
 **Cause.** Nothing said that such a version was only a part, so it stood for its successor like any earlier version.
 
-**Fix.** [Parts are marked](../parts.md). An update that has no room says so.
+**Fix.** [Parts are marked](../parts.md). An update that has no room says so. An evicted author's later state counts until every member has denied it.
 
-**Tests.** `TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot`, `TestAFileThatIsLargerThanTheDiskIsReadWhole`, and those in `replica/later_test.go`.
+**Tests.** `TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot`, `TestAFileThatIsLargerThanTheDiskIsReadWhole`, and those in `replica/later_test.go` and `replica/later_removed_test.go`.

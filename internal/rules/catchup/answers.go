@@ -84,10 +84,15 @@ func (m *Machine) deniedBy(h *Holdings, by circle.DeviceID, among causal.Set) (d
 	if q := m.ownQuestion(h); slices.Contains(q.Answered, by) {
 		denied = among.Intersect(q.Versions).Minus(q.Held)
 	}
-	for _, d := range m.Answers.Denials {
+	return denied.Union(m.Answers.deniedBy(by, among))
+}
+
+// deniedBy leaves out the answers that have been carried here, which last only as long as their question.
+func (a *Answers) deniedBy(by circle.DeviceID, among causal.Set) causal.Set {
+	for _, d := range a.Denials {
 		if d.By == by {
-			denied = denied.Union(among.Intersect(d.Versions))
+			return among.Intersect(d.Versions)
 		}
 	}
-	return denied
+	return nil
 }
