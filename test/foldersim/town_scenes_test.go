@@ -396,3 +396,21 @@ func TestADeletedUnitDoesNotComeBackByItsEqualSide(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreBringsBackBothSidesOfACopysOwnConflict(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		copied := s.fork(a, b)
+		first := s.snapshot()
+		s.use(a, true, func(u *user) {
+			u.remove("one.app")
+			u.commit("q/.git") // To put it back ends a step, so the sides show before one.app goes.
+		})
+		s.level()
+		s.use(a, false, func(u *user) { u.save(copied + "/d") })
+		time.Sleep(time.Second)
+		s.use(b, false, func(u *user) { u.save(copied + "/e") })
+		second := s.snapshot()
+		s.restoreTo(a, first)
+		s.restoreTo(a, second)
+	})
+}
